@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
 func initCommand(o *poolOptions) *cobra.Command {
@@ -82,6 +83,8 @@ func (o *poolOptions) checkNewFolder() error {
 			o.path(coordinator.DefinitionFile))
 	case len(o.beacons) == 0:
 		return errors.New("name a beacon node with --beacon, so that the pool knows its network")
+	case o.storeURL != "" && !store.IsURL(o.storeURL):
+		return errNoStoreURL
 	case len(o.guardians) > 1:
 		return errors.New("--guardian makes one key; make several with `splitkey pool guardian-key`, " +
 			"and name them with --guardian-key")
@@ -114,7 +117,7 @@ func (o *poolOptions) makePool(cmd *cobra.Command, options coordinator.InitOptio
 	cli.DescribeDefinition(cmd, definition)
 	cli.Say(cmd, "Hand %s to the operators. Back up this folder, and keep the guardian apart from it.",
 		o.path(coordinator.DefinitionFile))
-	config, err := yaml.Marshal(poolConfig{o.beacons})
+	config, err := yaml.Marshal(poolConfig{Beacon: o.beacons, Store: o.storeURL})
 	return errors.Join(err, disk.Save(o.path(poolConfigFile), config))
 }
 

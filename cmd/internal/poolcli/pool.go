@@ -25,17 +25,20 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-// poolConfigFile names the pool's beacon nodes, so that commands need no --beacon.
+// poolConfigFile names the pool's beacon nodes and its store, so that commands need no --beacon and no --store.
 const poolConfigFile = "pool.yaml"
 
 type poolConfig struct {
 	Beacon []string `yaml:"beacon"`
+	Store  string   `yaml:"store,omitempty"`
 }
 
 // poolOptions are the flags that the pool's commands share.
 type poolOptions struct {
 	dir, passwordFile     string
 	beacons               []string
+	storeURL              string
+	readOnly              bool
 	timeout               time.Duration
 	without               []string
 	guardians             []string
@@ -72,7 +75,11 @@ func poolCommand(o *poolOptions) *cobra.Command {
 		takeoverCommand(o), cli.VersionCommand())
 	cmd.PersistentFlags().StringArrayVar(&o.beacons, "beacon", nil,
 		"a beacon node's `URL`; repeat it to have spares (default: $SPLITKEY_BEACON, or those given to pool init)")
+	cmd.PersistentFlags().StringVar(&o.storeURL, "store", "",
+		"the `URL` of a PostgreSQL database that several folders share, in place of pool.db "+
+			"(default: $SPLITKEY_STORE, or the one in pool.yaml)")
 	cmd.PersistentPreRun = func(*cobra.Command, []string) {
+		o.storeURL = cmp.Or(o.storeURL, os.Getenv("SPLITKEY_STORE"))
 		if len(o.beacons) == 0 {
 			o.beacons = strings.FieldsFunc(os.Getenv("SPLITKEY_BEACON"), func(r rune) bool { return r == ',' })
 		}
@@ -93,19 +100,25 @@ func (o *poolOptions) node() (*beacon.Client, error) {
 
 // beaconURLs returns the beacon nodes that the flags name, or else pool.yaml.
 func (o *poolOptions) beaconURLs() ([]string, error) {
-	config := poolConfig{o.beacons}
-	if len(o.beacons) == 0 {
-		data, err := os.ReadFile(o.path(poolConfigFile))
-		if err == nil {
-			decoder := yaml.NewDecoder(bytes.NewReader(data))
-			decoder.KnownFields(true)
-			err = decoder.Decode(&config)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w; mend it, or name a beacon node with --beacon", poolConfigFile, err)
-		}
+	if len(o.beacons) > 0 {
+		return o.beacons, nil
+	}
+	config, err := o.loadConfig()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; mend it, or name a beacon node with --beacon", poolConfigFile, err)
 	}
 	return config.Beacon, nil
+}
+
+func (o *poolOptions) loadConfig() (config poolConfig, _ error) {
+	data, err := os.ReadFile(o.path(poolConfigFile))
+	if err != nil {
+		return config, err
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	decoder.KnownFields(true)
+	err = decoder.Decode(&config)
+	return config, err
 }
 
 // openPool is an unlocked pool, with the command that uses it and a client of its beacon nodes.
@@ -128,11 +141,11 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 	if p.node, err = o.node(); err != nil {
 		return err
 	}
-	password, err := o.password(vault.ReadPassword)
+	access, err := o.access(cmd)
 	if err != nil {
 		return err
 	}
-	if p.Pool, err = coordinator.Open(o.dir, password); err != nil {
+	if p.Pool, err = coordinator.OpenWith(cmd.Context(), o.dir, access); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.Close()) }()
@@ -156,6 +169,7 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 		cli.Say(cmd, "The mandate to %s no longer waits, since the witnesses or the guardian have changed. "+
 			"If you want it, order it again.", cli.Printable(w.Order))
 	}
+	p.sayWhatIsLogged(err)
 	return o.saveIfUnheard(o.saveIfUnsigned(err))
 }
 

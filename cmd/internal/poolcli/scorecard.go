@@ -17,6 +17,7 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	asJSON := cli.JSONFlag(cmd)
+	o.readOnlyFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			scorecard, err := p.Scorecard(ctx)

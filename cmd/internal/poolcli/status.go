@@ -29,6 +29,7 @@ func statusCommand(o *poolOptions) *cobra.Command {
 	load := cmd.Flags().Bool("load", false,
 		"ask nobody, and print the load on each operator and the worst correlated failure")
 	cmd.MarkFlagsMutuallyExclusive("json", "load")
+	o.readOnlyFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			if *load {
@@ -39,7 +40,14 @@ func statusCommand(o *poolOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := cli.Show(cmd, *asJSON, status, p.printStatus); err != nil || status.Log.HasHotKey {
+			asked := status.Log.HasHotKey || o.readOnly
+			err = cli.Show(cmd, *asJSON, status, func(*cobra.Command, coordinator.Summary) {
+				p.printLog(status.Log)
+				if asked {
+					p.printValidators(status)
+				}
+			})
+			if err != nil || asked {
 				return err
 			}
 			return fmt.Errorf("the members were not asked about the validators: %w", p.CheckHotKey())
@@ -65,13 +73,6 @@ func (n operatorNames) list(ids []cluster.OperatorID) string {
 	}
 	slices.Sort(names)
 	return strings.Join(names, ", ")
-}
-
-func (p openPool) printStatus(_ *cobra.Command, status coordinator.Summary) {
-	p.printLog(status.Log)
-	if status.Log.HasHotKey {
-		p.printValidators(status)
-	}
 }
 
 // sayReleases says nothing while every operator that answers runs this command's own release.

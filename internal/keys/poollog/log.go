@@ -219,7 +219,7 @@ func (l *Log) continueFrom(state *State, entries []Decided) error {
 		digests = append(digests, state.Entry)
 	}
 	if err := l.storage.SaveEntries(entries); err != nil {
-		return fmt.Errorf("cannot save the pool's log; check the disk: %w", err)
+		return fmt.Errorf("cannot save the pool's log: %w", err)
 	}
 	l.state = state
 	l.digests = digests

@@ -51,7 +51,11 @@ func (p *Pool) connectToAnswering(ctx context.Context) *connections {
 func (conns *connections) connect(link *connection, record manifest.OperatorRecord) error {
 	ctx, cancel := context.WithTimeout(conns.ctx, conns.Timeout)
 	defer cancel()
-	conn, err := conns.Dial(ctx, record, conns.key)
+	key := conns.key
+	if conns.readOnly {
+		key = manifest.ReaderKey(conns.State().Pool)
+	}
+	conn, err := conns.Dial(ctx, record, key)
 	if err != nil {
 		return err
 	}

@@ -25,12 +25,22 @@ func (p *Pool) ReadLog(ctx context.Context) error {
 		return p.Dial(ctx, p.latest(logged), key)
 	}
 	p.writer = &logwriter.Writer{Log: p.log, Key: p.key, Dial: dial, Timeout: p.Timeout}
+	p.writer.Decided = p.noteDecided
 	err := p.catchUp(ctx)
 	if first {
 		p.waitedFirst = p.report.Waiting
 	}
 	return err
 }
+
+func (p *Pool) noteDecided(entry *poollog.Entry) {
+	if entry.Mandate != nil {
+		p.appended = append(p.appended, entry.Height)
+	}
+}
+
+// Appended returns the heights of the entries that hold this command's mandates. It is right even if the store has failed.
+func (p *Pool) Appended() []uint64 { return p.appended }
 
 // catchUp fetches what the log has gained meanwhile.
 func (p *Pool) catchUp(ctx context.Context) error {
@@ -86,7 +96,7 @@ func (p *Pool) look(ctx context.Context) error {
 	if err := p.ReadLog(ctx); err != nil {
 		return err
 	}
-	if err := p.CheckHotKey(); err != nil {
+	if err := p.CheckHotKey(); err != nil && !p.readOnly {
 		return err
 	}
 	return p.survey(ctx, p.validators())

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -54,7 +55,8 @@ type Pool struct {
 
 	dir      string
 	password vault.Password
-	lock     io.Closer
+	readOnly bool
+	lock     io.Closer // nil if readOnly
 	store    *store.Store
 	log      *poollog.Log
 
@@ -68,6 +70,9 @@ type Pool struct {
 	deposits     map[tbls.PublicKey]int
 	lastBatch    int
 	unannounced  []depositBatch // those that the store does not know
+
+	// What this command has added to the log.
+	appended []uint64 // the heights of its mandates
 
 	// What the present command has heard from the operators.
 	writer      *logwriter.Writer
@@ -97,10 +102,26 @@ func exists(path string) bool {
 // Open unlocks a pool, and holds its folder until Close. The folder needs nothing but the pool's definition: the store
 // is fetched again, and the guardian can name a new hot key.
 func Open(dir string, password vault.Password) (*Pool, error) {
+	return OpenWith(context.Background(), dir, Access{Password: password})
+}
+
+// Access says how to open a pool.
+type Access struct {
+	Password vault.Password
+	// ReadOnly takes no password, no key and no lock, and saves nothing. It serves Summary, Scorecard and Assess.
+	ReadOnly bool
+	// StoreURL names a PostgreSQL database that takes the place of StoreFile.
+	StoreURL string
+	// Waiting is called if another machine's command has that database, and must end first.
+	Waiting func()
+}
+
+// OpenWith is Open with every choice. ctx bounds the opening only.
+func OpenWith(ctx context.Context, dir string, access Access) (*Pool, error) {
 	if err := CheckFolder(dir); err != nil {
 		return nil, err
 	}
-	p := &Pool{dir: dir, password: password, Sockets: sockets.TCP, Timeout: DefaultTimeout}
+	p := &Pool{dir: dir, password: access.Password, readOnly: access.ReadOnly, Sockets: sockets.TCP, Timeout: DefaultTimeout}
 	p.Progress = func(string, int, int) {}
 	p.Dial = p.dial
 	definition, err := manifest.LoadPoolDefinition(p.path(DefinitionFile))
@@ -110,9 +131,8 @@ func Open(dir string, password vault.Password) (*Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.lock, err = disk.Lock(dir)
-	if err != nil {
-		return nil, err
+	if err := p.openStore(ctx, definition.ID(), access); err != nil {
+		return nil, errors.Join(err, p.Close())
 	}
 	if err := p.load(definition); err != nil {
 		return nil, errors.Join(err, p.Close())
@@ -120,14 +140,28 @@ func Open(dir string, password vault.Password) (*Pool, error) {
 	return p, nil
 }
 
-func (p *Pool) load(definition manifest.PoolDefinition) (err error) {
-	if err := p.loadHotKeys(); err != nil {
+// openStore first takes the folder's lock and its keys, unless the pool is only read.
+func (p *Pool) openStore(ctx context.Context, id manifest.Digest, access Access) (err error) {
+	location := cmp.Or(access.StoreURL, p.path(StoreFile))
+	if p.readOnly {
+		p.store, err = store.Snapshot(ctx, location, id)
 		return err
 	}
-	p.store, err = store.Open(p.path(StoreFile), definition.ID())
+	p.lock, err = disk.Lock(p.dir)
+	if errors.Is(err, disk.ErrLocked) {
+		return fmt.Errorf("%w. `splitkey pool status --read-only` works meanwhile", err)
+	}
 	if err != nil {
 		return err
 	}
+	if err := p.loadHotKeys(); err != nil {
+		return err
+	}
+	p.store, err = store.Open(ctx, location, id, access.Waiting)
+	return err
+}
+
+func (p *Pool) load(definition manifest.PoolDefinition) (err error) {
 	p.log, err = p.store.OpenLog(definition)
 	if err != nil {
 		return err
@@ -148,7 +182,10 @@ func (p *Pool) Close() error {
 	if p.store != nil {
 		err = p.store.Close()
 	}
-	return errors.Join(err, p.lock.Close())
+	if p.lock != nil {
+		err = errors.Join(err, p.lock.Close())
+	}
+	return err
 }
 
 // Definition returns what the pool hands to its operators.

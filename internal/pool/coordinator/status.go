@@ -86,13 +86,13 @@ type ValidatorSummary struct {
 func (s *ValidatorSummary) CanSign() bool { return s.Signing > 2*cluster.Tolerated(len(s.Members)) }
 
 // Summary asks every operator for its log, and every member and former member what it holds. It changes nothing there.
-// Without the hot key it says nothing of validators.
+// It says nothing of validators if the folder was opened for its hot key, and lacks that key.
 func (p *Pool) Summary(ctx context.Context) (summary Summary, err error) {
 	if err := p.ReadLog(ctx); err != nil {
 		return summary, err
 	}
 	summary.Log, err = p.summariseLog()
-	if err != nil || !summary.Log.HasHotKey {
+	if err != nil || !summary.Log.HasHotKey && !p.readOnly {
 		return summary, err
 	}
 	if err := p.survey(ctx, p.validators()); err != nil {

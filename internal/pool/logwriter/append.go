@@ -37,10 +37,13 @@ var (
 func (w *Writer) Append(ctx context.Context, build func(*poollog.State) (*poollog.Change, error)) error {
 	a := &appending{Writer: w, build: build}
 	err := a.run(ctx)
+	if ours := a.decidedEntry(); ours != nil && w.Decided != nil {
+		w.Decided(ours)
+	}
 	if a.isDecided() {
 		return nil
 	}
-	if err != nil && a.mayBeLocked {
+	if err != nil && a.mayBeLocked && a.unsaved == nil {
 		return fmt.Errorf("%w; %w", err, ErrUndecided)
 	}
 	return err
@@ -53,6 +56,17 @@ type appending struct {
 	proposed    []poollog.Head // our own entries, of which at most one is ever decided
 	mayBeLocked bool           // 2f+1 witnesses have prepared an entry of ours that can still follow the log
 	vainRounds  int            // since the log last grew
+	unsaved     *poollog.Entry // an entry of ours that is decided, and that our copy could not save
+}
+
+// decidedEntry returns the entry of ours that the witnesses have decided, or nil.
+func (a *appending) decidedEntry() *poollog.Entry {
+	for _, ours := range a.proposed {
+		if a.Log.Has(ours.Height, ours.Entry) {
+			return &a.Log.Entries()[ours.Height-1].Entry
+		}
+	}
+	return a.unsaved
 }
 
 func (a *appending) isDecided() bool {
@@ -204,14 +218,24 @@ func (a *appending) decide(ctx context.Context, proposal poollog.Proposal) error
 	if err != nil {
 		return err
 	}
-	a.mayBeLocked = slices.Contains(a.proposed, poollog.Head{Height: entry.Height, Entry: digest}) || a.mayBeLocked
+	isOurs := slices.Contains(a.proposed, poollog.Head{Height: entry.Height, Entry: digest})
+	a.mayBeLocked = a.mayBeLocked || isOurs
 	lock := poollog.Lock{Entry: entry, Prepares: prepares}
 	commit := ballot{witnesses, poollog.Commit, proposal.Round, digest}
 	commits, err := collect(ctx, a.Writer, keyapi.CommitEntry, lock, commit)
 	if err != nil {
 		return err
 	}
-	if err := a.Log.Offer([]poollog.Decided{{Entry: entry, Quorum: commits}}); err != nil {
+	decided := []poollog.Decided{{Entry: entry, Quorum: commits}}
+	if err := a.Log.Offer(decided); err != nil {
+		// Our store has failed, but the entry is decided all the same. It must not wait for the next writer.
+		if isOurs {
+			a.unsaved = &entry
+		}
+		a.askEach(ctx, witnesses.IDs(), witnesses.Threshold(), func(ctx context.Context, l *link) error {
+			_, err := ask(ctx, l, keyapi.Offer, decided)
+			return err
+		})
 		return err
 	}
 	// A witness that misses this has the entry locked, or gets it from the next writer or from its peers.

@@ -35,6 +35,9 @@ type Writer struct {
 	Timeout time.Duration    // for one request
 	Now     func() time.Time // nil for time.Now
 
+	// Decided, if set, is told each entry of ours that the witnesses have decided, even one that our copy cannot save.
+	Decided func(*poollog.Entry)
+
 	links map[cluster.OperatorID]*link
 }
 

@@ -14,7 +14,7 @@ import (
 // The coordinator's tests use every table. These are of what no command shows.
 
 func open(t testing.TB, path string) *store.Store {
-	s, err := store.Open(path, manifest.Digest{1})
+	s, err := store.Open(t.Context(), path, manifest.Digest{1}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
