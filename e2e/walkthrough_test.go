@@ -27,8 +27,12 @@ func TestOperatorsWalkThrough(t *testing.T) { walkThrough(t, "operator.md") }
 
 func TestPoolsWalkThrough(t *testing.T) { walkThrough(t, "pool.md") }
 
+func TestSharedStoreWalkThrough(t *testing.T) {
+	walkThrough(t, "shared-store.md", "database="+startPostgres(t).url)
+}
+
 // walkThrough runs a document's commands in one shell, with nothing changed but the ports.
-func walkThrough(t *testing.T, document string) {
+func walkThrough(t *testing.T, document string, variables ...string) {
 	t.Parallel()
 	takeTurn(t, walkThroughWork)
 	text, err := os.ReadFile(filepath.Join("../docs", document))
@@ -48,6 +52,7 @@ func walkThrough(t *testing.T, document string) {
 	shell := exec.CommandContext(ctx, "nice", "bash", "-c", script)
 	shell.Dir, shell.SysProcAttr, shell.WaitDelay = t.TempDir(), &syscall.SysProcAttr{Setpgid: true}, time.Second
 	shell.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
+	shell.Env = append(shell.Env, variables...)
 	output, err := shell.CombinedOutput()
 	if shell.Process != nil {
 		_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // whatever a failure left running

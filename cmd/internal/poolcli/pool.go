@@ -44,6 +44,7 @@ type poolOptions struct {
 	guardians             []string
 	guardianPasswordFiles []string
 	draftFile             string
+	passFile              string
 }
 
 // Root returns the command `splitkey` with the pool's commands and no others.
@@ -72,7 +73,7 @@ func poolCommand(o *poolOptions) *cobra.Command {
 		resumeCommand(o), policyCommand(o), vouchCommand(o), exitCommand(o), broadcastCommand(o),
 		guardianKeyCommand(o), signCommand(o), applyCommand(o),
 		guardianCommand(o), hotKeyCommand(o), delayCommand(o), witnessesCommand(o), cancelCommand(o),
-		takeoverCommand(o), cli.VersionCommand())
+		takeoverCommand(o), passCommand(o), cli.VersionCommand())
 	cmd.PersistentFlags().StringArrayVar(&o.beacons, "beacon", nil,
 		"a beacon node's `URL`; repeat it to have spares (default: $SPLITKEY_BEACON, or those given to pool init)")
 	cmd.PersistentFlags().StringVar(&o.storeURL, "store", "",
@@ -86,6 +87,7 @@ func poolCommand(o *poolOptions) *cobra.Command {
 	}
 	cmd.PersistentFlags().DurationVar(&o.timeout, "timeout", coordinator.DefaultTimeout,
 		"how long an operator may take over a small request")
+	cmd.PersistentFlags().StringVar(&o.passFile, "pass", "", "a `FILE` from pool pass, to get through a flood")
 	return cmd
 }
 
@@ -138,8 +140,11 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 			filepath.Clean(o.dir))
 	}
 	p := openPool{cmd: cmd}
-	if p.node, err = o.node(); err != nil {
-		return err
+	if !o.readOnly { // the commands that only read ask no beacon node
+		p.node, err = o.node()
+		if err != nil {
+			return err
+		}
 	}
 	access, err := o.access(cmd)
 	if err != nil {
@@ -153,18 +158,25 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 	if err != nil {
 		return err
 	}
+	if err := o.choosePass(p.Pool); err != nil {
+		return err
+	}
 	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // so that a second interrupt ends the program
 	shown := cli.StartProgress(cmd)
 	defer shown.End()
-	if spec, err := p.ChainSpec(); err == nil { // otherwise a command that needs the chain says why
+	if spec, err := p.ChainSpec(); err == nil && p.node != nil { // otherwise a command that needs the chain says why
 		p.node.Require(p.Definition().Network, spec)
 	}
 	p.Beacon = p.node
 	p.Timeout = o.timeout
 	p.Progress = shown.Show
 	err = work(ctx, p)
+	if o.passFile != "" && p.HasVoidPass() {
+		cmd.PrintErrf("%s is not from a key of this pool's guardian, and did not count. "+
+			"Make another with `splitkey pool pass`.\n", o.passFile)
+	}
 	for _, w := range p.Voided() {
 		cli.Say(cmd, "The mandate to %s no longer waits, since the witnesses or the guardian have changed. "+
 			"If you want it, order it again.", cli.Printable(w.Order))

@@ -78,6 +78,7 @@ type Manager struct {
 	mu          sync.Mutex
 	dealt       map[manifest.Digest]bool // recent sessions; a second dealing in one would look Byzantine
 	connections []*poolConnection        // oldest first
+	working     map[caller]chan struct{} // by pool: a value for each request of the hot key that is being served
 }
 
 // New returns a Manager. It handles no frame from a peer until Run is called.
@@ -86,9 +87,19 @@ func New(cfg Config) *Manager {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	return &Manager{
 		Config: cfg, self: c.Record, identity: c.Identity, inbox: newInbox(),
+		proofs:    proofBook{noted: make(chan struct{}, 1)},
 		clearedBy: map[tbls.PublicKey]map[cluster.OperatorID]bool{},
 		learned:   make(chan struct{}, 1),
 		dealt:     map[manifest.Digest]bool{},
+		working:   map[caller]chan struct{}{},
+	}
+}
+
+// ShowPass implements p2p.ClientHandler.
+func (m *Manager) ShowPass(key ed25519.PublicKey, encoded []byte) {
+	pass, err := manifest.ParsePass(encoded)
+	if err == nil {
+		m.Logs.ShowPass(manifest.Key(key), pass)
 	}
 }
 

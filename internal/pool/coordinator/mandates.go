@@ -24,7 +24,7 @@ func (p *Pool) ReadLog(ctx context.Context) error {
 	dial := func(ctx context.Context, logged manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
 		return p.Dial(ctx, p.latest(logged), key)
 	}
-	p.writer = &logwriter.Writer{Log: p.log, Key: p.key, Dial: dial, Timeout: p.Timeout}
+	p.writer = &logwriter.Writer{Log: p.log, Key: p.key, PassKey: p.passKey, Dial: dial, Timeout: p.Timeout}
 	p.writer.Decided = p.noteDecided
 	err := p.catchUp(ctx)
 	if first {
@@ -86,6 +86,9 @@ func (p *Pool) ReadAndConfirm(ctx context.Context) error {
 // beginWithSurvey is how a command that works on validators begins.
 func (p *Pool) beginWithSurvey(ctx context.Context) error {
 	if err := p.begin(ctx); err != nil {
+		return err
+	}
+	if err := p.checkNothingDropped(ctx); err != nil {
 		return err
 	}
 	return p.survey(ctx, p.validators())
