@@ -93,7 +93,11 @@ func startSharedPool(t *testing.T) *sharedPool {
 		s.folders = append(s.folders, folder)
 	}
 	s.definition = must(manifest.LoadPoolDefinition(filepath.Join(s.folders[0], "definition.json")))
-	s.resume()
+	// A run's pool is older than its chain, and learns the genesis from the operators' later records.
+	records := must(filepath.Glob(filepath.Join(s.dir, "operators", "*", "record.json")))
+	if s.command(s.folders[0], append([]string{"add"}, records...)...) != 0 {
+		t.Fatal("the pool cannot begin with an empty store")
+	}
 	return s
 }
 
@@ -165,7 +169,7 @@ func TestFourCommandsRaceOnAStoreThatIsKilled(t *testing.T) {
 	var loggedButFailed int
 	for i, claim := range claims {
 		logged := s.countMandates(func(m *poollog.Mandate) bool {
-			return m.Policy != nil && m.Policy.Graffiti == fmt.Sprint("folder-", i)
+			return m.Policy != nil && m.Policy.Policy.Graffiti == fmt.Sprint("folder-", i)
 		})
 		if logged != claim {
 			t.Errorf("the log has the change of folder %d %d times, and its command said %d", i, logged, claim)
@@ -186,7 +190,7 @@ func TestAResharingSurvivesTheLossOfItsStoreAtEveryWrite(t *testing.T) {
 	validators := s.cluster().Validators
 	isResharing := func(m *poollog.Mandate) bool { return m.Reshare != nil }
 	claimed := 0
-	for write, failed := 1, true; failed; write++ {
+	for write, failed := 1, true; failed && !t.Failed(); write++ {
 		cut := fmt.Sprintf(`IF nextval('public.writes') = %d THEN PERFORM pg_terminate_backend(pg_backend_pid()); END IF;`, write)
 		s.beforeEachWrite(cut, "entries", "documents", "certificates", "erasures")
 		var mandates int

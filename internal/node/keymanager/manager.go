@@ -78,7 +78,7 @@ type Manager struct {
 	mu          sync.Mutex
 	dealt       map[manifest.Digest]bool // recent sessions; a second dealing in one would look Byzantine
 	connections []*poolConnection        // oldest first
-	working     map[caller]chan struct{} // by pool: a value for each request of the hot key that is being served
+	working     map[caller]chan struct{} // a value for each request that is being served
 }
 
 // New returns a Manager. It handles no frame from a peer until Run is called.
