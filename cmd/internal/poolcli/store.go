@@ -52,7 +52,7 @@ func (o *poolOptions) sharedStore() (string, error) {
 
 // sayWhatIsLogged tells whether a command whose store has failed got its mandates into the log.
 func (p openPool) sayWhatIsLogged(failure error) {
-	if !errors.Is(failure, store.ErrUnavailable) {
+	if failure == nil || !p.StoreFailed() {
 		return
 	}
 	appended := p.Appended()

@@ -42,6 +42,9 @@ func (p *Pool) noteDecided(entry *poollog.Entry) {
 // Appended returns the heights of the entries that hold this command's mandates. It is right even if the store has failed.
 func (p *Pool) Appended() []uint64 { return p.appended }
 
+// StoreFailed reports whether the store's disk or server has failed under this command.
+func (p *Pool) StoreFailed() bool { return p.store.Failed() }
+
 // catchUp fetches what the log has gained meanwhile.
 func (p *Pool) catchUp(ctx context.Context) error {
 	p.Progress("reading the pool's log", 0, len(p.State().Operators))

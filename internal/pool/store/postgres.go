@@ -104,7 +104,7 @@ func (p *postgres) eachRow(query statement, columns []any, take func() error) er
 		rows.Close()
 	}
 	if err != nil && p.conn.IsClosed() {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		return fmt.Errorf("%w: %w", errDisconnected, err)
 	}
 	return err
 }

@@ -57,14 +57,15 @@ type database interface {
 	close() error
 }
 
-// ErrUnavailable marks a failure of the store's disk or server. The store's contents are whole.
-var ErrUnavailable = errors.New("the store has failed")
+// errDisconnected marks a query that failed because the server is gone. The store's contents are whole.
+var errDisconnected = errors.New("the connection is lost")
 
 // Store is an open database. Each method that changes it is one transaction, which is durable when the method returns.
 type Store struct {
 	name   string // for messages
 	remote bool
 	db     database
+	failed bool
 }
 
 // Open opens a pool's store, and creates an empty one if there is none. The location is a file's path, or a URL.
@@ -125,9 +126,13 @@ func (s *Store) claim(pool manifest.Digest) error {
 // Close closes the database.
 func (s *Store) Close() error { return s.db.close() }
 
+// Failed reports whether the store's disk or server has failed since the store was opened.
+func (s *Store) Failed() bool { return s.failed }
+
 // Damaged returns the error for a store whose contents cannot be used.
 func (s *Store) Damaged(why error) error {
-	if errors.Is(why, ErrUnavailable) {
+	if errors.Is(why, errDisconnected) {
+		s.failed = true
 		return fmt.Errorf("cannot read %s; check the server: %w", s.name, why)
 	}
 	remedy := "move it away"
@@ -155,11 +160,12 @@ func (s *Store) change(statements ...statement) error {
 	if err == nil {
 		return nil
 	}
+	s.failed = true
 	suspect := "disk"
 	if s.remote {
 		suspect = "server"
 	}
-	return fmt.Errorf("cannot write to %s; check the %s: %w: %w", s.name, suspect, ErrUnavailable, err)
+	return fmt.Errorf("cannot write to %s; check the %s: %w", s.name, suspect, err)
 }
 
 // eachRow runs a query. For each row it fills the columns, and calls take.
