@@ -1,6 +1,6 @@
 # A store that several machines share
 
-**2027-01-05 · commit HASH · holds**
+**2027-01-05 · commit a30e52a · holds**
 
 **Result:** A pool can keep its store in PostgreSQL. Commands take turns by a lock on their sessions. A command whose store dies says whether its mandate is in the log. `--read-only` needs no key and no lock.
 
