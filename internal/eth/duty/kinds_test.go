@@ -21,6 +21,7 @@ var kindNames = map[Kind]string{
 	13: "proposer preferences",
 	14: "builder auth",
 	15: "envelope",
+	16: "early reveal",
 }
 
 func TestEachKindKeepsItsNumber(t *testing.T) {
