@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults histories seeds wrong-fields soak model mutants fuzz clean
+.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults histories seeds wrong-fields soak model mutants fuzz release release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -122,5 +122,18 @@ fuzz: ## every fuzz target, on FUZZ inputs each
 		go test -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZ) "./$$(dirname "$$file")" || exit 1; \
 	done
 
-clean: ## remove bin/ and runs/
-	rm -rf bin runs
+release: ## dist/: static programs and container images for amd64 and arm64, with checksums; needs gcc for both
+	deploy/release.sh dist
+
+# The second build has another folder and an empty cache, so it shares nothing with the first.
+release-test: ## build the release twice, compare the bytes, and run its programs and its image; needs qemu-user, skopeo and umoci
+	rm -rf runs/release
+	deploy/release.sh runs/release/first
+	git clone --quiet . runs/release/clone
+	GOCACHE=$(CURDIR)/runs/release/cache runs/release/clone/deploy/release.sh $(CURDIR)/runs/release/second
+	cmp runs/release/first/SHA256SUMS runs/release/second/SHA256SUMS
+	rm -rf runs/release/clone runs/release/cache
+	go test -count=1 ./e2e/ -run Released -release $(CURDIR)/runs/release/first
+
+clean: ## remove bin/, dist/ and runs/
+	rm -rf bin dist runs

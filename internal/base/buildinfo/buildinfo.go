@@ -3,8 +3,14 @@ package buildinfo
 
 import "runtime/debug"
 
-// Version is the tag that the program was built from, or else the date and hash of the commit. Go records it at the build.
+// release is set by the linker in `make release`.
+var release string
+
+// Version names the release. For any other build it is what Go has recorded: the commit's tag, or its date and hash.
 func Version() string {
+	if release != "" {
+		return release
+	}
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		return info.Main.Version
 	}

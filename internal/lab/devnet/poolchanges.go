@@ -31,7 +31,7 @@ func RecordPoolChanges(recordDir, poolDir string, founders int) (err error) {
 	if err != nil {
 		return err
 	}
-	db, err := store.Open(filepath.Join(poolDir, coordinator.StoreFile), definition.ID())
+	db, err := store.Snapshot(context.Background(), filepath.Join(poolDir, coordinator.StoreFile), definition.ID())
 	if err != nil {
 		return err
 	}
