@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds a release in dist/, or in the folder that $1 names: static programs and a container image for each processor,
-# and their checksums. The same commit gives the same bytes, with the same versions of Go and of the C compilers.
+# and their checksums. The same commit gives the same bytes, with the same versions of Go, gcc and ca-certificates.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 out=$(realpath -m "${1:-dist}")
@@ -54,7 +54,7 @@ image() {
     -e "s/@CREATED@/$(date -u -d "@$moment" +%FT%TZ)/" deploy/image.json >"$dir/config.json"
   echo "[{\"Config\": \"config.json\", \"RepoTags\": [\"splitkey:$version\"], \"Layers\": [\"layer.tar\"]}]" \
     >"$dir/manifest.json"
-  pack -C "$dir" -c config.json layer.tar manifest.json | gzip -n >"$3"
+  pack -C "$dir" -cf "$3" config.json layer.tar manifest.json # not every reader takes a compressed one
 }
 
 mkdir -p "$out"
@@ -65,7 +65,7 @@ for arch in amd64 arm64; do
   build "$arch" "$work/$name"
   install -m 644 LICENSE CHANGELOG.md deploy/{splitkey.service,compose.yaml,alerts.yaml,dashboard.json} "$work/$name/"
   pack -C "$work" -c "$name" | gzip -n >"$out/$name.tar.gz"
-  image "$arch" "$work/$name" "$out/$name.image.tar.gz"
-  files+=("$name.tar.gz" "$name.image.tar.gz")
+  image "$arch" "$work/$name" "$out/$name.image.tar"
+  files+=("$name.tar.gz" "$name.image.tar")
 done
 (cd "$out" && sha256sum "${files[@]}" | tee SHA256SUMS)

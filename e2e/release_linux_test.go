@@ -98,7 +98,7 @@ func (c *container) command(args ...string) *exec.Cmd {
 }
 
 func TestReleasedImageRunsAnOperator(t *testing.T) {
-	c := unpack(t, releaseFile(t, "amd64.image.tar.gz"))
+	c := unpack(t, releaseFile(t, "amd64.image.tar"))
 	password := filepath.Join(c.root, "run/secrets/password")
 	check(os.MkdirAll(filepath.Dir(password), 0o755))
 	check(os.WriteFile(password, []byte(stagePassword), 0o400))
