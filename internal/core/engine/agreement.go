@@ -39,7 +39,7 @@ func newAgreement(cfg Config, t *task, view duty.View, heads *headLog) *agreemen
 		bulk:     t.bulk,
 	}
 	a.consensus = qbft.New(a.voters, a.memberOf(cfg.Self), cfg.Identity, a)
-	a.timer = roundTimer{instance: a.instance, voters: &a.voters}
+	a.timer = roundTimer{instance: a.instance, voters: &a.voters, consensus: a.consensus}
 	if t.before != nil {
 		a.timer.before = &t.before.instance
 		a.proposalTimer.reveal = &t.before.instance
@@ -75,6 +75,9 @@ func (a *agreement) memberOf(id cluster.OperatorID) qbft.Member {
 func (a *agreement) see(view duty.View) {
 	changed := a.id.Kind.Observed() && view != a.view
 	a.view = view
+	if a.voters.Leaderless && view.Own != nil && !a.offered {
+		a.consensus.SetDefault(view.Own.Bytes())
+	}
 	if a.bulk != nil && len(a.bulk.held) != a.judgedBulks {
 		a.judgedBulks = len(a.bulk.held)
 		changed = true
@@ -110,18 +113,15 @@ func (a *agreement) keepTime() {
 		a.keepProposalTime()
 		return
 	}
-	if a.timer.phase == a.consensus.Phase() {
-		if expiry := a.timer.expiry(); !a.reached(expiry) {
-			a.wakeAt(expiry)
-			return
-		}
+	if phase := a.consensus.Phase(); phase != a.timer.phase {
+		a.timer.start(phase)
+	}
+	if a.reached(a.timer.expiry()) {
 		a.counters.Timeouts++
 		a.relay(a.consensus.Timeout())
+		a.timer.start(a.consensus.Phase())
 	}
-	a.timer.start(a.consensus.Phase())
-	if expiry := a.timer.expiry(); !a.reached(expiry) {
-		a.wakeAt(expiry)
-	}
+	a.wakeAt(a.timer.expiry())
 }
 
 // round returns the round that we are in.
