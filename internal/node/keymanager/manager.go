@@ -76,9 +76,9 @@ type Manager struct {
 	clearedBy map[tbls.PublicKey]map[cluster.OperatorID]bool // who says that a key has passed its doppelganger check; only Run uses it
 
 	mu          sync.Mutex
-	dealt       map[manifest.Digest]bool          // recent sessions; a second dealing in one would look Byzantine
-	connections []*poolConnection                 // oldest first
-	working     map[manifest.Digest]chan struct{} // by pool: a value for each request of the hot key that is being served
+	dealt       map[manifest.Digest]bool // recent sessions; a second dealing in one would look Byzantine
+	connections []*poolConnection        // oldest first
+	working     map[caller]chan struct{} // a value for each request that is being served
 }
 
 // New returns a Manager. It handles no frame from a peer until Run is called.
@@ -91,7 +91,7 @@ func New(cfg Config) *Manager {
 		clearedBy: map[tbls.PublicKey]map[cluster.OperatorID]bool{},
 		learned:   make(chan struct{}, 1),
 		dealt:     map[manifest.Digest]bool{},
-		working:   map[manifest.Digest]chan struct{}{},
+		working:   map[caller]chan struct{}{},
 	}
 }
 
