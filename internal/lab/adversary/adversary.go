@@ -89,7 +89,9 @@ type roster struct {
 	epoch duty.Epoch
 }
 
-var issuedKinds = []duty.Kind{duty.KindAttestation, duty.KindProposal, duty.KindSyncMessage, duty.KindPayloadAttestation}
+var issuedKinds = []duty.Kind{
+	duty.KindAttestation, duty.KindProposal, duty.KindSyncMessage, duty.KindPayloadAttestation,
+}
 
 // pendingFrame is a frame that waits for its moment.
 type pendingFrame struct {

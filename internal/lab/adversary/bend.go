@@ -24,7 +24,8 @@ func (a *adversary) takePart(p *plot) {
 			a.askForRounds(takeFees, p)
 		}
 		a.changeRounds(p)
-		a.lead(p, "lead", a.steal(p, p.misdirect(p.own)), func(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) {
+		wanted := a.steal(p, p.misdirect(p.own))
+		a.lead(p, "lead", wanted, func(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) {
 			a.eachStory(p, v, func(told *value, to []qbft.Member) {
 				a.memory.seeBlock(told.whole)
 				a.bend(p, to, propose(r, told, grounds))

@@ -39,7 +39,8 @@ func (r *run) checkTimes() {
 		differs("deadline_ms under "+f.Name, f.DeadlineMS, r.timesOf(r.chain.FirstSlot(f.Epoch)).Deadline)
 	}
 	for slot := c.FirstSlot; slot < r.endSlot(); slot += duty.Slot(c.SlotsPerEpoch) {
-		differs(fmt.Sprintf("whether Gloas holds in slot %d", slot), r.network.UnderGloas(slot), s.UnderGloas(r.number(slot)))
+		key := fmt.Sprintf("whether Gloas holds in slot %d", slot)
+		differs(key, r.network.UnderGloas(slot), s.UnderGloas(r.number(slot)))
 	}
 }
 

@@ -49,9 +49,10 @@ func (x *gloasFiles) writeGloas(dir string) error {
 func (f *fixture) addGloas() {
 	f.scenario.Gloas = scenario.Gloas{GloasEpoch: new(0), PayloadCommittee: 1, ListedBuilders: 1}
 	f.scenario.BuilderShare = 0.5
+	fork := ethspec.Fork{Name: ethspec.Gloas, Version: f.cluster.ForkVersion, Epoch: 10}
 	f.cluster.Forks = []record.Fork{
 		{Fork: ethspec.Fork{Name: "fulu", Version: f.cluster.ForkVersion}, DeadlineMS: deadlineMS},
-		{Fork: ethspec.Fork{Name: ethspec.Gloas, Version: f.cluster.ForkVersion, Epoch: 10}, DeadlineMS: gloasDeadlineMS},
+		{Fork: fork, DeadlineMS: gloasDeadlineMS},
 	}
 	for v := range f.cluster.Validators {
 		f.cluster.Validators[v].FeeRecipient = recipient
@@ -135,7 +136,9 @@ func (f *fixture) voteForOlder(s, headSlot int, index uint64) {
 func TestGloas(t *testing.T) {
 	cases := []planted{
 		{"nothing", func(*fixture) {}, nil},
-		{"the old deadline in the record", func(f *fixture) { f.cluster.Forks[1].DeadlineMS = deadlineMS }, []Rule{KeysAndRecord}},
+		{"the old deadline in the record", func(f *fixture) {
+			f.cluster.Forks[1].DeadlineMS = deadlineMS
+		}, []Rule{KeysAndRecord}},
 		{"votes by the old deadline only", func(f *fixture) {
 			for s := range 2 {
 				f.miss(s, vote(s))
@@ -157,7 +160,9 @@ func TestGloas(t *testing.T) {
 		{"late payload attestations", func(f *fixture) {
 			f.postpone(ethspec.PayloadAttestation, payloadVoteMS-payloadDueMS-199)
 		}, []Rule{Liveness}},
-		{"a payload voted absent that all had", func(f *fixture) { f.attestPayload(3, false, payloadDueMS) }, []Rule{WrongHead}},
+		{"a payload voted absent that all had", func(f *fixture) {
+			f.attestPayload(3, false, payloadDueMS)
+		}, []Rule{WrongHead}},
 		{"a payload voted present that none had", func(f *fixture) { f.payloadImports = nil }, []Rule{WrongHead}},
 		{"a payload voted absent that one lacked", func(f *fixture) {
 			f.payloadImports[0].AtMS = at(0, payloadDueMS)
@@ -165,7 +170,7 @@ func TestGloas(t *testing.T) {
 		}, nil},
 		{"a seat left out", func(f *fixture) { f.committees = f.committees[1:] }, []Rule{KeysAndRecord}},
 
-		{"preferences after the slot's start", func(f *fixture) { f.postpone(ethspec.Preferences, 1) }, []Rule{Liveness}},
+		{"late preferences", func(f *fixture) { f.postpone(ethspec.Preferences, 1) }, []Rule{Liveness}},
 		{"preferences for a thief", func(f *fixture) { f.prefer(3, thief, -5) }, []Rule{WrongBlock}},
 		{"late auths", func(f *fixture) { f.postpone(ethspec.BuilderAuth, gloasDeadlineMS+1) }, []Rule{Liveness}},
 

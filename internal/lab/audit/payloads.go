@@ -31,7 +31,9 @@ func (r *run) loadGloas(dir string) error {
 	}
 	r.result.Report.Gloas = new(record.GloasReport)
 	return errors.Join(
-		record.PayloadImports.Each(dir, func(i record.Import) { r.payloadImports[nodeSlot{i.Operator, i.Slot}] = i.AtMS }),
+		record.PayloadImports.Each(dir, func(i record.Import) {
+			r.payloadImports[nodeSlot{i.Operator, i.Slot}] = i.AtMS
+		}),
 		record.Envelopes.Each(dir, func(e record.Envelope) { r.envelopes[e.Block] = append(r.envelopes[e.Block], e) }),
 		record.Offers.Each(dir, func(o record.Offer) { r.offers[nodeSlot{o.Operator, o.Slot}] = o.Gwei }),
 	)
@@ -134,7 +136,7 @@ func (r *run) checkIndices(v *validator) {
 			continue
 		}
 		headSlot, measured := r.slotOfBlock[vote.Head]
-		olderHead := r.network.UnderGloas(vote.Slot) && !(measured && headSlot == vote.Slot)
+		olderHead := r.network.UnderGloas(vote.Slot) && (!measured || headSlot != vote.Slot)
 		if vote.Index > 1 || vote.Index == 1 && !olderHead {
 			r.find(WrongHead, "Validator %d signed %s, whose index %d no node accepts.",
 				v.Index, describe(vote), vote.Index)

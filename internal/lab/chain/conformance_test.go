@@ -216,11 +216,6 @@ func (p place) address() string {
 
 func TestAnswersFitTheOpenAPIDescription(t *testing.T) {
 	t.Parallel()
-	file := ok(filepath.Abs(filepath.Join(vectors.Dir(t, "beacon-APIs"), "beacon-node-oapi.yaml")))
-	paths := place{file: file, value: ok(yamlFiles{}.Load(file)).(object)}.at("paths")
-	compiler := jsonschema.NewCompiler()
-	compiler.UseLoader(yamlFiles{})
-	compiler.UseRegexpEngine(compilePattern)
 	trials := tryEverything(t)
 
 	for route := range new(server).beaconRoutes() {
@@ -228,6 +223,16 @@ func TestAnswersFitTheOpenAPIDescription(t *testing.T) {
 			t.Errorf("%s was not tried", route)
 		}
 	}
+	checkAgainstDescription(t, trials)
+}
+
+// checkAgainstDescription holds each answer to the Beacon API's OpenAPI files.
+func checkAgainstDescription(t *testing.T, trials []trial) {
+	file := ok(filepath.Abs(filepath.Join(vectors.Dir(t, "beacon-APIs"), "beacon-node-oapi.yaml")))
+	paths := place{file: file, value: ok(yamlFiles{}.Load(file)).(object)}.at("paths")
+	compiler := jsonschema.NewCompiler()
+	compiler.UseLoader(yamlFiles{})
+	compiler.UseRegexpEngine(compilePattern)
 	for _, tr := range trials {
 		method, _, _ := strings.Cut(tr.request, " ")
 		var response place

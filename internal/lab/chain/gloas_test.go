@@ -61,7 +61,7 @@ func (b gloasBed) ask(operator uint32, route string, body any, status int, text 
 	request.Header.Set(versionHeader, ethspec.Gloas)
 	_, bare := body.(*gloas.SignedExecutionPayloadEnvelope)
 	request.Header.Set("Eth-Blob-Data-Included", fmt.Sprint(!bare))
-	response := ok(http.DefaultClient.Do(request))
+	response := ok(http.DefaultClient.Do(request)) //nolint:bodyclose // closed below
 	defer func() { _ = response.Body.Close() }()
 	answer := ok(io.ReadAll(response.Body))
 	if response.StatusCode != status || !bytes.Contains(answer, []byte(text)) {
@@ -86,7 +86,8 @@ func (b gloasBed) blockRoute(version int, d duty.Duty) string {
 
 func (b gloasBed) signBlock(block *gloas.BeaconBlock) *gloas.SignedBeaconBlock {
 	root := b.network.SigningRoot(ethspec.BeaconProposer, firstEpoch, ethspec.RootOf(block))
-	return &gloas.SignedBeaconBlock{Message: block, Signature: b.signRoot(duty.ValidatorIndex(block.ProposerIndex), root)}
+	signature := b.signRoot(duty.ValidatorIndex(block.ProposerIndex), root)
+	return &gloas.SignedBeaconBlock{Message: block, Signature: signature}
 }
 
 func (b gloasBed) prefer(d duty.Duty, dependentRoot duty.Root, to duty.Address) []*gloas.SignedProposerPreferences {
@@ -110,7 +111,8 @@ const (
 func TestTheTimesShrinkAtTheGloasFork(t *testing.T) {
 	w := NewWorld(planOf("{validators: 4, operators: 4, committee_sizes: {4: 1}, slots_per_epoch: 2, gloas_epoch: 1, " +
 		"ethereum_times: true, block_ms: [2000, 2000], first_block_ms: [3000, 3000]}"))
-	for number, want := range [][3]time.Duration{{3000, 4000, 8000}, {2000, 4000, 8000}, {2250, 3000, 6000}, {1500, 3000, 6000}} {
+	moments := [][3]time.Duration{{3000, 4000, 8000}, {2000, 4000, 8000}, {2250, 3000, 6000}, {1500, 3000, 6000}}
+	for number, want := range moments {
 		s := w.first + duty.Slot(number)
 		for i, got := range []time.Duration{w.BlockAt(s), w.timesOf(s).proposalDeadline, w.timesOf(s).deadline} {
 			if got-w.Start(s) != want[i]*time.Millisecond {
@@ -135,7 +137,8 @@ func TestANodeVotesByWhenItSawThePayload(t *testing.T) {
 		data := w.View(1, 8*time.Second).PayloadAttestation(w.first)
 		sameSlot, _ := w.View(1, 11*time.Second).Attestation(w.first)
 		nextSlot, _ := w.View(1, 12*time.Second).Attestation(w.first + 1)
-		got := fmt.Sprintf("present %v, blobs %v, index %d", data.PayloadPresent, data.BlobDataAvailable, nextSlot.Index)
+		got := fmt.Sprintf("present %v, blobs %v, index %d",
+			data.PayloadPresent, data.BlobDataAvailable, nextSlot.Index)
 		if got != want || sameSlot.Index != 0 {
 			t.Errorf("%s: %s, and index %d in the block's own slot", keys, got, sameSlot.Index)
 		}
@@ -188,7 +191,7 @@ func TestOldEndpointsEndAtTheGloasFork(t *testing.T) {
 
 func TestASelfBuiltBlockAndItsEnvelope(t *testing.T) {
 	b := newGloasBed(t, "own_blocks: true, blobs: 1")
-	stream := ok(http.Get(b.BeaconURL(3) + "/eth/v1/events?topics=head_v2"))
+	stream := ok(http.Get(b.BeaconURL(3) + "/eth/v1/events?topics=head_v2")) //nolint:bodyclose // closed below
 	defer func() { _ = stream.Body.Close() }()
 	events := bufio.NewScanner(stream.Body)
 	expectHead := func(status string) {
@@ -234,7 +237,8 @@ func TestASelfBuiltBlockAndItsEnvelope(t *testing.T) {
 	ok(b.Finish(t.Context()))
 	lines := ok(record.Envelopes.Load(b.Dir))
 	offers := ok(record.Offers.Load(b.Dir))
-	if len(lines) != 6 || len(offers) != 4 || lines[5].Gwei != offers[0].Gwei || len(ok(record.Payloads.Load(b.Dir))) != 1 {
+	payloads := ok(record.Payloads.Load(b.Dir))
+	if len(lines) != 6 || len(offers) != 4 || lines[5].Gwei != offers[0].Gwei || len(payloads) != 1 {
 		t.Errorf("the record has the envelopes %+v and the offers %+v", lines, offers)
 	}
 }
@@ -256,7 +260,8 @@ func TestBuildersBidOnlyForPreferencesAndAValidAuth(t *testing.T) {
 		var answer struct {
 			Root duty.Root `json:"dependent_root"`
 		}
-		_ = json.Unmarshal(b.ask(1, fmt.Sprintf("GET /eth/v%d/validator/duties/proposer/1000", version), nil, 200, ""), &answer)
+		route := fmt.Sprintf("GET /eth/v%d/validator/duties/proposer/1000", version)
+		_ = json.Unmarshal(b.ask(1, route, nil, 200, ""), &answer)
 		return answer.Root
 	}
 	pool := duty.Address{7}
@@ -280,7 +285,8 @@ func TestBuildersBidOnlyForPreferencesAndAValidAuth(t *testing.T) {
 	b.ask(1, postBlock, b.signBlock(block), 400, "not that builder's")
 
 	// The library's own root of an auth is wrong. The builder keeps silent, and only its gossiped bid is left.
-	wrongRoot := ethspec.SigningRoot(ethspec.RequestAuth, ethspec.GenesisVersion, duty.Root{}, ethspec.RootOf(auth.Message))
+	wrongRoot := ethspec.RootOf(auth.Message)
+	wrongRoot = ethspec.SigningRoot(ethspec.RequestAuth, ethspec.GenesisVersion, duty.Root{}, wrongRoot)
 	auth.Signature = b.signRoot(d.Validator, wrongRoot)
 	b.ask(3, route, config, 200, `"execution_payment":"0"`)
 }
@@ -317,4 +323,30 @@ func TestPayloadAttestationsAreJudged(t *testing.T) {
 	if got := strings.Join(verdicts, "; "); got != want {
 		t.Errorf("the verdicts are: %s", got)
 	}
+}
+
+func TestGloasAnswersFitTheOpenAPIDescription(t *testing.T) {
+	t.Parallel()
+	b := newGloasBed(t, "payload_committee: 4")
+	var trials []trial
+	try := func(request string, body any) {
+		// The description is older than the POST of a request for a block. The answer is the same.
+		described := strings.Replace(request, "POST /eth/v4", "GET /eth/v4", 1)
+		a := b.exchange(t, request, body)
+		if a.status != http.StatusOK {
+			t.Fatalf("%s: %d: %v", request, a.status, a.body)
+		}
+		trials = append(trials, trial{described, a})
+	}
+	d := b.world.Owed(b.world.first)[0]
+	route := "POST " + b.blockRoute(4, d)
+	built := dataOf[apigloas.BlockContents](t, b.ask(1, route, &gloas.BuilderConfig{}, 200, ""))
+	try(route, &gloas.BuilderConfig{})
+	try(strings.Replace(route, "=true", "=false", 1), &gloas.BuilderConfig{})
+	try(fmt.Sprintf("GET /eth/v1/validator/execution_payload_envelopes/%d/%v", d.Slot, ethspec.RootOf(built.Block)), nil)
+	try("GET /eth/v2/validator/duties/proposer/1000", nil)
+	try("POST /eth/v1/validator/duties/ptc/1000", []string{"0", "1"})
+	try(fmt.Sprint("GET /eth/v1/validator/payload_attestation_data?slot=", d.Slot), nil)
+	try("POST /eth/v1/beacon/states/head/builders", object{})
+	checkAgainstDescription(t, trials)
 }

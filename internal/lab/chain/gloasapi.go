@@ -34,7 +34,7 @@ func (s *server) gloasRoutes() map[string]func(*call) error {
 func (s *server) untilGloas(serve func(*call) error) func(*call) error {
 	return func(c *call) error {
 		if s.world.underGloas(c.view.slot) {
-			return &apiError{Code: http.StatusGone, Message: "since Gloas, proposer preferences take the place of this endpoint"}
+			return &apiError{Code: http.StatusGone, Message: "since Gloas, send proposer preferences instead"}
 		}
 		return serve(c)
 	}

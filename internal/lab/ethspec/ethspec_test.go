@@ -81,7 +81,9 @@ func FuzzRead(f *testing.F) {
 	f.Add([]byte(`{"message":{"aggregate":null,"contribution":null},"signature":"0x"}`))
 	f.Add([]byte(`null`))
 	f.Fuzz(func(_ *testing.T, signed []byte) {
-		kinds := []Kind{SyncMessage, Aggregate, Contribution, Registration, PayloadAttestation, Preferences, BuilderAuth}
+		kinds := []Kind{
+			SyncMessage, Aggregate, Contribution, Registration, PayloadAttestation, Preferences, BuilderAuth,
+		}
 		for _, kind := range kinds {
 			_, _ = Network{SlotsPerEpoch: 1, Forks: Schedule(0)}.Read(kind, signed)
 		}

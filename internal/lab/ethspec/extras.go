@@ -174,8 +174,9 @@ func (n Network) aggregate(signed *electra.SignedAggregateAndProof) (Extra, erro
 		root = gloasAggregateRoot(m)
 	}
 	return Extra{
-		Kind: Aggregate, Root: n.SigningRoot(AggregateAndProof, n.epochOf(slot), root), Signature: tbls.Signature(signed.Signature),
-		Slot: slot, Validator: duty.ValidatorIndex(m.AggregatorIndex), Head: duty.Root(votes.Data.BeaconBlockRoot),
+		Kind: Aggregate, Root: n.SigningRoot(AggregateAndProof, n.epochOf(slot), root),
+		Signature: tbls.Signature(signed.Signature),
+		Slot:      slot, Validator: duty.ValidatorIndex(m.AggregatorIndex), Head: duty.Root(votes.Data.BeaconBlockRoot),
 		Committee: uint64(committees[0]), Proof: tbls.Signature(m.SelectionProof),
 		Sum: Sum{
 			Root:   n.SigningRoot(BeaconAttester, duty.Epoch(votes.Data.Target.Epoch), RootOf(votes.Data)),

@@ -44,10 +44,18 @@ func fromSSZ[T any, P interface {
 
 func TestGloasRootsAreThoseOfAnotherClient(t *testing.T) {
 	formulas := map[string]func([]byte) duty.Root{
-		"BeaconBlock":              func(b []byte) duty.Root { return RootOf(fromSSZ[gloas.BeaconBlock](t, b)) },
-		"ExecutionPayloadEnvelope": func(b []byte) duty.Root { return RootOf(fromSSZ[gloas.ExecutionPayloadEnvelope](t, b)) },
-		"ExecutionPayloadBid":      func(b []byte) duty.Root { return bidRoot(fromSSZ[gloas.ExecutionPayloadBid](t, b)) },
-		"BuilderRequestAuth":       func(b []byte) duty.Root { return authRoot(fromSSZ[gloas.BuilderRequestAuth](t, b)) },
+		"BeaconBlock": func(b []byte) duty.Root {
+			return RootOf(fromSSZ[gloas.BeaconBlock](t, b))
+		},
+		"ExecutionPayloadEnvelope": func(b []byte) duty.Root {
+			return RootOf(fromSSZ[gloas.ExecutionPayloadEnvelope](t, b))
+		},
+		"ExecutionPayloadBid": func(b []byte) duty.Root {
+			return bidRoot(fromSSZ[gloas.ExecutionPayloadBid](t, b))
+		},
+		"BuilderRequestAuth": func(b []byte) duty.Root {
+			return authRoot(fromSSZ[gloas.BuilderRequestAuth](t, b))
+		},
 		"AggregateAndProof": func(b []byte) duty.Root {
 			return gloasAggregateRoot(fromSSZ[electra.AggregateAndProof](t, b))
 		},

@@ -68,7 +68,8 @@ func (p *process) payloadAttestation(s duty.Slot) (duty.Value, error) {
 // payloadDuties returns the seats of some validators in an epoch's payload committees.
 func (p *process) payloadDuties(e duty.Epoch, validators []duty.ValidatorIndex) (duties []duty.Duty) {
 	for _, seat := range p.view().PayloadDuties(e, validators) {
-		duties = append(duties, duty.Duty{Kind: duty.KindPayloadAttestation, Slot: seat.Slot, Validator: seat.Validator})
+		d := duty.Duty{Kind: duty.KindPayloadAttestation, Slot: seat.Slot, Validator: seat.Validator}
+		duties = append(duties, d)
 	}
 	return duties
 }
