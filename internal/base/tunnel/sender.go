@@ -1,0 +1,211 @@
+package tunnel
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+)
+
+// All methods in this file but onTimer need c.mu held.
+
+const (
+	// shortPacket is the longest packet that goes through two relays at once.
+	shortPacket = 3 << 10
+	// One short packet in scoutEvery also goes through a relay that is drawn at random.
+	// So we find a relay that is new, or that has recovered.
+	scoutEvery = 16
+)
+
+// sender is the half of a Conn that sees to it that what was written arrives.
+type sender struct {
+	underWay   []*segment // from the first segment that has not arrived
+	nextNumber uint64
+	paths      map[Key]*path // by relay
+	keptAt     time.Time     // when the other side last kept a segment
+	silentFrom time.Time     // the last acknowledgement, or the end of a time with nothing under way
+
+	timer    *time.Timer
+	timerDue time.Time // zero while the timer is stopped
+}
+
+// segment is a part of the stream that we have sent.
+type segment struct {
+	number  uint64
+	packet  []byte
+	arrived bool
+	resent  int
+	sentAt  time.Time // the last time
+	via     *path     // the best path that it took then, or nil if there was no relay
+}
+
+func (s *segment) isShort() bool { return len(s.packet) <= shortPacket }
+
+func (c *Conn) send(data []byte) {
+	now := time.Now()
+	if len(c.underWay) == 0 {
+		c.silentFrom = now
+	}
+	s := &segment{number: c.nextNumber, packet: c.ours.pack(kindSegment, c.id, c.nextNumber, data)}
+	c.nextNumber++
+	c.underWay = append(c.underWay, s)
+	c.transmit(s, c.choosePaths(s, now), now)
+	c.wakeBy(c.dueTime(s))
+}
+
+// rankedPaths returns a path for each relay that we can send to, the most promising first.
+func (c *Conn) rankedPaths(now time.Time) []*path {
+	relays := c.endpoint.Carrier.Relays()
+	paths := make([]*path, len(relays))
+	for i, relay := range relays {
+		if c.paths[relay] == nil {
+			c.paths[relay] = newPath(relay, c.endpoint.Timeout)
+		}
+		paths[i] = c.paths[relay]
+	}
+	slices.SortFunc(paths, func(a, b *path) int { return cmp.Compare(a.cost(now), b.cost(now)) })
+	return paths
+}
+
+// choosePaths returns the paths that a segment should take, the best first.
+func (c *Conn) choosePaths(s *segment, now time.Time) []*path {
+	const copies = 2
+	paths := c.rankedPaths(now)
+	switch {
+	case !s.isShort():
+		return paths[:min(len(paths), 1)]
+	case len(paths) <= copies || !paths[0].works(now):
+		return paths
+	case rand.N(scoutEvery) == 0:
+		scout := paths[copies+rand.N(len(paths)-copies)]
+		return append(paths[:copies], scout)
+	}
+	return paths[:copies]
+}
+
+func (c *Conn) transmit(s *segment, paths []*path, now time.Time) {
+	s.sentAt = now
+	s.via = nil
+	if len(paths) > 0 {
+		s.via = paths[0]
+	}
+	for _, p := range paths {
+		p.noteSent(s, now)
+		c.endpoint.Carrier.Send(p.relay, c.other, s.packet)
+	}
+}
+
+// dueTime is when a segment counts as lost.
+func (c *Conn) dueTime(s *segment) time.Time {
+	latest := s.sentAt.Add(c.endpoint.Timeout)
+	if s.via == nil {
+		return s.sentAt.Add(c.endpoint.Timeout / 8)
+	}
+	patience := s.via.patience() << min(s.resent, 4)
+	due := s.sentAt.Add(patience)
+	if !s.isShort() {
+		// A long segment may wait behind many others. It is not lost while those arrive.
+		due = later(s.sentAt, s.via.answeredAt).Add(2 * patience)
+	}
+	if due.After(latest) {
+		return latest
+	}
+	return due
+}
+
+func (c *Conn) takeAcknowledgement(relay Key, number uint64, kept bool, firstMissed uint64) {
+	now := time.Now()
+	p := c.paths[relay]
+	if p == nil || !p.noteAnswer(number, now) {
+		return // a replay
+	}
+	c.silentFrom = now
+	if kept {
+		c.keptAt = now
+	}
+	for _, s := range c.underWay {
+		if s.number < firstMissed || kept && s.number == number {
+			s.arrived = true
+		}
+	}
+	for len(c.underWay) > 0 && c.underWay[0].arrived {
+		c.underWay[0] = nil // for the garbage collector
+		c.underWay = c.underWay[1:]
+	}
+	c.resendLost(now)
+}
+
+// resendLost sends again what is overdue, and sets the timer for the rest.
+//
+// While nothing at all gets through, only the first segment goes again, and through every relay.
+// The answer to that segment shows which relays the other segments can take.
+func (c *Conn) resendLost(now time.Time) {
+	if len(c.underWay) == 0 {
+		c.underWay = nil
+		c.stopTimer()
+		if c.closed {
+			c.end(net.ErrClosed)
+		}
+		return
+	}
+	for i, s := range c.underWay {
+		if s.arrived {
+			continue
+		}
+		if !now.Before(c.dueTime(s)) {
+			switch {
+			case c.keptAt.After(s.sentAt) && s.resent == 0:
+				s.via.penalise()
+				c.transmit(s, c.choosePaths(s, now), now)
+			case i == 0:
+				c.transmit(s, c.rankedPaths(now), now)
+			case c.keptAt.After(s.sentAt):
+				c.transmit(s, c.choosePaths(s, now), now)
+			default:
+				continue
+			}
+			s.resent++
+		}
+		c.wakeBy(c.dueTime(s))
+	}
+}
+
+// wakeBy has onTimer called at a moment, or sooner.
+func (c *Conn) wakeBy(due time.Time) {
+	if !c.timerDue.IsZero() && !due.Before(c.timerDue) {
+		return
+	}
+	c.timerDue = due
+	if c.timer == nil {
+		c.timer = time.AfterFunc(time.Until(due), c.onTimer)
+	} else {
+		c.timer.Reset(time.Until(due))
+	}
+}
+
+func (c *Conn) stopTimer() {
+	c.timerDue = time.Time{}
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+}
+
+func (c *Conn) onTimer() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	c.timerDue = time.Time{}
+	if len(c.underWay) > 0 && now.Sub(c.silentFrom) > c.giveUpTime() {
+		c.end(errSilent)
+		return
+	}
+	c.resendLost(now)
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

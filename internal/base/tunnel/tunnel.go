@@ -1,0 +1,228 @@
+// Package tunnel makes a stream between two processes out of packets that relays may lose, delay, repeat or forge.
+//
+// A tunnel belongs to no relay. Each short segment travels through the two quickest relays at once, so the loss of one
+// relay costs no time. Long segments are spread over the relays. A segment that is not acknowledged in time goes again
+// through another relay, and the stream goes on with no new handshake.
+//
+// A tunnel authenticates its packets, so that a relay cannot break the stream. A tunnel does not encrypt: its user runs
+// TLS over it. journal/decisions/relays.md has the reasons and the numbers.
+package tunnel
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// maxTunnels is how many tunnels the holders of one key may have opened to us. One more ends the oldest.
+	maxTunnels = 16
+	// Each relay may bring so many openings in one key's name at once, and then so many in a second.
+	openingBurst      = 16
+	openingsPerSecond = 4
+	// backlog is how many tunnels may wait for Accept.
+	backlog = 256
+)
+
+// Key is an Ed25519 public key.
+type Key = [ed25519.PublicKeySize]byte
+
+// Party is one process that holds a key. As a destination, process zero stands for every such process.
+type Party struct {
+	Key     Key
+	Process uint64
+}
+
+// Carrier takes packets to relays. Neither method may block, or call the Endpoint.
+type Carrier interface {
+	// Relays returns those that we can send to now. The caller does not change the slice.
+	Relays() []Key
+	// Send may lose the packet. The packet does not change afterwards.
+	Send(relay Key, to Party, packet []byte)
+}
+
+// Config is what an Endpoint works with.
+type Config struct {
+	Identity ed25519.PrivateKey
+	Process  uint64 // as the relays know this process
+	Carrier  Carrier
+	Timeout  time.Duration // the time scale of waits and retries
+	// Knows is nil if we take no tunnels. All keys that it does not know share the allowances of one key.
+	Knows func(Key) bool
+}
+
+// Endpoint is one process's end of all its tunnels. It is a net.Listener for those that others open.
+type Endpoint struct {
+	Config
+	self     Party
+	accepted chan *Conn
+	closed   chan struct{}
+
+	mu        sync.Mutex // is never taken while a Conn's mutex is held
+	tunnels   map[name]*Conn
+	dials     map[name]*dial
+	inbound   map[Key][]*Conn // by allowance, oldest first
+	openings  map[[2]Key]*rate.Limiter
+	closeOnce sync.Once
+}
+
+// name tells a tunnel from all others of an Endpoint.
+type name struct {
+	other Key
+	id    id
+}
+
+// NewEndpoint returns an Endpoint with no tunnels.
+func NewEndpoint(cfg Config) *Endpoint {
+	return &Endpoint{
+		Config:   cfg,
+		self:     Party{Key: Key(cfg.Identity.Public().(ed25519.PublicKey)), Process: cfg.Process},
+		accepted: make(chan *Conn, backlog),
+		closed:   make(chan struct{}),
+		tunnels:  map[name]*Conn{},
+		dials:    map[name]*dial{},
+		inbound:  map[Key][]*Conn{},
+		openings: map[[2]Key]*rate.Limiter{},
+	}
+}
+
+// Receive takes a packet that a relay has brought, with the sender that the relay names. Receive owns the packet.
+func (e *Endpoint) Receive(relay Key, from Party, packet []byte) {
+	if len(packet) < headerSize {
+		return
+	}
+	tunnel := name{other: from.Key, id: id(packet[1:headerSize])}
+	switch packet[0] {
+	case kindOpening:
+		e.answerOpening(relay, from, tunnel, packet)
+	case kindAcceptance:
+		e.completeDial(from, tunnel, packet)
+	default:
+		e.mu.Lock()
+		c := e.tunnels[tunnel]
+		e.mu.Unlock()
+		if c != nil && c.receive(relay, packet) {
+			e.confirm(c)
+		}
+	}
+}
+
+// Absent takes a relay's word that no holder of a key has a line to that relay.
+func (e *Endpoint) Absent(relay, key Key) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for tunnel, d := range e.dials {
+		if tunnel.other == key {
+			d.absentAt[relay] = true
+			d.wake()
+		}
+	}
+}
+
+// RelaysChanged tells the dials under way to look at the Carrier again.
+func (e *Endpoint) RelaysChanged() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, d := range e.dials {
+		d.wake()
+	}
+}
+
+// confirm hands an inbound tunnel to Accept, once its caller has shown that it has the tunnel's keys.
+// Until then the opening may have been a replay.
+func (e *Endpoint) confirm(c *Conn) {
+	allowance := e.allowanceOf(c.other.Key)
+	e.mu.Lock()
+	c.allowance = allowance
+	e.inbound[allowance] = append(e.inbound[allowance], c)
+	var evicted *Conn
+	if len(e.inbound[allowance]) > maxTunnels {
+		evicted = e.inbound[allowance][0]
+		e.inbound[allowance] = slices.Delete(e.inbound[allowance], 0, 1)
+	}
+	e.mu.Unlock()
+	if evicted != nil {
+		evicted.abort(errors.New("the other side's key has opened too many tunnels"))
+	}
+	select {
+	case e.accepted <- c:
+	default:
+		c.abort(errors.New("too many tunnels wait to be accepted"))
+	}
+}
+
+func (e *Endpoint) allowanceOf(key Key) Key {
+	if e.Knows(key) {
+		return key
+	}
+	return Key{}
+}
+
+func (e *Endpoint) forget(c *Conn) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.tunnels, name{other: c.other.Key, id: c.id})
+	e.inbound[c.allowance] = slices.DeleteFunc(e.inbound[c.allowance], func(other *Conn) bool { return other == c })
+}
+
+// Tunnels counts the tunnels that are open, or are being opened.
+func (e *Endpoint) Tunnels() int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return len(e.tunnels) + len(e.dials)
+}
+
+// Accept implements net.Listener.
+func (e *Endpoint) Accept() (net.Conn, error) {
+	select {
+	case c := <-e.accepted:
+		return c, nil
+	case <-e.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+// Addr implements net.Listener.
+func (e *Endpoint) Addr() net.Addr { return Addr(e.self) }
+
+// Close ends every tunnel at once.
+func (e *Endpoint) Close() error {
+	e.closeOnce.Do(func() { close(e.closed) })
+	e.mu.Lock()
+	var all []*Conn
+	for _, c := range e.tunnels {
+		all = append(all, c)
+	}
+	e.mu.Unlock()
+	for _, c := range all {
+		c.abort(net.ErrClosed)
+	}
+	return nil
+}
+
+// ErrAbsent says that every relay has answered, and that none has a line to the other side.
+var ErrAbsent = errors.New("it is at none of our relays")
+
+// Dial opens a tunnel to a holder of a key. It fails with ErrAbsent only while complete reports true: until then the
+// Carrier may gain the relay that is needed.
+func (e *Endpoint) Dial(ctx context.Context, to Key, complete func() bool) (net.Conn, error) {
+	d := newDial(e, to)
+	e.mu.Lock()
+	e.dials[d.name] = d
+	e.mu.Unlock()
+	err := d.run(ctx, complete)
+
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.dials, d.name)
+	if d.conn == nil {
+		return nil, err
+	}
+	return d.conn, nil
+}
