@@ -43,6 +43,7 @@ type Conn struct {
 	theirs      seal
 	unconfirmed bool  // the caller has sent nothing but its opening
 	closed      bool  // by Close. The tunnel lasts until what was written has arrived
+	otherClosed bool  // the end of the other side's stream has arrived, so it will read nothing more
 	failure     error // why the tunnel has ended
 
 	readDeadline, writeDeadline time.Time
@@ -92,6 +93,7 @@ func (c *Conn) takeSegment(relay Key, number uint64, data []byte) {
 		kind = kindRefused
 	default:
 		c.arrived[number] = data
+		c.otherClosed = c.otherClosed || len(data) == 0
 	}
 	for c.arrived[c.firstMissed] != nil {
 		c.firstMissed++
@@ -183,6 +185,9 @@ func (c *Conn) Close() error {
 	}
 	c.closed = true
 	clear(c.arrived)
+	if c.otherClosed {
+		c.end(net.ErrClosed)
+	}
 	if c.failure == nil {
 		c.send(nil)
 	}

@@ -1,0 +1,178 @@
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/splitkey/splitkey/internal/base/tunnel"
+)
+
+// A message on a line is its kind (1), its length (2) and its body. A reader skips a kind that it does not know.
+const (
+	kindAttach   byte = 1 // the caller's first message: its process (8)
+	kindPacket   byte = 2 // a party, and a tunnel's packet. The party is first the receiver, and then the sender
+	kindAbsent   byte = 3 // a key that has no line to this relay
+	kindPing     byte = 4 // the relay echoes it
+	kindCallMe   byte = 5 // a nonce and an address, at which the relay is to call the sender
+	kindCallback byte = 6 // the only message of that call: the nonce
+	kindNote     byte = 7 // for Notes
+)
+
+const (
+	headerSize  = 3
+	processSize = 8
+	partySize   = len(Key{}) + processSize
+	// MaxNote is the length of the longest note.
+	MaxNote = 1<<16 - 1
+)
+
+const (
+	// A line's queue holds queueRoom bytes at most, and half of that from any one key.
+	queueRoom = 3 << 20
+	// batchSize is the most that goes into one write, unless one message is longer.
+	batchSize = 16 << 10
+	// writeTime is how long the other end may read nothing.
+	writeTime = 10 * time.Second
+)
+
+// We read from one key at a bounded rate. Work is counted in bytes, with a least price for each kind of message.
+const (
+	workPerSecond = 2 << 20
+	workBurst     = 16 << 20 // a block with all its blobs, for several members
+	messagePrice  = 256
+	notePrice     = 32 << 10 // a note may cost signature checks, and a long reply
+)
+
+func appendParty(b []byte, party tunnel.Party) []byte {
+	return binary.BigEndian.AppendUint64(append(b, party.Key[:]...), party.Process)
+}
+
+// splitParty takes the party off the body of a packet's message.
+func splitParty(body []byte) (_ tunnel.Party, packet []byte, ok bool) {
+	if len(body) < partySize || len(body) > partySize+tunnel.MaxPacket {
+		return tunnel.Party{}, nil, false
+	}
+	return tunnel.Party{Key: Key(body), Process: binary.BigEndian.Uint64(body[len(Key{}):])}, body[partySize:], true
+}
+
+// readMessage reads a message, and waits until all the budgets can afford it.
+func readMessage(ctx context.Context, r io.Reader, budgets ...*rate.Limiter) (kind byte, body []byte, _ error) {
+	var header [headerSize]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return 0, nil, err
+	}
+	kind = header[0]
+	body = make([]byte, binary.BigEndian.Uint16(header[1:]))
+	if _, err := io.ReadFull(r, body); err != nil {
+		return 0, nil, err
+	}
+	price := max(len(body), messagePrice)
+	if kind == kindNote {
+		price = max(price, notePrice)
+	}
+	for _, budget := range budgets {
+		if err := budget.WaitN(ctx, price); err != nil {
+			return 0, nil, err
+		}
+	}
+	return kind, body, nil
+}
+
+func appendMessage(b []byte, kind byte, parts ...[]byte) []byte {
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	b = binary.BigEndian.AppendUint16(append(b, kind), uint16(length))
+	for _, part := range parts {
+		b = append(b, part...)
+	}
+	return b
+}
+
+// line is an authenticated connection to a relay, at either end. It has a writing goroutine only while it has messages.
+type line struct {
+	conn *tls.Conn
+
+	mu      sync.Mutex
+	queue   []queued
+	bytes   int
+	bytesBy map[Key]int
+	writing bool
+	broken  bool
+}
+
+type queued struct {
+	origin  Key // whom we forward the message for; zero for our own
+	message []byte
+}
+
+func (q queued) size() int { return max(len(q.message), messagePrice) }
+
+func newLine(conn *tls.Conn) *line { return &line{conn: conn, bytesBy: map[Key]int{}} }
+
+// hangUp never blocks, unlike closing the TLS connection, which writes.
+func (l *line) hangUp() { _ = l.conn.NetConn().Close() }
+
+func (l *line) send(kind byte, parts ...[]byte) { l.sendFor(Key{}, kind, parts...) }
+
+// sendFor never blocks. It drops the message if the queue has no room for it.
+func (l *line) sendFor(origin Key, kind byte, parts ...[]byte) {
+	q := queued{origin: origin, message: appendMessage(nil, kind, parts...)}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.broken || l.bytes+q.size() > queueRoom || l.bytesBy[origin]+q.size() > queueRoom/2 {
+		return
+	}
+	l.queue = append(l.queue, q)
+	l.bytes += q.size()
+	l.bytesBy[origin] += q.size()
+	if !l.writing {
+		l.writing = true
+		go l.write()
+	}
+}
+
+func (l *line) write() {
+	for batch := l.takeBatch(); batch != nil; batch = l.takeBatch() {
+		_ = l.conn.SetWriteDeadline(time.Now().Add(writeTime)) // fails only if the write will too
+		if _, err := l.conn.Write(batch); err != nil {
+			l.hangUp()
+			l.mu.Lock()
+			l.broken = true
+			l.queue = nil
+			l.mu.Unlock()
+			return
+		}
+	}
+}
+
+// takeBatch returns nil if the queue is empty. The writer must then end.
+func (l *line) takeBatch() (batch []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.queue) > 0 && (batch == nil || len(batch)+len(l.queue[0].message) <= batchSize) {
+		q := l.queue[0]
+		l.queue[0] = queued{}
+		l.queue = l.queue[1:]
+		l.bytes -= q.size()
+		l.bytesBy[q.origin] -= q.size()
+		if batch == nil {
+			batch = q.message
+		} else {
+			batch = append(batch, q.message...)
+		}
+	}
+	if batch == nil {
+		l.queue = nil
+		l.writing = false
+		clear(l.bytesBy)
+	}
+	return batch
+}

@@ -1,0 +1,214 @@
+package relay
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+)
+
+// MaxAddresses is how many addresses an operator may have.
+const MaxAddresses = 4
+
+const (
+	// checkers is how many operators we ask to call us.
+	checkers = 4
+	// checkPause is the longest time between two checks.
+	checkPause = 10 * time.Minute
+)
+
+// Reach is what came of asking other operators to call us. We count only the calls that arrive, so nobody can make us
+// believe in an address that is shut.
+type Reach struct {
+	Asked     int            `json:"asked"` // operators. Zero: we have reached none, so nothing is known
+	Addresses []AddressReach `json:"addresses,omitempty"`
+	Callers   int            `json:"callers"` // operators that got through at one address or another
+}
+
+// AddressReach is how many operators got through at one of our addresses.
+type AddressReach struct {
+	Address string `json:"address"`
+	Callers int    `json:"callers"`
+}
+
+// open reports whether we can do without relays. One caller is not enough: it may be in our own house.
+func (r Reach) open() bool { return r.Callers >= max(2, r.Asked-1) }
+
+type nonce [16]byte
+
+// reach is our knowledge of whether we can be called.
+type reach struct {
+	hidden  atomic.Bool
+	changed chan struct{} // our lines, our pools or our addresses have
+	called  chan struct{}
+	turn    chan struct{} // holds a value during a check
+
+	mu        sync.Mutex
+	addresses []string
+	moved     bool
+	last      Reach
+	awaited   map[nonce]*callback
+}
+
+// callback is one call that we have asked for.
+type callback struct {
+	from    Key
+	address int
+	came    bool
+}
+
+func (r *reach) init() {
+	r.changed = make(chan struct{}, 1)
+	r.called = make(chan struct{}, 1)
+	r.turn = make(chan struct{}, 1)
+}
+
+// Hidden implements p2p.Relays. It is true until a check has shown that others can call us where they expect us.
+func (n *Node) Hidden() bool { return n.reach.hidden.Load() }
+
+// SetAddresses says where we should be reachable, and whether some operators may still look for us elsewhere.
+func (n *Node) SetAddresses(addresses []string, moved bool) {
+	r := &n.reach
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !slices.Equal(addresses, r.addresses) {
+		r.last = Reach{}
+	}
+	r.addresses = addresses
+	r.moved = moved
+	n.reviewHidden()
+}
+
+// reviewHidden needs n.reach.mu held.
+func (n *Node) reviewHidden() {
+	n.reach.hidden.Store(n.reach.moved || !n.reach.last.open())
+	wait.Signal(n.changed)
+}
+
+// keepChecking checks soon after the first lines are up, and then less and less often.
+func (n *Node) keepChecking() {
+	for len(n.roster.Relays()) == 0 {
+		if !wait.ForSignal(n.ctx, n.reach.changed) {
+			return
+		}
+	}
+	for pause := n.Timeout; ; pause = min(2*pause, checkPause) {
+		if n.Check(n.ctx).open() {
+			pause = checkPause
+		}
+		n.server.forgetGuests(n.Admits)
+		if !wait.Sleep(n.ctx, pause) {
+			return
+		}
+	}
+}
+
+// Check asks some operators to call each of our addresses, and waits for their calls.
+func (n *Node) Check(ctx context.Context) Reach {
+	r := &n.reach
+	select {
+	case r.turn <- struct{}{}:
+		defer func() { <-r.turn }()
+	case <-ctx.Done():
+		return Reach{}
+	}
+	defer n.demandLines()()
+	n.await(ctx, r.changed, func() bool { return len(n.roster.Relays()) >= checkers || n.roster.isComplete() })
+	result := n.askForCallbacks()
+	n.await(ctx, r.called, r.allCame)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	callers := map[Key]bool{}
+	for _, c := range r.awaited {
+		if c.came {
+			callers[c.from] = true
+			result.Addresses[c.address].Callers++
+		}
+	}
+	result.Callers = len(callers)
+	r.awaited = nil
+	if result.Asked > 0 && ctx.Err() == nil {
+		r.last = result
+		n.reviewHidden()
+	}
+	return result
+}
+
+// await returns once done reports true, or after the time in which an operator should have answered.
+func (n *Node) await(ctx context.Context, changed <-chan struct{}, done func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, n.silenceTime())
+	defer cancel()
+	for !done() {
+		if !wait.ForSignal(ctx, changed) {
+			return
+		}
+	}
+}
+
+// askForCallbacks returns a Reach with no callers yet.
+func (n *Node) askForCallbacks() (asked Reach) {
+	r := &n.reach
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, address := range r.addresses {
+		asked.Addresses = append(asked.Addresses, AddressReach{Address: address})
+	}
+	r.awaited = map[nonce]*callback{}
+	for relay, l := range n.roster.live.Load().byRelay { // in a random order
+		if asked.Asked == checkers {
+			break
+		}
+		asked.Asked++
+		for i, address := range r.addresses {
+			var drawn nonce
+			_, _ = rand.Read(drawn[:]) // never fails
+			r.awaited[drawn] = &callback{from: relay, address: i}
+			l.send(kindCallMe, drawn[:], []byte(address))
+		}
+	}
+	return asked
+}
+
+func (r *reach) allCame() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, c := range r.awaited {
+		if !c.came {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *reach) noteCallback(from Key, body []byte) {
+	if len(body) != len(nonce{}) {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := r.awaited[nonce(body)]
+	if c != nil && c.from == from {
+		c.came = true
+		wait.Signal(r.called)
+	}
+}
+
+// callBack calls an operator where it has asked us to. The operator hears nothing of a failure, so it cannot use us to
+// explore our own network.
+func (n *Node) callBack(operator Key, request []byte) {
+	if len(request) <= len(nonce{}) {
+		return
+	}
+	conn, err := n.callAt(operator, string(request[len(nonce{}):]), func() {})
+	if err != nil {
+		return
+	}
+	_ = conn.SetDeadline(time.Now().Add(n.silenceTime()))
+	_, _ = conn.Write(appendMessage(nil, kindCallback, request[:len(nonce{})]))
+	_ = conn.Close()
+}

@@ -1,0 +1,374 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/tunnel"
+	"github.com/splitkey/splitkey/internal/base/wait"
+)
+
+const (
+	// A candidate stands in the way of the next ones only so long: first for its connection, then for its handshake.
+	connectGrace   = 350 * time.Millisecond
+	handshakeGrace = 1500 * time.Millisecond
+	// surplusLife is how long we keep a line that better candidates have made needless.
+	// By then every other operator has found those candidates too.
+	surplusLife = 2 * time.Minute
+	// retriesAtOnce bounds the rate at which we retry candidates that have never answered.
+	retriesAtOnce = 32
+)
+
+// linesWanted is how many relays an operator uses in a pool of a size. A larger pool has more traffic to spread.
+func linesWanted(operators int) int { return 12 + operators/64 }
+
+// roster is the operators that we could use as relays, and our lines to some of them.
+type roster struct {
+	live     atomic.Pointer[liveLines] // never changed in place
+	demands  atomic.Int64              // dials and checks that need lines now
+	complete atomic.Bool               // every candidate that we need has been tried
+
+	mu         sync.Mutex
+	rankings   [][]*candidate // one for each pool
+	candidates map[Key]*candidate
+}
+
+type liveLines struct {
+	relays  []Key
+	names   []string
+	byRelay map[Key]*line
+}
+
+// candidate is an operator that may be a relay. The roster's mutex guards it.
+type candidate struct {
+	Operator
+	line      *line
+	dialling  bool
+	graceEnds time.Time // while dialling
+	tried     bool      // since we last had no need of lines
+	hasWorked bool
+	failures  int // in a row
+	retryAt   time.Time
+	neededAt  time.Time
+}
+
+func (r *roster) init() { r.live.Store(&liveLines{}) }
+
+// Relays implements tunnel.Carrier.
+func (r *roster) Relays() []Key { return r.live.Load().relays }
+
+// Send implements tunnel.Carrier.
+func (r *roster) Send(relay Key, to tunnel.Party, packet []byte) {
+	l := r.live.Load().byRelay[relay]
+	if l != nil {
+		l.send(kindPacket, appendParty(nil, to), packet)
+	}
+}
+
+func (r *roster) isComplete() bool { return r.complete.Load() }
+
+func (r *roster) lists(key Key) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.candidates[key] != nil
+}
+
+// SetPools replaces the operators that we may use as relays.
+func (n *Node) SetPools(pools []Pool) {
+	r := &n.roster
+	r.mu.Lock()
+	before := r.candidates
+	r.candidates = map[Key]*candidate{}
+	r.rankings = nil
+	for _, pool := range pools {
+		var ranking []*candidate
+		for _, operator := range ranked(pool) {
+			if operator.Key == n.self.Key {
+				continue
+			}
+			c := before[operator.Key]
+			if c == nil {
+				c = r.candidates[operator.Key] // it may be in two pools
+			}
+			if c == nil {
+				c = new(candidate)
+			}
+			if !slices.Equal(c.Addresses, operator.Addresses) {
+				c.retryAt = time.Time{}
+			}
+			c.Operator = operator
+			r.candidates[operator.Key] = c
+			ranking = append(ranking, c)
+		}
+		r.rankings = append(r.rankings, ranking)
+	}
+	for key, c := range before {
+		if r.candidates[key] == nil && c.line != nil {
+			c.line.hangUp()
+		}
+	}
+	r.mu.Unlock()
+	wait.Signal(n.changed)
+	wait.Signal(n.reach.changed)
+}
+
+// ranked sorts a pool's operators in the order that all of them use. No founder can choose its place, since the pool's
+// id depends on every founder's key.
+func ranked(pool Pool) []Operator {
+	ranks := make(map[Key][]byte, len(pool.Operators))
+	for _, operator := range pool.Operators {
+		rank := sha256.Sum256(slices.Concat([]byte("splitkey relay rank"), pool.ID[:], operator.Key[:]))
+		ranks[operator.Key] = rank[:]
+	}
+	byRank := func(a, b Operator) int { return bytes.Compare(ranks[a.Key], ranks[b.Key]) }
+	return slices.SortedFunc(slices.Values(pool.Operators), byRank)
+}
+
+// keepLines opens, pings and closes our lines, until the Node is closed. With no need of lines it has no timer.
+func (n *Node) keepLines() {
+	var pingedAt time.Time
+	for {
+		var again <-chan time.Time
+		if n.Hidden() || n.roster.demands.Load() > 0 || n.tunnels.Tunnels() > 0 {
+			if time.Since(pingedAt) >= n.Timeout {
+				pingedAt = time.Now()
+				n.roster.ping()
+			}
+			next := n.openLines(pingedAt.Add(n.Timeout))
+			if !next.IsZero() {
+				again = time.After(time.Until(next))
+			}
+		} else {
+			n.roster.closeLines()
+		}
+		select {
+		case <-n.changed:
+		case <-again:
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *roster) ping() {
+	for _, l := range r.live.Load().byRelay {
+		l.send(kindPing)
+	}
+}
+
+func (r *roster) closeLines() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.complete.Store(false)
+	for _, c := range r.candidates {
+		c.tried = false
+		c.retryAt = time.Time{}
+		if c.line != nil {
+			c.line.hangUp()
+		}
+	}
+}
+
+// openLines dials the candidates that we need. It returns when to look again, which is no later than next, or zero if
+// there are no candidates.
+//
+// For each candidate that fails or is slow, one more is dialled beside its replacement. So the search doubles its pace
+// while it finds nobody, and a pool with two reachable operators among hundreds is searched in two seconds.
+func (n *Node) openLines(next time.Time) time.Time {
+	r := &n.roster
+	now := time.Now()
+	soonest := func(moment time.Time) {
+		if moment.Before(next) {
+			next = moment
+		}
+	}
+	r.mu.Lock()
+	complete := true
+	for _, ranking := range r.rankings {
+		wanted := linesWanted(len(ranking))
+		live, hopeful, passed := 0, 0, 0
+		for _, c := range ranking {
+			if live >= wanted || live+hopeful >= wanted+passed {
+				break
+			}
+			c.neededAt = now
+			if c.line == nil && !c.dialling && !now.Before(c.retryAt) {
+				c.dialling = true
+				c.graceEnds = now.Add(connectGrace)
+				operator := c.Operator
+				n.workers.Go(func() { n.runLine(c, operator) })
+			}
+			complete = complete && c.tried
+			switch {
+			case c.line != nil:
+				live++
+			case c.dialling && c.failures == 0 && now.Before(c.graceEnds):
+				hopeful++
+				soonest(c.graceEnds)
+			case c.dialling:
+				passed++
+			default:
+				passed++
+				soonest(c.retryAt)
+			}
+		}
+	}
+	for _, c := range r.candidates {
+		if c.line != nil && now.Sub(c.neededAt) > surplusLife {
+			c.line.hangUp()
+		}
+	}
+	if len(r.candidates) == 0 {
+		next = time.Time{}
+	}
+	r.mu.Unlock()
+	if r.complete.Swap(complete) != complete {
+		n.tunnels.RelaysChanged()
+		wait.Signal(n.reach.changed)
+	}
+	return next
+}
+
+// runLine dials a candidate, and reads its line until that ends.
+func (n *Node) runLine(c *candidate, operator Operator) {
+	r := &n.roster
+	conn, err := n.callRelay(operator, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		c.graceEnds = time.Now().Add(handshakeGrace)
+	})
+	if err == nil {
+		l := newLine(conn)
+		keep := context.AfterFunc(n.ctx, l.hangUp)
+		l.send(kindAttach, binary.BigEndian.AppendUint64(nil, n.self.Process))
+		n.setLine(c, l)
+		n.greet(l)
+		began := time.Now()
+		err = n.readLine(operator.Key, l)
+		keep()
+		l.hangUp()
+		n.Log.Debug("a line to a relay has ended", "relay", operator.Name, "after", time.Since(began), "reason", err)
+	}
+	n.setLine(c, nil)
+}
+
+// callRelay tries an operator's addresses in turn, and calls connected whenever one takes the connection.
+func (n *Node) callRelay(operator Operator, connected func()) (*tls.Conn, error) {
+	failure := errors.New("it has no address")
+	for _, address := range operator.Addresses {
+		conn, err := n.callAt(operator.Key, address, connected)
+		if err == nil {
+			return conn, nil
+		}
+		failure = err
+	}
+	return nil, failure
+}
+
+func (n *Node) callAt(key Key, address string, connected func()) (*tls.Conn, error) {
+	connecting, cancel := context.WithTimeout(n.ctx, max(n.Timeout, time.Second))
+	defer cancel()
+	raw, err := n.Sockets.Dial(connecting, address)
+	if err != nil {
+		return nil, err
+	}
+	connected()
+	introducing, cancel := context.WithTimeout(n.ctx, n.silenceTime())
+	defer cancel()
+	caller := n.Caller
+	caller.Protocol = p2p.RelayProtocol
+	return caller.Introduce(introducing, raw, key[:])
+}
+
+// silenceTime is how long a relay may say nothing: the time between two pings, and as long again for the answer.
+func (n *Node) silenceTime() time.Duration { return 2*n.Timeout + time.Second }
+
+// setLine records how a dial has ended, or with nil also that a line has.
+func (n *Node) setLine(c *candidate, l *line) {
+	r := &n.roster
+	r.mu.Lock()
+	changed := c.line != l
+	c.line = l
+	c.dialling = false
+	c.tried = true
+	if changed {
+		r.publish()
+		c.hasWorked = true
+		c.failures = 0
+	} else {
+		c.failures++
+	}
+	if l == nil {
+		pause := r.retryPause(c, n.Timeout)
+		c.retryAt = time.Now().Add(pause/2 + rand.N(pause/2))
+	}
+	r.mu.Unlock()
+	wait.Signal(n.changed)
+	if changed {
+		n.tunnels.RelaysChanged()
+		wait.Signal(n.reach.changed)
+	}
+}
+
+// retryPause is short while we lack relays, and for a candidate that is known to be reachable.
+func (r *roster) retryPause(c *candidate, timeout time.Duration) time.Duration {
+	const enoughLines = 2
+	pause := timeout / 2
+	if len(r.live.Load().relays) >= enoughLines {
+		pause <<= min(c.failures, 3)
+	}
+	if !c.hasWorked {
+		pause *= time.Duration(1 + min(c.failures, len(r.candidates)/retriesAtOnce))
+	}
+	return pause
+}
+
+// publish needs r.mu held.
+func (r *roster) publish() {
+	live := &liveLines{byRelay: map[Key]*line{}}
+	for key, c := range r.candidates {
+		if c.line != nil {
+			live.relays = append(live.relays, key)
+			live.names = append(live.names, c.Name)
+			live.byRelay[key] = c.line
+		}
+	}
+	slices.Sort(live.names)
+	r.live.Store(live)
+}
+
+func (n *Node) readLine(relay Key, l *line) error {
+	budget := rate.NewLimiter(allKeysFactor*workPerSecond, allKeysFactor*workBurst)
+	for {
+		_ = l.conn.SetReadDeadline(time.Now().Add(n.silenceTime())) // fails only if the read will too
+		kind, body, err := readMessage(n.ctx, l.conn, budget)
+		if err != nil {
+			return err
+		}
+		switch kind {
+		case kindPacket:
+			sender, packet, ok := splitParty(body)
+			if ok {
+				n.tunnels.Receive(relay, sender, packet)
+			}
+		case kindAbsent:
+			if len(body) == len(Key{}) {
+				n.tunnels.Absent(relay, Key(body))
+			}
+		case kindNote:
+			n.hear(l, body)
+		}
+	}
+}

@@ -1,0 +1,189 @@
+package relay
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/splitkey/splitkey/internal/base/tunnel"
+)
+
+const (
+	// allKeysFactor is how many keys can use their whole budgets at once. Beyond that, the lines take turns.
+	allKeysFactor = 4
+	// idleTime is how long a caller may say nothing. An honest one pings far more often.
+	idleTime = time.Minute
+	// twinLines is how many of a key's lines get an opening. An older process may be dead, with its line still open.
+	twinLines = 2
+	// A key may ask for so many callbacks at once, and then for one in each callbackPause.
+	callbackBurst = 4 * MaxAddresses
+	callbackPause = 2 * time.Second
+)
+
+// server is our work as a relay for others.
+type server struct {
+	work      *rate.Limiter // of all keys together
+	forwarded atomic.Uint64 // bytes
+
+	mu     sync.Mutex
+	guests map[Key]*guest
+}
+
+// guest is all that we keep for one key. It outlasts the key's lines, so that a new line brings no new budget.
+type guest struct {
+	work      *rate.Limiter
+	callbacks *rate.Limiter
+	lines     []attached // oldest first; guarded by the server's mutex
+}
+
+type attached struct {
+	*line
+	process uint64
+}
+
+func newServer() *server {
+	work := rate.NewLimiter(allKeysFactor*workPerSecond, allKeysFactor*workBurst)
+	return &server{work: work, guests: map[Key]*guest{}}
+}
+
+// Serve implements p2p.Relays. The links have checked that the caller holds the key, and bound its connections.
+func (n *Node) Serve(conn *tls.Conn, identity ed25519.PublicKey) {
+	key := Key(identity)
+	l := newLine(conn)
+	defer l.hangUp()
+	g := n.server.guestOf(key)
+	next := func() (byte, []byte, error) {
+		_ = conn.SetReadDeadline(time.Now().Add(idleTime)) // fails only if the read will too
+		return readMessage(n.ctx, conn, g.work, n.server.work)
+	}
+
+	kind, body, err := next()
+	if err == nil && kind == kindCallback {
+		n.reach.noteCallback(key, body)
+	}
+	if err != nil || kind != kindAttach || len(body) != processSize {
+		return
+	}
+	caller := tunnel.Party{Key: key, Process: binary.BigEndian.Uint64(body)}
+	defer n.server.attach(g, attached{line: l, process: caller.Process})()
+	n.greet(l)
+	for {
+		kind, body, err := next()
+		if err != nil {
+			return
+		}
+		switch kind {
+		case kindPacket:
+			n.server.forward(l, caller, body)
+		case kindPing:
+			l.send(kindPing)
+		case kindNote:
+			n.hear(l, body)
+		case kindCallMe:
+			if n.roster.lists(key) && g.callbacks.Allow() {
+				go n.callBack(key, body)
+			}
+		}
+	}
+}
+
+func (s *server) guestOf(key Key) *guest {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.guests[key] == nil {
+		s.guests[key] = &guest{
+			work:      rate.NewLimiter(workPerSecond, workBurst),
+			callbacks: rate.NewLimiter(rate.Every(callbackPause), callbackBurst),
+		}
+	}
+	return s.guests[key]
+}
+
+// forgetGuests frees what we keep for keys that have no line, and are admitted no longer.
+func (s *server) forgetGuests(admits func(Key) bool) {
+	var gone []Key
+	s.mu.Lock()
+	for key, g := range s.guests {
+		if len(g.lines) == 0 {
+			gone = append(gone, key)
+		}
+	}
+	s.mu.Unlock()
+	gone = slices.DeleteFunc(gone, admits)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, key := range gone {
+		delete(s.guests, key)
+	}
+}
+
+func (s *server) attach(g *guest, a attached) (detach func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g.lines = append(g.lines, a)
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		g.lines = slices.DeleteFunc(g.lines, func(other attached) bool { return other == a })
+	}
+}
+
+// forward passes a packet on, in the name of the key that its line has proved.
+func (s *server) forward(from *line, sender tunnel.Party, body []byte) {
+	receiver, packet, ok := splitParty(body)
+	if !ok {
+		return
+	}
+	lines := s.linesOf(receiver)
+	if len(lines) == 0 && receiver.Process == 0 {
+		from.send(kindAbsent, receiver.Key[:])
+	}
+	for _, to := range lines {
+		to.sendFor(sender.Key, kindPacket, appendParty(nil, sender), packet)
+		s.forwarded.Add(uint64(len(packet)))
+	}
+}
+
+// linesOf returns the newest line of a process, or the newest few lines of a key.
+func (s *server) linesOf(party tunnel.Party) (lines []*line) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g := s.guests[party.Key]
+	if g == nil {
+		return nil
+	}
+	for _, a := range slices.Backward(g.lines) {
+		if a.process == party.Process {
+			return []*line{a.line}
+		}
+		if party.Process == 0 && len(lines) < twinLines {
+			lines = append(lines, a.line)
+		}
+	}
+	return lines
+}
+
+func (s *server) tell(note []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, g := range s.guests {
+		for _, a := range g.lines {
+			a.send(kindNote, note)
+		}
+	}
+}
+
+func (s *server) count() (lines int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, g := range s.guests {
+		lines += len(g.lines)
+	}
+	return lines
+}
