@@ -25,7 +25,7 @@ The operator record, record.json, is public. The beacon node must be up, because
 it.
 If that network is not built in, you are asked to confirm its chain spec: see "splitkey chain-spec --help".
 The settings that are given here, by flag or variable, are written to config.yaml.`,
-		Example: `  splitkey init --dir alice --name alice --address alice.example.org:9100 \
+		Example: `  splitkey init --dir alice --name alice --address alice.example.org:7535 \
     --beacon http://localhost:5052 --capacity 500 --label provider=acme --label region=eu`,
 		Args: cobra.NoArgs,
 	}
@@ -43,6 +43,9 @@ The settings that are given here, by flag or variable, are written to config.yam
 		if err := cmp.Or(o.checkUnused(sharedb.File, operator.RecordFile, operator.ConfigFile), operator.CheckRecordName(o.dir)); err != nil {
 			return err
 		}
+		addresses := askedAddresses(cmd)
+		record.Address = addresses[0]
+		record.MoreAddresses = append([]string(nil), addresses[1:]...)
 		config, err := firstConfig(cmd, record.Address)
 		if err != nil {
 			return err

@@ -1,9 +1,11 @@
 package main
 
 import (
-	"cmp"
 	"maps"
+	"net"
 	"reflect"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,17 +16,32 @@ import (
 )
 
 func recordFlags(cmd *cobra.Command, record *manifest.OperatorRecord) {
-	cmd.Flags().StringVar(&record.Address, "address", "", "the `HOST:PORT` at which other operators and pools reach this one")
+	cmd.Flags().StringArray("address", nil, "a `HOST:PORT` at which other operators and pools reach this one "+
+		"(default port: "+manifest.DefaultPort+"); repeat the flag for more. Behind NAT any will do: others relay")
 	cmd.Flags().IntVar(&record.Capacity, "capacity", 0, "the most validators to serve, for all pools together")
 	cmd.Flags().StringToStringVar(&record.Labels, "label", nil, "a `NAME=VALUE` for something that can make several operators fail together, such as provider=acme; repeat the flag for more")
+}
+
+// askedAddresses returns the values of --address, each with a port.
+func askedAddresses(cmd *cobra.Command) []string {
+	addresses, _ := cmd.Flags().GetStringArray("address") // recordFlags has defined it
+	for i, address := range addresses {
+		host := strings.Trim(address, "[]")
+		if host != "" && (!strings.Contains(host, ":") || net.ParseIP(host) != nil) {
+			addresses[i] = net.JoinHostPort(host, manifest.DefaultPort)
+		}
+	}
+	return addresses
 }
 
 func recordCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "record",
-		Short: "Change the address, capacity or labels in the operator record",
+		Short: "Change the addresses, capacity or labels in the operator record",
 		Long: `Sign the operator record with the next sequence number, and write it to record.json. The operator must be stopped.
-Hand the new file to your pools. A label with no value is removed. With no flag, the record is written again as it is.`,
+New addresses reach the other operators and the pools by themselves, once the operator runs again.
+For a new capacity or label, hand the new file to your pools.
+A label with no value is removed. With no flag, the record is written again as it is.`,
 		Example: "  splitkey record --dir alice --capacity 800 --label region=us",
 		Args:    cobra.NoArgs,
 	}
@@ -32,7 +49,11 @@ Hand the new file to your pools. A label with no value is removed. With no flag,
 	recordFlags(cmd, &asked)
 	cmd.Flags().IntVar(&asked.Sequence, "sequence", 0, "raise the sequence number to this, if a pool has a later record than this folder")
 	amend := func(record manifest.OperatorRecord) manifest.OperatorRecord {
-		record.Address = cmp.Or(asked.Address, record.Address)
+		addresses := askedAddresses(cmd)
+		if len(addresses) > 0 {
+			// Even the same addresses count as a move: this folder may be a backup, and know nothing of a later one.
+			record = record.MovedTo(addresses, time.Now())
+		}
 		if cmd.Flags().Changed("capacity") {
 			record.Capacity = asked.Capacity
 		}
@@ -55,7 +76,8 @@ Hand the new file to your pools. A label with no value is removed. With no flag,
 			record, err := o.reissueRecord(config, amend)
 			if err == nil {
 				cli.Say(cmd, "Wrote sequence number %d of %s: %s, capacity %d. The operator listens on %s, as %s says.",
-					record.Sequence, o.path(operator.RecordFile), record.Address, record.Capacity, config.Listen, operator.ConfigFile)
+					record.Sequence, o.path(operator.RecordFile), strings.Join(record.Addresses(), " and "),
+					record.Capacity, config.Listen, operator.ConfigFile)
 			}
 			return err
 		})
@@ -73,7 +95,7 @@ func (o *options) reissueRecord(config operator.Config, amend func(manifest.Oper
 		return record, err
 	}
 	last := operator.LatestRecord(o.dir, db.Contents())
-	if record = amend(last); !reflect.DeepEqual(record, last) {
+	if record = amend(operator.WithLatestAddresses(o.dir, last)); !reflect.DeepEqual(record, last) {
 		record.Sequence = max(record.Sequence, last.Sequence+1)
 		if record, err = record.Sign(db.Contents().Identity); err != nil {
 			return record, err

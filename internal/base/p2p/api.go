@@ -20,14 +20,17 @@ type ID uint32
 
 // Peer is an operator that we link to.
 type Peer struct {
-	ID       ID
-	Address  string
-	Identity ed25519.PublicKey
-	Budget   Budget
+	ID            ID
+	Address       string
+	MoreAddresses []string // tried after Address
+	Identity      ed25519.PublicKey
+	Budget        Budget
 	// Passive is for a peer that we have no business with now. A passive peer may call us.
 	// We dial a passive peer only when there is something to send, and do not count it in Stats.
 	Passive bool
 }
+
+func (p Peer) addresses() []string { return append([]string{p.Address}, p.MoreAddresses...) }
 
 // Budget limits what we read from a peer. Over budget we read more slowly.
 // A peer that stays over budget for Config.Timeout loses its link and its backlog. A rate of zero is no limit.
@@ -45,6 +48,7 @@ type Config struct {
 	Sockets  sockets.Network // nil is TCP
 	Peers    []Peer          // an entry for Self is ignored
 	Clients  ClientHandler   // nil admits none
+	Relays   Relays          // nil uses none, and is none
 	Timeout  time.Duration   // the time scale of waits and retries: a quarter of a slot
 	Log      *slog.Logger    // nil discards
 }
@@ -85,4 +89,7 @@ type Stats struct {
 	SelfTwinReporters []ID   `json:"self_twin_reporters,omitempty"` // peers that say so of us; any one of them may be lying
 	Dropped           uint64 `json:"frames_dropped"`                // not sent: no room, too old, or no such peer
 	Oversize          uint64 `json:"frames_oversize"`               // received and skipped
+
+	Relayed     []ID          `json:"relayed,omitempty"` // linked peers that we reach only through relays
+	WhyUnlinked map[ID]string `json:"why_unlinked,omitempty"`
 }

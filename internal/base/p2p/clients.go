@@ -24,9 +24,9 @@ type ClientHandler interface {
 
 // What Call can fail with, besides a broken connection or another protocol or network.
 var (
-	errUnreachable   = errors.New("no operator answers")
+	ErrUnreachable   = errors.New("no operator answers")
 	errOtherIdentity = errors.New("the operator there has another identity than its operator record")
-	errNotAdmitted   = errors.New("the operator does not serve this pool: its owner must accept the pool definition with `splitkey serve`")
+	ErrNotAdmitted   = errors.New("the operator does not serve this pool: its owner must accept the pool definition with `splitkey serve`")
 )
 
 const (
@@ -54,12 +54,16 @@ func (n *network) roomsOf(key ed25519.PublicKey) *clientRooms {
 // closeUnadmittedRooms bounds the rooms by the keys that are admitted now, however many have come and gone.
 func (n *network) closeUnadmittedRooms() {
 	for key, rooms := range n.clientRooms.Range {
-		if !n.clients.Admits(ed25519.PublicKey(key.(string))) {
+		if !n.admitsClient(ed25519.PublicKey(key.(string))) {
 			n.clientRooms.Delete(key)
 			rooms.(*clientRooms).calling.close()
 			rooms.(*clientRooms).served.close()
 		}
 	}
+}
+
+func (n *network) admitsClient(key ed25519.PublicKey) bool {
+	return n.relays != nil && n.relays.Welcomes(key) || n.clients != nil && n.clients.Admits(key)
 }
 
 // receiveClient returns when the client has been served.
@@ -68,7 +72,7 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 	if n.clients != nil && len(exchange.pass) > 0 {
 		n.clients.ShowPass(key, exchange.pass)
 	}
-	if n.clients == nil || !n.clients.Admits(key) {
+	if !n.admitsClient(key) {
 		_, _ = s.Write([]byte{turnedAway}) // only so that it can tell its user why
 		return fmt.Errorf("%w: we serve no pool with the key %#x", errRefused, []byte(key))
 	}
@@ -77,7 +81,11 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 	if err := n.admit(s, &rooms.calling, exchange); err != nil {
 		return err
 	}
-	conn := tls.Server(s, pin(n.tls, key))
+	config := pin(n.tls, key)
+	if n.relays != nil && !s.relayed {
+		config.NextProtos = []string{RelayProtocol}
+	}
+	conn := tls.Server(s, config)
 	if err := repeatHellos(conn, n.self, exchange.other); err != nil {
 		return err
 	}
@@ -91,8 +99,20 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 	if err != nil {
 		return err
 	}
-	n.clients.Serve(conn, key)
+	if conn.ConnectionState().NegotiatedProtocol == RelayProtocol {
+		n.relays.Serve(conn, key)
+	} else if n.clients != nil && n.clients.Admits(key) {
+		n.clients.Serve(conn, key)
+	}
 	return conn.Close()
+}
+
+// Caller is a client of operators.
+type Caller struct {
+	Key      ed25519.PrivateKey
+	Pass     []byte // up to 255 bytes, which say why an operator should admit the key
+	Network  [32]byte
+	Protocol string // empty, or RelayProtocol
 }
 
 // Call connects, as a client with the key own, to the operator that holds identity. ctx bounds the connecting only.
@@ -100,36 +120,41 @@ func Call(
 	ctx context.Context, over sockets.Network, address string,
 	identity ed25519.PublicKey, network [32]byte, own ed25519.PrivateKey,
 ) (*tls.Conn, error) {
-	return CallWithPass(ctx, over, address, identity, network, own, nil)
+	raw, err := over.Dial(ctx, address)
+	if err != nil {
+		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, address, err)
+	}
+	return Caller{Key: own, Network: network}.Introduce(ctx, raw, identity)
 }
 
-// CallWithPass is Call with a pass of up to 255 bytes, which says why the operator should admit the key.
-func CallWithPass(
-	ctx context.Context, over sockets.Network, address string,
-	identity ed25519.PublicKey, network [32]byte, own ed25519.PrivateKey, pass []byte,
-) (*tls.Conn, error) {
-	if len(own) != ed25519.PrivateKeySize || len(identity) != ed25519.PublicKeySize {
+// Introduce runs the handshake with the operator that holds identity, and closes raw if that fails.
+// ctx bounds the handshake only.
+func (c Caller) Introduce(ctx context.Context, raw net.Conn, identity ed25519.PublicKey) (_ *tls.Conn, err error) {
+	defer func() {
+		if err != nil {
+			_ = raw.Close()
+		}
+	}()
+	if len(c.Key) != ed25519.PrivateKeySize || len(identity) != ed25519.PublicKeySize {
 		return nil, errors.New("a call needs an Ed25519 key on each side")
 	}
-	config, err := newTLSConfig(own)
+	config, err := newTLSConfig(c.Key)
 	if err != nil {
 		return nil, err
 	}
+	if c.Protocol != "" {
+		config.NextProtos = []string{c.Protocol}
+	}
 	limited, cancel := context.WithTimeout(ctx, 3*handshakeTime)
 	defer cancel()
-	raw, err := over.Dial(limited, address)
-	if err != nil {
-		return nil, fmt.Errorf("%w at %s: %w", errUnreachable, address, err)
-	}
 	keep := context.AfterFunc(limited, func() { _ = raw.Close() })
 	conn := tls.Client(raw, pin(config, identity))
-	err = introduce(conn, identity, &proofs{conn: raw, identity: own, own: clientHello(network, own), pass: pass})
+	err = introduce(conn, identity, &proofs{conn: raw, identity: c.Key, own: clientHello(c.Network, c.Key), pass: c.Pass})
 	if !keep() {
-		return nil, fmt.Errorf("%w at %s: %w", errUnreachable, address, limited.Err())
+		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, raw.RemoteAddr(), limited.Err())
 	}
 	if err != nil {
-		_ = raw.Close()
-		return nil, fmt.Errorf("calling %s: %w", address, err)
+		return nil, fmt.Errorf("calling %s: %w", raw.RemoteAddr(), err)
 	}
 	return conn, nil
 }
@@ -144,7 +169,7 @@ func introduce(conn *tls.Conn, identity ed25519.PublicKey, exchange *proofs) err
 		return errOtherIdentity
 	}
 	if err := exchange.awaitAnswer(); errors.Is(err, errTurnedAway) {
-		return errNotAdmitted
+		return ErrNotAdmitted
 	} else if err != nil {
 		return err
 	}

@@ -48,9 +48,9 @@ func TestCallSaysWhyItFailed(t *testing.T) {
 	identity := n.entry().Identity
 	failure := func(_ *tls.Conn, err error) error { return err }
 	for _, c := range []struct{ got, want error }{
-		{failure(n.callAs(8)), errNotAdmitted},
-		{failure(unwilling.callAs(7)), errNotAdmitted},
-		{failure(Call(t.Context(), sockets.TCP, nowhere, identity, n.cfg.Network, key(7))), errUnreachable},
+		{failure(n.callAs(8)), ErrNotAdmitted},
+		{failure(unwilling.callAs(7)), ErrNotAdmitted},
+		{failure(Call(t.Context(), sockets.TCP, nowhere, identity, n.cfg.Network, key(7))), ErrUnreachable},
 		{failure(Call(t.Context(), sockets.TCP, n.address(), listed(2, "").Identity, n.cfg.Network, key(7))), errOtherIdentity},
 	} {
 		if !errors.Is(c.got, c.want) {

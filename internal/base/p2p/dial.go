@@ -1,7 +1,6 @@
 package p2p
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -34,8 +33,9 @@ type dialler struct {
 	due        time.Time // zero when no dial is planned
 	began      time.Time // of the latest dial
 	running    bool
-	frameWaits bool // a frame came to wait since the latest dial began
-	failures   int  // in a row
+	frameWaits bool  // a frame came to wait since the latest dial began
+	failures   int   // in a row
+	failure    error // of the latest dial, until there is a link
 }
 
 // dialAt plans a dial, unless an earlier one is planned or running.
@@ -45,7 +45,8 @@ func (p *peer) dialAt(at time.Time) {
 	if earliest := d.began.Add(p.network.timeout / 2); at.Before(earliest) {
 		at = earliest
 	}
-	needless := p.passive && p.waiting.empty() && p.inService() == 0
+	// A passive peer may have something to send to us, and cannot call us if we are hidden.
+	needless := p.passive && p.waiting.empty() && p.inService() == 0 && !p.network.hidden()
 	plannedSooner := !d.due.IsZero() && !at.Before(d.due)
 	if needless || plannedSooner || d.running || p.closed() {
 		return
@@ -63,75 +64,63 @@ func (d *dialler) cancel() {
 
 // dial makes one attempt, on a goroutine that then ends and so frees the stack that TLS has grown.
 func (p *peer) dial() {
-	address, begun := p.beginDial()
-	if !begun {
+	routes, firstTry := p.beginDial()
+	if routes == nil {
 		return
 	}
 	p.network.dialPermits <- struct{}{}
 	release := sync.OnceFunc(func() { <-p.network.dialPermits })
 	lease := time.AfterFunc(permitLease, release)
-	err := p.connect(address)
+	err := p.connect(routes, firstTry)
 	lease.Stop()
 	release()
 	if errors.Is(err, errRefused) {
-		p.network.warnings.warn(p.network.log, "cannot link to a peer", "peer", p.ID, "address", address, "error", err)
+		p.network.warnings.warn(p.network.log, "cannot link to a peer", "peer", p.ID, "error", err)
 	}
 	p.endDial(err)
 }
 
-func (p *peer) beginDial() (address string, begun bool) {
+// beginDial returns no routes if the dial is not to be made.
+func (p *peer) beginDial() (_ []route, firstTry bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	d := &p.dialler
 	if d.running || d.due.IsZero() {
-		return "", false // cancelled as the timer fired
+		return nil, false // cancelled as the timer fired
 	}
 	d.cancel()
 	d.running, d.frameWaits, d.began = true, false, time.Now()
-	return p.address, true
+	return p.routes(), d.failures == 0
 }
 
-// endDial plans the next dial, if this one brought no link.
+// endDial plans the next dial, if this one brought no direct link.
 func (p *peer) endDial(err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	d, now := &p.dialler, time.Now()
 	d.running = false
-	if p.linked() {
+	if !p.needs(false) {
 		return
 	}
 	p.expireWaiting(now)
 	d.failures++
+	if !p.linked() {
+		d.failure = err
+	}
 	pause := p.network.timeout
 	switch {
+	case p.linked():
+		pause <<= min(d.failures, maxDoublings) // the link is relayed, and the peer's port may open one day
 	case d.frameWaits:
 		pause = 0
+	case p.network.hidden() && !p.passive:
+		pause /= 4 // the peer cannot call us, so we must not back off
 	case errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, errRefused), errors.Is(err, errHandshake), d.failures > eagerDials:
 		// A process that starts dials us. Silence is different: after a
 		// partition the other side may still believe in a link that we gave up.
 		pause <<= min(d.failures, maxDoublings)
 	}
 	p.dialAt(now.Add(jitter(pause)))
-}
-
-// connect links to p, unless that turns out to be needless.
-func (p *peer) connect(address string) error {
-	if linked, _ := p.state(); linked {
-		return nil
-	}
-	deadline := time.Now().Add(max(p.network.timeout, time.Second))
-	ctx, cancel := context.WithDeadline(p.network.ctx, deadline)
-	defer cancel()
-	conn, err := p.network.sockets.Dial(ctx, address)
-	if err != nil {
-		return err
-	}
-	s := &socket{Conn: conn}
-	defer context.AfterFunc(p.network.ctx, s.hangUp)()
-	if err = p.call(s, deadline); err != nil {
-		s.hangUp()
-	}
-	return err
 }
 
 // call runs an outbound handshake, if p says hello by the deadline.
@@ -156,12 +145,12 @@ func (p *peer) call(s *socket, deadline time.Time) error {
 	if err := exchange.awaitAnswer(); err != nil {
 		return fmt.Errorf("%w: %w", errHandshake, err)
 	}
-	if _, onlySilent := p.state(); onlySilent {
+	if p.onlySilent() {
 		// A peer that has just woken is about to answer on the link that we have.
 		wait.Sleep(n.ctx, n.timeout/4)
 	}
 	p.mu.Lock()
-	if p.linked() || p.turn.taken(claimed.incarnation) {
+	if !p.needs(s.relayed) || p.turn.taken(claimed.incarnation) {
 		p.mu.Unlock()
 		return errCrossed
 	}

@@ -30,6 +30,7 @@ type network struct {
 	timeout  time.Duration
 	handler  Handler
 	clients  ClientHandler
+	relays   Relays
 	log      *slog.Logger
 	tls      *tls.Config
 	sockets  sockets.Network
@@ -112,6 +113,7 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 		listener:    listener,
 		dialPermits: make(chan struct{}, concurrentDials),
 		clients:     cfg.Clients,
+		relays:      cfg.Relays,
 		warnings:    sparing{lines: lines},
 		refusals:    sparing{lines: lines},
 	}
@@ -122,6 +124,9 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 		return nil, err
 	}
 	go n.accept()
+	if n.relays != nil {
+		go n.acceptRelayed()
+	}
 	return n, nil
 }
 
@@ -172,12 +177,13 @@ func (n *network) Send(to ID, frame []byte) {
 }
 
 func (n *network) Stats() Stats {
-	s := Stats{Dropped: n.dropped.Load(), Oversize: n.oversize.Total()}
+	s := Stats{Dropped: n.dropped.Load(), Oversize: n.oversize.Total(), WhyUnlinked: map[ID]string{}}
 	for _, p := range n.peers() {
 		p.report(&s)
 	}
 	slices.Sort(s.Unlinked)
 	slices.Sort(s.Twins)
+	slices.Sort(s.Relayed)
 	slices.Sort(s.SelfTwinReporters)
 	return s
 }

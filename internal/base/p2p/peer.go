@@ -21,16 +21,16 @@ type peer struct {
 	Identity ed25519.PublicKey
 	network  *network
 
-	mu      sync.Mutex
-	address string
-	passive bool
-	removed bool
-	links   []*link // oldest first; nearly always one
-	serial  header  // counts the links made
-	waiting queue   // frames for the next link, while there is none
-	twins   bool    // two live processes hold its identity
-	dialler dialler
-	turn    turn
+	mu        sync.Mutex
+	addresses []string
+	passive   bool
+	removed   bool
+	links     []*link // oldest first; nearly always one
+	serial    header  // counts the links made
+	waiting   queue   // frames for the next link, while there is none
+	twins     bool    // two live processes hold its identity
+	dialler   dialler
+	turn      turn
 
 	frames, bytes bucket // the Budget, shared by all its links
 
@@ -51,17 +51,20 @@ func (p *peer) update(listed Peer) {
 	defer p.mu.Unlock()
 	p.frames.perSecond, p.frames.burst = listed.Budget.FramesPerSecond, float64(listed.Budget.FrameBurst)
 	p.bytes.perSecond, p.bytes.burst = listed.Budget.BytesPerSecond, float64(listed.Budget.ByteBurst)
-	if listed.Address != p.address || listed.Passive != p.passive {
-		p.address, p.passive, p.dialler.failures = listed.Address, listed.Passive, 0
+	addresses := listed.addresses()
+	if !slices.Equal(addresses, p.addresses) || listed.Passive != p.passive {
+		p.addresses = addresses
+		p.passive = listed.Passive
+		p.dialler.failures = 0
 		p.dialler.cancel()
 	}
 }
 
-// dialIfNew starts to dial a peer that has neither a link nor a dial planned.
+// dialIfNew starts to dial a peer that has neither a direct link nor a dial planned.
 func (p *peer) dialIfNew() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.linked() && p.dialler.due.IsZero() {
+	if p.needs(false) && p.dialler.due.IsZero() {
 		p.dialAt(time.Now())
 	}
 }
@@ -179,15 +182,15 @@ func (p *peer) reviewLinks() {
 	if p.linked() {
 		p.dialler.cancel()
 		p.dialler.failures = 0
-	} else {
+		p.dialler.failure = nil
+	}
+	if p.needs(false) {
 		p.dialAt(time.Now().Add(jitter(p.network.timeout / 4)))
 	}
 	p.reviewTwins()
 }
 
-func (p *peer) linked() bool {
-	return slices.ContainsFunc(p.links, func(l *link) bool { return !l.retired && l.liveness != silent })
-}
+func (p *peer) linked() bool { return !p.needs(true) }
 
 // inService counts the links that are not retired, silent or not.
 func (p *peer) inService() (n int) {
@@ -199,12 +202,11 @@ func (p *peer) inService() (n int) {
 	return n
 }
 
-// state tells whether p has a link that answers, or only a silent one.
-func (p *peer) state() (linked, onlySilent bool) {
+// onlySilent reports whether p has a link, but none that answers.
+func (p *peer) onlySilent() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	linked = p.linked()
-	return linked, !linked && p.inService() > 0
+	return !p.linked() && p.inService() > 0
 }
 
 func (p *peer) report(s *Stats) {
@@ -216,8 +218,12 @@ func (p *peer) report(s *Stats) {
 	s.Peers++
 	if p.linked() {
 		s.Linked++
+		if p.needs(false) {
+			s.Relayed = append(s.Relayed, p.ID)
+		}
 	} else {
 		s.Unlinked = append(s.Unlinked, p.ID)
+		s.WhyUnlinked[p.ID] = p.whyUnlinked()
 	}
 	if p.twins {
 		s.Twins = append(s.Twins, p.ID)

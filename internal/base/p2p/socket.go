@@ -7,9 +7,10 @@ import (
 	"time"
 )
 
-// socket is the connection under a link. It is TCP everywhere but in the lab.
+// socket is the connection under a link. It is TCP, unless it is relayed or in the lab.
 type socket struct {
 	net.Conn
+	relayed       bool
 	trusted       bool
 	readUntrusted int // bytes read before it was trusted
 }

@@ -1,129 +1,132 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
-	"github.com/splitkey/splitkey/internal/base/tunnel"
 	"github.com/splitkey/splitkey/internal/base/wait"
 )
 
 // headStart is how long a call waits for an operator's own addresses to take a connection, before it tries the relays.
 const headStart = 400 * time.Millisecond
 
+// connectTime is how long an address may stay silent.
+const connectTime = 30 * time.Second
+
 // Call connects to an operator as a client: at any of its addresses, or else through relays. ctx bounds the connecting.
 func (n *Node) Call(ctx context.Context, operator Operator) (*tls.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &call{node: n, operator: operator, won: make(chan *tls.Conn), directFailed: make(chan struct{})}
-	relayFailed := make(chan struct{})
-	go c.tryAddresses(ctx)
-	go func() {
-		defer close(relayFailed)
-		c.tryRelays(ctx)
-	}()
-	for _, failed := range []chan struct{}{relayFailed, c.directFailed} {
+	c := &call{node: n, operator: operator, directFailed: make(chan struct{})}
+	direct := make(chan attempt, len(operator.Addresses))
+	relayed := make(chan attempt, 1)
+	for _, address := range operator.Addresses {
+		go func() { direct <- c.tryAddress(ctx, address) }()
+	}
+	go func() { relayed <- c.tryRelays(ctx) }()
+
+	var directErr, relayErr error
+	for addressesLeft := len(operator.Addresses); addressesLeft > 0 || relayErr == nil; {
+		var a attempt
 		select {
-		case conn := <-c.won:
-			return conn, nil
-		case <-failed:
+		case a = <-relayed:
+			relayErr = a.err
+		case a = <-direct:
+			directErr = cmp.Or(directErr, a.err)
+			addressesLeft--
+			if addressesLeft == 0 && a.err != nil && !errors.Is(a.err, p2p.ErrNotAdmitted) {
+				close(c.directFailed)
+				n.tunnels.PresenceChanged(operator.Key)
+			}
 		}
-		if errors.Is(c.relayErr, p2p.ErrNotAdmitted) {
-			return nil, c.relayErr
+		if a.err == nil && a.keep() {
+			return a.conn, nil
+		}
+		if a.err == nil || errors.Is(a.err, p2p.ErrNotAdmitted) {
+			return nil, cmp.Or(a.err, ctx.Err())
 		}
 	}
-	if errors.Is(c.directErr, p2p.ErrNotAdmitted) {
-		return nil, c.directErr
-	}
-	return nil, fmt.Errorf("%w, and no relay reaches it", c.directErr)
+	return nil, fmt.Errorf("%w; and %w", directErr, relayErr)
 }
 
 // call is one race of all the ways to an operator.
 type call struct {
 	node         *Node
 	operator     Operator
-	won          chan *tls.Conn
 	connected    atomic.Bool   // an address has taken the connection
-	directFailed chan struct{} // closed once directErr is set
-	directErr    error
-	relayErr     error
+	directFailed chan struct{} // closed once every address has failed
 }
 
-// offer hands a connection to Call, or closes it if another has won.
-func (c *call) offer(ctx context.Context, conn *tls.Conn) {
-	select {
-	case c.won <- conn:
-	case <-ctx.Done():
-		_ = conn.NetConn().Close()
-	}
+// attempt is how one way has ended. Its connection is closed when the call ends, unless keep has reported true.
+type attempt struct {
+	conn *tls.Conn
+	keep func() bool
+	err  error
 }
 
-func (c *call) tryAddresses(ctx context.Context) {
-	defer close(c.directFailed)
-	failures := make(chan error, len(c.operator.Addresses))
-	for _, address := range c.operator.Addresses {
-		go func() { failures <- c.tryAddress(ctx, address) }()
-	}
-	for range c.operator.Addresses {
-		err := <-failures
-		if c.directErr == nil || errors.Is(err, p2p.ErrNotAdmitted) {
-			c.directErr = err
-		}
-	}
-}
-
-func (c *call) tryAddress(ctx context.Context, address string) error {
-	raw, err := c.node.Sockets.Dial(ctx, address)
-	if err != nil {
-		return fmt.Errorf("%w at %s: %w", p2p.ErrUnreachable, address, err)
-	}
-	c.connected.Store(true)
+func (c *call) introduce(ctx context.Context, raw net.Conn) attempt {
 	conn, err := c.node.Caller.Introduce(ctx, raw, c.operator.Key[:])
 	if err != nil {
-		return err
+		return attempt{err: err}
 	}
-	c.offer(ctx, conn)
-	return ctx.Err()
+	return attempt{conn: conn, keep: context.AfterFunc(ctx, func() { _ = raw.Close() })}
+}
+
+func (c *call) tryAddress(ctx context.Context, address string) attempt {
+	connecting, cancel := context.WithTimeout(ctx, connectTime)
+	defer cancel()
+	raw, err := c.node.Sockets.Dial(connecting, address)
+	if err != nil {
+		return attempt{err: fmt.Errorf("%w at %s: %w", p2p.ErrUnreachable, address, err)}
+	}
+	c.connected.Store(true)
+	return c.introduce(ctx, raw)
 }
 
 // tryRelays goes on for as long as an address may yet answer: the operator may be about to open its lines.
-func (c *call) tryRelays(ctx context.Context) {
-	lastTry := c.pause(ctx, headStart)
-	if !lastTry && c.connected.Load() {
-		lastTry = c.pause(ctx, c.node.silenceTime()) // the operator is probably there, and only busy
+func (c *call) tryRelays(ctx context.Context) attempt {
+	n := c.node
+	c.pause(ctx, headStart)
+	if c.connected.Load() {
+		c.pause(ctx, n.silenceTime()) // the operator is probably there, and only busy
 	}
-	for ctx.Err() == nil && (!lastTry || !errors.Is(c.directErr, p2p.ErrNotAdmitted)) {
-		c.relayErr = c.tryTunnel(ctx)
-		if lastTry || !errors.Is(c.relayErr, tunnel.ErrAbsent) {
-			return
+	if ctx.Err() != nil {
+		return attempt{err: ctx.Err()}
+	}
+	defer n.demandLines()()
+	opening, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { // a relay that never answers must not hold us up
+		if wait.ForSignal(opening, c.directFailed) && wait.Sleep(opening, n.silenceTime()) {
+			cancel()
 		}
-		lastTry = c.pause(ctx, c.node.Timeout/2)
+	}()
+	raw, err := n.tunnels.Dial(opening, c.operator.Key, c.mayGiveUp)
+	if err != nil {
+		return attempt{err: err}
+	}
+	return c.introduce(ctx, raw)
+}
+
+func (c *call) mayGiveUp() bool {
+	select {
+	case <-c.directFailed:
+		return c.node.roster.isComplete()
+	default:
+		return false
 	}
 }
 
-// pause ends early, and reports true, if all the addresses have failed.
-func (c *call) pause(ctx context.Context, d time.Duration) (directFailed bool) {
+// pause ends early if every address has failed.
+func (c *call) pause(ctx context.Context, d time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, d)
 	defer cancel()
-	return wait.ForSignal(ctx, c.directFailed)
-}
-
-func (c *call) tryTunnel(ctx context.Context) error {
-	opening, cancel := context.WithTimeout(ctx, c.node.silenceTime())
-	defer cancel()
-	raw, err := c.node.Dial(opening, c.operator.Key[:])
-	if err != nil {
-		return tunnel.ErrAbsent // a relay that never answers has not shown otherwise
-	}
-	conn, err := c.node.Caller.Introduce(ctx, raw, c.operator.Key[:])
-	if err != nil {
-		return err
-	}
-	c.offer(ctx, conn)
-	return ctx.Err()
+	wait.ForSignal(ctx, c.directFailed)
 }

@@ -22,6 +22,7 @@ const (
 	kindCallMe   byte = 5 // a nonce and an address, at which the relay is to call the sender
 	kindCallback byte = 6 // the only message of that call: the nonce
 	kindNote     byte = 7 // for Notes
+	kindPresent  byte = 8 // a key that was absent, and now has a line
 )
 
 const (
@@ -39,6 +40,10 @@ const (
 	batchSize = 16 << 10
 	// writeTime is how long the other end may read nothing.
 	writeTime = 10 * time.Second
+	// A relay says when an absent key arrives, so the search for a dead peer costs next to nothing.
+	// That message could be dropped, so we ask again after absenceLife.
+	absenceLife = time.Minute
+	maxAbsent   = 2048
 )
 
 // We read from one key at a bounded rate. Work is counted in bytes, with a least price for each kind of message.
@@ -106,6 +111,7 @@ type line struct {
 	bytesBy map[Key]int
 	writing bool
 	broken  bool
+	absent  map[Key]time.Time // the keys that the relay has called absent on this line, and when
 }
 
 type queued struct {
@@ -115,7 +121,34 @@ type queued struct {
 
 func (q queued) size() int { return max(len(q.message), messagePrice) }
 
-func newLine(conn *tls.Conn) *line { return &line{conn: conn, bytesBy: map[Key]int{}} }
+func newLine(conn *tls.Conn) *line {
+	return &line{conn: conn, bytesBy: map[Key]int{}, absent: map[Key]time.Time{}}
+}
+
+func (l *line) noteAbsent(key Key) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.absent) == maxAbsent {
+		clear(l.absent)
+	}
+	l.absent[key] = time.Now()
+}
+
+// notePresent reports whether the key had been called absent.
+func (l *line) notePresent(key Key) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, wasAbsent := l.absent[key]
+	delete(l.absent, key)
+	return wasAbsent
+}
+
+func (l *line) lacks(key Key) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	since, isAbsent := l.absent[key]
+	return isAbsent && time.Since(since) < absenceLife
+}
 
 // hangUp never blocks, unlike closing the TLS connection, which writes.
 func (l *line) hangUp() { _ = l.conn.NetConn().Close() }

@@ -67,8 +67,8 @@ func (r *reach) init() {
 	r.turn = make(chan struct{}, 1)
 }
 
-// Hidden implements p2p.Relays. It is true until a check has shown that others can call us where they expect us.
-func (n *Node) Hidden() bool { return n.reach.hidden.Load() }
+// Hidden implements p2p.Relays. In a pool, it is true until a check shows that others find us where they look.
+func (n *Node) Hidden() bool { return n.reach.hidden.Load() && n.roster.known.Load() }
 
 // SetAddresses says where we should be reachable, and whether some operators may still look for us elsewhere.
 func (n *Node) SetAddresses(addresses []string, moved bool) {

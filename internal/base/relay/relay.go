@@ -32,6 +32,7 @@ type Operator struct {
 	Key       Key
 	Name      string
 	Addresses []string
+	Retired   bool // it may use relays, but is none
 }
 
 // Pool lists the operators that may be relays for each other.
@@ -112,7 +113,7 @@ func (n *Node) Accept() (net.Conn, error) { return n.tunnels.Accept() }
 // Dial implements p2p.Relays.
 func (n *Node) Dial(ctx context.Context, identity ed25519.PublicKey) (net.Conn, error) {
 	defer n.demandLines()()
-	return n.tunnels.Dial(ctx, Key(identity), n.roster.isComplete)
+	return n.tunnels.Dial(ctx, Key(identity), func() bool { return false })
 }
 
 // demandLines has us keep lines until the result is called.

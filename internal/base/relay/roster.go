@@ -38,6 +38,7 @@ func linesWanted(operators int) int { return 12 + operators/64 }
 type roster struct {
 	live     atomic.Pointer[liveLines] // never changed in place
 	demands  atomic.Int64              // dials and checks that need lines now
+	known    atomic.Bool               // there are candidates
 	complete atomic.Bool               // every candidate that we need has been tried
 
 	mu         sync.Mutex
@@ -68,6 +69,12 @@ func (r *roster) init() { r.live.Store(&liveLines{}) }
 
 // Relays implements tunnel.Carrier.
 func (r *roster) Relays() []Key { return r.live.Load().relays }
+
+// Lacks implements tunnel.Carrier.
+func (r *roster) Lacks(relay, key Key) bool {
+	l := r.live.Load().byRelay[relay]
+	return l != nil && l.lacks(key)
+}
 
 // Send implements tunnel.Carrier.
 func (r *roster) Send(relay Key, to tunnel.Party, packet []byte) {
@@ -110,10 +117,13 @@ func (n *Node) SetPools(pools []Pool) {
 			}
 			c.Operator = operator
 			r.candidates[operator.Key] = c
-			ranking = append(ranking, c)
+			if !operator.Retired {
+				ranking = append(ranking, c)
+			}
 		}
 		r.rankings = append(r.rankings, ranking)
 	}
+	r.known.Store(len(r.candidates) > 0)
 	for key, c := range before {
 		if r.candidates[key] == nil && c.line != nil {
 			c.line.hangUp()
@@ -365,7 +375,12 @@ func (n *Node) readLine(relay Key, l *line) error {
 			}
 		case kindAbsent:
 			if len(body) == len(Key{}) {
-				n.tunnels.Absent(relay, Key(body))
+				l.noteAbsent(Key(body))
+				n.tunnels.PresenceChanged(Key(body))
+			}
+		case kindPresent:
+			if len(body) == len(Key{}) && l.notePresent(Key(body)) {
+				n.tunnels.PresenceChanged(Key(body))
 			}
 		case kindNote:
 			n.hear(l, body)

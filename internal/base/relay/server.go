@@ -52,6 +52,11 @@ func newServer() *server {
 	return &server{work: work, guests: map[Key]*guest{}}
 }
 
+// Welcomes implements p2p.Relays.
+func (n *Node) Welcomes(identity ed25519.PublicKey) bool {
+	return n.roster.lists(Key(identity)) || n.Admits(Key(identity))
+}
+
 // Serve implements p2p.Relays. The links have checked that the caller holds the key, and bound its connections.
 func (n *Node) Serve(conn *tls.Conn, identity ed25519.PublicKey) {
 	key := Key(identity)
@@ -71,7 +76,7 @@ func (n *Node) Serve(conn *tls.Conn, identity ed25519.PublicKey) {
 		return
 	}
 	caller := tunnel.Party{Key: key, Process: binary.BigEndian.Uint64(body)}
-	defer n.server.attach(g, attached{line: l, process: caller.Process})()
+	defer n.server.attach(key, g, attached{line: l, process: caller.Process})()
 	n.greet(l)
 	for {
 		kind, body, err := next()
@@ -119,14 +124,24 @@ func (s *server) forgetGuests(admits func(Key) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, key := range gone {
-		delete(s.guests, key)
+		if len(s.guests[key].lines) == 0 {
+			delete(s.guests, key)
+		}
 	}
 }
 
-func (s *server) attach(g *guest, a attached) (detach func()) {
+func (s *server) attach(key Key, g *guest, a attached) (detach func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.guests[key] = g
 	g.lines = append(g.lines, a)
+	for _, other := range s.guests {
+		for _, asker := range other.lines {
+			if asker.notePresent(key) {
+				asker.send(kindPresent, key[:])
+			}
+		}
+	}
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -140,8 +155,11 @@ func (s *server) forward(from *line, sender tunnel.Party, body []byte) {
 	if !ok {
 		return
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	lines := s.linesOf(receiver)
 	if len(lines) == 0 && receiver.Process == 0 {
+		from.noteAbsent(receiver.Key)
 		from.send(kindAbsent, receiver.Key[:])
 	}
 	for _, to := range lines {
@@ -150,10 +168,8 @@ func (s *server) forward(from *line, sender tunnel.Party, body []byte) {
 	}
 }
 
-// linesOf returns the newest line of a process, or the newest few lines of a key.
+// linesOf returns the newest line of a process, or the newest few lines of a key. It needs s.mu held.
 func (s *server) linesOf(party tunnel.Party) (lines []*line) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	g := s.guests[party.Key]
 	if g == nil {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"net"
 	"slices"
 	"time"
@@ -57,20 +58,18 @@ func sharedSecret(own *ecdh.PrivateKey, greeting []byte) ([]byte, error) {
 	return own.ECDH(other)
 }
 
-// dial is one attempt to open a tunnel. The Endpoint's mutex guards absentAt and conn.
+// dial is one attempt to open a tunnel. The Endpoint's mutex guards conn.
 type dial struct {
 	endpoint *Endpoint
 	name     name
 	opening  []byte
 	secret   *ecdh.PrivateKey
 	changed  chan struct{}
-
-	absentAt map[Key]bool
 	conn     *Conn
 }
 
 func newDial(e *Endpoint, to Key) *dial {
-	d := &dial{endpoint: e, name: name{other: to}, changed: make(chan struct{}, 1), absentAt: map[Key]bool{}}
+	d := &dial{endpoint: e, name: name{other: to}, changed: make(chan struct{}, 1)}
 	_, _ = rand.Read(d.name.id[:]) // never fails
 	d.opening, d.secret = e.greet(kindOpening, d.name, nil)
 	return d
@@ -79,40 +78,55 @@ func newDial(e *Endpoint, to Key) *dial {
 func (d *dial) wake() { wait.Signal(d.changed) }
 
 // run returns nil once the dial has its Conn.
-func (d *dial) run(ctx context.Context, complete func() bool) error {
+func (d *dial) run(ctx context.Context, mayGiveUp func() bool) error {
 	e := d.endpoint
 	again := time.NewTicker(e.Timeout / 2)
 	defer again.Stop()
 	asked := map[Key]bool{}
 	for {
-		noMoreToCome := complete()
-		relays := e.Carrier.Relays()
-		for _, relay := range relays {
-			if !asked[relay] {
-				asked[relay] = true
-				e.Carrier.Send(relay, Party{Key: d.name.other}, d.opening)
-			}
-		}
 		e.mu.Lock()
 		opened := d.conn != nil
-		hopeful := slices.ContainsFunc(relays, func(relay Key) bool { return !d.absentAt[relay] })
 		e.mu.Unlock()
 		if opened {
 			return nil
 		}
-		if noMoreToCome && !hopeful {
-			return ErrAbsent
+		lastChance := mayGiveUp()
+		failure := d.ask(asked)
+		if lastChance && !errors.Is(failure, errNoAnswer) {
+			return failure
 		}
 		select {
 		case <-d.changed:
 		case <-again.C:
 			clear(asked)
 		case <-ctx.Done():
-			return ctx.Err()
+			return failure
 		case <-e.closed:
 			return net.ErrClosed
 		}
 	}
+}
+
+// ask sends the opening to the relays that may have the callee, and have not been asked. It returns what we still lack.
+func (d *dial) ask(asked map[Key]bool) error {
+	carrier := d.endpoint.Carrier
+	relays := carrier.Relays()
+	if len(relays) == 0 {
+		return errNoRelays
+	}
+	failure := errAbsent
+	for _, relay := range relays {
+		if carrier.Lacks(relay, d.name.other) {
+			delete(asked, relay)
+			continue
+		}
+		failure = errNoAnswer
+		if !asked[relay] {
+			asked[relay] = true
+			carrier.Send(relay, Party{Key: d.name.other}, d.opening)
+		}
+	}
+	return failure
 }
 
 func (e *Endpoint) completeDial(from Party, tunnel name, acceptance []byte) {

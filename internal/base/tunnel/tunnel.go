@@ -39,10 +39,12 @@ type Party struct {
 	Process uint64
 }
 
-// Carrier takes packets to relays. Neither method may block, or call the Endpoint.
+// Carrier takes packets to relays. No method may block, or call the Endpoint.
 type Carrier interface {
 	// Relays returns those that we can send to now. The caller does not change the slice.
 	Relays() []Key
+	// Lacks reports whether a relay has said that no holder of a key has a line to it, and not since that one has.
+	Lacks(relay, key Key) bool
 	// Send may lose the packet. The packet does not change afterwards.
 	Send(relay Key, to Party, packet []byte)
 }
@@ -113,13 +115,12 @@ func (e *Endpoint) Receive(relay Key, from Party, packet []byte) {
 	}
 }
 
-// Absent takes a relay's word that no holder of a key has a line to that relay.
-func (e *Endpoint) Absent(relay, key Key) {
+// PresenceChanged tells the dials of a key to ask the Carrier again which relays lack that key.
+func (e *Endpoint) PresenceChanged(key Key) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for tunnel, d := range e.dials {
 		if tunnel.other == key {
-			d.absentAt[relay] = true
 			d.wake()
 		}
 	}
@@ -206,17 +207,21 @@ func (e *Endpoint) Close() error {
 	return nil
 }
 
-// ErrAbsent says that every relay has answered, and that none has a line to the other side.
-var ErrAbsent = errors.New("it is at none of our relays")
+// Why Dial fails.
+var (
+	errNoRelays = errors.New("we reach no relay")
+	errAbsent   = errors.New("it has a line to none of our relays")
+	errNoAnswer = errors.New("it does not answer through our relays")
+)
 
-// Dial opens a tunnel to a holder of a key. It fails with ErrAbsent only while complete reports true: until then the
-// Carrier may gain the relay that is needed.
-func (e *Endpoint) Dial(ctx context.Context, to Key, complete func() bool) (net.Conn, error) {
+// Dial opens a tunnel to a holder of a key. While every relay lacks that key, Dial sends nothing. It then waits for the
+// key to arrive, unless mayGiveUp reports true.
+func (e *Endpoint) Dial(ctx context.Context, to Key, mayGiveUp func() bool) (net.Conn, error) {
 	d := newDial(e, to)
 	e.mu.Lock()
 	e.dials[d.name] = d
 	e.mu.Unlock()
-	err := d.run(ctx, complete)
+	err := d.run(ctx, mayGiveUp)
 
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -104,13 +104,18 @@ func (b *Book) Changed() <-chan struct{} { return b.changed }
 
 // Latest returns the record that says where an operator is now: the one given, unless the book has a later move.
 func (b *Book) Latest(record manifest.OperatorRecord) manifest.OperatorRecord {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	held := b.records[record.Identity]
-	if held.MovedAt > record.MovedAt && held.Network == record.Network {
-		return held
+	if later, held := b.Since(record.Identity, record.MovedAt); held {
+		return later
 	}
 	return record
+}
+
+// Since returns an operator's record, if the operator has moved since a time.
+func (b *Book) Since(identity manifest.Key, movedAt uint64) (_ manifest.OperatorRecord, held bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	record := b.records[identity]
+	return record, record.MovedAt > movedAt
 }
 
 // Note takes a record that the caller has verified.
@@ -198,8 +203,6 @@ func (b *Book) Hear(encoded []byte) []byte {
 }
 
 func (b *Book) isNews(m move) bool {
-	b.mu.Lock()
-	later := m.MovedAt > b.records[m.Identity].MovedAt
-	b.mu.Unlock()
-	return later && b.knows(m.Identity)
+	held, _ := b.Since(m.Identity, 0)
+	return m.MovedAt > held.MovedAt && b.knows(m.Identity)
 }

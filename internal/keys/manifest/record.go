@@ -7,13 +7,20 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-const maxLabels = 16
+const (
+	maxLabels    = 16
+	maxAddresses = 4
+)
+
+// DefaultPort is for an address that names none. It lies outside the range of Prometheus's exporters.
+const DefaultPort = "7535"
 
 // OperatorRecordFormat is for whoever stores a record by itself.
 var OperatorRecordFormat = codec.Define[OperatorRecord]("operator record", 1)
@@ -27,6 +34,14 @@ var (
 func checkName(what, name string) error {
 	if !plainName.MatchString(name) {
 		return fmt.Errorf("%s %.70q must be 1 to 64 letters, digits, dots, dashes or underscores", what, name)
+	}
+	return nil
+}
+
+func checkAddress(address string) error {
+	host, port, _ := net.SplitHostPort(address)
+	if host == "" || port == "" || !plainAddress.MatchString(address) {
+		return fmt.Errorf("the address %.70q is not host:port", address)
 	}
 	return nil
 }
@@ -45,8 +60,13 @@ type OperatorRecord struct {
 
 	// ConfirmedSpec is the chain spec that a person has confirmed. Use ChainSpec, which knows the built-in ones too.
 	ConfirmedSpec duty.ChainSpec `codec:"100,chain_spec"`
-	Unknown       codec.Unknown
-	Original      codec.Original
+	// MoreAddresses are tried after Address.
+	MoreAddresses []string `codec:"101,more_addresses"`
+	// MovedAt is when the addresses last changed, in Unix milliseconds. See package addressbook.
+	MovedAt uint64 `codec:"102,moved_at_ms"`
+
+	Unknown  codec.Unknown
+	Original codec.Original
 }
 
 // Sign returns the record with its identity and signature filled in. A record with no id gets one that is derived from the identity.
@@ -68,14 +88,16 @@ func (r OperatorRecord) Verify() error {
 	for key, value := range r.Labels {
 		err = errors.Join(err, checkName("the label", key), checkName("the label's value", value))
 	}
-	host, port, _ := net.SplitHostPort(r.Address)
+	for _, address := range r.Addresses() {
+		err = errors.Join(err, checkAddress(address))
+	}
 	switch {
 	case err != nil:
 		return err
 	case r.ID == 0:
 		return errors.New("the operator record has no id")
-	case host == "" || port == "" || !plainAddress.MatchString(r.Address):
-		return fmt.Errorf("the address %.70q is not host:port", r.Address)
+	case len(r.Addresses()) > maxAddresses:
+		return fmt.Errorf("an operator record has at most %d addresses", maxAddresses)
 	case r.Capacity < 0:
 		return fmt.Errorf("a capacity of %d is below zero", r.Capacity)
 	case len(r.Labels) > maxLabels:
@@ -88,6 +110,17 @@ func (r OperatorRecord) Verify() error {
 
 // ChainSpec returns the chain spec that the operator goes by, or zero if a person has yet to confirm one.
 func (r OperatorRecord) ChainSpec() duty.ChainSpec { return r.Network.Spec(r.ConfirmedSpec) }
+
+// Addresses returns where the operator may be reached, the best first.
+func (r OperatorRecord) Addresses() []string { return append([]string{r.Address}, r.MoreAddresses...) }
+
+// MovedTo returns the record with other addresses, of which there must be one. The caller signs it.
+func (r OperatorRecord) MovedTo(addresses []string, now time.Time) OperatorRecord {
+	r.Address = addresses[0]
+	r.MoreAddresses = append([]string(nil), addresses[1:]...)
+	r.MovedAt = max(r.MovedAt+1, uint64(max(0, now.UnixMilli())))
+	return r
+}
 
 // Member returns the operator as a committee names it.
 func (r OperatorRecord) Member() Member { return Member{r.ID, r.Identity} }

@@ -66,6 +66,15 @@ func createPool(ctx context.Context, job Job, network duty.Network) error {
 	})
 }
 
+// createPoolOfRelays gives the operators a pool although a dealer has made their keys. Relays come from a pool.
+func createPoolOfRelays(ctx context.Context, job Job) error {
+	s, err := loadSetup(job.Dir)
+	if err != nil {
+		return err
+	}
+	return createPool(ctx, job, s.network())
+}
+
 func loadRecords(recordDir string, ids []uint32) (records []manifest.OperatorRecord, _ error) {
 	for _, id := range ids {
 		one, err := manifest.LoadOperatorRecord(filepath.Join(record.OperatorDir(recordDir, id), operator.RecordFile))

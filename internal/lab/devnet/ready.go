@@ -4,14 +4,11 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
-	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -19,10 +16,6 @@ import (
 const (
 	requestTimeout   = 5 * time.Second
 	progressInterval = 3 * time.Second
-
-	// natPatience is how long the set-up waits, with nothing moving, for links between two operators behind NAT.
-	// The run then starts without those links, and its record shows what they cost.
-	natPatience = 15 * time.Second
 )
 
 // runWhenAllUp waits until every operator answers, and then calls the hook, if there is one.
@@ -31,7 +24,7 @@ func (h *host) runWhenAllUp(ctx context.Context) error {
 		return nil
 	}
 	up := make([]bool, h.Operators.Last+1)
-	for began := time.Now(); h.countLinks(ctx, up, false).ready < len(h.members); {
+	for began := time.Now(); h.countLinks(ctx, up).ready < len(h.members); {
 		if time.Since(began) > h.Timeout {
 			return fmt.Errorf("not all operators have started after %v. See %s", h.Timeout, h.path(logsDir))
 		}
@@ -49,7 +42,7 @@ func (h *host) awaitStart(ctx context.Context) (time.Time, error) {
 	var best linkCount
 	moved, shown := time.Now(), time.Now()
 	for {
-		count := h.countLinks(ctx, linked, time.Since(moved) > natPatience)
+		count := h.countLinks(ctx, linked)
 		if count.ready > best.ready || count.links > best.links {
 			best, moved = count, time.Now()
 		}
@@ -98,18 +91,13 @@ type linkCount struct {
 }
 
 // countLinks asks the operators that are not yet marked as linked, and marks those that now are.
-// With excuseNAT, a link between two operators behind NAT need not be up.
-func (h *host) countLinks(ctx context.Context, linked []bool, excuseNAT bool) (count linkCount) {
+func (h *host) countLinks(ctx context.Context, linked []bool) (count linkCount) {
 	var links atomic.Int64
 	_ = inParallel(ctx, h.Operators, func(id uint32) error {
 		if !linked[id] {
 			its, err := h.members[id].status(ctx)
 			links.Add(int64(its.Links.Linked))
 			linked[id] = err == nil && its.Links.Linked == its.Links.Peers // an error is one that is not up yet
-			if err == nil && !linked[id] && excuseNAT && h.allBehindNAT(append(its.Links.Unlinked, p2p.ID(id))) {
-				say(h.Out, "Operator %d starts with no link to %v: all are behind NAT", id, its.Links.Unlinked)
-				linked[id] = true
-			}
 		}
 		return nil
 	})
@@ -120,11 +108,6 @@ func (h *host) countLinks(ctx context.Context, linked []bool, excuseNAT bool) (c
 	}
 	count.links = links.Load()
 	return count
-}
-
-func (h *host) allBehindNAT(operators []p2p.ID) bool {
-	nats := h.setup.Plan.Faults.Doing(scenario.NAT)
-	return !slices.ContainsFunc(operators, func(id p2p.ID) bool { return len(nats.Of(uint32(id))) == 0 })
 }
 
 // status asks the operator how it is doing.

@@ -43,6 +43,11 @@ func Run(ctx context.Context, job Job, programs Programs) (err error) {
 	if err := prepare(ctx, job, chainAddress, addresses); err != nil {
 		return err
 	}
+	if !job.DKG && job.Plan.NeedsRelays() {
+		if err := createPoolOfRelays(ctx, job); err != nil {
+			return err
+		}
+	}
 	debug.FreeOSMemory() // the dealer's is of more use to the operators
 	if err := launch(ctx, job, programs, over); err != nil {
 		return err

@@ -45,6 +45,8 @@ type Keeper struct {
 	gossip      gossip
 	readersTurn turn // taken while a reader is served, and for a while after
 
+	directoriesChanged chan struct{}
+
 	mu          sync.Mutex // guards the fields below, and is never held while a log is read or written
 	scannedAt   time.Time
 	folderTime  time.Time // the folder's, at that scan
@@ -75,6 +77,8 @@ func New(cfg Config) *Keeper {
 		gossip:      newGossip(),
 		readersTurn: newTurn(),
 		known:       map[manifest.Digest]*pool{},
+
+		directoriesChanged: make(chan struct{}, 1),
 	}
 }
 
@@ -143,6 +147,7 @@ func (k *Keeper) readDefinition(path string) definitionFile {
 
 func (k *Keeper) announceChange() {
 	wait.Signal(k.changed)
+	wait.Signal(k.directoriesChanged)
 	wait.Signal(k.gossip.changed)
 }
 

@@ -167,7 +167,7 @@ func (k *Keeper) announce(peers map[cluster.OperatorID]manifest.Key) {
 	for id, p := range k.pools() {
 		ours := p.brief()
 		for peer, identity := range peers {
-			if ours != nil && ours.operators[identity] {
+			if ours != nil && ours.directory.lists(identity) {
 				k.send(peer, message{Pool: id, Holds: &holding{Head: ours.head, Notices: ours.notices}})
 			}
 		}

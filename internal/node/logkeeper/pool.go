@@ -36,7 +36,7 @@ type summary struct {
 	guardian  []manifest.Key
 	authority poollog.Authority
 	notices   []manifest.Digest
-	operators map[manifest.Key]bool
+	directory *Directory
 }
 
 func newPool(k *Keeper, definition manifest.PoolDefinition) *pool {
@@ -104,12 +104,9 @@ func (p *pool) summarise() *summary {
 	s.authority = p.log.Authority()
 	s.guardian = p.log.State().Guardian.Keys
 	if old := p.summary.Load(); old != nil && old.head == s.head {
-		s.operators = old.operators
+		s.directory = old.directory
 	} else {
-		s.operators = map[manifest.Key]bool{}
-		for _, record := range p.log.State().Operators {
-			s.operators[record.Identity] = true
-		}
+		s.directory = newDirectory(p.log.State())
 	}
 	p.summary.Store(s)
 	return s

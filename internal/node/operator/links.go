@@ -12,21 +12,25 @@ import (
 	"github.com/splitkey/splitkey/internal/node/profiles"
 )
 
-// openLinks holds the peer list's lock, so that a client who calls at once waits until there are links.
-func (o *operator) openLinks() (_ io.Closer, err error) {
-	o.peerList.mu.Lock()
-	defer o.peerList.mu.Unlock()
-	contents := o.shareDB.Contents()
-	o.peerList.load(contents)
+// openLogs reads no log yet.
+func (o *operator) openLogs() {
 	o.logs = logkeeper.New(logkeeper.Config{
 		Folder:   filepath.Join(o.dir, PoolsDir),
 		Self:     o.record,
-		Identity: contents.Identity,
+		Identity: o.shareDB.Contents().Identity,
 		Now:      o.seams.Now,
 		Chain:    o.Chain,
 		Log:      o.log.Logger,
 		Peers:    o,
 	})
+}
+
+// openLinks holds the peer list's lock, so that a client who calls at once waits until there are links.
+func (o *operator) openLinks() (_ io.Closer, err error) {
+	o.peerList.mu.Lock()
+	defer o.peerList.mu.Unlock()
+	contents := o.shareDB.Contents()
+	o.peerList.load(contents, o.addresses)
 	o.profiles = profiles.NewExchange(o.config.profile(), o.Send)
 	o.keyManager = keymanager.New(keymanager.Config{ShareDB: o.shareDB, Logs: o.logs, Host: o, Log: o.log.Logger})
 	o.links, err = o.seams.Links(p2p.Config{
@@ -37,7 +41,8 @@ func (o *operator) openLinks() (_ io.Closer, err error) {
 		Sockets:  o.seams.Sockets,
 		Peers:    o.peers(),
 		Clients:  o.keyManager,
-		Timeout:  o.config.pace() / 2,
+		Timeout:  o.config.linkTimeout(),
+		Relays:   o.relays,
 		Log:      o.log.Logger,
 	}, o)
 	return o.links, err
@@ -70,6 +75,8 @@ func (o *operator) Frame(from p2p.ID, frame []byte) {
 		o.logs.Frame(cluster.OperatorID(from), frame)
 	case len(frame) > 0 && frame[0] == profiles.Tag:
 		o.profiles.Frame(cluster.OperatorID(from), frame)
+	case len(frame) > 0 && frame[0] == addressTag:
+		o.sendAddresses(cluster.OperatorID(from), o.addresses.Hear(frame[1:]))
 	default:
 		o.driver.Receive(cluster.OperatorID(from), frame)
 	}
@@ -87,6 +94,7 @@ func (o *operator) MaxFrame(from p2p.ID) int {
 func (o *operator) Linked(peer p2p.ID) {
 	o.log.Debug("linked", "peer", peer)
 	o.profiles.Linked(cluster.OperatorID(peer))
+	o.sendAddresses(cluster.OperatorID(peer), o.addresses.Greeting())
 	o.logs.Linked(cluster.OperatorID(peer))
 	o.keyManager.Linked(cluster.OperatorID(peer))
 }

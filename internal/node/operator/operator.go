@@ -16,11 +16,13 @@ import (
 	"github.com/splitkey/splitkey/internal/base/logbuffer"
 	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/relay"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/keys/addressbook"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/driver"
@@ -78,6 +80,8 @@ type operator struct {
 	pinned     *pinnedBeacon
 	store      *slashing.Store
 	links      p2p.Links
+	relays     *relay.Node
+	addresses  *addressbook.Book
 	platform   *platform
 	driver     *driver.Driver
 	upkeep     chan struct{} // tells the key manager's upkeep that the share database has changed
@@ -131,7 +135,8 @@ func Run(
 		return err
 	}
 	collectOnlyWhenFull()
-	for _, open := range []func() (io.Closer, error){o.openStore, o.openLinks, o.serveStatus} {
+	o.openLogs()
+	for _, open := range []func() (io.Closer, error){o.openStore, o.openRelays, o.openLinks, o.serveStatus} {
 		closer, err := open()
 		if err != nil {
 			return err
@@ -145,6 +150,7 @@ func Run(
 	background.Go(func() { o.logs.Run(ctx) })
 	background.Go(func() { o.keyManager.Run(ctx) })
 	background.Go(func() { o.followShareDB(ctx) })
+	background.Go(func() { o.followAddresses(ctx) })
 	background.Go(func() { o.watchPoolFiles(ctx) })
 	log.Info("started", "operator", o.record.ID, "validators", o.shareDB.Contents().Count().Validators, "listen", o.config.Listen)
 

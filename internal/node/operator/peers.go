@@ -1,10 +1,12 @@
 package operator
 
 import (
+	"maps"
 	"sync"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/addressbook"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
@@ -16,9 +18,20 @@ type peerList struct {
 	seats   map[cluster.OperatorID]int // shared with us
 }
 
-// load takes the peers from a state of the share database. The caller holds l.mu.
-func (l *peerList) load(contents *sharedb.Contents) {
+// load takes the peers from a state of the share database, each with its latest addresses. The caller holds l.mu.
+func (l *peerList) load(contents *sharedb.Contents, addresses *addressbook.Book) {
 	l.records = contents.Peers
+	shared := true
+	for id, record := range contents.Peers {
+		addresses.Note(record) // a pool may have brought the news
+		if latest, moved := addresses.Since(record.Identity, record.MovedAt); moved {
+			if shared {
+				l.records = maps.Clone(l.records)
+				shared = false
+			}
+			l.records[id] = latest
+		}
+	}
 	l.seats = contents.SharedSeats()
 }
 
@@ -28,11 +41,12 @@ func (o *operator) peers() []p2p.Peer {
 	peers := make([]p2p.Peer, 0, len(l.records))
 	for id, record := range l.records {
 		peers = append(peers, p2p.Peer{
-			ID:       p2p.ID(id),
-			Address:  record.Address,
-			Identity: record.Identity[:],
-			Budget:   o.budget(l.seats[id]),
-			Passive:  l.seats[id] == 0,
+			ID:            p2p.ID(id),
+			Address:       record.Address,
+			MoreAddresses: record.MoreAddresses,
+			Identity:      record.Identity[:],
+			Budget:        o.budget(l.seats[id]),
+			Passive:       l.seats[id] == 0,
 		})
 	}
 	return peers

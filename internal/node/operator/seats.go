@@ -14,7 +14,7 @@ import (
 func (o *operator) followShareDB(ctx context.Context) {
 	for wait.ForSignal(ctx, o.shareDB.Changed()) {
 		o.peerList.mu.Lock()
-		o.peerList.load(o.shareDB.Contents())
+		o.peerList.load(o.shareDB.Contents(), o.addresses)
 		o.relink()
 		o.peerList.mu.Unlock()
 		o.platform.Post(o.driver.Reseat)

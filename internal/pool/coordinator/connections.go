@@ -34,6 +34,7 @@ type connection struct {
 }
 
 func (p *Pool) newConnections(ctx context.Context) *connections {
+	p.listRelays() // the log may have gained operators
 	conns := &connections{Pool: p, byOperator: map[cluster.OperatorID]*connection{}}
 	conns.ctx, conns.closeAll = context.WithCancel(ctx)
 	return conns

@@ -136,6 +136,7 @@ func (p *Pool) UpdateRecords(records ...manifest.OperatorRecord) error {
 			p.laterRecords[record.ID] = record
 		}
 	}
+	p.listRelays()
 	return p.store.SaveRecords(later)
 }
 

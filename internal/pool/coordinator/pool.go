@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
-	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
@@ -57,6 +56,8 @@ type Pool struct {
 	lock     io.Closer
 	store    *store.Store
 	log      *poollog.Log
+
+	switchboard switchboard
 
 	key       ed25519.PrivateKey   // nil if the folder has lost its hot key
 	nextKey   ed25519.PrivateKey   // nil unless NextKeyFile exists
@@ -140,15 +141,16 @@ func (p *Pool) load(definition manifest.PoolDefinition) (err error) {
 	if err := p.loadLaterRecords(); err != nil {
 		return err
 	}
+	p.openSwitchboard()
 	return p.loadDeposits()
 }
 
 // Close unlocks the folder for other processes.
 func (p *Pool) Close() error {
 	p.hangUp()
-	var err error
+	err := p.switchboard.close()
 	if p.store != nil {
-		err = p.store.Close()
+		err = errors.Join(err, p.store.Close())
 	}
 	return errors.Join(err, p.lock.Close())
 }
@@ -160,17 +162,6 @@ func (p *Pool) Definition() manifest.PoolDefinition { return *p.State().Definiti
 func (p *Pool) State() *poollog.State { return p.log.State() }
 
 func (p *Pool) path(name ...string) string { return filepath.Join(p.dir, filepath.Join(name...)) }
-
-func (p *Pool) dial(
-	ctx context.Context, record manifest.OperatorRecord, key ed25519.PrivateKey,
-) (*keyapi.Conn, error) {
-	network := record.Network.GenesisValidatorsRoot
-	conn, err := p2p.CallWithPass(ctx, p.Sockets, record.Address, record.Identity[:], network, key, p.passFor(key))
-	if err != nil {
-		return nil, err
-	}
-	return &keyapi.Conn{Conn: conn}, nil
-}
 
 // filter returns, in a new slice, the elements for which keep is true.
 func filter[T any](all []T, keep func(T) bool) (kept []T) {

@@ -1,0 +1,171 @@
+package p2p
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// RelayProtocol is what a client asks for in TLS when it wants a line to a relay.
+const RelayProtocol = "relay"
+
+// Relays is our way to the peers that cannot be called, and theirs to us.
+type Relays interface {
+	// Hidden reports whether peers may be unable to call us. Only then do we dial through relays: if we can be called,
+	// a hidden peer calls us.
+	Hidden() bool
+	// Dial opens a stream through relays, to whoever claims an identity there.
+	Dial(ctx context.Context, identity ed25519.PublicKey) (net.Conn, error)
+	// Accept returns the streams that others open through relays. It fails only once the Relays are closed.
+	Accept() (net.Conn, error)
+	// Welcomes reports whether a key may have a line to us, although the ClientHandler may not admit it.
+	Welcomes(key ed25519.PublicKey) bool
+	// Serve is ClientHandler.Serve for a client that asked for RelayProtocol.
+	Serve(conn *tls.Conn, key ed25519.PublicKey)
+}
+
+func (n *network) hidden() bool { return n.relays != nil && n.relays.Hidden() }
+
+func (n *network) acceptRelayed() {
+	for {
+		conn, err := n.relays.Accept()
+		if err != nil {
+			return
+		}
+		s := &socket{Conn: conn, relayed: true}
+		n.strangers.enter(s)
+		go n.serve(s)
+	}
+}
+
+// route is one way to a peer: one of its addresses, or throughRelays.
+type route string
+
+const throughRelays route = ""
+
+// routes returns the ways that are worth a try, the best first. It needs p.mu held.
+func (p *peer) routes() (routes []route) {
+	for _, address := range p.addresses {
+		routes = append(routes, route(address))
+	}
+	if p.network.hidden() && !p.linked() {
+		routes = append(routes, throughRelays)
+	}
+	return routes
+}
+
+// needs reports whether a new link would be better than what we have. It needs p.mu held.
+func (p *peer) needs(relayed bool) bool {
+	return !slices.ContainsFunc(p.links, func(l *link) bool {
+		return !l.retired && l.liveness != silent && (relayed || !l.socket.relayed)
+	})
+}
+
+// connect tries the routes, and returns once all that it began have ended. A route begins when the one before has
+// failed, or has had a head start. On a first try, no route begins beside one that has taken the connection.
+func (p *peer) connect(routes []route, firstTry bool) error {
+	var connected atomic.Int32
+	failures := make([]error, len(routes))
+	ended := make(chan struct{}, len(routes))
+	running := 0
+	for i, r := range routes[:len(routes)-1] {
+		running++
+		go func() {
+			failures[i] = p.connectBy(r, &connected)
+			ended <- struct{}{}
+		}()
+		select {
+		case <-ended:
+			running--
+		case <-time.After(p.network.timeout / 8):
+		}
+		for ; firstTry && connected.Load() > 0 && running > 0; running-- {
+			<-ended
+		}
+	}
+	failures[len(routes)-1] = p.connectBy(routes[len(routes)-1], &connected)
+	for range running {
+		<-ended
+	}
+	return errors.Join(failures...)
+}
+
+// connectBy links to p by one route, unless that turns out to be needless. It counts itself in connected while it has
+// a connection.
+func (p *peer) connectBy(r route, connected *atomic.Int32) error {
+	n := p.network
+	p.mu.Lock()
+	needed := p.needs(r == throughRelays)
+	p.mu.Unlock()
+	if !needed {
+		return nil
+	}
+	patience := max(n.timeout, time.Second)
+	deadline := time.Now().Add(patience)
+	ctx, cancel := context.WithDeadline(n.ctx, deadline)
+	defer cancel()
+	s := &socket{relayed: r == throughRelays}
+	var err error
+	if s.relayed {
+		s.Conn, err = n.relays.Dial(ctx, p.Identity)
+		deadline = time.Now().Add(2 * patience) // the peer may have come at the last moment, and the way is longer
+	} else {
+		s.Conn, err = n.sockets.Dial(ctx, string(r))
+	}
+	if err != nil {
+		return r.explain(err)
+	}
+	connected.Add(1)
+	defer connected.Add(-1)
+	defer context.AfterFunc(n.ctx, s.hangUp)()
+	if err := p.call(s, deadline); err != nil {
+		s.hangUp()
+		return r.explain(err)
+	}
+	return nil
+}
+
+// routeError is why a route brought no link.
+type routeError struct {
+	route route
+	cause error
+}
+
+func (r route) explain(cause error) error { return routeError{route: r, cause: cause} }
+
+func (e routeError) Unwrap() error { return e.cause }
+
+func (e routeError) Error() string {
+	why := e.cause.Error()
+	var netErr net.Error
+	var opErr *net.OpError
+	switch {
+	case errors.As(e.cause, &netErr) && netErr.Timeout():
+		why = "no answer"
+	case errors.Is(e.cause, errHandshake) && errors.Is(e.cause, io.EOF):
+		why = "it hung up, so it may not count us among its peers"
+	case errors.As(e.cause, &opErr):
+		why = opErr.Err.Error()
+	}
+	return fmt.Sprintf("%s: %s", cmp.Or(string(e.route), "by relay"), why)
+}
+
+// whyUnlinked says in one line why p has no link. It needs p.mu held.
+func (p *peer) whyUnlinked() string {
+	if p.dialler.failure != nil {
+		return strings.ReplaceAll(p.dialler.failure.Error(), "\n", "; ")
+	}
+	if p.inService() > 0 {
+		return "its link has stopped answering"
+	}
+	return "we are dialling it"
+}

@@ -1,0 +1,58 @@
+package logkeeper
+
+import (
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// Directory is who a pool's operators are, and where its log says that they are. It never changes.
+type Directory struct {
+	Operators map[manifest.Key]Listing
+}
+
+// Listing is as much of an operator record as it takes to call the operator.
+type Listing struct {
+	Name      string
+	Addresses []string
+	MovedAt   uint64
+	Retired   bool
+}
+
+func newDirectory(state *poollog.State) *Directory {
+	d := &Directory{Operators: make(map[manifest.Key]Listing, len(state.Operators))}
+	for id, record := range state.Operators {
+		d.Operators[record.Identity] = Listing{
+			Name: record.Name, Addresses: record.Addresses(), MovedAt: record.MovedAt, Retired: !state.Admitted(id),
+		}
+	}
+	return d
+}
+
+func (d *Directory) lists(identity manifest.Key) bool {
+	_, listed := d.Operators[identity]
+	return listed
+}
+
+// Directories returns the directory of each pool that we serve. A pool keeps its Directory until its log grows.
+func (k *Keeper) Directories() map[manifest.Digest]*Directory {
+	directories := map[manifest.Digest]*Directory{}
+	for id, p := range k.pools() {
+		if ours := p.brief(); ours != nil {
+			directories[id] = ours.directory
+		}
+	}
+	return directories
+}
+
+// DirectoriesChanged is Changed, for one more receiver.
+func (k *Keeper) DirectoriesChanged() <-chan struct{} { return k.directoriesChanged }
+
+// Lists reports whether one of our pools has ever admitted an operator.
+func (k *Keeper) Lists(identity manifest.Key) bool {
+	for _, p := range k.pools() {
+		if ours := p.brief(); ours != nil && ours.directory.lists(identity) {
+			return true
+		}
+	}
+	return false
+}

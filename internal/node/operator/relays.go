@@ -1,0 +1,143 @@
+package operator
+
+import (
+	"context"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/relay"
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/addressbook"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
+)
+
+// addressTag is the first byte of a frame between two address books.
+const addressTag = 0x8a
+
+const (
+	// newPoolPause is how often we look for a new pool's definition while no pool can call us, and so make us look.
+	newPoolPause = 2 * time.Second
+	// newsFanout is how many peers we tell of another operator's move. They pass it on.
+	newsFanout = 8
+)
+
+// openRelays opens the address book too. It needs o.logs.
+func (o *operator) openRelays() (io.Closer, error) {
+	contents := o.shareDB.Contents()
+	var err error
+	o.addresses, err = addressbook.Open(o.dir, o.logs.Lists)
+	if err != nil {
+		o.log.Warn("the address book cannot be read, so we learn again from our peers who has moved", "error", err)
+	}
+	o.addresses.Note(LatestRecord(o.dir, contents))
+	o.relays = relay.Start(relay.Config{
+		Caller:  p2p.Caller{Key: contents.Identity, Network: o.record.Network.GenesisValidatorsRoot},
+		Sockets: o.seams.Sockets,
+		Timeout: o.config.linkTimeout(),
+		Notes:   o.addresses,
+		Log:     o.log.Logger,
+		Admits:  func(key relay.Key) bool { return o.logs.Lists(key) || o.logs.Admits(key) },
+	})
+	o.tellRelays(o.logs.Directories())
+	return o.relays, nil
+}
+
+// WithLatestAddresses returns an operator's own record with the addresses of its last move. A folder from a backup may
+// have heard of that move only from the operator's peers. The result is not signed.
+func WithLatestAddresses(dir string, record manifest.OperatorRecord) manifest.OperatorRecord {
+	book, _ := addressbook.Open(dir, nil) // a damaged book knows of no move
+	latest := book.Latest(record)
+	record.Address = latest.Address
+	record.MoreAddresses = latest.MoreAddresses
+	record.MovedAt = latest.MovedAt
+	return record
+}
+
+// tellRelays tells the relays where our pools' operators are now, and where we are.
+func (o *operator) tellRelays(directories map[manifest.Digest]*logkeeper.Directory) {
+	own := o.addresses.Latest(o.record)
+	moved := false
+	var pools []relay.Pool
+	for id, directory := range directories {
+		pool := relay.Pool{ID: id}
+		for identity, listed := range directory.Operators {
+			addresses := listed.Addresses
+			if latest, held := o.addresses.Since(identity, listed.MovedAt); held {
+				addresses = latest.Addresses()
+				moved = moved || identity == own.Identity
+			}
+			operator := relay.Operator{Key: identity, Name: listed.Name, Addresses: addresses, Retired: listed.Retired}
+			pool.Operators = append(pool.Operators, operator)
+		}
+		pools = append(pools, pool)
+	}
+	o.relays.SetAddresses(own.Addresses(), moved)
+	o.relays.SetPools(pools)
+}
+
+// followAddresses keeps the relays and the links in step with the pools' logs and the address book.
+func (o *operator) followAddresses(ctx context.Context) {
+	var told map[manifest.Digest]*logkeeper.Directory
+	for {
+		var look <-chan time.Time
+		if len(told) == 0 || o.relays.Hidden() {
+			look = time.After(newPoolPause)
+		}
+		moved := false
+		select {
+		case <-o.addresses.Changed():
+			moved = true
+		case <-o.logs.DirectoriesChanged():
+		case <-look:
+		case <-ctx.Done():
+			return
+		}
+		directories := o.logs.Directories()
+		if moved || !maps.Equal(directories, told) {
+			o.tellRelays(directories)
+			told = directories
+		}
+		if moved {
+			o.followMoves()
+			wait.Sleep(ctx, o.config.linkTimeout()/8) // so that a burst of news costs one write
+		}
+	}
+}
+
+// followMoves dials the peers that have moved, passes the news on, and saves it.
+func (o *operator) followMoves() {
+	o.peerList.mu.Lock()
+	o.peerList.load(o.shareDB.Contents(), o.addresses)
+	o.relink()
+	peers := slices.Collect(maps.Keys(o.peerList.records)) // in a random order
+	o.peerList.mu.Unlock()
+
+	if news := o.addresses.News(); news != nil {
+		o.relays.Tell(news)
+		unlinked := o.links.Stats().Unlinked
+		peers = slices.DeleteFunc(peers, func(id cluster.OperatorID) bool {
+			return slices.Contains(unlinked, p2p.ID(id))
+		})
+		for _, peer := range peers[:min(len(peers), newsFanout)] {
+			o.sendAddresses(peer, news)
+		}
+	}
+	if err := o.addresses.Save(); err != nil {
+		o.log.Warn("the address book is not saved, so after a restart we learn again who has moved", "error", err)
+	}
+}
+
+// sendAddresses sends a message of the address book, unless that is nil.
+func (o *operator) sendAddresses(to cluster.OperatorID, message []byte) {
+	if message != nil {
+		o.Send(to, append([]byte{addressTag}, message...))
+	}
+}
+
+// CheckReach implements monitor.Operator.
+func (o *operator) CheckReach(ctx context.Context) relay.Reach { return o.relays.Check(ctx) }
