@@ -43,9 +43,6 @@ The settings that are given here, by flag or variable, are written to config.yam
 		if err := cmp.Or(o.checkUnused(sharedb.File, operator.RecordFile, operator.ConfigFile), operator.CheckRecordName(o.dir)); err != nil {
 			return err
 		}
-		addresses := askedAddresses(cmd)
-		record.Address = addresses[0]
-		record.MoreAddresses = append([]string(nil), addresses[1:]...)
 		config, err := firstConfig(cmd, record.Address)
 		if err != nil {
 			return err

@@ -1,8 +1,8 @@
 package main
 
 import (
+	"cmp"
 	"maps"
-	"net"
 	"reflect"
 	"strings"
 	"time"
@@ -16,22 +16,12 @@ import (
 )
 
 func recordFlags(cmd *cobra.Command, record *manifest.OperatorRecord) {
-	cmd.Flags().StringArray("address", nil, "a `HOST:PORT` at which other operators and pools reach this one "+
-		"(default port: "+manifest.DefaultPort+"); repeat the flag for more. Behind NAT any will do: others relay")
+	cmd.Flags().StringVar(&record.Address, "address", "", "the `HOST:PORT` at which other operators and pools reach "+
+		"this one. The usual port is "+manifest.DefaultPort+". If NAT shuts it, other operators relay")
+	cmd.Flags().StringArrayVar(&record.MoreAddresses, "other-address", nil,
+		"another `HOST:PORT`, such as one of IPv6, which is tried after --address; repeat the flag for more")
 	cmd.Flags().IntVar(&record.Capacity, "capacity", 0, "the most validators to serve, for all pools together")
 	cmd.Flags().StringToStringVar(&record.Labels, "label", nil, "a `NAME=VALUE` for something that can make several operators fail together, such as provider=acme; repeat the flag for more")
-}
-
-// askedAddresses returns the values of --address, each with a port.
-func askedAddresses(cmd *cobra.Command) []string {
-	addresses, _ := cmd.Flags().GetStringArray("address") // recordFlags has defined it
-	for i, address := range addresses {
-		host := strings.Trim(address, "[]")
-		if host != "" && (!strings.Contains(host, ":") || net.ParseIP(host) != nil) {
-			addresses[i] = net.JoinHostPort(host, manifest.DefaultPort)
-		}
-	}
-	return addresses
 }
 
 func recordCommand(o *options) *cobra.Command {
@@ -39,6 +29,7 @@ func recordCommand(o *options) *cobra.Command {
 		Use:   "record",
 		Short: "Change the addresses, capacity or labels in the operator record",
 		Long: `Sign the operator record with the next sequence number, and write it to record.json. The operator must be stopped.
+The addresses that are given replace all former ones.
 New addresses reach the other operators and the pools by themselves, once the operator runs again.
 For a new capacity or label, hand the new file to your pools.
 A label with no value is removed. With no flag, the record is written again as it is.`,
@@ -49,8 +40,8 @@ A label with no value is removed. With no flag, the record is written again as i
 	recordFlags(cmd, &asked)
 	cmd.Flags().IntVar(&asked.Sequence, "sequence", 0, "raise the sequence number to this, if a pool has a later record than this folder")
 	amend := func(record manifest.OperatorRecord) manifest.OperatorRecord {
-		addresses := askedAddresses(cmd)
-		if len(addresses) > 0 {
+		if asked.Address != "" || len(asked.MoreAddresses) > 0 {
+			addresses := append([]string{cmp.Or(asked.Address, record.Address)}, asked.MoreAddresses...)
 			// Even the same addresses count as a move: this folder may be a backup, and know nothing of a later one.
 			record = record.MovedTo(addresses, time.Now())
 		}

@@ -220,6 +220,8 @@ func (p *peer) report(s *Stats) {
 		s.Linked++
 		if p.needs(false) {
 			s.Relayed = append(s.Relayed, p.ID)
+		} else if !p.usesDatagrams() {
+			s.StreamOnly = append(s.StreamOnly, p.ID)
 		}
 	} else {
 		s.Unlinked = append(s.Unlinked, p.ID)

@@ -26,6 +26,7 @@ const (
 	KindProposerPreferences Kind = 13
 	KindBuilderAuth         Kind = 14
 	KindEnvelope            Kind = 15
+	KindEarlyReveal         Kind = 16
 )
 
 // traits is all that the pipeline needs to know about a kind.
@@ -45,6 +46,7 @@ type traits struct {
 
 	parseMessage func([]byte) (Message, error)
 	parseValue   func([]byte) (Value, error)                // for kinds that are agreed on
+	parseBulk    func([]byte) (Bulky, error)                // for those of them whose values are outlines
 	onlyMessage  func(*Chain, Duty, ProposerConfig) Message // for kinds that are not
 }
 
@@ -60,6 +62,7 @@ var kinds = [256]traits{
 	KindSyncSelection:  syncSelectionTraits,
 	KindContribution:   contributionTraits,
 	KindRegistration:   registrationTraits,
+	KindEarlyReveal:    earlyRevealTraits,
 
 	KindPayloadAttestation:  payloadAttestationTraits,
 	KindProposerPreferences: proposerPreferencesTraits,
@@ -169,10 +172,11 @@ type Message interface {
 	Check(*Chain, Duty) error
 }
 
-// Value is what a committee agrees on: a block, or for other kinds the message itself.
+// Value is what a committee agrees on: a block's outline, or for other kinds the message itself.
+// A block is a Value too: see Bulky.
 type Value interface {
 	Message() Message
-	// Bytes is what ParseValue reads. It must not be changed.
+	// Bytes is what ParseValue reads, or for a Bulky value ParseBulk. It must not be changed.
 	Bytes() []byte
 	// Fits returns why the value is not valid for a member with this view.
 	Fits(View) error

@@ -15,6 +15,7 @@ const (
 	idling                        // the second half of that rest, when the aggregates are out of the way
 	revealing                     // from the slot's start until its payload is due
 	attestingPayload              // the first half of what is then left of the slot
+	closing                       // the slot's last third, even if the attestations may take the whole slot
 )
 
 // Unhurried reports whether nobody waits for the signature within its slot.
@@ -28,6 +29,8 @@ func (c *Chain) Window(k Kind, s Slot) (opens, due time.Time) {
 		return start, start.Add(c.Hasten(min(c.Deadline, cmp.Or(c.ProposalDeadline, c.Deadline)), s))
 	case aggregating:
 		return c.Due(s), end
+	case closing:
+		return end.Add(-c.SlotLength / 3), end
 	case idling:
 		return c.Due(s).Add((c.SlotLength - c.DeadlineIn(s)) / 2), end
 	case revealing:

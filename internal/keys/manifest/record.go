@@ -19,7 +19,7 @@ const (
 	maxAddresses = 4
 )
 
-// DefaultPort is for an address that names none. It lies outside the range of Prometheus's exporters.
+// DefaultPort is the port that help texts and documents suggest. It lies outside the range of Prometheus's exporters.
 const DefaultPort = "7535"
 
 // OperatorRecordFormat is for whoever stores a record by itself.
@@ -41,7 +41,7 @@ func checkName(what, name string) error {
 func checkAddress(address string) error {
 	host, port, _ := net.SplitHostPort(address)
 	if host == "" || port == "" || !plainAddress.MatchString(address) {
-		return fmt.Errorf("the address %.70q is not host:port", address)
+		return fmt.Errorf("the address %.70q is not host:port, such as alice.example.org:%s", address, DefaultPort)
 	}
 	return nil
 }

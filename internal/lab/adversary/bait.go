@@ -60,6 +60,7 @@ func (a *adversary) pushBait(p *plot) {
 	}
 	a.lead(p, "lead bait", p.bait, func(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) {
 		a.say(bait, p, p.everyone(), propose(r, v, grounds))
+		a.sendBulk(bait, p, p.everyone(), v.bulk(), a.now, 0)
 	})
 	for _, o := range p.proposals {
 		m := move{"back bait", o.round, o.digest}
@@ -110,6 +111,7 @@ func (a *adversary) onPartials(from cluster.OperatorID, frame *wire.Partials) {
 	}
 	a.sendPartials(bait, a.now, p, p.honest, frame.Message, a.ownPartials(caught, frame.Message))
 	p.decided = frame.Message
+	p.learnDuties(frame)
 	a.advance(p)
 	if p.id.Kind == duty.KindRandaoReveal {
 		a.onReveal(p, frame.Message)

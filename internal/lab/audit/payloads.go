@@ -67,7 +67,7 @@ func (r *run) hadPayload(operator uint32, s duty.Slot, ms int64) bool {
 
 func (r *run) judgePayloadAttestations() {
 	for _, v := range r.validators {
-		v.committee = r.newCommittee(v.Operators) // to go through the run once more
+		r.rewind(v)
 	}
 	sofar := new(tally)
 	seats := map[duty.Slot]int{}
@@ -105,19 +105,20 @@ func (r *run) checkSeatsOwed(seats map[duty.Slot]int) {
 
 // judgePayloadAttestation counts a member whose node lacked the block at the payload's deadline as unable.
 func (r *run) judgePayloadAttestation(sofar *tally, v *validator, s duty.Slot) {
+	owing := r.generationIn(v, s)
 	report := r.result.Report.Gloas
 	task := extraDuty{committeeID{ethspec.PayloadAttestation, s, 0}, v.Index}
 	payloadDue := r.payloadDueMS(s)
 	_, due := r.window(task)
-	conditions := r.conditionsUntil(v.Operators, r.advance(&v.committee, s), s, due)
+	conditions := r.conditionsUntil(owing.Operators, r.advance(&owing.committee, s), s, due)
 	views := map[bool]int{} // how many able members' nodes had the payload in time, and how many had not
-	for k, id := range v.Operators {
+	for k, id := range owing.Operators {
 		if conditions[k] == healthy && r.importedAt(id, s) <= payloadDue {
 			views[r.hadPayload(id, s, payloadDue)]++
 		}
 	}
-	eligible := views[true]+views[false] >= threshold(v.Operators) && !r.followsReshuffle(s)
-	if eligible && max(views[true], views[false]) >= threshold(v.Operators) {
+	eligible := views[true]+views[false] >= threshold(owing.Operators) && !r.followsReshuffle(s)
+	if eligible && max(views[true], views[false]) >= threshold(owing.Operators) {
 		report.OwnViewLanded++
 	}
 	if landed, _ := r.judgeExtra(sofar, v, task, eligible); landed != nil {
@@ -127,12 +128,9 @@ func (r *run) judgePayloadAttestation(sofar *tally, v *validator, s duty.Slot) {
 
 // checkIndices checks what a validator's attestations say of their head's payload.
 func (r *run) checkIndices(v *validator) {
-	if v.outnumbered() {
-		return
-	}
 	for _, s := range v.submissions {
 		vote, isVote := s.message.(duty.Attestation)
-		if !isVote {
+		if !isVote || r.generationIn(v, vote.Slot).outnumbered() {
 			continue
 		}
 		headSlot, measured := r.slotOfBlock[vote.Head]
@@ -151,13 +149,14 @@ func (r *run) checkIndices(v *validator) {
 // They left none if all had the payload before surelyMS, or if none had it before possiblyMS.
 // A liar is no excuse, since the honest members know better.
 func (r *run) checkStatus(v *validator, s, blockSlot duty.Slot, present bool, surelyMS, possiblyMS int64) {
+	owing := r.generationIn(v, s)
 	all := true
 	none := true
-	for _, id := range v.Operators {
+	for _, id := range owing.Operators {
 		excused := func(f scenario.Fault) bool {
 			return unhealthy(f) && f.Do != scenario.Lie && f.Touches(r.cluster.StartMS(s-1), possiblyMS)
 		}
-		if v.outnumbered() || slices.ContainsFunc(r.faults[id], excused) {
+		if owing.outnumbered() || slices.ContainsFunc(r.faults[id], excused) {
 			return
 		}
 		all = all && r.hadPayload(id, blockSlot, surelyMS)

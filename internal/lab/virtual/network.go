@@ -61,8 +61,6 @@ type Network struct {
 	faults  []*scenario.Fault
 	stores  []record.Store
 	crashes []string
-
-	successors []record.Successor // every generation after the first, for the audit
 }
 
 // Operator returns the operator with an id.
@@ -155,6 +153,9 @@ func (n *Network) ExpectNoneLanded(first, end int) {
 		n.T.Errorf("%d of the %d duties of slots %d to %d landed, want none", duties.Landed, duties.Owed, first, end-1)
 	}
 }
+
+// DropDatagrams has the network lose each datagram for which drop reports true. With nil, the network loses none.
+func (n *Network) DropDatagrams(drop func(from, to netip.AddrPort) bool) { n.wires.DropDatagrams(drop) }
 
 // must ends the test on an error of the lab itself.
 func (n *Network) must(err error) {
@@ -249,7 +250,6 @@ func (n *Network) finish() {
 	stats, err := n.Lab.Finish(n.ctx)
 	n.must(err)
 	n.shutDown()
-	n.must(record.Successors.Save(n.Dir, n.successors))
 	run := record.Run{Crashes: n.crashes, BaitsServed: uint64(stats.BaitsServed)}
 	n.must(n.stage.Complete(n.carriedOut(), n.stores, run))
 }

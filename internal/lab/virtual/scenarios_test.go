@@ -3,6 +3,7 @@ package virtual_test
 import (
 	"flag"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -71,6 +72,9 @@ func TestScenarioFiles(t *testing.T) {
 				if event.Do == scenario.Pin || event.How == "flood" {
 					t.Skip("this scenario is about processor time, which virtual time leaves out")
 				}
+			}
+			if s.RealPackets() || slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Move }) {
+				t.Skip("only `devnet run` makes this scenario's network")
 			}
 			report := virtual.Run(t, virtual.Options{File: path}, nil).Report
 			t.Logf("%d of %d possible duties landed", report.LandedPossible, report.Possible)

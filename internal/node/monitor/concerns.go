@@ -53,6 +53,7 @@ var catalogue = []check{
 	{name: "peer_clocks", severity: warning, find: peerClocks},
 	{name: "timing_differs", severity: warning, find: timingDiffers},
 	{name: "upgrade_due", severity: warning, find: upgradeDue},
+	{name: "few_relays", severity: warning, find: fewRelays, beforeChain: true},
 	{name: "brink", severity: warning, find: brink},
 	{name: "peers_failing", severity: warning, find: peersFailing},
 	{name: "peer_runs_twice", severity: warning, find: peerRunsTwice},

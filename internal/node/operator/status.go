@@ -58,6 +58,7 @@ func (o *operator) Observe() monitor.Snapshot {
 		LastReload: o.lastReload.Load(),
 		FileLimit:  monitor.FileLimit(),
 	}
+	s.Reach = o.relays.Status()
 	s.Profile = o.profiles.Own()
 	s.Profiles = o.profiles.Peers()
 	s.NoChainSpec = o.pinned.waiting()

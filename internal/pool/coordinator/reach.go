@@ -77,7 +77,11 @@ func (p *Pool) dial(
 		timeout := min(relayTimeout, p.Timeout/4)
 		node = relay.Start(relay.Config{Caller: caller, Sockets: p.Sockets, Timeout: timeout, Notes: s.addresses})
 		node.SetPools([]relay.Pool{s.pool})
-		s.nodes[manifest.KeyOf(key)] = node
+		if s.nodes != nil {
+			s.nodes[manifest.KeyOf(key)] = node
+		} else {
+			defer func() { _ = node.Close() }() // the pool is closed, and nobody else would
+		}
 	}
 	s.mu.Unlock()
 	conn, err := node.Call(ctx, s.locate(record))
@@ -94,7 +98,7 @@ func (s *switchboard) close() (err error) {
 	}
 	s.mu.Lock()
 	nodes := s.nodes
-	s.nodes = map[manifest.Key]*relay.Node{}
+	s.nodes = nil
 	s.mu.Unlock()
 	for _, node := range nodes {
 		err = errors.Join(err, node.Close())
