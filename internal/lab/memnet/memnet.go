@@ -22,6 +22,8 @@ const (
 	backlog = 128
 	// firstFreePort is the first port that is given to a caller, or to a listener on port 0.
 	firstFreePort = 32768
+	// connectTimeout is how long Linux goes on with a call that gets no answer.
+	connectTimeout = 127 * time.Second
 )
 
 // Network connects hosts. The zero value is ready for use.
@@ -29,6 +31,7 @@ type Network struct {
 	mu        sync.Mutex
 	listeners map[netip.AddrPort]*listener
 	portsUsed int
+	shut map[netip.Addr]bool
 	drop      func(from, to netip.AddrPort) bool
 	udp       sync.Map // of *udp, by netip.AddrPort
 }
@@ -50,6 +53,23 @@ type closer interface{ Close() error }
 // Host returns a new host at an IP address. Several hosts may have one address, as the processes of one machine do.
 func (n *Network) Host(ip netip.Addr) *Host {
 	return &Host{network: n, ip: ip, open: map[closer]bool{}}
+}
+
+// Shut has all calls to an address go unanswered, as behind NAT, but for those to its highest ports. The test's own
+// calls, such as those to a status, go there. Hosts at that address can still call others.
+func (n *Network) Shut(ip netip.Addr, shut bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.shut == nil {
+		n.shut = map[netip.Addr]bool{}
+	}
+	n.shut[ip] = shut
+}
+
+func (n *Network) isShut(to netip.AddrPort) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.shut[to.Addr()] && to.Port() < firstFreePort
 }
 
 // Close ends the host's listeners and connections, as the kernel does when a process dies. The host can open no more.
@@ -150,6 +170,14 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 	case <-time.After(2 * Latency):
 	case <-ctx.Done():
 		return nil, ctx.Err()
+	}
+	if h.network.isShut(to) {
+		select {
+		case <-time.After(connectTimeout):
+			return nil, &net.OpError{Op: "dial", Net: "tcp", Addr: net.TCPAddrFromAddrPort(to), Err: syscall.ETIMEDOUT}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 	refused := &net.OpError{Op: "dial", Net: "tcp", Addr: net.TCPAddrFromAddrPort(to), Err: syscall.ECONNREFUSED}
 	l := h.network.listenerAt(to)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,6 +33,9 @@ type Operator struct {
 	Seams func(*operator.Seams)
 
 	network     *Network
+	machine netip.Addr
+	moves int
+	behindNAT bool
 	clockOffset atomic.Int64
 
 	// The faults that the script began and has not ended.
@@ -49,7 +53,7 @@ type Backup struct {
 }
 
 func newOperator(n *Network, id uint32) *Operator {
-	return &Operator{ID: id, Dir: record.OperatorDir(n.Dir, id), network: n}
+	return &Operator{ID: id, Dir: record.OperatorDir(n.Dir, id), network: n, machine: machineOf(id, 0)}
 }
 
 // AddNode starts one more beacon node for the operator. The operator uses it once its configuration names the node.
@@ -280,7 +284,7 @@ func (o *Operator) Get(path string) (code int, body string) {
 
 // Doctor runs `splitkey doctor --quick` on the operator's machine, but with a true clock. Time may pass meanwhile.
 func (o *Operator) Doctor() []doctor.Finding {
-	host := o.network.wires.Host(machineOf(o.ID, 0))
+	host := o.network.wires.Host(o.machine)
 	defer host.Close()
 	config, err := operator.LoadConfig(filepath.Join(o.Dir, operator.ConfigFile))
 	patient := doctor.Patient{Dir: o.Dir, Config: config, ConfigError: err, Unlock: unlock, Sockets: host, Quick: true}

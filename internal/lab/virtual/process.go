@@ -38,7 +38,7 @@ type process struct {
 func (o *Operator) spawn(dir, name string, syncedCopy faults.SyncedCopy) *process {
 	n := o.network
 	ctx, cancel := context.WithCancel(n.ctx)
-	p := &process{host: n.wires.Host(machineOf(o.ID, 0)), cancel: cancel, exited: make(chan struct{})}
+	p := &process{host: n.wires.Host(o.machine), cancel: cancel, exited: make(chan struct{})}
 	p.stopAsked = make(chan struct{})
 	o.mu.Lock()
 	o.processes = append(o.processes, p)
