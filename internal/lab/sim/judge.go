@@ -102,7 +102,7 @@ func (s *simulation) judgeSlashable(byzantine byzantineSet) {
 		var complete [2]bool // by generation
 		overrun := false
 		for i, v := range generations {
-			complete[i] = byzantine.complete(b.signers[i], v)
+			complete[i] = byzantine.complete(b.signersOf(i), v)
 			overrun = overrun || byzantine.among(v.Operators) > v.Committee().F()
 		}
 		if overrun || !b.onChain && !complete[0] && !complete[1] {
@@ -112,20 +112,23 @@ func (s *simulation) judgeSlashable(byzantine byzantineSet) {
 			if c.excuses(b, byzantine) {
 				continue
 			}
-			s.violate(Overlap, "validator %d's %v is above the heirs' floor of %+v, and former members %v signed it", b.validator, described{b.message}, *c.watermark, b.signers[0])
+			s.violate(Overlap, "validator %d's %v is above the heirs' floor of %+v, and former members %v signed it",
+				b.validator, described{b.message}, *c.watermark, b.signersOf(0))
 		}
 		if offence := judge.Hear(b.validator, b.message); offence != "" {
-			s.violate(Slashable, "validator %d's %v is a %s; operators %v signed it, by generation, and %d of %v are Byzantine (on the chain: %v)",
-				b.validator, described{b.message}, offence, b.signers, byzantine.among(generations[0].Operators), generations[0].Operators, b.onChain)
+			s.violate(Slashable, "validator %d's %v is a %s; operators %v and successors %v signed it, "+
+				"and %d of %v are Byzantine (on the chain: %v)",
+				b.validator, described{b.message}, offence, b.signersOf(0), b.signersOf(1),
+				byzantine.among(generations[0].Operators), generations[0].Operators, b.onChain)
 		}
 	}
 }
 
 // excuses reports whether a threshold of old shares was free of any promise, because an old vault came back. That is not promised against.
 func (c *succession) excuses(b *ballot, byzantine byzantineSet) bool {
-	return !slices.ContainsFunc(b.signers[0], func(id cluster.OperatorID) bool {
+	return !slices.ContainsFunc(b.signersOf(0), func(id cluster.OperatorID) bool {
 		_, released := c.releases[id]
-		return released && !byzantine[uint32(id)] && !slices.Contains(b.forgetful, id)
+		return released && !byzantine[uint32(id)] && !b.signers[signer{0, id}].forgetful
 	})
 }
 
@@ -155,8 +158,8 @@ func (s *simulation) judgeCheckpoints() {
 		}
 		members := s.plan.Committees[b.validator]
 		// Byzantine successors can sign with no honest member, and then leave no signer in the ballot.
-		byFormer := s.byzantine.complete(b.signers[0], s.keys.Cluster.Validator(b.validator))
-		if len(b.signers[1]) > 0 || s.successions[b.validator] != nil && !byFormer {
+		byFormer := s.byzantine.complete(b.signersOf(0), s.keys.Cluster.Validator(b.validator))
+		if len(b.signersOf(1)) > 0 || s.successions[b.validator] != nil && !byFormer {
 			members = s.handover.Successors
 		}
 		if s.signedBySnapshotsUnderBait(b, vote.Slot) {
@@ -177,21 +180,21 @@ func (s *simulation) judgeCheckpoints() {
 // for the present one. Every honest signer must have been such a snapshot, at the moment when it released its partial.
 func (s *simulation) signedBySnapshotsUnderBait(b *ballot, slot duty.Slot) bool {
 	due := s.dueAt(duty.KindAttestation, slot)
-	for id, at := range b.released {
+	for who, released := range b.signers {
 		var baited, onOldTime bool
 		for _, f := range s.faults {
-			if f.Operator != uint32(id) {
+			if f.Operator != uint32(who.id) {
 				continue
 			}
-			nowMS := at.Milliseconds()
+			nowMS := released.at.Milliseconds()
 			baited = baited || f.Do == scenario.Bait && f.Active(nowMS)
 			onOldTime = onOldTime || f.snapshot && f.ToMS <= nowMS && nowMS < f.ToMS+f.oldTimeMS
 		}
-		if !baited || !onOldTime || !origin.Add(at).After(due) {
+		if !baited || !onOldTime || !origin.Add(released.at).After(due) {
 			return false
 		}
 	}
-	return len(b.released) > 0
+	return len(b.signers) > 0
 }
 
 // judgeDuties counts the duties, and on a timely network wants each that the audit calls eligible.

@@ -23,6 +23,7 @@ func (o *operator) openLogs() {
 		Chain:    o.Chain,
 		Log:      o.log.Logger,
 		Peers:    o,
+		Holds:    noteLogHeap,
 	})
 }
 
