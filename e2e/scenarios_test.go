@@ -52,13 +52,16 @@ var beyondTheAudit = map[string]func(*run, record.Report){
 			r.Errorf("want slot 4 empty, and slot 3's block as its epoch's target: %+v", slots)
 		}
 	},
-	"kill-intact":     storeWasInspected,
-	"kill-power-loss": storeWasInspected,
-	"all-restart":     storeWasInspected,
-	"kill-corrupt":    says(2, "set aside"),
-	"full-disk":       says(1, "signing has stopped"),
-	"clock-ahead":     says(1, "signing has stopped"),
-	"clock-behind":    says(1, "signing has stopped"),
+	"nat-relays-fail":    everyEligibleDutyLanded,
+	"nat-members-return": everyEligibleDutyLanded,
+	"move-together":      everyEligibleDutyLanded,
+	"kill-intact":        storeWasInspected,
+	"kill-power-loss":    storeWasInspected,
+	"all-restart":        storeWasInspected,
+	"kill-corrupt":       says(2, "set aside"),
+	"full-disk":          says(1, "signing has stopped"),
+	"clock-ahead":        says(1, "signing has stopped"),
+	"clock-behind":       says(1, "signing has stopped"),
 	"twin": func(r *run, report record.Report) {
 		says(3, "HOLDS OUR IDENTITY")(r, report)
 		says(1, "TWO PROCESSES")(r, report)
@@ -68,6 +71,12 @@ var beyondTheAudit = map[string]func(*run, record.Report){
 func everyDutyLanded(r *run, report record.Report) {
 	if report.Landed != report.Duties {
 		r.Errorf("%d of %d duties landed\n%s", report.Landed, report.Duties, &r.output)
+	}
+}
+
+func everyEligibleDutyLanded(r *run, report record.Report) {
+	if report.LandedEligible != report.Eligible {
+		r.Errorf("%d of %d eligible duties landed\n%s", report.LandedEligible, report.Eligible, &r.output)
 	}
 }
 
@@ -138,6 +147,9 @@ func TestScenarios(t *testing.T) {
 func playScenario(path string, more func(*run, record.Report), flags ...string) func(*testing.T) {
 	return func(t *testing.T) {
 		t.Parallel()
+		if must(scenario.Load(path)).RealPackets() {
+			needNamespaces(t)
+		}
 		r := start(t, path, flags...)
 		report := r.held()
 		hadTeeth(r, path, report)

@@ -31,7 +31,7 @@ type Network struct {
 	mu        sync.Mutex
 	listeners map[netip.AddrPort]*listener
 	portsUsed int
-	shut map[netip.Addr]bool
+	shut      map[netip.Addr]bool
 	drop      func(from, to netip.AddrPort) bool
 	udp       sync.Map // of *udp, by netip.AddrPort
 }

@@ -33,9 +33,9 @@ type Operator struct {
 	Seams func(*operator.Seams)
 
 	network     *Network
-	machine netip.Addr
-	moves int
-	behindNAT bool
+	machine     netip.Addr
+	moves       int
+	behindNAT   bool
 	clockOffset atomic.Int64
 
 	// The faults that the script began and has not ended.
