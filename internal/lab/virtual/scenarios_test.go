@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"flag"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -72,6 +73,9 @@ func TestScenarioFiles(t *testing.T) {
 				if event.Do == scenario.Pin || event.How == "flood" {
 					t.Skip("this scenario is about processor time, which virtual time leaves out")
 				}
+			}
+			if s.RealPackets() || slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Move }) {
+				t.Skip("only `devnet run` makes this scenario's network")
 			}
 			report := virtual.Run(t, virtual.Options{File: path}, nil).Report
 			latency, _ := json.Marshal(report.Latency)

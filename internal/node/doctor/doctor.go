@@ -127,6 +127,8 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 	e.disk()
 	e.check = "limits"
 	e.limits()
+	e.check = "reach"
+	e.reach(ctx)
 	e.check = "peers"
 	e.peers()
 	e.check = "operator"
@@ -177,7 +179,7 @@ func (e *exam) peers() {
 
 // operator repeats the running operator's concerns. It comes last, since its advice depends on the other checks.
 func (e *exam) operator() {
-	const unknown = "the operator is not running, so nothing is known of its peers or its signing"
+	const unknown = "the operator is not running, so nothing is known of its port, its peers or its signing"
 	switch {
 	case e.stopped() && Failures(e.findings) > 0:
 		e.note(Warning, "Mend the failures above, and ask again.", unknown)
