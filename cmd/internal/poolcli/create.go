@@ -28,6 +28,7 @@ func planCommand(o *poolOptions) *cobra.Command {
 		Short: "Choose committees for new validators, and show the load and the worst correlated failure",
 		Long: `Choose a committee for each new validator:
 within each operator's capacity, evenly, and with no label on a third of a committee or more.
+The members are asked to call each other, and an operator that is cut off from the others gets no seat.
 The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 		Example: "  splitkey pool plan --validators 100\n  splitkey pool plan --validators 32000,8000 --size 4,7",
 		Args:    cobra.NoArgs,
@@ -54,7 +55,7 @@ The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 			if err := p.ReadAndConfirm(ctx); err != nil {
 				return err
 			}
-			committees, err := p.ChooseCommittees(wanted)
+			committees, err := p.ChooseLinkedCommittees(ctx, wanted)
 			if err == nil {
 				err = p.Plan(committees, options)
 			}

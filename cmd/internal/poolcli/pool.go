@@ -173,6 +173,9 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 	p.Timeout = o.timeout
 	p.Progress = shown.Show
 	err = work(ctx, p)
+	for _, line := range p.BrokenLinks() {
+		cmd.PrintErrf("WARNING: %s\n", cli.Printable(line))
+	}
 	if o.passFile != "" && p.HasVoidPass() {
 		cmd.PrintErrf("%s is not from a key of this pool's guardian, and did not count. "+
 			"Make another with `splitkey pool pass`.\n", o.passFile)

@@ -17,33 +17,53 @@ import (
 // headStart is how long a call waits for an operator's own addresses to take a connection, before it tries the relays.
 const headStart = 400 * time.Millisecond
 
-// connectTime is how long an address may stay silent.
+// connectTime is how long an address may leave a pool's call unanswered.
 const connectTime = 30 * time.Second
 
 // Call connects to an operator as a client: at any of its addresses, or else through relays. ctx bounds the connecting.
 func (n *Node) Call(ctx context.Context, operator Operator) (*tls.Conn, error) {
+	c := &call{node: n, operator: operator, connectTime: connectTime, useRelays: true}
+	return c.run(ctx)
+}
+
+// Probe returns why our links could not call an operator now, or nil. It takes only the ways that a link would.
+func (n *Node) Probe(ctx context.Context, operator Operator) error {
+	c := &call{node: n, operator: operator, connectTime: max(n.Timeout, time.Second), useRelays: n.Hidden()}
+	conn, err := c.run(ctx)
+	if err == nil {
+		_ = conn.NetConn().Close()
+	}
+	return err
+}
+
+func (c *call) run(ctx context.Context) (*tls.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &call{node: n, operator: operator, directFailed: make(chan struct{})}
+	operator := c.operator
+	c.directFailed = make(chan struct{})
 	direct := make(chan attempt, len(operator.Addresses))
 	relayed := make(chan attempt, 1)
 	for _, address := range operator.Addresses {
 		go func() { direct <- c.tryAddress(ctx, address) }()
 	}
-	go func() { relayed <- c.tryRelays(ctx) }()
+	relaying := c.useRelays
+	if relaying {
+		go func() { relayed <- c.tryRelays(ctx) }()
+	}
 
 	var directErr, relayErr error
-	for addressesLeft := len(operator.Addresses); addressesLeft > 0 || relayErr == nil; {
+	for addressesLeft := len(operator.Addresses); addressesLeft > 0 || relaying; {
 		var a attempt
 		select {
 		case a = <-relayed:
 			relayErr = a.err
+			relaying = false
 		case a = <-direct:
 			directErr = cmp.Or(directErr, a.err)
 			addressesLeft--
 			if addressesLeft == 0 && a.err != nil && !errors.Is(a.err, p2p.ErrNotAdmitted) {
 				close(c.directFailed)
-				n.tunnels.PresenceChanged(operator.Key)
+				c.node.tunnels.PresenceChanged(operator.Key)
 			}
 		}
 		if a.err == nil && a.keep() {
@@ -53,6 +73,9 @@ func (n *Node) Call(ctx context.Context, operator Operator) (*tls.Conn, error) {
 			return nil, cmp.Or(a.err, ctx.Err())
 		}
 	}
+	if relayErr == nil {
+		return nil, directErr
+	}
 	return nil, fmt.Errorf("%w; and %w", directErr, relayErr)
 }
 
@@ -60,6 +83,8 @@ func (n *Node) Call(ctx context.Context, operator Operator) (*tls.Conn, error) {
 type call struct {
 	node         *Node
 	operator     Operator
+	connectTime  time.Duration // how long an address may stay silent
+	useRelays    bool
 	connected    atomic.Bool   // an address has taken the connection
 	directFailed chan struct{} // closed once every address has failed
 }
@@ -80,7 +105,7 @@ func (c *call) introduce(ctx context.Context, raw net.Conn) attempt {
 }
 
 func (c *call) tryAddress(ctx context.Context, address string) attempt {
-	connecting, cancel := context.WithTimeout(ctx, connectTime)
+	connecting, cancel := context.WithTimeout(ctx, c.connectTime)
 	defer cancel()
 	raw, err := c.node.Sockets.Dial(connecting, address)
 	if err != nil {

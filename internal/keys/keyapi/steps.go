@@ -72,7 +72,8 @@ var (
 	Survey        = Step[tbls.PublicKey, Holding]{"survey", maxEach}
 	Show          = Step[SharingName, Shown]{"show", maxEach}
 	ListPeerStats = Step[cluster.OperatorID, PeerStats]{"peer-stats", maxEach}
-	ShowExits     = Step[poollog.Mandate, None]{"show-exits", maxEach} // allows Exit for its keys, on this connection
+	CheckLink     = Step[cluster.OperatorID, None]{"check-link", maxEach} // refuses with why it cannot call that operator
+	ShowExits     = Step[poollog.Mandate, None]{"show-exits", maxEach}    // allows Exit for its keys, on this connection
 	Exit          = Step[ExitOrder, ExitPartial]{"exit", maxEach}
 )
 

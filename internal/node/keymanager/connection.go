@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/buildinfo"
+	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
@@ -195,6 +196,8 @@ func (pc *poolConnection) serveStep(r keyapi.Request) error {
 		return keyapi.Show.Serve(pc.conn, r, pc.show)
 	case keyapi.ListPeerStats.Name:
 		return keyapi.ListPeerStats.Serve(pc.conn, r, pc.peerStats)
+	case keyapi.CheckLink.Name:
+		return keyapi.CheckLink.Serve(pc.conn, r, pc.checkLinks)
 	case keyapi.ShowExits.Name:
 		return keyapi.ShowExits.Serve(pc.conn, r, pc.showExits)
 	case keyapi.Exit.Name:
@@ -280,6 +283,23 @@ func (pc *poolConnection) recordsOf(s *manifest.Sharing) (records []manifest.Ope
 		records = append(records, pc.recordOf(member.ID))
 	}
 	return records
+}
+
+// checkLinks serves the CheckLink step. We call only the pool's operators, and only where they have said that they are.
+func (pc *poolConnection) checkLinks(ids []cluster.OperatorID) ([]keyapi.None, []error) {
+	const mostAtOnce = 64
+	refusals := make([]error, len(ids))
+	fanout.Over(mostAtOnce, len(ids), func(i int) {
+		switch _, known := pc.log.Operators[ids[i]]; {
+		case !known:
+			refusals[i] = errors.New("the pool has not admitted that operator")
+		case i >= mostAtOnce:
+			refusals[i] = errors.New("too many links were asked about at once")
+		case pc.Probe != nil:
+			refusals[i] = pc.Probe(pc.recordOf(ids[i]))
+		}
+	})
+	return make([]keyapi.None, len(ids)), refusals
 }
 
 // peerStats serves the ListPeerStats step. The pool asks by its own ids, and the host answers by local ones.

@@ -5,7 +5,7 @@
 // only what a pool's log says: package node/logkeeper keeps that log. Package pool/coordinator leads each DKG and
 // resharing, and its package comment explains them step by step. The operator's half of each step is here:
 //
-//   - connection.go: a pool's connection, and the steps Greet, Meet and ListPeerStats.
+//   - connection.go: a pool's connection, and the steps Greet, Meet, CheckLink and ListPeerStats.
 //   - dealing.go: Open, Deal and Receive, in which the members get their deals.
 //   - store.go: Store, which saves the new share as a pending share.
 //   - handover.go: Prove, and Handover, in which a former member accepts a signing limit.

@@ -57,6 +57,8 @@ type Config struct {
 	Logs    *logkeeper.Keeper // the Manager is the one receiver of its Changed
 	Host    Host
 	Log     *slog.Logger
+	// Probe returns why we cannot call an operator, or nil. It is nil for an operator with no links.
+	Probe func(manifest.OperatorRecord) error
 }
 
 // Manager answers pools, and exchanges messages with the Managers of its peers. It is safe for concurrent use.

@@ -34,7 +34,9 @@ func (o *operator) openLinks() (_ io.Closer, err error) {
 	contents := o.shareDB.Contents()
 	o.peerList.load(contents, o.addresses)
 	o.profiles = profiles.NewExchange(o.config.profile(), o.Send)
-	o.keyManager = keymanager.New(keymanager.Config{ShareDB: o.shareDB, Logs: o.logs, Host: o, Log: o.log.Logger})
+	o.keyManager = keymanager.New(keymanager.Config{
+		ShareDB: o.shareDB, Logs: o.logs, Host: o, Log: o.log.Logger, Probe: o.probe,
+	})
 	o.links, err = o.seams.Links(p2p.Config{
 		Self:     p2p.ID(o.record.ID),
 		Identity: contents.Identity,

@@ -139,5 +139,13 @@ func (o *operator) sendAddresses(to cluster.OperatorID, message []byte) {
 	}
 }
 
+// probe calls an operator that need not be our peer yet.
+func (o *operator) probe(record manifest.OperatorRecord) error {
+	const patience = 10 * time.Second // a pool waits 15 s for our answer
+	ctx, cancel := context.WithTimeout(o.platform.ctx, patience)
+	defer cancel()
+	return o.relays.Probe(ctx, relay.Operator{Key: record.Identity, Addresses: o.addresses.Latest(record).Addresses()})
+}
+
 // CheckReach implements monitor.Operator.
 func (o *operator) CheckReach(ctx context.Context) relay.Reach { return o.relays.Check(ctx) }

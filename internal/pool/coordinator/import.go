@@ -38,7 +38,7 @@ func (p *Pool) Import(
 	if err := p.beginWithSurvey(ctx); err != nil {
 		return nil, err
 	}
-	err = p.orderAfresh(ctx, func() ([]poollog.Order, error) { return p.draftImports(jobs, size, options) })
+	err = p.orderAfresh(ctx, func() ([]poollog.Order, error) { return p.draftImports(ctx, jobs, size, options) })
 	if err != nil {
 		return nil, err
 	}
@@ -88,9 +88,11 @@ func importJobs(keys []WholeKey, now chainState, first duty.Epoch) (jobs []*job,
 }
 
 // draftImports orders committees for the keys that the log lacks, and a second dealing of those whose shares are lost.
-func (p *Pool) draftImports(jobs []*job, size int, options ValidatorOptions) ([]poollog.Order, error) {
+func (p *Pool) draftImports(
+	ctx context.Context, jobs []*job, size int, options ValidatorOptions,
+) ([]poollog.Order, error) {
 	unknown := filter(jobs, func(j *job) bool { return p.validatorOf(j) == nil })
-	committees, err := p.ChooseCommittees(slices.Repeat([]int{size}, len(unknown)))
+	committees, err := p.ChooseLinkedCommittees(ctx, slices.Repeat([]int{size}, len(unknown)))
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 func (p *Pool) ReadLog(ctx context.Context) error {
 	first := p.writer == nil
 	p.hangUp()
+	p.links = newLinkReport()
 	p.holdings = map[manifest.Digest]holdings{}
 	p.surveyed = map[manifest.Digest]*validator{}
 	dial := func(ctx context.Context, logged manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {

@@ -94,7 +94,7 @@ func randomDigest() (d manifest.Digest) {
 
 // ChooseCommittees chooses a committee for each of the sizes, and changes nothing.
 func (p *Pool) ChooseCommittees(sizes []int) ([][]cluster.OperatorID, error) {
-	return placement.ChooseCommittees(p.candidates(), sizes, newRand())
+	return placement.ChooseCommittees(p.withoutCutOff(p.candidates()), sizes, newRand())
 }
 
 // Assess reports on all of the pool's committees, planned ones too.
@@ -149,6 +149,9 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions)
 // validator whose deposit is still missing.
 func (p *Pool) Create(ctx context.Context) (*Outcome, error) {
 	if err := p.beginWithSurvey(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.checkPlansLinks(ctx); err != nil {
 		return nil, err
 	}
 	if err := p.orderAfresh(ctx, p.draftPlan); err != nil {

@@ -83,6 +83,7 @@ type Pool struct {
 	writer      *logwriter.Writer
 	waitedFirst []logwriter.Waiting // when the log was first read
 	report      logwriter.Report
+	links       linkReport
 	holdings    map[manifest.Digest]holdings   // by ticket
 	surveyed    map[manifest.Digest]*validator // each validator as the log had it when its members were asked
 }
@@ -179,6 +180,7 @@ func (p *Pool) load(definition manifest.PoolDefinition) (err error) {
 		return err
 	}
 	p.openSwitchboard()
+	p.links = newLinkReport()
 	return p.loadDeposits()
 }
 

@@ -237,7 +237,7 @@ func (m *mover) move() error {
 		}
 		var refused []*job
 		unordered := m.orderAfresh(m.ctx, func() (orders []poollog.Order, err error) {
-			orders, refused, err = m.draftMoves()
+			orders, refused, err = m.draftLinkedMoves()
 			return orders, err
 		})
 		if err := errors.Join(m.run(refused), unordered); err != nil {
@@ -329,7 +329,7 @@ func (m *mover) hasTried(v *validator, generation uint32, members []cluster.Oper
 // draftMoves returns the orders that the command still needs, and a failed job for each validator that cannot be
 // moved.
 func (m *mover) draftMoves() (orders []poollog.Order, refused []*job, err error) {
-	m.operators = m.candidates()
+	m.operators = m.withoutCutOff(m.candidates())
 	for i, o := range m.operators {
 		if !m.eligible(o.ID) || m.atFault[o.ID] {
 			m.operators[i].Capacity = 0
