@@ -32,12 +32,13 @@ type sender struct {
 
 // segment is a part of the stream that we have sent.
 type segment struct {
-	number  uint64
-	packet  []byte
-	arrived bool
-	resent  int
-	sentAt  time.Time // the last time
-	via     *path     // the best path that it took then, or nil if there was no relay
+	number   uint64
+	packet   []byte
+	arrived  bool
+	resent   int
+	sentAt   time.Time     // the last time
+	via      *path         // the best path that it took then, or nil if there was no relay
+	patience time.Duration // that of the path, then
 }
 
 func (s *segment) isShort() bool { return len(s.packet) <= shortPacket }
@@ -89,6 +90,7 @@ func (c *Conn) transmit(s *segment, paths []*path, now time.Time) {
 	s.via = nil
 	if len(paths) > 0 {
 		s.via = paths[0]
+		s.patience = s.via.patience()
 	}
 	for _, p := range paths {
 		p.noteSent(s, now)
@@ -102,7 +104,7 @@ func (c *Conn) dueTime(s *segment) time.Time {
 	if s.via == nil {
 		return s.sentAt.Add(c.endpoint.Timeout / 8)
 	}
-	patience := s.via.patience() << min(s.resent, 4)
+	patience := s.patience << min(s.resent, 4)
 	due := s.sentAt.Add(patience)
 	if !s.isShort() {
 		// A long segment may wait behind many others. It is not lost while those arrive.

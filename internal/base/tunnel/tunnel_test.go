@@ -206,6 +206,26 @@ func TestTheOneHonestRelayIsFound(t *testing.T) {
 	}
 }
 
+// Each lost segment makes its relay look slower. That must not make the sender more patient with the next one.
+func TestSeveralMessagesUnderWayAreRescuedTogether(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		caller, callee := w.open()
+		w.corrupt(lies["drops all"], 0, 1)
+		const messages = 8
+		began := time.Now()
+		for range messages {
+			_, err := caller.Write([]byte{1})
+			w.ok(err)
+			time.Sleep(time.Millisecond)
+		}
+		_, err := io.ReadFull(callee, make([]byte, messages))
+		w.ok(err)
+		if took := time.Since(began); took > 400*time.Millisecond {
+			t.Errorf("they took %v", took)
+		}
+	})
+}
+
 func TestNearRelaysCarryTheVotesAndSeveralCarryABlock(t *testing.T) {
 	inWorld(t, 12, func(w *world) {
 		caller, callee := w.open()
