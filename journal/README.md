@@ -54,6 +54,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [strangers](decisions/strangers.md) | proving keys before TLS; the status port's host names; a log that cannot block |
 | [liars-blocks](decisions/liars-blocks.md) | parsing the largest blocks beside the engine |
 | [duties](decisions/duties.md) | aggregates, sync duties, builders and large blocks in the one pipeline |
+| [gloas](decisions/gloas.md) | rules that belong to a fork; payload attestations by agreement, against signing one's own view; envelopes |
 | [beacon-client](decisions/beacon-client.md) | a thin client, and the simulated chain |
 | [failover](decisions/failover.md) | several beacon nodes: when to ask the next, and whose clock counts |
 | [late-events](decisions/late-events.md) | seeing blocks promptly behind a proxy that buffers; gzip from a shared cache |

@@ -18,7 +18,9 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 )
 
-var gloasProposer = View{Query: Query{Kind: KindProposal, Slot: 320, Proposer: 7, FeeRecipient: Address{9}, Fork: Gloas}}
+var gloasProposer = View{
+	Query: Query{Kind: KindProposal, Slot: 320, Proposer: 7, FeeRecipient: Address{9}, Fork: Gloas},
+}
 
 // selfBuilt returns a block with one blob, and with transactions of these lengths. edit comes before the block's root.
 func selfBuilt(edit func(*apigloas.BlockContents), lengths ...int) *apigloas.BlockContents {

@@ -14,6 +14,9 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 )
 
+// maxWithdrawals bounds the Merkle tree that we build of a payload. The format has no bound, and the chain allows 16.
+const maxWithdrawals = 1024
+
 // The envelope follows from the block that was decided, so it needs no consensus of its own.
 var envelopeTraits = traits{
 	name:         "envelope",
@@ -102,6 +105,9 @@ func newEnvelope(contents *EnvelopeContents, encoded []byte) (*Envelope, error) 
 	e := contents.SignedExecutionPayloadEnvelope.Message
 	if count := len(e.Payload.Transactions); count > maxTransactions {
 		return nil, fmt.Errorf("envelope: it has %d transactions, and we take %d", count, maxTransactions)
+	}
+	if count := len(e.Payload.Withdrawals); count > maxWithdrawals {
+		return nil, fmt.Errorf("envelope: it has %d withdrawals, and we take %d", count, maxWithdrawals)
 	}
 	root, err := e.HashTreeRoot()
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -57,7 +58,8 @@ func whenOwnBlockIsSigned(o *virtual.Operator, signed func()) {
 func TestAnEnvelopeOutlivesTheMemberThatBuiltIt(t *testing.T) {
 	t.Parallel()
 	kills := 0
-	result := virtual.Run(t, virtual.Options{Scenario: fmt.Sprintf(selfBuilding, *envelopeLoad)}, func(n *virtual.Network) {
+	options := virtual.Options{Scenario: fmt.Sprintf(selfBuilding, *envelopeLoad)}
+	result := virtual.Run(t, options, func(n *virtual.Network) {
 		doomed := make(chan *virtual.Operator)
 		dead := make(chan struct{})
 		for _, o := range n.Operators() {
@@ -84,5 +86,31 @@ func TestAnEnvelopeOutlivesTheMemberThatBuiltIt(t *testing.T) {
 		kills, result.Report.LandedProposals, result.Report.Proposals, envelopes.Landed, envelopes.Owed)
 	if kills == 0 || kills != result.Report.Proposals || envelopes.Landed != kills {
 		t.Error("not every proposal had its builder killed and its envelope revealed")
+	}
+}
+
+func TestGloasBlocksLandThroughNodesThatSpeakOnlyJSON(t *testing.T) {
+	t.Parallel()
+	onlyJSON := virtual.On("", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if r.Header.Get("Content-Type") == "application/octet-stream" {
+			w.WriteHeader(http.StatusUnsupportedMediaType)
+			return
+		}
+		if strings.Contains(r.URL.Path, "/validator/blocks") {
+			r.Header.Set("Accept", "application/json")
+		}
+		next.ServeHTTP(w, r)
+	})
+	for _, builderShare := range []int{0, 1} {
+		load := fmt.Sprintf("slots: 6, blobs: 1, builder_share: %d", builderShare)
+		report := virtual.Run(t, virtual.Options{Scenario: fmt.Sprintf(selfBuilding, load)}, func(n *virtual.Network) {
+			for _, o := range n.Operators() {
+				o.Nodes[0].Use(onlyJSON)
+			}
+		}).Report
+		wanted := []int{report.Gloas.Envelopes.Landed, report.Gloas.BuilderBlocks}[builderShare]
+		if report.LandedProposals != report.Proposals || wanted == 0 {
+			t.Errorf("%d of %d blocks landed: %+v", report.LandedProposals, report.Proposals, report.Gloas)
+		}
 	}
 }
