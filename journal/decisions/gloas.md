@@ -112,3 +112,8 @@ The cure is for members to wait some hundreds of milliseconds for a self-built b
 ## Wrong guesses
 
 - That a member which has no answer yet should join a payload attestation's consensus, as it does an aggregate's. In an empty slot, all then changed rounds until the deadline. A member now joins with an answer, or once it hears another.
+- That our own clock could say when the payload is due. In the simulation's seed 9000000409, a healthy member 499 ms ahead asked early, and voted a timely payload absent. It now goes by its nodes' clocks, as the wait for the block does.
+
+## Across the fork
+
+churn.yaml with `gloas_epoch: 2` passed the audit in virtual time at `14de68e`: 14,105 of 14,194 possible duties landed.

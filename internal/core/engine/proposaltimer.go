@@ -151,10 +151,3 @@ func proposalAllowance(p pace, c *qbft.Committee, r qbft.Round, trip time.Durati
 	growth := max(1, int(r)-c.F())
 	return time.Duration(growth) * (time.Duration(messages)*trip/2 + margin)
 }
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}

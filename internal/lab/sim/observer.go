@@ -30,6 +30,7 @@ type evidence struct {
 	partials           map[tbls.Point]signerState
 	landed             map[duty.Duty]bool      // by taskOf
 	headNamed          map[duty.Duty]duty.Root // by the first attestation that landed
+	selfBuilt          map[duty.Duty]duty.Root // the block that each envelope is owed for
 }
 
 // decision is what one member took to its signer.
@@ -49,10 +50,31 @@ type statement struct {
 // ballot is how far a statement got.
 type ballot struct {
 	statement
-	signers   [2][]cluster.OperatorID // by generation: who released a partial, Byzantine members aside
-	forgetful []cluster.OperatorID    // those that had promised a signing limit, and had an older vault since
-	onChain   bool
-	released  map[cluster.OperatorID]time.Duration // when each signer first released its partial
+	signers map[signer]release // who released a partial, Byzantine members aside
+	onChain bool
+}
+
+// signer is a member of one generation. An operator that stays through a resharing is two signers.
+type signer struct {
+	generation int
+	id         cluster.OperatorID
+}
+
+// release is how a signer's partial first left it.
+type release struct {
+	at        time.Duration
+	forgetful bool // the signer had promised a signing limit, and had an older vault since
+}
+
+// signersOf returns the signers of one generation, in the order of their ids.
+func (b *ballot) signersOf(generation int) (ids []cluster.OperatorID) {
+	for s := range b.signers {
+		if s.generation == generation {
+			ids = append(ids, s.id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 // signerState is how an honest signer stood when it made a partial.
@@ -64,14 +86,14 @@ type signerState struct {
 func newEvidence() evidence {
 	return evidence{
 		ballotFor: map[statement]*ballot{}, partials: map[tbls.Point]signerState{},
-		landed: map[duty.Duty]bool{}, headNamed: map[duty.Duty]duty.Root{},
+		landed: map[duty.Duty]bool{}, headNamed: map[duty.Duty]duty.Root{}, selfBuilt: map[duty.Duty]duty.Root{},
 	}
 }
 
 func (e *evidence) ballot(v duty.ValidatorIndex, m duty.Message) *ballot {
 	key := statement{v, m}
 	if e.ballotFor[key] == nil {
-		e.ballotFor[key] = &ballot{released: map[cluster.OperatorID]time.Duration{}, statement: key}
+		e.ballotFor[key] = &ballot{statement: key, signers: map[signer]release{}}
 		e.ballots = append(e.ballots, e.ballotFor[key])
 	}
 	return e.ballotFor[key]
@@ -205,12 +227,11 @@ func (p *process) observeRelease(f *wire.Partials) {
 		if offence := p.volume.signed.Hear(v.Index, f.Message); offence != "" {
 			p.violate(DoublePartial, "operator %d lost no disk, yet released a %s: validator %d's %v", p.id, offence, v.Index, described{f.Message})
 		}
-		if b := p.ballot(v.Index, f.Message); !slices.Contains(b.signers[v.Generation], p.id) {
+		b := p.ballot(v.Index, f.Message)
+		us := signer{int(v.Generation), p.id}
+		if _, released := b.signers[us]; !released {
 			p.log("operator %d: releases for validator %d %v", p.id, v.Index, described{f.Message})
-			b.released[p.id] = p.now
-			if b.signers[v.Generation] = append(b.signers[v.Generation], p.id); made.forgetful {
-				b.forgetful = append(b.forgetful, p.id)
-			}
+			b.signers[us] = release{at: p.now, forgetful: made.forgetful}
 		}
 	}
 }
