@@ -116,4 +116,4 @@ The cure is for members to wait some hundreds of milliseconds for a self-built b
 
 ## Across the fork
 
-churn.yaml with `gloas_epoch: 2` passed the audit in virtual time at `14de68e`: 14,105 of 14,194 possible duties landed.
+200 seeds of the simulation from 9000000400, which cross the fork, passed. churn.yaml with `gloas_epoch: 2` passed the audit in virtual time at `14de68e`: 14,105 of 14,194 possible duties landed.
