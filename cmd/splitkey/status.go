@@ -98,10 +98,11 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 			rows = append(rows, "\t"+beacon.ErrNoLiveness.Error())
 		}
 	}
+	rows = append(rows, "Reached\t"+v.Reached)
 	rows = append(rows, fmt.Sprintf("Peers\t%d of %d linked", v.Links.Linked, v.Links.Peers))
 	for _, p := range v.Peers[:min(len(v.Peers), mostShown)] {
 		if p.Failing() {
-			rows = append(rows, "\t"+p.String())
+			rows = append(rows, "\t"+cli.Printable(p.String()))
 		}
 	}
 	rows = append(rows, "Datagrams\t"+datagramsOf(v.Links))

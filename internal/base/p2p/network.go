@@ -31,6 +31,7 @@ type network struct {
 	timeout  time.Duration
 	handler  Handler
 	clients  ClientHandler
+	relays   Relays
 	log      *slog.Logger
 	tls      *tls.Config
 	sockets  sockets.Network
@@ -115,6 +116,7 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 		listener:    listener,
 		dialPermits: make(chan struct{}, concurrentDials),
 		clients:     cfg.Clients,
+		relays:      cfg.Relays,
 		warnings:    sparing{lines: lines},
 		refusals:    sparing{lines: lines},
 	}
@@ -130,6 +132,9 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 		return nil, err
 	}
 	go n.accept()
+	if n.relays != nil {
+		go n.acceptRelayed()
+	}
 	return n, nil
 }
 
@@ -180,7 +185,7 @@ func (n *network) Send(to ID, frame []byte) {
 }
 
 func (n *network) Stats() Stats {
-	s := Stats{Dropped: n.dropped.Load(), Oversize: n.oversize.Total()}
+	s := Stats{Dropped: n.dropped.Load(), Oversize: n.oversize.Total(), WhyUnlinked: map[ID]string{}}
 	for _, p := range n.peers() {
 		p.report(&s)
 	}
@@ -190,6 +195,7 @@ func (n *network) Stats() Stats {
 	slices.Sort(s.Unlinked)
 	slices.Sort(s.StreamOnly)
 	slices.Sort(s.Twins)
+	slices.Sort(s.Relayed)
 	slices.Sort(s.SelfTwinReporters)
 	return s
 }

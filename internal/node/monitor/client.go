@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 
+	"github.com/splitkey/splitkey/internal/base/relay"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/node/tracker"
@@ -84,6 +85,15 @@ func (c *Client) Reload(ctx context.Context) (outcome Reloaded, err error) {
 		err = json.Unmarshal(body, &outcome)
 	}
 	return outcome, err
+}
+
+// CheckReach has the operator ask other operators to call it, and returns who got through.
+func (c *Client) CheckReach(ctx context.Context) (reach relay.Reach, err error) {
+	body, err := c.call(ctx, http.MethodPost, reachPath, nil)
+	if err == nil {
+		err = json.Unmarshal(body, &reach)
+	}
+	return reach, err
 }
 
 // Hear gives the operator a pool's notices. Once it returns nil, they are on the operator's disk.

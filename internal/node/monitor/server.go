@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/relay"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
@@ -23,6 +24,7 @@ type Operator interface {
 	Observe() Snapshot
 	Vouch(context.Context) error
 	Reload(context.Context) (Reloaded, error)
+	CheckReach(context.Context) relay.Reach
 	Hear(notices []poollog.Mandate) error
 }
 
@@ -51,6 +53,9 @@ func Serve(over sockets.Network, address string, hosts []string, contactFile str
 	mux.Handle("POST "+vouchPath, s.command(func(r *http.Request) (any, error) { return nil, op.Vouch(r.Context()) }))
 	mux.Handle("POST "+reloadPath, s.command(func(r *http.Request) (any, error) { return op.Reload(r.Context()) }))
 	mux.Handle("POST "+hearPath, s.command(func(r *http.Request) (any, error) { return nil, hear(op, r.Body) }))
+	mux.Handle("POST "+reachPath, unhurried(s.command(func(r *http.Request) (any, error) {
+		return op.CheckReach(r.Context()), nil
+	})))
 	s.routes = mux
 	s.http = &http.Server{
 		Handler:      http.HandlerFunc(s.serve),
@@ -79,6 +84,16 @@ func (s *Server) command(do func(*http.Request) (answer any, err error)) http.Ha
 		} else if answer != nil {
 			reply(w, answer)
 		}
+	}
+}
+
+// unhurried is for a request that waits for other operators.
+func unhurried(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		control := http.NewResponseController(w)
+		deadline := time.Now().Add(time.Minute)
+		_ = errors.Join(control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline)) // else the usual ones hold
+		next(w, r)
 	}
 }
 
