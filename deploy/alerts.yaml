@@ -1,4 +1,5 @@
 # Prometheus rules for operators that are scraped as job "splitkey". The times suit Ethereum's 12 s slots.
+# Each names something that the operator can mend. alerts-committees.yaml has the rules about other members.
 # Test them with: promtool test rules deploy/alerts_test.yaml
 groups:
   - name: splitkey
@@ -13,7 +14,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Peers see two processes with our identity. Stop one of them now."}
       - alert: SplitkeyNotReady
-        expr: splitkey_ready == 0
+        expr: max without (problem) (splitkey_problem{problem!="validators_stopped"}) == 1
         for: 15m
         labels: {severity: page}
         annotations: {summary: "The operator has a problem. splitkey status names it, and its fix."}
@@ -41,18 +42,15 @@ groups:
         expr: splitkey_unknown_fork_in_seconds < 24 * 3600
         labels: {severity: page}
         annotations: {summary: "A fork that this build does not sign for is here, or under a day away. Upgrade splitkey now."}
-      - alert: SplitkeyValidatorsStopped
-        expr: splitkey_validators_stopped - splitkey_validators_stopped_here > 0
-        for: 5m
-        labels: {severity: page}
-        annotations: {summary: "{{ $value }} validators have too few members to sign. The status page names who is missing."}
       - alert: SplitkeyFenced
         expr: splitkey_validators_fenced > 0
         for: 15m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} validators have waited behind the fence for over two epochs. See the runbook on non-finality."}
       - alert: SplitkeyMissingDuties
-        expr: sum without (kind, outcome) (rate(splitkey_duties_total{outcome="missed"}[15m])) / sum without (kind, outcome) (rate(splitkey_duties_total[15m])) > 0.01
+        expr: >-
+          sum without (reason) (rate(splitkey_duties_missed_total{reason!~"no_quorum|too_few_partials|bad_shares"}[15m]))
+          / sum without (kind, outcome) (rate(splitkey_duties_total[15m])) > 0.01
         for: 20m
         labels: {severity: page}
         annotations: {summary: "We miss {{ $value | humanizePercentage }} of our duties. splitkey status says why."}
@@ -114,24 +112,15 @@ groups:
       # This rule takes every warning that has no rule of its own, so a new warning needs no edit here.
       - alert: SplitkeyNeedsALook
         expr: >-
-          splitkey_warning{warning!~"fork_ahead|peer_clocks|late_events|node_.*|slow_node_clock|brink|peer_runs_twice|lacking_shares|needs_backup"} == 1
+          splitkey_warning{warning!~"fork_ahead|peer_clocks|late_events|node_.*|slow_node_clock|brink|peers_failing|duty_missed|peer_runs_twice|lacking_shares|needs_backup"} == 1
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "The warning {{ $labels.warning }} has lasted. splitkey status has the fix."}
-      - alert: SplitkeyOneFailureFromStopping
-        expr: splitkey_validators_brink > 0
-        for: 30m
-        labels: {severity: ticket}
-        annotations: {summary: "{{ $value }} validators would stop if one more member failed. Put off restarts, and tell the pool."}
-      - alert: SplitkeyPeerLies
-        expr: increase(splitkey_peer_faults_total{conduct="lying"}[1h]) > 0
-        labels: {severity: ticket}
-        annotations: {summary: "A peer has provably lied. The status page names it; tell the pool."}
-      - alert: SplitkeyPeerRunsTwice
-        expr: splitkey_peers_twinned > 0
-        for: 5m
-        labels: {severity: ticket}
-        annotations: {summary: "A peer runs twice, and counts as Byzantine. Tell its owner."}
+      - alert: SplitkeyManyPeersUnlinked
+        expr: splitkey_peers_linked / splitkey_peers < 0.5 and splitkey_peers >= 10
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "Most peers have no link to us, so the fault is probably ours. splitkey doctor tests the way in."}
       - alert: SplitkeySlowSigning
         expr: histogram_quantile(0.99, rate(splitkey_phase_seconds_bucket{phase="sign"}[15m])) > 0.5
         for: 20m

@@ -1,11 +1,10 @@
 # Each test asks which alerts fire at all, so one that fires when it should not fails it too.
-rule_files: [alerts.yaml]
+rule_files: [alerts.yaml, alerts-committees.yaml]
 tests:
   - name: a restart at minute 10, with a few misses and a short absence of a peer, wakes nobody
     interval: 1m
     input_series:
       - {series: 'up{job="splitkey"}', values: 1x9 0 1x50}
-      - {series: splitkey_ready, values: 1x9 stale 0x6 1x42}
       - {series: splitkey_self_twin_reporters, values: 0x60}
       - {series: splitkey_peers_twinned, values: 0x60}
       - {series: splitkey_clock_wrong, values: 0x60}
@@ -22,6 +21,7 @@ tests:
       - {series: splitkey_unknown_fork_in_seconds, values: +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf +Inf NaN +Inf}
       - {series: 'splitkey_duties_total{kind="attestation",outcome="signed"}', values: 0+50x10 0+50x49}
       - {series: 'splitkey_duties_total{kind="attestation",outcome="missed"}', values: 0x10 20x49}
+      - {series: 'splitkey_duties_missed_total{reason="starting"}', values: 0x10 20x49}
       - {series: 'splitkey_duties_total{kind="proposal",outcome="missed"}', values: 0x60}
       - {series: 'splitkey_proposals_total{outcome="included"}', values: 0x30 1x29}
       - {series: 'splitkey_proposals_total{outcome="missed"}', values: 0x60}
@@ -42,7 +42,7 @@ tests:
     input_series:
       - {series: 'up{job="splitkey"}', values: 0x40}
       - {series: splitkey_self_twin_reporters, values: 0x19 2x20}
-      - {series: splitkey_ready, values: 0x40}
+      - {series: 'splitkey_problem{problem="fenced"}', values: 1x40}
       - {series: splitkey_clock_wrong, values: 1x40}
       - {series: splitkey_store_failing, values: 1x40}
       - {series: 'splitkey_beacon_node_healthy{node="a",place="1"}', values: 1x14 0x25}
@@ -81,6 +81,7 @@ tests:
     input_series:
       - {series: 'splitkey_duties_total{kind="attestation",outcome="signed"}', values: 0+98x40}
       - {series: 'splitkey_duties_total{kind="aggregate",outcome="missed"}', values: 0+2x40}
+      - {series: 'splitkey_duties_missed_total{reason="beacon_node"}', values: 0+2x40}
     alert_rule_test:
       - alertname: SplitkeyMissingDuties
         eval_time: 40m
@@ -167,3 +168,32 @@ tests:
           - {labels: '{alertname="SplitkeyNeedsALook",warning="no_finality"}', value: 1}
           - {labels: '{alertname="SplitkeyNeedsALook",warning="one_of_a_later_build"}', value: 1}
           - {labels: '{alertname="SplitkeyBeaconNodeConcern",node="b"}', value: 1}
+
+  - name: two dead peers raise only the alerts about committees
+    interval: 1m
+    input_series:
+      - {series: 'splitkey_problem{problem="validators_stopped"}', values: 1x60}
+      - {series: 'splitkey_problem{problem="fenced"}', values: 0x60}
+      - {series: 'splitkey_warning{warning="peers_failing"}', values: 1x60}
+      - {series: 'splitkey_warning{warning="duty_missed"}', values: 1x60}
+      - {series: 'splitkey_warning{warning="brink"}', values: 1x60}
+      - {series: splitkey_peers, values: 3x60}
+      - {series: splitkey_peers_linked, values: 1x60}
+      - {series: splitkey_validators_stopped, values: 8x60}
+      - {series: splitkey_validators_stopped_here, values: 0x60}
+      - {series: 'splitkey_duties_total{kind="attestation",outcome="missed"}', values: 0+8x60}
+      - {series: 'splitkey_duties_missed_total{reason="no_quorum"}', values: 0+8x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples: [{labels: '{alertname="SplitkeyValidatorsStopped"}', value: 1}]
+
+  - name: losing most of many peers is our own fault, and pages
+    interval: 1m
+    input_series:
+      - {series: splitkey_peers, values: 500x20}
+      - {series: splitkey_peers_linked, values: 200x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="SplitkeyManyPeersUnlinked"}', value: 1}]

@@ -34,7 +34,7 @@ func TestAHealthyOperatorIsQuietAndServesWhatAlertsAndDashboardAskFor(t *testing
 		t.Errorf("want no complaint of the DKG, and no line after %d bytes:\n%s", len(atStart), log)
 	}
 	r.held()
-	for _, file := range []string{"alerts.yaml", "dashboard.json"} {
+	for _, file := range []string{"alerts.yaml", "alerts-committees.yaml", "dashboard.json"} {
 		for _, series := range seriesPattern.FindAllStringSubmatch(deployFile(file), -1) {
 			want := `[\[ ]` + series[1] + `[:{]`
 			if series[2] != "" {

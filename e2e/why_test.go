@@ -118,18 +118,20 @@ func TestEachFaultShowsItsReasonAndCulprit(t *testing.T) {
 	expect("a pause", 8, []uint32{2, 4}, "done absent[4]", "starting")
 	expect("a dead peer", 11, []uint32{2, 4}, "done absent[1]", "done absent[1]")
 	answers(2, "/metrics", http.StatusOK, "\nsplitkey_validators_brink 8\n")
+	answers(2, "/v1/can-stop?for=1s", http.StatusOK, "8 validators would stop without us. Wait for these peers: operator-1")
 	for slot := duty.Slot(12); slot <= 14; slot++ { // by then both have collected
 		expect("a Byzantine member too", slot, []uint32{2, 4}, "done absent[1]", "too_few_partials absent[1] lying[3]")
 	}
 	answers(2, "/healthz", http.StatusOK, "ok")
 	answers(2, "/metrics", http.StatusOK, "\nsplitkey_validators_stopped 8\n")
-	if log := r.log(2); !strings.Contains(log, ": we could not do our part") || !strings.Contains(log, "reason=too_few_partials absent=[1] lying=[3] fix=") {
+	if log := r.log(2); !strings.Contains(log, ": we could not do our part") || !strings.Contains(log, "reason=too_few_partials absent=operator-1 lying=operator-3 fix=") {
 		t.Errorf("the log does not say why:\n%s", log)
 	}
 
-	prints(second, "status", 0, "8 stopped", "operator-1 (1, at", "not linked", "too_few_partials; absent [1]; lying [3]")
-	prints(second, "status --json", 0, `"stopped":8`)
+	prints(second, "status", 1, "8 stopped", "operator-1 (1, at", "not linked", "too_few_partials; absent [1]; lying [3]")
+	prints(second, "status --json", 1, `"stopped":8`)
 	prints(second, fmt.Sprint("status --slot ", r.cluster().FirstSlot+3), 0, "missed, beacon_node", "unfinished")
+	prints(second, "status --alive", 0)
 	prints(second, "doctor", 1, "is in sync", "an fsync takes", "8 validators have too many members failing", "): lying;", "1 check failed")
 	prints(pool, scorecard, 0, "CAUGHT LYING", "It does not answer us", "The one to replace is operator-3")
 	prints(pool, scorecard+" --json", 0, `{"replace":"operator-3"`, `"byzantine":false,"silent":true`)

@@ -14,6 +14,6 @@ func newCommand() *cobra.Command {
 	root := cli.Root(&o.dir, &o.passwordFile)
 	root.AddCommand(initCommand(o), serveCommand(o), runCommand(o), reloadCommand(o), statusCommand(o), doctorCommand(o),
 		recordCommand(o), chainSpecCommand(o), slashingCommand(o), backupCommand(o), vouchCommand(o), poolCommand(),
-		hearCommand(o), passwordCommand(o), verifyCommand(), cli.VersionCommand())
+		hearCommand(o), passwordCommand(o), validatorsCommand(o), verifyCommand(), cli.VersionCommand())
 	return root
 }

@@ -28,15 +28,32 @@ func statusCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show how the running operator is doing, or what became of a duty",
-		Args:  cobra.NoArgs,
+		Long: `Show how the running operator is doing, or what became of a duty.
+The exit code is 1 if the operator does not answer, or if any of its validators cannot sign.`,
+		Args: cobra.NoArgs,
 	}
+	canStop := cmd.Flags().Bool("can-stop", false, "say whether the operator can be stopped now; exit 1 if it should wait")
+	absence := cmd.Flags().Duration("for", time.Minute, "with --can-stop, how long the operator would be away")
+	alive := cmd.Flags().Bool("alive", false, "print nothing, and exit 1 only if the operator needs a restart")
 	asJSON := cli.JSONFlag(cmd)
 	slot := cmd.Flags().String("slot", "", "show the timelines of this slot's duties")
 	validator := cmd.Flags().String("validator", "",
 		"show the timelines of the duties of the validator with this `INDEX`")
+	cmd.MarkFlagsMutuallyExclusive("can-stop", "alive", "slot")
+	cmd.MarkFlagsMutuallyExclusive("can-stop", "alive", "validator")
 	cmd.RunE = o.withOperator(func(cmd *cobra.Command, client *monitor.Client) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), answerTimeout)
 		defer cancel()
+		if *alive {
+			return client.CheckAlive(ctx)
+		}
+		if *canStop {
+			advice, err := client.CanStop(ctx, *absence)
+			if err != nil {
+				return err
+			}
+			return showStopAdvice(cmd, *asJSON, advice, *absence)
+		}
 		if *slot != "" || *validator != "" {
 			duties, err := client.Duties(ctx, *slot, *validator)
 			if err != nil {
@@ -48,11 +65,30 @@ func statusCommand(o *options) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return cli.Show(cmd, *asJSON, overview, func(cmd *cobra.Command, v monitor.Overview) {
+		err = cli.Show(cmd, *asJSON, overview, func(cmd *cobra.Command, v monitor.Overview) {
 			printOverview(cmd, v, client.URL())
 		})
+		if err == nil && overview.Risk.Stopped > 0 {
+			return fmt.Errorf("we cannot sign for %s", cli.Counted(overview.Risk.Stopped, "validator"))
+		}
+		return err
 	})
 	return cmd
+}
+
+func showStopAdvice(cmd *cobra.Command, asJSON bool, advice monitor.StopAdvice, absence time.Duration) error {
+	err := cli.Show(cmd, asJSON, advice, func(cmd *cobra.Command, advice monitor.StopAdvice) {
+		if advice.CanStop {
+			cli.Say(cmd, "Yes: the operator can be away for %v from now.", absence)
+		}
+		for _, line := range slices.Concat(advice.Against, advice.Notes) {
+			cli.Say(cmd, "%s", cli.Printable(line))
+		}
+	})
+	if err == nil && !advice.CanStop {
+		return fmt.Errorf("do not stop the operator for %v now", absence)
+	}
+	return err
 }
 
 // withOperator returns the action of a command that speaks to the running operator.

@@ -107,17 +107,45 @@ func (c *Contents) Count() (n Count) {
 			continue
 		}
 		n.Validators++
-		_, limited := c.Limit(NameOf(&v.Generations[0].Sharing))
-		switch {
-		case v.Doppelganger.State == DoppelgangerDetected:
+		switch c.StageOf(v) {
+		case LiveElsewhere:
 			n.DoppelgangerDetected++
-		case limited:
+		case HandingOver:
 			n.HandingOver++
-		case !v.Indexed:
+		case NotOnChain:
 			n.Undeposited++
-		case v.Doppelganger.State == DoppelgangerChecking:
+		case Listening:
 			n.DoppelgangerChecking++
+		case InService:
 		}
 	}
 	return n
+}
+
+// Stage is where a validator of which we hold a share is in its life with us.
+type Stage string
+
+// The stages.
+const (
+	NotOnChain    Stage = "not_on_chain"
+	Listening     Stage = "doppelganger_check"
+	LiveElsewhere Stage = "live_elsewhere"
+	InService     Stage = "in_service"
+	HandingOver   Stage = "handing_over"
+)
+
+// StageOf returns the stage of a validator that is Held.
+func (c *Contents) StageOf(v ValidatorShares) Stage {
+	_, limited := c.Limit(NameOf(&v.Generations[0].Sharing))
+	switch {
+	case v.Doppelganger.State == DoppelgangerDetected:
+		return LiveElsewhere
+	case limited:
+		return HandingOver
+	case !v.Indexed:
+		return NotOnChain
+	case v.Doppelganger.State == DoppelgangerChecking:
+		return Listening
+	}
+	return InService
 }

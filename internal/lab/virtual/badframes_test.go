@@ -44,7 +44,7 @@ func TestBadFramesAreCountedAndTheirSenderIsNamed(t *testing.T) {
 		for _, reason := range []string{"malformed frame", "do not share", "key manager message is damaged", "too long"} {
 			var lines []string
 			for line := range strings.Lines(victim.Log()) {
-				if strings.Contains(line, "from operator 2") && strings.Contains(line, reason) {
+				if strings.Contains(line, "from operator-2") && strings.Contains(line, reason) {
 					lines = append(lines, line)
 				}
 			}

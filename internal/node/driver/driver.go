@@ -149,6 +149,21 @@ func (d *Driver) Vouch() engine.State {
 	return d.State()
 }
 
+// Upcoming asks the engine for its next proposals and sync duties. It is called from outside the loop.
+func (d *Driver) Upcoming(ctx context.Context) (engine.Upcoming, error) {
+	if !d.Running() {
+		return engine.Upcoming{}, nil
+	}
+	answer := make(chan engine.Upcoming, 1)
+	d.platform.Post(func() { answer <- d.honest.Upcoming() })
+	select {
+	case upcoming := <-answer:
+		return upcoming, nil
+	case <-ctx.Done():
+		return engine.Upcoming{}, ctx.Err()
+	}
+}
+
 // Reconfigure replaces the Config's AttestationWait and Preferences, from the next slot on.
 func (d *Driver) Reconfigure(attestationWait time.Duration, preferences duty.Preferences) {
 	d.cfg.AttestationWait = attestationWait

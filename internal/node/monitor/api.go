@@ -33,11 +33,22 @@ func routes(op Operator) *http.ServeMux {
 			return inSlot(uint64(d.Slot)) && ofValidator(uint64(d.Validator))
 		}))
 	})
+	get(canStopPath, func(w http.ResponseWriter, r *http.Request) {
+		absence, err := time.ParseDuration(r.FormValue("for"))
+		if err != nil || absence <= 0 {
+			http.Error(w, "say how long the operator would be away, such as for=90s", http.StatusBadRequest)
+			return
+		}
+		upcoming, err := op.Upcoming(r.Context())
+		if err == nil { // otherwise the caller has gone
+			reply(w, op.Observe().review().adviseOnStop(upcoming, absence))
+		}
+	})
 	get("/metrics", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 		op.Observe().writeMetrics(w)
 	})
-	get("/healthz", func(w http.ResponseWriter, _ *http.Request) {
+	get(healthPath, func(w http.ResponseWriter, _ *http.Request) {
 		if op.Observe().lagsBy(30 * time.Second) {
 			http.Error(w, "the engine has stopped keeping time; restart the operator", http.StatusServiceUnavailable)
 			return

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -58,6 +59,17 @@ func (c *Client) Overview(ctx context.Context) (Overview, error) {
 // Duties asks for the remembered duties of a slot, or of a validator, or both. An empty string is any.
 func (c *Client) Duties(ctx context.Context, slot, validator string) ([]tracker.Duty, error) {
 	return get[[]tracker.Duty](ctx, c, dutiesPath+"?"+url.Values{"slot": {slot}, "validator": {validator}}.Encode())
+}
+
+// CanStop asks whether the operator can be away for so long, from now on.
+func (c *Client) CanStop(ctx context.Context, absence time.Duration) (StopAdvice, error) {
+	return get[StopAdvice](ctx, c, canStopPath+"?"+url.Values{"for": {absence.String()}}.Encode())
+}
+
+// CheckAlive fails if only a restart can help the operator.
+func (c *Client) CheckAlive(ctx context.Context) error {
+	_, err := c.call(ctx, http.MethodGet, healthPath, nil)
+	return err
 }
 
 // URL returns where the service is.

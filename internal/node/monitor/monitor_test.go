@@ -28,6 +28,8 @@ type fixed struct{ Snapshot }
 func (f *fixed) Observe() Snapshot          { return f.Snapshot }
 func (*fixed) Hear([]poollog.Mandate) error { return nil }
 
+func (*fixed) Upcoming(context.Context) (engine.Upcoming, error) { return engine.Upcoming{}, nil }
+
 func (*fixed) Vouch(context.Context) error { return nil }
 
 func (*fixed) Reload(context.Context) (Reloaded, error) { return Reloaded{}, nil }

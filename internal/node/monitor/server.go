@@ -15,12 +15,14 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
 // Operator is what the service speaks for.
 type Operator interface {
 	Observe() Snapshot
+	Upcoming(context.Context) (engine.Upcoming, error)
 	Vouch(context.Context) error
 	Reload(context.Context) (Reloaded, error)
 	Hear(notices []poollog.Mandate) error

@@ -63,6 +63,8 @@ const (
 	statusPath   = "/v1/status"
 	overviewPath = "/v1/overview"
 	dutiesPath   = "/v1/duties"
+	canStopPath  = "/v1/can-stop"
+	healthPath   = "/healthz"
 	reloadPath   = "/v1/reload"
 	hearPath     = "/v1/hear"
 	vouchPath    = "/v1/vouch"

@@ -143,10 +143,12 @@ func (c Config) check() error {
 }
 
 // OpenLog returns the log that the configuration asks for. The caller closes it.
-func (c Config) OpenLog(out io.Writer) *logbuffer.Log { return logbuffer.New(out, c.logFormat) }
+func (c Config) OpenLog(out io.Writer) *logbuffer.Log {
+	return logbuffer.New(out, func(w io.Writer) slog.Handler { return c.logHandler(w, nil) })
+}
 
-func (c Config) logFormat(w io.Writer) slog.Handler {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
+func (c Config) logHandler(w io.Writer, replace func([]string, slog.Attr) slog.Attr) slog.Handler {
+	options := &slog.HandlerOptions{Level: c.LogLevel, ReplaceAttr: replace}
 	if c.LogFormat == "json" {
 		return slog.NewJSONHandler(w, options)
 	}

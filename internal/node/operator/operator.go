@@ -104,6 +104,7 @@ func Run(
 	o := &operator{dir: dir, config: config, controls: controls, seams: seams, log: log}
 	o.upkeep = make(chan struct{}, 1)
 	o.inForce = make(chan Config, 1)
+	log.SetFormat(o.logFormat(config))
 
 	lock, err := Lock(dir)
 	if err != nil {
@@ -146,7 +147,7 @@ func Run(
 	background.Go(func() { o.keyManager.Run(ctx) })
 	background.Go(func() { o.followShareDB(ctx) })
 	background.Go(func() { o.watchPoolFiles(ctx) })
-	log.Info("started", "operator", o.record.ID, "validators", o.shareDB.Contents().Count().Validators, "listen", o.config.Listen)
+	log.Info("started", "operator", o.record.Name, "validators", o.shareDB.Contents().Count().Validators, "listen", o.config.Listen)
 
 	if err := <-ended; err != nil {
 		return err

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -14,11 +15,14 @@ type peerList struct {
 	mu      sync.Mutex // held until the links have the list
 	records map[cluster.OperatorID]manifest.OperatorRecord
 	seats   map[cluster.OperatorID]int // shared with us
+
+	named atomic.Pointer[map[cluster.OperatorID]manifest.OperatorRecord] // the records, for the log
 }
 
 // load takes the peers from a state of the share database. The caller holds l.mu.
 func (l *peerList) load(contents *sharedb.Contents) {
 	l.records = contents.Peers
+	l.named.Store(new(contents.Peers))
 	l.seats = contents.SharedSeats()
 }
 

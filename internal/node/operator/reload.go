@@ -86,7 +86,7 @@ func (o *operator) reload(ctx context.Context, inForce Config) (next Config, out
 	if err := o.node.SetNodes(next.Beacon...); err != nil { // a file of headers has changed since the trial
 		return next, outcome, errors.Join(err, o.monitor.Move(inForce.StatusListen, inForce.StatusHosts))
 	}
-	o.log.SetFormat(next.logFormat)
+	o.log.SetFormat(o.logFormat(next))
 	o.profiles.Change(next.profile())
 	o.platform.Post(func() { o.driver.Reconfigure(next.AttestationWait, next.Preferences) })
 	return next, outcome, nil

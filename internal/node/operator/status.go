@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 )
@@ -78,6 +79,11 @@ func (o *operator) Observe() monitor.Snapshot {
 	}
 	s.State = o.driver.State()
 	return s
+}
+
+// Upcoming implements monitor.Operator.
+func (o *operator) Upcoming(ctx context.Context) (engine.Upcoming, error) {
+	return o.driver.Upcoming(ctx)
 }
 
 // Hear implements monitor.Operator.

@@ -97,6 +97,8 @@ func (e *entry) whyUnsigned() Reason {
 		return DiskSlow
 	case e.alone():
 		return CutOff
+	case e.count(Absent) > cluster.Tolerated(len(e.Trace.Members)):
+		return NoQuorum // a duty with no consensus counts as decided, however many members are away
 	case len(e.Failure.Lacking) > cluster.Tolerated(len(e.Trace.Members)):
 		return TooFewPartials
 	}
