@@ -134,7 +134,8 @@ func TestReleasedImageRunsAnOperator(t *testing.T) {
 		}
 	}
 	// This address reaches only a port that is open to more than the container's own 127.0.0.1.
-	response := must(http.Get("http://127.0.0.2:9180/metrics"))
+	response, err := http.Get("http://127.0.0.2:9180/metrics")
+	check(err)
 	metrics := must(io.ReadAll(response.Body))
 	check(response.Body.Close())
 	if !strings.Contains(string(metrics), "splitkey_") {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"flag"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -73,10 +74,19 @@ func TestScenarioFiles(t *testing.T) {
 					t.Skip("this scenario is about processor time, which virtual time leaves out")
 				}
 			}
+			if s.RealPackets() || slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Move }) {
+				t.Skip("only `devnet run` makes this scenario's network")
+			}
 			report := virtual.Run(t, virtual.Options{File: path}, nil).Report
 			latency, _ := json.Marshal(report.Latency)
 			t.Logf("%d of %d possible duties landed, %d with the right head; latency %s",
 				report.LandedPossible, report.Possible, report.RightHead, latency)
+			if gloas := report.Gloas; gloas != nil {
+				votes := gloas.PayloadAttestations
+				t.Logf("%d of %d eligible payload attestations landed, and %d could have on each member's own view",
+					votes.LandedEligible, votes.Eligible, gloas.OwnViewLanded)
+				t.Logf("Fees: %s", gloas.Fees())
+			}
 		})
 	}
 }

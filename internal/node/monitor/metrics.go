@@ -232,6 +232,9 @@ func (e exposition) peers(s Status, peers []Peer, totals tracker.Totals) {
 	e.family("splitkey_peers_linked", "Peers with a link that answers.")(s.Links.Linked)
 	e.family("splitkey_peers_stream_only", "Linked peers with which we use no datagrams.")(len(s.Links.StreamOnly))
 	e.datagrams(s.Links.Datagrams)
+	e.family("splitkey_peers_relayed", "Peers whose link goes through relays.")(len(s.Links.Relayed))
+	e.family("splitkey_relays", "Operators that we have a line to, as our relays.")(len(s.Reach.Relays))
+	e.family("splitkey_relayed_bytes_total", "What we have forwarded as a relay.")(s.Reach.Forwarded)
 	e.family("splitkey_peers_twinned", "Peers that run twice.")(len(s.Links.Twins))
 	e.family("splitkey_self_twin_reporters", "Peers that say that we run twice.")(len(s.Links.SelfTwinReporters))
 	counts := map[tracker.Conduct]int{}
