@@ -154,6 +154,6 @@ func TestNearLiarsCannotUseUpTheTimeThatAFarMemberNeeds(t *testing.T) {
 	n, liars := newSplitNetwork(t, step, 2)
 	far := n.members[n.leader(splitSlot, 4)]
 	far.lag = farHop
-	n.proposeLate(liars, 2*farHop, far.Self)
+	n.proposeLate(liars, 400*time.Millisecond, far.Self)
 	n.afterTheWait()
 }

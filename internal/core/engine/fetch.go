@@ -26,6 +26,12 @@ type fetch struct {
 // opened reports whether a task waits no longer for the slot's block.
 func (e *Engine) opened(t *task) bool { return e.slot.waitOver || !t.id.Kind.WaitsForHead() }
 
+// nodeHasAnswered reports whether a task's request has come back, with a value or with an error.
+func (e *Engine) nodeHasAnswered(t *task) bool {
+	f := e.slot.fetches[t.query]
+	return f != nil && (f.view.Own != nil || f.err != nil)
+}
+
 // fetchFor returns the beacon node's answer for a task. It asks for the answer once the task has opened.
 func (e *Engine) fetchFor(t *task) *fetch {
 	f := e.fetchOf(t.query, t.duties[0])

@@ -15,13 +15,13 @@ import (
 // In the sum of the two directions the clocks' difference cancels, and what is left is a round trip.
 // It includes the time that a frame waits for a busy engine. Only timers go by it, and safety needs no timer.
 
-// keptTrips is how many round trips to a peer are remembered. Their median ignores one frame that was held up.
-const keptTrips = 3
-
 // tripMeter measures the round trip to one peer.
 type tripMeter struct {
-	inward wire.Delay      // of the peer's latest frame to us
-	trips  []time.Duration // the latest ones, the oldest first
+	inward wire.Delay // of the peer's latest frame to us
+
+	// The latest three round trips, the newest last. Their median ignores one frame that was held up.
+	trips    [3]time.Duration
+	measured bool
 }
 
 // note takes a frame that the peer stamped at sent, and that has come now.
@@ -37,16 +37,18 @@ func (m *tripMeter) closeLoop(outward wire.Delay) {
 	if !known {
 		return
 	}
-	m.trips = append(m.trips, trip)
-	m.trips = slices.Delete(m.trips, 0, max(0, len(m.trips)-keptTrips))
+	if !m.measured {
+		m.measured = true
+		m.trips = [3]time.Duration{trip, trip, trip}
+	}
+	m.trips = [3]time.Duration{m.trips[1], m.trips[2], trip}
 }
 
 // roundTrip returns the median of the latest round trips, or zero if there has been none.
 func (m *tripMeter) roundTrip() time.Duration {
-	if len(m.trips) == 0 {
-		return 0
-	}
-	return slices.Sorted(slices.Values(m.trips))[len(m.trips)/2]
+	sorted := m.trips
+	slices.Sort(sorted[:])
+	return sorted[1]
 }
 
 // measureRoundTrip takes what a peer's message says about our frames.
@@ -87,9 +89,9 @@ func (meters tripMeters) delays() []wire.Delay {
 // A member can lie about its own round trip. But f members cannot raise the result above an honest member's round trip,
 // and cannot lower it under that of the (f+1)th nearest honest member.
 func (in *instance) quorumTrip() time.Duration {
-	trips := []time.Duration{0} // our own
+	trips := make([]time.Duration, 1, 16) // the first is our own
 	for _, m := range in.meters {
-		if m != nil && len(m.trips) > 0 {
+		if m != nil && m.measured {
 			trips = append(trips, m.roundTrip())
 		}
 	}

@@ -79,3 +79,17 @@ func (n *network) answerLate(slow *member, s duty.Slot, into time.Duration) {
 		return true
 	}
 }
+
+// The last member opens the duty when the others have left the first round. Only its vote can prove the payload.
+func TestAMemberThatOpensLateStillVotesOnThePayload(t *testing.T) {
+	t.Parallel()
+	const s = firstSlot + 1
+	g := newGloasNetwork(t, 4, firstSlot)
+	g.members[4].setClocks(-100 * time.Millisecond)
+	g.attestPayload(s, []sight{payloadOnly, blockOnly, payloadAndBlobs, payloadAndBlobs})
+	for _, landed := range g.submissionsOf(duty.KindPayloadAttestation, s) {
+		if landed.Message != payloadAndBlobs.vote(s) {
+			t.Errorf("%+v landed, though f+1 members have the payload and its blobs", landed.Message)
+		}
+	}
+}

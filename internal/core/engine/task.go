@@ -208,6 +208,9 @@ func (e *Engine) mayJoin(t *task, view duty.View) bool {
 	if !view.Complete() {
 		return false
 	}
+	if t.id.Kind == duty.KindPayloadAttestation && !e.nodeHasAnswered(t) {
+		return false // the others could draw us out of the first round before we have a vote for it
+	}
 	mayOweNothing := t.id.Kind == duty.KindPayloadAttestation && t.own == nil // the slot may have no block
 	if (!e.opened(t) || mayOweNothing) && !e.inbox.has(t.id) {
 		return false // we have nothing to offer yet, and nothing to judge

@@ -232,6 +232,10 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 		// One member once left the first round without a vote, and the reports then proved neither head.
 		"a member that joins after the split still votes": 7_000_005_288,
 
+		// One member's node is on a fork, and another member asks too early for the payload.
+		// The last member once left the first round before it had asked its own node.
+		"a member that opens late still votes on the payload": 9_000_000_409,
+
 		// Three Byzantine successors sign a wrong source by themselves. The judge once blamed the former members.
 		"a vote is held against the generation that signed it": 2_233_439_229,
 
