@@ -26,13 +26,19 @@ type fetch struct {
 // opened reports whether a task waits no longer for the slot's block.
 func (e *Engine) opened(t *task) bool { return e.slot.waitOver || !t.id.Kind.WaitsForHead() }
 
+// nodeHasAnswered reports whether a task's request has come back, with a value or with an error.
+func (e *Engine) nodeHasAnswered(t *task) bool {
+	f := e.slot.fetches[t.query]
+	return f != nil && (f.view.Own != nil || f.err != nil)
+}
+
 // fetchFor returns the beacon node's answer for a task. It asks for the answer once the task has opened.
 func (e *Engine) fetchFor(t *task) *fetch {
 	f := e.fetchOf(t.query, t.duties[0])
 	if _, sums := t.id.Kind.SumsUp(); sums && t.query.About == (duty.Root{}) {
 		return f // we have no vote to ask about, but can still judge what the others found
 	}
-	if e.opened(t) {
+	if e.opened(t) && !e.payloadMayStillCome(t) {
 		e.request(f)
 	}
 	return f

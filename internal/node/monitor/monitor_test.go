@@ -29,6 +29,8 @@ type fixed struct{ Snapshot }
 func (f *fixed) Observe() Snapshot          { return f.Snapshot }
 func (*fixed) Hear([]poollog.Mandate) error { return nil }
 
+func (*fixed) Upcoming(context.Context) (engine.Upcoming, error) { return engine.Upcoming{}, nil }
+
 func (*fixed) CheckReach(context.Context) relay.Reach { return relay.Reach{} }
 
 func (*fixed) Vouch(context.Context) error { return nil }
