@@ -24,7 +24,7 @@ The old coordinator stored how far each validator had come, and had about 250 li
 | Option | |
 |---|---|
 | Keep such a record beside the log | Not built. Two truths would need the same repairs again |
-| **Work out each validator's next step from the log and from what its members say** | Chosen. `attempt.run` does that for every command |
+| **Work out each validator's next step from the log and from what its members say** | Chosen. An `attempt` does that for every command |
 
 So every command begins with a question to each member about each validator. A member's answer has no proof. It decides only what the pool tries, and the members' own rules decide what happens.
 

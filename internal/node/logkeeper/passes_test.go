@@ -1,10 +1,12 @@
 package logkeeper
 
 import (
+	"context"
 	"crypto/ed25519"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
@@ -37,4 +39,27 @@ func TestOnlyTheLatestPassesOfTheGuardianCount(t *testing.T) {
 			t.Errorf("pass %d does not count", number)
 		}
 	}
+}
+
+func TestAPassWaitsBehindNoOtherKey(t *testing.T) {
+	folder := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(folder, "pool.json"), definition.Text(), 0o600))
+	k := newKeeper(folder, 1, nil)
+	holder := manifest.Key{1}
+	k.ShowPass(holder, manifest.SignPass(testpool.GuardianKey, holder, 1))
+	hungUp := make(chan struct{})
+	close(hungUp)
+
+	for _, key := range []manifest.Key{manifest.KeyOf(testpool.HotKey), manifest.KeyOf(manifest.ReaderKey(poolID))} {
+		_, err := call{Keeper: k, pool: poolID, caller: key}.awaitTurn()
+		must(t, err)
+		_, err = call{Keeper: k, pool: poolID, caller: key, hungUp: hungUp}.awaitTurn()
+		if err == nil {
+			t.Error("a second request of one key gets to the log, though its connection is closed")
+		}
+	}
+	giveUp, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := call{Keeper: k, pool: poolID, caller: holder, hungUp: giveUp.Done()}.awaitTurn()
+	must(t, err)
 }

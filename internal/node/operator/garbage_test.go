@@ -21,6 +21,9 @@ func TestMemoryLimitFollowsTheLiveHeap(t *testing.T) {
 	}
 	live := make([]byte, size)
 	await("rose", func(limit int64) bool { return limit > 2*size && limit < 3*size })
+	noteLogHeap(size)
+	await("left a log no room to double", func(limit int64) bool { return limit > size && limit < 2*size })
+	noteLogHeap(-size)
 	runtime.KeepAlive(live)
 	await("fell", func(limit int64) bool { return limit < size })
 }

@@ -21,7 +21,7 @@
 // # A DKG
 //
 // [Pool.Plan] chooses the members of each new validator, and [Pool.Create] has that mandated. The log then has an open
-// move for each, and attempt.run takes each through these steps. Steps 1 to 4 are one session.
+// move for each, and an attempt takes each through these steps. Steps 1 to 4 are one session.
 //
 //  1. Open (open). Each member checks the session against its own log. It draws a random secret, splits it into one
 //     deal for each member, and signs a request to each other member. A request holds a key for that one deal.
