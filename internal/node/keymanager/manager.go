@@ -116,20 +116,41 @@ func (m *Manager) Serve(conn *tls.Conn, key ed25519.PublicKey) {
 	}
 }
 
+// To follow the logs takes a look at every seat, and a large command appends hundreds of entries.
+// So after each look we rest, for so many times as long as it took.
+const (
+	followersRest = 9
+	longestRest   = 2 * time.Second
+)
+
 // Run handles the peers' frames, follows the pools' logs, and periodically asks the peers for missed certificates,
 // until ctx ends.
 func (m *Manager) Run(ctx context.Context) {
 	again := time.NewTimer(time.Second)
 	defer again.Stop()
 	unfollowed := m.followLogs()
+	var rested <-chan time.Time // nil unless we rest from following the logs
+	follow := func() {
+		began := time.Now()
+		unfollowed = m.followLogs()
+		rested = time.After(min(followersRest*time.Since(began), longestRest))
+	}
 	for {
+		changed := m.Logs.Changed()
+		learned := m.learned
+		if rested != nil {
+			changed = nil
+			learned = nil
+		}
 		select {
+		case <-rested:
+			rested = nil
 		case <-m.inbox.filled:
 			m.handlePeerEvents(m.inbox.drain())
-		case <-m.Logs.Changed():
-			unfollowed = m.followLogs()
-		case <-m.learned:
-			unfollowed = m.followLogs()
+		case <-changed:
+			follow()
+		case <-learned:
+			follow()
 		case <-again.C:
 			if unfollowed != nil {
 				m.Log.Error("a change of a pool's log is not in force here yet; we try again", "error", unfollowed)
