@@ -30,7 +30,7 @@ func (e *exam) configuration() {
 		e.ports()
 	}
 	if len(e.findings) == before {
-		e.note(Healthy, "", "operator %s, whose record gives the address %s", e.record.Name, e.record.Address)
+		e.note(Healthy, "", "the settings of operator %s are in order", e.record.Name)
 	}
 }
 

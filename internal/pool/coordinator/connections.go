@@ -52,6 +52,7 @@ func (conns *connections) connectionTo(id cluster.OperatorID) *connection {
 }
 
 func (p *Pool) newConnections(ctx context.Context) *connections {
+	p.listRelays() // the log may have gained operators
 	conns := &connections{Pool: p, byOperator: map[cluster.OperatorID]*connection{}}
 	conns.ctx, conns.closeAll = context.WithCancel(ctx)
 	return conns
