@@ -270,3 +270,22 @@ func TestAProposalIsPreparedForFromTheEpochBeforeTheFork(t *testing.T) {
 		t.Errorf("the auth for %s is not the proposer's", asked.URL)
 	}
 }
+
+func TestAClockThatIsAheadDoesNotAskBeforeThePayloadIsDue(t *testing.T) {
+	g := newGloasNetwork(t, 4, firstSlot)
+	g.members[1].offset = 450 * time.Millisecond
+	asked := 0
+	g.intercept = func(m *member, action engine.Action) bool {
+		if fetch, ok := action.(engine.Fetch); ok && fetch.Query.Kind == duty.KindPayloadAttestation {
+			asked++
+			if into := g.now.Sub(chain.Start(fetch.Query.Slot)); into < 6*time.Second {
+				t.Errorf("operator %d asked after %v", m.Self, into)
+			}
+		}
+		return g.serve(m, action)
+	}
+	g.attestPayload(firstSlot+1, slices.Repeat([]sight{payloadAndBlobs}, 4))
+	if asked < 3 { // the fourth may follow the others before its own moment
+		t.Errorf("%d members asked", asked)
+	}
+}

@@ -3,6 +3,7 @@ package operator
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -16,11 +17,15 @@ type peerList struct {
 	mu      sync.Mutex // held until the links have the list
 	records map[cluster.OperatorID]manifest.OperatorRecord
 	seats   map[cluster.OperatorID]int // shared with us
+
+	named atomic.Pointer[map[cluster.OperatorID]manifest.OperatorRecord] // the records, for the log
 }
 
 // load takes the peers from a state of the share database, each with its latest addresses. The caller holds l.mu.
 func (l *peerList) load(contents *sharedb.Contents, addresses *addressbook.Book) {
 	l.records = contents.Peers
+	l.named.Store(new(contents.Peers))
+
 	shared := true
 	for id, record := range contents.Peers {
 		addresses.Note(record) // a pool may have brought the news
