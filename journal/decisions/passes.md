@@ -33,3 +33,4 @@ Now the hot key, each pass, and all readers together have one turn each at the l
 
 - A flood that fills an operator's network, or its kernel's queue, needs a firewall. `splitkey hear` remains for that.
 - Whoever can read the owner's traffic can repeat its knock, as with [any caller's](strangers.md).
+- A pass reaches an operator behind NAT through the relays (`TestAPassReachesOperatorsBehindNAT`), but we have not flooded that path. Until such an operator has seen a pass, its tunnel shares the allowance of all unknown keys.

@@ -3,6 +3,7 @@ package virtual_test
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"net/netip"
 	"sync"
 	"testing"
@@ -119,5 +120,30 @@ func TestAFloodHidesNoMandateAndHoldsUpNoNoticeFromACallerWithAPass(t *testing.T
 			n.T.Errorf("the flood holds up the new hot key: %v", err)
 		}
 		n.ExpectAllLanded(0, n.Plan.Slots)
+	})
+}
+
+// An operator behind NAT sees a pass only once it has taken the caller's tunnel.
+func TestAPassReachesOperatorsBehindNAT(t *testing.T) {
+	t.Parallel()
+	options := aCommitteeAndSpares(2, 4)
+	options.Before = hideTheCommittee
+	virtual.Run(t, options, func(n *virtual.Network) {
+		stolen := steal(n)
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			dial := p.Dial
+			p.Dial = func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
+				if key.Equal(stolen.Key) || key.Equal(manifest.ReaderKey(p.State().Pool)) {
+					return nil, errors.New("crowded out")
+				}
+				return dial(ctx, to, key)
+			}
+			p.UseStandingPass()
+			summary, err := p.Summary(ctx)
+			if len(summary.Log.Silent) > 0 {
+				n.T.Errorf("the operators %v do not answer a pass", summary.Log.Silent)
+			}
+			return nil, err
+		})
 	})
 }
