@@ -66,6 +66,8 @@ const (
 	statusPath   = "/v1/status"
 	overviewPath = "/v1/overview"
 	dutiesPath   = "/v1/duties"
+	canStopPath  = "/v1/can-stop"
+	healthPath   = "/healthz"
 	reloadPath   = "/v1/reload"
 	reachPath    = "/v1/reach"
 	hearPath     = "/v1/hear"
