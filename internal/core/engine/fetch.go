@@ -38,7 +38,7 @@ func (e *Engine) fetchFor(t *task) *fetch {
 	if _, sums := t.id.Kind.SumsUp(); sums && t.query.About == (duty.Root{}) {
 		return f // we have no vote to ask about, but can still judge what the others found
 	}
-	if e.opened(t) {
+	if e.opened(t) && !e.payloadMayStillCome(t) {
 		e.request(f)
 	}
 	return f
