@@ -12,6 +12,8 @@ const (
 	byteTime = 500 * time.Nanosecond
 	// slack is for a busy processor at any of the three machines on a path.
 	slack = 60 * time.Millisecond
+	// distrustTime is how long a relay that has dropped a packet comes after the others, however near it is.
+	distrustTime = time.Minute
 )
 
 // path is what one tunnel has learnt of one relay. All of it comes from authenticated acknowledgements of real
@@ -25,6 +27,7 @@ type path struct {
 	unanswered []sentCopy
 	bytes      int // of the unanswered copies
 	answeredAt time.Time
+	droppedAt  time.Time // when an answer last showed that earlier copies were lost
 }
 
 // sentCopy is one transmission of a segment. A relay keeps the order of the copies.
@@ -62,7 +65,7 @@ func (p *path) noteAnswer(number uint64, now time.Time) bool {
 	p.answeredAt = now
 	p.forget(at + 1)
 	if at > 0 {
-		p.penalise() // the relay has dropped the earlier copies
+		p.droppedAt = now // an honest relay drops a copy only when a line breaks
 	}
 	return true
 }
@@ -100,6 +103,9 @@ func (p *path) works(now time.Time) bool { return p.measured && p.stalledFor(now
 // cost is how long we expect the answer to one more segment to take.
 func (p *path) cost(now time.Time) time.Duration {
 	expected := p.roundTrip
+	if now.Sub(p.droppedAt) < distrustTime {
+		expected += p.longest / 2
+	}
 	if stalled := p.stalledFor(now); stalled > p.patience() {
 		expected = p.longest + stalled
 	}

@@ -140,8 +140,8 @@ func (c *Conn) takeAcknowledgement(relay Key, number uint64, kept bool, firstMis
 
 // resendLost sends again what is overdue, and sets the timer for the rest.
 //
-// While nothing at all gets through, only the first segment goes again, and through every relay.
-// The answer to that segment shows which relays the other segments can take.
+// A short segment goes again through every relay. While nothing at all gets through, only the first segment does,
+// whatever its length. The answer to that segment shows which relays work.
 func (c *Conn) resendLost(now time.Time) {
 	if len(c.underWay) == 0 {
 		c.underWay = nil
@@ -156,17 +156,16 @@ func (c *Conn) resendLost(now time.Time) {
 			continue
 		}
 		if !now.Before(c.dueTime(s)) {
-			switch {
-			case c.keptAt.After(s.sentAt) && s.resent == 0:
-				s.via.penalise()
-				c.transmit(s, c.choosePaths(s, now), now)
-			case i == 0:
-				c.transmit(s, c.rankedPaths(now), now)
-			case c.keptAt.After(s.sentAt):
-				c.transmit(s, c.choosePaths(s, now), now)
-			default:
+			somethingWorks := c.keptAt.After(s.sentAt)
+			if !somethingWorks && i > 0 {
 				continue
 			}
+			paths := c.rankedPaths(now)
+			if somethingWorks && !s.isShort() {
+				s.via.penalise()
+				paths = c.choosePaths(s, now)
+			}
+			c.transmit(s, paths, now)
 			s.resent++
 		}
 		c.wakeBy(c.dueTime(s))
