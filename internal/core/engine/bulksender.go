@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"os"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -59,15 +58,8 @@ func newBulkSender(in *instance, bulk []byte) *bulkSender {
 
 // sendUntil sends what may be sent now, unless so many other members hold the bulk.
 func (b *bulkSender) sendUntil(holders int) {
-	if os.Getenv("TRIAL_BULK") == "none" {
-		return
-	}
 	if b.streams == nil {
 		b.begin()
-	}
-	if os.Getenv("TRIAL_BULK") == "unpaced" && len(b.nearest) > 0 {
-		b.sendAll(b.nearest[:1], wire.MaxPiece)
-		return
 	}
 	if len(b.bulk) <= largeBulk {
 		return

@@ -47,11 +47,8 @@ func (o *operator) openLinks() (_ io.Closer, err error) {
 // driverLinks is the links as a driver.Links.
 type driverLinks struct{ p2p.Links }
 
-func (l driverLinks) Send(to cluster.OperatorID, frame []byte) {
-	freezeAfterProposing(frame)
-	l.Links.Send(p2p.ID(to), frame)
-}
-func (l driverLinks) Twinned() bool { return len(l.Stats().SelfTwinReporters) > 0 }
+func (l driverLinks) Send(to cluster.OperatorID, frame []byte) { l.Links.Send(p2p.ID(to), frame) }
+func (l driverLinks) Twinned() bool                            { return len(l.Stats().SelfTwinReporters) > 0 }
 
 // bulkFrames is room for the pieces of a block, or for their receipts.
 const bulkFrames = 512
