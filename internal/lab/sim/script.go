@@ -118,7 +118,7 @@ func drawScript(seed uint64) *script {
 // The seeds come in ranges of one length, and each range draws its own kinds of trouble.
 const (
 	rangeLength = 1_000_000_000
-	ranges      = firstGloasSeed/rangeLength + 1
+	ranges      = firstBulkSeed/rangeLength + 1
 )
 
 // inRange reports whether a seed is in the range that begins at first.
@@ -176,6 +176,8 @@ func (a *scriptWriter) drawScenario(seed uint64) *scenario.Scenario {
 	} else if inRange(seed, firstGloasSeed) {
 		addEthereum(s)
 		addGloas(s)
+	} else if inRange(seed, firstBulkSeed) {
+		addBulk(s)
 	} else if inRange(seed, firstTargetSeed) {
 		addOwnBlocks(s)
 	} else if seed >= firstBusySeed && seed%2 == 0 && !aimed(seed) {

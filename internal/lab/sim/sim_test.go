@@ -147,7 +147,7 @@ func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{
 		0, firstBusySeed, firstHandoverSeed, firstClockSeed, firstRestoreSeed, firstTargetSeed, firstEthereumSeed,
-		firstFinalitySeed, firstUptimeSeed, firstGloasSeed,
+		firstFinalitySeed, firstUptimeSeed, firstGloasSeed, firstBulkSeed,
 	} {
 		if last, wrapped := seed(uint64(i)), seed(uint64(i)+ranges); last != first+rangeLength-1 || wrapped != first {
 			t.Errorf("the range from %d gets seeds %d and %d, not its last and then its first", first, last, wrapped)
@@ -254,4 +254,9 @@ func TestSeedsThatTheClockOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{9001, 174, 3091} {
 		runSeeds(t, firstClockSeed+seed, 1, 1)
 	}
+}
+
+func TestBlocksWhoseBulksTakeManyPieces(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, firstBulkSeed, 2, 1)
 }

@@ -1,0 +1,20 @@
+package sim
+
+import (
+	"math/rand/v2"
+
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+)
+
+// The seeds from firstBulkSeed on have many proposals, whose bulks take many pieces, and nodes that take time to build.
+// Half of them have blocks so large that the members vote for the outline alone.
+const firstBulkSeed = 10_000_000_000
+
+// addBulk draws the blocks. It has a stream of its own.
+func addBulk(s *scenario.Scenario) {
+	random := rand.New(scenario.Stream(s.Seed, "bulk"))
+	s.ProposalShare = 0.75
+	s.BlockKB = 40
+	s.Blobs = pick(random, 0, 2)
+	s.BuildMS = random.Int64N(1 + pick(random, 0, s.DeadlineMS/8, s.DeadlineMS/3))
+}
