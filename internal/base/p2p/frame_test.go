@@ -12,14 +12,12 @@ import (
 
 // transcriber writes down again what it is fed.
 type transcriber struct {
-	limit   int
 	out     []byte
 	longest int
 	skips   int
 }
 
 func (*transcriber) admit() error      { return nil }
-func (r *transcriber) maxFrame() int   { return r.limit }
 func (r *transcriber) skipped()        { r.skips++ }
 func (r *transcriber) signal(h header) { r.out = h.appendTo(r.out) }
 func (r *transcriber) frame(frame []byte) {
@@ -35,10 +33,10 @@ func FuzzReadFrames(f *testing.F) {
 	f.Add([]byte("\x00\x00\x00\x01"))
 	f.Add(append(header(recordSize+1).appendTo(nil), make([]byte, recordSize+1)...))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		allocation.Check(t, stream, func() { _ = readFrames(bytes.NewReader(stream), &transcriber{limit: 16 << 20}) })
-		r := &transcriber{limit: smallFrame + 10}
+		allocation.Check(t, stream, func() { _ = readFrames(bytes.NewReader(stream), &transcriber{}) })
+		r := &transcriber{}
 		err := readFrames(bytes.NewReader(stream), r)
-		if r.longest > r.limit {
+		if r.longest > MaxFrame {
 			t.Errorf("delivered %d bytes", r.longest)
 		}
 		if r.skips == 0 && (!bytes.HasPrefix(stream, r.out) || errors.Is(err, io.EOF) != (len(r.out) == len(stream))) {
@@ -72,7 +70,7 @@ func TestLengthAloneReservesLittle(t *testing.T) {
 	stream := append(header(1<<30).appendTo(nil), make([]byte, 10_000)...)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	err := readFrames(bytes.NewReader(stream), &transcriber{limit: 1 << 30})
+	err := readFrames(bytes.NewReader(stream), &transcriber{})
 	runtime.ReadMemStats(&after)
 	if used := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, io.ErrUnexpectedEOF) || used > 1<<20 {
 		t.Errorf("allocated %d bytes, and ended in %v", used, err)

@@ -76,8 +76,8 @@ func (n *node) run(peers ...Peer) *node {
 
 func (n *node) address() string { return n.door.Addr().String() }
 func (n *node) entry() Peer     { return listed(n.cfg.Self, n.address()) }
-func (n *node) MaxFrame(ID) int { return 12 << 20 }
-func (n *node) Linked(ID)       { n.linkUps.Add(1) }
+
+func (n *node) Linked(ID) { n.linkUps.Add(1) }
 
 func (n *node) Frame(from ID, frame []byte) {
 	if n.onFrame != nil {

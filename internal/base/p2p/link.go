@@ -250,8 +250,7 @@ func (l *link) spend(budget *bucket, n int) error {
 
 // A link is the receiver of its own frames.
 
-func (l *link) admit() error  { return l.spend(&l.peer.frames, 1) }
-func (l *link) maxFrame() int { return l.peer.network.handler.MaxFrame(l.peer.ID) }
+func (l *link) admit() error { return l.spend(&l.peer.frames, 1) }
 
 func (l *link) frame(frame []byte) {
 	if !l.isRepeated() {
@@ -259,13 +258,12 @@ func (l *link) frame(frame []byte) {
 	}
 }
 
-var errOversize = errors.New("it is too long, since we expect no block from that operator now")
+var errOversize = errors.New("it is too long")
 
-// skipped gives no warning, because an honest peer's block can come before we expect it.
 func (l *link) skipped() {
 	line, due := l.peer.network.oversize.Add(uint32(l.peer.ID), errOversize)
 	if due {
-		l.peer.network.log.Info(line)
+		l.peer.network.log.Warn(line)
 	}
 }
 

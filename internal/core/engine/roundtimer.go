@@ -7,13 +7,15 @@ import (
 	"github.com/splitkey/splitkey/internal/core/wire"
 )
 
-// roundTimer is QBFT's timeout. It limits the leader's time, and every member runs it.
+// roundTimer is QBFT's timeout, for a kind whose first round has no leader. The budget has its lengths.
+// It limits the leader's time, and every member runs it.
 // When the timer expires, the leader has had its chance, and consensus asks for the next round and its leader.
 // The timer starts afresh for each new phase: when a round gets underway, and when its leader has proposed.
 type roundTimer struct {
 	*instance
-	before *instance // of the task whose signature this one needed, or nil
-	voters *qbft.Committee
+	before    *instance // of the task whose signature this one needed, or nil
+	voters    *qbft.Committee
+	consensus *qbft.Instance // only read
 
 	phase      qbft.Phase // the phase that the timer runs for
 	phaseStart time.Time
@@ -30,48 +32,59 @@ func (r *roundTimer) start(phase qbft.Phase) {
 	r.phaseStart = r.now.Wall
 }
 
+// budget returns the instance's budget, by the round trips that have been measured so far.
+func (r *roundTimer) budget() budget {
+	return budgetOf(r.chain, r.pace, r.voters, r.quorumTrip())
+}
+
 // expiry returns when the timer expires.
-// A round is halved if its leader has given no sign of life in this duty.
-// That shortens only our own wait, and never changes who leads.
 func (r *roundTimer) expiry() time.Time {
+	b := r.budget()
 	round := r.phase.Round
-	end := r.pace.roundEnd(r.voters, round, r.phaseStart)
-	if r.phase.Proposed {
-		return r.votesEnd(end)
+	if round == 1 {
+		return r.firstRoundExpiry(b)
 	}
-	alive := r.heard.with(r.committee.Position(r.self))
-	if !r.voters.Led(round) && alive.size() < r.voters.Quorum() {
-		// The healthy members make a quorum, and we have not heard one.
-		// So the links are slow, and a later round would fare no better.
-		return end.Add(r.pace.shortestRound(r.voters))
-	}
-	if r.before != nil {
-		alive |= r.before.heard // a member that sent its RANDAO reveal or its selection is alive too
-	}
-	healthyLeaderHasSpoken := round > 1 || r.before != nil && !r.voters.Leaderless
-	if r.phase.Underway && healthyLeaderHasSpoken && !alive.has(int(r.voters.Leader(round))) {
+	end := b.proposalEnd(round, r.phaseStart)
+	switch {
+	case round == qbft.MaxRound:
+		return r.pace.due
+	case !r.phase.Underway:
+		return end // to ask for the round again
+	case r.phase.Proposed:
+		return b.votesEnd(round, r.roundStart, r.phaseStart)
+	case r.consensus.Progress().Hopeless:
+		return r.phaseStart
+	case r.leaderSeemsDead():
 		return r.phaseStart.Add(end.Sub(r.phaseStart) / 2)
 	}
 	return end
 }
 
-// votesEnd returns when the wait for votes ends, after a leader has proposed.
-// The votes get a fresh timer only out of the time that the first f+1 leaders can spare.
-// Otherwise each Byzantine leader could double its round, by proposing at the last moment to some members only.
-func (r *roundTimer) votesEnd(wanted time.Time) time.Time {
-	leadersLeft := r.voters.F() + 1 - int(r.phase.Round)
-	if r.voters.Leaderless {
-		leadersLeft++
-	}
-	spareUntil := r.pace.due.Add(-time.Duration(leadersLeft) * r.pace.shortestRound(r.voters))
-	plainEnd := r.pace.roundEnd(r.voters, r.phase.Round, r.roundStart)
+// firstRoundExpiry returns when the timer of the round with no leader expires.
+// Consensus leaves that round with no timer, once no value can win it.
+func (r *roundTimer) firstRoundExpiry(b budget) time.Time {
 	switch {
-	case wanted.Before(spareUntil):
-		return wanted
-	case plainEnd.Before(spareUntil):
-		return spareUntil
+	case r.consensus.Contested():
+		return b.splitEnd(r.phaseStart)
+	case r.alive().size() < r.voters.Quorum():
+		// The healthy members make a quorum, and we have not heard one.
+		// So the links are slow, and a later round would fare no better.
+		return b.firstRoundEnd(r.phaseStart).Add(b.shortestRound())
 	}
-	return plainEnd
+	return b.firstRoundEnd(r.phaseStart)
+}
+
+// alive returns the members that have given a sign of life in this task, ourselves too.
+func (r *roundTimer) alive() placeSet { return r.heard.with(r.committee.Position(r.self)) }
+
+// leaderSeemsDead reports whether the leader has given no sign of life in this duty, or has left out its first vote.
+func (r *roundTimer) leaderSeemsDead() bool {
+	leader := r.voters.Leader(r.phase.Round)
+	alive := r.alive()
+	if r.before != nil {
+		alive |= r.before.heard // a member that sent its selection is alive too
+	}
+	return !alive.has(int(leader)) || r.consensus.Absent(leader)
 }
 
 // pace is the time that an instance has.
@@ -93,33 +106,18 @@ func paceOf(cfg Config, id wire.Instance) pace {
 	return pace{opens, opens.Add(wait), due}
 }
 
-func (p pace) shortestRound(c *qbft.Committee) time.Duration {
-	return p.due.Sub(p.ready) / time.Duration(c.F()+2)
-}
-
-// roundEnd returns when the round timer expires for a round that gets underway at from.
-// The timer leaves room for f faulty leaders, an honest one and the partials,
-// even if the duty opened as late as it may.
-func (p pace) roundEnd(c *qbft.Committee, r qbft.Round, from time.Time) time.Time {
-	shortest := p.shortestRound(c)
-	if !c.Led(r) {
-		// A round with no leader cannot have failed before the last healthy member has voted.
-		// A split vote ends the round sooner.
-		if from.Before(p.ready) {
-			from = p.ready
-		}
-		return from.Add(shortest * 2 / 3)
-	}
-	portion := p.due.Sub(from) / time.Duration(c.F()+2)
-	longest := p.due.Sub(p.opens) / 4
-	return from.Add(min(max(portion, shortest), longest))
-}
-
 // RoundEnd returns when an honest member's round timer expires, for a round that gets underway at from.
-func RoundEnd(cfg Config, id wire.Instance, c *qbft.Committee, r qbft.Round, from time.Time) time.Time {
+// trip is that member's round trip to a quorum, or zero. For a round with no leader, RoundEnd takes it to be contested.
+func RoundEnd(
+	cfg Config, id wire.Instance, c *qbft.Committee, r qbft.Round, from time.Time, trip time.Duration,
+) time.Time {
 	if !c.Leaderless {
-		const shortestTrip = 1 // a member that has measured longer round trips waits longer
-		return from.Add(proposalAllowance(paceOf(cfg, id), c, r, shortestTrip, 2))
+		// Without a round trip, this is the shortest timer that any member can have.
+		return from.Add(proposalAllowance(paceOf(cfg, id), c, r, max(trip, 1), 2))
 	}
-	return paceOf(cfg, id).roundEnd(c, r, from)
+	b := budgetOf(cfg.Chain, paceOf(cfg, id), c, trip)
+	if !c.Led(r) {
+		return b.splitEnd(from)
+	}
+	return b.proposalEnd(r, from)
 }

@@ -117,6 +117,10 @@ func TestFramesChangeOnlyWithTheVersion(t *testing.T) {
 }
 
 func TestFullestFramesAreSmall(t *testing.T) {
+	piece := &wire.Piece{BulkSize: duty.MaxBlock, Index: wire.MaxPieces - 1, Bytes: make([]byte, wire.MaxPiece)}
+	if size := len(checkRoundTrip(t, stamp, piece)); size > wire.SmallFrame || wire.SmallFrame > p2p.MaxFrame {
+		t.Errorf("a full piece takes %d bytes, and the links carry %d", size, p2p.MaxFrame)
+	}
 	for _, f := range []wire.Frame{consensus(13, int(qbft.MaxRound), attestation.Bytes()), partials(attestation, wire.MaxItems), plans(wire.MaxItems), planReports(wire.MaxItems)} {
 		if size := len(checkRoundTrip(t, stamp, f)); size > wire.SmallFrame {
 			t.Errorf("a full %T takes %d bytes", f, size)

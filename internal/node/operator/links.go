@@ -6,7 +6,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
@@ -27,6 +26,7 @@ func (o *operator) openLinks() (_ io.Closer, err error) {
 		Chain:    o.Chain,
 		Log:      o.log.Logger,
 		Peers:    o,
+		Holds:    noteLogHeap,
 	})
 	o.profiles = profiles.NewExchange(o.config.profile(), o.Send)
 	o.keyManager = keymanager.New(keymanager.Config{ShareDB: o.shareDB, Logs: o.logs, Host: o, Log: o.log.Logger})
@@ -78,9 +78,6 @@ func (o *operator) Frame(from p2p.ID, frame []byte) {
 		o.driver.Receive(cluster.OperatorID(from), frame)
 	}
 }
-
-// MaxFrame implements p2p.Handler.
-func (o *operator) MaxFrame(p2p.ID) int { return wire.SmallFrame }
 
 // Linked implements p2p.Handler.
 func (o *operator) Linked(peer p2p.ID) {
