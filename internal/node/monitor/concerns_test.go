@@ -84,6 +84,7 @@ var snapshotFaults = []snapshotFault{
 	{"!fenced", 2, func(f *fixed) { f.Fenced = 2; f.Waiting = []duty.ValidatorIndex{1, 5} }},
 	{"!runs_twice", 0, func(f *fixed) { f.Links.SelfTwinReporters = []p2p.ID{2, 3} }},
 	{"twin_reported", 0, func(f *fixed) { f.Links.SelfTwinReporters = []p2p.ID{2, 9} }}, // of two committees
+	{"few_relays", 0, func(f *fixed) { f.Reach.Asked = 2; f.Reach.Relays = []string{"bob"} }},
 	{"peer_runs_twice", 0, func(f *fixed) { f.Links.Twins = []p2p.ID{2} }},
 	{"!validators_stopped brink peers_failing", 1, func(f *fixed) { f.Links.Unlinked = []p2p.ID{2, 3} }},
 	{"brink peers_failing", 0, func(f *fixed) { f.Links.Unlinked = []p2p.ID{2} }},

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/relay"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
@@ -27,6 +28,8 @@ type fixed struct{ Snapshot }
 
 func (f *fixed) Observe() Snapshot          { return f.Snapshot }
 func (*fixed) Hear([]poollog.Mandate) error { return nil }
+
+func (*fixed) CheckReach(context.Context) relay.Reach { return relay.Reach{} }
 
 func (*fixed) Vouch(context.Context) error { return nil }
 

@@ -23,6 +23,8 @@ type Overview struct {
 	ClockTexts []string `json:"clock_texts"`
 	// Releases says in words which releases we and the peers run.
 	Releases string `json:"releases"`
+	// Reached says in words how others reach us.
+	Reached string `json:"reached"`
 
 	// These are zero until it knows its chain.
 	NowMS         int64  `json:"now_ms"` // Unix, by its own clock
@@ -47,6 +49,9 @@ type Peer struct {
 	Linked  bool               `json:"linked"`
 	Conduct tracker.Conduct    `json:"conduct"` // in its last attestation with us; lying, if it has lied of late
 	tracker.ConductCounts
+
+	Relayed     bool   `json:"relayed,omitempty"` // its link goes through relays
+	WhyUnlinked string `json:"why_unlinked,omitempty"`
 
 	Version int               `json:"version"`           // of its links; 0 while it has none
 	Profile *profiles.Profile `json:"profile,omitempty"` // as it last told us
@@ -110,6 +115,7 @@ func (s Snapshot) overview() Overview {
 		Peers:   r.peers[:min(len(r.peers), mostPeers)],
 		Risk:    r.risk,
 	}
+	o.Reached = s.describeReach()
 	o.Releases = r.describeReleases()
 	for _, node := range s.Beacons {
 		o.ClockTexts = append(o.ClockTexts, s.describeClock(node))
@@ -138,8 +144,12 @@ func (p Peer) state() string {
 }
 
 func (p Peer) String() string {
+	state := p.state()
+	if p.WhyUnlinked != "" {
+		state += " (" + p.WhyUnlinked + ")"
+	}
 	return fmt.Sprintf("%s (%d, at %s): %s; absent from %d and late in %d of its last %d attestations with us",
-		p.Name, p.ID, p.Address, p.state(), p.Absent, p.Late, p.Duties)
+		p.Name, p.ID, p.Address, state, p.Absent, p.Late, p.Duties)
 }
 
 // badness ranks first the peers that lied, then those that fail now. Within each group it ranks by the fraction of duties failed.
@@ -170,6 +180,8 @@ func (s Snapshot) rankPeers() []Peer {
 			Linked:        !unlinked,
 			Conduct:       cmp.Or(conduct.Conduct, tracker.Unjudged),
 			ConductCounts: conduct.ConductCounts,
+			Relayed:       slices.Contains(s.Links.Relayed, p2p.ID(id)),
+			WhyUnlinked:   s.Links.WhyUnlinked[p2p.ID(id)],
 			Version:       s.Versions[id],
 		}
 		if profile, known := s.Profiles[id]; known {

@@ -4,6 +4,7 @@ package monitor
 
 import (
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/relay"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -29,6 +30,8 @@ type Status struct {
 	Total     tracker.Tally   `json:"total"`                     // of duties, since the start
 	OnChain   tracker.OnChain `json:"on_chain"`                  // since the start
 	FileLimit uint64          `json:"file_limit"`
+
+	Reach relay.Status `json:"reach"` // how others reach us
 
 	Profile profiles.Profile `json:"profile"` // our release and settings, as the peers learn them
 
@@ -64,6 +67,7 @@ const (
 	overviewPath = "/v1/overview"
 	dutiesPath   = "/v1/duties"
 	reloadPath   = "/v1/reload"
+	reachPath    = "/v1/reach"
 	hearPath     = "/v1/hear"
 	vouchPath    = "/v1/vouch"
 )

@@ -1,0 +1,132 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/wait"
+)
+
+// headStart is how long a call waits for an operator's own addresses to take a connection, before it tries the relays.
+const headStart = 400 * time.Millisecond
+
+// connectTime is how long an address may stay silent.
+const connectTime = 30 * time.Second
+
+// Call connects to an operator as a client: at any of its addresses, or else through relays. ctx bounds the connecting.
+func (n *Node) Call(ctx context.Context, operator Operator) (*tls.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c := &call{node: n, operator: operator, directFailed: make(chan struct{})}
+	direct := make(chan attempt, len(operator.Addresses))
+	relayed := make(chan attempt, 1)
+	for _, address := range operator.Addresses {
+		go func() { direct <- c.tryAddress(ctx, address) }()
+	}
+	go func() { relayed <- c.tryRelays(ctx) }()
+
+	var directErr, relayErr error
+	for addressesLeft := len(operator.Addresses); addressesLeft > 0 || relayErr == nil; {
+		var a attempt
+		select {
+		case a = <-relayed:
+			relayErr = a.err
+		case a = <-direct:
+			directErr = cmp.Or(directErr, a.err)
+			addressesLeft--
+			if addressesLeft == 0 && a.err != nil && !errors.Is(a.err, p2p.ErrNotAdmitted) {
+				close(c.directFailed)
+				n.tunnels.PresenceChanged(operator.Key)
+			}
+		}
+		if a.err == nil && a.keep() {
+			return a.conn, nil
+		}
+		if a.err == nil || errors.Is(a.err, p2p.ErrNotAdmitted) {
+			return nil, cmp.Or(a.err, ctx.Err())
+		}
+	}
+	return nil, fmt.Errorf("%w; and %w", directErr, relayErr)
+}
+
+// call is one race of all the ways to an operator.
+type call struct {
+	node         *Node
+	operator     Operator
+	connected    atomic.Bool   // an address has taken the connection
+	directFailed chan struct{} // closed once every address has failed
+}
+
+// attempt is how one way has ended. Its connection is closed when the call ends, unless keep has reported true.
+type attempt struct {
+	conn *tls.Conn
+	keep func() bool
+	err  error
+}
+
+func (c *call) introduce(ctx context.Context, raw net.Conn) attempt {
+	conn, err := c.node.Caller.Introduce(ctx, raw, c.operator.Key[:])
+	if err != nil {
+		return attempt{err: err}
+	}
+	return attempt{conn: conn, keep: context.AfterFunc(ctx, func() { _ = raw.Close() })}
+}
+
+func (c *call) tryAddress(ctx context.Context, address string) attempt {
+	connecting, cancel := context.WithTimeout(ctx, connectTime)
+	defer cancel()
+	raw, err := c.node.Sockets.Dial(connecting, address)
+	if err != nil {
+		return attempt{err: fmt.Errorf("%w at %s: %w", p2p.ErrUnreachable, address, err)}
+	}
+	c.connected.Store(true)
+	return c.introduce(ctx, raw)
+}
+
+// tryRelays goes on for as long as an address may yet answer: the operator may be about to open its lines.
+func (c *call) tryRelays(ctx context.Context) attempt {
+	n := c.node
+	c.pause(ctx, headStart)
+	if c.connected.Load() {
+		c.pause(ctx, n.silenceTime()) // the operator is probably there, and only busy
+	}
+	if ctx.Err() != nil {
+		return attempt{err: ctx.Err()}
+	}
+	defer n.demandLines()()
+	opening, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { // a relay that never answers must not hold us up
+		if wait.ForSignal(opening, c.directFailed) && wait.Sleep(opening, n.silenceTime()) {
+			cancel()
+		}
+	}()
+	raw, err := n.tunnels.Dial(opening, c.operator.Key, c.mayGiveUp)
+	if err != nil {
+		return attempt{err: err}
+	}
+	return c.introduce(ctx, raw)
+}
+
+func (c *call) mayGiveUp() bool {
+	select {
+	case <-c.directFailed:
+		return c.node.roster.isComplete()
+	default:
+		return false
+	}
+}
+
+// pause ends early if every address has failed.
+func (c *call) pause(ctx context.Context, d time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	wait.ForSignal(ctx, c.directFailed)
+}
