@@ -348,6 +348,18 @@ func TestDeadLeadersCostLittle(t *testing.T) {
 	}
 }
 
+func TestALeaderThatLiedLatelyIsPassedOver(t *testing.T) {
+	p := newProposal(t, 4, largeBlock)
+	p.setLag(step)
+	p.runTo(firstSlot, time.Second)
+	for _, id := range p.leaders[1:] {
+		lie := &wire.Consensus{Instance: p.instance(firstSlot), Message: qbft.Message{Type: qbft.Commit}} // in no round
+		p.post(id, engine.Received{From: p.leaders[0], Frame: wire.Encode(p.now, lie)})
+	}
+	p.withhold()
+	p.expectBlock(2, 100*time.Millisecond)
+}
+
 // A round trip of 900 ms is longer than any first timer.
 func TestTimersGrowUntilARoundFits(t *testing.T) {
 	p := newProposal(t, 4, smallBlock)

@@ -89,7 +89,7 @@ func New(cfg Config, clock *recovery.Clock) *Engine {
 	e := &Engine{
 		Config:  cfg,
 		ownWait: cfg.AttestationWait,
-		stepper: stepper{self: cfg.Self, chain: cfg.Chain, now: clock.Now()},
+		stepper: stepper{self: cfg.Self, chain: cfg.Chain, now: clock.Now(), liedIn: map[cluster.OperatorID]duty.Slot{}},
 		wake:    clock.Now().Wall,
 		duties:  map[duty.Slot][]duty.Duty{},
 		listed:  map[dutyList]bool{},

@@ -3,7 +3,6 @@ package engine
 import (
 	"time"
 
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/qbft"
 )
 
@@ -22,11 +21,10 @@ type proposalTimer struct {
 	backed   time.Time // f+1 members had voted, so every member can vote
 
 	// These are the same in all rounds.
-	asked      time.Time                     // we joined, and asked our node for a value
-	built      time.Time                     // our node answered
-	reveal     *instance                     // the RANDAO reveal of this slot, or nil
-	suspects   func(cluster.OperatorID) bool // reports whether a member has lately sent a bad partial
-	heardEarly placeSet                      // the other members that sent their partial of the early RANDAO reveal
+	asked      time.Time // we joined, and asked our node for a value
+	built      time.Time // our node answered
+	reveal     *instance // the RANDAO reveal of this slot, or nil
+	heardEarly placeSet  // the other members that sent their partial of the early RANDAO reveal
 }
 
 // keepProposalTime runs the proposalTimer.
@@ -61,12 +59,20 @@ func (a *agreement) proposalExpiry() time.Time {
 		return timer.began.Add(a.allowance(4)) // to ask again
 	case phase.Round == qbft.MaxRound:
 		return a.pace.due
-	case progress.Hopeless:
+	case progress.Hopeless, progress.Divided, a.leaderLiedLately():
 		return a.now.Wall
 	case progress.Proposed || !timer.backed.IsZero():
 		return a.votesExpiry(phase.Proposed)
 	}
 	return a.leaderExpiry()
+}
+
+// leaderLiedLately reports whether the leader was lately caught in a lie, in any duty, and can be passed over.
+// Such a leader could hold its round up with a slow bulk, or withhold a large one.
+func (a *agreement) leaderLiedLately() bool {
+	round := a.proposalTimer.round
+	liedIn, caught := a.liedIn[a.committee.Members[a.voters.Leader(round)]]
+	return caught && a.id.Slot < liedIn+suspectSlots && int(round) <= a.voters.F()
 }
 
 // noteOnce sets a moment to now, the first time that something has happened.
@@ -115,12 +121,9 @@ func (a *agreement) votesExpiry(voted bool) time.Time {
 	// But a Byzantine leader can be slow on purpose. So the limit leaves each of the first f+1 leaders its share.
 	shares := max(2, a.voters.F()+2-int(timer.round))
 	limit := from.Add(a.pace.due.Sub(from) / time.Duration(shares))
-	leader := a.voters.Leader(timer.round)
-	bulk := &a.bulk.incoming[leader]
+	bulk := &a.bulk.incoming[a.voters.Leader(timer.round)]
 	forBulk := bulk.lastPiece.Add(a.allowance(3)) // the leader's votes can be behind its pieces
 	switch {
-	case int(timer.round) <= a.voters.F() && timer.suspects(a.committee.Members[leader]):
-		forBulk = from
 	case !timer.backed.IsZero():
 	case voted:
 		forBulk = limit // we have the bulk, and cannot see how the others fare. If they give up, we follow

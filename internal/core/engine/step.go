@@ -19,6 +19,7 @@ type stepper struct {
 	alarm    time.Time // when the slot's tasks are next advanced
 	actions  []Action
 	counters Counters
+	liedIn   map[cluster.OperatorID]duty.Slot // when each peer was last caught in a lie
 }
 
 // reached reports whether a moment has come. It changes nothing.

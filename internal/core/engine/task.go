@@ -183,7 +183,6 @@ func (e *Engine) agree(t *task) {
 		}
 		t.agreement = newAgreement(e.Config, t, view, &e.heads)
 		t.agreement.proposalTimer.heardEarly = e.heardEarly(t)
-		t.agreement.proposalTimer.suspects = e.suspects
 	}
 	t.agreement.see(view)
 	if t.id.Kind.Observed() {

@@ -79,6 +79,7 @@ func (in *instance) memberTrace(id cluster.OperatorID) *MemberTrace {
 func (in *instance) catch(culprit cluster.OperatorID, v *cluster.Validator) {
 	if trace := in.memberTrace(culprit); !trace.Lied && culprit != in.self {
 		trace.Lied = true
+		in.liedIn[culprit] = in.id.Slot
 		in.do(Caught{culprit, v.Pool, in.id.Slot})
 	}
 }

@@ -4,6 +4,7 @@ package qbft
 type Progress struct {
 	Proposed bool // the leader's proposal is here
 	Hopeless bool // the leader has cheated, or has proposed a value that is invalid for us
+	Divided  bool // the members have voted for different values, and none of them can get a quorum
 	Prepares int  // how many members have voted, for any value
 }
 
@@ -15,6 +16,7 @@ func (i *Instance) Progress() Progress {
 	return Progress{
 		Proposed: proposed,
 		Hopeless: cheated || proposed && i.valid(l.proposal) == nil,
+		Divided:  l.prepares.leading().votes()+len(i.committee.Keys)-l.prepares.voters.size() < i.committee.Quorum(),
 		Prepares: l.prepares.voters.size(),
 	}
 }
