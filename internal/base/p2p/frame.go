@@ -9,8 +9,8 @@ import (
 
 const (
 	headerSize = 4
-	// smallFrame is the longest frame that any peer may send at any time.
-	smallFrame = 64 << 10
+	// MaxFrame is the longest frame. A longer one is skipped without being stored, and counted.
+	MaxFrame = 64 << 10
 	// recordSize is the most that we put in one TLS record. A TLS connection
 	// keeps, for good, a buffer that fits the longest record it has received.
 	recordSize = 4 << 10
@@ -41,7 +41,6 @@ func (h header) appendTo(b []byte) []byte { return binary.BigEndian.AppendUint32
 type receiver interface {
 	// admit may wait before the next frame or signal is read; an error ends the reading.
 	admit() error
-	maxFrame() int
 	frame([]byte)
 	skipped()
 	signal(header)
@@ -63,7 +62,7 @@ func readFrames(r io.Reader, to receiver) error {
 			return fmt.Errorf("unknown signal %#x", uint32(h))
 		case h.isSignal():
 			to.signal(h)
-		case h > smallFrame && int(h) > to.maxFrame():
+		case h > MaxFrame:
 			to.skipped()
 			if _, err := io.CopyN(io.Discard, r, int64(h)); err != nil {
 				return unexpectedEnd(err)
