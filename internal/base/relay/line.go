@@ -44,6 +44,8 @@ const (
 	// That message could be dropped, so we ask again after absenceLife.
 	absenceLife = time.Minute
 	maxAbsent   = 2048
+	// slowEcho is longer than a round trip to the other side of the earth.
+	slowEcho = 400 * time.Millisecond
 )
 
 // We read from one key at a bounded rate. Work is counted in bytes, with a least price for each kind of message.
@@ -112,6 +114,9 @@ type line struct {
 	writing bool
 	broken  bool
 	absent  map[Key]time.Time // the keys that the relay has called absent on this line, and when
+
+	pingedAt time.Time // zero unless an echo is awaited
+	echoTime time.Duration
 }
 
 type queued struct {
@@ -123,6 +128,30 @@ func (q queued) size() int { return max(len(q.message), messagePrice) }
 
 func newLine(conn *tls.Conn) *line {
 	return &line{conn: conn, bytesBy: map[Key]int{}, absent: map[Key]time.Time{}}
+}
+
+func (l *line) ping() {
+	l.mu.Lock()
+	if l.pingedAt.IsZero() {
+		l.pingedAt = time.Now()
+	}
+	l.mu.Unlock()
+	l.send(kindPing)
+}
+
+func (l *line) noteEcho() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.pingedAt.IsZero() {
+		l.echoTime = time.Since(l.pingedAt)
+		l.pingedAt = time.Time{}
+	}
+}
+
+func (l *line) isSlow(now time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.echoTime > slowEcho || !l.pingedAt.IsZero() && now.Sub(l.pingedAt) > slowEcho
 }
 
 func (l *line) noteAbsent(key Key) {

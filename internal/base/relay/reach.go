@@ -43,7 +43,8 @@ type nonce [16]byte
 // reach is our knowledge of whether we can be called.
 type reach struct {
 	hidden  atomic.Bool
-	changed chan struct{} // our lines, our pools or our addresses have
+	changed chan struct{} // our lines have
+	hasPool chan struct{}
 	called  chan struct{}
 	turn    chan struct{} // holds a value during a check
 
@@ -63,6 +64,7 @@ type callback struct {
 
 func (r *reach) init() {
 	r.changed = make(chan struct{}, 1)
+	r.hasPool = make(chan struct{}, 1)
 	r.called = make(chan struct{}, 1)
 	r.turn = make(chan struct{}, 1)
 }
@@ -89,19 +91,21 @@ func (n *Node) reviewHidden() {
 	wait.Signal(n.changed)
 }
 
-// keepChecking checks soon after the first lines are up, and then less and less often.
+// keepChecking checks as soon as we know a pool, and then less and less often.
 func (n *Node) keepChecking() {
-	for len(n.roster.Relays()) == 0 {
-		if !wait.ForSignal(n.ctx, n.reach.changed) {
-			return
-		}
+	if !wait.ForSignal(n.ctx, n.reach.hasPool) {
+		return
 	}
-	for pause := n.Timeout; ; pause = min(2*pause, checkPause) {
-		if n.Check(n.ctx).open() {
+	pause := n.Timeout
+	for {
+		switch result := n.Check(n.ctx); {
+		case result.open():
 			pause = checkPause
+		case result.Asked > 0:
+			pause = min(2*pause, checkPause)
 		}
 		n.server.forgetGuests(n.Admits)
-		if !wait.Sleep(n.ctx, pause) {
+		if !wait.Sleep(n.ctx, jitter(pause)) {
 			return
 		}
 	}

@@ -27,6 +27,8 @@ const (
 	// surplusLife is how long we keep a line that better candidates have made needless.
 	// By then every other operator has found those candidates too.
 	surplusLife = 2 * time.Minute
+	// slowLinesForOne is how many slow lines count as one. They count at all since the slowness may be our own.
+	slowLinesForOne = 4
 	// retriesAtOnce bounds the rate at which we retry candidates that have never answered.
 	retriesAtOnce = 32
 )
@@ -131,7 +133,9 @@ func (n *Node) SetPools(pools []Pool) {
 	}
 	r.mu.Unlock()
 	wait.Signal(n.changed)
-	wait.Signal(n.reach.changed)
+	if r.known.Load() {
+		wait.Signal(n.reach.hasPool)
+	}
 }
 
 // ranked sorts a pool's operators in the order that all of them use. No founder can choose its place, since the pool's
@@ -174,7 +178,7 @@ func (n *Node) keepLines() {
 
 func (r *roster) ping() {
 	for _, l := range r.live.Load().byRelay {
-		l.send(kindPing)
+		l.ping()
 	}
 }
 
@@ -208,9 +212,10 @@ func (n *Node) openLines(next time.Time) time.Time {
 	complete := true
 	for _, ranking := range r.rankings {
 		wanted := linesWanted(len(ranking))
-		live, hopeful, passed := 0, 0, 0
+		var live, slow, hopeful, passed int
 		for _, c := range ranking {
-			if live >= wanted || live+hopeful >= wanted+passed {
+			have := live + slow/slowLinesForOne
+			if have >= wanted || have+hopeful >= wanted+passed {
 				break
 			}
 			c.neededAt = now
@@ -222,6 +227,8 @@ func (n *Node) openLines(next time.Time) time.Time {
 			}
 			complete = complete && c.tried
 			switch {
+			case c.line != nil && c.line.isSlow(now):
+				slow++
 			case c.line != nil:
 				live++
 			case c.dialling && c.failures == 0 && now.Before(c.graceEnds):
@@ -265,11 +272,10 @@ func (n *Node) runLine(c *candidate, operator Operator) {
 		l.send(kindAttach, binary.BigEndian.AppendUint64(nil, n.self.Process))
 		n.setLine(c, l)
 		n.greet(l)
-		began := time.Now()
 		err = n.readLine(operator.Key, l)
 		keep()
 		l.hangUp()
-		n.Log.Debug("a line to a relay has ended", "relay", operator.Name, "after", time.Since(began), "reason", err)
+		n.Log.Debug("a line to a relay has ended", "relay", operator.Name, "reason", err)
 	}
 	n.setLine(c, nil)
 }
@@ -321,8 +327,7 @@ func (n *Node) setLine(c *candidate, l *line) {
 		c.failures++
 	}
 	if l == nil {
-		pause := r.retryPause(c, n.Timeout)
-		c.retryAt = time.Now().Add(pause/2 + rand.N(pause/2))
+		c.retryAt = time.Now().Add(jitter(r.retryPause(c, n.Timeout)))
 	}
 	r.mu.Unlock()
 	wait.Signal(n.changed)
@@ -344,6 +349,9 @@ func (r *roster) retryPause(c *candidate, timeout time.Duration) time.Duration {
 	}
 	return pause
 }
+
+// jitter draws a duration between half of d and d.
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2+1) }
 
 // publish needs r.mu held.
 func (r *roster) publish() {
@@ -373,6 +381,8 @@ func (n *Node) readLine(relay Key, l *line) error {
 			if ok {
 				n.tunnels.Receive(relay, sender, packet)
 			}
+		case kindPing:
+			l.noteEcho()
 		case kindAbsent:
 			if len(body) == len(Key{}) {
 				l.noteAbsent(Key(body))

@@ -176,7 +176,7 @@ func TestOneLyingRelayCostsAShortMessageNoResending(t *testing.T) {
 			w.corrupt(lie, 0)
 			for range 20 {
 				if took := w.carry(caller, callee, 200); took > 60*time.Millisecond {
-					t.Errorf("the nearest relay %s, and a message took %v", name, took)
+					w.Errorf("the nearest relay %s, and a message took %v", name, took)
 				}
 			}
 		})
@@ -197,9 +197,9 @@ func TestTheOneHonestRelayIsFound(t *testing.T) {
 					worst = max(worst, w.carry(caller, callee, 200), w.carry(callee, caller, 200))
 				}
 				block := w.carry(caller, callee, 1<<20)
-				t.Logf("%s, from the start %v: the worst message took %v, and 1 MiB %v", name, fromTheStart, worst, block)
+				w.Logf("%s, from the start %v: the worst message took %v, and 1 MiB %v", name, fromTheStart, worst, block)
 				if worst > 500*time.Millisecond || block > 2*time.Second {
-					t.Errorf("that is too long")
+					w.Errorf("that is too long")
 				}
 			})
 		}
@@ -221,7 +221,7 @@ func TestSeveralMessagesUnderWayAreRescuedTogether(t *testing.T) {
 		_, err := io.ReadFull(callee, make([]byte, messages))
 		w.ok(err)
 		if took := time.Since(began); took > 400*time.Millisecond {
-			t.Errorf("they took %v", took)
+			w.Errorf("they took %v", took)
 		}
 	})
 }
@@ -244,12 +244,12 @@ func TestNearRelaysCarryTheVotesAndSeveralCarryABlock(t *testing.T) {
 			}
 		})
 		if min(votes[0], votes[1]) < 10*slices.Max(votes[2:]) {
-			t.Errorf("the relays carried %v bytes of votes", votes)
+			w.Errorf("the relays carried %v bytes of votes", votes)
 		}
 		const size = 1 << 20
 		block := measure(func() { w.carry(caller, callee, size) })
 		if slices.Max(block) > size/2 || block[11] > size/20 {
-			t.Errorf("the relays carried %v bytes of a block", block)
+			w.Errorf("the relays carried %v bytes of a block", block)
 		}
 	})
 }
@@ -265,16 +265,16 @@ func TestASlowReaderLosesNothingAndHoldsLittle(t *testing.T) {
 		time.Sleep(time.Minute)
 		synctest.Wait()
 		if held := len(callee.(*Conn).arrived); held > receiveWindow {
-			t.Errorf("the reader holds %d segments", held)
+			w.Errorf("the reader holds %d segments", held)
 		}
 		got, err := io.Copy(io.Discard, callee)
 		if got != size || err != nil {
-			t.Errorf("read %d bytes: %v", got, err)
+			w.Errorf("read %d bytes: %v", got, err)
 		}
 		w.ok(callee.Close())
 		time.Sleep(time.Second)
 		if left := w.ends[0].Tunnels() + w.ends[1].Tunnels(); left > 0 {
-			t.Errorf("%d ends are left", left)
+			w.Errorf("%d ends are left", left)
 		}
 	})
 }
@@ -286,7 +286,7 @@ func TestATunnelWithNoWayThroughFails(t *testing.T) {
 		_, err := caller.Write([]byte{1})
 		w.ok(err)
 		if _, err := caller.Read(make([]byte, 1)); !errors.Is(err, errSilent) {
-			t.Errorf("got %v", err)
+			w.Errorf("got %v", err)
 		}
 	})
 }
@@ -314,11 +314,11 @@ func TestReplayedOpeningsAreBoundedAndNeverAccepted(t *testing.T) {
 			callee.Receive(Key{}, caller.self, newDial(caller, callee.self.Key).opening)
 		}
 		if callee.Tunnels() != openingBurst || len(callee.accepted) > 0 {
-			t.Errorf("%d tunnels are half open, and %d accepted", callee.Tunnels(), len(callee.accepted))
+			w.Errorf("%d tunnels are half open, and %d accepted", callee.Tunnels(), len(callee.accepted))
 		}
 		time.Sleep(time.Minute)
 		if callee.Tunnels() > 0 {
-			t.Error("half-open tunnels stay for good")
+			w.Error("half-open tunnels stay for good")
 		}
 	})
 }
