@@ -86,17 +86,21 @@ func (p *Port) read() {
 		}
 		p.mu.Lock()
 		now := time.Now()
+		refused := false
 		for _, d := range datagrams {
 			if p.receive(d.Bytes, unmap(d.Address), now) {
 				p.stats.Received++
 			} else {
 				p.stats.Refused++
+				refused = true
 			}
 		}
 		p.setAlarm(now)
 		p.mu.Unlock()
-		// On one thread, a flood would otherwise keep the engine from the frames that have come.
-		runtime.Gosched()
+		if refused {
+			// On one thread, a flood would otherwise keep the engine from the frames that have come.
+			runtime.Gosched()
+		}
 	}
 }
 
