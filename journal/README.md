@@ -34,6 +34,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [dropped-entries](decisions/dropped-entries.md) | operators keep what a takeover drops, and commands append it again first; open moves; the second answer before an erasure; how often a job is tried |
 | [pool-commands](decisions/pool-commands.md) | the pool's side of the log: one way to carry out a mandate, a store that is only a cache, a second program, an offline guardian |
 | [passes](decisions/passes.md) | how the guardian gets through a flood: a pass from one offline key, shown with the knock |
+| [shared-store](decisions/shared-store.md) | PostgreSQL for a pool that several people run; reading with no key and no lock |
 | [members-rules](decisions/members-rules.md) | a member under the pool's log: exact watermarks, erasure on proofs, local ids, policy, backups |
 | [vault](decisions/vault.md) | secrets at rest, with one password derivation |
 | [placement](decisions/placement.md) | choosing committees within capacities and labels |
@@ -54,6 +55,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [strangers](decisions/strangers.md) | proving keys before TLS; the status port's host names; a log that cannot block |
 | [liars-blocks](decisions/liars-blocks.md) | parsing the largest blocks beside the engine |
 | [duties](decisions/duties.md) | aggregates, sync duties, builders and large blocks in the one pipeline |
+| [gloas](decisions/gloas.md) | rules that belong to a fork; payload attestations by agreement, against signing one's own view; envelopes |
 | [beacon-client](decisions/beacon-client.md) | a thin client, and the simulated chain |
 | [failover](decisions/failover.md) | several beacon nodes: when to ask the next, and whose clock counts |
 | [late-events](decisions/late-events.md) | seeing blocks promptly behind a proxy that buffers; gzip from a shared cache |
@@ -67,6 +69,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [judging-every-duty](decisions/judging-every-duty.md) | the simulated chain's extra duties, checked with Prysm's validator client |
 | [one-driver](decisions/one-driver.md) | the simulation runs the operator's own driver; what it and the planted bugs found |
 | [third-edition](decisions/third-edition.md) | late, empty and orphaned blocks in the lab, and where the scenario format is open |
+| [gloas-in-the-lab](decisions/gloas-in-the-lab.md) | a strict node under Gloas, the mark that the pool's earnings are held to, and a liar that takes the fees |
 | [virtual-time](decisions/virtual-time.md) | whole operators and a pool inside a test; the bugs of a handover that only they catch |
 | [real-packets](decisions/real-packets.md) | lost packets, thin uplinks and NAT in the lab, and how the product does on them before any cure |
 | [punctual-faults](decisions/punctual-faults.md) | making the devnet's faults fall on time |

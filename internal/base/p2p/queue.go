@@ -2,13 +2,12 @@ package p2p
 
 import "time"
 
-// A queue has separate room for small and large frames. Large ones are blocks,
-// which a whole committee's queues share, so ample room for them costs little;
-// and they cannot crowd out the votes.
+// A queue has separate room for small frames, and for those of more than one record, such as the pieces of a block.
+// So a block cannot crowd out the votes.
 const (
 	smallRoom = 2 << 20
-	largeRoom = 64 << 20
-	entrySize = 64 // what a queued frame costs beyond its bytes
+	largeRoom = 32 << 20 // two of the largest blocks
+	entrySize = 64       // what a queued frame costs beyond its bytes
 )
 
 type entry struct {
@@ -26,7 +25,7 @@ func (q *queue) empty() bool { return len(q.entries) == 0 }
 
 // usage returns the counter that a frame counts in, and that counter's limit.
 func (q *queue) usage(frame []byte) (used *int, room int) {
-	if len(frame) > smallFrame {
+	if len(frame) > recordSize {
 		return &q.large, largeRoom
 	}
 	return &q.small, smallRoom

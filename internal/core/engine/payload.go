@@ -36,17 +36,35 @@ func (e *Engine) withPayloadStatus(data duty.Attestation) duty.Attestation {
 	return data
 }
 
-// owedNothing reports whether a duty is a payload attestation in a slot that, for all we know, has no block.
+// payloadMayStillCome reports whether it is too early to ask about a task's payload, by the beacon nodes' clocks.
+// A member whose own clock is a little ahead would otherwise vote a timely payload absent.
+func (e *Engine) payloadMayStillCome(t *task) bool {
+	if t.id.Kind != duty.KindPayloadAttestation {
+		return false
+	}
+	lead := min(e.recovery.Clock.Lead(), t.pace.due.Sub(t.pace.opens)/3)
+	payloadDue := t.pace.opens.Add(lead)
+	if e.reached(payloadDue) {
+		return false
+	}
+	e.wakeAt(payloadDue)
+	return true
+}
+
+// owedNothing reports whether a duty has come to nothing, for all we know.
+// An envelope is owed only for a self-built block, and a payload attestation only in a slot that has a block.
 func (e *Engine) owedNothing(d duty.Duty) bool {
-	if d.Kind != duty.KindPayloadAttestation {
-		return false
-	}
 	t := e.slot.taskByID[e.instanceOf(d)]
-	if t == nil || t.message != nil {
+	switch {
+	case t != nil && t.message != nil:
 		return false
+	case d.Kind == duty.KindEnvelope:
+		return true
+	case d.Kind == duty.KindPayloadAttestation && t != nil:
+		f := e.slot.fetches[t.query]
+		return f != nil && errors.Is(f.err, duty.ErrNoBlock)
 	}
-	f := e.slot.fetches[t.query]
-	return f != nil && errors.Is(f.err, duty.ErrNoBlock)
+	return false
 }
 
 // lacksPayload returns 0 for a vote whose head has its payload, and otherwise 1.
@@ -65,7 +83,7 @@ func (a *agreement) choosePayloadAttestation(candidates []qbft.Candidate) []byte
 	mostClaims := -1 // of any candidate, whether or not it is proven yet
 	for _, c := range candidates {
 		value, err := a.parse(c.Value)
-		if err != nil {
+		if err != nil || c.Hopeless {
 			continue
 		}
 		claims := value.(duty.PayloadAttestation).Claims()

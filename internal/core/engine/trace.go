@@ -79,6 +79,7 @@ func (in *instance) memberTrace(id cluster.OperatorID) *MemberTrace {
 func (in *instance) catch(culprit cluster.OperatorID, v *cluster.Validator) {
 	if trace := in.memberTrace(culprit); !trace.Lied && culprit != in.self {
 		trace.Lied = true
+		in.liedIn[culprit] = in.id.Slot
 		in.do(Caught{culprit, v.Pool, in.id.Slot})
 	}
 }
@@ -134,6 +135,9 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 	trace.Trace = t.trace
 	if t.value != nil && t.whole() == nil {
 		t.trace.Collecting = false // the bulk never came, so the signature was not ours to submit
+	}
+	if d.Kind == duty.KindEnvelope && t.value == nil {
+		t.trace.Collecting = false // likewise, or its block never came
 	}
 	if t.agreement != nil {
 		t.trace.Round = uint8(t.agreement.round())

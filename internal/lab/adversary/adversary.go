@@ -74,6 +74,7 @@ type adversary struct {
 	digests  map[duty.Message]*tbls.Digest
 
 	assemblies map[bulkName]*wire.Assembly // of this slot's bulks
+	delays     map[link]wire.Delay         // as the honest members have told each other
 
 	nextProbe duty.Slot // the first slot in which the honest members have not been asked for their plans
 	memory    memory
@@ -88,7 +89,9 @@ type roster struct {
 	epoch duty.Epoch
 }
 
-var issuedKinds = []duty.Kind{duty.KindAttestation, duty.KindProposal, duty.KindSyncMessage, duty.KindPayloadAttestation}
+var issuedKinds = []duty.Kind{
+	duty.KindAttestation, duty.KindProposal, duty.KindSyncMessage, duty.KindPayloadAttestation,
+}
 
 // pendingFrame is a frame that waits for its moment.
 type pendingFrame struct {
@@ -109,6 +112,7 @@ func New(honest engine.Machine, cfg Config) engine.Machine {
 		digests:    map[duty.Message]*tbls.Digest{},
 		assemblies: map[bulkName]*wire.Assembly{},
 		memory:     memory{signings: map[duty.ValidatorIndex][]*signing{}},
+		delays:     map[link]wire.Delay{},
 	}
 	if a.floodPause <= 0 {
 		a.floodPause = 2 * time.Millisecond
@@ -238,6 +242,7 @@ func (a *adversary) onFrame(r engine.Received) wire.Frame {
 	}
 	switch frame := frame.(type) {
 	case *wire.Consensus:
+		a.noteDelays(r.From, frame)
 		a.onConsensus(r.From, frame)
 	case *wire.Partials:
 		a.onPartials(r.From, frame)

@@ -120,7 +120,7 @@ func (pc *poolConnection) serve(ctx context.Context, r keyapi.Request) error {
 		return err
 	}
 	// A request outlives its connection. Without this bound, a thief could pile up work by calling again and again.
-	working := pc.workingFor(pc.pool)
+	working := pc.workingFor(caller{pc.pool, pc.Logs.Access(pc.pool, pc.key)})
 	select {
 	case working <- struct{}{}:
 		defer func() { <-working }()
@@ -128,7 +128,9 @@ func (pc *poolConnection) serve(ctx context.Context, r keyapi.Request) error {
 		return net.ErrClosed
 	}
 	// The guardian may have named another hot key since the last request.
-	if pc.Logs.Access(pc.pool, pc.key) != logkeeper.Hot {
+	access := pc.Logs.Access(pc.pool, pc.key)
+	mayAsk := access == logkeeper.Hot || access != logkeeper.None && onlyReads(r.Step)
+	if !mayAsk {
 		return fmt.Errorf("it asked for the step %.40q, and does not hold the pool's hot key", r.Step)
 	}
 	if pc.Logs.Authority(pc.pool).Before(pc.ShareDB.Contents().Pools[pc.pool].Authority) {
@@ -139,19 +141,37 @@ func (pc *poolConnection) serve(ctx context.Context, r keyapi.Request) error {
 	if pc.log == nil {
 		return errNotServed
 	}
-	return pc.serveHotKey(r)
+	return pc.serveStep(r)
 }
 
-func (m *Manager) workingFor(pool manifest.Digest) chan struct{} {
+// onlyReads reports whether a step changes nothing, and gives out nothing secret.
+func onlyReads(step string) bool {
+	return step == keyapi.Survey.Name || step == keyapi.Show.Name || step == keyapi.ListPeerStats.Name
+}
+
+// caller is a kind of client of one pool. Each kind has its own bound on work, so readers cannot hold up the hot key.
+type caller struct {
+	pool   manifest.Digest
+	access logkeeper.Access
+}
+
+// mostReading is how many requests we serve at once for callers that lack the hot key. Anybody may be such a caller.
+const mostReading = 1
+
+func (m *Manager) workingFor(c caller) chan struct{} {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.working[pool] == nil {
-		m.working[pool] = make(chan struct{}, mostConnections)
+	if m.working[c] == nil {
+		most := mostReading
+		if c.access == logkeeper.Hot {
+			most = mostConnections
+		}
+		m.working[c] = make(chan struct{}, most)
 	}
-	return m.working[pool]
+	return m.working[c]
 }
 
-func (pc *poolConnection) serveHotKey(r keyapi.Request) error {
+func (pc *poolConnection) serveStep(r keyapi.Request) error {
 	switch r.Step {
 	case keyapi.Meet.Name:
 		return keyapi.Meet.Serve(pc.conn, r, pc.meet)

@@ -36,6 +36,8 @@ type Config struct {
 	Chain    func() *duty.Chain // the operator's, which is nil until it has reached its beacon node
 	Log      *slog.Logger
 	Peers    Peers // nil for an operator with no links
+	// Holds, if set, is told about how many more bytes of memory the logs take now. For fewer, the number is negative.
+	Holds func(moreBytes int)
 }
 
 // Keeper is safe for concurrent use.
@@ -44,6 +46,8 @@ type Keeper struct {
 	changed     chan struct{}
 	gossip      gossip
 	readersTurn turn // taken while a reader is served, and for a while after
+
+	directoriesChanged chan struct{}
 
 	mu          sync.Mutex // guards the fields below, and is never held while a log is read or written
 	scannedAt   time.Time
@@ -75,6 +79,8 @@ func New(cfg Config) *Keeper {
 		gossip:      newGossip(),
 		readersTurn: newTurn(),
 		known:       map[manifest.Digest]*pool{},
+
+		directoriesChanged: make(chan struct{}, 1),
 	}
 }
 
@@ -143,6 +149,7 @@ func (k *Keeper) readDefinition(path string) definitionFile {
 
 func (k *Keeper) announceChange() {
 	wait.Signal(k.changed)
+	wait.Signal(k.directoriesChanged)
 	wait.Signal(k.gossip.changed)
 }
 

@@ -10,7 +10,9 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"time"
 
+	"github.com/splitkey/splitkey/internal/base/relay"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/node/tracker"
@@ -60,6 +62,17 @@ func (c *Client) Duties(ctx context.Context, slot, validator string) ([]tracker.
 	return get[[]tracker.Duty](ctx, c, dutiesPath+"?"+url.Values{"slot": {slot}, "validator": {validator}}.Encode())
 }
 
+// CanStop asks whether the operator can be away for so long, from now on.
+func (c *Client) CanStop(ctx context.Context, absence time.Duration) (StopAdvice, error) {
+	return get[StopAdvice](ctx, c, canStopPath+"?"+url.Values{"for": {absence.String()}}.Encode())
+}
+
+// CheckAlive fails if only a restart can help the operator.
+func (c *Client) CheckAlive(ctx context.Context) error {
+	_, err := c.call(ctx, http.MethodGet, healthPath, nil)
+	return err
+}
+
 // URL returns where the service is.
 func (c *Client) URL() string { return c.contact.URL }
 
@@ -84,6 +97,15 @@ func (c *Client) Reload(ctx context.Context) (outcome Reloaded, err error) {
 		err = json.Unmarshal(body, &outcome)
 	}
 	return outcome, err
+}
+
+// CheckReach has the operator ask other operators to call it, and returns who got through.
+func (c *Client) CheckReach(ctx context.Context) (reach relay.Reach, err error) {
+	body, err := c.call(ctx, http.MethodPost, reachPath, nil)
+	if err == nil {
+		err = json.Unmarshal(body, &reach)
+	}
+	return reach, err
 }
 
 // Hear gives the operator a pool's notices. Once it returns nil, they are on the operator's disk.

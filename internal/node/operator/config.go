@@ -70,6 +70,9 @@ func (u URLs) MarshalYAML() (any, error) {
 // pace is what links and first requests are timed by, since they begin before the chain is known.
 func (c Config) pace() time.Duration { return cmp.Or(c.Deadline, 4*time.Second) }
 
+// linkTimeout is the time scale of the links and the relays.
+func (c Config) linkTimeout() time.Duration { return c.pace() / 2 }
+
 // SetDeadlines gives a chain the configured deadline, if there is one, in place of its specification's.
 func (c Config) SetDeadlines(chain *duty.Chain) error {
 	if c.Deadline != 0 {
@@ -143,10 +146,12 @@ func (c Config) check() error {
 }
 
 // OpenLog returns the log that the configuration asks for. The caller closes it.
-func (c Config) OpenLog(out io.Writer) *logbuffer.Log { return logbuffer.New(out, c.logFormat) }
+func (c Config) OpenLog(out io.Writer) *logbuffer.Log {
+	return logbuffer.New(out, func(w io.Writer) slog.Handler { return c.logHandler(w, nil) })
+}
 
-func (c Config) logFormat(w io.Writer) slog.Handler {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
+func (c Config) logHandler(w io.Writer, replace func([]string, slog.Attr) slog.Attr) slog.Handler {
+	options := &slog.HandlerOptions{Level: c.LogLevel, ReplaceAttr: replace}
 	if c.LogFormat == "json" {
 		return slog.NewJSONHandler(w, options)
 	}
