@@ -51,6 +51,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [cost-of-a-message](decisions/cost-of-a-message.md) | what a frame and a wake-up cost; timer slack and garbage collection |
 | **The operator** | |
 | [links](decisions/links.md) | 510 links in one process |
+| [datagrams](decisions/datagrams.md) | a lost packet costs no timeout: our own datagrams, against TCP and two uses of QUIC |
 | [upgrades](decisions/upgrades.md) | a release that speaks to the one before, so that members upgrade with no agreed moment |
 | [strangers](decisions/strangers.md) | proving keys before TLS; the status port's host names; a log that cannot block |
 | [liars-blocks](decisions/liars-blocks.md) | parsing the largest blocks beside the engine |

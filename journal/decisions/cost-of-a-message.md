@@ -88,3 +88,4 @@ The spare room has since gone down to 8 MiB, when the share database and a large
   The trace shows no ping. Pure and delayed ACKs are 0.1% of the samples, JSON 1.3%, and all read calls, empty ones included, 4%.
 
 The profile that is left is flat, and most of it outside blst is the price of a frame with cold caches. Only fewer frames would change that.
+[Datagrams](datagrams.md#cpu-and-memory) later bore this out: they cost what TCP did.

@@ -1,6 +1,6 @@
 # Links between operators
 
-**2027-01-04 · commit 97347a1 · holds, except for what a caller gets before it has proved its key ([strangers](strangers.md)). Since [pool-log](pool-log.md), a DKG's shares travel sealed, through the pool**
+**2027-01-04 · commit 97347a1 · holds, except for what a caller gets before it has proved its key ([strangers](strangers.md)). Since [pool-log](pool-log.md), a DKG's shares travel sealed, through the pool. Since [datagrams](datagrams.md), short frames go by UDP, in no order**
 
 **Result:** Operators link by TCP and TLS 1.3 with pinned Ed25519 keys, which is also all that protects a DKG's shares in transit. A process with 510 links takes 21 MiB, and 35 MiB once every link has carried a block.
 

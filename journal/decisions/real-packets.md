@@ -3,7 +3,7 @@
 **2027-01-05 · commit 4a182c3 · holds**
 
 **Result:** The devnet puts loss, thin uplinks and NAT on real IP packets, and delivers what a scenario asks for.
-On them the product lands no block of `home.yaml`, and 3% loss raises the stressed p99 by three quarters. Nothing is cured yet.
+On them the product lands no block of `home.yaml`, and 3% loss raises the stressed p99 by three quarters. That was before any cure: [datagrams](datagrams.md) has the one for lost packets.
 
 ## The problem
 

@@ -93,7 +93,8 @@ func (f *Flow) Up() bool {
 	return f.up && !f.retired
 }
 
-// Retire has the flow take no more frames, and makes repairs of all that are not acknowledged. The flow still receives.
+// Retire has the flow take no more frames, and makes repairs of all that are not acknowledged.
+// The flow still receives.
 func (f *Flow) Retire() {
 	f.port.mu.Lock()
 	defer f.port.mu.Unlock()

@@ -72,7 +72,8 @@ func (p *pair) link() {
 	var secret [SecretSize]byte
 	_, _ = rand.Read(secret[:])
 	source := netip.AddrPortFrom(callerAddress.Addr(), 40000)
-	p.caller.flow = p.caller.port.Add(Terms{Secret: secret, First: true, Local: source, Remote: calleeAddress}, p.caller)
+	callers := Terms{Secret: secret, First: true, Local: source, Remote: calleeAddress}
+	p.caller.flow = p.caller.port.Add(callers, p.caller)
 	p.callee.flow = p.callee.port.Add(Terms{Secret: secret, Local: calleeAddress, Remote: source}, p.callee)
 }
 

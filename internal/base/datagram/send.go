@@ -60,7 +60,8 @@ func (f *Flow) Send(frame []byte, now time.Time) bool {
 		return false
 	}
 	copies := f.port.losses.copies()
-	f.inFlight = append(f.inFlight, outbound{number: f.nextFrame, frame: frame, taken: now, copies: copies, copyDue: now})
+	o := outbound{number: f.nextFrame, frame: frame, taken: now, copies: copies, copyDue: now}
+	f.inFlight = append(f.inFlight, o)
 	f.nextFrame++
 	f.allowance.earn(datagramsPerFrame)
 	f.reschedule()

@@ -88,7 +88,7 @@ func (l *link) takeRepair() (signal header, frame []byte) {
 	return signalRepair | header(repair.Number), repair.Frame
 }
 
-// isRepeated reports whether the frame that the reader has just read is a repair of one that came by datagram after all.
+// isRepeated reports whether the frame that was just read is a repair of one that came by datagram after all.
 func (l *link) isRepeated() bool {
 	announced := l.repair
 	l.repair = 0

@@ -45,7 +45,9 @@ func TestShortFramesCrossRealUDP(t *testing.T) {
 			t.Skip("another program has UDP on the port that the system chose for TCP")
 		}
 	}
-	eventually(t, "datagrams get through", func() bool { return a.Stats().StreamOnly == nil && b.Stats().StreamOnly == nil })
+	eventually(t, "datagrams get through", func() bool {
+		return a.Stats().StreamOnly == nil && b.Stats().StreamOnly == nil
+	})
 	a.reach(b, "there")
 	b.reach(a, "back")
 }
@@ -75,8 +77,9 @@ func TestLinkFallsBackToItsStreamAndReturns(t *testing.T) {
 			a.Send(2, []byte(frame))
 			time.Sleep(200 * time.Millisecond)
 			s := a.Stats()
-			if len(b.received()) != before+1 || !slices.Equal(s.StreamOnly, streamOnly) || s.Datagrams.Repairs != repairs {
-				t.Errorf("%s: arrived %d times; %+v", frame, len(b.received())-before, s)
+			arrived := len(b.received()) - before
+			if arrived != 1 || !slices.Equal(s.StreamOnly, streamOnly) || s.Datagrams.Repairs != repairs {
+				t.Errorf("%s: arrived %d times; %+v", frame, arrived, s)
 			}
 			time.Sleep(2 * time.Minute)
 		}
@@ -96,7 +99,8 @@ func TestLinkFallsBackToItsStreamAndReturns(t *testing.T) {
 }
 
 func TestRetiringALinkLosesNoDatagram(t *testing.T) {
-	withDatagrams(t, Budget{FramesPerSecond: 100, FrameBurst: 1}, func(t *testing.T, wires *memnet.Network, a, b *node) {
+	slow := Budget{FramesPerSecond: 100, FrameBurst: 1}
+	withDatagrams(t, slow, func(t *testing.T, wires *memnet.Network, a, b *node) {
 		const frames = 40
 		for range frames - 1 {
 			a.Send(2, []byte("acknowledged, and waits for the budget"))

@@ -27,6 +27,7 @@ type udp struct {
 	at      netip.AddrPort
 	changed chan struct{}
 	closed  chan struct{}
+	called  sync.Map // the addresses that it has sent to, which alone can answer if its own is shut
 
 	mu      sync.Mutex
 	waiting []travelling
@@ -77,7 +78,7 @@ func (u *udp) Read() ([]sockets.Datagram, error) {
 	}
 }
 
-// take returns the datagrams that have arrived, and when the next one will. The zero time means that none is under way.
+// take returns the datagrams that have arrived, and when the next will. The zero time means that none is under way.
 func (u *udp) take() (arrived []sockets.Datagram, next time.Time) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -101,9 +102,15 @@ func (u *udp) Write(datagrams []sockets.Datagram) {
 	drop := n.drop
 	n.mu.Unlock()
 	for _, d := range datagrams {
-		receiver, listens := n.udp.Load(d.Address)
-		if listens && (drop == nil || !drop(u.at, d.Address)) {
-			receiver.(*udp).put(sockets.Datagram{Bytes: bytes.Clone(d.Bytes), Address: u.at})
+		u.called.Store(d.Address, true)
+		found, listens := n.udp.Load(d.Address)
+		if !listens || drop != nil && drop(u.at, d.Address) {
+			continue
+		}
+		receiver := found.(*udp)
+		_, expected := receiver.called.Load(u.at)
+		if expected || !n.isShut(d.Address) {
+			receiver.put(sockets.Datagram{Bytes: bytes.Clone(d.Bytes), Address: u.at})
 		}
 	}
 }

@@ -15,7 +15,7 @@ func TestDutiesLandWhileUDPComesAndGoes(t *testing.T) {
 		expectStreamOnly := func(peers string) {
 			n.T.Helper()
 			if !strings.Contains(n.Operator(1).Metrics(), "\nsplitkey_peers_stream_only "+peers+"\n") {
-				n.T.Errorf("in slot %.0f, want %s peers with no datagrams: %+v", n.Now(), peers, n.Operator(1).Status().Links)
+				n.T.Errorf("want %s peers with no datagrams: %+v", peers, n.Operator(1).Status().Links)
 			}
 		}
 		n.RunTo(4)
