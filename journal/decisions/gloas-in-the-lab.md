@@ -65,7 +65,8 @@ The figure for one's own view counts a liar as signing nothing, and has every me
 In `take-fees.yaml` the blocks that were lost had a forged bid, or one above their builder's stake.
 
 In the two seeds, one member is on a fork. Another, whose healthy clock is ahead, asks its node before the payload is
-there, and keeps that answer. The other two have the payload, and the committee agrees on neither vote.
+there, and keeps that answer. The other two have the payload, and the committee agreed on neither vote.
+The product was mended since: at `3e47253` the range's first 800 seeds pass.
 
 ## Wrong guesses
 
