@@ -32,8 +32,7 @@ func TestMain(m *testing.M) {
 // echo returns each frame to its sender, and answers "usage?" with its figures.
 type echo struct{ links func() Links }
 
-func (echo) MaxFrame(ID) int { return 1 << 20 }
-func (echo) Linked(ID)       {}
+func (echo) Linked(ID) {}
 func (e echo) Frame(from ID, frame []byte) {
 	if string(frame) == "usage?" {
 		var usage syscall.Rusage
@@ -211,5 +210,5 @@ func BenchmarkOperator(b *testing.B) {
 	}
 	measure("links", len(nodes), 0)
 	measure("200 B echoes", 50_000, 200)
-	measure("128 KiB echoes", 3*len(nodes), 128<<10)
+	measure("48 KiB echoes", 3*len(nodes), 48<<10)
 }
