@@ -22,13 +22,16 @@ func (s *State) Next(entry *Entry) (*State, error) {
 	return next, nil
 }
 
-// NextDecided is Next, and also checks who has decided the entry.
-func (s *State) NextDecided(decided *Decided) (*State, error) {
-	next := s.clone()
-	if err := next.applyDecided(decided); err != nil {
-		return nil, err
+// NextDropped is Next for a dropped entry, and also checks its votes. The entry must be decided, or else be a lock on
+// sharings: the witnesses may have decided that one too, with nobody to hear their commits.
+func (s *State) NextDropped(dropped *Decided) (*State, error) {
+	isLock := len(dropped.Sharings) > 0 && dropped.Quorum.Check(s.Witnesses, Prepare, dropped.Digest()) == nil
+	if !isLock {
+		if err := s.checkQuorum(dropped, dropped.Digest()); err != nil {
+			return nil, err
+		}
 	}
-	return next, nil
+	return s.Next(&dropped.Entry)
 }
 
 // Fold returns the state after a whole log, and checks every entry and every vote. The definition must be verified.

@@ -13,6 +13,7 @@ import (
 // have been signed, even if no writer ever hears them. A place in the log goes by the entry before it.
 type logWatch struct {
 	latest   *poollog.State
+	lastRead *poollog.State                     // the log with which the last command has ended
 	states   map[manifest.Digest]*poollog.State // after each decided entry
 	entries  map[manifest.Digest]*poollog.Entry // all that were decided, or endorsed
 	decided  map[manifest.Digest]bool           // by place
@@ -176,6 +177,7 @@ func (w *world) noteTakeovers(entries []poollog.Decided) {
 
 // noteCopy checks the log with which a command has ended.
 func (w *world) noteCopy(state *poollog.State) {
+	w.log.lastRead = state
 	if w.log.states[state.Entry] == nil && state.Takeover == 0 {
 		w.fail("two entries: a copy of the pool has an entry %d that too few witnesses have committed", state.Height)
 	}

@@ -54,7 +54,7 @@ func (w *world) mend(d dice) {
 
 	// An import's doppelganger check takes three epochs, and needs no command.
 	w.sleep(4 * epochLength)
-	w.mendLog(run)
+	w.mendLog(run, false)
 	// The status and the other commands tell the staker to append dropped entries again.
 	appendDropped := func() {
 		var tookOver bool
@@ -192,11 +192,10 @@ func (w *world) describe(key tbls.PublicKey) (text string) {
 // mendLog takes over a log that has lost over f of its witnesses, or for which a takeover may wait.
 // It then sees that the log decides an entry again.
 // A takeover needs three serving operators. With fewer the log has ended, which excuses no stopped validator.
-func (w *world) mendLog(run func(task) error) {
-	var stuck bool
+func (w *world) mendLog(run func(task) error, stuck bool) {
 	serving := 0
 	w.locked(func() {
-		stuck = w.takeoverBegun || w.overFGone(w.log.latest.Witnesses.IDs())
+		stuck = stuck || w.takeoverBegun || w.overFGone(w.log.latest.Witnesses.IDs())
 		for _, o := range w.living() {
 			if w.log.latest.Serving(o.record.ID) {
 				serving++
@@ -218,10 +217,11 @@ func (w *world) mendLog(run func(task) error) {
 		return
 	}
 	// A command first finishes a locked entry, and that one may name witnesses which have gone since.
+	// Or the log's last entry names new witnesses, and those who could tell that it is decided have gone.
 	var lostNow bool
-	w.locked(func() { lostNow = !stuck && w.overFGone(w.log.latest.Witnesses.IDs()) })
+	w.locked(func() { lostNow = !stuck && w.overFGone(w.log.lastRead.Witnesses.IDs()) })
 	if lostNow {
-		w.mendLog(run)
+		w.mendLog(run, true)
 		return
 	}
 	w.locked(func() { w.fail("stopped: the log decides nothing: %v", err) })

@@ -76,6 +76,18 @@ func (f *files) keepDropped(framed []byte) error {
 	return disk.Replace(f.folder, f.droppedName, dropped.framed)
 }
 
+// keepLock saves our lock on sharings as a dropped entry, with its prepares for a quorum. After a takeover no writer
+// finishes that lock, and its shares may be the last that a key has.
+func (f *files) keepLock() error {
+	notes, err := f.readNotes()
+	lock := notes.Ballot.Lock
+	if err != nil || lock == nil || len(lock.Entry.Sharings) == 0 {
+		return err
+	}
+	locked := poollog.Decided{Entry: lock.Entry, Quorum: lock.Prepares}
+	return f.keepDropped(appendFramed(nil, poollog.DecidedFormat.Encode(&locked)))
+}
+
 // withDropped makes a step of the log from a function of its dropped entries.
 func withDropped[Q, A any](do func(*droppedEntries, Q) (A, error)) func(*poollog.Log, Q) (A, error) {
 	return func(log *poollog.Log, question Q) (none A, _ error) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"os"
 	"path/filepath"
 
@@ -177,6 +178,11 @@ func (f *files) SaveNotes(notes *poollog.Notes) error {
 
 // SaveEntries implements poollog.Storage.
 func (f *files) SaveEntries(entries []poollog.Decided) error {
+	if slices.ContainsFunc(entries, func(entry poollog.Decided) bool { return entry.Takeover() != nil }) {
+		if err := f.keepLock(); err != nil {
+			return err
+		}
+	}
 	first := int(entries[0].Height)
 	kept := f.ends[first-1]
 	var added []byte

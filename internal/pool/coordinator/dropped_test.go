@@ -1,11 +1,14 @@
 package coordinator_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -160,6 +163,33 @@ func TestASecondTakeoverGivesAGenerationBackToItsCertifiedMembers(t *testing.T) 
 
 		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
 		w.ok(w.pool.AppendDropped(ctx))
+		w.signsWith(1)
+	})
+}
+
+// Every witness commits to the new sharing, and no command hears that. Only the new shares have a threshold left.
+func TestASharingThatWasOnlyLockedOutlastsATakeover(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		ctx := w.Context()
+		key := w.create(four)[0].PublicKey
+		var stored atomic.Bool
+		var committing [5]atomic.Bool
+		w.hooks(nil, func(of id, toPool bool, b []byte) error {
+			if !toPool {
+				stored.CompareAndSwap(false, asksFor(b, keyapi.Store.Name))
+				committing[of].Store(stored.Load() && asksFor(b, keyapi.CommitEntry.Name))
+			}
+			if toPool && committing[of].Load() {
+				return errors.New("connection reset")
+			}
+			return nil
+		})
+		_, _ = w.pool.Refresh(ctx, nil)
+		w.hooks(nil, nil)
+		w.loseNewestShare(key, 1, 2)
+		w.takeOver(coordinator.TakeoverOptions{})
+		w.ok(w.pool.AppendDropped(ctx))
+		w.done(w.pool.Resume(ctx))
 		w.signsWith(1)
 	})
 }

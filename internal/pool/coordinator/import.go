@@ -119,8 +119,9 @@ func (p *Pool) watermarksUsedUp(v *validator) bool {
 
 // firstSharesLost reports whether a key that was never reshared cannot sign, as its members tell it. A sharing with a
 // certificate can spare f members. A sharing without one needs every member's receipt.
+// Members sign only with the latest certified sharing, so the shares of an earlier one do not make up for that one's.
 func (p *Pool) firstSharesLost(v *validator) bool {
-	if len(v.Generations) != 1 || v.Open != nil || p.heldCertificate(v, 0) != nil {
+	if len(v.Generations) != 1 || v.Open != nil {
 		return false
 	}
 	last := lastSharing(v, 0)
@@ -128,7 +129,7 @@ func (p *Pool) firstSharesLost(v *validator) bool {
 	if c := p.certificateOf(last); c != nil {
 		return shareless > c.Members.F()
 	}
-	return shareless > 0
+	return shareless > 0 && p.heldCertificate(v, 0) == nil
 }
 
 // mostLead is how many epochs ahead an import may begin: some nine days. It catches mistakes, since a low watermark

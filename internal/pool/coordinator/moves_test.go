@@ -5,10 +5,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
+
+// loseNewestShare stands for an old disk, whose owner has heard of the certificate again.
+func (w *world) loseNewestShare(key tbls.PublicKey, operators ...id) {
+	for _, m := range operators {
+		w.nodes[m].change(func(c *sharedb.Contents) {
+			c.Change(key, func(v *sharedb.ValidatorShares) { v.Newest().Share = nil })
+		})
+	}
+}
 
 func TestARetiredNewcomerGetsNoShareByAnEarlierMandate(t *testing.T) {
 	inWorld(t, 6, func(w *world) {
@@ -31,11 +41,7 @@ func TestAnOpenReplacementOutlastsDealingLostSharesAgain(t *testing.T) {
 		w.done(w.refresh(), nil)
 		w.pass(1)
 		w.cutAt(keyapi.Open.Name, nil, func() { must(w.pool.Replace(ctx, 4, 5)) })
-		for _, m := range []id{1, 2} {
-			w.nodes[m].change(func(c *sharedb.Contents) {
-				c.Change(key, func(v *sharedb.ValidatorShares) { v.Newest().Share = nil })
-			})
-		}
+		w.loseNewestShare(key, 1, 2)
 		for range 3 {
 			must(w.pool.Resume(ctx))
 			w.pass(1)
@@ -54,11 +60,7 @@ func TestNoOldShareIsErasedOnAProofThatAFaultHasOutdated(t *testing.T) {
 		w.pass(1)
 		w.eraseWhatIsProved()
 		time.Sleep(slotLength)
-		for _, m := range []id{1, 2} {
-			w.nodes[m].change(func(c *sharedb.Contents) {
-				c.Change(first.PublicKey, func(v *sharedb.ValidatorShares) { v.Newest().Share = nil })
-			})
-		}
+		w.loseNewestShare(first.PublicKey, 1, 2)
 		w.eraseWhatIsProved()
 		if holders := w.signers(first); len(holders) < 3 {
 			w.Errorf("the key is lost: only %v have an old share, and two have a new one", holders)
@@ -78,5 +80,31 @@ func TestOneStallingMemberDoesNotUseUpAJobsAttempts(t *testing.T) {
 			return nil
 		})
 		w.done(w.refresh(), nil)
+	})
+}
+
+// Members sign only with a generation's latest certified sharing, whatever they hold of an earlier one.
+func TestAnImportIsDealtAgainIfOnlyAnEarlierDealingHasItsShares(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := oneKey()
+		key := keys[0].Secret.PublicKey()
+		w.done(w.importKeys(keys, 0))
+		first := map[id]sharedb.ValidatorShares{}
+		for _, m := range []id{1, 2} {
+			first[m] = w.nodes[m].stored().Validators[key]
+		}
+		w.loseNewestShare(key, 1, 2)
+		w.done(w.importKeys(keys, 0))
+		for m, backup := range first {
+			w.nodes[m].change(func(c *sharedb.Contents) { c.Validators[key] = backup })
+			w.nodes[m].restart()
+		}
+		w.pass(1)
+		w.done(w.importKeys(keys, 0))
+		for m, n := range w.nodes {
+			if n.stored().Validators[key].Newest().Share == nil {
+				w.Errorf("operator %d has no share to sign with", m)
+			}
+		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -11,7 +12,7 @@ import (
 )
 
 // FetchDropped returns the entries that takeovers have dropped from the operators' logs, but for those that we know.
-// It takes no operator's word: the witnesses of its own branch must have decided each entry.
+// It takes no operator's word: the witnesses of its own branch must have decided, or locked, each entry.
 func (w *Writer) FetchDropped(ctx context.Context, known []poollog.Decided) (fetched []poollog.Decided) {
 	ids := w.answering()
 	lists := make([][]manifest.Digest, len(ids))
@@ -55,7 +56,7 @@ func (b *branches) add(entry poollog.Decided) error {
 	if err != nil {
 		return err
 	}
-	after, err := before.NextDecided(&entry)
+	after, err := before.NextDropped(&entry)
 	if err != nil {
 		return err
 	}
@@ -78,5 +79,9 @@ func (b *branches) stateAfter(digest manifest.Digest) (*poollog.State, error) {
 		digest = entry.Previous
 	}
 	slices.Reverse(branch)
-	return poollog.Fold(*b.last.Definition, branch)
+	log, err := poollog.Open(*b.last.Definition, branch, poollog.Notes{}, noStorage{}, time.Now)
+	if err != nil {
+		return nil, err
+	}
+	return log.State(), nil
 }
