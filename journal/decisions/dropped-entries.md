@@ -7,7 +7,7 @@ The drawn histories no longer excuse a stopped key after a takeover, nor a key t
 The price: two more steps and a file at each operator, and after a takeover one more question to every operator in each command.
 
 **Problem.** Of 20,000 drawn histories, 8 left a validator stopped after a takeover, whatever was run. `pool apply --dropped` had been mended twice, and the test excused five ways in which it still failed.
-The five have one cause. Members had acted on an entry, and commands went on as if that entry had never been.
+All of those have one cause. Members had acted on an entry, and commands went on as if that entry had never been.
 
 Each test is in `internal/pool/coordinator`. The first five were run on `76e97cd`, and the last on the first version of this change.
 
@@ -29,6 +29,9 @@ Only the last option was built.
 | Refuse a takeover that drops a sharing | It cannot know: an entry may be decided at operators that do not answer. And a fork has two branches, of which one must go |
 | Rebuild the entries from what the members hold | Our first idea. Members erase old certificates, so the generations between would have to be made up. A handover with no certificate is one member's word, and the guardian would sign a list that a liar had chosen |
 | **Each operator keeps what is dropped from its log** | Chosen. A dropped entry carries its own proof: the guardian's mandate and the witnesses' votes. Whoever has acted on it has had it, and one copy is enough |
+
+**A wrong guess: "only decided entries matter."** In 2 of 10,000 histories with a takeover, the witnesses had committed to a sharing, and the pool crashed before it heard that. A later writer would have finished the lock, but the takeover forgot it.
+Faults then took the old shares. So a witness now keeps its lock on sharings among the dropped entries (`TestASharingThatWasOnlyLockedOutlastsATakeover`, which failed before).
 
 ## What commands do meanwhile
 
@@ -72,6 +75,7 @@ A failed job gets two attempts. It got up to two more if an epoch had ended, and
 
 Now each job is judged alone. It is tried again if a rival has moved its validator on, or if the epoch ended after its sharing was logged. It is given up once over f of its members, or of its former members, have dropped out.
 Our first guess was to count every member at fault. But honest members refuse too when the epoch has ended, so that rule would give up in just the case that needs another attempt.
+`replace-three-liars.yaml`, for which the old rule was made, passed in one run on a shared machine. `pool replace` took 74 s, where it had taken 82 to 86 s. All 268 seats in committees with at most f faulty members moved.
 
 ## Left open
 

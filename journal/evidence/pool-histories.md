@@ -1,8 +1,9 @@
 # The pool in drawn histories
 
-**2027-01-05 · commit e9e7dac · holds, but for a takeover that drops entries**
+**2027-01-05 · commits e9e7dac and b68c8ee · holds**
 
-**Result:** No history gave a key two committees, or lost one, inside the stated assumptions. Seven faults left a validator or the log stopped for good, and all seven are fixed. An eighth is only partly cured: a takeover that drops a key's entries can leave it stopped.
+**Result:** No history gave a key two committees, or lost one, inside the stated assumptions. Seven faults left a validator or the log stopped for good, and all seven are fixed. An eighth, a takeover that drops a key's entries, took [another design](../decisions/dropped-entries.md).
+[The last sweeps](#with-no-excuse-for-a-takeover) excuse neither that nor an erasure, and found two more faults.
 
 A directed test tries what its author thought of. `make histories` draws commands and faults instead, and runs the real coordinator, SQLite store, key managers, log keepers and chain followers through them in virtual time.
 Its author wrote none of those. The code is in [`internal/lab/histories`](../../internal/lab/histories/doc.go). A history takes about 0.6 s of one core.
@@ -78,7 +79,7 @@ At `a63b8fb`: 20,000 histories, of which 1 failed. That was the test's third mis
 
 ## Outside the promises
 
-These are drawn and counted, and fail no history. docs/safety.md names each of the first four.
+At `a63b8fb` these were drawn and counted, and failed no history. The second and the fourth have since been cured, and [now fail a history](#with-no-excuse-for-a-takeover). The rest of this section is as it was before that.
 
 | Case | Histories |
 |---|---|
@@ -112,6 +113,28 @@ With this code and this judge, seeds 1 to 8,821 then passed, and the time ran ou
 One of the 4 is seed 7032, which had come back in the run of the 29: a seed does not fix the schedule.
 
 The judge does not prove that the reason which it finds is the one that stopped the key. Nothing yet keeps other commands from running before `pool apply --dropped`.
+
+## With no excuse for a takeover
+
+[Operators now keep the dropped entries](../decisions/dropped-entries.md), and an erasure waits for a second answer. So the judge has lost two excuses: a key that stays stopped after a takeover, and a key that is lost in the epoch of its proofs.
+It also judges the keys that a takeover has dropped whole. A key with over f members of a dropped list gone must exit. The staker runs `pool apply --dropped` on one copy only.
+The flag `-takeovers` gives every history a takeover.
+
+| Code | Seeds | Takeovers | Histories | Failed |
+|---|---|---|---|---|
+| the first version | 1 to 6,000 | one in eight | 6,000 | 0 |
+| the first version | 100,001 to 106,000 | in each | 6,000 | 0 |
+| `b4c2c0c` | 200,001 to 210,000 | one in eight | 10,000 | 2 |
+| `b4c2c0c` | 300,001 to 310,000 | in each | 10,000 | 2 |
+
+| Seeds | Fault | Cure |
+|---|---|---|
+| 305109, 309631 | A takeover forgot a lock on a sharing, whose shares became the key's last | a witness keeps that lock among the dropped entries |
+| 202122 | An import was dealt twice. Two members were restored to the first dealing, and learned of the second. Members sign only with the latest, yet the pool counted the first as held | the import is dealt again if its latest certified sharing lacks shares |
+| 202583 | **The test's fourth mistake.** Two of four witnesses left before anybody knew that they had decided on new ones. The staker ran no takeover, because the judge went by the new witnesses | it goes by the log that the command has read |
+
+The first two have directed tests, which failed before. As a control, a build whose operators keep no dropped entries failed 2 of 600 histories with a takeover.
+Commands that touch a key now refuse between a takeover and `pool apply --dropped`, which no history runs before its faults end. So after a takeover that drops a sharing, the histories try less than they did.
 
 ## Planted bugs
 
