@@ -36,6 +36,21 @@ func (e *Engine) withPayloadStatus(data duty.Attestation) duty.Attestation {
 	return data
 }
 
+// payloadMayStillCome reports whether it is too early to ask about a task's payload, by the beacon nodes' clocks.
+// A member whose own clock is a little ahead would otherwise vote a timely payload absent.
+func (e *Engine) payloadMayStillCome(t *task) bool {
+	if t.id.Kind != duty.KindPayloadAttestation {
+		return false
+	}
+	lead := min(e.recovery.Clock.Lead(), t.pace.due.Sub(t.pace.opens)/3)
+	payloadDue := t.pace.opens.Add(lead)
+	if e.reached(payloadDue) {
+		return false
+	}
+	e.wakeAt(payloadDue)
+	return true
+}
+
 // owedNothing reports whether a duty has come to nothing, for all we know.
 // An envelope is owed only for a self-built block, and a payload attestation only in a slot that has a block.
 func (e *Engine) owedNothing(d duty.Duty) bool {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
@@ -86,9 +85,6 @@ func (o *operator) Frame(from p2p.ID, frame []byte) {
 		o.driver.Receive(cluster.OperatorID(from), frame)
 	}
 }
-
-// MaxFrame implements p2p.Handler.
-func (o *operator) MaxFrame(p2p.ID) int { return wire.SmallFrame }
 
 // Linked implements p2p.Handler.
 func (o *operator) Linked(peer p2p.ID) {
