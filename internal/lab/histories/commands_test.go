@@ -60,6 +60,8 @@ func (w *world) drawTask(kind string, d dice) task {
 		return add(w.operators)
 	case "takeover":
 		return takeOver(uint64(d.IntN(5)))
+	case "dropped":
+		return applyDropped
 	case "vouch":
 		return vouch
 	}

@@ -22,6 +22,7 @@ var (
 	histories = flag.Uint64("histories", 3, "how many histories to run")
 	tellAll   = flag.Bool("story", false, "print the story of a history that passes, too")
 	takeovers = flag.Bool("takeovers", false, "give every history a takeover, and not one in eight")
+	earlyMend = flag.Bool("mend-early", false, "run apply --dropped after the takeover, while there are faults")
 )
 
 func TestHistories(t *testing.T) {
@@ -53,6 +54,9 @@ func runHistory(t *testing.T, seed uint64) {
 		if withTakeover && i == 2 {
 			w.locked(func() { w.takeoverBegun = true })
 			w.act("takeover", d.split())
+			if *earlyMend {
+				w.act("dropped", d.split())
+			}
 		}
 		w.act(beginning, d.split())
 		beginning = ""

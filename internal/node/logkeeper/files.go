@@ -8,9 +8,9 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"slices"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
