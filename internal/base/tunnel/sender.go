@@ -32,12 +32,13 @@ type sender struct {
 
 // segment is a part of the stream that we have sent.
 type segment struct {
-	number  uint64
-	packet  []byte
-	arrived bool
-	resent  int
-	sentAt  time.Time // the last time
-	via     *path     // the best path that it took then, or nil if there was no relay
+	number   uint64
+	packet   []byte
+	arrived  bool
+	resent   int
+	sentAt   time.Time     // the last time
+	via      *path         // the best path that it took then, or nil if there was no relay
+	patience time.Duration // that of the path, then
 }
 
 func (s *segment) isShort() bool { return len(s.packet) <= shortPacket }
@@ -89,6 +90,7 @@ func (c *Conn) transmit(s *segment, paths []*path, now time.Time) {
 	s.via = nil
 	if len(paths) > 0 {
 		s.via = paths[0]
+		s.patience = s.via.patience()
 	}
 	for _, p := range paths {
 		p.noteSent(s, now)
@@ -102,7 +104,7 @@ func (c *Conn) dueTime(s *segment) time.Time {
 	if s.via == nil {
 		return s.sentAt.Add(c.endpoint.Timeout / 8)
 	}
-	patience := s.via.patience() << min(s.resent, 4)
+	patience := s.patience << min(s.resent, 4)
 	due := s.sentAt.Add(patience)
 	if !s.isShort() {
 		// A long segment may wait behind many others. It is not lost while those arrive.
@@ -138,8 +140,8 @@ func (c *Conn) takeAcknowledgement(relay Key, number uint64, kept bool, firstMis
 
 // resendLost sends again what is overdue, and sets the timer for the rest.
 //
-// While nothing at all gets through, only the first segment goes again, and through every relay.
-// The answer to that segment shows which relays the other segments can take.
+// A short segment goes again through every relay. While nothing at all gets through, only the first segment does,
+// whatever its length. The answer to that segment shows which relays work.
 func (c *Conn) resendLost(now time.Time) {
 	if len(c.underWay) == 0 {
 		c.underWay = nil
@@ -154,17 +156,16 @@ func (c *Conn) resendLost(now time.Time) {
 			continue
 		}
 		if !now.Before(c.dueTime(s)) {
-			switch {
-			case c.keptAt.After(s.sentAt) && s.resent == 0:
-				s.via.penalise()
-				c.transmit(s, c.choosePaths(s, now), now)
-			case i == 0:
-				c.transmit(s, c.rankedPaths(now), now)
-			case c.keptAt.After(s.sentAt):
-				c.transmit(s, c.choosePaths(s, now), now)
-			default:
+			somethingWorks := c.keptAt.After(s.sentAt)
+			if !somethingWorks && i > 0 {
 				continue
 			}
+			paths := c.rankedPaths(now)
+			if somethingWorks && !s.isShort() {
+				s.via.penalise()
+				paths = c.choosePaths(s, now)
+			}
+			c.transmit(s, paths, now)
 			s.resent++
 		}
 		c.wakeBy(c.dueTime(s))

@@ -38,7 +38,7 @@ func (p *Pool) Import(
 	if err := p.beginWithSurvey(ctx); err != nil {
 		return nil, err
 	}
-	err = p.orderAfresh(ctx, func() ([]poollog.Order, error) { return p.draftImports(jobs, size, options) })
+	err = p.orderAfresh(ctx, func() ([]poollog.Order, error) { return p.draftImports(ctx, jobs, size, options) })
 	if err != nil {
 		return nil, err
 	}
@@ -88,9 +88,11 @@ func importJobs(keys []WholeKey, now chainState, first duty.Epoch) (jobs []*job,
 }
 
 // draftImports orders committees for the keys that the log lacks, and a second dealing of those whose shares are lost.
-func (p *Pool) draftImports(jobs []*job, size int, options ValidatorOptions) ([]poollog.Order, error) {
+func (p *Pool) draftImports(
+	ctx context.Context, jobs []*job, size int, options ValidatorOptions,
+) ([]poollog.Order, error) {
 	unknown := filter(jobs, func(j *job) bool { return p.validatorOf(j) == nil })
-	committees, err := p.ChooseCommittees(slices.Repeat([]int{size}, len(unknown)))
+	committees, err := p.ChooseLinkedCommittees(ctx, slices.Repeat([]int{size}, len(unknown)))
 	if err != nil {
 		return nil, err
 	}
@@ -119,8 +121,9 @@ func (p *Pool) watermarksUsedUp(v *validator) bool {
 
 // firstSharesLost reports whether a key that was never reshared cannot sign, as its members tell it. A sharing with a
 // certificate can spare f members. A sharing without one needs every member's receipt.
+// Members sign only with the latest certified sharing, so the shares of an earlier one do not make up for that one's.
 func (p *Pool) firstSharesLost(v *validator) bool {
-	if len(v.Generations) != 1 || v.Open != nil || p.heldCertificate(v, 0) != nil {
+	if len(v.Generations) != 1 || v.Open != nil {
 		return false
 	}
 	last := lastSharing(v, 0)
@@ -128,7 +131,7 @@ func (p *Pool) firstSharesLost(v *validator) bool {
 	if c := p.certificateOf(last); c != nil {
 		return shareless > c.Members.F()
 	}
-	return shareless > 0
+	return shareless > 0 && p.heldCertificate(v, 0) == nil
 }
 
 // mostLead is how many epochs ahead an import may begin: some nine days. It catches mistakes, since a low watermark
