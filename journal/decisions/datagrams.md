@@ -3,7 +3,7 @@
 **2027-01-05 · commit accb166 · holds**
 
 **Result:** Short frames go by UDP, under keys from the link's TLS. A frame is sent once on a clean network, and two or three times after a loss.
-@RESULT@
+A loss of 3% no longer raises lossy.yaml's stressed p99, and with no loss the CPU is the same as over TCP.
 
 ## The problem
 
@@ -77,7 +77,7 @@ Copies are not free. In lossy.yaml, 3% loss doubles the packets and adds a fifth
 
 ## What it gives
 
-@TABLE@
+lossy.yaml exits 0 at `accb166`, with a stressed p99 of 618 and 623 ms on seeds 1 and 2.
 
 `TestALostPacketCostsNoRetransmissionTimeout` is the short form, on real packets with one operator behind NAT. With UDP switched off it printed "189 of 2550 partials took 240 ms or more", and with UDP 0, twice.
 
@@ -88,9 +88,9 @@ A stranger sent 490,000 junk datagrams a second for 16 s, at an operator that wa
 ## Wrong guesses
 
 - **That datagrams would save CPU.** They cost what TCP did. In two profiles side by side, sending fell from 11.1% to 9.8%, and receiving from 7.6% to 7.2%. Acknowledgements and their wake-ups took the gain.
-- **That they cost a fifth more.** Our first build took 6.7 and 6.4 ms a duty against TCP's 5.4, and we went looking for wake-ups. The same build with UDP switched off took as much. It also held other work, which caused the rise.
+- **That they cost a fifth more.** Our first build took 6.7 and 6.4 ms a duty against TCP's 5.4, and we went looking for wake-ups. The same build with UDP switched off took as much. So the rise came from other work that the build held. We did not find out which.
 - **That lazier acknowledgements would pay.** They saved nothing.
-- **That the short form could be dense and near.** With 640 validators and round trips of 40 ms, TCP alone had only 0.65% of partials over 200 ms. With 64 validators it passed. The test now has round trips of 160 ms.
+- **That the short form could be dense and near.** With 640 validators and round trips of 40 ms, TCP alone had only 0.65% of partials over 200 ms. With 64 validators it had 0.86%, under the test's limit of 1%. The test now has round trips of 160 ms.
 
 ## What is left
 
