@@ -2,7 +2,7 @@
 
 **2027-01-04 · commit 30c8510 · partly replaced**
 
-**Since then:** every deal travels as a justification does below, and the pool's log has taken the place of its registry. See [pool-log.md](pool-log.md). The cryptography holds, and the times are from before.
+**Since then:** every deal travels as a justification does below, and the pool's log has taken the place of its registry. See [pool-log.md](pool-log.md). The cryptography holds, and the times are from before: [dkg-cost.md](dkg-cost.md) has later ones.
 
 **Result:** One protocol creates, reshares and imports keys, with the pool as its coordinator. It made 40,000 validators on 600 operators in 73 s.
 

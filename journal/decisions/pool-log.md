@@ -4,7 +4,7 @@
 
 **Result:** Every decision of a pool is an entry in one hash-chained log, which 4 to 13 of its operators decide. Each generation of a key has one list of members, however many copies of the pool run at once.
 The guardian signs mandates and can stay offline. A stolen hot key gets no share and no exit. A stolen guardian must wait out a delay, in plain sight, before operators of its own get a share.
-The price: changes wait while over f witnesses are down, a key's creation takes half as much CPU again, and an operator peaks at 161 MiB, where it was 55, while a pool of 40,000 validators is at work.
+The price: changes wait while over f witnesses are down, and an operator holds some 30 MiB more while a large pool is at work. [dkg-cost.md](dkg-cost.md) has what a key's creation costs.
 
 **Problem.** Nothing ordered the pool's decisions. Each copy of the pool's folder had its own registry, and caught up by asking the operators what they held. That had needed fix after fix, and still failed with every operator honest:
 
@@ -40,18 +40,18 @@ Measured by `BenchmarkReadingALargeLog`: 40,000 validators on 600 operators, wit
 
 | | On disk | In memory, in use | Idle | To read it again |
 |---|---|---|---|---|
-| After the keys are made | 9.2 MiB | 33 MiB | 0.3 MiB | 0.28 s |
-| After one refresh of every key | 18.8 MiB | 51 MiB | 0.3 MiB | 0.58 s |
+| After the keys are made | 9.2 MiB | 22 MiB (at first 33) | 0.3 MiB | 0.32 s |
+| After one refresh of every key | 18.8 MiB | 29 MiB (at first 51) | 0.3 MiB | 0.64 s |
 | With certificates in the entries (computed, at 1,420 bytes each) | 54 MiB more for each resharing of every key | | | |
 
 So entries hold digests. One names at most 256 validators, and fits one small frame between peers.
 
 Duties need none of the folded log, so an operator drops it from memory after a minute or two without use. It still pays for that time at each start.
 
-The process pays about three times the table's figure. In calm.yaml with a DKG (e826a09, one run) an operator peaked at 161 MiB, and the busiest at 126; before the log the peak was 55.
+At first the process paid about three times the table's figure. In calm.yaml with a DKG (e826a09, one run) an operator peaked at 161 MiB, and the busiest at 126; before the log the peak was 55.
 That run's 314 entries take 12.1 MiB decoded and 20.6 MiB folded, and the operator lets its heap double before it collects.
 A bare process that takes those entries under the same rule, and makes garbage, goes from 19 to 115 MiB, and back to 20-22 MiB once the log is dropped (three runs).
-So the log explains about 96 of the 106 MiB. We did not cut it: less room for garbage means more collections during duties, and only another run of 600 operators could price that.
+So the log explains about 96 of the 106 MiB. We have [since cut it](dkg-cost.md#memory).
 
 The log is never pruned. Our next idea is to fold, at an operator that is no witness, only the validators that it has a seat in.
 
