@@ -60,9 +60,6 @@ type Config struct {
 type Handler interface {
 	// Frame owns frame. It may block, which holds up that link only.
 	Frame(from ID, frame []byte)
-	// MaxFrame is asked for each frame over 64 KiB. A longer frame than it
-	// allows is skipped without being stored, and counted.
-	MaxFrame(from ID) int
 	// Linked reports a new link, before any of its frames. The link may
 	// replace one on which frames were lost.
 	Linked(peer ID)

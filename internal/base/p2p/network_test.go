@@ -18,7 +18,7 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 	a.cfg.Timeout = time.Minute // nothing grows old on a busy machine
 	join(a, b)
 	var want [][]byte
-	sizes := []int{0, 1, smallFrame, smallFrame + 1, 12 << 20, 12 << 20, 12 << 20, 7}
+	sizes := slices.Concat([]int{0, 1, MaxFrame - 1}, slices.Repeat([]int{MaxFrame}, 300), []int{7})
 	for size := recordSize - 9; size < recordSize+2; size++ {
 		sizes = append(sizes, size, 0)
 	}
@@ -39,7 +39,7 @@ func TestOversizeFrameIsSkipped(t *testing.T) {
 	a, b := newNode(t, 1), newNode(t, 2)
 	a.cfg.Timeout = time.Minute
 	join(a, b)
-	a.Send(2, make([]byte, b.MaxFrame(1)+1))
+	a.Send(2, make([]byte, MaxFrame+1))
 	a.Send(2, []byte("next"))
 	b.awaitFrame("next")
 	if got, s := len(b.received()), b.Stats(); got != 1 || s.Oversize != 1 {
@@ -136,13 +136,13 @@ func TestStuckPeerHoldsUpNobodyAndItsQueueIsBounded(t *testing.T) {
 	stuck.run(listed(1, nowhere))
 	healthy.run(listed(1, nowhere))
 	a.run(stuck.entry(), healthy.entry()).awaitLinks(2)
-	for _, frame := range [][]byte{make([]byte, 1<<20), make([]byte, smallFrame)} {
+	for _, frame := range [][]byte{make([]byte, MaxFrame), make([]byte, recordSize)} {
 		before := a.Stats().Dropped
-		for range 200 {
+		for range 2000 {
 			a.Send(2, frame)
 		}
-		if dropped := a.Stats().Dropped - before; dropped < 100 || dropped > 180 {
-			t.Errorf("dropped %d of 200 frames of %d bytes", dropped, len(frame))
+		if dropped := a.Stats().Dropped - before; dropped < 1000 || dropped > 1800 {
+			t.Errorf("dropped %d of 2000 frames of %d bytes", dropped, len(frame))
 		}
 	}
 	a.Send(3, []byte("unhindered"))

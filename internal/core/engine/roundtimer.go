@@ -112,8 +112,8 @@ func RoundEnd(
 	cfg Config, id wire.Instance, c *qbft.Committee, r qbft.Round, from time.Time, trip time.Duration,
 ) time.Time {
 	if !c.Leaderless {
-		const shortestTrip = 1 // a member that has measured longer round trips waits longer
-		return from.Add(proposalAllowance(paceOf(cfg, id), c, r, shortestTrip, 2))
+		// Without a round trip, this is the shortest timer that any member can have.
+		return from.Add(proposalAllowance(paceOf(cfg, id), c, r, max(trip, 1), 2))
 	}
 	b := budgetOf(cfg.Chain, paceOf(cfg, id), c, trip)
 	if !c.Led(r) {
