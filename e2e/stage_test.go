@@ -214,6 +214,11 @@ func (s *stage) connect(caller net.Conn, address string) {
 	hello := make([]byte, helloSize)
 	_, _ = io.ReadFull(io.TeeReader(caller, called), hello) // after a failure, pass ends at once
 	isPool := [12]byte(hello[42:]) == [12]byte{}
+	if isPool {
+		var passLength [1]byte
+		_, _ = io.ReadFull(io.TeeReader(caller, called), passLength[:])
+		inTheClear[caller] += int64(passLength[0])
+	}
 	onTurn := s.onTurn.Load()
 	var repeated atomic.Int32
 	var callerSpoke atomic.Bool
