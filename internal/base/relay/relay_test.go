@@ -209,7 +209,8 @@ func TestARelayNamesTheSenderAndBoundsItsWork(t *testing.T) {
 			w.Errorf("the relay took %d bytes from one key", got)
 		}
 
-		must(bystander.Write(appendMessage(nil, kindPacket, to, []byte("vote"))))
+		vote := bytes.Repeat([]byte{1}, tunnel.MaxPacket)
+		must(bystander.Write(appendMessage(nil, kindPacket, to, vote)))
 		time.Sleep(time.Second)
 		_ = victim.SetReadDeadline(time.Now().Add(time.Second))
 		for queued := 0; ; {
@@ -218,7 +219,7 @@ func TestARelayNamesTheSenderAndBoundsItsWork(t *testing.T) {
 				w.Fatalf("the flood crowded out the vote: %v", err)
 			}
 			sender, packet, _ := splitParty(body)
-			if string(packet) == "vote" {
+			if bytes.Equal(packet, vote) {
 				const inTheNetwork = 4 << 20
 				if sender.Key != w.key(3) || queued > inTheNetwork+queueRoom {
 					w.Errorf("the vote came from %x, behind %d bytes", sender.Key, queued)
