@@ -25,6 +25,7 @@ const (
 	signalPing header = 0x80 << 24 // the argument is to be echoed
 	signalPong header = 0x81 << 24
 	signalTwin header = 0x82 << 24 // argument 1: "two processes hold your identity"; 0: "no longer"
+	signalShut header = 0x83 << 24 // argument 1: "do not count on calling me"; 0: "you can again"
 	// signalRepair says that the next frame was first sent by datagram. The argument is its datagram.Repair.Number.
 	signalRepair header = 0x90 << 24
 
@@ -58,7 +59,7 @@ func readFrames(r io.Reader, to receiver) error {
 			return err
 		}
 		switch h := header(binary.BigEndian.Uint32(raw[:])); {
-		case h.kind() > signalTwin && h.kind() != signalRepair:
+		case h.kind() > signalShut && h.kind() != signalRepair:
 			return fmt.Errorf("unknown signal %#x", uint32(h))
 		case h.isSignal():
 			to.signal(h)

@@ -50,6 +50,7 @@ type link struct {
 	heardAt  time.Time
 	aliveAt  header // the peer's serial when we sent the latest ping that was answered
 
+	toldShut    bool // we have told the peer that we cannot be called
 	toldTwin    bool // we have told the peer that it has a twin
 	reportsTwin bool // the peer has told us that we have a twin
 }
@@ -124,6 +125,7 @@ func (l *link) finish(direction *bool, err error) {
 
 func (l *link) wakeWriter() {
 	owes := !l.queue.empty() || l.ping != 0 || l.pong != 0 || l.toldTwin != l.peer.twins || l.retired
+	owes = owes || l.toldShut != l.peer.network.shut()
 	owes = owes || l.flow != nil && l.flow.HasRepairs()
 	if owes && !l.writing && !l.writeDone {
 		l.writing = true
@@ -195,6 +197,12 @@ func (l *link) takeSignal() (signal header) {
 	case l.toldTwin != l.peer.twins:
 		signal, l.toldTwin = signalTwin, l.peer.twins
 		if l.toldTwin {
+			signal |= 1
+		}
+	case l.toldShut != l.peer.network.shut():
+		signal = signalShut
+		l.toldShut = !l.toldShut
+		if l.toldShut {
 			signal |= 1
 		}
 	}
@@ -281,6 +289,8 @@ func (l *link) signal(h header) {
 		l.peer.reviewTwins()
 	case signalRepair:
 		l.repair = h
+	case signalShut:
+		l.peer.saysShut = h.argument() != 0
 	case signalTwin:
 		l.noteTwinReport(h.argument() != 0)
 	}

@@ -29,6 +29,7 @@ type peer struct {
 	serial    header  // counts the links made
 	waiting   queue   // frames for the next link, while there is none
 	twins     bool    // two live processes hold its identity
+	saysShut  bool    // it has told us, on its latest link, that it cannot be called
 	dialler   dialler
 	turn      turn
 
@@ -105,6 +106,7 @@ func (p *peer) attach(s *socket, conn *tls.Conn, proven hello) error {
 		return net.ErrClosed
 	}
 	p.makeRoom(incarnation)
+	p.saysShut = false // until it says so again
 	p.serial = (p.serial + 1).argument()
 	l := newLink(p, s, conn, incarnation)
 	l.version = proven.version()

@@ -20,9 +20,10 @@ const RelayProtocol = "relay"
 
 // Relays is our way to the peers that cannot be called, and theirs to us.
 type Relays interface {
-	// Hidden reports whether peers may be unable to call us. Only then do we dial through relays: if we can be called,
-	// a hidden peer calls us.
+	// Hidden reports whether peers may be unable to call us. We then dial through relays too.
 	Hidden() bool
+	// Shut reports whether a test has shown that too few calls get through to us. We then tell our peers so.
+	Shut() bool
 	// Dial opens a stream through relays, to whoever claims an identity there.
 	Dial(ctx context.Context, identity ed25519.PublicKey) (net.Conn, error)
 	// Accept returns the streams that others open through relays. It fails only once the Relays are closed.
@@ -34,6 +35,8 @@ type Relays interface {
 }
 
 func (n *network) hidden() bool { return n.relays != nil && n.relays.Hidden() }
+
+func (n *network) shut() bool { return n.relays != nil && n.relays.Shut() }
 
 func (n *network) acceptRelayed() {
 	for {
@@ -57,7 +60,9 @@ func (p *peer) routes() (routes []route) {
 	for _, address := range p.addresses {
 		routes = append(routes, route(address))
 	}
-	if p.network.hidden() && !p.linked() {
+	// If we can be called, a hidden peer calls us. But it does not while it believes in a link that we have lost.
+	mayNotKnow := p.saysShut && p.network.relays != nil && p.dialler.failures <= eagerDials
+	if !p.linked() && (p.network.hidden() || mayNotKnow) {
 		routes = append(routes, throughRelays)
 	}
 	return routes

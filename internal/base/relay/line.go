@@ -56,8 +56,8 @@ const (
 	notePrice     = 32 << 10 // a note may cost signature checks, and a long reply
 )
 
-func appendParty(b []byte, party tunnel.Party) []byte {
-	return binary.BigEndian.AppendUint64(append(b, party.Key[:]...), party.Process)
+func encodeParty(party tunnel.Party) []byte {
+	return binary.BigEndian.AppendUint64(party.Key[:], party.Process)
 }
 
 // splitParty takes the party off the body of a packet's message.
@@ -91,12 +91,13 @@ func readMessage(ctx context.Context, r io.Reader, budgets ...*rate.Limiter) (ki
 	return kind, body, nil
 }
 
-func appendMessage(b []byte, kind byte, parts ...[]byte) []byte {
+func encodeMessage(kind byte, parts ...[]byte) []byte {
 	length := 0
 	for _, part := range parts {
 		length += len(part)
 	}
-	b = binary.BigEndian.AppendUint16(append(b, kind), uint16(length))
+	b := append(make([]byte, 0, headerSize+length), kind)
+	b = binary.BigEndian.AppendUint16(b, uint16(length))
 	for _, part := range parts {
 		b = append(b, part...)
 	}
@@ -186,7 +187,7 @@ func (l *line) send(kind byte, parts ...[]byte) { l.sendFor(Key{}, kind, parts..
 
 // sendFor never blocks. It drops the message if the queue has no room for it.
 func (l *line) sendFor(origin Key, kind byte, parts ...[]byte) {
-	q := queued{origin: origin, message: appendMessage(nil, kind, parts...)}
+	q := queued{origin: origin, message: encodeMessage(kind, parts...)}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.broken || l.bytes+q.size() > queueRoom || l.bytesBy[origin]+q.size() > queueRoom/2 {

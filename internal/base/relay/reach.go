@@ -43,6 +43,7 @@ type nonce [16]byte
 // reach is our knowledge of whether we can be called.
 type reach struct {
 	hidden  atomic.Bool
+	shut    atomic.Bool
 	changed chan struct{} // our lines have
 	hasPool chan struct{}
 	called  chan struct{}
@@ -72,6 +73,9 @@ func (r *reach) init() {
 // Hidden implements p2p.Relays. In a pool, it is true until a check shows that others find us where they look.
 func (n *Node) Hidden() bool { return n.reach.hidden.Load() && n.roster.known.Load() }
 
+// Shut implements p2p.Relays.
+func (n *Node) Shut() bool { return n.reach.shut.Load() }
+
 // SetAddresses says where we should be reachable, and whether some operators may still look for us elsewhere.
 func (n *Node) SetAddresses(addresses []string, moved bool) {
 	r := &n.reach
@@ -88,6 +92,7 @@ func (n *Node) SetAddresses(addresses []string, moved bool) {
 // reviewHidden needs n.reach.mu held.
 func (n *Node) reviewHidden() {
 	n.reach.hidden.Store(n.reach.moved || !n.reach.last.open())
+	n.reach.shut.Store(n.reach.last.Asked > 0 && !n.reach.last.open())
 	wait.Signal(n.changed)
 }
 
@@ -213,6 +218,6 @@ func (n *Node) callBack(operator Key, request []byte) {
 		return
 	}
 	_ = conn.SetDeadline(time.Now().Add(n.silenceTime()))
-	_, _ = conn.Write(appendMessage(nil, kindCallback, request[:len(nonce{})]))
+	_, _ = conn.Write(encodeMessage(kindCallback, request[:len(nonce{})]))
 	_ = conn.Close()
 }

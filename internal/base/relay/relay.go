@@ -112,7 +112,10 @@ func (n *Node) Accept() (net.Conn, error) { return n.tunnels.Accept() }
 
 // Dial implements p2p.Relays.
 func (n *Node) Dial(ctx context.Context, identity ed25519.PublicKey) (net.Conn, error) {
-	defer n.demandLines()()
+	// The next dial may follow soon, and should not have to open the lines again.
+	const lingerTimeouts = 4
+	release := n.demandLines()
+	defer func() { time.AfterFunc(lingerTimeouts*n.Timeout, release) }()
 	return n.tunnels.Dial(ctx, Key(identity), func() bool { return false })
 }
 

@@ -38,7 +38,6 @@ type quiet struct{}
 func (quiet) Greeting() []byte     { return nil }
 func (quiet) Hear([]byte) []byte   { return nil }
 func (quiet) Frame(p2p.ID, []byte) {}
-func (quiet) MaxFrame(p2p.ID) int  { return 0 }
 func (quiet) Linked(p2p.ID)        {}
 
 func inWorld(t *testing.T, operators int, test func(*world)) {
@@ -128,7 +127,7 @@ func (w *world) rawLine(from, relay int) *tls.Conn {
 	raw := must(w.hosts[from].Dial(w.Context(), w.pool.Operators[relay].Addresses[0]))
 	caller := p2p.Caller{Key: w.keys[w.key(from)], Protocol: p2p.RelayProtocol}
 	conn := must(caller.Introduce(w.Context(), raw, key[:]))
-	must(conn.Write(appendMessage(nil, kindAttach, make([]byte, processSize-1), []byte{1})))
+	must(conn.Write(encodeMessage(kindAttach, make([]byte, processSize-1), []byte{1})))
 	time.Sleep(time.Millisecond)
 	return conn
 }
@@ -196,9 +195,9 @@ func TestARelayNamesTheSenderAndBoundsItsWork(t *testing.T) {
 		victim := w.rawLine(1, 0)
 		flooder := w.rawLine(2, 0)
 		bystander := w.rawLine(3, 0)
-		to := appendParty(nil, tunnel.Party{Key: w.key(1), Process: 1})
+		to := encodeParty(tunnel.Party{Key: w.key(1), Process: 1})
 		go func() {
-			message := appendMessage(nil, kindPacket, to, make([]byte, tunnel.MaxPacket))
+			message := encodeMessage(kindPacket, to, make([]byte, tunnel.MaxPacket))
 			for err := error(nil); err == nil; {
 				_, err = flooder.Write(message)
 			}
@@ -210,7 +209,7 @@ func TestARelayNamesTheSenderAndBoundsItsWork(t *testing.T) {
 		}
 
 		vote := bytes.Repeat([]byte{1}, tunnel.MaxPacket)
-		must(bystander.Write(appendMessage(nil, kindPacket, to, vote)))
+		must(bystander.Write(encodeMessage(kindPacket, to, vote)))
 		time.Sleep(time.Second)
 		_ = victim.SetReadDeadline(time.Now().Add(time.Second))
 		for queued := 0; ; {
@@ -260,7 +259,7 @@ func TestOneOpenAddressOfSeveralIsEnough(t *testing.T) {
 }
 
 func FuzzMessages(f *testing.F) {
-	f.Add(appendMessage(nil, kindPacket, appendParty(nil, tunnel.Party{}), []byte("packet")))
+	f.Add(encodeMessage(kindPacket, encodeParty(tunnel.Party{}), []byte("packet")))
 	f.Add([]byte{kindNote, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		allocation.CheckWith(t, 2*MaxNote, stream, func() {

@@ -82,7 +82,7 @@ func (r *roster) Lacks(relay, key Key) bool {
 func (r *roster) Send(relay Key, to tunnel.Party, packet []byte) {
 	l := r.live.Load().byRelay[relay]
 	if l != nil {
-		l.send(kindPacket, appendParty(nil, to), packet)
+		l.send(kindPacket, encodeParty(to), packet)
 	}
 }
 

@@ -163,7 +163,7 @@ func (s *server) forward(from *line, sender tunnel.Party, body []byte) {
 		from.send(kindAbsent, receiver.Key[:])
 	}
 	for _, to := range lines {
-		to.sendFor(sender.Key, kindPacket, appendParty(nil, sender), packet)
+		to.sendFor(sender.Key, kindPacket, encodeParty(sender), packet)
 		s.forwarded.Add(uint64(len(packet)))
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,6 +63,77 @@ func TestAnOperatorThatOnlyThePoolReachesGetsNoSeat(t *testing.T) {
 		})
 		if shares := n.Operator(6).Shares().Count().Validators; shares != 8 {
 			n.T.Errorf("operator 6 took over %d seats, want all 8", shares)
+		}
+	})
+}
+
+// forgetful is a home router that can forget its flows. The far end of each is reset, and the near end is told nothing.
+type forgetful struct {
+	sockets.Network
+	mu    sync.Mutex
+	flows []*flow
+}
+
+type flow struct {
+	net.Conn
+	forgotten atomic.Bool
+	closed    context.Context
+	close     context.CancelFunc
+}
+
+func (r *forgetful) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := r.Network.Dial(ctx, address)
+	if err != nil || !strings.HasSuffix(address, ":9002") {
+		return conn, err
+	}
+	f := &flow{Conn: conn}
+	f.closed, f.close = context.WithCancel(context.Background())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.flows = append(r.flows, f)
+	return f, nil
+}
+
+func (r *forgetful) forget() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, f := range r.flows {
+		f.forgotten.Store(true)
+		_ = f.Conn.Close()
+	}
+}
+
+func (f *flow) Read(b []byte) (int, error) {
+	n, err := f.Conn.Read(b)
+	if f.forgotten.Load() {
+		<-f.closed.Done()
+	}
+	return n, err
+}
+
+func (f *flow) Close() error {
+	f.close()
+	return f.Conn.Close()
+}
+
+// Operator 1 still believes in its idle link, and so does not dial. Operator 2 cannot call it.
+func TestALinkThatOnlyTheReachableEndHasLostComesBack(t *testing.T) {
+	t.Parallel()
+	router := new(forgetful)
+	options := aCommitteeAndSpares(0, 8)
+	options.Before = func(n *virtual.Network) {
+		n.Operator(1).SetNAT(true)
+		n.Operator(1).Seams = func(seams *operator.Seams) {
+			router.Network = seams.Sockets
+			seams.Sockets = router
+		}
+	}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(2.1)
+		router.forget()
+		n.RunFor(time.Second)
+		if links := n.Operator(2).Status().Links; links.Linked != links.Peers {
+			n.T.Errorf("a second later: %+v", links)
 		}
 	})
 }
