@@ -27,12 +27,6 @@ func (pc *poolConnection) store(choices []keyapi.Choice) ([]keyapi.Receipt, []er
 		}
 		return p, manifest.CheckTicket(p.Ticket, p.PublicKey, p.Imported())
 	})
-	// The pool now opens its next batch, while this connection waits for the certificates.
-	for i, choice := range choices {
-		if refusals[i] == nil {
-			delete(pc.open, choice.Session)
-		}
-	}
 	var seats *seatCounter // made inside the update, so that no other update can make it stale
 	var attempts attempts
 	var log *poollog.State

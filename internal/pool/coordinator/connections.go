@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
@@ -27,28 +26,11 @@ type connections struct {
 	ctx        context.Context
 	closeAll   context.CancelFunc
 	byOperator map[cluster.OperatorID]*connection
-	adding     sync.Mutex // guards byOperator among calls of askAll, of which several may run at once
 }
 
 type connection struct {
 	conn *keyapi.Conn
 	err  error
-	// inUse is a lock for the fields above. It is held for a whole request, and virtual time stands still for a
-	// sync.Mutex.
-	inUse chan struct{}
-}
-
-func (conns *connections) connectionTo(id cluster.OperatorID) *connection {
-	conns.adding.Lock()
-	defer conns.adding.Unlock()
-	if conns.byOperator[id] == nil {
-		conns.byOperator[id] = new(connection)
-	}
-	link := conns.byOperator[id]
-	if link.inUse == nil {
-		link.inUse = make(chan struct{}, 1)
-	}
-	return link
 }
 
 func (p *Pool) newConnections(ctx context.Context) *connections {
@@ -113,7 +95,6 @@ func askAll[S, Q, A any](conns *connections, step keyapi.Step[Q, A], subjects []
 	type request struct {
 		questions []Q
 		results   []keyapi.Result[A]
-		err       error // the connection's
 	}
 	requests := map[cluster.OperatorID]*request{}
 	callbacks := make([][]func(), len(subjects))
@@ -122,12 +103,16 @@ func askAll[S, Q, A any](conns *connections, step keyapi.Step[Q, A], subjects []
 			if requests[to] == nil {
 				requests[to] = new(request)
 			}
+			if conns.byOperator[to] == nil {
+				conns.byOperator[to] = new(connection)
+			}
 			r := requests[to]
+			link := conns.byOperator[to]
 			at := len(r.questions)
 			r.questions = append(r.questions, question)
 			callbacks[i] = append(callbacks[i], func() {
-				if r.err != nil {
-					hear(*new(A), r.err)
+				if link.err != nil {
+					hear(*new(A), link.err)
 				} else {
 					hear(r.results[at].Answer, r.results[at].Err())
 				}
@@ -137,9 +122,7 @@ func askAll[S, Q, A any](conns *connections, step keyapi.Step[Q, A], subjects []
 	ids := slices.Collect(maps.Keys(requests))
 	fanout.Over(len(ids), len(ids), func(i int) {
 		r := requests[ids[i]]
-		link := conns.connectionTo(ids[i])
-		link.inUse <- struct{}{}
-		defer func() { <-link.inUse }()
+		link := conns.byOperator[ids[i]]
 		if link.conn == nil && link.err == nil {
 			link.err = explain(conns.connect(link, conns.record(ids[i])))
 		}
@@ -152,7 +135,6 @@ func askAll[S, Q, A any](conns *connections, step keyapi.Step[Q, A], subjects []
 			r.results = results
 			link.err = explain(err)
 		}
-		r.err = link.err
 	})
 	fanout.Cores(len(subjects), func(i int) {
 		for _, hear := range callbacks[i] {

@@ -34,9 +34,6 @@
 //  6. Commit (commit). Each member saves the certificate, and answers with its partial signature on the deposit.
 //     The pool combines those, and writes the deposit data (writeDeposits).
 //
-// A large command works in batches. Steps 1 to 3 of a batch run in several lanes at once, and beside steps 5 and 6 of
-// the batch before (dealAhead).
-//
 // [Pool.Import] takes the same steps, but the pool is the only dealer and there is no deposit.
 //
 // # A resharing

@@ -160,8 +160,8 @@ func (r *runner) insistOnHandovers(jobs []*job) error {
 		}
 		wait.Sleep(r.ctx, handoverPause)
 		maps.DeleteFunc(r.failures, func(id cluster.OperatorID, _ []error) bool { return r.report.Silent[id] == nil })
-		a := r.beginAttempt(jobs, true)
-		if err := a.finish(a.endSessions()); err != nil {
+		a := &attempt{runner: r, retry: true}
+		if err := a.run(jobs); err != nil {
 			return err
 		}
 	}

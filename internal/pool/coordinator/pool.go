@@ -52,8 +52,6 @@ type Pool struct {
 	// Dial connects to an operator, and proves a key. Tests replace it.
 	Dial func(context.Context, manifest.OperatorRecord, ed25519.PrivateKey) (*keyapi.Conn, error)
 
-	mostAtOnce int // see defaultMostAtOnce; tests lower it
-
 	dir      string
 	password vault.Password
 	readOnly bool
@@ -130,7 +128,6 @@ func OpenWith(ctx context.Context, dir string, access Access) (*Pool, error) {
 	p := &Pool{dir: dir, password: access.Password, readOnly: access.ReadOnly, Sockets: sockets.TCP, Timeout: DefaultTimeout}
 	p.Progress = func(string, int, int) {}
 	p.Dial = p.dial
-	p.mostAtOnce = defaultMostAtOnce
 	definition, err := manifest.LoadPoolDefinition(p.path(DefinitionFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no pool: name its folder, or make one with `splitkey pool init`", dir)

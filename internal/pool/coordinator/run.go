@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -96,8 +95,6 @@ type runner struct {
 
 	jobs []*job                  // the last of each validator
 	at   map[manifest.Digest]int // where jobs has each ticket
-
-	ahead *attempt // the first attempt at the next batch, if it has begun
 }
 
 func (p *Pool) newRunner(ctx context.Context) *runner {
@@ -139,41 +136,13 @@ func (r *runner) run(jobs []*job) error {
 	}
 	r.done = 0
 	r.total = len(todo)
-	defer r.abandonAhead()
-	batches := r.batches(todo)
-	for i, batch := range batches {
-		var next []*job
-		if i+1 < len(batches) {
-			next = batches[i+1]
-		}
-		if err := r.runBatch(batch, next); err != nil {
+	for _, batch := range r.batches(todo) {
+		if err := r.runBatch(batch); err != nil {
 			return err
 		}
 		r.done += len(batch)
 	}
 	return nil
-}
-
-// dealAhead begins the first attempt at the next batch, so that its deals are exchanged while this batch is logged and
-// committed. Only new keys are dealt ahead, since their exchange reads neither the log nor the clock.
-func (r *runner) dealAhead(next []*job) {
-	hasKey := func(j *job) bool { return j.generation > 0 || j.secret != nil }
-	if len(next) > 0 && r.ctx.Err() == nil && !slices.ContainsFunc(next, hasKey) {
-		r.ahead = r.beginAttempt(next, false)
-	}
-}
-
-// abandonAhead is for a command that ends before its next batch.
-func (r *runner) abandonAhead() {
-	if r.ahead == nil {
-		return
-	}
-	r.ahead.conns.closeAll()
-	r.ahead.exchanging.Wait()
-	for _, j := range r.ahead.jobs {
-		j.err = errInterrupted
-	}
-	r.ahead = nil
 }
 
 // finish publishes what the command has done, even if it was interrupted or ends in an error.
@@ -185,16 +154,16 @@ func (r *runner) finish(err error) (*Outcome, error) {
 	return outcome, err
 }
 
-// defaultMostAtOnce is the most validators that one operator has in a batch.
+// mostAtOnce is the most validators that one operator has in a batch.
 // An operator holds all of their sessions in memory.
-const defaultMostAtOnce = 2048
+const mostAtOnce = 2048
 
 func (r *runner) batches(jobs []*job) (all [][]*job) {
 	first := 0
 	seats := map[cluster.OperatorID]int{}
 	for i, j := range jobs {
 		parties := r.parties(j)
-		full := func(id cluster.OperatorID) bool { return seats[id] == r.mostAtOnce }
+		full := func(id cluster.OperatorID) bool { return seats[id] == mostAtOnce }
 		if i-first == keyapi.MaxQuestions || slices.ContainsFunc(parties, full) {
 			all = append(all, jobs[first:i])
 			first = i
@@ -212,21 +181,11 @@ const (
 	mostAttempts  = 4
 )
 
-func (r *runner) runBatch(batch, next []*job) error {
+func (r *runner) runBatch(batch []*job) error {
 	open := batch
 	for attempts := 1; len(open) > 0 && r.ctx.Err() == nil; attempts++ {
-		var a *attempt
-		if attempts == 1 && r.ahead != nil {
-			a = r.ahead
-			r.ahead = nil
-		} else {
-			a = r.beginAttempt(open, attempts > 1)
-		}
-		dealt := a.endSessions()
-		if attempts == 1 {
-			r.dealAhead(next)
-		}
-		if err := a.finish(dealt); err != nil {
+		a := &attempt{runner: r, retry: attempts > 1}
+		if err := a.run(open); err != nil {
 			return err
 		}
 		if err := r.insistOnHandovers(open); err != nil {
@@ -275,16 +234,12 @@ type attempt struct {
 	conns *connections
 	retry bool       // the command has made an attempt at these jobs before
 	chain chainState // when the attempt last chose a watermark
-
-	jobs       []*job
-	sessions   []*sessionState // from beginSessions to endSessions
-	exchanging sync.WaitGroup  // the lanes that still exchange deals
 }
 
-// beginAttempt begins the sessions that some jobs need. The caller then calls endSessions and finish.
-func (r *runner) beginAttempt(jobs []*job, retry bool) *attempt {
-	a := &attempt{runner: r, retry: retry, jobs: jobs}
+// run takes each job through the stages that it still lacks.
+func (a *attempt) run(jobs []*job) error {
 	a.conns = a.newConnections(a.ctx)
+	defer a.conns.closeAll()
 	for id, failures := range a.failures {
 		if len(failures) >= leastAttempts { // do not wait for this operator again in every batch
 			a.conns.byOperator[id] = &connection{err: failures[len(failures)-1]}
@@ -294,22 +249,16 @@ func (r *runner) beginAttempt(jobs []*job, retry bool) *attempt {
 		j.err = nil
 		j.faults = slices.DeleteFunc(j.faults, func(f dkg.Fault) bool { return f.Evidence == nil })
 	}
-	a.spreadTo(jobs)
-	a.beginSessions(filter(jobs, a.hasMove))
-	return a
-}
-
-// finish takes each job through the stages that it still lacks, after the sessions.
-func (a *attempt) finish(dealt []*job) error {
-	defer a.conns.closeAll()
-	jobs := a.jobs
 	where := func(keep func(*job) bool) []*job {
 		return filter(jobs, func(j *job) bool { return j.err == nil && keep(j) })
 	}
 	all := func(*job) bool { return true }
 	uncertified := func(j *job) bool { return j.certificate == nil }
 
-	a.logSharings(dealt)
+	a.spreadTo(jobs)
+	dealing := where(a.hasMove)
+	a.runSessions(dealing)
+	a.logSharings(filter(dealing, func(j *job) bool { return j.err == nil }))
 	a.findSharings(where(all))
 	a.certifyFirst(where(func(j *job) bool { return uncertified(j) && j.generation == 0 }))
 	a.handOver(where(uncertified))

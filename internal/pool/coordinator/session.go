@@ -37,71 +37,37 @@ func excludeOnError[A any](s *sessionState, id cluster.OperatorID, hear func(A))
 	}
 }
 
-// beginSessions begins one session for each job, with the Meet step. The deals are then exchanged in the background.
-// That work uses only the attempt's connections and its jobs, so the log may change meanwhile.
-func (a *attempt) beginSessions(jobs []*job) {
+// runSessions runs one session for each job, from the Meet step to the Store step. All sessions go through each step
+// together. Afterwards each job that succeeded has a sharing and its receipts.
+func (a *attempt) runSessions(jobs []*job) {
 	all := make([]*sessionState, len(jobs))
 	fanout.Cores(len(jobs), func(i int) { all[i], jobs[i].err = a.newSession(jobs[i]) })
-	a.sessions = filter(all, func(s *sessionState) bool { return s != nil })
-	if len(a.sessions) == 0 {
+	all = filter(all, func(s *sessionState) bool { return s != nil })
+	if len(all) == 0 {
 		return
 	}
+	live := slices.Clone(all)
+	prune := func() []*sessionState { // drops the sessions that have failed, and returns the rest
+		live = slices.DeleteFunc(live, func(s *sessionState) bool {
+			s.job.err = cmp.Or(s.job.err, a.whyAbort(s))
+			return s.job.err != nil
+		})
+		return live
+	}
+
 	a.step("connecting")
-	a.introduce(a.alive(a.sessions))
-	watermark := a.watermarkToOpenWith(a.alive(a.sessions))
+	a.introduce(prune())
+	watermark := a.watermarkToOpenWith(prune())
 	a.step("dealing")
-	for _, lane := range a.lanes() {
-		a.exchanging.Go(func() { a.exchangeDeals(lane, watermark) })
-	}
-}
-
-// endSessions waits for the deals, and runs the Store step. It returns the jobs that now have a sharing and receipts.
-func (a *attempt) endSessions() (dealt []*job) {
-	a.exchanging.Wait()
-	all := a.sessions
-	a.sessions = nil
-	if len(all) == 0 {
-		return nil
-	}
-	a.step("storing")
-	askAll(a.conns, keyapi.Store, a.alive(all), (*sessionState).store)
-	a.alive(all)
-	fanout.Cores(len(all), func(i int) { all[i].conclude() })
-	for _, s := range all {
-		if s.job.err == nil {
-			dealt = append(dealt, s.job)
-		}
-	}
-	return dealt
-}
-
-// alive fails the job of each session that cannot go on, and returns the other sessions.
-func (a *attempt) alive(sessions []*sessionState) []*sessionState {
-	return filter(sessions, func(s *sessionState) bool {
-		if s.job.err == nil {
-			s.job.err = a.whyAbort(s)
-		}
-		return s.job.err == nil
-	})
-}
-
-// lanes divides the sessions. Those of one lane go through each step together. While the pool checks one lane's
-// answers, or waits for its slowest operator, the operators work on the other lanes.
-// Resharings stay in one lane: they must end within an epoch, and a Byzantine member can stall each request.
-func (a *attempt) lanes() [][]*sessionState {
-	const lanesInAFullBatch = 8
-	if slices.ContainsFunc(a.sessions, func(s *sessionState) bool { return s.Previous != nil }) {
-		return [][]*sessionState{a.sessions}
-	}
-	return slices.Collect(slices.Chunk(a.sessions, a.mostAtOnce/lanesInAFullBatch))
-}
-
-func (a *attempt) exchangeDeals(lane []*sessionState, watermark duty.Watermark) {
-	askAll(a.conns, keyapi.Open, a.alive(lane), func(s *sessionState, ask asker[keyapi.Opening, keyapi.Joining]) {
+	askAll(a.conns, keyapi.Open, prune(), func(s *sessionState, ask asker[keyapi.Opening, keyapi.Joining]) {
 		s.open(watermark, ask)
 	})
-	askAll(a.conns, keyapi.Deal, a.alive(lane), (*sessionState).deal)
-	askAll(a.conns, keyapi.Receive, a.alive(lane), (*sessionState).receive)
+	askAll(a.conns, keyapi.Deal, prune(), (*sessionState).deal)
+	askAll(a.conns, keyapi.Receive, prune(), (*sessionState).receive)
+	a.step("storing")
+	askAll(a.conns, keyapi.Store, prune(), (*sessionState).store)
+	prune()
+	fanout.Cores(len(all), func(i int) { all[i].conclude() })
 }
 
 func (a *attempt) newSession(j *job) (*sessionState, error) {
