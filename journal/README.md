@@ -34,6 +34,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [dropped-entries](decisions/dropped-entries.md) | operators keep what a takeover drops, and commands append it again first; open moves; the second answer before an erasure; how often a job is tried |
 | [pool-commands](decisions/pool-commands.md) | the pool's side of the log: one way to carry out a mandate, a store that is only a cache, a second program, an offline guardian |
 | [passes](decisions/passes.md) | how the guardian gets through a flood: a pass from one offline key, shown with the knock |
+| [dkg-cost](decisions/dkg-cost.md) | the time and memory of a large DKG: each point checked once, entries read from disk, and two pipelines that gained nothing |
 | [shared-store](decisions/shared-store.md) | PostgreSQL for a pool that several people run; reading with no key and no lock |
 | [members-rules](decisions/members-rules.md) | a member under the pool's log: exact watermarks, erasure on proofs, local ids, policy, backups |
 | [vault](decisions/vault.md) | secrets at rest, with one password derivation |
