@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -191,5 +192,25 @@ func TestASharingThatWasOnlyLockedOutlastsATakeover(t *testing.T) {
 		w.ok(w.pool.AppendDropped(ctx))
 		w.done(w.pool.Resume(ctx))
 		w.signsWith(1)
+	})
+}
+
+// A copy of the log follows only a takeover whose witnesses serve by that copy's own entries.
+func TestACopyThatEndsAmongTheDroppedEntriesFollowsTheTakeover(t *testing.T) {
+	inWorld(t, 7, func(w *world) {
+		ctx := w.Context()
+		w.ok(w.pool.SetWitnesses(ctx, four))
+		kept := w.pool.State().Height
+		w.done(w.pool.Replace(ctx, 7))
+		backup := w.store()
+		w.ok(w.pool.Add(ctx, w.records(7)...))
+		time.Sleep(poolDelay)
+		w.done(w.pool.Resume(ctx))
+		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+		w.reopen(backup)
+		w.ok(w.pool.ReadLog(ctx))
+		if w.pool.State().Takeover == 0 {
+			w.Error("the restored folder does not follow the takeover")
+		}
 	})
 }

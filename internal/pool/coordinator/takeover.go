@@ -101,6 +101,13 @@ func (p *Pool) draftTakeover(options TakeoverOptions) (_ *poollog.Takeover, err 
 // operator that still has a seat is the last resort, since the takeover admits it again.
 func (p *Pool) candidatesAfter(kept *poollog.State) []manifest.OperatorRecord {
 	const fewest = 4
+	// A copy of the log that ends among the dropped entries refuses a witness that one of those has retired.
+	var retiredSince []cluster.OperatorID
+	for _, entry := range p.log.Entries()[kept.Height:] {
+		if entry.Mandate != nil {
+			retiredSince = append(retiredSince, entry.Mandate.Retire...)
+		}
+	}
 	var candidates, retired, silent []manifest.OperatorRecord
 	for _, record := range p.Operators() {
 		_, answers := p.report.Heads[record.ID]
@@ -108,7 +115,7 @@ func (p *Pool) candidatesAfter(kept *poollog.State) []manifest.OperatorRecord {
 		case !kept.Serving(record.ID):
 		case !answers:
 			silent = append(silent, record)
-		case kept.Admitted(record.ID) && p.State().Admitted(record.ID):
+		case kept.Admitted(record.ID) && !slices.Contains(retiredSince, record.ID):
 			candidates = append(candidates, record)
 		default:
 			retired = append(retired, record)
