@@ -23,10 +23,10 @@ type agreement struct {
 	heads         *headLog
 	choice        choice
 
-	view        duty.View // what we judge a value by
-	judgedBulks int       // how many bulks we held when the values were last judged
-	offered     bool      // consensus has our own value
-	misfit      error     // why another member's value was last found invalid
+	view     duty.View // what we judge a value by
+	bulkNews int       // the bulkStore's count, when the values were last judged
+	offered  bool      // consensus has our own value
+	misfit   error     // why another member's value was last found invalid
 }
 
 func newAgreement(cfg Config, t *task, view duty.View, heads *headLog) *agreement {
@@ -71,15 +71,15 @@ func (a *agreement) memberOf(id cluster.OperatorID) qbft.Member {
 // see takes our present view. A verdict holds only until that view changes.
 //
 // Only our own node changes the view, and at most twice: the standing data can lapse, and the node can answer.
-// An outline is judged by the query, and again whenever we hold one more bulk.
+// An outline is judged by the query, and again whenever a bulk or a go-ahead has come.
 func (a *agreement) see(view duty.View) {
 	changed := a.id.Kind.Observed() && view != a.view
 	a.view = view
 	if a.voters.Leaderless && view.Own != nil && !a.offered {
 		a.consensus.SetDefault(view.Own.Bytes())
 	}
-	if a.bulk != nil && len(a.bulk.held) != a.judgedBulks {
-		a.judgedBulks = len(a.bulk.held)
+	if a.bulk != nil && a.bulk.news != a.bulkNews {
+		a.bulkNews = a.bulk.news
 		changed = true
 	}
 	if changed {

@@ -2,9 +2,11 @@ package engine
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -15,8 +17,8 @@ import (
 // An outline whose bulk we lack is hearsay: we vote for it once f+1 members have.
 // So a decided outline's bulk is with a healthy member, and the slowest links hold nobody up.
 //
-// A large bulk may not reach anybody in time. So there is one exception: if the leader's bulk is large,
-// and so is our own node's, we vote for the outline alone. The leader is then the only member sure to hold the bulk.
+// A large bulk may not reach anybody in time. So there is one exception: we vote for the outline alone if the leader
+// gives the go-ahead, its bulk is large, and so is our own node's. The leader may then be the bulk's only holder.
 // A Byzantine leader cannot bring that exception about by making its own bulk large.
 
 // largeBulk is the size over which a bulk is large: 256 KiB, and room for the proofs of two blobs.
@@ -51,6 +53,7 @@ type bulkStore struct {
 	own      duty.Bulky // nil until our beacon node has answered
 	held     []heldBulk
 	incoming []incomingBulk // by the sender's place
+	news     int            // counts the bulks and go-aheads, each of which can change a verdict
 	sender   *bulkSender    // nil until we propose our own value
 }
 
@@ -62,6 +65,7 @@ type heldBulk struct {
 type incomingBulk struct {
 	pieces    wire.Assembly
 	lastPiece time.Time
+	goAhead   qbft.Digest // the outline that the member has given the go-ahead for, or zero
 }
 
 func newBulkStore(in *instance) *bulkStore {
@@ -78,6 +82,7 @@ func (s *bulkStore) keepOwn(value duty.Value) {
 }
 
 func (s *bulkStore) keep(value duty.Bulky) {
+	s.news++
 	s.held = append(s.held, heldBulk{value.Outline().Bytes(), value})
 }
 
@@ -102,13 +107,16 @@ func (s *bulkStore) check(outline duty.Outline, view duty.View) error {
 // awaits reports whether we lack an outline's bulk, and may not vote for the outline alone.
 func (s *bulkStore) awaits(outline duty.Outline) bool {
 	bothLarge := outline.BulkSize() > largeBulk && s.own != nil && len(s.own.Bytes()) > largeBulk
-	return !bothLarge && s.behind(outline.Bytes()) == nil
+	digest := qbft.DigestOf(outline.Bytes())
+	goAhead := slices.ContainsFunc(s.incoming, func(in incomingBulk) bool { return in.goAhead == digest })
+	excused := bothLarge && goAhead
+	return !excused && s.behind(outline.Bytes()) == nil
 }
 
 // noteProposal begins to send our bulk, if it is our own value that we have proposed.
 func (s *bulkStore) noteProposal(outline []byte) {
 	if s.sender == nil && s.own != nil && s.behind(outline) == s.own {
-		s.sender = newBulkSender(s.instance, s.own.Bytes())
+		s.sender = newBulkSender(s.instance, s.own)
 	}
 }
 
@@ -129,7 +137,7 @@ func (s *bulkStore) receive(from cluster.OperatorID, piece *wire.Piece) error {
 	return nil
 }
 
-// deliverBulk gives a task a piece or a receipt.
+// deliverBulk gives a task a piece, a receipt or a go-ahead.
 func (e *Engine) deliverBulk(t *task, f taskFrame) {
 	if t.bulk == nil {
 		e.dropMalformed(f.from.id, errNoBulk)
@@ -139,6 +147,11 @@ func (e *Engine) deliverBulk(t *task, f taskFrame) {
 	case *wire.Piece:
 		if err := t.bulk.receive(f.from.id, frame); err != nil {
 			e.dropMalformed(f.from.id, err)
+		}
+	case *wire.GoAhead:
+		if in := &t.bulk.incoming[t.committee.Position(f.from.id)]; in.goAhead == (qbft.Digest{}) {
+			in.goAhead = frame.Outline
+			t.bulk.news++
 		}
 	case *wire.Receipt:
 		if t.bulk.sender != nil {
@@ -176,6 +189,10 @@ func (e *Engine) sendBulk(t *task) {
 	switch {
 	case t.message == nil:
 		sender.sendUntil(len(t.committee.Members) - 1) // each further holder may be the vote that we lack
+		// A leader that hears nobody would get no partials, and its block would be lost with the members' signature.
+		if t.heard.size() > 0 || t.before != nil && t.before.heard.size() > 0 {
+			sender.goAheadIfLate()
+		}
 	case t.whole() != duty.Value(t.bulk.own):
 		// Another member's value was decided.
 	case e.head.Root == t.message.Root() && !e.owesEnvelope(t):

@@ -163,8 +163,9 @@ func TestAWithheldSmallBlockIsNotDecided(t *testing.T) {
 func TestALeaderGainsNoTrustByMakingItsBlockLarge(t *testing.T) {
 	p := newProposal(t, 4, smallBlock)
 	p.sizes[p.leaders[0]] = largeBlock
+	p.build = 1500 * time.Millisecond // so it gives the go-ahead at once
 	p.withhold()
-	p.expectBlock(2, time.Second)
+	p.expectBlock(2, 2500*time.Millisecond)
 }
 
 func TestTheOnlyHonestHolderSubmitsTheBlock(t *testing.T) {
@@ -203,30 +204,50 @@ func TestARoundOutlastsAGapInTheBulk(t *testing.T) {
 	p.expectBlock(1, time.Second)
 }
 
-func TestALargeBlockDoesNotWaitForItsBulk(t *testing.T) {
+// The bulk would take seven round trips of 200 ms.
+func TestALargeBlockDoesNotWaitForASlowBulk(t *testing.T) {
 	p := newProposal(t, 7, largeBlock)
-	p.withhold()
-	p.hold = nil
-	p.expectBlock(1, 100*time.Millisecond)
+	p.setLag(100 * time.Millisecond)
+	p.build = 1100 * time.Millisecond
+	p.expectBlock(1, 1550*time.Millisecond)
 }
 
-// The leader dies after its last vote, or it hears nobody from the slot's start. Its bulk goes on to f members.
-func TestALargeBlockLandsWithoutItsLeadersSubmission(t *testing.T) {
-	for _, deaf := range []bool{false, true} {
-		p := newProposal(t, 7, largeBlock)
-		p.setLag(20 * time.Millisecond)
-		p.withhold(p.leaders...)
-		p.runTo(proposalSlot, -step)
-		p.tamper = func(_, to cluster.OperatorID, f wire.Frame) wire.Frame {
-			if deaf && to == p.leaders[0] {
-				return nil
-			}
-			return f
+// The leader dies at each moment from its proposal to its submission.
+func TestOnFastLinksNoCrashOfTheLeaderLosesALargeBlock(t *testing.T) {
+	for dies := step; dies < 300*time.Millisecond; dies += 4 * step {
+		p := newProposal(t, 4, largeBlock/2)
+		p.setLag(step)
+		p.runTo(proposalSlot, dies)
+		p.kill(p.leaders[0])
+		p.runTo(proposalSlot, chain.Deadline)
+		if len(p.submitted) == 0 {
+			t.Errorf("the block is lost if its leader dies after %v", dies)
 		}
-		p.expectBlock(1, 1200*time.Millisecond)
-		if len(p.submitted) != 2 {
-			t.Errorf("deaf: %v; %v got the bulk, want two members", deaf, p.submitted)
+	}
+}
+
+func TestADeafLeaderGivesNoGoAhead(t *testing.T) {
+	p := newProposal(t, 4, largeBlock)
+	p.build = 1500 * time.Millisecond
+	p.runTo(proposalSlot, -step)
+	p.tamper = func(_, to cluster.OperatorID, f wire.Frame) wire.Frame {
+		if to == p.leaders[0] {
+			return nil
 		}
+		return f
+	}
+	p.expectBlock(2, 3*time.Second)
+}
+
+// The leader's beacon node has failed since it built the block.
+func TestALargeBulkFollowsTheDecisionToFMembers(t *testing.T) {
+	p := newProposal(t, 7, largeBlock)
+	p.setLag(2 * step)
+	p.build = 1500 * time.Millisecond
+	p.withhold(p.leaders...)
+	p.expectBlock(1, 2*time.Second)
+	if len(p.submitted) != 2 {
+		t.Errorf("%v got the bulk, want two members", p.submitted)
 	}
 }
 
@@ -357,7 +378,7 @@ func TestALeaderThatLiedLatelyIsPassedOver(t *testing.T) {
 		p.post(id, engine.Received{From: p.leaders[0], Frame: wire.Encode(p.now, lie)})
 	}
 	p.withhold()
-	p.expectBlock(2, 100*time.Millisecond)
+	p.expectBlock(2, 300*time.Millisecond)
 }
 
 // A round trip of 900 ms is longer than any first timer.

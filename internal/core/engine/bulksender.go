@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 const (
@@ -27,12 +29,15 @@ const (
 // one whole copy is worth more than many parts. The member answers each piece with a receipt.
 // The bytes under way grow while receipts come as fast as on an empty path, and shrink when they come slower.
 // So no queue builds up, even in a router that we cannot see.
+// The members wait for a large bulk too, until we see that it would make the block late, and give the go-ahead.
 type bulkSender struct {
 	*instance
-	bulk    []byte
-	began   time.Time
-	streams []*stream // to each other member; none until the first pieces are sent
-	nearest []*stream // those that have answered, in the order of their first receipts
+	bulk      []byte
+	outline   qbft.Digest
+	patience  time.Time // until when the members may wait for the bulk
+	wentAhead bool
+	streams   []*stream // to each other member; none until the first pieces are sent
+	nearest   []*stream // those that have answered, in the order of their first receipts
 }
 
 // stream is the way of the bulk to one member.
@@ -44,7 +49,9 @@ type stream struct {
 	underWay    int           // bytes with no receipt
 	window      int           // how many may be under way
 	emptyTrip   time.Duration // the shortest round trip of a piece
-	lastChanged time.Time     // when a receipt last came, or an idle stream was last sent a piece
+	lastTrip    time.Duration
+	queued      bool      // the last two pieces have waited for queueTarget or more
+	lastChanged time.Time // when a receipt last came, or an idle stream was last sent a piece
 }
 
 type sentPiece struct {
@@ -52,8 +59,15 @@ type sentPiece struct {
 	at   time.Time
 }
 
-func newBulkSender(in *instance, bulk []byte) *bulkSender {
-	return &bulkSender{instance: in, bulk: bulk, began: in.now.Wall}
+func newBulkSender(in *instance, value duty.Bulky) *bulkSender {
+	// The votes must still fit in this round. And they should end in the first half of the duty's time,
+	// since a later block gets fewer attestations.
+	patience := in.now.Wall.Add(in.timeLeft() / time.Duration(in.committee.F()+3))
+	if latest := in.pace.opens.Add(in.pace.due.Sub(in.pace.opens) * 3 / 8); latest.Before(patience) {
+		patience = latest
+	}
+	outline := qbft.DigestOf(value.Outline().Bytes())
+	return &bulkSender{instance: in, bulk: value.Bytes(), outline: outline, patience: patience}
 }
 
 // sendUntil sends what may be sent now, unless so many other members hold the bulk.
@@ -63,9 +77,6 @@ func (b *bulkSender) sendUntil(holders int) {
 	}
 	if len(b.bulk) <= largeBulk {
 		return
-	}
-	if b.heard.size() == 0 {
-		b.sendIfDeaf()
 	}
 	for _, s := range b.nearest {
 		if s.sent == len(b.bulk) && s.underWay == 0 {
@@ -93,20 +104,52 @@ func (b *bulkSender) begin() {
 			b.sendPiece(s, firstPiece)
 		}
 	}
-	if len(b.bulk) <= largeBulk {
-		b.sendAll(b.streams, leastWindow) // each round trip of a cold link then brings a piece at least
+	for _, s := range b.streams {
+		for len(b.bulk) <= largeBulk && s.sent < len(b.bulk) {
+			b.sendPiece(s, leastWindow) // each round trip of a cold link then brings a piece at least
+		}
 	}
 }
 
-// sendIfDeaf is for a leader that hears nobody, though the members may hear it, and decide its outline.
-// It gets no receipts and no partials. It has no more votes to protect either, so it sends f copies at once.
-func (b *bulkSender) sendIfDeaf() {
-	deafAt := b.began.Add(b.pace.due.Sub(b.pace.opens) / 4)
-	if !b.reached(deafAt) {
-		b.wakeAt(deafAt)
+// goAheadIfLate tells the members to wait no longer for a large bulk, unless its next copy will be whole in time.
+func (b *bulkSender) goAheadIfLate() {
+	if b.wentAhead || len(b.bulk) <= largeBulk {
 		return
 	}
-	b.sendAll(b.streams[:b.committee.F()], wire.MaxPiece)
+	if b.now.Wall.Add(b.timeForCopy()).Before(b.patience) {
+		b.wakeAt(b.patience)
+		return
+	}
+	b.wentAhead = true
+	b.broadcast(b.committee.Members, &wire.GoAhead{Instance: b.id, Outline: b.outline})
+}
+
+// timeForCopy returns how long the next whole copy will take.
+// A window doubles in each round trip, until its pieces meet a queue.
+func (b *bulkSender) timeForCopy() (total time.Duration) {
+	s := b.current()
+	if s == nil {
+		s = &stream{window: leastWindow, lastTrip: b.nearestTrip()}
+	}
+	window := s.window
+	for left := len(b.bulk) - s.sent + s.underWay; left > 0; {
+		total += s.lastTrip
+		left -= window
+		if !s.queued {
+			window *= 2
+		}
+	}
+	return total
+}
+
+// nearestTrip returns the shortest round trip that was measured to a member, or zero.
+func (b *bulkSender) nearestTrip() (shortest time.Duration) {
+	for _, meter := range b.meters {
+		if meter != nil && meter.measured && (shortest == 0 || meter.roundTrip() < shortest) {
+			shortest = max(1, meter.roundTrip())
+		}
+	}
+	return shortest
 }
 
 // current returns the nearest stream that is neither finished nor stalled, or nil.
@@ -125,14 +168,6 @@ func (b *bulkSender) current() *stream {
 // stallsAt returns when a member that sends no more receipts is passed over. That leaves TCP time to repeat a packet.
 func (b *bulkSender) stallsAt(s *stream) time.Time {
 	return s.lastChanged.Add(2*s.emptyTrip + 300*time.Millisecond)
-}
-
-func (b *bulkSender) sendAll(streams []*stream, size int) {
-	for _, s := range streams {
-		for s.sent < len(b.bulk) {
-			b.sendPiece(s, size)
-		}
-	}
 }
 
 func (b *bulkSender) sendPiece(s *stream, size int) {
@@ -168,6 +203,8 @@ func (b *bulkSender) onReceipt(from cluster.OperatorID, index uint32) {
 			b.nearest = append(b.nearest, s)
 		}
 		s.emptyTrip = min(s.emptyTrip, trip)
+		s.queued = min(trip, s.lastTrip)-s.emptyTrip >= queueTarget
+		s.lastTrip = trip
 		switch waited := trip - s.emptyTrip; {
 		case waited < queueTarget/2:
 			s.window += piece.size

@@ -221,6 +221,8 @@ func (e *Engine) onFrame(r Received) {
 		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
 	case *wire.Receipt:
 		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
+	case *wire.GoAhead:
+		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
 	case wire.PlanFrame:
 		withinAllowance := e.recovery.HearFrame(from.id, frame)
 		if !withinAllowance {

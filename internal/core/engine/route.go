@@ -90,7 +90,7 @@ func (e *Engine) deliver(t *task, f taskFrame) (taken bool) {
 			return false
 		}
 		e.onPartials(t, f.from, frame)
-	case *wire.Piece, *wire.Receipt:
+	case *wire.Piece, *wire.Receipt, *wire.GoAhead:
 		e.deliverBulk(t, f)
 	}
 	return true

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -32,6 +33,13 @@ type Receipt struct {
 	Index    uint32
 }
 
+// GoAhead is a leader's word that its large bulk will not reach the members in time for their votes.
+type GoAhead struct {
+	Instance Instance
+	Outline  qbft.Digest
+}
+
+func (*GoAhead) tag() byte { return tagGoAhead }
 func (*Piece) tag() byte   { return tagPiece }
 func (*Receipt) tag() byte { return tagReceipt }
 
@@ -45,6 +53,11 @@ func (f *Piece) code(c *coder) {
 func (f *Receipt) code(c *coder) {
 	f.Instance.code(c)
 	number(c, &f.Index)
+}
+
+func (f *GoAhead) code(c *coder) {
+	f.Instance.code(c)
+	codeDigest(c, &f.Outline)
 }
 
 // Assembly gathers the pieces of one bulk. It holds only bytes that have come, whatever size they claim.

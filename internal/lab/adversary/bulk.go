@@ -35,6 +35,9 @@ func (a *adversary) bendBulk(p *plot, to []qbft.Member, r qbft.Round, v *value) 
 	if bulk == nil {
 		return
 	}
+	if len(bulk) > wire.SmallFrame && !p.lies.has(stall) {
+		a.send(p.bendingLies(), a.now, p, to, &wire.GoAhead{Instance: p.id, Outline: v.digest}) // whatever the size
+	}
 	if len(bulk) > manyCopies {
 		// One of these is healthy. The uplink would carry no copy in time, if it had to carry them all.
 		to = p.among(to, p.honest[:max(1, p.voters.F()-len(p.accomplices))])

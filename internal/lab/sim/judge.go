@@ -231,6 +231,10 @@ func (s *simulation) judgeDuty(timeline *audit.Timeline, d duty.Duty) {
 	if class.Excuse == audit.NodesBehind {
 		s.counts.Behind++
 	}
+	if !landed && class.Eligible && s.failedAfterGoAhead(d) {
+		s.counts.Faults.add("block lost with its leader", 1)
+		return
+	}
 	if !s.require(d, func([]uint32, duty.Slot) bool { return class.Eligible }) {
 		return
 	}
