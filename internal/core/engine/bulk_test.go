@@ -204,12 +204,12 @@ func TestARoundOutlastsAGapInTheBulk(t *testing.T) {
 	p.expectBlock(1, time.Second)
 }
 
-// The bulk would take seven round trips of 200 ms.
+// The bulk would take seven round trips of 200 ms. The first one shows that, and four messages follow.
 func TestALargeBlockDoesNotWaitForASlowBulk(t *testing.T) {
 	p := newProposal(t, 7, largeBlock)
 	p.setLag(100 * time.Millisecond)
 	p.build = 1100 * time.Millisecond
-	p.expectBlock(1, 1550*time.Millisecond)
+	p.expectBlock(1, 1750*time.Millisecond)
 }
 
 // The leader dies at each moment from its proposal to its submission.
