@@ -1,6 +1,6 @@
 # A liar's largest blocks
 
-**2027-01-04 · commit e5fd1f4 · holds**
+**2027-01-04 · commit e5fd1f4 · holds, except that blocks now come [in pieces, behind their outlines](bulk.md): `ParseBulk` has replaced `ParseBlock`, and a member gets one parse for each proposal**
 
 **Result:** Other members' blocks are hashed and decoded beside the engine. Three of the largest blocks cost the engine's goroutine 1.4 ms, where they cost 357 ms.
 

@@ -2,6 +2,8 @@
 
 **2027-01-04 · commit 509eb46 · holds, except that an attestation now begins with a [round with no leader](first-round.md), and that a late member [no longer asks early](split-heads.md)**
 
+A block's rounds now have [timers of their own](bulk.md#the-timers).
+
 **Result:** A round lasts the time left divided by f + 2, within bounds, so that f faulty leaders and one honest leader fit before the deadline. For a committee of 7 and a deadline of 4 s, that is 500 ms to 1 s.
 
 **Problem.** The QBFT paper keeps members in step with timers that double each round, and promises to finish some time. A

@@ -34,6 +34,7 @@ type bulkSender struct {
 	*instance
 	bulk      []byte
 	outline   qbft.Digest
+	began     time.Time
 	patience  time.Time // until when the members may wait for the bulk
 	wentAhead bool
 	streams   []*stream // to each other member; none until the first pieces are sent
@@ -67,7 +68,7 @@ func newBulkSender(in *instance, value duty.Bulky) *bulkSender {
 		patience = latest
 	}
 	outline := qbft.DigestOf(value.Outline().Bytes())
-	return &bulkSender{instance: in, bulk: value.Bytes(), outline: outline, patience: patience}
+	return &bulkSender{instance: in, bulk: value.Bytes(), outline: outline, began: in.now.Wall, patience: patience}
 }
 
 // sendUntil sends what may be sent now, unless so many other members hold the bulk.
@@ -116,7 +117,10 @@ func (b *bulkSender) goAheadIfLate() {
 	if b.wentAhead || len(b.bulk) <= largeBulk {
 		return
 	}
-	if b.now.Wall.Add(b.timeForCopy()).Before(b.patience) {
+	switch {
+	case len(b.nearest) == 0 && b.began.Add(b.timeForCopy()).Before(b.patience):
+		return // if no receipt ever comes, then no partial would either
+	case b.now.Wall.Add(b.timeForCopy()).Before(b.patience):
 		b.wakeAt(b.patience)
 		return
 	}

@@ -30,11 +30,13 @@ type sentGoAhead struct {
 	at   time.Duration
 }
 
-// failedAfterGoAhead reports whether a proposal's leader gave the go-ahead, and then stopped or was cut off in the slot.
+// failedAfterGoAhead reports whether a proposal's leader gave the go-ahead, and then stopped, was cut off or had a twin.
 // Nobody else need hold that block, so it is not promised. Only a block of over 272 KiB gets a go-ahead.
 func (s *simulation) failedAfterGoAhead(d duty.Duty) bool {
 	dueMS := s.dueAt(d.Kind, d.Slot).Sub(origin).Milliseconds()
-	stops := s.happened.Doing(scenario.Kill, scenario.Pause, scenario.Isolate, scenario.Partition, scenario.BeaconDown)
+	stops := s.happened.Doing(
+		scenario.Kill, scenario.Pause, scenario.Isolate, scenario.Partition, scenario.BeaconDown, scenario.Twin,
+	)
 	for _, g := range s.goAheads {
 		fellOnLeader := func(f scenario.Fault) bool {
 			return f.Operator == uint32(g.by) && f.Touches(g.at.Milliseconds(), dueMS)
