@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 )
@@ -66,11 +65,23 @@ func dirIn(t testing.TB, root, set string) string {
 }
 
 // Recording returns the folder of what we recorded on a private chain of Prysm and geth. Its README lists the files.
-func Recording() string { return filepath.Join(packageDir(), "testdata", "beacon-capture") }
+func Recording() string {
+	return filepath.Join(repository, "internal/lab/vectors/testdata/beacon-capture")
+}
 
-func root() string { return filepath.Join(packageDir(), "../../../../shared/vectors") }
+func root() string { return filepath.Join(repository, "../shared/vectors") }
 
-func packageDir() string {
-	_, self, _, _ := runtime.Caller(0)
-	return filepath.Dir(self)
+// repository is found before any test changes its working directory.
+var repository = findRepository()
+
+// findRepository returns the nearest folder, from the working directory upwards, that holds go.mod.
+// With no such folder, it returns the working directory.
+func findRepository() string {
+	start, _ := os.Getwd()
+	for dir := start; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, err := os.Stat(filepath.Join(dir, "go.mod")); err == nil {
+			return dir
+		}
+	}
+	return start
 }
