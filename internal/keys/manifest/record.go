@@ -31,6 +31,11 @@ var (
 	plainAddress = regexp.MustCompile(`^[!-~]{1,260}$`)
 )
 
+// CheckLabel fails unless an operator record could have this label.
+func CheckLabel(key, value string) error {
+	return errors.Join(checkName("the label", key), checkName("the label's value", value))
+}
+
 func checkName(what, name string) error {
 	if !plainName.MatchString(name) {
 		return fmt.Errorf("%s %.70q must be 1 to 64 letters, digits, dots, dashes or underscores", what, name)
@@ -86,7 +91,7 @@ func (r OperatorRecord) digest() Digest { return SignedDigest(OperatorRecordForm
 func (r OperatorRecord) Verify() error {
 	err := errors.Join(checkName("the name", r.Name), checkConfirmedSpec(r.ConfirmedSpec))
 	for key, value := range r.Labels {
-		err = errors.Join(err, checkName("the label", key), checkName("the label's value", value))
+		err = errors.Join(err, CheckLabel(key, value))
 	}
 	for _, address := range r.Addresses() {
 		err = errors.Join(err, checkAddress(address))

@@ -162,6 +162,8 @@ func (s *State) carryOut(mandate *Mandate) error {
 		return s.setWitnesses(mandate.Witnesses)
 	case len(mandate.Retire) > 0:
 		return forEach(mandate.Retire, s.retire)
+	case mandate.Placement != nil:
+		return s.changePlacement(mandate.Placement)
 	case mandate.Delay != nil && *mandate.Delay >= s.Delay:
 		return s.applyDelayed(&mandate.Order)
 	}

@@ -29,6 +29,8 @@ func (o *Order) Summary() string {
 		return fmt.Sprintf("make operators %v the witnesses", o.Witnesses)
 	case len(o.Retire) > 0:
 		return fmt.Sprintf("retire operators %v", o.Retire)
+	case o.Placement != nil:
+		return o.Placement.summary()
 	case len(o.Admit) > 0:
 		var names []string
 		for _, record := range o.Admit {

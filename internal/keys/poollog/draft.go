@@ -96,6 +96,8 @@ func (o Order) split() []Order {
 		return chunks(o.OwnPolicy.Validators, MaxItems, func(named []Named) Order {
 			return Order{OwnPolicy: &ValidatorsPolicy{o.OwnPolicy.From, o.OwnPolicy.Own, named}}
 		})
+	case o.Placement != nil:
+		return o.Placement.split()
 	case o.Policy != nil, o.Vouch != nil, len(o.Witnesses) > 0, o.Guardian != nil, o.Delay != nil,
 		o.HotKey != nil, o.Takeover != nil:
 		return []Order{o}

@@ -24,7 +24,7 @@ const (
 	maxSignatures = 2 * manifest.MaxGuardianKeys
 )
 
-var mandateFormat = codec.Define[Mandate]("mandate", 1)
+var mandateFormat = codec.Define("mandate", 2, codec.Earlier(1, mandateFromV1))
 
 // Mandate is an order that the guardian has signed. No struct in it can gain an optional field, because a build that
 // ignored the field would carry out another order than the guardian gave.
@@ -69,6 +69,8 @@ type Order struct {
 	Takeover *Takeover         `codec:"16,takeover"`
 
 	Exit []tbls.PublicKey `codec:"17,exit"`
+
+	Placement *PlacementChange `codec:"18,placement"`
 }
 
 // Move gives one generation of one validator to a list of members.
@@ -175,6 +177,7 @@ func (o *Order) checkShape() error {
 		o.Policy != nil, o.OwnPolicy != nil, o.Vouch != nil, len(o.Witnesses) > 0, len(o.Retire) > 0,
 		len(o.Admit) > 0, o.Guardian != nil, o.Delay != nil,
 		o.HotKey != nil, len(o.Cancel) > 0, o.Takeover != nil, len(o.Exit) > 0,
+		o.Placement != nil,
 	)
 	if set != 1 {
 		return fmt.Errorf("a mandate has one order, and this has %d", set)

@@ -150,12 +150,15 @@ func (s *State) open(v *Validator, move Move) error {
 	return nil
 }
 
-// checkNewcomers lets a retired operator keep a seat, but gain none.
+// checkNewcomers lets a retired or barred operator keep a seat, but gain none.
 func (s *State) checkNewcomers(v *Validator, move Move) error {
 	for _, id := range move.Members {
 		stays := v.Newest() != nil && slices.Contains(v.Newest().Members, id)
 		if s.Retired[id] && !stays {
 			return fmt.Errorf("%s is retired, and gets no new seat until it is admitted again", s.Operators[id].Name)
+		}
+		if s.Placement.Barred(id) && !stays {
+			return fmt.Errorf("%s is barred, and gets no new seat until `splitkey pool bar --lift`", s.Operators[id].Name)
 		}
 	}
 	return nil

@@ -30,6 +30,7 @@ type State struct {
 	Delay     time.Duration
 	Operators manifest.Roster // all that were ever admitted
 	Retired   map[cluster.OperatorID]bool
+	Placement Placement
 	Waiting   []Waiting // oldest first; a cancelled one stays here, since a cancellation has no entry
 
 	Policies       []PoolPolicy                   // by epoch; the first is from epoch 0
