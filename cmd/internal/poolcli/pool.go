@@ -69,7 +69,8 @@ func (o *poolOptions) password(read cli.PasswordReader) (vault.Password, error) 
 func poolCommand(o *poolOptions) *cobra.Command {
 	cmd := cli.Group("pool", "For a pool or a staker: create, import, move and exit validators",
 		initCommand(o), addCommand(o), planCommand(o), createCommand(o), discardCommand(o), importCommand(o),
-		statusCommand(o), scorecardCommand(o), replaceCommand(o), resizeCommand(o), refreshCommand(o),
+		statusCommand(o), serveCommand(o), scorecardCommand(o),
+		replaceCommand(o), resizeCommand(o), refreshCommand(o),
 		resumeCommand(o), policyCommand(o), vouchCommand(o), exitCommand(o), broadcastCommand(o),
 		guardianKeyCommand(o), signCommand(o), applyCommand(o),
 		guardianCommand(o), hotKeyCommand(o), delayCommand(o), witnessesCommand(o), cancelCommand(o),
