@@ -72,6 +72,7 @@ var (
 	Survey        = Step[tbls.PublicKey, Holding]{"survey", maxEach}
 	Show          = Step[SharingName, Shown]{"show", maxEach}
 	ListPeerStats = Step[cluster.OperatorID, PeerStats]{"peer-stats", maxEach}
+	ShowCondition = Step[None, Condition]{"condition", maxEach}           // a request has one question
 	CheckLink     = Step[cluster.OperatorID, None]{"check-link", maxEach} // refuses with why it cannot call that operator
 	ShowExits     = Step[poollog.Mandate, None]{"show-exits", maxEach}    // allows Exit for its keys, on this connection
 	Exit          = Step[ExitOrder, ExitPartial]{"exit", maxEach}
@@ -187,6 +188,22 @@ type PeerStats struct {
 	Absent  uint32 `codec:"2,absent"`
 	Late    uint32 `codec:"3,late"`
 	Faults  uint32 `codec:"4,faults"`
+	Unknown codec.Unknown
+}
+
+// Condition is an operator's account of itself and of its fellow members, as of now. It comes with no proof.
+type Condition struct {
+	// The names of its problems, as in docs/outcomes.md: those under which it signs nothing, and the others.
+	Halts    []string `codec:"1,halts"`
+	Problems []string `codec:"2,problems"`
+
+	Unlinked []cluster.OperatorID `codec:"3,unlinked"`
+	Absent   []cluster.OperatorID `codec:"4,absent"` // from their last attestation with it, or late in that
+	Lying    []cluster.OperatorID `codec:"5,lying"`
+	Unjudged []cluster.OperatorID `codec:"6,unjudged"` // it has shared no attestation with them of late
+
+	// Changed says that its log, or its answer to a survey, may have changed since this connection last asked.
+	Changed bool `codec:"7,changed"`
 	Unknown codec.Unknown
 }
 

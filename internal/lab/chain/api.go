@@ -40,6 +40,7 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 		"POST /eth/v1/beacon/states/{state}/validators":          s.validators,
 		"GET /eth/v1/beacon/states/{state}/validators/{id}":      s.validator,
 		"POST /eth/v1/validator/liveness/{epoch}":                s.liveness,
+		"POST /eth/v1/beacon/rewards/attestations/{epoch}":       s.attestationRewards,
 		"POST /eth/v1/beacon/pool/voluntary_exits":               s.submitExit,
 		"POST /eth/v1/validator/prepare_beacon_proposer":         s.untilGloas(s.prepareProposers),
 		"GET /eth/v1/events":                                     s.events,

@@ -55,6 +55,7 @@ type recorder struct {
 	rosters     map[duty.Slot]map[duty.Duty]time.Time // what is owed, and when it first arrived in time
 	closed      []SlotStats
 	scores      []Score // by validator
+	landedVotes map[duty.Epoch]map[duty.ValidatorIndex]duty.Attestation
 	slots       *record.Appender[record.Slot]
 	imports     *record.Appender[record.Import]
 	duties      *record.Appender[record.Duty]
@@ -221,6 +222,9 @@ func (rec *recorder) land(s submission) string {
 		return "repeat"
 	}
 	roster[s.duty] = s.at
+	if vote, isVote := s.message.(duty.Attestation); isVote {
+		rec.noteVote(s.duty.Validator, vote)
+	}
 	if rec.world.plan.Aggregation && s.duty.Kind == duty.KindAttestation {
 		rec.votePool.Add(s.duty.Slot, s.duty.Validator, s.message, s.signature)
 	}

@@ -13,8 +13,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/web"
 	"github.com/splitkey/splitkey/internal/lab/audit"
-	"github.com/splitkey/splitkey/internal/node/monitor/page"
 )
 
 // File is the report's name in a record's folder.
@@ -54,7 +54,7 @@ func Save(dir string, result *audit.Result) error {
 	}
 	var text bytes.Buffer
 	err = layout.Execute(&text, view{
-		Result: result, Style: template.CSS(page.Style + style), ScenarioText: string(scenario),
+		Result: result, Style: template.CSS(web.Style + style), ScenarioText: string(scenario),
 		Began:    time.UnixMilli(result.Cluster.StartMS(result.Cluster.FirstSlot)).UTC().Format("2 January 2006, 15:04 UTC"),
 		Promises: promises(result), Course: newCourse(result), Spread: newSpread(result),
 		Causes: causes(result.Outcomes), OwnReasons: ownReasons(result.Report.OwnReasons),

@@ -40,6 +40,8 @@ type poolConnection struct {
 	met   map[cluster.OperatorID]manifest.OperatorRecord // later records than the log's, by the pool's ids
 	open  map[manifest.Digest]*openSession
 	exits map[tbls.PublicKey]error // the exits that a mandate names, each with why we still refuse it, or nil
+
+	lastBasis surveyBasis // as of the last request for our condition
 }
 
 // openSession is our side of a session.
@@ -147,7 +149,8 @@ func (pc *poolConnection) serve(ctx context.Context, r keyapi.Request) error {
 
 // onlyReads reports whether a step changes nothing, and gives out nothing secret.
 func onlyReads(step string) bool {
-	return step == keyapi.Survey.Name || step == keyapi.Show.Name || step == keyapi.ListPeerStats.Name
+	return step == keyapi.Survey.Name || step == keyapi.Show.Name || step == keyapi.ListPeerStats.Name ||
+		step == keyapi.ShowCondition.Name
 }
 
 // caller is a kind of client of one pool. Each kind has its own bound on work, so readers cannot hold up the hot key.
@@ -196,6 +199,8 @@ func (pc *poolConnection) serveStep(r keyapi.Request) error {
 		return keyapi.Show.Serve(pc.conn, r, pc.show)
 	case keyapi.ListPeerStats.Name:
 		return keyapi.ListPeerStats.Serve(pc.conn, r, pc.peerStats)
+	case keyapi.ShowCondition.Name:
+		return keyapi.ShowCondition.Serve(pc.conn, r, pc.condition)
 	case keyapi.CheckLink.Name:
 		return keyapi.CheckLink.Serve(pc.conn, r, pc.checkLinks)
 	case keyapi.ShowExits.Name:

@@ -59,6 +59,8 @@ type Config struct {
 	Log     *slog.Logger
 	// Probe returns why we cannot call an operator, or nil. It is nil for an operator with no links.
 	Probe func(manifest.OperatorRecord) error
+	// Condition says how the operator is doing, with local ids. It is nil for an operator with no engine.
+	Condition func() keyapi.Condition
 }
 
 // Manager answers pools, and exchanges messages with the Managers of its peers. It is safe for concurrent use.

@@ -1,13 +1,13 @@
 package monitor
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/web"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/monitor/page"
 	"github.com/splitkey/splitkey/internal/node/tracker"
@@ -18,9 +18,9 @@ func routes(op Operator) *http.ServeMux {
 	mux := http.NewServeMux()
 	get := func(path string, handle http.HandlerFunc) { mux.HandleFunc("GET "+path, handle) }
 	mux.Handle("GET /", page.Handler())
-	get(statusPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Observe().review().Status) })
-	get(overviewPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, op.Observe().overview()) })
-	get("/v1/reasons", func(w http.ResponseWriter, _ *http.Request) { reply(w, tracker.Catalogue) })
+	get(statusPath, func(w http.ResponseWriter, _ *http.Request) { web.Reply(w, op.Observe().review().Status) })
+	get(overviewPath, func(w http.ResponseWriter, _ *http.Request) { web.Reply(w, op.Observe().overview()) })
+	get("/v1/reasons", func(w http.ResponseWriter, _ *http.Request) { web.Reply(w, tracker.Catalogue) })
 	get(dutiesPath, func(w http.ResponseWriter, r *http.Request) {
 		slot, validator := r.FormValue("slot"), r.FormValue("validator")
 		inSlot, slotOK := matcher(slot)
@@ -29,7 +29,7 @@ func routes(op Operator) *http.ServeMux {
 			http.Error(w, "slot and validator must be whole numbers, or left out", http.StatusBadRequest)
 			return
 		}
-		reply(w, op.Observe().Tracker.Duties(mostDuties, func(d duty.Duty, _ tracker.Outcome) bool {
+		web.Reply(w, op.Observe().Tracker.Duties(mostDuties, func(d duty.Duty, _ tracker.Outcome) bool {
 			return inSlot(uint64(d.Slot)) && ofValidator(uint64(d.Validator))
 		}))
 	})
@@ -41,11 +41,11 @@ func routes(op Operator) *http.ServeMux {
 		}
 		upcoming, err := op.Upcoming(r.Context())
 		if err == nil { // otherwise the caller has gone
-			reply(w, op.Observe().review().adviseOnStop(upcoming, absence))
+			web.Reply(w, op.Observe().review().adviseOnStop(upcoming, absence))
 		}
 	})
 	get("/metrics", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+		w.Header().Set("Content-Type", web.MetricsType)
 		op.Observe().writeMetrics(w)
 	})
 	get(healthPath, func(w http.ResponseWriter, _ *http.Request) {
@@ -63,11 +63,6 @@ func routes(op Operator) *http.ServeMux {
 func matcher(text string) (matches func(uint64) bool, ok bool) {
 	wanted, err := strconv.ParseUint(text, 10, 64)
 	return func(n uint64) bool { return text == "" || n == wanted }, text == "" || err == nil
-}
-
-func reply(w http.ResponseWriter, body any) {
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(body) // fails only if the caller has gone
 }
 
 func answerReadiness(w http.ResponseWriter, s Status) {

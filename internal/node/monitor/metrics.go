@@ -8,90 +8,50 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/buildinfo"
 	"github.com/splitkey/splitkey/internal/base/datagram"
+	"github.com/splitkey/splitkey/internal/base/web"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
-var (
-	started      = time.Now()
-	labelEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
-)
+var started = time.Now()
 
-// exposition writes Prometheus's text format. No label has a value for each validator or peer.
-type exposition struct{ io.Writer }
-
-// sample writes one value of a family. labels are names and values in turn.
-type sample func(value any, labels ...string)
-
-// family begins a metric, whose name says what type it is.
-func (e exposition) family(name, help string) sample {
-	kind := "gauge"
-	if strings.HasSuffix(name, "_total") {
-		kind = "counter"
-	}
-	e.describe(name, kind, help)
-	return e.series(name)
-}
-
-func (e exposition) describe(name, kind, help string) {
-	fmt.Fprintf(e, "# HELP %s %s\n# TYPE %[1]s %[3]s\n", name, help, kind)
-}
-
-func (e exposition) series(name string) sample {
-	return func(value any, labels ...string) {
-		var pairs []string
-		for i := 0; i < len(labels); i += 2 {
-			pairs = append(pairs, labels[i]+`="`+labelEscaper.Replace(labels[i+1])+`"`)
-		}
-		series := name
-		if len(pairs) > 0 {
-			series += "{" + strings.Join(pairs, ",") + "}"
-		}
-		switch value {
-		case true:
-			value = 1
-		case false:
-			value = 0
-		}
-		fmt.Fprintln(e, series, value)
-	}
-}
+// exposition writes an operator's metrics. No label has a value for each validator or peer.
+type exposition struct{ web.Metrics }
 
 func (s Snapshot) writeMetrics(w io.Writer) {
-	e := exposition{w}
+	e := exposition{web.Metrics{Writer: w}}
 	totals := s.Tracker.Totals()
 	r := s.review()
 	problemNames := namesOf(func(c check) bool { return c.severity != warning })
 	warningNames := namesOf(func(c check) bool { return c.severity == warning })
-	e.family("splitkey_build_info", "Always 1.")(1, "version", buildinfo.Version())
-	e.family("splitkey_ready", "1 if /readyz finds no problem.")(r.Ready)
+	e.Family("splitkey_build_info", "Always 1.")(1, "version", buildinfo.Version())
+	e.Family("splitkey_ready", "1 if /readyz finds no problem.")(r.Ready)
 	e.concerns("problem", "1 while this keeps the operator from being ready.", problemNames, r.Problems)
 	e.concerns("warning", "1 while this needs a look, though the operator signs.", warningNames, r.Warnings)
-	e.family("splitkey_clock_wrong", "1 while our clock and a beacon node's disagree.")(s.ClockWrong)
-	e.family("splitkey_store_failing", "1 while the slashing store cannot be written.")(s.StoreFailing)
-	e.family("splitkey_unknown_fork_in_seconds", "The time until a fork that this build does not sign for.")(s.secondsToUnknownFork())
-	e.family("splitkey_store_bytes", "The size of the slashing store.")(folderBytes(s.Store))
-	e.family("splitkey_slot", "The slot that our clock is in.")(s.Slot)
-	e.family("splitkey_validators", "Validators that we hold a share of.")(s.Validators)
-	e.family("splitkey_validators_lacking_share",
+	e.Family("splitkey_clock_wrong", "1 while our clock and a beacon node's disagree.")(s.ClockWrong)
+	e.Family("splitkey_store_failing", "1 while the slashing store cannot be written.")(s.StoreFailing)
+	e.Family("splitkey_unknown_fork_in_seconds", "The time until a fork that this build does not sign for.")(s.secondsToUnknownFork())
+	e.Family("splitkey_store_bytes", "The size of the slashing store.")(folderBytes(s.Store))
+	e.Family("splitkey_slot", "The slot that our clock is in.")(s.Slot)
+	e.Family("splitkey_validators", "Validators that we hold a share of.")(s.Validators)
+	e.Family("splitkey_validators_lacking_share",
 		"Validators that a pool counts on us for, with no share here.")(s.Lacking)
-	e.family("splitkey_validators_fenced", "Validators that may not attest here, for want of a plan for this epoch.")(s.Fenced)
-	e.family("splitkey_validators_brink", "Validators that are one failure from stopping.")(r.risk.Brink)
-	e.family("splitkey_validators_stopped",
+	e.Family("splitkey_validators_fenced", "Validators that may not attest here, for want of a plan for this epoch.")(s.Fenced)
+	e.Family("splitkey_validators_brink", "Validators that are one failure from stopping.")(r.risk.Brink)
+	e.Family("splitkey_validators_stopped",
 		"Validators with more failing members than they can bear, or for which we cannot sign.")(r.risk.Stopped)
-	e.family("splitkey_validators_stopped_here",
+	e.Family("splitkey_validators_stopped_here",
 		"Stopped validators for which enough other members may still sign.")(r.risk.StoppedHere)
-	e.family("splitkey_partials_released_total", "Partial signatures released.")(s.Counters.Partials)
-	e.family("splitkey_partials_refused_total", "Partial signatures that the signer refused.")(s.Counters.Refused)
-	e.family("splitkey_round_timeouts_total", "Rounds of consensus that ran out of time.")(s.Counters.Timeouts)
-	e.family("splitkey_log_lines_dropped_total", "Lines of the log that were lost, because standard error did not take them.")(s.LogLinesDropped)
+	e.Family("splitkey_partials_released_total", "Partial signatures released.")(s.Counters.Partials)
+	e.Family("splitkey_partials_refused_total", "Partial signatures that the signer refused.")(s.Counters.Refused)
+	e.Family("splitkey_round_timeouts_total", "Rounds of consensus that ran out of time.")(s.Counters.Timeouts)
+	e.Family("splitkey_log_lines_dropped_total", "Lines of the log that were lost, because standard error did not take them.")(s.LogLinesDropped)
 	e.duties(totals)
 	e.onChain(totals.OnChain)
 	e.phases(totals)
@@ -105,7 +65,7 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 
 // concerns writes a series for each name, whether or not it holds.
 func (e exposition) concerns(kind, help string, names []ConcernName, holding []Concern) {
-	holds := e.family("splitkey_"+kind, help)
+	holds := e.Family("splitkey_"+kind, help)
 	for _, name := range names {
 		holds(slices.ContainsFunc(holding, func(c Concern) bool { return c.Name == name }), kind, string(name))
 	}
@@ -123,12 +83,12 @@ func (s Snapshot) secondsToUnknownFork() float64 {
 }
 
 func (e exposition) beacons(s Status) {
-	e.family("splitkey_beacon_errors_total", "Requests for something to sign that failed.")(s.Counters.BeaconErrors)
-	healthy := e.family("splitkey_beacon_node_healthy", "1 if the beacon node is up and in sync.")
+	e.Family("splitkey_beacon_errors_total", "Requests for something to sign that failed.")(s.Counters.BeaconErrors)
+	healthy := e.Family("splitkey_beacon_node_healthy", "1 if the beacon node is up and in sync.")
 	for i, node := range s.Beacons {
 		healthy(node.Problem == "", "node", node.Address, "place", fmt.Sprint(i+1)) // two may be on one host
 	}
-	head := e.family("splitkey_beacon_node_head_slot", "The beacon node's latest block.")
+	head := e.Family("splitkey_beacon_node_head_slot", "The beacon node's latest block.")
 	for i, node := range s.Beacons {
 		head(node.Head, "node", node.Address, "place", fmt.Sprint(i+1))
 	}
@@ -136,7 +96,7 @@ func (e exposition) beacons(s Status) {
 
 func (e exposition) nodeClocks(s Status) {
 	write := func(name, help string, value func(recovery.NodeClock) any) {
-		sample := e.family("splitkey_beacon_node_clock_"+name, help)
+		sample := e.Family("splitkey_beacon_node_clock_"+name, help)
 		for i, node := range s.Beacons {
 			if clock, found := s.ClockOf(node); found {
 				sample(value(clock), "node", node.Address, "place", fmt.Sprint(i+1))
@@ -153,7 +113,7 @@ func (e exposition) nodeClocks(s Status) {
 
 // nodeConcerns says which node each concern is about, so that an alert can name the node.
 func (e exposition) nodeConcerns(s Status) {
-	holds := e.family("splitkey_beacon_node_concern", "1 while this problem or warning is about the beacon node.")
+	holds := e.Family("splitkey_beacon_node_concern", "1 while this problem or warning is about the beacon node.")
 	for i, node := range s.Beacons {
 		for _, name := range namesOf(func(c check) bool { return c.ofNode }) {
 			found := slices.ContainsFunc(s.Concerns(),
@@ -165,7 +125,7 @@ func (e exposition) nodeConcerns(s Status) {
 
 // finality writes no sample while nobody knows.
 func (e exposition) finality(f Finality) {
-	finalises := e.family("splitkey_chain_finalises", "1 if the beacon node names the last epoch as justified.")
+	finalises := e.Family("splitkey_chain_finalises", "1 if the beacon node names the last epoch as justified.")
 	if f.Known {
 		finalises(!f.Stalled)
 	}
@@ -173,7 +133,7 @@ func (e exposition) finality(f Finality) {
 
 // duties writes every series from the start, so that increase() sees the first miss.
 func (e exposition) duties(totals tracker.Totals) {
-	ended := e.family("splitkey_duties_total", "Duties, by how they ended for this operator.")
+	ended := e.Family("splitkey_duties_total", "Duties, by how they ended for this operator.")
 	for _, kind := range duty.Kinds() {
 		if !kind.Submitted() {
 			continue
@@ -182,19 +142,19 @@ func (e exposition) duties(totals tracker.Totals) {
 			ended(totals.Endings[tracker.Ending{Kind: kind, Outcome: o}], "kind", kind.String(), "outcome", string(o))
 		}
 	}
-	missed := e.family("splitkey_duties_missed_total", "Duties in which we did not do our part, by the reason.")
+	missed := e.Family("splitkey_duties_missed_total", "Duties in which we did not do our part, by the reason.")
 	for _, advice := range tracker.Catalogue {
 		missed(totals.Reasons[advice.Reason], "reason", string(advice.Reason))
 	}
 }
 
 func (e exposition) onChain(c tracker.OnChain) {
-	e.family("splitkey_votes_judged_total", "Our attestations that were held against the chain.")(c.Votes.Judged)
-	e.family("splitkey_votes_right_head_total", "Judged attestations that named the right head.")(c.Votes.RightHead)
-	e.family("splitkey_votes_right_target_total",
+	e.Family("splitkey_votes_judged_total", "Our attestations that were held against the chain.")(c.Votes.Judged)
+	e.Family("splitkey_votes_right_head_total", "Judged attestations that named the right head.")(c.Votes.RightHead)
+	e.Family("splitkey_votes_right_target_total",
 		"Judged attestations that named the right target.")(c.Votes.RightTarget)
-	e.family("splitkey_votes_unjudged_total", "Attestations whose part of the chain no node showed.")(c.Votes.Unjudged)
-	proposals := e.family("splitkey_proposals_total", "Proposals that our validators owed, by what the chain showed.")
+	e.Family("splitkey_votes_unjudged_total", "Attestations whose part of the chain no node showed.")(c.Votes.Unjudged)
+	proposals := e.Family("splitkey_proposals_total", "Proposals that our validators owed, by what the chain showed.")
 	proposals(c.Proposals.Included, "outcome", "included")
 	proposals(c.Proposals.Missed, "outcome", "missed")
 	proposals(c.Proposals.Unjudged, "outcome", "unjudged")
@@ -202,7 +162,7 @@ func (e exposition) onChain(c tracker.OnChain) {
 
 func (e exposition) phases(totals tracker.Totals) {
 	const name = "splitkey_phase_seconds"
-	e.describe(name, "histogram", "The time that attestations spent in each phase.")
+	e.Describe(name, "histogram", "The time that attestations spent in each phase.")
 	for i, h := range totals.Phases {
 		phase, count := string(tracker.Phases[i]), 0
 		for k, n := range h.Buckets {
@@ -211,45 +171,45 @@ func (e exposition) phases(totals tracker.Totals) {
 			if k < len(tracker.Bounds) {
 				bound = fmt.Sprint(tracker.Bounds[k].Seconds())
 			}
-			e.series(name+"_bucket")(count, "phase", phase, "le", bound)
+			e.Series(name+"_bucket")(count, "phase", phase, "le", bound)
 		}
-		e.series(name+"_sum")(h.Sum.Seconds(), "phase", phase)
-		e.series(name+"_count")(count, "phase", phase)
+		e.Series(name+"_sum")(h.Sum.Seconds(), "phase", phase)
+		e.Series(name+"_count")(count, "phase", phase)
 	}
 }
 
 func (e exposition) datagrams(s datagram.Stats) {
-	datagrams := e.family("splitkey_datagrams_total", "Datagrams to and from peers.")
+	datagrams := e.Family("splitkey_datagrams_total", "Datagrams to and from peers.")
 	datagrams(s.Sent, "fate", "sent")
 	datagrams(s.Received, "fate", "received")
 	datagrams(s.Refused, "fate", "refused")
-	e.family("splitkey_datagram_repairs_total", "Frames that were sent again on a stream.")(s.Repairs)
-	e.family("splitkey_datagram_copies", "How often each short frame is sent. Over 1 means recent losses.")(s.Copies)
+	e.Family("splitkey_datagram_repairs_total", "Frames that were sent again on a stream.")(s.Repairs)
+	e.Family("splitkey_datagram_copies", "How often each short frame is sent. Over 1 means recent losses.")(s.Copies)
 }
 
 func (e exposition) peers(s Status, peers []Peer, totals tracker.Totals) {
-	e.family("splitkey_peers", "Operators that we sit with.")(s.Links.Peers)
-	e.family("splitkey_peers_linked", "Peers with a link that answers.")(s.Links.Linked)
-	e.family("splitkey_peers_stream_only", "Linked peers with which we use no datagrams.")(len(s.Links.StreamOnly))
+	e.Family("splitkey_peers", "Operators that we sit with.")(s.Links.Peers)
+	e.Family("splitkey_peers_linked", "Peers with a link that answers.")(s.Links.Linked)
+	e.Family("splitkey_peers_stream_only", "Linked peers with which we use no datagrams.")(len(s.Links.StreamOnly))
 	e.datagrams(s.Links.Datagrams)
-	e.family("splitkey_peers_relayed", "Peers whose link goes through relays.")(len(s.Links.Relayed))
-	e.family("splitkey_relays", "Operators that we have a line to, as our relays.")(len(s.Reach.Relays))
-	e.family("splitkey_relayed_bytes_total", "What we have forwarded as a relay.")(s.Reach.Forwarded)
-	e.family("splitkey_peers_twinned", "Peers that run twice.")(len(s.Links.Twins))
-	e.family("splitkey_self_twin_reporters", "Peers that say that we run twice.")(len(s.Links.SelfTwinReporters))
+	e.Family("splitkey_peers_relayed", "Peers whose link goes through relays.")(len(s.Links.Relayed))
+	e.Family("splitkey_relays", "Operators that we have a line to, as our relays.")(len(s.Reach.Relays))
+	e.Family("splitkey_relayed_bytes_total", "What we have forwarded as a relay.")(s.Reach.Forwarded)
+	e.Family("splitkey_peers_twinned", "Peers that run twice.")(len(s.Links.Twins))
+	e.Family("splitkey_self_twin_reporters", "Peers that say that we run twice.")(len(s.Links.SelfTwinReporters))
 	counts := map[tracker.Conduct]int{}
 	for _, p := range peers {
 		counts[p.Conduct]++
 	}
-	now := e.family("splitkey_peers_by_conduct", "Peers, by how they did in their last attestation with us.")
+	now := e.Family("splitkey_peers_by_conduct", "Peers, by how they did in their last attestation with us.")
 	for _, c := range append([]tracker.Conduct{tracker.Present, tracker.Unjudged}, tracker.Faults...) {
 		now(counts[c], "conduct", string(c))
 	}
-	ever := e.family("splitkey_peer_faults_total", "Times that another member failed in a duty.")
+	ever := e.Family("splitkey_peer_faults_total", "Times that another member failed in a duty.")
 	for _, c := range tracker.Faults {
 		ever(totals.Conducts[c], "conduct", string(c))
 	}
-	dropped := e.family("splitkey_frames_dropped_total", "Frames that were not sent, or not used.")
+	dropped := e.Family("splitkey_frames_dropped_total", "Frames that were not sent, or not used.")
 	dropped(s.Links.Dropped, "why", "unsent")
 	dropped(s.Links.Oversize, "why", "oversize")
 	dropped(s.Counters.Malformed, "why", "malformed")
@@ -263,23 +223,23 @@ func (e exposition) peers(s Status, peers []Peer, totals tracker.Totals) {
 func (e exposition) process() {
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	metrics.Read(heap)
-	e.family("go_goroutines", "Goroutines that exist.")(runtime.NumGoroutine())
-	e.family("go_memstats_heap_alloc_bytes", "Heap in use, garbage included.")(heap[0].Value.Uint64())
-	e.family("process_start_time_seconds", "When the process started, in Unix time.")(started.Unix())
+	e.Family("go_goroutines", "Goroutines that exist.")(runtime.NumGoroutine())
+	e.Family("go_memstats_heap_alloc_bytes", "Heap in use, garbage included.")(heap[0].Value.Uint64())
+	e.Family("process_start_time_seconds", "When the process started, in Unix time.")(started.Unix())
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
-		e.family("process_cpu_seconds_total", "User and system CPU time.")(time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds())
+		e.Family("process_cpu_seconds_total", "User and system CPU time.")(time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds())
 	}
 	if limit := FileLimit(); limit != 0 {
-		e.family("process_max_fds", "The limit on open files.")(limit)
+		e.Family("process_max_fds", "The limit on open files.")(limit)
 	}
 	if open, err := os.ReadDir("/proc/self/fd"); err == nil {
-		e.family("process_open_fds", "Open files.")(len(open))
+		e.Family("process_open_fds", "Open files.")(len(open))
 	}
 	var size, resident int
 	statm, _ := os.ReadFile("/proc/self/statm")
 	if _, err := fmt.Sscan(string(statm), &size, &resident); err == nil {
-		e.family("process_resident_memory_bytes", "Resident memory.")(resident * os.Getpagesize())
+		e.Family("process_resident_memory_bytes", "Resident memory.")(resident * os.Getpagesize())
 	}
 }
 

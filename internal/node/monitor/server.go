@@ -16,6 +16,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/relay"
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/base/web"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
@@ -84,7 +85,7 @@ func (s *Server) command(do func(*http.Request) (answer any, err error)) http.Ha
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 		} else if answer != nil {
-			reply(w, answer)
+			web.Reply(w, answer)
 		}
 	}
 }
@@ -113,7 +114,7 @@ func hear(op Operator, body io.Reader) error {
 }
 
 func (s *Server) answerTo(address string, hosts []string) {
-	handler := onlyForHosts(append([]string{address}, hosts...), s.routes)
+	handler := web.OnlyForHosts(append([]string{address}, hosts...), "add the name to its status_hosts", s.routes)
 	s.handler.Store(&handler)
 }
 

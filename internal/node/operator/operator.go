@@ -86,6 +86,7 @@ type operator struct {
 	driver     *driver.Driver
 	upkeep     chan struct{} // tells the key manager's upkeep that the share database has changed
 
+	opened atomic.Bool // every part is open, so Observe may be called
 	inForce    chan Config // holds the configuration in force, except while a reload has it
 	lastReload atomic.Pointer[monitor.Reloaded]
 }
@@ -145,6 +146,7 @@ func Run(
 		opened = append(opened, closer)
 	}
 	o.platform.Post(func() { o.driver.Open(driver.Folder{Store: o.store, ShareDB: o.shareDB, Links: driverLinks{o.links}}) })
+	o.opened.Store(true)
 	o.inForce <- config // a reload waits for this, since it needs the parts that were just opened
 	background.Go(func() { o.awaitStop(ctx) })
 	background.Go(func() { o.awaitReloads(ctx) })

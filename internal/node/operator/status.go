@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 )
@@ -103,4 +104,12 @@ func (o *operator) Vouch(context.Context) error {
 			state.VouchRefused)
 	}
 	return nil
+}
+
+// condition is what a pool is told. A pool may call as soon as there are links, before all parts have been opened.
+func (o *operator) condition() keyapi.Condition {
+	if !o.opened.Load() {
+		return keyapi.Condition{Halts: []string{"starting"}}
+	}
+	return o.Observe().Condition()
 }

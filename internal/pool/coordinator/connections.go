@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"maps"
@@ -52,22 +54,51 @@ func (p *Pool) connectToAnswering(ctx context.Context) *connections {
 func (conns *connections) connect(link *connection, record manifest.OperatorRecord) error {
 	ctx, cancel := context.WithTimeout(conns.ctx, conns.Timeout)
 	defer cancel()
-	key := conns.key
-	if conns.readOnly {
-		key = manifest.ReaderKey(conns.State().Pool)
-	}
-	conn, err := conns.Dial(ctx, record, key)
+	conn, _, err := conns.caller(conns.commandKey())(ctx, record)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(conns.ctx, func() { _ = conn.Close() })
 	link.conn = conn
-	greeting := keyapi.Greeting{Version: keyapi.Version, Pool: conns.State().Pool}
-	result, err := keyapi.Greet.AskOne(conn, greeting, conns.Timeout)
-	if err != nil {
-		return err
+	return nil
+}
+
+// commandKey returns the key with which a command calls the operators.
+func (p *Pool) commandKey() ed25519.PrivateKey {
+	if p.readOnly {
+		return manifest.ReaderKey(p.State().Pool)
 	}
-	return result.Err()
+	return p.key
+}
+
+// Caller connects to an operator, and greets it. ctx bounds only that.
+// A Caller is safe for concurrent use, even beside a command, until its pool is closed.
+type Caller func(context.Context, manifest.OperatorRecord) (*keyapi.Conn, keyapi.Welcome, error)
+
+// Reader returns a Caller for the steps that only read. It shows the pass, if one is in use.
+func (p *Pool) Reader() Caller {
+	if p.passKey != nil && !p.HasVoidPass() {
+		return p.caller(p.passKey)
+	}
+	return p.caller(p.commandKey())
+}
+
+func (p *Pool) caller(key ed25519.PrivateKey) Caller {
+	greeting := keyapi.Greeting{Version: keyapi.Version, Pool: p.State().Pool}
+	return func(ctx context.Context, record manifest.OperatorRecord) (*keyapi.Conn, keyapi.Welcome, error) {
+		conn, err := p.Dial(ctx, record, key)
+		if err != nil {
+			return nil, keyapi.Welcome{}, err
+		}
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+		result, err := keyapi.Greet.AskOne(conn, greeting, p.Timeout)
+		err = cmp.Or(err, result.Err())
+		if err != nil {
+			_ = conn.Close()
+			return nil, keyapi.Welcome{}, cmp.Or(ctx.Err(), err)
+		}
+		return conn, result.Answer, nil
+	}
 }
 
 // reachable reports whether an operator's connection has not failed.

@@ -58,6 +58,8 @@ type ValidatorSummary struct {
 	FromEpoch  duty.Epoch           `json:"from_epoch"`
 	Members    []cluster.OperatorID `json:"members"`
 	Needs      string               `json:"needs,omitempty"`
+	Sharing    manifest.Digest      `json:"-"`
+	Seats      []Seat               `json:"-"` // in the order of Members
 	// Signing is how many members hold a certified share, may use it from FromEpoch, and name nothing that stops them.
 	Signing int `json:"signing"`
 
@@ -82,7 +84,7 @@ type ValidatorSummary struct {
 	Unerased []cluster.OperatorID `json:"unerased,omitempty"`
 }
 
-// CanSign reports whether a threshold of the members is ready.
+// CanSign reports whether a threshold of the members may use their shares. Package watch knows whether they run well.
 func (s *ValidatorSummary) CanSign() bool { return s.Signing > 2*cluster.Tolerated(len(s.Members)) }
 
 // Summary asks every operator for its log, and every member and former member what it holds. It changes nothing there.
@@ -139,16 +141,16 @@ func (p *Pool) summariseLog(ctx context.Context) (LogSummary, error) {
 // summariseValidator describes a validator that has a sharing. Its current certificate may be nil.
 func (p *Pool) summariseValidator(v *validator, c *manifest.Certificate) ValidatorSummary {
 	s := ValidatorSummary{PublicKey: v.PublicKey, Generation: newest(v), Needs: p.needs(v)}
-	sharing := lastSharing(v, s.Generation).Digest
+	s.Sharing = lastSharing(v, s.Generation).Digest
 	if c != nil {
 		s.Generation = c.Generation
 		s.FromEpoch = c.LowWatermark.Target
-		sharing = c.Digest()
+		s.Sharing = c.Digest()
 	}
 	s.Members = v.Generations[s.Generation].Members
 	s.Retired = filter(intended(v), func(id cluster.OperatorID) bool { return p.State().Retired[id] })
 	for _, id := range s.Members {
-		s.note(id, sharing, p.holdings[v.Ticket][id])
+		s.note(id, SeatOf(s.Sharing, p.holdings[v.Ticket][id]))
 	}
 	return s
 }
@@ -175,28 +177,74 @@ func (p *Pool) needs(v *validator) string {
 	return ""
 }
 
-func (s *ValidatorSummary) note(member cluster.OperatorID, sharing manifest.Digest, h *keyapi.Holding) {
+// Seat is what a member says of its share of one sharing.
+type Seat struct {
+	State   SeatState
+	StopsAt duty.Epoch // for SeatStopping
+}
+
+// SeatState says whether a member may use its share, or why not.
+type SeatState uint8
+
+// The states of a seat. ValidatorSummary explains them.
+const (
+	SeatSilent SeatState = iota
+	SeatShareless
+	SeatUncertified
+	SeatStopping
+	SeatDoppelgangerDetected
+	SeatDoppelgangerBlocked
+	SeatDoppelgangerChecking
+	SeatFenced
+	SeatSigning
+)
+
+// SeatOf reads a member's answer to a survey, which is nil if the member gave none.
+func SeatOf(sharing manifest.Digest, h *keyapi.Holding) Seat {
 	switch {
 	case h == nil:
-		s.Silent = append(s.Silent, member)
+		return Seat{State: SeatSilent}
 	case !holds(h, sharing):
-		s.Shareless = append(s.Shareless, member)
+		return Seat{State: SeatShareless}
 	case !slices.Contains(h.Shares, sharing):
-		// Its share has no certificate yet, which Needs says.
+		return Seat{State: SeatUncertified}
 	case h.SigningLimit != nil:
-		if len(s.Stopping) == 0 || h.SigningLimit.Target < s.StopsAt {
-			s.StopsAt = h.SigningLimit.Target
+		return Seat{State: SeatStopping, StopsAt: h.SigningLimit.Target}
+	case h.DoppelgangerDetected:
+		return Seat{State: SeatDoppelgangerDetected}
+	case h.DoppelgangerBlocked:
+		return Seat{State: SeatDoppelgangerBlocked}
+	case h.DoppelgangerChecking:
+		return Seat{State: SeatDoppelgangerChecking}
+	case h.Fenced:
+		return Seat{State: SeatFenced}
+	}
+	return Seat{State: SeatSigning}
+}
+
+func (s *ValidatorSummary) note(member cluster.OperatorID, seat Seat) {
+	s.Seats = append(s.Seats, seat)
+	switch seat.State {
+	case SeatSilent:
+		s.Silent = append(s.Silent, member)
+	case SeatShareless:
+		s.Shareless = append(s.Shareless, member)
+	case SeatUncertified:
+		// Needs says so.
+	case SeatStopping:
+		if len(s.Stopping) == 0 || seat.StopsAt < s.StopsAt {
+			s.StopsAt = seat.StopsAt
 		}
 		s.Stopping = append(s.Stopping, member)
-	case h.DoppelgangerDetected:
+	case SeatDoppelgangerDetected:
 		s.DoppelgangerDetected = append(s.DoppelgangerDetected, member)
-	case h.DoppelgangerBlocked:
+	case SeatDoppelgangerBlocked:
 		s.DoppelgangerBlocked = append(s.DoppelgangerBlocked, member)
-	case h.DoppelgangerChecking:
+	case SeatDoppelgangerChecking:
 		s.DoppelgangerChecking = append(s.DoppelgangerChecking, member)
-	case h.Fenced:
+	case SeatFenced:
 		s.Fenced = append(s.Fenced, member)
-	default:
+	case SeatSigning:
 		s.Signing++
 	}
 }

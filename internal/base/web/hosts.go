@@ -1,4 +1,4 @@
-package monitor
+package web
 
 import (
 	"fmt"
@@ -9,10 +9,10 @@ import (
 	"strings"
 )
 
-// onlyForHosts refuses a request whose Host is a name that the operator's owner has not listed.
+// OnlyForHosts refuses a request whose Host is a name that is not listed. The refusal ends with some advice.
 // Any web page can point its own name at this machine (DNS rebinding), and the browser then lets that page read the answers.
 // Such a request always carries the page's name, so an IP address, localhost and no Host at all are safe.
-func onlyForHosts(names []string, next http.Handler) http.Handler {
+func OnlyForHosts(names []string, advice string, next http.Handler) http.Handler {
 	known := []string{"", "localhost"}
 	for _, name := range names {
 		known = append(known, hostName(name))
@@ -23,7 +23,8 @@ func onlyForHosts(names []string, next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
-		http.Error(w, fmt.Sprintf("this operator does not answer to the name %q; use its IP address, or add the name to its status_hosts", name), http.StatusForbidden)
+		refusal := fmt.Sprintf("this service does not answer to the name %q; use its IP address, or %s", name, advice)
+		http.Error(w, refusal, http.StatusForbidden)
 	})
 }
 

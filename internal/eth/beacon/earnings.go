@@ -1,0 +1,95 @@
+package beacon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file has the questions that a pool asks about all of its validators. No duty depends on their answers.
+
+const (
+	// indicesAtOnce keeps a request far under the 1 MiB that nginx lets through by default.
+	// Smaller requests would cost more: some nodes walk the whole registry for each.
+	indicesAtOnce = 10_000
+
+	maxAccountBytes = 1 << 10
+	maxRewardBytes  = 1 << 8
+)
+
+// Account is a validator's entry in the head state.
+type Account struct {
+	Index     duty.ValidatorIndex `json:"index,string"`
+	Status    ValidatorStatus     `json:"status"`
+	Gwei      uint64              `json:"balance,string"`
+	Validator struct {
+		PublicKey  tbls.PublicKey `json:"pubkey"`
+		Slashed    bool           `json:"slashed"`
+		Activation duty.Epoch     `json:"activation_epoch,string"`
+		Exit       duty.Epoch     `json:"exit_epoch,string"`
+	} `json:"validator"`
+}
+
+// Accounts returns the accounts of some validators. If statuses are given, a node may leave out those with others.
+func (c *Client) Accounts(
+	ctx context.Context, indices []duty.ValidatorIndex, statuses ...ValidatorStatus,
+) (all []Account, _ error) {
+	for chunk := range slices.Chunk(indices, indicesAtOnce) {
+		filter := object{"ids": numbers(chunk)}
+		if len(statuses) > 0 {
+			filter["statuses"] = statuses
+		}
+		r := request{path: "/eth/v1/beacon/states/head/validators", body: encode(filter)}
+		r.limit = maxAnswer + maxAccountBytes*int64(len(chunk))
+		accounts, err := askPatiently(ctx, c, func(ctx context.Context, n *node) ([]Account, error) {
+			return callForData[[]Account](ctx, n, r)
+		})
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, accounts...)
+	}
+	return all, nil
+}
+
+// Reward is what the chain has paid for one validator's vote, in Gwei. A penalty is negative.
+// While the chain does not finalise it pays nothing, and a right vote is only spared its penalties.
+type Reward struct {
+	Index      duty.ValidatorIndex `json:"validator_index,string"`
+	Source     int64               `json:"source,string"`
+	Target     int64               `json:"target,string"`
+	Head       int64               `json:"head,string"`
+	Inactivity int64               `json:"inactivity,string"`
+}
+
+// Rewards returns what some validators' votes of an epoch have earned. That is known once the next epoch is over.
+// A node replays a state for each request, so all validators go into one.
+func (c *Client) Rewards(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) ([]Reward, error) {
+	if len(indices) == 0 {
+		return nil, nil // an empty list would ask for every validator of the chain
+	}
+	r := request{path: fmt.Sprint("/eth/v1/beacon/rewards/attestations/", epoch), body: encode(numbers(indices))}
+	r.limit = maxAnswer + maxRewardBytes*int64(len(indices))
+	return askPatiently(ctx, c, func(ctx context.Context, n *node) ([]Reward, error) {
+		answer, err := callForData[struct {
+			Total []Reward `json:"total_rewards"`
+		}](ctx, n, r)
+		if err == nil && len(answer.Total) == 0 {
+			err = n.failed(r, errors.New("the answer has no rewards"))
+		}
+		return answer.Total, err
+	})
+}
+
+// Proposals returns the blocks that some validators owe in an epoch.
+func (c *Client) Proposals(
+	ctx context.Context, chain *duty.Chain, epoch duty.Epoch, validators []FollowedValidator,
+) ([]duty.Duty, error) {
+	source := dutySource{client: c, chain: chain, validatorSet: newValidatorSet(validators)}
+	list, err := source.fetch(ctx, listID{duty.KindProposal, epoch}, requestTimeout)
+	return list.duties, err
+}

@@ -1,0 +1,56 @@
+package keymanager
+
+import (
+	"errors"
+	"slices"
+	"weak"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// surveyBasis is all that an answer to a survey depends on, and the log.
+// The pointers are weak, so that a stranger's idle connections keep no old copy in memory.
+type surveyBasis struct {
+	contents   weak.Pointer[sharedb.Contents]
+	log        weak.Pointer[poollog.State]
+	fenced     []duty.ValidatorIndex
+	noLiveness bool
+}
+
+func (b surveyBasis) equal(other surveyBasis) bool {
+	return b.contents == other.contents && b.log == other.log &&
+		b.noLiveness == other.noLiveness && slices.Equal(b.fenced, other.fenced)
+}
+
+// condition serves the ShowCondition step. It names only this pool's operators, and by the pool's ids.
+func (pc *poolConnection) condition(questions []keyapi.None) ([]keyapi.Condition, []error) {
+	if len(questions) != 1 || pc.Condition == nil {
+		refusal := errors.New("a request for our condition has one question, and takes a running operator")
+		return make([]keyapi.Condition, len(questions)), slices.Repeat([]error{refusal}, len(questions))
+	}
+	contents := pc.ShareDB.Contents()
+	basis := surveyBasis{weak.Make(contents), weak.Make(pc.log), pc.Host.Fenced(), pc.Host.NoLiveness()}
+	c := pc.Condition()
+	c.Changed = !basis.equal(pc.lastBasis)
+	pc.lastBasis = basis
+
+	local := contents.LocalIDs()
+	inPool := map[cluster.OperatorID]cluster.OperatorID{}
+	for id, record := range pc.log.Operators {
+		inPool[local[record.Identity]] = id
+	}
+	for _, list := range []*[]cluster.OperatorID{&c.Unlinked, &c.Absent, &c.Lying, &c.Unjudged} {
+		var named []cluster.OperatorID
+		for _, peer := range *list {
+			if id, known := inPool[peer]; known {
+				named = append(named, id)
+			}
+		}
+		*list = named
+	}
+	return []keyapi.Condition{c}, []error{nil}
+}

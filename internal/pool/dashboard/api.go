@@ -1,0 +1,142 @@
+package dashboard
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/base/web"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/pool/watch"
+)
+
+// Overview is the answer at /v1/pool. Its size does not grow with the validators.
+type Overview struct {
+	watch.Overview
+	Findings []Finding `json:"findings"`
+}
+
+// Finding has only its worst cases.
+type Finding struct {
+	watch.Finding
+	MoreCases int `json:"more_cases"`
+}
+
+// Validators is the answer at /v1/validators.
+type Validators struct {
+	Matches    int               `json:"matches"`
+	Validators []watch.Validator `json:"validators"`
+}
+
+func showOverview(w http.ResponseWriter, _ *http.Request, report *watch.Report) error {
+	const mostCases = 50
+	o := Overview{Overview: report.Overview, Findings: []Finding{}}
+	for _, whole := range report.Findings {
+		f := Finding{Finding: whole, MoreCases: max(0, len(whole.Cases)-mostCases)}
+		f.Cases = f.Cases[:len(f.Cases)-f.MoreCases]
+		o.Findings = append(o.Findings, f)
+	}
+	web.Reply(w, o)
+	return nil
+}
+
+func showOperators(w http.ResponseWriter, _ *http.Request, report *watch.Report) error {
+	web.Reply(w, report.Operators)
+	return nil
+}
+
+func (cfg Config) showHistory(w http.ResponseWriter, r *http.Request, _ *watch.Report) error {
+	epochs, err := number(r, "epochs", aDay, watch.KeptEpochs)
+	if err == nil {
+		web.Reply(w, cfg.History(epochs))
+	}
+	return err
+}
+
+func showValidators(w http.ResponseWriter, r *http.Request, report *watch.Report) error {
+	matches, err := matcher(r)
+	if err != nil {
+		return err
+	}
+	offset, err := number(r, "offset", 0, 1<<30)
+	if err != nil {
+		return err
+	}
+	limit, err := number(r, "limit", 100, 1000)
+	if err != nil {
+		return err
+	}
+	answer := Validators{Validators: []watch.Validator{}}
+	for i := range report.Validators {
+		v := &report.Validators[i]
+		if !matches(v) {
+			continue
+		}
+		if answer.Matches >= offset && len(answer.Validators) < limit {
+			answer.Validators = append(answer.Validators, *v)
+		}
+		answer.Matches++
+	}
+	web.Reply(w, answer)
+	return nil
+}
+
+// matcher reads a request's filters, all of which a validator must pass.
+func matcher(r *http.Request) (func(*watch.Validator) bool, error) {
+	signing, err := oneOf(r, "signing", watch.Signings)
+	if err != nil {
+		return nil, err
+	}
+	status, err := oneOf(r, "status", watch.Statuses)
+	if err != nil {
+		return nil, err
+	}
+	cause, err := oneOf(r, "cause", watch.Causes())
+	if err != nil {
+		return nil, err
+	}
+	operator, err := number(r, "operator", 0, 1<<31-1)
+	if err != nil {
+		return nil, err
+	}
+	isOperator := func(m watch.Member) bool { return m.ID == cluster.OperatorID(operator) }
+	id := strings.ToLower(r.FormValue("id"))
+	return func(v *watch.Validator) bool {
+		return (signing == "" || v.Signing == signing) &&
+			(status == "" || v.Status == status) &&
+			(cause == "" || slices.Contains(v.Causes, cause)) &&
+			(operator == 0 || slices.ContainsFunc(v.Members, isOperator)) &&
+			(id == "" || hasID(v, id))
+	}, nil
+}
+
+// hasID takes an index, or the beginning of a public key.
+func hasID(v *watch.Validator, id string) bool {
+	if strings.HasPrefix(id, "0x") {
+		return strings.HasPrefix(v.PublicKey.String(), id)
+	}
+	return v.Index != nil && strconv.FormatUint(uint64(*v.Index), 10) == id
+}
+
+// oneOf refuses a word that is not known. An empty list in its place would read as good news.
+func oneOf[T ~string](r *http.Request, name string, known []T) (T, error) {
+	word := T(r.FormValue(name))
+	if word != "" && !slices.Contains(known, word) {
+		return "", fmt.Errorf("%s must be one of %v", name, known)
+	}
+	return word, nil
+}
+
+func number(r *http.Request, name string, usual, most int) (int, error) {
+	text := r.FormValue(name)
+	if text == "" {
+		return usual, nil
+	}
+	n, err := strconv.Atoi(text)
+	if err != nil || n < 0 || n > most {
+		return 0, fmt.Errorf("%s must be a whole number from 0 to %d", name, most)
+	}
+	return n, nil
+}

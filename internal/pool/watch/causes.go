@@ -1,0 +1,272 @@
+package watch
+
+import (
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// Cause names a kind of finding, in the API, the metrics and docs/pool-watch.md.
+type Cause string
+
+// effect is what a cause means for the member that has it.
+type effect int
+
+const (
+	harmless effect = iota // the member is still counted on
+	doubtful               // the member may or may not sign
+	blocking               // the member does not sign
+)
+
+// kind is all that is said of a cause. No word of it comes from an operator.
+type kind struct {
+	cause    Cause
+	severity Severity // a finding is critical as well if its cause helps to stop a validator
+	effect   effect
+	title    string
+	text     string // of a case; it follows the operator's name, if the case has an operator
+	fix      string
+}
+
+// catalogue has every kind, in the order in which findings of one weight are shown.
+var catalogue []*kind
+
+func define(k kind) *kind {
+	catalogue = append(catalogue, &k)
+	return &k
+}
+
+// Causes returns the name of every finding that there can be.
+func Causes() (causes []Cause) {
+	for _, k := range catalogue {
+		causes = append(causes, k.cause)
+	}
+	return causes
+}
+
+const (
+	askOwner   = "Ask each owner to run `splitkey status`, which says what to mend."
+	replaceFix = "If it lasts, run `splitkey pool replace NAME`."
+	resumeFix  = "Run `splitkey pool resume`."
+)
+
+// AboutBlockedChecks says what to do about members that cannot run the doppelganger check.
+const AboutBlockedChecks = "The check needs liveness requests, which their beacon nodes refuse. " +
+	"An imported key signs only once f+1 of its members have run the check. " +
+	"Ask those operators to " + beacon.LivenessAdvice + ". No new import is needed."
+
+// What the chain says.
+var (
+	slashed = define(kind{
+		cause: "slashed", severity: Critical, title: "Validators are slashed",
+		fix: "Find the second signer before you change anything: look for a copy of the key, and for old shares.",
+	})
+	noChain = define(kind{
+		cause: "no_chain", severity: Warning, title: "The chain cannot be read, so earnings and statuses are unknown",
+		fix: "Mend the pool's own beacon node, or name one with --beacon.",
+	})
+	noRewards = define(kind{
+		cause: "no_rewards", severity: Warning, title: "The latest votes cannot be read",
+		fix: "Name a beacon node that serves /eth/v1/beacon/rewards/attestations for the epoch before the last.",
+	})
+)
+
+// What keeps a member from signing.
+var (
+	lying = define(kind{
+		cause: "lying", severity: Critical, effect: blocking, title: "Operators were caught lying",
+		text: "was caught lying, say more than f fellow members",
+		fix:  "Run `splitkey pool replace NAME` for each.",
+	})
+	down = define(kind{
+		cause: "down", severity: Warning, effect: blocking, title: "Operators are down",
+		text: "answers neither us nor its fellow members",
+		fix:  "Call each owner. " + replaceFix,
+	})
+	noBeaconNode = define(kind{
+		cause: "no_beacon_node", severity: Warning, effect: blocking, title: "Operators have no beacon node",
+		text: "has no beacon node that is up and in sync",
+		fix:  "Ask each owner to mend the node, or to add a spare. If many fail at once, look for a client or provider that they share.",
+	})
+	clockWrong = define(kind{
+		cause: "clock_wrong", severity: Warning, effect: blocking, title: "Operators have a wrong clock",
+		text: "has a clock that disagrees with its beacon node's", fix: askOwner,
+	})
+	diskFails = define(kind{
+		cause: "disk", severity: Warning, effect: blocking, title: "Operators have a failing disk",
+		text: "cannot write its slashing store in time", fix: askOwner,
+	})
+	atUnknownFork = define(kind{
+		cause: "unknown_fork", severity: Warning, effect: blocking, title: "Operators have stopped at a fork",
+		text: "runs a release that does not sign for this fork", fix: "Ask each owner to upgrade now.",
+	})
+	starting = define(kind{
+		cause: "starting", severity: Note, effect: blocking, title: "Operators are starting",
+		text: "has just started", fix: "Wait two slots. If it lasts, ask the owner to run `splitkey status`.",
+	})
+	halted = define(kind{
+		cause: "halted", severity: Warning, effect: blocking, title: "Operators say that they cannot sign",
+		text: "says that it cannot sign", fix: askOwner,
+	})
+	cutOff = define(kind{
+		cause: "cut_off", severity: Warning, effect: blocking, title: "Operators are cut off",
+		text: "answers us, but more than f fellow members have no link to it",
+		fix:  "Ask each owner to run `splitkey doctor`, which checks the firewall and the address.",
+	})
+	shareless = define(kind{
+		cause: "no_share", severity: Warning, effect: blocking, title: "Members lack shares",
+		text: "has no share, which a refresh would give it",
+		fix:  "Have the owner restore a later backup, or run `splitkey pool refresh`.",
+	})
+	uncertified = define(kind{
+		cause: "no_certificate", severity: Warning, effect: blocking, title: "Members lack certificates",
+		text: "holds a share, but not its certificate", fix: resumeFix,
+	})
+	handedOver = define(kind{
+		cause: "handed_over", severity: Warning, effect: blocking, title: "Members have stopped for a resharing",
+		text: "has handed it over, and STOPS SIGNING until the resharing is finished", fix: resumeFix,
+	})
+	doppelganger = define(kind{
+		cause: "doppelganger", severity: Warning, effect: blocking, title: "Keys are live elsewhere",
+		text: "FOUND A DOPPELGANGER: THE KEY IS LIVE ELSEWHERE, so it refuses to sign",
+		fix:  "Stop the other client, and then import the keys again.",
+	})
+	checkBlocked = define(kind{
+		cause: "doppelganger_check_blocked", severity: Warning, effect: blocking,
+		title: "Imported keys cannot be checked", text: "cannot run the doppelganger check", fix: AboutBlockedChecks,
+	})
+	checking = define(kind{
+		cause: "doppelganger_check", severity: Note, effect: blocking, title: "Imported keys are being checked",
+		text: "is still running the doppelganger check", fix: "Wait: the check takes a few epochs.",
+	})
+	fenced = define(kind{
+		cause: "fenced", severity: Warning, effect: blocking, title: "Members wait behind their fences",
+		text: "waits behind its fence, and does not attest",
+		fix:  "A fence ends when the chain finalises. If it does not, see `splitkey pool vouch --help`.",
+	})
+	brokenLink = define(kind{
+		cause: "broken_link", severity: Warning, effect: blocking, title: "Members cannot link",
+		fix: "Ask both ends to run `splitkey doctor`, which checks the firewall and the address.",
+	})
+	silent = define(kind{
+		cause: "silent", severity: Warning, effect: doubtful, title: "Operators do not answer us",
+		text: "does not answer",
+		fix:  "Check this machine's network, and then call the owners. Under a flood, see `splitkey pool pass --help`.",
+	})
+	absent = define(kind{
+		cause: "absent", severity: Warning, effect: doubtful, title: "Operators say that they are ready, and miss duties",
+		text: "was absent or late in its last attestation, say more than f fellow members",
+		fix:  "After a restart this ends with the next attestation. Otherwise see `splitkey pool scorecard`. " + replaceFix,
+	})
+	tooOld = define(kind{
+		cause: "too_old", severity: Warning, effect: doubtful, title: "Operators cannot say whether they are ready",
+		text: "runs a release that does not tell, and too few fellow members have seen it attest",
+		fix:  "Ask each owner to upgrade.",
+	})
+)
+
+// What will cost something later, or has done so.
+var (
+	willStop = define(kind{
+		cause: "will_stop", severity: Warning, title: "Members will stop for a resharing",
+		fix: "If no command is at work, run `splitkey pool resume`.",
+	})
+	forkAhead = define(kind{
+		cause: "fork_ahead", severity: Warning, title: "Operators will stop at the next fork",
+		text: "runs a release that does not sign for the next epoch's fork", fix: "Ask each owner to upgrade now.",
+	})
+	runsTwice = define(kind{
+		cause: "runs_twice", severity: Warning, title: "Operators run twice",
+		text: "says that two processes hold its identity", fix: "Have the owner stop one of the two at once.",
+	})
+	votesMissed = define(kind{
+		cause: "votes_missed", severity: Warning, title: "Votes were missed",
+		fix: "See what the history says of that epoch, and which operators those validators share.",
+	})
+	blocksMissed = define(kind{
+		cause: "blocks_missed", severity: Warning, title: "Blocks were missed",
+		fix: "Ask a member for `splitkey status`, whose latest misses say why.",
+	})
+	noFinality = define(kind{
+		cause: "no_finality", severity: Warning, title: "The chain does not finalise",
+		fix: "Put off restores, moves and long stops: see the runbook on finality.",
+	})
+	notDeposited = define(kind{
+		cause: "not_deposited", severity: Note, title: "Validators are not on the chain",
+		text: "not deposited, or the deposit is still in the chain's queue",
+		fix:  "Send each deposit in the pool's deposits/ once. The queue can take weeks: check before you send one again.",
+	})
+	retired = define(kind{
+		cause: "retired", severity: Warning, title: "Retired operators still have seats",
+		text: "is retired, but still has a seat", fix: "Run `splitkey pool replace` again.",
+	})
+	unfinished = define(kind{
+		cause: "unfinished", severity: Note, title: "Work on keys is unfinished",
+		fix: "Do what each line says, unless a command is at work.",
+	})
+	unerased = define(kind{
+		cause: "unerased", severity: Note, title: "Old shares may still exist",
+		text: "has not confirmed that its old share is erased",
+		fix:  "Wait a few epochs. A threshold of old shares is still the key, so exit the validator if too many survive.",
+	})
+	otherRelease = define(kind{
+		cause: "other_release", severity: Note, title: "Operators run another release than this one",
+		fix: "Upgrade whichever is behind. Only releases that follow one another are sure to work together.",
+	})
+)
+
+// What the log says.
+var (
+	mandateWaits = define(kind{
+		cause: "mandate_waits", severity: Warning, title: "A mandate waits for the delay",
+		fix: "If your guardian did not sign it, run `splitkey pool cancel` at once.",
+	})
+	logDiffers = define(kind{
+		cause: "log_differs", severity: Warning, title: "Operators claim another log",
+		text: "says that it has other entries than ours, or a mandate that it cannot show",
+		fix:  "So few may be lying. If they are over a third of the witnesses, see `splitkey pool takeover --help`.",
+	})
+	logBehind = define(kind{
+		cause: "log_behind", severity: Warning, title: "The pool's log may be behind",
+		fix: "Bring the witnesses back. Until then changes wait, and this report may lack validators.",
+	})
+)
+
+// AboutTheLog reports whether a finding only repeats what the report's Log says.
+func (f Finding) AboutTheLog() bool {
+	return f.Cause == mandateWaits.cause || f.Cause == logDiffers.cause || f.Cause == logBehind.cause
+}
+
+// haltKinds reads the names of an operator's halts. Any other name means halted.
+// The two that are nil follow from the links and the other members, which we judge ourselves.
+var haltKinds = map[string]*kind{
+	"no_chain": noBeaconNode, "no_beacon_node": noBeaconNode, "duties_unknown": noBeaconNode,
+	"clock_wrong": clockWrong, "store_failing": diskFails, "store_slow": diskFails,
+	"unknown_fork": atUnknownFork, "starting": starting,
+	"no_links": nil, "alone": nil,
+}
+
+// problemKinds reads the names of an operator's other problems. We see the rest in its seats.
+var problemKinds = map[string]*kind{"unknown_fork": forkAhead, "runs_twice": runsTwice}
+
+var seatKinds = map[coordinator.SeatState]*kind{
+	coordinator.SeatSilent:               silent,
+	coordinator.SeatShareless:            shareless,
+	coordinator.SeatUncertified:          uncertified,
+	coordinator.SeatStopping:             handedOver,
+	coordinator.SeatDoppelgangerDetected: doppelganger,
+	coordinator.SeatDoppelgangerBlocked:  checkBlocked,
+	coordinator.SeatDoppelgangerChecking: checking,
+	coordinator.SeatFenced:               fenced,
+}
+
+// needTexts says what to do about each need of a validator.
+var needTexts = map[string]string{
+	coordinator.NeedsDealing:     "a mandate for it is open: run `splitkey pool resume`, or `splitkey pool discard`",
+	coordinator.NeedsCertificate: "its new shares have no certificate yet: run `splitkey pool resume`",
+	coordinator.NeedsNewShares:   "its newest shares are lost: run `splitkey pool resume` with the guardian",
+	coordinator.NeedsCommit:      "a member lacks its certificate: run `splitkey pool resume`",
+	coordinator.NeedsDeposit: "this folder has written no deposit for it; if it needs one, " +
+		"run `splitkey pool create`",
+	coordinator.NeedsImport:  "its import is unfinished: run `splitkey pool import` again",
+	coordinator.NeedsDiscard: "its first shares are lost, so it must get no deposit: run `splitkey pool discard`",
+}

@@ -1,0 +1,204 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// Registry is what the chain says of the pool's validators. It never changes.
+type Registry struct {
+	Read     time.Time // zero if it never was
+	Problem  string    // why the last reading failed; the accounts are then those of an earlier one
+	Head     duty.Slot
+	Accounts map[tbls.PublicKey]*beacon.Account // nil for a key that was looked up, and has no deposit
+}
+
+var errNoNode = errors.New("none is named")
+
+// chainReader follows the registry, and our blocks. It serves one goroutine.
+type chainReader struct {
+	node    *beacon.Client // may be nil
+	history *History
+
+	last      Registry
+	wholeFrom duty.Epoch // every account is read again once the head is in this epoch
+	headers   *beacon.History
+	proposals map[duty.Epoch][]duty.Duty
+}
+
+// read returns the registry as it is now, or else the last one with a Problem.
+func (c *chainReader) read(ctx context.Context, r *Roster, patience time.Duration) *Registry {
+	if err := c.update(ctx, r, patience); err != nil {
+		c.last.Problem = err.Error()
+	}
+	return new(c.last)
+}
+
+func (c *chainReader) update(ctx context.Context, r *Roster, patience time.Duration) error {
+	chain, err := c.checkNode(ctx, patience)
+	if err != nil {
+		return err
+	}
+	slot, begun := chain.SlotAt(time.Now())
+	blocks := []beacon.Header{{}}
+	if begun {
+		if c.headers == nil {
+			c.headers = c.node.History()
+		}
+		blocks, err = c.headers.Since(ctx, max(1, chain.FirstSlot(epochsBefore(chain.EpochOf(slot), 2))))
+		if err != nil {
+			return err
+		}
+	}
+	head := blocks[0].Slot
+	if head+duty.Slot(chain.SlotsPerEpoch) < slot {
+		return fmt.Errorf("its head is of slot %d, and this is slot %d", head, slot)
+	}
+	accounts, err := c.readAccounts(ctx, r.keys(), chain.EpochOf(head))
+	if err != nil {
+		return err
+	}
+	c.last = Registry{Read: time.Now(), Head: head, Accounts: accounts}
+	c.countBlocks(ctx, chain, blocks)
+	return nil
+}
+
+func epochsBefore(epoch, n duty.Epoch) duty.Epoch { return max(epoch, n) - n }
+
+// checkNode fails unless some node is on our network, and in sync.
+func (c *chainReader) checkNode(ctx context.Context, patience time.Duration) (*duty.Chain, error) {
+	if c.node == nil {
+		return nil, errNoNode
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	chain, err := c.node.Chain(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := c.node.CurrentSlot(ctx); err != nil {
+		return nil, err
+	}
+	nodes := c.node.Health()
+	if !slices.ContainsFunc(nodes, func(node beacon.Health) bool { return node.Problem == "" }) {
+		return nil, fmt.Errorf("%s: %s", nodes[0].Address, nodes[0].Cause())
+	}
+	return chain, nil
+}
+
+// readAccounts reads every account once an epoch: that is 20 MB for 40,000 validators.
+// Within an epoch a block can only slash a validator or begin its exit, so only those two statuses are asked for.
+func (c *chainReader) readAccounts(
+	ctx context.Context, keys []tbls.PublicKey, epoch duty.Epoch,
+) (map[tbls.PublicKey]*beacon.Account, error) {
+	const mostAwaited = 500 // keys with no deposit that are worth a request in every slot
+	whole := epoch >= c.wholeFrom
+	accounts := make(map[tbls.PublicKey]*beacon.Account, len(keys))
+	var unread, awaited []tbls.PublicKey
+	var known []duty.ValidatorIndex
+	for _, key := range keys {
+		account, read := c.last.Accounts[key]
+		accounts[key] = account
+		switch {
+		case account != nil:
+			known = append(known, account.Index)
+		case read:
+			awaited = append(awaited, key)
+		default:
+			unread = append(unread, key)
+		}
+	}
+	if whole || len(awaited) <= mostAwaited {
+		unread = append(unread, awaited...)
+	}
+	found, err := c.node.Validators(ctx, unread)
+	if err != nil {
+		return nil, err
+	}
+	var wanted []duty.ValidatorIndex
+	for _, state := range found {
+		wanted = append(wanted, state.Index)
+	}
+	if whole {
+		wanted = append(wanted, known...)
+		known = nil
+	}
+	fresh, err := c.node.Accounts(ctx, wanted)
+	if err != nil {
+		return nil, err
+	}
+	if len(fresh) != len(wanted) {
+		c.last.Accounts = nil // a reorganisation may have changed an index, so all keys are looked up again
+		return nil, fmt.Errorf("it gave %d accounts of %d", len(fresh), len(wanted))
+	}
+	leaving, err := c.node.Accounts(ctx, known, "active_exiting", "active_slashed", "exited_slashed")
+	if err != nil {
+		return nil, err
+	}
+	for _, account := range slices.Concat(fresh, leaving) {
+		if _, ours := accounts[account.Validator.PublicKey]; !ours {
+			c.last.Accounts = nil
+			return nil, fmt.Errorf("it gave validator %d, which is not the pool's", account.Index)
+		}
+		accounts[account.Validator.PublicKey] = &account
+	}
+	c.wholeFrom = epoch + 1
+	return accounts, nil
+}
+
+// countBlocks judges each proposal of the last three epochs that the head has passed.
+// It does so anew in each slot, since a block may be orphaned. An epoch whose proposers the node will not name has no count.
+func (c *chainReader) countBlocks(ctx context.Context, chain *duty.Chain, blocks []beacon.Header) {
+	head := blocks[0].Slot
+	first := chain.EpochOf(blocks[len(blocks)-1].Slot + duty.Slot(chain.SlotsPerEpoch) - 2)
+	if c.proposals == nil {
+		c.proposals = map[duty.Epoch][]duty.Duty{}
+	}
+	maps.DeleteFunc(c.proposals, func(epoch duty.Epoch, _ []duty.Duty) bool { return epoch < first })
+	for epoch := first; epoch <= chain.EpochOf(head); epoch++ {
+		owed, err := c.proposalsIn(ctx, chain, epoch)
+		if err != nil {
+			continue
+		}
+		count := new(Blocks)
+		for _, d := range owed {
+			isIt := func(b beacon.Header) bool { return b.Slot == d.Slot && b.Proposer == d.Validator }
+			switch {
+			case d.Slot == 0 || d.Slot > head:
+			case slices.ContainsFunc(blocks, isIt):
+				count.Proposed++
+			default:
+				count.Missed = append(count.Missed, MissedBlock{Slot: d.Slot, Validator: d.Validator})
+			}
+		}
+		c.history.update(epoch, func(e *Epoch) { e.Blocks = count })
+	}
+}
+
+func (c *chainReader) proposalsIn(ctx context.Context, chain *duty.Chain, epoch duty.Epoch) ([]duty.Duty, error) {
+	if owed, known := c.proposals[epoch]; known {
+		return owed, nil
+	}
+	var ours []beacon.FollowedValidator
+	for key, account := range c.last.Accounts {
+		if account != nil {
+			ours = append(ours, beacon.FollowedValidator{Index: account.Index, PublicKey: key})
+		}
+	}
+	// A node may have to replay a past epoch's state. That must not hold up the next reading for long.
+	ctx, cancel := context.WithTimeout(ctx, max(chain.SlotLength/4, time.Second))
+	defer cancel()
+	owed, err := c.node.Proposals(ctx, chain, epoch, ours)
+	if err == nil {
+		c.proposals[epoch] = owed
+	}
+	return owed, err
+}

@@ -1,0 +1,183 @@
+package watch
+
+import (
+	"math/bits"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// This file judges one validator's committee, by the rules in the package's comment.
+
+// view is what one operator says of another. Zero means that the other is linked, and did its last duty.
+type view uint8
+
+const (
+	seenUnlinked view = 1 << iota
+	seenAbsent
+	seenLying
+	seenNothing
+)
+
+// speaker is an operator's word, made quick to consult.
+type speaker struct {
+	*Word // nil if the operator is silent
+	halt  *kind
+	views map[cluster.OperatorID]view // nil unless the operator has told its condition
+}
+
+func newSpeaker(word *Word) *speaker {
+	s := &speaker{Word: word}
+	if word == nil || word.Condition == nil {
+		return s
+	}
+	c := word.Condition
+	for _, name := range c.Halts {
+		k, known := haltKinds[name]
+		if !known {
+			k = halted
+		}
+		if s.halt == nil {
+			s.halt = k
+		}
+	}
+	s.views = map[cluster.OperatorID]view{}
+	for seen, ids := range map[view][]cluster.OperatorID{
+		seenUnlinked: c.Unlinked, seenAbsent: c.Absent, seenLying: c.Lying, seenNothing: c.Unjudged,
+	} {
+		for _, id := range ids {
+			s.views[id] |= seen
+		}
+	}
+	return s
+}
+
+// places is a set of a committee's members, with a bit for each one's place.
+type places uint64
+
+func (p places) has(place int) bool { return p&(1<<place) != 0 }
+func (p places) count() int         { return bits.OnesCount64(uint64(p)) }
+
+// place is one member of a committee.
+type place struct {
+	id cluster.OperatorID
+	*speaker
+	seat     coordinator.Seat
+	trouble  *kind  // nil if the member can be counted on
+	unlinked places // the members to which it says that it has no link
+	broken   places // the members with which either end says that there is no link
+}
+
+// committee is the members of one validator.
+type committee []place
+
+func (c committee) f() int { return cluster.Tolerated(len(c)) }
+
+// testimony counts the other members that say each thing of one member.
+type testimony struct{ linked, unlinked, absent, lying, present int }
+
+// judge fills in each member's trouble and links. epoch is the present one, and nil if that is not known.
+func (c committee) judge(epoch *duty.Epoch) {
+	for i := range c {
+		var said testimony
+		for j := range c {
+			// A member with no share does not know the committee, and has no view of its members.
+			if j == i || c[j].views == nil || c[j].seat.State == coordinator.SeatShareless {
+				continue
+			}
+			seen := c[j].views[c[i].id]
+			said.add(seen)
+			if seen&seenUnlinked != 0 {
+				c[j].unlinked |= 1 << i
+				c[j].broken |= 1 << i
+				c[i].broken |= 1 << j
+			}
+		}
+		c[i].trouble = c[i].findTrouble(said, c.f(), epoch)
+	}
+}
+
+func (t *testimony) add(seen view) {
+	if seen&seenUnlinked != 0 {
+		t.unlinked++
+	} else {
+		t.linked++
+	}
+	if seen&seenAbsent != 0 {
+		t.absent++
+	}
+	if seen&seenLying != 0 {
+		t.lying++
+	}
+	if seen == 0 {
+		t.present++
+	}
+}
+
+func (p *place) findTrouble(said testimony, f int, epoch *duty.Epoch) *kind {
+	switch {
+	case said.lying > f:
+		return lying
+	case p.Word == nil && said.unlinked > 0 && said.linked <= f:
+		return down // we are one more witness, and an honest one
+	case p.Word == nil:
+		return silent
+	case p.halt != nil:
+		return p.halt
+	case p.seat.State != coordinator.SeatSigning && !p.stopsAfter(epoch):
+		return seatKinds[p.seat.State]
+	case said.unlinked > f:
+		return cutOff
+	case said.absent > f:
+		return absent // only doubtful, since that attestation may lie minutes back
+	case p.Condition == nil && said.present <= f:
+		return tooOld
+	}
+	return nil
+}
+
+// stopsAfter reports whether the member has handed the validator over, and still signs in an epoch.
+func (p *place) stopsAfter(epoch *duty.Epoch) bool {
+	return p.seat.State == coordinator.SeatStopping && epoch != nil && *epoch < p.seat.StopsAt
+}
+
+// with returns the members whose troubles are no worse than an effect.
+func (c committee) with(worst effect) (members places) {
+	for i := range c {
+		if c[i].trouble == nil || c[i].trouble.effect <= worst {
+			members |= 1 << i
+		}
+	}
+	return members
+}
+
+// signs reports whether a threshold of some members can each hear a threshold of one another, themselves included.
+func (c committee) signs(members places) bool {
+	threshold := 2*c.f() + 1
+	for before := places(0); before != members; {
+		before = members
+		for i := range c {
+			if members.has(i) && (members&^c[i].broken).count() < threshold {
+				members &^= 1 << i
+			}
+		}
+	}
+	return members != 0
+}
+
+func (c committee) signing() Signing {
+	ready := c.with(harmless)
+	switch {
+	case !c.signs(c.with(doubtful)):
+		return Stopped
+	case !c.signs(ready):
+		return Unknown
+	}
+	for i := range c {
+		if ready.has(i) && !c.signs(ready&^(1<<i)) {
+			return Brink
+		}
+	}
+	return Safe
+}

@@ -1,0 +1,402 @@
+package watch
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/buildinfo"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// Facts are all that a Report is made from. Whoever gathers them leaves out what has grown old.
+type Facts struct {
+	Now           time.Time
+	Roster        *Roster
+	RosterProblem string                       // why a later roster could not be read
+	Words         map[cluster.OperatorID]*Word // without the silent operators
+	Registry      *Registry
+	Earnings      *Earnings
+	Recent        []Epoch // the last few of the history
+}
+
+// judge is the state of one call of Judge.
+type judge struct {
+	Facts
+	report    *Report
+	epoch     *duty.Epoch // nil before genesis
+	findings  findings
+	speakers  map[cluster.OperatorID]*speaker
+	operators map[cluster.OperatorID]*Operator
+	troubles  map[trouble]int // in how many seats
+}
+
+type trouble struct {
+	operator cluster.OperatorID
+	kind     *kind
+}
+
+// Judge says how the pool stands.
+func Judge(facts Facts) *Report {
+	j := &judge{Facts: facts, findings: findings{}, troubles: map[trouble]int{}}
+	j.begin()
+	var members committee
+	for i := range j.Roster.Validators {
+		members = j.judgeValidator(&j.report.Validators[i], &j.Roster.Validators[i], members[:0])
+	}
+	j.judgeOperators()
+	j.judgeChain()
+	j.judgeLog()
+	j.report.Findings = j.findings.list(j.Roster.Names)
+	j.conclude()
+	sortValidators(j.report.Validators)
+	return j.report
+}
+
+func (j *judge) begin() {
+	roster := j.Roster
+	r := &Report{Operators: make([]Operator, len(roster.Operators)), Validators: make([]Validator, len(roster.Validators))}
+	r.Overview = Overview{
+		Pool: roster.Name, Time: j.Now, Log: roster.Log, Planned: roster.Planned, Mandated: roster.Mandated,
+		Signing: map[Signing]int{}, Status: map[Status]int{},
+	}
+	for _, signing := range Signings {
+		r.Signing[signing] = 0
+	}
+	for _, status := range Statuses {
+		r.Status[status] = 0
+	}
+	j.report = r
+	if roster.Clock != nil {
+		if slot, begun := roster.Clock.SlotAt(j.Now); begun {
+			j.epoch = new(roster.Clock.EpochOf(slot))
+			r.Clock = &Clock{
+				Slot: slot, Epoch: *j.epoch, GenesisMS: roster.Clock.Genesis.UnixMilli(),
+				SlotMS: roster.pace().slot.Milliseconds(), EpochMS: roster.pace().epoch.Milliseconds(),
+			}
+		}
+	}
+	// Votes are paid two epochs late. Any older ones say nothing of how the pool is doing now.
+	if e := j.Earnings; e.Total != nil && j.epoch != nil && *j.epoch <= e.Epoch+3 {
+		r.Votes = e.Total
+		r.VotesEpoch = &e.Epoch
+	}
+	if j.Registry.Problem == "" {
+		r.Gwei = new(uint64)
+	}
+	j.speakers = map[cluster.OperatorID]*speaker{}
+	j.operators = map[cluster.OperatorID]*Operator{}
+	for i, record := range roster.Operators {
+		r.Operators[i] = Operator{ID: record.ID, Name: record.Name}
+		j.operators[record.ID] = &r.Operators[i]
+		j.speakers[record.ID] = newSpeaker(j.Words[record.ID])
+	}
+}
+
+// judgeValidator fills in v. It builds the committee in members, and returns that for the next call to use.
+func (j *judge) judgeValidator(v *Validator, logged *coordinator.ValidatorSummary, members committee) committee {
+	*v = Validator{PublicKey: logged.PublicKey, Generation: logged.Generation, FromEpoch: logged.FromEpoch}
+	j.readAccount(v)
+	for i, id := range logged.Members {
+		member := place{id: id, speaker: j.speakers[id], seat: logged.Seats[i]}
+		if member.Word != nil {
+			if seat, asked := member.Seats[logged.Sharing]; asked { // otherwise the roster's own survey is the later one
+				member.seat = seat
+			}
+		}
+		members = append(members, member)
+	}
+	members.judge(j.epoch)
+	v.Ready = members.with(harmless).count()
+	v.Signing = members.signing()
+	if v.Status == Exited || v.Status == Slashed {
+		v.Signing = Ended
+	}
+	j.report.Signing[v.Signing]++
+	j.report.Status[v.Status]++
+
+	v.Members = make([]Member, len(members))
+	for i := range members {
+		v.Members[i].ID = members[i].id
+	}
+	if v.Signing != Ended {
+		j.noteMembers(v, members)
+		j.noteLinks(v, members)
+		j.noteWork(v, logged)
+	}
+	return members
+}
+
+func (j *judge) readAccount(v *Validator) {
+	account, read := j.Registry.Accounts[v.PublicKey]
+	current := j.Registry.Problem == ""
+	v.Status = StatusUnknown
+	if account == nil {
+		if read && current {
+			v.Status = NotDeposited
+			j.findings.count(v, notDeposited, subject{})
+		}
+		return
+	}
+	v.Index = &account.Index
+	if j.report.Votes != nil {
+		v.Vote = j.Earnings.Votes[account.Index]
+	}
+	if v.Vote == VoteMissed {
+		j.findings.count(v, votesMissed, subject{text: fmt.Sprint("the chain has no vote of epoch ", j.Earnings.Epoch)})
+	}
+	status := statusOf(account)
+	if current || status == Exited || status == Slashed { // no later reading can change those two
+		v.Status = status
+	}
+	if current {
+		v.Gwei = &account.Gwei
+		*j.report.Gwei += account.Gwei
+	}
+	// The alarm ends once the stake is free, some five weeks later.
+	if status == Slashed && !strings.HasPrefix(string(account.Status), "withdrawal") {
+		j.findings.count(v, slashed, subject{text: fmt.Sprintf("validator %d is SLASHED", account.Index)})
+	}
+}
+
+func statusOf(account *beacon.Account) Status {
+	switch s := account.Status; {
+	case account.Validator.Slashed:
+		return Slashed
+	case s.Active() && s.Leaving():
+		return Exiting
+	case s.Active():
+		return Active
+	case strings.HasPrefix(string(s), "exited"), strings.HasPrefix(string(s), "withdrawal"):
+		return Exited
+	case strings.HasPrefix(string(s), "pending"):
+		return Pending
+	}
+	return StatusUnknown
+}
+
+func (j *judge) noteMembers(v *Validator, members committee) {
+	for i := range members {
+		member := &members[i]
+		operator := j.operators[member.id]
+		operator.Seats++
+		if v.Vote != VoteUnknown {
+			operator.VotesOwed++
+		}
+		if v.Vote == VoteMissed {
+			operator.VotesMissed++
+		}
+		if member.stopsAfter(j.epoch) {
+			const text = "has handed it over, and STOPS SIGNING in epoch %d until the resharing is finished"
+			j.findings.count(v, willStop, subject{operator: member.id, text: fmt.Sprintf(text, member.seat.StopsAt)})
+		}
+		if member.trouble == nil {
+			continue
+		}
+		v.Members[i].Trouble = member.trouble.cause
+		j.findings.count(v, member.trouble, subject{operator: member.id})
+		j.troubles[trouble{member.id, member.trouble}]++
+		operator.Failing++
+		if v.Signing == Stopped {
+			operator.Stopped++
+		}
+		// A lasting trouble with a share must not hide behind a passing one of the whole operator.
+		if member.trouble == member.halt && member.seat.State != coordinator.SeatSigning && !member.stopsAfter(j.epoch) {
+			j.findings.count(v, seatKinds[member.seat.State], subject{operator: member.id})
+		}
+	}
+}
+
+// noteLinks names the broken links between members that are otherwise ready.
+// A case is about whoever says so. Thus a liar cannot put an honest member's name on a finding.
+func (j *judge) noteLinks(v *Validator, members committee) {
+	ready := members.with(harmless)
+	for a := range members {
+		if !ready.has(a) || members[a].unlinked&ready == 0 {
+			continue
+		}
+		for b := range members {
+			if !ready.has(b) || !members[a].unlinked.has(b) {
+				continue
+			}
+			other := j.Roster.Names[members[b].id]
+			switch {
+			case !members[b].unlinked.has(a):
+				j.findings.count(v, brokenLink, subject{members[a].id, "says that it has no link to " + other})
+			case a < b:
+				j.findings.count(v, brokenLink, subject{members[a].id, "and " + other + " cannot link"})
+			}
+		}
+	}
+}
+
+func (j *judge) noteWork(v *Validator, logged *coordinator.ValidatorSummary) {
+	for _, id := range logged.Retired {
+		j.findings.count(v, retired, subject{operator: id})
+	}
+	for _, id := range logged.Unerased {
+		j.findings.count(v, unerased, subject{operator: id})
+	}
+	deposited := logged.Needs == coordinator.NeedsDeposit && v.Index != nil
+	if logged.Needs != "" && !deposited {
+		j.findings.count(v, unfinished, subject{text: needTexts[logged.Needs]})
+	}
+}
+
+func (j *judge) judgeOperators() {
+	for id, operator := range j.operators {
+		s := j.speakers[id]
+		if s.Word == nil {
+			operator.Trouble = silent.cause // for one with no seat; the others' is set below
+			continue
+		}
+		if s.halt != nil {
+			operator.Trouble = s.halt.cause
+		}
+		operator.Release = s.Release
+		if s.Release != buildinfo.Version() {
+			j.findings.add(otherRelease, subject{id, "runs release " + s.Release})
+		}
+		for name, k := range problemKinds {
+			if s.Condition != nil && slices.Contains(s.Condition.Problems, name) {
+				j.findings.add(k, subject{operator: id})
+			}
+		}
+	}
+	for id, operator := range j.operators {
+		most := 0
+		for _, k := range catalogue {
+			if seats := j.troubles[trouble{id, k}]; seats > most {
+				most = seats
+				operator.Trouble = k.cause
+			}
+		}
+	}
+	slices.SortFunc(j.report.Operators, func(a, b Operator) int {
+		missed := func(o Operator) float64 { return float64(o.VotesMissed) / float64(max(1, o.VotesOwed)) }
+		return cmp.Or(b.Stopped-a.Stopped, b.Failing-a.Failing, cmp.Compare(b.Trouble, a.Trouble),
+			cmp.Compare(missed(b), missed(a)), cmp.Compare(a.ID, b.ID))
+	})
+}
+
+func (j *judge) judgeChain() {
+	if problem := j.Registry.Problem; problem != "" {
+		j.findings.add(noChain, subject{text: "the pool's beacon node: " + problem})
+	} else if problem := j.Earnings.Problem; problem != "" {
+		j.findings.add(noRewards, subject{text: problem})
+	}
+	votes := j.report.Votes
+	if votes != nil && votes.Leak {
+		j.findings.add(noFinality, subject{text: fmt.Sprint("it paid for no vote of epoch ", j.Earnings.Epoch)})
+	}
+	// The third promise is 99%, and a large pool always misses a few.
+	if missed := j.findings[votesMissed]; missed != nil && 100*votes.Included >= 99*votes.Owed {
+		missed.severity = Note
+	}
+	for _, e := range j.Recent {
+		if e.Blocks == nil || j.epoch == nil || e.Epoch+2 < *j.epoch {
+			continue
+		}
+		for _, block := range e.Blocks.Missed {
+			text := fmt.Sprintf("validator %d has no block in slot %d", block.Validator, block.Slot)
+			j.findings.add(blocksMissed, subject{text: text})
+		}
+	}
+}
+
+func (j *judge) judgeLog() {
+	log := j.Roster.Log
+	for _, mandate := range log.Waiting {
+		j.findings.add(mandateWaits, subject{text: fmt.Sprintf("mandate %s, to %s", mandate.ID, mandate.Order)})
+	}
+	for _, id := range slices.Concat(log.Forked, log.Strange) {
+		j.findings.add(logDiffers, subject{operator: id})
+	}
+	if j.Roster.mayBeBehind() {
+		j.findings.add(logBehind, subject{text: "more than f witnesses did not answer"})
+	}
+	if j.RosterProblem != "" {
+		j.findings.add(logBehind, subject{text: "it cannot be read: " + j.RosterProblem})
+	}
+}
+
+// conclude gives the verdict. Only the last case says that all is well.
+func (j *judge) conclude() {
+	r := j.report
+	able, of := r.CanSign()
+	worst := Finding{Severity: Note}
+	if len(r.Findings) > 0 {
+		worst = r.Findings[0]
+	}
+	say := func(verdict Verdict, format string, args ...any) {
+		r.Verdict = verdict
+		r.Headline = fmt.Sprintf(format, args...)
+	}
+	canSign := fmt.Sprintf("%s of %s can sign", grouped(able), validators(of))
+	switch {
+	case r.Signing[Stopped] > 0:
+		say(VerdictBad, "%s of %s cannot sign", grouped(r.Signing[Stopped]), validators(of))
+	case worst.Severity == Critical:
+		say(VerdictBad, "%s", worst.Title)
+	case r.Signing[Unknown] > 0:
+		say(VerdictUnknown, "It is not known whether %s of %s can sign", grouped(r.Signing[Unknown]), validators(of))
+	case r.Blind():
+		say(VerdictUnknown, "It is not known which validators the pool has")
+	case r.Signing[Brink] > 0:
+		say(VerdictLook, "One more failure could stop %s of %s", grouped(r.Signing[Brink]), validators(of))
+	case j.findings[noChain] != nil || j.findings[noRewards] != nil || r.Status[StatusUnknown] > 0:
+		say(VerdictUnknown, "%s, but it is not known whether they earn", canSign)
+	case worst.Severity == Warning:
+		say(VerdictLook, "%s, but something needs a look", canSign)
+	case r.Status[Active]+r.Status[Exiting] == 0:
+		say(VerdictLook, "No validator is active on the chain")
+	case r.Votes == nil || r.Votes.Owed == 0:
+		say(VerdictUnknown, "%s, and the chain has yet to pay for a vote", canSign)
+	default:
+		say(VerdictWell, "All is well: %s", canSign)
+	}
+}
+
+// Blind reports whether the pool seems to have no validators only because its log could not be read.
+func (r *Report) Blind() bool {
+	return len(r.Validators) == 0 && slices.ContainsFunc(r.Findings, func(f Finding) bool { return f.Cause == logBehind.cause })
+}
+
+func validators(n int) string {
+	if n == 1 {
+		return "1 validator"
+	}
+	return grouped(n) + " validators"
+}
+
+// grouped writes a count as 40,000.
+func grouped(n int) string {
+	if n < 1000 {
+		return fmt.Sprint(n)
+	}
+	return fmt.Sprintf("%s,%03d", grouped(n/1000), n%1000)
+}
+
+// sortValidators puts the worst first, and otherwise keeps the log's order.
+func sortValidators(all []Validator) {
+	ranks := make([][]Validator, 1+2*len(Signings))
+	for _, v := range all {
+		rank := 2 + 2*slices.Index(Signings, v.Signing)
+		if v.Vote == VoteMissed {
+			rank--
+		}
+		if slices.Contains(v.Causes, slashed.cause) {
+			rank = 0
+		}
+		ranks[rank] = append(ranks[rank], v)
+	}
+	all = all[:0]
+	for _, rank := range ranks {
+		all = append(all, rank...)
+	}
+}

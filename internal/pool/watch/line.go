@@ -1,0 +1,135 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/buildinfo"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// Word is what one operator has last said. It never changes.
+type Word struct {
+	Heard     time.Time
+	Release   string
+	Condition *keyapi.Condition                    // nil if the operator's release is too old to tell
+	Seats     map[manifest.Digest]coordinator.Seat // by sharing
+}
+
+// assignment is whom a line calls, and what it asks about.
+type assignment struct {
+	record manifest.OperatorRecord
+	seats  []seat
+	call   coordinator.Caller
+	pace   pace
+}
+
+// line is a connection to one operator, which is kept from one question to the next. It serves one goroutine.
+type line struct {
+	conn    *keyapi.Conn
+	release string
+	// A release from before the step "condition" hangs up on it. The line then leaves that step out until this time.
+	tooOldUntil time.Time
+
+	surveyed []seat // on this connection
+	seats    map[manifest.Digest]coordinator.Seat
+}
+
+func (l *line) hangUp() {
+	if l.conn != nil {
+		_ = l.conn.Close()
+	}
+	l.conn = nil
+	l.surveyed = nil
+}
+
+// ask returns the operator's word, or nil if it gives none. Each request may take as long as patience.
+func (l *line) ask(ctx context.Context, a *assignment, patience time.Duration) *Word {
+	if l.conn != nil {
+		word, err := l.exchange(ctx, a, patience)
+		if err == nil || isTimeout(err) {
+			return word
+		}
+		// The operator may have restarted, or been upgraded.
+		l.tooOldUntil = time.Time{}
+	}
+	if l.dial(ctx, a) != nil {
+		return nil
+	}
+	word, err := l.exchange(ctx, a, patience)
+	if err == nil || isTimeout(err) || l.dial(ctx, a) != nil {
+		return word
+	}
+	l.tooOldUntil = time.Now().Add(a.pace.epoch)
+	word, err = l.exchange(ctx, a, patience)
+	if err != nil {
+		l.tooOldUntil = time.Time{}
+	}
+	return word
+}
+
+func isTimeout(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }
+
+func (l *line) dial(ctx context.Context, a *assignment) error {
+	ctx, cancel := context.WithTimeout(ctx, coordinator.DefaultTimeout)
+	defer cancel()
+	conn, welcome, err := a.call(ctx, a.record)
+	l.conn = conn
+	l.release = buildinfo.Sanitise(welcome.Release)
+	return err
+}
+
+// exchange hangs up if it fails.
+func (l *line) exchange(ctx context.Context, a *assignment, patience time.Duration) (_ *Word, err error) {
+	conn := l.conn
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	defer func() {
+		if err != nil {
+			l.hangUp()
+		}
+	}()
+	word := &Word{Heard: time.Now(), Release: l.release}
+	if word.Heard.After(l.tooOldUntil) {
+		result, err := keyapi.ShowCondition.AskOne(conn, keyapi.None{}, patience)
+		if err != nil {
+			return nil, err
+		}
+		if result.Err() == nil {
+			word.Condition = &result.Answer
+		}
+	}
+	if word.Condition == nil || word.Condition.Changed || !slices.Equal(l.surveyed, a.seats) {
+		if err := l.survey(a.seats, patience); err != nil {
+			return nil, err
+		}
+	}
+	word.Seats = l.seats
+	return word, nil
+}
+
+func (l *line) survey(seats []seat, patience time.Duration) error {
+	keys := make([]tbls.PublicKey, max(len(seats), 1)) // even an operator with no seat must answer something
+	for i, s := range seats {
+		keys[i] = s.key
+	}
+	results, err := keyapi.Survey.Ask(l.conn, keys, patience)
+	if err != nil {
+		return err
+	}
+	l.surveyed = seats
+	l.seats = make(map[manifest.Digest]coordinator.Seat, len(seats))
+	for i, s := range seats {
+		holding := &results[i].Answer
+		if results[i].Err() != nil {
+			holding = nil
+		}
+		l.seats[s.sharing] = coordinator.SeatOf(s.sharing, holding)
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package watch
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// Roster is what the pool's log says, as of one reading. It never changes.
+type Roster struct {
+	coordinator.Summary
+	Name      string
+	Names     map[cluster.OperatorID]string // of all operators that were ever admitted
+	Operators []manifest.OperatorRecord     // those that are admitted or have a seat
+	Clock     *duty.Chain                   // nil while the pool has no chain spec; it knows no forks
+	Call      coordinator.Caller
+}
+
+// ReadRoster brings the pool's log up to date, and surveys the members.
+func ReadRoster(ctx context.Context, p *coordinator.Pool) (*Roster, error) {
+	summary, err := p.Summary(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r := &Roster{Summary: summary, Name: p.Definition().Name, Names: map[cluster.OperatorID]string{}, Call: p.Reader()}
+	seats := r.seats()
+	for _, record := range p.Operators() {
+		r.Names[record.ID] = record.Name
+		if p.State().Serving(record.ID) || seats[record.ID] != nil {
+			r.Operators = append(r.Operators, record)
+		}
+	}
+	if spec, err := p.ChainSpec(); err == nil {
+		r.Clock = duty.NewChain(p.Definition().Network, spec)
+	}
+	return r, nil
+}
+
+// seat names a member's share of one validator.
+type seat struct {
+	key     tbls.PublicKey
+	sharing manifest.Digest
+}
+
+// seats returns the seats of each member.
+func (r *Roster) seats() map[cluster.OperatorID][]seat {
+	seats := map[cluster.OperatorID][]seat{}
+	for i := range r.Validators {
+		v := &r.Validators[i]
+		for _, id := range v.Members {
+			seats[id] = append(seats[id], seat{v.PublicKey, v.Sharing})
+		}
+	}
+	return seats
+}
+
+func (r *Roster) keys() []tbls.PublicKey {
+	keys := make([]tbls.PublicKey, len(r.Validators))
+	for i := range r.Validators {
+		keys[i] = r.Validators[i].PublicKey
+	}
+	return keys
+}
+
+// mayBeBehind reports whether so many witnesses were silent that the log may have entries which we have not seen.
+func (r *Roster) mayBeBehind() bool {
+	silent := 0
+	for _, id := range r.Log.Witnesses {
+		if slices.Contains(r.Log.Silent, id) {
+			silent++
+		}
+	}
+	return silent > cluster.Tolerated(len(r.Log.Witnesses))
+}
+
+// pace is the time scale of the watch.
+type pace struct{ slot, epoch time.Duration }
+
+func (r *Roster) pace() pace {
+	if r.Clock == nil {
+		return pace{slot: 12 * time.Second, epoch: 384 * time.Second}
+	}
+	return pace{slot: r.Clock.SlotLength, epoch: r.Clock.SlotLength * time.Duration(r.Clock.SlotsPerEpoch)}
+}
+
+// The three spans below add up to about a slot. That leaves an operator one slot to notice its own trouble.
+
+func (p pace) betweenQuestions() time.Duration { return p.slot / 3 }
+func (p pace) betweenReports() time.Duration   { return p.slot / 6 }
+
+// patience is how long an answer may take. A test network's short slots do not make machines faster.
+func (p pace) patience() time.Duration { return max(p.slot/2, 2*time.Second) }
+
+// An answer older than this counts for nothing, whatever has held up the next one.
+func (p pace) wordsLife() time.Duration  { return 3 * p.patience() }
+func (p pace) chainsLife() time.Duration { return 5 * p.patience() }
