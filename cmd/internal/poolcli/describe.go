@@ -94,7 +94,13 @@ func describePolicy(policy manifest.Policy) string {
 	text := fmt.Sprintf("fee recipient %v, graffiti %q, builder %v",
 		policy.FeeRecipient, policy.Graffiti, policy.Builder)
 	if policy.Builders != "" {
-		text += fmt.Sprintf(", builders %q", policy.Builders.URLs())
+		text += fmt.Sprintf(", builders %q", strings.Fields(string(policy.Builders)))
+	}
+	if policy.MinBidGwei != 0 {
+		text += fmt.Sprintf(", least bid %d Gwei", policy.MinBidGwei)
+	}
+	if policy.BlockDelay != 0 {
+		text += fmt.Sprintf(", block delay %v", policy.BlockDelay)
 	}
 	if policy.GasLimit != 0 {
 		text += fmt.Sprintf(", gas limit %d", policy.GasLimit)

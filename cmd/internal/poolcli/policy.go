@@ -22,7 +22,12 @@ func policyFlags(cmd *cobra.Command, policy *manifest.Policy) {
 		"the graffiti of blocks; if it is empty, each operator's own counts")
 	flags.BoolVar(&policy.Builder, "builder", false, "take builders' blocks, and from Gloas on their bids")
 	flags.StringVar((*string)(&policy.Builders), "builder-urls", "",
-		"with --builder, the builders to ask for bids from Gloas on, with spaces between them")
+		"with --builder, the builders to ask for bids from Gloas on, with spaces between them; "+
+			"write https://0xKEY@host to count a builder's payments that the chain does not enforce")
+	flags.Uint64Var(&policy.MinBidGwei, "min-bid-gwei", 0,
+		"with --builder, the least bid to take from Gloas on; if no bid reaches it, the block is self-built")
+	flags.DurationVar(&policy.BlockDelay, "block-delay", 0,
+		"how long into its slot the members wait before they ask for a block; bids rise, and more blocks are missed")
 	flags.Uint64Var(&policy.GasLimit, "gas-limit", 0, "the gas limit to ask builders for; 0 for the usual one")
 	flags.DurationVar(&policy.AttestationWait, "attestation-wait", 0,
 		"how long into a slot the members wait for its block; 0 leaves that to each operator")
@@ -42,6 +47,12 @@ func changePolicy(cmd *cobra.Command, policy *manifest.Policy, given manifest.Po
 	}
 	if changed("builder-urls") {
 		policy.Builders = given.Builders
+	}
+	if changed("min-bid-gwei") {
+		policy.MinBidGwei = given.MinBidGwei
+	}
+	if changed("block-delay") {
+		policy.BlockDelay = given.BlockDelay
 	}
 	if changed("gas-limit") {
 		policy.GasLimit = given.GasLimit
@@ -76,7 +87,8 @@ What is not given then follows the pool again. With no flag, show the policy.`,
 		}
 		anyChanged := func(names ...string) bool { return slices.ContainsFunc(names, cmd.Flags().Changed) }
 		ofValidators := anyChanged("fee-recipient", "graffiti")
-		ofPoolOnly := anyChanged("builder", "builder-urls", "gas-limit", "attestation-wait")
+		ofPoolOnly := anyChanged(
+			"builder", "builder-urls", "min-bid-gwei", "block-delay", "gas-limit", "attestation-wait")
 		switch {
 		case len(keys) > 0 && ofPoolOnly:
 			return errors.New("a validator can have only a fee recipient and graffiti of its own")

@@ -20,11 +20,13 @@ type agreement struct {
 	timer         roundTimer
 	proposalTimer proposalTimer // runs in place of timer, for a kind with a leader from the start
 	bulk          *bulkStore    // nil for a kind with no bulk
+	appraiser     *appraiser    // nil unless the task is a Gloas proposal that may take a bid
 	heads         *headLog
 	choice        choice
 
 	view        duty.View // what we judge a value by
 	judgedBulks int       // how many bulks we held when the values were last judged
+	judgedWith  knowledge // what the appraiser knew then
 	offered     bool      // consensus has our own value
 	misfit      error     // why another member's value was last found invalid
 }
@@ -71,7 +73,7 @@ func (a *agreement) memberOf(id cluster.OperatorID) qbft.Member {
 // see takes our present view. A verdict holds only until that view changes.
 //
 // Only our own node changes the view, and at most twice: the standing data can lapse, and the node can answer.
-// An outline is judged by the query, and again whenever we hold one more bulk.
+// An outline is judged by the query, and again whenever we hold one more bulk or the appraiser learns something.
 func (a *agreement) see(view duty.View) {
 	changed := a.id.Kind.Observed() && view != a.view
 	a.view = view
@@ -80,6 +82,16 @@ func (a *agreement) see(view duty.View) {
 	}
 	if a.bulk != nil && len(a.bulk.held) != a.judgedBulks {
 		a.judgedBulks = len(a.bulk.held)
+		changed = true
+	}
+	if a.bulk != nil {
+		a.noteOnce(&a.proposalTimer.asked, true)
+		a.noteOnce(&a.proposalTimer.built, view.Own != nil)
+	}
+	if a.bulk != nil && a.bulk.endPatience() {
+		changed = true
+	}
+	if a.appraiser != nil && a.appraise() {
 		changed = true
 	}
 	if changed {
@@ -165,10 +177,15 @@ func (a *agreement) Verdict(encoded []byte) qbft.Verdict {
 	if err == nil && outlined {
 		err = a.bulk.check(outline, a.view)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		a.misfit = err
 		return qbft.Invalid
+	}
+	if why, _ := a.objection(value); why != nil {
+		a.misfit = why
+		return qbft.Hearsay
+	}
+	switch {
 	case outlined && a.bulk.awaits(outline):
 		return qbft.Hearsay
 	case a.view.FirstHand(value), a.namesEarlierHead(value):

@@ -18,6 +18,9 @@ import (
 // A large bulk may not reach anybody in time. So there is one exception: if the leader's bulk is large,
 // and so is our own node's, we vote for the outline alone. The leader is then the only member sure to hold the bulk.
 // A Byzantine leader cannot bring that exception about by making its own bulk large.
+//
+// Under Gloas, the exception begins only after a while. A block is published without its envelope,
+// so a builder that dies just then would take the only copy of the payload with it.
 
 // largeBulk is the size over which a bulk is large: 256 KiB, and room for the proofs of two blobs.
 const largeBulk = 272 << 10
@@ -52,6 +55,9 @@ type bulkStore struct {
 	held     []heldBulk
 	incoming []incomingBulk // by the sender's place
 	sender   *bulkSender    // nil until we propose our own value
+
+	patienceEnd  time.Time // until when we wait for a large envelope; zero until its first piece
+	patienceOver bool
 }
 
 type heldBulk struct {
@@ -102,7 +108,22 @@ func (s *bulkStore) check(outline duty.Outline, view duty.View) error {
 // awaits reports whether we lack an outline's bulk, and may not vote for the outline alone.
 func (s *bulkStore) awaits(outline duty.Outline) bool {
 	bothLarge := outline.BulkSize() > largeBulk && s.own != nil && len(s.own.Bytes()) > largeBulk
-	return !bothLarge && s.behind(outline.Bytes()) == nil
+	return (!bothLarge || s.awaitsEnvelope(outline)) && s.behind(outline.Bytes()) == nil
+}
+
+// awaitsEnvelope reports whether a value is a self-built Gloas block with a large bulk, for which we still wait.
+func (s *bulkStore) awaitsEnvelope(value duty.Value) bool {
+	outline, hasBid := value.(*duty.BidOutline)
+	return hasBid && outline.SelfBuilt() && outline.BulkSize() > largeBulk && !s.patienceOver
+}
+
+// endPatience ends the wait for a large envelope if the time for that has come, and reports whether it has done so.
+func (s *bulkStore) endPatience() bool {
+	if s.patienceOver || s.patienceEnd.IsZero() {
+		return false
+	}
+	s.patienceOver = s.awaited(s.patienceEnd)
+	return s.patienceOver
 }
 
 // noteProposal begins to send our bulk, if it is our own value that we have proposed.
@@ -122,6 +143,9 @@ func (s *bulkStore) receive(from cluster.OperatorID, piece *wire.Piece) error {
 	in.lastPiece = s.now.Wall
 	if piece.BulkSize > largeBulk {
 		s.send(from, &wire.Receipt{Instance: s.id, Index: piece.Index})
+	}
+	if piece.BulkSize > largeBulk && s.patienceEnd.IsZero() {
+		s.patienceEnd = s.now.Wall.Add(s.timeLeft() / 2)
 	}
 	if in.pieces.Complete() {
 		s.do(ParseBulk{s.id, &in.pieces})

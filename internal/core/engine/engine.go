@@ -7,6 +7,7 @@
 //   - an agreement runs one task's consensus, and its roundTimer or proposalTimer gives up on a leader;
 //   - a tripMeter measures the round trip to one peer, for those timers;
 //   - a bulkStore holds the blocks whose outlines are agreed on, and its bulkSender sends ours;
+//   - an appraiser weighs a leader's bid against the members' offers;
 //   - a collector turns one task's partials into signatures;
 //   - the inbox holds the frames that come before their task is ready;
 //   - permission.go answers the question "may we act now?" for all of them.
@@ -220,6 +221,8 @@ func (e *Engine) onFrame(r Received) {
 	case *wire.Piece:
 		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
 	case *wire.Receipt:
+		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
+	case *wire.Offer:
 		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
 	case wire.PlanFrame:
 		withinAllowance := e.recovery.HearFrame(from.id, frame)

@@ -12,7 +12,7 @@ const (
 	heldPerDuty  = 8 << 10 // two slots' messages for one duty, with round changes
 )
 
-// taskFrame is a peer's frame for one task: a message of consensus, partials, a piece or a receipt.
+// taskFrame is a peer's frame for one task: a message of consensus, partials, a piece, a receipt or an offer.
 type taskFrame struct {
 	from  *peer
 	frame wire.Frame

@@ -23,20 +23,20 @@ func (e *Engine) preparations(s duty.Slot) (agenda []duty.Duty) {
 			// The generation that holds the key now signs, under the policy of the proposal's epoch.
 			signer := duty.Duty{Slot: s, Validator: d.Validator, ProposalSlot: d.Slot}
 			if e.validatorOf(signer) != nil {
-				agenda = append(agenda, e.Chain.Preparations(d, s, len(e.builderURLs(signer)))...)
+				agenda = append(agenda, e.Chain.Preparations(d, s, len(e.listedBuilders(signer)))...)
 			}
 		}
 	}
 	return agenda
 }
 
-// builderURLs returns the builders that the policy of a duty has us ask.
-func (e *Engine) builderURLs(d duty.Duty) []string {
+// listedBuilders returns the builders that the policy of a duty has us ask.
+func (e *Engine) listedBuilders(d duty.Duty) []duty.ListedBuilder {
 	config := e.proposerConfigOf(d)
 	if !config.Builder {
 		return nil
 	}
-	return config.Builders.URLs()
+	return config.Builders.Builders()
 }
 
 func (e *Engine) keepAuth(d duty.Duty, auth duty.BuilderAuth, signature tbls.Signature) {
@@ -47,11 +47,11 @@ func (e *Engine) keepAuth(d duty.Duty, auth duty.BuilderAuth, signature tbls.Sig
 // A member that has just started may have none. Its node then weighs only the bids that gossip has brought.
 func (e *Engine) buildersToAsk(proposal duty.Duty) *[]duty.AskedBuilder {
 	var asked []duty.AskedBuilder
-	for _, url := range e.builderURLs(proposal) {
-		auth := duty.BuilderAuthFor(url, proposal.Slot)
+	for _, builder := range e.listedBuilders(proposal) {
+		auth := duty.BuilderAuthFor(builder.URL, proposal.Slot)
 		signature, signed := e.auths[builderTurn{turn{proposal.Slot, proposal.Validator}, auth.Data}]
 		if signed {
-			asked = append(asked, duty.AskedBuilder{URL: url, Signature: signature})
+			asked = append(asked, duty.AskedBuilder{ListedBuilder: builder, Signature: signature})
 		}
 	}
 	if len(asked) == 0 {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/qbft"
@@ -49,8 +50,6 @@ func (a *agreement) proposalExpiry() time.Time {
 		timer.proposed = time.Time{}
 		timer.backed = time.Time{}
 	}
-	a.noteOnce(&timer.asked, true)
-	a.noteOnce(&timer.built, a.offered)
 	a.noteOnce(&timer.proposed, progress.Proposed)
 	a.noteOnce(&timer.backed, progress.Prepares > a.voters.F())
 
@@ -61,6 +60,8 @@ func (a *agreement) proposalExpiry() time.Time {
 		return a.pace.due
 	case progress.Hopeless, progress.Divided, a.leaderLiedLately():
 		return a.now.Wall
+	case progress.Proposed && !phase.Proposed && timer.backed.IsZero():
+		return a.unvotedExpiry()
 	case progress.Proposed || !timer.backed.IsZero():
 		return a.votesExpiry(phase.Proposed)
 	}
@@ -103,13 +104,30 @@ func (a *agreement) leaderExpiry() time.Time {
 }
 
 // othersBuilt returns by when the other members' nodes should have built their values.
-// They get a quarter more time than ours took, or half of the duty's time while ours has not answered.
+// They get a quarter more time than ours took, or half of the time that was left while ours has not answered.
 func (a *agreement) othersBuilt() time.Time {
 	timer := &a.proposalTimer
 	if timer.built.IsZero() {
-		return a.pace.opens.Add(a.pace.due.Sub(a.pace.opens) / 2)
+		return timer.asked.Add(a.pace.due.Sub(timer.asked) / 2)
 	}
 	return timer.built.Add(timer.built.Sub(timer.asked) / 4)
+}
+
+// unvotedExpiry is votesExpiry, for a valid proposal that neither we nor f+1 members have voted for.
+// We do not wait for a block that we object to. If we have put our vote off, the round gets that much longer.
+func (a *agreement) unvotedExpiry() time.Time {
+	expiry := a.votesExpiry(false)
+	proposal, _ := a.parse(a.consensus.Proposal())
+	why, passing := a.objection(proposal)
+	switch {
+	case why != nil && !passing:
+		return a.now.Wall
+	case errors.Is(why, errOffersMissing):
+		return later(expiry, a.offersDue().Add(a.allowance(3)))
+	case a.bulk.awaitsEnvelope(proposal):
+		return later(expiry, a.bulk.patienceEnd.Add(a.allowance(3)))
+	}
+	return expiry
 }
 
 // votesExpiry returns when we wait no longer for a decision on the leader's proposal.

@@ -92,6 +92,15 @@ func (e *Engine) deliver(t *task, f taskFrame) (taken bool) {
 		e.onPartials(t, f.from, frame)
 	case *wire.Piece, *wire.Receipt:
 		e.deliverBulk(t, f)
+	case *wire.Offer:
+		if t.agreement == nil || !e.may(toWork) {
+			return false
+		}
+		if t.agreement.appraiser != nil {
+			t.agreement.appraiser.hearOffer(f.from.id, frame.Offer)
+			t.agreement.see(t.agreement.view)
+			t.takeDecision()
+		}
 	}
 	return true
 }

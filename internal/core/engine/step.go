@@ -32,6 +32,15 @@ func (s *stepper) wakeAt(moment time.Time) {
 	}
 }
 
+// awaited reports whether a moment has come. If it has not, the slot's tasks are advanced again then.
+func (s *stepper) awaited(moment time.Time) bool {
+	if s.reached(moment) {
+		return true
+	}
+	s.wakeAt(moment)
+	return false
+}
+
 func (s *stepper) do(a Action) { s.actions = append(s.actions, a) }
 
 func (s *stepper) send(to cluster.OperatorID, f wire.Frame) {

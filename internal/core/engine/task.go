@@ -135,6 +135,9 @@ func (e *Engine) prepareQuery(t *task) {
 	if d.Kind == duty.KindProposal && !e.may(toBeginUnanswered) {
 		return // with an early reveal, nothing else would keep the request back until the slot has truly begun
 	}
+	if d.Kind == duty.KindProposal && !e.awaited(t.pace.opens.Add(e.proposerConfigOf(d).BlockDelay)) {
+		return
+	}
 	var about duty.Root
 	if kind, sums := d.Kind.SumsUp(); sums {
 		if vote := e.slot.voted[e.instanceOf(d.As(kind))]; vote != nil {
@@ -183,6 +186,9 @@ func (e *Engine) agree(t *task) {
 		}
 		t.agreement = newAgreement(e.Config, t, view, &e.heads)
 		t.agreement.proposalTimer.heardEarly = e.heardEarly(t)
+		if t.query.Builder && e.Chain.RulesAt(t.id.Slot).SeparatePayload {
+			t.agreement.appraiser = newAppraiser(&t.instance, e.proposerConfigOf(t.duties[0]).Builders, t.query.MinBidGwei)
+		}
 	}
 	t.agreement.see(view)
 	if t.id.Kind.Observed() {

@@ -20,3 +20,6 @@ func (i *Instance) Progress() Progress {
 		Prepares: l.prepares.voters.size(),
 	}
 }
+
+// Proposal returns the value that the present round's leader has proposed, or nil.
+func (i *Instance) Proposal() []byte { return i.values[i.log(i.round).proposal].bytes }

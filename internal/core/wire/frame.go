@@ -18,7 +18,7 @@ const (
 	MaxItems = 256
 )
 
-// Frame is a *Consensus, a *Partials, a *Piece, a *Receipt or a PlanFrame.
+// Frame is a *Consensus, a *Partials, a *Piece, a *Receipt, an *Offer or a PlanFrame.
 type Frame interface {
 	// code writes or reads the frame's fields, so that the two directions cannot disagree.
 	code(*coder)
@@ -78,6 +78,7 @@ const (
 	tagConfirmations       byte = 8
 	tagPiece               byte = 16
 	tagReceipt             byte = 17
+	tagOffer               byte = 18
 )
 
 func (*Consensus) tag() byte           { return tagConsensus }
@@ -106,6 +107,8 @@ func blank(tag byte) Frame {
 		return new(Piece)
 	case tagReceipt:
 		return new(Receipt)
+	case tagOffer:
+		return new(Offer)
 	}
 	return nil
 }

@@ -24,6 +24,13 @@ func (c *Client) Fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 	if !q.Kind.Agreed() {
 		return nil, fmt.Errorf("a beacon node has no value for a %v", q.Kind)
 	}
+	if q.Builder && (duty.Fork{Name: q.Fork}).Rules().SeparatePayload {
+		return c.fetchWithBuilders(ctx, q)
+	}
+	return c.fetch(ctx, q)
+}
+
+func (c *Client) fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 	askNodes := ask[duty.Value]
 	switch q.Kind {
 	case duty.KindProposal:

@@ -8,7 +8,6 @@ import (
 
 	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
 	"github.com/attestantio/go-eth2-client/spec/gloas"
-	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"github.com/splitkey/splitkey/internal/base/sparsejson"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -19,10 +18,8 @@ import (
 const (
 	payloadIncludedHeader = "Eth-Execution-Payload-Included"
 	blobsIncludedHeader   = "Eth-Blob-Data-Included"
+	payloadValueHeader    = "Eth-Execution-Payload-Value"
 	builderURLHeader      = "Eth-Builder-Url"
-
-	// evenBoost has a node weigh a builder's bid at its face value against the node's own payload.
-	evenBoost = 100
 )
 
 // gloasQuestionFor returns a nil parser for a question that Gloas has not changed.
@@ -47,29 +44,6 @@ func gloasQuestionFor(q duty.Query) (request, parser) {
 	return request{}, nil
 }
 
-// builderConfigFor says which bids a node should weigh. It counts no payment that the chain does not enforce.
-func builderConfigFor(q duty.Query) *gloas.BuilderConfig {
-	if !q.Builder {
-		return &gloas.BuilderConfig{} // with no boost, the node takes its own payload, whatever a builder bids
-	}
-	config := &gloas.BuilderConfig{BuilderBoostFactor: evenBoost}
-	if q.Builders == nil {
-		return config
-	}
-	for _, builder := range *q.Builders {
-		auth := duty.BuilderAuthFor(builder.URL, q.Slot)
-		config.Builders = append(config.Builders, &gloas.BuilderEntry{
-			URL: []byte(builder.URL),
-			Auth: &gloas.SignedBuilderRequestAuth{
-				Message:   &gloas.BuilderRequestAuth{Data: []byte(auth.Data), Slot: phase0.Slot(auth.Slot)},
-				Signature: phase0.BLSSignature(builder.Signature),
-			},
-			BuilderBoostFactor: evenBoost,
-		})
-	}
-	return config
-}
-
 func parseBidBlock(answer queryAnswer) (duty.Value, error) {
 	if err := answer.checkBlocksFork(); err != nil {
 		return nil, err
@@ -84,6 +58,7 @@ func parseBidBlock(answer queryAnswer) (duty.Value, error) {
 		return nil, err
 	}
 	block.BuilderURL = answer.header.Get(builderURLHeader)
+	block.PayloadGwei = gweiOf(answer.header.Get(payloadValueHeader))
 	return block, nil
 }
 

@@ -27,8 +27,10 @@ type BidBlock struct {
 	outline  *BidOutline
 	encoded  []byte
 
-	// BuilderURL names the builder whose bid has won, if our own node asked that builder. It is no part of the value.
-	BuilderURL string
+	// These are what our own node says with its block. They are no part of the value.
+	BuilderURL  string         // the builder whose bid has won, if the node asked that builder
+	PayloadGwei uint64         // what a self-built payload pays
+	Staked      StakedBuilders // only if the pool takes builders' bids
 }
 
 // NewBidBlock wraps a block with a builder's bid. The block must not be changed afterwards.

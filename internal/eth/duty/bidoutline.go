@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 
@@ -13,9 +14,9 @@ import (
 )
 
 const (
-	// bidNode is the bid's place in the tree of a Gloas body, which is a progressive container.
+	// signedBidNode is the signed bid's place in the tree of a Gloas body, which is a progressive container.
 	// Node 4 is the RANDAO reveal, and node 5 is all other fields.
-	bidNode = 714
+	signedBidNode = 357
 	// maxBid leaves room for over 300 blobs, and keeps an outline well within a frame.
 	maxBid = 16 << 10
 )
@@ -23,11 +24,15 @@ const (
 // gloasBodyFields is node 3 of that tree: a bit for each of the body's 13 fields.
 var gloasBodyFields = Root{0xff, 0x1f}
 
+// noSignature is the point at infinity, which stands in a self-built block's bid.
+var noSignature = tbls.Signature{0xc0}
+
 // BidOutline stands for a Gloas block in consensus. It holds the whole bid.
 // As in a BlockOutline, the body's root is computed from the fields that the members check.
 type BidOutline struct {
 	fields  bidOutlineFields
 	bid     *gloas.ExecutionPayloadBid
+	bidRoot Root
 	header  Header
 	encoded []byte
 }
@@ -40,7 +45,8 @@ type bidOutlineFields struct {
 	StateRoot  Root
 
 	RandaoReveal tbls.Signature
-	BidBranch    [7]Root      // up to node 5
+	BidSignature tbls.Signature
+	BidBranch    [6]Root      // up to node 5
 	Payload      payloadProof // of a self-built block, and otherwise zero
 
 	Size   uint32   // of the bulk
@@ -54,6 +60,7 @@ func newBidOutline(b *gloas.BeaconBlock, payload payloadProof, bulk []byte) (*Bi
 		ParentRoot:   Root(b.ParentRoot),
 		StateRoot:    Root(b.StateRoot),
 		RandaoReveal: tbls.Signature(b.Body.RANDAOReveal),
+		BidSignature: tbls.Signature(b.Body.SignedExecutionPayloadBid.Signature),
 		Payload:      payload,
 		Size:         uint32(len(bulk)),
 		Digest:       sha256.Sum256(bulk),
@@ -62,7 +69,7 @@ func newBidOutline(b *gloas.BeaconBlock, payload payloadProof, bulk []byte) (*Bi
 	if err != nil {
 		return nil, err
 	}
-	if err := readBranch(tree, bidNode, fields.BidBranch[:]); err != nil {
+	if err := readBranch(tree, signedBidNode, fields.BidBranch[:]); err != nil {
 		return nil, err
 	}
 	encoded := must(binary.Append([]byte{bidOutlineForm}, binary.LittleEndian, fields))
@@ -89,12 +96,13 @@ func parseBidOutline(encoded []byte) (*BidOutline, error) {
 	if err := o.bid.UnmarshalSSZ(bid); err != nil {
 		return nil, fmt.Errorf("bid: %w", err)
 	}
-	bidRoot, err := o.bid.HashTreeRoot()
+	o.bidRoot, err = o.bid.HashTreeRoot()
 	if err != nil {
 		return nil, fmt.Errorf("bid: %w", err)
 	}
 	f := o.fields
-	allFields := merkle(revealRoot(f.RandaoReveal), climb(bidRoot, bidNode, f.BidBranch[:]))
+	signedBid := merkle(o.bidRoot, signatureRoot(f.BidSignature))
+	allFields := merkle(signatureRoot(f.RandaoReveal), climb(signedBid, signedBidNode, f.BidBranch[:]))
 	o.header = Header{f.Slot, f.Proposer, f.ParentRoot, f.StateRoot, merkle(allFields, gloasBodyFields)}
 	return o, nil
 }
@@ -132,16 +140,26 @@ func (o *BidOutline) Fits(v View) error {
 	)
 }
 
+// claimedGwei returns the bid's value with its execution payment, whether or not that payment counts.
+func (o *BidOutline) claimedGwei() uint64 {
+	value := uint64(o.bid.Value)
+	return value + min(uint64(o.bid.ExecutionPayment), math.MaxUint64-value)
+}
+
 // checkPayment returns why the bid does not pay the pool. The chain pays a builder's bid to the bid's fee recipient.
 // A self-built block pays its payload's recipient.
 func (o *BidOutline) checkPayment(v View) error {
 	switch {
 	case !o.SelfBuilt() && !v.Builder:
 		return errors.New("the block has a builder's bid, and we use no builder")
+	case !o.SelfBuilt() && o.claimedGwei() < v.MinBidGwei:
+		return fmt.Errorf("the bid of %d Gwei is under the pool's least bid, %d", o.claimedGwei(), v.MinBidGwei)
 	case !o.SelfBuilt():
 		return differs("fee recipient", Address(o.bid.FeeRecipient), v.FeeRecipient)
 	case o.bid.Value != 0:
 		return errors.New("the block is self-built, and its bid has a value")
+	case o.fields.BidSignature != noSignature:
+		return errors.New("the block is self-built, and its bid is signed")
 	}
 	return differs("payload's fee recipient", o.fields.Payload.FeeRecipient, v.FeeRecipient)
 }

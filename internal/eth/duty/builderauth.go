@@ -12,10 +12,6 @@ import (
 )
 
 const (
-	// MaxBuilders is how many builders a policy may name. Each costs three signatures for each proposal.
-	MaxBuilders = 16
-	// maxBuilderURL is far under the Beacon API's limit, and keeps a policy small.
-	maxBuilderURL = 256
 	// maxAuthData is the builder specification's MAX_DATA_SIZE.
 	maxAuthData = 4096
 	// authDataOffset is where the data begins in the SSZ: after its own offset, and the slot.
@@ -29,37 +25,13 @@ var builderAuthTraits = traits{
 	part:         func(d Duty) uint64 { return uint64(d.ProposalSlot)*MaxBuilders + d.CommitteeIndex },
 	parseMessage: parseBuilderAuth,
 	onlyMessage: func(_ *Chain, d Duty, config ProposerConfig) Message {
-		return BuilderAuthFor(config.Builders.URLs()[d.CommitteeIndex], d.ProposalSlot)
+		return BuilderAuthFor(config.Builders.Builders()[d.CommitteeIndex].URL, d.ProposalSlot)
 	},
-}
-
-// BuilderList holds the URLs of the builders that a beacon node should ask for bids, with spaces between them.
-// It is text, so that two policies can be compared.
-type BuilderList string
-
-// URLs returns the builders in their order.
-func (l BuilderList) URLs() []string { return strings.Fields(string(l)) }
-
-// Check returns why a beacon node could not be given the list.
-func (l BuilderList) Check() error {
-	urls := l.URLs()
-	if len(urls) > MaxBuilders {
-		return fmt.Errorf("%d builders are named; name %d at most", len(urls), MaxBuilders)
-	}
-	for _, text := range urls {
-		parsed, err := url.Parse(text)
-		isWeb := err == nil && (parsed.Scheme == "https" || parsed.Scheme == "http") && parsed.Hostname() != ""
-		if !isWeb || len(text) > maxBuilderURL {
-			return fmt.Errorf("%.60q is not a builder's URL; give one such as https://builder.example.org, "+
-				"of at most %d bytes", text, maxBuilderURL)
-		}
-	}
-	return nil
 }
 
 // AskedBuilder is a builder that a beacon node may ask for a bid, in the name of one slot's proposer.
 type AskedBuilder struct {
-	URL       string
+	ListedBuilder
 	Signature tbls.Signature // on BuilderAuthFor(URL, the slot)
 }
 

@@ -197,7 +197,8 @@ type Query struct {
 	Graffiti     Graffiti
 	Builder      bool            // a builder's block or bid will do
 	Builders     *[]AskedBuilder // nil if the node is to ask none. It is a pointer so that queries can be compared
-	Fork         string          // its name, which says what a block holds
+	MinBidGwei   uint64
+	Fork         string // its name, which says what a block holds
 
 	// For an aggregate or a contribution only.
 	Aggregator     ValidatorIndex
@@ -215,6 +216,7 @@ func (c *Chain) NewQuery(d Duty, config ProposerConfig, needed tbls.Signature, a
 		q.SeparatePayload = c.RulesAt(d.Slot).SeparatePayload
 	case KindProposal:
 		q.Proposer, q.FeeRecipient, q.RandaoReveal, q.Graffiti, q.Builder = d.Validator, config.FeeRecipient, needed, config.Graffiti, config.Builder
+		q.MinBidGwei = config.MinBidGwei
 		q.Fork = c.ForkAt(c.EpochOf(d.Slot)).Name
 	case KindAggregate, KindContribution:
 		q.Aggregator, q.Proof, q.CommitteeIndex, q.About = d.Validator, needed, d.CommitteeIndex, about

@@ -77,14 +77,14 @@ func (o BlockOutline) Message() Message {
 	var recipient Root
 	copy(recipient[:], o.FeeRecipient[:])
 	bodyRoot := merkle(
-		climb(revealRoot(o.RandaoReveal), revealNode, o.RevealBranch[:]),
+		climb(signatureRoot(o.RandaoReveal), revealNode, o.RevealBranch[:]),
 		climb(recipient, feeRecipientNode, o.FeeRecipientBranch[:]),
 	)
 	return Header{o.Slot, o.Proposer, o.ParentRoot, o.StateRoot, bodyRoot}
 }
 
-func revealRoot(reveal tbls.Signature) Root {
-	return merkle(merkle(Root(reveal[:32]), Root(reveal[32:64])), merkle(Root(reveal[64:]), Root{}))
+func signatureRoot(s tbls.Signature) Root {
+	return merkle(merkle(Root(s[:32]), Root(s[32:64])), merkle(Root(s[64:]), Root{}))
 }
 
 // Bytes implements Value.

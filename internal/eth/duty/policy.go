@@ -20,6 +20,10 @@ type Policy struct {
 	AttestationWait time.Duration `codec:"5,attestation_wait_ns" json:"attestation_wait_ns,omitempty"`
 	// Builders are asked for bids from Gloas on, if Builder is set. Bids that come by gossip count without them.
 	Builders BuilderList `codec:"100,builders" json:"builders,omitempty"`
+	// MinBidGwei is the least bid that is taken from Gloas on. If no bid reaches it, the block is self-built.
+	MinBidGwei uint64 `codec:"101,min_bid_gwei" json:"min_bid_gwei,omitempty"`
+	// BlockDelay is how long into its slot the members wait before they ask for a block, so that the bids can rise.
+	BlockDelay time.Duration `codec:"102,block_delay_ns" json:"block_delay_ns,omitempty"`
 
 	Unknown codec.Unknown `json:"-"`
 }

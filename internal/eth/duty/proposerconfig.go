@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 )
@@ -40,6 +41,8 @@ type ProposerConfig struct {
 	Graffiti     Graffiti
 	Builder      bool
 	Builders     BuilderList
+	MinBidGwei   uint64
+	BlockDelay   time.Duration
 	GasLimit     uint64
 	Since        Epoch // from which the pool has wanted this
 }
@@ -66,6 +69,8 @@ func (p Preferences) For(key tbls.PublicKey, inForce PolicyChange, epoch Epoch) 
 		Graffiti:     graffiti,
 		Builder:      policy.Builder && buildersKnow,
 		Builders:     policy.Builders,
+		MinBidGwei:   policy.MinBidGwei,
+		BlockDelay:   policy.BlockDelay,
 		GasLimit:     cmp.Or(policy.GasLimit, defaultGasLimit),
 		Since:        inForce.From,
 	}

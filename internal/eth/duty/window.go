@@ -42,6 +42,12 @@ func (c *Chain) Window(k Kind, s Slot) (opens, due time.Time) {
 	return start, c.Due(s)
 }
 
+// LongestBlockDelay returns the longest Policy.BlockDelay: half of a proposal's time under Gloas.
+func (c *Chain) LongestBlockDelay() time.Duration {
+	length := min(c.Deadline, cmp.Or(c.ProposalDeadline, c.Deadline))
+	return length * gloasRules.deadlineShare / wholeSlot / 2
+}
+
 // payloadDeadline returns how far into a slot its payload is due. On Ethereum, the attestations are due then too.
 // A test network may give those longer, and the payload then has as long.
 func (c *Chain) payloadDeadline(s Slot) time.Duration {

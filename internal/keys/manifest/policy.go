@@ -32,7 +32,8 @@ func (p Policy) With(own OwnPolicy) Policy {
 
 // Check returns why no validator on a chain with this spec can have the policy.
 func (p Policy) Check(spec duty.ChainSpec) error {
-	deadline := duty.NewChain(duty.Network{}, spec).Deadline
+	chain := duty.NewChain(duty.Network{}, spec)
+	deadline := chain.Deadline
 	switch {
 	case p.FeeRecipient == duty.Address{}:
 		return errors.New("the fee recipient is zero, which would burn the fees")
@@ -40,6 +41,9 @@ func (p Policy) Check(spec duty.ChainSpec) error {
 		return fmt.Errorf("graffiti is UTF-8, of at most %d bytes", maxGraffiti)
 	case p.AttestationWait < 0 || p.AttestationWait >= deadline:
 		return fmt.Errorf("an attestation wait of %v does not end before the deadline, %v", p.AttestationWait, deadline)
+	case p.BlockDelay < 0 || p.BlockDelay > chain.LongestBlockDelay():
+		return fmt.Errorf("a block delay of %v leaves too little time to build and sign; give %v at most",
+			p.BlockDelay, chain.LongestBlockDelay())
 	}
 	return p.Builders.Check()
 }

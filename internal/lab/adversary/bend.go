@@ -23,6 +23,7 @@ func (a *adversary) takePart(p *plot) {
 		if p.bendingLies().has(takeFees) && p.once(move{what: "ask to lead"}) {
 			a.askForRounds(takeFees, p)
 		}
+		a.misreportOffer(p)
 		a.changeRounds(p)
 		wanted := a.steal(p, p.misdirect(p.own))
 		a.lead(p, "lead", wanted, func(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) {

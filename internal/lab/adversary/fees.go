@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
@@ -12,6 +13,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/builders"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
@@ -47,6 +49,8 @@ var thefts = []theft{
 	func(s *stolenBlock, worth phase0.Gwei) { s.bid.Value = worth / 100 },
 	// The gang's builder keeps a tenth, which a loose floor lets pass.
 	func(s *stolenBlock, worth phase0.Gwei) { s.bid.Value = worth / 10 * 9 },
+	// The gang's builder keeps as much as the members are likely to let pass.
+	func(s *stolenBlock, worth phase0.Gwei) { s.bid.Value = worth / 1000 * 975 },
 	// The gang's builder promises a payment that the chain does not enforce.
 	func(s *stolenBlock, worth phase0.Gwei) { s.bid.ExecutionPayment = 2 * worth },
 	// The gang's builder bids so that its value and its payment overflow when they are added.
@@ -103,6 +107,38 @@ func concernsFees(k duty.Kind) bool {
 // spurns reports whether the liar keeps its votes from a round, because an honest member leads it.
 func (p *plot) spurns(r qbft.Round) bool {
 	return p.bendingLies().has(takeFees) && slices.Contains(p.honest, p.voters.Leader(r))
+}
+
+// misreportOffer tells the honest members what the liar's node was offered. Only take_fees lies about that.
+// It reports nothing, or so little that any theft would pass, or so much that no honest leader's block would.
+// Or it tells each member something else.
+func (a *adversary) misreportOffer(p *plot) {
+	if p.own == nil || len(p.duties) == 0 {
+		return
+	}
+	own, hasBid := p.own.whole.(*duty.BidBlock)
+	if !hasBid || !p.query.Builder || !p.once(move{what: "offer"}) {
+		return
+	}
+	if !p.bendingLies().has(takeFees) {
+		trusted := a.proposerConfig(a.validator(p.query.Proposer), p.duties[0]).Builders
+		a.send(0, a.now, p, p.honest, &wire.Offer{Instance: p.id, Offer: own.Offer(trusted)})
+		return
+	}
+	falseOffers := []duty.Offer{{SelfBuilt: true}, {Gwei: math.MaxUint64}}
+	way := a.gangRandom(p.id, "offer").IntN(4)
+	for k, member := range p.honest {
+		frame := &wire.Offer{Instance: p.id}
+		switch way {
+		case 0:
+			return
+		case 1, 2:
+			frame.Offer = falseOffers[way-1]
+		default:
+			frame.Offer = falseOffers[k%2]
+		}
+		a.send(takeFees, a.now, p, []qbft.Member{member}, frame)
+	}
 }
 
 // steal returns the block that take_fees proposes in place of the liar's own. For other lies it returns v.

@@ -35,14 +35,14 @@ var ThiefAddress = duty.Address{0x7e, 0x1f}
 // Host returns the name of the builder's server. The simulated nodes know it, and never dial it.
 func (b Builder) Host() string { return fmt.Sprintf("builder-%d.devnet.invalid", b) }
 
-// URL returns the address by which a policy lists the builder.
+// URL returns the address at which a node asks the builder.
 func (b Builder) URL() string { return "https://" + b.Host() }
 
-// Listed returns the builders that the pool's policy names in a scenario.
+// Listed returns the builders that the pool's policy names in a scenario. The pool trusts them all.
 func Listed(s *scenario.Scenario) duty.BuilderList {
 	var urls []string
 	for b := range Builder(s.BuildersListed()) {
-		urls = append(urls, b.URL())
+		urls = append(urls, fmt.Sprintf("https://%v@%s", b.Key(), b.Host()))
 	}
 	return duty.BuilderList(strings.Join(urls, " "))
 }
@@ -58,6 +58,15 @@ func (b Builder) secret() *tbls.SecretKey {
 		panic(err) // the scalar is above zero, and under the curve's order
 	}
 	return key
+}
+
+// Staked returns what every node says of the builders.
+func Staked() duty.StakedBuilders {
+	staked := duty.StakedBuilders{}
+	for b := range Count {
+		staked[gloas.BuilderIndex(b)] = duty.StakedBuilder{Key: b.Key(), BalanceGwei: BalanceGwei}
+	}
+	return staked
 }
 
 // Key returns the builder's public key.

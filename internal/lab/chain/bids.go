@@ -87,7 +87,7 @@ func (w *World) PoolsMarket() Market {
 	if w.plan.BuildersListed() == 0 {
 		return Market{}
 	}
-	terms := Terms{MaxPaymentGwei: math.MaxUint64, BoostPercent: 100}
+	terms := Terms{MinBidGwei: uint64(w.plan.MinBidGwei), MaxPaymentGwei: math.MaxUint64, BoostPercent: 100}
 	market := Market{Gossip: &terms, Direct: map[builders.Builder]Terms{}}
 	for b := range builders.Builder(w.plan.BuildersListed()) {
 		market.Direct[b] = terms

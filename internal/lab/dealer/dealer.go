@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -25,6 +26,8 @@ type Order struct {
 	Successors map[int][]uint32 // for those that are to be handed over, the operators of the next generation
 	Builder    bool             // the validators' policy is to use builders
 	Builders   duty.BuilderList // which ones it asks under Gloas
+	MinBidGwei uint64
+	BlockDelay time.Duration
 }
 
 // Secrets are what one operator alone holds.
@@ -102,6 +105,8 @@ func (o Order) dealValidator(index int, random io.Reader) (generations []sharing
 		s.Generation = uint32(generation)
 		s.Builder = o.Builder
 		s.Builders = o.Builders
+		s.MinBidGwei = o.MinBidGwei
+		s.BlockDelay = o.BlockDelay
 		copy(s.FeeRecipient[:], s.PublicKey[1:]) // any address will do, if each validator has its own
 		f := cluster.Tolerated(len(members))
 		if s.secrets, err = tbls.Split(key, len(members), 2*f+1, random); err != nil {

@@ -100,6 +100,8 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	_, _ = rand.Read(s.ID[:]) // never fails
 	order := dealer.Order{Network: s.network(), Addresses: addresses, Builder: s.Plan.BuilderShare > 0}
 	order.Builders = builders.Listed(&plan.Scenario)
+	order.MinBidGwei = uint64(plan.MinBidGwei)
+	order.BlockDelay = time.Duration(plan.BlockDelayMS) * time.Millisecond
 	if !job.DKG {
 		say(job.Out, "Dealing keys for %d validators to %d operators", plan.Validators, plan.Operators)
 		order.Committees = plan.Committees

@@ -30,7 +30,9 @@ type Gloas struct {
 	BidRise         float64   `yaml:"bid_rise,omitempty"`         // bids rise by this share in each second
 	UnenforcedShare float64   `yaml:"unenforced_share,omitempty"` // of a bid, which the chain does not enforce
 
-	ListedBuilders int `yaml:"listed_builders,omitempty"` // see BuildersListed
+	ListedBuilders int   `yaml:"listed_builders,omitempty"` // see BuildersListed
+	MinBidGwei     int64 `yaml:"min_bid_gwei,omitempty"`    // in the pool's policy
+	BlockDelayMS   int64 `yaml:"block_delay_ms,omitempty"`  // likewise
 }
 
 func (g *Gloas) gloasFields() fields {
@@ -45,6 +47,8 @@ func (g *Gloas) gloasFields() fields {
 		"bid_rise":          &g.BidRise,
 		"unenforced_share":  &g.UnenforcedShare,
 		"listed_builders":   &g.ListedBuilders,
+		"min_bid_gwei":      &g.MinBidGwei,
+		"block_delay_ms":    &g.BlockDelayMS,
 	}
 }
 
@@ -151,5 +155,7 @@ func (s *Scenario) checkGloas() error {
 		within("bid_rise", s.BidRise, 0, 1),
 		within("unenforced_share", s.UnenforcedShare, 0, 1),
 		within("listed_builders", s.ListedBuilders, 0, HonestBuilders),
+		within("min_bid_gwei", s.MinBidGwei, 0, maxBidGwei),
+		within("block_delay_ms (at most half of a block's time)", s.BlockDelayMS, 0, s.GloasTimes().ProposalDeadline/2),
 	)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/builders"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -34,7 +35,7 @@ func addGloas(s *scenario.Scenario) {
 
 // gloasBlock returns the block that the process's node builds under Gloas.
 // Builders bid only if the network has the proposer's preferences.
-func (p *process) gloasBlock(q duty.Query) (block duty.Value, bait bool, err error) {
+func (p *process) gloasBlock(q duty.Query) (_ duty.Value, bait bool, err error) {
 	var market chain.Market
 	preferences := duty.Duty{Kind: duty.KindProposerPreferences, Slot: q.Slot, Validator: q.Proposer}
 	if q.Builder && p.landed[preferences] {
@@ -43,12 +44,18 @@ func (p *process) gloasBlock(q duty.Query) (block duty.Value, bait bool, err err
 	view := p.view()
 	order := chain.GloasOrder{Network: p.network, Offer: view.BestOffer(q.Slot, market)}
 	contents, bait := view.GloasBlock(q, order)
+	var block *duty.BidBlock
 	if order.Offer.SelfBuilt {
 		block, err = duty.NewSelfBuiltBlock(contents)
 	} else {
 		block, err = duty.NewBidBlock(contents.Block)
 	}
-	return block, bait, err
+	if err != nil {
+		return nil, bait, err
+	}
+	block.PayloadGwei = order.Offer.Gwei
+	block.Staked = builders.Staked()
+	return block, bait, nil
 }
 
 // payloadAttestation returns what the process's node says of a slot's payload.

@@ -86,6 +86,8 @@ func (s *simulation) setUp(seed uint64) {
 	order := dealer.Order{Network: duty.Network{GenesisValidatorsRoot: duty.Root{1}}, Committees: s.plan.Committees}
 	order.Builder = s.plan.BuilderShare > 0
 	order.Builders = builders.Listed(&s.plan.Scenario)
+	order.MinBidGwei = uint64(s.plan.MinBidGwei)
+	order.BlockDelay = milliseconds(s.plan.BlockDelayMS)
 	for i := range s.plan.Operators {
 		order.Addresses = append(order.Addresses, fmt.Sprintf("operator-%d:1", i+1))
 	}

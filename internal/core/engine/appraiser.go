@@ -1,0 +1,176 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file defends the fees of a Gloas block, if the pool takes builders' bids.
+//
+// Each member tells the others what its own node was offered. A member has a leader's block at first hand only if
+//
+//   - at most f members' offers outbid the block; and
+//   - its own node shows that the chain will take the block's bid.
+//
+// So the block is about as good as the offer of the median honest member, whatever f liars report.
+// Liars that report too much can only have the rounds go on until the member with the best offer leads.
+//
+// Any other block is hearsay, and never invalid: members differ in what they have heard, and must all sign what is
+// decided. The first honest member to vote for a block has had it at first hand.
+
+const (
+	// tolerancePercent is how much less than the offers a block may earn. Honest nodes see slightly different bids.
+	tolerancePercent = 3
+	// lateTolerancePercent holds once the time for further rounds runs short.
+	lateTolerancePercent = 25
+)
+
+var errOffersMissing = errors.New("too few members have told us their offers")
+
+// appraiser judges what the blocks of one proposal earn.
+type appraiser struct {
+	*instance
+	trusted duty.BuilderList
+	minBid  uint64           // in Gwei
+	offers  []*duty.Offer    // by the members' places
+	flaws   map[string]error // what CheckBid has said of each outline, since a signature takes a millisecond
+	known   knowledge
+}
+
+// knowledge is all that can change an appraisal.
+type knowledge struct {
+	own      *duty.BidBlock // nil until our node has answered
+	offers   int            // how many have come
+	waitOver bool           // we wait for no more offers
+	late     bool           // what we cannot check passes, and lateTolerancePercent holds
+}
+
+func newAppraiser(in *instance, trusted duty.BuilderList, minBid uint64) *appraiser {
+	return &appraiser{
+		instance: in,
+		trusted:  trusted,
+		minBid:   minBid,
+		offers:   make([]*duty.Offer, len(in.committee.Members)),
+		flaws:    map[string]error{},
+	}
+}
+
+// hearOffer keeps a member's first offer.
+func (p *appraiser) hearOffer(from cluster.OperatorID, offer duty.Offer) {
+	if place := p.committee.Position(from); p.offers[place] == nil {
+		p.offers[place] = &offer
+		p.known.offers++
+	}
+}
+
+// keepOwn tells the other members our own node's offer, once.
+func (p *appraiser) keepOwn(own *duty.BidBlock) {
+	if p.known.own != nil {
+		return
+	}
+	p.known.own = own
+	offer := own.Offer(p.trusted)
+	p.hearOffer(p.self, offer)
+	p.broadcast(p.committee.Members, &wire.Offer{Instance: p.id, Offer: offer})
+}
+
+// objection returns why we do not have a block at first hand, and whether waiting could change that.
+func (p *appraiser) objection(outline *duty.BidOutline) (why error, passing bool) {
+	flaw := p.flawOf(outline)
+	if flaw != nil && !errors.Is(flaw, duty.ErrUnchecked) {
+		return flaw, false
+	}
+	if p.known.own == nil && !p.known.late {
+		return flaw, true // without the builders' keys, we would count too little of the bid
+	}
+	proposed := p.offerOf(outline)
+	better := p.betterOffers(proposed)
+	missing := len(p.offers) - p.known.offers
+	switch f := p.committee.F(); {
+	case !proposed.SelfBuilt && proposed.Gwei < p.minBid:
+		return errors.New("the bid reaches the pool's least bid only with a payment that does not count"), false
+	case better > f:
+		return fmt.Errorf("%d members were offered more than the block earns", better), false
+	case better+missing > f && !p.known.waitOver:
+		return errOffersMissing, true
+	case flaw != nil && !p.known.late:
+		return flaw, false
+	}
+	return nil, false
+}
+
+func (p *appraiser) flawOf(outline *duty.BidOutline) error {
+	own := p.known.own
+	switch {
+	case own == nil:
+		return fmt.Errorf("%w: it has not answered", duty.ErrUnchecked)
+	case bytes.Equal(outline.Bytes(), own.Outline().Bytes()):
+		return nil
+	}
+	flaw, checked := p.flaws[string(outline.Bytes())]
+	if !checked {
+		flaw = outline.CheckBid(p.chain, own)
+		p.flaws[string(outline.Bytes())] = flaw
+	}
+	return flaw
+}
+
+func (p *appraiser) offerOf(outline *duty.BidOutline) duty.Offer {
+	if p.known.own == nil {
+		return outline.Offer(nil, p.trusted)
+	}
+	return outline.Offer(p.known.own.Staked, p.trusted)
+}
+
+// betterOffers counts the members whose offers outbid a block.
+func (p *appraiser) betterOffers(proposed duty.Offer) (count int) {
+	var tolerance uint64 = tolerancePercent
+	if p.known.late {
+		tolerance = lateTolerancePercent
+	}
+	for _, offer := range p.offers {
+		if offer != nil && offer.Outbids(proposed, tolerance) {
+			count++
+		}
+	}
+	return count
+}
+
+// offersDue returns by when every healthy member's offer should have come.
+func (a *agreement) offersDue() time.Time {
+	return a.othersBuilt().Add(proposalAllowance(a.pace, &a.voters, 1, a.quorumTrip(), 1))
+}
+
+// lateFrom returns the moment from which a poorer or an unchecked block is better than none.
+func (a *agreement) lateFrom() time.Time {
+	built := a.othersBuilt()
+	return built.Add(a.pace.due.Sub(built) / 2)
+}
+
+// appraise brings the appraiser up to date, and reports whether it has learnt anything since the last call.
+func (a *agreement) appraise() (learnt bool) {
+	p := a.appraiser
+	if own, built := a.view.Own.(*duty.BidBlock); built {
+		p.keepOwn(own)
+	}
+	p.known.waitOver = p.known.waitOver || a.awaited(a.offersDue())
+	p.known.late = p.known.late || a.awaited(a.lateFrom())
+	learnt = p.known != a.judgedWith
+	a.judgedWith = p.known
+	return learnt
+}
+
+// objection is the appraiser's, for any value.
+func (a *agreement) objection(value duty.Value) (why error, passing bool) {
+	outline, hasBid := value.(*duty.BidOutline)
+	if a.appraiser == nil || !hasBid {
+		return nil, false
+	}
+	return a.appraiser.objection(outline)
+}

@@ -1,0 +1,103 @@
+package duty
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+)
+
+// This file has what a member's own beacon node can tell it about another member's bid:
+// what the bid is worth, and whether the chain will take it.
+
+// builderReserve is the part of its balance that a builder cannot bid, in Gwei: MIN_DEPOSIT_AMOUNT.
+const builderReserve = 1_000_000_000
+
+// ErrUnchecked says that our node cannot tell whether the chain will take a bid.
+var ErrUnchecked = errors.New("our beacon node cannot check the bid")
+
+// StakedBuilder is an active builder, as the chain's state has it.
+type StakedBuilder struct {
+	Key         tbls.PublicKey
+	BalanceGwei uint64
+}
+
+// StakedBuilders holds all active builders. It is nil if the node has not listed them.
+type StakedBuilders map[gloas.BuilderIndex]StakedBuilder
+
+// Offer is what a block earns the pool.
+type Offer struct {
+	Gwei      uint64 // of a self-built block, only the node that built it knows this
+	SelfBuilt bool
+}
+
+// Outbids reports whether an offer is better than a proposed block's, by more than a tolerance.
+// Nobody can check what another member's own payload pays. So every builder's bid outbids a self-built block.
+func (o Offer) Outbids(proposed Offer, tolerancePercent uint64) bool {
+	if proposed.SelfBuilt {
+		return !o.SelfBuilt
+	}
+	return proposed.Gwei < o.Gwei-o.Gwei/100*tolerancePercent
+}
+
+// Offer returns what the block that our own node has built earns.
+func (b *BidBlock) Offer(trusted BuilderList) Offer {
+	if b.SelfBuilt() {
+		return Offer{Gwei: b.PayloadGwei, SelfBuilt: true}
+	}
+	return b.outline.Offer(b.Staked, trusted)
+}
+
+// Offer returns what the block earns. The chain enforces a bid's value, but not its execution payment.
+// So that payment counts only if the policy names the builder's key.
+func (o *BidOutline) Offer(staked StakedBuilders, trusted BuilderList) Offer {
+	offer := Offer{Gwei: uint64(o.bid.Value), SelfBuilt: o.SelfBuilt()}
+	builder, known := staked[o.bid.BuilderIndex]
+	if known && slices.Contains(trusted.Keys(), builder.Key) {
+		offer.Gwei = o.claimedGwei()
+	}
+	return offer
+}
+
+// CheckBid returns why the chain would refuse the block's bid, going by the block that our own node has built.
+// It returns ErrUnchecked if it finds no flaw, but cannot rule one out.
+func (o *BidOutline) CheckBid(c *Chain, own *BidBlock) error {
+	sameParent := o.bid.ParentBlockRoot == own.Bid().ParentBlockRoot
+	switch {
+	case sameParent && o.bid.PrevRandao != own.Bid().PrevRandao:
+		return errors.New("the bid has another RANDAO mix than its parent")
+	case !o.SelfBuilt() && own.Staked == nil:
+		return fmt.Errorf("%w: it has not listed the builders", ErrUnchecked)
+	}
+	if err := o.checkBuilder(c, own.Staked); err != nil {
+		return err
+	}
+	if !sameParent || o.bid.ParentBlockHash != own.Bid().ParentBlockHash {
+		return fmt.Errorf("%w: it builds on another block or payload", ErrUnchecked)
+	}
+	return nil
+}
+
+// checkBuilder cannot see what a builder still owes for its earlier bids: the Beacon API does not say.
+func (o *BidOutline) checkBuilder(c *Chain, staked StakedBuilders) error {
+	if o.SelfBuilt() {
+		return nil
+	}
+	index := o.bid.BuilderIndex
+	builder, active := staked[index]
+	switch {
+	case !active:
+		return fmt.Errorf("the bid is of builder %d, which is not active", index)
+	case builder.BalanceGwei < builderReserve || uint64(o.bid.Value) > builder.BalanceGwei-builderReserve:
+		return fmt.Errorf("builder %d cannot cover its bid of %d Gwei", index, o.bid.Value)
+	}
+	// A builder signs its bids in the domain of its envelopes.
+	root := merkle(o.bidRoot, c.domain(KindEnvelope, c.EpochOf(o.header.Slot)))
+	if !tbls.Verify(builder.Key, tbls.Hash(root[:]), o.fields.BidSignature) {
+		return fmt.Errorf("the bid is not signed by builder %d", index)
+	}
+	return nil
+}
