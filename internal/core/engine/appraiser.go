@@ -158,9 +158,6 @@ func (a *agreement) appraise() (learnt bool) {
 	p := a.appraiser
 	if own, built := a.view.Own.(*duty.BidBlock); built {
 		p.keepOwn(own)
-		if !own.SelfBuilt() {
-			a.bulk.noteProposal(own.Outline().Bytes()) // every member shows its block to all
-		}
 	}
 	p.known.waitOver = p.known.waitOver || a.awaited(a.offersDue())
 	p.known.late = p.known.late || a.awaited(a.lateFrom())
@@ -176,25 +173,4 @@ func (a *agreement) objection(value duty.Value) (why error, passing bool) {
 		return nil, false
 	}
 	return a.appraiser.objection(outline)
-}
-
-// chooseBestBid proposes the best block that any member has shown, once all have had the time to.
-func (a *agreement) chooseBestBid(own []byte) []byte {
-	p := a.appraiser
-	if own == nil || len(a.bulk.held) < len(p.offers) && !p.known.waitOver {
-		return nil
-	}
-	best := own
-	bestGwei := p.known.own.Offer(p.trusted).Gwei
-	for _, held := range a.bulk.held {
-		outline, hasBid := held.value.Outline().(*duty.BidOutline)
-		if !hasBid || held.value.Fits(a.view) != nil || p.flawOf(outline) != nil {
-			continue
-		}
-		if gwei := p.offerOf(outline).Gwei; gwei > bestGwei {
-			best = held.outline
-			bestGwei = gwei
-		}
-	}
-	return best
 }

@@ -83,9 +83,6 @@ func (a *agreement) Choose(own []byte, candidates []qbft.Candidate) []byte {
 	if a.id.Kind == duty.KindPayloadAttestation {
 		return a.choosePayloadAttestation(candidates)
 	}
-	if a.appraiser != nil {
-		return a.chooseBestBid(own)
-	}
 	if !a.id.Kind.WaitsForHead() {
 		return own
 	}

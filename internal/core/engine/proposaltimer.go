@@ -95,7 +95,7 @@ func (a *agreement) leaderExpiry() time.Time {
 	silentEarly := timer.heardEarly.size()+1 >= a.voters.Quorum() && !timer.heardEarly.has(leader)
 	switch {
 	case heard.has(leader):
-		return later(timer.began, a.offersDue()).Add(a.allowance(2))
+		return later(timer.began, a.othersBuilt()).Add(a.allowance(2))
 	case silentEarly && int(timer.round) <= len(a.committee.Members):
 		return timer.began
 	}
