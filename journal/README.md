@@ -34,6 +34,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [dropped-entries](decisions/dropped-entries.md) | operators keep what a takeover drops, and commands append it again first; open moves; the second answer before an erasure; how often a job is tried |
 | [pool-commands](decisions/pool-commands.md) | the pool's side of the log: one way to carry out a mandate, a store that is only a cache, a second program, an offline guardian |
 | [passes](decisions/passes.md) | how the guardian gets through a flood: a pass from one offline key, shown with the knock |
+| [dkg-cost](decisions/dkg-cost.md) | the time and memory of a large DKG: each point checked once, entries read from disk, and two pipelines that gained nothing |
 | [shared-store](decisions/shared-store.md) | PostgreSQL for a pool that several people run; reading with no key and no lock |
 | [members-rules](decisions/members-rules.md) | a member under the pool's log: exact watermarks, erasure on proofs, local ids, policy, backups |
 | [vault](decisions/vault.md) | secrets at rest, with one password derivation |
@@ -51,6 +52,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [cost-of-a-message](decisions/cost-of-a-message.md) | what a frame and a wake-up cost; timer slack and garbage collection |
 | **The operator** | |
 | [links](decisions/links.md) | 510 links in one process |
+| [datagrams](decisions/datagrams.md) | a lost packet costs no timeout: our own datagrams, against TCP and two uses of QUIC |
 | [upgrades](decisions/upgrades.md) | a release that speaks to the one before, so that members upgrade with no agreed moment |
 | [strangers](decisions/strangers.md) | proving keys before TLS; the status port's host names; a log that cannot block |
 | [liars-blocks](decisions/liars-blocks.md) | parsing the largest blocks beside the engine |

@@ -44,6 +44,8 @@ const (
 	// That message could be dropped, so we ask again after absenceLife.
 	absenceLife = time.Minute
 	maxAbsent   = 2048
+	// slowEcho is longer than a round trip to the other side of the earth.
+	slowEcho = 400 * time.Millisecond
 )
 
 // We read from one key at a bounded rate. Work is counted in bytes, with a least price for each kind of message.
@@ -54,8 +56,8 @@ const (
 	notePrice     = 32 << 10 // a note may cost signature checks, and a long reply
 )
 
-func appendParty(b []byte, party tunnel.Party) []byte {
-	return binary.BigEndian.AppendUint64(append(b, party.Key[:]...), party.Process)
+func encodeParty(party tunnel.Party) []byte {
+	return binary.BigEndian.AppendUint64(party.Key[:], party.Process)
 }
 
 // splitParty takes the party off the body of a packet's message.
@@ -89,12 +91,13 @@ func readMessage(ctx context.Context, r io.Reader, budgets ...*rate.Limiter) (ki
 	return kind, body, nil
 }
 
-func appendMessage(b []byte, kind byte, parts ...[]byte) []byte {
+func encodeMessage(kind byte, parts ...[]byte) []byte {
 	length := 0
 	for _, part := range parts {
 		length += len(part)
 	}
-	b = binary.BigEndian.AppendUint16(append(b, kind), uint16(length))
+	b := append(make([]byte, 0, headerSize+length), kind)
+	b = binary.BigEndian.AppendUint16(b, uint16(length))
 	for _, part := range parts {
 		b = append(b, part...)
 	}
@@ -112,6 +115,9 @@ type line struct {
 	writing bool
 	broken  bool
 	absent  map[Key]time.Time // the keys that the relay has called absent on this line, and when
+
+	pingedAt time.Time // zero unless an echo is awaited
+	echoTime time.Duration
 }
 
 type queued struct {
@@ -123,6 +129,30 @@ func (q queued) size() int { return max(len(q.message), messagePrice) }
 
 func newLine(conn *tls.Conn) *line {
 	return &line{conn: conn, bytesBy: map[Key]int{}, absent: map[Key]time.Time{}}
+}
+
+func (l *line) ping() {
+	l.mu.Lock()
+	if l.pingedAt.IsZero() {
+		l.pingedAt = time.Now()
+	}
+	l.mu.Unlock()
+	l.send(kindPing)
+}
+
+func (l *line) noteEcho() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.pingedAt.IsZero() {
+		l.echoTime = time.Since(l.pingedAt)
+		l.pingedAt = time.Time{}
+	}
+}
+
+func (l *line) isSlow(now time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.echoTime > slowEcho || !l.pingedAt.IsZero() && now.Sub(l.pingedAt) > slowEcho
 }
 
 func (l *line) noteAbsent(key Key) {
@@ -157,7 +187,7 @@ func (l *line) send(kind byte, parts ...[]byte) { l.sendFor(Key{}, kind, parts..
 
 // sendFor never blocks. It drops the message if the queue has no room for it.
 func (l *line) sendFor(origin Key, kind byte, parts ...[]byte) {
-	q := queued{origin: origin, message: appendMessage(nil, kind, parts...)}
+	q := queued{origin: origin, message: encodeMessage(kind, parts...)}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.broken || l.bytes+q.size() > queueRoom || l.bytesBy[origin]+q.size() > queueRoom/2 {

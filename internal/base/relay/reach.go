@@ -43,7 +43,9 @@ type nonce [16]byte
 // reach is our knowledge of whether we can be called.
 type reach struct {
 	hidden  atomic.Bool
-	changed chan struct{} // our lines, our pools or our addresses have
+	shut    atomic.Bool
+	changed chan struct{} // our lines have
+	hasPool chan struct{}
 	called  chan struct{}
 	turn    chan struct{} // holds a value during a check
 
@@ -63,12 +65,16 @@ type callback struct {
 
 func (r *reach) init() {
 	r.changed = make(chan struct{}, 1)
+	r.hasPool = make(chan struct{}, 1)
 	r.called = make(chan struct{}, 1)
 	r.turn = make(chan struct{}, 1)
 }
 
 // Hidden implements p2p.Relays. In a pool, it is true until a check shows that others find us where they look.
 func (n *Node) Hidden() bool { return n.reach.hidden.Load() && n.roster.known.Load() }
+
+// Shut implements p2p.Relays.
+func (n *Node) Shut() bool { return n.reach.shut.Load() }
 
 // SetAddresses says where we should be reachable, and whether some operators may still look for us elsewhere.
 func (n *Node) SetAddresses(addresses []string, moved bool) {
@@ -86,22 +92,25 @@ func (n *Node) SetAddresses(addresses []string, moved bool) {
 // reviewHidden needs n.reach.mu held.
 func (n *Node) reviewHidden() {
 	n.reach.hidden.Store(n.reach.moved || !n.reach.last.open())
+	n.reach.shut.Store(n.reach.last.Asked > 0 && !n.reach.last.open())
 	wait.Signal(n.changed)
 }
 
-// keepChecking checks soon after the first lines are up, and then less and less often.
+// keepChecking checks as soon as we know a pool, and then less and less often.
 func (n *Node) keepChecking() {
-	for len(n.roster.Relays()) == 0 {
-		if !wait.ForSignal(n.ctx, n.reach.changed) {
-			return
-		}
+	if !wait.ForSignal(n.ctx, n.reach.hasPool) {
+		return
 	}
-	for pause := n.Timeout; ; pause = min(2*pause, checkPause) {
-		if n.Check(n.ctx).open() {
+	pause := n.Timeout
+	for {
+		switch result := n.Check(n.ctx); {
+		case result.open():
 			pause = checkPause
+		case result.Asked > 0:
+			pause = min(2*pause, checkPause)
 		}
 		n.server.forgetGuests(n.Admits)
-		if !wait.Sleep(n.ctx, pause) {
+		if !wait.Sleep(n.ctx, jitter(pause)) {
 			return
 		}
 	}
@@ -209,6 +218,6 @@ func (n *Node) callBack(operator Key, request []byte) {
 		return
 	}
 	_ = conn.SetDeadline(time.Now().Add(n.silenceTime()))
-	_, _ = conn.Write(appendMessage(nil, kindCallback, request[:len(nonce{})]))
+	_, _ = conn.Write(encodeMessage(kindCallback, request[:len(nonce{})]))
 	_ = conn.Close()
 }

@@ -153,17 +153,14 @@ func (a *agreement) lateFrom() time.Time {
 	return built.Add(a.pace.due.Sub(built) / 2)
 }
 
-// appraise brings the appraiser up to date, and reports whether it has learnt anything since the last call.
-func (a *agreement) appraise() (learnt bool) {
+// appraise brings the appraiser's knowledge up to date.
+func (a *agreement) appraise() {
 	p := a.appraiser
 	if own, built := a.view.Own.(*duty.BidBlock); built {
 		p.keepOwn(own)
 	}
 	p.known.waitOver = p.known.waitOver || a.awaited(a.offersDue())
 	p.known.late = p.known.late || a.awaited(a.lateFrom())
-	learnt = p.known != a.judgedWith
-	a.judgedWith = p.known
-	return learnt
 }
 
 // objection is the appraiser's, for any value.

@@ -222,6 +222,8 @@ func (e *Engine) onFrame(r Received) {
 		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
 	case *wire.Receipt:
 		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
+	case *wire.GoAhead:
+		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
 	case *wire.Offer:
 		e.route(frame.Instance, taskFrame{from, frame, len(r.Frame)})
 	case wire.PlanFrame:

@@ -124,8 +124,6 @@ func (a *agreement) unvotedExpiry() time.Time {
 		return a.now.Wall
 	case errors.Is(why, errOffersMissing):
 		return later(expiry, a.offersDue().Add(a.allowance(3)))
-	case a.bulk.awaitsEnvelope(proposal):
-		return later(expiry, a.bulk.patienceEnd.Add(a.allowance(3)))
 	}
 	return expiry
 }

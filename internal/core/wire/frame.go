@@ -18,7 +18,7 @@ const (
 	MaxItems = 256
 )
 
-// Frame is a *Consensus, a *Partials, a *Piece, a *Receipt, an *Offer or a PlanFrame.
+// Frame is a *Consensus, a *Partials, a *Piece, a *Receipt, a *GoAhead, an *Offer or a PlanFrame.
 type Frame interface {
 	// code writes or reads the frame's fields, so that the two directions cannot disagree.
 	code(*coder)
@@ -78,7 +78,8 @@ const (
 	tagConfirmations       byte = 8
 	tagPiece               byte = 16
 	tagReceipt             byte = 17
-	tagOffer               byte = 18
+	tagGoAhead             byte = 18
+	tagOffer               byte = 19
 )
 
 func (*Consensus) tag() byte           { return tagConsensus }
@@ -107,6 +108,8 @@ func blank(tag byte) Frame {
 		return new(Piece)
 	case tagReceipt:
 		return new(Receipt)
+	case tagGoAhead:
+		return new(GoAhead)
 	case tagOffer:
 		return new(Offer)
 	}
