@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -20,6 +19,8 @@ import (
 //
 // So the block is about as good as the offer of the median honest member, whatever f liars report.
 // Liars that report too much can only have the rounds go on until the member with the best offer leads.
+//
+// A poorer or an unchecked block is better than none. So the rules loosen once the committee is stuck, or late.
 //
 // Any other block is hearsay, and never invalid: members differ in what they have heard, and must all sign what is
 // decided. The first honest member to vote for a block has had it at first hand.
@@ -48,7 +49,8 @@ type knowledge struct {
 	own      *duty.BidBlock // nil until our node has answered
 	offers   int            // how many have come
 	waitOver bool           // we wait for no more offers
-	late     bool           // what we cannot check passes, and lateTolerancePercent holds
+	stuck    bool           // a quorum's worth of leaders have failed, or it is late. What we cannot check passes
+	late     bool           // lateTolerancePercent holds
 }
 
 func newAppraiser(in *instance, trusted duty.BuilderList, minBid uint64) *appraiser {
@@ -92,14 +94,15 @@ func (p *appraiser) objection(outline *duty.BidOutline) (why error, passing bool
 	proposed := p.offerOf(outline)
 	better := p.betterOffers(proposed)
 	missing := len(p.offers) - p.known.offers
+	knowsBuilders := p.known.own != nil && p.known.own.Staked != nil
 	switch f := p.committee.F(); {
-	case !proposed.SelfBuilt && proposed.Gwei < p.minBid:
+	case knowsBuilders && !proposed.SelfBuilt && proposed.Gwei < p.minBid:
 		return errors.New("the bid reaches the pool's least bid only with a payment that does not count"), false
 	case better > f:
 		return fmt.Errorf("%d members were offered more than the block earns", better), false
 	case better+missing > f && !p.known.waitOver:
 		return errOffersMissing, true
-	case flaw != nil && !p.known.late:
+	case flaw != nil && !p.known.stuck:
 		return flaw, false
 	}
 	return nil, false
@@ -107,11 +110,8 @@ func (p *appraiser) objection(outline *duty.BidOutline) (why error, passing bool
 
 func (p *appraiser) flawOf(outline *duty.BidOutline) error {
 	own := p.known.own
-	switch {
-	case own == nil:
+	if own == nil {
 		return fmt.Errorf("%w: it has not answered", duty.ErrUnchecked)
-	case bytes.Equal(outline.Bytes(), own.Outline().Bytes()):
-		return nil
 	}
 	flaw, checked := p.flaws[string(outline.Bytes())]
 	if !checked {
@@ -129,13 +129,24 @@ func (p *appraiser) offerOf(outline *duty.BidOutline) duty.Offer {
 }
 
 // betterOffers counts the members whose offers outbid a block.
-func (p *appraiser) betterOffers(proposed duty.Offer) (count int) {
+func (p *appraiser) betterOffers(proposed duty.Offer) int {
 	var tolerance uint64 = tolerancePercent
 	if p.known.late {
 		tolerance = lateTolerancePercent
 	}
+	// If over f members report bids, no self-built block passes. Richer self-built blocks must not bar every bid too.
+	onlyBids := p.known.stuck && p.countOffers(func(o duty.Offer) bool { return !o.SelfBuilt }) > p.committee.F()
+	return p.countOffers(func(o duty.Offer) bool {
+		if onlyBids && o.SelfBuilt {
+			return false
+		}
+		return o.Outbids(proposed, tolerance)
+	})
+}
+
+func (p *appraiser) countOffers(counts func(duty.Offer) bool) (count int) {
 	for _, offer := range p.offers {
-		if offer != nil && offer.Outbids(proposed, tolerance) {
+		if offer != nil && counts(*offer) {
 			count++
 		}
 	}
@@ -147,7 +158,7 @@ func (a *agreement) offersDue() time.Time {
 	return a.othersBuilt().Add(proposalAllowance(a.pace, &a.voters, 1, a.quorumTrip(), 1))
 }
 
-// lateFrom returns the moment from which a poorer or an unchecked block is better than none.
+// lateFrom returns the moment from which too little time is left to insist on a good block.
 func (a *agreement) lateFrom() time.Time {
 	built := a.othersBuilt()
 	return built.Add(a.pace.due.Sub(built) / 2)
@@ -161,6 +172,7 @@ func (a *agreement) appraise() {
 	}
 	p.known.waitOver = p.known.waitOver || a.awaited(a.offersDue())
 	p.known.late = p.known.late || a.awaited(a.lateFrom())
+	p.known.stuck = p.known.late || int(a.round()) > a.voters.Quorum()
 }
 
 // objection is the appraiser's, for any value.

@@ -61,14 +61,30 @@ type sentPiece struct {
 }
 
 func newBulkSender(in *instance, value duty.Bulky) *bulkSender {
+	return &bulkSender{
+		instance: in,
+		bulk:     value.Bytes(),
+		outline:  qbft.DigestOf(value.Outline().Bytes()),
+		began:    in.now.Wall,
+		patience: patienceFor(in, value),
+	}
+}
+
+// patienceFor returns until when the members may wait for a large bulk that we propose now.
+func patienceFor(in *instance, value duty.Bulky) time.Time {
 	// The votes must still fit in this round. And they should end in the first half of the duty's time,
 	// since a later block gets fewer attestations.
-	patience := in.now.Wall.Add(in.timeLeft() / time.Duration(in.committee.F()+3))
-	if latest := in.pace.opens.Add(in.pace.due.Sub(in.pace.opens) * 3 / 8); latest.Before(patience) {
-		patience = latest
+	length := in.pace.due.Sub(in.pace.opens)
+	wait := in.timeLeft() / time.Duration(in.committee.F()+3)
+	latest := in.pace.opens.Add(length * 3 / 8)
+
+	// A self-built Gloas block is published before its envelope. If we died in between, the only copy of the payload
+	// would be lost. So such a bulk gets nearly all the time that the members give a first round.
+	if block, hasBid := value.(*duty.BidBlock); hasBid && block.SelfBuilt() {
+		wait = in.timeLeft() / time.Duration(max(2, in.committee.F()+1)) * 7 / 8
+		latest = in.pace.opens.Add(length / 2)
 	}
-	outline := qbft.DigestOf(value.Outline().Bytes())
-	return &bulkSender{instance: in, bulk: value.Bytes(), outline: outline, began: in.now.Wall, patience: patience}
+	return in.now.Wall.Add(min(wait, latest.Sub(in.now.Wall)))
 }
 
 // sendUntil sends what may be sent now, unless so many other members hold the bulk.

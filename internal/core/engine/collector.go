@@ -48,6 +48,7 @@ type partialSet struct {
 	message   duty.Message
 	released  bool  // we have released our own partial
 	err       error // why we could not sign, or the signature could not be made
+	replanned bool  // we have asked the signer again, because a plan had come
 
 	// These are the collector's.
 	senders   placeSet // only a member's first partial counts

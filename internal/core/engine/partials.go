@@ -55,6 +55,9 @@ func (e *Engine) requestPartials(t *task) {
 
 // takeNewlyPlanned returns the requests that the signer refused for want of a plan, and that a plan now allows.
 // A member can decide a moment before it writes or adopts the plan.
+//
+// A request is repeated only once. The signer takes up a new generation at once, and the engine when the slot ends.
+// Until then the signer can refuse, for the new generation, what the old generation's plan allows.
 func (e *Engine) takeNewlyPlanned(t *task) (allowed []slashing.SignRequest) {
 	var waiting []slashing.SignRequest
 	for _, r := range t.unplanned {
@@ -64,6 +67,7 @@ func (e *Engine) takeNewlyPlanned(t *task) (allowed []slashing.SignRequest) {
 			continue
 		}
 		set.err = nil
+		set.replanned = true
 		allowed = append(allowed, r)
 	}
 	t.unplanned = waiting
@@ -100,7 +104,8 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 		if r.Err != nil {
 			e.counters.Refused++
 			set.err = r.Err
-			if errors.Is(r.Err, slashing.ErrFenced) || errors.Is(r.Err, slashing.ErrOffPlan) {
+			lacksPlan := errors.Is(r.Err, slashing.ErrFenced) || errors.Is(r.Err, slashing.ErrOffPlan)
+			if lacksPlan && !set.replanned {
 				t.unplanned = append(t.unplanned, r.SignRequest)
 				e.requestPartials(t) // the plan may have come while the signer's answer was on its way
 			}

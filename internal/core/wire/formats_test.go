@@ -28,6 +28,7 @@ func TestSampleFrames(t *testing.T) {
 		"confirmation-request": &wire.ConfirmationRequest{Plans: plans},
 		"piece":                &wire.Piece{Instance: instance(duty.KindProposal), BulkSize: 300, Index: 2, Bytes: []byte{7}},
 		"go-ahead":             &wire.GoAhead{Instance: instance(duty.KindProposal), Outline: [32]byte{31: 1}},
+		"offer":                &wire.Offer{Instance: instance(duty.KindProposal), Offer: duty.Offer{Gwei: 300}},
 		"receipt":              &wire.Receipt{Instance: instance(duty.KindProposal), Index: 2},
 		"confirmations":        &wire.Confirmations{Plans: plans},
 	} {

@@ -78,6 +78,7 @@ func samples() []wire.Frame {
 		plans(2),
 		&wire.Piece{Instance: instance(duty.KindProposal), BulkSize: 300, Index: 2, Bytes: []byte("pay")},
 		&wire.Receipt{Instance: instance(duty.KindProposal), Index: 2},
+		&wire.Offer{Instance: instance(duty.KindProposal), Offer: duty.Offer{Gwei: 1 << 63, SelfBuilt: true}},
 		&wire.GoAhead{Instance: instance(duty.KindProposal), Outline: qbft.Digest{31: 1}},
 	}
 }
@@ -112,7 +113,7 @@ func TestFramesChangeOnlyWithTheVersion(t *testing.T) {
 	for _, f := range samples() {
 		hash.Write(wire.Encode(stamp, f))
 	}
-	if got := fmt.Sprintf("version %d: %.8x", p2p.Version, hash.Sum(nil)); got != "version 9: 4efecb039877f9df" {
+	if got := fmt.Sprintf("version %d: %.8x", p2p.Version, hash.Sum(nil)); got != "version 9: 442cff8c1ca860e9" {
 		t.Errorf("got %q. If a frame has changed, raise p2p.Version; then put the new line here", got)
 	}
 }

@@ -67,6 +67,8 @@ func (o *BidOutline) Offer(staked StakedBuilders, trusted BuilderList) Offer {
 func (o *BidOutline) CheckBid(c *Chain, own *BidBlock) error {
 	sameParent := o.bid.ParentBlockRoot == own.Bid().ParentBlockRoot
 	switch {
+	case o.bidRoot == own.outline.bidRoot && o.fields.BidSignature == own.outline.fields.BidSignature:
+		return nil // our node has chosen the same bid
 	case sameParent && o.bid.PrevRandao != own.Bid().PrevRandao:
 		return errors.New("the bid has another RANDAO mix than its parent")
 	case !o.SelfBuilt() && own.Staked == nil:

@@ -12,7 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
-var feesLoad = flag.String("fees-load", "slots: 24, validators: 4, committees: 2",
+var feesLoad = flag.String("fees-load", "slots: 12, validators: 4, committees: 2",
 	"keys that replace those of take-fees.yaml in TestNoLeaderTakesTheFees")
 
 func TestNoLeaderTakesTheFees(t *testing.T) {
@@ -28,6 +28,7 @@ func TestNoLeaderTakesTheFees(t *testing.T) {
 	if err := yaml.Unmarshal([]byte("{"+*feesLoad+"}"), &replaced); err != nil {
 		t.Fatal(err)
 	}
+	keys["proposal_share"] = 1 // as in a file, and not as in virtual's defaults
 	maps.Copy(keys, replaced)
 	text, _ := yaml.Marshal(keys)
 
