@@ -100,3 +100,23 @@ slot_ms: 2000, slots_per_epoch: 2, deadline_ms: 1500, block_kb: 1}`)
 		t.Errorf("the record has %d later generations, want %d", generations, validators*refreshes)
 	}
 }
+
+// At first the least bid is 1 ETH, which no bid reaches.
+func TestALeastBidAndADelayChangeUnderGloas(t *testing.T) {
+	t.Parallel()
+	r, pool := startPoolRun(t, "validators: 16\noperators: 4\ngloas_epoch: 0\nmin_bid_gwei: 1000000000"+policyScenario)
+	pool("policy", "--min-bid-gwei", "0", "--block-delay", "400ms")
+
+	report := r.held()
+	t.Logf("%d of %d blocks landed; %s", report.LandedProposals, report.Proposals, report.Gloas.Fees())
+	if report.LandedProposals < report.Proposals || report.Gloas.BuilderBlocks == 0 {
+		t.Error("a block was lost, or no bid was taken")
+	}
+	first := r.cluster().FirstSlot
+	for _, offer := range must(record.Offers.Load(r.dir)) {
+		askedMS := offer.AtMS - r.cluster().StartMS(offer.Slot)
+		if offer.Slot >= first+24 && askedMS < 400 {
+			t.Errorf("operator %d asked for the block of slot %d after %d ms", offer.Operator, offer.Slot, askedMS)
+		}
+	}
+}

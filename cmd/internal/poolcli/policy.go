@@ -65,7 +65,7 @@ func changePolicy(cmd *cobra.Command, policy *manifest.Policy, given manifest.Po
 func policyCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "policy [0xKEY...]",
-		Short: "Show or change the fee recipient, graffiti, builder use, gas limit and timing",
+		Short: "Show or change the fee recipient, graffiti, builders, least bid, gas limit and timing",
 		Long: `Change what the flags name, and leave the rest.
 Every member changes over at the start of the same epoch.
 With public keys, give those validators a fee recipient and graffiti of their own, in place of any that they had.

@@ -42,7 +42,7 @@ func selfBuilt(edit func(*apigloas.BlockContents), lengths ...int) *apigloas.Blo
 		Block: &gloas.BeaconBlock{Slot: 320, ProposerIndex: 7, ParentRoot: bid.ParentBlockRoot, Body: &gloas.BeaconBlockBody{
 			ETH1Data:                  &phase0.ETH1Data{BlockHash: make([]byte, 32)},
 			SyncAggregate:             &altair.SyncAggregate{SyncCommitteeBits: bitfield.NewBitvector512()},
-			SignedExecutionPayloadBid: &gloas.SignedExecutionPayloadBid{Message: bid},
+			SignedExecutionPayloadBid: &gloas.SignedExecutionPayloadBid{Message: bid, Signature: [96]byte{0xc0}},
 			ParentExecutionRequests:   requests,
 		}},
 		ExecutionPayloadEnvelope: &gloas.ExecutionPayloadEnvelope{
@@ -83,6 +83,7 @@ func TestASelfBuiltBlockMustPayThePoolAndMatchItsEnvelope(t *testing.T) {
 	for want, edit := range map[string]func(*contents){
 		"payload's fee recipient": func(c *contents) { c.ExecutionPayloadEnvelope.Payload.FeeRecipient[0]++ },
 		"has a value":             func(c *contents) { bid(c).Value = 1 },
+		"bid is signed":           func(c *contents) { c.Block.Body.SignedExecutionPayloadBid.Signature[1]++ },
 		"comes with a payload":    func(c *contents) { bid(c).BuilderIndex = 3 },
 		"envelope is":             func(c *contents) { bid(c).ExecutionRequestsRoot[0]++ },
 		"payload's hash":          func(c *contents) { bid(c).BlockHash[0]++ },

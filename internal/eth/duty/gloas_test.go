@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -253,9 +254,10 @@ func TestRegistrationEndsAndPreferencesBeginAnEpochBeforeTheFork(t *testing.T) {
 }
 
 func TestABuilderAuthNamesTheHostUnderTheGenesisVersion(t *testing.T) {
+	key := "0x" + strings.Repeat("ab", 48)
 	for url, host := range map[string]string{
-		"https://0xab@Builder.example.org:8443/x": "builder.example.org",
-		"http://[::1]:18550":                      "[::1]",
+		"https://" + key + "@Builder.example.org:8443/x": "builder.example.org",
+		"http://[::1]:18550":                             "[::1]",
 	} {
 		if got := BuilderAuthFor(url, 7); got != (BuilderAuth{host, 7}) || BuilderList(url).Check() != nil {
 			t.Errorf("%s: %+v", url, got)
@@ -263,6 +265,9 @@ func TestABuilderAuthNamesTheHostUnderTheGenesisVersion(t *testing.T) {
 	}
 	if BuilderList("https://a.example builder.example").Check() == nil {
 		t.Error("a URL with no scheme passed")
+	}
+	if BuilderList("https://0xab@a.example").Check() == nil {
+		t.Error("a URL with a short key passed")
 	}
 	const onMainnet = "0x0b000001f5a5fd42d16a20302798ef6ed309979b43003d2320d9f0e8ea9831a9"
 	c := forking()

@@ -19,7 +19,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
-var envelopeLoad = flag.String("envelope-load", "slots: 16, blobs: 1",
+var envelopeLoad = flag.String("envelope-load", "slots: 16, blobs: 6",
 	"more keys for the scenario of TestAnEnvelopeOutlivesTheMemberThatBuiltIt")
 
 const selfBuilding = `{gloas_epoch: 0, own_blocks: true, proposal_share: 0.5, block_kb: 64, build_ms: 300,

@@ -1,0 +1,51 @@
+package engine
+
+import (
+	"math"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+func TestOnlyOffersOfOverFMembersBarABlock(t *testing.T) {
+	bid := func(gwei uint64) duty.Offer { return duty.Offer{Gwei: gwei} }
+	self := func(gwei uint64) duty.Offer { return duty.Offer{Gwei: gwei, SelfBuilt: true} }
+	stuck := knowledge{stuck: true}
+	late := knowledge{stuck: true, late: true}
+
+	// The last offer of each case is the liar's.
+	for name, c := range map[string]struct {
+		offers   []duty.Offer
+		known    knowledge
+		proposed duty.Offer
+		barred   bool
+	}{
+		"a poor bid":           {[]duty.Offer{bid(100), bid(100), bid(90), bid(0)}, stuck, bid(96), true},
+		"a bid in tolerance":   {[]duty.Offer{bid(100), bid(100), bid(90), bid(0)}, knowledge{}, bid(97), false},
+		"a poor bid, late":     {[]duty.Offer{bid(100), bid(100), bid(90), bid(0)}, late, bid(75), false},
+		"a wretched bid, late": {[]duty.Offer{bid(100), bid(100), bid(90), bid(0)}, late, bid(74), true},
+		"the best honest bid":  {[]duty.Offer{bid(100), bid(80), bid(60), bid(math.MaxUint64)}, stuck, bid(100), false},
+		"self-built, in place of bids": {
+			[]duty.Offer{bid(100), bid(100), self(40), self(0)}, late, self(0), true},
+		"self-built, with no honest bid": {
+			[]duty.Offer{self(40), self(40), self(40), bid(100)}, knowledge{}, self(0), false},
+		"the liar's bid, against self-built blocks": {
+			[]duty.Offer{self(40), self(40), self(40), bid(1)}, late, bid(1), true},
+		"the only honest bid, at first": {
+			[]duty.Offer{self(40), self(40), bid(20), bid(100)}, knowledge{}, bid(20), true},
+		"the only honest bid, once nothing else can pass": {
+			[]duty.Offer{self(40), self(40), bid(20), bid(100)}, stuck, bid(20), false},
+	} {
+		committee := &cluster.Committee{Members: []cluster.OperatorID{1, 2, 3, 4}}
+		p := newAppraiser(&instance{committee: committee}, "", 0)
+		p.known = c.known
+		for place, offer := range c.offers {
+			p.hearOffer(committee.Members[place], offer)
+			p.hearOffer(committee.Members[place], bid(0)) // only a member's first offer counts
+		}
+		if barred := p.betterOffers(c.proposed) > committee.F(); barred != c.barred {
+			t.Errorf("%s: barred is %v", name, barred)
+		}
+	}
+}
