@@ -27,6 +27,8 @@ func TestOperatorsWalkThrough(t *testing.T) { walkThrough(t, "operator.md") }
 
 func TestPoolsWalkThrough(t *testing.T) { walkThrough(t, "pool.md") }
 
+func TestSetupWalkThrough(t *testing.T) { walkThrough(t, "setup.md") }
+
 func TestSharedStoreWalkThrough(t *testing.T) {
 	walkThrough(t, "shared-store.md", "database="+startPostgres(t).url)
 }

@@ -67,6 +67,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [concerns](decisions/concerns.md) | one list of what is wrong behind every view, and a `doctor` that rehearses a start |
 | [pages](decisions/pages.md) | the status page and the devnet's report, bounded in size |
 | [settings](decisions/settings.md) | one table for flags, variables and the file; versions that had not been raised |
+| [invitations](decisions/invitations.md) | joining by a link that admits nobody, and one command for four machines |
 | **The lab** | |
 | [judging-every-duty](decisions/judging-every-duty.md) | the simulated chain's extra duties, checked with Prysm's validator client |
 | [one-driver](decisions/one-driver.md) | the simulation runs the operator's own driver; what it and the planted bugs found |

@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -30,7 +31,25 @@ The settings that are given here, by flag or variable, are written to config.yam
 		Args: cobra.NoArgs,
 	}
 	var record manifest.OperatorRecord
-	recordFlags(cmd, &record)
+	newOperatorFlags(cmd, &record)
+	cli.RequireFlags(cmd, "name", "address", "capacity")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config, err := o.prepareOperator(cmd, &record)
+		if err != nil {
+			return err
+		}
+		if _, err := o.makeOperator(cmd, record, config); err != nil {
+			return err
+		}
+		cli.Say(cmd, "Hand %s to pools.", o.path(operator.RecordFile))
+		return nil
+	}
+	return cmd
+}
+
+// newOperatorFlags are for a command that makes an operator.
+func newOperatorFlags(cmd *cobra.Command, record *manifest.OperatorRecord) {
+	recordFlags(cmd, record)
 	cmd.Flags().StringVar(&record.Name, "name", "", "what pools will call this operator")
 	cmd.Flags().Uint32Var((*uint32)(&record.ID), "id", 0, "the operator's number, "+
 		"which must differ from those of all its peers (default: derived from its identity key)")
@@ -38,40 +57,45 @@ The settings that are given here, by flag or variable, are written to config.yam
 	settingFlags(cmd)
 	cmd.Flags().Lookup("listen").Usage += " (default: the port of --address, " +
 		"on every interface unless that is a loopback address)"
-	cli.RequireFlags(cmd, "name", "address", "capacity")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := cmp.Or(o.checkUnused(sharedb.File, operator.RecordFile, operator.ConfigFile), operator.CheckRecordName(o.dir)); err != nil {
-			return err
-		}
-		config, err := firstConfig(cmd, record.Address)
-		if err != nil {
-			return err
-		}
-		record.Network, record.ConfirmedSpec, err = cli.LearnNetwork(cmd, config.Beacon)
-		if err != nil {
-			return err
-		}
-		_, identity, err := ed25519.GenerateKey(nil)
-		if err != nil {
-			return err
-		}
-		if record, err = record.Sign(identity); err != nil {
-			return err
-		}
-		if err := o.createOperator(sharedb.NewContents(identity, record), config); err != nil {
-			return err
-		}
-		cli.Say(cmd, "Made operator %s, number %d, with identity %v.", record.Name, record.ID, record.Identity)
-		cli.Say(cmd, "Hand %s to pools. Back up %s, and keep its password apart: nobody can recover it.",
-			o.path(operator.RecordFile), o.path(sharedb.File))
-		return nil
+}
+
+// prepareOperator checks the folder and the settings, and gives the record its network. It writes nothing.
+func (o *options) prepareOperator(cmd *cobra.Command, record *manifest.OperatorRecord) (operator.Config, error) {
+	err := cmp.Or(o.checkUnused(sharedb.File, operator.RecordFile, operator.ConfigFile), operator.CheckRecordName(o.dir))
+	if err != nil {
+		return operator.Config{}, err
 	}
-	return cmd
+	config, err := firstConfig(cmd, record.Address)
+	if err != nil {
+		return config, err
+	}
+	record.Network, record.ConfirmedSpec, err = cli.LearnNetwork(cmd, config.Beacon)
+	return config, err
+}
+
+// makeOperator gives a prepared record a new identity, and writes the operator's folder.
+func (o *options) makeOperator(
+	cmd *cobra.Command, record manifest.OperatorRecord, config operator.Config,
+) (manifest.OperatorRecord, error) {
+	_, identity, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return record, err
+	}
+	record, err = record.Sign(identity)
+	if err != nil {
+		return record, err
+	}
+	if err := o.createOperator(sharedb.NewContents(identity, record), config); err != nil {
+		return record, err
+	}
+	cli.Say(cmd, "Made operator %s, number %d, with identity %v.", record.Name, record.ID, record.Identity)
+	cli.Say(cmd, "Back up %s, and keep its password apart: nobody can recover it.", o.path(sharedb.File))
+	return record, nil
 }
 
 // firstConfig returns the settings that init writes: those that were given, and a default only for listen.
 func firstConfig(cmd *cobra.Command, address string) (operator.Config, error) {
-	config := operator.Config{Listen: operator.ListenFor(address)}
+	config := operator.Config{Listen: sockets.ListenFor(address)}
 	if err := config.Apply(overrides(cmd)...); err != nil {
 		return config, err
 	}

@@ -12,7 +12,8 @@ func main() { cli.Main(newCommand()) }
 func newCommand() *cobra.Command {
 	o := new(options)
 	root := cli.Root(&o.dir, &o.passwordFile)
-	root.AddCommand(initCommand(o), serveCommand(o), runCommand(o), reloadCommand(o), statusCommand(o), doctorCommand(o),
+	root.AddCommand(joinCommand(o), initCommand(o), serveCommand(o), runCommand(o), reloadCommand(o),
+		statusCommand(o), doctorCommand(o),
 		recordCommand(o), chainSpecCommand(o), slashingCommand(o), backupCommand(o), vouchCommand(o), poolCommand(),
 		hearCommand(o), passwordCommand(o), validatorsCommand(o), verifyCommand(), cli.VersionCommand())
 	return root

@@ -13,6 +13,7 @@ import (
 type options struct {
 	dir          string
 	passwordFile string
+	passwords    cli.Passwords
 }
 
 func (o *options) path(name string) string { return filepath.Join(o.dir, name) }
@@ -24,11 +25,11 @@ func (o *options) has(name string) bool {
 
 // password returns the folder's password, from the first file that is named or else from the terminal.
 func (o *options) password(configured string) (vault.Password, error) {
-	return cli.AskPassword(vault.ReadPassword, cmp.Or(o.namedPasswordFile(), configured), "password", "password-file")
+	return o.passwords.Ask(vault.ReadPassword, cmp.Or(o.namedPasswordFile(), configured), "password", "password-file")
 }
 
 func (o *options) newPassword() (vault.Password, error) {
-	return cli.AskPassword(vault.ChoosePassword, o.namedPasswordFile(), "password", "password-file")
+	return o.passwords.Ask(vault.ChoosePassword, o.namedPasswordFile(), "password", "password-file")
 }
 
 func (o *options) namedPasswordFile() string {

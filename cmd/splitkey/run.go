@@ -26,26 +26,31 @@ func runCommand(o *options) *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			operator.RelaxTimers()
-			config, err := o.config(cmd)
-			if err != nil {
-				return err
-			}
-			ctx, stopAtOnce := context.WithCancel(cmd.Context())
-			defer stopAtOnce()
-			controls := obeySignals(ctx, stopAtOnce)
-			controls.Overrides = overrides(cmd)
-			signal.Ignore(syscall.SIGPIPE) // or the operator would die with the reader of its log
-			log := config.OpenLog(cmd.ErrOrStderr())
-			defer log.Close()
-			if err := operator.Run(ctx, o.dir, config, o.password, log, controls, operator.Seams{}); err != nil {
-				cli.PrintError(log, err) // through the buffer, so that a full pipe cannot keep the process from ending
-				return cli.PrintedError{Err: err}
-			}
-			return nil
+			return o.run(cmd)
 		},
 	}
 	settingFlags(cmd)
 	return cmd
+}
+
+// run runs the folder's operator until it is stopped.
+func (o *options) run(cmd *cobra.Command) error {
+	config, err := o.config(cmd)
+	if err != nil {
+		return err
+	}
+	ctx, stopAtOnce := context.WithCancel(cmd.Context())
+	defer stopAtOnce()
+	controls := obeySignals(ctx, stopAtOnce)
+	controls.Overrides = overrides(cmd)
+	signal.Ignore(syscall.SIGPIPE) // or the operator would die with the reader of its log
+	log := config.OpenLog(cmd.ErrOrStderr())
+	defer log.Close()
+	if err := operator.Run(ctx, o.dir, config, o.password, log, controls, operator.Seams{}); err != nil {
+		cli.PrintError(log, err) // through the buffer, so that a full pipe cannot keep the process from ending
+		return cli.PrintedError{Err: err}
+	}
+	return nil
 }
 
 // obeySignals turns signals into an operator's controls, until ctx ends.

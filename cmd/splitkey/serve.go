@@ -44,7 +44,11 @@ validators that it has, until the pool replaces it.`,
 			return err
 		}
 		if len(args) > 0 {
-			return o.serve(cmd, record, served, args[0])
+			definition, err := manifest.LoadPoolDefinition(args[0])
+			if err != nil {
+				return err
+			}
+			return o.serve(cmd, record, served, definition)
 		}
 		cli.Say(cmd, "%s serves %s.", record.Name, cli.Counted(len(served), "pool"))
 		for _, definition := range served {
@@ -67,12 +71,9 @@ func (o *options) served() (definitions []manifest.PoolDefinition, _ error) {
 }
 
 func (o *options) serve(
-	cmd *cobra.Command, record manifest.OperatorRecord, served []manifest.PoolDefinition, path string,
+	cmd *cobra.Command, record manifest.OperatorRecord, served []manifest.PoolDefinition,
+	definition manifest.PoolDefinition,
 ) error {
-	definition, err := manifest.LoadPoolDefinition(path)
-	if err != nil {
-		return err
-	}
 	if definition.Network != record.Network {
 		return fmt.Errorf("%s is on network %v, and this operator on %v",
 			definition.Name, definition.Network.GenesisValidatorsRoot, record.Network.GenesisValidatorsRoot)

@@ -94,6 +94,27 @@ func WithUsage(check cobra.PositionalArgs) cobra.PositionalArgs {
 // PasswordReader is vault.ReadPassword or vault.ChoosePassword.
 type PasswordReader func(path, what string) (vault.Password, error)
 
+// Passwords asks for each password once. A pipe can be read only once, and a person should not type twice.
+type Passwords struct {
+	known map[string]vault.Password // by what each unlocks
+}
+
+// Ask is AskPassword, but returns the same password again for the same thing.
+func (p *Passwords) Ask(read PasswordReader, path, what, flag string) (vault.Password, error) {
+	if password, asked := p.known[what]; asked {
+		return password, nil
+	}
+	password, err := AskPassword(read, path, what, flag)
+	if err != nil {
+		return password, err
+	}
+	if p.known == nil {
+		p.known = map[string]vault.Password{}
+	}
+	p.known[what] = password
+	return password, nil
+}
+
 // AskPassword reads a password from a file, or from the terminal if path is empty. flag is how to name such a file.
 func AskPassword(read PasswordReader, path, what, flag string) (vault.Password, error) {
 	password, err := read(path, what)

@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"runtime"
 	"strings"
@@ -29,15 +27,6 @@ func Counted(n int, noun string) string {
 		noun += "s"
 	}
 	return fmt.Sprint(n, " ", noun)
-}
-
-// Confirm has a person type a phrase.
-func Confirm(cmd *cobra.Command, action, phrase string) error {
-	cmd.PrintErrf("To %s, type %q: ", action, phrase)
-	if typed, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n'); strings.TrimSpace(typed) != phrase {
-		return errors.New("not confirmed; nothing was changed")
-	}
-	return nil
 }
 
 // Progress says every few seconds how far long work has come. Quick work prints nothing.

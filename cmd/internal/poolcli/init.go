@@ -33,7 +33,39 @@ The withdrawal address can never be changed.`,
     --withdrawal-address 0x... --fee-recipient 0x... --guardian /media/usb/guardian.vault records/*.json`,
 		Args: cli.WithUsage(cobra.MinimumNArgs(1)),
 	}
-	options := coordinator.InitOptions{Cost: vault.Strong}
+	var options coordinator.InitOptions
+	newPoolFlags(cmd, &options)
+	o.guardianFlags(cmd)
+	namedGuardian := guardianKeyFlags(cmd, "guardian-key", "guardian-threshold")
+	cli.RequireFlags(cmd, "name", "withdrawal-address", "fee-recipient")
+	cmd.MarkFlagsOneRequired("guardian", "guardian-key")
+	cmd.MarkFlagsMutuallyExclusive("guardian", "guardian-key")
+	cmd.RunE = func(cmd *cobra.Command, paths []string) (err error) {
+		options.Definition.Operators, err = loadRecords(paths)
+		if err != nil {
+			return err
+		}
+		if len(o.guardians) == 0 {
+			options.Definition.Guardian, err = namedGuardian()
+			if err != nil {
+				return err
+			}
+		}
+		if err := o.preparePool(cmd, &options); err != nil {
+			return err
+		}
+		if _, err := o.makePool(cmd, options); err != nil {
+			return err
+		}
+		cli.Say(cmd, "Hand %s to the operators. Back up this folder, and keep the guardian apart from it.",
+			o.path(coordinator.DefinitionFile))
+		return nil
+	}
+	return cmd
+}
+
+// newPoolFlags are for a command that makes a pool.
+func newPoolFlags(cmd *cobra.Command, options *coordinator.InitOptions) {
 	definition := &options.Definition
 	cmd.Flags().StringVar(&definition.Name, "name", "", "what operators will call this pool")
 	cmd.Flags().Var(addressFlag{&definition.Withdrawal}, "withdrawal-address",
@@ -42,35 +74,23 @@ The withdrawal address can never be changed.`,
 		"how long a new operator, a new guardian or a takeover waits, so that you can cancel a thief's")
 	policyFlags(cmd, &definition.Policy)
 	cli.ChainSpecFlag(cmd)
-	o.guardianFlags(cmd)
-	namedGuardian := guardianKeyFlags(cmd, "guardian-key", "guardian-threshold")
-	cli.RequireFlags(cmd, "name", "withdrawal-address", "fee-recipient")
-	cmd.MarkFlagsOneRequired("guardian", "guardian-key")
-	cmd.MarkFlagsMutuallyExclusive("guardian", "guardian-key")
-	cmd.RunE = func(cmd *cobra.Command, paths []string) (err error) {
-		if err := o.checkNewFolder(); err != nil {
-			return err
-		}
-		definition.Operators, err = loadRecords(paths)
-		if err != nil {
-			return err
-		}
-		if len(o.guardians) == 0 {
-			definition.Guardian, err = namedGuardian()
-			if err != nil {
-				return err
-			}
-		}
-		definition.Network, definition.ChainSpec, err = cli.LearnNetwork(cmd, o.beacons)
-		if err != nil {
-			return err
-		}
-		if err := o.choosePasswords(&options); err != nil {
-			return err
-		}
-		return o.makePool(cmd, options)
+}
+
+// preparePool checks the folder, and gives the options their network and their passwords. It writes nothing.
+func (o *poolOptions) preparePool(cmd *cobra.Command, options *coordinator.InitOptions) (err error) {
+	if err := o.checkNewFolder(); err != nil {
+		return err
 	}
-	return cmd
+	definition := &options.Definition
+	definition.Network, definition.ChainSpec, err = cli.LearnNetwork(cmd, o.beacons)
+	if err != nil {
+		return err
+	}
+	if err := definition.CheckTerms(); err != nil {
+		return err
+	}
+	options.Cost = vault.Strong
+	return o.choosePasswords(options)
 }
 
 func (o *poolOptions) checkNewFolder() error {
@@ -109,16 +129,14 @@ func (o *poolOptions) choosePasswords(options *coordinator.InitOptions) (err err
 	})
 }
 
-func (o *poolOptions) makePool(cmd *cobra.Command, options coordinator.InitOptions) error {
+func (o *poolOptions) makePool(cmd *cobra.Command, options coordinator.InitOptions) (manifest.PoolDefinition, error) {
 	definition, err := coordinator.Init(o.dir, options)
 	if err != nil {
-		return err
+		return definition, err
 	}
 	cli.DescribeDefinition(cmd, definition)
-	cli.Say(cmd, "Hand %s to the operators. Back up this folder, and keep the guardian apart from it.",
-		o.path(coordinator.DefinitionFile))
 	config, err := yaml.Marshal(poolConfig{Beacon: o.beacons, Store: o.storeURL})
-	return errors.Join(err, disk.Save(o.path(poolConfigFile), config))
+	return definition, errors.Join(err, disk.Save(o.path(poolConfigFile), config))
 }
 
 // checkNewGuardian makes sure that the guardian key will be this pool's alone, and in no backup of its folder.

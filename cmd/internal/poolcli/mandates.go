@@ -43,7 +43,7 @@ func (o *poolOptions) eachGuardianFile(read cli.PasswordReader, use func(string,
 		if len(o.guardianPasswordFiles) > 0 {
 			passwordFile = o.guardianPasswordFiles[i]
 		}
-		password, err := cli.AskPassword(read, passwordFile, "password of "+path, "guardian-password-file")
+		password, err := o.passwords.Ask(read, passwordFile, "password of "+path, "guardian-password-file")
 		if err != nil {
 			return err
 		}

@@ -45,6 +45,7 @@ type poolOptions struct {
 	guardianPasswordFiles []string
 	draftFile             string
 	passFile              string
+	passwords             cli.Passwords
 }
 
 // Root returns the command `splitkey` with the pool's commands and no others.
@@ -63,12 +64,13 @@ func (o *poolOptions) has(name string) bool {
 }
 
 func (o *poolOptions) password(read cli.PasswordReader) (vault.Password, error) {
-	return cli.AskPassword(read, cmp.Or(o.passwordFile, os.Getenv(cli.PasswordVariable)), "password", "password-file")
+	return o.passwords.Ask(read, cmp.Or(o.passwordFile, os.Getenv(cli.PasswordVariable)), "password", "password-file")
 }
 
 func poolCommand(o *poolOptions) *cobra.Command {
 	cmd := cli.Group("pool", "For a pool or a staker: create, import, move and exit validators",
-		initCommand(o), addCommand(o), planCommand(o), createCommand(o), discardCommand(o), importCommand(o),
+		setupCommand(o), initCommand(o), inviteCommand(o), addCommand(o),
+		planCommand(o), createCommand(o), discardCommand(o), importCommand(o),
 		statusCommand(o), serveCommand(o), scorecardCommand(o),
 		replaceCommand(o), resizeCommand(o), refreshCommand(o),
 		resumeCommand(o), policyCommand(o), vouchCommand(o), exitCommand(o), broadcastCommand(o),

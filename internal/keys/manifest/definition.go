@@ -110,19 +110,7 @@ func (d PoolDefinition) Verify() error {
 	if !d.HotKey.Signed(d.ID(), d.Signature) {
 		return errors.New("the definition is not as its pool signed it: ask for a new copy")
 	}
-	if d.Withdrawal == (duty.Address{}) {
-		return errors.New("the withdrawal address is zero, which would burn the stake")
-	}
-	if err := d.SpecWithGenesis(1).Check(); err != nil {
-		return err
-	}
-	if d.Network.Spec(d.ChainSpec) != d.ChainSpec {
-		return errors.New("its chain spec is not the one that is built in for its network")
-	}
-	err := cmp.Or(
-		checkName("the name", d.Name), d.Guardian.Check(d.HotKey), CheckDelay(d.Delay), d.Policy.Check(d.ChainSpec),
-	)
-	if err != nil {
+	if err := cmp.Or(d.CheckTerms(), d.Guardian.Check(d.HotKey)); err != nil {
 		return err
 	}
 	operators := Roster{}
@@ -139,6 +127,20 @@ func (d PoolDefinition) Verify() error {
 		return fmt.Errorf("its witnesses: %w", err)
 	}
 	return nil
+}
+
+// CheckTerms is the part of Verify that needs no key and no operator.
+func (d PoolDefinition) CheckTerms() error {
+	if d.Withdrawal == (duty.Address{}) {
+		return errors.New("the withdrawal address is zero, which would burn the stake")
+	}
+	if err := d.SpecWithGenesis(1).Check(); err != nil {
+		return err
+	}
+	if d.Network.Spec(d.ChainSpec) != d.ChainSpec {
+		return errors.New("its chain spec is not the one that is built in for its network")
+	}
+	return cmp.Or(checkName("the name", d.Name), CheckDelay(d.Delay), d.Policy.Check(d.ChainSpec))
 }
 
 // CheckRecord returns why an operator with this record cannot serve the pool.
@@ -166,11 +168,29 @@ func LoadPoolDefinition(path string) (PoolDefinition, error) {
 	return loadVerified(path, poolDefinitionFormat)
 }
 
+// ParsePoolDefinition verifies and returns the definition in a text form that came from a stranger.
+func ParsePoolDefinition(text []byte) (PoolDefinition, error) {
+	definition, err := poolDefinitionFormat.DecodeText(text)
+	if err != nil {
+		return PoolDefinition{}, err
+	}
+	return *definition, definition.Verify()
+}
+
 // Text returns the text form, which Save writes.
 func (d PoolDefinition) Text() []byte { return poolDefinitionFormat.EncodeText(&d) }
 
 // Roster holds the records of one pool's operators.
 type Roster map[cluster.OperatorID]OperatorRecord
+
+// RosterOf returns the roster of these records.
+func RosterOf(records []OperatorRecord) Roster {
+	roster := Roster{}
+	for _, record := range records {
+		roster[record.ID] = record
+	}
+	return roster
+}
 
 // CheckFree fails if another operator of the roster has a record's id, identity or name.
 func (r Roster) CheckFree(record OperatorRecord) error {

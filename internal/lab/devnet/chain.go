@@ -14,13 +14,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
-	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 const (
@@ -58,7 +58,7 @@ func Chain(ctx context.Context, dir, recordDir string, out io.Writer) error {
 	if err := os.MkdirAll(recordDir, 0o755); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", operator.ListenFor(s.Chain))
+	listener, err := net.Listen("tcp", sockets.ListenFor(s.Chain))
 	if err != nil {
 		return err
 	}

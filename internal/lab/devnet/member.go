@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -118,7 +119,7 @@ func (m *member) move(f planned) error {
 	if err != nil {
 		return err
 	}
-	config.Listen = operator.ListenFor(address)
+	config.Listen = sockets.ListenFor(address)
 	if err := config.Save(path); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -141,7 +142,7 @@ func wipe(dir string) error {
 
 func (s *setup) writeOperator(dir string, id uint32, contents *sharedb.Contents) error {
 	config := operator.Config{
-		Listen:       operator.ListenFor(contents.Record.Address),
+		Listen:       sockets.ListenFor(contents.Record.Address),
 		Beacon:       operator.URLs{chain.NewClient(s.Chain).BeaconURL(id)},
 		PasswordFile: passwordFile,
 		StatusListen: anyLoopbackPort,

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -22,7 +23,7 @@ func (e *exam) configuration() {
 	if len(manifest.Files(e.path(operator.PoolsDir))) == 0 {
 		e.note(Warning, "Take a pool's definition with `splitkey serve`.", "it serves no pool")
 	}
-	if !operator.IsLoopback(e.Config.StatusListen) {
+	if !sockets.IsLoopback(e.Config.StatusListen) {
 		e.note(Warning, "Put a firewall before it, or use 127.0.0.1.",
 			"the status is open to all who reach %s, and names our validators and peers", e.Config.StatusListen)
 	}

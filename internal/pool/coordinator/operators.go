@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -163,6 +165,27 @@ func (p *Pool) answering() []manifest.OperatorRecord {
 	return filter(p.Operators(), func(r manifest.OperatorRecord) bool {
 		return p.State().Admitted(r.ID) && p.report.Silent[r.ID] == nil
 	})
+}
+
+// AwaitOperators returns once every admitted operator answers.
+func (p *Pool) AwaitOperators(ctx context.Context) error {
+	for {
+		if err := p.ReadLog(ctx); err != nil {
+			return err
+		}
+		var silent []string
+		for _, record := range p.Operators() {
+			if why := p.report.Silent[record.ID]; why != nil && p.State().Admitted(record.ID) {
+				silent = append(silent, fmt.Sprintf("%s at %s (%v)", record.Name, record.Address, why))
+			}
+		}
+		if len(silent) == 0 {
+			return nil
+		}
+		answering := len(p.answering())
+		p.Progress("waiting for "+silent[0], answering, answering+len(silent))
+		wait.Sleep(ctx, time.Second)
+	}
 }
 
 var errTooFewForWitnesses = errors.New("a pool needs four operators as the witnesses of its log")
