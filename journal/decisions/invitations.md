@@ -1,6 +1,6 @@
 # Joining by a link
 
-**2027-01-05 · commit @HASH · holds**
+**2027-01-05 · commit 6454da5 · holds**
 
 **Result:** A pool prints a link, and an operator runs one command with it. The link carries two signed files over pinned TLS, and admits nobody. `pool setup` takes four machines to their deposits with one command on each.
 
