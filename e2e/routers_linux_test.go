@@ -172,7 +172,8 @@ func (s *street) foundPool() {
 
 	password := vault.PasswordOf(stagePassword)
 	config := operator.Config{
-		Listen: ":" + manifest.DefaultPort, Beacon: operator.URLs{"http://" + streetChain}, PasswordFile: s.path("password"),
+		Listen: ":" + manifest.DefaultPort, Beacon: operator.URLs{"http://" + streetChain},
+		PasswordFile: s.path("password"),
 	}
 	var records []manifest.OperatorRecord
 	for id := 1; id <= 6; id++ {
@@ -185,7 +186,8 @@ func (s *street) foundPool() {
 		}
 		_, identity, _ := ed25519.GenerateKey(nil)
 		record = must(record.Sign(identity))
-		must(sharedb.Create(must(disk.OS(s.path(record.Name))), password, vault.Light, sharedb.NewContents(identity, record)))
+		folder := must(disk.OS(s.path(record.Name)))
+		must(sharedb.Create(folder, password, vault.Light, sharedb.NewContents(identity, record)))
 		s.ok(config.Save(s.path(record.Name, operator.ConfigFile)))
 		s.ok(manifest.Save(s.path(record.Name, operator.RecordFile), record))
 		records = append(records, record)
@@ -207,7 +209,8 @@ func (s *street) logOf(name string) string { return string(must(os.ReadFile(s.pa
 
 func (s *street) pool(args ...string) {
 	s.Helper()
-	args = append(args, "--dir", s.path("pool"), "--password-file", s.path("password"), "--beacon", "http://"+streetChain)
+	args = append(args, "--dir", s.path("pool"), "--password-file", s.path("password"))
+	args = append(args, "--beacon", "http://"+streetChain)
 	if args[0] != "plan" {
 		args = append(args, "--guardian", s.path("guardian"), "--guardian-password-file", s.path("password"))
 	}
@@ -260,7 +263,8 @@ func TestACommitteeBehindHomeRoutersFromCreationToExit(t *testing.T) {
 	for _, name := range atHome {
 		s.eventually(name+" has its relays", func() bool { return len(s.status(name).Reach.Relays) == 2 })
 	}
-	if said := s.on("op1", "splitkey", "doctor", "--quick", "--dir", s.path("op1")); !strings.Contains(said, "is shut") {
+	said := s.on("op1", "splitkey", "doctor", "--quick", "--dir", s.path("op1"))
+	if !strings.Contains(said, "is shut") {
 		t.Errorf("doctor misses the router:\n%s", said)
 	}
 
@@ -308,7 +312,8 @@ func TestACommitteeBehindHomeRoutersFromCreationToExit(t *testing.T) {
 	s.eventually("all have exited", func() bool {
 		return strings.Count(s.on(internet, "devnet", "validators", "--chain", streetChain), "exited") == validators
 	})
-	if said := s.on(internet, "devnet", "validators", "--chain", streetChain); !strings.Contains(said, " 0 slashed") {
+	said = s.on(internet, "devnet", "validators", "--chain", streetChain)
+	if !strings.Contains(said, " 0 slashed") {
 		t.Error(said)
 	}
 }

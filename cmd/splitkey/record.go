@@ -28,7 +28,8 @@ func recordCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "record",
 		Short: "Change the addresses, capacity or labels in the operator record",
-		Long: `Sign the operator record with the next sequence number, and write it to record.json. The operator must be stopped.
+		Long: `Sign the operator record with the next sequence number, and write it to record.json.
+The operator must be stopped.
 The addresses that are given replace all former ones.
 New addresses reach the other operators and the pools by themselves, once the operator runs again.
 For a new capacity or label, hand the new file to your pools.

@@ -84,7 +84,9 @@ func (w *world) key(i int) Key { return w.pool.Operators[i].Key }
 func (w *world) start(i int, behindNAT bool) *Node {
 	own := w.keys[w.key(i)]
 	admits := func(key Key) bool { return w.keys[key] != nil }
-	n := Start(Config{Caller: p2p.Caller{Key: own}, Sockets: w.hosts[i], Timeout: testTimeout, Notes: quiet{}, Admits: admits})
+	n := Start(Config{
+		Caller: p2p.Caller{Key: own}, Sockets: w.hosts[i], Timeout: testTimeout, Notes: quiet{}, Admits: admits,
+	})
 	n.SetAddresses(w.pool.Operators[i].Addresses, false)
 	n.SetPools([]Pool{w.pool})
 	w.stops = append(w.stops, n.Close)

@@ -197,7 +197,7 @@ func TestTheOneHonestRelayIsFound(t *testing.T) {
 					worst = max(worst, w.carry(caller, callee, 200), w.carry(callee, caller, 200))
 				}
 				block := w.carry(caller, callee, 1<<20)
-				w.Logf("%s, from the start %v: the worst message took %v, and 1 MiB %v", name, fromTheStart, worst, block)
+				w.Logf("%s, from the start %v: worst message %v, 1 MiB %v", name, fromTheStart, worst, block)
 				if worst > 500*time.Millisecond || block > 2*time.Second {
 					w.Errorf("that is too long")
 				}

@@ -167,7 +167,10 @@ func encode(message page) []byte {
 // A reply may have no room for all the records that were wanted. It offers the rest again.
 func (b *Book) Hear(encoded []byte) []byte {
 	message, err := Format.Decode(encoded)
-	if err != nil || len(message.Records) > recordsInMessage || len(message.Moves)+len(message.Wanted) > movesInMessage {
+	if err != nil {
+		return nil
+	}
+	if len(message.Records) > recordsInMessage || len(message.Moves)+len(message.Wanted) > movesInMessage {
 		return nil
 	}
 	for _, record := range message.Records {

@@ -55,8 +55,8 @@ func TestACommitteeBehindNATLosesNoDutyWithItsRelays(t *testing.T) {
 	virtual.Run(t, options, func(n *virtual.Network) {
 		expectLinks(n, 3, n.Operators(firstFour...)...)
 		n.Operator(4).Kill()
-		for i, survivor := range n.Operators(5, 6, 7, 8) {
-			others := slices.DeleteFunc(n.Operators(5, 6, 7, 8), func(o *virtual.Operator) bool { return o == survivor })
+		for i := range 4 {
+			others := slices.Delete(n.Operators(5, 6, 7, 8), i, i+1) // each relay in turn is the only one left
 			n.RunTo(float64(2+4*i) - 0.001)
 			for _, o := range others {
 				o.Pause()

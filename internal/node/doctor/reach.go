@@ -45,6 +45,7 @@ func (e *exam) reach(ctx context.Context) {
 		}
 	}
 	if relays := e.live.Reach.Relays; reach.Callers == 0 && len(relays) > 0 {
-		e.note(Healthy, "", "it calls its peers itself, and is reached through the relays %s", strings.Join(relays, ", "))
+		e.note(Healthy, "", "it calls its peers itself, and is reached through the relays %s",
+			strings.Join(relays, ", "))
 	}
 }

@@ -34,7 +34,8 @@ func (s Snapshot) describeReach() string {
 }
 
 func fewRelays(r *review) []Concern {
-	const fix = "Forward our port at the router, for TCP and UDP. Or ask the pool for more operators that can be called."
+	const fix = "Forward our port at the router, for TCP and UDP. " +
+		"Or ask the pool for more operators that can be called."
 	return when(r.shut() && len(r.Reach.Relays) < 2, fix, "nobody can call this operator, and it has %s",
 		counted(len(r.Reach.Relays), "relay", "relays"))
 }
