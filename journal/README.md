@@ -26,6 +26,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [blind-votes](decisions/blind-votes.md) | which target a member accepts while its node has no block of the epoch: the first rule, and why it was withdrawn |
 | [split-heads](decisions/split-heads.md) | when to ask for attestation data, and which head a committee names when its nodes differ |
 | [rounds](decisions/rounds.md) | round timers that fit a deadline |
+| [far-rounds](decisions/far-rounds.md) | passing over absent leaders, and timers in hops, on far links beside liars; measuring round trips |
 | **Keys** | |
 | [dkg](decisions/dkg.md) | making and remaking shares, and settling who lied (partly replaced by pool-log) |
 | [authority](decisions/authority.md) | who may ask an operator for what (mostly replaced by pool-log) |

@@ -56,7 +56,8 @@ byte round[HONEST] = 1;
 byte decision[HONEST];
 
 /* The properties. Each has a name so that check.sh can tell which one failed. */
-bool agreement = true, validity = true, first_hand = true, leader_can_propose = true, head_proven = true, goal_unreached = true;
+bool agreement = true, validity = true, first_hand = true, leader_can_propose = true, goal_unreached = true;
+bool head_proven = true;
 
 #define me _pid
 #define here log[round[me]]
@@ -136,7 +137,7 @@ inline checkLeader() {
 		leader_can_propose = leader_can_propose || justified;
 		assert(leader_can_propose);
 #ifdef TWO_HEADS
-		/* The honest reports alone show f+1 first votes for one head, so every member votes for a proposal of that head. */
+		/* The honest reports alone show f+1 first votes for one head, which every member then accepts. */
 		head_proven = votes(log[1].prepare, 1) - 1 >= SUPPORTERS || votes(log[1].prepare, 2) - 1 >= SUPPORTERS;
 		assert(head_proven)
 #endif

@@ -57,7 +57,7 @@ The latencies are medians over the seeds.
 **Choice: the newest.** The held vote names the same heads, and its p99 is better. But it delays every vote of an empty slot past a third of the slot, and it helps only on links that are faster than its constant.
 The newest adds no wait where the members agree, and its heads are what the chain pays for. Its p99 is still 2.4 s inside the deadline.
 
-We take that p99 to come from splits in the dead operator's committees, where the first round can end only by its timer. A shorter timer for a round with votes for two heads is the next thing to try.
+We take that p99 to come from splits in the dead operator's committees, where the first round can end only by its timer. [A contested first round now ends sooner](far-rounds.md).
 
 ## No head on one member's word
 
@@ -65,7 +65,7 @@ A member votes for a head that its own node lacks only once f + 1 members have v
 That rule could cost an honest leader its round, in two ways.
 
 - **A liar votes for the block towards the leader alone.** The leader would count f + 1 votes, and nobody else would. So the leader counts signed round change reports, which go with its proposal.
-  It waits up to a third of a round for a report that could prove a newer head.
+  It waits up to a third of a round for a report that could prove a newer head, if its round can spare that.
 - **No head has f + 1 votes.** The leader then proposes the target as the head. Every member has that block, and the vote still earns the rewards for its source and its target.
   A sync message has no target, so there a member also accepts a head that its node has had before.
 
@@ -96,8 +96,29 @@ So we also ran the same seeds in virtual time, with 64 validators and 192 slots.
 We had suspected the leader's wait for reports. It costs almost no duties, and it gains heads.
 With the fix, `make heads` still gives 14,694 right heads and no miss, and none of 1,660 seeds from 6,000,000,000 failed.
 
-**`far.yaml` still fails its 99%, as it did at cfc4093.** We have not traced the small gap that is left in virtual time.
-Our guess is that a member with no standing data follows the others only at the wait's end, where it used to follow at once.
+`far.yaml` then still failed its 99%, as it did at cfc4093. The cause lay in the timers: see [far rounds](far-rounds.md).
+
+## Nobody leaves the first round without a vote
+
+Seed 7000005288 missed a duty in an epoch's first slot. Two members of seven were misled, three had the block, and two lacked it.
+The third member with the block joined after the others had left the first round. It followed them at once, and so cast no first vote. The reports then proved neither head.
+
+Earlier fixes had each given the leader one more fallback. This time we asked what makes a fallback needless. If all 2f + 1 healthy members vote, then of two heads one has f + 1 votes.
+
+| Option | |
+|---|---|
+| a report names its sender's head, even with no vote | Not built. It needs a new signed field, and the leader would know a digest without its value |
+| a report lists every head that its sender's node has had | Not built. Any quorum of reports would prove some head, but each kind of vote would have to make up votes for its earlier heads |
+| **a member casts its first vote as it leaves that round** | No new message or field. The rule is in `qbft`, and holds for whatever a view names |
+
+The vote is the member's own, or its standing data's. `model/rounds.pml` shows with `TWO_HEADS` that a head is then always proven, and breaks that in 11 states without the rule.
+A payload attestation has no standing data, so there a member joins only once its node has answered. Seed 9000000409 had missed one in the same way.
+
+Only three heads still need a fallback. In an epoch's first slot, a leader with the block used to propose that block, which the others lacked.
+It now proposes another member's vote for a head that its own node has had. Every member takes its node's last two heads before the epoch at first hand, whether or not it has the block.
+That has a price. If the first round fails though all honest members have the block, a Byzantine leader can have the block's parent signed as the target. In any other slot it could already choose the head.
+
+`TestAnHonestLeaderSettlesAnySplitOfAnEpochsFirstSlot` tries 16 splits and orders of leaders. Before, an honest leader lost its round in 7 of them.
 
 ## What failed, and our wrong guesses
 
@@ -107,11 +128,9 @@ Our guess is that a member with no standing data follows the others only at the 
 - **A leader waited for the report of a dead member.** `TestSilentLeadersRoundIsCutShort` showed 730 ms for 500. A member on which a timer has run out is no longer waited for.
 - **A check for made-up heads in the simulation could not fail.** With the rule taken out, 2,000 seeds passed it: the adversary gives each member another made-up head, and never one to all. We dropped the check.
 - **"Every member has the target" is false in an epoch's first slot** (seed 6405517529). Three members had the slot's block, its parent, and an orphan between them, and no round got three votes.
-  A member that lacks the slot's block now takes either of its node's last two heads at first hand. A liar gains nothing by that: with one such honest member, it already had f + 1 votes for an old target.
+  A member now takes either of its node's last two heads at first hand.
 
-**Left open.** [Seed 7000005288](../evidence/third-edition-runs.md#nodes-clocks-and-finality) misses a duty, in a split of three against two beside two faulty members.
-
-**Also open.** A node may import the slot's block after the wait's end, and with it change its target, as when that block orphans the epoch's first. Its member keeps the view of the wait's end, and is lost for that slot.
+**Left open.** A node may import the slot's block after the wait's end, and with it change its target, as when that block orphans the epoch's first. Its member keeps the view of the wait's end, and is lost for that slot.
 
 **Three missed proposals.** `lossy.yaml` with no loss missed those of slots 45, 52 and 55 on seed 2, beside a `mixed` liar.
 We ran that seed without `uplink_mbit` too, and so without real packets. Then cfc4093 landed all 61 eligible proposals. Commit c4adca4 missed none up to slot 55, where we stopped it.

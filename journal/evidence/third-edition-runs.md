@@ -71,9 +71,9 @@ We worked that cause out from the logs, and did not test it. We kept the safer r
 
 Independent readers checked each change to the judge, and found two of our excuses too wide. We narrowed both. So expect a new rare seed in about one soak of two.
 
-**Still failing: seed 7000005288.** In an epoch's first slot, two members of seven are misled, so all five others must agree. Three have the block, and two lack it.
+**Seed 7000005288 still failed then.** In an epoch's first slot, two members of seven are misled, so all five others must agree. Three have the block, and two lack it.
 The third got it too late to vote in round 1, so the reports prove neither head. The leaders are then the two that lack the block and the two misled ones, at a second a round, and the deadline comes.
-The next thing to try is to let a report name its sender's head even if it cast no vote. That changes the rounds, so it goes into the model first.
+It passes since [nobody leaves the first round without a vote](../decisions/split-heads.md#nobody-leaves-the-first-round-without-a-vote).
 
 ## The pool's log
 
