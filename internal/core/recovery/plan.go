@@ -216,8 +216,12 @@ func (m *Machine) shouldDelayPlan(v *cluster.Validator, p slashing.Plan) bool {
 	if m.nodeSeemsBehind(v, p.Source) {
 		return true
 	}
-	// A source that has stood still since the epoch before last is that of a chain without finality.
 	before, plannedBefore := m.Guard.Plan(v, s.epoch-1)
+	// No chain's source falls, so the node was wrong then or is wrong now. The plan waits for the validator's slot.
+	if plannedBefore && p.Source < before.Source {
+		return p.Slot > s.source.lastSlot
+	}
+	// A source that has stood still since the epoch before last is that of a chain without finality.
 	if plannedBefore && before.Source == p.Source && p.Source+2 < s.epoch {
 		return false
 	}

@@ -248,6 +248,9 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 		// Three snapshots of 5.9 s are resumed after a slot's deadline, and sign the bait that all their nodes offer.
 		"snapshots sign bait after the deadline": 8_462_882_762,
 
+		// For four slots, every node names a lower source than in the epoch before. The members once planned with it.
+		"a source that has fallen does not spoil the plan of a later slot": 6_311_000_555,
+
 		// A wrong clock is put right 19 ms before a start would fall in the next epoch.
 		"a clock that is put right just in time costs no epoch": firstFinalitySeed + 5532,
 	} {
