@@ -31,11 +31,14 @@ var (
 		{"core/wire/frame.go", `case tagPartials:`, "case tagPartialsV9:\nreturn new(partialsV9)\n$0"},
 		{"core/wire/coder.go", `return f, sent, nil`, "return fromVersion9(f), sent, nil"},
 	}
-	speakVersion9 = []edit{{
-		"node/operator/links.go",
-		`func \(l driverLinks\) Send\(to cluster.OperatorID, frame \[\]byte\) {`,
-		"$0\nif l.VersionOf(p2p.ID(to)) < 10 {\nframe = wire.InVersion9(frame)\n}\n",
-	}}
+	speakVersion9 = []edit{
+		{"node/operator/links.go", `import \(`, "$0\n\"github.com/splitkey/splitkey/internal/core/wire\""},
+		{
+			"node/operator/links.go",
+			`func \(l driverLinks\) Send\(to cluster.OperatorID, frame \[\]byte\) {`,
+			"$0\nif l.VersionOf(p2p.ID(to)) < 10 {\nframe = wire.InVersion9(frame)\n}\n",
+		},
+	}
 	changeTheStore = []edit{
 		{"core/slashing/log.go", `StoreVersion = 3`, "StoreVersion = 4"},
 		{"core/slashing/log.go", `\tentrySize += 116`, "entrySize = 120"},
