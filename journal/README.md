@@ -27,6 +27,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [split-heads](decisions/split-heads.md) | when to ask for attestation data, and which head a committee names when its nodes differ |
 | [rounds](decisions/rounds.md) | round timers that fit a deadline |
 | [far-rounds](decisions/far-rounds.md) | passing over absent leaders, and timers in hops, on far links beside liars; measuring round trips |
+| [bulk](decisions/bulk.md) | agreeing on a block's outline, when to wait for its bulk, and the timers of proposals |
 | **Keys** | |
 | [dkg](decisions/dkg.md) | making and remaking shares, and settling who lied (partly replaced by pool-log) |
 | [authority](decisions/authority.md) | who may ask an operator for what (mostly replaced by pool-log) |
@@ -54,6 +55,7 @@ One entry for each design decision: the problem, every option tried with its num
 | **The operator** | |
 | [links](decisions/links.md) | 510 links in one process |
 | [datagrams](decisions/datagrams.md) | a lost packet costs no timeout: our own datagrams, against TCP and two uses of QUIC |
+| [relays](decisions/relays.md) | operators behind NAT: a stream through several relays at once; testing a port from outside; moves |
 | [upgrades](decisions/upgrades.md) | a release that speaks to the one before, so that members upgrade with no agreed moment |
 | [strangers](decisions/strangers.md) | proving keys before TLS; the status port's host names; a log that cannot block |
 | [liars-blocks](decisions/liars-blocks.md) | parsing the largest blocks beside the engine |
@@ -119,6 +121,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [million](evidence/million.md) | from 40,000 validators to a million |
 | [last-benchmark](evidence/last-benchmark.md) | `make bench` at `21a2ca4`, and what makes a slow run slow |
 | [storm-after-the-third-edition](evidence/storm-after-the-third-edition.md) | storm beside `cfc4093`: as fast, with 15 to 20% more CPU, and where that goes |
+| [real-networks](evidence/real-networks.md) | thin uplinks, lost packets, far committees, NAT and an upgrade, with the right heads and the simulation after them |
 | **Readers** | |
 | [newcomer](evidence/newcomer.md) | a first trial from the README alone, and what the newcomer stumbled over |
 | [last-read](evidence/last-read.md) | reading all the code as its next maintainer, and the bugs that this found |
