@@ -132,6 +132,7 @@ var stepSchemas = []stepSchema{
 	schemaOf(keyapi.CheckLink),
 	schemaOf(keyapi.ShowExits),
 	schemaOf(keyapi.Exit),
+	schemaOf(keyapi.TopUp),
 }
 
 func TestTheWrittenSchemaIsTheCodes(t *testing.T) {

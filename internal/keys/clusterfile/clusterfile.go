@@ -66,7 +66,7 @@ func (f *File) Lacks(state *poollog.State) (count int) {
 		listed[c.Ticket] = true
 	}
 	for ticket, v := range state.Validators {
-		if len(v.Generations) > 0 && !v.GivenUp && !listed[ticket] {
+		if len(v.Generations) > 0 && !v.GivenUp && !v.HasLeft() && !listed[ticket] {
 			count++
 		}
 	}

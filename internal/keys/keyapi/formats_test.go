@@ -51,4 +51,5 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, CheckLink)
 	checkStep(t, ShowExits)
 	checkStep(t, Exit)
+	checkStep(t, TopUp)
 }

@@ -75,6 +75,7 @@ var (
 	CheckLink     = Step[cluster.OperatorID, None]{"check-link", maxEach} // refuses with why it cannot call that operator
 	ShowExits     = Step[poollog.Mandate, None]{"show-exits", maxEach}    // allows Exit for its keys, on this connection
 	Exit          = Step[ExitOrder, ExitPartial]{"exit", maxEach}
+	TopUp         = Step[TopUpRequest, []byte]{"top-up", maxEach} // answers with a partial signature on the deposit
 )
 
 // None is a question or an answer with no contents.
@@ -170,7 +171,9 @@ type Holding struct {
 	DoppelgangerDetected bool `codec:"6,doppelganger_detected"`      // the key has signed elsewhere
 	DoppelgangerBlocked  bool `codec:"7,doppelganger_check_blocked"` // its beacon nodes refuse liveness requests
 	Fenced               bool `codec:"8,fenced"`                     // it waits behind its fence for this key
-	Unknown              codec.Unknown
+	// Withdrawn says that its beacon nodes have finalised the validator's withdrawal.
+	Withdrawn bool `codec:"100,withdrawn"`
+	Unknown   codec.Unknown
 }
 
 // Shown is what an operator can show of a sharing: its certificate, or else a receipt for a pending share, or nothing.
@@ -202,3 +205,10 @@ type ExitOrder struct {
 
 // ExitPartial is a member's partial signature on an exit.
 type ExitPartial []byte
+
+// TopUpRequest asks a member to sign, with its share of a sharing, a further deposit that the log allows.
+type TopUpRequest struct {
+	poollog.TopUp `codec:"1,top_up"`
+	Sharing       manifest.Digest `codec:"2,sharing_digest"`
+	Unknown       codec.Unknown
+}

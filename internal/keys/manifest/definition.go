@@ -11,7 +11,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -63,8 +62,8 @@ func CheckDelay(delay time.Duration) error {
 type PoolDefinition struct {
 	Name       string         `codec:"1,name"`
 	Network    duty.Network   `codec:"2,network"`
-	ChainSpec  duty.ChainSpec `codec:"10,chain_spec"` // see SpecWithGenesis
-	Withdrawal duty.Address   `codec:"5,withdrawal_address"`
+	ChainSpec  duty.ChainSpec `codec:"10,chain_spec"`        // see SpecWithGenesis
+	Withdrawal duty.Address   `codec:"5,withdrawal_address"` // later entries can add others
 
 	HotKey    Key                  `codec:"11,hot_key"`
 	Guardian  Guardian             `codec:"12,guardian"`
@@ -150,15 +149,6 @@ func (d PoolDefinition) CheckRecord(record OperatorRecord) error {
 		return fmt.Errorf("%s is on another network than the pool", record.Name)
 	}
 	return CheckSameSpec(record, d)
-}
-
-// CheckDeposit returns why none of the pool's validators can have this deposit.
-func (d PoolDefinition) CheckDeposit(credentials deposit.Credentials, gwei uint64) error {
-	if credentials.Address() != d.Withdrawal {
-		return fmt.Errorf("the withdrawal credentials %v do not lead to %v, the address in the pool's definition",
-			credentials, d.Withdrawal)
-	}
-	return deposit.Message{Credentials: credentials, Gwei: gwei}.Check()
 }
 
 // LoadPoolDefinition reads and verifies a definition.

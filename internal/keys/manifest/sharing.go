@@ -54,6 +54,9 @@ func (s *Sharing) Deposit() deposit.Message {
 	return deposit.Message{PublicKey: s.PublicKey, Credentials: s.Credentials, Gwei: s.Gwei}
 }
 
+// IsStop reports whether the sharing ends an imported key's time in its pool. Such a sharing has no members.
+func (s *Sharing) IsStop() bool { return len(s.Members) == 0 && s.Generation > 0 && s.Imported() }
+
 // Follows reports whether the sharing is of the generation after an earlier sharing's.
 func (s *Sharing) Follows(earlier *Sharing) bool {
 	return s.sameValidator(earlier) && s.Generation == earlier.Generation+1 && s.Former.Equal(earlier.Members)
@@ -66,7 +69,11 @@ func (s *Sharing) sameValidator(other *Sharing) bool {
 
 // CheckReceipts verifies the members' receipts, which are by place. A new key needs one from every member. An import or
 // a resharing needs a threshold, so that it can be finished after the log has listed a member that then dies.
+// A stop has no shares, and so no receipts.
 func (s *Sharing) CheckReceipts(receipts []Signature) error {
+	if s.IsStop() && len(s.Shares)+len(receipts) == 0 {
+		return nil
+	}
 	if err := s.Members.Check(); err != nil {
 		return err
 	}

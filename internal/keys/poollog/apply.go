@@ -147,6 +147,12 @@ func (s *State) carryOut(mandate *Mandate) error {
 		return s.openImports(mandate.Import)
 	case len(mandate.Reshare) > 0:
 		return forEach(mandate.Reshare, s.openResharing)
+	case len(mandate.Stop) > 0:
+		return forEach(mandate.Stop, s.openStop)
+	case len(mandate.Free) > 0:
+		return forEach(mandate.Free, s.free)
+	case len(mandate.TopUp) > 0:
+		return forEach(mandate.TopUp, s.allowTopUp)
 	case len(mandate.Withdraw) > 0:
 		return forEach(mandate.Withdraw, s.withdraw)
 	case len(mandate.GiveUp) > 0:
@@ -193,6 +199,8 @@ func (s *State) applyDelayed(order *Order) error {
 		s.guardianHeight = s.Height
 		s.Waiting = nil // the old guardian may have been stolen, and its cancellations count no more
 		return s.Guardian.Check(s.HotKey.Key)
+	case order.WithdrawalAddress != nil:
+		return s.addWithdrawalAddress(*order.WithdrawalAddress)
 	case order.Delay != nil:
 		s.Delay = *order.Delay
 		return manifest.CheckDelay(s.Delay)

@@ -14,6 +14,14 @@ func (o *Order) Summary() string {
 		return fmt.Sprintf("import %d validators", len(o.Import.Moves))
 	case len(o.Reshare) > 0:
 		return fmt.Sprintf("reshare %d validators", len(o.Reshare))
+	case len(o.Stop) > 0:
+		return fmt.Sprintf("stop %d imported validators for good", len(o.Stop))
+	case len(o.Free) > 0:
+		return fmt.Sprintf("free the seats, and erase the shares, of %d validators", len(o.Free))
+	case len(o.TopUp) > 0:
+		return fmt.Sprintf("sign further deposits for %d validators", len(o.TopUp))
+	case o.WithdrawalAddress != nil:
+		return fmt.Sprintf("let new validators pay their stake out to %v", *o.WithdrawalAddress)
 	case len(o.Withdraw) > 0:
 		return fmt.Sprintf("withdraw the open mandates of %d validators", len(o.Withdraw))
 	case len(o.GiveUp) > 0:

@@ -2,7 +2,8 @@
 // no goroutine, socket or file. Package node/logkeeper runs it in an operator, and package pool/logwriter in a
 // command.
 //
-// The log's main rule is that each generation of a key has one list of members.
+// The log's main rule is that each generation of a key has one list of members. A [Stop] is a generation whose
+// list is empty, and no generation follows it.
 //
 // # Who signs
 //
@@ -25,8 +26,9 @@
 //
 // # The delay
 //
-// An admission, a new guardian and a shorter delay need a second entry. A witness prepares the second entry only after
-// it has held the first for the whole delay, and never once it holds a cancellation.
+// An admission, a new guardian, a further withdrawal address and a shorter delay need a second entry. A witness
+// prepares the second entry only after it has held the first for the whole delay, and never once it holds a
+// cancellation.
 //
 // # Notices
 //

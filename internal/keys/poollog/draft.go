@@ -98,6 +98,14 @@ func (o Order) split() []Order {
 		})
 	case o.Placement != nil:
 		return o.Placement.split()
+	case len(o.Stop) > 0:
+		return chunks(o.Stop, maxStops, func(stops []Stop) Order { return Order{Stop: stops} })
+	case len(o.Free) > 0:
+		return chunks(o.Free, MaxItems, func(named []Named) Order { return Order{Free: named} })
+	case len(o.TopUp) > 0:
+		return chunks(o.TopUp, MaxItems, func(topUps []TopUp) Order { return Order{TopUp: topUps} })
+	case o.WithdrawalAddress != nil:
+		return []Order{o}
 	case o.Policy != nil, o.Vouch != nil, len(o.Witnesses) > 0, o.Guardian != nil, o.Delay != nil,
 		o.HotKey != nil, o.Takeover != nil:
 		return []Order{o}

@@ -71,6 +71,11 @@ type Order struct {
 	Exit []tbls.PublicKey `codec:"17,exit"`
 
 	Placement *PlacementChange `codec:"18,placement"`
+
+	Stop              []Stop        `codec:"19,stop"`
+	Free              []Named       `codec:"20,free"` // validators that the chain has paid out
+	TopUp             []TopUp       `codec:"21,top_up"`
+	WithdrawalAddress *duty.Address `codec:"22,withdrawal_address"` // a further one, which waits for the delay
 }
 
 // Move gives one generation of one validator to a list of members.
@@ -160,13 +165,15 @@ func (o *Order) IsNotice() bool { return o.HotKey != nil || len(o.Cancel) > 0 ||
 // IsChained reports whether the order's mandate names the previous one, and takes an ordinary entry.
 func (o *Order) IsChained() bool { return !o.IsNotice() && len(o.Exit) == 0 }
 
-// Moves returns the moves of an order to create, import or reshare.
+// Moves returns the moves of an order to create, import, reshare or stop.
 func (o *Order) Moves() []Move {
 	switch {
 	case o.Create != nil:
 		return o.Create.Moves
 	case o.Import != nil:
 		return o.Import.Moves
+	case len(o.Stop) > 0:
+		return movesOf(o.Stop)
 	}
 	return o.Reshare
 }
@@ -178,11 +185,13 @@ func (o *Order) checkShape() error {
 		len(o.Admit) > 0, o.Guardian != nil, o.Delay != nil,
 		o.HotKey != nil, len(o.Cancel) > 0, o.Takeover != nil, len(o.Exit) > 0,
 		o.Placement != nil,
+		len(o.Stop) > 0, len(o.Free) > 0, len(o.TopUp) > 0, o.WithdrawalAddress != nil,
 	)
 	if set != 1 {
 		return fmt.Errorf("a mandate has one order, and this has %d", set)
 	}
 	items := max(len(o.Moves()), len(o.Withdraw), len(o.GiveUp), len(o.Retire), len(o.Cancel), len(o.Exit))
+	items = max(items, len(o.Free), len(o.TopUp))
 	if o.OwnPolicy != nil {
 		items = len(o.OwnPolicy.Validators)
 	}

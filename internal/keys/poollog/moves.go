@@ -48,7 +48,7 @@ func ownFromTheStart(own manifest.OwnPolicy) []ownPolicyChange {
 }
 
 func (s *State) openCreations(order *Create) error {
-	err := cmp.Or(s.Definition.CheckDeposit(order.Credentials, order.Gwei), s.checkOwnPolicy(order.Own))
+	err := cmp.Or(s.checkDeposit(order.Credentials, order.Gwei), s.checkOwnPolicy(order.Own))
 	if err != nil {
 		return err
 	}
@@ -81,6 +81,9 @@ func (s *State) openImports(order *Import) error {
 		}
 		v, added, err := s.editOrAdd(move)
 		if err != nil {
+			return err
+		}
+		if err := v.checkStays(); err != nil {
 			return err
 		}
 		if move.Generation != 0 || len(v.Generations) > 1 {
@@ -121,6 +124,9 @@ func (s *State) openResharing(move Move) error {
 // move to the next generation.
 func (s *State) open(v *Validator, move Move) error {
 	if _, err := s.Operators.Committee(move.Members); err != nil {
+		return err
+	}
+	if err := v.checkStays(); err != nil {
 		return err
 	}
 	// The key's seats count again from here on, and a seat lets a takeover name a retired operator.

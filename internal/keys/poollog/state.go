@@ -39,6 +39,7 @@ type State struct {
 	guardianHeight uint64                         // of the entry that put the guardian in force
 	takeoverHeight uint64                         // of the last takeover's entry
 	tickets        int                            // how many tickets the log has had
+	addedAddresses []duty.Address                 // the withdrawal addresses beside the definition's
 }
 
 // Waiting is a mandate that is in the log, and holds only from its second entry.
@@ -58,7 +59,9 @@ type Validator struct {
 	Postponed   *OpenMove      // a move to the next generation, which is open again once Open has dealt lost shares
 	Generations []Generation   // by number; each has its list of members for good
 	GivenUp     bool
+	Freed       bool // the guardian has said that the chain has paid it out
 
+	topUps    []TopUp           // oldest first
 	own       []ownPolicyChange // by epoch
 	lastEpoch duty.Epoch        // of the latest watermark of any resharing
 }
@@ -67,7 +70,7 @@ type Validator struct {
 type OpenMove struct {
 	Mandate    manifest.Digest
 	Generation uint32
-	Members    []cluster.OperatorID
+	Members    []cluster.OperatorID // none for a stop
 }
 
 // Generation is one generation of a key. Several sharings may have been dealt to its members.
@@ -173,7 +176,7 @@ func (v *Validator) NextMove() *OpenMove {
 func (s *State) Seats(id cluster.OperatorID) iter.Seq[*Validator] {
 	return func(yield func(*Validator) bool) {
 		for _, v := range s.Validators {
-			seated := !v.GivenUp && v.Newest() != nil && slices.Contains(v.Newest().Members, id)
+			seated := !v.GivenUp && !v.Freed && v.Newest() != nil && slices.Contains(v.Newest().Members, id)
 			if seated && !yield(v) {
 				return
 			}
