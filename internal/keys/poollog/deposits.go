@@ -54,8 +54,8 @@ func (s *State) addWithdrawalAddress(address duty.Address) error {
 // checkDeposit returns why no new validator can have this deposit.
 func (s *State) checkDeposit(credentials deposit.Credentials, gwei uint64) error {
 	if !slices.Contains(s.WithdrawalAddresses(), credentials.Address()) {
-		return fmt.Errorf("the withdrawal credentials %v do not lead to an address of the pool: "+
-			"`splitkey pool withdrawal-address` adds one, after the pool's delay", credentials)
+		return fmt.Errorf("the withdrawal credentials %v do not lead to the address in the pool's definition, "+
+			"or to one that `splitkey pool withdrawal-address` has added since", credentials)
 	}
 	return deposit.Message{Credentials: credentials, Gwei: gwei}.Check()
 }
