@@ -48,7 +48,7 @@ func ownFromTheStart(own manifest.OwnPolicy) []ownPolicyChange {
 }
 
 func (s *State) openCreations(order *Create) error {
-	err := cmp.Or(s.Definition.CheckDeposit(order.Credentials, order.Gwei), s.checkOwnPolicy(order.Own))
+	err := cmp.Or(s.checkDeposit(order.Credentials, order.Gwei), s.checkOwnPolicy(order.Own))
 	if err != nil {
 		return err
 	}
@@ -81,6 +81,9 @@ func (s *State) openImports(order *Import) error {
 		}
 		v, added, err := s.editOrAdd(move)
 		if err != nil {
+			return err
+		}
+		if err := v.checkStays(); err != nil {
 			return err
 		}
 		if move.Generation != 0 || len(v.Generations) > 1 {
@@ -123,6 +126,9 @@ func (s *State) open(v *Validator, move Move) error {
 	if _, err := s.Operators.Committee(move.Members); err != nil {
 		return err
 	}
+	if err := v.checkStays(); err != nil {
+		return err
+	}
 	// The key's seats count again from here on, and a seat lets a takeover name a retired operator.
 	if v.GivenUp && slices.ContainsFunc(v.Newest().Members, func(id cluster.OperatorID) bool { return s.Retired[id] }) {
 		return fmt.Errorf("validator %v was given up, and one of its members is retired", v.PublicKey)
@@ -150,12 +156,15 @@ func (s *State) open(v *Validator, move Move) error {
 	return nil
 }
 
-// checkNewcomers lets a retired operator keep a seat, but gain none.
+// checkNewcomers lets a retired or barred operator keep a seat, but gain none.
 func (s *State) checkNewcomers(v *Validator, move Move) error {
 	for _, id := range move.Members {
 		stays := v.Newest() != nil && slices.Contains(v.Newest().Members, id)
 		if s.Retired[id] && !stays {
 			return fmt.Errorf("%s is retired, and gets no new seat until it is admitted again", s.Operators[id].Name)
+		}
+		if s.Placement.Barred(id) && !stays {
+			return fmt.Errorf("%s is barred, and gets no new seat until `splitkey pool bar --lift`", s.Operators[id].Name)
 		}
 	}
 	return nil
