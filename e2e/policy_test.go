@@ -112,10 +112,10 @@ func TestALeastBidAndADelayChangeUnderGloas(t *testing.T) {
 	if report.LandedProposals < report.Proposals || report.Gloas.BuilderBlocks == 0 {
 		t.Error("a block was lost, or no bid was taken")
 	}
-	first := r.cluster().FirstSlot
+	public := r.cluster()
 	for _, offer := range must(record.Offers.Load(r.dir)) {
-		askedMS := offer.AtMS - r.cluster().StartMS(offer.Slot)
-		if offer.Slot >= first+24 && askedMS < 400 {
+		askedMS := offer.AtMS - public.StartMS(offer.Slot)
+		if offer.Slot >= public.FirstSlot+24 && askedMS < 400 {
 			t.Errorf("operator %d asked for the block of slot %d after %d ms", offer.Operator, offer.Slot, askedMS)
 		}
 	}

@@ -187,7 +187,8 @@ func (e *Engine) agree(t *task) {
 		t.agreement = newAgreement(e.Config, t, view, &e.heads)
 		t.agreement.proposalTimer.heardEarly = e.heardEarly(t)
 		if t.query.Builder && e.Chain.RulesAt(t.id.Slot).SeparatePayload {
-			t.agreement.appraiser = newAppraiser(&t.instance, e.proposerConfigOf(t.duties[0]).Builders, t.query.MinBidGwei)
+			config := e.proposerConfigOf(t.duties[0])
+			t.agreement.appraiser = newAppraiser(&t.instance, config.Builders, config.MinBidGwei)
 		}
 	}
 	t.agreement.see(view)
