@@ -136,8 +136,8 @@ func (r Assessment) String() string {
 	fmt.Fprintln(table, "operator\tseats\tcapacity\tlabels")
 	for _, o := range r.Load {
 		var labels []string
-		for _, key := range slices.Sorted(maps.Keys(o.Labels)) {
-			labels = append(labels, label{key, o.Labels[key]}.String())
+		for _, l := range o.allLabels() {
+			labels = append(labels, l.String())
 		}
 		fmt.Fprintf(table, "%v\t%d\t%d\t%s\n", o, o.Seats, o.Capacity, strings.Join(labels, " "))
 	}

@@ -1,5 +1,6 @@
 // Package placement chooses the operators of each committee. It keeps within their capacity, spreads the seats
-// evenly, and lets no more than f members of a committee share a label, so that no provider or region can stop it.
+// evenly, and lets no more than f members of a committee share a hard label, so that no provider can stop it.
+// It spreads a soft label as thinly as the operators and their capacities allow.
 //
 // It has no clock, file or randomness of its own.
 package placement
@@ -20,8 +21,9 @@ type Operator struct {
 	ID       cluster.OperatorID
 	Name     string // for reports
 	Capacity int
-	Seats    int // taken already
-	Labels   map[string]string
+	Seats    int               // taken already
+	Labels   map[string]string // the hard ones
+	Soft     map[string]string // the other labels
 }
 
 func (o Operator) String() string { return cmp.Or(o.Name, fmt.Sprint(o.ID)) }
@@ -38,10 +40,23 @@ func (o Operator) rank() int {
 
 // ChooseCommittees returns a committee, sorted, for each of the sizes. It does not change ops.
 func ChooseCommittees(ops []Operator, sizes []int, rng *rand.Rand) ([][]cluster.OperatorID, error) {
-	r := newRoster(slices.DeleteFunc(slices.Clone(ops), func(o Operator) bool { return o.freeSeats() == 0 }))
+	withRoom := slices.DeleteFunc(slices.Clone(ops), func(o Operator) bool { return o.freeSeats() == 0 })
+	r := newRoster(slices.Clone(withRoom))
 	if err := r.checkFeasible(sizes); err != nil {
 		return nil, err
 	}
+	r.loosenToFit(sizes)
+	for {
+		committees, err := r.seat(sizes, rng)
+		if err == nil || !r.loosenAll(sizes) {
+			return committees, err
+		}
+		copy(r.ops, withRoom)
+	}
+}
+
+// seat makes one try at all of the committees.
+func (r *roster) seat(sizes []int, rng *rand.Rand) ([][]cluster.OperatorID, error) {
 	queue := r.byRank(rng)
 	committees := make([][]int, len(sizes))
 	for c, size := range sizes {
@@ -100,7 +115,7 @@ func Refit(ops []Operator, keep []cluster.OperatorID, size int, preferred []clus
 	if lacking := size - len(staying) - len(candidates); lacking > 0 {
 		return nil, fmt.Errorf("a committee of %d lacks %d of its members, since no other operator that may join has a free seat: add operators or capacity", size, lacking)
 	}
-	members := r.complete(staying, size, candidates, rng)
+	members := r.completeThinly(staying, size, candidates, rng)
 	if members == nil {
 		kept := slices.DeleteFunc(slices.Clone(ops), func(o Operator) bool { return !slices.Contains(keep, o.ID) })
 		return nil, fmt.Errorf("starting from %v, %w", kept, errNoCommittee(size))
@@ -113,8 +128,11 @@ func Refit(ops []Operator, keep []cluster.OperatorID, size int, preferred []clus
 	return r.ids(members), nil
 }
 
+const orSoften = "or choose other hard labels with `splitkey pool labels --hard`"
+
 func errNoCommittee(size int) error {
-	return fmt.Errorf("no %d operators with free seats were found of which at most %d share a label: add operators that differ from the others in every label", size, cluster.Tolerated(size))
+	return fmt.Errorf("no %d operators with free seats were found of which at most %d share a hard label: "+
+		"add operators that differ from the others in every hard label, %s", size, cluster.Tolerated(size), orSoften)
 }
 
 // byRank lists the operators, with equals in random order.

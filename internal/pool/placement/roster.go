@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -26,23 +27,42 @@ type roster struct {
 	ops    []Operator
 	labels []label
 	has    [][]int // each operator's labels
+	// slack has the key of each soft label, with how many members beyond f may share one value.
+	slack map[string]int
 }
 
 func newRoster(ops []Operator) *roster {
-	r := &roster{ops: ops, has: make([][]int, len(ops))}
+	r := &roster{ops: ops, has: make([][]int, len(ops)), slack: map[string]int{}}
 	numbers := map[label]int{}
 	for i, o := range ops {
-		for _, key := range slices.Sorted(maps.Keys(o.Labels)) {
-			l := label{strings.ToLower(key), strings.ToLower(o.Labels[key])}
+		for _, l := range o.allLabels() {
 			if _, known := numbers[l]; !known {
 				numbers[l] = len(r.labels)
 				r.labels = append(r.labels, l)
 			}
 			r.has[i] = append(r.has[i], numbers[l])
 		}
+		for key := range o.Soft {
+			r.slack[strings.ToLower(key)] = 0
+		}
 	}
 	return r
 }
+
+// allLabels returns the hard and the soft labels in lower case, sorted.
+func (o Operator) allLabels() []label {
+	all := make([]label, 0, len(o.Labels)+len(o.Soft))
+	for _, labels := range []map[string]string{o.Labels, o.Soft} {
+		for key, value := range labels {
+			all = append(all, label{strings.ToLower(key), strings.ToLower(value)})
+		}
+	}
+	slices.SortFunc(all, func(a, b label) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.value, b.value)) })
+	return slices.Compact(all)
+}
+
+// mostSharing returns how many members of a committee may have one value of a label.
+func (r *roster) mostSharing(key string, size int) int { return cluster.Tolerated(size) + r.slack[key] }
 
 // keys returns the names of the labels in use.
 func (r *roster) keys() (keys []string) {
@@ -75,17 +95,22 @@ func (r *roster) ids(members []int) []cluster.OperatorID {
 // admits reports whether an operator may join these members in a committee of that size.
 func (r *roster) admits(members []int, size, o int) bool {
 	for _, l := range r.has[o] {
-		sharing := 1
-		for _, m := range members {
-			if slices.Contains(r.has[m], l) {
-				sharing++
-			}
-		}
-		if sharing > cluster.Tolerated(size) {
+		others := r.sharing(members, l)
+		if others >= cluster.Tolerated(size) && others >= r.mostSharing(r.labels[l].key, size) {
 			return false
 		}
 	}
 	return !slices.Contains(members, o)
+}
+
+// sharing counts the members that have a label.
+func (r *roster) sharing(members []int, l int) (count int) {
+	for _, m := range members {
+		if slices.Contains(r.has[m], l) {
+			count++
+		}
+	}
+	return count
 }
 
 // complete fills a committee from the earliest candidates that will do, or failing that from any. It returns nil if it finds none.
@@ -139,36 +164,60 @@ func (r *roster) checkFeasible(sizes []int) error {
 	return nil
 }
 
-// haveSeats counts the free seats, and for each label those that can be used if no value may have more than f of a committee.
+// haveSeats counts the free seats, and for each hard label those that can be used.
 func (r *roster) haveSeats(sizes []int) error {
-	needed, mostForALabel, free := 0, 0, 0
-	for _, size := range sizes {
-		needed, mostForALabel = needed+size, mostForALabel+cluster.Tolerated(size)
-	}
-	usableSeats := func(o int) int { return min(r.ops[o].freeSeats(), len(sizes)) }
-	for o := range r.ops {
-		free += usableSeats(o)
-	}
+	needed := sum(sizes)
+	free, _ := r.usableSeats("", sizes)
 	if free < needed {
-		return fmt.Errorf("%d seats are needed, and the %d operators with room can take only %d: add operators or capacity", needed, len(r.ops), free)
+		return fmt.Errorf("%d seats are needed, and the %d operators with room can take only %d: "+
+			"add operators or capacity", needed, len(r.ops), free)
 	}
 	for _, key := range r.keys() {
-		offered := map[string]int{}
-		for o := range r.ops {
-			if value, ok := r.value(o, key); ok {
-				offered[value] += usableSeats(o)
-			}
-		}
-		usable, plenty := free, []string{}
-		for _, value := range slices.Sorted(maps.Keys(offered)) {
-			if offered[value] > mostForALabel {
-				usable, plenty = usable-offered[value]+mostForALabel, append(plenty, value)
-			}
-		}
-		if usable < needed {
-			return fmt.Errorf("%d seats are needed, and since no %s may hold a third of a committee only %d can be used: add operators whose %[2]s is not %[4]s",
-				needed, key, usable, strings.Join(plenty, " or "))
+		usable, plenty := r.usableSeats(key, sizes)
+		if usable < needed && !r.isSoft(key) {
+			return fmt.Errorf("%d seats are needed, and since no %s may hold a third of a committee only %d can be used: "+
+				"add operators whose %[2]s is not %[4]s, %s", needed, key, usable, strings.Join(plenty, " or "), orSoften)
 		}
 	}
 	return nil
+}
+
+// usableSeats counts the free seats that these committees can use within one label's limit.
+// It also returns the label's values that offer more seats than that.
+func (r *roster) usableSeats(key string, sizes []int) (usable int, plenty []string) {
+	mostForAValue := 0
+	for _, size := range sizes {
+		mostForAValue += r.mostSharing(key, size)
+	}
+	offered := map[string]int{}
+	for o := range r.ops {
+		seats := min(r.ops[o].freeSeats(), len(sizes))
+		usable += seats
+		if value, ok := r.value(o, key); ok {
+			offered[value] += seats
+		}
+	}
+	for _, value := range slices.Sorted(maps.Keys(offered)) {
+		if offered[value] > mostForAValue {
+			usable -= offered[value] - mostForAValue
+			plenty = append(plenty, value)
+		}
+	}
+	return usable, plenty
+}
+
+func sum(numbers []int) (total int) {
+	for _, n := range numbers {
+		total += n
+	}
+	return total
+}
+
+// places returns each operator's place in ops.
+func (r *roster) places() map[cluster.OperatorID]int {
+	places := make(map[cluster.OperatorID]int, len(r.ops))
+	for o := range r.ops {
+		places[r.ops[o].ID] = o
+	}
+	return places
 }
