@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -27,7 +28,7 @@ func planCommand(o *poolOptions) *cobra.Command {
 		Use:   "plan",
 		Short: "Choose committees for new validators, and show the load and the worst correlated failure",
 		Long: `Choose a committee for each new validator:
-within each operator's capacity, evenly, and with no label on a third of a committee or more.
+within each operator's capacity, evenly, and with no hard label on a third of a committee or more.
 The members are asked to call each other, and an operator that is cut off from the others gets no seat.
 The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 		Example: "  splitkey pool plan --validators 100\n  splitkey pool plan --validators 32000,8000 --size 4,7",
@@ -40,6 +41,8 @@ The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 	cmd.Flags().BoolVar(&options.Compounding, "compounding", false,
 		"withdrawal credentials of type 0x02, which stake up to 2048 ETH, and not 0x01")
 	validatorOptionFlags(cmd, &options)
+	o.leaveOutFlag(cmd)
+	names := committeeFlag(cmd)
 	cli.RequireFlags(cmd, "validators")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(*counts) != len(*sizes) || slices.Min(*counts) < 1 || slices.Max(*counts) > mostPlanned || *ether == 0 {
@@ -51,11 +54,11 @@ The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 			wanted = append(wanted, slices.Repeat([]int{(*sizes)[i]}, count)...)
 		}
 		options.Gwei = uint64(*ether) * deposit.GweiPerEther
-		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+		return o.withOperators(cmd, *names, func(ctx context.Context, p openPool, members []cluster.OperatorID) error {
 			if err := p.ReadAndConfirm(ctx); err != nil {
 				return err
 			}
-			committees, err := p.ChooseLinkedCommittees(ctx, wanted)
+			committees, err := p.ChooseOrNameCommittees(ctx, wanted, members)
 			if err == nil {
 				err = p.Plan(committees, options)
 			}

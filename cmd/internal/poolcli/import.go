@@ -43,6 +43,7 @@ If the operators have refused the key, stop the other client and import the key 
 		"the first epoch in which they may sign (default: as soon as the doppelganger check has passed)")
 	size := cmd.Flags().Int("size", 4, "the size of their committees: 4, 7, 10 or 13")
 	validatorOptionFlags(cmd, &options)
+	names := committeeFlag(cmd)
 	cmd.MarkFlagsOneRequired("history", "no-history")
 	cmd.MarkFlagsMutuallyExclusive("history", "no-history")
 	o.resharingFlags(cmd)
@@ -50,7 +51,8 @@ If the operators have refused the key, stop the other client and import the key 
 		if *history == "" && !*noHistory {
 			return errors.New("name the keys' history with --history")
 		}
-		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
+		return o.withOperators(cmd, *names, func(ctx context.Context, p openPool, members []cluster.OperatorID) error {
+			options.Committee = members
 			password, err := cli.AskPassword(vault.ReadPassword, *passwordFile, "keystores' password",
 				"keystore-password-file")
 			if err != nil {

@@ -20,6 +20,7 @@ Until the old shares are erased, a threshold of them could still sign.`
 
 func (o *poolOptions) resharingFlags(cmd *cobra.Command) {
 	o.mandateFlags(cmd)
+	o.leaveOutFlag(cmd)
 	cmd.Flags().StringSliceVar(&o.without, "without", nil,
 		"`OPERATORS` that may be left with no share, even if a committee then has none to spare")
 }

@@ -40,7 +40,7 @@ type poolOptions struct {
 	storeURL              string
 	readOnly              bool
 	timeout               time.Duration
-	without               []string
+	without, leftOut      []string
 	guardians             []string
 	guardianPasswordFiles []string
 	draftFile             string
@@ -72,6 +72,7 @@ func poolCommand(o *poolOptions) *cobra.Command {
 		statusCommand(o), serveCommand(o), scorecardCommand(o),
 		replaceCommand(o), resizeCommand(o), refreshCommand(o),
 		resumeCommand(o), policyCommand(o), vouchCommand(o), exitCommand(o), broadcastCommand(o),
+		labelsCommand(o), barCommand(o), moveCommand(o), rebalanceCommand(o),
 		guardianKeyCommand(o), signCommand(o), applyCommand(o),
 		guardianCommand(o), hotKeyCommand(o), delayCommand(o), witnessesCommand(o), cancelCommand(o),
 		takeoverCommand(o), passCommand(o), cli.VersionCommand())
@@ -194,7 +195,7 @@ func (o *poolOptions) withOperators(
 	cmd *cobra.Command, names []string, work func(context.Context, openPool, []cluster.OperatorID) error,
 ) error {
 	return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-		if _, unknown := p.operatorIDs(slices.Concat(names, o.without)); unknown != nil {
+		if _, unknown := p.operatorIDs(slices.Concat(names, o.without, o.leftOut)); unknown != nil {
 			if err := p.ReadAndConfirm(ctx); err != nil {
 				return err
 			}
@@ -204,6 +205,10 @@ func (o *poolOptions) withOperators(
 			return err
 		}
 		p.Without, err = p.operatorIDs(o.without)
+		if err != nil {
+			return err
+		}
+		p.LeftOut, err = p.operatorIDs(o.leftOut)
 		if err != nil {
 			return err
 		}

@@ -43,6 +43,7 @@ type node struct {
 
 	mu sync.Mutex
 	health
+	software software
 }
 
 func newNode(id int, at address, seams Seams) *node {

@@ -48,6 +48,7 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, Survey)
 	checkStep(t, Show)
 	checkStep(t, ListPeerStats)
+	checkStep(t, ListNodes)
 	checkStep(t, CheckLink)
 	checkStep(t, ShowExits)
 	checkStep(t, Exit)

@@ -72,6 +72,7 @@ var (
 	Survey        = Step[tbls.PublicKey, Holding]{"survey", maxEach}
 	Show          = Step[SharingName, Shown]{"show", maxEach}
 	ListPeerStats = Step[cluster.OperatorID, PeerStats]{"peer-stats", maxEach}
+	ListNodes     = Step[None, []BeaconNode]{"list-nodes", maxEach}
 	CheckLink     = Step[cluster.OperatorID, None]{"check-link", maxEach} // refuses with why it cannot call that operator
 	ShowExits     = Step[poollog.Mandate, None]{"show-exits", maxEach}    // allows Exit for its keys, on this connection
 	Exit          = Step[ExitOrder, ExitPartial]{"exit", maxEach}
@@ -190,6 +191,16 @@ type PeerStats struct {
 	Absent  uint32 `codec:"2,absent"`
 	Late    uint32 `codec:"3,late"`
 	Faults  uint32 `codec:"4,faults"`
+	Unknown codec.Unknown
+}
+
+// MostNodes is how many nodes an answer to ListNodes has at most.
+const MostNodes = 16
+
+// BeaconNode is as much as an operator tells of one of its beacon nodes. It comes with no proof.
+type BeaconNode struct {
+	Client  string `codec:"1,client"` // such as "prysm"; empty if the node has not said
+	Host    string `codec:"2,host"`   // its domain or its network, and never its address; empty on a private network
 	Unknown codec.Unknown
 }
 

@@ -147,7 +147,8 @@ func (pc *poolConnection) serve(ctx context.Context, r keyapi.Request) error {
 
 // onlyReads reports whether a step changes nothing, and gives out nothing secret.
 func onlyReads(step string) bool {
-	return step == keyapi.Survey.Name || step == keyapi.Show.Name || step == keyapi.ListPeerStats.Name
+	return step == keyapi.Survey.Name || step == keyapi.Show.Name || step == keyapi.ListPeerStats.Name ||
+		step == keyapi.ListNodes.Name
 }
 
 // caller is a kind of client of one pool. Each kind has its own bound on work, so readers cannot hold up the hot key.
@@ -196,6 +197,8 @@ func (pc *poolConnection) serveStep(r keyapi.Request) error {
 		return keyapi.Show.Serve(pc.conn, r, pc.show)
 	case keyapi.ListPeerStats.Name:
 		return keyapi.ListPeerStats.Serve(pc.conn, r, pc.peerStats)
+	case keyapi.ListNodes.Name:
+		return keyapi.ListNodes.Serve(pc.conn, r, pc.listNodes)
 	case keyapi.CheckLink.Name:
 		return keyapi.CheckLink.Serve(pc.conn, r, pc.checkLinks)
 	case keyapi.ShowExits.Name:
@@ -300,6 +303,15 @@ func (pc *poolConnection) checkLinks(ids []cluster.OperatorID) ([]keyapi.None, [
 		}
 	})
 	return make([]keyapi.None, len(ids)), refusals
+}
+
+// listNodes serves the ListNodes step. A request has one question.
+func (pc *poolConnection) listNodes(questions []keyapi.None) ([][]keyapi.BeaconNode, []error) {
+	answers := make([][]keyapi.BeaconNode, len(questions))
+	if len(questions) == 1 && pc.Nodes != nil {
+		answers[0] = pc.Nodes()
+	}
+	return answers, make([]error, len(questions))
 }
 
 // peerStats serves the ListPeerStats step. The pool asks by its own ids, and the host answers by local ones.

@@ -59,6 +59,8 @@ type Config struct {
 	Log     *slog.Logger
 	// Probe returns why we cannot call an operator, or nil. It is nil for an operator with no links.
 	Probe func(manifest.OperatorRecord) error
+	// Nodes describes the operator's beacon nodes to anybody who has a pool's definition. It may be nil.
+	Nodes func() []keyapi.BeaconNode
 }
 
 // Manager answers pools, and exchanges messages with the Managers of its peers. It is safe for concurrent use.

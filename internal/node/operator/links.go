@@ -34,7 +34,7 @@ func (o *operator) openLinks() (_ io.Closer, err error) {
 	o.peerList.load(contents, o.addresses)
 	o.profiles = profiles.NewExchange(o.config.profile(), o.Send)
 	o.keyManager = keymanager.New(keymanager.Config{
-		ShareDB: o.shareDB, Logs: o.logs, Host: o, Log: o.log.Logger, Probe: o.probe,
+		ShareDB: o.shareDB, Logs: o.logs, Host: o, Log: o.log.Logger, Probe: o.probe, Nodes: o.describeNodes,
 	})
 	o.links, err = o.seams.Links(p2p.Config{
 		Self:     p2p.ID(o.record.ID),

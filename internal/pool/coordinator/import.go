@@ -92,7 +92,7 @@ func (p *Pool) draftImports(
 	ctx context.Context, jobs []*job, size int, options ValidatorOptions,
 ) ([]poollog.Order, error) {
 	unknown := filter(jobs, func(j *job) bool { return p.validatorOf(j) == nil })
-	committees, err := p.ChooseLinkedCommittees(ctx, slices.Repeat([]int{size}, len(unknown)))
+	committees, err := p.ChooseOrNameCommittees(ctx, slices.Repeat([]int{size}, len(unknown)), options.Committee)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +106,7 @@ func (p *Pool) draftImports(
 			moves = append(moves, poollog.Move{Ticket: j.ticket, PublicKey: v.PublicKey, Members: v.Newest().Members})
 		}
 	}
-	return []poollog.Order{{Import: &poollog.Import{Own: options.OwnPolicy, Moves: moves}}}, nil
+	return p.withBars(poollog.Order{Import: &poollog.Import{Own: options.OwnPolicy, Moves: moves}}), nil
 }
 
 // watermarksUsedUp reports whether an import that cannot sign needs another watermark than the log would take.

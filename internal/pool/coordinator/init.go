@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
 // InitOptions is what a new pool needs.
@@ -42,7 +43,7 @@ func Init(dir string, options InitOptions) (manifest.PoolDefinition, error) {
 
 	definition := options.Definition
 	if len(definition.Witnesses) == 0 {
-		definition.Witnesses, err = chooseWitnesses(definition.Operators, nil)
+		definition.Witnesses, err = chooseWitnesses(definition.Operators, nil, poollog.Placement{})
 		if err != nil {
 			return none, err
 		}

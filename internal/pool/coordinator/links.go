@@ -163,12 +163,7 @@ func (p *Pool) withoutCutOff(operators []placement.Operator) []placement.Operato
 
 // checkPlansLinks refuses a plan that has an operator which is cut off.
 func (p *Pool) checkPlansLinks(ctx context.Context) error {
-	planned, _ := p.loadPlan() // draftPlan says what is wrong with a plan
-	var committees [][]cluster.OperatorID
-	for _, move := range planned.Moves {
-		committees = append(committees, move.Members)
-	}
-	if p.checkLinks(ctx, committees) {
+	if p.checkLinks(ctx, p.plannedCommittees()) {
 		return fmt.Errorf("nothing was changed: %w, or plan anew after `splitkey pool discard`", p.errCutOff())
 	}
 	return nil

@@ -169,7 +169,9 @@ var errTooFewForWitnesses = errors.New("a pool needs four operators as the witne
 
 // chooseWitnesses chooses as many witnesses as it can, and keeps the present ones where they fit.
 // It places them like a committee. If the operators' labels allow no committee at all, it ignores the labels.
-func chooseWitnesses(records []manifest.OperatorRecord, present []cluster.OperatorID) ([]cluster.OperatorID, error) {
+func chooseWitnesses(
+	records []manifest.OperatorRecord, present []cluster.OperatorID, rules poollog.Placement,
+) ([]cluster.OperatorID, error) {
 	for _, withLabels := range []bool{true, false} {
 		for _, size := range []int{13, 10, 7, 4} {
 			var operators []placement.Operator
@@ -177,7 +179,7 @@ func chooseWitnesses(records []manifest.OperatorRecord, present []cluster.Operat
 			for _, record := range records {
 				operator := placement.Operator{ID: record.ID, Name: record.Name, Capacity: 1}
 				if withLabels {
-					operator.Labels = record.Labels
+					operator.Labels, operator.Soft = rules.Labels(record)
 				}
 				operators = append(operators, operator)
 				if slices.Contains(present, record.ID) {
@@ -200,7 +202,7 @@ func (p *Pool) SetWitnesses(ctx context.Context, witnesses []cluster.OperatorID)
 	}
 	present := p.State().Witnesses.IDs()
 	if len(witnesses) == 0 {
-		witnesses, err = chooseWitnesses(p.answering(), present)
+		witnesses, err = chooseWitnesses(p.answering(), present, p.State().Placement)
 		if err != nil {
 			return err
 		}

@@ -64,7 +64,7 @@ func (o *Outcome) String() string {
 		fmt.Fprintf(&b, "operator %s, in %d validators: %s\n", blame.Operator.Name, blame.Validators, blame.Reason)
 		if blame.Evidence != "" {
 			fmt.Fprintf(&b, "  it cheated, and %s holds its own signature on that; "+
-				"it keeps its seats, and gets new ones, until you replace it\n", blame.Evidence)
+				"it gets no new seats, and keeps those that it has until you replace it\n", blame.Evidence)
 		}
 	}
 	return b.String()
@@ -93,13 +93,12 @@ func (p *Pool) summarise(jobs []*job) (*Outcome, error) {
 				counted[f.Operator] = true
 			}
 			if f.Evidence != nil && b.Evidence == "" {
-				file := evidenceFile{Operator: b.Operator, Fault: f.Err.Error(), Evidence: *f.Evidence}
-				digest := manifest.Hash(evidenceFormat, file)
-				b.Reason = f.Err.Error()
-				b.Evidence = p.path(EvidenceDir, fmt.Sprintf("%s-%x.json", b.Operator.Name, digest[:4]))
-				if err := disk.Save(b.Evidence, evidenceFormat.EncodeText(&file)); err != nil {
+				path, err := p.saveEvidence(f)
+				if err != nil {
 					return o, err
 				}
+				b.Reason = f.Err.Error()
+				b.Evidence = path
 			}
 		}
 	}
@@ -108,6 +107,14 @@ func (p *Pool) summarise(jobs []*job) (*Outcome, error) {
 	}
 	slices.SortFunc(o.Blamed, func(a, b Blame) int { return cmp.Compare(a.Operator.ID, b.Operator.ID) })
 	return o, nil
+}
+
+func (p *Pool) saveEvidence(fault dkg.Fault) (path string, _ error) {
+	file := evidenceFile{Operator: p.record(fault.Operator), Fault: fault.Err.Error(), Evidence: *fault.Evidence}
+	digest := manifest.Hash(evidenceFormat, file)
+	path = p.path(EvidenceDir, fmt.Sprintf("%s-%x.json", file.Operator.Name, digest[:4]))
+	p.cheats[file.Operator.Identity] = true
+	return path, disk.Save(path, evidenceFormat.EncodeText(&file))
 }
 
 var evidenceFormat = codec.Define[evidenceFile]("evidence file", 2)

@@ -23,6 +23,7 @@ type ValidatorOptions struct {
 	Compounding bool   // credentials of type 0x02, not 0x01
 	Gwei        uint64 // the deposit; 32 ETH by default
 	manifest.OwnPolicy
+	Committee []cluster.OperatorID // for an import: the members, if the staker names them
 }
 
 var planFormat = codec.Define[plan]("pool plan", 1)
@@ -54,7 +55,7 @@ func (p *Pool) loadPlan() (poollog.Create, error) {
 }
 
 // candidates returns the operators as package placement needs them, each with its count of this pool's seats.
-// A retired operator has no capacity.
+// An operator that may gain no seat has no capacity.
 func (p *Pool) candidates() []placement.Operator {
 	seats := map[cluster.OperatorID]int{}
 	for _, members := range p.committees() {
@@ -64,8 +65,9 @@ func (p *Pool) candidates() []placement.Operator {
 	}
 	var operators []placement.Operator
 	for _, r := range p.Operators() {
-		operator := placement.Operator{ID: r.ID, Name: r.Name, Seats: seats[r.ID], Labels: r.Labels}
-		if p.State().Admitted(r.ID) {
+		operator := placement.Operator{ID: r.ID, Name: r.Name, Seats: seats[r.ID]}
+		operator.Labels, operator.Soft = p.State().Placement.Labels(r)
+		if p.mayGainSeat(r.ID) {
 			operator.Capacity = r.Capacity
 		}
 		operators = append(operators, operator)
@@ -78,6 +80,10 @@ func (p *Pool) committees() (all [][]cluster.OperatorID) {
 	for _, v := range p.validators() {
 		all = append(all, intended(v))
 	}
+	return append(all, p.plannedCommittees()...)
+}
+
+func (p *Pool) plannedCommittees() (all [][]cluster.OperatorID) {
 	planned, _ := p.loadPlan() // Create says what is wrong with a plan
 	for _, move := range planned.Moves {
 		all = append(all, move.Members)
@@ -98,12 +104,14 @@ func (p *Pool) ChooseCommittees(sizes []int) ([][]cluster.OperatorID, error) {
 }
 
 // Assess reports on all of the pool's committees, planned ones too.
-func (p *Pool) Assess() placement.Assessment {
+func (p *Pool) Assess() placement.Assessment { return p.assess(p.committees()) }
+
+func (p *Pool) assess(committees [][]cluster.OperatorID) placement.Assessment {
 	operators := p.candidates()
 	for i := range operators {
 		operators[i].Seats = 0
 	}
-	return placement.Assess(operators, p.committees())
+	return placement.Assess(operators, committees)
 }
 
 // awaitsKey reports whether a mandate has ordered a new key, which is yet to be made.
@@ -164,7 +172,8 @@ func (p *Pool) Create(ctx context.Context) (*Outcome, error) {
 	return r.finish(r.run(p.creationJobs()))
 }
 
-// draftPlan returns the order for the stored plan. An operator that was retired since the plan loses its seats in it.
+// draftPlan returns the order for the stored plan. An operator that was retired or barred since the plan loses its
+// seats in it.
 func (p *Pool) draftPlan() ([]poollog.Order, error) {
 	order, err := p.loadPlan()
 	if err != nil {
@@ -173,17 +182,17 @@ func (p *Pool) draftPlan() ([]poollog.Order, error) {
 	operators := p.candidates()
 	rng := newRand()
 	for i, move := range order.Moves {
-		staying := filter(move.Members, p.State().Admitted)
+		staying := filter(move.Members, p.mayGainSeat)
 		if len(staying) == len(move.Members) {
 			continue
 		}
 		order.Moves[i].Members, err = placement.Refit(operators, staying, len(move.Members), nil, rng)
 		if err != nil {
-			return nil, fmt.Errorf("the plan has an operator that has left: %w; "+
+			return nil, fmt.Errorf("the plan has an operator that has left, or is barred: %w; "+
 				"or give it up with `splitkey pool discard`", err)
 		}
 	}
-	return []poollog.Order{{Create: &order}}, nil
+	return p.withBars(poollog.Order{Create: &order}), nil
 }
 
 func (p *Pool) creationJobs() (jobs []*job) {

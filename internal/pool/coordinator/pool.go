@@ -47,6 +47,8 @@ type Pool struct {
 	// Without lists members that a resharing may leave with no share, even if their committee then has no share to
 	// spare.
 	Without []cluster.OperatorID
+	// LeftOut lists operators to which this command gives no new seat.
+	LeftOut []cluster.OperatorID
 	// Sockets is the network over which Dial reaches operators.
 	Sockets sockets.Network
 	// Dial connects to an operator, and proves a key. Tests replace it.
@@ -66,6 +68,8 @@ type Pool struct {
 	guardians []ed25519.PrivateKey // those of the guardian's keys that are at hand
 	passKey   ed25519.PrivateKey   // nil unless a pass is in use
 	pass      manifest.Pass
+
+	cheats map[manifest.Key]bool // the identities against which EvidenceDir has a file
 
 	// What the store holds.
 	certificates map[manifest.Digest]*manifest.Certificate // by sharing
@@ -174,6 +178,9 @@ func (p *Pool) load(definition manifest.PoolDefinition) (err error) {
 		return err
 	}
 	if err := p.loadLaterRecords(); err != nil {
+		return err
+	}
+	if err := p.loadCheats(); err != nil {
 		return err
 	}
 	p.openSwitchboard()

@@ -42,7 +42,7 @@ func (m *mover) draftLeaving(leaver cluster.OperatorID) (orders []poollog.Order,
 	state := m.State()
 	if state.Witnesses.Has(leaver) {
 		others := filter(m.answering(), func(r manifest.OperatorRecord) bool { return r.ID != leaver })
-		witnesses, err := chooseWitnesses(others, state.Witnesses.IDs())
+		witnesses, err := chooseWitnesses(others, state.Witnesses.IDs(), state.Placement)
 		if err != nil {
 			return nil, fmt.Errorf("%s is a witness: %w. Admit another operator with `splitkey pool add`, "+
 				"and see that it runs",
@@ -178,6 +178,8 @@ type mover struct {
 	choose   func(*validator) ([]cluster.OperatorID, error)
 	eligible func(cluster.OperatorID) bool   // who may be a newcomer
 	before   func() ([]poollog.Order, error) // the orders that come before the moves
+
+	membersNamed bool // a person has named the members, so none is exchanged for another
 
 	operators []placement.Operator     // the candidates for the present draft
 	dealtNow  map[manifest.Digest]bool // the validators for which this command has had a dealing job
@@ -369,7 +371,7 @@ func (m *mover) nextMove(v *validator) (generation uint32, members []cluster.Ope
 	}
 	generation = newest(v) + 1
 	members, err = m.choose(v)
-	if members != nil || err != nil || !opensGeneration(v) || last == nil || last.err == nil {
+	if members != nil || err != nil || m.membersNamed || !opensGeneration(v) || last == nil || last.err == nil {
 		return generation, members, err
 	}
 

@@ -148,6 +148,7 @@ func (r *runner) run(jobs []*job) error {
 // finish publishes what the command has done, even if it was interrupted or ends in an error.
 func (r *runner) finish(err error) (*Outcome, error) {
 	r.Progress("saving", r.done, r.total)
+	r.barCheats()
 	outcome, unsaved := r.summarise(r.jobs)
 	err = errors.Join(err, unsaved, r.writeDeposits(r.jobs, outcome), r.saveClusterFile())
 	r.writer.Spread(r.ctx)
@@ -258,6 +259,9 @@ func (a *attempt) run(jobs []*job) error {
 	a.spreadTo(jobs)
 	dealing := where(a.hasMove)
 	a.runSessions(dealing)
+	if err := a.keepEvidence(dealing); err != nil {
+		return err
+	}
 	a.logSharings(filter(dealing, func(j *job) bool { return j.err == nil }))
 	a.findSharings(where(all))
 	a.certifyFirst(where(func(j *job) bool { return uncertified(j) && j.generation == 0 }))

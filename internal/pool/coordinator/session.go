@@ -71,6 +71,9 @@ func (a *attempt) runSessions(jobs []*job) {
 }
 
 func (a *attempt) newSession(j *job) (*sessionState, error) {
+	if err := a.checkNoBarredNewcomer(j); err != nil {
+		return nil, err
+	}
 	v := a.validatorOf(j)
 	members, err := a.State().Operators.Committee(v.Open.Members)
 	if err != nil {

@@ -75,7 +75,7 @@ func (p *Pool) draftTakeover(options TakeoverOptions) (_ *poollog.Takeover, err 
 	}
 	takeover.Kept = kept.Entry
 	if len(takeover.Witnesses) == 0 {
-		takeover.Witnesses, err = chooseWitnesses(p.candidatesAfter(kept), nil)
+		takeover.Witnesses, err = chooseWitnesses(p.candidatesAfter(kept), nil, p.State().Placement)
 		if err != nil {
 			return nil, err
 		}

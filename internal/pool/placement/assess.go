@@ -17,6 +17,7 @@ type Assessment struct {
 	Validators int
 	Load       []Operator     // by name, with the committees' seats counted
 	Unlabelled map[string]int // for each label, how many operators do not give it
+	Shared     []SharedCause  // the labels that more than f members of a committee have
 	One, Two   Failure        // the worst of one cause, and of two at once
 }
 
@@ -82,6 +83,7 @@ func Assess(ops []Operator, committees [][]cluster.OperatorID) Assessment {
 		}
 		harm.add(len(members), hit)
 	}
+	report.Shared = SharedCauses(Causes(ops), committees)
 	report.One, report.Two = harm.worst(causes)
 	return report
 }
@@ -145,6 +147,9 @@ func (r Assessment) String() string {
 	if r.Validators > 0 {
 		fmt.Fprintf(&b, "\nOf %d validators on %d operators:\n", r.Validators, len(r.Load))
 		fmt.Fprintf(&b, "  the worst single failure is %v\n  the worst double failure is %v\n", r.One, r.Two)
+	}
+	for _, shared := range r.Shared {
+		fmt.Fprintf(&b, "  %v\n", shared)
 	}
 	for _, key := range slices.Sorted(maps.Keys(r.Unlabelled)) {
 		fmt.Fprintf(&b, "  %d operators give no %s, and are taken to share it with nobody\n", r.Unlabelled[key], key)

@@ -131,7 +131,7 @@ func Refit(ops []Operator, keep []cluster.OperatorID, size int, preferred []clus
 const orSoften = "or choose other hard labels with `splitkey pool labels --hard`"
 
 func errNoCommittee(size int) error {
-	return fmt.Errorf("no %d operators with free seats were found of which at most %d share a hard label: "+
+	return fmt.Errorf("no %d operators with free seats were found of which at most %d share a label that is hard: "+
 		"add operators that differ from the others in every hard label, %s", size, cluster.Tolerated(size), orSoften)
 }
 

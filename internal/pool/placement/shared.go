@@ -18,6 +18,11 @@ type SharedCause struct {
 	Threshold  int                  `json:"threshold"`  // in how many of them a threshold of the members has it
 }
 
+func (s SharedCause) String() string {
+	return fmt.Sprintf("%s is on more than f members of %d committees, and on a threshold of %d",
+		s.Cause, s.Validators, s.Threshold)
+}
+
 // Causes returns each operator's labels, hard and soft, as SharedCauses takes them.
 func Causes(ops []Operator) map[cluster.OperatorID][]string {
 	causes := map[cluster.OperatorID][]string{}

@@ -1,0 +1,122 @@
+package beacon
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/fanout"
+)
+
+// Description is what a stranger may know of a node. It is enough to tell which operators would fail together, and too
+// little to use the node or to find it.
+type Description struct {
+	Client string // such as "prysm"; empty if the node has not said
+	Host   string // such as "infura.io" or "net-203.0"; empty for a node on a private network
+}
+
+const (
+	// softwareLife is how long we keep a node's word on its client, so that strangers cannot make us ask again and again.
+	softwareLife    = time.Minute
+	softwareTimeout = 2 * time.Second
+)
+
+// clients are the only names that we pass on. The rest of a node's answer could hold anything, a secret too.
+var clients = []string{"prysm", "lighthouse", "teku", "nimbus", "lodestar", "grandine", "caplin", "splitkey-devnet"}
+
+// software is a node's last word on its client.
+type software struct {
+	client     string
+	validUntil time.Duration
+}
+
+// Describe returns a description of each node.
+func (c *Client) Describe(ctx context.Context) []Description {
+	nodes := c.nodes()
+	descriptions := make([]Description, len(nodes))
+	fanout.Over(len(nodes), len(nodes), func(i int) {
+		descriptions[i] = Description{Client: nodes[i].client(ctx), Host: hostOf(nodes[i].name)}
+	})
+	return descriptions
+}
+
+// client returns the last name that the node gave, if it gives none now.
+func (n *node) client(ctx context.Context) string {
+	n.mu.Lock()
+	known := n.software
+	isFresh := n.monotonic() < known.validUntil
+	if !isFresh {
+		n.software.validUntil = n.monotonic() + softwareLife
+	}
+	n.mu.Unlock()
+	if isFresh {
+		return known.client
+	}
+
+	// A cancellation, unlike a deadline, does not count against the node's health.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(softwareTimeout, cancel).Stop()
+	answer, err := callForData[struct{ Version string }](ctx, n, request{path: "/eth/v1/node/version"})
+	if err != nil {
+		return known.client
+	}
+	client := clientOf(answer.Version)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.software.client = client
+	return client
+}
+
+func clientOf(version string) string {
+	for _, client := range clients {
+		if strings.HasPrefix(strings.ToLower(version), client) {
+			return client
+		}
+	}
+	return ""
+}
+
+var (
+	// privateDomains end names that mean nothing outside one network, or whose whole text is an address to keep secret.
+	privateDomains = []string{
+		"local", "localhost", "localdomain", "internal", "lan", "home", "arpa", "svc", "dappnode", "onion",
+	}
+	// countryPrefixes come before a country's two letters, as in example.co.uk.
+	countryPrefixes = []string{"ac", "co", "com", "net", "or", "org"}
+	// carrierNetwork is private too: carriers and VPNs use it.
+	carrierNetwork = netip.MustParsePrefix("100.64.0.0/10")
+)
+
+// hostOf returns who hosts a node at a host and port. Some services put the customer's secret into the host's name, so
+// it returns only the name's last two parts. Of an IP address it returns the first two numbers.
+func hostOf(hostAndPort string) string {
+	host := (&url.URL{Host: hostAndPort}).Hostname()
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return networkOf(ip.Unmap())
+	}
+	parts := strings.Split(strings.ToLower(strings.TrimSuffix(host, ".")), ".")
+	last := len(parts) - 1
+	if last == 0 || slices.Contains(privateDomains, parts[last]) {
+		return ""
+	}
+	if last >= 2 && len(parts[last]) == 2 && slices.Contains(countryPrefixes, parts[last-1]) {
+		return strings.Join(parts[last-2:], ".")
+	}
+	return strings.Join(parts[last-1:], ".")
+}
+
+func networkOf(ip netip.Addr) string {
+	b := ip.AsSlice()
+	switch {
+	case !ip.IsGlobalUnicast() || ip.IsPrivate() || carrierNetwork.Contains(ip):
+		return ""
+	case ip.Is4():
+		return fmt.Sprintf("net-%d.%d", b[0], b[1])
+	}
+	return fmt.Sprintf("net-%x-%x", b[:2], b[2:4])
+}
