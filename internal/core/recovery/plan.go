@@ -217,8 +217,10 @@ func (m *Machine) shouldDelayPlan(v *cluster.Validator, p slashing.Plan) bool {
 		return true
 	}
 	before, plannedBefore := m.Guard.Plan(v, s.epoch-1)
-	// No chain's source falls, so the node was wrong then or is wrong now. The plan waits for the validator's slot.
-	if plannedBefore && p.Source < before.Source {
+	// No chain's source falls, so the node was wrong then or is wrong now. It was wrong then if it is back at the
+	// source that we last signed. Otherwise the plan waits for the validator's slot.
+	fallen := plannedBefore && p.Source < before.Source
+	if fallen && p.Source != m.Guard.Watermark(v).Source {
 		return p.Slot > s.source.lastSlot
 	}
 	// A source that has stood still since the epoch before last is that of a chain without finality.

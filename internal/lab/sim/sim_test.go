@@ -251,6 +251,9 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 		// For four slots, every node names a lower source than in the epoch before. The members once planned with it.
 		"a source that has fallen does not spoil the plan of a later slot": 6_311_000_555,
 
+		// Two nodes name too high a source for an epoch. Their members' next plans once waited, and were lost to restarts.
+		"a source that is back at the one last signed is planned with": 7_068_870_782,
+
 		// A wrong clock is put right 19 ms before a start would fall in the next epoch.
 		"a clock that is put right just in time costs no epoch": firstFinalitySeed + 5532,
 	} {
