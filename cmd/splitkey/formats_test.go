@@ -132,6 +132,8 @@ var stepSchemas = []stepSchema{
 	schemaOf(keyapi.CheckLink),
 	schemaOf(keyapi.ShowExits),
 	schemaOf(keyapi.Exit),
+	schemaOf(keyapi.ListSuspects),
+	schemaOf(keyapi.Accuse),
 }
 
 func TestTheWrittenSchemaIsTheCodes(t *testing.T) {

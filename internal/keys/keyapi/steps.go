@@ -1,6 +1,8 @@
 package keyapi
 
 import (
+	"time"
+
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -76,6 +78,30 @@ var (
 	ShowExits     = Step[poollog.Mandate, None]{"show-exits", maxEach}    // allows Exit for its keys, on this connection
 	Exit          = Step[ExitOrder, ExitPartial]{"exit", maxEach}
 )
+
+// The steps of a standing rule. Anybody may ask for ListSuspects.
+var (
+	ListSuspects = Step[None, Suspects]{"list-suspects", maxEach}
+	Accuse       = Step[poollog.Accusation, manifest.Signature]{"accuse", maxEach}
+)
+
+// MostSuspects is how many an answer to ListSuspects names at most.
+const MostSuspects = 512
+
+// Suspects is an operator's account of the fellow members that it finds dead or cheating. It comes with no proof.
+type Suspects struct {
+	Suspects []Suspect `codec:"1,suspects"`
+	Outage   bool      `codec:"2,outage"` // it lacks links to so many members that it suspects nobody
+	Unknown  codec.Unknown
+}
+
+// Suspect is a member to which an operator has had no link, or which it has known for a cheat, for some time.
+type Suspect struct {
+	Operator cluster.OperatorID `codec:"1,operator"`
+	For      time.Duration      `codec:"2,for_ns"`
+	Cheat    bool               `codec:"3,cheat"`
+	Unknown  codec.Unknown
+}
 
 // None is a question or an answer with no contents.
 type None struct{}

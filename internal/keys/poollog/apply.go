@@ -92,6 +92,8 @@ func (s *State) apply(entry measured) error {
 		return s.applyMandate(entry.Mandate)
 	case entry.Confirm != nil:
 		return s.confirm(*entry.Confirm)
+	case entry.Mending != nil:
+		return s.mend(entry.Mending)
 	case len(entry.Sharings) > 0:
 		return forEach(entry.Sharings, s.addSharing)
 	}
@@ -164,6 +166,8 @@ func (s *State) carryOut(mandate *Mandate) error {
 		return forEach(mandate.Retire, s.retire)
 	case mandate.Placement != nil:
 		return s.changePlacement(mandate.Placement)
+	case mandate.Rule != nil:
+		return s.setRule(mandate.Rule)
 	case mandate.Delay != nil && *mandate.Delay >= s.Delay:
 		return s.applyDelayed(&mandate.Order)
 	}
@@ -192,6 +196,7 @@ func (s *State) applyDelayed(order *Order) error {
 		s.Guardian = *order.Guardian
 		s.guardianHeight = s.Height
 		s.Waiting = nil // the old guardian may have been stolen, and its cancellations count no more
+		s.endRule()
 		return s.Guardian.Check(s.HotKey.Key)
 	case order.Delay != nil:
 		s.Delay = *order.Delay
@@ -265,6 +270,7 @@ func (s *State) takeOver(takeover *Takeover) error {
 	}
 	s.Takeover = takeover.Number
 	s.takeoverHeight = s.Height
+	s.endRule() // the dropped entries may have withdrawn the rule, or have used it
 	s.HotKey = HotKey{takeover.Number, takeover.HotKey}
 	for _, id := range takeover.Witnesses {
 		delete(s.Retired, id)

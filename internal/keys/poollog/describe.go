@@ -31,6 +31,11 @@ func (o *Order) Summary() string {
 		return fmt.Sprintf("retire operators %v", o.Retire)
 	case o.Placement != nil:
 		return o.Placement.summary()
+	case o.Rule != nil && len(o.Rule.Spares) == 0:
+		return "withdraw the standing rule"
+	case o.Rule != nil:
+		return fmt.Sprintf("let the hot key give operators %v the seats of a member that has been dead or a proved "+
+			"cheat for %v, one such member in %v", o.Rule.Spares, o.Rule.After, o.Rule.Pause)
 	case len(o.Admit) > 0:
 		var names []string
 		for _, record := range o.Admit {
@@ -59,6 +64,10 @@ func (c *Change) Summary() string {
 		return "a mandate to " + c.Mandate.Summary()
 	case c.Confirm != nil:
 		return fmt.Sprintf("the second entry of mandate %x", c.Confirm[:6])
+	case c.Mending != nil && len(c.Mending.Seats) == 0:
+		return "the end of the standing rule's open moves"
+	case c.Mending != nil:
+		return fmt.Sprintf("the standing rule's moves for %d seats of operator %d", len(c.Mending.Seats), c.Mending.Leaver)
 	case len(c.Sharings) > 0:
 		return fmt.Sprintf("the sharings of %d validators", len(c.Sharings))
 	}

@@ -28,6 +28,17 @@
 // An admission, a new guardian and a shorter delay need a second entry. A witness prepares the second entry only after
 // it has held the first for the whole delay, and never once it holds a cancellation.
 //
+// # The standing rule
+//
+// Under a [StandingRule], the hot key may open moves with no further mandate. Each [Mending] is held to these rules.
+//
+//  1. A move changes one seat of the newest generation: the leaver's goes to a spare that the rule names.
+//  2. 2f+1 of the present members have signed an [Accusation] for that very move, within the last minute.
+//  3. At most f members of a committee have their seats from the rule. A mandate that names the members resets that.
+//  4. The rule's pause lies between the first mendings of two leavers.
+//  5. A mandate's move takes the place of the rule's, and never the reverse.
+//  6. A later rule, a new guardian and a takeover each end the rule, and close its open moves.
+//
 // # Notices
 //
 // A thief of the hot key can jam the vote. So three kinds of mandate need no entry, and hold as soon as an operator

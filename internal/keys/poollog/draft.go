@@ -99,7 +99,7 @@ func (o Order) split() []Order {
 	case o.Placement != nil:
 		return o.Placement.split()
 	case o.Policy != nil, o.Vouch != nil, len(o.Witnesses) > 0, o.Guardian != nil, o.Delay != nil,
-		o.HotKey != nil, o.Takeover != nil:
+		o.HotKey != nil, o.Takeover != nil, o.Rule != nil:
 		return []Order{o}
 	}
 	return slices.Concat(

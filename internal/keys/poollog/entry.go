@@ -16,7 +16,7 @@ import (
 const MaxEntry = 52 << 10
 
 var (
-	entryFormat = codec.Define[Entry]("log entry", 1)
+	entryFormat = codec.Define[Entry]("log entry", 2, codec.Earlier(1, entryFromV1))
 	// DecidedFormat is how an entry is stored.
 	DecidedFormat = codec.Define[Decided]("decided entry", 1)
 	// A vote is built again from its quorum to check it, so its version can never rise.
@@ -40,6 +40,7 @@ type Change struct {
 	Sharings   []Outcome        `codec:"2,sharings"`   // each carries out an open move
 	Watermarks []Outcome        `codec:"3,watermarks"` // each gives a sharing of the log a later watermark
 	Confirm    *manifest.Digest `codec:"4,confirm"`    // the second entry of a mandate that has waited for the delay
+	Mending    *Mending         `codec:"5,mending"`    // opens moves under the standing rule
 }
 
 // Outcome names a sharing, and a watermark over which that sharing is to sign.
@@ -92,7 +93,7 @@ func (e *Entry) measure() measured {
 }
 
 func (e measured) checkShape() error {
-	set := countTrue(e.Mandate != nil, len(e.Sharings) > 0, len(e.Watermarks) > 0, e.Confirm != nil)
+	set := countTrue(e.Mandate != nil, len(e.Sharings) > 0, len(e.Watermarks) > 0, e.Confirm != nil, e.Mending != nil)
 	if set != 1 {
 		return fmt.Errorf("an entry has one change, and this has %d", set)
 	}

@@ -12,5 +12,6 @@ func TestSampleRecords(t *testing.T) {
 	samples.CheckFilled(t, entryFormat)
 	samples.CheckFilled(t, DecidedFormat)
 	samples.CheckFilled(t, voteFormat)
+	samples.CheckFilled(t, accusationFormat)
 	samples.CheckFilled(t, NotesFormat)
 }

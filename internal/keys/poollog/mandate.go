@@ -58,6 +58,8 @@ type Order struct {
 	Witnesses []cluster.OperatorID `codec:"9,witnesses"`
 	Retire    []cluster.OperatorID `codec:"10,retire"` // no new seat for these, even by an open move
 
+	Rule *StandingRule `codec:"25,standing_rule"`
+
 	// These wait for the delay, unless Delay makes it longer.
 	Admit    []manifest.OperatorRecord `codec:"11,admit"`
 	Guardian *manifest.Guardian        `codec:"12,guardian"`
@@ -175,7 +177,7 @@ func (o *Order) checkShape() error {
 	set := countTrue(
 		o.Create != nil, o.Import != nil, len(o.Reshare) > 0, len(o.Withdraw) > 0, len(o.GiveUp) > 0,
 		o.Policy != nil, o.OwnPolicy != nil, o.Vouch != nil, len(o.Witnesses) > 0, len(o.Retire) > 0,
-		len(o.Admit) > 0, o.Guardian != nil, o.Delay != nil,
+		o.Rule != nil, len(o.Admit) > 0, o.Guardian != nil, o.Delay != nil,
 		o.HotKey != nil, len(o.Cancel) > 0, o.Takeover != nil, len(o.Exit) > 0,
 		o.Placement != nil,
 	)
@@ -185,6 +187,9 @@ func (o *Order) checkShape() error {
 	items := max(len(o.Moves()), len(o.Withdraw), len(o.GiveUp), len(o.Retire), len(o.Cancel), len(o.Exit))
 	if o.OwnPolicy != nil {
 		items = len(o.OwnPolicy.Validators)
+	}
+	if o.Rule != nil && len(o.Rule.Spares) > MaxItems {
+		return fmt.Errorf("a standing rule names at most %d spares", MaxItems)
 	}
 	if items > MaxItems || len(o.Admit) > MaxAdmitted {
 		return fmt.Errorf("a mandate names at most %d validators, or admits %d operators", MaxItems, MaxAdmitted)

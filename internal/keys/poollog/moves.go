@@ -130,7 +130,7 @@ func (s *State) open(v *Validator, move Move) error {
 	if int(move.Generation) < len(v.Generations) {
 		// The main rule: each generation of a key has one list of members.
 		if !slices.Equal(move.Members, v.Generations[move.Generation].Members) {
-			return fmt.Errorf("generation %d of validator %v belongs to other members", move.Generation, v.PublicKey)
+			return v.errOtherMembers(move.Generation)
 		}
 		// Those who have left would get the whole key, with no delay.
 		left := slices.DeleteFunc(slices.Clone(move.Members), s.Serving)
@@ -145,9 +145,17 @@ func (s *State) open(v *Validator, move Move) error {
 		}
 		v.Postponed = nil
 	}
-	v.Open = &OpenMove{s.LastMandate, move.Generation, move.Members}
+	v.Open = &OpenMove{Mandate: s.LastMandate, Generation: move.Generation, Members: move.Members}
 	v.GivenUp = false
 	return nil
+}
+
+func (v *Validator) errOtherMembers(generation uint32) error {
+	err := fmt.Errorf("generation %d of validator %v belongs to other members", generation, v.PublicKey)
+	if v.Generations[generation].Leaver != 0 {
+		return fmt.Errorf("%w, whom the standing rule has chosen: %w", err, ErrStale)
+	}
+	return err
 }
 
 // checkNewcomers lets a retired or barred operator keep a seat, but gain none.
@@ -237,7 +245,7 @@ func (s *State) addSharing(outcome Outcome) error {
 	v.PublicKey = outcome.PublicKey
 	v.Generations = slices.Clone(v.Generations)
 	if int(outcome.Generation) == len(v.Generations) {
-		v.Generations = append(v.Generations, Generation{Members: v.Open.Members})
+		v.Generations = append(v.Generations, Generation{Members: v.Open.Members, Leaver: v.Open.Leaver})
 	}
 	v.closeOpen()
 	mayBeDropped := s.Takeover != 0

@@ -31,7 +31,8 @@ type State struct {
 	Operators manifest.Roster // all that were ever admitted
 	Retired   map[cluster.OperatorID]bool
 	Placement Placement
-	Waiting   []Waiting // oldest first; a cancelled one stays here, since a cancellation has no entry
+	Waiting   []Waiting    // oldest first; a cancelled one stays here, since a cancellation has no entry
+	Rule      *RuleInForce // nil unless a standing rule is in force
 
 	Policies       []PoolPolicy                   // by epoch; the first is from epoch 0
 	Vouched        duty.Epoch                     // the latest epoch that a vouch has named
@@ -65,15 +66,17 @@ type Validator struct {
 
 // OpenMove is a move that has no sharing in the log yet.
 type OpenMove struct {
-	Mandate    manifest.Digest
+	Mandate    manifest.Digest // or the entry of a mending
 	Generation uint32
 	Members    []cluster.OperatorID
+	Leaver     cluster.OperatorID // zero unless the standing rule has opened the move
 }
 
 // Generation is one generation of a key. Several sharings may have been dealt to its members.
 type Generation struct {
 	Members  []cluster.OperatorID
-	Sharings []LoggedSharing // oldest first
+	Sharings []LoggedSharing    // oldest first
+	Leaver   cluster.OperatorID // zero unless the standing rule has chosen the members
 }
 
 // LoggedSharing is a sharing that an entry has named.

@@ -250,6 +250,8 @@ func CheckTimely(change *Change, chain *duty.Chain, now time.Time) error {
 		}
 	}
 	switch {
+	case change.Mending != nil:
+		return change.Mending.At.CheckPresent(now)
 	case mandate == nil:
 		return nil
 	case mandate.Vouch != nil && mandate.Vouch.Epoch > present:

@@ -233,6 +233,17 @@ func (p *process) Fenced() []duty.ValidatorIndex                     { return ni
 func (p *process) PeerStats(manifest.Digest) map[id]keyapi.PeerStats { return nil }
 func (p *process) ExpectHandovers()                                  {}
 
+func (p *process) Unlinked() (unlinked []id) {
+	p.w.mu.Lock()
+	defer p.w.mu.Unlock()
+	for _, peer := range p.w.operators {
+		if peer != p.operator && p.links[peer] == nil {
+			unlinked = append(unlinked, p.holding.peers[peer.record.Identity])
+		}
+	}
+	return unlinked
+}
+
 func (p *process) Now() time.Time { return time.Now().Add(time.Duration(p.clock.Load())) }
 
 // Placed is always true, which leaves a wrong clock for the key manager to find.

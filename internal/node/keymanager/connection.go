@@ -147,7 +147,8 @@ func (pc *poolConnection) serve(ctx context.Context, r keyapi.Request) error {
 
 // onlyReads reports whether a step changes nothing, and gives out nothing secret.
 func onlyReads(step string) bool {
-	return step == keyapi.Survey.Name || step == keyapi.Show.Name || step == keyapi.ListPeerStats.Name
+	return step == keyapi.Survey.Name || step == keyapi.Show.Name || step == keyapi.ListPeerStats.Name ||
+		step == keyapi.ListSuspects.Name
 }
 
 // caller is a kind of client of one pool. Each kind has its own bound on work, so readers cannot hold up the hot key.
@@ -196,6 +197,10 @@ func (pc *poolConnection) serveStep(r keyapi.Request) error {
 		return keyapi.Show.Serve(pc.conn, r, pc.show)
 	case keyapi.ListPeerStats.Name:
 		return keyapi.ListPeerStats.Serve(pc.conn, r, pc.peerStats)
+	case keyapi.ListSuspects.Name:
+		return keyapi.ListSuspects.Serve(pc.conn, r, pc.listSuspects)
+	case keyapi.Accuse.Name:
+		return keyapi.Accuse.Serve(pc.conn, r, pc.accuse)
 	case keyapi.CheckLink.Name:
 		return keyapi.CheckLink.Serve(pc.conn, r, pc.checkLinks)
 	case keyapi.ShowExits.Name:

@@ -66,6 +66,9 @@ func (pc *poolConnection) shareToDeal(c *sharedb.Contents, judge *judge, o *keya
 	if held == nil || held.Share == nil {
 		return nil, sharedb.ErrUnknown
 	}
+	if err := pc.checkLeaver(pc.log.Validators[o.Ticket].Open); err != nil {
+		return nil, err
+	}
 	// Rule 3: a member that would refuse the watermark does not deal.
 	next := manifest.Sharing{
 		ValidatorParameters: o.ValidatorParameters,
@@ -147,6 +150,9 @@ func (pc *poolConnection) deal(requests []dkg.DealRequest) ([]dkg.SealedDeal, []
 		validator := pc.log.Validators[session.Ticket]
 		if validator == nil || validator.Open == nil || validator.Open.Mandate != session.Mandate {
 			return dkg.SealedDeal{}, errors.New("the pool's log has closed its mandate")
+		}
+		if err := pc.checkLeaver(validator.Open); err != nil {
+			return dkg.SealedDeal{}, err
 		}
 		return session.Seal(request)
 	})

@@ -11,6 +11,7 @@
 //   - handover.go: Prove, and Handover, in which a former member accepts a signing limit.
 //   - commit.go: Commit, which saves the certificate.
 //   - queries.go: Survey, Show, ShowExits and Exit, which change nothing.
+//   - accuse.go: ListSuspects and Accuse, for a pool's standing rule. watch.go says who is dead or a cheat.
 //   - peers.go: the messages between operators, by which a member gets a certificate that it missed.
 //   - proofs.go: the proofs for which an old share waits before it is erased.
 //
@@ -19,7 +20,8 @@
 //
 // # The rules of a resharing
 //
-//  1. A member deals only for a move that is open in its own copy of the log.
+//  1. A member deals only for a move that is open in its own copy of the log. If the standing rule has opened
+//     the move, the member deals only while it accuses the leaver itself.
 //  2. An entry names the new sharing and a watermark.
 //  3. A former member signs exactly that watermark, or refuses. Its own clock and beacon node must agree with the
 //     watermark. If it has stored a limit, the watermark must lie at or over that limit, which never rises. If not, the

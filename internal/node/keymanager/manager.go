@@ -38,6 +38,8 @@ type Host interface {
 	Fenced() []duty.ValidatorIndex
 	// PeerStats says, by local id, how the other members have done in one pool's duties.
 	PeerStats(pool manifest.Digest) map[cluster.OperatorID]keyapi.PeerStats
+	// Unlinked returns the local ids of the peers to which we have no link that answers.
+	Unlinked() []cluster.OperatorID
 
 	// Placed reports whether the operator knows when it last started, and its clock agrees with its beacon nodes'.
 	Placed() bool
@@ -70,6 +72,7 @@ type Manager struct {
 	learned chan struct{} // signalled after a certificate, which may change what we lack
 	lacking atomic.Int64
 	proofs  proofBook
+	watch   watch
 	behind  []tbls.PublicKey // validators of which a log has a later generation than we do; only Run uses it
 
 	inbox     inbox
@@ -125,11 +128,14 @@ const (
 	longestRest   = 2 * time.Second
 )
 
-// Run handles the peers' frames, follows the pools' logs, and periodically asks the peers for missed certificates,
-// until ctx ends.
+// Run handles the peers' frames, follows the pools' logs, watches the fellow members, and periodically asks the peers
+// for missed certificates, until ctx ends.
 func (m *Manager) Run(ctx context.Context) {
 	again := time.NewTimer(time.Second)
 	defer again.Stop()
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { m.watchMembers(ctx) })
 	unfollowed := m.followLogs()
 	var rested <-chan time.Time // nil unless we rest from following the logs
 	follow := func() {

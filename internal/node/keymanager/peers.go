@@ -145,7 +145,10 @@ func (m *Manager) dropMalformed(from cluster.OperatorID, why error) {
 }
 
 // Linked is called for each new link. The peer may be back from an old backup, so Run sends it our generation counts.
-func (m *Manager) Linked(peer cluster.OperatorID) { m.Frame(peer, nil) }
+func (m *Manager) Linked(peer cluster.OperatorID) {
+	m.watch.linked(peer)
+	m.Frame(peer, nil)
+}
 
 func (m *Manager) handlePeerEvents(events []peerEvent) {
 	c := m.ShareDB.Contents()

@@ -274,11 +274,13 @@ func (m *member) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) err
 	return m.CheckSigningLimit(v, limit)
 }
 
-func (m *member) Chain() *duty.Chain                              { return m.w.chain }
-func (*member) NoLiveness() bool                                  { return false }
-func (*member) Placed() bool                                      { return true }
-func (*member) ExpectHandovers()                                  {}
-func (*member) Fenced() []duty.ValidatorIndex                     { return nil }
+func (m *member) Chain() *duty.Chain          { return m.w.chain }
+func (*member) NoLiveness() bool              { return false }
+func (*member) Placed() bool                  { return true }
+func (*member) ExpectHandovers()              {}
+func (*member) Fenced() []duty.ValidatorIndex { return nil }
+func (*member) Unlinked() []id                { return nil }
+
 func (*member) PeerStats(manifest.Digest) map[id]keyapi.PeerStats { return nil }
 
 func (m *member) CurrentSlot(context.Context) (beacon.Slots, error) {

@@ -93,6 +93,14 @@ func (o *operator) askAboutLimit(question engine.Event) error {
 	}
 }
 
+// Unlinked implements keymanager.Host.
+func (o *operator) Unlinked() (peers []cluster.OperatorID) {
+	for _, id := range o.links.Stats().Unlinked {
+		peers = append(peers, cluster.OperatorID(id))
+	}
+	return peers
+}
+
 // PeerStats implements keymanager.Host.
 func (o *operator) PeerStats(pool manifest.Digest) map[cluster.OperatorID]keyapi.PeerStats {
 	seen := map[cluster.OperatorID]keyapi.PeerStats{}

@@ -38,8 +38,9 @@
 //
 // # A resharing
 //
-// [Pool.Replace], [Pool.Resize] and [Pool.Refresh] choose the next generation's members (reshare.go). The validator's
-// key stays the same. The danger is that the old and the new committee sign conflicting messages. So there is one
+// [Pool.Replace], [Pool.Resize] and [Pool.Refresh] choose the next generation's members (reshare.go). So does
+// [Pool.Mend], under a standing rule (mend.go). The validator's key stays the same.
+// The danger is that the old and the new committee sign conflicting messages. So there is one
 // watermark: the old shares sign only under it, and the new shares only over it.
 //
 //  1. The session runs as in a DKG, among the former and the new members. The dealers are the former members, and each

@@ -102,6 +102,7 @@ func (p *Pool) chainBySpec() *duty.Chain {
 }
 
 // withTheirMoves looks back from an entry, along its own branch, for the last move of each outcome's generation.
+// The mandate of a mending's move is the standing rule.
 func withTheirMoves(
 	outcomes []poollog.Outcome, from manifest.Digest, known map[manifest.Digest]*poollog.Entry,
 ) (found []droppedOutcome) {
@@ -110,18 +111,37 @@ func withTheirMoves(
 		missing[o.Ticket] = o
 	}
 	for at := known[from]; at != nil && len(missing) > 0; at = known[at.Previous] {
-		if at.Mandate == nil {
-			continue
-		}
-		for _, move := range at.Mandate.Moves() {
+		moves, mandate := movesOf(at, known)
+		for _, move := range moves {
 			o, isMissing := missing[move.Ticket]
 			if isMissing && o.Generation == move.Generation {
-				found = append(found, droppedOutcome{o, move, at.Mandate})
+				found = append(found, droppedOutcome{o, move, mandate})
 				delete(missing, move.Ticket)
 			}
 		}
 	}
 	return found
+}
+
+// movesOf returns the moves that an entry opens, and the mandate that allows them.
+func movesOf(
+	entry *poollog.Entry, known map[manifest.Digest]*poollog.Entry,
+) (moves []poollog.Move, _ *poollog.Mandate) {
+	if entry.Mandate != nil {
+		return entry.Mandate.Moves(), entry.Mandate
+	}
+	if entry.Mending == nil {
+		return nil, nil
+	}
+	for _, seat := range entry.Mending.Seats {
+		moves = append(moves, seat.Move)
+	}
+	for at := entry; at != nil; at = known[at.Previous] {
+		if at.Mandate != nil && at.Mandate.Rule != nil {
+			return moves, at.Mandate
+		}
+	}
+	return nil, nil
 }
 
 // checkNothingDropped fails while the log can take a dropped sharing or watermark again. Until then the log does not

@@ -121,7 +121,7 @@ func (p *Pool) Refresh(ctx context.Context, keys []tbls.PublicKey) (*Outcome, er
 		return nil, err
 	}
 	m.choose = func(v *validator) ([]cluster.OperatorID, error) {
-		if v.Open != nil || m.dealtNow[v.Ticket] {
+		if hasMandate(v) || m.dealtNow[v.Ticket] {
 			return nil, nil
 		}
 		c := p.current(v)
@@ -309,7 +309,7 @@ func (m *mover) discountFailedDealers(j *job) {
 // untriedMoves returns a job for each open resharing that this command has not tried to deal.
 func (m *mover) untriedMoves() (jobs []*job) {
 	for _, v := range m.validators() {
-		if v.Open != nil && v.Open.Generation > 0 && !m.hasTried(v, v.Open.Generation, v.Open.Members) {
+		if hasMandate(v) && v.Open.Generation > 0 && !m.hasTried(v, v.Open.Generation, v.Open.Members) {
 			// A later generation that has failed may succeed once this one has new shares.
 			isLater := func(move poollog.OpenMove) bool { return move.Generation > v.Open.Generation }
 			m.tried[v.Ticket] = append(slices.DeleteFunc(m.tried[v.Ticket], isLater), *v.Open)
@@ -349,7 +349,7 @@ func (m *mover) draftMoves() (orders []poollog.Order, refused []*job, err error)
 		if err != nil && (last == nil || last.err == nil) {
 			refused = append(refused, &job{ticket: v.Ticket, err: err})
 		}
-		isOpen := v.Open != nil && v.Open.Generation == generation && slices.Equal(v.Open.Members, members)
+		isOpen := hasMandate(v) && v.Open.Generation == generation && slices.Equal(v.Open.Members, members)
 		if members != nil && !isOpen && !m.hasTried(v, generation, members) {
 			moves = append(moves,
 				poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: generation, Members: members})
@@ -369,7 +369,7 @@ func (m *mover) nextMove(v *validator) (generation uint32, members []cluster.Ope
 	}
 	generation = newest(v) + 1
 	members, err = m.choose(v)
-	if members != nil || err != nil || !opensGeneration(v) || last == nil || last.err == nil {
+	if members != nil || err != nil || !hasMandate(v) || !opensGeneration(v) || last == nil || last.err == nil {
 		return generation, members, err
 	}
 

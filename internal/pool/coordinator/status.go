@@ -159,7 +159,7 @@ func (p *Pool) needs(v *validator) string {
 	switch {
 	case v.Imported() && (firstUnfinished || p.firstSharesLost(v)):
 		return NeedsImport
-	case v.Open != nil:
+	case hasMandate(v):
 		return NeedsDealing
 	case p.firstSharesLost(v) && p.mayGiveUp(v):
 		return NeedsDiscard

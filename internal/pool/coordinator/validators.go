@@ -154,11 +154,15 @@ func (p *Pool) lacksDeposit(v *validator) bool { return !v.Imported() && p.depos
 
 // intended returns the members that a validator has once its mandates are carried out.
 func intended(v *validator) []cluster.OperatorID {
-	if move := v.NextMove(); move != nil {
+	if move := v.NextMove(); move != nil && !move.ByRule() {
 		return move.Members
 	}
 	return v.Newest().Members
 }
+
+// hasMandate reports whether a validator has an open move of the guardian's. A person's commands pass over a move of
+// the standing rule, since a mandate takes its place.
+func hasMandate(v *validator) bool { return v.Open != nil && !v.Open.ByRule() }
 
 // opensGeneration reports whether a validator has an open move whose list of members a later mandate can still change.
 func opensGeneration(v *validator) bool {

@@ -70,7 +70,10 @@ type world struct {
 
 // node is an operator's machine.
 type node struct {
-	unplacedFor atomic.Int32 // how many more times it says that it is not placed
+	unplacedFor atomic.Int32  // how many more times it says that it is not placed
+	caught      atomic.Uint32 // the operator that it has caught lying, or zero
+	cutFrom     atomic.Uint32 // a bit for each running operator that it says it has no link to
+	clockAhead  atomic.Int64  // a time.Duration
 
 	w        *world
 	record   manifest.OperatorRecord
@@ -468,13 +471,25 @@ func (n *node) receive(sender *node, frame []byte) {
 }
 
 func (n *node) Chain() *duty.Chain { return n.w.chain }
-func (n *node) Now() time.Time     { return time.Now() }
+func (n *node) Now() time.Time     { return time.Now().Add(time.Duration(n.clockAhead.Load())) }
 func (n *node) NoLiveness() bool   { return false }
 func (n *node) ExpectHandovers()   {}
 
 func (n *node) Fenced() []duty.ValidatorIndex { return nil }
 
-func (n *node) PeerStats(manifest.Digest) map[id]keyapi.PeerStats { return nil }
+func (n *node) PeerStats(manifest.Digest) map[id]keyapi.PeerStats {
+	return map[id]keyapi.PeerStats{id(n.caught.Load()): {Faults: 1}}
+}
+
+// Unlinked has the operators that are down, and those from which the test has cut this one off.
+func (n *node) Unlinked() (unlinked []id) {
+	for m, other := range n.w.nodes {
+		if other.current() == nil || n.cutFrom.Load()>>m&1 == 1 {
+			unlinked = append(unlinked, m)
+		}
+	}
+	return unlinked
+}
 
 func (n *node) Placed() bool {
 	return n.unplacedFor.Add(-1) < 0

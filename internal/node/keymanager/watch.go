@@ -1,0 +1,160 @@
+package keymanager
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// watch knows for how long we have found each fellow member dead, or a cheat.
+//
+// The watch looks once in each slot, and counts its looks. It reads no clock, and saves nothing. So a clock that steps
+// and a process that stands still add no time, and a restart begins at zero.
+type watch struct {
+	mu    sync.Mutex
+	pools map[manifest.Digest]*poolWatch
+}
+
+// poolWatch is the watch over one pool's members, by their local ids. Each pool is counted apart, so that no pool's
+// operators can hide another pool's outage.
+type poolWatch struct {
+	unlinkedFor map[cluster.OperatorID]time.Duration
+	caughtFor   map[cluster.OperatorID]time.Duration
+	outage      bool
+}
+
+// watchMembers runs until ctx ends.
+func (m *Manager) watchMembers(ctx context.Context) {
+	var contents *sharedb.Contents
+	var fellows map[manifest.Digest][]cluster.OperatorID
+	for ctx.Err() == nil {
+		period := time.Second
+		if chain := m.Host.Chain(); chain != nil {
+			period = chain.SlotLength
+		}
+		wait.Sleep(ctx, period)
+		if latest := m.ShareDB.Contents(); latest != contents {
+			contents = latest
+			fellows = fellowsOf(contents)
+		}
+		if ctx.Err() == nil {
+			m.look(fellows, period)
+		}
+	}
+}
+
+// fellowsOf returns, for each pool, the local ids of the other members of the newest generations that we hold.
+func fellowsOf(c *sharedb.Contents) map[manifest.Digest][]cluster.OperatorID {
+	ids := c.LocalIDs()
+	fellows := map[manifest.Digest][]cluster.OperatorID{}
+	for _, validator := range c.Validators {
+		newest := validator.Newest()
+		for _, member := range newest.Members {
+			if newest.Share != nil && member.Identity != c.Record.Identity {
+				fellows[newest.Pool] = append(fellows[newest.Pool], ids[member.Identity])
+			}
+		}
+	}
+	for pool, members := range fellows {
+		slices.Sort(members)
+		fellows[pool] = slices.Clone(slices.Compact(members))
+	}
+	return fellows
+}
+
+// look adds one period to the time of each member that was dead, or a cheat, at the last look too.
+func (m *Manager) look(fellows map[manifest.Digest][]cluster.OperatorID, period time.Duration) {
+	var unlinked []cluster.OperatorID
+	if len(fellows) > 0 {
+		unlinked = m.Host.Unlinked()
+	}
+	pools := map[manifest.Digest]*poolWatch{}
+	for pool, members := range fellows {
+		pools[pool] = m.lookAt(pool, members, unlinked)
+	}
+	m.watch.mu.Lock()
+	defer m.watch.mu.Unlock()
+	for pool, now := range pools {
+		if before := m.watch.pools[pool]; before != nil {
+			now.continueFrom(before, fellows[pool], period)
+		}
+	}
+	m.watch.pools = pools
+}
+
+// lookAt returns a watch that begins now.
+func (m *Manager) lookAt(pool manifest.Digest, members, unlinked []cluster.OperatorID) *poolWatch {
+	now := &poolWatch{
+		unlinkedFor: map[cluster.OperatorID]time.Duration{},
+		caughtFor:   map[cluster.OperatorID]time.Duration{},
+	}
+	stats := m.Host.PeerStats(pool)
+	for _, id := range members {
+		if slices.Contains(unlinked, id) {
+			now.unlinkedFor[id] = 0
+		}
+		if stats[id].Faults > 0 {
+			now.caughtFor[id] = 0
+		}
+	}
+	// In an outage, the fault may be our own. Afterwards each member has the whole time again to come back.
+	now.outage = poollog.IsOutage(len(now.unlinkedFor), len(members)+1)
+	if now.outage {
+		clear(now.unlinkedFor)
+	}
+	return now
+}
+
+func (w *poolWatch) continueFrom(before *poolWatch, members []cluster.OperatorID, period time.Duration) {
+	for _, id := range members {
+		_, isUnlinked := w.unlinkedFor[id]
+		unlinkedFor, wasUnlinked := before.unlinkedFor[id]
+		if isUnlinked && wasUnlinked {
+			w.unlinkedFor[id] = unlinkedFor + period
+		}
+		// A proof stands for as long as the cheat is a fellow member, although the host forgets it after some hours.
+		if caughtFor, wasCaught := before.caughtFor[id]; wasCaught {
+			w.caughtFor[id] = caughtFor + period
+		}
+	}
+}
+
+// linked notes that a peer is alive. Its link may come and go between two looks.
+func (w *watch) linked(peer cluster.OperatorID) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, pool := range w.pools {
+		delete(pool.unlinkedFor, peer)
+	}
+}
+
+// suspicion is what the watch holds against one member.
+type suspicion struct {
+	lasted time.Duration
+	cheat  bool
+}
+
+// suspects returns a pool's suspects, by local id. In an outage there are none.
+func (w *watch) suspects(pool manifest.Digest) (suspects map[cluster.OperatorID]suspicion, outage bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	watched := w.pools[pool]
+	if watched == nil || watched.outage {
+		return nil, watched != nil
+	}
+	suspects = map[cluster.OperatorID]suspicion{}
+	for id, lasted := range watched.unlinkedFor {
+		suspects[id] = suspicion{lasted: lasted}
+	}
+	for id, lasted := range watched.caughtFor {
+		suspects[id] = suspicion{lasted: max(lasted, suspects[id].lasted), cheat: true}
+	}
+	return suspects, false
+}

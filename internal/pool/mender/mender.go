@@ -1,0 +1,190 @@
+// Package mender replaces dead and cheating members with no person involved, under the guardian's standing rule.
+//
+// Nothing rests on the mender's honesty. It has only the hot key, and the operators hold each of its entries to the
+// rule: see package keys/poollog. The mender decides when to try, and package pool/coordinator does the work.
+//
+// A [Mender] looks at the pool again and again, with no key and no lock. It opens the pool's folder only when there is
+// work, so a person's commands can run in between. Then it takes these steps, which need nothing from an earlier run:
+//
+//  1. Finish the rule's sharings that the log has. Former members may have stopped signing for them.
+//  2. In an outage, do nothing else.
+//  3. Close the rule's open moves, if a leaver has come back.
+//  4. Move the seats of each leaver that is due, as far as the rule's pause allows.
+package mender
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+const (
+	// A mender looks so many times within the rule's time, within these bounds.
+	looksInRulesTime = 8
+	shortestRest     = time.Second
+	longestRest      = time.Minute
+	// After each failure in a row the rest doubles, but only so often.
+	mostDoublings = 5
+)
+
+// Mender mends one pool. Its exported fields must be set before Run.
+type Mender struct {
+	// Reader is the pool, opened for reading only. Nothing else may use it.
+	Reader *coordinator.Pool
+	// Open unlocks the pool with its hot key. The mender closes it again.
+	Open func(context.Context) (*coordinator.Pool, error)
+	// Say is told each piece of news once.
+	Say func(line string)
+
+	finished int // how many of the rule's sharings the log had when all were last found finished
+	failures int // in a row
+
+	mu       sync.Mutex
+	report   Report
+	activity []string
+}
+
+// Lines says what the mender is doing, or waiting for. It may be called during Run.
+func (m *Mender) Lines() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Concat(m.report.Lines(), m.activity)
+}
+
+// Run mends the pool until ctx ends.
+func (m *Mender) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		err := m.round(ctx)
+		if err == nil {
+			m.failures = 0
+		} else if ctx.Err() == nil {
+			m.failures++
+			m.show(strings.Split("The mender has failed, and will try again: "+err.Error(), "\n")...)
+		}
+		wait.Sleep(ctx, m.rest())
+	}
+}
+
+func (m *Mender) rest() time.Duration {
+	spec := m.Reader.Definition().ChainSpec
+	rest := time.Duration(spec.SlotMS) * time.Millisecond * time.Duration(spec.SlotsPerEpoch)
+	if rule := m.Reader.State().Rule; rule != nil {
+		rest = rule.After / looksInRulesTime
+	}
+	return min(max(rest, shortestRest), longestRest) << min(m.failures, mostDoublings)
+}
+
+func (m *Mender) show(activity ...string) {
+	m.mu.Lock()
+	isNews := !slices.Equal(m.activity, activity)
+	m.activity = activity
+	m.mu.Unlock()
+	if !isNews {
+		return
+	}
+	for _, line := range activity {
+		m.Say(line)
+	}
+}
+
+func (m *Mender) round(ctx context.Context) error {
+	if err := m.Reader.ReadLog(ctx); err != nil {
+		return err
+	}
+	report, err := Look(ctx, m.Reader)
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	m.report = report
+	m.mu.Unlock()
+
+	state := m.Reader.State()
+	hasWork := len(report.due()) > 0 || report.hasStaleMove(state) || countSharings(state) != m.finished
+	if hasWork {
+		if err := m.work(ctx, report); err != nil {
+			return err
+		}
+	}
+	switch {
+	case !report.InForce:
+		m.show("The mender waits for a standing rule: see `splitkey pool rule --help`.")
+	case report.Outage:
+		m.show("The mender waits for the end of the outage.")
+	default:
+		m.show("The mender is watching.")
+	}
+	return nil
+}
+
+// countSharings returns how many sharings the standing rule has put into the log.
+func countSharings(state *poollog.State) (count int) {
+	for _, v := range state.Validators {
+		for _, generation := range v.Generations {
+			if generation.Leaver != 0 {
+				count += len(generation.Sharings)
+			}
+		}
+	}
+	return count
+}
+
+func (m *Mender) work(ctx context.Context, report Report) (err error) {
+	pool, err := m.Open(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, pool.Close()) }()
+	sharings := countSharings(m.Reader.State())
+	err = Mend(ctx, pool, report, func(line string) { m.show(line) })
+	if err == nil && !report.Outage {
+		m.finished = sharings
+	}
+	return err
+}
+
+// Mend takes the package's steps once, by a recent report. The pool must have its hot key.
+func Mend(ctx context.Context, pool *coordinator.Pool, report Report, say func(line string)) error {
+	outcome, err := pool.FinishMendings(ctx, report.Outage)
+	if err != nil {
+		return err
+	}
+	if outcome.Done > 0 {
+		say(fmt.Sprintf("The mender has finished the new shares of %d validators.", outcome.Done))
+	}
+	failures := failureOf(outcome)
+	if report.hasStaleMove(pool.State()) {
+		say("The mender closes its open moves, since their leaver is no longer due.")
+		failures = errors.Join(failures, pool.CloseMendings(ctx))
+	}
+	for _, leaver := range report.due() {
+		rule := pool.State().Rule
+		if rule == nil || time.Now().Before(rule.ReadyFor(leaver)) {
+			continue
+		}
+		name := pool.State().Operators[leaver].Name
+		say(fmt.Sprintf("The mender is replacing %s.", name))
+		outcome, err := pool.Mend(ctx, leaver)
+		if outcome != nil && outcome.Done > 0 {
+			say(fmt.Sprintf("The mender has replaced %s in %d committees. The new shares sign from epoch %d.",
+				name, outcome.Done, outcome.Epoch))
+		}
+		failures = errors.Join(failures, err, failureOf(outcome))
+	}
+	return failures
+}
+
+func failureOf(outcome *coordinator.Outcome) error {
+	if outcome == nil || outcome.Err() == nil {
+		return nil
+	}
+	return errors.New(strings.TrimSpace(outcome.String()))
+}
