@@ -132,6 +132,7 @@ var stepSchemas = []stepSchema{
 	schemaOf(keyapi.CheckLink),
 	schemaOf(keyapi.ShowExits),
 	schemaOf(keyapi.Exit),
+	schemaOf(keyapi.TopUp),
 	schemaOf(keyapi.ListSuspects),
 	schemaOf(keyapi.Accuse),
 }

@@ -71,7 +71,7 @@ func poolCommand(o *poolOptions) *cobra.Command {
 		initCommand(o), addCommand(o), planCommand(o), createCommand(o), discardCommand(o), importCommand(o),
 		statusCommand(o), serveCommand(o), scorecardCommand(o),
 		replaceCommand(o), resizeCommand(o), refreshCommand(o),
-		resumeCommand(o), policyCommand(o), vouchCommand(o), exitCommand(o), broadcastCommand(o),
+		resumeCommand(o), ruleCommand(o), policyCommand(o), vouchCommand(o), exitCommand(o), broadcastCommand(o),
 		guardianKeyCommand(o), signCommand(o), applyCommand(o),
 		guardianCommand(o), hotKeyCommand(o), delayCommand(o), witnessesCommand(o), cancelCommand(o),
 		takeoverCommand(o), passCommand(o), cli.VersionCommand())

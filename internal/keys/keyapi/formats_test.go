@@ -51,4 +51,7 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, CheckLink)
 	checkStep(t, ShowExits)
 	checkStep(t, Exit)
+	checkStep(t, TopUp)
+	checkStep(t, ListSuspects)
+	checkStep(t, Accuse)
 }

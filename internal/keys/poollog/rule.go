@@ -203,7 +203,7 @@ var (
 
 // CheckMendable fails unless the standing rule may give a leaver's seat to a spare.
 func (v *Validator) CheckMendable(leaver cluster.OperatorID) error {
-	if v.GivenUp || v.Newest() == nil || !slices.Contains(v.Newest().Members, leaver) {
+	if v.GivenUp || v.HasLeft() || v.Newest() == nil || !slices.Contains(v.Newest().Members, leaver) {
 		return errors.New("the leaver has no seat in it")
 	}
 	if v.Open != nil && !v.Open.ByRule() {

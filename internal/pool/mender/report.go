@@ -70,7 +70,7 @@ func assess(state *poollog.State, said map[cluster.OperatorID]keyapi.Suspects, n
 	t := newTally(rule, said)
 	leavers := map[cluster.OperatorID]bool{}
 	for _, v := range state.Validators {
-		if v.GivenUp || v.Newest() == nil {
+		if v.GivenUp || v.HasLeft() || v.Newest() == nil {
 			continue
 		}
 		leavers[v.Newest().Leaver] = true
