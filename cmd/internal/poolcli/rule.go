@@ -3,7 +3,6 @@ package poolcli
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,9 +49,11 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 				cli.Say(cmd, "The pool has no standing rule now.")
 				return nil
 			}
-			if err := p.printRule(ctx); err != nil {
+			report, err := mender.Look(ctx, p.Pool)
+			if err != nil {
 				return err
 			}
+			p.printRule(report)
 			cli.Say(cmd, "%s\nRun `splitkey pool serve --mend` to have the rule carried out.", aboutSpares)
 			return nil
 		})
@@ -60,14 +61,9 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 	return cmd
 }
 
-// printRule says what the standing rule calls for, if the pool has one. The command has read the log.
-func (p openPool) printRule(ctx context.Context) error {
-	report, err := mender.Look(ctx, p.Pool)
-	if err != nil {
-		return err
+// printRule says what the standing rule calls for, if the pool has one.
+func (p openPool) printRule(report mender.Report) {
+	for _, line := range report.Lines() {
+		cli.Say(p.cmd, "%s", line)
 	}
-	if report.InForce {
-		cli.Say(p.cmd, "%s", strings.Join(report.Lines(), "\n"))
-	}
-	return nil
 }

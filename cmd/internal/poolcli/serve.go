@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/pool/mender"
 )
 
 func serveCommand(o *poolOptions) *cobra.Command {
@@ -14,9 +16,16 @@ func serveCommand(o *poolOptions) *cobra.Command {
 		Short: "Watch the whole pool until interrupted, with no key",
 		Args:  cobra.NoArgs,
 	}
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	mend := mendFlag(cmd)
+	serve := func(*mender.Mender) error {
 		o.readOnly = true
 		return o.withPool(cmd, servePool)
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *mend {
+			return o.withMender(cmd, serve)
+		}
+		return serve(nil)
 	}
 	return cmd
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/buildinfo"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/mender"
 )
 
 // mostListed is the most entries that a command lists one by one. --json lists all.
@@ -41,8 +42,13 @@ func statusCommand(o *poolOptions) *cobra.Command {
 				return err
 			}
 			asked := status.Log.HasHotKey || o.readOnly
-			err = cli.Show(cmd, *asJSON, status, func(*cobra.Command, coordinator.Summary) {
+			rule, err := mender.Look(ctx, p.Pool)
+			if err != nil {
+				return err
+			}
+			err = cli.Show(cmd, *asJSON, statusWithRule{status, rule}, func(*cobra.Command, statusWithRule) {
 				p.printLog(status.Log)
+				p.printRule(rule)
 				if asked {
 					p.printValidators(status)
 				}
@@ -54,6 +60,11 @@ func statusCommand(o *poolOptions) *cobra.Command {
 		})
 	}
 	return cmd
+}
+
+type statusWithRule struct {
+	coordinator.Summary
+	Rule mender.Report `json:"standing_rule"`
 }
 
 type operatorNames map[cluster.OperatorID]string

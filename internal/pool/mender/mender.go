@@ -44,8 +44,9 @@ type Mender struct {
 	// Say is told each piece of news once.
 	Say func(line string)
 
-	finished int // how many of the rule's sharings the log had when all were last found finished
-	failures int // in a row
+	finished  int  // how many of the rule's sharings the log had when all were last found finished
+	hasWorked bool // so that a wrong hot key shows at the start, and not when a member is dead
+	failures  int  // in a row
 
 	mu       sync.Mutex
 	report   Report
@@ -109,7 +110,7 @@ func (m *Mender) round(ctx context.Context) error {
 
 	state := m.Reader.State()
 	hasWork := len(report.due()) > 0 || report.hasStaleMove(state) || countSharings(state) != m.finished
-	if hasWork {
+	if hasWork || !m.hasWorked {
 		if err := m.work(ctx, report); err != nil {
 			return err
 		}
@@ -148,6 +149,7 @@ func (m *Mender) work(ctx context.Context, report Report) (err error) {
 	if err == nil && !report.Outage {
 		m.finished = sharings
 	}
+	m.hasWorked = m.hasWorked || err == nil
 	return err
 }
 

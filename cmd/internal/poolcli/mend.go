@@ -1,0 +1,71 @@
+package poolcli
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/mender"
+)
+
+func mendFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("mend", false,
+		"carry out the standing rule (see pool rule). This takes the folder's password, and uses the pool's hot key")
+}
+
+// withMender runs a mender for as long as serve runs. It asks for the password first, and fails if that is wrong.
+func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*mender.Mender) error) (err error) {
+	hot, err := o.access(cmd)
+	if err != nil {
+		return err
+	}
+	m := &mender.Mender{
+		Open: func(ctx context.Context) (*coordinator.Pool, error) { return o.openForMender(ctx, hot) },
+		Say:  func(line string) { cli.Say(cmd, "%s", cli.Printable(line)) },
+	}
+	ctx, stop := context.WithCancel(cmd.Context())
+	defer stop()
+	trial, err := m.Open(ctx)
+	if err == nil {
+		err = trial.Close()
+	}
+	if err != nil && !errors.Is(err, disk.ErrLocked) {
+		return err
+	}
+	m.Reader, err = o.openForMender(ctx, coordinator.Access{ReadOnly: true, StoreURL: hot.StoreURL})
+	if err != nil {
+		return err
+	}
+
+	var running sync.WaitGroup
+	running.Go(func() { m.Run(ctx) })
+	err = serve(m)
+	stop()
+	running.Wait()
+	return errors.Join(err, m.Reader.Close())
+}
+
+// openForMender opens the pool with no guardian, whatever the flags and the environment name.
+func (o *poolOptions) openForMender(ctx context.Context, access coordinator.Access) (*coordinator.Pool, error) {
+	node, err := o.node()
+	if err != nil {
+		return nil, err
+	}
+	p, err := coordinator.OpenWith(ctx, o.dir, access)
+	if err != nil {
+		return nil, err
+	}
+	spec, err := p.ChainSpec()
+	if err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	node.Require(p.Definition().Network, spec)
+	p.Beacon = node
+	p.Timeout = o.timeout
+	return p, nil
+}
