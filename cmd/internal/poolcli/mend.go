@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/mender"
 )
@@ -24,8 +25,12 @@ func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*mender.Mender) 
 	if err != nil {
 		return err
 	}
+	node, err := o.node()
+	if err != nil {
+		return err
+	}
 	m := &mender.Mender{
-		Open: func(ctx context.Context) (*coordinator.Pool, error) { return o.openForMender(ctx, hot) },
+		Open: func(ctx context.Context) (*coordinator.Pool, error) { return o.openForMender(ctx, hot, node) },
 		Say:  func(line string) { cli.Say(cmd, "%s", cli.Printable(line)) },
 	}
 	ctx, stop := context.WithCancel(cmd.Context())
@@ -37,7 +42,7 @@ func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*mender.Mender) 
 	if err != nil && !errors.Is(err, disk.ErrLocked) {
 		return err
 	}
-	m.Reader, err = o.openForMender(ctx, coordinator.Access{ReadOnly: true, StoreURL: hot.StoreURL})
+	m.Reader, err = o.openForMender(ctx, coordinator.Access{ReadOnly: true, StoreURL: hot.StoreURL}, node)
 	if err != nil {
 		return err
 	}
@@ -51,11 +56,9 @@ func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*mender.Mender) 
 }
 
 // openForMender opens the pool with no guardian, whatever the flags and the environment name.
-func (o *poolOptions) openForMender(ctx context.Context, access coordinator.Access) (*coordinator.Pool, error) {
-	node, err := o.node()
-	if err != nil {
-		return nil, err
-	}
+func (o *poolOptions) openForMender(
+	ctx context.Context, access coordinator.Access, node *beacon.Client,
+) (*coordinator.Pool, error) {
 	p, err := coordinator.OpenWith(ctx, o.dir, access)
 	if err != nil {
 		return nil, err
