@@ -34,7 +34,8 @@
 //
 // Under a [StandingRule], the hot key may open moves with no further mandate. Each [Mending] is held to these rules.
 //
-//  1. A move changes one seat of the newest generation: the leaver's goes to a spare that the rule names.
+//  1. A move changes one seat of the newest generation: the leaver's goes to a spare that the rule names, and
+//     whose hard labels fit.
 //  2. 2f+1 of the present members have signed an [Accusation] for that very move, within the last minute.
 //  3. At most f members of a committee have their seats from the rule. A mandate that names the members resets that.
 //  4. The rule's pause lies between the first mendings of two leavers.

@@ -191,6 +191,24 @@ func (s *State) CheckAccusation(a Accusation) error {
 	if !slices.Contains(s.Rule.Spares, newcomers[0]) || !s.MayGainSeat(newcomers[0]) {
 		return fmt.Errorf("%s is no spare of the standing rule", s.Operators[newcomers[0]].Name)
 	}
+	return s.checkSparesLabels(newcomers[0], a.Move.Members)
+}
+
+// checkSparesLabels fails if a spare brings a hard label onto over f members. It goes by the records in the log.
+func (s *State) checkSparesLabels(spare cluster.OperatorID, members []cluster.OperatorID) error {
+	labels, _ := s.Placement.Labels(s.Operators[spare])
+	for key, value := range labels {
+		sharing := 0
+		for _, id := range members {
+			if theirs, _ := s.Placement.Labels(s.Operators[id]); theirs[key] == value {
+				sharing++
+			}
+		}
+		if sharing > cluster.Tolerated(len(members)) {
+			return fmt.Errorf("with %s, too many members would have the label %s=%s: "+
+				"if that label is out of date, correct it with `splitkey pool labels`", s.Operators[spare].Name, key, value)
+		}
+	}
 	return nil
 }
 

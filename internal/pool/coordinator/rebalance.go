@@ -105,7 +105,7 @@ func (p *Pool) chooseRebalancing(candidates []placement.Operator) Rebalancing {
 // isSettled reports whether a validator has no change under way, and every member has answered the survey.
 // A rebalance is never urgent, so it spends no committee's margin.
 func (p *Pool) isSettled(v *validator) bool {
-	if v.Open != nil || len(v.Generations) == 0 || p.lacksCertificate(v) {
+	if hasMandate(v) || len(v.Generations) == 0 || p.lacksCertificate(v) {
 		return false
 	}
 	isSilent := func(id cluster.OperatorID) bool { return p.holdings[v.Ticket][id] == nil }
