@@ -40,11 +40,12 @@ type poolOptions struct {
 	storeURL              string
 	readOnly              bool
 	timeout               time.Duration
-	without               []string
+	without, leftOut      []string
 	guardians             []string
 	guardianPasswordFiles []string
 	draftFile             string
 	passFile              string
+	passwords             cli.Passwords
 }
 
 // Root returns the command `splitkey` with the pool's commands and no others.
@@ -63,15 +64,17 @@ func (o *poolOptions) has(name string) bool {
 }
 
 func (o *poolOptions) password(read cli.PasswordReader) (vault.Password, error) {
-	return cli.AskPassword(read, cmp.Or(o.passwordFile, os.Getenv(cli.PasswordVariable)), "password", "password-file")
+	return o.passwords.Ask(read, cmp.Or(o.passwordFile, os.Getenv(cli.PasswordVariable)), "password", "password-file")
 }
 
 func poolCommand(o *poolOptions) *cobra.Command {
 	cmd := cli.Group("pool", "For a pool or a staker: create, import, move and exit validators",
-		initCommand(o), addCommand(o), planCommand(o), createCommand(o), discardCommand(o), importCommand(o),
+		setupCommand(o), initCommand(o), inviteCommand(o), addCommand(o),
+		planCommand(o), createCommand(o), discardCommand(o), importCommand(o),
 		statusCommand(o), serveCommand(o), scorecardCommand(o),
 		replaceCommand(o), resizeCommand(o), refreshCommand(o),
 		resumeCommand(o), policyCommand(o), vouchCommand(o), exitCommand(o), broadcastCommand(o),
+		labelsCommand(o), barCommand(o), moveCommand(o), rebalanceCommand(o), ruleCommand(o),
 		guardianKeyCommand(o), signCommand(o), applyCommand(o),
 		guardianCommand(o), hotKeyCommand(o), delayCommand(o), witnessesCommand(o), cancelCommand(o),
 		takeoverCommand(o), passCommand(o), cli.VersionCommand())
@@ -194,7 +197,7 @@ func (o *poolOptions) withOperators(
 	cmd *cobra.Command, names []string, work func(context.Context, openPool, []cluster.OperatorID) error,
 ) error {
 	return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-		if _, unknown := p.operatorIDs(slices.Concat(names, o.without)); unknown != nil {
+		if _, unknown := p.operatorIDs(slices.Concat(names, o.without, o.leftOut)); unknown != nil {
 			if err := p.ReadAndConfirm(ctx); err != nil {
 				return err
 			}
@@ -204,6 +207,10 @@ func (o *poolOptions) withOperators(
 			return err
 		}
 		p.Without, err = p.operatorIDs(o.without)
+		if err != nil {
+			return err
+		}
+		p.LeftOut, err = p.operatorIDs(o.leftOut)
 		if err != nil {
 			return err
 		}

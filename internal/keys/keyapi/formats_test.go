@@ -49,7 +49,11 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, Show)
 	checkStep(t, ListPeerStats)
 	checkStep(t, ShowCondition)
+	checkStep(t, ListNodes)
 	checkStep(t, CheckLink)
 	checkStep(t, ShowExits)
 	checkStep(t, Exit)
+	checkStep(t, TopUp)
+	checkStep(t, ListSuspects)
+	checkStep(t, Accuse)
 }

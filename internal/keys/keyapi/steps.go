@@ -1,6 +1,8 @@
 package keyapi
 
 import (
+	"time"
+
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -72,11 +74,37 @@ var (
 	Survey        = Step[tbls.PublicKey, Holding]{"survey", maxEach}
 	Show          = Step[SharingName, Shown]{"show", maxEach}
 	ListPeerStats = Step[cluster.OperatorID, PeerStats]{"peer-stats", maxEach}
-	ShowCondition = Step[None, Condition]{"condition", maxEach}           // a request has one question
+	ShowCondition = Step[None, Condition]{"condition", maxEach} // a request has one question
+	ListNodes     = Step[None, []BeaconNode]{"list-nodes", maxEach}
 	CheckLink     = Step[cluster.OperatorID, None]{"check-link", maxEach} // refuses with why it cannot call that operator
 	ShowExits     = Step[poollog.Mandate, None]{"show-exits", maxEach}    // allows Exit for its keys, on this connection
 	Exit          = Step[ExitOrder, ExitPartial]{"exit", maxEach}
+	TopUp         = Step[TopUpRequest, []byte]{"top-up", maxEach} // answers with a partial signature on the deposit
 )
+
+// The steps of a standing rule. Anybody may ask for ListSuspects.
+var (
+	ListSuspects = Step[None, Suspects]{"list-suspects", maxEach}
+	Accuse       = Step[poollog.Accusation, manifest.Signature]{"accuse", maxEach}
+)
+
+// MostSuspects is how many an answer to ListSuspects names at most.
+const MostSuspects = 512
+
+// Suspects is an operator's account of the fellow members that it finds dead or cheating. It comes with no proof.
+type Suspects struct {
+	Suspects []Suspect `codec:"1,suspects"`
+	Outage   bool      `codec:"2,outage"` // it lacks links to so many members that it suspects nobody
+	Unknown  codec.Unknown
+}
+
+// Suspect is a member to which an operator has had no link, or which it has known for a cheat, for some time.
+type Suspect struct {
+	Operator cluster.OperatorID `codec:"1,operator"`
+	For      time.Duration      `codec:"2,for_ns"`
+	Cheat    bool               `codec:"3,cheat"`
+	Unknown  codec.Unknown
+}
 
 // None is a question or an answer with no contents.
 type None struct{}
@@ -171,7 +199,9 @@ type Holding struct {
 	DoppelgangerDetected bool `codec:"6,doppelganger_detected"`      // the key has signed elsewhere
 	DoppelgangerBlocked  bool `codec:"7,doppelganger_check_blocked"` // its beacon nodes refuse liveness requests
 	Fenced               bool `codec:"8,fenced"`                     // it waits behind its fence for this key
-	Unknown              codec.Unknown
+	// Withdrawn says that its beacon nodes have finalised the validator's withdrawal.
+	Withdrawn bool `codec:"100,withdrawn"`
+	Unknown   codec.Unknown
 }
 
 // Shown is what an operator can show of a sharing: its certificate, or else a receipt for a pending share, or nothing.
@@ -207,6 +237,16 @@ type Condition struct {
 	Unknown codec.Unknown
 }
 
+// MostNodes is how many nodes an answer to ListNodes has at most.
+const MostNodes = 16
+
+// BeaconNode is as much as an operator tells of one of its beacon nodes. It comes with no proof.
+type BeaconNode struct {
+	Client  string `codec:"1,client"` // such as "prysm"; empty if the node has not said
+	Host    string `codec:"2,host"`   // its domain or its network, and never its address; empty on a private network
+	Unknown codec.Unknown
+}
+
 // ExitOrder asks for a voluntary exit.
 type ExitOrder struct {
 	PublicKey  tbls.PublicKey      `codec:"1,pubkey"`
@@ -219,3 +259,10 @@ type ExitOrder struct {
 
 // ExitPartial is a member's partial signature on an exit.
 type ExitPartial []byte
+
+// TopUpRequest asks a member to sign, with its share of a sharing, a further deposit that the log allows.
+type TopUpRequest struct {
+	poollog.TopUp `codec:"1,top_up"`
+	Sharing       manifest.Digest `codec:"2,sharing_digest"`
+	Unknown       codec.Unknown
+}

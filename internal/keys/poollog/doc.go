@@ -2,7 +2,8 @@
 // no goroutine, socket or file. Package node/logkeeper runs it in an operator, and package pool/logwriter in a
 // command.
 //
-// The log's main rule is that each generation of a key has one list of members.
+// The log's main rule is that each generation of a key has one list of members. A [Stop] is a generation whose
+// list is empty, and no generation follows it.
 //
 // # Who signs
 //
@@ -25,8 +26,21 @@
 //
 // # The delay
 //
-// An admission, a new guardian and a shorter delay need a second entry. A witness prepares the second entry only after
-// it has held the first for the whole delay, and never once it holds a cancellation.
+// An admission, a new guardian, a further withdrawal address and a shorter delay need a second entry. A witness
+// prepares the second entry only after it has held the first for the whole delay, and never once it holds a
+// cancellation.
+//
+// # The standing rule
+//
+// Under a [StandingRule], the hot key may open moves with no further mandate. Each [Mending] is held to these rules.
+//
+//  1. A move changes one seat of the newest generation: the leaver's goes to a spare that the rule names, and
+//     whose hard labels fit.
+//  2. 2f+1 of the present members have signed an [Accusation] for that very move, within the last minute.
+//  3. At most f members of a committee have their seats from the rule. A mandate that names the members resets that.
+//  4. The rule's pause lies between the first mendings of two leavers.
+//  5. A mandate's move takes the place of the rule's, and never the reverse.
+//  6. A later rule, a new guardian and a takeover each end the rule, and close its open moves.
 //
 // # Notices
 //

@@ -48,7 +48,7 @@ func ownFromTheStart(own manifest.OwnPolicy) []ownPolicyChange {
 }
 
 func (s *State) openCreations(order *Create) error {
-	err := cmp.Or(s.Definition.CheckDeposit(order.Credentials, order.Gwei), s.checkOwnPolicy(order.Own))
+	err := cmp.Or(s.checkDeposit(order.Credentials, order.Gwei), s.checkOwnPolicy(order.Own))
 	if err != nil {
 		return err
 	}
@@ -81,6 +81,9 @@ func (s *State) openImports(order *Import) error {
 		}
 		v, added, err := s.editOrAdd(move)
 		if err != nil {
+			return err
+		}
+		if err := v.checkStays(); err != nil {
 			return err
 		}
 		if move.Generation != 0 || len(v.Generations) > 1 {
@@ -123,6 +126,9 @@ func (s *State) open(v *Validator, move Move) error {
 	if _, err := s.Operators.Committee(move.Members); err != nil {
 		return err
 	}
+	if err := v.checkStays(); err != nil {
+		return err
+	}
 	// The key's seats count again from here on, and a seat lets a takeover name a retired operator.
 	if v.GivenUp && slices.ContainsFunc(v.Newest().Members, func(id cluster.OperatorID) bool { return s.Retired[id] }) {
 		return fmt.Errorf("validator %v was given up, and one of its members is retired", v.PublicKey)
@@ -130,7 +136,7 @@ func (s *State) open(v *Validator, move Move) error {
 	if int(move.Generation) < len(v.Generations) {
 		// The main rule: each generation of a key has one list of members.
 		if !slices.Equal(move.Members, v.Generations[move.Generation].Members) {
-			return fmt.Errorf("generation %d of validator %v belongs to other members", move.Generation, v.PublicKey)
+			return v.errOtherMembers(move.Generation)
 		}
 		// Those who have left would get the whole key, with no delay.
 		left := slices.DeleteFunc(slices.Clone(move.Members), s.Serving)
@@ -145,9 +151,17 @@ func (s *State) open(v *Validator, move Move) error {
 		}
 		v.Postponed = nil
 	}
-	v.Open = &OpenMove{s.LastMandate, move.Generation, move.Members}
+	v.Open = &OpenMove{Mandate: s.LastMandate, Generation: move.Generation, Members: move.Members}
 	v.GivenUp = false
 	return nil
+}
+
+func (v *Validator) errOtherMembers(generation uint32) error {
+	err := fmt.Errorf("generation %d of validator %v belongs to other members", generation, v.PublicKey)
+	if v.Generations[generation].Leaver != 0 {
+		return fmt.Errorf("%w, whom the standing rule has chosen: %w", err, ErrStale)
+	}
+	return err
 }
 
 // checkNewcomers lets a retired or barred operator keep a seat, but gain none.
@@ -237,7 +251,7 @@ func (s *State) addSharing(outcome Outcome) error {
 	v.PublicKey = outcome.PublicKey
 	v.Generations = slices.Clone(v.Generations)
 	if int(outcome.Generation) == len(v.Generations) {
-		v.Generations = append(v.Generations, Generation{Members: v.Open.Members})
+		v.Generations = append(v.Generations, Generation{Members: v.Open.Members, Leaver: v.Open.Leaver})
 	}
 	v.closeOpen()
 	mayBeDropped := s.Takeover != 0

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -100,6 +101,8 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	_, _ = rand.Read(s.ID[:]) // never fails
 	order := dealer.Order{Network: s.network(), Addresses: addresses, Builder: s.Plan.BuilderShare > 0}
 	order.Builders = builders.Listed(&plan.Scenario)
+	order.MinBidGwei = uint64(plan.MinBidGwei)
+	order.BlockDelay = time.Duration(plan.BlockDelayMS) * time.Millisecond
 	if !job.DKG {
 		say(job.Out, "Dealing keys for %d validators to %d operators", plan.Validators, plan.Operators)
 		order.Committees = plan.Committees
@@ -141,7 +144,7 @@ func wipe(dir string) error {
 
 func (s *setup) writeOperator(dir string, id uint32, contents *sharedb.Contents) error {
 	config := operator.Config{
-		Listen:       operator.ListenFor(contents.Record.Address),
+		Listen:       sockets.ListenFor(contents.Record.Address),
 		Beacon:       operator.URLs{chain.NewClient(s.Chain).BeaconURL(id)},
 		PasswordFile: passwordFile,
 		StatusListen: anyLoopbackPort,

@@ -86,7 +86,7 @@ type operator struct {
 	driver     *driver.Driver
 	upkeep     chan struct{} // tells the key manager's upkeep that the share database has changed
 
-	opened atomic.Bool // every part is open, so Observe may be called
+	opened     atomic.Bool // every part is open, so Observe may be called
 	inForce    chan Config // holds the configuration in force, except while a reload has it
 	lastReload atomic.Pointer[monitor.Reloaded]
 }

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -165,11 +167,34 @@ func (p *Pool) answering() []manifest.OperatorRecord {
 	})
 }
 
+// AwaitOperators returns once every admitted operator answers.
+func (p *Pool) AwaitOperators(ctx context.Context) error {
+	for {
+		if err := p.ReadLog(ctx); err != nil {
+			return err
+		}
+		var silent []string
+		for _, record := range p.Operators() {
+			if why := p.report.Silent[record.ID]; why != nil && p.State().Admitted(record.ID) {
+				silent = append(silent, fmt.Sprintf("%s at %s (%v)", record.Name, record.Address, why))
+			}
+		}
+		if len(silent) == 0 {
+			return nil
+		}
+		answering := len(p.answering())
+		p.Progress("waiting for "+silent[0], answering, answering+len(silent))
+		wait.Sleep(ctx, time.Second)
+	}
+}
+
 var errTooFewForWitnesses = errors.New("a pool needs four operators as the witnesses of its log")
 
 // chooseWitnesses chooses as many witnesses as it can, and keeps the present ones where they fit.
 // It places them like a committee. If the operators' labels allow no committee at all, it ignores the labels.
-func chooseWitnesses(records []manifest.OperatorRecord, present []cluster.OperatorID) ([]cluster.OperatorID, error) {
+func chooseWitnesses(
+	records []manifest.OperatorRecord, present []cluster.OperatorID, rules poollog.Placement,
+) ([]cluster.OperatorID, error) {
 	for _, withLabels := range []bool{true, false} {
 		for _, size := range []int{13, 10, 7, 4} {
 			var operators []placement.Operator
@@ -177,7 +202,7 @@ func chooseWitnesses(records []manifest.OperatorRecord, present []cluster.Operat
 			for _, record := range records {
 				operator := placement.Operator{ID: record.ID, Name: record.Name, Capacity: 1}
 				if withLabels {
-					operator.Labels = record.Labels
+					operator.Labels, operator.Soft = rules.Labels(record)
 				}
 				operators = append(operators, operator)
 				if slices.Contains(present, record.ID) {
@@ -200,7 +225,7 @@ func (p *Pool) SetWitnesses(ctx context.Context, witnesses []cluster.OperatorID)
 	}
 	present := p.State().Witnesses.IDs()
 	if len(witnesses) == 0 {
-		witnesses, err = chooseWitnesses(p.answering(), present)
+		witnesses, err = chooseWitnesses(p.answering(), present, p.State().Placement)
 		if err != nil {
 			return err
 		}
