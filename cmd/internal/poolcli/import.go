@@ -12,15 +12,11 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/watch"
 )
-
-const aboutBlockedChecks = "The check needs liveness requests, which their beacon nodes refuse. " +
-	"An imported key signs only once f+1 of its members have run the check.\n" +
-	"Ask those operators to " + beacon.LivenessAdvice + ". No new import is needed."
 
 func importCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
@@ -73,7 +69,7 @@ If the operators have refused the key, stop the other client and import the key 
 					cli.Say(cmd, "The members could not be asked whether they can run the doppelganger check: %v", err)
 				} else if len(blocked) > 0 {
 					cli.Say(cmd, "WARNING: These members cannot run the doppelganger check: %s. %s",
-						p.names().list(blocked), aboutBlockedChecks)
+						p.names().list(blocked), watch.AboutBlockedChecks)
 				}
 			}, "")
 		})

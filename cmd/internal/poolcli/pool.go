@@ -144,7 +144,7 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 			filepath.Clean(o.dir))
 	}
 	p := openPool{cmd: cmd}
-	if !o.readOnly { // the commands that only read ask no beacon node
+	if urls, _ := o.beaconURLs(); len(urls) > 0 || !o.readOnly { // a command that only reads can do without a node
 		p.node, err = o.node()
 		if err != nil {
 			return err

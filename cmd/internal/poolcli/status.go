@@ -1,19 +1,18 @@
 package poolcli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
-	"github.com/splitkey/splitkey/internal/base/buildinfo"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
-	"github.com/splitkey/splitkey/internal/pool/mender"
+	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
 // mostListed is the most entries that a command lists one by one. --json lists all.
@@ -21,9 +20,10 @@ const mostListed = 20
 
 func statusCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "status",
-		Short: "Ask the operators what the log has open, which validators can sign, " +
-			"and who has not erased an old share",
+		Use:   "status",
+		Short: "Ask the operators and the chain which validators can sign and earn, and what to do about the others",
+		Long: "Prints once what `splitkey pool serve` shows all the time.\n" +
+			"It fails if any validator cannot sign, or cannot be shown to.",
 		Args: cobra.NoArgs,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print every validator, as JSON")
@@ -37,34 +37,28 @@ func statusCommand(o *poolOptions) *cobra.Command {
 				_, err := fmt.Fprint(cmd.OutOrStdout(), p.Assess())
 				return err
 			}
-			status, err := p.Summary(ctx)
-			if err != nil {
-				return err
-			}
-			asked := status.Log.HasHotKey || o.readOnly
-			rule, err := mender.Look(ctx, p.Pool)
-			if err != nil {
-				return err
-			}
-			err = cli.Show(cmd, *asJSON, statusWithRule{status, rule}, func(*cobra.Command, statusWithRule) {
-				p.printLog(status.Log)
-				p.printRule(rule)
-				if asked {
-					p.printValidators(status)
-				}
-			})
-			if err != nil || asked {
-				return err
-			}
-			return fmt.Errorf("the members were not asked about the validators: %w", p.CheckHotKey())
+			return p.showStatus(ctx, *asJSON, o.readOnly)
 		})
 	}
 	return cmd
 }
 
-type statusWithRule struct {
-	coordinator.Summary
-	Rule mender.Report `json:"standing_rule"`
+func (p openPool) showStatus(ctx context.Context, asJSON, readOnly bool) error {
+	roster, err := watch.ReadRoster(ctx, p.Pool)
+	if err != nil {
+		return err
+	}
+	if !roster.Log.HasHotKey && !readOnly {
+		err := cli.Show(p.cmd, asJSON, roster.Summary, func(*cobra.Command, coordinator.Summary) { p.printLog(roster.Log) })
+		return cmp.Or(err, fmt.Errorf("the members were not asked about the validators: %w", p.CheckHotKey()))
+	}
+	p.Progress("asking the operators and the chain how the validators are doing", 0, len(roster.Validators))
+	report, err := watch.Look(ctx, roster, p.node, p.Timeout)
+	if err != nil {
+		return err
+	}
+	err = cli.Show(p.cmd, asJSON, report, func(*cobra.Command, *watch.Report) { p.printReport(report) })
+	return cmp.Or(err, report.Err())
 }
 
 type operatorNames map[cluster.OperatorID]string
@@ -86,20 +80,6 @@ func (n operatorNames) list(ids []cluster.OperatorID) string {
 	return strings.Join(names, ", ")
 }
 
-// sayReleases says nothing while every operator that answers runs this command's own release.
-func (p openPool) sayReleases(releases map[string][]cluster.OperatorID) {
-	others := slices.Sorted(maps.Keys(releases))
-	others = slices.DeleteFunc(others, func(release string) bool { return release == buildinfo.Version() })
-	for _, release := range others[:min(len(others), mostListed)] {
-		ids := releases[release]
-		named := p.names().list(ids[:min(len(ids), mostListed)])
-		if len(ids) > mostListed {
-			named += fmt.Sprintf(" and %d more", len(ids)-mostListed)
-		}
-		cli.Say(p.cmd, "Release %s, which is not this command's, runs at %s.", release, named)
-	}
-}
-
 func (p openPool) printLog(log coordinator.LogSummary) {
 	names := p.names()
 	state := p.State()
@@ -111,7 +91,6 @@ func (p openPool) printLog(log coordinator.LogSummary) {
 	if len(log.Silent) > 0 && !log.CanDecide {
 		cli.Say(p.cmd, "%s", aboutFloods)
 	}
-	p.sayReleases(log.Releases)
 	if len(log.Forked) > 0 {
 		cli.Say(p.cmd, "These operators say that they have OTHER ENTRIES than this folder: %s. "+
 			"If they are over a third of the witnesses, see `splitkey pool takeover --help`.", names.list(log.Forked))
@@ -135,79 +114,84 @@ func (p openPool) printLog(log coordinator.LogSummary) {
 	}
 }
 
-// advice says what to do about each need of a validator.
-var advice = map[string]string{
-	coordinator.NeedsDealing:     "a mandate for it is open: run `splitkey pool resume`, or `splitkey pool discard`",
-	coordinator.NeedsCertificate: "its new shares have no certificate yet: run `splitkey pool resume`",
-	coordinator.NeedsNewShares:   "its newest shares are lost: run `splitkey pool resume` with the guardian",
-	coordinator.NeedsCommit:      "a member lacks its certificate: run `splitkey pool resume`",
-	coordinator.NeedsDeposit: "this folder has written no deposit for it; if it needs one, " +
-		"run `splitkey pool create`",
-	coordinator.NeedsImport:  "its import is unfinished: run `splitkey pool import` again",
-	coordinator.NeedsDiscard: "its first shares are lost, so it must get no deposit: run `splitkey pool discard`",
-}
-
-// notesOn returns what is amiss with a validator, in words that validators with the same trouble share.
-func notesOn(v coordinator.ValidatorSummary, names operatorNames) (notes []string) {
-	stops := fmt.Sprintf("%%s has handed it over, and STOPS SIGNING in epoch %d until the resharing is finished",
-		v.StopsAt)
-	for note, ids := range map[string][]cluster.OperatorID{
-		"%s does not answer":                             v.Silent,
-		"%s has no share, which a refresh would give it": v.Shareless,
-		"%s waits behind its fence, and does not attest": v.Fenced,
-		stops: v.Stopping,
-		"%s is still running the doppelganger check":                                v.DoppelgangerChecking,
-		"%s cannot run the doppelganger check":                                      v.DoppelgangerBlocked,
-		"%s FOUND A DOPPELGANGER: THE KEY IS LIVE ELSEWHERE, so it refuses to sign": v.DoppelgangerDetected,
-		"%s is retired, but still has a seat: run `splitkey pool replace` again":    v.Retired,
-		"%s has not confirmed that its old share is erased":                         v.Unerased,
-	} {
-		for _, id := range ids {
-			notes = append(notes, fmt.Sprintf(note, names[id]))
-		}
+func (p openPool) printReport(report *watch.Report) {
+	p.printLog(report.Log)
+	for _, line := range report.Rule {
+		cli.Say(p.cmd, "%s", line)
 	}
-	if v.Needs != "" {
-		notes = append(notes, advice[v.Needs])
+	if len(report.Validators) <= mostListed {
+		p.printEach(report.Validators)
 	}
-	return notes
-}
-
-func (p openPool) printValidators(status coordinator.Summary) {
-	names := p.names()
-	notes := map[string]int{}
-	ready := 0
-	var blocked, fenced bool
-	for _, v := range status.Validators {
-		for _, note := range notesOn(v, names) {
-			notes[note]++
-		}
-		if v.CanSign() {
-			ready++
-		}
-		blocked = blocked || len(v.DoppelgangerBlocked) > 0
-		fenced = fenced || len(v.Fenced) > 0 && !v.CanSign()
-		if len(status.Validators) <= mostListed {
-			cli.Say(p.cmd, "%v\n  generation %d, from epoch %d; %d of %d members ready: %s",
-				v.PublicKey, v.Generation, v.FromEpoch, v.Signing, len(v.Members), names.list(v.Members))
-		}
-	}
-	cli.Say(p.cmd, "%d of %s can sign, and %d more are planned.",
-		ready, cli.Counted(len(status.Validators), "validator"), status.Planned)
-	if status.Mandated > 0 {
+	able, of := report.CanSign()
+	cli.Say(p.cmd, "%d of %s can sign, and %d more are planned.", able, cli.Counted(of, "validator"), report.Planned)
+	if report.Mandated > 0 {
 		cli.Say(p.cmd, "The log has mandates for %d of those: run `splitkey pool create` or `splitkey pool import`.",
-			status.Mandated)
+			report.Mandated)
 	}
-	for _, note := range slices.Sorted(maps.Keys(notes)) {
-		cli.Say(p.cmd, "%s: %s", cli.Counted(notes[note], "validator"), note)
-	}
-	if blocked {
-		cli.Say(p.cmd, "%s", aboutBlockedChecks)
-	}
-	if fenced {
-		cli.Say(p.cmd, "A fence ends when the chain finalises. If it does not, see `splitkey pool vouch --help`.")
-	}
-	if len(notes) == 0 && len(status.Validators) > 0 {
+	p.printChain(report)
+	if report.MembersInOrder() {
 		cli.Say(p.cmd,
 			"Every member answers and holds its share, and all have confirmed that their old shares are erased.")
 	}
+	for _, finding := range report.Findings {
+		if !finding.AboutTheLog() {
+			p.printFinding(finding)
+		}
+	}
+	if report.Err() == nil { // otherwise the error says so
+		cli.Say(p.cmd, "\n%s.", report.Headline)
+	}
+}
+
+func (p openPool) printEach(validators []watch.Validator) {
+	names := p.names()
+	for _, v := range validators {
+		var members []cluster.OperatorID
+		for _, member := range v.Members {
+			members = append(members, member.ID)
+		}
+		cli.Say(p.cmd, "%v (%s)\n  generation %d, from epoch %d; %d of %d members ready: %s",
+			v.PublicKey, statusWords[v.Status], v.Generation, v.FromEpoch, v.Ready, len(members), names.list(members))
+	}
+}
+
+var statusWords = map[watch.Status]string{
+	watch.Active: "active", watch.Exiting: "exiting", watch.Pending: "waiting to start",
+	watch.NotDeposited: "not deposited", watch.Exited: "exited", watch.Slashed: "SLASHED",
+	watch.StatusUnknown: "status unknown",
+}
+
+func (p openPool) printChain(report *watch.Report) {
+	var counts []string
+	for _, status := range watch.Statuses {
+		if n := report.Status[status]; n > 0 {
+			counts = append(counts, fmt.Sprint(n, " ", statusWords[status]))
+		}
+	}
+	if len(counts) > 0 {
+		cli.Say(p.cmd, "On the chain: %s.", strings.Join(counts, ", "))
+	}
+	if v := report.Votes; v != nil && v.Owed > 0 {
+		heads := fmt.Sprint(v.Head)
+		if v.Leak {
+			heads = "an unknown number"
+		}
+		cli.Say(p.cmd, "Of the %d votes of epoch %d, the chain has %d: %d with the right target, and %s with the right head. "+
+			"They earned %d Gwei.", v.Owed, *report.VotesEpoch, v.Included, v.Target, heads, v.Gwei)
+	}
+}
+
+func (p openPool) printFinding(f watch.Finding) {
+	cli.Say(p.cmd, "\n%s (%s):", f.Title, f.Severity)
+	for _, c := range f.Cases[:min(len(f.Cases), mostListed)] {
+		if c.Validators > 0 {
+			cli.Say(p.cmd, "  %s: %s", cli.Counted(c.Validators, "validator"), c.Text)
+		} else {
+			cli.Say(p.cmd, "  %s", c.Text)
+		}
+	}
+	if more := len(f.Cases) - mostListed; more > 0 {
+		cli.Say(p.cmd, "  and %d more; --json lists all.", more)
+	}
+	cli.Say(p.cmd, "  Fix: %s", f.Fix)
 }

@@ -37,7 +37,6 @@ type LogSummary struct {
 	Waiting   []WaitingMandate     `json:"waiting,omitempty"`
 	Dropped   []string             `json:"dropped,omitempty"` // what each entry did that a takeover has dropped
 
-	Releases map[string][]cluster.OperatorID `json:"releases"` // which operators say that they run each
 }
 
 // What a validator may be waiting for.
@@ -129,7 +128,6 @@ func (p *Pool) summariseLog(ctx context.Context) (LogSummary, error) {
 		Strange:   p.report.Strange,
 		Forked:    p.report.Forked,
 		Waiting:   p.cancellable(),
-		Releases:  p.report.Releases,
 	}
 	dropped, err := p.Dropped(ctx)
 	for _, entry := range dropped {

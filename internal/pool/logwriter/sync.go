@@ -17,8 +17,6 @@ import (
 type Report struct {
 	Heads  map[cluster.OperatorID]poollog.Head
 	Silent map[cluster.OperatorID]error
-	// Releases lists the operators that say they run each release.
-	Releases map[string][]cluster.OperatorID
 	// Forked lists the operators whose entries do not fit ours. That is their word, and a takeover ends a real fork.
 	Forked  []cluster.OperatorID
 	Waiting []Waiting
@@ -53,7 +51,6 @@ const ownWitnesses = 2
 func (w *Writer) Sync(ctx context.Context) Report {
 	w.forgive(w.serving())
 	report := Report{Heads: map[cluster.OperatorID]poollog.Head{}, Silent: map[cluster.OperatorID]error{}}
-	report.Releases = map[string][]cluster.OperatorID{}
 	asked := map[cluster.OperatorID]bool{}
 	for {
 		// The entries that we fetch may admit more operators, who may have more entries.
@@ -74,7 +71,6 @@ func (w *Writer) Sync(ctx context.Context) Report {
 			continue
 		}
 		report.Heads[id] = l.standing.Head
-		report.Releases[l.release] = append(report.Releases[l.release], id)
 		if w.isForked(l.standing.Head) {
 			report.Forked = append(report.Forked, id)
 		}

@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/buildinfo"
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -51,7 +50,6 @@ type link struct {
 	hot    bool  // the connection is the hot key's
 	err    error // why the operator counts as silent; it is not dialled again until Writer.forgive
 
-	release  string // as the operator last said
 	standing *poollog.Standing
 }
 
@@ -143,7 +141,6 @@ func (l *link) greet(ctx context.Context, key ed25519.PrivateKey) error {
 		return err
 	}
 	l.conn = conn
-	l.release = buildinfo.Sanitise(result.Answer.Release)
 	l.hot = key.Equal(w.Key)
 	return nil
 }

@@ -208,6 +208,10 @@ var (
 		text: "has not confirmed that its old share is erased",
 		fix:  "Wait a few epochs. A threshold of old shares is still the key, so exit the validator if too many survive.",
 	})
+	sharedCause = define(kind{
+		cause: "shared_cause", severity: Note, title: "More than f members of a committee could fail together",
+		fix: "Ask some of those members to change, or see `splitkey pool rebalance --help`.",
+	})
 	otherRelease = define(kind{
 		cause: "other_release", severity: Note, title: "Operators run another release than this one",
 		fix: "Upgrade whichever is behind. Only releases that follow one another are sure to work together.",

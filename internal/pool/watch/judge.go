@@ -63,6 +63,7 @@ func (j *judge) begin() {
 	r := &Report{Operators: make([]Operator, len(roster.Operators)), Validators: make([]Validator, len(roster.Validators))}
 	r.Overview = Overview{
 		Pool: roster.Name, Time: j.Now, Log: roster.Log, Planned: roster.Planned, Mandated: roster.Mandated,
+		Rule:    roster.Rule,
 		Signing: map[Signing]int{}, Status: map[Status]int{},
 	}
 	for _, signing := range Signings {
@@ -268,6 +269,9 @@ func (j *judge) judgeOperators() {
 			}
 		}
 	}
+	for _, shared := range j.Roster.Shared {
+		j.findings.add(sharedCause, subject{text: shared.String()})
+	}
 	for id, operator := range j.operators {
 		most := 0
 		for _, k := range catalogue {
@@ -345,11 +349,11 @@ func (j *judge) conclude() {
 		say(VerdictBad, "%s", worst.Title)
 	case r.Signing[Unknown] > 0:
 		say(VerdictUnknown, "It is not known whether %s of %s can sign", grouped(r.Signing[Unknown]), validators(of))
-	case r.Blind():
+	case r.blind():
 		say(VerdictUnknown, "It is not known which validators the pool has")
 	case r.Signing[Brink] > 0:
 		say(VerdictLook, "One more failure could stop %s of %s", grouped(r.Signing[Brink]), validators(of))
-	case j.findings[noChain] != nil || j.findings[noRewards] != nil || r.Status[StatusUnknown] > 0:
+	case r.has(noChain) || r.has(noRewards) || r.Status[StatusUnknown] > 0:
 		say(VerdictUnknown, "%s, but it is not known whether they earn", canSign)
 	case worst.Severity == Warning:
 		say(VerdictLook, "%s, but something needs a look", canSign)
@@ -360,11 +364,6 @@ func (j *judge) conclude() {
 	default:
 		say(VerdictWell, "All is well: %s", canSign)
 	}
-}
-
-// Blind reports whether the pool seems to have no validators only because its log could not be read.
-func (r *Report) Blind() bool {
-	return len(r.Validators) == 0 && slices.ContainsFunc(r.Findings, func(f Finding) bool { return f.Cause == logBehind.cause })
 }
 
 func validators(n int) string {

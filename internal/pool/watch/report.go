@@ -1,6 +1,9 @@
 package watch
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -35,6 +38,7 @@ type Overview struct {
 	Log      coordinator.LogSummary `json:"log"`
 	Planned  int                    `json:"planned"`
 	Mandated int                    `json:"mandated"`
+	Rule     []string               `json:"standing_rule,omitempty"` // what that rule is doing, in words
 }
 
 // Clock is the chain's time, by our own clock.
@@ -160,4 +164,32 @@ var severities = []Severity{Critical, Warning, Note}
 func (o *Overview) CanSign() (able, of int) {
 	able = o.Signing[Safe] + o.Signing[Brink]
 	return able, able + o.Signing[Stopped] + o.Signing[Unknown]
+}
+
+// Err says which validators cannot sign, or cannot be shown to. It is nil if all can.
+func (r *Report) Err() error {
+	able, of := r.CanSign()
+	switch {
+	case r.Signing[Stopped] > 0:
+		return fmt.Errorf("%d of %s cannot sign", r.Signing[Stopped], validators(of))
+	case able < of:
+		return fmt.Errorf("it is not known whether %d of %s can sign", of-able, validators(of))
+	case r.blind():
+		return errors.New("it is not known which validators the pool has")
+	}
+	return nil
+}
+
+// blind reports whether the pool may seem to have no validators only because its log could not be read.
+func (r *Report) blind() bool { return len(r.Validators) == 0 && r.has(logBehind) }
+
+func (r *Report) has(k *kind) bool {
+	return slices.ContainsFunc(r.Findings, func(f Finding) bool { return f.Cause == k.cause })
+}
+
+// MembersInOrder reports whether every member is ready, and no work on keys is left.
+func (r *Report) MembersInOrder() bool {
+	lacksMember := func(v Validator) bool { return v.Signing != Ended && v.Ready < len(v.Members) }
+	return len(r.Validators) > 0 && !slices.ContainsFunc(r.Validators, lacksMember) &&
+		!slices.ContainsFunc([]*kind{willStop, retired, unfinished, unerased}, r.has)
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/mender"
+	"github.com/splitkey/splitkey/internal/pool/placement"
 )
 
 // Roster is what the pool's log says, as of one reading. It never changes.
@@ -20,6 +22,8 @@ type Roster struct {
 	Operators []manifest.OperatorRecord     // those that are admitted or have a seat
 	Clock     *duty.Chain                   // nil while the pool has no chain spec; it knows no forks
 	Call      coordinator.Caller
+	Rule      []string // what the standing rule waits for
+	Shared    []placement.SharedCause
 }
 
 // ReadRoster brings the pool's log up to date, and surveys the members.
@@ -39,7 +43,14 @@ func ReadRoster(ctx context.Context, p *coordinator.Pool) (*Roster, error) {
 	if spec, err := p.ChainSpec(); err == nil {
 		r.Clock = duty.NewChain(p.Definition().Network, spec)
 	}
-	return r, nil
+	rule, err := mender.Look(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	r.Rule = rule.Lines()
+	shared, err := p.SharedCauses(ctx)
+	r.Shared = shared.Causes
+	return r, err
 }
 
 // seat names a member's share of one validator.

@@ -61,6 +61,7 @@ type Watcher struct {
 	Node       *beacon.Client                         // may be nil
 	History    *History
 	Log        *slog.Logger
+	Mending    func() []string // if set, it says more than the roster of the standing rule
 
 	roster        atomic.Pointer[Roster]
 	rosterProblem atomic.Pointer[string]
@@ -249,6 +250,9 @@ func (w *Watcher) facts() Facts {
 
 // publish logs a change of the verdict.
 func (w *Watcher) publish(r *Report) {
+	if w.Mending != nil {
+		r.Rule = w.Mending()
+	}
 	w.History.note(r)
 	if before := w.report.Swap(r); before == nil || before.Verdict != r.Verdict {
 		w.Log.Info(r.Headline, "verdict", r.Verdict)

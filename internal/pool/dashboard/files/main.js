@@ -1,0 +1,113 @@
+// Asks the service every two seconds, and keeps the little that the reader chooses. The page judges nothing itself.
+// Paths are relative, for the sake of proxies.
+
+import { byId, el, show } from "./dom.js";
+import { barsOf, showHistory, showSpans } from "./history.js";
+import { pageSize, showOperators, showValidators } from "./lists.js";
+import { showFigures, showFindings, showHeader, showVerdict, showVerdictOf } from "./summary.js";
+
+const everyMS = 2000, timeoutMS = 6000;
+
+let pool, operators, answeredAt, chosenBar;
+let history = { epochs: [], bars: [] };
+const unfolded = new Set();
+
+async function ask(path) {
+  // The address may have a user and a password, which fetch refuses.
+  const url = new URL(path, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMS) });
+  if (!response.ok) throw Object.assign(new Error((await response.text()).trim()), { answered: true });
+  return response.json();
+}
+
+// refreshHistory asks for a long span only when it has gained an epoch.
+async function refreshHistory() {
+  const span = Number(byId("span").value), news = [span, pool.clock?.epoch, pool.votes_epoch].join();
+  const day = history.news === news && span > 225 ? history.day : await ask("v1/history");
+  let epochs = day;
+  if (span > 225) epochs = history.news === news ? history.epochs : await ask(`v1/history?epochs=${span}`);
+  history = { news, day, epochs, bars: barsOf(epochs, span, pool.clock?.epoch ?? 0) };
+}
+
+async function refreshValidators() {
+  const hash = location.hash, filter = new URLSearchParams(hash.slice(1));
+  const found = await ask(`v1/validators?${filter}&limit=${pageSize}`).catch(error => ({ error }));
+  if (hash === location.hash) showValidators(pool, operators, filter, found);
+}
+
+function draw() {
+  byId("live").hidden = false;
+  byId("live").classList.remove("stale");
+  showHeader(pool);
+  showVerdictOf(pool);
+  showFigures(pool, history.day);
+  showFindings(pool, unfolded);
+  showHistory(pool, history.bars, chosenBar);
+  showOperators(operators, unfolded);
+}
+
+async function refresh() {
+  try {
+    [pool, operators] = await Promise.all([ask("v1/pool"), ask("v1/operators")]);
+    showSpans(pool);
+    await refreshHistory();
+  } catch (error) {
+    byId("live").classList.add("stale");
+    const since = answeredAt && ` What follows is from ${answeredAt.toLocaleTimeString()}.`;
+    if (error.answered) return showVerdict("idle", "Nothing is known now", el("p", error.message, since));
+    return showVerdict("bad", "The service does not answer", el("p", "Nothing is known of the pool now.", since));
+  }
+  answeredAt = new Date();
+  draw();
+  await refreshValidators();
+}
+
+function chooseBar(bar) {
+  chosenBar = bar;
+  showHistory(pool, history.bars, bar);
+}
+
+const chart = byId("history");
+for (const type of ["pointermove", "pointerdown"]) {
+  chart.addEventListener(type, event => {
+    const { left, width } = chart.getBoundingClientRect();
+    chooseBar(Math.floor(history.bars.length * (event.clientX - left) / width));
+  });
+}
+chart.addEventListener("pointerleave", event => event.pointerType === "mouse" && chooseBar());
+chart.addEventListener("blur", () => chooseBar());
+chart.addEventListener("keydown", event => {
+  const step = { ArrowLeft: -1, ArrowDown: -1, ArrowRight: 1, ArrowUp: 1 }[event.key];
+  if (!step) return;
+  event.preventDefault();
+  chooseBar(Math.min(Math.max(Number(chart.ariaValueNow) + step, 0), history.bars.length - 1));
+});
+
+byId("span").addEventListener("change", () => {
+  chosenBar = undefined;
+  refresh().catch(reportError);
+});
+
+byId("live").addEventListener("click", ({ target: { dataset: { fold } } }) => {
+  if (!fold) return;
+  if (!unfolded.delete(fold)) unfolded.add(fold);
+  showFindings(pool, unfolded);
+  showOperators(operators, unfolded);
+});
+
+byId("find").addEventListener("submit", event => {
+  event.preventDefault();
+  const query = byId("query").value.trim(), named = operators.find(operator => operator.name === query);
+  location.hash = new URLSearchParams(named ? { operator: named.id } : query ? { id: query } : {});
+});
+
+addEventListener("hashchange", async () => {
+  if (!pool) return;
+  await refreshValidators();
+  if (!byId("validators-panel").contains(document.activeElement)) byId("validators-panel").focus();
+});
+
+for (;;) {
+  await refresh().catch(reportError);
+  await new Promise(resume => setTimeout(resume, everyMS));
+}
