@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -104,8 +105,9 @@ slot_ms: 2000, slots_per_epoch: 2, deadline_ms: 1500, block_kb: 1}`)
 // At first the least bid is 1 ETH, which no bid reaches.
 func TestALeastBidAndADelayChangeUnderGloas(t *testing.T) {
 	t.Parallel()
-	r, pool := startPoolRun(t, "validators: 16\noperators: 4\ngloas_epoch: 0\nmin_bid_gwei: 1000000000"+policyScenario)
-	pool("policy", "--min-bid-gwei", "0", "--block-delay", "400ms")
+	alwaysBids := strings.Replace(policyScenario, "builder_share: 0.5", "builder_share: 1", 1)
+	r, pool := startPoolRun(t, "validators: 16\noperators: 4\ngloas_epoch: 0\nmin_bid_gwei: 1000000000"+alwaysBids)
+	pool("policy", "--min-bid-gwei", "0", "--block-delay", "250ms")
 
 	report := r.held()
 	t.Logf("%d of %d blocks landed; %s", report.LandedProposals, report.Proposals, report.Gloas.Fees())
@@ -113,9 +115,14 @@ func TestALeastBidAndADelayChangeUnderGloas(t *testing.T) {
 		t.Error("a block was lost, or no bid was taken")
 	}
 	public := r.cluster()
+	for _, block := range must(record.Blocks.Load(r.dir))[:8] {
+		if !block.Bid.SelfBuilt {
+			t.Errorf("a bid under the least bid was taken: %+v", block.Bid)
+		}
+	}
 	for _, offer := range must(record.Offers.Load(r.dir)) {
 		askedMS := offer.AtMS - public.StartMS(offer.Slot)
-		if offer.Slot >= public.FirstSlot+24 && askedMS < 400 {
+		if offer.Slot >= public.FirstSlot+24 && askedMS < 250 {
 			t.Errorf("operator %d asked for the block of slot %d after %d ms", offer.Operator, offer.Slot, askedMS)
 		}
 	}

@@ -54,6 +54,8 @@ func createPool(ctx context.Context, job Job, network duty.Network) error {
 				FeeRecipient: duty.Address{0xde, 2},
 				Builder:      job.Plan.BuilderShare > 0,
 				Builders:     builders.Listed(&job.Plan.Scenario),
+				MinBidGwei:   uint64(job.Plan.MinBidGwei),
+				BlockDelay:   time.Duration(job.Plan.BlockDelayMS) * time.Millisecond,
 			},
 		},
 		GuardianFile:     filepath.Join(dir, guardianFile),
