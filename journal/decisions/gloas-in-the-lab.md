@@ -79,7 +79,6 @@ The product was mended since: at `3e47253` the range's first 800 seeds pass.
 
 ## Not built
 
-- The liar makes no false reports of bids, since members sent no reports when it was written.
-- The pool's policy had no least bid, so the scenario has no key for one.
+- The liar made no false reports of bids, and the scenario had no least bid. Both came with [the defence](fees.md).
 - The chain does not check a block's state root or parent, and has no fork choice: a node counts a payload as present
   as soon as it has it.
