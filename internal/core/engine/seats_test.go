@@ -151,3 +151,29 @@ func TestSuccessorCatchesUpEvenIfTheOthersAnsweredBeforeTheyWereSeated(t *testin
 	n.reseat(c)
 	n.expectReleased(m, "..........xxxx")
 }
+
+// The signer takes up a new generation at once, and the engine only between slots. Meanwhile they differ on the plans.
+func TestASignerThatStaysFencedIsAskedOnlyTwice(t *testing.T) {
+	n := newNetwork(t, 4)
+	asked := map[duty.Duty]int{}
+	n.intercept = func(m *member, action engine.Action) (handled bool) {
+		sign, isSign := action.(engine.Sign)
+		if !isSign || m.Self != 1 {
+			return false
+		}
+		var refused engine.Signed
+		for _, r := range sign.Requests {
+			asked[r.Duty]++
+			if asked[r.Duty] > 2 {
+				t.Fatalf("the signer was asked again and again for %+v", r.Duty)
+			}
+			refused.Results = append(refused.Results, slashing.SignResult{SignRequest: r, Err: slashing.ErrFenced})
+		}
+		n.post(m.Self, refused)
+		return true
+	}
+	n.runTo(firstSlot+2, 0)
+	if len(asked) == 0 {
+		t.Error("the signer was never asked")
+	}
+}
