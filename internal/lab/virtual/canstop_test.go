@@ -1,6 +1,7 @@
 package virtual_test
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -46,9 +47,13 @@ func TestTwoDeadPeersAreNamedAsAbsentInEveryKindOfDuty(t *testing.T) {
 	scenario := "slots: 8\nslots_per_epoch: 8\nvalidators: 16\naggregation: true\nsync_committee: 2\n" +
 		event("at: 2, for: 4, who: {ids: [3, 4]}, do: kill")
 	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+		// Before slot 0 the chain keeps no sync messages, so a member that is drawn to aggregate them gets a 404.
+		n.RunTo(0.5)
+		earlier := n.Operator(1).Status().Total.Reasons
 		n.RunTo(5.5)
-		status := n.Operator(1).Status()
-		if reasons := status.Total.Reasons; len(reasons) != 1 || reasons[tracker.NoQuorum] == 0 {
+		reasons := n.Operator(1).Status().Total.Reasons
+		maps.DeleteFunc(reasons, func(reason tracker.Reason, count int) bool { return count == earlier[reason] })
+		if len(reasons) != 1 || reasons[tracker.NoQuorum] == 0 {
 			n.T.Errorf("the misses are put down to %v", reasons)
 		}
 		if log := n.Operator(1).Log(); !strings.Contains(log, "absent=operator-3,operator-4") {
