@@ -27,7 +27,7 @@ demo: build ## a small network with a crash and a Byzantine operator
 
 # The tests of e2e/ keep real time, so nothing else runs beside them. `make test` runs only these, which have time to spare.
 FIRST_SCENARIOS := tiny|kill-power-loss
-FIRST_E2E       := ^TestScenarios$$/^($(FIRST_SCENARIOS))$$|^TestFsync|^TestOperatorsCommands|^TestOperatorGoesOn
+FIRST_E2E       := ^TestScenarios$$/^($(FIRST_SCENARIOS))$$|^TestFsync|^TestOperatorsCommands|^TestOperatorGoesOn|^TestThePoolSeesEachCase$$/nodes_stop|^TestThePoolSeesEachCase$$/link
 
 # These try many seeds, or every step of a command. `make sweeps` runs them, so that `make test` fits two cores.
 sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSecondImport WrongFields$$ \

@@ -60,8 +60,8 @@ func TestEverybodyIsToldThatANodeRefusesLiveness(t *testing.T) {
 	s.write("keystore-password", "testpassword🔑")
 	s.ok("pool import --dir p --no-history --keystore-password-file keystore-password "+keystore+guardianOf("p"),
 		"These members cannot run the doppelganger check: a, b. ")
-	s.ok("pool status --dir p", "1 validator: a cannot run the doppelganger check")
-	s.ok("pool status --dir p", tekusFlag)
+	s.fails("pool status --dir p", "1 validator: a cannot run the doppelganger check")
+	s.fails("pool status --dir p", tekusFlag)
 	s.ok("doctor --quick --dir c", "Another node answers them")
 }
 

@@ -129,6 +129,7 @@ var stepSchemas = []stepSchema{
 	schemaOf(keyapi.Survey),
 	schemaOf(keyapi.Show),
 	schemaOf(keyapi.ListPeerStats),
+	schemaOf(keyapi.ShowCondition),
 	schemaOf(keyapi.ListNodes),
 	schemaOf(keyapi.CheckLink),
 	schemaOf(keyapi.ShowExits),

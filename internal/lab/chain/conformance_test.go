@@ -99,6 +99,7 @@ func tryEverything(t *testing.T) (trials []trial) {
 	try(400, nil, "GET /eth/v1/validator/attestation_data?slot=x")
 	try(404, nil, "GET /eth/v1/beacon/states/head/validators/99")
 	try(404, nil, "GET /eth/v1/beacon/headers/99999")
+	try(404, []string{"1"}, "POST /eth/v1/beacon/rewards/attestations/0")
 	try(400, nil, "GET /eth/v1/beacon/blocks/tail/root")
 	try(404, nil, "GET /eth/v2/validator/aggregate_attestation?slot=%d&committee_index=9&attestation_data_root=%v", attesters[0].Slot, data.Root())
 	for _, c := range captures(t) {

@@ -57,7 +57,8 @@ type committee struct {
 }
 
 type block struct {
-	Proposer index `json:"proposer_index"`
+	Proposer index  `json:"proposer_index"`
+	Parent   string `json:"parent_root"`
 	Body     struct {
 		Attestations []attestation
 		Sync         struct {
@@ -76,7 +77,9 @@ type block struct {
 type attestation struct {
 	Bits record.Hex `json:"aggregation_bits"`
 	Data struct {
-		Slot duty.Slot `json:",string"`
+		Slot   duty.Slot `json:",string"`
+		Head   string    `json:"beacon_block_root"`
+		Target struct{ Root string }
 	}
 }
 
@@ -156,8 +159,7 @@ func (e *evidence) gatherBlocks(ctx context.Context, at node) error {
 		var signed struct {
 			Message struct {
 				block
-				Slot   duty.Slot `json:",string"`
-				Parent string    `json:"parent_root"`
+				Slot duty.Slot `json:",string"`
 			}
 		}
 		if err := at.get(ctx, "/eth/v2/beacon/blocks/"+id, &signed); err != nil || signed.Message.Slot == 0 {

@@ -57,7 +57,7 @@ type holder interface {
 	// plan returns what befalls them in a run of so many slots, and who exits.
 	plan(slots duty.Slot) (steps []step, exits []index)
 	// finish returns what else there is to report after that run.
-	finish(ctx context.Context, slots duty.Slot) []finding
+	finish(ctx context.Context, e *evidence) []finding
 }
 
 // A step happens in the middle of its slot, when the attestations are on their way.
@@ -127,7 +127,7 @@ func run(ctx context.Context, o Options, s *site) ([]finding, error) {
 	if err := e.gather(ctx, net); err != nil {
 		return nil, err
 	}
-	return append(e.judge(exits), keys.finish(ctx, e.slots)...), nil
+	return append(e.judge(exits), keys.finish(ctx, e)...), nil
 }
 
 // play takes the chain from genesis to the end of the grace slots.
@@ -187,4 +187,4 @@ func (c control) start(context.Context) error {
 
 func (control) plan(duty.Slot) ([]step, []index) { return nil, nil }
 
-func (control) finish(context.Context, duty.Slot) []finding { return nil }
+func (control) finish(context.Context, *evidence) []finding { return nil }

@@ -34,6 +34,7 @@ type operators struct {
 	program string
 	routes  routes
 	running []*service
+	page    port // of `splitkey pool serve`
 }
 
 func operatorDir(i int) string { return "operator-" + strconv.Itoa(i+1) }
@@ -77,7 +78,7 @@ func (o *operators) start(ctx context.Context) (err error) {
 	}
 	o.site.say("%d operators run, and `splitkey pool import` has put %d keys on committees of 7 and %[2]d on "+
 		"committees of 4", operatorCount, ourValidators/2)
-	return nil
+	return o.startServing()
 }
 
 // formPool makes a pool and starts its operators, one for each list of flags that name beacon nodes.
@@ -210,15 +211,16 @@ func (o *operators) plan(slots duty.Slot) ([]step, []index) {
 	}, []index{leaver}
 }
 
-func (o *operators) finish(ctx context.Context, slots duty.Slot) []finding {
+func (o *operators) finish(ctx context.Context, e *evidence) []finding {
+	served := o.judgeService(ctx, e)
 	back, spoken := o.allSign(ctx), o.judgeDialects(ctx)
 	o.site.say("Exchanging signing histories with Prysm's client")
-	return []finding{
+	return append(served,
 		outcome("operators", back, "all sign at the end, and none has a validator behind its fence"),
 		spoken,
-		outcome("EIP-3076", o.exchangeHistories(ctx, slots),
+		outcome("EIP-3076", o.exchangeHistories(ctx, e.slots),
 			"we imported Prysm's history and it imported ours; each one's export then covers the other's"),
-	}
+	)
 }
 
 // allSign sees that the harmed operators came back, which the chain cannot show: their committees do without them.

@@ -105,6 +105,23 @@ func (pool *Pool) Try(command Command) (*coordinator.Outcome, error) {
 	n.must(err)
 	defer pool.recordChanges()
 	defer func() { n.must(p.Close()) }()
+	pool.connect(p)
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	return command(ctx, p)
+}
+
+// Onlooker opens the pool for reading only, with no key and no lock. The caller must close the pool.
+func (pool *Pool) Onlooker() (*coordinator.Pool, *beacon.Client) {
+	n := pool.network
+	p, err := coordinator.OpenWith(n.ctx, pool.Dir, coordinator.Access{ReadOnly: true})
+	n.must(err)
+	return p, pool.connect(p)
+}
+
+// connect puts an open pool on the run's network, and returns its client of the beacon nodes.
+func (pool *Pool) connect(p *coordinator.Pool) *beacon.Client {
+	n := pool.network
 	p.Sockets = pool.host
 	node, err := beacon.NewWith(beacon.Seams{Sockets: pool.host, Monotonic: monotonic}, pool.nodeURLs...)
 	n.must(err)
@@ -112,9 +129,7 @@ func (pool *Pool) Try(command Command) (*coordinator.Outcome, error) {
 	n.must(err)
 	node.Require(p.Definition().Network, spec)
 	p.Beacon = node
-	ctx, cancel := context.WithCancel(n.ctx)
-	defer cancel()
-	return command(ctx, p)
+	return node
 }
 
 // Do is Try for a command that must succeed for every validator.

@@ -110,6 +110,10 @@ func (j *judge) judgeValidator(v *Validator, logged *coordinator.ValidatorSummar
 				member.seat = seat
 			}
 		}
+		// A start passes within two slots, and so costs a validator nothing that has no duties yet.
+		if member.halt == starting && (v.Status == NotDeposited || v.Status == Pending) {
+			member.speaker = &speaker{Word: member.Word, views: member.views}
+		}
 		members = append(members, member)
 	}
 	members.judge(j.epoch)

@@ -23,10 +23,13 @@ func Look(ctx context.Context, roster *Roster, node *beacon.Client, patience tim
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for id, a := range roster.assignments() {
+		limit := 3 * patience // to call, to ask, and to survey
 		if slices.Contains(roster.Log.Silent, id) {
-			continue // not worth a second wait
+			limit = min(patience, a.pace.patience()) // it is not worth a second long wait
 		}
 		asking.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, limit)
+			defer cancel()
 			var l line
 			defer l.hangUp()
 			if word := l.ask(ctx, a, patience); word != nil {
