@@ -35,6 +35,8 @@ func chainCommand() *cobra.Command {
 	cmd.Flags().DurationVar(&open.Slot, "slot", 2*time.Second, "without DIR: the length of a slot")
 	cmd.Flags().IntVar(&open.SlotsPerEpoch, "slots-per-epoch", 2, "without DIR: the length of an epoch")
 	cmd.Flags().IntVar(&open.ActivationEpochs, "activation-epochs", chain.Lookahead, "without DIR: how long a new validator is pending")
+	cmd.Flags().IntVar(&open.WithdrawalEpochs, "withdrawal-epochs", chain.WithdrawalEpochs,
+		"without DIR: how long a validator that has exited waits for its stake; a slashed one waits 32 times as long")
 	cmd.Flags().BoolVar(&open.AllDuties, "all-duties", false, "without DIR: also aggregation, a sync committee, a builder and blobs")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 1 {
@@ -129,6 +131,28 @@ func elsewhereCommand() *cobra.Command {
 	return cmd
 }
 
+func departCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "depart 0xKEY",
+		Short: "Make a validator leave without its key: by EIP-7002, by a consolidation, or by a slashing",
+		Args:  cobra.ExactArgs(1),
+	}
+	client := chainFlag(cmd)
+	var departure chain.Departure
+	cmd.Flags().TextVar(&departure.Caller, "from", duty.Address{}, "the `ADDRESS` that sends the request")
+	cmd.Flags().TextVar(&departure.Target, "into", tbls.PublicKey{}, "consolidate it into the validator with this `KEY`")
+	cmd.Flags().BoolVar(&departure.Slashed, "slashed", false, "a block proves an offence by some other client")
+	cmd.MarkFlagsOneRequired("from", "slashed")
+	cmd.MarkFlagsMutuallyExclusive("from", "slashed")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := departure.Key.UnmarshalText([]byte(args[0])); err != nil {
+			return fmt.Errorf("give a validator's public key: %w", err)
+		}
+		return client().Depart(cmd.Context(), departure)
+	}
+	return cmd
+}
+
 func validatorsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "validators",
@@ -169,7 +193,8 @@ func awaitAttestations(ctx context.Context, client *chain.Client, timeout time.D
 		}
 		idle = 0
 		for i, v := range o.Validators[:min(len(o.Validators), len(before.Validators))] {
-			if !strings.HasPrefix(v.Status, "exited") && v.Attestations.Landed == before.Validators[i].Attestations.Landed {
+			gone := strings.HasPrefix(v.Status, "exited") || strings.HasPrefix(v.Status, "withdrawal")
+			if !gone && v.Attestations.Landed == before.Validators[i].Attestations.Landed {
 				idle++
 			}
 		}

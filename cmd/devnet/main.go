@@ -69,7 +69,7 @@ func newCommand() *cobra.Command {
 	}
 	cobra.EnableCommandSorting = false
 	root.AddCommand(runCommand(), auditCommand(), soakCommand(), interopCommand(), chainCommand(), depositCommand(), elsewhereCommand(), validatorsCommand(),
-		prepareCommand(), depotCommand(), hostCommand(), gatherCommand(), operatorCommand())
+		departCommand(), prepareCommand(), depotCommand(), hostCommand(), gatherCommand(), operatorCommand())
 	for _, cmd := range root.Commands() {
 		check := cmd.Args
 		cmd.Args = func(cmd *cobra.Command, args []string) error {

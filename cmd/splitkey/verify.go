@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
 func verifyCommand() *cobra.Command {
@@ -27,7 +30,7 @@ you know.`,
 		Args:    cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	deposits := cmd.Flags().String("deposits", "",
-		"also check that each deposit in this `FILE` is of one of these validators, and pays the pool's address")
+		"also check that each deposit in this `FILE` is of one of these validators, and pays its address")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := clusterfile.Load(args[0])
 		if err != nil {
@@ -40,6 +43,9 @@ you know.`,
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
 		cli.DescribeDefinition(cmd, file.Definition)
+		for _, address := range state.WithdrawalAddresses()[1:] {
+			cli.Say(cmd, "Its log adds the withdrawal address %v.", address)
+		}
 		cli.Say(cmd, "The cluster file is valid: %s, %s.",
 			cli.Counted(len(file.Validators), "validator"), cli.Counted(len(state.Operators), "operator"))
 		if lacking := file.Lacks(state); lacking > 0 {
@@ -49,7 +55,7 @@ you know.`,
 		if *deposits == "" {
 			return nil
 		}
-		if err := verifyDeposits(cmd, file, *deposits); err != nil {
+		if err := verifyDeposits(cmd, file, state, *deposits); err != nil {
 			return fmt.Errorf("%s: %w", *deposits, err)
 		}
 		return nil
@@ -57,7 +63,7 @@ you know.`,
 	return cmd
 }
 
-func verifyDeposits(cmd *cobra.Command, file *clusterfile.File, path string) error {
+func verifyDeposits(cmd *cobra.Command, file *clusterfile.File, state *poollog.State, path string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -69,27 +75,31 @@ func verifyDeposits(cmd *cobra.Command, file *clusterfile.File, path string) err
 	if len(deposits) == 0 {
 		return errors.New("it holds no deposit")
 	}
-	unused := map[tbls.PublicKey]manifest.ValidatorParameters{}
+	unused := map[tbls.PublicKey]*manifest.Certificate{}
 	for _, v := range file.Validators {
-		unused[v.PublicKey] = v.ValidatorParameters
+		unused[v.PublicKey] = v
 	}
+	var addresses []string
 	for _, d := range deposits {
-		parameters, listed := unused[d.PublicKey]
+		v, listed := unused[d.PublicKey]
 		if !listed {
 			return fmt.Errorf("%v is not in the cluster file, or has two deposits", d.PublicKey)
 		}
-		if d.Credentials != parameters.Credentials || d.Gwei != parameters.Gwei ||
-			d.GenesisForkVersion != file.Definition.Network.GenesisForkVersion {
+		topUp := poollog.TopUp{Ticket: v.Ticket, PublicKey: v.PublicKey, Credentials: d.Credentials, Gwei: d.Gwei}
+		isMandated := d.Message == v.Deposit() || state.AllowsTopUp(topUp)
+		if !isMandated || d.GenesisForkVersion != file.Definition.Network.GenesisForkVersion {
 			return fmt.Errorf("the deposit of %v has other credentials, "+
 				"another amount or another network than its members signed for", d.PublicKey)
 		}
 		delete(unused, d.PublicKey)
+		addresses = append(addresses, d.Credentials.Address().String())
 	}
 	verify := func(i int) error { return deposits[i].Verify() }
 	if err := cli.InParallel(cmd, "checking deposits", len(deposits), len(deposits), verify); err != nil {
 		return err
 	}
-	cli.Say(cmd, "The deposit data is valid: %s, with withdrawals to %v.",
-		cli.Counted(len(deposits), "deposit"), file.Definition.Withdrawal)
+	slices.Sort(addresses)
+	cli.Say(cmd, "The deposit data is valid: %s, with withdrawals to %s.",
+		cli.Counted(len(deposits), "deposit"), strings.Join(slices.Compact(addresses), " and "))
 	return nil
 }

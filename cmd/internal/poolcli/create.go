@@ -39,6 +39,8 @@ The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 	ether := cmd.Flags().Uint16("amount", deposit.EtherToActivate, "each deposit, in ETH")
 	cmd.Flags().BoolVar(&options.Compounding, "compounding", false,
 		"withdrawal credentials of type 0x02, which stake up to 2048 ETH, and not 0x01")
+	cmd.Flags().Var(addressFlag{&options.Withdrawal}, "withdrawal-address",
+		"where these validators pay out: one that pool withdrawal-address has added (default: the pool's first)")
 	validatorOptionFlags(cmd, &options)
 	cli.RequireFlags(cmd, "validators")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -66,7 +68,7 @@ The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 				p.Assess(), cli.Counted(len(wanted), "validator"), *ether)
 			if *ether < deposit.EtherToActivate {
 				cmd.PrintErrf("WARNING: a validator never starts, and cannot exit, "+
-					"until further deposits have brought it to %d ETH.\n", deposit.EtherToActivate)
+					"until `splitkey pool top-up` has brought it to %d ETH.\n", deposit.EtherToActivate)
 			}
 			return nil
 		})
@@ -100,7 +102,7 @@ func discardCommand(o *poolOptions) *cobra.Command {
 		Use:   "discard",
 		Short: "Give up the plan, and whatever is mandated but not dealt yet",
 		Long: `Give up the planned validators.
-Withdraw every mandate to create, import or reshare that has no shares yet.
+Withdraw every mandate to create, import, reshare or stop that has no shares yet.
 Give up each new key that a lost share or a silent member leaves with no certificate, and so with no deposit.
 No share is erased. Only what the log has takes the guardian.`,
 		Args: cobra.NoArgs,

@@ -26,7 +26,9 @@ func describeMandates(cmd *cobra.Command, mandates []poollog.Mandate) {
 		for _, line := range details(order) {
 			cli.Say(cmd, "     %s", cli.Printable(line))
 		}
-		moves = append(moves, order.Moves()...)
+		if len(order.Stop) == 0 {
+			moves = append(moves, order.Moves()...)
+		}
 	}
 	describeMoves(cmd, moves)
 }
@@ -48,6 +50,10 @@ func details(order *poollog.Order) (lines []string) {
 		for _, named := range order.OwnPolicy.Validators {
 			lines = append(lines, named.PublicKey.String())
 		}
+	case order.WithdrawalAddress != nil:
+		return strings.Split(aboutWithdrawalAddresses, "\n")
+	case len(order.Free) > 0:
+		lines = strings.Split(aboutFreeing, "\n")
 	case order.Vouch != nil:
 		return strings.Split(aboutVouching, "\n")
 	case order.Takeover != nil:
@@ -59,6 +65,16 @@ func details(order *poollog.Order) (lines []string) {
 	}
 	for _, digest := range order.Cancel {
 		lines = append(lines, fmt.Sprintf("mandate %x", digest[:6]))
+	}
+	for _, stop := range order.Stop {
+		lines = append(lines, stop.PublicKey.String())
+	}
+	for _, named := range order.Free {
+		lines = append(lines, named.PublicKey.String())
+	}
+	for _, topUp := range order.TopUp {
+		lines = append(lines,
+			fmt.Sprintf("%v: %d gwei, to %v", topUp.PublicKey, topUp.Gwei, topUp.Credentials.Address()))
 	}
 	for _, key := range order.Exit {
 		lines = append(lines, key.String())

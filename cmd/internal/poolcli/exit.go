@@ -102,7 +102,7 @@ func (p openPool) staying(ctx context.Context, keys []tbls.PublicKey) ([]tbls.Pu
 			return nil, err
 		}
 		for _, v := range p.State().InOrder() {
-			if len(v.Generations) > 0 && !v.GivenUp {
+			if len(v.Generations) > 0 && !v.GivenUp && !v.Stopped() {
 				keys = append(keys, v.PublicKey)
 			}
 		}

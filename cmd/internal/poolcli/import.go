@@ -65,7 +65,7 @@ If the operators have refused the key, stop the other client and import the key 
 				cli.Say(cmd, "Imported %s, to sign from epoch %d unless the doppelganger check finds the key live "+
 					"elsewhere; see `splitkey pool status`.", validators, outcome.Epoch)
 				p.sayMembers(keys)
-				cli.Say(cmd, "The keystores still hold the whole keys: take them offline, or destroy them.")
+				cli.Say(cmd, "%s", aboutKeystores)
 				blocked, err := p.BlockedMembers(ctx, keys)
 				if err != nil {
 					cli.Say(cmd, "The members could not be asked whether they can run the doppelganger check: %v", err)

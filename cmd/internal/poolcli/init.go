@@ -28,7 +28,9 @@ Later operators wait for the delay, so name spares now.
 The guardian signs a mandate for every change, and the hot key in the folder only carries mandates out.
 --guardian makes a guardian of one new file: keep it on another disk, under another password.
 For a guardian of several keys, make each with "pool guardian-key", and name them with --guardian-key.
-The withdrawal address can never be changed.`,
+"pool withdrawal-address" adds further addresses, for later validators.
+
+` + aboutWithdrawalAddresses,
 		Example: `  splitkey pool init --dir tidewell --name tidewell --beacon http://localhost:5052 \
     --withdrawal-address 0x... --fee-recipient 0x... --guardian /media/usb/guardian.vault records/*.json`,
 		Args: cli.WithUsage(cobra.MinimumNArgs(1)),
@@ -135,6 +137,7 @@ func (o *poolOptions) makePool(cmd *cobra.Command, options coordinator.InitOptio
 		return definition, err
 	}
 	cli.DescribeDefinition(cmd, definition)
+	cmd.PrintErrln(aboutWithdrawalAddresses)
 	config, err := yaml.Marshal(poolConfig{Beacon: o.beacons, Store: o.storeURL})
 	return definition, errors.Join(err, disk.Save(o.path(poolConfigFile), config))
 }

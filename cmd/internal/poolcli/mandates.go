@@ -245,6 +245,15 @@ func (p openPool) apply(ctx context.Context, mandates []poollog.Mandate) error {
 	if slices.ContainsFunc(mandates, func(m poollog.Mandate) bool { return m.Import != nil }) {
 		cli.Say(p.cmd, "To deal the imported keys, run `splitkey pool import` again. It needs no guardian now.")
 	}
+	if len(mandates[0].Stop) > 0 {
+		// Resuming would stop the validators with nobody ready to take their history.
+		cli.Say(p.cmd, "To stop the validators and export their history, run `splitkey pool stop` again. "+
+			"It needs no guardian now.")
+		return nil
+	}
+	if len(mandates[0].TopUp) > 0 {
+		cli.Say(p.cmd, "To get the deposits, run `splitkey pool top-up` again. It needs no guardian now.")
+	}
 	if len(mandates[0].Cancel) > 0 {
 		return nil // the folder need not have the hot key
 	}

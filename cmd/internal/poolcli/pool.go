@@ -74,6 +74,7 @@ func poolCommand(o *poolOptions) *cobra.Command {
 		statusCommand(o), serveCommand(o), scorecardCommand(o),
 		replaceCommand(o), resizeCommand(o), refreshCommand(o),
 		resumeCommand(o), policyCommand(o), vouchCommand(o), exitCommand(o), broadcastCommand(o),
+		stopCommand(o), freeCommand(o), topUpCommand(o), withdrawalAddressCommand(o),
 		guardianKeyCommand(o), signCommand(o), applyCommand(o),
 		guardianCommand(o), hotKeyCommand(o), delayCommand(o), witnessesCommand(o), cancelCommand(o),
 		takeoverCommand(o), passCommand(o), cli.VersionCommand())

@@ -45,6 +45,7 @@ func statusCommand(o *poolOptions) *cobra.Command {
 				p.printLog(status.Log)
 				if asked {
 					p.printValidators(status)
+					p.printDeparted(status.Departed)
 				}
 			})
 			if err != nil || asked {

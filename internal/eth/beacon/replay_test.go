@@ -237,7 +237,11 @@ func TestPrysmValidators(t *testing.T) {
 	}
 	lookUp.Req = encode(object{"ids": keys})
 	c := replay(t, lookUp, exchange{Method: "GET", URI: "/eth/v1/beacon/states/head/finality_checkpoints", Resp: captured(t, "finality.json")})
-	if known := ok(c.Validators(t.Context(), keys)); len(known) != 4 || known[keys[3]] != (ValidatorState{58, ongoing}) {
+	want := ValidatorState{Index: 58, Status: ongoing}
+	if err := want.Credentials.UnmarshalText([]byte("0x0024ffce3c14ae9e8b58dbfda2022f287b4c3563a07236e04ef6b2cb22972157")); err != nil {
+		t.Fatal(err)
+	}
+	if known := ok(c.Validators(t.Context(), keys)); len(known) != 4 || known[keys[3]] != want {
 		t.Errorf("got %v", known)
 	}
 	if epoch := ok(c.Justified(t.Context(), 5)); epoch != 4 {

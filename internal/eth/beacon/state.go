@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -29,8 +30,9 @@ func (s ValidatorStatus) Active() bool { return strings.HasPrefix(string(s), "ac
 
 // ValidatorState is what the chain's registry says of a validator.
 type ValidatorState struct {
-	Index  duty.ValidatorIndex
-	Status ValidatorStatus
+	Index       duty.ValidatorIndex
+	Status      ValidatorStatus
+	Credentials deposit.Credentials
 }
 
 // Validators looks keys up in the head state. Those that the chain does not know yet are left out.
@@ -42,7 +44,10 @@ func (c *Client) lookUp(ctx context.Context, keys []tbls.PublicKey, filter objec
 	type entry struct {
 		Index     duty.ValidatorIndex `json:"index,string"`
 		Status    ValidatorStatus
-		Validator struct{ Pubkey tbls.PublicKey }
+		Validator struct {
+			Pubkey      tbls.PublicKey
+			Credentials deposit.Credentials `json:"withdrawal_credentials"`
+		}
 	}
 	known := map[tbls.PublicKey]ValidatorState{}
 	for chunk := range slices.Chunk(keys, idsAtOnce) {
@@ -59,7 +64,7 @@ func (c *Client) lookUp(ctx context.Context, keys []tbls.PublicKey, filter objec
 			return nil, err
 		}
 		for _, e := range entries {
-			known[e.Validator.Pubkey] = ValidatorState{e.Index, e.Status}
+			known[e.Validator.Pubkey] = ValidatorState{Index: e.Index, Status: e.Status, Credentials: e.Validator.Credentials}
 		}
 	}
 	return known, nil

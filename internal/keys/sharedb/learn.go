@@ -25,7 +25,7 @@ type Ticket struct {
 func TicketOf(s *manifest.Sharing) Ticket { return Ticket{s.Pool, s.Ticket} }
 
 // Taken returns the validators that count against our capacity: those of which we hold the newest share, or a pending
-// share.
+// share. A validator that the chain has paid out does not count.
 func (c *Contents) Taken() map[Ticket]bool {
 	taken := map[Ticket]bool{}
 	for _, p := range c.Pending {
@@ -34,6 +34,9 @@ func (c *Contents) Taken() map[Ticket]bool {
 	for _, v := range c.Validators {
 		if v.Newest().Share != nil {
 			taken[TicketOf(&v.Newest().Sharing)] = true
+		}
+		if v.Withdrawn {
+			delete(taken, TicketOf(&v.Newest().Sharing))
 		}
 	}
 	return taken
@@ -143,7 +146,8 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 			v.Doppelganger = DoppelgangerCheck{DoppelgangerChecking, first}
 		}
 		// A member hands over only a key that has passed its check. So a resharing says that f+1 honest checks have.
-		if cert.Generation > 0 {
+		// A stop says no such thing: the owner may stop a key because it is live elsewhere.
+		if cert.Generation > 0 && !cert.IsStop() {
 			v.Doppelganger = DoppelgangerCheck{}
 		}
 	})

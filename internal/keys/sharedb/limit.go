@@ -52,17 +52,23 @@ func (c *Contents) Limit(name GenerationName) (_ Limit, stored bool) {
 	return limit, stored
 }
 
-// End gives a generation a signing limit, and names its successors if they are known. It reports whether that changed
-// anything. A limit never rises and its successors never change, since we may have promised both in a handover.
+// End gives a generation a signing limit, and names its successors. A stop has none, which is a list like any other.
+// End reports whether that changed anything. A limit never rises and its successors never change, since we may have
+// promised both in a handover.
 func (c *Contents) End(name GenerationName, watermark duty.Watermark, successors manifest.Committee) (changed bool) {
+	return c.end(name, watermark, digestOf(successors))
+}
+
+// end takes the digest of the successors, or zero if they are unknown.
+func (c *Contents) end(name GenerationName, watermark duty.Watermark, successors manifest.Digest) (changed bool) {
 	old, stored := c.Limits[name]
 	limit := old
 	limit.Watermark = watermark
 	if stored {
 		limit.Watermark = watermark.Min(old.Watermark)
 	}
-	if successors != nil && old.Successors == (manifest.Digest{}) {
-		limit.Successors = digestOf(successors)
+	if old.Successors == (manifest.Digest{}) {
+		limit.Successors = successors
 	}
 	c.Limits[name] = limit
 	return !stored || limit != old
@@ -76,7 +82,7 @@ func (c *Contents) EndBefore(cert *manifest.Certificate) (changed bool) {
 	}
 	for _, held := range c.Validators[cert.PublicKey].Generations {
 		if held.Pool == cert.Pool && held.Generation+1 < cert.Generation {
-			changed = c.End(NameOf(&held.Sharing), cert.LowWatermark, nil) || changed
+			changed = c.end(NameOf(&held.Sharing), cert.LowWatermark, manifest.Digest{}) || changed
 		}
 	}
 	return changed

@@ -17,6 +17,7 @@ type ValidatorResult struct {
 	PublicKey  tbls.PublicKey      `json:"pubkey"`
 	Status     string              `json:"status"` // as the Beacon API has it
 	Activation duty.Epoch          `json:"activation_epoch"`
+	Gwei       uint64              `json:"balance_gwei"`
 	Elsewhere  bool                `json:"live_elsewhere"`
 	Slashed    bool                `json:"slashed"`
 	Score
@@ -69,6 +70,7 @@ func (s *server) routeLaunchpad(mux *http.ServeMux) {
 		"POST /lab/deposits":   s.deposit,
 		"POST /lab/validators": s.addValidators,
 		"POST /lab/elsewhere":  s.setElsewhere,
+		"POST /lab/departures": s.depart,
 		"GET /lab/validators":  s.overview,
 	} {
 		mux.Handle(route, s.node(serve))
@@ -83,7 +85,11 @@ func (s *server) deposit(c *call) error {
 	accounts := make([]account, len(deposits))
 	for i, d := range deposits {
 		var err error
-		if accounts[i], err = d.check(ethspec.GenesisVersion); err != nil {
+		accounts[i], err = d.check(ethspec.GenesisVersion)
+		if err == nil && d.Gwei < stakeGwei && !s.registry.has(accounts[i].key) {
+			err = fmt.Errorf("%d Gwei make no validator: that takes %d", d.Gwei, stakeGwei)
+		}
+		if err != nil {
 			return badRequest(fmt.Errorf("deposit %d of %d: %w", i+1, len(deposits), err))
 		}
 	}
@@ -97,7 +103,7 @@ func (s *server) addValidators(c *call) error {
 	}
 	accounts := make([]account, len(keys))
 	for i, key := range keys {
-		accounts[i] = account{key: key, gwei: stakeGwei}
+		accounts[i] = account{key: key, gwei: stakeGwei, credentials: credentialsOf(executionPrefix, BareKeysAddress)}
 	}
 	return s.admit(c, accounts)
 }
@@ -130,6 +136,7 @@ func (s *server) overview(c *call) error {
 		activation, _ := s.world.active.activeEpochs(v)
 		o.Validators = append(o.Validators, ValidatorResult{
 			Index: v, PublicKey: s.registry.key(v), Status: s.status(v, o.Epoch), Activation: activation,
+			Gwei:      s.balance(v, o.Epoch),
 			Elsewhere: s.registry.hasDoppelganger(v, o.Epoch+1), Slashed: s.recorder.slashed(v), Score: s.recorder.score(v),
 		})
 	}

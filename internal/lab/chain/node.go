@@ -95,7 +95,7 @@ func (s *server) spec(c *call) error {
 		"EPOCHS_PER_SYNC_COMMITTEE_PERIOD":         int64(s.world.syncPeriod()),
 		"SYNC_COMMITTEE_SIZE":                      int64(s.chain.SyncCommitteeSize),
 		"SHARD_COMMITTEE_PERIOD":                   0,
-		"MIN_VALIDATOR_WITHDRAWABILITY_DELAY":      withdrawalDelay,
+		"MIN_VALIDATOR_WITHDRAWABILITY_DELAY":      int64(s.withdrawalDelay()),
 	} {
 		spec[name] = fmt.Sprint(number)
 	}

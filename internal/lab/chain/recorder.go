@@ -183,6 +183,7 @@ func (rec *recorder) judgeSubmissions(queue []submission) {
 			}
 			if verdict = rec.land(s); offence != "" {
 				verdict = "slashed: " + string(offence)
+				rec.eject(s.duty.Validator)
 			}
 		}
 		if s.block != nil && rec.world.plan.HasExtras() {
@@ -194,6 +195,13 @@ func (rec *recorder) judgeSubmissions(queue []submission) {
 		}
 	}
 	rec.failure = cmp.Or(rec.failure, rec.submissions.Append(lines...))
+}
+
+// eject gives a slashed validator its exit epoch, unless it is one of the scenario's plan.
+func (rec *recorder) eject(v duty.ValidatorIndex) {
+	if int(v) >= rec.world.active.founders {
+		rec.world.active.leave(v, rec.world.epochOf(rec.nextToClose())+1+Lookahead)
+	}
 }
 
 func (rec *recorder) nextToClose() duty.Slot { return rec.world.first + duty.Slot(len(rec.closed)) }

@@ -14,7 +14,10 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
-const stakeGwei = 32_000_000_000
+const (
+	stakeGwei        = 32_000_000_000
+	leastDepositGwei = 1_000_000_000
+)
 
 // account is what the chain knows about a validator, but for when it is active.
 type account struct {
@@ -22,6 +25,9 @@ type account struct {
 	credentials  duty.Root
 	gwei         uint64
 	feeRecipient duty.Address // what beacon nodes were set up with, for a founder
+
+	sources          []duty.ValidatorIndex // the validators that were consolidated into this one
+	slashedElsewhere bool                  // for an offence that our judge has not heard
 }
 
 // epochRange is a run of epochs in which some other client attests for a validator.
@@ -83,6 +89,13 @@ func (r *registry) find(id string) (v duty.ValidatorIndex, known bool, err error
 	return v, known, nil
 }
 
+func (r *registry) has(key tbls.PublicKey) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	_, known := r.indices[key]
+	return known
+}
+
 // admit makes a validator that is active from an epoch on. As on Ethereum, a known key is only topped up.
 func (r *registry) admit(a account, from duty.Epoch) duty.ValidatorIndex {
 	r.mu.Lock()
@@ -139,8 +152,8 @@ func (d Deposit) check(genesis duty.Version) (a account, err error) {
 	message := &phase0.DepositMessage{PublicKey: key, WithdrawalCredentials: a.credentials[:], Amount: amount}
 	data := &phase0.DepositData{PublicKey: key, WithdrawalCredentials: a.credentials[:], Amount: amount, Signature: phase0.BLSSignature(signature)}
 	switch {
-	case a.gwei < stakeGwei:
-		return a, fmt.Errorf("%d Gwei make no validator: that takes %d", a.gwei, stakeGwei)
+	case a.gwei < leastDepositGwei:
+		return a, fmt.Errorf("the deposit contract takes no less than %d Gwei", leastDepositGwei)
 	case ethspec.RootOf(data) != root:
 		return a, errors.New("deposit_data_root is not the root of its data")
 	case !ethspec.Claim{Key: a.key, Root: ethspec.SigningRoot(ethspec.Deposit, genesis, duty.Root{}, ethspec.RootOf(message)), Signature: signature}.True():

@@ -33,6 +33,7 @@ type Config struct {
 	OnListen func(http.Handler)
 
 	ActivationEpochs int                               // how long a new validator is pending: Lookahead at least
+	WithdrawalEpochs int                               // from a validator's exit until it is withdrawable; zero is as on Ethereum
 	OnSlot           func(slot SlotStats, slashed int) // if set, hears of each slot shortly after its deadline
 }
 

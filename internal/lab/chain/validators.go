@@ -13,17 +13,17 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
-// withdrawalDelay is MIN_VALIDATOR_WITHDRAWABILITY_DELAY.
-const withdrawalDelay = 256
-
-// status returns a validator's status in the Beacon API. A validator of the scenario's plan is never shown as slashed:
-// the scenario still counts its duties after more than f Byzantine members have got it slashed.
+// status returns a validator's status in the Beacon API.
 func (s *server) status(v duty.ValidatorIndex, now duty.Epoch) string {
 	activation, exit := s.world.active.activeEpochs(v)
-	slashed := int(v) >= s.world.active.founders && s.recorder.slashed(v)
+	slashed := s.isSlashed(v)
 	switch {
 	case now < activation:
 		return "pending_queued"
+	case s.isPaidOut(v, now):
+		return "withdrawal_done"
+	case now >= s.withdrawableEpoch(v):
+		return "withdrawal_possible"
 	case now >= exit && slashed:
 		return "exited_slashed"
 	case now >= exit:
@@ -36,22 +36,31 @@ func (s *server) status(v duty.ValidatorIndex, now duty.Epoch) string {
 	return "active_ongoing"
 }
 
-func (s *server) describeValidator(v duty.ValidatorIndex, status string) object {
+func (s *server) describeValidator(v duty.ValidatorIndex, epoch duty.Epoch) object {
 	a := s.registry.account(v)
+	status := s.status(v, epoch)
+	balance := s.balance(v, epoch)
 	activation, exit := s.world.active.activeEpochs(v)
-	return object{"index": fmt.Sprint(v), "balance": fmt.Sprint(a.gwei), "status": status, "validator": object{
+	return object{"index": fmt.Sprint(v), "balance": fmt.Sprint(balance), "status": status, "validator": object{
 		"pubkey":                       a.key,
 		"withdrawal_credentials":       a.credentials,
-		"effective_balance":            fmt.Sprint(stakeGwei),
-		"slashed":                      strings.HasSuffix(status, "_slashed"),
+		"effective_balance":            fmt.Sprint(min(balance, stakeGwei)),
+		"slashed":                      s.isSlashed(v),
 		"activation_eligibility_epoch": fmt.Sprint(max(activation, Lookahead) - Lookahead),
 		"activation_epoch":             fmt.Sprint(activation),
 		"exit_epoch":                   fmt.Sprint(exit),
-		"withdrawable_epoch":           fmt.Sprint(min(exit, ethspec.Never-withdrawalDelay) + withdrawalDelay),
+		"withdrawable_epoch":           fmt.Sprint(s.withdrawableEpoch(v)),
 	}}
 }
 
-// validators answers for every state as for the head.
+// stateEpoch returns the epoch of the state that a request names. Every state but the finalised one is the head's.
+func (c *call) stateEpoch() duty.Epoch {
+	if c.request.PathValue("state") == "finalized" {
+		return c.view.finalized()
+	}
+	return c.view.epoch()
+}
+
 func (s *server) validators(c *call) error {
 	filter := struct{ IDs, Statuses []string }{c.list("id"), c.list("status")}
 	if c.request.Method == http.MethodPost {
@@ -76,9 +85,9 @@ func (s *server) validators(c *call) error {
 	}
 	data := []object{}
 	for _, v := range asked {
-		status := s.status(v, c.view.epoch())
+		status := s.status(v, c.stateEpoch())
 		if len(filter.Statuses) == 0 || slices.ContainsFunc(filter.Statuses, func(want string) bool { return strings.HasPrefix(status, want) }) {
-			data = append(data, s.describeValidator(v, status))
+			data = append(data, s.describeValidator(v, c.stateEpoch()))
 		}
 	}
 	return c.sendState(data)
@@ -91,7 +100,7 @@ func (s *server) validator(c *call) error {
 	} else if !known {
 		return &apiError{Code: http.StatusNotFound, Message: "no such validator"}
 	}
-	return c.sendState(s.describeValidator(v, s.status(v, c.view.epoch())))
+	return c.sendState(s.describeValidator(v, c.stateEpoch()))
 }
 
 func (s *server) liveness(c *call) error {

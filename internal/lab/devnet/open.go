@@ -28,6 +28,7 @@ type OpenChain struct {
 	Slot             time.Duration
 	SlotsPerEpoch    int
 	ActivationEpochs int
+	WithdrawalEpochs int    // zero is as on Ethereum
 	AllDuties        bool   // not only attestations and plain blocks
 	Record           string // the folder for what it received; none if empty
 	Out              io.Writer
@@ -52,6 +53,7 @@ func (o OpenChain) Serve(ctx context.Context) (held bool, err error) {
 		return false, err
 	}
 	cfg := chain.Config{Plan: o.plan(), Cluster: new(cluster.Cluster), Dir: o.Record, ActivationEpochs: o.ActivationEpochs}
+	cfg.WithdrawalEpochs = max(o.WithdrawalEpochs, 0)
 	network := &cfg.Cluster.Network
 	network.GenesisForkVersion = ethspec.GenesisVersion
 	_, _ = rand.Read(network.GenesisValidatorsRoot[:]) // never fails

@@ -15,8 +15,9 @@ import (
 )
 
 var (
-	tallyFile = flag.String("tally", "", "a file with a line for each history; TestHistories adds to it")
-	expected  = flag.Int("expect", 0, "how many histories the tally must have")
+	tallyFile    = flag.String("tally", "", "a file with a line for each history; TestHistories adds to it")
+	expected     = flag.Int("expect", 0, "how many histories the tally must have")
+	leavingTally = flag.Bool("of-leaving", false, "the tally is that of TestHistoriesOfLeaving")
 )
 
 // The cases that a sweep must meet.
@@ -79,6 +80,9 @@ func caseOfTrick(trick string) string { return "cheat: " + trick }
 func caseOfSuccess(task string) string { return "command: " + strings.Fields(task)[0] + " succeeds" }
 
 func requiredCases() []string {
+	if *leavingTally {
+		return leavingCases()
+	}
 	cases := []string{
 		caseTwoCopies, caseThreeCopies, casePoolRestored, caseStoreLost, casePoolPauses,
 		caseRivalEntries, caseLockFinished, caseWitnessRestored, caseVotesAgain, caseNewWitnesses, caseLaterWatermark,

@@ -62,6 +62,12 @@ func (w *world) drawTask(kind string, d dice) task {
 		return takeOver(uint64(d.IntN(5)))
 	case "dropped":
 		return applyDropped
+	case "stop":
+		return w.stop(some(d, 1+d.IntN(len(w.wholeKeys)), w.wholeKeys))
+	case "free":
+		return free
+	case "free-blindly":
+		return w.freeBlindly(d.IntN(mostKeys))
 	case "vouch":
 		return vouch
 	}

@@ -10,6 +10,10 @@
 //  2. No key that has a threshold of live shares loses that threshold through a command.
 //  3. Once the faults end, commands alone bring back every such key, unless over f of its listed members are gone.
 //
+// TestHistoriesOfLeaving draws stops and freeings too, with one beacon node that shows every validator as paid out.
+// There an owner with an exported history counts as a committee. A member may erase a key only after its stop, or if
+// both the guardian and the member's own node say so. And once the faults end, the owner of a stopped key gets a history.
+//
 // The operators have no engine, so a history shows who may sign and not who does. Package lab/virtual tests commands
 // beside duties.
 //

@@ -115,7 +115,9 @@ func (w *world) look() {
 			continue
 		}
 		before := o.holding
+		vaultBefore := o.contents
 		o.see(o.process.manager.ShareDB.Contents())
+		w.checkErasures(o, vaultBefore)
 		for s := range before.shares {
 			if !o.holding.shares[s] && w.isLogged(s) {
 				w.tell("%v erases its share of %v", o, s)
@@ -154,7 +156,7 @@ func (w *world) checkLive() {
 	for key := range w.keys.byKey {
 		was := w.keys.live[key]
 		w.keys.live[key] = w.newestLive(key)
-		if was != nil && w.keys.live[key] == nil {
+		if was != nil && w.keys.live[key] == nil && !w.mayBeErased(key) {
 			w.fail("lost: %s had a threshold of live shares, and has lost it through a command", short(key))
 		}
 	}

@@ -48,7 +48,10 @@ func (w *world) mend(d dice) {
 		return c.run()
 	}
 	stopped := func() (keys []tbls.PublicKey) {
-		w.locked(func() { keys = slices.DeleteFunc(slices.Clone(owed), w.signsForGood) })
+		w.locked(func() {
+			keys = slices.DeleteFunc(slices.Clone(owed), w.signsForGood)
+			keys = slices.DeleteFunc(keys, w.mayHaveLeft)
+		})
 		return keys
 	}
 
@@ -91,6 +94,7 @@ func (w *world) mend(d dice) {
 	for _, key := range stopped() {
 		w.locked(func() { w.failStopped(key, "no command brings it back") })
 	}
+	w.locked(func() { stranded = slices.DeleteFunc(stranded, w.mayHaveLeft) })
 	for _, key := range stranded {
 		if err := run(exit(key)); err != nil {
 			w.locked(func() { w.failStopped(key, fmt.Sprint("it cannot even exit: ", err)) })

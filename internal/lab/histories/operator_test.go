@@ -81,6 +81,10 @@ func (o *operator) start() {
 	follower := &keymanager.ChainFollower{
 		ShareDB: db, Node: o.node, Proofs: p.manager, Chain: w.chain, Now: p.Now, Log: noLog, Trouble: func(error) {},
 	}
+	withdrawals := &keymanager.WithdrawalFollower{
+		ShareDB: db, Withdrawn: o.node.Withdrawn, LogOf: logs.State, Chain: w.chain, Now: p.Now, Log: noLog,
+	}
+	w.running.Go(func() { withdrawals.Run(p.ctx) })
 	o.process = p
 	changed := make(chan struct{}, 1)
 	w.running.Go(func() { p.manager.Run(p.ctx) })

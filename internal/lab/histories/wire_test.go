@@ -194,6 +194,7 @@ func (x *wire) lie(request *keyapi.Request, response *keyapi.Response) {
 			if x.dice.oneIn(2) {
 				claimed.Shares = slices.Clone(w.log.sharings[decode[tbls.PublicKey](question)])
 				claimed.Certified = claimed.Shares
+				claimed.Withdrawn = true
 			}
 			*result = answer(claimed)
 		}

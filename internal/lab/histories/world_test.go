@@ -63,6 +63,7 @@ type world struct {
 	folders       int
 	log           logWatch
 	keys          keyWatch
+	leaving       leavingWatch
 
 	story    []string
 	cases    map[string]bool
@@ -116,6 +117,7 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, d dice) *world {
 		t: t, seed: seed, dir: t.TempDir(), ctx: ctx, chain: duty.NewChain(network, spec),
 		sources: map[duty.Epoch]duty.Epoch{}, indices: map[tbls.PublicKey]duty.ValidatorIndex{},
 		keys: newKeyWatch(), cases: map[string]bool{},
+		leaving: leavingWatch{exported: map[tbls.PublicKey][]export{}, paidOut: map[tbls.PublicKey]bool{}},
 	}
 	count := pick(d, 5, 5, 6, 6, 6, 7, 8, 9)
 	cheats := d.IntN(2)

@@ -202,6 +202,8 @@ func (pc *poolConnection) serveStep(r keyapi.Request) error {
 		return keyapi.ShowExits.Serve(pc.conn, r, pc.showExits)
 	case keyapi.Exit.Name:
 		return keyapi.Exit.Serve(pc.conn, r, pc.exit)
+	case keyapi.TopUp.Name:
+		return keyapi.TopUp.Serve(pc.conn, r, pc.topUp)
 	}
 	return fmt.Errorf("it asked for the unknown step %.40q", r.Step)
 }

@@ -1,5 +1,5 @@
 // Package keymanager is an operator's side of a validator's life outside its duties. It signs deposits and exits, and
-// nothing that could be slashed. It has two parts, which both work on the share database.
+// nothing that could be slashed. It has three parts, which all work on the share database.
 //
 // A [Manager] answers the pools that the operator serves, and exchanges certificates and proofs with its peers. It does
 // only what a pool's log says: package node/logkeeper keeps that log. Package pool/coordinator leads each DKG and
@@ -11,11 +11,13 @@
 //   - handover.go: Prove, and Handover, in which a former member accepts a signing limit.
 //   - commit.go: Commit, which saves the certificate.
 //   - queries.go: Survey, Show, ShowExits and Exit, which change nothing.
+//   - topup.go: TopUp, which signs a further deposit.
 //   - peers.go: the messages between operators, by which a member gets a certificate that it missed.
 //   - proofs.go: the proofs for which an old share waits before it is erased.
 //
 // A [ChainFollower] (follower.go) keeps the share database in step with the chain. It looks up the indices of new
-// validators, and erases old shares.
+// validators, and erases old shares. A [WithdrawalFollower] (withdrawals.go) frees the seats of validators that the
+// chain has paid out.
 //
 // # The rules of a resharing
 //
@@ -31,6 +33,9 @@
 //  7. Lost shares are dealt again to the same members. So limits go by key and generation, never by sharing.
 //  8. An old share is erased only once every new member has proved its share in the present epoch, and has just
 //     answered again.
+//
+// A stop is a resharing to no members. Nothing is dealt, and the owner's proof of the whole key, which the log has
+// checked, takes the place of the proofs in rules 4 and 8. The other rules hold as they are.
 //
 // # The doppelganger check
 //

@@ -81,6 +81,10 @@ func (pc *poolConnection) checkHandoverRequest(r *keyapi.HandoverRequest) error 
 	if !slices.Contains(logged.Watermarks, r.Watermark) {
 		return errors.New("the pool's log does not have this watermark")
 	}
+	// A stop has no new members. Its owner's proof is in the mandate, without which no log has such a generation.
+	if r.Sharing.IsStop() {
+		return r.Sharing.CheckReceipts(r.Receipts)
+	}
 	// Rule 4: 2f+1 new members have proved their shares.
 	proved := r.Sharing.CountProofs(r.Proofs, logged.Entry, r.Epoch)
 	if len(r.Sharing.Shares) != len(r.Sharing.Members) || proved < r.Sharing.Members.Threshold() {

@@ -140,7 +140,7 @@ func (j *judge) formerGeneration(c *sharedb.Contents, h handover) (cluster.Valid
 		return cluster.Validator{}, err
 	}
 	validator := c.Validators[h.next.PublicKey]
-	if validator.Doppelganger.State != sharedb.DoppelgangerCleared {
+	if validator.Doppelganger.State != sharedb.DoppelgangerCleared && !h.next.IsStop() {
 		return cluster.Validator{}, errors.New("the key is still under its doppelganger check, or has failed it")
 	}
 	if validator.Latest(h.next.Generation-1) != nil {

@@ -252,7 +252,8 @@ func (m *Manager) validatorsToSync(c *sharedb.Contents, reshared bool) map[tbls.
 		held := v.Newest()
 		_, handedOver := c.Limit(sharedb.NameOf(&held.Sharing))
 		dealtAgain := held.Generation > 0 || held.Rank > 1
-		checkOverdue := v.Doppelganger.State != sharedb.DoppelgangerCleared && epoch >= held.LowWatermark.Target
+		checking := v.Doppelganger.State != sharedb.DoppelgangerCleared && !held.IsStop()
+		checkOverdue := checking && epoch >= held.LowWatermark.Target
 		if reshared && dealtAgain || handedOver || checkOverdue {
 			whom[key] = append(whom[key], v.Parties()...)
 		}

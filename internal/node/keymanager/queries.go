@@ -45,6 +45,7 @@ func (pc *poolConnection) survey(keys []tbls.PublicKey) ([]keyapi.Holding, []err
 		h.DoppelgangerBlocked = h.DoppelgangerChecking && pc.Host.NoLiveness()
 		_, waits := slices.BinarySearch(fenced, validator.Index)
 		h.Fenced = validator.Indexed && waits
+		h.Withdrawn = validator.Withdrawn
 		return h, nil
 	})(keys)
 }

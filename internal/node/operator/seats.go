@@ -37,6 +37,15 @@ func (o *operator) onChain(chain *duty.Chain) error {
 		Trouble: o.driver.Trouble,
 	}
 	o.platform.Go(driver.Forever, func(ctx context.Context) { follower.Run(ctx, o.upkeep) }, nil)
+	withdrawals := &keymanager.WithdrawalFollower{
+		ShareDB:   o.shareDB,
+		Withdrawn: o.node.Withdrawn,
+		LogOf:     o.keyManager.Logs.State,
+		Chain:     chain,
+		Now:       o.seams.Now,
+		Log:       o.log.Logger,
+	}
+	o.platform.Go(driver.Forever, withdrawals.Run, nil)
 	o.platform.Go(driver.Forever, func(ctx context.Context) { o.judgeByChain(ctx, chain) }, nil)
 	return nil
 }

@@ -72,9 +72,18 @@ func (a *attempt) logSharings(jobs []*job) {
 
 	for _, j := range jobs {
 		if j.err == nil && a.hasMove(j) {
-			j.err = errWithdrawn
+			j.err = a.whyNotLogged(j, next)
 		}
 	}
+}
+
+// whyNotLogged explains a move that is still open. A stop has no session that would have found it to be too soon.
+func (a *attempt) whyNotLogged(j *job, next duty.Watermark) error {
+	v := a.validatorOf(j)
+	if v.Stopping() && next.Target <= v.LastEpoch() {
+		return errTooSoon(v.LastEpoch())
+	}
+	return errWithdrawn
 }
 
 func (a *attempt) appendWatermarks(jobs []*job, outcome outcomeOf) {
@@ -92,6 +101,10 @@ func (a *attempt) findSharings(jobs []*job) {
 		v := a.validatorOf(j)
 		if v == nil || int(j.generation) >= len(v.Generations) {
 			j.fail(errWithdrawn)
+			continue
+		}
+		if v.Stopped() && j.generation == newest(v) {
+			a.findStop(j, v)
 			continue
 		}
 		last := lastSharing(v, j.generation)

@@ -17,6 +17,7 @@ type Beacon interface {
 	CurrentSlot(context.Context) (beacon.Slots, error)
 	Justified(ctx context.Context, present duty.Epoch) (duty.Epoch, error)
 	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
+	Withdrawn(context.Context, []tbls.PublicKey) ([]tbls.PublicKey, error)
 }
 
 // chainState is the chain's present slot by our clock, and the epoch that the beacon node reports as justified.

@@ -45,6 +45,9 @@ func (conns *connections) commit(jobs []*job) {
 // The answers are by place. If the validator lacks its deposit, confirm also combines the deposit's signature.
 func (conns *connections) confirm(j *job, answers []keyapi.Committed) (err error) {
 	c := j.certificate
+	if c.IsStop() {
+		return nil
+	}
 	holders := 0
 	lacksMember := false
 	partials := make([][]byte, len(answers))

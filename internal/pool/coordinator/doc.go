@@ -58,4 +58,10 @@
 //
 // If the pool stops between steps 4 and 5, the validator misses duties from the watermark on, until a command finishes
 // the job. It is never slashed for that, and [Pool.Summary] shows it.
+//
+// # Leaving
+//
+// [Pool.Stop] is a resharing to no members, with steps 2, 4 and 5 only. Its certificate's watermark is the history with
+// which the owner runs the key elsewhere. [Pool.Free] ends the seats of validators that the chain has paid out.
+// Every other command but an exit passes over the validators that have left.
 package coordinator

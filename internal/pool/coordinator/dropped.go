@@ -290,6 +290,10 @@ func withMoves(order poollog.Order, moves []poollog.Move) poollog.Order {
 		imports := *order.Import
 		imports.Moves = moves
 		return poollog.Order{Import: &imports}
+	case len(order.Stop) > 0:
+		return poollog.Order{Stop: filter(order.Stop, func(stop poollog.Stop) bool {
+			return slices.ContainsFunc(moves, func(move poollog.Move) bool { return move.Ticket == stop.Ticket })
+		})}
 	}
 	return poollog.Order{Reshare: moves}
 }

@@ -31,7 +31,7 @@ func (p *Pool) SignExits(ctx context.Context, keys []tbls.PublicKey) ([]Exit, *O
 	if err := p.beginExiting(ctx); err != nil {
 		return nil, nil, err
 	}
-	validators, err := p.find(keys)
+	validators, err := p.findAmong(p.exitable(), keys)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -58,7 +58,7 @@ func (p *Pool) SignMandatedExits(
 			return nil, nil, err
 		}
 	}
-	validators, err := p.find(keys)
+	validators, err := p.findAmong(p.exitable(), keys)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -75,8 +75,12 @@ func (p *Pool) beginExiting(ctx context.Context) error {
 		return err
 	}
 	p.writer.Spread(ctx)
-	return p.survey(ctx, p.validators())
+	return p.survey(ctx, p.exitable())
 }
+
+// exitable has the freed validators too. A thief of the guardian's keys can free one that is active, and its members then
+// keep their shares.
+func (p *Pool) exitable() []*validator { return slices.Concat(p.validators(), p.freed()) }
 
 // exiting is one validator whose members are asked for an exit.
 type exiting struct {
@@ -93,11 +97,7 @@ func (p *Pool) signExits(
 	if err != nil {
 		return nil, nil, err
 	}
-	keys := make([]tbls.PublicKey, len(validators))
-	for i, v := range validators {
-		keys[i] = v.PublicKey
-	}
-	onChain, err := p.Beacon.Validators(ctx, keys)
+	onChain, err := p.Beacon.Validators(ctx, keysOf(validators))
 	if err != nil {
 		return nil, nil, fmt.Errorf("the beacon node: %w", err)
 	}

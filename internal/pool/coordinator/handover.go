@@ -185,7 +185,7 @@ func (h *handing) prove(ask asker[keyapi.ProofRequest, tbls.Signature]) {
 // countProofs verifies nothing. Each former member verifies the proofs before it stores a limit.
 func (h *handing) countProofs() {
 	given := filter(h.request.Proofs, func(proof tbls.Signature) bool { return proof != tbls.Signature{} })
-	if len(given) < h.dealt.Members.Threshold() {
+	if len(given) < h.dealt.Members.Threshold() && !h.dealt.IsStop() {
 		h.err = errors.New("too few of its new members have proved that they hold a share, " +
 			"so nobody was asked to hand it over")
 	}

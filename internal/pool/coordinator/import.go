@@ -102,6 +102,10 @@ func (p *Pool) draftImports(
 	}
 	for _, j := range jobs {
 		v := p.validatorOf(j)
+		if v != nil && (v.HasLeft() || v.Stopping()) {
+			return nil, fmt.Errorf("validator %v has left this pool, or is being stopped, and cannot be imported again",
+				v.PublicKey)
+		}
 		if v != nil && (p.firstSharesLost(v) || p.watermarksUsedUp(v)) {
 			moves = append(moves, poollog.Move{Ticket: j.ticket, PublicKey: v.PublicKey, Members: v.Newest().Members})
 		}

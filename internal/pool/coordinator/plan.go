@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/placement"
@@ -20,8 +21,9 @@ import (
 
 // ValidatorOptions are the staker's choices for new validators. A zero field takes its default, or follows the pool.
 type ValidatorOptions struct {
-	Compounding bool   // credentials of type 0x02, not 0x01
-	Gwei        uint64 // the deposit; 32 ETH by default
+	Compounding bool         // credentials of type 0x02, not 0x01
+	Gwei        uint64       // the deposit; 32 ETH by default
+	Withdrawal  duty.Address // one of the pool's; the definition's by default
 	manifest.OwnPolicy
 }
 
@@ -125,7 +127,7 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions)
 	}
 	gwei := cmp.Or(options.Gwei, deposit.EtherToActivate*deposit.GweiPerEther)
 	order := poollog.Create{Gwei: gwei, Own: options.OwnPolicy}
-	order.Credentials, err = deposit.NewCredentials(prefix, p.Definition().Withdrawal)
+	order.Credentials, err = deposit.NewCredentials(prefix, cmp.Or(options.Withdrawal, p.Definition().Withdrawal))
 	if err != nil {
 		return err
 	}

@@ -163,7 +163,11 @@ func (p *Pool) Resume(ctx context.Context) (*Outcome, error) {
 		v := p.validatorOf(j)
 		return j.generation == 0 && (j.deals || p.lacksCertificate(v) || p.lacksCommit(v))
 	})
-	if err := m.run(unmade); err != nil {
+	stops, err := p.unfinishedStops(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.run(slices.Concat(stops, unmade)); err != nil {
 		return m.finish(err)
 	}
 	return m.finish(m.move())
@@ -341,7 +345,7 @@ func (m *mover) draftMoves() (orders []poollog.Order, refused []*job, err error)
 	}
 	var moves []poollog.Move
 	for _, v := range m.validators() {
-		if !m.scope[v.Ticket] || len(v.Generations) == 0 {
+		if !m.scope[v.Ticket] || len(v.Generations) == 0 || v.Stopping() {
 			continue
 		}
 		generation, members, err := m.nextMove(v)

@@ -257,7 +257,9 @@ func (a *attempt) run(jobs []*job) error {
 
 	a.spreadTo(jobs)
 	dealing := where(a.hasMove)
-	a.runSessions(dealing)
+	stops := func(j *job) bool { return a.validatorOf(j).Stopping() }
+	a.prepareStops(filter(dealing, stops))
+	a.runSessions(slices.DeleteFunc(slices.Clone(dealing), stops))
 	a.logSharings(filter(dealing, func(j *job) bool { return j.err == nil }))
 	a.findSharings(where(all))
 	a.certifyFirst(where(func(j *job) bool { return uncertified(j) && j.generation == 0 }))

@@ -21,6 +21,7 @@ type Summary struct {
 	Planned    int                `json:"planned"`
 	Mandated   int                `json:"mandated"`
 	Validators []ValidatorSummary `json:"validators"`
+	Departed   []Departed         `json:"departed,omitempty"`
 }
 
 // LogSummary is the state of the pool's log.
@@ -113,7 +114,8 @@ func (p *Pool) Summary(ctx context.Context) (summary Summary, err error) {
 	}
 	planned, _ := p.loadPlan() // Create says what is wrong with a plan
 	summary.Planned = summary.Mandated + len(planned.Moves)
-	return summary, nil
+	summary.Departed, err = p.summariseDeparted(ctx)
+	return summary, err
 }
 
 func (p *Pool) summariseLog(ctx context.Context) (LogSummary, error) {

@@ -31,9 +31,9 @@ func (p *Pool) keepCertificates(certificates []*manifest.Certificate) error {
 	return p.store.SaveCertificates(certificates)
 }
 
-// validators returns those of the log that were not given up, in the order of their first mandates.
+// validators returns those of the log that were not given up and have not left, in the order of their first mandates.
 func (p *Pool) validators() []*validator {
-	return filter(p.State().InOrder(), func(v *validator) bool { return !v.GivenUp })
+	return filter(p.State().InOrder(), func(v *validator) bool { return !v.GivenUp && !v.HasLeft() })
 }
 
 // newest returns the number of a validator's newest generation. It must have one.
@@ -153,8 +153,9 @@ func (p *Pool) lacksCommit(v *validator) bool {
 func (p *Pool) lacksDeposit(v *validator) bool { return !v.Imported() && p.deposits[v.PublicKey] == 0 }
 
 // intended returns the members that a validator has once its mandates are carried out.
+// A validator keeps its seats until its stop is in the log.
 func intended(v *validator) []cluster.OperatorID {
-	if move := v.NextMove(); move != nil {
+	if move := v.NextMove(); move != nil && !v.Stopping() {
 		return move.Members
 	}
 	return v.Newest().Members
@@ -180,7 +181,11 @@ func (p *Pool) Validators() (certificates []*manifest.Certificate) {
 // A thief of the hot key can log any public key under a new validator's ticket. So where two tickets have one key, the
 // one with a certificate counts.
 func (p *Pool) find(keys []tbls.PublicKey) ([]*validator, error) {
-	all := filter(p.validators(), func(v *validator) bool { return len(v.Generations) > 0 })
+	return p.findAmong(p.validators(), keys)
+}
+
+func (p *Pool) findAmong(among []*validator, keys []tbls.PublicKey) ([]*validator, error) {
+	all := filter(among, func(v *validator) bool { return len(v.Generations) > 0 })
 	byKey := map[tbls.PublicKey]*validator{}
 	for _, v := range all {
 		if byKey[v.PublicKey] == nil || p.current(byKey[v.PublicKey]) == nil {
@@ -190,7 +195,7 @@ func (p *Pool) find(keys []tbls.PublicKey) ([]*validator, error) {
 	wanted := map[tbls.PublicKey]bool{}
 	for _, key := range keys {
 		if byKey[key] == nil {
-			return nil, fmt.Errorf("%v is no validator of this pool", key)
+			return nil, fmt.Errorf("%v is no validator of this pool, or has left it", key)
 		}
 		wanted[key] = true
 	}

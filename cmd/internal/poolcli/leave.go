@@ -1,0 +1,200 @@
+package poolcli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/migrate"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+const aboutKeystores = `The keystores still hold the whole keys: take them offline, and keep them.
+Only a keystore lets a validator leave this pool and go on staking (` + "`splitkey pool stop`" + `).
+If you destroy the last copy, the validator can leave only by an exit or a consolidation.`
+
+func stopCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "stop KEYSTORE.json...",
+		Short: "Stop imported validators for good, and export the history with which their owner runs them elsewhere",
+		Long: `The members stop signing as the next epoch begins, and then erase their shares.
+The keystores prove that somebody still has the whole keys. No command puts a key together again.
+The history is in the format of EIP-3076, and covers all that the pool has signed or will sign.
+Import it into the new client, and then start that client at once: it need not wait for the epoch.
+NEVER RUN A KEY THAT THE HISTORY DOES NOT LIST. After any failure, run this command again soon.
+This pool cannot take a stopped key back.`,
+		Example: "  splitkey pool stop keystore-*.json --export history.json --guardian /media/usb/guardian.vault",
+		Args:    cli.WithUsage(cobra.MinimumNArgs(1)),
+	}
+	passwordFile := cmd.Flags().String("keystore-password-file", "",
+		"a private `FILE` with the keystores' password (default: ask)")
+	export := cmd.Flags().String("export", "", "the `FILE` for the history; one that exists is added to")
+	yes := cmd.Flags().Bool("yes", false, "do not ask")
+	cli.RequireFlags(cmd, "export")
+	o.mandateFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			history, err := p.openExport(*export)
+			if err != nil {
+				return err
+			}
+			secrets, err := p.readSecrets(ctx, paths, *passwordFile)
+			if err != nil {
+				return err
+			}
+			if !*yes {
+				action := "stop " + cli.Counted(len(secrets), "validator") + " in this pool, which cannot be undone"
+				if err := cli.Confirm(cmd, action, "stop for good"); err != nil {
+					return err
+				}
+			}
+			return p.stop(ctx, secrets, history, *export)
+		})
+	}
+	return cmd
+}
+
+// openExport returns what a history file holds already. A wrong path must fail before any validator stops.
+func (p openPool) openExport(path string) (map[tbls.PublicKey]duty.Watermark, error) {
+	_, err := os.Stat(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return cli.ReadHistory(path, p.Definition().Network)
+	}
+	probe := path + ".probe"
+	if err := disk.Save(probe, nil); err != nil {
+		return nil, fmt.Errorf("%s cannot be written, so nothing was changed: %w", path, err)
+	}
+	return map[tbls.PublicKey]duty.Watermark{}, os.Remove(probe)
+}
+
+func (p openPool) readSecrets(ctx context.Context, paths []string, passwordFile string) ([]*tbls.SecretKey, error) {
+	password, err := cli.AskPassword(vault.ReadPassword, passwordFile, "keystores' password", "keystore-password-file")
+	if err != nil {
+		return nil, err
+	}
+	keys, err := p.decrypt(ctx, paths, password, "")
+	if err != nil {
+		return nil, err
+	}
+	secrets := make([]*tbls.SecretKey, len(keys))
+	for i, key := range keys {
+		secrets[i] = key.Secret
+	}
+	return secrets, nil
+}
+
+// stop writes the history of every key that has stopped. A key that has not must not be in that file, since its owner
+// could take an earlier history for the pool's.
+func (p openPool) stop(
+	ctx context.Context, secrets []*tbls.SecretKey, history map[tbls.PublicKey]duty.Watermark, path string,
+) error {
+	stopped, outcome, err := p.Stop(ctx, secrets)
+	for key, watermark := range stopped {
+		history[key] = history[key].Max(watermark)
+	}
+	if len(stopped) > 0 {
+		data, saveErr := migrate.MarshalInterchange(history, p.Definition().Network.GenesisValidatorsRoot)
+		if saveErr == nil {
+			saveErr = disk.Save(path, data)
+		}
+		if saveErr != nil {
+			return fmt.Errorf("the history is not saved; run this again with another --export: %w", saveErr)
+		}
+	}
+	err = p.report(outcome, err, func(validators string) {
+		cli.Say(p.cmd, "Stopped %s. The pool signs nothing from epoch %d on.", validators, outcome.Epoch)
+		cli.Say(p.cmd, "Import %s into the new client, and only then start that client.", path)
+	}, "")
+	for _, secret := range secrets {
+		if _, isStopped := stopped[secret.PublicKey()]; !isStopped && outcome != nil {
+			p.cmd.PrintErrf("DO NOT RUN %v ELSEWHERE: the pool may still sign for it.\n", secret.PublicKey())
+		}
+	}
+	return err
+}
+
+const aboutFreeing = `A member erases its share once its own beacon nodes have finalised the validator's withdrawal too.
+Look the keys up yourself, in a block explorer: an erased share is gone for good.`
+
+func freeCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "free 0xKEY...|--all",
+		Short: "Free the seats, and erase the shares, of validators that the chain has paid out",
+		Long: `Free the validators that have exited, were consolidated or were slashed, and whose withdrawal is final.
+All others are passed over. On Ethereum that takes over 27 hours after the exit, and 36 days after a slashing.
+All of the pool's beacon nodes must agree, and so must those of f+1 members. Name two nodes that do not share a host.
+` + aboutFreeing,
+		Example: "  splitkey pool free --all --beacon http://localhost:5052 --beacon https://spare.example --guardian FILE",
+	}
+	keys := validatorArgs(cmd)
+	oneNode := cmd.Flags().Bool("one-node", false,
+		"go by one beacon node, since the members do not use that node, or you have looked the keys up elsewhere")
+	o.mandateFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			urls, _ := o.beaconURLs() // withPool has read them
+			if len(slices.Compact(slices.Sorted(slices.Values(urls)))) < 2 && !*oneNode {
+				return errors.New("if the members use your only beacon node too, its word alone would erase keys: " +
+					"name a second node with --beacon, or see --one-node; nothing was changed")
+			}
+			freeing, err := p.Free(ctx, *keys)
+			if err != nil {
+				return err
+			}
+			cli.Say(cmd, "Freed %s. Passed over %s that the chain has not paid out for good.",
+				cli.Counted(len(freeing.Freed), "validator"), cli.Counted(freeing.Staying, "validator"))
+			if freeing.Unconfirmed > 0 {
+				return fmt.Errorf("too few members confirm the withdrawal of %s: they look once in an epoch, so run "+
+					"this again later; if that does not help, compare your beacon nodes with theirs",
+					cli.Counted(freeing.Unconfirmed, "validator"))
+			}
+			return nil
+		})
+	}
+	return cmd
+}
+
+// printDeparted says what is left to do about the validators that were stopped or freed.
+func (p openPool) printDeparted(all []coordinator.Departed) {
+	if len(all) == 0 {
+		return
+	}
+	names := p.names()
+	notes := map[string]int{}
+	freed := 0
+	for _, v := range all {
+		if v.Freed {
+			freed++
+		} else if v.StopsAt == 0 {
+			notes["ITS STOP IS UNFINISHED, so it must not run elsewhere: run `splitkey pool stop` again"]++
+		}
+		for note, ids := range map[string][]cluster.OperatorID{
+			"%s still holds a share":                   v.Holding,
+			"%s does not answer, and may hold a share": v.Silent,
+			"%s SEES NO WITHDRAWAL, and keeps its share: if the validator is active, exit it": v.Disputing,
+		} {
+			for _, id := range ids {
+				notes[fmt.Sprintf(note, names[id])]++
+			}
+		}
+	}
+	cli.Say(p.cmd, "%s left the pool: %d stopped, %d freed.", cli.Counted(len(all), "validator"), len(all)-freed, freed)
+	for _, note := range slices.Sorted(maps.Keys(notes)) {
+		cli.Say(p.cmd, "%d of those: %s", notes[note], note)
+	}
+	if len(notes) == 0 {
+		cli.Say(p.cmd, "Their last members all say that those shares are erased.")
+	}
+}
