@@ -129,10 +129,13 @@ var stepSchemas = []stepSchema{
 	schemaOf(keyapi.Survey),
 	schemaOf(keyapi.Show),
 	schemaOf(keyapi.ListPeerStats),
+	schemaOf(keyapi.ListNodes),
 	schemaOf(keyapi.CheckLink),
 	schemaOf(keyapi.ShowExits),
 	schemaOf(keyapi.Exit),
 	schemaOf(keyapi.TopUp),
+	schemaOf(keyapi.ListSuspects),
+	schemaOf(keyapi.Accuse),
 }
 
 func TestTheWrittenSchemaIsTheCodes(t *testing.T) {

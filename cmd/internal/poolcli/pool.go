@@ -40,7 +40,7 @@ type poolOptions struct {
 	storeURL              string
 	readOnly              bool
 	timeout               time.Duration
-	without               []string
+	without, leftOut      []string
 	guardians             []string
 	guardianPasswordFiles []string
 	draftFile             string
@@ -75,6 +75,7 @@ func poolCommand(o *poolOptions) *cobra.Command {
 		replaceCommand(o), resizeCommand(o), refreshCommand(o),
 		resumeCommand(o), policyCommand(o), vouchCommand(o), exitCommand(o), broadcastCommand(o),
 		stopCommand(o), freeCommand(o), topUpCommand(o), withdrawalAddressCommand(o),
+		labelsCommand(o), barCommand(o), moveCommand(o), rebalanceCommand(o), ruleCommand(o),
 		guardianKeyCommand(o), signCommand(o), applyCommand(o),
 		guardianCommand(o), hotKeyCommand(o), delayCommand(o), witnessesCommand(o), cancelCommand(o),
 		takeoverCommand(o), passCommand(o), cli.VersionCommand())
@@ -197,7 +198,7 @@ func (o *poolOptions) withOperators(
 	cmd *cobra.Command, names []string, work func(context.Context, openPool, []cluster.OperatorID) error,
 ) error {
 	return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-		if _, unknown := p.operatorIDs(slices.Concat(names, o.without)); unknown != nil {
+		if _, unknown := p.operatorIDs(slices.Concat(names, o.without, o.leftOut)); unknown != nil {
 			if err := p.ReadAndConfirm(ctx); err != nil {
 				return err
 			}
@@ -207,6 +208,10 @@ func (o *poolOptions) withOperators(
 			return err
 		}
 		p.Without, err = p.operatorIDs(o.without)
+		if err != nil {
+			return err
+		}
+		p.LeftOut, err = p.operatorIDs(o.leftOut)
 		if err != nil {
 			return err
 		}
