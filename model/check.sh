@@ -128,6 +128,7 @@ pool_searches='
 pool/handover    holds
 pool/vote        holds
 pool/vote        holds                  -DF=2 -DROUNDS=3
+pool/leaving     holds
 pool/resharing   holds
 pool/resharing   holds                  -DWITNESSES_CLOCKS_WRONG -DEPOCHS=2
 pool/resharing   holds                  -DTAKEN_OVER -DEPOCHS=2
@@ -240,6 +241,17 @@ pool/handover    no_overlap             -DSUPERSEDED_SIGNS -DDEALT_AGAIN -DEPOCH
 pool/handover    no_overlap             -DSUPERSEDED_BY_A_LIMIT -DDEALT_AGAIN -DEPOCHS=2
 pool/handover    goal_unreached         -DGOAL_LATER_WATERMARK
 pool/handover    goal_unreached         -DGOAL_CERTIFICATE
+pool/leaving     no_overlap             -DNO_RULE_6 -DEPOCHS=2
+pool/leaving     no_overlap             -DFEW_HANDOVERS -DEPOCHS=2
+pool/leaving     no_overlap             -DHISTORY_FROM_THE_LOG -DEPOCHS=2
+pool/leaving     no_overlap             -DTWO_FAULTY -DEPOCHS=2
+pool/leaving     one_holder             -DNO_MEMBERS_IS_NO_LIST -DEPOCHS=2
+pool/leaving     one_holder             -DSTOP_CLEARS_THE_CHECK -DEPOCHS=2
+pool/leaving     key_survives           -DNO_OWNERS_PROOF -DEPOCHS=2
+pool/leaving     key_survives           -DERASE_ON_THE_HANDOVER -DEPOCHS=2
+pool/leaving     key_survives           -DERASE_ON_THE_MANDATE -DEPOCHS=2
+pool/leaving     key_survives           -DERASE_ON_THE_NODE -DEPOCHS=2
+pool/leaving     goal_unreached         -DGOAL_RESTORED_AFTER_THE_STOP -DEPOCHS=2
 pool/resharing   never_stuck            -DSECOND_LIST
 pool/resharing   never_stuck            -DHANDOVER_UNLOGGED
 pool/resharing   never_stuck            -DNODE_UNASKED

@@ -20,6 +20,8 @@ func interopCommand() *cobra.Command {
 	cmd.Flags().DurationVar(&o.Slot, "slot", 3*time.Second, "the length of a slot, in whole seconds")
 	cmd.Flags().BoolVar(&o.Control, "control", false, "give our keys to Prysm's client instead, to see what this machine allows at best")
 	cmd.Flags().BoolVar(&o.Simulated, "simulated", false, "run Prysm's client against the simulated chain instead, with epochs of 4 slots")
+	cmd.Flags().BoolVar(&o.Leave, "leave", false,
+		"move validators from Prysm's client to a pool and back instead, on the simulated chain")
 	cmd.Flags().DurationSliceVar(&o.Lags, "lags", nil,
 		"compare rewards with Prysm's client instead: four operators have a node each, which hear the chain so late")
 	cmd.Flags().DurationVar(&o.Jitter, "jitter", 0, "with --lags: add up to this much, drawn for each node and slot")

@@ -42,6 +42,8 @@ type Options struct {
 	Control bool
 	// Simulated runs Prysm's client against the simulated chain, and nothing else.
 	Simulated bool
+	// Leave moves validators from Prysm's client to a pool and back, on the simulated chain.
+	Leave bool
 	// Lags gives each of four operators a beacon node of its own, which hears the chain so much late.
 	// The run then harms nobody, and compares our rewards with those of Prysm's client.
 	Lags []time.Duration
@@ -85,6 +87,8 @@ func Run(ctx context.Context, o Options) (passed bool, err error) {
 
 	test := run
 	switch {
+	case o.Leave:
+		test = runLeaving
 	case o.Simulated:
 		test = runSimulated
 	case len(o.Lags) > 0:

@@ -28,42 +28,52 @@ const (
 	simulatedFirstJudged = (chain.Lookahead + devnet.OpenSyncPeriod) * simulatedEpochSlots
 )
 
-// runSimulated turns the test round: a validator client that is not ours works against the simulated chain.
-func runSimulated(ctx context.Context, o Options, s *site) ([]finding, error) {
-	api := s.nextPort()
+// serveSimulated starts the simulated chain with some of the well-known keys, and writes the settings for Prysm's
+// client. The caller must call stop, also after an error.
+func serveSimulated(ctx context.Context, o Options, s *site, count int) (api port, stop func(), _ error) {
+	api = s.nextPort()
 	open := devnet.OpenChain{
 		Listen: api.address(), Slot: o.Slot, SlotsPerEpoch: simulatedEpochSlots, ActivationEpochs: chain.Lookahead,
 		AllDuties: true, Record: s.path(simulatedRecord), Out: s.out,
 	}
-	serving, stop := context.WithCancel(ctx)
+	serving, cancel := context.WithCancel(ctx)
 	var server sync.WaitGroup
-	defer server.Wait()
-	defer stop()
+	stop = func() {
+		cancel()
+		server.Wait()
+	}
 	server.Go(func() {
 		if _, err := open.Serve(serving); err != nil {
 			s.fail(err)
 		}
 	})
 
-	lab := chain.NewClient(api.address())
-	keys := make([]tbls.PublicKey, simulatedValidators)
+	keys := make([]tbls.PublicKey, count)
 	for i := range keys {
 		key, err := genesisKey(index(i))
 		if err != nil {
-			return nil, err
+			return api, stop, err
 		}
 		keys[i] = key.PublicKey()
 	}
 	err := await(ctx, time.Now().Add(10*time.Second), "the simulated chain", func() error {
-		_, err := lab.Add(ctx, keys)
+		_, err := chain.NewClient(api.address()).Add(ctx, keys)
 		return err
 	})
 	if err != nil {
+		return api, stop, err
+	}
+	return api, stop, s.write("config.yml", simulatedConfig(o.Slot))
+}
+
+// runSimulated turns the test round: a validator client that is not ours works against the simulated chain.
+func runSimulated(ctx context.Context, o Options, s *site) ([]finding, error) {
+	api, stop, err := serveSimulated(ctx, o, s, simulatedValidators)
+	defer stop()
+	if err != nil {
 		return nil, err
 	}
-	if err := s.write("config.yml", simulatedConfig(o.Slot)); err != nil {
-		return nil, err
-	}
+	lab := chain.NewClient(api.address())
 	client, err := s.start(clientName, "validator", append([]string{
 		"--datadir=" + clientName, "--enable-beacon-rest-api", "--beacon-rest-api-provider=" + api.url(), "--disable-monitoring",
 		"--interop-num-validators=" + strconv.Itoa(simulatedValidators), "--enable-builder", "--suggested-fee-recipient=" + otherFeeRecipient,

@@ -24,7 +24,8 @@ type Freeing struct {
 // Their seats no longer count, and each member erases its shares once its own beacon nodes agree.
 //
 // All of the pool's beacon nodes must have finalised the withdrawal. Then f+1 members, and so an honest one, must say
-// that theirs have too. That is f+1 and no more, so that a validator can be freed after most members have gone.
+// that theirs have too, and at most f may deny it. Silent members count neither way, so that a validator can be freed
+// after most members have gone.
 func (p *Pool) Free(ctx context.Context, keys []tbls.PublicKey) (freeing Freeing, _ error) {
 	if err := p.beginWithSurvey(ctx); err != nil {
 		return freeing, err
@@ -73,17 +74,23 @@ func keysOf(validators []*validator) []tbls.PublicKey {
 	return keys
 }
 
-// membersSeeWithdrawal reports whether f+1 members of a validator's current generation say that it is paid out.
+// membersSeeWithdrawal reports whether over f of a validator's members say that it is paid out, and at most f deny it.
 func (p *Pool) membersSeeWithdrawal(v *validator) bool {
 	c := p.current(v)
 	if c == nil {
 		return false
 	}
-	agreeing := filter(c.Members.IDs(), func(id cluster.OperatorID) bool {
-		h := p.holdings[v.Ticket][id]
-		return h != nil && h.Withdrawn
-	})
-	return len(agreeing) > c.Members.F()
+	var agreeing, denying int
+	for _, id := range c.Members.IDs() {
+		switch h := p.holdings[v.Ticket][id]; {
+		case h == nil:
+		case h.Withdrawn:
+			agreeing++
+		case len(h.Shares) > 0:
+			denying++
+		}
+	}
+	return agreeing > c.Members.F() && denying <= c.Members.F()
 }
 
 // freed returns the validators that the guardian has freed.

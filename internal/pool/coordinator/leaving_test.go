@@ -208,11 +208,11 @@ func TestErasingTakesBothAMandateAndTheMembersOwnNode(t *testing.T) {
 		if len(w.signers(c)) != 4 || len(w.nodes[1].stored().Taken()) > 0 {
 			w.Fatalf("on their nodes' word, %v keep their shares, and operator 1 its seat", w.signers(c))
 		}
-		// The pool's node and one member's node now lie.
-		w.followWithdrawals(1)
+		// The pool's node now lies, and so do two members, or their nodes.
+		w.followWithdrawals(1, 4)
 		freeing := must(w.pool.Free(w.Context(), nil))
 		if len(freeing.Freed) > 0 || freeing.Unconfirmed != 1 || len(w.nodes[2].stored().Taken()) != 1 {
-			w.Fatalf("one member's word gives %+v, or a seat stays free after its node's word has changed", freeing)
+			w.Fatalf("two members' word gives %+v, or a seat stays free after its node's word has changed", freeing)
 		}
 		w.ok(w.orderBlindly(poollog.Order{Free: []poollog.Named{{Ticket: c.Ticket, PublicKey: c.PublicKey}}}))
 		w.followWithdrawals(1)

@@ -1,0 +1,214 @@
+package interop
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/chain"
+	"github.com/splitkey/splitkey/internal/lab/record"
+)
+
+// The run in which validators come to a pool from Prysm's client, and go back to it.
+const (
+	leavers          = 4
+	mostMissedEpochs = 3
+	exportedHistory  = "stopped.json"
+)
+
+// leaving is that run. The chain is the simulated one, whose judge hears every signature.
+type leaving struct {
+	*operators
+	api  port
+	lab  *chain.Client
+	slot time.Duration
+}
+
+// runLeaving has Prysm's client run some validators, then a pool, and then a new client with only the pool's history.
+// That client starts as soon as it has the history, while the pool still signs.
+func runLeaving(ctx context.Context, o Options, s *site) ([]finding, error) {
+	api, stop, err := serveSimulated(ctx, o, s, leavers)
+	defer stop()
+	if err != nil {
+		return nil, err
+	}
+	// The chain has begun, so the operators get a deadline of their own for their start.
+	net := &network{site: s, genesis: time.Now().Add(time.Minute)}
+	l := leaving{&operators{network: net, program: o.Splitkey}, api, chain.NewClient(api.address()), o.Slot}
+	if err := l.arrive(ctx); err != nil {
+		return nil, err
+	}
+	if err := l.awaitAttestations(ctx, 2); err != nil {
+		return nil, fmt.Errorf("the pool: %w", err)
+	}
+	before, err := l.lab.Overview(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.say("epoch %d: the pool attests, and `splitkey pool stop` runs", before.Epoch)
+	client, err := l.leave(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer client.stop(syscall.SIGTERM)
+	// The operators keep running beside the client, so that whatever they still sign reaches the judge.
+	if err := l.awaitAttestations(ctx, max(o.Epochs, mostMissedEpochs+1)); err != nil {
+		return nil, fmt.Errorf("the new client: %w", err)
+	}
+	for _, running := range l.running {
+		running.stop(syscall.SIGKILL)
+	}
+	if err := l.awaitAttestations(ctx, 2); err != nil {
+		return nil, fmt.Errorf("the new client, with no operator left: %w", err)
+	}
+	return l.judgeLeaving(ctx, before.Epoch)
+}
+
+// arrive moves the validators from a first client of Prysm's to a new pool.
+func (l leaving) arrive(ctx context.Context) error {
+	const first = "first-client"
+	client, err := l.startRESTClient(first)
+	if err != nil {
+		return err
+	}
+	nodeFlag := "--beacon=" + l.api.url()
+	err = l.formPool(ctx, nodeFlag, [][]string{{nodeFlag}, {nodeFlag}, {nodeFlag}, {nodeFlag}})
+	if err == nil {
+		err = l.awaitAttestations(ctx, 1)
+	}
+	client.stop(syscall.SIGTERM)
+	if err != nil {
+		return err
+	}
+	if err := l.history(ctx, first, "export", "--slashing-protection-export-dir=first-history"); err != nil {
+		return err
+	}
+	l.site.say("Prysm's client has stopped, and `splitkey pool import` runs")
+	return l.importKeys(ctx, 0, leavers, "--history=first-history/slashing_protection.json")
+}
+
+// leave stops the validators, and starts a client with an empty folder.
+func (l leaving) leave(ctx context.Context) (*service, error) {
+	args := []string{"pool", "stop", "--keystore-password-file=password", "--export=" + exportedHistory, "--yes"}
+	for i := range leavers {
+		args = append(args, fmt.Sprintf("keystores/%d.json", i))
+	}
+	if err := l.mandate(ctx, args...); err != nil {
+		return nil, err
+	}
+	if err := l.history(ctx, clientName, "import", "--slashing-protection-json-file="+exportedHistory); err != nil {
+		return nil, err
+	}
+	return l.startRESTClient(clientName)
+}
+
+func (l leaving) history(ctx context.Context, client, verb, flag string) error {
+	return l.site.run(ctx, client, "validator", "slashing-protection-history", verb, flag, "--datadir="+client,
+		"--accept-terms-of-use")
+}
+
+func (l leaving) startRESTClient(name string) (*service, error) {
+	flags := []string{
+		"--datadir=" + name, "--enable-beacon-rest-api", "--beacon-rest-api-provider=" + l.api.url(),
+		"--disable-monitoring", "--interop-num-validators=" + strconv.Itoa(leavers),
+		"--suggested-fee-recipient=" + otherFeeRecipient,
+	}
+	return l.site.start(name, "validator", append(flags, prysmFlags...)...)
+}
+
+// awaitAttestations waits until every validator has landed so many more.
+func (l leaving) awaitAttestations(ctx context.Context, count int) error {
+	const spareEpochs = 10
+	before, err := l.lab.Overview(ctx)
+	if err != nil {
+		return err
+	}
+	deadline := time.Now().Add(time.Duration((count+spareEpochs)*simulatedEpochSlots) * l.slot)
+	return await(ctx, deadline, "attestations", func() error {
+		now, err := l.lab.Overview(ctx)
+		for i, v := range now.Validators {
+			if v.Attestations.Landed < before.Validators[i].Attestations.Landed+count {
+				return fmt.Errorf("validator %d has landed too few", i)
+			}
+		}
+		return err
+	})
+}
+
+// judgeLeaving counts the epochs without an attestation, from the one in which the stop began.
+func (l leaving) judgeLeaving(ctx context.Context, from duty.Epoch) ([]finding, error) {
+	end, err := l.lab.Overview(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stats, err := l.lab.Finish(ctx)
+	if err != nil {
+		return nil, err
+	}
+	type vote struct {
+		validator duty.ValidatorIndex
+		epoch     duty.Epoch
+	}
+	landed := map[vote]bool{}
+	err = record.Submissions.Each(l.site.path(simulatedRecord), func(s record.Submission) {
+		if attestation, isVote := s.Message.(duty.Attestation); isVote && s.Verdict == "accepted" {
+			landed[vote{s.Validator, attestation.Target.Epoch}] = true
+		}
+	})
+	mostMissed := 0
+	for _, v := range end.Validators {
+		missed := 0
+		for epoch := from; epoch < end.Epoch; epoch++ {
+			if !landed[vote{v.Index, epoch}] {
+				missed++
+			}
+		}
+		mostMissed = max(mostMissed, missed)
+	}
+	erased, eraseErr := l.erasedEverywhere(end)
+	return []finding{
+		find("missed", mostMissed <= mostMissedEpochs, "at most %d of the epochs from %d to %d, by any of %d validators",
+			mostMissed, from, end.Epoch-1, len(end.Validators)),
+		find("slashed", len(stats.Slashed) == 0, "%d validators", len(stats.Slashed)),
+		find("shares", erased, "erased from every operator's vault: %v", erased),
+	}, errors.Join(err, eraseErr)
+}
+
+func (l leaving) erasedEverywhere(end chain.Overview) (bool, error) {
+	var keys []tbls.PublicKey
+	for _, v := range end.Validators {
+		keys = append(keys, v.PublicKey)
+	}
+	for i := range l.running {
+		held, err := l.holdsAny(operatorDir(i), keys)
+		if err != nil || held {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// holdsAny reads the vault of an operator that no longer runs.
+func (l leaving) holdsAny(dir string, keys []tbls.PublicKey) (bool, error) {
+	folder, err := disk.OS(l.site.path(dir))
+	if err != nil {
+		return false, err
+	}
+	contents, err := sharedb.Read(folder, sharedb.File, vault.PasswordOf(password))
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(keys, func(key tbls.PublicKey) bool {
+		v, known := contents.Validators[key]
+		return known && v.Held()
+	}), nil
+}
