@@ -69,7 +69,7 @@ judge() {
 	! grep -q 'Passed over' "$dir/pool/again.log" || fail "the rebalance passed over some validators"
 	! grep -q '^provider=' "$dir/pool/labels.log" || fail "more than f members of a committee share a provider"
 	jq -rn --slurpfile cluster "$dir/cluster.json" --slurpfile report "$dir/report.json" \
-		--slurpfile successors "$dir/successors.jsonl" --argjson operators "$(scenario operators)" '
+		--slurpfile successors "$dir/heirs.jsonl" --argjson operators "$(scenario operators)" '
 		$cluster[0] as $c | $report[0] as $r
 		| (INDEX($c.validators[]; .index) + INDEX($successors[]; .index)) as $final
 		| ([$final[].operators[]] | group_by(.) | map(length)) as $seats

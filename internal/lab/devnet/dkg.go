@@ -39,7 +39,7 @@ func createPool(ctx context.Context, job Job, network duty.Network) error {
 	if err := writePassword(dir, password); err != nil {
 		return err
 	}
-	records, err := loadRecords(job.Dir, job.Plan.OperatorIDs())
+	records, err := loadRecords(job.Dir, firstOperators(job.Plan))
 	if err != nil {
 		return err
 	}
@@ -128,12 +128,12 @@ func createKeys(ctx context.Context, job Job, network duty.Network, over sockets
 		return err
 	}
 	defer func() { err = errors.Join(err, p.Close()) }()
-	if err := p.Plan(plannedCommittees(job.Plan), coordinator.ValidatorOptions{}); err != nil {
+	p.Sockets = over
+	p.Timeout = poolTimeout
+	if err := planValidators(ctx, job, p); err != nil {
 		return err
 	}
 	say(job.Out, "The operators are making %d validators together", job.Plan.Validators)
-	p.Sockets = over
-	p.Timeout = poolTimeout
 	p.Progress = showProgress(job.Out)
 	outcome, err := p.Create(ctx)
 	switch {

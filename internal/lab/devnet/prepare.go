@@ -94,6 +94,9 @@ func lockOutput(dir string) (io.Closer, error) {
 // prepare replaces all that a locked folder holds.
 func prepare(ctx context.Context, job Job, chainAddress string, addresses []string) error {
 	began, plan := time.Now(), job.Plan
+	if plan.Joiners > 0 && !job.DKG {
+		return errors.New("a scenario with joiners needs a pool that makes its keys: give --keys dkg")
+	}
 	if err := wipe(job.Dir); err != nil {
 		return err
 	}
@@ -113,6 +116,9 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	}
 	records, err := keys.Records(2 * plan.Validators) // with room for what a pool adds during the run
 	if err != nil {
+		return err
+	}
+	if err := addLabels(plan, keys, records); err != nil {
 		return err
 	}
 	err = inParallel(ctx, everyone(plan), func(id uint32) error {

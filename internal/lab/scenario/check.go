@@ -45,6 +45,7 @@ func (s *Scenario) check() error {
 		within("block_kb", s.BlockKB, 0, maxBlockKB),
 		within("build_ms", s.BuildMS, 0, maxSlotMS),
 		s.checkDialects(),
+		s.checkJoiners(),
 		s.Network.check(),
 		s.checkExtras(),
 	)
@@ -57,6 +58,16 @@ func (s *Scenario) check() error {
 		}
 	}
 	return nil
+}
+
+// checkJoiners refuses what depends on the scenario's own committees, since with joiners the pool chooses those.
+func (s *Scenario) checkJoiners() error {
+	needsCommittees := func(e Event) bool { return e.Who != nil && (e.Who.Tolerated || e.Who.Busiest != nil) }
+	if s.Joiners > 0 && (s.OperatorSkew > 0 || s.OperatorSets > 0 || slices.ContainsFunc(s.Events, needsCommittees)) {
+		return errors.New("with joiners the pool chooses the committees: remove operator_skew, committees, " +
+			"and events for the tolerated or the busiest")
+	}
+	return within("joiners", s.Joiners, 0, max(s.Operators-4, 0))
 }
 
 func (s *Scenario) checkDeadline() error {

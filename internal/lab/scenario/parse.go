@@ -83,7 +83,7 @@ func (s *Scenario) read(node *yaml.Node) error {
 		"block_ms": &s.BlockMS, "first_block_ms": &s.FirstBlockMS,
 		"import_spread_ms": &s.ImportSpreadMS, "empty_share": &s.EmptyShare,
 		"proposal_share": &s.ProposalShare, "block_kb": &s.BlockKB, "spare_ceremonies": &s.SpareDKGs, "network": &network, "events": &events,
-		"build_ms": &s.BuildMS, "own_blocks": &s.OwnBlocks, "dialects": &s.Dialects,
+		"build_ms": &s.BuildMS, "own_blocks": &s.OwnBlocks, "dialects": &s.Dialects, "joiners": &s.Joiners,
 	}
 	maps.Copy(keys, s.fields())
 	maps.Copy(keys, s.gloasFields())
