@@ -134,6 +134,8 @@ var stepSchemas = []stepSchema{
 	schemaOf(keyapi.ShowExits),
 	schemaOf(keyapi.Exit),
 	schemaOf(keyapi.TopUp),
+	schemaOf(keyapi.ListSuspects),
+	schemaOf(keyapi.Accuse),
 }
 
 func TestTheWrittenSchemaIsTheCodes(t *testing.T) {

@@ -50,6 +50,8 @@ func details(order *poollog.Order) (lines []string) {
 		}
 	case order.Vouch != nil:
 		return strings.Split(aboutVouching, "\n")
+	case order.Rule != nil && len(order.Rule.Spares) > 0:
+		return strings.Split(aboutSpares, "\n")
 	case order.Takeover != nil:
 		return strings.Split(aboutDroppedEntries, "\n")
 	}

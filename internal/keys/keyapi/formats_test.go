@@ -53,4 +53,6 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, ShowExits)
 	checkStep(t, Exit)
 	checkStep(t, TopUp)
+	checkStep(t, ListSuspects)
+	checkStep(t, Accuse)
 }
