@@ -17,7 +17,7 @@ func prepareCommand() *cobra.Command {
 		Short: "Several machines, 1: deal the keys and write the folder to copy to each",
 		Args:  cobra.ExactArgs(1),
 	}
-	readJob := jobFlags(cmd)
+	readJob := jobFlags(cmd, "dealer")
 	chain := cmd.Flags().String("chain", "", "where the chain will listen")
 	hosts := cmd.Flags().StringSlice("host", nil, "a machine and its operators, such as alpha=1-75; once for each")
 	basePort := cmd.Flags().Int("base-port", 9000, "operator i listens on this port plus i")
@@ -55,6 +55,19 @@ func depotCommand() *cobra.Command {
 			return err
 		}
 		return devnet.Depot(cmd.Context(), args[0], listener, cmd.OutOrStdout())
+	}
+	return cmd
+}
+
+func keysCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "keys DIR",
+		Short: "Several machines, after prepare --keys dkg and before chain: have the operators make their keys",
+		Args:  cobra.ExactArgs(1),
+	}
+	timeout := cmd.Flags().Duration("timeout", 10*time.Minute, "how long to wait until every operator listens")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return devnet.Keys(cmd.Context(), args[0], *timeout, cmd.OutOrStdout())
 	}
 	return cmd
 }

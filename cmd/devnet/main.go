@@ -69,7 +69,7 @@ func newCommand() *cobra.Command {
 	}
 	cobra.EnableCommandSorting = false
 	root.AddCommand(runCommand(), auditCommand(), soakCommand(), interopCommand(), chainCommand(), depositCommand(), elsewhereCommand(), validatorsCommand(),
-		prepareCommand(), depotCommand(), hostCommand(), gatherCommand(), operatorCommand())
+		prepareCommand(), depotCommand(), keysCommand(), hostCommand(), gatherCommand(), operatorCommand())
 	for _, cmd := range root.Commands() {
 		check := cmd.Args
 		cmd.Args = func(cmd *cobra.Command, args []string) error {
@@ -88,16 +88,11 @@ func runCommand() *cobra.Command {
 		Short: "Run a scenario on this machine, and judge it",
 		Args:  cobra.ExactArgs(1),
 	}
-	readJob := jobFlags(cmd)
-	keys := cmd.Flags().String("keys", "dkg", "who makes the keys: dkg (the operators together), or dealer (one program, which is quicker)")
+	readJob := jobFlags(cmd, "dkg")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		job, err := readJob(args[0])
 		if err != nil {
 			return err
-		}
-		// "ceremony" is the former name of "dkg", which existing scripts still pass.
-		if job.DKG = *keys == "dkg" || *keys == "ceremony"; !job.DKG && *keys != "dealer" {
-			return fmt.Errorf("--keys is dkg or dealer, not %q", *keys)
 		}
 		programs, err := findPrograms()
 		if err != nil {
@@ -112,9 +107,11 @@ func runCommand() *cobra.Command {
 }
 
 // jobFlags adds the flags that run and prepare share, and returns what reads them.
-func jobFlags(cmd *cobra.Command) func(scenarioFile string) (devnet.Job, error) {
+func jobFlags(cmd *cobra.Command, defaultKeys string) func(scenarioFile string) (devnet.Job, error) {
 	dir := cmd.Flags().String("out", "", "the folder for the record: new, empty, or an earlier record")
 	seed := cmd.Flags().Uint64("seed", 0, "draw committees and faults from this seed, not the scenario's")
+	keys := cmd.Flags().String("keys", defaultKeys,
+		"who makes the keys: dkg (the operators together), or dealer (one program, which is quicker)")
 	noPartials := cmd.Flags().Bool("no-partials", false, "do not record partials, for a timed run")
 	dialects := cmd.Flags().StringSlice("dialects", nil,
 		"the beacon nodes speak these dialects, not the scenario's: "+
@@ -122,6 +119,11 @@ func jobFlags(cmd *cobra.Command) func(scenarioFile string) (devnet.Job, error) 
 	require(cmd, "out")
 	return func(scenarioFile string) (devnet.Job, error) {
 		job := devnet.Job{Dir: *dir, NoPartials: *noPartials, Out: cmd.OutOrStdout()}
+		// "ceremony" is the former name of "dkg", which existing scripts still pass.
+		job.DKG = *keys == "dkg" || *keys == "ceremony"
+		if !job.DKG && *keys != "dealer" {
+			return job, fmt.Errorf("--keys is dkg or dealer, not %q", *keys)
+		}
 		s, err := scenario.Load(scenarioFile)
 		if err != nil {
 			return job, err

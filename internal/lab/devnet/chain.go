@@ -55,6 +55,9 @@ func Chain(ctx context.Context, dir, recordDir string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if s.DKG && len(public.Validators()) < s.Plan.Validators {
+		return fmt.Errorf("the operators have yet to make their keys: run `devnet keys %s` first", dir)
+	}
 	if err := os.MkdirAll(recordDir, 0o755); err != nil {
 		return err
 	}

@@ -27,8 +27,9 @@ type depot struct {
 	out   io.Writer
 	full  chan struct{}
 
-	mu       sync.Mutex
-	received map[Range]bool
+	mu          sync.Mutex
+	received    map[Range]bool
+	freshVaults map[uint32]bool // the operators whose vaults have come back after the DKG
 }
 
 // Depot hands each host its part of the prepared folder dir, and takes in its record. It returns once it has them all.
@@ -39,9 +40,12 @@ func Depot(ctx context.Context, dir string, listener net.Listener, out io.Writer
 		return errors.Join(err, listener.Close())
 	}
 	d := &depot{dir: dir, setup: s, out: out, full: make(chan struct{}, 1), received: map[Range]bool{}}
+	d.freshVaults = map[uint32]bool{}
 	mux := http.NewServeMux()
 	mux.Handle("GET /hosts/{operators}", d.handler(d.handOut))
 	mux.Handle("PUT /hosts/{operators}", d.handler(d.takeIn))
+	mux.Handle("GET /hosts/{operators}"+vaultsPath, d.handler(d.handOutVaults))
+	mux.Handle("PUT /hosts/{operators}"+vaultsPath, d.handler(d.takeInVaults))
 	web := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
 	stopped := make(chan error, 1)
 	go func() { stopped <- web.Serve(listener) }()
@@ -76,7 +80,7 @@ func (d *depot) handler(serve func(http.ResponseWriter, *http.Request, Range) er
 // handOut sends a host's operators, and the accomplices of any Byzantine operator among them.
 func (d *depot) handOut(w http.ResponseWriter, _ *http.Request, operators Range) error {
 	gang := d.setup.Plan.Byzantine()
-	plots := slices.ContainsFunc(slices.Collect(operators.each), func(id uint32) bool { return gang[id] })
+	plots := len(d.setup.liarsAmong(operators)) > 0
 	var paths []string
 	for id := range everyone(d.setup.Plan).each {
 		if operators.holds(id) || plots && gang[id] {
@@ -127,13 +131,13 @@ func (cfg HostConfig) handIn(ctx context.Context, s *setup) error {
 	return cfg.callDepot(ctx, http.MethodPut, "?run="+s.ID.String(), body, func(io.Reader) error { return nil })
 }
 
-func (cfg HostConfig) callDepot(ctx context.Context, method, query string, body io.Reader, read func(io.Reader) error) (err error) {
+func (cfg HostConfig) callDepot(ctx context.Context, method, suffix string, body io.Reader, read func(io.Reader) error) (err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("the depot: %w. See that `devnet depot` runs at %s, and give this command again", err, cfg.Depot)
 		}
 	}()
-	request, err := http.NewRequestWithContext(ctx, method, fmt.Sprintf("http://%s/hosts/%v%s", cfg.Depot, cfg.Operators, query), body)
+	request, err := http.NewRequestWithContext(ctx, method, fmt.Sprintf("http://%s/hosts/%v%s", cfg.Depot, cfg.Operators, suffix), body)
 	if err != nil {
 		return err
 	}

@@ -71,15 +71,6 @@ func createPool(ctx context.Context, job Job, network duty.Network) error {
 	})
 }
 
-// createPoolOfRelays gives the operators a pool although a dealer has made their keys. Relays come from a pool.
-func createPoolOfRelays(ctx context.Context, job Job) error {
-	s, err := loadSetup(job.Dir)
-	if err != nil {
-		return err
-	}
-	return createPool(ctx, job, s.network())
-}
-
 func loadRecords(recordDir string, ids []uint32) (records []manifest.OperatorRecord, _ error) {
 	for _, id := range ids {
 		one, err := manifest.LoadOperatorRecord(filepath.Join(record.OperatorDir(recordDir, id), operator.RecordFile))
@@ -118,11 +109,8 @@ func OpenPool(dir string) (*coordinator.Pool, error) {
 }
 
 // createKeys has the running operators make the scenario's validators, and writes the chain's file of them.
-func createKeys(ctx context.Context, job Job, network duty.Network, over sockets.Network) (err error) {
+func createKeys(ctx context.Context, job Job, over sockets.Network) (err error) {
 	began := time.Now()
-	if err := createPool(ctx, job, network); err != nil {
-		return err
-	}
 	p, err := OpenPool(filepath.Join(job.Dir, poolDir))
 	if err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 const (
@@ -58,6 +59,12 @@ func Host(ctx context.Context, cfg HostConfig) error {
 	if err := cfg.Operators.within(s.Plan); err != nil {
 		return err
 	}
+	if s.DKG {
+		if cfg.Depot == "" {
+			return errors.New("a DKG on several machines needs a depot: run `devnet depot`, and name it with --depot")
+		}
+		cfg.whenAllUp = func(ctx context.Context) error { return cfg.awaitKeys(ctx, s) }
+	}
 	if err := install(ctx, cfg, s); err != nil {
 		return err
 	}
@@ -88,7 +95,12 @@ func install(ctx context.Context, cfg HostConfig, s *setup) error {
 		return err
 	}
 	err := inParallel(ctx, cfg.Operators, func(id uint32) error {
-		return copyFolder(record.OperatorDir(cfg.Dir, id), record.OperatorDir(cfg.Data, id))
+		from := record.OperatorDir(cfg.Dir, id)
+		to := record.OperatorDir(cfg.Data, id)
+		if err := copyFolder(from, to); err != nil {
+			return err
+		}
+		return copyFolder(filepath.Join(from, operator.PoolsDir), filepath.Join(to, operator.PoolsDir))
 	})
 	if err != nil {
 		return err

@@ -33,7 +33,7 @@ type Job struct {
 	Plan       *scenario.Plan
 	Dir        string
 	NoPartials bool
-	DKG        bool      // the operators make the keys, which only Run can have them do; else a dealer does
+	DKG        bool      // the operators make the keys; else a dealer does
 	Out        io.Writer // for progress
 }
 
@@ -96,7 +96,7 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	if err := wipe(job.Dir); err != nil {
 		return err
 	}
-	s := setup{Plan: plan, Chain: chainAddress, NoPartials: job.NoPartials, BeganMS: began.UnixMilli()}
+	s := setup{Plan: plan, Chain: chainAddress, NoPartials: job.NoPartials, DKG: job.DKG, BeganMS: began.UnixMilli()}
 	_, _ = rand.Read(s.ID[:]) // never fails
 	order := dealer.Order{Network: s.network(), Addresses: addresses, Builder: s.Plan.BuilderShare > 0}
 	order.Builders = builders.Listed(&plan.Scenario)
@@ -117,6 +117,11 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	})
 	if err != nil {
 		return err
+	}
+	if job.DKG || plan.NeedsRelays() { // relays come from a pool, even if a dealer has made the keys
+		if err := createPool(ctx, job, s.network()); err != nil {
+			return err
+		}
 	}
 	text, err := plan.Marshal()
 	if err != nil {

@@ -43,11 +43,6 @@ func Run(ctx context.Context, job Job, programs Programs) (err error) {
 	if err := prepare(ctx, job, chainAddress, addresses); err != nil {
 		return err
 	}
-	if !job.DKG && job.Plan.NeedsRelays() {
-		if err := createPoolOfRelays(ctx, job); err != nil {
-			return err
-		}
-	}
 	debug.FreeOSMemory() // the dealer's is of more use to the operators
 	stopWatching := watchGenerations(job.Dir, job.Plan.Validators)
 	err = launch(ctx, job, programs, over)
@@ -92,7 +87,7 @@ func launch(ctx context.Context, job Job, programs Programs, over fabric) error 
 	if job.DKG {
 		cfg.whenChainKnown = func() error { return giveGenesisToPool(job.Dir) }
 		cfg.whenAllUp = func(ctx context.Context) error {
-			if err := createKeys(ctx, job, s.network(), over.socketsOf(packets.Pool)); err != nil {
+			if err := createKeys(ctx, job, over.socketsOf(packets.Pool)); err != nil {
 				return err
 			}
 			debug.FreeOSMemory()

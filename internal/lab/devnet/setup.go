@@ -2,8 +2,8 @@
 //
 // A run has five parts. Prepare deals the keys and writes the folders. Chain serves the simulated
 // chain, and starts it once every operator is ready. Host runs a range of operators and their faults.
-// Gather merges what those two recorded, and Audit judges it. Run does the first four on one machine,
-// and can have the operators make the keys themselves before the chain starts.
+// Gather merges what those two recorded, and Audit judges it. Run does the first four on one machine.
+// The operators can also make the keys themselves, before the chain starts: Run or Keys has them do so.
 package devnet
 
 import (
@@ -32,6 +32,7 @@ type setup struct {
 	Plan       *scenario.Plan `json:"plan"`
 	Chain      string         `json:"chain"` // host:port
 	NoPartials bool           `json:"no_partials"`
+	DKG        bool           `json:"dkg"`      // the operators make the keys; else a dealer has
 	BeganMS    int64          `json:"began_ms"` // when the preparation did
 }
 

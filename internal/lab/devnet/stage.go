@@ -47,9 +47,9 @@ func (s *Stage) Seams(
 	return b.seams(base, log, fail)
 }
 
-// CreateKeys makes the pool, and has the running operators make the scenario's validators.
+// CreateKeys has the running operators make the scenario's validators.
 func (s *Stage) CreateKeys(ctx context.Context, over sockets.Network) error {
-	return createKeys(ctx, s.job, s.Network(), over)
+	return createKeys(ctx, s.job, over)
 }
 
 // ChainConfig describes the chain of the validators that CreateKeys made.
