@@ -11,7 +11,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -63,8 +62,8 @@ func CheckDelay(delay time.Duration) error {
 type PoolDefinition struct {
 	Name       string         `codec:"1,name"`
 	Network    duty.Network   `codec:"2,network"`
-	ChainSpec  duty.ChainSpec `codec:"10,chain_spec"` // see SpecWithGenesis
-	Withdrawal duty.Address   `codec:"5,withdrawal_address"`
+	ChainSpec  duty.ChainSpec `codec:"10,chain_spec"`        // see SpecWithGenesis
+	Withdrawal duty.Address   `codec:"5,withdrawal_address"` // later entries can add others
 
 	HotKey    Key                  `codec:"11,hot_key"`
 	Guardian  Guardian             `codec:"12,guardian"`
@@ -110,19 +109,7 @@ func (d PoolDefinition) Verify() error {
 	if !d.HotKey.Signed(d.ID(), d.Signature) {
 		return errors.New("the definition is not as its pool signed it: ask for a new copy")
 	}
-	if d.Withdrawal == (duty.Address{}) {
-		return errors.New("the withdrawal address is zero, which would burn the stake")
-	}
-	if err := d.SpecWithGenesis(1).Check(); err != nil {
-		return err
-	}
-	if d.Network.Spec(d.ChainSpec) != d.ChainSpec {
-		return errors.New("its chain spec is not the one that is built in for its network")
-	}
-	err := cmp.Or(
-		checkName("the name", d.Name), d.Guardian.Check(d.HotKey), CheckDelay(d.Delay), d.Policy.Check(d.ChainSpec),
-	)
-	if err != nil {
+	if err := cmp.Or(d.CheckTerms(), d.Guardian.Check(d.HotKey)); err != nil {
 		return err
 	}
 	operators := Roster{}
@@ -141,6 +128,20 @@ func (d PoolDefinition) Verify() error {
 	return nil
 }
 
+// CheckTerms is the part of Verify that needs no key and no operator.
+func (d PoolDefinition) CheckTerms() error {
+	if d.Withdrawal == (duty.Address{}) {
+		return errors.New("the withdrawal address is zero, which would burn the stake")
+	}
+	if err := d.SpecWithGenesis(1).Check(); err != nil {
+		return err
+	}
+	if d.Network.Spec(d.ChainSpec) != d.ChainSpec {
+		return errors.New("its chain spec is not the one that is built in for its network")
+	}
+	return cmp.Or(checkName("the name", d.Name), CheckDelay(d.Delay), d.Policy.Check(d.ChainSpec))
+}
+
 // CheckRecord returns why an operator with this record cannot serve the pool.
 func (d PoolDefinition) CheckRecord(record OperatorRecord) error {
 	if err := record.Verify(); err != nil {
@@ -152,18 +153,18 @@ func (d PoolDefinition) CheckRecord(record OperatorRecord) error {
 	return CheckSameSpec(record, d)
 }
 
-// CheckDeposit returns why none of the pool's validators can have this deposit.
-func (d PoolDefinition) CheckDeposit(credentials deposit.Credentials, gwei uint64) error {
-	if credentials.Address() != d.Withdrawal {
-		return fmt.Errorf("the withdrawal credentials %v do not lead to %v, the address in the pool's definition",
-			credentials, d.Withdrawal)
-	}
-	return deposit.Message{Credentials: credentials, Gwei: gwei}.Check()
-}
-
 // LoadPoolDefinition reads and verifies a definition.
 func LoadPoolDefinition(path string) (PoolDefinition, error) {
 	return loadVerified(path, poolDefinitionFormat)
+}
+
+// ParsePoolDefinition verifies and returns the definition in a text form that came from a stranger.
+func ParsePoolDefinition(text []byte) (PoolDefinition, error) {
+	definition, err := poolDefinitionFormat.DecodeText(text)
+	if err != nil {
+		return PoolDefinition{}, err
+	}
+	return *definition, definition.Verify()
 }
 
 // Text returns the text form, which Save writes.
@@ -171,6 +172,15 @@ func (d PoolDefinition) Text() []byte { return poolDefinitionFormat.EncodeText(&
 
 // Roster holds the records of one pool's operators.
 type Roster map[cluster.OperatorID]OperatorRecord
+
+// RosterOf returns the roster of these records.
+func RosterOf(records []OperatorRecord) Roster {
+	roster := Roster{}
+	for _, record := range records {
+		roster[record.ID] = record
+	}
+	return roster
+}
 
 // CheckFree fails if another operator of the roster has a record's id, identity or name.
 func (r Roster) CheckFree(record OperatorRecord) error {
