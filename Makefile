@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults histories seeds wrong-fields soak model mutants fuzz release release-test clean
+.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories seeds wrong-fields soak model mutants fuzz release release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -97,6 +97,9 @@ key-faults: ## kills at every step of a DKG; then replace a dead operator in 316
 	go test -count=1 -v ./e2e/ -run KillsAtEveryStep -every-victim -timeout 30m
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-300-seats.yaml
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-three-liars.yaml
+
+rebalance: build ## plan 40,000 validators in three regions, and rebalance them under load after 30 operators join: 20 minutes on 32 cores; needs jq
+	bench/rebalance.sh run scenarios/rebalance.yaml runs/rebalance
 
 histories: ## the pool and the key managers in HISTORIES drawn histories: two CPU-hours, so PART=3/20 runs one part
 	internal/lab/histories/sweep.sh 1 $(HISTORIES) $(PART)

@@ -42,6 +42,11 @@
 //  5. A mandate's move takes the place of the rule's, and never the reverse.
 //  6. A later rule, a new guardian and a takeover each end the rule, and close its open moves.
 //
+// # Placement
+//
+// The log has the pool's hard labels, its corrections of labels, and its bars: see [Placement]. A bar and its lifting
+// hold at once, since neither admits anybody.
+//
 // # Notices
 //
 // A thief of the hot key can jam the vote. So three kinds of mandate need no entry, and hold as soon as an operator

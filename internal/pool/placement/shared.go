@@ -19,8 +19,12 @@ type SharedCause struct {
 }
 
 func (s SharedCause) String() string {
-	return fmt.Sprintf("%s is on more than f members of %d committees, and on a threshold of %d",
-		s.Cause, s.Validators, s.Threshold)
+	committees := "committees"
+	if s.Validators == 1 {
+		committees = "committee"
+	}
+	return fmt.Sprintf("%s is on more than f members of %d %s, and on a threshold of %d",
+		s.Cause, s.Validators, committees, s.Threshold)
 }
 
 // Causes returns each operator's labels, hard and soft, as SharedCauses takes them.
