@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,9 +30,17 @@ func (p *Pool) Barred() []cluster.OperatorID {
 	return filter(slices.Sorted(maps.Keys(p.State().Operators)), p.isBarred)
 }
 
+// beginWithWitnesses is begin for a command that may find nothing to do. An old copy of the log must not tell it so.
+func (p *Pool) beginWithWitnesses(ctx context.Context) error {
+	if err := p.begin(ctx); err != nil || p.report.CanDecide {
+		return err
+	}
+	return errors.New("the witnesses cannot decide an entry now, so nothing was changed: see `splitkey pool status`")
+}
+
 // SetHardLabels makes these labels hard, and all others soft.
 func (p *Pool) SetHardLabels(ctx context.Context, keys []string) error {
-	if err := p.begin(ctx); err != nil {
+	if err := p.beginWithWitnesses(ctx); err != nil {
 		return err
 	}
 	var hard []string
@@ -66,7 +75,7 @@ func (p *Pool) LabelKeys() (keys []string) {
 // CorrectLabels overrules what an operator says of some labels, also in its later records.
 // An empty value takes the operator at its word again.
 func (p *Pool) CorrectLabels(ctx context.Context, id cluster.OperatorID, labels map[string]string) error {
-	if err := p.begin(ctx); err != nil {
+	if err := p.beginWithWitnesses(ctx); err != nil {
 		return err
 	}
 	return p.orderAfresh(ctx, func() ([]poollog.Order, error) {
@@ -84,7 +93,7 @@ func (p *Pool) CorrectLabels(ctx context.Context, id cluster.OperatorID, labels 
 
 // Bar lets operators keep their seats, and gain none. Open moves that would seat them get other members, where any fit.
 func (p *Pool) Bar(ctx context.Context, ids []cluster.OperatorID) error {
-	if err := p.begin(ctx); err != nil {
+	if err := p.beginWithWitnesses(ctx); err != nil {
 		return err
 	}
 	return p.orderAfresh(ctx, func() ([]poollog.Order, error) { return p.draftBars(ids), nil })
@@ -92,7 +101,7 @@ func (p *Pool) Bar(ctx context.Context, ids []cluster.OperatorID) error {
 
 // LiftBar lets operators gain seats again. It sets aside the evidence that this folder has against them.
 func (p *Pool) LiftBar(ctx context.Context, ids []cluster.OperatorID) error {
-	if err := p.begin(ctx); err != nil {
+	if err := p.beginWithWitnesses(ctx); err != nil {
 		return err
 	}
 	// The log's bar holds until the mandate, however this ends.

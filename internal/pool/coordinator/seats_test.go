@@ -71,6 +71,19 @@ func TestEachChangeOfPlacementTakesAMandate(t *testing.T) {
 	})
 }
 
+func TestAnOldStoreDoesNotSayThatABarHoldsWhileTheWitnessesAreDown(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.ok(w.pool.Bar(w.Context(), []id{4}))
+		old := w.store()
+		w.ok(w.pool.LiftBar(w.Context(), []id{4}))
+		w.reopen(old)
+		for _, n := range w.nodes {
+			n.kill()
+		}
+		w.refused("nothing was changed", w.pool.Bar(w.Context(), []id{4}))
+	})
+}
+
 func TestABarredOperatorLosesItsPlaceInPlansAndOpenMoves(t *testing.T) {
 	inWorld(t, 6, func(w *world) {
 		w.create(four)
@@ -195,26 +208,26 @@ func TestAReaderSeesWhoSharesAClientOrAHostedNode(t *testing.T) {
 
 func TestNoCrashLosesOrDoublesAChangeOfPlacement(t *testing.T) {
 	everyCrash(t, 4, []id{0, 2}, func(w *world, c crash) bool {
+		w.ok(w.pool.Bar(w.Context(), []id{4}))
 		changes := []func() error{
 			func() error { return w.pool.CorrectLabels(w.Context(), 1, map[string]string{"region": "eu"}) },
 			func() error { return w.pool.SetHardLabels(w.Context(), []string{"region"}) },
-			func() error { return w.pool.Bar(w.Context(), []id{3, 4}) },
+			func() error { return w.pool.Bar(w.Context(), []id{3}) },
 			func() error { return w.pool.LiftBar(w.Context(), []id{4}) },
 		}
-		done := 0
 		happened := c.during(w, func() {
-			for done < len(changes) && changes[done]() == nil {
-				done++
+			for _, change := range changes {
+				_ = change()
 			}
 		})
-		for _, change := range changes[done:] {
+		for _, change := range changes {
 			w.ok(change())
 		}
 		w.reopen(nil)
 		w.ok(w.pool.ReadLog(w.Context()))
 		rules := w.pool.State().Placement
 		got := fmt.Sprint(w.pool.State().Height, rules.Hard(), rules.Corrected(1), w.pool.Barred())
-		if got != "4 [region] map[region:eu] [3]" {
+		if got != "5 [region] map[region:eu] [3]" {
 			w.Errorf("the log's height, hard labels, correction and bars are %s", got)
 		}
 		return happened
