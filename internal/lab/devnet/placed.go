@@ -16,7 +16,9 @@ import (
 // committees' sizes. The joiners run from the start, and wait for somebody to add them to the pool.
 
 // firstOperators returns the operators with which a run's pool begins.
-func firstOperators(plan *scenario.Plan) []uint32 { return plan.OperatorIDs()[:plan.Operators-plan.Joiners] }
+func firstOperators(plan *scenario.Plan) []uint32 {
+	return plan.OperatorIDs()[:plan.Operators-plan.Joiners]
+}
 
 // addLabels gives each record of a scenario with joiners its region, and one of 12 providers.
 func addLabels(plan *scenario.Plan, keys *dealer.Keys, records map[cluster.OperatorID]manifest.OperatorRecord) error {
