@@ -34,7 +34,7 @@ type Job struct {
 	Plan       *scenario.Plan
 	Dir        string
 	NoPartials bool
-	DKG        bool      // the operators make the keys, which only Run can have them do; else a dealer does
+	DKG        bool      // the operators make the keys; else a dealer does
 	Out        io.Writer // for progress
 }
 
@@ -94,10 +94,13 @@ func lockOutput(dir string) (io.Closer, error) {
 // prepare replaces all that a locked folder holds.
 func prepare(ctx context.Context, job Job, chainAddress string, addresses []string) error {
 	began, plan := time.Now(), job.Plan
+	if plan.Joiners > 0 && !job.DKG {
+		return errors.New("a scenario with joiners needs a pool that makes its keys: give --keys dkg")
+	}
 	if err := wipe(job.Dir); err != nil {
 		return err
 	}
-	s := setup{Plan: plan, Chain: chainAddress, NoPartials: job.NoPartials, BeganMS: began.UnixMilli()}
+	s := setup{Plan: plan, Chain: chainAddress, NoPartials: job.NoPartials, DKG: job.DKG, BeganMS: began.UnixMilli()}
 	_, _ = rand.Read(s.ID[:]) // never fails
 	order := dealer.Order{Network: s.network(), Addresses: addresses, Builder: s.Plan.BuilderShare > 0}
 	order.Builders = builders.Listed(&plan.Scenario)
@@ -115,11 +118,19 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	if err != nil {
 		return err
 	}
+	if err := addLabels(plan, keys, records); err != nil {
+		return err
+	}
 	err = inParallel(ctx, everyone(plan), func(id uint32) error {
 		return s.writeOperator(record.OperatorDir(job.Dir, id), id, keys.ShareDB(cluster.OperatorID(id), records))
 	})
 	if err != nil {
 		return err
+	}
+	if job.DKG || plan.NeedsRelays() { // relays come from a pool, even if a dealer has made the keys
+		if err := createPool(ctx, job, s.network()); err != nil {
+			return err
+		}
 	}
 	text, err := plan.Marshal()
 	if err != nil {
