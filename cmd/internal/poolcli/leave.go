@@ -33,6 +33,7 @@ func stopCommand(o *poolOptions) *cobra.Command {
 The keystores prove that somebody still has the whole keys. No command puts a key together again.
 The history is in the format of EIP-3076, and covers all that the pool has signed or will sign.
 Import it into the new client, and then start that client at once: it need not wait for the epoch.
+Prysm imports only into a database that exists: make that first, by a start with no beacon node.
 NEVER RUN A KEY THAT THE HISTORY DOES NOT LIST. After any failure, run this command again soon.
 This pool cannot take a stopped key back.`,
 		Example: "  splitkey pool stop keystore-*.json --export history.json --guardian /media/usb/guardian.vault",

@@ -1,9 +1,11 @@
 package interop
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"syscall"
@@ -47,6 +49,9 @@ func runLeaving(ctx context.Context, o Options, s *site) ([]finding, error) {
 	if err := l.arrive(ctx); err != nil {
 		return nil, err
 	}
+	if err := l.makeEmptyDatabase(ctx); err != nil {
+		return nil, err
+	}
 	if err := l.awaitAttestations(ctx, 2); err != nil {
 		return nil, fmt.Errorf("the pool: %w", err)
 	}
@@ -76,7 +81,7 @@ func runLeaving(ctx context.Context, o Options, s *site) ([]finding, error) {
 // arrive moves the validators from a first client of Prysm's to a new pool.
 func (l leaving) arrive(ctx context.Context) error {
 	const first = "first-client"
-	client, err := l.startRESTClient(first)
+	client, err := l.startRESTClient(first, l.api)
 	if err != nil {
 		return err
 	}
@@ -96,7 +101,24 @@ func (l leaving) arrive(ctx context.Context) error {
 	return l.importKeys(ctx, 0, leavers, "--history=first-history/slashing_protection.json")
 }
 
-// leave stops the validators, and starts a client with an empty folder.
+// makeEmptyDatabase starts the new client once with no beacon node, so that it can sign nothing.
+// Prysm imports a history only into a database that exists.
+func (l leaving) makeEmptyDatabase(ctx context.Context) error {
+	client, err := l.startRESTClient(clientName, l.site.nextPort())
+	if err != nil {
+		return err
+	}
+	defer client.stop(syscall.SIGTERM)
+	return await(ctx, time.Now().Add(time.Minute), "the new client's database", func() error {
+		log, err := os.ReadFile(l.site.path("logs", clientName+".log"))
+		if err == nil && !bytes.Contains(log, []byte("Starting validator node")) {
+			return errors.New("the client has not started")
+		}
+		return err
+	})
+}
+
+// leave stops the validators, and starts the new client with nothing but the pool's history.
 func (l leaving) leave(ctx context.Context) (*service, error) {
 	args := []string{"pool", "stop", "--keystore-password-file=password", "--export=" + exportedHistory, "--yes"}
 	for i := range leavers {
@@ -108,7 +130,7 @@ func (l leaving) leave(ctx context.Context) (*service, error) {
 	if err := l.history(ctx, clientName, "import", "--slashing-protection-json-file="+exportedHistory); err != nil {
 		return nil, err
 	}
-	return l.startRESTClient(clientName)
+	return l.startRESTClient(clientName, l.api)
 }
 
 func (l leaving) history(ctx context.Context, client, verb, flag string) error {
@@ -116,9 +138,9 @@ func (l leaving) history(ctx context.Context, client, verb, flag string) error {
 		"--accept-terms-of-use")
 }
 
-func (l leaving) startRESTClient(name string) (*service, error) {
+func (l leaving) startRESTClient(name string, node port) (*service, error) {
 	flags := []string{
-		"--datadir=" + name, "--enable-beacon-rest-api", "--beacon-rest-api-provider=" + l.api.url(),
+		"--datadir=" + name, "--enable-beacon-rest-api", "--beacon-rest-api-provider=" + node.url(),
 		"--disable-monitoring", "--interop-num-validators=" + strconv.Itoa(leavers),
 		"--suggested-fee-recipient=" + otherFeeRecipient,
 	}
