@@ -133,8 +133,9 @@ func (p openPool) printReport(report *watch.Report) {
 		cli.Say(p.cmd,
 			"Every member answers and holds its share, and all have confirmed that their old shares are erased.")
 	}
+	p.printDeparted(report.Departed)
 	for _, finding := range report.Findings {
-		if !finding.AboutTheLog() {
+		if !finding.Repeats() {
 			p.printFinding(finding)
 		}
 	}

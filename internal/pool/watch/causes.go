@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"slices"
+
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -229,15 +231,19 @@ var (
 		text: "says that it has other entries than ours, or a mandate that it cannot show",
 		fix:  "So few may be lying. If they are over a third of the witnesses, see `splitkey pool takeover --help`.",
 	})
+	departure = define(kind{
+		cause: "departure", severity: Warning, title: "Validators have left the pool, but not cleanly",
+		fix: "Run `splitkey pool status`, which says what is left to do.",
+	})
 	logBehind = define(kind{
 		cause: "log_behind", severity: Warning, title: "The pool's log may be behind",
 		fix: "Bring the witnesses back. Until then changes wait, and this report may lack validators.",
 	})
 )
 
-// AboutTheLog reports whether a finding only repeats what the report's Log says.
-func (f Finding) AboutTheLog() bool {
-	return f.Cause == mandateWaits.cause || f.Cause == logDiffers.cause || f.Cause == logBehind.cause
+// Repeats reports whether a finding only says again what the report's Log or Departed does.
+func (f Finding) Repeats() bool {
+	return slices.Contains([]Cause{mandateWaits.cause, logDiffers.cause, logBehind.cause, departure.cause}, f.Cause)
 }
 
 // haltKinds reads the names of an operator's halts. Any other name means halted.

@@ -325,6 +325,15 @@ func (j *judge) judgeLog() {
 	for _, id := range slices.Concat(log.Forked, log.Strange) {
 		j.findings.add(logDiffers, subject{operator: id})
 	}
+	j.report.Departed = j.Roster.Departed
+	for _, v := range j.Roster.Departed {
+		if !v.Freed && v.StopsAt == 0 {
+			j.findings.add(departure, subject{text: "a stop is unfinished, so that key must not run elsewhere"})
+		}
+		for _, id := range v.Disputing {
+			j.findings.add(departure, subject{id, "sees no withdrawal of a freed validator, and keeps its share"})
+		}
+	}
 	if j.Roster.mayBeBehind() {
 		j.findings.add(logBehind, subject{text: "more than f witnesses did not answer"})
 	}

@@ -17,6 +17,8 @@ type Report struct {
 	Overview
 	Operators  []Operator  `json:"operators"`  // worst first
 	Validators []Validator `json:"validators"` // worst first
+	// Departed are the validators that were stopped or freed. No other part of the report counts them.
+	Departed []coordinator.Departed `json:"departed,omitempty"`
 }
 
 // Overview is the part of a Report that does not list every validator and operator.
