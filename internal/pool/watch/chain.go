@@ -48,12 +48,13 @@ func (c *chainReader) update(ctx context.Context, r *Roster, patience time.Durat
 		return err
 	}
 	slot, begun := chain.SlotAt(time.Now())
+	first := max(chain.EpochOf(slot), 2) - 2
 	blocks := []beacon.Header{{}}
 	if begun {
 		if c.headers == nil {
 			c.headers = c.node.History()
 		}
-		blocks, err = c.headers.Since(ctx, max(1, chain.FirstSlot(epochsBefore(chain.EpochOf(slot), 2))))
+		blocks, err = c.headers.Since(ctx, max(1, chain.FirstSlot(first)))
 		if err != nil {
 			return err
 		}
@@ -67,11 +68,9 @@ func (c *chainReader) update(ctx context.Context, r *Roster, patience time.Durat
 		return err
 	}
 	c.last = Registry{Read: time.Now(), Head: head, Accounts: accounts}
-	c.countBlocks(ctx, chain, blocks)
+	c.countBlocks(ctx, chain, first, blocks)
 	return nil
 }
-
-func epochsBefore(epoch, n duty.Epoch) duty.Epoch { return max(epoch, n) - n }
 
 // checkNode fails unless some node is on our network, and in sync.
 func (c *chainReader) checkNode(ctx context.Context, patience time.Duration) (*duty.Chain, error) {
@@ -154,11 +153,10 @@ func (c *chainReader) readAccounts(
 	return accounts, nil
 }
 
-// countBlocks judges each proposal of the last three epochs that the head has passed.
+// countBlocks judges each proposal that the head has passed, from the epoch first on.
 // It does so anew in each slot, since a block may be orphaned. An epoch whose proposers the node will not name has no count.
-func (c *chainReader) countBlocks(ctx context.Context, chain *duty.Chain, blocks []beacon.Header) {
+func (c *chainReader) countBlocks(ctx context.Context, chain *duty.Chain, first duty.Epoch, blocks []beacon.Header) {
 	head := blocks[0].Slot
-	first := chain.EpochOf(blocks[len(blocks)-1].Slot + duty.Slot(chain.SlotsPerEpoch) - 2)
 	if c.proposals == nil {
 		c.proposals = map[duty.Epoch][]duty.Duty{}
 	}
@@ -170,13 +168,13 @@ func (c *chainReader) countBlocks(ctx context.Context, chain *duty.Chain, blocks
 		}
 		count := new(Blocks)
 		for _, d := range owed {
-			isIt := func(b beacon.Header) bool { return b.Slot == d.Slot && b.Proposer == d.Validator }
+			at := slices.IndexFunc(blocks, func(b beacon.Header) bool { return b.Slot == d.Slot })
 			switch {
 			case d.Slot == 0 || d.Slot > head:
-			case slices.ContainsFunc(blocks, isIt):
-				count.Proposed++
-			default:
+			case at < 0:
 				count.Missed = append(count.Missed, MissedBlock{Slot: d.Slot, Validator: d.Validator})
+			case blocks[at].Proposer == d.Validator: // otherwise a reorganisation took the duty away
+				count.Proposed++
 			}
 		}
 		c.history.update(epoch, func(e *Epoch) { e.Blocks = count })
