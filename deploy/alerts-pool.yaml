@@ -1,0 +1,57 @@
+# Prometheus rules for `splitkey pool serve`, scraped as the job splitkey-pool. Its page says who is at fault, and what to do.
+groups:
+  - name: splitkey-pool
+    rules:
+      - alert: SplitkeyPoolUnwatched
+        expr: up{job="splitkey-pool"} == 0 or absent(up{job="splitkey-pool"})
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "`splitkey pool serve` does not answer, so nothing is known of the pool."}
+      - alert: SplitkeyPoolSlashed
+        expr: splitkey_pool_finding_cases{cause="slashed"} > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} validators are slashed. Find the second signer before you change anything."}
+      - alert: SplitkeyPoolMandateWaits
+        expr: splitkey_pool_finding_cases{cause="mandate_waits"} > 0
+        labels: {severity: page}
+        annotations: {summary: "A mandate waits for the delay. If your guardian did not sign it, run `splitkey pool cancel` at once."}
+      - alert: SplitkeyPoolValidatorsStopped
+        expr: sum without (signing) (splitkey_pool_validators{signing=~"stopped|unknown"}) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} validators cannot sign, or cannot be shown to. The pool's page names the operators."}
+      # One epoch lasts under seven minutes, so this takes three bad epochs. It holds whatever the operators say.
+      - alert: SplitkeyPoolNotEarning
+        expr: splitkey_pool_votes_included / splitkey_pool_votes_owed < 0.95
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "The chain has only {{ $value | humanizePercentage }} of the pool's votes."}
+      - alert: SplitkeyPoolOneFailureFromStopping
+        expr: splitkey_pool_validators{signing="brink"} > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} validators would stop if one more member failed."}
+      - alert: SplitkeyPoolOperatorFailing
+        expr: splitkey_pool_operator_seats_failing > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "Operator {{ $labels.id }} has failed in {{ $value }} seats for an hour. Call its owner, or replace it."}
+      - alert: SplitkeyPoolOperatorLies
+        expr: splitkey_pool_finding_cases{cause="lying"} > 0
+        labels: {severity: ticket}
+        annotations: {summary: "More than f members have caught an operator lying. Replace it."}
+      - alert: SplitkeyPoolBlockMissed
+        expr: splitkey_pool_finding_cases{cause="blocks_missed"} > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "A validator has missed its block. The pool's page names it."}
+      - alert: SplitkeyPoolChainUnread
+        expr: sum without (cause) (splitkey_pool_finding_cases{cause=~"no_chain|no_rewards"}) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The pool's beacon node does not answer in full, so earnings and slashings may go unseen."}
+      - alert: SplitkeyPoolNeedsALook
+        expr: splitkey_pool_finding_cases{cause=~"will_stop|fork_ahead|runs_twice|retired|departure|log_differs|log_behind|no_finality"} > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The pool has the finding {{ $labels.cause }}. Its page says what to do."}
