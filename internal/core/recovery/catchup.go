@@ -22,6 +22,7 @@ type catchUp struct {
 	fenced    []duty.ValidatorIndex // the lacking validators that have no plan, and cannot soon write one
 	resolved  int                   // how many lacking validators have been resolved since those two lists were made
 	unsettled []*cluster.Validator  // each has the lowest source from the start
+	sampled   bool                  // a sample of their members has been asked, so the next request goes to all
 
 	polls map[cluster.GenerationID]*poll
 	// nodeSources has each member that has sent reports from this epoch, with the source that the member's node names.
@@ -130,7 +131,25 @@ func (m *Machine) askForReports() {
 		c.asks++
 	}
 
-	// For an unsettled validator, one answer from each member in each epoch is enough.
+	members = append(members, m.membersToSettleWith()...)
+
+	for _, member := range cluster.Union(members) {
+		if member != m.Self {
+			m.send(member, &wire.ReportRequest{})
+		}
+	}
+}
+
+// membersToSettleWith returns whom to ask about the unsettled validators, and drops those that need no more answers.
+// One answer from each member in each epoch is enough.
+func (m *Machine) membersToSettleWith() []cluster.OperatorID {
+	c := &m.since.catchUp
+	if m.sampleShowsFinality() {
+		c.unsettled = nil
+		return nil
+	}
+
+	var members []cluster.OperatorID
 	var stillUnsettled []*cluster.Validator
 	for _, v := range c.unsettled {
 		silent := slices.DeleteFunc(slices.Clone(v.Operators), m.hasReported)
@@ -141,11 +160,11 @@ func (m *Machine) askForReports() {
 	}
 	c.unsettled = stillUnsettled
 
-	for _, member := range cluster.Union(members) {
-		if member != m.Self {
-			m.send(member, &wire.ReportRequest{})
-		}
+	if c.sampled || len(members) == 0 || !m.nodeShowsFinality() {
+		return members
 	}
+	c.sampled = true
+	return m.sampleOf(cluster.Union(members))
 }
 
 // hasReported reports whether a member has sent reports from our latest epoch. We need none from ourselves.

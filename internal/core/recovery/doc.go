@@ -42,6 +42,7 @@
 //
 //   - A member asks for confirmations only of a plan that 2f+1 reports show, and whose source its own node names.
 //   - After a start, a member asks for reports in every epoch until a plan has set its lowest source again.
+//     A member with many peers first asks a sample. If the sample shows that the chain finalises, that is enough.
 //
 // # Why nothing slashable is signed
 //
