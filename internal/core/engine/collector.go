@@ -46,6 +46,7 @@ type partialSet struct {
 	duty      duty.Duty
 	validator *cluster.Validator
 	message   duty.Message
+	requested bool  // we have asked the signer for our own partial
 	released  bool  // we have released our own partial
 	err       error // why we could not sign, or the signature could not be made
 

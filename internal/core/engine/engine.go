@@ -63,6 +63,8 @@ type Engine struct {
 	slot     *slot            // nil before genesis
 	inbox    inbox
 
+	registrations map[duty.ValidatorIndex]keptRegistration
+
 	malformedFrames badframes.Count // no honest peer sends these
 	strayFrames     badframes.Count // about a committee that we do not share with their sender
 
@@ -98,6 +100,7 @@ func New(cfg Config, clock *recovery.Clock) *Engine {
 		auths:   map[builderTurn]tbls.Signature{},
 		inbox:   newInbox(cfg.Chain.SlotsPerEpoch),
 	}
+	e.registrations = map[duty.ValidatorIndex]keptRegistration{}
 	e.recovery = recovery.New(recovery.Config{
 		Self:     cfg.Self,
 		Chain:    cfg.Chain,

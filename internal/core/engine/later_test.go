@@ -262,3 +262,36 @@ func TestASyncMessageLandsThoughNoTwoNodesShareAHead(t *testing.T) {
 		b.expectDone(duty.KindSyncMessage, s, 1, 4, 8)
 	}
 }
+
+func TestARegistrationIsSignedAgainOnlyForARestartedMemberOrANewPolicy(t *testing.T) {
+	const (
+		kept      = firstSlot + slotsPerEpoch
+		restarted = firstSlot + 2*slotsPerEpoch
+		changed   = firstSlot + 3*slotsPerEpoch
+	)
+	b := newBusyNetwork(t, 0)
+	b.runTo(firstSlot-3, 0)
+	newPolicy := duty.Policy{Builder: true, FeeRecipient: duty.Address{1}}
+	b.policies = append(b.policies, duty.PolicyChange{From: chain.EpochOf(changed), Policy: newPolicy})
+	for _, id := range b.committee().Members {
+		b.restart(id)
+	}
+	expectSigned := func(s duty.Slot, want int) {
+		t.Helper()
+		b.expectDone(duty.KindRegistration, s, 4, 10, 11)
+		if got := b.signed[kindAndSlot{duty.KindRegistration, s}]; got != want {
+			t.Errorf("slot %d: %d members signed a registration, want %d", s, got, want)
+		}
+	}
+	expectSigned(firstSlot, 4)
+	expectSigned(kept, 0)
+	b.runTo(kept+1, 0)
+	for peer, stats := range b.members[1].duties.Peers(nil) {
+		if stats.Absent != 0 {
+			t.Errorf("operator %d counts as absent from %d duties", peer, stats.Absent)
+		}
+	}
+	b.restart(2)
+	expectSigned(restarted, 4)
+	expectSigned(changed, 4)
+}

@@ -43,8 +43,14 @@ func (e *Engine) requestPartials(t *task) {
 	t.early = nil
 	requests = append(requests, e.takeNewlyPlanned(t)...)
 	for _, d := range t.duties {
-		if t.partialSets[d.Validator] == nil {
-			t.partialSets[d.Validator] = &partialSet{duty: d, validator: e.validatorOf(d), message: t.message}
+		set := t.partialSets[d.Validator]
+		if set == nil {
+			set = &partialSet{duty: d, validator: e.validatorOf(d), message: t.message}
+			t.partialSets[d.Validator] = set
+			e.reuseRegistration(t, set)
+		}
+		if !set.requested && e.needsOurPartial(t, set) {
+			set.requested = true
 			requests = append(requests, slashing.SignRequest{Duty: d, Message: t.message})
 		}
 	}
@@ -190,6 +196,9 @@ func (e *Engine) useSignature(t *task, set *partialSet) {
 		e.do(Submit{duty.Signed{Duty: set.duty, Message: t.message, Value: t.whole(), Signature: *set.signature}})
 		if _, hasBid := t.value.(*duty.BidOutline); hasBid {
 			e.wakeAt(e.now.Wall) // an envelope may wait for this block
+		}
+		if t.id.Kind == duty.KindRegistration {
+			e.keepRegistration(set)
 		}
 	case t.id.Kind == duty.KindEarlySelection:
 		e.onEarlySelection(set.duty, *set.signature)

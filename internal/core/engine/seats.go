@@ -29,6 +29,7 @@ func (e *Engine) reseat() {
 	e.Cluster = e.nextCluster
 	e.nextCluster = nil
 	e.meetPeers()
+	e.dropRegistrations()
 	e.recovery.SetCluster(e.Cluster)
 	e.inbox.dropSenders(func(p *peer) bool { return e.peerByID[p.id] != p })
 	if e.slot != nil {

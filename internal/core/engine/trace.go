@@ -30,6 +30,7 @@ type DutyTrace struct {
 type TaskTrace struct {
 	Members    []MemberTrace // in the committee's order; none if the task was never begun
 	Collecting bool
+	Reused     bool  // the signature was kept from an earlier epoch, so no member owed us anything
 	Round      uint8 // 0 if we never joined
 
 	Opened, Fetched, Decided time.Duration
@@ -144,7 +145,7 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 	}
 	if set := t.partialSets[d.Validator]; set != nil {
 		trace.Released = set.releasedAt
-		trace.Unsynced = !set.released && (set.err == nil || errors.Is(set.err, slashing.ErrLate))
+		trace.Unsynced = set.requested && !set.released && (set.err == nil || errors.Is(set.err, slashing.ErrLate))
 		trace.Combined = set.combinedAt
 	}
 	return trace

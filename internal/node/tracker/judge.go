@@ -125,7 +125,7 @@ func (e *entry) conduct(m engine.MemberTrace) Conduct {
 	switch {
 	case m.Lied:
 		return Lying
-	case m.ID == e.self || !e.tookPart():
+	case m.ID == e.self || !e.tookPart() || e.Trace.Reused:
 		return Unjudged
 	case m.Heard == 0:
 		return Absent
