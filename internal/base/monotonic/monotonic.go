@@ -1,15 +1,19 @@
 // Package monotonic reads the clock that no time service sets or slews. Go's own monotonic clock can be made to run a twelfth fast.
 package monotonic
 
-import (
-	"time"
+/*
+#include <stdint.h>
+#include <time.h>
 
-	"golang.org/x/sys/unix"
-)
-
-// Now returns the time since some fixed moment.
-func Now() time.Duration {
-	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &t) // fails only for a clock that does not exist
-	return time.Duration(t.Nano())
+static int64_t raw_ns(void) {
+	struct timespec t = {0};
+	clock_gettime(CLOCK_MONOTONIC_RAW, &t); // fails only for a clock that does not exist
+	return (int64_t)t.tv_sec * 1000000000 + t.tv_nsec;
 }
+*/
+import "C"
+
+import "time"
+
+// Now returns the time since some fixed moment. The C library reads it with no system call, which Go's cannot.
+func Now() time.Duration { return time.Duration(C.raw_ns()) }
