@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/sysmon"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -25,7 +26,7 @@ func runCommand(o *options) *cobra.Command {
 			signalsHelp + "\n\n" + settingsHelp,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			operator.RelaxTimers()
+			sysmon.Slow()
 			config, err := o.config(cmd)
 			if err != nil {
 				return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/sysmon"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
@@ -80,6 +81,7 @@ func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) e
 	if err != nil {
 		return err
 	}
+	sysmon.Slow()
 	stopped := ctx
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
