@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// spareHeap is room for garbage however small the heap is.
-	spareHeap = 8 << 20
+	// leastRoom is the room for garbage however small the heap is. An operator of 300 seats fills it in some 20 slots.
+	leastRoom = 7 << 20
 	// ampleHeap is where a heap stops getting room to double. Half of a larger one is certificates, which make no garbage.
 	ampleHeap = 64 << 20
 )
@@ -52,7 +52,8 @@ func moveMemoryLimit() {
 	size := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	besidesHeap, live := size(0)-size(1)-size(2)-size(3), size(4)
 	inUse := max(0, live-logHeap.Load())
-	debug.SetMemoryLimit(besidesHeap + live + min(inUse, max(ampleHeap, inUse/4)) + spareHeap)
+	room := min(inUse, max(ampleHeap, inUse/4))
+	debug.SetMemoryLimit(besidesHeap + live + max(room, leastRoom))
 	// A pointer, since smaller garbage may share its place with something that lives.
 	runtime.AddCleanup(new(*byte), func(struct{}) { moveMemoryLimit() }, struct{}{})
 }
