@@ -46,9 +46,11 @@ type partialSet struct {
 	duty      duty.Duty
 	validator *cluster.Validator
 	message   duty.Message
-	requested bool  // we have asked the signer for our own partial
 	released  bool  // we have released our own partial
 	err       error // why we could not sign, or the signature could not be made
+
+	requestedAt time.Time // when we asked the signer for our own partial
+	answeredAt  time.Time // when the signer first answered
 
 	// These are the collector's.
 	senders   placeSet // only a member's first partial counts
@@ -99,6 +101,9 @@ func (c *collector) combine(set *partialSet) {
 			set.waitUntil = c.now.Wall.Add(wait)
 			c.waiting = append(c.waiting, set)
 		}
+		if excused := c.backlogEnds(set); c.expectsAll() && excused.After(set.waitUntil) {
+			set.waitUntil = excused
+		}
 		if !c.reached(set.waitUntil) {
 			c.wakeAt(set.waitUntil)
 			return
@@ -111,11 +116,8 @@ func (c *collector) combine(set *partialSet) {
 
 // worthWaiting returns how long a set that has a threshold of partials should wait for more.
 func (c *collector) worthWaiting(set *partialSet, trusted int) time.Duration {
-	members := len(c.committee.Members)
-	everyoneVoted := c.heard.size() == members-1
-	isSelection := c.id.Kind == duty.KindSelection || c.id.Kind == duty.KindSyncSelection
 	switch {
-	case set.senders.size() == members:
+	case set.senders.size() == len(c.committee.Members):
 		return 0
 	case trusted < c.committee.Threshold():
 		// A suspect's partial needs a pairing check of its own, which will most likely fail.
@@ -126,10 +128,42 @@ func (c *collector) worthWaiting(set *partialSet, trusted int) time.Duration {
 		return 0 // one pairing is nothing beside a later block
 	case c.id.Kind.Unhurried():
 		return c.timeLeft() / 2
-	case everyoneVoted, isSelection:
-		return min(c.chain.Span(duty.Grace), c.timeLeft()/8)
+	case c.expectsAll():
+		// The member that was heard last may be a round trip behind the others.
+		wanted := max(c.chain.Span(duty.Grace), 2*c.lastHeard.Sub(c.began))
+		return min(wanted, c.turnsSlow(set).Sub(c.now.Wall), c.timeLeft()/8)
 	}
 	return 0
+}
+
+// expectsAll reports whether every member is likely to give a partial. A member that has not voted may be dead.
+func (c *collector) expectsAll() bool {
+	everyoneVoted := c.heard.size() == len(c.committee.Members)-1
+	return everyoneVoted || c.id.Kind == duty.KindSelection || c.id.Kind == duty.KindSyncSelection
+}
+
+// backlog returns how long our own partial took, or has taken so far.
+// That time is mostly the queues for our processor, our disk and our loop.
+func (c *collector) backlog(set *partialSet) time.Duration {
+	if set.answeredAt.IsZero() {
+		return c.now.Wall.Sub(set.requestedAt)
+	}
+	return set.answeredAt.Sub(set.requestedAt)
+}
+
+// backlogEnds returns until when our own backlog could explain a missing partial.
+// The partial may be our own, or wait in our queue. A pairing would then only add to the backlog.
+// The time counts from the task's beginning, so a duty that a long network has slowed does not wait for this too.
+func (c *collector) backlogEnds(set *partialSet) time.Time {
+	const queuesOnTheWay = 5 // one for each hop of a duty, and one to spare
+	return c.began.Add(min(queuesOnTheWay*c.backlog(set), c.pace.due.Sub(c.began)/2))
+}
+
+// turnsSlow returns when a duty counts as slow, for another reason than our backlog. It then waits no longer.
+// Few duties are slow, so a pairing for each costs little, and those duties can least afford to wait.
+func (c *collector) turnsSlow(set *partialSet) time.Time {
+	const slowFrom = 8
+	return c.began.Add(slowFrom * max(c.chain.Span(duty.Grace), c.backlog(set)))
 }
 
 // stopWaiting combines the partial sets that have waited long enough.

@@ -49,8 +49,8 @@ func (e *Engine) requestPartials(t *task) {
 			t.partialSets[d.Validator] = set
 			e.reuseRegistration(t, set)
 		}
-		if !set.requested && e.needsOurPartial(t, set) {
-			set.requested = true
+		if set.requestedAt.IsZero() && e.needsOurPartial(t, set) {
+			set.requestedAt = e.now.Wall
 			requests = append(requests, slashing.SignRequest{Duty: d, Message: t.message})
 		}
 	}
@@ -97,6 +97,9 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 		t, set := e.partialSetOf(r.Duty)
 		if set == nil {
 			continue
+		}
+		if set.answeredAt.IsZero() {
+			set.answeredAt = e.now.Wall
 		}
 		if errors.Is(r.Err, slashing.ErrEarly) || r.Err == nil && !e.may(toSign) {
 			t.early = append(t.early, r.SignRequest)

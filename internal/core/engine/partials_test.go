@@ -143,3 +143,71 @@ func TestJobsQueuedBehindALiarsFirstBadPartialAreHandedBackOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestOurOwnBacklogCostsNoPairing(t *testing.T) {
+	for name, c := range map[string]struct {
+		signing, landed time.Duration
+		pairings        int
+	}{
+		"slow signers":       {signing: 4 * grace, landed: 4 * grace},
+		"signers that stall": {signing: time.Hour, landed: chain.Deadline / 2, pairings: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			// One collector signs slowly. The other gets no partials, so the first alone can land the duty.
+			n := newNetwork(t, 4)
+			collectors := n.collectors(firstSlot)
+			n.tamper = func(_, to cluster.OperatorID, f wire.Frame) wire.Frame {
+				if _, isPartials := f.(*wire.Partials); isPartials && to == collectors[1] {
+					return nil
+				}
+				return f
+			}
+			n.intercept = func(m *member, action engine.Action) bool {
+				sign, signs := action.(engine.Sign)
+				if !signs || m.Self != collectors[0] {
+					return false
+				}
+				at := n.now.Add(c.signing)
+				answer := func() { n.post(m.Self, engine.Signed{Results: m.signer.Sign(sign.Requests)}) }
+				n.delayed[at] = append(n.delayed[at], answer)
+				return true
+			}
+			n.expectLanded("x")
+			if n.landed[firstSlot] != c.landed || n.pairings != c.pairings {
+				t.Errorf("it landed after %v, with %d pairings", n.landed[firstSlot], n.pairings)
+			}
+		})
+	}
+}
+
+func TestADutyThatTheNetworkHasSlowedWaitsForNoLastPartial(t *testing.T) {
+	const oneWay = 3 * grace
+	n := newNetwork(t, 4)
+	miser := n.leader(firstSlot, 4) // no collector
+	n.tamper = func(from, _ cluster.OperatorID, f wire.Frame) wire.Frame {
+		if _, isPartials := f.(*wire.Partials); isPartials && from == miser {
+			return nil
+		}
+		return f
+	}
+	for _, m := range n.members {
+		m.lag = oneWay
+	}
+	n.expectLanded("x")
+	if n.landed[firstSlot] != 3*oneWay {
+		t.Errorf("it landed after %v", n.landed[firstSlot])
+	}
+}
+
+func TestAFarMembersPartialIsWaitedFor(t *testing.T) {
+	n := newNetwork(t, 4)
+	far := n.leader(firstSlot, 4) // no collector
+	for _, m := range n.members {
+		m.lag = grace
+	}
+	n.members[far].lag = 120 * time.Millisecond
+	n.expectLanded("x")
+	if n.pairings != 0 {
+		t.Errorf("it landed after %v, with %d pairings", n.landed[firstSlot], n.pairings)
+	}
+}

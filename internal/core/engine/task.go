@@ -36,8 +36,10 @@ type instance struct {
 	id        wire.Instance
 	committee *cluster.Committee
 	pace      pace
+	began     time.Time // when we joined consensus; until then, when the task was made
 	meters    tripMeters
-	heard     placeSet // the other members that have sent something for this task, and so are alive
+	heard     placeSet  // the other members that have sent something for this task, and so are alive
+	lastHeard time.Time // when the last of those was first heard, or when the task was made
 	trace     *TaskTrace
 }
 
@@ -54,6 +56,8 @@ func (e *Engine) newTask(id wire.Instance) *task {
 		instance:    instance{stepper: &e.stepper, id: id, committee: committee, pace: paceOf(e.Config, id)},
 		partialSets: map[duty.ValidatorIndex]*partialSet{},
 	}
+	t.began = e.now.Wall
+	t.lastHeard = e.now.Wall
 	t.meters = e.tripMetersOf(committee)
 	if slices.Contains(Collectors(committee, id), e.Self) {
 		t.collector = &collector{instance: &t.instance, suspects: e.suspects}
@@ -67,7 +71,11 @@ func (e *Engine) newTask(id wire.Instance) *task {
 
 // hear notes a member's sign of life.
 func (in *instance) hear(from cluster.OperatorID) {
-	in.heard = in.heard.with(in.committee.Position(from))
+	place := in.committee.Position(from)
+	if !in.heard.has(place) {
+		in.heard = in.heard.with(place)
+		in.lastHeard = in.now.Wall
+	}
 	in.mark(&in.memberTrace(from).Heard)
 }
 
@@ -181,6 +189,7 @@ func (e *Engine) agree(t *task) {
 		if !e.mayJoin(t, view) {
 			return
 		}
+		t.began = e.now.Wall
 		t.agreement = newAgreement(e.Config, t, view, &e.heads)
 		t.agreement.proposalTimer.heardEarly = e.heardEarly(t)
 	}

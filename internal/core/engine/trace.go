@@ -145,7 +145,8 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 	}
 	if set := t.partialSets[d.Validator]; set != nil {
 		trace.Released = set.releasedAt
-		trace.Unsynced = set.requested && !set.released && (set.err == nil || errors.Is(set.err, slashing.ErrLate))
+		requested := !set.requestedAt.IsZero()
+		trace.Unsynced = requested && !set.released && (set.err == nil || errors.Is(set.err, slashing.ErrLate))
 		trace.Combined = set.combinedAt
 	}
 	return trace
