@@ -20,13 +20,15 @@ type agreement struct {
 	timer         roundTimer
 	proposalTimer proposalTimer // runs in place of timer, for a kind with a leader from the start
 	bulk          *bulkStore    // nil for a kind with no bulk
+	appraiser     *appraiser    // nil unless the task is a Gloas proposal that may take a bid
 	heads         *headLog
 	choice        choice
 
-	view     duty.View // what we judge a value by
-	bulkNews int       // the bulkStore's count, when the values were last judged
-	offered  bool      // consensus has our own value
-	misfit   error     // why another member's value was last found invalid
+	view       duty.View // what we judge a value by
+	bulkNews   int       // the bulkStore's count, when the values were last judged
+	judgedWith knowledge // what the appraiser knew then
+	offered    bool      // consensus has our own value
+	misfit     error     // why another member's value was last found invalid
 }
 
 func newAgreement(cfg Config, t *task, view duty.View, heads *headLog) *agreement {
@@ -71,7 +73,7 @@ func (a *agreement) memberOf(id cluster.OperatorID) qbft.Member {
 // see takes our present view. A verdict holds only until that view changes.
 //
 // Only our own node changes the view, and at most twice: the standing data can lapse, and the node can answer.
-// An outline is judged by the query, and again whenever a bulk or a go-ahead has come.
+// An outline is judged by the query, and again whenever a bulk or a go-ahead has come, or the appraiser has news.
 func (a *agreement) see(view duty.View) {
 	changed := a.id.Kind.Observed() && view != a.view
 	a.view = view
@@ -81,6 +83,15 @@ func (a *agreement) see(view duty.View) {
 	if a.bulk != nil && a.bulk.news != a.bulkNews {
 		a.bulkNews = a.bulk.news
 		changed = true
+	}
+	if a.bulk != nil {
+		a.noteOnce(&a.proposalTimer.asked, true)
+		a.noteOnce(&a.proposalTimer.built, view.Own != nil)
+	}
+	if a.appraiser != nil {
+		a.appraise()
+		changed = changed || a.appraiser.known != a.judgedWith
+		a.judgedWith = a.appraiser.known
 	}
 	if changed {
 		a.misfit = nil
@@ -165,10 +176,15 @@ func (a *agreement) Verdict(encoded []byte) qbft.Verdict {
 	if err == nil && outlined {
 		err = a.bulk.check(outline, a.view)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		a.misfit = err
 		return qbft.Invalid
+	}
+	if why, _ := a.objection(value); why != nil {
+		a.misfit = why
+		return qbft.Hearsay
+	}
+	switch {
 	case outlined && a.bulk.awaits(outline):
 		return qbft.Hearsay
 	case a.view.FirstHand(value), a.namesEarlierHead(value):

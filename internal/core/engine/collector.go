@@ -48,6 +48,7 @@ type partialSet struct {
 	message   duty.Message
 	released  bool  // we have released our own partial
 	err       error // why we could not sign, or the signature could not be made
+	replanned bool  // we have asked the signer again, because a plan had come
 
 	requestedAt time.Time // when we asked the signer for our own partial
 	answeredAt  time.Time // when the signer first answered

@@ -18,7 +18,7 @@ const (
 	MaxItems = 256
 )
 
-// Frame is a *Consensus, a *Partials, a *Piece, a *Receipt, a *GoAhead or a PlanFrame.
+// Frame is a *Consensus, a *Partials, a *Piece, a *Receipt, a *GoAhead, an *Offer or a PlanFrame.
 type Frame interface {
 	// code writes or reads the frame's fields, so that the two directions cannot disagree.
 	code(*coder)
@@ -79,6 +79,7 @@ const (
 	tagPiece               byte = 16
 	tagReceipt             byte = 17
 	tagGoAhead             byte = 18
+	tagOffer               byte = 19
 )
 
 func (*Consensus) tag() byte           { return tagConsensus }
@@ -109,6 +110,8 @@ func blank(tag byte) Frame {
 		return new(Receipt)
 	case tagGoAhead:
 		return new(GoAhead)
+	case tagOffer:
+		return new(Offer)
 	}
 	return nil
 }

@@ -48,8 +48,11 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, Survey)
 	checkStep(t, Show)
 	checkStep(t, ListPeerStats)
+	checkStep(t, ListNodes)
 	checkStep(t, CheckLink)
 	checkStep(t, ShowExits)
 	checkStep(t, Exit)
 	checkStep(t, TopUp)
+	checkStep(t, ListSuspects)
+	checkStep(t, Accuse)
 }

@@ -1,6 +1,8 @@
 package keyapi
 
 import (
+	"time"
+
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -72,11 +74,36 @@ var (
 	Survey        = Step[tbls.PublicKey, Holding]{"survey", maxEach}
 	Show          = Step[SharingName, Shown]{"show", maxEach}
 	ListPeerStats = Step[cluster.OperatorID, PeerStats]{"peer-stats", maxEach}
+	ListNodes     = Step[None, []BeaconNode]{"list-nodes", maxEach}
 	CheckLink     = Step[cluster.OperatorID, None]{"check-link", maxEach} // refuses with why it cannot call that operator
 	ShowExits     = Step[poollog.Mandate, None]{"show-exits", maxEach}    // allows Exit for its keys, on this connection
 	Exit          = Step[ExitOrder, ExitPartial]{"exit", maxEach}
 	TopUp         = Step[TopUpRequest, []byte]{"top-up", maxEach} // answers with a partial signature on the deposit
 )
+
+// The steps of a standing rule. Anybody may ask for ListSuspects.
+var (
+	ListSuspects = Step[None, Suspects]{"list-suspects", maxEach}
+	Accuse       = Step[poollog.Accusation, manifest.Signature]{"accuse", maxEach}
+)
+
+// MostSuspects is how many an answer to ListSuspects names at most.
+const MostSuspects = 512
+
+// Suspects is an operator's account of the fellow members that it finds dead or cheating. It comes with no proof.
+type Suspects struct {
+	Suspects []Suspect `codec:"1,suspects"`
+	Outage   bool      `codec:"2,outage"` // it lacks links to so many members that it suspects nobody
+	Unknown  codec.Unknown
+}
+
+// Suspect is a member to which an operator has had no link, or which it has known for a cheat, for some time.
+type Suspect struct {
+	Operator cluster.OperatorID `codec:"1,operator"`
+	For      time.Duration      `codec:"2,for_ns"`
+	Cheat    bool               `codec:"3,cheat"`
+	Unknown  codec.Unknown
+}
 
 // None is a question or an answer with no contents.
 type None struct{}
@@ -190,6 +217,16 @@ type PeerStats struct {
 	Absent  uint32 `codec:"2,absent"`
 	Late    uint32 `codec:"3,late"`
 	Faults  uint32 `codec:"4,faults"`
+	Unknown codec.Unknown
+}
+
+// MostNodes is how many nodes an answer to ListNodes has at most.
+const MostNodes = 16
+
+// BeaconNode is as much as an operator tells of one of its beacon nodes. It comes with no proof.
+type BeaconNode struct {
+	Client  string `codec:"1,client"` // such as "prysm"; empty if the node has not said
+	Host    string `codec:"2,host"`   // its domain or its network, and never its address; empty on a private network
 	Unknown codec.Unknown
 }
 

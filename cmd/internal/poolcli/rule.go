@@ -1,0 +1,69 @@
+package poolcli
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/pool/mender"
+)
+
+const aboutSpares = `Under this rule, whoever has the hot key chooses which spare gets a dead member's seat.
+So name only spares that you would seat in any committee.
+A spare that is in league with f members of a committee can get its validator slashed, but learns no key.`
+
+func ruleCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rule --spares OPERATORS|--withdraw",
+		Short: "Let committees replace a dead or cheating member by themselves",
+		Long: `Sign a standing rule, in place of any other. "pool serve --mend" then carries it out, with no guardian.
+A member is replaced once a threshold of its committee has found it dead, or a cheat, for the rule's time.
+Nobody is replaced in an outage. The rule fills at most f seats of a committee (1 of 4, 2 of 7).
+
+` + aboutSpares,
+		Example: "  splitkey pool rule --spares erin,frank --after 6h --guardian /media/usb/guardian.vault",
+		Args:    cobra.NoArgs,
+	}
+	var rule poollog.StandingRule
+	names := cmd.Flags().StringSlice("spares", nil, "the admitted `OPERATORS` that may get such a member's seats")
+	cmd.Flags().DurationVar(&rule.After, "after", 6*time.Hour, "how long a member must have been dead, or a cheat")
+	cmd.Flags().DurationVar(&rule.Pause, "pause", 24*time.Hour, "the least time from one replaced operator to the next")
+	withdraw := cmd.Flags().Bool("withdraw", false, "end the present rule")
+	cmd.MarkFlagsMutuallyExclusive("spares", "withdraw")
+	o.mandateFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if len(*names) == 0 && !*withdraw {
+			return errors.New("name the spares with --spares, or end the rule with --withdraw")
+		}
+		return o.withOperators(cmd, *names, func(ctx context.Context, p openPool, spares []cluster.OperatorID) error {
+			rule.Spares = spares
+			if err := p.SetRule(ctx, rule); err != nil {
+				return err
+			}
+			if *withdraw {
+				cli.Say(cmd, "The pool has no standing rule now.")
+				return nil
+			}
+			report, err := mender.Look(ctx, p.Pool)
+			if err != nil {
+				return err
+			}
+			p.printRule(report)
+			cli.Say(cmd, "%s\nRun `splitkey pool serve --mend` to have the rule carried out.", aboutSpares)
+			return nil
+		})
+	}
+	return cmd
+}
+
+// printRule says what the standing rule calls for, if the pool has one.
+func (p openPool) printRule(report mender.Report) {
+	for _, line := range report.Lines() {
+		cli.Say(p.cmd, "%s", line)
+	}
+}
