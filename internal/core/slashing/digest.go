@@ -6,6 +6,7 @@ import (
 )
 
 // plainSignatures is how often blst's own code signs one message, before the signing table takes over.
+// A message that was signed more often than that shows a large operator, so the next message gets its table at once.
 // The table is our own arithmetic on shares. For fewer signatures it would save 4 ms at most: not worth the risk.
 const plainSignatures = 32
 
@@ -22,11 +23,13 @@ func (s *Signer) NeverUseTable() { s.noTable = true }
 // digest hashes a message once for all its signatures.
 func (s *Signer) digest(r SignRequest) *tbls.Digest {
 	last := s.digests[r.Duty.Kind]
+	isLarge := last.signatures >= plainSignatures
 	if last.message != r.Message {
+		isLarge = last.signatures > plainSignatures
 		root := s.chain.SigningRoot(r.Message)
 		last = lastDigest{message: r.Message, digest: tbls.Hash(root[:])}
 	}
-	if last.signatures == plainSignatures && !s.noTable {
+	if isLarge && !s.noTable {
 		last.digest.Tabulate()
 	}
 	last.signatures++

@@ -28,3 +28,24 @@ func TestTheTableServesOnlyAMessageThatIsSignedOften(t *testing.T) {
 		}
 	}
 }
+
+func TestAMessageGetsItsTableAtOnceOnlyIfTheLastOneNeededATable(t *testing.T) {
+	chain := &duty.Chain{SlotsPerEpoch: 32}
+	chain.SetForks([]duty.Fork{{Name: duty.Fulu}})
+	signer := NewSigner(nil, nil, nil, chain, nil)
+	for slot, c := range []struct {
+		signatures int
+		atOnce     bool
+	}{{plainSignatures, false}, {plainSignatures + 1, false}, {1, true}, {1, false}} {
+		request := SignRequest{Duty: duty.Duty{Kind: duty.KindAttestation}}
+		request.Message = duty.Attestation{Slot: duty.Slot(slot)}
+		root := chain.SigningRoot(request.Message)
+		hasTable := !reflect.DeepEqual(signer.digest(request), tbls.Hash(root[:]))
+		if hasTable != c.atOnce {
+			t.Errorf("slot %d: table used for the first signature: %v", slot, hasTable)
+		}
+		for range c.signatures - 1 {
+			signer.digest(request)
+		}
+	}
+}
