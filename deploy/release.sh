@@ -64,7 +64,7 @@ for arch in amd64 arm64; do
   name=splitkey-$version-linux-$arch
   build "$arch" "$work/$name"
   install -m 644 LICENSE CHANGELOG.md deploy/{splitkey.service,compose.yaml,dashboard.json} \
-    deploy/{alerts,alerts-committees}.yaml "$work/$name/"
+    deploy/{alerts,alerts-committees,alerts-pool}.yaml "$work/$name/"
   pack -C "$work" -c "$name" | gzip -n >"$out/$name.tar.gz"
   image "$arch" "$work/$name" "$out/$name.image.tar"
   files+=("$name.tar.gz" "$name.image.tar")
