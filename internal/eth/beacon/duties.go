@@ -3,6 +3,7 @@ package beacon
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -15,6 +16,9 @@ import (
 
 // maxDutyBytes is the room in an answer for each validator: a few duties of some 260 bytes.
 const maxDutyBytes = 1 << 10
+
+// indicesAtOnce bounds a request for duties. One answer for 200,000 validators would take 200 MiB to read.
+const indicesAtOnce = 8192
 
 // listID names one list of duties.
 type listID struct {
@@ -64,21 +68,41 @@ func (s dutySource) fetch(ctx context.Context, id listID, timeout time.Duration)
 }
 
 func (s dutySource) fetchSlots(ctx context.Context, id listID, first, last duty.Slot, timeout time.Duration) (dutyList, error) {
-	r := request{path: s.pathOf(id), timeout: timeout}
-	if id.kind != duty.KindProposal {
-		r.body, r.limit = s.indices, maxAnswer+maxDutyBytes*int64(len(s.validators))
+	parts := slices.Collect(slices.Chunk(s.indices, indicesAtOnce))
+	if id.kind == duty.KindProposal || len(parts) == 0 {
+		parts = [][]duty.ValidatorIndex{s.indices}
 	}
-	return askPatiently(ctx, s.client, func(ctx context.Context, n *node) (dutyList, error) {
-		body, _, err := n.call(ctx, r)
-		if err != nil {
-			return dutyList{}, err
+	return askPatiently(ctx, s.client, func(ctx context.Context, n *node) (whole dutyList, _ error) {
+		for i, asked := range parts {
+			r := request{path: s.pathOf(id), timeout: timeout}
+			if id.kind != duty.KindProposal {
+				r.body = encode(numbers(asked))
+				r.limit = maxAnswer + maxDutyBytes*int64(len(asked))
+			}
+			body, _, err := n.call(ctx, r)
+			if err != nil {
+				return dutyList{}, err
+			}
+			part, err := s.only(asked).parse(id, first, last, body)
+			if err == nil && i > 0 && part.dependentRoot != whole.dependentRoot {
+				err = errors.New("the duties changed between two parts of their list")
+			}
+			if err != nil {
+				return dutyList{}, n.failed(r, err)
+			}
+			whole.dependentRoot = part.dependentRoot
+			whole.duties = append(whole.duties, part.duties...)
+			whole.misnamed = append(whole.misnamed, part.misnamed...)
+			whole.syncSubnets = append(whole.syncSubnets, part.syncSubnets...)
 		}
-		list, err := s.parse(id, first, last, body)
-		if err != nil {
-			return dutyList{}, n.failed(r, err)
-		}
-		return list, nil
+		return whole, nil
 	})
+}
+
+// only returns a source that takes the duties of some of its validators, and of no others.
+func (s dutySource) only(indices []duty.ValidatorIndex) dutySource {
+	s.validatorSet = &validatorSet{validators: s.validators, indices: indices}
+	return s
 }
 
 func (s dutySource) pathOf(id listID) string {
@@ -100,7 +124,7 @@ func (id listID) needsPreferences(chain *duty.Chain) bool {
 	return id.kind == duty.KindProposal && chain.RulesIn(id.epoch).Has(duty.KindProposerPreferences)
 }
 
-// parse returns our validators' duties in some slots, each once. A validator may have
+// parse returns the duties of s.indices in some slots, each once. A validator may have
 // several: a reorg can ask it twice, and only the signer knows whether that is safe.
 func (s dutySource) parse(id listID, first, last duty.Slot, body []byte) (dutyList, error) {
 	var answer struct {
@@ -119,7 +143,8 @@ func (s dutySource) parse(id listID, first, last duty.Slot, body []byte) (dutyLi
 	list := dutyList{dependentRoot: answer.DependentRoot}
 	seen := map[duty.Duty]bool{}
 	for _, a := range answer.Data {
-		v, ours := s.validators[a.Validator]
+		v := s.validators[a.Validator]
+		_, ours := slices.BinarySearch(s.indices, a.Validator)
 		owed := duty.Duty{Kind: id.kind, Slot: a.Slot, Validator: a.Validator}
 		if id.kind == duty.KindSyncMessage {
 			owed.Slot = first

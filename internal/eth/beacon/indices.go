@@ -3,7 +3,6 @@ package beacon
 import (
 	"context"
 	"errors"
-	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -16,12 +15,16 @@ import (
 // doubts holds the validators whose index the latest list of attesters did not confirm.
 //
 // We have each index on one node's word. An active validator attests in every epoch, and the list names its key
-// beside its index, so most indices are confirmed for nothing. Each other one is looked up again, once an epoch.
+// beside its index, so most indices are confirmed for nothing. The others are looked up again, once an epoch.
+// A large operator can have thousands that wait for their activation. Those take turns, a request's worth each time.
 type doubts struct {
 	raised chan struct{} // there is a new doubt
 
 	mu      sync.Mutex
-	indices map[tbls.PublicKey]duty.ValidatorIndex // replaced whole, and never changed
+	set     *validatorSet
+	indices []duty.ValidatorIndex // of set, in order; replaced whole, and never changed
+	refused bool                  // the node gave no list at all
+	next    duty.ValidatorIndex   // whose turn it is
 }
 
 // hear takes the answer to a request for the attesters among a set of validators.
@@ -31,46 +34,76 @@ func (d *doubts) hear(set *validatorSet, list dutyList, err error) {
 	if err != nil && (!answered || refused.status == http.StatusServiceUnavailable) {
 		return // the node is down or syncing, which says nothing of our indices
 	}
-	unlisted := maps.Clone(set.validators)
-	for _, listed := range list.duties {
-		delete(unlisted, listed.Validator)
+	listed := make(map[duty.ValidatorIndex]bool, len(list.duties))
+	for _, owed := range list.duties {
+		listed[owed.Validator] = true
 	}
+	unlisted := slices.DeleteFunc(slices.Clone(set.indices), func(i duty.ValidatorIndex) bool { return listed[i] })
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	indices := make(map[tbls.PublicKey]duty.ValidatorIndex, len(unlisted))
-	for index, v := range unlisted {
-		indices[v.PublicKey] = index
-		before, doubted := d.indices[v.PublicKey]
-		if !doubted || before != index {
-			wait.Signal(d.raised)
-		}
+	isNew := func(index duty.ValidatorIndex) bool {
+		_, doubted := slices.BinarySearch(d.indices, index)
+		return !doubted || d.set.validators[index].PublicKey != set.validators[index].PublicKey
 	}
-	d.indices = indices
+	if slices.ContainsFunc(unlisted, isNew) {
+		wait.Signal(d.raised)
+	}
+	d.set = set
+	d.indices = unlisted
+	d.refused = err != nil
 }
 
-func (d *doubts) current() map[tbls.PublicKey]duty.ValidatorIndex {
+// inTurn returns the doubted indices, from the one whose turn it is. The next call begins a request's worth later.
+func (d *doubts) inTurn() (set *validatorSet, indices []duty.ValidatorIndex, refused bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.indices
+	first, _ := slices.BinarySearch(d.indices, d.next)
+	indices = slices.Concat(d.indices[first:], d.indices[:first])
+	if len(indices) > idsAtOnce {
+		d.next = indices[idsAtOnce]
+	}
+	return d.set, indices, d.refused
 }
 
-// checkIndices looks the doubted validators up by their keys, and reports those that have another index or none.
+// checkIndices looks doubted validators up by their keys, and reports those that have another index or none.
+// It goes beyond one request only if something is wrong: the list was refused, or that request has found a bad index.
 func (f *follower) checkIndices(ctx context.Context) error {
-	doubted := f.doubts.current()
-	found, err := f.client.Validators(ctx, slices.Collect(maps.Keys(doubted)))
-	if err != nil {
-		return err
-	}
-	followed := f.client.validators.Load().validators
+	set, doubted, refused := f.doubts.inTurn()
 	var misnamed []tbls.PublicKey
-	for key, index := range doubted {
-		state, known := found[key]
-		if followed[index].PublicKey == key && (!known || state.Index != index) {
-			misnamed = append(misnamed, key)
+	for chunk := range slices.Chunk(doubted, idsAtOnce) {
+		more, err := f.misnamedAmong(ctx, set, chunk)
+		if err != nil {
+			return err
+		}
+		misnamed = append(misnamed, more...)
+		if !refused && len(misnamed) == 0 {
+			break
 		}
 	}
 	if len(misnamed) > 0 {
 		f.onLoop(ctx, func() { f.listener.Misnamed(misnamed) })
 	}
 	return nil
+}
+
+// misnamedAmong returns the keys of a set that we still follow under these indices, and that the node places elsewhere.
+func (f *follower) misnamedAmong(
+	ctx context.Context, set *validatorSet, indices []duty.ValidatorIndex,
+) (misnamed []tbls.PublicKey, _ error) {
+	keys := make([]tbls.PublicKey, len(indices))
+	for i, index := range indices {
+		keys[i] = set.validators[index].PublicKey
+	}
+	found, err := f.client.Validators(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	followed := f.client.validators.Load().validators
+	for i, index := range indices {
+		state, known := found[keys[i]]
+		if followed[index].PublicKey == keys[i] && (!known || state.Index != index) {
+			misnamed = append(misnamed, keys[i])
+		}
+	}
+	return misnamed, nil
 }

@@ -23,7 +23,7 @@ func (v FollowedValidator) equal(other FollowedValidator) bool {
 // validatorSet never changes.
 type validatorSet struct {
 	validators map[duty.ValidatorIndex]FollowedValidator
-	indices    []byte // the body of a request for their duties
+	indices    []duty.ValidatorIndex // in order
 }
 
 func newValidatorSet(validators []FollowedValidator) *validatorSet {
@@ -31,19 +31,20 @@ func newValidatorSet(validators []FollowedValidator) *validatorSet {
 	for _, v := range validators {
 		s.validators[v.Index] = v
 	}
-	s.indices = encode(numbers(slices.Sorted(maps.Keys(s.validators))))
+	s.indices = slices.Sorted(maps.Keys(s.validators))
 	return s
 }
 
 // preparation returns the body of a request that names the validators' fee recipients for an epoch.
 func (s *validatorSet) preparation(epoch duty.Epoch) []byte {
-	var recipients []object
-	for _, index := range slices.Sorted(maps.Keys(s.validators)) {
+	type recipient struct {
+		FeeRecipient duty.Address        `json:"fee_recipient"`
+		Validator    duty.ValidatorIndex `json:"validator_index,string"`
+	}
+	recipients := make([]recipient, len(s.indices))
+	for i, index := range s.indices {
 		inForce, _ := duty.PolicyAt(s.validators[index].Policies, epoch)
-		recipients = append(recipients, object{
-			"validator_index": number(index),
-			"fee_recipient":   inForce.Policy.FeeRecipient,
-		})
+		recipients[i] = recipient{inForce.Policy.FeeRecipient, index}
 	}
 	return encode(recipients)
 }

@@ -128,11 +128,13 @@ func decode(data []byte) (*Contents, error) {
 	for _, pool := range h.Pools {
 		c.Pools[pool.ID] = pool.Mark
 	}
+	repeats := newRepeats()
 	for i := range h.Validators {
 		var e *entry
 		if e, data, err = entryFormat.DecodeFirst(data); err != nil {
 			return nil, fmt.Errorf("validator %d of %d: %w", i+1, h.Validators, err)
 		}
+		repeats.share(&e.Validator)
 		c.Validators[e.Key] = e.Validator
 	}
 	for i := range h.Pending {

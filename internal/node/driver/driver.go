@@ -108,9 +108,9 @@ func (d *Driver) perform(action engine.Action) {
 	case engine.SavePlans:
 		d.writes.push(write{save: &a})
 	case engine.Sign:
-		d.writes.push(write{requests: a.Requests})
+		enqueue(d.writes, write{requests: a.Requests}, a.Requests[0].Duty.Kind)
 	case engine.Combine:
-		d.combines.push(a)
+		enqueue(d.combines, a, a.Duty.Kind)
 	case engine.ParseBulk:
 		d.bulks.push(a)
 	case engine.Submit:

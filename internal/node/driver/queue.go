@@ -13,6 +13,9 @@ import (
 // wholeQueue is the size of a batch that takes all there is.
 const wholeQueue = math.MaxInt32
 
+// smallBatch is how many other items may share a batch with urgent ones, and so make them wait.
+const smallBatch = 16
+
 // worker does a batch beside the loop, and returns what the loop must then do.
 type worker[T any] func(batch []T) (done func())
 
@@ -26,6 +29,7 @@ type queue[T any] struct {
 
 	mu     sync.Mutex
 	items  []T
+	urgent int // how many of the first items are
 	called int // workers that are on their way to take a batch
 }
 
@@ -40,11 +44,21 @@ func (q *queue[T]) push(item T) {
 	q.callWorker()
 }
 
-// drop takes back items that no worker has begun.
+// pushUrgent puts an item before all that are not urgent. Only a small batch holds both kinds.
+func (q *queue[T]) pushUrgent(item T) {
+	q.mu.Lock()
+	q.items = slices.Insert(q.items, q.urgent, item)
+	q.urgent++
+	q.mu.Unlock()
+	q.callWorker()
+}
+
+// drop takes back items that no worker has begun, unless they are urgent.
 func (q *queue[T]) drop(needless func(T) bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.items = slices.DeleteFunc(q.items, needless)
+	kept := slices.DeleteFunc(q.items[q.urgent:], needless)
+	q.items = q.items[:q.urgent+len(kept)]
 }
 
 // callWorker sets an idle worker going, unless those that are on their way will empty the queue.
@@ -79,8 +93,15 @@ func (q *queue[T]) take() (batch []T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.called--
-	if batch, q.items = q.items, nil; len(batch) > q.most {
-		batch, q.items = batch[:q.most], batch[q.most:]
+	size := min(len(q.items), q.most)
+	if q.urgent > 0 && size > q.urgent+smallBatch {
+		size = q.urgent
+	}
+	q.urgent = max(0, q.urgent-size)
+	batch = q.items[:size:size]
+	q.items = q.items[size:]
+	if len(q.items) == 0 {
+		q.items = nil // so that the batch's memory goes with the batch
 	}
 	return batch
 }

@@ -11,6 +11,10 @@ import (
 // combineBatch is where a larger batch stops making each check cheaper, and only makes the first one later.
 const combineBatch = 64
 
+// writeBatch is some 100 ms of signing. No partial leaves before its batch is done, so an overloaded operator that
+// signed all of a slot in one batch would release nothing in time. Each further batch costs an fsync.
+const writeBatch = 256
+
 // queues holds the work that waits for its turn beside the loop.
 type queues struct {
 	writes        *queue[write]
@@ -35,7 +39,7 @@ func (d *Driver) makeQueues() {
 		combiners = append(combiners, func(jobs []engine.Combine) func() { return d.combine(combiner, jobs) })
 	}
 	d.queues = queues{
-		writes:        newQueue(d.platform, wholeQueue, d.write),
+		writes:        newQueue(d.platform, writeBatch, d.write),
 		combines:      newQueue(d.platform, combineBatch, combiners...),
 		bulks:         newQueue(d.platform, 1, d.parseBulk),
 		reseats:       newQueue(d.platform, wholeQueue, d.reseat),
@@ -44,7 +48,16 @@ func (d *Driver) makeQueues() {
 	}
 }
 
-// write does all that has piled up, as a rule with one fsync: the signatures' commit also saves the plans.
+// enqueue lets the work for a block overtake all other work. A block is worth thousands of attestations.
+func enqueue[T any](q *queue[T], item T, kind duty.Kind) {
+	if kind == duty.KindRandaoReveal || kind == duty.KindProposal || kind == duty.KindEnvelope {
+		q.pushUrgent(item)
+	} else {
+		q.push(item)
+	}
+}
+
+// write does a batch of what has piled up, as a rule with one fsync: the signatures' commit also saves the plans.
 func (d *Driver) write(writes []write) (done func()) {
 	var requests []slashing.SignRequest
 	var save *engine.SavePlans

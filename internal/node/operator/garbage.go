@@ -52,7 +52,7 @@ func moveMemoryLimit() {
 	size := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	besidesHeap, live := size(0)-size(1)-size(2)-size(3), size(4)
 	inUse := max(0, live-logHeap.Load())
-	debug.SetMemoryLimit(besidesHeap + live + min(inUse, max(ampleHeap, inUse/4)) + spareHeap)
+	debug.SetMemoryLimit(besidesHeap + live + min(inUse, max(ampleHeap, inUse/8)) + spareHeap)
 	// A pointer, since smaller garbage may share its place with something that lives.
 	runtime.AddCleanup(new(*byte), func(struct{}) { moveMemoryLimit() }, struct{}{})
 }

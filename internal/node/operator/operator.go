@@ -153,6 +153,7 @@ func Run(
 	background.Go(func() { o.followShareDB(ctx) })
 	background.Go(func() { o.followAddresses(ctx) })
 	background.Go(func() { o.watchPoolFiles(ctx) })
+	background.Go(func() { o.collectWhenQuiet(ctx) })
 	log.Info("started", "operator", o.record.Name, "validators", o.shareDB.Contents().Count().Validators, "listen", o.config.Listen)
 
 	if err := <-ended; err != nil {
