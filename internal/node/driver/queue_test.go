@@ -37,3 +37,26 @@ func TestWorkersTakeWhatIsLeftWhenTheyBegin(t *testing.T) {
 		t.Errorf("the batches were %v, not %v", batches, want)
 	}
 }
+
+func TestUrgentItemsDoNotWaitForABacklog(t *testing.T) {
+	var batches [][]int
+	note := func(batch []int) func() { return func() { batches = append(batches, batch) } }
+	platform := new(heldWork)
+	q := newQueue(platform, 30, note)
+	for i := range 40 {
+		q.push(i)
+	}
+	q.pushUrgent(-1)
+	q.pushUrgent(-2)
+	q.drop(func(i int) bool { return i == 0 })
+	platform.work[0]()
+	platform.work[1]()
+	q.pushUrgent(-3)
+	platform.work[2]()
+	if len(batches) != 3 || !slices.Equal(batches[0], []int{-1, -2}) || len(batches[1]) != 30 {
+		t.Fatalf("the batches were %v", batches)
+	}
+	if want := []int{-3, 31, 32, 33, 34, 35, 36, 37, 38, 39}; !slices.Equal(batches[2], want) {
+		t.Errorf("a small batch was %v, not %v", batches[2], want)
+	}
+}
