@@ -5,6 +5,7 @@ import "slices"
 // Agenda returns all that may be done in a slot, given the duties that the beacon node issued for it and for
 // the slot SelectionLead later. A duty comes after the one that it needs. Most aggregates on it will not be selected.
 func (c *Chain) Agenda(issued, ahead []Duty, registers func(Duty) bool) (agenda []Duty) {
+	agenda = make([]Duty, 0, len(issued))
 	add := func(d Duty) {
 		if needed, ok := d.Kind.Needs(); ok {
 			agenda = append(agenda, d.As(needed))

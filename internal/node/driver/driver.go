@@ -56,7 +56,7 @@ type Driver struct {
 	chain    *duty.Chain // nil until a beacon node has named it
 	asking   bool        // for the chain
 
-	knownShares map[shareID]bool // those from before this process, and those that the store has been told of
+	knownShares map[shortID]bool // those from before this process, and those that the store has been told of
 
 	honest  *engine.Engine
 	machine engine.Machine // nil until the engine runs

@@ -15,17 +15,26 @@ type shareID struct {
 	generation uint32
 }
 
+// shortID stands for a shareID in a quarter of the memory. If two shares had the same one,
+// the later would only count as old, and a vouch for it would be refused.
+type shortID struct {
+	key        [8]byte
+	generation uint32
+}
+
+func (id shareID) short() shortID { return shortID{[8]byte(id.key[len(id.key)-8:]), id.generation} }
+
 // sharesIn returns every share in a share database. The pending shares count too: in a vault that was restored,
 // a pending share may be one with which we have signed.
-func sharesIn(contents *sharedb.Contents) map[shareID]bool {
-	shares := map[shareID]bool{}
+func sharesIn(contents *sharedb.Contents) map[shortID]bool {
+	shares := map[shortID]bool{}
 	for key, v := range contents.Validators {
 		for _, g := range v.Generations {
-			shares[shareID{key, g.Generation}] = true
+			shares[shareID{key, g.Generation}.short()] = true
 		}
 	}
 	for _, p := range contents.Pending {
-		shares[shareID{p.PublicKey, p.Generation}] = true
+		shares[shareID{p.PublicKey, p.Generation}.short()] = true
 	}
 	return shares
 }
@@ -37,7 +46,7 @@ func (d *Driver) noteNewShares() {
 	for key, v := range d.folder.ShareDB.Contents().Validators {
 		for _, g := range v.Generations {
 			id := shareID{key, g.Generation}
-			if g.Share != nil && !d.knownShares[id] {
+			if g.Share != nil && !d.knownShares[id.short()] {
 				added = append(added, id)
 			}
 		}
@@ -50,7 +59,7 @@ func (d *Driver) noteNewShares() {
 		return cmp.Or(bytes.Compare(a.key[:], b.key[:]), cmp.Compare(a.generation, b.generation))
 	})
 	for _, id := range added {
-		d.knownShares[id] = true
+		d.knownShares[id.short()] = true
 		d.folder.Store.NoteNewShare(id.key, id.generation)
 	}
 	d.writes.push(write{})

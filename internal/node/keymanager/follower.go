@@ -47,7 +47,7 @@ type ChainFollower struct {
 	epoch        duty.Epoch              // of the last poll
 	asked        map[tbls.PublicKey]bool // the validators that were looked up in that epoch
 	askedAgain   map[tbls.PublicKey]bool // those of them whose index then turned out wrong
-	indexed      map[tbls.PublicKey]bool // the validators that had an index at that epoch's last poll
+	unindexed    map[tbls.PublicKey]bool // the validators that had no index at the last poll
 	observations map[tbls.PublicKey]observation
 }
 
@@ -92,9 +92,10 @@ func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 		f.epoch = epoch
 		f.asked = map[tbls.PublicKey]bool{}
 		f.askedAgain = map[tbls.PublicKey]bool{}
-		f.indexed = map[tbls.PublicKey]bool{}
 	}
 	var unknown []tbls.PublicKey
+	wasUnindexed := f.unindexed
+	f.unindexed = map[tbls.PublicKey]bool{}
 	observations := map[tbls.PublicKey]observation{}
 	for key, v := range f.ShareDB.Contents().Validators {
 		checking := v.Held() && v.Doppelganger.State == sharedb.DoppelgangerChecking
@@ -102,13 +103,15 @@ func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 			observations[key] = f.observations[key].continuedFor(v)
 		}
 		unindexed := v.Held() && !v.Indexed
-		// An index that has turned out wrong is sought again at once. That happens once in an epoch at most,
+		// An index that has turned out wrong is sought again at once. A key is asked for twice in an epoch at most,
 		// or a node that contradicts itself would have us write the share database without pause.
-		if unindexed && f.indexed[key] && !f.askedAgain[key] {
+		if unindexed && f.asked[key] && !wasUnindexed[key] && !f.askedAgain[key] {
 			f.askedAgain[key] = true
 			delete(f.asked, key)
 		}
-		f.indexed[key] = v.Indexed
+		if unindexed {
+			f.unindexed[key] = true
+		}
 		if !f.asked[key] && (unindexed || checking && !observations[key].active) {
 			unknown = append(unknown, key)
 		}
