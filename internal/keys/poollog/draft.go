@@ -107,7 +107,7 @@ func (o Order) split() []Order {
 	case o.WithdrawalAddress != nil:
 		return []Order{o}
 	case o.Policy != nil, o.Vouch != nil, len(o.Witnesses) > 0, o.Guardian != nil, o.Delay != nil,
-		o.HotKey != nil, o.Takeover != nil:
+		o.HotKey != nil, o.Takeover != nil, o.Rule != nil:
 		return []Order{o}
 	}
 	return slices.Concat(
