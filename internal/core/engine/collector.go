@@ -106,7 +106,14 @@ func (c *collector) combine(set *partialSet) {
 	}
 	set.combining = true
 	job.Root = c.chain.SigningRoot(set.message)
+	job.Alone = c.isAlone()
 	c.do(job)
+}
+
+// isAlone reports whether no other collector seems healthy.
+func (c *collector) isAlone() bool {
+	seemsHealthy := func(id cluster.OperatorID) bool { return c.heard.has(c.committee.Position(id)) && !c.suspects(id) }
+	return !slices.ContainsFunc(Collectors(c.committee, c.id), seemsHealthy) // we never hear ourselves
 }
 
 // worthWaiting returns how long a set that has a threshold of partials should wait for more.

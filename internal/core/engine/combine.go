@@ -17,6 +17,7 @@ type Combine struct {
 	Trusted   []tbls.Partial // checked one by one only if they combine to a wrong signature
 	Suspect   []tbls.Partial // from members that sent a bad one lately: checked first, used last
 	Again     bool           // an earlier Combine for this duty has come back, so this one must not be handed back
+	Alone     bool           // every other collector is silent or a suspect, so the duty is likely to depend on this job
 }
 
 // Combined answers a Combine.

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -108,9 +109,11 @@ func (d *Driver) perform(action engine.Action) {
 	case engine.SavePlans:
 		d.writes.push(write{save: &a})
 	case engine.Sign:
-		enqueue(d.writes, write{requests: a.Requests}, a.Requests[0].Duty.Kind)
+		for one := range slices.Chunk(a.Requests, 1) {
+			d.writes.pushAs(priorityOf(one[0].Duty, false), write{requests: one})
+		}
 	case engine.Combine:
-		enqueue(d.combines, a, a.Duty.Kind)
+		d.combines.pushAs(priorityOf(a.Duty, a.Alone), a)
 	case engine.ParseBulk:
 		d.bulks.push(a)
 	case engine.Submit:

@@ -13,7 +13,17 @@ import (
 // wholeQueue is the size of a batch that takes all there is.
 const wholeQueue = math.MaxInt32
 
-// smallBatch is how many other items may share a batch with urgent ones, and so make them wait.
+// priority orders the work, for when there is more than fits before the deadline.
+type priority int
+
+const (
+	forBlock priority = iota // a block is worth thousands of attestations
+	onlyOurs                 // no other member is likely to do it
+	ordinary
+	priorities
+)
+
+// smallBatch is how many other items may share a batch with the work for a block, and so make that wait.
 const smallBatch = 16
 
 // worker does a batch beside the loop, and returns what the loop must then do.
@@ -28,8 +38,7 @@ type queue[T any] struct {
 	idle     []worker[T]
 
 	mu     sync.Mutex
-	items  []T
-	urgent int // how many of the first items are
+	lanes  [priorities][]T
 	called int // workers that are on their way to take a batch
 }
 
@@ -37,28 +46,30 @@ func newQueue[T any](p Platform, most int, workers ...worker[T]) *queue[T] {
 	return &queue[T]{platform: p, most: most, idle: workers}
 }
 
-func (q *queue[T]) push(item T) {
+func (q *queue[T]) push(item T) { q.pushAs(ordinary, item) }
+
+func (q *queue[T]) pushAs(p priority, item T) {
 	q.mu.Lock()
-	q.items = append(q.items, item)
+	q.lanes[p] = append(q.lanes[p], item)
 	q.mu.Unlock()
 	q.callWorker()
 }
 
-// pushUrgent puts an item before all that are not urgent. Only a small batch holds both kinds.
-func (q *queue[T]) pushUrgent(item T) {
-	q.mu.Lock()
-	q.items = slices.Insert(q.items, q.urgent, item)
-	q.urgent++
-	q.mu.Unlock()
-	q.callWorker()
-}
-
-// drop takes back items that no worker has begun, unless they are urgent.
+// drop takes back items that no worker has begun.
 func (q *queue[T]) drop(needless func(T) bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	kept := slices.DeleteFunc(q.items[q.urgent:], needless)
-	q.items = q.items[:q.urgent+len(kept)]
+	for p := range q.lanes {
+		q.lanes[p] = slices.DeleteFunc(q.lanes[p], needless)
+	}
+}
+
+// waiting counts the items. The caller holds the lock.
+func (q *queue[T]) waiting() (count int) {
+	for _, lane := range q.lanes {
+		count += len(lane)
+	}
+	return count
 }
 
 // callWorker sets an idle worker going, unless those that are on their way will empty the queue.
@@ -82,7 +93,7 @@ func (q *queue[T]) callWorker() {
 func (q *queue[T]) reserveBatch() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	unreserved := len(q.items) > q.called*q.most
+	unreserved := q.waiting() > q.called*q.most
 	if unreserved {
 		q.called++
 	}
@@ -93,15 +104,18 @@ func (q *queue[T]) take() (batch []T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.called--
-	size := min(len(q.items), q.most)
-	if q.urgent > 0 && size > q.urgent+smallBatch {
-		size = q.urgent
+	most := q.most
+	forBlocks := len(q.lanes[forBlock])
+	if forBlocks > 0 && q.waiting() > forBlocks+smallBatch {
+		most = min(most, forBlocks)
 	}
-	q.urgent = max(0, q.urgent-size)
-	batch = q.items[:size:size]
-	q.items = q.items[size:]
-	if len(q.items) == 0 {
-		q.items = nil // so that the batch's memory goes with the batch
+	for p, lane := range q.lanes {
+		count := min(len(lane), most-len(batch))
+		batch = append(batch, lane[:count]...)
+		q.lanes[p] = lane[count:]
+		if count == len(lane) {
+			q.lanes[p] = nil // so that its memory goes
+		}
 	}
 	return batch
 }

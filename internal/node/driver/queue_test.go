@@ -38,7 +38,7 @@ func TestWorkersTakeWhatIsLeftWhenTheyBegin(t *testing.T) {
 	}
 }
 
-func TestUrgentItemsDoNotWaitForABacklog(t *testing.T) {
+func TestABlockDoesNotWaitForABacklog(t *testing.T) {
 	var batches [][]int
 	note := func(batch []int) func() { return func() { batches = append(batches, batch) } }
 	platform := new(heldWork)
@@ -46,14 +46,15 @@ func TestUrgentItemsDoNotWaitForABacklog(t *testing.T) {
 	for i := range 40 {
 		q.push(i)
 	}
-	q.pushUrgent(-1)
-	q.pushUrgent(-2)
-	q.drop(func(i int) bool { return i == 0 })
+	q.pushAs(forBlock, -1)
+	q.pushAs(forBlock, -2)
+	q.pushAs(onlyOurs, 100)
+	q.drop(func(i int) bool { return i < 2 && i >= 0 })
 	platform.work[0]()
 	platform.work[1]()
-	q.pushUrgent(-3)
+	q.pushAs(forBlock, -3)
 	platform.work[2]()
-	if len(batches) != 3 || !slices.Equal(batches[0], []int{-1, -2}) || len(batches[1]) != 30 {
+	if len(batches) != 3 || !slices.Equal(batches[0], []int{-1, -2}) || len(batches[1]) != 30 || batches[1][0] != 100 {
 		t.Fatalf("the batches were %v", batches)
 	}
 	if want := []int{-3, 31, 32, 33, 34, 35, 36, 37, 38, 39}; !slices.Equal(batches[2], want) {

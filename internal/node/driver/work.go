@@ -13,7 +13,7 @@ const combineBatch = 64
 
 // writeBatch is some 100 ms of signing. No partial leaves before its batch is done, so an overloaded operator that
 // signed all of a slot in one batch would release nothing in time. Each further batch costs an fsync.
-const writeBatch = 256
+const writeBatch = 512
 
 // queues holds the work that waits for its turn beside the loop.
 type queues struct {
@@ -48,13 +48,14 @@ func (d *Driver) makeQueues() {
 	}
 }
 
-// enqueue lets the work for a block overtake all other work. A block is worth thousands of attestations.
-func enqueue[T any](q *queue[T], item T, kind duty.Kind) {
-	if kind == duty.KindRandaoReveal || kind == duty.KindProposal || kind == duty.KindEnvelope {
-		q.pushUrgent(item)
-	} else {
-		q.push(item)
+func priorityOf(d duty.Duty, alone bool) priority {
+	switch {
+	case d.Kind == duty.KindRandaoReveal, d.Kind == duty.KindProposal, d.Kind == duty.KindEnvelope:
+		return forBlock
+	case alone:
+		return onlyOurs
 	}
+	return ordinary
 }
 
 // write does a batch of what has piled up, as a rule with one fsync: the signatures' commit also saves the plans.
