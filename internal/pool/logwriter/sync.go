@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -231,13 +232,25 @@ func (w *Writer) Spread(ctx context.Context, ids ...cluster.OperatorID) map[clus
 		ids = cluster.Union(w.serving(), w.answering())
 	}
 	ids = cluster.Union(ids)
+	turns := make(chan struct{}, pushesAtOnce)
 	return w.askEach(ctx, ids, len(ids), func(ctx context.Context, l *link) error {
 		if err := askStanding(ctx, l); err != nil {
 			return err
 		}
+		turns <- struct{}{}
+		endTurn := sync.OnceFunc(func() { <-turns })
+		defer endTurn()
+		defer time.AfterFunc(longestTurn, endTurn).Stop()
 		return w.push(ctx, l)
 	})
 }
+
+// Operators take turns at getting entries. Hundreds of transfers at once overflow the queue of the pool's uplink,
+// and TCP then leaves some of them waiting for a minute. A slow operator loses its turn, and its transfer goes on.
+const (
+	pushesAtOnce = 16
+	longestTurn  = 2 * time.Second
+)
 
 // push brings an operator up to date, from its last standing.
 func (w *Writer) push(ctx context.Context, l *link) error {
