@@ -13,9 +13,9 @@ import (
 // This file has the questions that a pool asks about all of its validators. No duty depends on their answers.
 
 const (
-	// indicesAtOnce keeps a request far under the 1 MiB that nginx lets through by default.
+	// accountsAtOnce keeps a request far under the 1 MiB that nginx lets through by default.
 	// Smaller requests would cost more: some nodes walk the whole registry for each.
-	indicesAtOnce = 10_000
+	accountsAtOnce = 10_000
 
 	maxAccountBytes = 1 << 10
 	maxRewardBytes  = 1 << 8
@@ -38,7 +38,7 @@ type Account struct {
 func (c *Client) Accounts(
 	ctx context.Context, indices []duty.ValidatorIndex, statuses ...ValidatorStatus,
 ) (all []Account, _ error) {
-	for chunk := range slices.Chunk(indices, indicesAtOnce) {
+	for chunk := range slices.Chunk(indices, accountsAtOnce) {
 		filter := object{"ids": numbers(chunk)}
 		if len(statuses) > 0 {
 			filter["statuses"] = statuses
