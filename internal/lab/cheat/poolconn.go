@@ -69,6 +69,10 @@ func (c *cheat) bend(r keyapi.Request, honest []byte) ([]byte, error) {
 		return bendEach(r, honest, c.handover)
 	case keyapi.Commit.Name:
 		return bendEach(r, honest, c.commit)
+	case keyapi.ListSuspects.Name:
+		return bendEach(r, honest, c.slander)
+	case keyapi.Accuse.Name:
+		return c.accuseAnybody(r)
 	}
 	return honest, nil
 }

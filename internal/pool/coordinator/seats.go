@@ -118,7 +118,7 @@ func (p *Pool) draftBars(ids []cluster.OperatorID) []poollog.Order {
 	orders := []poollog.Order{p.draftBarsAlone(barred)}
 	var imports poollog.Import
 	var resharings []poollog.Move
-	for _, v := range filter(p.validators(), opensGeneration) {
+	for _, v := range filter(filter(p.validators(), hasMandate), opensGeneration) {
 		staying := filter(v.Open.Members, func(id cluster.OperatorID) bool {
 			return !slices.Contains(barred, id) || hasSeat(v, id)
 		})

@@ -1,0 +1,168 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/clusterfile"
+	"github.com/splitkey/splitkey/internal/lab/cheat"
+	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// mending is a run whose pool has a standing rule, and `pool serve --mend` with no guardian.
+type mending struct {
+	replacement
+	flags   []string // unlock the pool, and no guardian
+	service *exec.Cmd
+	logFile string
+}
+
+// startMending signs a rule of two epochs, which allows one leaver in the whole run.
+func startMending(t *testing.T, name string, firstSpare, lastSpare int) *mending {
+	m := &mending{replacement: replacement{run: start(t, "../scenarios/"+name+".yaml", "--keys", "dkg")}}
+	m.await("cluster.json")
+	m.before = m.cluster()
+	m.sleepToSlot(1)
+	config, err := operator.LoadConfig(filepath.Join(record.OperatorDir(m.dir, 1), operator.ConfigFile))
+	m.must(err)
+	withGuardian := m.poolFlags(config.Beacon[0])
+	m.flags = withGuardian[:slices.Index(withGuardian, "--guardian")]
+	var spares []string
+	for id := firstSpare; id <= lastSpare; id++ {
+		spares = append(spares, fmt.Sprint("operator-", id))
+	}
+	rule := []string{"pool", "rule", "--spares", strings.Join(spares, ","), "--after", "16s", "--pause", "1h"}
+	if output, code := splitkey(t, "", slices.Concat(rule, withGuardian)...); code != 0 {
+		t.Fatalf("pool rule: %s", output)
+	}
+	m.must(os.Remove(filepath.Join(m.dir, "pool", "guardian.vault")))
+
+	m.logFile = filepath.Join(t.TempDir(), "serve.log")
+	log := must(os.Create(m.logFile))
+	t.Cleanup(func() { check(log.Close()) })
+	serve := slices.Concat([]string{"pool", "serve", "--mend"}, m.flags)
+	m.service = exec.CommandContext(t.Context(), filepath.Join(bin, "splitkey"), serve...)
+	m.service.Stdout = log
+	m.service.Stderr = log
+	m.must(m.service.Start())
+	return m
+}
+
+func (m *mending) sleepToSlot(slot duty.Slot) {
+	time.Sleep(time.Until(time.UnixMilli(m.before.StartMS(m.before.FirstSlot + slot))))
+}
+
+func (m *mending) status() string {
+	output, _ := splitkey(m.T, "", slices.Concat([]string{"pool", "status", "--read-only"}, m.flags)...)
+	return output
+}
+
+// end stops the service just before the operators stop, and reads the pool's log. It returns what the service said.
+func (m *mending) end() string {
+	m.sleepToSlot(duty.Slot(m.before.Slots - 4))
+	m.must(m.service.Process.Signal(syscall.SIGTERM))
+	if err := m.service.Wait(); err != nil {
+		m.Errorf("pool serve: %v", err)
+	}
+	said := string(must(os.ReadFile(m.logFile)))
+	m.Logf("pool serve said:\n%s", said)
+	// With no guardian, this fetches the whole log into the cluster file, and can order nothing.
+	splitkey(m.T, "", slices.Concat([]string{"pool", "resume"}, m.flags)...)
+
+	report := m.held()
+	m.Logf("%d of %d eligible duties landed, and %d lies were told", report.LandedEligible, report.Eligible, report.LiesTold)
+	m.after = must(clusterfile.Load(filepath.Join(m.dir, "pool", coordinator.ClusterFile)))
+	m.state = must(m.after.Verify(func() {}))
+	m.byzantine = scenario.Faults(must(record.Faults.Load(m.dir))).Byzantine(m.before.SlotMS)
+	for id := range m.byzantine {
+		if !strings.Contains(m.log(id), cheat.Slander) {
+			m.Errorf("operator %d accused nobody", id)
+		}
+	}
+	if m.state.Rule == nil {
+		m.Fatal("the log has no rule")
+	}
+	return said
+}
+
+// countMoved returns how many committees have lost operator 1, and fails if any other member has lost a seat.
+func (m *mending) countMoved() (moved int) {
+	for i, v := range m.state.InOrder() {
+		first := v.Generations[0].Members
+		left := slices.DeleteFunc(slices.Clone(first), func(id cluster.OperatorID) bool {
+			return slices.Contains(v.Newest().Members, id)
+		})
+		if len(left) > 0 && !slices.Equal(left, []cluster.OperatorID{1}) {
+			m.Errorf("validator %d went from %v to %v", i, first, v.Newest().Members)
+		}
+		if !m.after.Validators[i].Members.Has(1) && slices.Contains(first, 1) {
+			moved++
+		}
+	}
+	return moved
+}
+
+func TestMendingReplacesADeadOperatorBesideLiars(t *testing.T) {
+	t.Parallel()
+	m := startMending(t, "mend-300-seats", 11, 30)
+	m.sleepToSlot(10)
+	if status := m.status(); !strings.Contains(status, "operator-1 seems dead") {
+		t.Errorf("the status does not name the dead operator:\n%s", status)
+	}
+	m.sleepToSlot(80)
+	status := m.status()
+	t.Logf("pool status said:\n%s", status)
+	for id := 4; id <= 30; id++ {
+		name := fmt.Sprint("operator-", id)
+		if strings.Contains(status, name+" seems dead") || strings.Contains(status, name+" was caught") {
+			t.Errorf("the liars have put %s into the status", name)
+		}
+	}
+	m.end()
+	moved := m.countMoved()
+	t.Logf("operator 1 was replaced in %d committees", moved)
+	if moved < 300 {
+		t.Errorf("that is under 300")
+	}
+	missed, _ := m.attendance()
+	m.checkMoves(missed)
+	m.checkErasure()
+}
+
+func TestMendingReplacesNobodyWithAThirdOfThePoolDown(t *testing.T) {
+	t.Parallel()
+	m := startMending(t, "mend-outage", 4, 20)
+	m.sleepToSlot(32)
+	status := m.status()
+	t.Logf("pool status said:\n%s", status)
+	if !strings.Contains(status, "10 of 30 operators do not answer. That is an outage, so NOBODY IS REPLACED") {
+		t.Error("the status does not show the outage")
+	}
+	if said := m.end(); !strings.Contains(said, "The mender waits for the end of the outage") {
+		t.Error("the service did not see the outage")
+	}
+	if m.state.Rule.Leaver != 0 || m.countMoved() != 0 {
+		t.Errorf("the log has a mending for operator %d", m.state.Rule.Leaver)
+	}
+}
+
+func TestMendingReplacesAProvedCheat(t *testing.T) {
+	t.Parallel()
+	m := startMending(t, "mend-cheat", 2, 10)
+	m.end()
+	t.Logf("operator 1 was replaced in %d committees", m.countMoved())
+	missed, _ := m.attendance()
+	m.checkMoves(missed)
+}
