@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults histories seeds wrong-fields soak model mutants fuzz release release-test clean
+.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults histories rule-histories seeds wrong-fields soak model mutants fuzz release release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -100,6 +100,9 @@ key-faults: ## kills at every step of a DKG; then replace a dead operator in 316
 
 histories: ## the pool and the key managers in HISTORIES drawn histories: two CPU-hours, so PART=3/20 runs one part
 	internal/lab/histories/sweep.sh 1 $(HISTORIES) $(PART)
+
+rule-histories: ## as many histories again, with a standing rule, a mender and a thief of the hot key
+	OUT=runs/rule-histories internal/lab/histories/sweep.sh 1000001 $(HISTORIES) $(PART)
 
 seeds: build ## the deterministic simulation, on the first SEEDS seeds of every range
 	bin/devnet soak --first $(SEEDS) --failures 10

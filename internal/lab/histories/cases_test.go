@@ -154,7 +154,11 @@ func TestTally(t *testing.T) {
 	if len(failed) > 0 {
 		t.Errorf("these seeds failed: %v", slices.Sorted(slices.Values(failed)))
 	}
-	for _, name := range requiredCases() {
+	required := requiredCases()
+	if slices.Max(slices.Collect(maps.Keys(seeds))) >= firstRuledSeed {
+		required = append(required, ruleCases...)
+	}
+	for _, name := range required {
 		if counts[name] == 0 {
 			t.Errorf("this case never came up: %s", name)
 		}

@@ -62,6 +62,12 @@ func (w *world) drawTask(kind string, d dice) task {
 		return takeOver(uint64(d.IntN(5)))
 	case "dropped":
 		return applyDropped
+	case "rule":
+		return w.drawRule(d)
+	case "mend":
+		return mendOnce
+	case "force":
+		return force(pick(d, w.victim, w.victim, pick(d, w.ids()...)))
 	case "vouch":
 		return vouch
 	}

@@ -27,14 +27,17 @@ var (
 
 func TestHistories(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*histories; seed++ {
-		passed := t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			cryptotest.SetGlobalRandom(t, seed)
-			synctest.Test(t, func(t *testing.T) { runHistory(t, seed) })
-		})
-		if !passed {
+		if !runSeed(t, seed) {
 			return
 		}
 	}
+}
+
+func runSeed(t *testing.T, seed uint64) (passed bool) {
+	return t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		cryptotest.SetGlobalRandom(t, seed)
+		synctest.Test(t, func(t *testing.T) { runHistory(t, seed) })
+	})
 }
 
 func runHistory(t *testing.T, seed uint64) {
@@ -57,6 +60,9 @@ func runHistory(t *testing.T, seed uint64) {
 			if *earlyMend {
 				w.act("dropped", d.split())
 			}
+		}
+		if w.isRuled() && beginning == "" {
+			beginning = w.prepareRuledAct(d.split())
 		}
 		w.act(beginning, d.split())
 		beginning = ""

@@ -129,6 +129,7 @@ func (w *world) look() {
 		}
 	}
 	w.relink()
+	w.noteLinks()
 	w.noteSigners()
 	w.checkLive()
 }

@@ -136,6 +136,7 @@ func (w *world) noteDecided(state *poollog.State, entry *poollog.Entry) {
 	w.look() // so that no earlier change is judged with this entry's sharings
 	w.log.decided[entry.Previous] = true
 	w.log.add(entry, next)
+	w.checkRule(state, next, entry)
 	if !next.Witnesses.Equal(state.Witnesses) {
 		w.cameUp(caseNewWitnesses)
 	}

@@ -24,6 +24,7 @@ func (w *world) endFaults(d dice) {
 	w.tell("the faults end")
 	w.calm = true
 	w.linksCut = false
+	clear(w.rule.cut)
 	w.noFinality = false
 	for _, o := range w.operators {
 		o.clock.Store(0)

@@ -115,7 +115,10 @@ func (o *operator) crash() {
 
 // startLater starts the operator after a moment, or after some epochs.
 func (o *operator) startLater() {
-	down := o.dice.upTo(pick(o.dice, time.Second, time.Second, slotLength, 2*epochLength))
+	o.startAfter(o.dice.upTo(pick(o.dice, time.Second, time.Second, slotLength, 2*epochLength)))
+}
+
+func (o *operator) startAfter(down time.Duration) {
 	o.w.running.Go(func() {
 		o.w.sleep(down)
 		o.w.locked(func() {
@@ -191,7 +194,7 @@ func (w *world) relink() {
 		for _, peer := range w.operators {
 			local := o.holding.peers[peer.record.Identity]
 			acquainted := peer != o && local != 0 && peer.holding.peers[o.record.Identity] != 0
-			if !acquainted || peer.process == nil || w.linksCut {
+			if !acquainted || peer.process == nil || w.linksCut || w.rule.cut[pair{o.record.ID, peer.record.ID}] {
 				delete(o.process.links, peer)
 			} else if o.process.links[peer] != peer.process {
 				o.process.links[peer] = peer.process

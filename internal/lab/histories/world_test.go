@@ -63,6 +63,8 @@ type world struct {
 	folders       int
 	log           logWatch
 	keys          keyWatch
+	rule          ruleWatch
+	victim        id // the operator that was last made to look dead
 
 	story    []string
 	cases    map[string]bool
@@ -115,7 +117,7 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, d dice) *world {
 	w := &world{
 		t: t, seed: seed, dir: t.TempDir(), ctx: ctx, chain: duty.NewChain(network, spec),
 		sources: map[duty.Epoch]duty.Epoch{}, indices: map[tbls.PublicKey]duty.ValidatorIndex{},
-		keys: newKeyWatch(), cases: map[string]bool{},
+		keys: newKeyWatch(), rule: newRuleWatch(), cases: map[string]bool{},
 	}
 	count := pick(d, 5, 5, 6, 6, 6, 7, 8, 9)
 	cheats := d.IntN(2)

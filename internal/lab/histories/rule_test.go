@@ -1,0 +1,221 @@
+package histories
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/mender"
+)
+
+const (
+	// firstRuledSeed is the first of the seeds whose histories have a standing rule.
+	firstRuledSeed = 1_000_001
+
+	rulesTime  = epochLength
+	rulesPause = 5 * epochLength
+)
+
+// The cases that a sweep of those seeds must also meet.
+const (
+	caseMendingOpened   = "rule: a mending is decided"
+	caseMendingDealt    = "rule: a mended seat gets its sharing"
+	caseMendingClosed   = "rule: the mender closes its moves"
+	caseMendingReopened = "rule: a seat gets another spare"
+	caseMendingOverrun  = "rule: a mandate takes the place of the rule's move"
+	caseMendingAgain    = "rule: a second leaver is mended"
+	caseCheatAccuses    = "rule: a cheat is among the accusers"
+	caseRuleEnded       = "rule: it ends"
+)
+
+var ruleCases = []string{
+	caseMendingOpened, caseMendingDealt, caseMendingClosed, caseMendingReopened, caseMendingOverrun, caseMendingAgain,
+	caseCheatAccuses, caseRuleEnded, caseOfSuccess("mend"), caseOfSuccess("force"),
+}
+
+func TestAHistoryUnderAStandingRule(t *testing.T) { runSeed(t, firstRuledSeed) }
+
+func (w *world) isRuled() bool { return w.seed >= firstRuledSeed }
+
+// pair is an operator, and a peer to which it may lack a link.
+type pair struct{ by, of id }
+
+// ruleWatch is what the world knows of links, apart from what the operators make of them.
+type ruleWatch struct {
+	cut           map[pair]bool
+	unlinkedSince map[pair]time.Time // for as long as the first of the two has been running
+	lastDeadAt    map[pair]time.Time // when the link had last been missing for the rule's time
+}
+
+func newRuleWatch() ruleWatch {
+	return ruleWatch{cut: map[pair]bool{}, unlinkedSince: map[pair]time.Time{}, lastDeadAt: map[pair]time.Time{}}
+}
+
+// noteLinks follows each change of the links.
+func (w *world) noteLinks() {
+	for _, o := range w.operators {
+		for _, peer := range w.operators {
+			p := pair{o.record.ID, peer.record.ID}
+			since, wasUnlinked := w.rule.unlinkedSince[p]
+			if wasUnlinked && time.Since(since) >= rulesTime {
+				w.rule.lastDeadAt[p] = time.Now()
+			}
+			if o.process == nil || o.process.links[peer] != nil {
+				delete(w.rule.unlinkedSince, p)
+			} else if !wasUnlinked {
+				w.rule.unlinkedSince[p] = time.Now()
+			}
+		}
+	}
+}
+
+// prepareRuledAct sees that there are a key and a rule, and that some member looks dead. It returns the act's kind.
+func (w *world) prepareRuledAct(d dice) string {
+	var hasRule bool
+	var members []id
+	w.locked(func() {
+		hasRule = w.log.latest.Rule != nil
+		for _, v := range w.log.latest.InOrder() {
+			if v.Newest() != nil && (members == nil || d.oneIn(2)) {
+				members = v.Newest().Members
+			}
+		}
+	})
+	if members == nil {
+		return "create"
+	}
+	if !hasRule {
+		_ = w.newCommand(w.copies[0], w.drawTask("rule", d), d).run()
+	}
+	w.locked(func() {
+		isStillDown := w.victim != 0 && w.operator(w.victim).process == nil
+		if !isStillDown {
+			w.makeLookDead(w.operator(pick(d, members...)), members, d)
+		}
+	})
+	w.sleep(rulesTime*3/4 + d.upTo(2*rulesTime))
+	return pick(d, "mend", "mend", "mend", "mend", "force", "force", "force", "replace", "refresh", "rule", "")
+}
+
+// makeLookDead takes an operator down for some epochs, or cuts its links to some of its fellow members.
+func (w *world) makeLookDead(victim *operator, members []id, d dice) {
+	w.victim = victim.record.ID
+	clear(w.rule.cut)
+	w.linksCut = false
+	w.tell("all links are back")
+	if d.oneIn(3) {
+		for _, by := range some(d, 1+d.IntN(len(members)), members) {
+			w.tell("op%d and %v lose their link", by, victim)
+			w.rule.cut[pair{by, w.victim}] = true
+			w.rule.cut[pair{w.victim, by}] = true
+		}
+	} else {
+		w.tell("%v goes down for some epochs", victim)
+		victim.crash()
+		victim.startAfter(rulesTime + d.upTo(6*epochLength))
+	}
+	w.look()
+}
+
+func (w *world) drawRule(d dice) task {
+	rule := poollog.StandingRule{After: rulesTime, Pause: rulesPause}
+	if !d.oneIn(6) {
+		rule.Spares = some(d, len(w.operators)-d.IntN(3), w.ids())
+	}
+	return plain(fmt.Sprint("rule with the spares ", rule.Spares), func(ctx context.Context, p *coordinator.Pool) error {
+		if err := p.ReadLog(ctx); err != nil {
+			return err
+		}
+		rule.Spares = slices.DeleteFunc(rule.Spares, func(spare id) bool { return !p.State().Admitted(spare) })
+		return p.SetRule(ctx, rule)
+	})
+}
+
+var mendOnce = plain("mend", func(ctx context.Context, p *coordinator.Pool) error {
+	if err := p.ReadLog(ctx); err != nil {
+		return err
+	}
+	report, err := mender.Look(ctx, p)
+	if err != nil {
+		return err
+	}
+	return mender.Mend(ctx, p, report, func(string) {})
+})
+
+// force is a thief of the hot key, who tries to replace an operator whatever the members say of it.
+func force(leaver id) task {
+	return task{fmt.Sprint("force out ", leaver),
+		func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return p.Mend(ctx, leaver)
+		}}
+}
+
+// checkRule is the fourth promise, for one decided entry.
+func (w *world) checkRule(before, after *poollog.State, entry *poollog.Entry) {
+	if before.Rule != nil && after.Rule == nil {
+		w.cameUp(caseRuleEnded)
+	}
+	for ticket, v := range after.Validators {
+		old := before.Validators[ticket]
+		switch {
+		case old == nil || !old.Open.ByRule() || old.Open == v.Open:
+		case len(v.Generations) > len(old.Generations):
+			w.cameUp(caseMendingDealt)
+		case v.Open.ByRule():
+			w.cameUp(caseMendingReopened)
+		case v.Open != nil:
+			w.cameUp(caseMendingOverrun)
+		case entry.Mending != nil:
+			w.cameUp(caseMendingClosed)
+		}
+	}
+	mending := entry.Mending
+	if mending == nil || len(mending.Seats) == 0 {
+		return
+	}
+	w.cameUp(caseMendingOpened)
+	if before.Rule.Leaver != mending.Leaver {
+		if before.Rule.Leaver != 0 {
+			w.cameUp(caseMendingAgain)
+		}
+		if before.Rule.Leaver != 0 && mending.At.Time().Sub(before.Rule.BegunAt.Time()) < rulesPause {
+			w.fail("pushed out: op%d follows op%d within the pause", mending.Leaver, before.Rule.Leaver)
+		}
+	}
+	w.noteLinks()
+	for _, seat := range mending.Seats {
+		w.checkMendedSeat(before.Validators[seat.Ticket], mending, seat)
+	}
+}
+
+func (w *world) checkMendedSeat(v *poollog.Validator, mending *poollog.Mending, seat poollog.MendedSeat) {
+	honest := 0
+	for _, accuser := range seat.Accusers {
+		switch {
+		case w.operator(accuser.Member).cheat:
+			w.cameUp(caseCheatAccuses)
+		case w.rule.lastDeadAt[pair{accuser.Member, mending.Leaver}].Before(mending.At.Time()):
+			w.fail("pushed out: op%d accuses op%d, which it had not missed for the rule's time",
+				accuser.Member, mending.Leaver)
+		default:
+			honest++
+		}
+	}
+	if honest <= f(len(seat.Members)) {
+		w.fail("pushed out: only %d honest members have missed op%d", honest, mending.Leaver)
+	}
+	mandated := len(v.Generations) - 1
+	for v.Generations[mandated].Leaver != 0 {
+		mandated--
+	}
+	unnamed := slices.DeleteFunc(slices.Clone(seat.Members), func(member id) bool {
+		return slices.Contains(v.Generations[mandated].Members, member)
+	})
+	if len(unnamed) > f(len(seat.Members)) {
+		w.fail("pushed out: the rule has seated %v in one committee", unnamed)
+	}
+}
