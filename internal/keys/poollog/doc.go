@@ -38,7 +38,8 @@
 //     whose hard labels fit.
 //  2. 2f+1 of the present members have signed an [Accusation] for that very move, within the last minute.
 //  3. At most f members of a committee have their seats from the rule. A mandate that names the members resets that.
-//  4. The rule's pause lies between the first mendings of two leavers.
+//  4. The rule's pause lies between the first mendings of two leavers. A validator has one mending in an epoch, and
+//     a few to spare.
 //  5. A mandate's move takes the place of the rule's, and never the reverse.
 //  6. A later rule, a new guardian and a takeover each end the rule, and close its open moves.
 //

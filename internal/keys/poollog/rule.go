@@ -14,6 +14,10 @@ import (
 // MaxMended is the most seats in one mending. So many fit an entry, with the accusations of the largest committees.
 const MaxMended = 48
 
+// MendingsAtOnce is how many mendings a validator can have in a row. After those it can have one in each epoch.
+// So the hot key cannot fill the operators' disks while a member is dead.
+const MendingsAtOnce = 3
+
 // An accusation is built again from its mending to check it, so its version can never rise.
 var accusationFormat = codec.Define[Accusation]("accusation", 1)
 
@@ -92,6 +96,22 @@ func IsOutage(down, operators int) bool { return down > 1 && 5*down > operators 
 // ErrNoRule says that the pool has no standing rule.
 var ErrNoRule = errors.New("the guardian has signed no standing rule, or the rule has ended")
 
+// EpochLength returns that of the pool's chain, even if the definition has no genesis time.
+func (s *State) EpochLength() time.Duration {
+	spec := s.Definition.ChainSpec
+	return time.Duration(spec.SlotMS) * time.Millisecond * time.Duration(spec.SlotsPerEpoch)
+}
+
+// RuleHasMove reports whether the standing rule has a move open.
+func (s *State) RuleHasMove() bool {
+	for _, v := range s.Validators {
+		if v.Open.ByRule() {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *State) setRule(rule *StandingRule) error {
 	s.endRule()
 	if len(rule.Spares) == 0 {
@@ -102,10 +122,8 @@ func (s *State) setRule(rule *StandingRule) error {
 			return fmt.Errorf("operator %d is not admitted, and cannot be a spare", id)
 		}
 	}
-	spec := s.Definition.ChainSpec
-	epoch := time.Duration(spec.SlotMS) * time.Millisecond * time.Duration(spec.SlotsPerEpoch)
-	if min(rule.After, rule.Pause) < epoch {
-		return fmt.Errorf("the times of a standing rule must be at least one epoch, which is %v", epoch)
+	if min(rule.After, rule.Pause) < s.EpochLength() {
+		return fmt.Errorf("the times of a standing rule must be at least one epoch, which is %v", s.EpochLength())
 	}
 	s.Rule = &RuleInForce{StandingRule: *rule, Mandate: s.LastMandate}
 	return nil
@@ -131,6 +149,9 @@ func (s *State) mend(mending *Mending) error {
 		return ErrNoRule
 	}
 	if len(mending.Seats) == 0 {
+		if !s.RuleHasMove() {
+			return errors.New("the standing rule has no move to close")
+		}
 		s.closeRulesMoves()
 		return nil
 	}
@@ -150,6 +171,7 @@ func (s *State) mend(mending *Mending) error {
 			return fmt.Errorf("validator %v: %w", v.PublicKey, err)
 		}
 		v.Open = &OpenMove{Mandate: s.Entry, Generation: seat.Generation, Members: seat.Members, Leaver: mending.Leaver}
+		v.mendedTo = MomentOf(max(v.mendedTo, mending.At).Time().Add(s.EpochLength()))
 	}
 	if s.Rule.Leaver != mending.Leaver {
 		rule := *s.Rule
@@ -175,6 +197,9 @@ func (s *State) CheckAccusation(a Accusation) error {
 	}
 	if err := v.CheckMendable(a.Leaver); err != nil {
 		return err
+	}
+	if v.mendedTo.Time().After(a.At.Time().Add((MendingsAtOnce - 1) * s.EpochLength())) {
+		return errors.New("the standing rule has just opened several moves for it, and opens the next in an epoch")
 	}
 	if uint64(a.Move.Generation) != uint64(len(v.Generations)) {
 		return errors.New("the standing rule deals only a validator's next generation")

@@ -208,14 +208,28 @@ func TestTheRulePausesBetweenLeavers(t *testing.T) {
 	r.refused("one operator in 24h", r.mend(7, members{1, 2, 3, 4, 5, 6, 10}))
 }
 
+func TestTheHotKeyCannotFillTheLogWithMendings(t *testing.T) {
+	r := newRuled(t, 4)
+	r.refused("no move to close", r.append(poollog.Change{Mending: &poollog.Mending{}}))
+	to := members{1, 2, 3, 10}
+	for range poollog.MendingsAtOnce {
+		r.ok(r.mend(4, to))
+	}
+	r.refused("the next in an epoch", r.mend(4, to))
+	r.now = r.now.Add(r.state.EpochLength())
+	r.ok(r.mend(4, to))
+	r.refused("the next in an epoch", r.mend(4, to))
+}
+
 func TestAMandateComesBeforeTheRule(t *testing.T) {
 	r := newRuled(t, 4)
 	r.ok(r.mend(4, members{1, 2, 3, 10}))
 	r.ok(r.order(poollog.Order{Reshare: []poollog.Move{r.move(members{1, 2, 3, 14})}}))
 	r.refused("mandate of the guardian is open", r.mend(4, members{1, 2, 3, 10}))
-	r.ok(r.append(poollog.Change{Mending: &poollog.Mending{}}))
+	r.refused("no move to close", r.append(poollog.Change{Mending: &poollog.Mending{}}))
+	r.ok(r.signRule())
 	if open := r.validator().Open; open == nil || !slices.Contains(open.Members, 14) {
-		t.Fatalf("the hot key has left the open move %+v", open)
+		t.Fatalf("the end of a rule has left the open move %+v", open)
 	}
 
 	// A mandate that loses the race is stale, so its command drafts it again.

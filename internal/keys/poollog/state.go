@@ -65,6 +65,7 @@ type Validator struct {
 	topUps    []TopUp           // oldest first
 	own       []ownPolicyChange // by epoch
 	lastEpoch duty.Epoch        // of the latest watermark of any resharing
+	mendedTo  Moment            // each mending moves this an epoch further: see MendingsAtOnce
 }
 
 // OpenMove is a move that has no sharing in the log yet.

@@ -110,19 +110,15 @@ func (p *Pool) CloseMendings(ctx context.Context) error {
 	}
 	defer p.writer.Spread(ctx)
 	return p.writer.Append(ctx, func(state *poollog.State) (*poollog.Change, error) {
-		for _, v := range state.Validators {
-			if v.Open.ByRule() {
-				return &poollog.Change{Mending: &poollog.Mending{At: poollog.MomentOf(time.Now())}}, nil
-			}
+		if !state.RuleHasMove() {
+			return nil, nil
 		}
-		return nil, nil
+		return &poollog.Change{Mending: &poollog.Mending{At: poollog.MomentOf(time.Now())}}, nil
 	})
 }
 
-// mostSpares is how many spares one call of Mend tries for a seat.
-const mostSpares = 3
-
 // Mend gives a leaver's seats to spares, in each committee where the standing rule allows that.
+// If a spare fails, Mend tries another.
 func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID) (*Outcome, error) {
 	seats, err := p.beginMending(ctx, func(v *validator) bool { return v.CheckMendable(leaver) == nil })
 	if err != nil {
@@ -133,7 +129,7 @@ func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID) (*Outcome, e
 	}
 	p.writer.Spread(ctx) // a member accuses only by its own log
 	m := &mending{runner: p.newRunner(ctx), leaver: leaver}
-	for tries := 0; tries < mostSpares && len(seats) > 0 && ctx.Err() == nil && err == nil; tries++ {
+	for tries := 0; tries < poollog.MendingsAtOnce && len(seats) > 0 && ctx.Err() == nil && err == nil; tries++ {
 		seats, err = m.try(seats)
 	}
 	return m.finish(err)

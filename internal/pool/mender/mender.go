@@ -31,8 +31,8 @@ const (
 	looksInRulesTime = 8
 	shortestRest     = time.Second
 	longestRest      = time.Minute
-	// After each failure in a row the rest doubles, but only so often.
-	mostDoublings = 5
+	// After each failure in a row the rest doubles, but only so often: a validator may have stopped at its limit.
+	mostDoublings = 2
 )
 
 // Mender mends one pool. Its exported fields must be set before Run.
@@ -75,8 +75,7 @@ func (m *Mender) Run(ctx context.Context) {
 }
 
 func (m *Mender) rest() time.Duration {
-	spec := m.Reader.Definition().ChainSpec
-	rest := time.Duration(spec.SlotMS) * time.Millisecond * time.Duration(spec.SlotsPerEpoch)
+	rest := m.Reader.State().EpochLength()
 	if rule := m.Reader.State().Rule; rule != nil {
 		rest = rule.After / looksInRulesTime
 	}
