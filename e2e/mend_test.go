@@ -82,7 +82,8 @@ func (m *mending) end() string {
 	splitkey(m.T, "", slices.Concat([]string{"pool", "resume"}, m.flags)...)
 
 	report := m.held()
-	m.Logf("%d of %d eligible duties landed, and %d lies were told", report.LandedEligible, report.Eligible, report.LiesTold)
+	m.Logf("%d of %d eligible duties landed, and %d lies were told",
+		report.LandedEligible, report.Eligible, report.LiesTold)
 	m.after = must(clusterfile.Load(filepath.Join(m.dir, "pool", coordinator.ClusterFile)))
 	m.state = must(m.after.Verify(func() {}))
 	m.byzantine = scenario.Faults(must(record.Faults.Load(m.dir))).Byzantine(m.before.SlotMS)

@@ -75,7 +75,8 @@ func (c *Change) Summary() string {
 	case c.Mending != nil && len(c.Mending.Seats) == 0:
 		return "the end of the standing rule's open moves"
 	case c.Mending != nil:
-		return fmt.Sprintf("the standing rule's moves for %d seats of operator %d", len(c.Mending.Seats), c.Mending.Leaver)
+		return fmt.Sprintf("the standing rule's moves for %d seats of operator %d",
+			len(c.Mending.Seats), c.Mending.Leaver)
 	case len(c.Sharings) > 0:
 		return fmt.Sprintf("the sharings of %d validators", len(c.Sharings))
 	}

@@ -231,7 +231,8 @@ func (s *State) checkSparesLabels(spare cluster.OperatorID, members []cluster.Op
 		}
 		if sharing > cluster.Tolerated(len(members)) {
 			return fmt.Errorf("with %s, too many members would have the label %s=%s: "+
-				"if that label is out of date, correct it with `splitkey pool labels`", s.Operators[spare].Name, key, value)
+				"if that label is out of date, correct it with `splitkey pool labels`",
+				s.Operators[spare].Name, key, value)
 		}
 	}
 	return nil

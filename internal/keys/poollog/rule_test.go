@@ -105,7 +105,8 @@ func (r *ruled) mending(leaver cluster.OperatorID, move poollog.Move, by ...clus
 			return id == leaver
 		})
 	}
-	accusation := poollog.Accusation{Rule: r.state.Rule.Mandate, Leaver: leaver, At: poollog.MomentOf(r.now), Move: move}
+	at := poollog.MomentOf(r.now)
+	accusation := poollog.Accusation{Rule: r.state.Rule.Mandate, Leaver: leaver, At: at, Move: move}
 	seat := poollog.MendedSeat{Move: move}
 	for _, id := range by {
 		signature := manifest.Sign(testpool.Identity(id), accusation.Digest())

@@ -10,8 +10,8 @@
 //  2. No key that has a threshold of live shares loses that threshold through a command.
 //  3. Once the faults end, commands alone bring back every such key, unless over f of its listed members are gone.
 //
-// From seed 1,000,001 the pool also has a standing rule, a mender and a thief of the hot key. `make rule-histories` runs
-// those. They add a promise:
+// From seed 1,000,001 the pool also has a standing rule, a mender and a thief of the hot key.
+// `make rule-histories` runs those. They add a promise:
 //
 //  4. The rule takes a seat only from an operator that over f honest members have missed for the rule's time.
 //     It keeps its pause, and fills at most f seats of a committee.

@@ -126,7 +126,8 @@ func (w *world) drawRule(d dice) task {
 	if !d.oneIn(6) {
 		rule.Spares = some(d, len(w.operators)-d.IntN(3), w.ids())
 	}
-	return plain(fmt.Sprint("rule with the spares ", rule.Spares), func(ctx context.Context, p *coordinator.Pool) error {
+	name := fmt.Sprint("rule with the spares ", rule.Spares)
+	return plain(name, func(ctx context.Context, p *coordinator.Pool) error {
 		if err := p.ReadLog(ctx); err != nil {
 			return err
 		}

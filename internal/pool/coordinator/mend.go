@@ -175,6 +175,11 @@ func (m *mending) try(seats []*validator) (again []*validator, _ error) {
 	return again, nil
 }
 
+// staying returns a validator's members, but for the leaver.
+func (m *mending) staying(v *validator) []cluster.OperatorID {
+	return filter(v.Newest().Members, func(id cluster.OperatorID) bool { return id != m.leaver })
+}
+
 // mayJoin reports whether an operator is a spare that answers, and has not failed us.
 func (m *mending) mayJoin(id cluster.OperatorID) bool {
 	rule := m.State().Rule
@@ -224,9 +229,7 @@ func (m *mending) draft(seats []*validator, refusals map[manifest.Digest]error) 
 			refusals[v.Ticket] = errors.New("too few of its members say that they hold its newest shares")
 			continue
 		}
-		present := v.Newest().Members
-		staying := filter(present, func(id cluster.OperatorID) bool { return id != m.leaver })
-		members, err := placement.Refit(operators, staying, len(present), nil, newRand())
+		members, err := placement.Refit(operators, m.staying(v), len(v.Newest().Members), nil, newRand())
 		if err != nil {
 			refusals[v.Ticket] = errNoSpare
 			continue
@@ -253,7 +256,7 @@ func (m *mending) open(conns *connections, drafts []*draftedSeat, refusals map[m
 	roster := m.State().Operators
 	askAll(conns, keyapi.Accuse, drafts, func(d *draftedSeat, ask asker[poollog.Accusation, manifest.Signature]) {
 		accusation := accusationOf(d)
-		for _, id := range filter(d.validator.Newest().Members, func(id cluster.OperatorID) bool { return id != m.leaver }) {
+		for _, id := range m.staying(d.validator) {
 			ask(id, accusation, func(signature manifest.Signature, err error) {
 				if err == nil && !roster[id].Identity.Signed(accusation.Digest(), signature) {
 					err = errors.New("it did not sign")

@@ -100,7 +100,8 @@ func (w *world) cutOff(operator id, from ...id) {
 func (w *world) accusation(leaver id) poollog.Accusation {
 	v := w.theValidator()
 	members := append(slices.DeleteFunc(slices.Clone(v.Newest().Members), func(m id) bool { return m == leaver }), 9)
-	move := poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: uint32(len(v.Generations)), Members: members}
+	next := uint32(len(v.Generations))
+	move := poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: next, Members: members}
 	at := poollog.MomentOf(time.Now())
 	return poollog.Accusation{Rule: w.pool.State().Rule.Mandate, Leaver: leaver, At: at, Move: move}
 }
@@ -110,7 +111,7 @@ func (w *world) askToAccuse(member, leaver id) error {
 	return ask(w.hotKey().connect(member), keyapi.Accuse, w.accusation(leaver))
 }
 
-func (w *world) mend(leaver id) *coordinator.Outcome { return must(w.pool.Mend(w.Context(), leaver)) }
+func (w *world) mendEight() *coordinator.Outcome { return must(w.pool.Mend(w.Context(), 8)) }
 
 var lastFour = []id{5, 6, 7, 8}
 
@@ -203,7 +204,7 @@ func TestAMemberAccusesOnlyWhereItCouldDeal(t *testing.T) {
 	underRule(t, lastFour, func(w *world) {
 		w.nodes[8].kill()
 		w.pass(3)
-		w.cutAt(keyapi.Prove.Name, nil, func() { w.mend(8) })
+		w.cutAt(keyapi.Prove.Name, nil, func() { w.mendEight() })
 		spare := w.theValidator().Newest().Members[3]
 		w.create([]id{5, 6, 7, spare}) // so that the members watch the spare
 		w.nodes[8].start()
@@ -221,7 +222,7 @@ func TestAThiefALiarAndABrokenLinkPushNobodyOut(t *testing.T) {
 		w.cutOff(5, 8)
 		w.cutOff(6, 8)
 		w.says(w.runMender(4), "too few members say so")
-		w.fails("too few of its members accuse op8", w.mend(8))
+		w.fails("too few of its members accuse op8", w.mendEight())
 
 		thief := w.hotKey()
 		accusation := w.accusation(8)
@@ -256,7 +257,7 @@ func TestNobodyDealsOnceTheLeaverIsBack(t *testing.T) {
 					}
 					return nil
 				})
-				outcome := w.mend(8)
+				outcome := w.mendEight()
 				w.hooks(nil, nil)
 				if outcome.Done > 0 || len(w.theValidator().Generations) > 1 {
 					w.Fatalf("the members have dealt: %v", outcome)
@@ -273,10 +274,10 @@ func TestAMenderFinishesWhatItHasHandedOver(t *testing.T) {
 	underRule(t, lastFour, func(w *world) {
 		w.nodes[8].kill()
 		w.pass(3)
-		w.cutAt(keyapi.Handover.Name, []id{7}, func() { w.fails("handed it over", w.mend(8)) })
+		w.cutAt(keyapi.Handover.Name, []id{7}, func() { w.fails("handed it over", w.mendEight()) })
 		spare := w.theValidator().Newest().Members[3]
 		w.nodes[8].start()
-		w.setRule(1, 19 - spare)
+		w.setRule(1, 19-spare)
 		w.nodes[1].kill()
 		w.nodes[19-spare].kill()
 		said := w.runMender(3)
@@ -301,7 +302,7 @@ func TestASpareThatDiesIsPassedOverOrReplaced(t *testing.T) {
 			}
 			return nil
 		})
-		w.done(w.mend(8), nil)
+		w.done(w.mendEight(), nil)
 		w.hooks(nil, nil)
 		w.isWith(5, 6, 7, 19-first)
 
@@ -320,7 +321,7 @@ func TestAPersonsReplaceWinsOrFollowsAMending(t *testing.T) {
 		underRule(t, lastFour, func(w *world) {
 			w.nodes[8].kill()
 			w.pass(3)
-			w.cutAt(keyapi.Open.Name, []id{5}, func() { w.mend(8) })
+			w.cutAt(keyapi.Open.Name, []id{5}, func() { w.mendEight() })
 			w.nodes[8].start()
 			w.done(w.pool.Replace(w.Context(), 8, 1))
 			w.isWith(1, 5, 6, 7)
@@ -347,7 +348,7 @@ func TestADroppedMendingIsAppendedAgain(t *testing.T) {
 		kept := w.pool.State().Height
 		w.nodes[8].kill()
 		w.pass(3)
-		w.done(w.mend(8), nil)
+		w.done(w.mendEight(), nil)
 		members := w.theValidator().Newest().Members
 		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
 		_, err := w.pool.Refresh(w.Context(), nil)

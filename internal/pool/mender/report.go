@@ -100,7 +100,8 @@ func assess(state *poollog.State, said map[cluster.OperatorID]keyapi.Suspects, n
 		}
 	}
 	// The turns go round from the latest leaver, so that a leaver whose seats cannot move holds up no other for good.
-	slices.SortFunc(report.Suspects, func(a, b Suspect) int { return cmp.Compare(a.ID-rule.Leaver-1, b.ID-rule.Leaver-1) })
+	turn := func(s Suspect) cluster.OperatorID { return s.ID - rule.Leaver - 1 } // wraps around
+	slices.SortFunc(report.Suspects, func(a, b Suspect) int { return cmp.Compare(turn(a), turn(b)) })
 	return report
 }
 
