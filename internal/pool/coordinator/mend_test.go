@@ -244,6 +244,17 @@ func TestAThiefALiarAndABrokenLinkPushNobodyOut(t *testing.T) {
 	})
 }
 
+func TestLiarsThatAreOverFOfOneCommitteeGetNoNameIntoTheReport(t *testing.T) {
+	underRule(t, lastFour, func(w *world) {
+		w.create([]id{1, 2, 3, 8})
+		w.nodes[5].caught.Store(8)
+		w.nodes[6].caught.Store(8)
+		if said := w.runMender(1); strings.Contains(said, "op8") {
+			w.Errorf("the mender believes the liars:\n%s", said)
+		}
+	})
+}
+
 func TestNobodyDealsOnceTheLeaverIsBack(t *testing.T) {
 	for _, step := range []string{keyapi.Open.Name, keyapi.Deal.Name} {
 		t.Run(step, func(t *testing.T) {

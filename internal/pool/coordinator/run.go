@@ -258,7 +258,9 @@ func (a *attempt) run(jobs []*job) error {
 
 	a.spreadTo(jobs)
 	dealing := where(a.hasMove)
-	a.runSessions(dealing)
+	stops := func(j *job) bool { return a.validatorOf(j).Stopping() }
+	a.prepareStops(filter(dealing, stops))
+	a.runSessions(slices.DeleteFunc(slices.Clone(dealing), stops))
 	if err := a.keepEvidence(dealing); err != nil {
 		return err
 	}
