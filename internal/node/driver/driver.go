@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,7 +57,7 @@ type Driver struct {
 	chain    *duty.Chain // nil until a beacon node has named it
 	asking   bool        // for the chain
 
-	knownShares map[shareID]bool // those from before this process, and those that the store has been told of
+	knownShares map[shortID]bool // those from before this process, and those that the store has been told of
 
 	honest  *engine.Engine
 	machine engine.Machine // nil until the engine runs
@@ -108,9 +109,11 @@ func (d *Driver) perform(action engine.Action) {
 	case engine.SavePlans:
 		d.writes.push(write{save: &a})
 	case engine.Sign:
-		d.writes.push(write{requests: a.Requests})
+		for one := range slices.Chunk(a.Requests, 1) {
+			d.writes.pushAs(priorityOf(one[0].Duty, false), write{requests: one})
+		}
 	case engine.Combine:
-		d.combines.push(a)
+		d.combines.pushAs(priorityOf(a.Duty, a.Alone), a)
 	case engine.ParseBulk:
 		d.bulks.push(a)
 	case engine.Submit:
