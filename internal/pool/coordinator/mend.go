@@ -128,9 +128,18 @@ func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID) (*Outcome, e
 		return nil, poollog.ErrNoRule
 	}
 	p.writer.Spread(ctx) // a member accuses only by its own log
-	m := &mending{runner: p.newRunner(ctx), leaver: leaver}
+	m := &mending{runner: p.newRunner(ctx), leaver: leaver, failedSpares: map[cluster.OperatorID]bool{}}
+	knownCheats := filter(p.Barred(), p.isCheat)
 	for tries := 0; tries < poollog.MendingsAtOnce && len(seats) > 0 && ctx.Err() == nil && err == nil; tries++ {
 		seats, err = m.try(seats)
+	}
+	// A mender tries for as long as it runs, and must not save one more proof against the same cheat each time.
+	for _, j := range m.jobs {
+		for i, fault := range j.faults {
+			if slices.Contains(knownCheats, fault.Operator) {
+				j.faults[i].Evidence = nil
+			}
+		}
 	}
 	return m.finish(err)
 }
@@ -138,7 +147,8 @@ func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID) (*Outcome, e
 // mending is one call of Mend.
 type mending struct {
 	*runner
-	leaver cluster.OperatorID
+	leaver       cluster.OperatorID
+	failedSpares map[cluster.OperatorID]bool // as newcomers; a spare that does not deal as a member is not among them
 }
 
 // try opens a move for each seat that needs one, and deals the open moves. It returns the seats whose spare has failed.
@@ -166,9 +176,16 @@ func (m *mending) try(seats []*validator) (again []*validator, _ error) {
 	if err := m.run(jobs); err != nil {
 		return nil, err
 	}
-	for _, j := range filter(jobs, func(j *job) bool { return j.deals }) {
-		v := m.validatorOf(j)
-		if v != nil && v.Open.ByRule() && !m.hasGoodMove(v) {
+	undealt := filter(jobs, func(j *job) bool { return m.hasMove(j) && m.validatorOf(j).Open.ByRule() })
+	for _, j := range undealt {
+		for _, fault := range j.faults {
+			if !hasSeat(m.validatorOf(j), fault.Operator) {
+				m.failedSpares[fault.Operator] = true
+			}
+		}
+	}
+	for _, j := range undealt {
+		if v := m.validatorOf(j); !m.hasGoodMove(v) {
 			again = append(again, v)
 		}
 	}
@@ -184,7 +201,7 @@ func (m *mending) staying(v *validator) []cluster.OperatorID {
 func (m *mending) mayJoin(id cluster.OperatorID) bool {
 	rule := m.State().Rule
 	isSpare := rule != nil && slices.Contains(rule.Spares, id) && id != m.leaver
-	return isSpare && m.report.Silent[id] == nil && !m.atFault[id] && !m.links.cutOff[id]
+	return isSpare && m.report.Silent[id] == nil && !m.failedSpares[id] && !m.links.cutOff[id] && !m.isBarred(id)
 }
 
 // hasGoodMove reports whether the rule has a move open that gives the leaver's seat to a spare that may join.
@@ -192,7 +209,7 @@ func (m *mending) hasGoodMove(v *validator) bool {
 	if !v.Open.ByRule() || v.Open.Leaver != m.leaver {
 		return false
 	}
-	isNewcomer := func(id cluster.OperatorID) bool { return !slices.Contains(v.Newest().Members, id) }
+	isNewcomer := func(id cluster.OperatorID) bool { return !hasSeat(v, id) }
 	return slices.ContainsFunc(filter(v.Open.Members, isNewcomer), m.mayJoin)
 }
 

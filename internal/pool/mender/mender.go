@@ -183,9 +183,17 @@ func Mend(ctx context.Context, pool *coordinator.Pool, report Report, say func(l
 	return failures
 }
 
+// mostBlamed is how many operators a failure names.
+const mostBlamed = 4
+
+// failureOf says why some validators have failed, and who is to blame in the most of them.
 func failureOf(outcome *coordinator.Outcome) error {
 	if outcome == nil || outcome.Err() == nil {
 		return nil
 	}
-	return errors.New(strings.TrimSpace(outcome.String()))
+	blamed := slices.SortedStableFunc(slices.Values(outcome.Blamed), func(a, b coordinator.Blame) int {
+		return b.Validators - a.Validators
+	})
+	brief := coordinator.Outcome{Failed: outcome.Failed, Blamed: blamed[:min(len(blamed), mostBlamed)]}
+	return errors.New(strings.TrimSpace(brief.String()))
 }
