@@ -110,19 +110,15 @@ func (p *Pool) CloseMendings(ctx context.Context) error {
 	}
 	defer p.writer.Spread(ctx)
 	return p.writer.Append(ctx, func(state *poollog.State) (*poollog.Change, error) {
-		for _, v := range state.Validators {
-			if v.Open.ByRule() {
-				return &poollog.Change{Mending: &poollog.Mending{At: poollog.MomentOf(time.Now())}}, nil
-			}
+		if !state.RuleHasMove() {
+			return nil, nil
 		}
-		return nil, nil
+		return &poollog.Change{Mending: &poollog.Mending{At: poollog.MomentOf(time.Now())}}, nil
 	})
 }
 
-// mostSpares is how many spares one call of Mend tries for a seat.
-const mostSpares = 3
-
 // Mend gives a leaver's seats to spares, in each committee where the standing rule allows that.
+// If a spare fails, Mend tries another.
 func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID) (*Outcome, error) {
 	seats, err := p.beginMending(ctx, func(v *validator) bool { return v.CheckMendable(leaver) == nil })
 	if err != nil {
@@ -132,9 +128,18 @@ func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID) (*Outcome, e
 		return nil, poollog.ErrNoRule
 	}
 	p.writer.Spread(ctx) // a member accuses only by its own log
-	m := &mending{runner: p.newRunner(ctx), leaver: leaver}
-	for tries := 0; tries < mostSpares && len(seats) > 0 && ctx.Err() == nil && err == nil; tries++ {
+	m := &mending{runner: p.newRunner(ctx), leaver: leaver, failedSpares: map[cluster.OperatorID]bool{}}
+	knownCheats := filter(p.Barred(), p.isCheat)
+	for tries := 0; tries < poollog.MendingsAtOnce && len(seats) > 0 && ctx.Err() == nil && err == nil; tries++ {
 		seats, err = m.try(seats)
+	}
+	// A mender tries for as long as it runs, and must not save one more proof against the same cheat each time.
+	for _, j := range m.jobs {
+		for i, fault := range j.faults {
+			if slices.Contains(knownCheats, fault.Operator) {
+				j.faults[i].Evidence = nil
+			}
+		}
 	}
 	return m.finish(err)
 }
@@ -142,7 +147,8 @@ func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID) (*Outcome, e
 // mending is one call of Mend.
 type mending struct {
 	*runner
-	leaver cluster.OperatorID
+	leaver       cluster.OperatorID
+	failedSpares map[cluster.OperatorID]bool // as newcomers; a spare that does not deal as a member is not among them
 }
 
 // try opens a move for each seat that needs one, and deals the open moves. It returns the seats whose spare has failed.
@@ -170,20 +176,32 @@ func (m *mending) try(seats []*validator) (again []*validator, _ error) {
 	if err := m.run(jobs); err != nil {
 		return nil, err
 	}
-	for _, j := range filter(jobs, func(j *job) bool { return j.deals }) {
-		v := m.validatorOf(j)
-		if v != nil && v.Open.ByRule() && !m.hasGoodMove(v) {
+	undealt := filter(jobs, func(j *job) bool { return m.hasMove(j) && m.validatorOf(j).Open.ByRule() })
+	for _, j := range undealt {
+		for _, fault := range j.faults {
+			if !hasSeat(m.validatorOf(j), fault.Operator) {
+				m.failedSpares[fault.Operator] = true
+			}
+		}
+	}
+	for _, j := range undealt {
+		if v := m.validatorOf(j); !m.hasGoodMove(v) {
 			again = append(again, v)
 		}
 	}
 	return again, nil
 }
 
+// staying returns a validator's members, but for the leaver.
+func (m *mending) staying(v *validator) []cluster.OperatorID {
+	return filter(v.Newest().Members, func(id cluster.OperatorID) bool { return id != m.leaver })
+}
+
 // mayJoin reports whether an operator is a spare that answers, and has not failed us.
 func (m *mending) mayJoin(id cluster.OperatorID) bool {
 	rule := m.State().Rule
 	isSpare := rule != nil && slices.Contains(rule.Spares, id) && id != m.leaver
-	return isSpare && m.report.Silent[id] == nil && !m.atFault[id] && !m.links.cutOff[id]
+	return isSpare && m.report.Silent[id] == nil && !m.failedSpares[id] && !m.links.cutOff[id] && !m.isBarred(id)
 }
 
 // hasGoodMove reports whether the rule has a move open that gives the leaver's seat to a spare that may join.
@@ -191,7 +209,7 @@ func (m *mending) hasGoodMove(v *validator) bool {
 	if !v.Open.ByRule() || v.Open.Leaver != m.leaver {
 		return false
 	}
-	isNewcomer := func(id cluster.OperatorID) bool { return !slices.Contains(v.Newest().Members, id) }
+	isNewcomer := func(id cluster.OperatorID) bool { return !hasSeat(v, id) }
 	return slices.ContainsFunc(filter(v.Open.Members, isNewcomer), m.mayJoin)
 }
 
@@ -228,9 +246,7 @@ func (m *mending) draft(seats []*validator, refusals map[manifest.Digest]error) 
 			refusals[v.Ticket] = errors.New("too few of its members say that they hold its newest shares")
 			continue
 		}
-		present := v.Newest().Members
-		staying := filter(present, func(id cluster.OperatorID) bool { return id != m.leaver })
-		members, err := placement.Refit(operators, staying, len(present), nil, newRand())
+		members, err := placement.Refit(operators, m.staying(v), len(v.Newest().Members), nil, newRand())
 		if err != nil {
 			refusals[v.Ticket] = errNoSpare
 			continue
@@ -257,7 +273,7 @@ func (m *mending) open(conns *connections, drafts []*draftedSeat, refusals map[m
 	roster := m.State().Operators
 	askAll(conns, keyapi.Accuse, drafts, func(d *draftedSeat, ask asker[poollog.Accusation, manifest.Signature]) {
 		accusation := accusationOf(d)
-		for _, id := range filter(d.validator.Newest().Members, func(id cluster.OperatorID) bool { return id != m.leaver }) {
+		for _, id := range m.staying(d.validator) {
 			ask(id, accusation, func(signature manifest.Signature, err error) {
 				if err == nil && !roster[id].Identity.Signed(accusation.Digest(), signature) {
 					err = errors.New("it did not sign")
