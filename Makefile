@@ -22,8 +22,8 @@ build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 help: ## this list
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-18s %s\n", $$1, $$2 }' Makefile
 
-demo: build ## a small network with a crash and a Byzantine operator
-	bin/devnet run scenarios/demo.yaml --out runs/demo
+demo: build ## a small network with a crash and a Byzantine operator, and a live page to watch it on
+	bin/devnet run scenarios/demo.yaml --out runs/demo --serve
 
 # The tests of e2e/ keep real time, so nothing else runs beside them. `make test` runs only these, which have time to spare.
 FIRST_SCENARIOS := tiny|kill-power-loss

@@ -80,6 +80,8 @@ func (b *browser) picture(name string, width, height int, scheme string) {
 	b.call("Emulation.setDeviceMetricsOverride",
 		fmt.Sprintf(`{"width":%d,"height":%d,"deviceScaleFactor":1.5,"mobile":false}`, width, height), nil)
 	b.call("Emulation.setEmulatedMedia", fmt.Sprintf(`{"features":[{"name":"prefers-color-scheme","value":%q}]}`, scheme), nil)
+	b.call("Emulation.setScrollbarsHidden", `{"hidden":true}`, nil)
+	defer b.call("Emulation.setScrollbarsHidden", `{"hidden":false}`, nil)
 	b.eval("scrollTo(0, 0)")
 	var shot struct{ Data string }
 	b.call("Page.captureScreenshot", "{}", &shot)
@@ -208,7 +210,7 @@ func TestPoolPageWith40000Validators(t *testing.T) {
 	b.see("#findings", pleasantName(77)+" answers neither", pleasantName(230)+" has no beacon node", "pool replace")
 	b.see("#validators", "stopped", "2 of 4 ready", "1 to 12 of 40,000")
 	b.inspect()
-	b.picture("pool-page", 1280, 860, "light")
+	b.picture("pool-page", 1280, 925, "light")
 	b.picture("whole", 1280, 1560, "dark")
 	b.picture("phone", 360, 2900, "light")
 

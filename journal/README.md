@@ -38,6 +38,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [passes](decisions/passes.md) | how the guardian gets through a flood: a pass from one offline key, shown with the knock |
 | [dkg-cost](decisions/dkg-cost.md) | the time and memory of a large DKG: each point checked once, entries read from disk, and two pipelines that gained nothing |
 | [shared-store](decisions/shared-store.md) | PostgreSQL for a pool that several people run; reading with no key and no lock |
+| [pool-watch](decisions/pool-watch.md) | how a pool sees itself: whose word counts, a line to each operator, and votes read from rewards |
 | [standing-rule](decisions/standing-rule.md) | committees that mend themselves: who may call a member dead, and what bounds a thief of the hot key |
 | [members-rules](decisions/members-rules.md) | a member under the pool's log: exact watermarks, erasure on proofs, local ids, policy, backups |
 | [vault](decisions/vault.md) | secrets at rest, with one password derivation |

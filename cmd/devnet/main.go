@@ -89,10 +89,15 @@ func runCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	readJob := jobFlags(cmd, "dkg")
+	serve := cmd.Flags().Bool("serve", false, "also serve the pool's live page, and print its address and its verdicts")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		job, err := readJob(args[0])
 		if err != nil {
 			return err
+		}
+		job.Serve = *serve
+		if job.Serve && (!job.DKG || job.Plan.RealPackets()) {
+			return errors.New("--serve needs --keys dkg, and a scenario with no real packets")
 		}
 		programs, err := findPrograms()
 		if err != nil {

@@ -57,6 +57,7 @@ type Result struct {
 	Outcomes []Outcome // in order of slot
 	// ExtraOutcomes is Outcomes for the sync messages, aggregates and contributions. A Miss here has no details.
 	ExtraOutcomes []Outcome
+	Bites         Bites
 
 	// What was run.
 	Scenario *scenario.Scenario
@@ -89,6 +90,7 @@ func Judge(dir string) (*Result, error) {
 			r.checkStores(v, p)
 			r.checkGeneration(v, p)
 			r.checkNodeWasFit(v, p)
+			r.countForgotten(p)
 		}
 	}
 	r.judgeDuties()

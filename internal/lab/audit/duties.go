@@ -101,6 +101,7 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty) {
 		outcome.Miss = &Miss{cmp.Or(class.Excuse, r.cause(v, d)), r.troubles(d, conditions)}
 	}
 	r.result.Outcomes = append(r.result.Outcomes, outcome)
+	r.countLiarsDuty(owing.Operators, r.cluster.StartMS(d.Slot), landed != nil)
 
 	o.possible.addIf(class.Possible, latency)
 	o.add(eligible, stressed, latency)

@@ -64,6 +64,7 @@ func (r *Result) Summary() string {
 	}
 	say("Stores      %d read after a kill, and checked against %d released partials", report.StoreLooks, report.StorePartials)
 	say("Attacks     %d lies told, %d slashable duties offered as bait", report.LiesTold, report.BaitsServed)
+	lines = append(lines, r.biteLines()...)
 	say("Cost        %.1f ms of CPU a duty, or %.2f units (one signature check: %.3f ms)", report.CPUMSPerDuty, report.UnitsPerDuty, report.UnitMS)
 	say("Memory      at most %.0f MiB an honest operator, %.0f MiB the busiest", report.HonestRSSMBMax, report.BusiestRSSMB)
 	say("Lab         %.1f s of CPU for the chain, %.0f s of set-up", report.ChainCPUS, report.SetupS)

@@ -35,6 +35,7 @@ type Job struct {
 	Dir        string
 	NoPartials bool
 	DKG        bool      // the operators make the keys; else a dealer does
+	Serve      bool      // Run also serves the pool's page; this takes a DKG
 	Out        io.Writer // for progress
 }
 

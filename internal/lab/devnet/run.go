@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/packets"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -85,7 +86,13 @@ func launch(ctx context.Context, job Job, programs Programs, over fabric) error 
 	}
 	cfg := HostConfig{Dir: job.Dir, Operators: everyone(s.Plan), Data: job.Dir, Record: job.Dir, Timeout: runTimeout, Programs: programs, Out: job.Out}
 	if job.DKG {
-		cfg.whenChainKnown = func() error { return giveGenesisToPool(job.Dir) }
+		cfg.whenChainKnown = func() error {
+			if err := giveGenesisToPool(job.Dir); err != nil || !job.Serve {
+				return err
+			}
+			_, err := group.Start(servePool(job, programs, s.Chain), machine.Nobody)
+			return err
+		}
 		cfg.whenAllUp = func(ctx context.Context) error {
 			if err := createKeys(ctx, job, over.socketsOf(packets.Pool)); err != nil {
 				return err
@@ -109,4 +116,13 @@ func launch(ctx context.Context, job Job, programs Programs, over fabric) error 
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+}
+
+// servePool returns `splitkey pool serve` for a run's pool. The command prints the address of its page.
+func servePool(job Job, programs Programs, chainAddress string) *exec.Cmd {
+	cmd := exec.Command(programs.Splitkey, "pool", "serve", "--dir", filepath.Join(job.Dir, poolDir),
+		"--beacon", chain.NewClient(chainAddress).BeaconURL(0), "--listen", anyLoopbackPort)
+	cmd.Stdout = job.Out
+	cmd.Stderr = job.Out
+	return cmd
 }

@@ -1,7 +1,7 @@
 // The top of the page: the verdict, the four figures, and what to do.
 
 import { byId, count, el, fraction, plural, prose, show, tag } from "./dom.js";
-import { duration, eth, linkTo, severityTones, votesTone } from "./words.js";
+import { duration, linkTo, severityTones, votesTone } from "./words.js";
 
 const casesShown = 3;
 
@@ -47,7 +47,7 @@ function signingFigure({ signing: { safe, brink, stopped, unknown } }) {
 function brinkFigure({ signing: { safe, brink } }) {
   const title = "One failure from stopping";
   if (!brink) return figure(title, safe ? "good" : "idle", "0", safe ? `${count(safe)} can lose a member` : "none is known to sign");
-  return figure(title, "warn", count(brink), el("a", linkTo({ signing: "brink" }), "see which"), `; ${count(safe)} can lose a member`);
+  return figure(title, "warn", count(brink), el("a", linkTo({ signing: "brink" }), "see which"), `; ${count(safe)} are safe`);
 }
 
 function balanceFigure(pool, day) {
@@ -58,7 +58,7 @@ function balanceFigure(pool, day) {
     ? `${count(proposed)} of ${plural(proposed + missed, "block")} proposed in ${duration(counted.length * pool.clock.epoch_ms)}`
     : "blocks unknown";
   const known = pool.balance_gwei !== undefined;
-  return figure("Balance", known ? "data" : "idle", known ? eth(pool.balance_gwei) : "unknown", blocks);
+  return figure("Balance in ETH", known ? "data" : "idle", known ? count(Math.round(pool.balance_gwei / 1e9)) : "unknown", blocks);
 }
 
 export function showFigures(pool, day) {
