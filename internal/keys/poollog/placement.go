@@ -122,6 +122,7 @@ func (s *State) changePlacement(change *PlacementChange) error {
 		next.barred[id] = true
 	}
 	s.Placement = next
+	s.closeRulesMoves() // they were held to the former labels and bars
 	return nil
 }
 

@@ -176,6 +176,11 @@ func TestAMendingGivesOnlyTheLeaversSeatAndOnlyToASpare(t *testing.T) {
 	r.ok(r.order(poollog.Order{Retire: members{10}}))
 	r.refused("no spare", r.mend(4, members{1, 2, 3, 10}))
 	r.ok(r.mend(4, members{1, 2, 3, 11}))
+
+	// A bar also holds for the move that is open.
+	r.ok(r.order(poollog.Order{Placement: &poollog.PlacementChange{Bar: members{11}}}))
+	r.refused("no mandate for it is open", r.deal())
+	r.refused("no spare", r.mend(4, members{1, 2, 3, 11}))
 }
 
 func TestMendingsNeverAddUpToOverFSeats(t *testing.T) {
