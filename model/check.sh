@@ -115,6 +115,7 @@ clock    start_covers_the_past -DSLOT=10 -DSECONDS=6
 clock    goal_unreached        -DGOAL_WRONG_WALL
 clock    goal_unreached        -DGOAL_WRONG_NODE
 snapshot snapshot_noticed      -DCHECK_AT_ONCE
+snapshot snapshot_noticed      -DCHECK_ONE_ANSWER
 snapshot snapshot_noticed      -DYOUNGEST=9 -DROUND_TRIP=0
 snapshot snapshot_noticed      -DDATE_AGE=9 -DYOUNGEST=19 -DMAY_START_NEEDLESSLY
 snapshot no_needless_start     -DSTEP_LIMIT=9

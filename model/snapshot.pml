@@ -2,7 +2,7 @@
  * Rule 3 of the Clock in internal/core/recovery/clock.go: what counts as a start, and what must not.
  *
  * One operator has a healthy wall clock, which steps at will, and one beacon node with a true clock.
- * At any moment between two slots, a snapshot may be resumed with its monotonic clock standing where it stood.
+ * Between two slots, or two requests of a slot, a snapshot may be resumed with its monotonic clock standing still.
  * The wall clock then catches up by any steps, or not at all. README.md has the bounds and the switches.
  */
 
@@ -49,7 +49,7 @@ bool snapshot_noticed = true, no_needless_start = true, delay_is_bounded = true,
 #define check(property, condition) property = (condition); assert(property)
 
 /* Scratch values, which are 0 between steps. Moments count from the slot's start, by the wall clock. */
-short size, asked, answered, made, date, checkAt, shown;
+short size, asked, answered, made, date, checkAt, dueAt, shown;
 bool checked, reached, lagged;
 
 /* A start ends the run: clock.pml takes over from there. */
@@ -81,6 +81,17 @@ inline step() {
 	fi
 }
 
+/* A snapshot is resumed with every clock of ours standing where it stood. */
+inline resume() {
+	atomic {
+		measured && !resumed ->
+		select (size : YOUNGEST .. OLDEST);
+		offset = offset + size;
+		resumed = true;
+		size = 0
+	}
+}
+
 /* The node answers the request that was sent at `asked`, with a header that it made at any moment it may have. */
 inline read() {
 	atomic {
@@ -109,6 +120,7 @@ inline slot() {
 	checkAt = max(0, -expected);
 #endif
 	check(delay_is_bounded, checkAt <= 3 * SKEW);
+	dueAt = checkAt;
 	asked = 0;
 	do
 	:: read();
@@ -116,29 +128,38 @@ inline slot() {
 		if
 		:: measured && date - answered - expected > LEAST_JUMP ->
 			if
-			:: !checked && asked >= checkAt && asked <= checkAt + LEAST_JUMP -> start()
+			:: !checked && asked >= checkAt && asked <= dueAt + LEAST_JUMP -> start()
 			:: !checked && asked >= checkAt && date - answered - min(expected, 0) > HEALTHY_GAP -> start()
 			:: (checked || asked < checkAt) && date - answered > HEALTHY_GAP -> start()
 			:: else
 			fi
 		:: else
 		fi;
-		checked = checked || asked >= checkAt;
 
 		/* nodeClock.noteInSlot. */
 		if
 		:: !reached ->
 			reached = date >= 0;
 			lagged = lagged || !reached;
+			dueAt = (reached -> checkAt : max(checkAt, answered));
 			shown = max(shown, (lagged -> date - asked : date - answered))
 		:: else
 		fi;
+#ifdef CHECK_ONE_ANSWER
+		checked = checked || asked >= checkAt;
+#else
+		checked = checked || asked >= checkAt && reached;
+#endif
 		if
 		:: reached && checked -> break
 		:: else ->
+			if
+			:: resume()
+			:: skip
+			fi;
 			/* The next request goes after a pause. One goes at checkAt, or as soon after as it can. */
 			select (size : 1 .. 2);
-			asked = (checked -> answered + size : max(answered, min(answered + size, checkAt)));
+			asked = (asked >= checkAt -> answered + size : max(answered, min(answered + size, checkAt)));
 			size = 0; answered = 0; date = 0
 		fi
 	od;
@@ -156,16 +177,10 @@ active proctype operator() {
 	:: atomic { step(); size = 0 }
 	:: slot();
 		atomic {
-			asked = 0; answered = 0; date = 0; checkAt = 0; shown = 0;
+			asked = 0; answered = 0; date = 0; checkAt = 0; dueAt = 0; shown = 0;
 			checked = false; reached = false; lagged = false
 		}
-	:: atomic {
-		measured && !resumed ->
-		select (size : YOUNGEST .. OLDEST);
-		offset = offset + size;
-		resumed = true;
-		size = 0
-	}
+	:: resume()
 	od;
 end:	skip
 }

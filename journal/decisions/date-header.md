@@ -63,6 +63,8 @@ Other proxies that replace the header go unnoticed.
 | a start may forget all that came before it | in seed 3000004201 a second start forgot a block from the future, and a validator was slashable. The extra starts of the row above had made that likely | each start looks at the head again |
 | the wait may be longer by one skew at most | in seeds 6000002258 and 6000000123, clocks 1 and 1.6 s ahead voted for an orphaned target | the wait runs from the nodes' second, however late |
 | a look at our clock every 50 ms is enough | in seed 7000005532 a clock was put right 19 ms before a start would fall in the next epoch, and the start fell there | while a node is far off, we look every 2 ms around that moment |
+| a clock that is far off always meets a veto | in seed 8000000026, clocks 1.08 s behind met none, and were put right 17 ms before that moment | a node that has lately jumped counts as far off there |
+| one request at the expected moment shows a snapshot | in seed 8867771896 a snapshot was taken just after that request, and before the node had reached the slot. The next answer then became the new expectation. The model had left that moment out | every request is a check until the node has reached the slot, and the model has that moment |
 | a node up to two seconds behind should only delay | with slots of 2 s that left no time for any duty, and the status did not say why | the bound is at most 3/8 of a slot |
 | a veto can go by the last reading | a node 1.2 s ahead would gain and lose it from reading to reading. Ending it only on a contradiction kept it for a node that had been put right | it ends when a reading shows the node within both bounds |
 

@@ -48,6 +48,7 @@ Restarts happen daily. On Ethereum, attesters are drawn again only by a reorg of
   So the latest possible source is still written at once, as is one that has long stood still. Any other waits for a second slot, and is not written while f + 1 members confirm a later one.
   Seed 6311000555 then showed a source that had *fallen* since the last epoch, for four slots. No chain's source falls, so such a plan now waits for the validator's own slot.
   That rule was too wide at first. In seed 7068870782 the *earlier* plan was the wrong one, and two members restarted while their next plans waited. So a source that is back at the one last signed does not wait that long.
+  Nor does one that f + 1 other members have planned with (seed 7400001370).
 - **Where.** In the slashing store's own entries, which grew from 82 to 103 bytes. The fsync before a partial then covers the plan too, and there is no second file to tear or to restore apart.
 - **For each generation.** A member that is back with an old vault may adopt a low source from the old committee. That must not lower what it may plan for the new one.
   A generation that takes office after the start has no past, so its lowest source is its own low watermark. Without that, an import or a resharing would lock a validator out while the chain does not finalise.

@@ -198,8 +198,10 @@ func (c *Clock) hear(n *nodeClock, r Reading) (cause string) {
 		return fmt.Sprintf("the clock of beacon node %s jumped ahead", r.Name)
 	}
 	if inSlot {
-		n.inSlot.checked = n.inSlot.checked || checksSlot
 		n.noteInSlot(r, c.slot, c.now)
+		// The check lasts until the node has reached the slot. That answer sets what we expect of the next slot, so a
+		// snapshot that is taken just before it would otherwise never show.
+		n.inSlot.checked = n.inSlot.checked || checksSlot && n.inSlot.reached
 	}
 	return ""
 }

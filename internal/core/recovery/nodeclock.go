@@ -91,7 +91,7 @@ type slotAnswers struct {
 	onTime   bool      // the node answered a request that was sent as the slot began
 	lagged   bool      // one answer showed that the node had not reached the slot
 	reached  bool      // one answer showed that it had
-	checked  bool      // one answer was to a request that was sent at checkAt or later
+	checked  bool      // the node had reached the slot by its answer to a request from checkAt or later
 	origin   time.Time // the latest that the answers show
 }
 
@@ -194,7 +194,7 @@ func (n *nodeClock) settle(slot openSlot, now Instant) {
 }
 
 // hasJumped reports whether a reading shows more time to have passed than our monotonic clock does.
-// checksSlot says that the reading answers the slot's first request since checkAt.
+// checksSlot says that the reading answers a request since checkAt, and that the slot is not yet checked.
 func (n *nodeClock) hasJumped(r Reading, slot openSlot, now Instant, checksSlot bool) bool {
 	if n.heardSinceStart && n.last.hasSay() && r.Date.After(n.last.latestAt(r.Answered).Add(dateAge)) {
 		return true // not even a cached header explains this
@@ -206,6 +206,9 @@ func (n *nodeClock) hasJumped(r Reading, slot openSlot, now Instant, checksSlot 
 		// A request that is sent on time should be answered with the slot's first second, and this one names a
 		// later second.
 		dueAt := max(n.checkAt(slot), slot.start.Sub(now.origin()))
+		if n.inSlot.lagged && !n.inSlot.reached {
+			dueAt = max(dueAt, n.last.Answered) // the node is later than we expected
+		}
 		if r.Asked <= dueAt+leastJump {
 			return true
 		}

@@ -217,10 +217,10 @@ func (m *Machine) shouldDelayPlan(v *cluster.Validator, p slashing.Plan) bool {
 		return true
 	}
 	before, plannedBefore := m.Guard.Plan(v, s.epoch-1)
-	// No chain's source falls, so the node was wrong then or is wrong now. It was wrong then if it is back at the
-	// source that we last signed. Otherwise the plan waits for the validator's slot.
+	// No chain's source falls, so the node was wrong then or is wrong now. The plan waits for the validator's slot,
+	// unless something backs the lower source. Waiting is not free: a restart meanwhile finds no plan.
 	fallen := plannedBefore && p.Source < before.Source
-	if fallen && p.Source != m.Guard.Watermark(v).Source {
+	if fallen && !m.sourceIsBacked(v, p.Source) {
 		return p.Slot > s.source.lastSlot
 	}
 	// A source that has stood still since the epoch before last is that of a chain without finality.
@@ -229,6 +229,19 @@ func (m *Machine) shouldDelayPlan(v *cluster.Validator, p slashing.Plan) bool {
 	}
 	// A validator that attests later can wait until the node has named this source in two slots.
 	return p.Slot > s.source.lastSlot && s.source.lastSlot == s.source.firstSlot
+}
+
+// sourceIsBacked reports whether a source is the one that we last signed, or that of f+1 other members' plans.
+func (m *Machine) sourceIsBacked(v *cluster.Validator, source duty.Epoch) bool {
+	members := 0
+	if p := m.since.catchUp.polls[v.GenerationID()]; p != nil {
+		for _, plan := range p.reported {
+			if plan.Source == source {
+				members++
+			}
+		}
+	}
+	return members > v.Committee().F() || source == m.Guard.Watermark(v).Source
 }
 
 // write writes a plan for an epoch that we own. The guard refuses a second plan, and one over a signing limit.

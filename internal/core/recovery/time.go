@@ -393,7 +393,9 @@ func (m *Machine) untilTimeKeeping() time.Duration {
 // start falls in the present epoch.
 func (m *Machine) showsLastChance(n *nodeClock) bool {
 	now := m.Clock.now.Mono
-	if !n.isFarOff() || now-n.last.Answered > 2*m.Chain.SlotLength {
+	// A node that has lately jumped may be over a second ahead, although no reading proves enough for a veto.
+	jumped := n.lastJump != 0 && now-n.lastJump < silentSlots*m.Chain.SlotLength
+	if !n.isFarOff() && !jumped || now-n.last.Answered > 2*m.Chain.SlotLength {
 		return false
 	}
 	margin := m.Clock.maxSkew + LargestSkew

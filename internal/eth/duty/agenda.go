@@ -62,3 +62,9 @@ func (c *Chain) Preparations(proposal Duty, s Slot, builders int) (agenda []Duty
 	}
 	return agenda
 }
+
+// preparationPart adds the validator to what tells one preparation from another. A reorg can give a proposal to
+// another validator of the same committee, whose message differs.
+func preparationPart(d Duty, number uint64) uint64 {
+	return uint64(d.Validator)<<32 + number
+}

@@ -19,10 +19,12 @@ const (
 )
 
 var builderAuthTraits = traits{
-	name:         "builder auth",
-	domain:       builderAuthDomain,
-	phase:        idling,
-	part:         func(d Duty) uint64 { return uint64(d.ProposalSlot)*MaxBuilders + d.CommitteeIndex },
+	name:   "builder auth",
+	domain: builderAuthDomain,
+	phase:  idling,
+	part: func(d Duty) uint64 {
+		return preparationPart(d, uint64(d.ProposalSlot)*MaxBuilders+d.CommitteeIndex)
+	},
 	parseMessage: parseBuilderAuth,
 	onlyMessage: func(_ *Chain, d Duty, config ProposerConfig) Message {
 		return BuilderAuthFor(config.Builders.Builders()[d.CommitteeIndex].URL, d.ProposalSlot)

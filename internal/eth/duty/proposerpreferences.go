@@ -15,7 +15,7 @@ var proposerPreferencesTraits = traits{
 	domain:       preferencesDomain,
 	phase:        idling,
 	forEveryNode: true,
-	part:         func(d Duty) uint64 { return uint64(d.ProposalSlot) },
+	part:         func(d Duty) uint64 { return preparationPart(d, uint64(d.ProposalSlot)) },
 	parseMessage: parseProposerPreferences,
 	onlyMessage: func(_ *Chain, d Duty, config ProposerConfig) Message {
 		return ProposerPreferences{d.DependentRoot, d.ProposalSlot, d.Validator, config.FeeRecipient, config.GasLimit}

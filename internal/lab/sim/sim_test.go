@@ -254,6 +254,18 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 		// Two nodes name too high a source for an epoch. Their members' next plans once waited, and were lost to restarts.
 		"a source that is back at the one last signed is planned with": 7_068_870_782,
 
+		// The same with four nodes of seven, and a true source that nobody has signed yet.
+		"a fallen source that f+1 others have planned with does not wait": 7_400_001_370,
+
+		// Three snapshots of 1.08 s have no veto. Their clocks are put right 17 ms before that would cost the next epoch.
+		"a clock that is barely a second behind is watched at the edge": 8_000_000_026,
+
+		// A snapshot is taken between a slot's first request and the one that shows the node to have reached the slot.
+		"a snapshot that is taken as the node reaches a slot is noticed": 8_867_771_896,
+
+		// A reorg gives a proposal to another validator of the committee, while its preferences are being signed.
+		"a new proposer signs its own preferences": 9_867_771_805,
+
 		// A wrong clock is put right 19 ms before a start would fall in the next epoch.
 		"a clock that is put right just in time costs no epoch": firstFinalitySeed + 5532,
 	} {
