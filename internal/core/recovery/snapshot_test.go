@@ -47,6 +47,24 @@ func TestASnapshotOfOverASecondIsNoticedAtTheNextSlot(t *testing.T) {
 	}
 }
 
+// The answer with which a node reaches a slot sets what we expect of the next slot. It must not take in a snapshot's age.
+func TestASnapshotThatIsTakenAsTheNodeReachesASlotIsNoticed(t *testing.T) {
+	for _, wallAhead := range []time.Duration{40 * ms, 300 * ms, 499 * ms} {
+		for _, roundTrip := range []time.Duration{ms, 4 * ms} {
+			for taken := -20 * ms; taken <= 20*ms; taken += ms {
+				o := newOperator(t, 50, midSlot)
+				o.wallAhead = wallAhead
+				o.roundTrip = roundTrip
+				o.start(o.disk)
+				o.runTo(55, taken)
+				o.resume(1275 * ms)
+				o.runTo(56, -time.Second)
+				o.expectNoticedBy(56, fmt.Sprintf("clock %v, round trip %v, taken at %v", wallAhead, roundTrip, taken))
+			}
+		}
+	}
+}
+
 func TestASnapshotOfOverThreeSecondsIsNoticedThoughTheNodeCachesItsDate(t *testing.T) {
 	for seed := range uint64(60) {
 		for _, caughtUp := range []time.Duration{0, 1500 * ms, 3010 * ms} {

@@ -260,9 +260,6 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 		// Three snapshots of 1.08 s have no veto. Their clocks are put right 17 ms before that would cost the next epoch.
 		"a clock that is barely a second behind is watched at the edge": 8_000_000_026,
 
-		// A snapshot is taken between a slot's first request and the one that shows the node to have reached the slot.
-		"a snapshot that is taken as the node reaches a slot is noticed": 8_867_771_896,
-
 		// A reorg gives a proposal to another validator of the committee, while its preferences are being signed.
 		"a new proposer signs its own preferences": 9_867_771_805,
 
