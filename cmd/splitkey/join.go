@@ -14,7 +14,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/invitation"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // usualCapacity is a new operator's capacity, unless its person or its pool's invitation asks for another.
@@ -38,9 +37,6 @@ If join is interrupted, run it again.`,
 	newOperatorFlags(cmd, &wanted)
 	noRun := cmd.Flags().Bool("no-run", false, "end after joining, so that a service can run the operator")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if !*noRun {
-			operator.RelaxTimers()
-		}
 		link, err := invitation.ParseLink(args[0])
 		if err != nil {
 			return err

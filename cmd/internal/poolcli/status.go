@@ -51,6 +51,7 @@ func statusCommand(o *poolOptions) *cobra.Command {
 				p.printRule(rule)
 				if asked {
 					p.printValidators(status)
+					p.printDeparted(status.Departed)
 				}
 			})
 			if err != nil || asked {

@@ -39,7 +39,7 @@ func createPool(ctx context.Context, job Job, network duty.Network) error {
 	if err := writePassword(dir, password); err != nil {
 		return err
 	}
-	records, err := loadRecords(job.Dir, job.Plan.OperatorIDs())
+	records, err := loadRecords(job.Dir, firstOperators(job.Plan))
 	if err != nil {
 		return err
 	}
@@ -54,6 +54,8 @@ func createPool(ctx context.Context, job Job, network duty.Network) error {
 				FeeRecipient: duty.Address{0xde, 2},
 				Builder:      job.Plan.BuilderShare > 0,
 				Builders:     builders.Listed(&job.Plan.Scenario),
+				MinBidGwei:   uint64(job.Plan.MinBidGwei),
+				BlockDelay:   time.Duration(job.Plan.BlockDelayMS) * time.Millisecond,
 			},
 		},
 		GuardianFile:     filepath.Join(dir, guardianFile),
@@ -69,15 +71,6 @@ func createPool(ctx context.Context, job Job, network duty.Network) error {
 		return disk.Save(filepath.Join(record.OperatorDir(job.Dir, id), operator.PoolsDir, definition.Name+".json"),
 			text)
 	})
-}
-
-// createPoolOfRelays gives the operators a pool although a dealer has made their keys. Relays come from a pool.
-func createPoolOfRelays(ctx context.Context, job Job) error {
-	s, err := loadSetup(job.Dir)
-	if err != nil {
-		return err
-	}
-	return createPool(ctx, job, s.network())
 }
 
 func loadRecords(recordDir string, ids []uint32) (records []manifest.OperatorRecord, _ error) {
@@ -118,22 +111,19 @@ func OpenPool(dir string) (*coordinator.Pool, error) {
 }
 
 // createKeys has the running operators make the scenario's validators, and writes the chain's file of them.
-func createKeys(ctx context.Context, job Job, network duty.Network, over sockets.Network) (err error) {
+func createKeys(ctx context.Context, job Job, over sockets.Network) (err error) {
 	began := time.Now()
-	if err := createPool(ctx, job, network); err != nil {
-		return err
-	}
 	p, err := OpenPool(filepath.Join(job.Dir, poolDir))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.Close()) }()
-	if err := p.Plan(plannedCommittees(job.Plan), coordinator.ValidatorOptions{}); err != nil {
+	p.Sockets = over
+	p.Timeout = poolTimeout
+	if err := planValidators(ctx, job, p); err != nil {
 		return err
 	}
 	say(job.Out, "The operators are making %d validators together", job.Plan.Validators)
-	p.Sockets = over
-	p.Timeout = poolTimeout
 	p.Progress = showProgress(job.Out)
 	outcome, err := p.Create(ctx)
 	switch {

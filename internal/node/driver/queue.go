@@ -13,6 +13,19 @@ import (
 // wholeQueue is the size of a batch that takes all there is.
 const wholeQueue = math.MaxInt32
 
+// priority orders the work, for when there is more than fits before the deadline.
+type priority int
+
+const (
+	forBlock priority = iota // a block is worth thousands of attestations
+	onlyOurs                 // no other member is likely to do it
+	ordinary
+	priorities
+)
+
+// smallBatch is how many other items may share a batch with the work for a block, and so make that wait.
+const smallBatch = 16
+
 // worker does a batch beside the loop, and returns what the loop must then do.
 type worker[T any] func(batch []T) (done func())
 
@@ -25,7 +38,7 @@ type queue[T any] struct {
 	idle     []worker[T]
 
 	mu     sync.Mutex
-	items  []T
+	lanes  [priorities][]T
 	called int // workers that are on their way to take a batch
 }
 
@@ -33,9 +46,11 @@ func newQueue[T any](p Platform, most int, workers ...worker[T]) *queue[T] {
 	return &queue[T]{platform: p, most: most, idle: workers}
 }
 
-func (q *queue[T]) push(item T) {
+func (q *queue[T]) push(item T) { q.pushAs(ordinary, item) }
+
+func (q *queue[T]) pushAs(p priority, item T) {
 	q.mu.Lock()
-	q.items = append(q.items, item)
+	q.lanes[p] = append(q.lanes[p], item)
 	q.mu.Unlock()
 	q.callWorker()
 }
@@ -44,7 +59,17 @@ func (q *queue[T]) push(item T) {
 func (q *queue[T]) drop(needless func(T) bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.items = slices.DeleteFunc(q.items, needless)
+	for p := range q.lanes {
+		q.lanes[p] = slices.DeleteFunc(q.lanes[p], needless)
+	}
+}
+
+// waiting counts the items. The caller holds the lock.
+func (q *queue[T]) waiting() (count int) {
+	for _, lane := range q.lanes {
+		count += len(lane)
+	}
+	return count
 }
 
 // callWorker sets an idle worker going, unless those that are on their way will empty the queue.
@@ -68,7 +93,7 @@ func (q *queue[T]) callWorker() {
 func (q *queue[T]) reserveBatch() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	unreserved := len(q.items) > q.called*q.most
+	unreserved := q.waiting() > q.called*q.most
 	if unreserved {
 		q.called++
 	}
@@ -79,8 +104,18 @@ func (q *queue[T]) take() (batch []T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.called--
-	if batch, q.items = q.items, nil; len(batch) > q.most {
-		batch, q.items = batch[:q.most], batch[q.most:]
+	most := q.most
+	forBlocks := len(q.lanes[forBlock])
+	if forBlocks > 0 && q.waiting() > forBlocks+smallBatch {
+		most = min(most, forBlocks)
+	}
+	for p, lane := range q.lanes {
+		count := min(len(lane), most-len(batch))
+		batch = append(batch, lane[:count]...)
+		q.lanes[p] = lane[count:]
+		if count == len(lane) {
+			q.lanes[p] = nil // so that its memory goes
+		}
 	}
 	return batch
 }
