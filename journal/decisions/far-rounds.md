@@ -56,7 +56,7 @@ The slowest duty of those 192 slots, from the block's coming:
 Two dead members used to cost up to 2,052 ms. So no liar costs more than a dead member did, and garbage costs what a dead member does now.
 **A liar that casts a first vote still costs more than a dead member:** up to 3.25 hops, in the round that it leads. Until its timer has run out, nobody can tell it from a slow honest leader.
 
-[The runs of `far.yaml`](../evidence/real-networks.md#far-committees) with real processes are in the evidence.
+With real processes, `far.yaml` landed [all 5,952 eligible duties](../evidence/real-networks.md#far-committees) of three seeds, with a p99 of 1,545 ms.
 
 ## Measuring round trips
 

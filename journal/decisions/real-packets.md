@@ -3,7 +3,7 @@
 **2027-01-05 · commit 4a182c3 · holds**
 
 **Result:** The devnet puts loss, thin uplinks and NAT on real IP packets, and delivers what a scenario asks for.
-On them the product lands no block of `home.yaml`, and 3% loss raises the stressed p99 by three quarters. That was before any cure: [datagrams](datagrams.md) has the one for lost packets.
+On them the product lands no block of `home.yaml`, and 3% loss raises the stressed p99 by three quarters. That was before any cure: [datagrams](datagrams.md), [bulk](bulk.md) and [relays](relays.md) have the cures.
 
 ## The problem
 
@@ -60,7 +60,7 @@ TCP uses the machine's congestion control, which was BBR for all figures here. M
 
 ## Before any cure
 
-**`home.yaml`, `lossy.yaml` and `far.yaml` all exit 1 today, on every seed tried.** So no test suite runs them. No run had a finding other than liveness.
+**`home.yaml`, `lossy.yaml` and `far.yaml` all exited 1 then, on every seed tried.** [They pass now](../evidence/real-networks.md). No run had a finding other than liveness.
 
 Each scenario ran at its full size, on seeds 1, 2 and 3. `home.yaml` had `--keys dealer`. The builds were e58824d and, for seed 3 and `far.yaml`'s seed 2, 4a182c3.
 
