@@ -42,6 +42,8 @@ type balancer struct {
 	committees [][]int // the members of each
 	seats      [][]int // each operator's committees
 	swaps      []int   // how often each committee has changed
+	// triedInVain has, for the present pass, each giver and taker for which no committee fitted.
+	triedInVain map[[2]int]bool
 }
 
 func newBalancer(
@@ -149,6 +151,7 @@ func (b *balancer) mendOnce(c int, limits *roster) bool {
 
 // evenOut gives seats to the least loaded operators, in committees that have had fewer than mostSwaps changes.
 func (b *balancer) evenOut(mostSwaps int) (moved bool) {
+	b.triedInVain = map[[2]int]bool{}
 	takers := b.withRoom()
 	givers := b.rng.Perm(len(b.ops))
 	for len(takers) > 0 {
@@ -170,6 +173,9 @@ func (b *balancer) giveSeat(taker int, givers []int, mostSwaps int) bool {
 		if b.burden(giver) < b.ops[taker].Seats+2 {
 			break
 		}
+		if b.triedInVain[[2]int{giver, taker}] {
+			continue
+		}
 		for _, c := range b.seats[giver] {
 			others = append(others[:0], b.committees[c]...)
 			others = slices.DeleteFunc(others, func(o int) bool { return o == giver })
@@ -178,6 +184,7 @@ func (b *balancer) giveSeat(taker int, givers []int, mostSwaps int) bool {
 				return true
 			}
 		}
+		b.triedInVain[[2]int{giver, taker}] = true
 	}
 	return false
 }
