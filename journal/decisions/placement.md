@@ -36,4 +36,4 @@ validators, against 10,076–10,659 at random, since random placement gives fewe
 protects against one provider or region, not two, which is why a plan prints the worst pair as well.
 
 **A missing label** puts an operator in no group. Counting all who lack the label as one group would be safer, but then one operator record with a label of its own would make every plan
-impossible. The plan says how many operators lack each label. Labels are the operators' own word.
+impossible. The plan says how many operators lack each label. Labels are the operators' own word, until [the pool corrects them](placement-by-the-pool.md).
