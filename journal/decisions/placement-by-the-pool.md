@@ -19,8 +19,8 @@ Two methods, in e56ceb0c (`compare_test.go`): 40,000 validators, one in five on 
 | 6 : 3 : 1 | ignored | 306–307 | 33,472–33,637 | 18,519–18,646 | 0.1 s |
 | | **soft** | 244–401 | 39,999–40,000 | 0 | 0.5 s |
 
-**Our wrong guess:** that spreading would also stop fewer validators. It stops more. Two members of 4 are enough to stop one, and spreading turns each committee with three in a region into one with two in each of two.
-**Choice: soft.** A region that holds a threshold holds the key, and a stop costs little. A pool that thinks otherwise can correct the label to a different value for each operator. Every plan prints both figures.
+**Our wrong guess:** that spreading would also stop fewer validators. It stops more. Two members of 4 are enough to stop one, and spreading trades committees with three in one region for more committees with two.
+**Choice: soft.** A region that holds a threshold holds the key, and a stop costs little. Every plan prints both figures.
 
 ## How to rebalance
 
@@ -31,7 +31,7 @@ Two methods, in e56ceb0c (`compare_test.go`): 40,000 validators, one in five on 
 
 **What failed.** With uneven regions the first version took 55 s. For each seat, an operator of the large region searched all committees of the busier operators, where it could never fit. A pass now tries each pair in vain only once.
 
-The method is greedy: it tries no chain of moves, so where capacities fit exactly it can leave a committee unmended. The command lists those.
+The method is greedy: it tries no chain of moves, so where capacities fit exactly it can leave a committee unmended. The command lists the labels that are still shared.
 It goes on until it finds no move, so a second run does nothing, and an interrupted one needs no record besides the log.
 
 ## What the log enforces
