@@ -74,6 +74,7 @@ func poolCommand(o *poolOptions) *cobra.Command {
 		statusCommand(o), serveCommand(o), scorecardCommand(o),
 		replaceCommand(o), resizeCommand(o), refreshCommand(o),
 		resumeCommand(o), policyCommand(o), vouchCommand(o), exitCommand(o), broadcastCommand(o),
+		stopCommand(o), freeCommand(o), topUpCommand(o), withdrawalAddressCommand(o),
 		labelsCommand(o), barCommand(o), moveCommand(o), rebalanceCommand(o), ruleCommand(o),
 		guardianKeyCommand(o), signCommand(o), applyCommand(o),
 		guardianCommand(o), hotKeyCommand(o), delayCommand(o), witnessesCommand(o), cancelCommand(o),
@@ -144,7 +145,7 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 			filepath.Clean(o.dir))
 	}
 	p := openPool{cmd: cmd}
-	if !o.readOnly { // the commands that only read ask no beacon node
+	if urls, _ := o.beaconURLs(); len(urls) > 0 || !o.readOnly { // a command that only reads can do without a node
 		p.node, err = o.node()
 		if err != nil {
 			return err

@@ -55,6 +55,7 @@ type recorder struct {
 	rosters     map[duty.Slot]map[duty.Duty]time.Time // what is owed, and when it first arrived in time
 	closed      []SlotStats
 	scores      []Score // by validator
+	landedVotes map[duty.Epoch]map[duty.ValidatorIndex]duty.Attestation
 	slots       *record.Appender[record.Slot]
 	imports     *record.Appender[record.Import]
 	duties      *record.Appender[record.Duty]
@@ -183,6 +184,7 @@ func (rec *recorder) judgeSubmissions(queue []submission) {
 			}
 			if verdict = rec.land(s); offence != "" {
 				verdict = "slashed: " + string(offence)
+				rec.eject(s.duty.Validator)
 			}
 		}
 		if s.block != nil && rec.world.plan.HasExtras() {
@@ -194,6 +196,13 @@ func (rec *recorder) judgeSubmissions(queue []submission) {
 		}
 	}
 	rec.failure = cmp.Or(rec.failure, rec.submissions.Append(lines...))
+}
+
+// eject gives a slashed validator its exit epoch, unless it is one of the scenario's plan.
+func (rec *recorder) eject(v duty.ValidatorIndex) {
+	if int(v) >= rec.world.active.founders {
+		rec.world.active.leave(v, rec.world.epochOf(rec.nextToClose())+1+Lookahead)
+	}
 }
 
 func (rec *recorder) nextToClose() duty.Slot { return rec.world.first + duty.Slot(len(rec.closed)) }
@@ -221,6 +230,9 @@ func (rec *recorder) land(s submission) string {
 		return "repeat"
 	}
 	roster[s.duty] = s.at
+	if vote, isVote := s.message.(duty.Attestation); isVote {
+		rec.noteVote(s.duty.Validator, vote)
+	}
 	if rec.world.plan.Aggregation && s.duty.Kind == duty.KindAttestation {
 		rec.votePool.Add(s.duty.Slot, s.duty.Validator, s.message, s.signature)
 	}

@@ -15,8 +15,9 @@ import (
 )
 
 var (
-	tallyFile = flag.String("tally", "", "a file with a line for each history; TestHistories adds to it")
-	expected  = flag.Int("expect", 0, "how many histories the tally must have")
+	tallyFile    = flag.String("tally", "", "a file with a line for each history; TestHistories adds to it")
+	expected     = flag.Int("expect", 0, "how many histories the tally must have")
+	leavingTally = flag.Bool("of-leaving", false, "the tally is that of TestHistoriesOfLeaving")
 )
 
 // The cases that a sweep must meet.
@@ -79,6 +80,9 @@ func caseOfTrick(trick string) string { return "cheat: " + trick }
 func caseOfSuccess(task string) string { return "command: " + strings.Fields(task)[0] + " succeeds" }
 
 func requiredCases() []string {
+	if *leavingTally {
+		return leavingCases()
+	}
 	cases := []string{
 		caseTwoCopies, caseThreeCopies, casePoolRestored, caseStoreLost, casePoolPauses,
 		caseRivalEntries, caseLockFinished, caseWitnessRestored, caseVotesAgain, caseNewWitnesses, caseLaterWatermark,
@@ -154,7 +158,11 @@ func TestTally(t *testing.T) {
 	if len(failed) > 0 {
 		t.Errorf("these seeds failed: %v", slices.Sorted(slices.Values(failed)))
 	}
-	for _, name := range requiredCases() {
+	required := requiredCases()
+	if slices.Max(slices.Collect(maps.Keys(seeds))) >= firstRuledSeed {
+		required = append(required, ruleCases...)
+	}
+	for _, name := range required {
 		if counts[name] == 0 {
 			t.Errorf("this case never came up: %s", name)
 		}

@@ -62,6 +62,18 @@ func (w *world) drawTask(kind string, d dice) task {
 		return takeOver(uint64(d.IntN(5)))
 	case "dropped":
 		return applyDropped
+	case "stop":
+		return w.stop(some(d, 1+d.IntN(len(w.wholeKeys)), w.wholeKeys))
+	case "free":
+		return free
+	case "free-blindly":
+		return w.freeBlindly(d.IntN(mostKeys))
+	case "rule":
+		return w.drawRule(d)
+	case "mend":
+		return mendOnce
+	case "force":
+		return force(pick(d, w.victim, w.victim, pick(d, w.ids()...)))
 	case "vouch":
 		return vouch
 	}

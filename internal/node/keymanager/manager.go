@@ -61,6 +61,8 @@ type Config struct {
 	Log     *slog.Logger
 	// Probe returns why we cannot call an operator, or nil. It is nil for an operator with no links.
 	Probe func(manifest.OperatorRecord) error
+	// Condition says how the operator is doing, with local ids. It is nil for an operator with no engine.
+	Condition func() keyapi.Condition
 	// Nodes describes the operator's beacon nodes to anybody who has a pool's definition. It may be nil.
 	Nodes func() []keyapi.BeaconNode
 }

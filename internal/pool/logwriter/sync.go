@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -17,8 +18,6 @@ import (
 type Report struct {
 	Heads  map[cluster.OperatorID]poollog.Head
 	Silent map[cluster.OperatorID]error
-	// Releases lists the operators that say they run each release.
-	Releases map[string][]cluster.OperatorID
 	// Forked lists the operators whose entries do not fit ours. That is their word, and a takeover ends a real fork.
 	Forked  []cluster.OperatorID
 	Waiting []Waiting
@@ -53,7 +52,6 @@ const ownWitnesses = 2
 func (w *Writer) Sync(ctx context.Context) Report {
 	w.forgive(w.serving())
 	report := Report{Heads: map[cluster.OperatorID]poollog.Head{}, Silent: map[cluster.OperatorID]error{}}
-	report.Releases = map[string][]cluster.OperatorID{}
 	asked := map[cluster.OperatorID]bool{}
 	for {
 		// The entries that we fetch may admit more operators, who may have more entries.
@@ -74,7 +72,6 @@ func (w *Writer) Sync(ctx context.Context) Report {
 			continue
 		}
 		report.Heads[id] = l.standing.Head
-		report.Releases[l.release] = append(report.Releases[l.release], id)
 		if w.isForked(l.standing.Head) {
 			report.Forked = append(report.Forked, id)
 		}
@@ -231,13 +228,25 @@ func (w *Writer) Spread(ctx context.Context, ids ...cluster.OperatorID) map[clus
 		ids = cluster.Union(w.serving(), w.answering())
 	}
 	ids = cluster.Union(ids)
+	turns := make(chan struct{}, pushesAtOnce)
 	return w.askEach(ctx, ids, len(ids), func(ctx context.Context, l *link) error {
 		if err := askStanding(ctx, l); err != nil {
 			return err
 		}
+		turns <- struct{}{}
+		endTurn := sync.OnceFunc(func() { <-turns })
+		defer endTurn()
+		defer time.AfterFunc(longestTurn, endTurn).Stop()
 		return w.push(ctx, l)
 	})
 }
+
+// Operators take turns at getting entries. Hundreds of transfers at once overflow the queue of the pool's uplink,
+// and TCP then leaves some of them waiting for a minute. A slow operator loses its turn, and its transfer goes on.
+const (
+	pushesAtOnce = 16
+	longestTurn  = 2 * time.Second
+)
 
 // push brings an operator up to date, from its last standing.
 func (w *Writer) push(ctx context.Context, l *link) error {
