@@ -38,9 +38,11 @@ One entry for each design decision: the problem, every option tried with its num
 | [passes](decisions/passes.md) | how the guardian gets through a flood: a pass from one offline key, shown with the knock |
 | [dkg-cost](decisions/dkg-cost.md) | the time and memory of a large DKG: each point checked once, entries read from disk, and two pipelines that gained nothing |
 | [shared-store](decisions/shared-store.md) | PostgreSQL for a pool that several people run; reading with no key and no lock |
+| [standing-rule](decisions/standing-rule.md) | committees that mend themselves: who may call a member dead, and what bounds a thief of the hot key |
 | [members-rules](decisions/members-rules.md) | a member under the pool's log: exact watermarks, erasure on proofs, local ids, policy, backups |
 | [vault](decisions/vault.md) | secrets at rest, with one password derivation |
 | [placement](decisions/placement.md) | choosing committees within capacities and labels |
+| [placement by the pool](decisions/placement-by-the-pool.md) | hard and soft labels, bars, rebalancing, and what operators tell of their nodes |
 | [exporting-history](decisions/exporting-history.md) | why an EIP-3076 export goes by the clock, and not by the disk |
 | **Speed** | |
 | [first-round](decisions/first-round.md) | a first round with a leader, against one with none |

@@ -68,6 +68,12 @@ func (w *world) drawTask(kind string, d dice) task {
 		return free
 	case "free-blindly":
 		return w.freeBlindly(d.IntN(mostKeys))
+	case "rule":
+		return w.drawRule(d)
+	case "mend":
+		return mendOnce
+	case "force":
+		return force(pick(d, w.victim, w.victim, pick(d, w.ids()...)))
 	case "vouch":
 		return vouch
 	}

@@ -14,6 +14,12 @@
 // There an owner with an exported history counts as a committee. A member may erase a key only after its stop, or if
 // both the guardian and the member's own node say so. And once the faults end, the owner of a stopped key gets a history.
 //
+// From seed 1,000,001 the pool also has a standing rule, a mender and a thief of the hot key.
+// `make rule-histories` runs those. They add a promise:
+//
+//  4. The rule takes a seat only from an operator that over f honest members have missed for the rule's time.
+//     It keeps its pause, and fills at most f seats of a committee.
+//
 // The operators have no engine, so a history shows who may sign and not who does. Package lab/virtual tests commands
 // beside duties.
 //

@@ -131,6 +131,7 @@ func (w *world) look() {
 		}
 	}
 	w.relink()
+	w.noteLinks()
 	w.noteSigners()
 	w.checkLive()
 }

@@ -31,8 +31,8 @@ const (
 	looksInRulesTime = 8
 	shortestRest     = time.Second
 	longestRest      = time.Minute
-	// After each failure in a row the rest doubles, but only so often.
-	mostDoublings = 5
+	// After each failure in a row the rest doubles, but only so often: a validator may have stopped at its limit.
+	mostDoublings = 2
 )
 
 // Mender mends one pool. Its exported fields must be set before Run.
@@ -75,8 +75,7 @@ func (m *Mender) Run(ctx context.Context) {
 }
 
 func (m *Mender) rest() time.Duration {
-	spec := m.Reader.Definition().ChainSpec
-	rest := time.Duration(spec.SlotMS) * time.Millisecond * time.Duration(spec.SlotsPerEpoch)
+	rest := m.Reader.State().EpochLength()
 	if rule := m.Reader.State().Rule; rule != nil {
 		rest = rule.After / looksInRulesTime
 	}
@@ -184,9 +183,17 @@ func Mend(ctx context.Context, pool *coordinator.Pool, report Report, say func(l
 	return failures
 }
 
+// mostBlamed is how many operators a failure names.
+const mostBlamed = 4
+
+// failureOf says why some validators have failed, and who is to blame in the most of them.
 func failureOf(outcome *coordinator.Outcome) error {
 	if outcome == nil || outcome.Err() == nil {
 		return nil
 	}
-	return errors.New(strings.TrimSpace(outcome.String()))
+	blamed := slices.SortedStableFunc(slices.Values(outcome.Blamed), func(a, b coordinator.Blame) int {
+		return b.Validators - a.Validators
+	})
+	brief := coordinator.Outcome{Failed: outcome.Failed, Blamed: blamed[:min(len(blamed), mostBlamed)]}
+	return errors.New(strings.TrimSpace(brief.String()))
 }
