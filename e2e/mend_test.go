@@ -2,9 +2,12 @@ package e2e
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -52,7 +55,7 @@ func startMending(t *testing.T, name string, firstSpare, lastSpare int) *mending
 	m.logFile = filepath.Join(t.TempDir(), "serve.log")
 	log := must(os.Create(m.logFile))
 	t.Cleanup(func() { check(log.Close()) })
-	serve := slices.Concat([]string{"pool", "serve", "--mend"}, m.flags)
+	serve := slices.Concat([]string{"pool", "serve", "--mend", "--listen", "127.0.0.1:0"}, m.flags)
 	m.service = exec.CommandContext(t.Context(), filepath.Join(bin, "splitkey"), serve...)
 	m.service.Stdout = log
 	m.service.Stderr = log
@@ -67,6 +70,16 @@ func (m *mending) sleepToSlot(slot duty.Slot) {
 func (m *mending) status() string {
 	output, _ := splitkey(m.T, "", slices.Concat([]string{"pool", "status", "--read-only"}, m.flags)...)
 	return output
+}
+
+// page returns what the service's page is drawn from.
+func (m *mending) page() string {
+	address := regexp.MustCompile(`http://127\.0\.0\.1:\d+/`).Find(must(os.ReadFile(m.logFile)))
+	request := must(http.NewRequestWithContext(m.Context(), http.MethodGet, string(address)+"v1/pool", nil))
+	response, err := http.DefaultClient.Do(request)
+	m.must(err)
+	defer func() { _ = response.Body.Close() }()
+	return string(must(io.ReadAll(response.Body)))
 }
 
 // end stops the service just before the operators stop, and reads the pool's log. It returns what the service said.
@@ -150,6 +163,9 @@ func TestMendingReplacesNobodyWithAThirdOfThePoolDown(t *testing.T) {
 	t.Logf("pool status said:\n%s", status)
 	if !strings.Contains(status, "10 of 30 operators do not answer. That is an outage, so NOBODY IS REPLACED") {
 		t.Error("the status does not show the outage")
+	}
+	if page := m.page(); !strings.Contains(page, "The mender waits for the end of the outage") {
+		t.Errorf("the page does not say what the mender waits for:\n%s", page)
 	}
 	if said := m.end(); !strings.Contains(said, "The mender waits for the end of the outage") {
 		t.Error("the service did not see the outage")

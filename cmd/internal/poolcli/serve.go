@@ -36,7 +36,8 @@ func serveCommand(o *poolOptions) *cobra.Command {
 		Short: "Serve a live page, an API and metrics for the whole pool, with no key",
 		Long: "Watches the operators and the chain until interrupted.\n" +
 			"It needs no password and takes no lock, so other commands can run meanwhile. " +
-			"The folder needs only definition.json.",
+			"The folder needs only definition.json.\n" +
+			"Only --mend takes the password and the hot key, and locks the folder while it replaces a member.",
 		Args: cobra.NoArgs,
 	}
 	var s serveOptions
