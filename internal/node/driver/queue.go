@@ -36,6 +36,8 @@ type queue[T any] struct {
 	platform Platform
 	most     int // items in a batch
 	idle     []worker[T]
+	// yields, if set, reports whether all but the work for a block must wait. Whoever ends that must call callWorker.
+	yields func() bool
 
 	mu     sync.Mutex
 	lanes  [priorities][]T
@@ -64,8 +66,18 @@ func (q *queue[T]) drop(needless func(T) bool) {
 	}
 }
 
-// waiting counts the items. The caller holds the lock.
-func (q *queue[T]) waiting() (count int) {
+// backlog counts the items that no worker has begun. It may be called anywhere.
+func (q *queue[T]) backlog() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.ready()
+}
+
+// ready counts the items that a worker may take now. The caller holds the lock.
+func (q *queue[T]) ready() (count int) {
+	if q.yields != nil && q.yields() {
+		return len(q.lanes[forBlock])
+	}
 	for _, lane := range q.lanes {
 		count += len(lane)
 	}
@@ -93,7 +105,7 @@ func (q *queue[T]) callWorker() {
 func (q *queue[T]) reserveBatch() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	unreserved := q.waiting() > q.called*q.most
+	unreserved := q.ready() > q.called*q.most
 	if unreserved {
 		q.called++
 	}
@@ -104,9 +116,10 @@ func (q *queue[T]) take() (batch []T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.called--
-	most := q.most
+	ready := q.ready()
+	most := min(q.most, ready)
 	forBlocks := len(q.lanes[forBlock])
-	if forBlocks > 0 && q.waiting() > forBlocks+smallBatch {
+	if forBlocks > 0 && ready > forBlocks+smallBatch {
 		most = min(most, forBlocks)
 	}
 	for p, lane := range q.lanes {

@@ -61,3 +61,23 @@ func TestABlockDoesNotWaitForABacklog(t *testing.T) {
 		t.Errorf("a small batch was %v, not %v", batches[2], want)
 	}
 }
+
+func TestAQueueThatYieldsStillWorksForABlock(t *testing.T) {
+	var done []int
+	platform := new(heldWork)
+	q := newQueue(platform, 30, func(batch []int) func() { return func() { done = append(done, batch...) } })
+	yields := true
+	q.yields = func() bool { return yields }
+	q.push(1)
+	q.pushAs(forBlock, 2)
+	platform.work[0]()
+	if len(platform.work) != 1 || !slices.Equal(done, []int{2}) {
+		t.Fatalf("%d workers did %v", len(platform.work), done)
+	}
+	yields = false
+	q.callWorker()
+	platform.work[1]()
+	if !slices.Equal(done, []int{2, 1}) {
+		t.Errorf("the workers did %v", done)
+	}
+}

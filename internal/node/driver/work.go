@@ -15,6 +15,10 @@ const combineBatch = 64
 // signed all of a slot in one batch would release nothing in time. Each further batch costs an fsync.
 const writeBatch = 512
 
+// signingBacklog is how many waiting signatures hold the pairings up. A partial costs a third of a pairing,
+// and another collector can finish the duty with it.
+const signingBacklog = 128
+
 // queues holds the work that waits for its turn beside the loop.
 type queues struct {
 	writes        *queue[write]
@@ -46,6 +50,7 @@ func (d *Driver) makeQueues() {
 		submits:       outbox[duty.Signed]{driver: d, due: d.lastDue, send: d.submit},
 		subscriptions: outbox[duty.Duty]{driver: d, due: d.firstSlotBegins, send: d.cfg.Beacon.Subscribe},
 	}
+	d.combines.yields = func() bool { return d.writes.backlog() >= signingBacklog }
 }
 
 func priorityOf(d duty.Duty, alone bool) priority {
@@ -79,7 +84,10 @@ func (d *Driver) write(writes []write) (done func()) {
 	if len(answers) == 0 {
 		_ = d.signer.Commit() // if this fails, the next commit writes the notes, and reports a failure of its own
 	}
-	return stepAll(d, answers)
+	return func() {
+		stepAll(d, answers)()
+		d.combines.callWorker()
+	}
 }
 
 func (d *Driver) combine(combiner Combiner, jobs []engine.Combine) (done func()) {

@@ -200,11 +200,15 @@ func records[T any](s *Store, format codec.Format[T], query statement) ([]T, err
 	var all []T
 	var encoded []byte
 	err := s.eachRow(query, []any{&encoded}, func() error {
-		record, err := format.Decode(encoded)
-		if err == nil {
-			all = append(all, *record)
+		record, rest, err := format.DecodeFirst(encoded) // Decode would refuse a plan of over 65,536 validators
+		if err != nil {
+			return err
 		}
-		return err
+		if len(rest) > 0 {
+			return fmt.Errorf("more bytes follow the end of a %s", format.Kind)
+		}
+		all = append(all, *record)
+		return nil
 	})
 	return all, err
 }

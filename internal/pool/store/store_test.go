@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/store"
@@ -31,6 +32,20 @@ func certificate(validator int, generation uint32) *manifest.Certificate {
 	c.Former = c.Members
 	c.Shares = make([]tbls.PublicKey, 4)
 	return c
+}
+
+func TestALongPlanOpensAgain(t *testing.T) {
+	type plan struct {
+		Moves []uint32 `codec:"1,moves"`
+	}
+	format := codec.Define[plan]("long plan", 1)
+	s := open(t, filepath.Join(t.TempDir(), "pool.db"))
+	if err := store.SaveDocument(s, format, &plan{make([]uint32, 100_000)}); err != nil {
+		t.Fatal(err)
+	}
+	if read, err := store.Document(s, format); err != nil || len(read.Moves) != 100_000 {
+		t.Errorf("the plan did not open: %v", err)
+	}
 }
 
 func TestOnlyTheCertificatesThatCanStillBeUsedAreKept(t *testing.T) {
