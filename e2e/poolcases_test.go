@@ -173,7 +173,10 @@ var poolCases = []struct {
 		w.RunFor(w.Chain.SlotLength)
 		w.expect(sight{watch.VerdictLook, "8 brink", allActive, "absent", []string{"operator-2 was absent"}})
 	}},
-	{"a liar says that it is ready", "{at: 20.01, for: 40, who: {ids: [3]}, do: lie, how: silent}", func(w *watched) {
+	// The scenario's silent liar would not do here: it does not answer the pool either.
+	{"a liar says that it is ready", "", func(w *watched) {
+		w.RunTo(20.9)
+		w.links[3].muted.Store(true)
 		w.expect(sight{watch.VerdictLook, "8 brink", allActive, "absent", []string{"operator-3 was absent"}})
 	}},
 }
@@ -354,7 +357,14 @@ type cuttableLinks struct {
 	p2p.Links
 	mu    sync.Mutex
 	peers []p2p.Peer
-	from  p2p.ID // the peer that is cut off
+	from  p2p.ID      // the peer that is cut off
+	muted atomic.Bool // the links stay up, and carry nothing of the operator's
+}
+
+func (l *cuttableLinks) Send(to p2p.ID, frame []byte) {
+	if !l.muted.Load() {
+		l.Links.Send(to, frame)
+	}
 }
 
 func (w *watched) makeLinksCuttable(n *virtual.Network) {

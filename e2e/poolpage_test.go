@@ -103,6 +103,7 @@ func TestPoolPageShowsEachCase(t *testing.T) {
 			b.open(s.URL)
 			tone := map[watch.Verdict]string{"bad": "bad", "unknown": "idle", "look": "warn", "well": "good"}[want.verdict]
 			b.see("#verdict."+tone, report.Headline)
+			b.eval(`document.querySelector("#findings .more")?.click()`)
 			b.see("#findings", want.says...)
 			words := strings.NewReplacer("stopped", "cannot sign", "brink", "one failure from stopping", "1 ended", "",
 				"unknown", "status unknown", "_", " ", "pending", "waiting to start")
@@ -310,7 +311,9 @@ func TestPoolServeAndStatus(t *testing.T) {
 	t.Parallel()
 	b := newBrowser(t)
 	s := newStage(t, "")
-	s.succeed("pool", s.command("plan", "--validators", "4"))
+	s.withPool(func(p *coordinator.Pool) error {
+		return p.Plan(slices.Repeat([][]cluster.OperatorID{{1, 2, 3, 4}}, 4), coordinator.ValidatorOptions{})
+	})
 	s.succeed("pool", s.command("create"))
 	flags := []string{"--dir", s.path("pool"), "--beacon", "http://" + s.address}
 	run := func(args ...string) (string, error) {

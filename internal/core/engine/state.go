@@ -17,6 +17,8 @@ type State struct {
 	// NodesSilent says that no beacon node has told the time in this slot or the last.
 	// Nothing is signed in a slot until one has.
 	NodesSilent bool `json:"nodes_silent"`
+	// AwaitsNodes says that none has done so in this slot. That is usual for a moment, as each slot begins.
+	AwaitsNodes bool `json:"-"`
 	// DutiesUnknown says that no beacon node has named this epoch's attesters,
 	// its proposers or, after its first slot, its source.
 	DutiesUnknown bool     `json:"duties_unknown"`
@@ -54,6 +56,8 @@ func (e *Engine) State() State {
 		s.Slot = e.slot.number
 		_, told := e.recovery.Until(max(s.Slot, 1) - 1)
 		s.NodesSilent = s.Placed && !s.ClockWrong && s.Slot > s.StartSlot && !told
+		_, told = e.recovery.Until(s.Slot)
+		s.AwaitsNodes = s.Placed && !s.ClockWrong && s.Slot > s.StartSlot && !told
 		epoch := e.Chain.EpochOf(s.Slot)
 		listed := e.listed[dutyList{duty.KindAttestation, epoch}] && e.listed[dutyList{duty.KindProposal, epoch}]
 		sourceLate := e.recovery.WantsSource() && s.Fenced == 0 && s.Slot > e.Chain.FirstSlot(epoch)

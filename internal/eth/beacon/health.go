@@ -134,6 +134,9 @@ type Health struct {
 	Head    duty.Slot `json:"head"`
 	Problem string    `json:"problem,omitempty"`
 
+	// Overtaken says that the problem is only that another node answered sooner. All nodes can have it at once.
+	Overtaken bool `json:"overtaken,omitempty"`
+
 	// Dissents says that the node's head is old, and that a later node with a newer head names other checkpoints.
 	Dissents bool `json:"dissents,omitempty"`
 
@@ -145,6 +148,9 @@ type Health struct {
 	Local        bool `json:"local,omitempty"`         // its address is on this machine
 	OtherForks   bool `json:"other_forks,omitempty"`   // its schedule differs from ours, from its head on
 }
+
+// Usable reports whether the node was up and in sync when it last answered.
+func (h Health) Usable() bool { return h.Problem == "" || h.Overtaken }
 
 // Cause returns the problem, without the node's name in front.
 func (h Health) Cause() string { return strings.TrimPrefix(h.Problem, "beacon node "+h.Address+": ") }
@@ -166,6 +172,7 @@ func (c *Client) Health() []Health {
 		switch {
 		case h.problem != nil:
 			all[i].Problem = h.problem.Error()
+			all[i].Overtaken = errors.Is(h.problem, errOvertaken) && h.inSyncBefore != 0
 		case h.inSyncBefore == 0:
 			all[i].Problem = errUnheard.Error()
 		case h.head < h.syncingTo: // it announces the old blocks that it imports

@@ -23,8 +23,7 @@ func noChain(r *review) []Concern {
 }
 
 func noBeaconNode(r *review) []Concern {
-	usable := func(node beacon.Health) bool { return node.Problem == "" }
-	if !slices.ContainsFunc(r.Beacons, usable) {
+	if !slices.ContainsFunc(r.Beacons, beacon.Health.Usable) {
 		return one(mendNode, "no beacon node is up and in sync")
 	}
 	fix := mendNode

@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"time"
+
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
@@ -16,6 +18,9 @@ func (s Snapshot) Condition() (c keyapi.Condition) {
 			c.Problems = append(c.Problems, string(concern.Name))
 		}
 	}
+	if len(c.Halts) == 0 && s.nodesHang() {
+		c.Halts = []string{"no_beacon_node"}
+	}
 	for _, peer := range r.peers {
 		if !peer.Linked {
 			c.Unlinked = append(c.Unlinked, peer.ID)
@@ -30,4 +35,10 @@ func (s Snapshot) Condition() (c keyapi.Condition) {
 		}
 	}
 	return c
+}
+
+// nodesHang finds beacon nodes that hang most of a slot before the concern no_beacon_node does.
+// A pool needs that time to ask, and to show the answer within two slots.
+func (s Snapshot) nodesHang() bool {
+	return s.AwaitsNodes && s.Now.Sub(s.Chain.Start(s.Slot)) > max(s.Chain.SlotLength/3, 2*time.Second)
 }

@@ -172,3 +172,16 @@ func BenchmarkAnswersAt30000Seats(b *testing.B) {
 		})
 	}
 }
+
+// On a busy machine, each of two nodes can answer some question later than the other.
+func TestNodesThatOvertakeEachOtherHaltNothing(t *testing.T) {
+	f := seated(t, 4)
+	f.Beacons = slices.Repeat([]beacon.Health{{Problem: "another node answered sooner", Overtaken: true}}, 2)
+	if halts := f.Condition().Halts; len(halts) > 0 {
+		t.Errorf("the pool is told %v", halts)
+	}
+	f.NodesSilent = true
+	if halts := f.Condition().Halts; !slices.Equal(halts, []string{"no_beacon_node"}) {
+		t.Errorf("once both hang, the pool is told %v", halts)
+	}
+}

@@ -87,7 +87,7 @@ func (c *chainReader) checkNode(ctx context.Context, patience time.Duration) (*d
 		return nil, err
 	}
 	nodes := c.node.Health()
-	if !slices.ContainsFunc(nodes, func(node beacon.Health) bool { return node.Problem == "" }) {
+	if !slices.ContainsFunc(nodes, beacon.Health.Usable) {
 		return nil, fmt.Errorf("%s: %s", nodes[0].Address, nodes[0].Cause())
 	}
 	return chain, nil
