@@ -63,7 +63,10 @@ func (l *Lists) HearHead(node int, slot duty.Slot, block, previous, current duty
 		return
 	}
 	h, epoch := head{Slot: slot, PreviousRoot: previous, CurrentRoot: current}, l.chain.EpochOf(slot)
-	if slot <= l.newest { // a reorg. After an empty epoch, lists depend on the head itself, and no root of the event shows that
+	// After an empty epoch, lists depend on the head itself, and no root of the event shows that.
+	// The first head since our start may be a reorg too.
+	mayBeReorg := slot <= l.newest || l.newestFrom == noNode
+	if mayBeReorg {
 		maps.DeleteFunc(l.states, func(id listID, _ *listState) bool { return id.epoch > epoch+1 })
 	}
 	l.noteNewest(node, slot, block)

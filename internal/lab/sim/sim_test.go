@@ -263,6 +263,9 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 		// A reorg gives a proposal to another validator of the committee, while its preferences are being signed.
 		"a new proposer signs its own preferences": 9_867_771_805,
 
+		// After two empty epochs, the first head that two restarted members hear is a reorg, which draws the attesters again.
+		"a reorg is noticed in the first head since a start": 7_001_422_801,
+
 		// A wrong clock is put right 19 ms before a start would fall in the next epoch.
 		"a clock that is put right just in time costs no epoch": firstFinalitySeed + 5532,
 	} {
