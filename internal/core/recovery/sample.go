@@ -11,9 +11,9 @@ import "github.com/splitkey/splitkey/internal/core/cluster"
 
 const (
 	// sampleSize is how many members are asked first. An operator with no more peers than this asks them all.
-	sampleSize = 48
+	sampleSize = 24
 	// sampleQuorum is how many members' nodes must bear ours out. They must also be three quarters of all that answered.
-	sampleQuorum = 36
+	sampleQuorum = 18
 )
 
 // sampleOf returns members that are spread evenly over a list. The sample differs between operators and epochs.

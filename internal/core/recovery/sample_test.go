@@ -12,7 +12,8 @@ import (
 )
 
 func TestAnOperatorWithManyPeersAsksThemAllUnlessASampleShowsFinality(t *testing.T) {
-	const peers, sample = 72, 48
+	const peers = 48
+	const sample = 24
 	order := dealer.Order{Addresses: slices.Repeat([]string{"host:1"}, 1+peers)}
 	var validators []duty.ValidatorIndex
 	for first := uint32(2); first <= peers; first += 3 {
@@ -28,9 +29,9 @@ func TestAnOperatorWithManyPeersAsksThemAllUnlessASampleShowsFinality(t *testing
 		agreeing, disagreeing int
 		askedFirst, askedNext int
 	}{
-		"the sample bears our node out": {5, 36, 12, sample, 0},
-		"our node is misled":            {5, 35, 13, sample, peers - sample},
-		"too few answer":                {5, 35, 0, sample, peers - 35},
+		"the sample bears our node out": {5, 18, 6, sample, 0},
+		"our node is misled":            {5, 17, 7, sample, peers - sample},
+		"too few answer":                {5, 17, 0, sample, peers - 17},
 		"our node shows no finality":    {4, 40, 0, peers, peers - 40},
 	} {
 		t.Run(name, func(t *testing.T) {
