@@ -85,8 +85,11 @@ func (o *operator) followAddresses(ctx context.Context) {
 	var told map[manifest.Digest]*logkeeper.Directory
 	for {
 		var look <-chan time.Time
-		if len(told) == 0 || o.relays.Hidden() {
+		isNew := len(told) == 0 && len(o.shareDB.Contents().Validators) == 0
+		if isNew || o.relays.Hidden() {
 			look = time.After(newPoolPause)
+		} else if len(told) == 0 {
+			look = time.After(poolFilesPause)
 		}
 		moved := false
 		select {
