@@ -163,7 +163,7 @@ func (c *collector) backlog(set *partialSet) time.Duration {
 // The partial may be our own, or wait in our queue. A pairing would then only add to the backlog.
 // The time counts from the task's beginning, so a duty that a long network has slowed does not wait for this too.
 func (c *collector) backlogEnds(set *partialSet) time.Time {
-	const queuesOnTheWay = 5 // one for each hop of a duty, and one to spare
+	const queuesOnTheWay = 4 // the two votes, the signer, and the partial
 	return c.began.Add(min(queuesOnTheWay*c.backlog(set), c.pace.due.Sub(c.began)/2))
 }
 

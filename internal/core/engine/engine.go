@@ -9,6 +9,7 @@
 //   - a bulkStore holds the blocks whose outlines are agreed on, and its bulkSender sends ours;
 //   - an appraiser weighs a leader's bid against the members' offers;
 //   - a collector turns one task's partials into signatures;
+//   - a gathering holds a slot's first votes for a moment, so that all share one fsync and one submission;
 //   - the inbox holds the frames that come before their task is ready;
 //   - permission.go answers the question "may we act now?" for all of them.
 package engine
@@ -154,6 +155,7 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 		e.recovery.Vouch()
 	}
 	e.obeyRecovery()
+	e.releaseGathered()
 	e.wake = e.nextWake()
 	actions := e.actions
 	e.actions = nil

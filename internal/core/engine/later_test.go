@@ -295,3 +295,31 @@ func TestARegistrationIsSignedAgainOnlyForARestartedMemberOrANewPolicy(t *testin
 	expectSigned(restarted, 4)
 	expectSigned(changed, 4)
 }
+
+func TestAVoteWaitsForTheSlotsOtherVotesButOnlyAMoment(t *testing.T) {
+	const moment = 2 * grace // on this chain
+	for syncLag, want := range map[time.Duration]struct{ signed, submitted time.Duration }{
+		moment / 2:  {moment / 2, moment / 2},
+		time.Second: {moment, 2 * moment},
+	} {
+		b := newBusyNetwork(t, 0)
+		b.runTo(firstSlot, -step)
+		var signed []time.Duration
+		b.intercept = func(m *member, action engine.Action) bool {
+			if fetch, ok := action.(engine.Fetch); ok && fetch.Query.Kind == duty.KindSyncMessage {
+				at := b.now.Add(syncLag)
+				b.delayed[at] = append(b.delayed[at], func() { b.serve(m, action) })
+				return true
+			}
+			if sign, ok := action.(engine.Sign); ok && sign.Requests[0].Duty.Kind == duty.KindAttestation {
+				signed = append(signed, b.now.Sub(chain.Start(firstSlot)))
+			}
+			return b.serve(m, action)
+		}
+		b.runTo(firstSlot, 2*time.Second)
+		submitted := b.done[kindAndSlot{duty.KindAttestation, firstSlot}]
+		if slices.Min(signed) != want.signed || slices.Max(submitted) != want.submitted {
+			t.Errorf("with the sync message %v late: signed after %v, submitted after %v", syncLag, signed, submitted)
+		}
+	}
+}

@@ -55,7 +55,7 @@ func (e *Engine) requestPartials(t *task) {
 		}
 	}
 	if len(requests) > 0 {
-		e.do(Sign{requests})
+		e.gather(&e.slot.signs, t, Sign{requests})
 	}
 }
 
@@ -201,7 +201,8 @@ func (e *Engine) useSignature(t *task, set *partialSet) {
 	case t.id.Kind == duty.KindEnvelope:
 		e.wakeAt(e.now.Wall) // for publishEnvelope
 	case t.id.Kind.Submitted():
-		e.do(Submit{duty.Signed{Duty: set.duty, Message: t.message, Value: t.whole(), Signature: *set.signature}})
+		signed := duty.Signed{Duty: set.duty, Message: t.message, Value: t.whole(), Signature: *set.signature}
+		e.gather(&e.slot.submits, t, Submit{signed})
 		if _, hasBid := t.value.(*duty.BidOutline); hasBid {
 			e.wakeAt(e.now.Wall) // an envelope may wait for this block
 		}

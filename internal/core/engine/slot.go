@@ -27,6 +27,9 @@ type slot struct {
 	lastMilestone time.Time // when the last one was dealt with. Unlike the clock, this never goes back
 	nextMilestone time.Time
 
+	signs   gathering
+	submits gathering
+
 	tasks    []*task
 	taskByID map[wire.Instance]*task
 	fetches  map[duty.Query]*fetch

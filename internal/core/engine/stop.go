@@ -13,6 +13,9 @@ func (e *Engine) OwesDuties() bool {
 	if e.slot == nil || !e.Guard.Open(e.slot.number) {
 		return false
 	}
+	if len(e.slot.submits.actions) > 0 {
+		return true
+	}
 	for _, d := range e.agenda(e.slot.number) {
 		if !d.Kind.Submitted() || d.Kind.Unhurried() || e.past(d.Kind, d.Slot) {
 			continue
