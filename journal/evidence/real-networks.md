@@ -3,9 +3,9 @@
 **2027-01-05 · commit 965e418 · holds, with the limits at the end**
 
 **Result:** Every eligible duty landed on thin uplinks, with lost packets, on far links, behind NAT and through an upgrade. Nothing was slashable.
-New seeds of the simulation found five faults, which are mended.
+Seven seeds of the simulation failed, and all are mended.
 
-The scenarios ran as real processes, on virtual machines of 8 cores whose speeds differ. Up to five runs shared a machine, but each run of `lossy.yaml` had its own.
+The scenarios ran as real processes, on virtual machines of 8 cores whose speeds differ. Up to five runs shared a machine, but each run in the table of `lossy.yaml` had its own.
 Keys came from a dealer, and TCP used BBR, unless a row says otherwise. A figure is the median over the seeds, with the worst in brackets. Every run exited 0.
 
 ## Home operators
@@ -17,6 +17,7 @@ Keys came from a dealer, and TCP used BBR, unless a row says otherwise. A figure
 | 20 Mbit/s | 1 to 10 | all 26,677 | all 611 | 1,596 (1,653) | 1,798 (3,324) |
 | 10 Mbit/s | 1 to 10 | all 26,677 | all 611 | 1,568 (1,613) | 1,760 (1,802) |
 | 20 Mbit/s, keys from a DKG, partials recorded, at 92710f9 | 11 to 13 | all 8,029 | all 185 | 1,565 (1,575) | 1,799 (1,812) |
+| 20 Mbit/s, CUBIC, partials recorded, shortly before b4e8d15 | 1 to 3 | all 7,980 | all 178 | 1,597 (1,603) | 1,809 (1,817) |
 
 A run has about 61 proposals, so their p99 is its slowest. We did not trace the one of 3,324 ms, on seed 10.
 
@@ -31,6 +32,7 @@ A run has about 61 proposals, so their p99 is its slowest. We did not trace the 
 | 3 | 627 | 616 | 1.02 | 924 | 764 |
 
 All 23,075 eligible duties landed in both series. Seed 4, with keys from a DKG and partials recorded, landed all 7,676, with a stressed p99 of 616 ms (92710f9).
+With CUBIC, as most Linux machines have it, seeds 1 and 2 landed all too, with 617 and 615 ms. But their slowest proposals took 1,620 and 1,527 ms.
 
 ## Far committees
 
@@ -81,8 +83,9 @@ These ran on a shared machine of 32 cores.
 | 8000000026 | Three clocks were put right 17 ms before that would cost an epoch, and two members looked too late | [Look closely](../decisions/date-header.md#what-failed) after a node's clock has jumped |
 | 8867771896 | A snapshot of 1.3 s went unnoticed, against the promise in safety.md | [The check lasts](../decisions/date-header.md#what-failed) until the node has reached the slot |
 | 9867771805 | Under Gloas, a reorg gave a proposal to another validator of the committee. That validator was handed the first one's preferences, and the guard refused them | The instance of a preparation names its validator |
+| 7001422801 | After two empty epochs, the first head that two restarted members heard was a reorg. They kept their lists of attesters | The first head since a start may be a reorg |
 
-Seed 8867771896 took another course after an unrelated fix, so a test in `core/recovery` now tries each millisecond of that moment. The scenarios above ran before the fixes of b4e8d15.
+Seed 8867771896 took another course after an unrelated fix, so a test in `core/recovery` now tries each millisecond of that moment. The scenarios above ran before the last of these fixes.
 
 ## What this does not show
 
