@@ -205,13 +205,16 @@ func TestPoolPageWith40000Validators(t *testing.T) {
 	facts.Words[230].Condition.Halts = []string{"no_beacon_node"}
 	facts.Words[55].Release = "v0.9.2"
 	report := watch.Judge(facts)
-	s.set(report, history)
 	stopped := report.Signing[watch.Stopped]
+	history = append(slices.Clone(history[:len(history)-1]), watch.Epoch{
+		Epoch: report.Clock.Epoch, Worst: &watch.Moment{Stopped: stopped}, Blocks: new(watch.Blocks),
+	})
+	s.set(report, history)
 	b.see("#verdict.bad", fmt.Sprint(stopped, " of 40,000 validators cannot sign"))
 	b.see("#findings", pleasantName(77)+" answers neither", pleasantName(230)+" has no beacon node", "pool replace")
 	b.see("#validators", "stopped", "2 of 4 ready", "1 to 12 of 40,000")
 	b.inspect()
-	b.picture("pool-page", 1280, 925, "light")
+	b.picture("pool-page", 1280, 872, "light")
 	b.picture("whole", 1280, 1560, "dark")
 	b.picture("phone", 360, 2900, "light")
 

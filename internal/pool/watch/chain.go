@@ -21,7 +21,7 @@ type Registry struct {
 	Accounts map[tbls.PublicKey]*beacon.Account // nil for a key that was looked up, and has no deposit
 }
 
-var errNoNode = errors.New("none is named")
+var errNoNode = errors.New("no beacon node is named")
 
 // chainReader follows the registry, and our blocks. It serves one goroutine.
 type chainReader struct {
@@ -61,7 +61,7 @@ func (c *chainReader) update(ctx context.Context, r *Roster, patience time.Durat
 	}
 	head := blocks[0].Slot
 	if head+duty.Slot(chain.SlotsPerEpoch) < slot {
-		return fmt.Errorf("its head is of slot %d, and this is slot %d", head, slot)
+		return fmt.Errorf("the beacon node's head is of slot %d, and this is slot %d", head, slot)
 	}
 	accounts, err := c.readAccounts(ctx, r.keys(), chain.EpochOf(head))
 	if err != nil {
@@ -88,7 +88,7 @@ func (c *chainReader) checkNode(ctx context.Context, patience time.Duration) (*d
 	}
 	nodes := c.node.Health()
 	if !slices.ContainsFunc(nodes, beacon.Health.Usable) {
-		return nil, fmt.Errorf("%s: %s", nodes[0].Address, nodes[0].Cause())
+		return nil, fmt.Errorf("beacon node %s: %s", nodes[0].Address, nodes[0].Cause())
 	}
 	return chain, nil
 }
@@ -136,7 +136,7 @@ func (c *chainReader) readAccounts(
 	}
 	if len(fresh) != len(wanted) {
 		c.last.Accounts = nil // a reorganisation may have changed an index, so all keys are looked up again
-		return nil, fmt.Errorf("it gave %d accounts of %d", len(fresh), len(wanted))
+		return nil, fmt.Errorf("the beacon node gave %d accounts of %d", len(fresh), len(wanted))
 	}
 	leaving, err := c.node.Accounts(ctx, known, "active_exiting", "active_slashed", "exited_slashed")
 	if err != nil {
@@ -145,7 +145,7 @@ func (c *chainReader) readAccounts(
 	for _, account := range slices.Concat(fresh, leaving) {
 		if _, ours := accounts[account.Validator.PublicKey]; !ours {
 			c.last.Accounts = nil
-			return nil, fmt.Errorf("it gave validator %d, which is not the pool's", account.Index)
+			return nil, fmt.Errorf("the beacon node gave validator %d, which is not the pool's", account.Index)
 		}
 		accounts[account.Validator.PublicKey] = &account
 	}

@@ -294,7 +294,7 @@ func (j *judge) judgeOperators() {
 
 func (j *judge) judgeChain() {
 	if problem := j.Registry.Problem; problem != "" {
-		j.findings.add(noChain, subject{text: "the pool's beacon node: " + problem})
+		j.findings.add(noChain, subject{text: problem})
 	} else if problem := j.Earnings.Problem; problem != "" {
 		j.findings.add(noRewards, subject{text: problem})
 	}

@@ -245,7 +245,7 @@ func (w *Watcher) facts() Facts {
 	}
 	if f.Registry.Problem == "" && f.Now.Sub(f.Registry.Read) > w.pace().chainsLife() {
 		old := *f.Registry
-		old.Problem = "it is slow to answer"
+		old.Problem = "the beacon node is slow to answer"
 		f.Registry = &old
 	}
 	return f

@@ -21,7 +21,7 @@ function operatorRow(operator) {
 
 export function showOperators(operators, unfolded) {
   const having = tone => operators.filter(operator => toneOf(operator) === tone).length;
-  show("operators-legend", Object.entries({ good: "ready", warn: "failing", bad: "stopping validators" })
+  show("operators-legend", Object.entries({ good: "ready", warn: "failing", bad: "at fault for a stop" })
     .map(([tone, text]) => having(tone) > 0 && el(`li.${tone}`, `${count(having(tone))} ${text}`)));
   byId("mosaic").classList.toggle("few", operators.length <= 64);
   show("mosaic", operators.toSorted((a, b) => a.id - b.id).map(operator => el(`a.${toneOf(operator)}`, {

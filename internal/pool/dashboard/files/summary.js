@@ -21,19 +21,20 @@ export function showVerdictOf(pool) {
   const tone = { bad: "bad", unknown: "idle", look: "warn", well: "good" }[pool.verdict];
   const worst = pool.verdict !== "well" && pool.findings.find(finding => finding.severity !== "note" || finding.stopped);
   const others = worst && worst.cases.length + worst.more_cases - 1;
-  showVerdict(tone, pool.headline, worst && el("p",
-    el("b", `${worst.title}: `), worst.cases[0].text, others > 0 && ` (and ${count(others)} more)`, ". ", prose(worst.fix)));
+  showVerdict(tone, pool.headline, worst && [
+    el("p", el("b", `${worst.title}: `), worst.cases[0].text, others > 0 && ` (and ${count(others)} more)`, "."),
+    el("p", prose(worst.fix))]);
 }
 
 const figure = (title, tone, value, ...note) => el("div", el("dt", title), el(`dd.${tone}`, el("b", value), el("span.note", note)));
 
-function votesFigure({ votes, votes_epoch: epoch }) {
-  const title = "Votes on the chain";
-  if (!votes) return figure(title, "idle", "unknown", "the chain pays for a vote two epochs later");
+function votesFigure({ votes, votes_epoch: epoch, clock }) {
+  if (!votes) return figure("Votes included", "idle", "unknown", "the chain pays for a vote two epochs later");
+  const title = `Votes included, ${duration((clock.epoch - epoch) * clock.epoch_ms)} ago`;
   if (!votes.owed) return figure(title, "idle", "none owed", `in epoch ${count(epoch)}`);
   const heads = votes.leak ? "heads unknown" : `${fraction(votes.right_head, votes.owed)} right head`;
   return figure(title, votesTone(votes), fraction(votes.included, votes.owed),
-    `${fraction(votes.right_target, votes.owed)} right target, ${heads}, in epoch ${count(epoch)}`);
+    `${fraction(votes.right_target, votes.owed)} right target, ${heads}`);
 }
 
 function signingFigure({ signing: { safe, brink, stopped, unknown } }) {
@@ -54,9 +55,8 @@ function balanceFigure(pool, day) {
   const counted = day.filter(epoch => epoch.blocks && epoch.epoch + 225 > pool.clock?.epoch);
   const proposed = counted.reduce((sum, { blocks }) => sum + blocks.proposed, 0);
   const missed = counted.reduce((sum, { blocks }) => sum + (blocks.missed?.length ?? 0), 0);
-  const blocks = counted.length
-    ? `${count(proposed)} of ${plural(proposed + missed, "block")} proposed in ${duration(counted.length * pool.clock.epoch_ms)}`
-    : "blocks unknown";
+  const done = proposed + missed ? `${count(proposed)} of ${plural(proposed + missed, "block")}` : "no block owed";
+  const blocks = counted.length ? `${done} in ${duration(counted.length * pool.clock.epoch_ms)}` : "blocks unknown";
   const known = pool.balance_gwei !== undefined;
   return figure("Balance in ETH", known ? "data" : "idle", known ? count(Math.round(pool.balance_gwei / 1e9)) : "unknown", blocks);
 }
