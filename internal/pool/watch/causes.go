@@ -87,7 +87,8 @@ var (
 	noBeaconNode = define(kind{
 		cause: "no_beacon_node", severity: Warning, effect: blocking, title: "Operators have no beacon node",
 		text: "has no beacon node that is up and in sync",
-		fix:  "Ask each owner to mend the node, or to add a spare. If many fail at once, look for a client or provider that they share.",
+		fix: "Ask each owner to mend the node, or to add a spare. " +
+			"If many fail at once, look for a client or provider that they share.",
 	})
 	clockWrong = define(kind{
 		cause: "clock_wrong", severity: Warning, effect: blocking, title: "Operators have a wrong clock",
