@@ -98,7 +98,7 @@ key-faults: ## kills at every step of a DKG; then replace a dead operator in 316
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-300-seats.yaml
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-three-liars.yaml
 
-rebalance: build ## plan 40,000 validators in three regions, and rebalance them under load after 30 operators join: 20 minutes on 32 cores; needs jq
+rebalance: build ## plan 40,000 validators in three regions, and rebalance them under load after 30 operators join; wants 32 cores and jq
 	bench/rebalance.sh run scenarios/rebalance.yaml runs/rebalance
 
 histories: ## the pool and the key managers in HISTORIES drawn histories: two CPU-hours, so PART=3/20 runs one part
