@@ -47,7 +47,7 @@ The same guard stops a member that is cut off itself. An outage sets all counts 
 
 ## What failed
 
-- **Liars got honest names into the status.** The report believed f + 1 members of any one committee. In the first run with real processes, two liars shared 16 committees of four, and the status called 20 honest operators cheats.
+- **Liars got honest names into the status.** The report believed f + 1 members of any one committee. In the first run with real processes, two liars sat together in some committees of four, and the status called 20 honest operators cheats.
   Nobody was replaced for that. The report now needs most of an operator's committees, or a threshold of one.
 - **A retry saved one more proof against the same cheat**, each time. A command runs once, and a mender for ever.
 - **A spare that refused to deal, as a member of one committee, was passed over in all others.** That opened moves again for nothing.

@@ -12,14 +12,14 @@ With a third of the pool down, the log got no mending. [The decision](../decisio
 | Scenario | What happens | Outcome |
 |---|---|---|
 | `mend-300-seats` | 30 operators, 2,100 validators. Operator 1 dies with 372 seats, and is back for the end. Operators 2 and 3 lie in consensus, cheat in dealings, and accuse every operator | 351 seats moved in the mender's first pass, and 357 by the end. 51,750 of 51,750 eligible duties landed |
-| `mend-outage` | 10 of 30 operators are down for four times the rule's time, and come back in two steps. Two liars accuse every operator. Nine of the 13 witnesses run, which is enough to decide | no mending. The status and the page name the outage |
+| `mend-outage` | 10 of 30 operators are down for four times the rule's time, and come back in two steps. Two liars accuse every operator. The witnesses are drawn anew in each run. In the first, 9 of the 13 stayed up, which is enough to decide | no mending. The status and the page name the outage |
 | `mend-cheat` | Operator 1 of 10 stays linked, and sends bad partials | replaced in all of its 66 committees, with no missed attestation |
 
 **Where more than f members were faulty, nothing is promised.** In `mend-300-seats`, 35 of operator 1's committees also had a liar too many. The mender moved 20 of those.
 In 15 the liar did not deal, and the seat stayed. In 6 of the 20 the liar dealt and did not hand over, so those validators stopped until operator 1 was back.
-The two liars also shared 16 committees of four, and got 13 to 16 of those validators slashed. The dead operator was in none of them.
+The two liars also sat together in some committees of four, and got 16 validators slashed in one run and 13 in the next. The test checks that each of those had both liars as members.
 
-**The first run failed.** The status called 20 honest operators cheats, on the word of those 16 committees. The report was changed, and the test was not.
+**The first run failed.** The status called 20 honest operators cheats, on the word of those few committees. The report was changed, and the test was not.
 
 ## Drawn histories
 
@@ -41,7 +41,7 @@ The thief there uses the pool's own code, on a leaver of its choice. Forged entr
 
 ## Planted bugs
 
-`mutants/rule-*` has 30, one for each guard, and a directed test catches each. The histories also catch the one that accuses too early.
+`mutants/rule-*` has 30, and a directed test catches each. The histories also catch the one that accuses too early.
 
 ## Not run
 
