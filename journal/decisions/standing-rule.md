@@ -1,6 +1,6 @@
 # Committees that mend themselves
 
-**2027-01-05 · commit 423854c6 · holds**
+**2027-01-05 · commit de5b9ee · holds**
 
 **Result:** Under a standing rule, `pool serve --mend` replaced a dead operator in 357 committees with no guardian, beside two liars that accused everybody. With a third of the pool down it replaced nobody.
 The rule fills at most f seats of a committee, so it never gathers a threshold. The price: a spare that is in league with f liars makes over f. [safety.md](../../docs/safety.md#what-a-standing-rule-gives-up) lists all that a rule gives up.

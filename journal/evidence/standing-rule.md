@@ -17,16 +17,19 @@ With a third of the pool down, the log got no mending. [The decision](../decisio
 
 **Where more than f members were faulty, nothing is promised.** In `mend-300-seats`, 35 of operator 1's committees also had a liar too many. The mender moved 20 of those.
 In 15 the liar did not deal, and the seat stayed. In 6 of the 20 the liar dealt and did not hand over, so those validators stopped until operator 1 was back.
-The two liars also sat together in some committees of four, and got 16 validators slashed in one run and 13 in the next. The test checks that each of those had both liars as members.
+The two liars also sat together in some committees of four, and got 13 to 16 validators slashed in each run. The test checks that each of those had both liars as members.
+
+**All three passed again at `de5b9ee`**, after the last fixes. There 352 seats moved in the first pass, and 358 by the end. 51,761 of 51,767 eligible duties landed.
+No attestation was missed in a committee with at most f faulty members. The 6 misses were not traced; 6 validators were again stopped at their limits until operator 1 was back.
 
 **The first run failed.** The status called 20 honest operators cheats, on the word of those few committees. The report was changed, and the test was not.
 
 ## Drawn histories
 
 `make rule-histories` adds a rule, a mender, a thief of the hot key, long absences and single broken links to [the pool's histories](pool-histories.md). It checks their three promises, and a fourth about the rule.
-Seeds 1,000,001 to 1,004,000 passed at `e851782`.
+Seeds 1,000,001 to 1,004,000 passed at `e851782`, and the next 3,000 at `de5b9ee`. Each case came up in both sweeps. The whole 10,000 were not run.
 
-| In how many of the 4,000 | |
+| In how many of the first 4,000 | |
 |---|---|
 | a mending is decided | 895 |
 | a mended seat gets its sharing | 540 |
