@@ -111,7 +111,7 @@ func (l leaving) makeEmptyDatabase(ctx context.Context) error {
 	defer client.stop(syscall.SIGTERM)
 	return await(ctx, time.Now().Add(time.Minute), "the new client's database", func() error {
 		log, err := os.ReadFile(l.site.path("logs", clientName+".log"))
-		if err == nil && !bytes.Contains(log, []byte("Starting validator node")) {
+		if err == nil && !bytes.Contains(log, []byte("Initialized REST connection")) {
 			return errors.New("the client has not started")
 		}
 		return err
