@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories seeds wrong-fields soak model mutants fuzz release release-test clean
+.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories leaving-histories seeds wrong-fields soak model mutants fuzz release release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -103,6 +103,9 @@ rebalance: build ## plan 40,000 validators in three regions, and rebalance them 
 
 histories: ## the pool and the key managers in HISTORIES drawn histories: two CPU-hours, so PART=3/20 runs one part
 	internal/lab/histories/sweep.sh 1 $(HISTORIES) $(PART)
+
+leaving-histories: ## the same, with validators that are stopped and freed
+	LEAVING=true OUT=runs/leaving-histories internal/lab/histories/sweep.sh 1 $(HISTORIES) $(PART)
 
 seeds: build ## the deterministic simulation, on the first SEEDS seeds of every range
 	bin/devnet soak --first $(SEEDS) --failures 10

@@ -241,17 +241,17 @@ pool/handover    no_overlap             -DSUPERSEDED_SIGNS -DDEALT_AGAIN -DEPOCH
 pool/handover    no_overlap             -DSUPERSEDED_BY_A_LIMIT -DDEALT_AGAIN -DEPOCHS=2
 pool/handover    goal_unreached         -DGOAL_LATER_WATERMARK
 pool/handover    goal_unreached         -DGOAL_CERTIFICATE
-pool/leaving     no_overlap             -DNO_RULE_6 -DEPOCHS=2
-pool/leaving     no_overlap             -DFEW_HANDOVERS -DEPOCHS=2
-pool/leaving     no_overlap             -DHISTORY_FROM_THE_LOG -DEPOCHS=2
-pool/leaving     no_overlap             -DTWO_FAULTY -DEPOCHS=2
-pool/leaving     one_holder             -DNO_MEMBERS_IS_NO_LIST -DEPOCHS=2
-pool/leaving     one_holder             -DSTOP_CLEARS_THE_CHECK -DEPOCHS=2
-pool/leaving     key_survives           -DNO_OWNERS_PROOF -DEPOCHS=2
-pool/leaving     key_survives           -DERASE_ON_THE_HANDOVER -DEPOCHS=2
-pool/leaving     key_survives           -DERASE_ON_THE_MANDATE -DEPOCHS=2
-pool/leaving     key_survives           -DERASE_ON_THE_NODE -DEPOCHS=2
-pool/leaving     goal_unreached         -DGOAL_RESTORED_AFTER_THE_STOP -DEPOCHS=2
+pool/leaving     no_overlap             -DNO_RULE_6
+pool/leaving     no_overlap             -DFEW_HANDOVERS
+pool/leaving     no_overlap             -DHISTORY_FROM_THE_LOG
+pool/leaving     no_overlap             -DTWO_FAULTY
+pool/leaving     one_holder             -DNO_MEMBERS_IS_NO_LIST
+pool/leaving     one_holder             -DSTOP_CLEARS_THE_CHECK
+pool/leaving     key_survives           -DNO_OWNERS_PROOF
+pool/leaving     key_survives           -DERASE_ON_THE_HANDOVER
+pool/leaving     key_survives           -DERASE_ON_THE_MANDATE
+pool/leaving     key_survives           -DERASE_ON_THE_NODE
+pool/leaving     goal_unreached         -DGOAL_RESTORED_AFTER_THE_STOP
 pool/resharing   never_stuck            -DSECOND_LIST
 pool/resharing   never_stuck            -DHANDOVER_UNLOGGED
 pool/resharing   never_stuck            -DNODE_UNASKED
@@ -304,6 +304,7 @@ recovery holds                 -DVOUCH -DSLOTS=1
 recovery holds                 -DVOUCH -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery holds                 -DPOOL_VOUCH -DVOUCH -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery holds                 -DVOUCH -DLAG=0
+pool/leaving     holds -DEPOCHS=3
 pool/resharing   holds -DEPOCHS=4
 pool/handover    holds -DEPOCHS=4
 pool/first_epoch holds -DEPOCHS=6

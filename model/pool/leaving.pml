@@ -9,7 +9,7 @@
 #include "common.h"
 
 #ifndef EPOCHS
-#define EPOCHS 3
+#define EPOCHS 2
 #endif
 
 #define MEMBERS 4
@@ -19,12 +19,6 @@
 #define HANDOVERS (THRESHOLD - 1)
 #else
 #define HANDOVERS THRESHOLD
-#endif
-
-#ifdef TWO_FAULTY
-#define isFaulty(member) (member < 2)
-#else
-#define isFaulty(member) (member == 0)
 #endif
 
 /* What a generation is handed over to. */
@@ -50,7 +44,8 @@ typedef Member {
 	Mark partials; /* the lowest mark that its own partials lie under */
 	Mark limit;
 	byte list;
-	bool erased
+	bool erased;
+	bool faulty
 }
 
 Member members[MEMBERS];
@@ -74,7 +69,7 @@ bool key_survives = true; /* A member that is not faulty erases only if the owne
 byte m, i, successor, chosen, count;
 Mark mark;
 #define me members[m]
-#define lies (isFaulty(m) && fault == LIES)
+#define lies (me.faulty && fault == LIES)
 
 inline copy(to, from) {
 	to.source = from.source;
@@ -109,7 +104,7 @@ inline pickMembers() {
 
 /* A threshold signs a vote. The variable `mark` is the lowest that the vote lies under. */
 inline sign() {
-	require(!liveElsewhere || cleared);
+	require(fault != NODE_LIES && (!liveElsewhere || cleared));
 	pickMark();
 	require(mark.target > mark.source + 1);
 	pickMembers();
@@ -128,6 +123,7 @@ inline sign() {
 }
 
 inline mandateStop() {
+	require(fault != NODE_LIES);
 #ifndef NO_OWNERS_PROOF
 	require(ownerHasKey);
 #endif
@@ -153,6 +149,7 @@ inline handOver() {
 
 /* The pool asks one member for a handover, or enough members for a certificate. */
 inline collect() {
+	require(fault != NODE_LIES);
 	select (successor : NOBODY .. OTHERS);
 	require(successor == NOBODY && stopMandated || successor == OTHERS && !liveElsewhere);
 	pickMark();
@@ -194,7 +191,7 @@ inline learnCertificate() {
 #endif
 }
 
-#define ownNodeSaysPaidOut (paidOut || isFaulty(m) && fault == NODE_LIES)
+#define ownNodeSaysPaidOut (paidOut || me.faulty && fault == NODE_LIES)
 
 #if defined(ERASE_ON_THE_MANDATE)
 #define mayEraseFreed freeMandated
@@ -213,14 +210,14 @@ inline learnCertificate() {
 inline erase() {
 	select (m : 0 .. MEMBERS - 1);
 	require(!lies && (mayEraseFreed || mayEraseStopped));
-	check(key_survives, isFaulty(m) || paidOut || ownerHasKey && isSet(certificate));
+	check(key_survives, me.faulty || paidOut || ownerHasKey && isSet(certificate));
 	me.erased = true
 }
 
 /* The backup is from before the stop, so the share is back too. */
 inline restore() {
 	select (m : 0 .. MEMBERS - 1);
-	require(isFaulty(m) && fault == RESTORED);
+	require(me.faulty && fault == RESTORED);
 #ifdef GOAL_RESTORED_AFTER_THE_STOP
 	goal(me.erased && isSet(history) && isSet(signatures));
 #endif
@@ -236,6 +233,10 @@ active proctype steps() {
 		select (i : 0 .. 2);
 		ownerHasKey = i > 0;
 		liveElsewhere = i == 2;
+		members[0].faulty = true;
+#ifdef TWO_FAULTY
+		members[1].faulty = true;
+#endif
 		i = 0
 	}
 	do
@@ -248,13 +249,22 @@ active proctype steps() {
 		:: learnCertificate()
 		:: erase()
 		:: restore()
-		:: freeMandated = true /* the guardian may be wrong, or a thief */
-		:: paidOut = true
+		/* An erasure only keeps a member from signing. So a freeing need not be tried together with a stop. */
+		:: fault == NODE_LIES -> freeMandated = true /* the guardian may be wrong, or a thief */
+		:: fault == NODE_LIES -> paidOut = true
 		fi;
 done:		skip;
 		d_step {
 			check(no_overlap, !isSet(history) || covers(history, signatures));
 			check(one_holder, !isSet(history) || !othersCertified);
+			/* A member that keeps its limit never reads its own partials again. Forgetting them merges states. */
+			for (m : 0 .. MEMBERS - 1) {
+				if
+				:: isSet(me.limit) && !me.faulty -> clear(me.partials)
+				:: else
+				fi
+			}
+			sort(members);
 			m = 0; i = 0; successor = 0; chosen = 0; count = 0; clear(mark)
 		}
 	}

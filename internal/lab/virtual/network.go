@@ -54,8 +54,9 @@ type Network struct {
 	cancel     context.CancelFunc
 	background sync.WaitGroup // the chain and the scenario's events
 
-	chainUp chan struct{} // closed once api is set
-	api     http.Handler
+	withdrawalEpochs int
+	chainUp          chan struct{} // closed once api is set
+	api              http.Handler
 
 	mu      sync.Mutex
 	faults  []*scenario.Fault
@@ -223,6 +224,7 @@ func (n *Network) start() {
 
 	config, err := n.stage.ChainConfig()
 	n.must(err)
+	config.WithdrawalEpochs = n.withdrawalEpochs
 	config.OnListen = func(api http.Handler) {
 		n.api = api
 		close(n.chainUp)

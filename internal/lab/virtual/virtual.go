@@ -55,6 +55,8 @@ type Options struct {
 	Committee []uint32
 	// Nodes is how many beacon nodes each operator has. Zero means one.
 	Nodes int
+	// WithdrawalEpochs is how long a validator that has exited waits for its stake. Zero is as on Ethereum.
+	WithdrawalEpochs int
 	// Before is called before any operator starts.
 	Before func(*Network)
 	// Allow lists the rules of the audit that the run may break. Any other finding fails the test.
@@ -71,7 +73,7 @@ func Run(t *testing.T, options Options, script func(*Network)) *audit.Result {
 	if err != nil {
 		t.Fatalf("the scenario: %v", err)
 	}
-	n := &Network{Dir: filepath.Join(t.ArtifactDir(), "record"), Plan: plan}
+	n := &Network{Dir: filepath.Join(t.ArtifactDir(), "record"), Plan: plan, withdrawalEpochs: options.WithdrawalEpochs}
 	t.Cleanup(func() {
 		if t.Failed() {
 			n.showLogs(t)
