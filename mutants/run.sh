@@ -8,6 +8,7 @@
 # One that names a scenario must also get a validator slashed in it.
 # Where the simulation cannot see a bug, the mutant names a package and a test instead.
 # A mutant with a seed (history) must also break a promise (broken) in the drawn histories from that seed on.
+# With leaving=true, those are the histories in which validators leave.
 # The source tree is never changed: the mutated file reaches the compiler through `go build -overlay`.
 # SEEDS is how many seeds a mutant may survive, and CORES how many cores to use.
 set -euo pipefail
@@ -72,14 +73,15 @@ catch_in_simulation() {
 
 # A history does not replay exactly, so the search goes on to later seeds.
 catch_in_histories() {
-	local finding seed
+	local finding seed kind=TestHistories
 	local -x GOMAXPROCS=1
+	[ -z "${leaving:-}" ] || kind=TestHistoriesOfLeaving
 	expect 1 "$name survived $seeds histories" go test -vet=off -overlay "$work/overlay.json" -timeout 0 \
-		./internal/lab/histories -run '^TestHistories$' -seed "$history" -histories "$seeds"
+		./internal/lab/histories -run "^$kind\$" -seed "$history" -histories "$seeds" -leaving "$seeds"
 	finding=$(grep -m 1 -o "seed [0-9]*: $broken: .*" "$work/log") || fail "$name fails a history, but not by '$broken'"
 	echo "  caught: history with $finding"
 	seed=${finding#seed }
-	expect 0 "the unmutated build fails that history" go test ./internal/lab/histories -seed "${seed%%:*}" -histories 1
+	expect 0 "the unmutated build fails that history" go test ./internal/lab/histories -run "^$kind\$" -seed "${seed%%:*}" -histories 1
 	echo "  the unmutated build passes it"
 }
 
@@ -95,7 +97,7 @@ catch_in_devnet() {
 
 # try plants one bug, in a shell and a folder of its own.
 try() {
-	local name=$1 work=$top/$1 from=1 file old new check scenario package test history broken
+	local name=$1 work=$top/$1 from=1 file old new check scenario package test history broken leaving
 	mkdir "$work"
 	[ -f "mutants/$name.mutant" ] || fail "there is no mutants/$name.mutant"
 	# shellcheck source=/dev/null

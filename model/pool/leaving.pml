@@ -27,9 +27,9 @@
 #define OTHERS 2
 
 /* What is wrong with the faulty member. */
-#define LIES 0
-#define RESTORED 1
-#define NODE_LIES 2
+#define NODE_LIES 0
+#define LIES 1
+#define RESTORED 2
 
 /* A mark is as in handover.pml. One with target 0 is no mark. */
 typedef Mark {
@@ -228,7 +228,7 @@ inline restore() {
 
 active proctype steps() {
 	atomic {
-		select (i : LIES .. NODE_LIES);
+		select (i : NODE_LIES .. RESTORED);
 		fault = i;
 		select (i : 0 .. 2);
 		ownerHasKey = i > 0;

@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -41,13 +42,13 @@ This pool cannot take a stopped key back.`,
 	}
 	passwordFile := cmd.Flags().String("keystore-password-file", "",
 		"a private `FILE` with the keystores' password (default: ask)")
-	export := cmd.Flags().String("export", "", "the `FILE` for the history; one that exists is added to")
+	export := cmd.Flags().String("export", "", "the `FILE` for the history; an earlier stop's is added to")
 	yes := cmd.Flags().Bool("yes", false, "do not ask")
 	cli.RequireFlags(cmd, "export")
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			history, err := p.openExport(*export)
+			history, err := p.openExport(ctx, *export)
 			if err != nil {
 				return err
 			}
@@ -67,17 +68,37 @@ This pool cannot take a stopped key back.`,
 	return cmd
 }
 
-// openExport returns what a history file holds already. A wrong path must fail before any validator stops.
-func (p openPool) openExport(path string) (map[tbls.PublicKey]duty.Watermark, error) {
+// openExport returns what an earlier stop has written to a file. A wrong path must fail before any validator stops.
+func (p openPool) openExport(ctx context.Context, path string) (map[tbls.PublicKey]duty.Watermark, error) {
 	_, err := os.Stat(path)
 	if !errors.Is(err, fs.ErrNotExist) {
-		return cli.ReadHistory(path, p.Definition().Network)
+		return p.readEarlierExport(ctx, path)
 	}
 	probe := path + ".probe"
 	if err := disk.Save(probe, nil); err != nil {
 		return nil, fmt.Errorf("%s cannot be written, so nothing was changed: %w", path, err)
 	}
 	return map[tbls.PublicKey]duty.Watermark{}, os.Remove(probe)
+}
+
+// readEarlierExport refuses any other history, such as the one from before the import. After a failed stop, the owner
+// could take that for the pool's.
+func (p openPool) readEarlierExport(ctx context.Context, path string) (map[tbls.PublicKey]duty.Watermark, error) {
+	history, err := cli.ReadHistory(path, p.Definition().Network)
+	if err == nil {
+		err = p.ReadLog(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for key := range history {
+		v := p.State().Validators[manifest.ImportTicket(key)]
+		if v == nil || !v.Stopped() {
+			return nil, fmt.Errorf("%s lists a key that this pool has not stopped, and was left as it is: "+
+				"name a new file with --export", path)
+		}
+	}
+	return history, nil
 }
 
 func (p openPool) readSecrets(ctx context.Context, paths []string, passwordFile string) ([]*tbls.SecretKey, error) {
@@ -96,8 +117,7 @@ func (p openPool) readSecrets(ctx context.Context, paths []string, passwordFile 
 	return secrets, nil
 }
 
-// stop writes the history of every key that has stopped. A key that has not must not be in that file, since its owner
-// could take an earlier history for the pool's.
+// stop writes the history of every key that has stopped, even if others have not.
 func (p openPool) stop(
 	ctx context.Context, secrets []*tbls.SecretKey, history map[tbls.PublicKey]duty.Watermark, path string,
 ) error {
