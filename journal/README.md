@@ -35,6 +35,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [pool-log](decisions/pool-log.md) | one log for all of a pool's decisions: witnesses, mandates, the delay and the takeover; the first idea, which failed |
 | [dropped-entries](decisions/dropped-entries.md) | operators keep what a takeover drops, and commands append it again first; open moves; the second answer before an erasure; how often a job is tried |
 | [pool-commands](decisions/pool-commands.md) | the pool's side of the log: one way to carry out a mandate, a store that is only a cache, a second program, an offline guardian |
+| [leaving](decisions/leaving.md) | how an imported key goes back to its owner; who may free a seat and erase a share; further withdrawal addresses and top-ups |
 | [passes](decisions/passes.md) | how the guardian gets through a flood: a pass from one offline key, shown with the knock |
 | [dkg-cost](decisions/dkg-cost.md) | the time and memory of a large DKG: each point checked once, entries read from disk, and two pipelines that gained nothing |
 | [shared-store](decisions/shared-store.md) | PostgreSQL for a pool that several people run; reading with no key and no lock |
@@ -100,6 +101,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [review](evidence/review.md) | five independent reviews of the promises, and their findings |
 | [recovery-review](evidence/recovery-review.md) | an independent review of the epoch plan, its models and its code, with attacks on clocks |
 | [node-review](evidence/node-review.md) | an independent review of the new rule 5, the new clock, a beacon node's word and split heads |
+| [leaving](evidence/leaving.md) | a stop judged by Prysm's client, and the histories and the model of leaving |
 | [changed-tests](evidence/changed-tests.md) | an independent check of every test that was moved, ported, replaced or deleted since `cfc4093` |
 | [power-cuts](evidence/power-cuts.md) | real power cuts in the middle of signing |
 | [interop](evidence/interop.md) | real operators on a chain of Prysm and geth |

@@ -83,7 +83,7 @@ func (pc *poolConnection) checkHandoverRequest(r *keyapi.HandoverRequest) error 
 	}
 	// A stop has no new members. Its owner's proof is in the mandate, without which no log has such a generation.
 	if r.Sharing.IsStop() {
-		return r.Sharing.CheckReceipts(r.Receipts)
+		return nil
 	}
 	// Rule 4: 2f+1 new members have proved their shares.
 	proved := r.Sharing.CountProofs(r.Proofs, logged.Entry, r.Epoch)
