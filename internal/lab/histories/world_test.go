@@ -64,6 +64,8 @@ type world struct {
 	log           logWatch
 	keys          keyWatch
 	leaving       leavingWatch
+	rule          ruleWatch
+	victim        id // the operator that was last made to look dead
 
 	story    []string
 	cases    map[string]bool
@@ -116,7 +118,7 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, d dice) *world {
 	w := &world{
 		t: t, seed: seed, dir: t.TempDir(), ctx: ctx, chain: duty.NewChain(network, spec),
 		sources: map[duty.Epoch]duty.Epoch{}, indices: map[tbls.PublicKey]duty.ValidatorIndex{},
-		keys: newKeyWatch(), cases: map[string]bool{},
+		keys: newKeyWatch(), rule: newRuleWatch(), cases: map[string]bool{},
 		leaving: leavingWatch{exported: map[tbls.PublicKey][]export{}, paidOut: map[tbls.PublicKey]bool{}},
 	}
 	count := pick(d, 5, 5, 6, 6, 6, 7, 8, 9)

@@ -29,8 +29,8 @@ type Report struct {
 	Replaced []string  `json:"replaced"` // the former leavers that have no seat, and are not retired
 }
 
-// Suspect is an operator that over f members of one of its committees find dead or cheating.
-// So f liars cannot put a name here.
+// Suspect is an operator that over f members find dead or cheating in most of its committees, or a threshold in any.
+// So liars cannot put a name here, even if they are over f of a few committees.
 type Suspect struct {
 	ID    cluster.OperatorID `json:"id"`
 	Name  string             `json:"name"`
@@ -92,39 +92,49 @@ func assess(state *poollog.State, said map[cluster.OperatorID]keyapi.Suspects, n
 		if leavers[id] && !counted[id] && state.Admitted(id) {
 			report.Replaced = append(report.Replaced, state.Operators[id].Name)
 		}
-		if t.believed[id] {
-			suspect := *t.seats[id]
+		if counts := t.seats[id]; counts != nil && counts.isBelieved() {
+			suspect := counts.Suspect
+			suspect.Cheat = 2*counts.caught > counts.all
 			suspect.Name = state.Operators[id].Name
 			suspect.ReadyIn = max(0, rule.ReadyFor(id).Sub(now))
 			report.Suspects = append(report.Suspects, suspect)
 		}
 	}
 	// The turns go round from the latest leaver, so that a leaver whose seats cannot move holds up no other for good.
-	slices.SortFunc(report.Suspects, func(a, b Suspect) int { return cmp.Compare(a.ID-rule.Leaver-1, b.ID-rule.Leaver-1) })
+	turn := func(s Suspect) cluster.OperatorID { return s.ID - rule.Leaver - 1 } // wraps around
+	slices.SortFunc(report.Suspects, func(a, b Suspect) int { return cmp.Compare(turn(a), turn(b)) })
 	return report
 }
 
 // tally sorts the seats of each operator that anybody suspects.
 type tally struct {
-	after    time.Duration
-	against  map[cluster.OperatorID]map[cluster.OperatorID]keyapi.Suspect // by suspect, and then by who suspects it
-	seats    map[cluster.OperatorID]*Suspect
-	believed map[cluster.OperatorID]bool // over f members of one of its committees suspect it
+	after   time.Duration
+	against map[cluster.OperatorID]map[cluster.OperatorID]keyapi.Suspect // by suspect, and then by who suspects it
+	seats   map[cluster.OperatorID]*seatCounts
 }
+
+// seatCounts counts one operator's seats.
+type seatCounts struct {
+	Suspect
+	all       int
+	suspected int // by over f members
+	caught    int // in a lie, by over f members
+}
+
+func (c *seatCounts) isBelieved() bool { return 2*c.suspected > c.all || c.Due+c.Waiting > 0 }
 
 func newTally(rule *poollog.RuleInForce, said map[cluster.OperatorID]keyapi.Suspects) *tally {
 	t := &tally{
-		after:    rule.After,
-		against:  map[cluster.OperatorID]map[cluster.OperatorID]keyapi.Suspect{},
-		seats:    map[cluster.OperatorID]*Suspect{},
-		believed: map[cluster.OperatorID]bool{},
+		after:   rule.After,
+		against: map[cluster.OperatorID]map[cluster.OperatorID]keyapi.Suspect{},
+		seats:   map[cluster.OperatorID]*seatCounts{},
 	}
 	for by, account := range said {
 		for _, suspect := range account.Suspects {
 			id := suspect.Operator
 			if t.against[id] == nil {
 				t.against[id] = map[cluster.OperatorID]keyapi.Suspect{}
-				t.seats[id] = &Suspect{ID: id}
+				t.seats[id] = &seatCounts{Suspect: Suspect{ID: id}}
 			}
 			t.against[id][by] = suspect
 		}
@@ -151,8 +161,13 @@ func (t *tally) addSeat(v *poollog.Validator, id cluster.OperatorID) {
 		}
 	}
 	f := cluster.Tolerated(len(members))
-	t.believed[id] = t.believed[id] || len(lasted) > f
-	seats.Cheat = seats.Cheat || caught > f
+	seats.all++
+	if len(lasted) > f {
+		seats.suspected++
+	}
+	if caught > f {
+		seats.caught++
+	}
 
 	slices.Sort(lasted)
 	slices.Reverse(lasted)
