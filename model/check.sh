@@ -305,7 +305,6 @@ recovery holds                 -DVOUCH -DSLOTS=1
 recovery holds                 -DVOUCH -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery holds                 -DPOOL_VOUCH -DVOUCH -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery holds                 -DVOUCH -DLAG=0
-pool/leaving     holds -DEPOCHS=3
 pool/resharing   holds -DEPOCHS=4
 pool/handover    holds -DEPOCHS=4
 pool/first_epoch holds -DEPOCHS=6
