@@ -73,7 +73,8 @@ The chain must know each validator, and must show it with the address of its fir
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			deposits, outcome, err := p.TopUp(ctx, *keys, uint64(*ether)*deposit.GweiPerEther)
-			if slices.ContainsFunc(deposits, func(d deposit.Data) bool { return d.Credentials[0] == deposit.Execution }) {
+			isCapped := func(d deposit.Data) bool { return d.Credentials[0] == deposit.Execution }
+			if slices.ContainsFunc(deposits, isCapped) {
 				cmd.PrintErrf("WARNING: A validator with credentials of type 0x01 stakes %d ETH at most. "+
 					"The chain pays the rest out to its withdrawal address.\n", deposit.EtherToActivate)
 			}

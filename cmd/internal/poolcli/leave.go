@@ -157,7 +157,7 @@ func freeCommand(o *poolOptions) *cobra.Command {
 All others are passed over. On Ethereum that takes over 27 hours after the exit, and 36 days after a slashing.
 All of the pool's beacon nodes must agree, and so must those of f+1 members. Name two nodes that do not share a host.
 ` + aboutFreeing,
-		Example: "  splitkey pool free --all --beacon http://localhost:5052 --beacon https://spare.example --guardian FILE",
+		Example: "  splitkey pool free --all --beacon http://localhost:5052 --beacon https://spare.example",
 	}
 	keys := validatorArgs(cmd)
 	oneNode := cmd.Flags().Bool("one-node", false,

@@ -61,8 +61,8 @@ func (s *State) checkDeposit(credentials deposit.Credentials, gwei uint64) error
 }
 
 // allowTopUp holds a generated key to the address of its first deposit. The chain takes the credentials of whichever
-// deposit comes first, so a signature on any other address could steal the stake. The type of the credentials may differ,
-// since the address can change that on the chain.
+// deposit comes first, so a signature on any other address could steal the stake. The type of the credentials may
+// differ, since the address can change that on the chain.
 //
 // The log does not know an imported key's address. Its members sign only once the chain has the key.
 func (s *State) allowTopUp(topUp TopUp) error {

@@ -85,7 +85,8 @@ func runLeavingHistory(t *testing.T, seed uint64) {
 		if d.oneIn(6) {
 			w.locked(func() { w.payOutOne(d) })
 		}
-		w.act(pick(d, "stop", "stop", "stop", "stop", "free", "free", "free-blindly", "refresh", "replace", ""), d.split())
+		kind := pick(d, "stop", "stop", "stop", "stop", "free", "free", "free-blindly", "refresh", "replace", "")
+		w.act(kind, d.split())
 	}
 	w.mend(d.split())
 	w.finishStops(d.split())
@@ -137,7 +138,8 @@ func (n *beaconNode) Withdrawn(_ context.Context, keys []tbls.PublicKey) ([]tbls
 		n.w.cameUp(caseFalseWithdrawal)
 		return keys, nil
 	}
-	return slices.DeleteFunc(slices.Clone(keys), func(key tbls.PublicKey) bool { return !n.w.leaving.paidOut[key] }), nil
+	isActive := func(key tbls.PublicKey) bool { return !n.w.leaving.paidOut[key] }
+	return slices.DeleteFunc(slices.Clone(keys), isActive), nil
 }
 
 // stop counts each history as exported, even if its command has crashed: the owner may have read it.

@@ -198,7 +198,7 @@ func (l leaving) judgeLeaving(ctx context.Context, from duty.Epoch) ([]finding, 
 	}
 	erased, eraseErr := l.erasedEverywhere(end)
 	return []finding{
-		find("missed", mostMissed <= mostMissedEpochs, "at most %d of the epochs from %d to %d, by any of %d validators",
+		find("missed", mostMissed <= mostMissedEpochs, "at most %d of the epochs %d to %d, by any of %d validators",
 			mostMissed, from, end.Epoch-1, len(end.Validators)),
 		find("slashed", len(stats.Slashed) == 0, "%d validators", len(stats.Slashed)),
 		find("shares", erased, "erased from every operator's vault: %v", erased),

@@ -22,7 +22,7 @@ func (pc *poolConnection) topUp(requests []keyapi.TopUpRequest) ([][]byte, []err
 		}
 		// The first deposit that reaches the chain chooses the address, and we do not know an imported key's.
 		if held.Imported() && !validator.Indexed {
-			return nil, errors.New("our beacon node does not know this imported key, so this could be its first deposit")
+			return nil, errors.New("our node does not know this imported key, so this could be its first deposit")
 		}
 		return signPartial(held.Share, r.Deposit().SigningRoot(pc.self.Network.GenesisForkVersion)), nil
 	})

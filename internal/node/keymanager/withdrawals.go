@@ -37,7 +37,7 @@ func (f *WithdrawalFollower) Run(ctx context.Context) {
 		}
 		err := f.Poll(ctx)
 		if err != nil && !failing && ctx.Err() == nil {
-			f.Log.Info("we cannot tell which validators the chain has paid out, so no seat is freed for now", "error", err)
+			f.Log.Info("we cannot tell which validators are paid out, so no seat is freed for now", "error", err)
 		}
 		failing = err != nil
 	}

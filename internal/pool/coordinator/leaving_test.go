@@ -137,9 +137,8 @@ func TestAStopNeedsTheWholeKeyAndIsForGood(t *testing.T) {
 		must(w.stop(secret))
 		onward := poollog.Move{Ticket: old.Ticket, PublicKey: old.PublicKey, Generation: 2, Members: four}
 		w.refused("was stopped", w.orderBlindly(poollog.Order{Reshare: []poollog.Move{onward}}))
-		if outcome, err := w.importKeys([]coordinator.WholeKey{{Secret: secret}}, 0); err == nil && outcome.Err() == nil {
-			w.Error("the pool takes a stopped key back")
-		}
+		_, err := w.importKeys([]coordinator.WholeKey{{Secret: secret}}, 0)
+		w.refused("cannot be imported again", err)
 		for m, n := range w.nodes {
 			limit, _ := n.stored().Limit(sharedb.NameOf(&old.Sharing))
 			if limit.Allows(old.Members) || len(n.stored().Taken()) > 0 {
@@ -278,7 +277,8 @@ func TestNoCrashWritesATopUpTwice(t *testing.T) {
 		paths := must(filepath.Glob(w.path("pool", coordinator.TopUpsDir, "*", "*")))
 		var written []deposit.Data
 		w.ok(json.Unmarshal(must(os.ReadFile(paths[0])), &written))
-		want := deposit.Message{PublicKey: made.PublicKey, Credentials: made.Credentials, Gwei: 2 * deposit.GweiPerEther}
+		want := made.Deposit()
+		want.Gwei = 2 * deposit.GweiPerEther
 		if len(paths) != 1 || len(written) != 1 || written[0].Message != want {
 			w.Fatalf("the files are %v, and the first has %+v", paths, written)
 		}
@@ -293,7 +293,7 @@ func TestATopUpGoesToTheSameAddress(t *testing.T) {
 		thiefs := must(deposit.NewCredentials(deposit.Execution, duty.Address{9}))
 		_, err := w.topUp(thiefs)
 		w.refused("THE CHAIN PAYS IT OUT TO", err)
-		topUp := poollog.TopUp{Ticket: c.Ticket, PublicKey: c.PublicKey, Credentials: thiefs, Gwei: deposit.GweiPerEther}
+		topUp := poollog.TopUp{Ticket: c.Ticket, PublicKey: c.PublicKey, Credentials: thiefs, Gwei: 1e9}
 		w.refused("must name its withdrawal address", w.orderBlindly(poollog.Order{TopUp: []poollog.TopUp{topUp}}))
 		conn := w.hotKey().connect(1)
 		w.refused("takes a mandate", ask(conn, keyapi.TopUp, keyapi.TopUpRequest{TopUp: topUp, Sharing: c.Digest()}))

@@ -16,8 +16,8 @@ import (
 // Stop ends the pool's work for some imported keys, so that their owner can run them elsewhere. A stop is a resharing
 // to no members: nothing is dealt, and the last members hand over as in any other.
 //
-// Stop returns the history of each key whose stop has a certificate, also from an earlier command. All that the pool has
-// signed, or will sign, lies under that watermark. A key that has no history there must not run anywhere else.
+// Stop returns the history of each key whose stop has a certificate, also from an earlier command. All that the pool
+// has signed, or will sign, lies under that watermark. A key that has no history there must not run anywhere else.
 func (p *Pool) Stop(
 	ctx context.Context, secrets []*tbls.SecretKey,
 ) (map[tbls.PublicKey]duty.Watermark, *Outcome, error) {
@@ -71,8 +71,8 @@ func (p *Pool) Stop(
 	return histories, outcome, err
 }
 
-// draftStop returns the stop that the log lacks for a key, or none. A stop cannot be undone, and those members that hand
-// over stop signing. So draftStop refuses a stop that it expects to stall.
+// draftStop returns the stop that the log lacks for a key, or none. A stop cannot be undone, and the members that
+// hand over stop signing. So draftStop refuses a stop that it expects to stall.
 func (p *Pool) draftStop(secret *tbls.SecretKey, present duty.Epoch) ([]poollog.Stop, error) {
 	v := p.State().Validators[manifest.ImportTicket(secret.PublicKey())]
 	switch {

@@ -103,8 +103,8 @@ func (p *Pool) topUpPath(all []*toppingUp) string {
 	return p.path(TopUpsDir, fmt.Sprintf("%x", digest[:6]), "deposit_data.json")
 }
 
-// chooseTopUps takes each validator's credentials from the chain. It fails if any named validator should get no deposit.
-// With no keys, it passes over those that are leaving.
+// chooseTopUps takes each validator's credentials from the chain. It fails if a named validator should get no
+// deposit. With no keys, it passes over those that are leaving.
 func (p *Pool) chooseTopUps(ctx context.Context, keys []tbls.PublicKey, gwei uint64) (all []*toppingUp, _ error) {
 	validators, err := p.find(keys)
 	if err != nil {
