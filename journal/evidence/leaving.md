@@ -13,6 +13,7 @@ A second client with an empty database imported the exported history, and starte
 |---|---|---|---|
 | 1 | not finished: Prysm would not import into a folder with no database | | |
 | 2 | 0 | 0 | none |
+| 3, at ed54f3d7 | 0 | 0 | none |
 
 In run 2 the history did its work: the client's log shows that it refused two blocks and two votes of the pool's last epoch.
 
@@ -20,7 +21,7 @@ In run 2 the history did its work: the client's log shows that it refused two bl
 
     make leaving-histories HISTORIES=1500
 
-None of seeds 1 to 1,500 failed.
+None of seeds 1 to 8,000 failed. Seeds 1 to 4,000 of `make histories` passed with the same code, at 9c427f82. This table counts the first 1,500 of leaving.
 
 | Histories | In which |
 |---|---|
@@ -40,4 +41,4 @@ None of seeds 1 to 1,500 failed.
 
 The four `TestNoCrash…` of `internal/pool/coordinator/leaving_test.go` crash the pool, and then a member, at every message and every write of `stop`, `free`, `top-up` and `withdrawal-address`.
 
-`mutants/leave-*` has 16 planted bugs.
+`mutants/leave-*` has 16 planted bugs, and all were caught. The histories catch four of them.
