@@ -38,6 +38,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [passes](decisions/passes.md) | how the guardian gets through a flood: a pass from one offline key, shown with the knock |
 | [dkg-cost](decisions/dkg-cost.md) | the time and memory of a large DKG: each point checked once, entries read from disk, and two pipelines that gained nothing |
 | [shared-store](decisions/shared-store.md) | PostgreSQL for a pool that several people run; reading with no key and no lock |
+| [pool-watch](decisions/pool-watch.md) | how a pool sees itself: whose word counts, a line to each operator, and votes read from rewards |
 | [standing-rule](decisions/standing-rule.md) | committees that mend themselves: who may call a member dead, and what bounds a thief of the hot key |
 | [members-rules](decisions/members-rules.md) | a member under the pool's log: exact watermarks, erasure on proofs, local ids, policy, backups |
 | [vault](decisions/vault.md) | secrets at rest, with one password derivation |
@@ -118,6 +119,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [generations-and-policies](evidence/generations-and-policies.md) | the audit by every generation and policy, and a fee recipient changed under load |
 | [key-review](evidence/key-review.md) | four independent reviews of the DKG and of authority |
 | [key-faults](evidence/key-faults.md) | Byzantine members, kills and power cuts in the middle of DKGs |
+| [standing-rule](evidence/standing-rule.md) | a dead operator, a cheat and an outage under a standing rule, with real processes and in drawn histories |
 | [pool-histories](evidence/pool-histories.md) | the pool and the key managers in drawn histories of commands and faults, and the faults that those found |
 | [pool-models](evidence/pool-models.md) | Spin models of the pool's log and resharing, and the five gaps that they closed |
 | **Speed** | |
