@@ -75,7 +75,7 @@ These ran on a shared machine of 32 cores.
 | 965e418 | 7,717 new ones of every range, in 160 minutes of one core | 7068870782 |
 | 92710f9 | 8,535 new ones of every range, in 160 minutes; and 2,199 of the range without finality | 9867771805, 8867771896, 7400001370 |
 | the same | `make seeds` | 8000000026 |
-| b4e8d15 | 5,342 new ones of every range, in 106 minutes; 885 of the range without finality; and `make seeds` | 7001422801 |
+| b4e8d15 | 7,578 new ones of every range, in 145 minutes; 1,358 of the range without finality; and `make seeds` | 7001422801 |
 | 1fae3ef | `make seeds`, which is 1,100 seeds | none |
 
 Each soak found a seed that the one before had not. So expect more rare ones.
