@@ -45,7 +45,7 @@ func (c *Chain) Window(k Kind, s Slot) (opens, due time.Time) {
 // LongestBlockDelay returns the longest Policy.BlockDelay: half of a proposal's time under Gloas.
 func (c *Chain) LongestBlockDelay() time.Duration {
 	length := min(c.Deadline, cmp.Or(c.ProposalDeadline, c.Deadline))
-	return length * gloasRules.deadlineShare / wholeSlot / 2
+	return (length * gloasRules.deadlineShare / wholeSlot / 2).Round(time.Millisecond)
 }
 
 // payloadDeadline returns how far into a slot its payload is due. On Ethereum, the attestations are due then too.
