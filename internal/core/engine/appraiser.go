@@ -85,7 +85,7 @@ func (p *appraiser) keepOwn(own *duty.BidBlock) {
 // objection returns why we do not have a block at first hand, and whether waiting could change that.
 func (p *appraiser) objection(outline *duty.BidOutline) (why error, passing bool) {
 	flaw := p.flawOf(outline)
-	if flaw != nil && !errors.Is(flaw, duty.ErrUnchecked) {
+	if p.findsFlaw(outline) {
 		return flaw, false
 	}
 	if p.known.own == nil && !p.known.late {
@@ -106,6 +106,12 @@ func (p *appraiser) objection(outline *duty.BidOutline) (why error, passing bool
 		return flaw, false
 	}
 	return nil, false
+}
+
+// findsFlaw reports whether our node shows that the chain would refuse a block's bid.
+func (p *appraiser) findsFlaw(outline *duty.BidOutline) bool {
+	flaw := p.flawOf(outline)
+	return flaw != nil && !errors.Is(flaw, duty.ErrUnchecked)
 }
 
 func (p *appraiser) flawOf(outline *duty.BidOutline) error {

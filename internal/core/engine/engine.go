@@ -92,7 +92,13 @@ func New(cfg Config, clock *recovery.Clock) *Engine {
 	e := &Engine{
 		Config:  cfg,
 		ownWait: cfg.AttestationWait,
-		stepper: stepper{self: cfg.Self, chain: cfg.Chain, now: clock.Now(), liedIn: map[cluster.OperatorID]duty.Slot{}},
+		stepper: stepper{
+			self:       cfg.Self,
+			chain:      cfg.Chain,
+			now:        clock.Now(),
+			liedIn:     map[cluster.OperatorID]duty.Slot{},
+			badBlockIn: map[cluster.OperatorID]duty.Slot{},
+		},
 		wake:    clock.Now().Wall,
 		duties:  map[duty.Slot][]duty.Duty{},
 		listed:  map[dutyList]bool{},

@@ -5,7 +5,11 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
+
+// badBlockSlots is how long a bad block is held against its leader: 18 days on Ethereum, since proposals are rare.
+const badBlockSlots = 1 << 17
 
 // proposalTimer is the round timer of a kind whose every round has a leader.
 //
@@ -32,6 +36,7 @@ type proposalTimer struct {
 func (a *agreement) keepProposalTime() {
 	if expiry := a.proposalExpiry(); a.reached(expiry) {
 		a.counters.Timeouts++
+		a.noteBadBlock()
 		a.relay(a.consensus.Timeout())
 		a.proposalTimer.began = a.now.Wall
 	}
@@ -68,12 +73,32 @@ func (a *agreement) proposalExpiry() time.Time {
 	return a.leaderExpiry()
 }
 
-// leaderLiedLately reports whether the leader was lately caught in a lie, in any duty, and can be passed over.
+// leaderLiedLately reports whether the leader can be passed over, for a lie in any duty or for a bad block.
 // Such a leader could hold its round up with a slow bulk, or withhold a large one.
 func (a *agreement) leaderLiedLately() bool {
 	round := a.proposalTimer.round
-	liedIn, caught := a.liedIn[a.committee.Members[a.voters.Leader(round)]]
-	return caught && a.id.Slot < liedIn+suspectSlots && int(round) <= a.voters.F()
+	leader := a.committee.Members[a.voters.Leader(round)]
+	liedIn, caught := a.liedIn[leader]
+	badBlockIn, proposedBadBlock := a.badBlockIn[leader]
+	distrusted := caught && a.id.Slot < liedIn+suspectSlots || proposedBadBlock && a.id.Slot < badBlockIn+badBlockSlots
+	return distrusted && int(round) <= a.voters.F()
+}
+
+// noteBadBlock remembers a leader whose Gloas block is invalid, or has a bid that the chain would refuse.
+// Its next block may have a flaw that we cannot see, such as a payload that does not execute.
+//
+// That is no proof of a lie, since our own policy or node may be the odd one. A mistake costs only a round change.
+func (a *agreement) noteBadBlock() {
+	progress := a.consensus.Progress()
+	leader := a.committee.Members[a.voters.Leader(a.round())]
+	if !progress.Proposed || leader == a.self || !a.chain.RulesAt(a.id.Slot).SeparatePayload {
+		return
+	}
+	proposal, _ := a.parse(a.consensus.Proposal())
+	outline, hasBid := proposal.(*duty.BidOutline)
+	if progress.Hopeless || hasBid && a.appraiser != nil && a.appraiser.findsFlaw(outline) {
+		a.badBlockIn[leader] = a.id.Slot
+	}
 }
 
 // noteOnce sets a moment to now, the first time that something has happened.

@@ -20,6 +20,8 @@ type stepper struct {
 	actions  []Action
 	counters Counters
 	liedIn   map[cluster.OperatorID]duty.Slot // when each peer was last caught in a lie
+
+	badBlockIn map[cluster.OperatorID]duty.Slot // when each peer last proposed a Gloas block that no honest one would
 }
 
 // reached reports whether a moment has come. It changes nothing.
