@@ -121,7 +121,7 @@ func (p *appraiser) flawOf(outline *duty.BidOutline) error {
 	}
 	flaw, checked := p.flaws[string(outline.Bytes())]
 	if !checked {
-		flaw = outline.CheckBid(p.chain, own)
+		flaw = outline.CheckBid(p.chain, own, p.trusted)
 		p.flaws[string(outline.Bytes())] = flaw
 	}
 	return flaw

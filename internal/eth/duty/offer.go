@@ -64,17 +64,15 @@ func (o *BidOutline) Offer(staked StakedBuilders, trusted BuilderList) Offer {
 
 // CheckBid returns why the chain would refuse the block's bid, going by the block that our own node has built.
 // It returns ErrUnchecked if it finds no flaw, but cannot rule one out.
-func (o *BidOutline) CheckBid(c *Chain, own *BidBlock) error {
+func (o *BidOutline) CheckBid(c *Chain, own *BidBlock, trusted BuilderList) error {
 	sameParent := o.bid.ParentBlockRoot == own.Bid().ParentBlockRoot
 	switch {
 	case o.bidRoot == own.outline.bidRoot && o.fields.BidSignature == own.outline.fields.BidSignature:
 		return nil // our node has chosen the same bid
 	case sameParent && o.bid.PrevRandao != own.Bid().PrevRandao:
 		return errors.New("the bid has another RANDAO mix than its parent")
-	case !o.SelfBuilt() && own.Staked == nil:
-		return fmt.Errorf("%w: it has not listed the builders", ErrUnchecked)
 	}
-	if err := o.checkBuilder(c, own.Staked); err != nil {
+	if err := o.checkBuilder(c, own.Staked, trusted); err != nil {
 		return err
 	}
 	if !sameParent || o.bid.ParentBlockHash != own.Bid().ParentBlockHash {
@@ -84,9 +82,21 @@ func (o *BidOutline) CheckBid(c *Chain, own *BidBlock) error {
 }
 
 // checkBuilder cannot see what a builder still owes for its earlier bids: the Beacon API does not say.
-func (o *BidOutline) checkBuilder(c *Chain, staked StakedBuilders) error {
+func (o *BidOutline) checkBuilder(c *Chain, staked StakedBuilders, trusted BuilderList) error {
 	if o.SelfBuilt() {
 		return nil
+	}
+	// A builder signs its bids in the domain of its envelopes.
+	root := merkle(o.bidRoot, c.domain(KindEnvelope, c.EpochOf(o.header.Slot)))
+	digest := tbls.Hash(root[:])
+	signedBy := func(key tbls.PublicKey) bool { return tbls.Verify(key, digest, o.fields.BidSignature) }
+
+	// No node can list the builders in the fork's first slot. We then take the word of a builder that the pool trusts.
+	if staked == nil {
+		if slices.ContainsFunc(trusted.Keys(), signedBy) {
+			return nil
+		}
+		return fmt.Errorf("%w: it has not listed the builders", ErrUnchecked)
 	}
 	index := o.bid.BuilderIndex
 	builder, active := staked[index]
@@ -95,10 +105,7 @@ func (o *BidOutline) checkBuilder(c *Chain, staked StakedBuilders) error {
 		return fmt.Errorf("the bid is of builder %d, which is not active", index)
 	case builder.BalanceGwei < builderReserve || uint64(o.bid.Value) > builder.BalanceGwei-builderReserve:
 		return fmt.Errorf("builder %d cannot cover its bid of %d Gwei", index, o.bid.Value)
-	}
-	// A builder signs its bids in the domain of its envelopes.
-	root := merkle(o.bidRoot, c.domain(KindEnvelope, c.EpochOf(o.header.Slot)))
-	if !tbls.Verify(builder.Key, tbls.Hash(root[:]), o.fields.BidSignature) {
+	case !signedBy(builder.Key):
 		return fmt.Errorf("the bid is not signed by builder %d", index)
 	}
 	return nil

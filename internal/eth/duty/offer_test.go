@@ -36,8 +36,9 @@ func TestABidIsHeldAgainstItsBuildersKeyAndStake(t *testing.T) {
 	builder := must(tbls.GenerateKey(rand.Reader))
 	own := bidBlock(builder, func(*bid) {})
 	own.Staked = StakedBuilders{3: {Key: builder.PublicKey(), BalanceGwei: builderReserve + 200}}
+	var trusted BuilderList
 	check := func(signer *tbls.SecretKey, edit bidEdit) error {
-		return bidBlock(signer, edit).outline.CheckBid(forking(), own)
+		return bidBlock(signer, edit).outline.CheckBid(forking(), own, trusted)
 	}
 
 	noError(t, check(builder, func(b *bid) { b.Value = 200 }))
@@ -57,6 +58,11 @@ func TestABidIsHeldAgainstItsBuildersKeyAndStake(t *testing.T) {
 	noError(t, check(builder, func(*bid) {}))
 	if err := check(builder, func(b *bid) { b.Value++ }); !errors.Is(err, ErrUnchecked) {
 		t.Errorf("with no list of builders, another bid than our own gave %v", err)
+	}
+	trusted = BuilderList(fmt.Sprintf("https://%v@one.example", builder.PublicKey()))
+	noError(t, check(builder, func(b *bid) { b.Value++ }))
+	if err := check(must(tbls.GenerateKey(rand.Reader)), func(*bid) {}); !errors.Is(err, ErrUnchecked) {
+		t.Errorf("with no list of builders, a stranger's bid gave %v", err)
 	}
 }
 
