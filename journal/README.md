@@ -98,6 +98,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | Entry | Subject |
 |---|---|
 | **The promises** | |
+| [gloas-runs](evidence/gloas-runs.md) | storm, home and churn under Gloas, as real processes; `make interop` on Fulu |
 | [simulation](evidence/simulation.md) | the deterministic simulation, what it found, and the planted bugs |
 | [review](evidence/review.md) | five independent reviews of the promises, and their findings |
 | [recovery-review](evidence/recovery-review.md) | an independent review of the epoch plan, its models and its code, with attacks on clocks |

@@ -1,6 +1,6 @@
 # Gloas: rules that belong to a fork
 
-**2027-01-05 · commit ad25a78 · holds, except for large envelopes whose builder dies**
+**2027-01-05 · commit ad25a78 · holds**
 
 **Result:** An operator crosses into Gloas with no restart, and does each of its duties. With payloads that come around their deadline, 2,976 of 2,976 payload attestations landed. Signing one's own view would have landed 74 to 92%.
 
@@ -105,9 +105,9 @@ The block's outline has a Merkle proof of the payload's fee recipient, and the e
 | 1 blob, 7 members | 16 of 16 | 16 of 16 |
 | 6 blobs, 4 members | 16 of 16 | **8 of 16** |
 
-**The last row fails.** Members vote for a large bulk's outline at once, and the paced copy needs some six round trips.
+**The last row failed.** Members voted for a large bulk's outline at once, and the paced copy needs some six round trips.
 To hold back the publication would pass the test, and make things worse: the builder could then die with the block too.
-The cure is for members to wait some hundreds of milliseconds for a self-built bulk before they vote. That delays every such block, and has not been measured.
+The cure is for members to wait some hundreds of milliseconds for a self-built bulk before they vote. That delays every such block. [It was done later](fees.md#large-envelopes), and the row now has 16 of 16.
 
 ## Wrong guesses
 
