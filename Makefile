@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories seeds wrong-fields soak model mutants fuzz release release-test clean
+.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields soak model mutants fuzz release release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -22,8 +22,8 @@ build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 help: ## this list
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-18s %s\n", $$1, $$2 }' Makefile
 
-demo: build ## a small network with a crash and a Byzantine operator
-	bin/devnet run scenarios/demo.yaml --out runs/demo
+demo: build ## a small network with a crash and a Byzantine operator, and a live page to watch it on
+	bin/devnet run scenarios/demo.yaml --out runs/demo --serve
 
 # The tests of e2e/ keep real time, so nothing else runs beside them. `make test` runs only these, which have time to spare.
 FIRST_SCENARIOS := tiny|kill-power-loss
@@ -103,6 +103,9 @@ rebalance: build ## plan 40,000 validators in three regions, and rebalance them 
 
 histories: ## the pool and the key managers in HISTORIES drawn histories: two CPU-hours, so PART=3/20 runs one part
 	internal/lab/histories/sweep.sh 1 $(HISTORIES) $(PART)
+
+leaving-histories: ## as many histories again, with validators that are stopped and freed
+	LEAVING=true OUT=runs/leaving-histories internal/lab/histories/sweep.sh 1 $(HISTORIES) $(PART)
 
 rule-histories: ## as many histories again, with a standing rule, a mender and a thief of the hot key
 	OUT=runs/rule-histories internal/lab/histories/sweep.sh 1000001 $(HISTORIES) $(PART)
