@@ -35,9 +35,11 @@ One entry for each design decision: the problem, every option tried with its num
 | [pool-log](decisions/pool-log.md) | one log for all of a pool's decisions: witnesses, mandates, the delay and the takeover; the first idea, which failed |
 | [dropped-entries](decisions/dropped-entries.md) | operators keep what a takeover drops, and commands append it again first; open moves; the second answer before an erasure; how often a job is tried |
 | [pool-commands](decisions/pool-commands.md) | the pool's side of the log: one way to carry out a mandate, a store that is only a cache, a second program, an offline guardian |
+| [leaving](decisions/leaving.md) | how an imported key goes back to its owner; who may free a seat and erase a share; further withdrawal addresses and top-ups |
 | [passes](decisions/passes.md) | how the guardian gets through a flood: a pass from one offline key, shown with the knock |
 | [dkg-cost](decisions/dkg-cost.md) | the time and memory of a large DKG: each point checked once, entries read from disk, and two pipelines that gained nothing |
 | [shared-store](decisions/shared-store.md) | PostgreSQL for a pool that several people run; reading with no key and no lock |
+| [pool-watch](decisions/pool-watch.md) | how a pool sees itself: whose word counts, a line to each operator, and votes read from rewards |
 | [standing-rule](decisions/standing-rule.md) | committees that mend themselves: who may call a member dead, and what bounds a thief of the hot key |
 | [members-rules](decisions/members-rules.md) | a member under the pool's log: exact watermarks, erasure on proofs, local ids, policy, backups |
 | [vault](decisions/vault.md) | secrets at rest, with one password derivation |
@@ -98,10 +100,12 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | Entry | Subject |
 |---|---|
 | **The promises** | |
+| [gloas-runs](evidence/gloas-runs.md) | storm, home and churn under Gloas, as real processes; `make interop` on Fulu |
 | [simulation](evidence/simulation.md) | the deterministic simulation, what it found, and the planted bugs |
 | [review](evidence/review.md) | five independent reviews of the promises, and their findings |
 | [recovery-review](evidence/recovery-review.md) | an independent review of the epoch plan, its models and its code, with attacks on clocks |
 | [node-review](evidence/node-review.md) | an independent review of the new rule 5, the new clock, a beacon node's word and split heads |
+| [leaving](evidence/leaving.md) | a stop judged by Prysm's client, and the histories and the model of leaving |
 | [changed-tests](evidence/changed-tests.md) | an independent check of every test that was moved, ported, replaced or deleted since `cfc4093` |
 | [power-cuts](evidence/power-cuts.md) | real power cuts in the middle of signing |
 | [interop](evidence/interop.md) | real operators on a chain of Prysm and geth |
@@ -118,6 +122,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [generations-and-policies](evidence/generations-and-policies.md) | the audit by every generation and policy, and a fee recipient changed under load |
 | [key-review](evidence/key-review.md) | four independent reviews of the DKG and of authority |
 | [key-faults](evidence/key-faults.md) | Byzantine members, kills and power cuts in the middle of DKGs |
+| [standing-rule](evidence/standing-rule.md) | a dead operator, a cheat and an outage under a standing rule, with real processes and in drawn histories |
 | [pool-histories](evidence/pool-histories.md) | the pool and the key managers in drawn histories of commands and faults, and the faults that those found |
 | [pool-models](evidence/pool-models.md) | Spin models of the pool's log and resharing, and the five gaps that they closed |
 | **Speed** | |

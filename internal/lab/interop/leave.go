@@ -111,7 +111,7 @@ func (l leaving) makeEmptyDatabase(ctx context.Context) error {
 	defer client.stop(syscall.SIGTERM)
 	return await(ctx, time.Now().Add(time.Minute), "the new client's database", func() error {
 		log, err := os.ReadFile(l.site.path("logs", clientName+".log"))
-		if err == nil && !bytes.Contains(log, []byte("Starting validator node")) {
+		if err == nil && !bytes.Contains(log, []byte("Initialized REST connection")) {
 			return errors.New("the client has not started")
 		}
 		return err
@@ -198,7 +198,7 @@ func (l leaving) judgeLeaving(ctx context.Context, from duty.Epoch) ([]finding, 
 	}
 	erased, eraseErr := l.erasedEverywhere(end)
 	return []finding{
-		find("missed", mostMissed <= mostMissedEpochs, "at most %d of the epochs from %d to %d, by any of %d validators",
+		find("missed", mostMissed <= mostMissedEpochs, "at most %d of the epochs %d to %d, by any of %d validators",
 			mostMissed, from, end.Epoch-1, len(end.Validators)),
 		find("slashed", len(stats.Slashed) == 0, "%d validators", len(stats.Slashed)),
 		find("shares", erased, "erased from every operator's vault: %v", erased),
