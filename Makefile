@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories seeds wrong-fields soak model mutants fuzz release release-test clean
+.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields soak model mutants fuzz release release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -98,11 +98,14 @@ key-faults: ## kills at every step of a DKG; then replace a dead operator in 316
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-300-seats.yaml
 	go test -count=1 -v ./e2e/ -run ReplacingADeadOperator -replace ../scenarios/replace-three-liars.yaml
 
-rebalance: build ## plan 40,000 validators in three regions, and rebalance them under load after 30 operators join: 20 minutes on 32 cores; needs jq
+rebalance: build ## plan 40,000 validators in three regions, and rebalance them under load after 30 operators join; wants 32 cores and jq
 	bench/rebalance.sh run scenarios/rebalance.yaml runs/rebalance
 
 histories: ## the pool and the key managers in HISTORIES drawn histories: two CPU-hours, so PART=3/20 runs one part
 	internal/lab/histories/sweep.sh 1 $(HISTORIES) $(PART)
+
+leaving-histories: ## as many histories again, with validators that are stopped and freed
+	LEAVING=true OUT=runs/leaving-histories internal/lab/histories/sweep.sh 1 $(HISTORIES) $(PART)
 
 rule-histories: ## as many histories again, with a standing rule, a mender and a thief of the hot key
 	OUT=runs/rule-histories internal/lab/histories/sweep.sh 1000001 $(HISTORIES) $(PART)
