@@ -75,6 +75,8 @@ One entry for each design decision: the problem, every option tried with its num
 | [pages](decisions/pages.md) | the status page and the devnet's report, bounded in size |
 | [settings](decisions/settings.md) | one table for flags, variables and the file; versions that had not been raised |
 | [invitations](decisions/invitations.md) | joining by a link that admits nobody, and one command for four machines |
+| [own-faults](decisions/own-faults.md) | alerts only for what an operator can mend, and when it can stop |
+| [release](decisions/release.md) | reproducible programs, and an image made with `tar` |
 | **The lab** | |
 | [judging-every-duty](decisions/judging-every-duty.md) | the simulated chain's extra duties, checked with Prysm's validator client |
 | [one-driver](decisions/one-driver.md) | the simulation runs the operator's own driver; what it and the planted bugs found |
@@ -133,5 +135,6 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [real-networks](evidence/real-networks.md) | thin uplinks, lost packets, far committees, NAT and an upgrade, with the right heads and the simulation after them |
 | **Readers** | |
 | [newcomer](evidence/newcomer.md) | a first trial from the README alone, and what the newcomer stumbled over |
+| [rebalance](evidence/rebalance.md) | planning and rebalancing a large pool under load |
 | [last-read](evidence/last-read.md) | reading all the code as its next maintainer, and the bugs that this found |
 | [first-reader](evidence/first-reader.md) | finding four mechanisms and explaining a resharing from the code alone, and the stumbles on the way |

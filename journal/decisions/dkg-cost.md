@@ -2,12 +2,12 @@
 
 **2027-01-05 · commit f35d0b5 · holds**
 
-**Result:** whale.yaml's DKG takes about 0.8 of the time that `59370f2` takes on 8 cores, and 0.7 where the whale is the bottleneck. **The target was 0.5, and is missed.**
+**Result:** whale.yaml's DKG takes 0.66 of the time that `59370f2` takes on 32 cores, and about 0.8 on 8. **The target was 0.5, and is missed.**
 While a pool of 32,000 validators is at work, a small operator peaks at 65 to 70 MiB, where it took 95. Two minutes later it holds 32 to 35 MiB, where it kept 90.
 
 **Problem.** With the pool's log, every deal is sealed, signed and checked by the pool too. That made the DKG a fifth slower than at `59370f2`, and every operator held the whole log twice over.
 
-All runs are on one quiet machine with 8 cores, with whale.yaml's 40 operators and skew. The whole scenario takes five minutes there, so the alternated runs have fewer validators.
+But for [one series](#on-32-cores), all runs are on one quiet machine with 8 cores, with whale.yaml's 40 operators and skew. The whole scenario takes five minutes there, so the alternated runs have fewer validators.
 
 ## Time
 
@@ -42,6 +42,17 @@ The whole of whale.yaml took 387 s at `76e97cd` and 286 s at `128e067`, which ha
 
 **Why not half.** Of the CPU that is left, 42% is BLS, 27% is Ed25519 and X25519, and 14% is Go's runtime. Most of the second part came with the sealed deals, and the pool's CPU is twice what it was.
 Our next idea is to seal and sign all deals between two operators in one request together, and to check a request's shares and proofs in one random sum. By count that saves a third. It changes the evidence against a cheat, so it needs a review.
+
+## On 32 cores
+
+The whole of whale.yaml's DKG, alternately on a quiet machine with 32 cores, on seeds 9101 to 9103. Every run exited 0.
+
+| | Seconds | CPU of the whole run, s | The whale, MiB | Waited for the host, s |
+|---|---|---|---|---|
+| `59370f2` | 284.6, 284.3, 277.8 | 1,948 to 2,051 | 280 to 282 | 8 to 14 |
+| `8280831` | 187.0, 196.3, 182.2 | 1,907 to 2,017 | 270 to 278 | 2 to 11 |
+
+The ratio is 0.66 for the medians, and 0.69 for the worst pair. The CPU is the same, and only ten of the cores are busy: the whale's two set the pace.
 
 ## Memory
 
