@@ -40,7 +40,8 @@ Such a member is not counted on, but cannot make a validator `stopped`.
 | Run | Result |
 |---|---|
 | `devnet interop`, twice, with Prysm v7.1.6 | 280 votes of five epochs, all included, with 272 and 273 right heads; 118 and 112 blocks. Each epoch's counts, and all 56 statuses and balances, are the node's. No vote or block was missed, so only the simulated chain has shown missed votes |
-| 40,000 validators on 100 real operators, with the service, on one machine of 8 cores; one run, at about `c6e830ca` | the first report came 4.5 s after the start, and cost 5.5 s of CPU and 642 MiB. `/v1/pool` then took 1.4 ms, and a filtered list 2.4 ms |
+| 40,000 validators on 100 real operators, with the service, on one machine of 8 cores; one run, at about `c6e830ca` | the first report came 4.5 s after the start. The service then used a tenth of a core and at most 769 MiB, and answered in under 3 ms. `pool status` took 5.3 s. The first epoch had 17 missed votes, by the service and by the chain |
+| the faults of that run, with 12 s slots | all stopped validators showed 0.5 slots after two kills, 1.5 after two pauses, and 1.7 after three beacon nodes hung. All were `safe` again 0.9 to 2.7 slots after a fault ended. For one report after the kills, the two dead showed as cut off |
 | a real older build as one member of four, by hand | `too_old` until its fellows had seen it attest, and then a note with its release |
 
 **Not run:** any node but Prysm; a chain that does not finalise, but for one unit test; 600 real operators. The page's test with 600 operators has made-up facts.
