@@ -34,6 +34,7 @@ type dialler struct {
 	began      time.Time // of the latest dial
 	running    bool
 	frameWaits bool  // a frame came to wait since the latest dial began
+	slowHello  bool  // the peer took our latest connection, and did not answer in time
 	failures   int   // in a row
 	failure    error // of the latest dial, until there is a link
 }

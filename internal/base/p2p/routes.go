@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -110,6 +111,7 @@ func (p *peer) connectBy(r route, connected *atomic.Int32) error {
 	n := p.network
 	p.mu.Lock()
 	needed := p.needs(r == throughRelays)
+	wasSlow := p.dialler.slowHello
 	p.mu.Unlock()
 	if !needed {
 		return nil
@@ -129,10 +131,19 @@ func (p *peer) connectBy(r route, connected *atomic.Int32) error {
 	if err != nil {
 		return r.explain(err)
 	}
+	if wasSlow && !s.relayed {
+		deadline = deadline.Add(handshakeTime) // to knock again and again would only keep a busy peer busy
+	}
 	connected.Add(1)
 	defer connected.Add(-1)
 	defer context.AfterFunc(n.ctx, s.hangUp)()
-	if err := p.call(s, deadline); err != nil {
+	err = p.call(s, deadline)
+	if !s.relayed {
+		p.mu.Lock()
+		p.dialler.slowHello = errors.Is(err, os.ErrDeadlineExceeded)
+		p.mu.Unlock()
+	}
+	if err != nil {
 		s.hangUp()
 		return r.explain(err)
 	}
