@@ -102,11 +102,13 @@ func (c *collector) combine(set *partialSet) {
 			set.waitUntil = c.now.Wall.Add(wait)
 			c.waiting = append(c.waiting, set)
 		}
-		if excused := c.backlogEnds(set); c.expectsAll() && excused.After(set.waitUntil) {
-			set.waitUntil = excused
-		}
 		if !c.reached(set.waitUntil) {
 			c.wakeAt(set.waitUntil)
+			return
+		}
+		halfTime := c.began.Add(c.pace.due.Sub(c.began) / 2)
+		if c.lacksOnlyOurs(set) && !c.reached(halfTime) {
+			c.wakeAt(halfTime) // a pairing would only add to our backlog
 			return
 		}
 	}
@@ -138,7 +140,10 @@ func (c *collector) worthWaiting(set *partialSet, trusted int) time.Duration {
 		return c.timeLeft() / 2
 	case c.expectsAll():
 		// The member that was heard last may be a round trip behind the others.
-		wanted := max(c.chain.Span(duty.Grace), 2*c.lastHeard.Sub(c.began))
+		// It may also be a liar, so only a young duty waits longer than the grace.
+		grace := c.chain.Span(duty.Grace)
+		youthLeft := youngGraces*grace - c.now.Wall.Sub(c.began)
+		wanted := max(grace, min(2*c.lastHeard.Sub(c.began), youthLeft))
 		return min(wanted, c.turnsSlow(set).Sub(c.now.Wall), c.timeLeft()/8)
 	}
 	return 0
@@ -159,12 +164,9 @@ func (c *collector) backlog(set *partialSet) time.Duration {
 	return set.answeredAt.Sub(set.requestedAt)
 }
 
-// backlogEnds returns until when our own backlog could explain a missing partial.
-// The partial may be our own, or wait in our queue. A pairing would then only add to the backlog.
-// The time counts from the task's beginning, so a duty that a long network has slowed does not wait for this too.
-func (c *collector) backlogEnds(set *partialSet) time.Time {
-	const queuesOnTheWay = 4 // the two votes, the signer, and the partial
-	return c.began.Add(min(queuesOnTheWay*c.backlog(set), c.pace.due.Sub(c.began)/2))
+// lacksOnlyOurs reports whether a set has every other member's partial, and our own signer has yet to answer.
+func (c *collector) lacksOnlyOurs(set *partialSet) bool {
+	return set.answeredAt.IsZero() && set.senders.size() == len(c.committee.Members)-1
 }
 
 // turnsSlow returns when a duty counts as slow, for another reason than our backlog. It then waits no longer.

@@ -13,8 +13,8 @@ import (
 const (
 	// mostGathered is the most tasks for which that pays. A busier operator's queues make batches by themselves.
 	mostGathered = 64
-	// gatherGraces is for how many graces after its beginning a task may wait for others. A slow duty never does.
-	gatherGraces = 4
+	// youngGraces is for how many graces after its beginning a task is young. Only a young task waits for others.
+	youngGraces = 4
 )
 
 // gathering holds actions that wait for more of their kind.
@@ -30,7 +30,7 @@ func (e *Engine) gather(g *gathering, t *task, action Action) {
 		return
 	}
 	grace := e.Chain.Span(duty.Grace)
-	wait := min(grace, t.timeLeft()/8, gatherGraces*grace-e.now.Wall.Sub(t.began))
+	wait := min(grace, t.timeLeft()/8, youngGraces*grace-e.now.Wall.Sub(t.began))
 	until := e.now.Wall.Add(wait)
 	if len(g.actions) == 0 || until.Before(g.until) {
 		g.until = until

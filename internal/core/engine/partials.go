@@ -112,6 +112,9 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 		}
 		if r.Err != nil {
 			e.counters.Refused++
+			if t.collector != nil && len(t.collector.waiting) > 0 {
+				e.wakeAt(e.now.Wall) // the collector may wait for this partial
+			}
 			set.err = r.Err
 			lacksPlan := errors.Is(r.Err, slashing.ErrFenced) || errors.Is(r.Err, slashing.ErrOffPlan)
 			if lacksPlan && !set.replanned {

@@ -203,9 +203,9 @@ func TestAFarMembersPartialIsWaitedFor(t *testing.T) {
 	n := newNetwork(t, 4)
 	far := n.leader(firstSlot, 4) // no collector
 	for _, m := range n.members {
-		m.lag = grace
+		m.lag = 40 * time.Millisecond
 	}
-	n.members[far].lag = 120 * time.Millisecond
+	n.members[far].lag = 110 * time.Millisecond
 	n.expectLanded("x")
 	if n.pairings != 0 {
 		t.Errorf("it landed after %v, with %d pairings", n.landed[firstSlot], n.pairings)
