@@ -222,9 +222,17 @@ func (p *Pool) enact(ctx context.Context, mandates []poollog.Mandate) error {
 	if err := p.CheckHotKey(); err != nil {
 		return err
 	}
-	p.Progress("appending the mandates", 0, len(chained))
-	defer p.writer.Spread(ctx)
-	return p.writer.AppendMandates(ctx, chained)
+	defer func() {
+		p.Progress("sending the log to the operators", 0, len(chained))
+		p.writer.Spread(ctx)
+	}()
+	for i := range chained {
+		p.Progress("appending the mandates", i, len(chained))
+		if err := p.writer.AppendMandates(ctx, chained[i:i+1]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Apply puts in force mandates that were signed on other machines. It passes over those that are in force already.
