@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -24,8 +25,9 @@ const (
 	askAgain      = time.Second            // one peer
 	announcePause = time.Second
 	announceAgain = time.Minute
-	vainAsks      = 2 // after so many asks that brought nothing, we wait for the peer's next announcement
-	queuedFrames  = 8 // from each peer
+	announceTo    = 32 // peers in each pause, since a DKG changes the log all the time
+	vainAsks      = 2  // after so many asks that brought nothing, we wait for the peer's next announcement
+	queuedFrames  = 8  // from each peer
 )
 
 // Tag is the first byte of every frame of a Keeper. No other frame starts with it.
@@ -79,6 +81,7 @@ type gossip struct {
 	firstHeads map[source]poollog.Head         // the first that each peer has told us since our start
 
 	// Only Run uses these.
+	untold     []cluster.OperatorID // the peers that we have yet to tell of the latest change
 	claims     map[source]*claim
 	answeredAt map[source]time.Time
 }
@@ -120,6 +123,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	again := time.NewTicker(announceAgain)
 	defer again.Stop()
 	var askNext, announceNext <-chan time.Time
+	changed := false
 	k.pools() // the first scan signals Changed
 	for {
 		select {
@@ -128,12 +132,17 @@ func (k *Keeper) Run(ctx context.Context) {
 				k.handleFrames(from, frames)
 			}
 		case <-k.gossip.changed:
+			changed = true
 			if announceNext == nil {
 				announceNext = time.After(announcePause)
 			}
 		case <-announceNext:
+			k.announceToSome(changed)
+			changed = false
 			announceNext = nil
-			k.announce(k.identities())
+			if len(k.gossip.untold) > 0 {
+				announceNext = time.After(announcePause)
+			}
 		case <-again.C:
 			k.announce(k.identities())
 			for _, p := range k.pools() {
@@ -172,6 +181,24 @@ func (k *Keeper) announce(peers map[cluster.OperatorID]manifest.Key) {
 			}
 		}
 	}
+}
+
+// announceToSome tells the next few peers. After a change all peers need telling again, in a new random order.
+// Each peer passes the change on in turn, so it reaches hundreds of operators in a few pauses.
+func (k *Keeper) announceToSome(changed bool) {
+	g := &k.gossip
+	identities := k.identities()
+	if changed {
+		g.untold = slices.Collect(maps.Keys(identities))
+		rand.Shuffle(len(g.untold), reflect.Swapper(g.untold))
+	}
+	count := min(announceTo, len(g.untold))
+	some := map[cluster.OperatorID]manifest.Key{}
+	for _, peer := range g.untold[:count] {
+		some[peer] = identities[peer]
+	}
+	g.untold = g.untold[count:]
+	k.announce(some)
 }
 
 func (k *Keeper) handleFrames(from cluster.OperatorID, frames [][]byte) {
