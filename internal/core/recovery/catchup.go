@@ -24,6 +24,8 @@ type catchUp struct {
 	unsettled []*cluster.Validator  // each has the lowest source from the start
 	sampled   bool                  // a sample of their members has been asked, so the next request goes to all
 
+	review *openReview // nil unless one is under way
+
 	polls map[cluster.GenerationID]*poll
 	// nodeSources has each member that has sent reports from this epoch, with the source that the member's node names.
 	nodeSources map[cluster.OperatorID]duty.Epoch

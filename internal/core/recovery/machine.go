@@ -102,6 +102,7 @@ func (m *Machine) Look(now Instant, expected time.Duration) {
 		m.start(cause)
 	}
 	m.keepTime()
+	m.keepReviewing()
 	m.askIfDue()
 }
 
@@ -117,6 +118,9 @@ func (m *Machine) Wake() time.Time {
 	wake := m.Clock.now.Wall.Add(m.untilTimeKeeping())
 	if m.hasRetries() {
 		wake = earlier(wake, m.since.catchUp.nextAsk)
+	}
+	if r := m.since.catchUp.review; r != nil {
+		wake = earlier(wake, later(r.nextAt, m.Clock.now.Wall))
 	}
 	return wake
 }

@@ -116,47 +116,6 @@ func (m *Machine) WantsSource() bool {
 	return c.unplanned || len(c.fenced) > 0 || len(c.lacking) > 0 && !known
 }
 
-// review writes each plan that may be written, and notes the validators about which the other members must be asked.
-func (m *Machine) review() {
-	s := &m.since
-	if !s.placed {
-		return
-	}
-	m.applyVouch()
-	m.applyPoolVouches()
-	list := m.attesters[s.epoch]
-	if list == nil || list.withdrawn {
-		return
-	}
-	_, sourceKnown := m.nodeSource()
-	s.catchUp.unplanned = s.epoch >= s.firstOwned && !sourceKnown
-	if s.catchUp.unplanned {
-		return
-	}
-
-	var lacking, unsettled []*cluster.Validator
-	for _, v := range m.cluster.Validators() {
-		if m.cluster.During(v.Index, s.epoch) != v || !m.attestsSoon(v) {
-			continue
-		}
-		if m.awaitsOwnPlan(v) {
-			m.tryToPlan(v)
-		}
-		if m.awaitsOwnPlan(v) {
-			s.catchUp.unplanned = true // the node may yet name a better source
-		}
-		if m.lacksPlan(v) {
-			lacking = append(lacking, v)
-		}
-		if m.isUnsettled(v) {
-			unsettled = append(unsettled, v)
-		}
-	}
-	m.orders.Unblocked = true
-	s.catchUp.unsettled = unsettled
-	m.setLacking(lacking)
-}
-
 // attestsSoon reports whether the node lists a validator for our latest epoch or the next.
 // A list may leave out the duties that are past, and such a validator still needs to catch up.
 func (m *Machine) attestsSoon(v *cluster.Validator) bool {

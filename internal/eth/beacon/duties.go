@@ -17,7 +17,8 @@ import (
 // maxDutyBytes is the room in an answer for each validator: a few duties of some 260 bytes.
 const maxDutyBytes = 1 << 10
 
-// indicesAtOnce bounds a request for duties. One answer for 200,000 validators would take 200 MiB to read.
+// indicesAtOnce bounds a request for duties, or with fee recipients.
+// One answer for 200,000 validators would take 200 MiB to read.
 const indicesAtOnce = 8192
 
 // listID names one list of duties.

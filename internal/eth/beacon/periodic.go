@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -28,8 +29,12 @@ func (f *follower) prepare(ctx context.Context) error {
 	if len(set.validators) == 0 || f.chain.RulesIn(epoch).Has(duty.KindProposerPreferences) {
 		return nil
 	}
-	body := set.preparation(epoch)
-	return f.client.post(ctx, request{path: "/eth/v1/validator/prepare_beacon_proposer", body: body})
+	var failure error
+	for indices := range slices.Chunk(set.indices, indicesAtOnce) {
+		r := request{path: "/eth/v1/validator/prepare_beacon_proposer", body: set.preparation(epoch, indices)}
+		failure = cmp.Or(failure, f.client.post(ctx, r))
+	}
+	return failure
 }
 
 // nextBlocksEpoch returns the epoch of the first block that is not yet past its deadline.
@@ -148,8 +153,9 @@ func (r *reviewer) reviewForks(ctx context.Context) {
 // reviewValidators reports changes in the validators' statuses. It changes no duty:
 // the node keeps listing the duties of an exiting or slashed validator for as long as they are owed.
 func (r *reviewer) reviewValidators(ctx context.Context) error {
-	var keys []tbls.PublicKey
-	for _, v := range r.client.validators.Load().validators {
+	followed := r.client.validators.Load().validators
+	keys := make([]tbls.PublicKey, 0, len(followed))
+	for _, v := range followed {
 		keys = append(keys, v.PublicKey)
 	}
 	states, err := r.client.lookUp(ctx, keys, object{"statuses": unusual})

@@ -35,14 +35,14 @@ func newValidatorSet(validators []FollowedValidator) *validatorSet {
 	return s
 }
 
-// preparation returns the body of a request that names the validators' fee recipients for an epoch.
-func (s *validatorSet) preparation(epoch duty.Epoch) []byte {
+// preparation returns the body of a request that names some validators' fee recipients for an epoch.
+func (s *validatorSet) preparation(epoch duty.Epoch, indices []duty.ValidatorIndex) []byte {
 	type recipient struct {
 		FeeRecipient duty.Address        `json:"fee_recipient"`
 		Validator    duty.ValidatorIndex `json:"validator_index,string"`
 	}
-	recipients := make([]recipient, len(s.indices))
-	for i, index := range s.indices {
+	recipients := make([]recipient, len(indices))
+	for i, index := range indices {
 		inForce, _ := duty.PolicyAt(s.validators[index].Policies, epoch)
 		recipients[i] = recipient{inForce.Policy.FeeRecipient, index}
 	}

@@ -28,11 +28,20 @@ func noteLogHeap(moreBytes int) {
 	}
 }
 
+// collectOften is for the opening of the vault. The whole file is in memory then, and must get no room to double.
+var collectOften = sync.OnceFunc(func() {
+	if !collectorIsSetByHand() {
+		debug.SetGCPercent(10)
+	}
+})
+
+func collectorIsSetByHand() bool { return os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" }
+
 // collectOnlyWhenFull has the process collect garbage once its heap has doubled, as Go does, but not also every two
 // minutes. That collection finds little, scans every link's stack, and tends to start just when a slot does.
 // The only way to be rid of it is to switch the collector off and steer by the memory limit.
 var collectOnlyWhenFull = sync.OnceFunc(func() {
-	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+	if !collectorIsSetByHand() {
 		debug.FreeOSMemory() // of the opening of the vault
 		moveMemoryLimit()
 		debug.SetGCPercent(-1)

@@ -133,6 +133,7 @@ func Run(
 	ended := make(chan error, 1)
 	background.Go(func() { ended <- o.platform.run(o.driver.Start) })
 
+	collectOften()
 	if err := o.openShareDB(password); err != nil {
 		return err
 	}

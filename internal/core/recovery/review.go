@@ -1,0 +1,121 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// A large operator reviews its validators in parts, with pauses for the slot's duties.
+// All at once, 200,000 take so long that the process would seem to have stood still.
+const (
+	reviewPart  = 8192
+	reviewPause = 25 * time.Millisecond
+)
+
+// openReview is a review that has yet to come to some validators.
+type openReview struct {
+	rest   []*cluster.Validator
+	nextAt time.Time
+
+	unplanned bool
+	lacking   []*cluster.Validator
+	unsettled []*cluster.Validator
+}
+
+// review writes each plan that may be written, and notes the validators about which the other members must be asked.
+// It takes the place of any review that is still open.
+func (m *Machine) review() {
+	s := &m.since
+	if !s.placed {
+		return
+	}
+	s.catchUp.review = nil
+	m.applyVouch()
+	m.applyPoolVouches()
+	list := m.attesters[s.epoch]
+	if list == nil || list.withdrawn {
+		return
+	}
+	_, sourceKnown := m.nodeSource()
+	s.catchUp.unplanned = s.epoch >= s.firstOwned && !sourceKnown
+	if s.catchUp.unplanned {
+		return
+	}
+	if len(m.cluster.Validators()) > reviewPart {
+		m.planForPresentSlot(list)
+	}
+	s.catchUp.review = &openReview{rest: m.cluster.Validators()}
+	m.continueReview()
+}
+
+// planForPresentSlot writes the plans that cannot wait for their part of a review.
+func (m *Machine) planForPresentSlot(list *attesters) {
+	present := m.wallSlot()
+	var attesting []duty.ValidatorIndex
+	for index, slot := range list.slots {
+		if slot == present {
+			attesting = append(attesting, index)
+		}
+	}
+	slices.Sort(attesting)
+	for _, index := range attesting {
+		v := m.cluster.During(index, m.since.epoch)
+		if v != nil && m.awaitsOwnPlan(v) {
+			m.tryToPlan(v)
+		}
+	}
+	m.orders.Unblocked = true
+}
+
+// continueReview does the next part of the open review, if one is due.
+func (m *Machine) continueReview() {
+	c := &m.since.catchUp
+	r := c.review
+	if r == nil || m.Clock.now.Wall.Before(r.nextAt) {
+		return
+	}
+	count := min(reviewPart, len(r.rest))
+	for _, v := range r.rest[:count] {
+		m.reviewValidator(r, v)
+	}
+	r.rest = r.rest[count:]
+	if len(r.rest) > 0 {
+		r.nextAt = time.Time{} // the next Look sets it, once the clock shows how long this part took
+		return
+	}
+	c.review = nil
+	c.unplanned = r.unplanned
+	c.unsettled = r.unsettled
+	m.orders.Unblocked = true
+	m.setLacking(r.lacking)
+}
+
+// keepReviewing begins the pause after a part, or does the next part.
+func (m *Machine) keepReviewing() {
+	r := m.since.catchUp.review
+	if r != nil && r.nextAt.IsZero() {
+		r.nextAt = m.Clock.now.Wall.Add(reviewPause)
+	}
+	m.continueReview()
+}
+
+func (m *Machine) reviewValidator(r *openReview, v *cluster.Validator) {
+	if m.cluster.During(v.Index, m.since.epoch) != v || !m.attestsSoon(v) {
+		return
+	}
+	if m.awaitsOwnPlan(v) {
+		m.tryToPlan(v)
+	}
+	if m.awaitsOwnPlan(v) {
+		r.unplanned = true // the node may yet name a better source
+	}
+	if m.lacksPlan(v) {
+		r.lacking = append(r.lacking, v)
+	}
+	if m.isUnsettled(v) {
+		r.unsettled = append(r.unsettled, v)
+	}
+}

@@ -1,0 +1,41 @@
+package recovery_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+func TestALargeOperatorPlansThePresentSlotFirstAndTheRestInParts(t *testing.T) {
+	const count = 20_000
+	o := newOperator(t, 59, midSlot)
+	validators := slices.Repeat([]cluster.Validator{*o.cluster.Validators()[0]}, count)
+	duties := make([]duty.Duty, count)
+	for i := range validators {
+		validators[i].Index = duty.ValidatorIndex(i)
+		validators[i].PublicKey[1] = byte(i)
+		validators[i].PublicKey[2] = byte(i >> 8)
+		duties[i] = duty.Duty{Kind: duty.KindAttestation, Slot: 65, Validator: validators[i].Index}
+	}
+	duties[count-1].Slot = 60
+	var err error
+	o.cluster, err = cluster.New(o.cluster.Network, o.cluster.Operators(), validators)
+	expect(t, "the error", err, nil)
+	o.start(o.disk)
+	planned := func(index duty.ValidatorIndex) bool {
+		_, planned := o.Guard.Plan(o.validator(index), 6)
+		return planned
+	}
+
+	o.runTo(60, midSlot)
+	o.do(func() { o.HearAttesters(6, duties) })
+	o.do(func() { o.HearSource(o.vote(60, 5)) })
+	expect(t, "a plan for the present slot", planned(count-1), true)
+	expect(t, "a plan in the last part, at once", planned(count-2), false)
+	o.run(200 * time.Millisecond)
+	expect(t, "a plan in the last part, later", planned(count-2), true)
+	expect(t, "a wish for the source", o.WantsSource(), false)
+}
