@@ -144,7 +144,7 @@ func (s dutySource) parse(id listID, first, last duty.Slot, body []byte) (dutyLi
 	list := dutyList{dependentRoot: answer.DependentRoot}
 	seen := map[duty.Duty]bool{}
 	for _, a := range answer.Data {
-		v := s.validators[a.Validator]
+		v := s.find(a.Validator)
 		_, ours := slices.BinarySearch(s.indices, a.Validator)
 		owed := duty.Duty{Kind: id.kind, Slot: a.Slot, Validator: a.Validator}
 		if id.kind == duty.KindSyncMessage {

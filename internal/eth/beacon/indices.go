@@ -43,7 +43,7 @@ func (d *doubts) hear(set *validatorSet, list dutyList, err error) {
 	defer d.mu.Unlock()
 	isNew := func(index duty.ValidatorIndex) bool {
 		_, doubted := slices.BinarySearch(d.indices, index)
-		return !doubted || d.set.validators[index].PublicKey != set.validators[index].PublicKey
+		return !doubted || d.set.find(index).PublicKey != set.find(index).PublicKey
 	}
 	if slices.ContainsFunc(unlisted, isNew) {
 		wait.Signal(d.raised)
@@ -92,16 +92,16 @@ func (f *follower) misnamedAmong(
 ) (misnamed []tbls.PublicKey, _ error) {
 	keys := make([]tbls.PublicKey, len(indices))
 	for i, index := range indices {
-		keys[i] = set.validators[index].PublicKey
+		keys[i] = set.find(index).PublicKey
 	}
 	found, err := f.client.Validators(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
-	followed := f.client.validators.Load().validators
+	followed := f.client.validators.Load()
 	for i, index := range indices {
 		state, known := found[keys[i]]
-		if followed[index].PublicKey == keys[i] && (!known || state.Index != index) {
+		if followed.find(index).PublicKey == keys[i] && (!known || state.Index != index) {
 			misnamed = append(misnamed, keys[i])
 		}
 	}

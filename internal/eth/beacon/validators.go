@@ -1,7 +1,7 @@
 package beacon
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -22,17 +22,30 @@ func (v FollowedValidator) equal(other FollowedValidator) bool {
 
 // validatorSet never changes.
 type validatorSet struct {
-	validators map[duty.ValidatorIndex]FollowedValidator
+	validators []FollowedValidator   // by index; a map would take half as much again
 	indices    []duty.ValidatorIndex // in order
 }
 
+// newValidatorSet keeps only one of several validators with one index.
 func newValidatorSet(validators []FollowedValidator) *validatorSet {
-	s := &validatorSet{validators: make(map[duty.ValidatorIndex]FollowedValidator, len(validators))}
-	for _, v := range validators {
-		s.validators[v.Index] = v
+	sorted := slices.Clone(validators)
+	slices.SortFunc(sorted, func(a, b FollowedValidator) int { return cmp.Compare(a.Index, b.Index) })
+	sorted = slices.CompactFunc(sorted, func(a, b FollowedValidator) bool { return a.Index == b.Index })
+	s := &validatorSet{validators: sorted, indices: make([]duty.ValidatorIndex, len(sorted))}
+	for i, v := range sorted {
+		s.indices[i] = v.Index
 	}
-	s.indices = slices.Sorted(maps.Keys(s.validators))
 	return s
+}
+
+// find returns the zero value for an index that is not in the set.
+func (s *validatorSet) find(index duty.ValidatorIndex) FollowedValidator {
+	byIndex := func(v FollowedValidator, index duty.ValidatorIndex) int { return cmp.Compare(v.Index, index) }
+	at, found := slices.BinarySearchFunc(s.validators, index, byIndex)
+	if !found {
+		return FollowedValidator{}
+	}
+	return s.validators[at]
 }
 
 // preparation returns the body of a request that names some validators' fee recipients for an epoch.
@@ -43,7 +56,7 @@ func (s *validatorSet) preparation(epoch duty.Epoch, indices []duty.ValidatorInd
 	}
 	recipients := make([]recipient, len(indices))
 	for i, index := range indices {
-		inForce, _ := duty.PolicyAt(s.validators[index].Policies, epoch)
+		inForce, _ := duty.PolicyAt(s.find(index).Policies, epoch)
 		recipients[i] = recipient{inForce.Policy.FeeRecipient, index}
 	}
 	return encode(recipients)
@@ -63,7 +76,7 @@ func (s *validatorSet) changesIn(epoch duty.Epoch) bool {
 // After a change every list is fetched again, and until then the listener's lists stand.
 func (c *Client) SetValidators(validators []FollowedValidator) {
 	set := newValidatorSet(validators)
-	if maps.EqualFunc(set.validators, c.validators.Load().validators, FollowedValidator.equal) {
+	if slices.EqualFunc(set.validators, c.validators.Load().validators, FollowedValidator.equal) {
 		return
 	}
 	c.validators.Store(set)

@@ -3,6 +3,7 @@ package sharedb
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -24,6 +25,8 @@ func (c *Contents) InService() (*cluster.Cluster, map[cluster.GenerationID]*tbls
 	}
 	var mismatch error
 	ids := c.LocalIDs()
+	seed := maphash.MakeSeed()
+	idLists := map[uint64][]cluster.OperatorID{}
 	validators := make([]cluster.Validator, 0, len(c.Validators))
 	shares := make(map[cluster.GenerationID]*tbls.SecretKey, len(c.Validators))
 	for _, v := range c.Validators {
@@ -36,7 +39,8 @@ func (c *Contents) InService() (*cluster.Cluster, map[cluster.GenerationID]*tbls
 				continue
 			}
 			validator := c.Describe(v, s.Generation)
-			validator.Operators = localIDsOf(s.Members, ids)
+			validator.Numbers = firstCopy(seed, idLists, validator.Numbers)
+			validator.Operators = firstCopy(seed, idLists, localIDsOf(s.Members, ids))
 			if validator.X(c.Record.ID) == 0 || slices.Contains(validator.Operators, 0) {
 				mismatch = fmt.Errorf("validator %d: its members are not the operators whose records we have", v.Index)
 				continue

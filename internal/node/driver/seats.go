@@ -36,7 +36,7 @@ func (d *Driver) reseat([]struct{}) (done func()) {
 // It also has the beacon client follow every validator whose duties may become ours.
 func (d *Driver) takeSeats() (*cluster.Cluster, slashing.Shares) {
 	contents := d.folder.ShareDB.Contents()
-	var followed []beacon.FollowedValidator
+	followed := make([]beacon.FollowedValidator, 0, len(contents.Validators))
 	for key, v := range contents.Validators {
 		if v.Indexed && v.Held() {
 			followed = append(followed, beacon.FollowedValidator{Index: v.Index, PublicKey: key, Policies: v.Policies})
