@@ -17,7 +17,8 @@ import (
 // maxDutyBytes is the room in an answer for each validator: a few duties of some 260 bytes.
 const maxDutyBytes = 1 << 10
 
-// indicesAtOnce bounds a request for duties. One answer for 200,000 validators would take 200 MiB to read.
+// indicesAtOnce bounds a request for duties, or with fee recipients.
+// One answer for 200,000 validators would take 200 MiB to read.
 const indicesAtOnce = 8192
 
 // listID names one list of duties.
@@ -143,7 +144,7 @@ func (s dutySource) parse(id listID, first, last duty.Slot, body []byte) (dutyLi
 	list := dutyList{dependentRoot: answer.DependentRoot}
 	seen := map[duty.Duty]bool{}
 	for _, a := range answer.Data {
-		v := s.validators[a.Validator]
+		v := s.find(a.Validator)
 		_, ours := slices.BinarySearch(s.indices, a.Validator)
 		owed := duty.Duty{Kind: id.kind, Slot: a.Slot, Validator: a.Validator}
 		if id.kind == duty.KindSyncMessage {
