@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/splitkey/splitkey/internal/base/tunnel"
 )
 
@@ -69,7 +67,7 @@ func splitParty(body []byte) (_ tunnel.Party, packet []byte, ok bool) {
 }
 
 // readMessage reads a message, and waits until all the budgets can afford it.
-func readMessage(ctx context.Context, r io.Reader, budgets ...*rate.Limiter) (kind byte, body []byte, _ error) {
+func readMessage(ctx context.Context, r io.Reader, budgets ...budget) (kind byte, body []byte, _ error) {
 	var header [headerSize]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return 0, nil, err
@@ -83,8 +81,8 @@ func readMessage(ctx context.Context, r io.Reader, budgets ...*rate.Limiter) (ki
 	if kind == kindNote {
 		price = max(price, notePrice)
 	}
-	for _, budget := range budgets {
-		if err := budget.WaitN(ctx, price); err != nil {
+	for _, b := range budgets {
+		if err := b.WaitN(ctx, price); err != nil {
 			return 0, nil, err
 		}
 	}

@@ -232,6 +232,35 @@ func TestARelayNamesTheSenderAndBoundsItsWork(t *testing.T) {
 	})
 }
 
+// An empty note costs its sender three bytes, and the relay's budget far more.
+func TestKeysWithManyLinesDoNotHoldUpAnotherKey(t *testing.T) {
+	const liars = 2 * allKeysFactor
+	const linesEach = 16
+	inWorld(t, 3+liars, func(w *world) {
+		w.startRelays(0)
+		receiver := w.rawLine(1, 0)
+		voter := w.rawLine(2, 0)
+		notes := bytes.Repeat(encodeMessage(kindNote), 1000)
+		for i := range liars * linesEach {
+			must(w.rawLine(3+i%liars, 0).Write(notes))
+		}
+		time.Sleep(10 * time.Second) // so that the bursts are spent
+
+		const votes = 20
+		vote := encodeMessage(kindPacket, encodeParty(tunnel.Party{Key: w.key(1), Process: 1}), make([]byte, 300))
+		began := time.Now()
+		must(voter.Write(bytes.Repeat(vote, votes)))
+		for range votes {
+			if _, _, err := readMessage(w.Context(), receiver); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if took := time.Since(began); took > 100*time.Millisecond {
+			w.Errorf("%d votes took %v", votes, took)
+		}
+	})
+}
+
 func TestOnlyAnOperatorOfThePoolGetsALine(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		w.startRelays(0)

@@ -368,10 +368,10 @@ func (r *roster) publish() {
 }
 
 func (n *Node) readLine(relay Key, l *line) error {
-	budget := rate.NewLimiter(allKeysFactor*workPerSecond, allKeysFactor*workBurst)
+	work := rate.NewLimiter(allKeysFactor*workPerSecond, allKeysFactor*workBurst)
 	for {
 		_ = l.conn.SetReadDeadline(time.Now().Add(n.silenceTime())) // fails only if the read will too
-		kind, body, err := readMessage(n.ctx, l.conn, budget)
+		kind, body, err := readMessage(n.ctx, l.conn, work)
 		if err != nil {
 			return err
 		}

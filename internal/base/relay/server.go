@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// allKeysFactor is how many keys can use their whole budgets at once. Beyond that, the lines take turns.
+	// allKeysFactor is how many keys can use their whole budgets at once. Beyond that, the keys take turns.
 	allKeysFactor = 4
 	// idleTime is how long a caller may say nothing. An honest one pings far more often.
 	idleTime = time.Minute
@@ -38,6 +38,7 @@ type server struct {
 // guest is all that we keep for one key. It outlasts the key's lines, so that a new line brings no new budget.
 type guest struct {
 	work      *rate.Limiter
+	share     *share
 	callbacks *rate.Limiter
 	lines     []attached // oldest first; guarded by the server's mutex
 }
@@ -65,7 +66,7 @@ func (n *Node) Serve(conn *tls.Conn, identity ed25519.PublicKey) {
 	g := n.server.guestOf(key)
 	next := func() (byte, []byte, error) {
 		_ = conn.SetReadDeadline(time.Now().Add(idleTime)) // fails only if the read will too
-		return readMessage(n.ctx, conn, g.work, n.server.work)
+		return readMessage(n.ctx, conn, g.work, g.share)
 	}
 
 	kind, body, err := next()
@@ -104,6 +105,7 @@ func (s *server) guestOf(key Key) *guest {
 	if s.guests[key] == nil {
 		s.guests[key] = &guest{
 			work:      rate.NewLimiter(workPerSecond, workBurst),
+			share:     newShare(s.work),
 			callbacks: rate.NewLimiter(rate.Every(callbackPause), callbackBurst),
 		}
 	}

@@ -94,9 +94,10 @@ func (p *appraiser) objection(outline *duty.BidOutline) (why error, passing bool
 	proposed := p.offerOf(outline)
 	better := p.betterOffers(proposed)
 	missing := len(p.offers) - p.known.offers
-	knowsBuilders := p.known.own != nil && p.known.own.Staked != nil
+	// Without a list of the builders, a bid has no flaw only if a trusted builder has signed it, or our node chose it.
+	paymentMayCount := flaw == nil && p.known.own.Staked == nil
 	switch f := p.committee.F(); {
-	case knowsBuilders && !proposed.SelfBuilt && proposed.Gwei < p.minBid:
+	case !paymentMayCount && !proposed.SelfBuilt && proposed.Gwei < p.minBid:
 		return errors.New("the bid reaches the pool's least bid only with a payment that does not count"), false
 	case better > f:
 		return fmt.Errorf("%d members were offered more than the block earns", better), false

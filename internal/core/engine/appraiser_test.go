@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -46,6 +48,36 @@ func TestOnlyOffersOfOverFMembersBarABlock(t *testing.T) {
 		}
 		if barred := p.betterOffers(c.proposed) > committee.F(); barred != c.barred {
 			t.Errorf("%s: barred is %v", name, barred)
+		}
+	}
+}
+
+// The liar's own builder promises a payment that nobody enforces, and our node cannot say whose bid that is.
+func TestAStrangersPaymentNeverReachesTheLeastBid(t *testing.T) {
+	blockWith := func(bid gloas.ExecutionPayloadBid) *duty.BidBlock {
+		body := &gloas.BeaconBlockBody{SignedExecutionPayloadBid: &gloas.SignedExecutionPayloadBid{Message: &bid}}
+		block, err := duty.NewBidBlock(&gloas.BeaconBlock{Body: body})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return block
+	}
+	chain := &duty.Chain{SlotsPerEpoch: 8}
+	chain.SetForks([]duty.Fork{{Name: duty.Gloas}})
+	committee := &cluster.Committee{Members: []cluster.OperatorID{1, 2, 3, 4}}
+	outline := blockWith(gloas.ExecutionPayloadBid{Value: 40, ExecutionPayment: 60}).Outline().(*duty.BidOutline)
+
+	for name, own := range map[string]*duty.BidBlock{
+		"lists no builders": blockWith(gloas.ExecutionPayloadBid{BuilderIndex: duty.SelfBuild}),
+		"has not answered":  nil,
+	} {
+		p := newAppraiser(&instance{stepper: &stepper{chain: chain}, committee: committee}, "", 100)
+		p.known = knowledge{own: own, waitOver: true, stuck: true, late: true}
+		for _, member := range committee.Members {
+			p.hearOffer(member, duty.Offer{Gwei: 40, SelfBuilt: true})
+		}
+		if why, _ := p.objection(outline); why == nil {
+			t.Errorf("a member whose node %s takes the bid", name)
 		}
 	}
 }

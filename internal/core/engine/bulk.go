@@ -77,7 +77,9 @@ func (s *bulkStore) keepOwn(value duty.Value) {
 	own, bulky := value.(duty.Bulky)
 	if bulky && s.own == nil {
 		s.own = own
-		s.keep(own)
+		s.news++
+		// Ours comes first, so that another member's copy of the same bulk cannot hide it.
+		s.held = slices.Insert(s.held, 0, heldBulk{own.Outline().Bytes(), own})
 	}
 }
 

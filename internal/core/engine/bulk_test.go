@@ -138,6 +138,19 @@ func (p *proposal) withhold(favoured ...cluster.OperatorID) {
 	}
 }
 
+// delayPieces holds up all but the first piece of each bulk.
+func (p *proposal) delayPieces() {
+	p.hold = func(m *member, action engine.Action) bool {
+		send, sends := action.(engine.Send)
+		if !sends || len(send.Frame) < 2000 {
+			return false
+		}
+		at := p.now.Add(900 * time.Millisecond)
+		p.delayed[at] = append(p.delayed[at], func() { p.post(send.To, engine.Received{From: m.Self, Frame: send.Frame}) })
+		return true
+	}
+}
+
 func (p *proposal) setLag(lag time.Duration) {
 	for _, m := range p.members {
 		m.lag = lag
@@ -192,16 +205,34 @@ func TestABulkThatTheOutlineDoesNotNameIsNotVotedFor(t *testing.T) {
 // On a cold link, a lost packet holds the pieces up for longer than any message takes.
 func TestARoundOutlastsAGapInTheBulk(t *testing.T) {
 	p := newProposal(t, 4, smallBlock)
-	p.hold = func(m *member, action engine.Action) bool {
-		send, sends := action.(engine.Send)
-		if !sends || len(send.Frame) < 2000 {
-			return false
-		}
-		at := p.now.Add(900 * time.Millisecond)
-		p.delayed[at] = append(p.delayed[at], func() { p.post(send.To, engine.Received{From: m.Self, Frame: send.Frame}) })
-		return true
+	p.delayPieces()
+	p.expectBlock(1, time.Second)
+}
+
+func TestAVoteForAnotherValueDoesNotCutTheWaitForABulkShort(t *testing.T) {
+	p := newProposal(t, 4, smallBlock)
+	p.delayPieces()
+	p.runTo(proposalSlot, -step)
+	liar := p.leaders[3]
+	vote := &wire.Consensus{Instance: p.id, Message: qbft.Message{Type: qbft.Prepare, Round: 1, Digest: qbft.Digest{1}}}
+	for _, id := range p.leaders[:3] {
+		p.post(id, engine.Received{From: liar, Frame: wire.Encode(p.now, vote)})
 	}
 	p.expectBlock(1, time.Second)
+}
+
+// Two nodes can build the same block, as when they take one builder's bid.
+func TestALeaderSendsItsBulkAlthoughAnotherMembersCopyCameFirst(t *testing.T) {
+	p := newProposal(t, 4, smallBlock)
+	p.build = 300 * time.Millisecond
+	p.runTo(proposalSlot, 100*time.Millisecond)
+	bulk := p.block(p.leaders[0], smallBlock).Bytes()
+	piece := wire.Piece{Instance: p.id, BulkSize: uint32(len(bulk))}
+	for piece.Bytes = range slices.Chunk(bulk, wire.MaxPiece) {
+		p.post(p.leaders[0], engine.Received{From: p.leaders[3], Frame: wire.Encode(p.now, &piece)})
+		piece.Index++
+	}
+	p.expectBlock(1, 400*time.Millisecond)
 }
 
 // The bulk would take seven round trips of 200 ms. The first one shows that, and four messages follow.

@@ -23,7 +23,7 @@ type proposalTimer struct {
 	// When we saw each step of the present round, or zero.
 	began    time.Time // it got underway or, until then, we last asked for it
 	proposed time.Time // the leader's proposal came
-	backed   time.Time // f+1 members had voted, so every member can vote
+	backed   time.Time // f+1 members had voted for one value, so every member can vote
 
 	// These are the same in all rounds.
 	asked      time.Time // we joined, and asked our node for a value
@@ -56,7 +56,7 @@ func (a *agreement) proposalExpiry() time.Time {
 		timer.backed = time.Time{}
 	}
 	a.noteOnce(&timer.proposed, progress.Proposed)
-	a.noteOnce(&timer.backed, progress.Prepares > a.voters.F())
+	a.noteOnce(&timer.backed, progress.Backed)
 
 	switch {
 	case !phase.Underway:
@@ -88,10 +88,12 @@ func (a *agreement) leaderLiedLately() bool {
 // Its next block may have a flaw that we cannot see, such as a payload that does not execute.
 //
 // That is no proof of a lie, since our own policy or node may be the odd one. A mistake costs only a round change.
+// A leader is not blamed for a block of an earlier round: it may lack the bulk that shows the flaw.
 func (a *agreement) noteBadBlock() {
 	progress := a.consensus.Progress()
 	leader := a.committee.Members[a.voters.Leader(a.round())]
-	if !progress.Proposed || leader == a.self || !a.chain.RulesAt(a.id.Slot).SeparatePayload {
+	underGloas := a.chain.RulesAt(a.id.Slot).SeparatePayload
+	if !progress.Proposed || progress.Inherited || leader == a.self || !underGloas {
 		return
 	}
 	proposal, _ := a.parse(a.consensus.Proposal())

@@ -2,10 +2,11 @@ package qbft
 
 // Progress is how far the present round has got, if it has a leader. It changes no rule: it is for the round timer.
 type Progress struct {
-	Proposed bool // the leader's proposal is here
-	Hopeless bool // the leader has cheated, or has proposed a value that is invalid for us
-	Divided  bool // the members have voted for different values, and none of them can get a quorum
-	Prepares int  // how many members have voted, for any value
+	Proposed  bool // the leader's proposal is here
+	Inherited bool // its reports show that f+1 members had voted for the value, so the leader may have had no choice
+	Hopeless  bool // the leader has cheated, or has proposed a value that is invalid for us
+	Divided   bool // the members have voted for different values, and none of them can get a quorum
+	Backed    bool // f+1 members have voted for one value, so an honest member has
 }
 
 // Progress returns how far the present round has got.
@@ -14,10 +15,11 @@ func (i *Instance) Progress() Progress {
 	proposed := l.proposal != Digest{}
 	cheated := !proposed && i.cheats.has(i.committee.Leader(i.round))
 	return Progress{
-		Proposed: proposed,
-		Hopeless: cheated || proposed && i.valid(l.proposal) == nil,
-		Divided:  l.prepares.leading().votes()+len(i.committee.Keys)-l.prepares.voters.size() < i.committee.Quorum(),
-		Prepares: l.prepares.voters.size(),
+		Proposed:  proposed,
+		Inherited: l.justifiers.size() > i.committee.F(),
+		Hopeless:  cheated || proposed && i.valid(l.proposal) == nil,
+		Divided:   l.prepares.leading().votes()+len(i.committee.Keys)-l.prepares.voters.size() < i.committee.Quorum(),
+		Backed:    l.prepares.leading().votes() > i.committee.F(),
 	}
 }
 
