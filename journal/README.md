@@ -56,6 +56,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [a-table-for-the-few](decisions/a-table-for-the-few.md) | when our own arithmetic on shares is worth its risk, and a test of its constant time |
 | [wasted-pairings](decisions/wasted-pairings.md) | what really slowed the largest operator |
 | [cost-of-a-message](decisions/cost-of-a-message.md) | what a frame and a wake-up cost; timer slack and garbage collection |
+| [cpu-of-a-duty](decisions/cpu-of-a-duty.md) | slack for the monitor alone, a sample for reports, one fsync a slot, how long a collector waits, and kept registrations |
 | **The operator** | |
 | [links](decisions/links.md) | 510 links in one process |
 | [datagrams](decisions/datagrams.md) | a lost packet costs no timeout: our own datagrams, against TCP and two uses of QUIC |

@@ -26,6 +26,8 @@ variants, and we read each process's CPU clock. Figures are ms of CPU a duty, an
 
 ## Timer slack
 
+Since `63fe208` [only the monitor gets the slack](cpu-of-a-duty.md#only-the-monitor-thread-gets-timer-slack), and garbage has less room.
+
 Go's monitor thread sleeps 20 µs at a time while anything runs. On one thread it also takes the processor away from each cgo
 call or system call that outlasts one sleep, and that keeps the sleeps short. Linux's *timer slack* lets the kernel end such a sleep late. `strace` counted 473 sleeps and 104 futex calls
 for 199 writes; with 5 ms of slack, 63 and 30.

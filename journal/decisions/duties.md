@@ -41,7 +41,7 @@ and gets the others' partial signatures for just those that matter. Early select
 Every member needs a selection's result, so each would pay a pairing for it. Nobody is waiting for an early one, though, so a member waits up to half of the time left for all n
 partials, which [check each other](checking-partials.md). That halves what aggregation adds. Aggregation still adds three quarters to a duty's CPU: one more partial from each member, sent to all.
 
-A registration is signed afresh every epoch, which adds 2 to 3 ms. Keeping the signature would save nearly all of that, but a restarted member could not get the signature back. A registration's timestamp is the
+Until [its signature was kept](cpu-of-a-duty.md#a-registrations-signature-is-kept), a registration was signed afresh every epoch, which added 2 to 3 ms. Keeping the signature would save nearly all of that, but a restarted member could not get the signature back. A registration's timestamp is the
 start of a span of 16 epochs, so members agree on it with no consensus and relays see it change rarely. A validator is first registered in the slot of its first attestation.
 
 ## A leader for aggregates, or none at first
