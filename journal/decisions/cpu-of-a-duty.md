@@ -85,7 +85,7 @@ A member that has not voted is still not waited for. Those collections were 2 to
 
 **Our first rule failed.** At `63fe208` a collector waited for any member until four times its own signer's delay had passed, and for a far one until eight graces.
 A liar that votes and gives no partial got all of that time. With the busiest operator lying, the p99 of all duties was 336, 303 and 323 ms, against 213, 185 and 180 with none.
-Now only a young duty waits longer than the grace.
+Now only a young duty waits longer than the grace. That gave 216, 213 and 270 ms, against 177, 199 and 146. So one run is still far over the limit of 25%, and we have not traced it.
 
 Wrong guess: that the measured round trip to the missing member would say how long to wait. Two members meet every fifteenth slot, and the first measure comes after the threshold.
 
