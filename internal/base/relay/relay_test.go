@@ -236,13 +236,14 @@ func TestARelayNamesTheSenderAndBoundsItsWork(t *testing.T) {
 func TestKeysWithManyLinesDoNotHoldUpAnotherKey(t *testing.T) {
 	const liars = 2 * allKeysFactor
 	const linesEach = 16
+	const relay = 2
 	inWorld(t, 3+liars, func(w *world) {
-		w.startRelays(0)
-		receiver := w.rawLine(1, 0)
-		voter := w.rawLine(2, 0)
+		w.startRelays(relay)
+		receiver := w.rawLine(1, relay)
+		voter := w.rawLine(0, relay)
 		notes := bytes.Repeat(encodeMessage(kindNote), 1000)
 		for i := range liars * linesEach {
-			must(w.rawLine(3+i%liars, 0).Write(notes))
+			must(w.rawLine(3+i%liars, relay).Write(notes))
 		}
 		time.Sleep(10 * time.Second) // so that the bursts are spent
 
