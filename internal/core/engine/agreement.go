@@ -72,7 +72,8 @@ func (a *agreement) memberOf(id cluster.OperatorID) qbft.Member {
 
 // see takes our present view. A verdict holds only until that view changes.
 //
-// Only our own node changes the view, and at most twice: the standing data can lapse, and the node can answer.
+// Only our own node changes the view, and at most three times.
+// The standing data can lapse, the node can answer, and a late block can orphan that answer's target.
 // An outline is judged by the query, and again whenever a bulk or a go-ahead has come, or the appraiser has news.
 func (a *agreement) see(view duty.View) {
 	changed := a.id.Kind.Observed() && view != a.view

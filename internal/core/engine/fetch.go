@@ -65,9 +65,9 @@ func (e *Engine) fetchOf(q duty.Query, d duty.Duty) *fetch {
 	return e.slot.fetches[q]
 }
 
-// request sends a query, unless it is answered, is under way, has only just failed, or would be too early.
+// request sends a query, unless its answer stands, or it is under way, has only just failed, or would be too early.
 func (e *Engine) request(f *fetch) {
-	if f.view.Own != nil || f.pending {
+	if f.pending || f.view.Own != nil && !e.targetMayBeOrphaned(f) {
 		return
 	}
 	if !e.reached(f.retryAt) {
@@ -82,6 +82,33 @@ func (e *Engine) request(f *fetch) {
 	e.do(Fetch{f.view.Query})
 }
 
+// targetMayBeOrphaned reports whether the slot's block has come since we asked, and may have replaced our target.
+// That takes an answer whose target is its head. In an epoch's first slot, duty.View allows for that already.
+func (e *Engine) targetMayBeOrphaned(f *fetch) bool {
+	data, attests := f.view.Own.(duty.Attestation)
+	if !attests || data.Head != data.Target.Root || data.Slot == e.Chain.FirstSlot(data.Target.Epoch) {
+		return false
+	}
+	blockCameLater := !f.hadBlock && e.head.Slot >= data.Slot
+	return blockCameLater && e.head.Root != data.Head
+}
+
+// onFetchedAgain takes a second answer only for its target. Our votes for the first answer's head are cast already.
+func (e *Engine) onFetchedAgain(f *fetch, answer Fetched) {
+	if answer.Err != nil || e.checkAnswer(f, answer.Value) != nil {
+		e.counters.BeaconErrors++
+		f.hadBlock = false // so that we ask again
+		f.retryAt = e.afterFetchPause()
+	} else if answer.Value.(duty.Attestation).Target != f.view.Own.(duty.Attestation).Target {
+		e.takeAnswer(f, answer.Value)
+	}
+	e.advanceAll()
+}
+
+func (e *Engine) checkAnswer(f *fetch, value duty.Value) error {
+	return checkValue(e.Chain, value, duty.View{Query: f.view.Query, Own: value}, f.duty)
+}
+
 func (e *Engine) onFetched(answer Fetched) {
 	if e.slot == nil {
 		return
@@ -91,9 +118,13 @@ func (e *Engine) onFetched(answer Fetched) {
 		return
 	}
 	f.pending = false
+	if f.view.Own != nil {
+		e.onFetchedAgain(f, answer)
+		return
+	}
 	f.err = answer.Err
 	if f.err == nil {
-		f.err = checkValue(e.Chain, answer.Value, duty.View{Query: answer.Query, Own: answer.Value}, f.duty)
+		f.err = e.checkAnswer(f, answer.Value)
 	}
 	if f.err != nil {
 		if !errors.Is(f.err, duty.ErrNoBlock) {

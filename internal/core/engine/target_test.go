@@ -146,3 +146,26 @@ func TestInTheFirstSlotANodeThatStillNamesTheBlockBeforeLacksTheBlock(t *testing
 		return blockOf(firstSlot)
 	})
 }
+
+// The block of an epoch's second slot orphans the first. It comes while the votes for that orphan are on their way.
+func TestATargetThatOurNodeHasAbandonedIsNotSigned(t *testing.T) {
+	const s = firstSlot + 1
+	n := newChainNetwork(t, 4)
+	n.runTo(s, -step)
+	for _, m := range n.members {
+		m.lag = 10 * step
+		m.blockLag = n.attestationWait + 5*step
+		m.answer = func(a duty.Attestation) duty.Attestation {
+			a.Head = blockOf(m.announced)
+			a.Target.Root = blockOf(firstSlot)
+			if m.announced == s {
+				a.Target.Root = blockOf(firstSlot - 1)
+			}
+			return a
+		}
+	}
+	n.runTo(s+1, -step)
+	if got := n.votes[s].Target.Root; got != blockOf(firstSlot-1) {
+		t.Errorf("the target %v landed, want the block before the orphan", got)
+	}
+}

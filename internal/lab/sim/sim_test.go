@@ -266,6 +266,9 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 		// After two empty epochs, the first head that two restarted members hear is a reorg, which draws the attesters again.
 		"a reorg is noticed in the first head since a start": 7_001_422_801,
 
+		// All of a member's clocks are ahead, so it asks just before a block orphans the target. It once kept that answer.
+		"a target that the node has abandoned is not signed": 9_077_359_438,
+
 		// A wrong clock is put right 19 ms before a start would fall in the next epoch.
 		"a clock that is put right just in time costs no epoch": firstFinalitySeed + 5532,
 	} {
