@@ -37,6 +37,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [pool-commands](decisions/pool-commands.md) | the pool's side of the log: one way to carry out a mandate, a store that is only a cache, a second program, an offline guardian |
 | [leaving](decisions/leaving.md) | how an imported key goes back to its owner; who may free a seat and erase a share; further withdrawal addresses and top-ups |
 | [passes](decisions/passes.md) | how the guardian gets through a flood: a pass from one offline key, shown with the knock |
+| [overload](decisions/overload.md) | 200,000 seats on two cores: the order of work when not all fits, the first slot of an epoch, and the memory of a seat |
 | [dkg-cost](decisions/dkg-cost.md) | the time and memory of a large DKG: each point checked once, entries read from disk, and two pipelines that gained nothing |
 | [shared-store](decisions/shared-store.md) | PostgreSQL for a pool that several people run; reading with no key and no lock |
 | [pool-watch](decisions/pool-watch.md) | how a pool sees itself: whose word counts, a line to each operator, and votes read from rewards |
@@ -130,6 +131,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | **Speed** | |
 | [comparing-designs](evidence/comparing-designs.md) | how rival designs were measured, and the sum of the gains |
 | [million](evidence/million.md) | from 40,000 validators to a million |
+| [three-sites](evidence/three-sites.md) | storm, a DKG of 100,000 and a million validators, over real delays and losses; why the log does not reach a million |
 | [last-benchmark](evidence/last-benchmark.md) | `make bench` at `21a2ca4`, and what makes a slow run slow |
 | [storm-after-the-third-edition](evidence/storm-after-the-third-edition.md) | storm beside `cfc4093`: as fast, with 15 to 20% more CPU, and where that goes |
 | [real-networks](evidence/real-networks.md) | thin uplinks, lost packets, far committees, NAT and an upgrade, with the right heads and the simulation after them |
