@@ -68,6 +68,7 @@ type Driver struct {
 	queues
 
 	running    atomic.Bool // once it is set, chain and duties may be read anywhere
+	badSlots   atomic.Uint64
 	inService  atomic.Pointer[cluster.Cluster]
 	stopping   atomic.Pointer[string] // what an ordinary stop waits for
 	stateMu    sync.Mutex

@@ -15,11 +15,20 @@ func (d *Driver) Outcomes() *tracker.Tracker {
 	return d.duties
 }
 
+// manyMisses is how many duties must fail at once for a sign of overload.
+const manyMisses = 64
+
+// BadSlots counts the times that many duties failed at once. It may be called anywhere.
+func (d *Driver) BadSlots() uint64 { return d.badSlots.Load() }
+
 // settle gives the tracker the duties that are over, and logs one line for all the misses among them.
 func (d *Driver) settle(traces []engine.DutyTrace) {
 	missed, example := d.duties.Settle(traces)
 	if missed == 0 {
 		return
+	}
+	if missed >= manyMisses {
+		d.badSlots.Add(1)
 	}
 	advice := example.Reason.Advice()
 	facts := []any{"reason", example.Reason}

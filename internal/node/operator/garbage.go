@@ -19,6 +19,9 @@ const (
 // logHeap is the part of the heap that pools' logs take. It gets no room to double, since duties never use it.
 var logHeap atomic.Int64
 
+// overloaded gives a heap of any size room to double. Collections otherwise take a third of a large operator's CPU.
+var overloaded atomic.Bool
+
 // noteLogHeap also gives a dropped log's memory back at once. A quiet operator might not collect for hours.
 func noteLogHeap(moreBytes int) {
 	const worthACollection = 1 << 20
@@ -62,6 +65,9 @@ func moveMemoryLimit() {
 	besidesHeap, live := size(0)-size(1)-size(2)-size(3), size(4)
 	inUse := max(0, live-logHeap.Load())
 	room := min(inUse, max(ampleHeap, inUse/8))
+	if overloaded.Load() {
+		room = inUse
+	}
 	debug.SetMemoryLimit(besidesHeap + live + max(room, leastRoom))
 	// A pointer, since smaller garbage may share its place with something that lives.
 	runtime.AddCleanup(new(*byte), func(struct{}) { moveMemoryLimit() }, struct{}{})

@@ -27,3 +27,19 @@ func TestMemoryLimitFollowsTheLiveHeap(t *testing.T) {
 	runtime.KeepAlive(live)
 	await("fell", func(limit int64) bool { return limit < size })
 }
+
+func TestAnOverloadedOperatorsHeapGetsRoomToDouble(t *testing.T) {
+	const size = 256 << 20
+	live := make([]byte, size)
+	overloaded.Store(true)
+	defer overloaded.Store(false)
+	t.Setenv("GOGC", "")
+	t.Setenv("GOMEMLIMIT", "")
+	collectOnlyWhenFull()
+	for deadline := time.Now().Add(time.Minute); debug.SetMemoryLimit(-1) < 2*size; runtime.GC() {
+		if time.Now().After(deadline) {
+			t.Fatalf("the limit stays at %d", debug.SetMemoryLimit(-1))
+		}
+	}
+	runtime.KeepAlive(live)
+}
