@@ -1,9 +1,9 @@
 # 200,000 seats on two cores, and more work than fits
 
-**2027-01-05 · commit 52b73e1 · holds, but deep overload is worse than at `59370f2`**
+**2027-01-05 · commit 168d582 · holds, but misses both targets**
 
-**Result:** WHALE_RESULT
-An overloaded operator now does its blocks first, then its partials, then the signatures that nobody else will make. That moves the edge out. Far beyond the edge it lands fewer duties than `59370f2` did.
+**Result:** On two cores, 203,000 seats landed every duty on two seeds of three, and 99.46% on the third, in 610 MiB. The targets were 99.9% and 600 MiB.
+An overloaded operator now does its blocks first, then its partials, then the signatures that nobody else will make. After a bad slot it also takes more memory, to save time.
 
 **Problem.** At `59370f2`, 150,000 seats were the edge. One run of two lost 427 duties in one slot, and nobody knew why.
 
@@ -21,6 +21,9 @@ We did not have that run's record. A full run of `59370f2` lost nothing. So we p
 | `59370f2`: misses that only the whale could collect, and all others | 0, 0 | **365, 0** | 668, 0 | 474, 0 |
 | batches of 256 tasks, and those pairings first | 0, 0 | 0, 0 | 578, 387 | 528, 828 |
 | batches of 512 signatures, those pairings first, and none while signatures wait (`1bd25f2`) | 0, 0 | 9, 0 | 624, 1,002 | 447, 1,382 |
+| the same, with `GOGC=100` | 0, 0 | 0, 0 | 0, 0 | 26, 0 |
+| **room for garbage after a bad slot** (`168d582`) | 0, 0 | 0, 0 | 125, 0 | 0, 0 |
+| the same on a slower machine, not sorted | 0 | 0 | 506 | 1,082 |
 
 Each row is one run at 150,000 seats. The first row has the old loss's size, its single slot and nothing in the log. So the likely cause is **one slow slot, in which the queue of pairings was not finished**.
 What made that slot slow we cannot say. The host took processors away in other runs of that day.
@@ -43,8 +46,9 @@ What made that slot slow we cannot say. The host took processors away in other r
 
 In every run the first slot after the overload landed whole. Some 55% of these duties land with no help from the whale.
 
-**A wrong guess.** We expected the order alone to help at every depth. With a fifth of its cores, the 150,000-seat whale now misses votes and partials too, where `59370f2` missed only pairings. Rule 3 did not cure that.
-So the loop itself is the limit there. We did not trace why it is slower than it was. The garbage collector is the first suspect: it takes 37% of a whale's CPU, and we cut its room.
+**A wrong guess.** We expected the order alone to help at every depth. With a fifth of its cores, the 150,000-seat whale then missed votes and partials too, where `59370f2` missed only pairings. Rule 3 did not cure that.
+The cause was our own saving of memory. With little room for garbage, the collector takes 37% of a whale's CPU. On one machine, a run with Go's usual room missed 26 duties, and the next without it 3,288.
+So after a slot in which 64 duties fail, a large heap gets room to double for 64 slots. The first bad slot still pays, and the slower machine shows that the gain is not sure. `GOGC=100` buys the room for good.
 
 **Not built:** a block's frames do not overtake other frames. On a real chain, attestations wait for our block, so the two seldom meet. In these scenarios both begin with the slot.
 
@@ -63,12 +67,24 @@ On the same seed the longest step of slot 0 was then 349 ms. We had not timed th
 | before (four slots, on a shared machine) | 853 |
 | equal lists of members and of policies are shared; duties come in parts; less room for garbage | 639 |
 | the vault's file gets no room to double; fee recipients go in parts | 613 |
-| the followed validators are a list, and no map | WHALE_MEMORY |
+| the followed validators are a list, and no map | 607 to 611 |
 
 Half of what is left is the share database: a certificate takes 1.2 KiB. The collector now also runs just after each deadline, if the heap is large, so that a slot begins with all its room.
 
 **The lab hid a cost in every run.** Its chain lists no duty outside the measured slots. So each operator doubted nearly all of its indices, and looked them up again: a fifth of the whale's CPU.
 A real operator with many pending validators would do the same. Doubted indices now take turns, 500 in an epoch, unless one proves wrong or the node refuses the list.
+
+## The full runs
+
+scenarios/bench/whale-200k.yaml at `52b73e1`, with keys from a dealer and no partials recorded. We did not repeat them at `168d582`.
+
+| Seed | Exit | Landed, of 108,016 | p99, ms | The whale's peak, MiB |
+|---|---|---|---|---|
+| 1712 | 0 | all | 2,155 | 607 |
+| 1713 | 0 | all | 2,567 | 611 |
+| 1714 | 0 | **99.46%** | 2,838 | 610 |
+
+**Both targets are missed**: 99.9% on every seed, and 600 MiB. Seed 1714 lost its 579 duties in slot 0, which is an epoch's first and follows a start.
 
 ## What is left
 
