@@ -55,7 +55,10 @@ func (e *Engine) fetchAhead() {
 		return
 	}
 	d := duty.Duty{Kind: duty.KindAttestation, Slot: e.slot.number}
-	e.request(e.fetchOf(e.Chain.NewQuery(d, duty.ProposerConfig{}, tbls.Signature{}, duty.Root{}), d))
+	f := e.fetchOf(e.Chain.NewQuery(d, duty.ProposerConfig{}, tbls.Signature{}, duty.Root{}), d)
+	if f.view.Own == nil { // only an undecided task needs a second answer
+		e.request(f)
+	}
 }
 
 func (e *Engine) fetchOf(q duty.Query, d duty.Duty) *fetch {
