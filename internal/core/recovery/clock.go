@@ -48,7 +48,8 @@ func (i Instant) origin() time.Time { return i.Wall.Add(-i.Mono) }
 //  2. A start is placed by the latest clock: our wall clock plus one skew, or a node's plus half a skew.
 //     LargestSkew is added to that.
 //  3. These count as a start: a new process, a stall of over a second, a block from the future, a jump of a node's
-//     clock, and a step of our wall clock of over two skews. Steps forward add up until the nodes confirm a slot.
+//     clock, and a step of our wall clock of over two skews. Steps forward add up until the nodes confirm a slot
+//     whose start our clock did not step over.
 //  4. A node has a veto while it is over a second ahead of our wall clock, or over two seconds behind.
 //     On a test network with short slots, the second bound is three eighths of a slot.
 //     Nothing is signed meanwhile. A node that falls silent keeps its veto for 32 slots.
@@ -89,6 +90,9 @@ type openSlot struct {
 	// Only then can a Date header show when a node reaches the slot.
 	measurable bool
 }
+
+// openedLate reports whether our wall clock was well into the slot when it was first seen there.
+func (s openSlot) openedLate() bool { return s.wallOrigin.Add(s.openedAt).Sub(s.start) > onTime }
 
 // NewClock returns the clock of a process that starts now. maxSkew must not exceed LargestSkew.
 // Call NewClock as soon as no other process of the operator can be running.
@@ -269,7 +273,12 @@ func (c *Clock) confirm() bool {
 	if !c.nodesHaveReachedSlot() || c.lastAsked < c.checkAt() {
 		return false
 	}
-	if c.slot.start.After(c.start.Wall) {
+	switch {
+	case !c.slot.start.After(c.start.Wall):
+	case c.slot.openedLate():
+		// Our clock may have stepped over the slot's start. No node's clock was measured then, so the steps add up still.
+		c.confirmedOrigin = earlier(c.confirmedOrigin, c.slot.wallOrigin)
+	default:
 		c.confirmedOrigin = c.slot.wallOrigin
 	}
 	c.nodesOrigin = time.Time{}

@@ -93,7 +93,9 @@ func (s *simulation) judgeExtras() {
 				able = ableEarly
 			}
 			if d.Kind == duty.KindProposerPreferences {
-				able = func(members []uint32, proposal duty.Slot) bool { return ableLate(members, proposal-1) }
+				able = func(members []uint32, proposal duty.Slot) bool {
+					return ableLate(s.preparers(d, members), proposal-1)
+				}
 			}
 			s.counts.Extras.add(d.Kind.String()+" owed", 1)
 			if s.landed[taskOf(d)] {

@@ -100,6 +100,16 @@ func (s *simulation) owesPreferences(d duty.Duty) bool {
 	return d.Kind == duty.KindProposal && s.network.UnderGloas(d.Slot) && known
 }
 
+// preparers returns who holds a proposer's key in the slot before its proposal, given who holds it in that slot.
+// The two differ in the first slot after a handover.
+func (s *simulation) preparers(proposal duty.Duty, members []uint32) []uint32 {
+	c := s.successions[proposal.Validator]
+	if c != nil && c.watermark != nil && s.chain.EpochOf(proposal.Slot-1) < c.watermark.Target {
+		return s.plan.Committees[proposal.Validator]
+	}
+	return members
+}
+
 // reshuffledSince reports whether the duties were drawn again in any slot from first to last.
 func (s *simulation) reshuffledSince(first, last duty.Slot) bool {
 	from := s.world.Start(first).Milliseconds()

@@ -269,6 +269,13 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 		// All of a member's clocks are ahead, so it asks just before a block orphans the target. It once kept that answer.
 		"a target that the node has abandoned is not signed": 9_077_359_438,
 
+		// A clock and its machine's node catch up in small steps, of which one passes a slot's start.
+		// The steps were once forgotten there, and showed as the node's jump in the next epoch.
+		"steps over a slot's start still add up": 8_407_970_550,
+
+		// All former members are down in the slot before a handover. The judge once blamed the successors.
+		"preferences are held against the generation that signs them": 9_023_288_517,
+
 		// A wrong clock is put right 19 ms before a start would fall in the next epoch.
 		"a clock that is put right just in time costs no epoch": firstFinalitySeed + 5532,
 	} {
