@@ -17,7 +17,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -85,18 +84,16 @@ func (p openPool) openExport(ctx context.Context, path string) (map[tbls.PublicK
 // could take that for the pool's.
 func (p openPool) readEarlierExport(ctx context.Context, path string) (map[tbls.PublicKey]duty.Watermark, error) {
 	history, err := cli.ReadHistory(path, p.Definition().Network)
-	if err == nil {
-		err = p.ReadLog(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}
-	for key := range history {
-		v := p.State().Validators[manifest.ImportTicket(key)]
-		if v == nil || !v.Stopped() {
-			return nil, fmt.Errorf("%s lists a key that this pool has not stopped, and was left as it is: "+
-				"name a new file with --export", path)
-		}
+	isOurs, err := p.HasExported(ctx, history)
+	if err != nil {
+		return nil, err
+	}
+	if !isOurs {
+		return nil, fmt.Errorf("%s lists a key that this pool has not stopped, or an older history of one, "+
+			"and was left as it is: name a new file with --export", path)
 	}
 	return history, nil
 }
@@ -126,7 +123,9 @@ func (p openPool) stop(
 		history[key] = history[key].Max(watermark)
 	}
 	if len(stopped) > 0 {
-		data, saveErr := migrate.MarshalInterchange(history, p.Definition().Network.GenesisValidatorsRoot)
+		// The pool signs until the epoch ends, and the owner's client may start at once.
+		lastEpoch := duty.Slot(p.Definition().ChainSpec.SlotsPerEpoch)
+		data, saveErr := migrate.MarshalLastSlots(history, p.Definition().Network.GenesisValidatorsRoot, lastEpoch)
 		if saveErr == nil {
 			saveErr = disk.Save(path, data)
 		}

@@ -164,6 +164,7 @@ func applyCommand(o *poolOptions) *cobra.Command {
 		Use:   "apply MANDATES.json|--dropped",
 		Short: "Put signed mandates in force, and carry them out",
 		Long: `Hand mandates that "pool sign" has signed to the operators, and then do what "pool resume" does.
+An open stop is left for "pool stop".
 This signs nothing in the file, even with --guardian: only "pool sign" shows what a file orders.
 A file can be applied any number of times: each mandate is carried out once.
 A file is stale once another mandate has entered the log since its draft. Then run the first command again.
@@ -217,7 +218,7 @@ func (o *poolOptions) applyDropped(cmd *cobra.Command) error {
 		if err != nil && !errors.Is(err, coordinator.ErrStillDropped) {
 			return err
 		}
-		return errors.Join(err, p.resume(ctx))
+		return errors.Join(err, p.reportResumed(p.ResumeExceptStops(ctx)))
 	})
 }
 
@@ -246,7 +247,6 @@ func (p openPool) apply(ctx context.Context, mandates []poollog.Mandate) error {
 		cli.Say(p.cmd, "To deal the imported keys, run `splitkey pool import` again. It needs no guardian now.")
 	}
 	if len(mandates[0].Stop) > 0 {
-		// Resuming would stop the validators with nobody ready to take their history.
 		cli.Say(p.cmd, "To stop the validators and export their history, run `splitkey pool stop` again. "+
 			"It needs no guardian now.")
 		return nil
@@ -257,5 +257,5 @@ func (p openPool) apply(ctx context.Context, mandates []poollog.Mandate) error {
 	if len(mandates[0].Cancel) > 0 {
 		return nil // the folder need not have the hot key
 	}
-	return p.resume(ctx)
+	return p.reportResumed(p.ResumeExceptStops(ctx))
 }

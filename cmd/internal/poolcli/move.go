@@ -112,14 +112,13 @@ An import is finished by "pool import", which has the whole keys.`,
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
-			return p.resume(ctx)
+			return p.reportResumed(p.Resume(ctx))
 		})
 	}
 	return cmd
 }
 
-func (p openPool) resume(ctx context.Context) error {
-	outcome, err := p.Resume(ctx)
+func (p openPool) reportResumed(outcome *coordinator.Outcome, err error) error {
 	if outcome != nil {
 		p.sayWaiting(p.Waiting())
 	}

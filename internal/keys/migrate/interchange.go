@@ -90,12 +90,20 @@ func (h history) watermark() (watermark duty.Watermark, err error) {
 // MarshalInterchange writes each low watermark as one block and one attestation, which need never have been signed. They
 // have no signing root, so no client will sign them again.
 func MarshalInterchange(watermarks map[tbls.PublicKey]duty.Watermark, genesisValidatorsRoot duty.Root) ([]byte, error) {
+	return MarshalLastSlots(watermarks, genesisValidatorsRoot, 1)
+}
+
+// MarshalLastSlots is MarshalInterchange with a block in each of so many slots under the watermark. It is for a client
+// that starts during those slots. Prysm refuses only the listed slots, and those under the lowest that it has ever had.
+func MarshalLastSlots(
+	watermarks map[tbls.PublicKey]duty.Watermark, genesisValidatorsRoot duty.Root, slots duty.Slot,
+) ([]byte, error) {
 	f := interchangeFile{Data: []history{}}
 	f.Metadata.Version, f.Metadata.Network = interchangeVersion, &genesisValidatorsRoot
 	for _, key := range slices.SortedFunc(maps.Keys(watermarks), func(a, b tbls.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
 		watermark, h := watermarks[key], history{&key, []block{}, []vote{}}
-		if watermark.Slot > 0 {
-			h.Blocks = []block{{new(watermark.Slot - 1)}}
+		for slot := watermark.Slot - min(slots, watermark.Slot); slot < watermark.Slot; slot++ {
+			h.Blocks = append(h.Blocks, block{new(slot)})
 		}
 		if watermark.Source > 0 || watermark.Target > 0 {
 			// Some clients refuse a source that is above its target.

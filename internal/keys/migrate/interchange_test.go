@@ -103,6 +103,23 @@ func TestPrysmsExportComesBackTheSame(t *testing.T) {
 	}
 }
 
+// A client with blocks from before the import may refuse no slot but a listed one.
+func TestEachOfTheLastSlotsIsListed(t *testing.T) {
+	watermarks := map[tbls.PublicKey]duty.Watermark{{1}: {Source: 8, Target: 10, Slot: 320}}
+	data, err := MarshalLastSlots(watermarks, duty.Root{}, 32)
+	must(t, err)
+	for slot := 288; slot < 320; slot++ {
+		if !strings.Contains(string(data), fmt.Sprintf(`"slot": "%d"`, slot)) {
+			t.Fatalf("the client may propose in slot %d, beside the pool", slot)
+		}
+	}
+	again, err := ParseInterchange(data, duty.Root{})
+	must(t, err)
+	if !maps.Equal(watermarks, again) {
+		t.Errorf("wrote %v, and read %v", watermarks, again)
+	}
+}
+
 var good = fmt.Sprintf(`{"metadata":{"interchange_format_version":"5","genesis_validators_root":"%v"},"data":[{"pubkey":"%v",
 	"signed_blocks":[{"slot":"7"}],"signed_attestations":[{"source_epoch":"8","target_epoch":"9"}]}]}`, duty.Root{}, tbls.PublicKey{})
 

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -72,6 +73,12 @@ func (s *State) openStop(stop Stop) error {
 	if !stop.Owner.Holds(stop.PublicKey, stop.statement(s.Pool)) {
 		return fmt.Errorf("the stop of validator %v lacks the proof that its owner has the whole key", v.PublicKey)
 	}
+	// Anybody can read the proof of a withdrawn stop in the log, and its owner may have destroyed the key since.
+	if !v.Stopped() && slices.Contains(v.spent, stop.Owner) {
+		return fmt.Errorf("the proof in the stop of validator %v has served an earlier mandate: "+
+			"run `splitkey pool stop` with the keystore", v.PublicKey)
+	}
+	v.spent = append(slices.Clip(v.spent), stop.Owner)
 	v.Open = &OpenMove{Mandate: s.LastMandate, Generation: stop.Generation}
 	v.Postponed = nil
 	return nil
@@ -104,7 +111,7 @@ func (v *Validator) checkStays() error {
 		return fmt.Errorf("validator %v was freed, and has no seats", v.PublicKey)
 	case v.Stopping():
 		return fmt.Errorf("a mandate to stop validator %v is open: "+
-			"run `splitkey pool resume`, or withdraw it with `splitkey pool discard`", v.PublicKey)
+			"run `splitkey pool stop`, or withdraw it with `splitkey pool discard`", v.PublicKey)
 	}
 	return nil
 }

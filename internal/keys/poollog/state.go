@@ -63,6 +63,7 @@ type Validator struct {
 	Freed       bool // the guardian has said that the chain has paid it out
 
 	topUps    []TopUp           // oldest first
+	spent     []tbls.Proof      // the owner's proofs in the mandates to stop it
 	own       []ownPolicyChange // by epoch
 	lastEpoch duty.Epoch        // of the latest watermark of any resharing
 	mendedTo  Moment            // each mending moves this an epoch further: see MendingsAtOnce

@@ -158,6 +158,10 @@ func (p *Pool) checkNothingDropped(ctx context.Context) error {
 				"run `splitkey pool apply --dropped` first", entry.Height)
 		}
 	}
+	if p.findOverruled(entries).cameBack {
+		return errors.New("a dropped mandate is back in the log, without the later one that had overruled it: " +
+			"run `splitkey pool apply --dropped` again, with the guardian")
+	}
 	return nil
 }
 
@@ -169,6 +173,7 @@ var ErrStillDropped = errors.New("the log does not take all of the dropped shari
 //
 // A mandate fits while it follows the log's last one. An admission waits for the delay again.
 // A sharing fits if the same move is open for it as before. The guardian orders that move again if need be.
+// Last, the guardian ends each move and rule that was overruled by a mandate which does not fit.
 func (p *Pool) AppendDropped(ctx context.Context) error {
 	if err := p.begin(ctx); err != nil {
 		return err
@@ -189,7 +194,7 @@ func (p *Pool) AppendDropped(ctx context.Context) error {
 			return fmt.Errorf("entry %d, %s: %w", entry.Height, entry.Summary(), err)
 		}
 	}
-	return firstRefusal
+	return cmp.Or(p.order(ctx, p.findOverruled(entries).orders()...), firstRefusal)
 }
 
 func (p *Pool) appendAgain(ctx context.Context, entry droppedEntry, orders []poollog.Order) error {

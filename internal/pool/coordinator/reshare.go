@@ -135,7 +135,12 @@ func (p *Pool) Refresh(ctx context.Context, keys []tbls.PublicKey) (*Outcome, er
 
 // Resume carries out all that the log has open, as far as that takes no further mandate and no whole key. It also
 // finishes a takeover, and confirms the mandates, whose delay has passed.
-func (p *Pool) Resume(ctx context.Context) (*Outcome, error) {
+func (p *Pool) Resume(ctx context.Context) (*Outcome, error) { return p.resume(ctx, true) }
+
+// ResumeExceptStops is Resume for a command that was given for another end. It leaves each open stop open.
+func (p *Pool) ResumeExceptStops(ctx context.Context) (*Outcome, error) { return p.resume(ctx, false) }
+
+func (p *Pool) resume(ctx context.Context, withOpenStops bool) (*Outcome, error) {
 	if err := p.ReadLog(ctx); err != nil {
 		return nil, err
 	}
@@ -159,6 +164,7 @@ func (p *Pool) Resume(ctx context.Context) (*Outcome, error) {
 	}
 	m := p.newMover(ctx, p.validators())
 	m.choose = func(*validator) ([]cluster.OperatorID, error) { return nil, nil }
+	m.withOpenStops = withOpenStops
 	unmade := filter(p.creationJobs(), func(j *job) bool {
 		v := p.validatorOf(j)
 		return j.generation == 0 && (j.deals || p.lacksCertificate(v) || p.lacksCommit(v))
@@ -184,6 +190,8 @@ type mover struct {
 	before   func() ([]poollog.Order, error) // the orders that come before the moves
 
 	membersNamed bool // a person has named the members, so none is exchanged for another
+	// withOpenStops carries out open stops too. A stop cannot be undone, and its key's owner must be ready for it.
+	withOpenStops bool
 
 	operators []placement.Operator     // the candidates for the present draft
 	dealtNow  map[manifest.Digest]bool // the validators for which this command has had a dealing job
@@ -315,6 +323,9 @@ func (m *mover) discountFailedDealers(j *job) {
 // untriedMoves returns a job for each open resharing that this command has not tried to deal.
 func (m *mover) untriedMoves() (jobs []*job) {
 	for _, v := range m.validators() {
+		if v.Stopping() && !m.withOpenStops {
+			continue
+		}
 		if hasMandate(v) && v.Open.Generation > 0 && !m.hasTried(v, v.Open.Generation, v.Open.Members) {
 			// A later generation that has failed may succeed once this one has new shares.
 			isLater := func(move poollog.OpenMove) bool { return move.Generation > v.Open.Generation }

@@ -71,6 +71,23 @@ func (p *Pool) Stop(
 	return histories, outcome, err
 }
 
+// HasExported reports whether a history lists only keys whose stop has a certificate, and covers each certificate.
+func (p *Pool) HasExported(ctx context.Context, history map[tbls.PublicKey]duty.Watermark) (bool, error) {
+	if err := p.ReadLog(ctx); err != nil {
+		return false, err
+	}
+	if err := p.survey(ctx, p.stopped()); err != nil {
+		return false, err
+	}
+	for key, watermark := range history {
+		v := p.State().Validators[manifest.ImportTicket(key)]
+		if v == nil || p.stopCertificate(v) == nil || !watermark.Covers(p.stopCertificate(v).LowWatermark) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
 // draftStop returns the stop that the log lacks for a key, or none. A stop cannot be undone, and the members that
 // hand over stop signing. So draftStop refuses a stop that it expects to stall.
 func (p *Pool) draftStop(secret *tbls.SecretKey, present duty.Epoch) ([]poollog.Stop, error) {
@@ -100,10 +117,19 @@ func (p *Pool) checkCanStop(v *validator, present duty.Epoch) error {
 	if last := max(c.LowWatermark.Target, v.LastEpoch()); last > present {
 		return errTooSoon(last)
 	}
-	silent := filter(c.Members.IDs(), func(id cluster.OperatorID) bool { return p.holdings[v.Ticket][id] == nil })
-	if len(silent) > c.Members.F() {
-		return fmt.Errorf("%d of its %d members do not answer, and a stop needs %d of them; nothing was changed",
-			len(silent), len(c.Members), c.Members.Threshold())
+	return p.checkMembersCanStop(v)
+}
+
+// checkMembersCanStop fails if too few members would hand over. One that waits behind the fence would refuse.
+func (p *Pool) checkMembersCanStop(v *validator) error {
+	members := v.Newest().Members
+	unable := filter(members, func(id cluster.OperatorID) bool {
+		h := p.holdings[v.Ticket][id]
+		return h == nil || h.Fenced
+	})
+	if spare := cluster.Tolerated(len(members)); len(unable) > spare {
+		return fmt.Errorf("%d of its %d members do not answer or wait for finality, and a stop needs %d of them; "+
+			"nothing was changed", len(unable), len(members), 2*spare+1)
 	}
 	return nil
 }
@@ -137,10 +163,15 @@ func (p *Pool) loggedStop(v *validator) *manifest.Certificate {
 	return &manifest.Certificate{Sharing: sharing}
 }
 
-// prepareStops stands in for the sessions of the jobs whose open move is a stop.
+// prepareStops stands in for the sessions of the jobs whose open move is a stop. Its mandate may be days old, so the
+// members are counted again.
 func (a *attempt) prepareStops(jobs []*job) {
 	for _, j := range jobs {
 		v := a.validatorOf(j)
+		if err := a.checkMembersCanStop(v); err != nil && !v.Stopped() {
+			j.fail(err)
+			continue
+		}
 		sharing, err := a.State().StopSharing(v)
 		j.err = err
 		j.dealt = &manifest.Certificate{Sharing: sharing}

@@ -18,6 +18,10 @@ func (p *Pool) loadCertificates() error {
 	stored, err := p.store.Certificates()
 	p.certificates = make(map[manifest.Digest]*manifest.Certificate, len(stored))
 	for i := range stored {
+		// Members check any other certificate before it counts. A stop's goes to the key's owner as it is.
+		if stored[i].IsStop() && stored[i].Verify() != nil {
+			continue
+		}
 		p.certificates[stored[i].Digest()] = &stored[i]
 	}
 	return err

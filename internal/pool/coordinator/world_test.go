@@ -74,6 +74,7 @@ type node struct {
 	caught      atomic.Uint32 // the operator that it has caught lying, or zero
 	cutFrom     atomic.Uint32 // a bit for each running operator that it says it has no link to
 	clockAhead  atomic.Int64  // a time.Duration
+	fenced      atomic.Bool   // the validator of index 0 waits behind the fence
 
 	w        *world
 	record   manifest.OperatorRecord
@@ -475,7 +476,12 @@ func (n *node) Now() time.Time     { return time.Now().Add(time.Duration(n.clock
 func (n *node) NoLiveness() bool   { return false }
 func (n *node) ExpectHandovers()   {}
 
-func (n *node) Fenced() []duty.ValidatorIndex { return nil }
+func (n *node) Fenced() []duty.ValidatorIndex {
+	if n.fenced.Load() {
+		return []duty.ValidatorIndex{0}
+	}
+	return nil
+}
 
 func (n *node) PeerStats(manifest.Digest) map[id]keyapi.PeerStats {
 	return map[id]keyapi.PeerStats{id(n.caught.Load()): {Faults: 1}}
@@ -499,5 +505,13 @@ func (n *node) NodeSource() (epoch, source duty.Epoch, err error) {
 	return n.w.epoch(), n.w.epoch() - 1, nil
 }
 
-func (n *node) CheckSigningLimit(*cluster.Validator, duty.Watermark) error { return nil }
-func (n *node) SetSigningLimit(*cluster.Validator, duty.Watermark) error   { return nil }
+func (n *node) CheckSigningLimit(*cluster.Validator, duty.Watermark) error {
+	if n.fenced.Load() {
+		return errors.New("we cannot rule out a vote with a later source")
+	}
+	return nil
+}
+
+func (n *node) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
+	return n.CheckSigningLimit(v, limit)
+}
