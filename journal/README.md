@@ -138,4 +138,5 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [newcomer](evidence/newcomer.md) | a first trial from the README alone, and what the newcomer stumbled over |
 | [rebalance](evidence/rebalance.md) | planning and rebalancing a large pool under load |
 | [last-read](evidence/last-read.md) | reading all the code as its next maintainer, and the bugs that this found |
+| [pool-second-review](evidence/pool-second-review.md) | a second attempt to slash, lose, stop and steal a key: the stop, dropped entries and the shared store |
 | [first-reader](evidence/first-reader.md) | finding four mechanisms and explaining a resharing from the code alone, and the stumbles on the way |

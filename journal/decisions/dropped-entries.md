@@ -55,6 +55,9 @@ The log could instead refuse such a retirement. But then an open move would keep
 
 `seats.pml` has both rules, and breaks a property without either.
 
+**A wrong guess: "any beginning of the dropped mandates is safe to append."** A change of policy is too late after a takeover's delay, and no mandate after it follows the chain.
+So a stop, a move or a standing rule came back without its withdrawal. `pool apply --dropped` now ends those again ([the review](../evidence/pool-second-review.md)).
+
 ## The erasure
 
 In 22 of 20,000 histories, a fault took new shares after their proofs, and the old shares were then erased. We count that as lost through a command: the old shares had a threshold until the erasure.

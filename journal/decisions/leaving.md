@@ -28,6 +28,9 @@ So a thief of the hot key can log a false digest. A second mandate for the same 
 **A wrong guess.** We told the owner to import the history into a new client, and then to start it. Prysm refuses to import into a folder with no database, and makes one only when it starts.
 An owner who starts it with the keys, just to get that database, signs beside the pool. The document and the command's help now say to start it once with no beacon node.
 
+**Another wrong guess: "one block at the watermark is enough."** We had tried Prysm only with a new database. With an older block in it, Prysm signs in every slot that the history does not list.
+[The second review](../evidence/pool-second-review.md) found that, and six more faults of the stop.
+
 ## Freeing
 
 A seat costs nothing to get back, and a share cannot be had back. So the two have different guards.

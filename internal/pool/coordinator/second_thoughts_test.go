@@ -159,6 +159,24 @@ func TestAWithdrawnStopDoesNotComeBackWithTheDroppedEntries(t *testing.T) {
 	})
 }
 
+func TestNothingResumesBetweenADroppedStopAndItsWithdrawal(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		secret, old := w.importedAndSigning()
+		kept := w.pool.State().Height
+		w.orderStop(secret)
+		w.orderPolicy()
+		must(w.pool.Discard(w.Context()))
+		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+		w.ok(w.pool.Close())
+		w.pool = w.openOffline("pool")
+		withdrawal := w.signOffline(w.pool.AppendDropped(w.Context()), "pool.guardian")
+		w.refused("had overruled it", errorOf(w.pool.Resume(w.Context())))
+		w.ok(w.pool.Apply(w.Context(), withdrawal))
+		w.done(w.pool.Resume(w.Context()))
+		w.stillSigns(old)
+	})
+}
+
 func TestARetiredNewcomerGetsNoShareByTheDroppedEntries(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		w.ok(w.pool.SetWitnesses(w.Context(), four))
