@@ -11,8 +11,10 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/poolcli"
 	"github.com/splitkey/splitkey/internal/base/invitation"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
 // job is a command that runs in the background, and prints to a file.
@@ -182,5 +184,32 @@ func TestJoinHoldsAPoolToItsInvitation(t *testing.T) {
 		}()
 		s.fails("join --no-run --name e --beacon BEACON --dir "+t.TempDir()+" "+desk.Link().String(), want)
 		desk.Close()
+	}
+}
+
+// Otherwise whoever has a link could fill the pool's disk, since an operator that comes again uses up no place.
+func TestAnInvitationKeepsOneRecordOfEachOperator(t *testing.T) {
+	s := newShell(t)
+	s.ok(s.initPool("p"), "")
+	pool, err := manifest.LoadPoolDefinition("p/definition.json")
+	s.must(err)
+	invite := s.start("pool invite --dir p --operators 2 --address "+s.freeAddresses(1)[0], "")
+	link, err := invitation.ParseLink(invite.await(`splitkey://\S+`))
+	s.must(err)
+	apply := func(id cluster.OperatorID, name string) error {
+		record := pool.Operators[0]
+		record.ID = id
+		record.Name = name
+		record, err := record.Sign(testpool.Identity(id))
+		s.must(err)
+		_, err = link.Apply(t.Context(), record.Text())
+		return err
+	}
+	s.must(apply(77, "erin"))
+	if apply(77, "erin2") == nil {
+		t.Error("one operator has handed in records under two names")
+	}
+	if apply(78, "Erin") == nil {
+		t.Error("on a disk that ignores case, Erin's record has replaced erin's")
 	}
 }

@@ -20,7 +20,7 @@ In 15 the liar did not deal, and the seat stayed. In 6 of the 20 the liar dealt 
 The two liars also sat together in some committees of four, and got 13 to 16 validators slashed in each run. The test checks that each of those had both liars as members.
 
 **All three passed again at `de5b9ee`**, after the last fixes. There 352 seats moved in the first pass, and 358 by the end. 51,761 of 51,767 eligible duties landed.
-No attestation was missed in a committee with at most f faulty members. The 6 misses were not traced; 6 validators were again stopped at their limits until operator 1 was back.
+No attestation was missed in a committee with at most f faulty members. 6 validators were again stopped at their limits until operator 1 was back, and [a review](mending-review.md#the-six-missed-duties) traced the 6 misses to those.
 
 **The first run failed.** The status called 20 honest operators cheats, on the word of those few committees. The report was changed, and the test was not.
 

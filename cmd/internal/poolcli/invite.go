@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -161,6 +162,14 @@ func (o *poolOptions) saveApplicant(
 	record, err = readApplicant(a, pool, manifest.RosterOf(append(earlier, pool.Operators...)))
 	if err != nil {
 		return record, "", err
+	}
+	for _, other := range earlier {
+		// Some disks ignore case. And one operator with many names could fill ours.
+		isKin := other.Identity == record.Identity || strings.EqualFold(other.Name, record.Name)
+		if isKin && other.Name != record.Name {
+			return record, "", fmt.Errorf("%s has handed in a record with this identity, or nearly this name: "+
+				"join again with another --name, and a new --dir", other.Name)
+		}
 	}
 	path = filepath.Join(o.path(applicantsDir), record.Name+".json")
 	return record, path, manifest.Save(path, record)

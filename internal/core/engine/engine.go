@@ -147,8 +147,7 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 	case ParsedBulk:
 		e.onParsedBulk(event)
 	case Reseat:
-		e.nextCluster = event.Cluster
-		e.reseat()
+		e.onReseat(event)
 	case Reconfigure:
 		e.nextSettings = &event
 	case ExpectHandovers:

@@ -19,6 +19,15 @@ func (e *Engine) policyOf(d duty.Duty) duty.Policy {
 	return v.PolicyAt(e.Chain.EpochOf(d.Slot)).Policy
 }
 
+func (e *Engine) onReseat(event Reseat) {
+	const slotsToHear = 2 // the rest of this slot, and the next
+	if e.slot != nil {
+		e.doubtUntil = e.slot.number + slotsToHear
+	}
+	e.nextCluster = event.Cluster
+	e.reseat()
+}
+
 // reseat switches to the next cluster, if there is one.
 // The switch waits until there is no task, at the latest until the slot ends.
 // So no task ever sees its committee change. What we know of a peer that stays is kept.

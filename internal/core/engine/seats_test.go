@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -176,4 +177,26 @@ func TestASignerThatStaysFencedIsAskedOnlyTwice(t *testing.T) {
 	if len(asked) == 0 {
 		t.Error("the signer was never asked")
 	}
+}
+
+// One member hears of a refresh a second into its first slot, and has signed with its old share by then.
+func TestAMemberThatIsLateForARefreshIsNotCalledALiar(t *testing.T) {
+	const late = 3
+	n := newNetwork(t, 4, 1, 2, 3, 4)
+	n.intercept = func(m *member, action engine.Action) (handled bool) {
+		if lie, caught := action.(engine.Caught); caught {
+			t.Errorf("operator %d says that operator %d has lied", m.Self, lie.Peer)
+		}
+		return false
+	}
+	c := n.handedOver()
+	n.runTo(handover.Slot, -time.Second)
+	for _, id := range []cluster.OperatorID{1, 2, 4} {
+		n.members[id].signer.Reseat(c.For(id), n.keys.Secrets[id].Shares)
+		n.post(id, engine.Reseat{Cluster: c.For(id)})
+	}
+	n.runTo(handover.Slot, time.Second)
+	n.reseat(c)
+	n.expectLanded("xxxxxxxxxxxx")
+	n.expectNotice(n.members[1], fmt.Sprintf("operator %d sent a bad partial", late))
 }

@@ -22,6 +22,8 @@ type stepper struct {
 	liedIn   map[cluster.OperatorID]duty.Slot // when each peer was last caught in a lie
 
 	badBlockIn map[cluster.OperatorID]duty.Slot // when each peer last proposed a Gloas block that no honest one would
+
+	doubtUntil duty.Slot // before this slot, a peer may not have heard of the shares that we have just taken up
 }
 
 // reached reports whether a moment has come. It changes nothing.

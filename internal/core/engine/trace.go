@@ -77,11 +77,15 @@ func (in *instance) memberTrace(id cluster.OperatorID) *MemberTrace {
 // catch notes that a member provably lied, and tells the driver at once.
 // The duty trace would not do: a RANDAO reveal or a selection has no trace,
 // and a suspect's later partials go unchecked.
+//
+// The driver is not told just after a resharing. A partial does not name its sharing, so an honest one may look bad.
 func (in *instance) catch(culprit cluster.OperatorID, v *cluster.Validator) {
 	if trace := in.memberTrace(culprit); !trace.Lied && culprit != in.self {
 		trace.Lied = true
 		in.liedIn[culprit] = in.id.Slot
-		in.do(Caught{culprit, v.Pool, in.id.Slot})
+		if v.Generation == 0 || in.id.Slot >= in.doubtUntil {
+			in.do(Caught{culprit, v.Pool, in.id.Slot})
+		}
 	}
 }
 

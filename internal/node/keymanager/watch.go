@@ -28,12 +28,26 @@ type poolWatch struct {
 	unlinkedFor map[cluster.OperatorID]time.Duration
 	caughtFor   map[cluster.OperatorID]time.Duration
 	outage      bool
+
+	lies       map[cluster.OperatorID]uint32 // as the host counts them
+	resharings uint64                        // see fellowship
+	doubtLooks int                           // for so many more looks, a new lie proves nothing
+}
+
+// looksInDoubt is for how many looks before and after a resharing a lie proves nothing. A partial does not name its
+// sharing. So honest members that take up new shares a moment apart find each other's partials bad.
+const looksInDoubt = 3
+
+// fellowship is what the watch needs of our shares in one pool.
+type fellowship struct {
+	members    []cluster.OperatorID // the other members of the newest generations that we hold, by local id
+	resharings uint64               // changes whenever we learn of a resharing
 }
 
 // watchMembers runs until ctx ends.
 func (m *Manager) watchMembers(ctx context.Context) {
 	var contents *sharedb.Contents
-	var fellows map[manifest.Digest][]cluster.OperatorID
+	var fellows map[manifest.Digest]fellowship
 	for ctx.Err() == nil {
 		period := time.Second
 		if chain := m.Host.Chain(); chain != nil {
@@ -50,40 +64,46 @@ func (m *Manager) watchMembers(ctx context.Context) {
 	}
 }
 
-// fellowsOf returns, for each pool, the local ids of the other members of the newest generations that we hold.
-func fellowsOf(c *sharedb.Contents) map[manifest.Digest][]cluster.OperatorID {
+// fellowsOf returns our fellowship in each pool in which we hold a share of a newest generation.
+func fellowsOf(c *sharedb.Contents) map[manifest.Digest]fellowship {
 	ids := c.LocalIDs()
-	fellows := map[manifest.Digest][]cluster.OperatorID{}
+	members := map[manifest.Digest][]cluster.OperatorID{}
+	resharings := map[manifest.Digest]uint64{}
 	for _, validator := range c.Validators {
 		newest := validator.Newest()
+		if newest.Generation > 0 {
+			resharings[newest.Pool] += uint64(newest.Generation)<<32 + uint64(newest.Rank)
+		}
 		for _, member := range newest.Members {
 			if newest.Share != nil && member.Identity != c.Record.Identity {
-				fellows[newest.Pool] = append(fellows[newest.Pool], ids[member.Identity])
+				members[newest.Pool] = append(members[newest.Pool], ids[member.Identity])
 			}
 		}
 	}
-	for pool, members := range fellows {
-		slices.Sort(members)
-		fellows[pool] = slices.Clone(slices.Compact(members))
+	fellows := map[manifest.Digest]fellowship{}
+	for pool, all := range members {
+		slices.Sort(all)
+		fellows[pool] = fellowship{slices.Clone(slices.Compact(all)), resharings[pool]}
 	}
 	return fellows
 }
 
 // look adds one period to the time of each member that was dead, or a cheat, at the last look too.
-func (m *Manager) look(fellows map[manifest.Digest][]cluster.OperatorID, period time.Duration) {
+func (m *Manager) look(fellows map[manifest.Digest]fellowship, period time.Duration) {
 	var unlinked []cluster.OperatorID
 	if len(fellows) > 0 {
 		unlinked = m.Host.Unlinked()
 	}
 	pools := map[manifest.Digest]*poolWatch{}
-	for pool, members := range fellows {
-		pools[pool] = m.lookAt(pool, members, unlinked)
+	for pool, ours := range fellows {
+		pools[pool] = m.lookAt(pool, ours.members, unlinked)
+		pools[pool].resharings = ours.resharings
 	}
 	m.watch.mu.Lock()
 	defer m.watch.mu.Unlock()
 	for pool, now := range pools {
 		if before := m.watch.pools[pool]; before != nil {
-			now.continueFrom(before, fellows[pool], period)
+			now.continueFrom(before, fellows[pool].members, period)
 		}
 	}
 	m.watch.pools = pools
@@ -94,6 +114,7 @@ func (m *Manager) lookAt(pool manifest.Digest, members, unlinked []cluster.Opera
 	now := &poolWatch{
 		unlinkedFor: map[cluster.OperatorID]time.Duration{},
 		caughtFor:   map[cluster.OperatorID]time.Duration{},
+		lies:        map[cluster.OperatorID]uint32{},
 	}
 	stats := m.Host.PeerStats(pool)
 	for _, id := range members {
@@ -102,6 +123,7 @@ func (m *Manager) lookAt(pool manifest.Digest, members, unlinked []cluster.Opera
 		}
 		if stats[id].Faults > 0 {
 			now.caughtFor[id] = 0
+			now.lies[id] = stats[id].Faults
 		}
 	}
 	// In an outage, the fault may be our own. Afterwards each member has the whole time again to come back.
@@ -113,15 +135,25 @@ func (m *Manager) lookAt(pool manifest.Digest, members, unlinked []cluster.Opera
 }
 
 func (w *poolWatch) continueFrom(before *poolWatch, members []cluster.OperatorID, period time.Duration) {
+	w.doubtLooks = max(0, before.doubtLooks-1)
+	if w.resharings != before.resharings {
+		w.doubtLooks = looksInDoubt
+	}
 	for _, id := range members {
 		_, isUnlinked := w.unlinkedFor[id]
 		unlinkedFor, wasUnlinked := before.unlinkedFor[id]
 		if isUnlinked && wasUnlinked {
 			w.unlinkedFor[id] = unlinkedFor + period
 		}
-		// A proof stands for as long as the cheat is a fellow member, although the host forgets it after some hours.
-		if caughtFor, wasCaught := before.caughtFor[id]; wasCaught {
+		caughtFor, wasCaught := before.caughtFor[id]
+		switch {
+		case w.doubtLooks > 0 && caughtFor < looksInDoubt*period:
+			delete(w.caughtFor, id)
+		case wasCaught:
+			// A proof stands for as long as the cheat is a fellow member, although the host forgets it after some hours.
 			w.caughtFor[id] = caughtFor + period
+		case w.lies[id] <= before.lies[id]:
+			delete(w.caughtFor, id) // the host still counts a lie that proved nothing
 		}
 	}
 }

@@ -118,8 +118,8 @@ func (p *Pool) CloseMendings(ctx context.Context) error {
 }
 
 // Mend gives a leaver's seats to spares, in each committee where the standing rule allows that.
-// If a spare fails, Mend tries another.
-func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID) (*Outcome, error) {
+// If a spare fails, Mend tries another. It gives no seat to any of the suspects.
+func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID, suspects ...cluster.OperatorID) (*Outcome, error) {
 	seats, err := p.beginMending(ctx, func(v *validator) bool { return v.CheckMendable(leaver) == nil })
 	if err != nil {
 		return nil, err
@@ -129,6 +129,7 @@ func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID) (*Outcome, e
 	}
 	p.writer.Spread(ctx) // a member accuses only by its own log
 	m := &mending{runner: p.newRunner(ctx), leaver: leaver, failedSpares: map[cluster.OperatorID]bool{}}
+	m.suspects = suspects
 	knownCheats := filter(p.Barred(), p.isCheat)
 	for tries := 0; tries < poollog.MendingsAtOnce && len(seats) > 0 && ctx.Err() == nil && err == nil; tries++ {
 		seats, err = m.try(seats)
@@ -148,6 +149,7 @@ func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID) (*Outcome, e
 type mending struct {
 	*runner
 	leaver       cluster.OperatorID
+	suspects     []cluster.OperatorID
 	failedSpares map[cluster.OperatorID]bool // as newcomers; a spare that does not deal as a member is not among them
 }
 
@@ -197,10 +199,10 @@ func (m *mending) staying(v *validator) []cluster.OperatorID {
 	return filter(v.Newest().Members, func(id cluster.OperatorID) bool { return id != m.leaver })
 }
 
-// mayJoin reports whether an operator is a spare that answers, and has not failed us.
+// mayJoin reports whether an operator is a spare that answers, is no suspect, and has not failed us.
 func (m *mending) mayJoin(id cluster.OperatorID) bool {
 	rule := m.State().Rule
-	isSpare := rule != nil && slices.Contains(rule.Spares, id) && id != m.leaver
+	isSpare := rule != nil && slices.Contains(rule.Spares, id) && id != m.leaver && !slices.Contains(m.suspects, id)
 	return isSpare && m.report.Silent[id] == nil && !m.failedSpares[id] && !m.links.cutOff[id] && !m.isBarred(id)
 }
 
@@ -257,7 +259,7 @@ func (m *mending) draft(seats []*validator, refusals map[manifest.Digest]error) 
 	return drafts
 }
 
-var errNoSpare = errors.New("no spare that answers has a free seat, and labels that fit: " +
+var errNoSpare = errors.New("no spare that answers, and is no suspect, has a free seat and labels that fit: " +
 	"name more spares with `splitkey pool rule`")
 
 // open collects the accusations for some seats, and appends the mending of those that have enough.

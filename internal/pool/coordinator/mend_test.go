@@ -368,3 +368,66 @@ func TestADroppedMendingIsAppendedAgain(t *testing.T) {
 		w.isWith(members...)
 	})
 }
+
+// A partial does not name its sharing. So members that take up a refresh a moment apart catch each other, all honest.
+func TestABadPartialBesideAResharingProvesNothing(t *testing.T) {
+	for name, slotsBefore := range map[string]time.Duration{"just before it": 1, "just after it": 0} {
+		t.Run(name, func(t *testing.T) {
+			underRule(t, lastFour, func(w *world) {
+				catch := func() { w.nodes[5].caught.Store(8) }
+				w.pass(1)
+				if slotsBefore > 0 {
+					catch()
+					time.Sleep(slotsBefore * slotLength)
+				}
+				w.done(w.refresh(), nil)
+				time.Sleep(slotLength)
+				catch()
+				w.pass(4)
+				w.refused("do not find op8 dead, or a cheat", w.askToAccuse(5, 8))
+
+				w.nodes[6].caught.Store(8)
+				w.pass(3)
+				w.ok(w.askToAccuse(6, 8))
+			})
+		})
+	}
+}
+
+func TestAMenderSeatsNoSpareThatItsMembersHaveCaughtCheating(t *testing.T) {
+	underRule(t, lastFour, func(w *world) {
+		w.create([]id{1, 2, 3, 9})
+		w.setRule(9)
+		w.nodes[8].kill()
+		w.pass(2)
+		for _, m := range []id{1, 2, 3} {
+			w.nodes[m].caught.Store(9)
+		}
+		time.Sleep(2 * slotLength)
+		said := w.runMender(1)
+		w.says(said, "op9 was caught cheating")
+		w.says(said, "no spare")
+		w.isWith(lastFour...)
+	})
+}
+
+// This is a cost that docs/safety.md names: the old members have stopped, although only one of them is still faulty.
+func TestAMendingThatALiarHoldsUpStopsTheValidatorUntilItIsFinished(t *testing.T) {
+	underRule(t, lastFour, func(w *world) {
+		old := w.pool.Validators()[0]
+		w.nodes[8].kill()
+		w.pass(3)
+		w.cutAt(keyapi.Handover.Name, []id{7}, func() { w.fails("handed it over", w.mendEight()) })
+		members := w.theValidator().Newest().Members
+		w.nodes[8].start()
+		w.ok(w.pool.SetRule(w.Context(), poollog.StandingRule{}))
+		w.pass(3)
+		for _, m := range []id{5, 6} {
+			if limit, stored := w.nodes[m].limit(old); !stored || limit.Target > w.epoch() {
+				w.Errorf("operator %d has not stopped: its limit is %+v", m, limit)
+			}
+		}
+		w.cutAt(keyapi.Handover.Name, []id{7}, func() { w.says(w.runMender(1), "finished the new shares") })
+		w.isWith(members...)
+	})
+}

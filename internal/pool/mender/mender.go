@@ -173,7 +173,7 @@ func Mend(ctx context.Context, pool *coordinator.Pool, report Report, say func(l
 		}
 		name := pool.State().Operators[leaver].Name
 		say(fmt.Sprintf("The mender is replacing %s.", name))
-		outcome, err := pool.Mend(ctx, leaver)
+		outcome, err := pool.Mend(ctx, leaver, report.suspected()...)
 		if outcome != nil && outcome.Done > 0 {
 			say(fmt.Sprintf("The mender has replaced %s in %d committees. The new shares sign from epoch %d.",
 				name, outcome.Done, outcome.Epoch))

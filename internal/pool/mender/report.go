@@ -198,6 +198,13 @@ func (r Report) due() (leavers []cluster.OperatorID) {
 	return leavers
 }
 
+func (r Report) suspected() (ids []cluster.OperatorID) {
+	for _, suspect := range r.Suspects {
+		ids = append(ids, suspect.ID)
+	}
+	return ids
+}
+
 // hasStaleMove reports whether the rule has a move open whose leaver is no longer due. That leaver may be back.
 func (r Report) hasStaleMove(state *poollog.State) bool {
 	due := r.due()
