@@ -151,9 +151,13 @@ func TestTwoLyingLeadersOfSevenCannotUseUpTheSlotOnFarLinks(t *testing.T) {
 
 // With the liars, a quorum is near. Without them, it takes a member that is far.
 func TestNearLiarsCannotUseUpTheTimeThatAFarMemberNeeds(t *testing.T) {
-	n, liars := newSplitNetwork(t, step, 2)
-	far := n.members[n.leader(splitSlot, 4)]
-	far.lag = farHop
-	n.proposeLate(liars, 400*time.Millisecond, far.Self)
-	n.afterTheWait()
+	for delay := time.Duration(0); delay <= 600*time.Millisecond; delay += 4 * step {
+		t.Run(delay.String(), func(t *testing.T) {
+			n, liars := newSplitNetwork(t, step, 2)
+			far := n.members[n.leader(splitSlot, 4)]
+			far.lag = farHop
+			n.proposeLate(liars, delay, far.Self)
+			n.afterTheWait()
+		})
+	}
 }

@@ -215,11 +215,19 @@ func TestNoCrashLosesOrDoublesAChangeOfPlacement(t *testing.T) {
 			func() error { return w.pool.Bar(w.Context(), []id{3}) },
 			func() error { return w.pool.LiftBar(w.Context(), []id{4}) },
 		}
+		confirmed := w.pool.State().Height
 		happened := c.during(w, func() {
 			for _, change := range changes {
-				_ = change()
+				if change() == nil {
+					confirmed++
+				}
 			}
 		})
+		// Repeating a change would hide its loss. A decided entry that was never spread must first be finished.
+		w.ok(w.pool.ReadAndConfirm(w.Context()))
+		if height := w.pool.State().Height; height < confirmed {
+			w.Errorf("%d entries were confirmed, and the log has %d", confirmed, height)
+		}
 		for _, change := range changes {
 			w.ok(change())
 		}
