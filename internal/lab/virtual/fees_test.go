@@ -17,7 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
-var feesLoad = flag.String("fees-load", "slots: 96, builder_share: 1",
+var feesLoad = flag.String("fees-load", "slots: 96",
 	"keys that replace those of take-fees.yaml in TestNoLeaderTakesTheFees")
 
 func TestNoLeaderTakesTheFees(t *testing.T) {
