@@ -38,6 +38,24 @@ func TestAPlanThatWasOnlyWrittenOrReportedBindsNobody(t *testing.T) {
 	o.plans(65, 1)
 }
 
+func TestAFallenSourceWaitsUntilFPlus1OtherMembersHavePlannedWithIt(t *testing.T) {
+	o := misled(t)
+	names := func(s duty.Slot) {
+		o.runTo(s, midSlot)
+		o.do(func() { o.HearSource(o.vote(s, 2)) })
+	}
+	o.runTo(60, time.Second)
+	o.lists(68, 0)
+	names(60)
+	o.hearsPlan(68, 2, 2)
+	names(61)
+	expect(t, "a plan on one member's word", o.hasPlan(6), false)
+
+	o.hearsPlan(68, 2, 3)
+	names(62)
+	expect(t, "a plan on two members' word", o.hasPlan(6), true)
+}
+
 func TestAMemberThatOnlyConfirmedDoesNotGoBack(t *testing.T) {
 	bound(t).refuses(65, 1)
 }
