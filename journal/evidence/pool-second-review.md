@@ -3,13 +3,13 @@
 **2027-01-05 · commit ef5f1216 · holds**
 
 **Result:** Eight findings, each fixed with a test and a planted bug. Three could get an imported key slashed after its stop, and one could lose a key. [One limit is left](#left-as-it-is).
-The drawn histories pass before the fixes and after them, so they had met none of the eight.
+The drawn histories pass before the fixes and after them, so they had caught none of the eight.
 
 A reviewer who wrote none of it read what had come since [the first review](pool-log-review.md), at 1a490c57. The standing rule, placement, invitations and `pool serve` were left to another.
 
 ## What it found
 
-The tests of 2 to 8 are in `internal/pool/coordinator/second_thoughts_test.go`, with real key managers and log keepers. Each was run before its fix.
+The tests of 2 to 8 are in `internal/pool/coordinator/second_thoughts_test.go`, with real key managers and log keepers. Each finding's test failed before its fix.
 
 | | Finding | Before | Now |
 |---|---|---|---|
@@ -48,8 +48,10 @@ These were read, and not attacked with new tests.
 
 | Run | At 1a490c57 | At ef5f1216 |
 |---|---|---|
-| `make histories`, seeds 1 to 10,000 | 0 failed, and every case came up | 0 failed |
+| `make histories`, seeds 1 to 10,000 | 0 failed, and every case came up | the same |
 | `make leaving-histories` | seeds 20,001 to 24,000: 0 failed | seeds 1 to 10,000: 0 failed |
+| `make rule-histories`, 3,000 seeds | not run | 0 failed |
+| `TestPoolsWalkThrough` | not run | passed |
 | `devnet interop --leave --slot 2s --epochs 4` | not run | no epoch missed, nobody slashed, all shares erased |
 | `mutants/run.sh`, the 22 planted bugs in the changed files | not run | all caught |
 
