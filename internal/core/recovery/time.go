@@ -224,8 +224,11 @@ func (m *Machine) nextRequest() time.Duration {
 	next := t.heardAt + 2*m.Chain.SlotLength // before genesis, no slot begins with a request
 	if c.inBurst() {
 		next = t.heardAt + burstPause
-		if m.since.placed {
+		switch {
+		case m.since.placed:
 			next += burstPause
+		case t.heardAt-t.askedAt > burstPause:
+			next = t.heardAt // slow answers are far enough apart, and a wider gap would put the start later
 		}
 	}
 	if m.someNodeIsFarOff() {

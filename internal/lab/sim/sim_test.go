@@ -276,6 +276,9 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 		// All former members are down in the slot before a handover. The judge once blamed the successors.
 		"preferences are held against the generation that signs them": 9_023_288_517,
 
+		// A member restarts 194 ms before that would cost the next epoch, and each reading of a clock takes 250 ms.
+		"slow readings place a start with no pause between them": 6_407_970_628,
+
 		// A wrong clock is put right 19 ms before a start would fall in the next epoch.
 		"a clock that is put right just in time costs no epoch": firstFinalitySeed + 5532,
 	} {
