@@ -15,7 +15,7 @@ func backupCommand(o *options) *cobra.Command {
 After each change of its shares, the operator's status asks for a backup until this command has run.
 FILE is replaced only if it is an earlier backup of this operator.
 To restore, stop the operator, and put FILE in the place of keys.vault.`,
-		Args: cobra.ExactArgs(1),
+		Args: cli.WithUsage(cobra.ExactArgs(1)),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			config, err := o.config(cmd)
 			if err != nil {

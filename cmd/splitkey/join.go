@@ -41,10 +41,10 @@ If join is interrupted, run it again.`,
 		if err != nil {
 			return err
 		}
-		if err := o.join(cmd, link, wanted); err != nil {
+		if err := o.join(cmd, link, wanted, *noRun); err != nil {
 			return err
 		}
-		if errors.Is(o.whileStopped(func() error { return nil }), disk.ErrLocked) {
+		if o.isRunning() {
 			cli.Say(cmd, "The operator is running already, and needs no restart.")
 			return nil
 		}
@@ -60,13 +60,33 @@ If join is interrupted, run it again.`,
 	return cmd
 }
 
-func (o *options) join(cmd *cobra.Command, link invitation.Link, wanted manifest.OperatorRecord) error {
+func (o *options) isRunning() bool {
+	return errors.Is(o.whileStopped(func() error { return nil }), disk.ErrLocked)
+}
+
+// checkPassword asks for the folder's password, and tries it.
+func (o *options) checkPassword(cmd *cobra.Command) error {
+	config, err := o.config(cmd)
+	if err != nil {
+		return err
+	}
+	_, err = o.openShareDB(config)
+	return err
+}
+
+func (o *options) join(cmd *cobra.Command, link invitation.Link, wanted manifest.OperatorRecord, noRun bool) error {
 	terms, err := link.Terms(cmd.Context())
 	if err != nil {
 		return err
 	}
 	cli.Say(cmd, "The invitation is from the pool %s, whose stake is withdrawn to %s.",
 		cli.Printable(terms.Pool), cli.Printable(terms.Withdrawal))
+	// The pool may answer much later, when nobody is there to type a password.
+	if o.has(sharedb.File) && !noRun && !o.isRunning() {
+		if err := o.checkPassword(cmd); err != nil {
+			return err
+		}
+	}
 	record, err := o.operatorFor(cmd, terms, wanted)
 	if err != nil {
 		return err

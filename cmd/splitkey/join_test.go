@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"net"
 	"os"
 	"regexp"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/cmd/internal/poolcli"
 	"github.com/splitkey/splitkey/internal/base/invitation"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -139,6 +141,59 @@ func TestSetupGoesOnAfterEachMistakeAndInterruption(t *testing.T) {
 	<-third.ended
 	s.ok("verify p/cluster.json --deposits p/deposits/1/deposit_data.json", "valid: 2 deposits")
 	s.ok(again, "The pool is set up")
+}
+
+func TestASlipInSetupCostsNoOtherAnswer(t *testing.T) {
+	s := newShell(t)
+	home := t.TempDir()
+	t.Setenv("HOME", home)
+	addresses := s.freeAddresses(5)
+	answers := []string{
+		"My Pool", "", "tidewell",
+		"localhost", "http://127.0.0.1:1", s.beacon,
+		withdrawal, withdrawal,
+		"three", "-1", "1",
+		"p/guardian.vault", "~/", "password/guardian.vault", "~/usb/guardian.vault",
+		"http://" + addresses[4], strings.TrimPrefix(s.beacon, "http://"), addresses[4],
+		"y", "yes", // to the chain spec
+		"", "Yes", // to the operators
+	}
+	setup := s.start("pool setup --dir p --guardian-password-file second", strings.Join(answers, "\n")+"\n")
+	join := setup.joinCommand()
+	for i, name := range []string{"a", "b", "c", "d"} {
+		s.start(join+" --dir "+name+" --name "+name+" --address "+addresses[i], "yes\n")
+	}
+	setup.await("Invite a spare operator")
+	<-setup.ended
+	s.ok(setup.await(`verify p/\S+ --deposits \S+`), "valid: 1 deposit")
+	s.read(home + "/usb/guardian.vault")
+
+	s.fails("status --dir p", "no operator's folder")
+	s.fails("pool refresh --all --dir p --password-file none --guardian lost.vault", "bring its disk")
+}
+
+func TestOnlyThePhraseConfirms(t *testing.T) {
+	for typed, confirms := range map[string]bool{
+		"YES\n": true, "y\n\nyes\n": true, "": false, "y\n": false, "no\nyes\n": false, "y\ny\ny\nyes\n": false,
+	} {
+		cmd := newCommand()
+		cmd.SetIn(strings.NewReader(typed))
+		cmd.SetErr(io.Discard)
+		if err := cli.Confirm(cmd, "go on", "yes"); (err == nil) != confirms {
+			t.Errorf("%q gave %v", typed, err)
+		}
+	}
+}
+
+func TestJoinTriesThePasswordBeforeItApplies(t *testing.T) {
+	s := newShell(t)
+	s.ok(s.initPool("p"), "")
+	s.newOperator("e")
+	invite := s.start("pool invite --dir p", s.freeAddresses(1)[0]+"\n")
+	s.fails(invite.joinCommand()+" --dir e --password-file second", "wrong password")
+	if _, err := os.Stat("p/applicants/e.json"); err == nil {
+		t.Error("the pool got the record of an operator that cannot start")
+	}
 }
 
 func TestAnInvitationNeverReplacesARecordThatWasHandedIn(t *testing.T) {

@@ -12,6 +12,10 @@ func main() { cli.Main(newCommand()) }
 func newCommand() *cobra.Command {
 	o := new(options)
 	root := cli.Root(&o.dir, &o.passwordFile)
+	root.Long = root.Short + `.
+
+To make a pool and its first validators:  splitkey pool setup --dir mypool
+To join a pool that has sent you a link:  splitkey join LINK --dir operator --beacon URL`
 	root.AddCommand(joinCommand(o), initCommand(o), serveCommand(o), runCommand(o), reloadCommand(o),
 		statusCommand(o), doctorCommand(o),
 		recordCommand(o), chainSpecCommand(o), slashingCommand(o), backupCommand(o), vouchCommand(o), poolCommand(),

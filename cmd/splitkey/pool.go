@@ -25,6 +25,7 @@ func poolCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:                "pool",
 		Short:              "For a pool or a staker: create, import, move and exit validators",
+		SuggestFor:         []string{"setup", "invite"},
 		DisableFlagParsing: true,
 		RunE:               func(*cobra.Command, []string) error { return become() },
 		ValidArgsFunction: func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {

@@ -3,7 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -97,6 +99,10 @@ func (o *options) withOperator(do func(*cobra.Command, *monitor.Client) error) f
 		client, err := operator.Find(o.dir)
 		if err == nil {
 			err = do(cmd, client)
+		}
+		if errors.Is(err, monitor.ErrNotRunning) && !o.has(operator.RecordFile) && !o.has(operator.ConfigFile) {
+			return fmt.Errorf("%s is no operator's folder: name one with --dir. For a pool, see `splitkey pool status`",
+				filepath.Clean(o.dir))
 		}
 		return operator.ExplainSilence(o.dir, err)
 	}

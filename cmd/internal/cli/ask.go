@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,19 +10,33 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// Confirm has a person type a phrase.
+// confirmTries is how often a person may mistype a confirmation.
+const confirmTries = 3
+
+// Confirm has a person type a phrase, in any case. Only "no" refuses at once, since a slip should lose no work.
 func Confirm(cmd *cobra.Command, action, phrase string) error {
 	cmd.PrintErrf("To %s, type %q: ", action, phrase)
-	if typed, _ := readLine(cmd.InOrStdin()); typed != phrase {
-		return errors.New("not confirmed; nothing was changed")
+	for try := 1; ; try++ {
+		typed, err := readLine(cmd.InOrStdin())
+		if strings.EqualFold(typed, phrase) {
+			return nil
+		}
+		refused := strings.EqualFold(typed, "no") || strings.EqualFold(typed, "n")
+		if refused || err != nil || try == confirmTries {
+			return errors.New("not confirmed; nothing was changed")
+		}
+		cmd.PrintErrf("Type %q in full, or \"no\": ", phrase)
 	}
-	return nil
 }
 
 // Question asks a person for a flag's value.
-type Question struct{ Flag, Text string }
+type Question struct {
+	Flag, Text string
+	// Check may be nil. It returns the value that an answer means, or why the answer will not do.
+	Check func(answer string) (string, error)
+}
 
-// AskForFlags asks each question whose flag was not given. It asks again until the flag takes the answer.
+// AskForFlags asks each question whose flag was not given. It asks again until the answer will do.
 func AskForFlags(cmd *cobra.Command, questions []Question) error {
 	for _, q := range questions {
 		for !cmd.Flags().Changed(q.Flag) {
@@ -30,15 +45,27 @@ func AskForFlags(cmd *cobra.Command, questions []Question) error {
 			if answer == "" && err != nil {
 				return fmt.Errorf("no answer came, so nothing was changed; a script can give --%s", q.Flag)
 			}
-			if answer == "" {
-				continue
-			}
-			if err := cmd.Flags().Set(q.Flag, answer); err != nil {
-				cmd.PrintErrln(err)
+			if err := q.take(cmd, answer); err != nil {
+				cmd.PrintErrf("That will not do: %v\n", err)
 			}
 		}
 	}
 	return nil
+}
+
+// take gives the answer to the question's flag.
+func (q Question) take(cmd *cobra.Command, answer string) (err error) {
+	if answer == "" {
+		return errors.New("this question needs an answer; Ctrl-C gives up")
+	}
+	if q.Check != nil {
+		answer, err = q.Check(answer)
+		if err != nil {
+			return err
+		}
+	}
+	err = cmd.Flags().Set(q.Flag, answer)
+	return cmp.Or(errors.Unwrap(err), err) // the outer error names a flag, which the person never typed
 }
 
 // readLine reads a byte at a time, so that the answers to later questions stay in the input.

@@ -36,7 +36,8 @@ func ReadClaims(ctx context.Context, urls []string) (beacon.Claim, error) {
 	defer cancel()
 	claim, err := node.ReadClaims(ctx)
 	if err != nil {
-		return claim, fmt.Errorf("cannot learn the network, so nothing was changed: %w", err)
+		return claim, fmt.Errorf("cannot learn the network, so nothing was changed: %w\n"+
+			"See that the beacon node runs, and that its HTTP API is at that URL", err)
 	}
 	return claim, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/sys/unix"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -18,6 +19,8 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/store"
 )
+
+var errSamePassword = errors.New("the guardian needs a password of its own, or whoever steals one key has both")
 
 func initCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
@@ -92,7 +95,7 @@ func (o *poolOptions) preparePool(cmd *cobra.Command, options *coordinator.InitO
 		return err
 	}
 	options.Cost = vault.Strong
-	return o.choosePasswords(options)
+	return o.choosePasswords(cmd, options)
 }
 
 func (o *poolOptions) checkNewFolder() error {
@@ -116,15 +119,28 @@ func (o *poolOptions) checkNewFolder() error {
 	return nil
 }
 
-func (o *poolOptions) choosePasswords(options *coordinator.InitOptions) (err error) {
+func (o *poolOptions) choosePasswords(cmd *cobra.Command, options *coordinator.InitOptions) (err error) {
+	if len(o.guardians) > len(o.guardianPasswordFiles) {
+		cmd.PrintErrln("The pool's folder and the guardian each need a password of their own. " +
+			"Write both down: nobody can recover them.")
+	}
 	options.Password, err = o.password(vault.ChoosePassword)
 	if err != nil {
 		return err
 	}
-	return o.eachGuardianFile(vault.ChoosePassword, func(path string, password vault.Password) error {
-		if bytes.Equal(options.Password.Plaintext(), password.Plaintext()) {
-			return errors.New("the guardian needs a password of its own, or whoever steals one key has both")
+	chooseAnother := func(file, what string) (vault.Password, error) {
+		for {
+			password, err := vault.ChoosePassword(file, what)
+			if err != nil || !bytes.Equal(options.Password.Plaintext(), password.Plaintext()) {
+				return password, err
+			}
+			if file != "" {
+				return vault.Password{}, errSamePassword
+			}
+			cmd.PrintErrf("That will not do: %v\n", errSamePassword)
 		}
+	}
+	return o.eachGuardianFile(chooseAnother, func(path string, password vault.Password) error {
 		options.GuardianFile = path
 		options.GuardianPassword = password
 		return nil
@@ -150,13 +166,33 @@ func (o *poolOptions) checkNewGuardian(path string) error {
 	switch info, err := os.Stat(path); {
 	case filepath.IsLocal(within):
 		return fmt.Errorf("%s is inside the pool's folder, so whoever steals that has both keys: "+
-			"name a file elsewhere with --guardian", path)
+			"name a file elsewhere with --guardian, or a new folder for the pool with --dir", path)
 	case strings.HasSuffix(path, "/") || err == nil && info.IsDir():
 		return fmt.Errorf("--guardian takes a file, such as %s, and not a folder",
 			filepath.Join(path, "guardian.vault"))
 	case err == nil:
 		return fmt.Errorf("%s exists already and may be another pool's, so nothing was changed: "+
 			"name a new file with --guardian", path)
+	}
+	return checkCanCreate(file)
+}
+
+// checkCanCreate fails if we may not write to the nearest folder that exists above a file.
+func checkCanCreate(file string) error {
+	folder := filepath.Dir(file)
+	err := unix.Access(folder, unix.W_OK|unix.X_OK)
+	if errors.Is(err, os.ErrNotExist) {
+		return checkCanCreate(folder)
+	}
+	if err != nil {
+		return fmt.Errorf("the guardian cannot be written to %s: %w; mount its disk, or name another file", folder, err)
+	}
+	return nil
+}
+
+func checkGuardianExists(path string) error {
+	if _, err := os.Stat(path); err != nil {
+		return fmt.Errorf("the guardian key: %w; bring its disk, or name its file with --guardian", err)
 	}
 	return nil
 }

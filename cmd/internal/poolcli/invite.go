@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	// deskPort is the port that help texts suggest for an invitation. It follows the operators' usual one.
+	// deskPort is an invitation's port, unless its address has another. It follows the operators' usual one.
 	deskPort = "7536"
 	// applicantsDir, in the pool's folder, has the records that invited operators have handed in.
 	applicantsDir = "applicants"
@@ -39,13 +40,34 @@ func (d *deskOptions) flags(cmd *cobra.Command, operators int) {
 	cmd.Flags().IntVar(&d.operators, "operators", operators, "how many operators the link is for")
 }
 
-// open serves an invitation to a pool, and prints its link. The definition need not be signed yet.
-func (d *deskOptions) open(cmd *cobra.Command, pool manifest.PoolDefinition, seats int) (*invitation.Desk, error) {
-	listener, err := net.Listen("tcp", cmp.Or(d.listen, sockets.ListenFor(d.address)))
+// withDeskPort gives the usual port to a host that has none.
+func withDeskPort(address string) string {
+	if strings.Contains(address, ":") {
+		return address
+	}
+	return net.JoinHostPort(address, deskPort)
+}
+
+// listenFor opens the port to which an invitation's address leads.
+func (d *deskOptions) listenFor(address string) (net.Listener, error) {
+	if err := invitation.CheckAddress(address); err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", cmp.Or(d.listen, sockets.ListenFor(address)))
 	if err != nil {
 		return nil, fmt.Errorf("%w; name a free port with --address HOST:PORT", err)
 	}
-	desk, err := invitation.Open(listener, d.address, invitation.Terms{
+	return listener, nil
+}
+
+// open serves an invitation to a pool, and prints its link. The definition need not be signed yet.
+func (d *deskOptions) open(cmd *cobra.Command, pool manifest.PoolDefinition, seats int) (*invitation.Desk, error) {
+	address := withDeskPort(d.address)
+	listener, err := d.listenFor(address)
+	if err != nil {
+		return nil, err
+	}
+	desk, err := invitation.Open(listener, address, invitation.Terms{
 		Pool:       pool.Name,
 		Withdrawal: pool.Withdrawal.String(),
 		Network:    pool.Network.GenesisValidatorsRoot.String(),
@@ -101,7 +123,6 @@ The command takes no password and no lock, so it can run for days beside other c
 	}
 	var options deskOptions
 	options.flags(cmd, 1)
-	cli.RequireFlags(cmd, "address")
 	life := cmd.Flags().Duration("for", 24*time.Hour, "how long the link works")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if options.operators < 1 {
@@ -110,6 +131,9 @@ The command takes no password and no lock, so it can run for days beside other c
 		pool, err := manifest.LoadPoolDefinition(o.path(coordinator.DefinitionFile))
 		if err != nil {
 			return fmt.Errorf("%w; name the pool's folder with --dir, or make a pool with `splitkey pool setup`", err)
+		}
+		if err := cli.AskForFlags(cmd, []cli.Question{options.question()}); err != nil {
+			return err
 		}
 		desk, err := options.open(cmd, pool, 0)
 		if err != nil {

@@ -131,6 +131,7 @@ func (o *poolOptions) loadConfig() (config poolConfig, _ error) {
 // openPool is an unlocked pool, with the command that uses it and a client of its beacon nodes.
 type openPool struct {
 	*coordinator.Pool
+	dir  string
 	cmd  *cobra.Command
 	node *beacon.Client
 }
@@ -141,10 +142,15 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 		return err
 	}
 	if !o.has(coordinator.DefinitionFile) {
-		return fmt.Errorf("%s is no pool's folder: name one with --dir, or make one with `splitkey pool init`",
+		return fmt.Errorf("%s is no pool's folder: name one with --dir, or make one with `splitkey pool setup`",
 			filepath.Clean(o.dir))
 	}
-	p := openPool{cmd: cmd}
+	for _, path := range o.guardians { // before anybody types a password
+		if err := checkGuardianExists(path); err != nil {
+			return err
+		}
+	}
+	p := openPool{dir: o.dir, cmd: cmd}
 	if urls, _ := o.beaconURLs(); len(urls) > 0 || !o.readOnly { // a command that only reads can do without a node
 		p.node, err = o.node()
 		if err != nil {
@@ -242,8 +248,10 @@ func (p openPool) report(outcome *coordinator.Outcome, err error, done func(vali
 		cli.Say(p.cmd, "%s", idle)
 	}
 	if outcome.Deposits != "" {
-		cli.Say(p.cmd, "The new deposits are in %s. Check them with `splitkey verify`, and send each one once.",
+		cli.Say(p.cmd, "The new deposits are in %s. Check them with this command, and send each one once:",
 			outcome.Deposits)
+		cli.Say(p.cmd, "  splitkey verify %s --deposits %s",
+			filepath.Join(p.dir, coordinator.ClusterFile), outcome.Deposits)
 	}
 	p.cmd.PrintErr(outcome)
 	return errors.Join(err, outcome.Err())

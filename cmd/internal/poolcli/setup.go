@@ -18,23 +18,6 @@ import (
 // setupCommittee is the size of the committees that setup makes, and so the fewest operators that it takes.
 const setupCommittee = 4
 
-// The questions that setup asks, for each flag that it was not given.
-var (
-	questionsOfANewPool = []cli.Question{
-		{Flag: "name", Text: "What is the pool called?"},
-		{Flag: "beacon", Text: "What is your beacon node's URL? For example http://localhost:5052"},
-		{Flag: "withdrawal-address", Text: "Which account gets the stake and the rewards? It can never be changed."},
-		{Flag: "fee-recipient", Text: "Which account gets the fees of blocks?"},
-	}
-	questionsOfEverySetup = []cli.Question{
-		{Flag: "validators", Text: "How many validators of 32 ETH do you want now? More can follow."},
-		{Flag: "guardian", Text: "Which file holds the guardian, the key that signs every change? " +
-			"Best on another disk, such as /media/usb/guardian.vault"},
-		{Flag: "address", Text: "At which host and port can the operators reach this machine? " +
-			"For example 10.0.0.5:" + deskPort},
-	}
-)
-
 // setup is one run of `pool setup`.
 type setup struct {
 	*poolOptions
@@ -103,12 +86,9 @@ func (s *setup) run() error {
 }
 
 func (s *setup) ask(isNew bool) error {
-	questions := questionsOfEverySetup
-	if isNew {
-		questions = slices.Concat(questionsOfANewPool, questions)
-	}
+	questions := s.questions(isNew)
 	if len(s.beacons) > 0 { // the environment may have named them
-		questions = slices.DeleteFunc(slices.Clone(questions), func(q cli.Question) bool { return q.Flag == "beacon" })
+		questions = slices.DeleteFunc(questions, func(q cli.Question) bool { return q.Flag == "beacon" })
 	}
 	if err := cli.AskForFlags(s.cmd, questions); err != nil {
 		return err
@@ -260,9 +240,11 @@ func (s *setup) createValidators(ctx context.Context, p openPool) error {
 	}
 	cli.Say(s.cmd, "\nWhat is left for you:")
 	cli.Say(s.cmd, "  1. Take %s off this machine. Only a change needs it.", s.guardians[0])
-	cli.Say(s.cmd, "  2. Have each operator run `splitkey backup`.")
+	cli.Say(s.cmd, "  2. Have each operator run `splitkey backup --dir operator FILE`.")
 	cli.Say(s.cmd, "  3. Check the deposits in %s with `splitkey verify`, and send each once.", s.path("deposits"))
 	cli.Say(s.cmd, "  4. Watch the validators with `splitkey pool serve --dir %s`.", s.dir)
+	cli.Say(s.cmd, "  5. Invite a spare operator now, with `splitkey pool invite --dir %s`.", s.dir)
+	cli.Say(s.cmd, "     A new operator must wait %v before it can replace a dead one.", p.State().Delay)
 	return nil
 }
 

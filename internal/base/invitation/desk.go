@@ -36,10 +36,18 @@ type Desk struct {
 	closed     chan struct{}
 }
 
+// CheckAddress fails unless a link could lead to this address.
+func CheckAddress(address string) error {
+	if !isAddress(address) {
+		return fmt.Errorf("the address %.70q is not host:port", address)
+	}
+	return nil
+}
+
 // Open serves an invitation on a listener, until Close. The address is how operators reach that listener.
 func Open(listener net.Listener, address string, terms Terms) (*Desk, error) {
-	if !isAddress(address) {
-		return nil, fmt.Errorf("the address %.70q is not host:port", address)
+	if err := CheckAddress(address); err != nil {
+		return nil, err
 	}
 	certificate, err := newCertificate()
 	if err != nil {

@@ -63,19 +63,43 @@ func ReadPassword(path, what string) (p Password, err error) {
 
 // ChoosePassword is ReadPassword for a new one: it must be long enough, and a person types it twice.
 func ChoosePassword(path, what string) (Password, error) {
+	if path == "" {
+		return chooseByAsking(ask, what)
+	}
 	p, err := ReadPassword(path, "new "+what)
 	if err != nil {
 		return Password{}, err
 	}
-	if utf8.RuneCount(p.Plaintext()) < shortestPassword {
+	if p.isShort() {
 		return Password{}, fmt.Errorf("the new %s is too short: use %d characters or more", what, shortestPassword)
 	}
-	if path == "" {
-		if again, err := ask("Type it again: "); err != nil || !bytes.Equal(again.Plaintext(), p.Plaintext()) {
-			return Password{}, errors.Join(errors.New("the two passwords differ"), err)
-		}
-	}
 	return p, nil
+}
+
+func (p Password) isShort() bool { return utf8.RuneCount(p.Plaintext()) < shortestPassword }
+
+// chooseByAsking asks again after each slip, since the person may have answered many questions before this one.
+func chooseByAsking(ask func(question string) (Password, error), what string) (Password, error) {
+	question := fmt.Sprintf("Type the new %s (%d characters or more): ", what, shortestPassword)
+	complaint := ""
+	for {
+		p, err := ask(complaint + question)
+		if err != nil {
+			return Password{}, fmt.Errorf("the new %s: %w", what, err)
+		}
+		if p.isShort() {
+			complaint = "That is too short.\n"
+			continue
+		}
+		again, err := ask("Type it again: ")
+		if err != nil {
+			return Password{}, fmt.Errorf("the new %s: %w", what, err)
+		}
+		if bytes.Equal(again.Plaintext(), p.Plaintext()) {
+			return p, nil
+		}
+		complaint = "The two passwords differ.\n"
+	}
 }
 
 // readPasswordFile names only a file that exists: somebody may have given the password in place of its path.

@@ -171,6 +171,28 @@ func TestPasswordFiles(t *testing.T) {
 	}
 }
 
+func TestAPersonIsAskedAgainAfterASlipInANewPassword(t *testing.T) {
+	typed := []string{"short", phrase + "1", phrase + "2", phrase, phrase}
+	var shown string
+	person := func(question string) (Password, error) {
+		shown += question
+		if len(typed) == 0 {
+			return Password{}, ErrNoTerminal
+		}
+		next := typed[0]
+		typed = typed[1:]
+		return PasswordOf(next), nil
+	}
+	p, err := chooseByAsking(person, "password")
+	must(t, err)
+	if string(p.Plaintext()) != phrase || !strings.Contains(shown, "too short") || !strings.Contains(shown, "differ") {
+		t.Errorf("chose %q, after showing %q", p.Plaintext(), shown)
+	}
+	if _, err := chooseByAsking(person, "password"); !errors.Is(err, ErrNoTerminal) {
+		t.Errorf("with nobody to ask: %v", err)
+	}
+}
+
 func TestAPasswordIsNeverShown(t *testing.T) {
 	p := PasswordOf(phrase)
 	var out bytes.Buffer

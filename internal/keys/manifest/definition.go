@@ -139,7 +139,7 @@ func (d PoolDefinition) CheckTerms() error {
 	if d.Network.Spec(d.ChainSpec) != d.ChainSpec {
 		return errors.New("its chain spec is not the one that is built in for its network")
 	}
-	return cmp.Or(checkName("the name", d.Name), CheckDelay(d.Delay), d.Policy.Check(d.ChainSpec))
+	return cmp.Or(CheckName(d.Name), CheckDelay(d.Delay), d.Policy.Check(d.ChainSpec))
 }
 
 // CheckRecord returns why an operator with this record cannot serve the pool.

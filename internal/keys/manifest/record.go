@@ -36,6 +36,9 @@ func CheckLabel(key, value string) error {
 	return errors.Join(checkName("the label", key), checkName("the label's value", value))
 }
 
+// CheckName fails unless an operator or a pool could have this name.
+func CheckName(name string) error { return checkName("the name", name) }
+
 func checkName(what, name string) error {
 	if !plainName.MatchString(name) {
 		return fmt.Errorf("%s %.70q must be 1 to 64 letters, digits, dots, dashes or underscores", what, name)
@@ -89,7 +92,7 @@ func (r OperatorRecord) digest() Digest { return SignedDigest(OperatorRecordForm
 
 // Verify returns why a record is malformed, or not as its operator signed it.
 func (r OperatorRecord) Verify() error {
-	err := errors.Join(checkName("the name", r.Name), checkConfirmedSpec(r.ConfirmedSpec))
+	err := errors.Join(CheckName(r.Name), checkConfirmedSpec(r.ConfirmedSpec))
 	for key, value := range r.Labels {
 		err = errors.Join(err, CheckLabel(key, value))
 	}
