@@ -136,6 +136,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [real-networks](evidence/real-networks.md) | thin uplinks, lost packets, far committees, NAT and an upgrade, with the right heads and the simulation after them |
 | **Readers** | |
 | [newcomer](evidence/newcomer.md) | a first trial from the README alone, and what the newcomer stumbled over |
+| [second-newcomer](evidence/second-newcomer.md) | setting up four machines by hand from the release, with a tired person's slips |
 | [rebalance](evidence/rebalance.md) | planning and rebalancing a large pool under load |
 | [last-read](evidence/last-read.md) | reading all the code as its next maintainer, and the bugs that this found |
 | [first-reader](evidence/first-reader.md) | finding four mechanisms and explaining a resharing from the code alone, and the stumbles on the way |
