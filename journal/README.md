@@ -127,6 +127,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [key-review](evidence/key-review.md) | four independent reviews of the DKG and of authority |
 | [key-faults](evidence/key-faults.md) | Byzantine members, kills and power cuts in the middle of DKGs |
 | [standing-rule](evidence/standing-rule.md) | a dead operator, a cheat and an outage under a standing rule, with real processes and in drawn histories |
+| [mending-review](evidence/mending-review.md) | an independent review of the standing rule, placement, invitations and the pool's page: four faults, and six missed duties traced |
 | [pool-histories](evidence/pool-histories.md) | the pool and the key managers in drawn histories of commands and faults, and the faults that those found |
 | [pool-models](evidence/pool-models.md) | Spin models of the pool's log and resharing, and the five gaps that they closed |
 | **Speed** | |
@@ -141,4 +142,5 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [second-newcomer](evidence/second-newcomer.md) | setting up four machines by hand from the release, with a tired person's slips |
 | [rebalance](evidence/rebalance.md) | planning and rebalancing a large pool under load |
 | [last-read](evidence/last-read.md) | reading all the code as its next maintainer, and the bugs that this found |
+| [pool-second-review](evidence/pool-second-review.md) | a second attempt to slash, lose, stop and steal a key: the stop, dropped entries and the shared store |
 | [first-reader](evidence/first-reader.md) | finding four mechanisms and explaining a resharing from the code alone, and the stumbles on the way |
