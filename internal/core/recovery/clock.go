@@ -276,7 +276,7 @@ func (c *Clock) confirm() bool {
 	switch {
 	case !c.slot.start.After(c.start.Wall):
 	case c.slot.openedLate():
-		// Our clock may have stepped over the slot's start. No node's clock was measured then, so the steps add up still.
+		// Our clock may have stepped over the slot's start. No node was measured then, so the steps still add up.
 		c.confirmedOrigin = earlier(c.confirmedOrigin, c.slot.wallOrigin)
 	default:
 		c.confirmedOrigin = c.slot.wallOrigin

@@ -266,7 +266,8 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 		// After two empty epochs, the first head that two restarted members hear is a reorg, which draws the attesters again.
 		"a reorg is noticed in the first head since a start": 7_001_422_801,
 
-		// All of a member's clocks are ahead, so it asks just before a block orphans the target. It once kept that answer.
+		// All of a member's clocks are ahead, so it asks just before a block orphans the target.
+		// It once kept that answer.
 		"a target that the node has abandoned is not signed": 9_077_359_438,
 
 		// A clock and its machine's node catch up in small steps, of which one passes a slot's start.
