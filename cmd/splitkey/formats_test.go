@@ -124,6 +124,7 @@ var stepSchemas = []stepSchema{
 	schemaOf(keyapi.Store),
 	schemaOf(keyapi.Prove),
 	schemaOf(keyapi.Handover),
+	schemaOf(keyapi.RehearseStop),
 	schemaOf(keyapi.Commit),
 	schemaOf(keyapi.Meet),
 	schemaOf(keyapi.Survey),

@@ -55,9 +55,14 @@ These were read, and not attacked with new tests.
 | `devnet interop --leave --slot 2s --epochs 4` | not run | no epoch missed, nobody slashed, all shares erased |
 | `mutants/run.sh`, the 22 planted bugs in the changed files | not run | all caught |
 
+## Fixed after the review
+
+**A stop had no rehearsal.** In a resharing, a member that would refuse the watermark does not deal, and so nobody hands over. A stop has no dealing, and the pool only counted silent and fenced members.
+With one member dead and another's clock or node wrong, the other two stopped at their limit, and no history was exported.
+
+The pool now asks each member about the very watermark before it logs the stop, in the step `rehearse-stop`. `TestAStopWaitsForMembersThatWouldRefuseItsWatermark` fails without that. The runs above are from before this change.
+
 ## Left as it is
 
-**A stop has no rehearsal.** In a resharing, a member that would refuse the watermark does not deal, and so nobody hands over. A stop has no dealing, and the pool only counts silent and fenced members.
-With one member dead and another's clock or node wrong, the other two stop at their limit, and no history is exported. `pool stop` finishes once one of the faults is mended. That takes over f faulty members, and a fix needs a new step.
-
-The proof in a draft that never reached the log is still good. [docs/safety.md](../../docs/safety.md#when-a-validator-leaves) says both.
+The proof in a draft that never reached the log is still good. Such a draft is the owner's own consent, and using it also takes the guardian's quorum, which can exit the key anyway.
+[docs/safety.md](../../docs/safety.md#when-a-validator-leaves) says to destroy the draft before the keystore.

@@ -43,6 +43,7 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, Store)
 	checkStep(t, Prove)
 	checkStep(t, Handover)
+	checkStep(t, RehearseStop)
 	checkStep(t, Commit)
 	checkStep(t, Meet)
 	checkStep(t, Survey)

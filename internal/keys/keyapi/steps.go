@@ -66,6 +66,9 @@ var (
 	Prove    = Step[ProofRequest, tbls.Signature]{"prove", maxEach}
 	Handover = Step[HandoverRequest, manifest.Handover]{"handover", maxEach}
 	Commit   = Step[manifest.Certificate, Committed]{"commit", maxEach}
+
+	// RehearseStop refuses as Handover would for a stop that is not logged yet. It stores nothing, and needs no proofs.
+	RehearseStop = Step[HandoverRequest, None]{"rehearse-stop", maxEach}
 )
 
 // The steps that stand alone.

@@ -191,6 +191,8 @@ func (pc *poolConnection) serveStep(r keyapi.Request) error {
 		return keyapi.Prove.Serve(pc.conn, r, pc.prove)
 	case keyapi.Handover.Name:
 		return keyapi.Handover.Serve(pc.conn, r, pc.handOver)
+	case keyapi.RehearseStop.Name:
+		return keyapi.RehearseStop.Serve(pc.conn, r, pc.rehearseStops)
 	case keyapi.Commit.Name:
 		return keyapi.Commit.Serve(pc.conn, r, pc.commit)
 	case keyapi.Survey.Name:

@@ -8,7 +8,7 @@
 //   - connection.go: a pool's connection, and the steps Greet, Meet, CheckLink and ListPeerStats.
 //   - dealing.go: Open, Deal and Receive, in which the members get their deals.
 //   - store.go: Store, which saves the new share as a pending share.
-//   - handover.go: Prove, and Handover, in which a former member accepts a signing limit.
+//   - handover.go: Prove, RehearseStop, and Handover, in which a former member accepts a signing limit.
 //   - commit.go: Commit, which saves the certificate.
 //   - queries.go: Survey, Show, ShowExits and Exit, which change nothing.
 //   - topup.go: TopUp, which signs a further deposit.

@@ -68,6 +68,34 @@ func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifes
 	return handovers, refusals
 }
 
+// rehearseStops serves the RehearseStop step. A stop has no dealing, in which we would have refused its watermark.
+func (pc *poolConnection) rehearseStops(requests []keyapi.HandoverRequest) ([]keyapi.None, []error) {
+	c := pc.ShareDB.Contents()
+	judge := pc.newJudge()
+	refusals := make([]error, len(requests))
+	for i := range requests {
+		r := &requests[i]
+		refusals[i] = pc.checkOpenStop(&r.Sharing)
+		if refusals[i] == nil {
+			refusals[i] = judge.check(c, handover{next: &r.Sharing, previous: r.Previous, watermark: r.Watermark})
+		}
+	}
+	return make([]keyapi.None, len(requests)), refusals
+}
+
+// checkOpenStop fails unless a sharing is that of a stop which is open in our log.
+func (pc *poolConnection) checkOpenStop(sharing *manifest.Sharing) error {
+	v := pc.log.Validators[sharing.Ticket]
+	if v == nil || !v.Stopping() {
+		return errors.New("the pool's log has no open stop of it")
+	}
+	logged, err := pc.log.StopSharing(v)
+	if err == nil && logged.Digest() != sharing.Digest() {
+		return errors.New("this is not the stop that the pool's log has open")
+	}
+	return err
+}
+
 // checkHandoverRequest checks all that needs neither our disk nor our clock.
 func (pc *poolConnection) checkHandoverRequest(r *keyapi.HandoverRequest) error {
 	_, logged, err := pc.log.Find(&r.Sharing)

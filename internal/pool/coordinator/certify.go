@@ -60,6 +60,8 @@ func (a *attempt) logSharings(jobs []*job) {
 			failAll(jobs, err)
 			return
 		}
+		a.rehearseStops(resharings, next)
+		jobs = filter(jobs, func(j *job) bool { return j.err == nil })
 	}
 	a.step("appending the sharings")
 	a.logOutcomes(jobs, func(j *job, v *validator) (poollog.Outcome, bool) {

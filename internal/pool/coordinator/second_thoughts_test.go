@@ -84,6 +84,19 @@ func TestAnOpenStopIsNotLoggedWhileItWouldStall(t *testing.T) {
 	})
 }
 
+func TestAStopWaitsForMembersThatWouldRefuseItsWatermark(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		secret, old := w.importedAndSigning()
+		w.nodes[3].misled.Store(true)
+		w.nodes[4].kill()
+		_, err := w.stop(secret)
+		w.stillSigns(old)
+		w.refused("are not done", err)
+		w.nodes[3].misled.Store(false)
+		w.stoppedUnder(old, must(w.stop(secret)))
+	})
+}
+
 func TestAStopWaitsForMembersBehindTheFence(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		secret, old := w.importedAndSigning()

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
@@ -176,6 +177,46 @@ func (a *attempt) prepareStops(jobs []*job) {
 		j.err = err
 		j.dealt = &manifest.Certificate{Sharing: sharing}
 		j.mandate = v.Open.Mandate
+	}
+}
+
+// rehearsal is a stop whose members are asked whether they would hand over.
+type rehearsal struct {
+	*job
+	request keyapi.HandoverRequest
+	willing int
+}
+
+// rehearseStops fails each stop of which too few members would accept the watermark.
+// If that stop were logged, the other members would stop at their limit, and the owner would get no history.
+func (a *attempt) rehearseStops(jobs []*job, watermark duty.Watermark) {
+	var all []*rehearsal
+	for _, j := range jobs {
+		v := a.validatorOf(j)
+		if j.dealt.IsStop() && !v.Stopped() {
+			previous := a.certificate(v, j.generation-1)
+			request := keyapi.HandoverRequest{Sharing: j.dealt.Sharing, Previous: previous, Watermark: watermark}
+			all = append(all, &rehearsal{job: j, request: request})
+		}
+	}
+	askAll(a.conns, keyapi.RehearseStop, all, (*rehearsal).askMembers)
+	for _, r := range all {
+		if needed := r.dealt.Former.Threshold(); r.willing < needed {
+			r.err = fmt.Errorf("only %d of its members would hand it over, and a stop needs %d; it goes on signing",
+				r.willing, needed)
+		}
+	}
+}
+
+func (r *rehearsal) askMembers(ask asker[keyapi.HandoverRequest, keyapi.None]) {
+	for _, m := range r.dealt.Former {
+		ask(m.ID, r.request, func(_ keyapi.None, err error) {
+			if err != nil {
+				r.blame(m.ID, err)
+				return
+			}
+			r.willing++
+		})
 	}
 }
 

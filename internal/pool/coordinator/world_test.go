@@ -75,6 +75,7 @@ type node struct {
 	cutFrom     atomic.Uint32 // a bit for each running operator that it says it has no link to
 	clockAhead  atomic.Int64  // a time.Duration
 	fenced      atomic.Bool   // the validator of index 0 waits behind the fence
+	misled      atomic.Bool   // its beacon node is an epoch ahead
 
 	w        *world
 	record   manifest.OperatorRecord
@@ -502,6 +503,9 @@ func (n *node) Placed() bool {
 }
 
 func (n *node) NodeSource() (epoch, source duty.Epoch, err error) {
+	if n.misled.Load() {
+		return n.w.epoch() + 1, n.w.epoch(), nil
+	}
 	return n.w.epoch(), n.w.epoch() - 1, nil
 }
 
