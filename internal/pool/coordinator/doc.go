@@ -62,7 +62,8 @@
 //
 // # Leaving
 //
-// [Pool.Stop] is a resharing to no members, with steps 2, 4 and 5 only. Its certificate's watermark is the history with
+// [Pool.Stop] is a resharing to no members, with steps 2, 4 and 5 only. In place of a dealing, the members say whether
+// they would accept the watermark (RehearseStop). The watermark of the stop's certificate is the history with
 // which the owner runs the key elsewhere. [Pool.Free] ends the seats of validators that the chain has paid out.
 // Every other command but an exit passes over the validators that have left.
 package coordinator

@@ -164,15 +164,10 @@ func (p *Pool) loggedStop(v *validator) *manifest.Certificate {
 	return &manifest.Certificate{Sharing: sharing}
 }
 
-// prepareStops stands in for the sessions of the jobs whose open move is a stop. Its mandate may be days old, so the
-// members are counted again.
+// prepareStops stands in for the sessions of the jobs whose open move is a stop.
 func (a *attempt) prepareStops(jobs []*job) {
 	for _, j := range jobs {
 		v := a.validatorOf(j)
-		if err := a.checkMembersCanStop(v); err != nil && !v.Stopped() {
-			j.fail(err)
-			continue
-		}
 		sharing, err := a.State().StopSharing(v)
 		j.err = err
 		j.dealt = &manifest.Certificate{Sharing: sharing}
