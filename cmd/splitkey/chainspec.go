@@ -51,11 +51,7 @@ An operator that waits for its chain spec takes it up at once. One that had anot
 	cli.ChainSpecFlag(cmd)
 	settingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		config, err := o.config(cmd)
-		if err != nil {
-			return err
-		}
-		db, err := o.openShareDB(config)
+		config, db, err := o.openFolder(cmd)
 		if err != nil {
 			return err
 		}

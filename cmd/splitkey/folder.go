@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/spf13/cobra"
+
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -42,6 +44,16 @@ func (o *options) operatorsRecord() (manifest.OperatorRecord, error) {
 		return record, fmt.Errorf("%w; `splitkey record` writes it again", err)
 	}
 	return record, nil
+}
+
+// openFolder reads the settings, and unlocks the share database.
+func (o *options) openFolder(cmd *cobra.Command) (operator.Config, *sharedb.DB, error) {
+	config, err := o.config(cmd)
+	if err != nil {
+		return config, nil, err
+	}
+	db, err := o.openShareDB(config)
+	return config, db, err
 }
 
 func (o *options) openShareDB(config operator.Config) (*sharedb.DB, error) {

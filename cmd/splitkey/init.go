@@ -61,7 +61,10 @@ func newOperatorFlags(cmd *cobra.Command, record *manifest.OperatorRecord) {
 
 // prepareOperator checks the folder and the settings, and gives the record its network. It writes nothing.
 func (o *options) prepareOperator(cmd *cobra.Command, record *manifest.OperatorRecord) (operator.Config, error) {
-	err := cmp.Or(o.checkUnused(sharedb.File, operator.RecordFile, operator.ConfigFile), operator.CheckRecordName(o.dir))
+	err := cmp.Or(
+		o.checkUnused(sharedb.File, operator.RecordFile, operator.ConfigFile),
+		operator.CheckRecordName(o.dir),
+	)
 	if err != nil {
 		return operator.Config{}, err
 	}

@@ -78,7 +78,9 @@ A label with no value is removed. With no flag, the record is written again as i
 }
 
 // reissueRecord signs the record with a higher sequence number if amend changes anything. It writes the record's file either way.
-func (o *options) reissueRecord(config operator.Config, amend func(manifest.OperatorRecord) manifest.OperatorRecord) (record manifest.OperatorRecord, err error) {
+func (o *options) reissueRecord(
+	config operator.Config, amend func(manifest.OperatorRecord) manifest.OperatorRecord,
+) (record manifest.OperatorRecord, err error) {
 	if err := operator.CheckRecordName(o.dir); err != nil {
 		return record, err
 	}

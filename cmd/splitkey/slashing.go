@@ -131,11 +131,7 @@ It covers nothing later: stop the committee, not only this operator, before anot
 }
 
 func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) error {
-	config, err := o.config(cmd)
-	if err != nil {
-		return err
-	}
-	db, err := o.openShareDB(config)
+	config, db, err := o.openFolder(cmd)
 	if err != nil {
 		return err
 	}

@@ -35,11 +35,7 @@ The list comes from keys.vault, so the operator may be running or stopped.
 	}
 	asJSON := cli.JSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		config, err := o.config(cmd)
-		if err != nil {
-			return err
-		}
-		db, err := o.openShareDB(config)
+		_, db, err := o.openFolder(cmd)
 		if err != nil {
 			return err
 		}

@@ -49,7 +49,9 @@ func (p openPool) showStatus(ctx context.Context, asJSON, readOnly bool) error {
 		return err
 	}
 	if !roster.Log.HasHotKey && !readOnly {
-		err := cli.Show(p.cmd, asJSON, roster.Summary, func(*cobra.Command, coordinator.Summary) { p.printLog(roster.Log) })
+		err := cli.Show(p.cmd, asJSON, roster.Summary, func(*cobra.Command, coordinator.Summary) {
+			p.printLog(roster.Log)
+		})
 		return cmp.Or(err, fmt.Errorf("the members were not asked about the validators: %w", p.CheckHotKey()))
 	}
 	p.Progress("asking the operators and the chain how the validators are doing", 0, len(roster.Validators))

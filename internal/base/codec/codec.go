@@ -165,7 +165,8 @@ func checkCanonical(read, encodedAgain []byte) error {
 const olderAdvice = "run the build that wrote it, or make a new one with this build"
 
 func (s Schema) headerless() error {
-	return fmt.Errorf("this is no %s, or it was written by an older build, whose format this build cannot read: %s", s.Kind, olderAdvice)
+	return fmt.Errorf("this is no %s, or it was written by an older build, whose format this build cannot read: %s",
+		s.Kind, olderAdvice)
 }
 
 // damaged explains an error in reading a record. A record of another kind or version is not called damaged.

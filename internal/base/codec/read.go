@@ -172,7 +172,8 @@ func (l *Layout) readFields(fields map[uint64]view, v reflect.Value, filled func
 			// An older build may have stored any bytes under this number, from a Byzantine signer. They stay unknown, or
 			// the vault would not open after the upgrade.
 			field := v.Field(f.Index)
-			if !present || readValue(data, field) != nil || !f.written(v) || !bytes.Equal(appendValue(nil, field), data) {
+			if !present || readValue(data, field) != nil || !f.written(v) ||
+				!bytes.Equal(appendValue(nil, field), data) {
 				field.SetZero()
 				continue
 			}

@@ -57,7 +57,8 @@ func (a *agenda) Pop() any {
 
 func reached(moment, now time.Time) bool { return !moment.IsZero() && !moment.After(now) }
 
-func earlier(a, b time.Time) time.Time {
+// earliestSet returns the earlier of two moments. A zero time is no moment.
+func earliestSet(a, b time.Time) time.Time {
 	if a.IsZero() || !b.IsZero() && b.Before(a) {
 		return b
 	}

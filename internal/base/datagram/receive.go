@@ -85,7 +85,7 @@ func (f *Flow) receive(datagram []byte, from netip.AddrPort, now time.Time) bool
 	case h.flags&flagProbe != 0 || f.unacknowledged >= ackAtOnce:
 		f.ackDue = now
 	case len(body) > headerSize:
-		f.ackDue = earlier(f.ackDue, onGrid(now.Add(ackDelay), ackGrid))
+		f.ackDue = earliestSet(f.ackDue, onGrid(now.Add(ackDelay), ackGrid))
 	}
 	f.reschedule()
 	return true

@@ -112,11 +112,11 @@ func (f *Flow) TakeRepair() (repair Repair, found bool) {
 
 // reschedule puts the flow on the agenda for when it next has something to do. It follows every change to the flow.
 func (f *Flow) reschedule() {
-	due := earlier(f.ackDue, f.probeDue)
-	due = earlier(due, f.repairDue())
-	due = earlier(due, f.keepAliveDue())
+	due := earliestSet(f.ackDue, f.probeDue)
+	due = earliestSet(due, f.repairDue())
+	due = earliestSet(due, f.keepAliveDue())
 	for _, o := range f.inFlight {
-		due = earlier(due, o.copyDue)
+		due = earliestSet(due, o.copyDue)
 	}
 	f.port.agenda.move(f, due)
 }

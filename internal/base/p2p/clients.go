@@ -149,7 +149,9 @@ func (c Caller) Introduce(ctx context.Context, raw net.Conn, identity ed25519.Pu
 	defer cancel()
 	keep := context.AfterFunc(limited, func() { _ = raw.Close() })
 	conn := tls.Client(raw, pin(config, identity))
-	err = introduce(conn, identity, &proofs{conn: raw, identity: c.Key, own: clientHello(c.Network, c.Key), pass: c.Pass})
+	err = introduce(conn, identity, &proofs{
+		conn: raw, identity: c.Key, own: clientHello(c.Network, c.Key), pass: c.Pass,
+	})
 	if !keep() {
 		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, raw.RemoteAddr(), limited.Err())
 	}

@@ -83,7 +83,8 @@ func (p *proofs) check(s step) error {
 	split := len(proof) - ed25519.SignatureSize
 	p.nonces = append(p.nonces, proof[:split]...)
 	if !ed25519.Verify(p.other.key[:], p.signed(s, p.other, p.own), proof[split:]) {
-		return fmt.Errorf("%w: the other side does not hold the key that it names, or takes us for another operator", errRefused)
+		return fmt.Errorf("%w: the other side does not hold the key that it names, or takes us for another operator",
+			errRefused)
 	}
 	return nil
 }

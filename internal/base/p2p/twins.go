@@ -6,7 +6,8 @@ package p2p
 func (p *peer) hasTwins() bool {
 	for i, older := range p.links {
 		for _, newer := range p.links[i+1:] {
-			if !older.retired && !newer.retired && older.incarnation != newer.incarnation && older.aliveAt >= newer.serial {
+			if !older.retired && !newer.retired &&
+				older.incarnation != newer.incarnation && older.aliveAt >= newer.serial {
 				return true
 			}
 		}

@@ -27,8 +27,6 @@ const (
 	headerSize  = 3
 	processSize = 8
 	partySize   = len(Key{}) + processSize
-	// MaxNote is the length of the longest note.
-	MaxNote = 1<<16 - 1
 )
 
 const (

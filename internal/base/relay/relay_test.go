@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/netip"
 	"slices"
 	"testing"
@@ -294,7 +295,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add(encodeMessage(kindPacket, encodeParty(tunnel.Party{}), []byte("packet")))
 	f.Add([]byte{kindNote, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		allocation.CheckWith(t, 2*MaxNote, stream, func() {
+		allocation.CheckWith(t, 2*math.MaxUint16, stream, func() {
 			var r io.Reader = bytes.NewReader(stream)
 			for {
 				_, body, err := readMessage(t.Context(), r)

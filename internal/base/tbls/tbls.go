@@ -6,6 +6,7 @@
 package tbls
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -35,6 +36,9 @@ func (k *PublicKey) UnmarshalText(text []byte) error { return hextext.Decode(k[:
 
 func (k PublicKey) String() string { return string(hextext.Encode(k[:])) }
 
+// Compare orders keys by their bytes.
+func (k PublicKey) Compare(other PublicKey) int { return bytes.Compare(k[:], other[:]) }
+
 // point returns nil for infinity and for all that is not in G1.
 func (k PublicKey) point() *blst.P1Affine {
 	if p := new(blst.P1Affine).Uncompress(k[:]); p != nil && p.KeyValidate() {
@@ -56,7 +60,8 @@ func ParseSignature(b []byte) (Signature, error) {
 		p = new(blst.P2Affine).Uncompress(b)
 	}
 	if p == nil {
-		return Signature{}, fmt.Errorf("these %d bytes are no BLS signature, which is a curve point of 96 or 192", len(b))
+		return Signature{}, fmt.Errorf("these %d bytes are no BLS signature, which is a curve point of 96 or 192",
+			len(b))
 	}
 	return Signature(p.Compress()), nil
 }

@@ -38,7 +38,8 @@ func (c *Cluster) checkOperators() error {
 		case err != nil || port == "":
 			return fmt.Errorf("operator %d: address %q is not host:port", o.ID, o.Address)
 		case len(o.Identity) != ed25519.PublicKeySize:
-			return fmt.Errorf("operator %d: an identity has %d bytes, not %d", o.ID, ed25519.PublicKeySize, len(o.Identity))
+			return fmt.Errorf("operator %d: an identity has %d bytes, not %d",
+				o.ID, ed25519.PublicKeySize, len(o.Identity))
 		case shared:
 			return fmt.Errorf("operators %d and %d have the same identity", other, o.ID)
 		}
@@ -79,7 +80,8 @@ func (c *Cluster) checkValidator(v *Validator) error {
 	case len(v.Shares) != n:
 		return fmt.Errorf("it has %d share keys for %d operators", len(v.Shares), n)
 	case !slices.Equal(Union(v.committee.Members), Union(v.Operators)):
-		return fmt.Errorf("operators %v and %v hash to the same committee id: change a member", v.Operators, v.committee.Members)
+		return fmt.Errorf("operators %v and %v hash to the same committee id: change a member",
+			v.Operators, v.committee.Members)
 	}
 	for k, id := range v.Operators {
 		switch {

@@ -155,7 +155,8 @@ func Sift(network duty.Network, operators []Operator, validators []Validator) (*
 	c := assemble(network, operators, validators)
 	malformed, err := c.checkValidators()
 	if err != nil {
-		c = assemble(network, operators, slices.DeleteFunc(validators, func(v Validator) bool { return malformed[v.Index] }))
+		wellFormed := slices.DeleteFunc(validators, func(v Validator) bool { return malformed[v.Index] })
+		c = assemble(network, operators, wellFormed)
 	}
 	return c, err
 }
@@ -197,7 +198,9 @@ func (c *Cluster) Operators() []Operator { return c.operators }
 
 // Operator returns nil for an unknown id.
 func (c *Cluster) Operator(id OperatorID) *Operator {
-	i, found := slices.BinarySearchFunc(c.operators, id, func(o Operator, id OperatorID) int { return cmp.Compare(o.ID, id) })
+	i, found := slices.BinarySearchFunc(c.operators, id, func(o Operator, id OperatorID) int {
+		return cmp.Compare(o.ID, id)
+	})
 	if !found {
 		return nil
 	}

@@ -51,7 +51,8 @@ func (c *Committee) checkShape(from, to Member, m Message) error {
 func (c *Committee) wellFormed(reports []RoundChangeReport, round Round) bool {
 	var signers memberSet
 	for _, r := range reports {
-		if int(r.Signer) >= len(c.Keys) || signers.has(r.Signer) || r.Round != round || r.Prepared >= round || len(r.Voted) != int(round)-1 {
+		if int(r.Signer) >= len(c.Keys) || signers.has(r.Signer) ||
+			r.Round != round || r.Prepared >= round || len(r.Voted) != int(round)-1 {
 			return false
 		}
 		signers.add(r.Signer)
@@ -95,7 +96,9 @@ func (c *Committee) Bound(reports []RoundChangeReport, d Digest) bool {
 		if p == 0 || claim.Digest != d {
 			return false
 		}
-		unopposed := count(reports, func(r RoundChangeReport) bool { return r.Prepared < p || r.Prepared == p && r.Digest == d })
+		unopposed := count(reports, func(r RoundChangeReport) bool {
+			return r.Prepared < p || r.Prepared == p && r.Digest == d
+		})
 		voters := count(reports, func(r RoundChangeReport) bool { return slices.Contains(r.Voted[p-1:], d) })
 		return unopposed >= c.Quorum() && voters > c.F()
 	})

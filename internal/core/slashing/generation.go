@@ -43,5 +43,6 @@ func (g *Guard) inGeneration(v *cluster.Validator, s duty.Slot, m duty.Message) 
 	under := func(b cluster.GenerationBounds) bool {
 		return !b.HasSigningLimit() || !b.EndedBefore(epoch) && b.SigningLimit.Max(WatermarkAfter(m)) == b.SigningLimit
 	}
-	return epoch >= v.LowWatermark.Target && Admits(v.LowWatermark, m) && under(v.GenerationBounds) && under(cluster.GenerationBounds{SigningLimit: g.limits[v.GenerationID()]})
+	return epoch >= v.LowWatermark.Target && Admits(v.LowWatermark, m) && under(v.GenerationBounds) &&
+		under(cluster.GenerationBounds{SigningLimit: g.limits[v.GenerationID()]})
 }

@@ -65,10 +65,16 @@ func (s dutySource) fetch(ctx context.Context, id listID, timeout time.Duration)
 		return dutyList{}, err
 	}
 	next, err := s.fetchSlots(ctx, listID{id.kind, id.epoch + 1}, last, last, timeout)
-	return dutyList{duties: append(list.duties, next.duties...), syncSubnets: append(list.syncSubnets, next.syncSubnets...), misnamed: list.misnamed}, err
+	return dutyList{
+		duties:      append(list.duties, next.duties...),
+		syncSubnets: append(list.syncSubnets, next.syncSubnets...),
+		misnamed:    list.misnamed,
+	}, err
 }
 
-func (s dutySource) fetchSlots(ctx context.Context, id listID, first, last duty.Slot, timeout time.Duration) (dutyList, error) {
+func (s dutySource) fetchSlots(
+	ctx context.Context, id listID, first, last duty.Slot, timeout time.Duration,
+) (dutyList, error) {
 	parts := slices.Collect(slices.Chunk(s.indices, indicesAtOnce))
 	if id.kind == duty.KindProposal || len(parts) == 0 {
 		parts = [][]duty.ValidatorIndex{s.indices}
@@ -173,7 +179,9 @@ func (s dutySource) parse(id listID, first, last duty.Slot, body []byte) (dutyLi
 }
 
 // addSyncMember adds a duty for each slot from owed's to the last.
-func (s dutySource) addSyncMember(list *dutyList, epoch duty.Epoch, owed duty.Duty, last duty.Slot, places []string) error {
+func (s dutySource) addSyncMember(
+	list *dutyList, epoch duty.Epoch, owed duty.Duty, last duty.Slot, places []string,
+) error {
 	size, period := s.chain.SyncCommitteeSize, s.chain.SyncPeriod
 	for _, text := range places {
 		place, err := strconv.ParseUint(text, 10, 64)
@@ -202,7 +210,9 @@ func (s dutySource) announce(ctx context.Context, list dutyList, now duty.Slot) 
 	if s.chain.AggregatorsPerCommittee == 0 {
 		return nil
 	}
-	ahead := slices.DeleteFunc(slices.Clone(list.duties), func(d duty.Duty) bool { return d.Kind != duty.KindAttestation || d.Slot < now })
+	ahead := slices.DeleteFunc(slices.Clone(list.duties), func(d duty.Duty) bool {
+		return d.Kind != duty.KindAttestation || d.Slot < now
+	})
 	if len(ahead) == 0 {
 		return nil
 	}

@@ -151,7 +151,9 @@ func parseAggregate(answer queryAnswer) (duty.Value, error) {
 		return nil, err
 	}
 	a, err := duty.NewAggregate(answer.fork, &electra.AggregateAndProof{
-		AggregatorIndex: phase0.ValidatorIndex(answer.Aggregator), Aggregate: &sum, SelectionProof: phase0.BLSSignature(answer.Proof),
+		AggregatorIndex: phase0.ValidatorIndex(answer.Aggregator),
+		Aggregate:       &sum,
+		SelectionProof:  phase0.BLSSignature(answer.Proof),
 	})
 	if err == nil && a.Data.Root() != answer.About {
 		err = fmt.Errorf("the aggregate is of other votes: %+v", a.Data)
@@ -165,9 +167,12 @@ func parseContribution(answer queryAnswer) (duty.Value, error) {
 		return nil, err
 	}
 	c, err := duty.NewContribution(&altair.ContributionAndProof{
-		AggregatorIndex: phase0.ValidatorIndex(answer.Aggregator), Contribution: &sum, SelectionProof: phase0.BLSSignature(answer.Proof),
+		AggregatorIndex: phase0.ValidatorIndex(answer.Aggregator),
+		Contribution:    &sum,
+		SelectionProof:  phase0.BLSSignature(answer.Proof),
 	})
-	if err == nil && (c.Data != duty.SyncMessage{Slot: answer.Slot, Head: answer.About} || c.Subnet != answer.CommitteeIndex) {
+	asked := duty.SyncMessage{Slot: answer.Slot, Head: answer.About}
+	if err == nil && (c.Data != asked || c.Subnet != answer.CommitteeIndex) {
 		err = fmt.Errorf("the contribution is of other messages: %+v in subnet %d", c.Data, c.Subnet)
 	}
 	return c, err

@@ -30,7 +30,8 @@ func gloasQuestionFor(q duty.Query) (request, parser) {
 	case duty.KindProposal:
 		// We ask for the payload too, since the envelope may be published through another member's node.
 		r := request{
-			path:   fmt.Sprintf("/eth/v4/validator/blocks/%d?randao_reveal=%v&include_payload=true", q.Slot, q.RandaoReveal),
+			path: fmt.Sprintf("/eth/v4/validator/blocks/%d?randao_reveal=%v&include_payload=true",
+				q.Slot, q.RandaoReveal),
 			body:   encode(builderConfigFor(q)),
 			fork:   q.Fork,
 			accept: contentSSZ + ";q=1.0," + contentJSON + ";q=0.9",

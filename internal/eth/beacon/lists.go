@@ -206,7 +206,8 @@ func (l *Lists) Awaits(r ListRequest) bool { return l.states[listID{r.Kind, r.Ep
 func (l *Lists) Fetched(r ListRequest, dependentRoot duty.Root, duties []duty.Duty) {
 	if state := r.state; l.Awaits(r) {
 		state.fetching, state.dependentRoot = false, dependentRoot
-		state.current = state.headMeanwhile == nil || !l.outdates(*state.headMeanwhile, listID{r.Kind, r.Epoch}, dependentRoot)
+		state.current = state.headMeanwhile == nil ||
+			!l.outdates(*state.headMeanwhile, listID{r.Kind, r.Epoch}, dependentRoot)
 		if (listID{r.Kind, r.Epoch}).needsPreferences(l.chain) {
 			duties = withDependentRoot(duties, dependentRoot)
 		}

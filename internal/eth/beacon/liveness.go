@@ -20,7 +20,9 @@ var ErrNoLiveness = errors.New("the node refuses liveness requests, which the do
 
 // Liveness says of each validator whether the chain saw it at work in an epoch: the current one, or the one before.
 // The doppelganger check rests on this answer, so only a node that is in sync is believed.
-func (c *Client) Liveness(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error) {
+func (c *Client) Liveness(
+	ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex,
+) (map[duty.ValidatorIndex]bool, error) {
 	return askPatiently(ctx, c, func(ctx context.Context, n *node) (map[duty.ValidatorIndex]bool, error) {
 		if err := n.checkSync(ctx); err != nil {
 			return nil, err
@@ -35,7 +37,9 @@ func (c *Client) Liveness(ctx context.Context, epoch duty.Epoch, indices []duty.
 	})
 }
 
-func (n *node) readLiveness(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, live map[duty.ValidatorIndex]bool) error {
+func (n *node) readLiveness(
+	ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, live map[duty.ValidatorIndex]bool,
+) error {
 	r := request{path: fmt.Sprintf("/eth/v1/validator/liveness/%d", epoch), body: encode(numbers(indices))}
 	entries, err := callForData[[]struct {
 		Index duty.ValidatorIndex `json:"index,string"`
@@ -65,7 +69,9 @@ func (n *node) readLiveness(ctx context.Context, epoch duty.Epoch, indices []dut
 // A provider refuses an endpoint that it does not sell.
 func refusesLiveness(err error) bool {
 	r, refused := errors.AsType[*refusal](err)
-	notOffered := []int{http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented}
+	notOffered := []int{
+		http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented,
+	}
 	return refused && (slices.Contains(notOffered, r.status) || bytes.Contains(r.text, []byte("liveness tracking")))
 }
 

@@ -69,7 +69,9 @@ func (f *follower) followPolicies(ctx context.Context) {
 
 // repeat runs a periodic job: now, on each signal, and every so many slots once the slot's attestations are out of the way.
 // After a failure the job runs again in the next slot, and then ever more slowly.
-func (f *follower) repeat(ctx context.Context, every duty.Slot, signal <-chan struct{}, job func(context.Context) error) {
+func (f *follower) repeat(
+	ctx context.Context, every duty.Slot, signal <-chan struct{}, job func(context.Context) error,
+) {
 	for backoff := duty.Slot(1); ; {
 		bounded, cancel := context.WithTimeout(ctx, 2*f.chain.SlotLength)
 		err := job(bounded)

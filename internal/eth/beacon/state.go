@@ -40,7 +40,9 @@ func (c *Client) Validators(ctx context.Context, keys []tbls.PublicKey) (map[tbl
 	return c.lookUp(ctx, keys, object{})
 }
 
-func (c *Client) lookUp(ctx context.Context, keys []tbls.PublicKey, filter object) (map[tbls.PublicKey]ValidatorState, error) {
+func (c *Client) lookUp(
+	ctx context.Context, keys []tbls.PublicKey, filter object,
+) (map[tbls.PublicKey]ValidatorState, error) {
 	type entry struct {
 		Index     duty.ValidatorIndex `json:"index,string"`
 		Status    ValidatorStatus
@@ -64,7 +66,9 @@ func (c *Client) lookUp(ctx context.Context, keys []tbls.PublicKey, filter objec
 			return nil, err
 		}
 		for _, e := range entries {
-			known[e.Validator.Pubkey] = ValidatorState{Index: e.Index, Status: e.Status, Credentials: e.Validator.Credentials}
+			known[e.Validator.Pubkey] = ValidatorState{
+				Index: e.Index, Status: e.Status, Credentials: e.Validator.Credentials,
+			}
 		}
 	}
 	return known, nil
@@ -93,7 +97,9 @@ func (c *Client) Justified(ctx context.Context, present duty.Epoch) (duty.Epoch,
 }
 
 // SubmitExit publishes a voluntary exit, signed over duty.Chain.ExitRoot.
-func (c *Client) SubmitExit(ctx context.Context, epoch duty.Epoch, index duty.ValidatorIndex, signature tbls.Signature) error {
+func (c *Client) SubmitExit(
+	ctx context.Context, epoch duty.Epoch, index duty.ValidatorIndex, signature tbls.Signature,
+) error {
 	exit := signed{object{"epoch": number(epoch), "validator_index": number(index)}, signature}
 	return c.post(ctx, request{path: "/eth/v1/beacon/pool/voluntary_exits", body: encode(exit)})
 }

@@ -63,7 +63,9 @@ func (c *Client) Submit(ctx context.Context, done []duty.Signed) error {
 		}
 	}
 	for l, items := range lists {
-		sends = append(sends, func() error { return c.post(ctx, request{path: l.path, fork: l.fork, body: encode(items)}) })
+		sends = append(sends, func() error {
+			return c.post(ctx, request{path: l.path, fork: l.fork, body: encode(items)})
+		})
 	}
 	if len(sends) == 1 {
 		return sends[0]()

@@ -72,7 +72,8 @@ func (m Message) Check() error {
 		return err
 	}
 	if most := mostEther[m.Credentials[0]]; m.Gwei < GweiPerEther || m.Gwei > most*GweiPerEther {
-		return fmt.Errorf("a deposit with credentials of type %#02x is from 1 to %d ETH, not %v", m.Credentials[0], most, float64(m.Gwei)/GweiPerEther)
+		return fmt.Errorf("a deposit with credentials of type %#02x is from 1 to %d ETH, not %v",
+			m.Credentials[0], most, float64(m.Gwei)/GweiPerEther)
 	}
 	return nil
 }

@@ -63,7 +63,8 @@ func checkNames(text []byte) error {
 		token, _ := decoder.Token()
 		name, _ := token.(string)
 		if _, known := unused[name]; !known {
-			return fmt.Errorf("a deposit has the field %.40q twice, or that is none of the launchpad's: do not send it", name)
+			return fmt.Errorf("a deposit has the field %.40q twice, or that is none of the launchpad's: do not send it",
+				name)
 		}
 		delete(unused, name)
 		err = decoder.Decode(new(json.RawMessage))
@@ -82,7 +83,8 @@ func (d *Data) UnmarshalJSON(text []byte) error {
 	d.Gwei = e.Gwei
 	err := cmp.Or(
 		field(d.PublicKey[:], e.PublicKey), field(d.Credentials[:], e.Credentials), field(d.Signature[:], e.Signature),
-		field(d.GenesisForkVersion[:], e.ForkVersion), field(messageRoot[:], e.MessageRoot), field(dataRoot[:], e.DataRoot),
+		field(d.GenesisForkVersion[:], e.ForkVersion),
+		field(messageRoot[:], e.MessageRoot), field(dataRoot[:], e.DataRoot),
 	)
 	if err == nil && (messageRoot != d.Message.root() || dataRoot != d.root()) {
 		err = errors.New("its roots are not those of its other fields")

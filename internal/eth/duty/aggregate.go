@@ -60,8 +60,10 @@ func parseAggregate(b []byte) (Aggregate, error) {
 		return Aggregate{}, fmt.Errorf("aggregate: %w", err)
 	}
 	return Aggregate{
-		Aggregator: ValidatorIndex(a.AggregatorIndex), Proof: tbls.Signature(a.SelectionProof), Data: attestationOf(a.Aggregate.Data),
-		committee: uint64(committees[0]), length: bits.Len(), rules: rules, ssz: string(ssz), root: root,
+		Aggregator: ValidatorIndex(a.AggregatorIndex),
+		Proof:      tbls.Signature(a.SelectionProof),
+		Data:       attestationOf(a.Aggregate.Data),
+		committee:  uint64(committees[0]), length: bits.Len(), rules: rules, ssz: string(ssz), root: root,
 	}, nil
 }
 

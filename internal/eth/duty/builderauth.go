@@ -88,7 +88,8 @@ func (a BuilderAuth) Check(c *Chain, d Duty) error {
 }
 
 func parseBuilderAuth(b []byte) (Message, error) {
-	if len(b) < authDataOffset || len(b) > authDataOffset+maxAuthData || binary.LittleEndian.Uint32(b) != authDataOffset {
+	if len(b) < authDataOffset || len(b) > authDataOffset+maxAuthData ||
+		binary.LittleEndian.Uint32(b) != authDataOffset {
 		return nil, fmt.Errorf("these %d bytes are no builder auth", len(b))
 	}
 	return BuilderAuth{Data: string(b[authDataOffset:]), Slot: Slot(binary.LittleEndian.Uint64(b[4:]))}, nil

@@ -41,7 +41,8 @@ func (c *Chain) SigningRoot(m Message) Root {
 
 // ExitRoot is the signing root of a voluntary exit.
 func (c *Chain) ExitRoot(epoch Epoch, index ValidatorIndex) Root {
-	return merkle(merkle(leaf(epoch), leaf(index)), computeDomain(exitDomain, c.CapellaVersion, c.GenesisValidatorsRoot))
+	domain := computeDomain(exitDomain, c.CapellaVersion, c.GenesisValidatorsRoot)
+	return merkle(merkle(leaf(epoch), leaf(index)), domain)
 }
 
 // DepositRoot is the signing root of a deposit message. It can be signed before genesis, and is valid on every fork.

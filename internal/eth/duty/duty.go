@@ -215,7 +215,11 @@ func (c *Chain) NewQuery(d Duty, config ProposerConfig, needed tbls.Signature, a
 	case KindAttestation:
 		q.SeparatePayload = c.RulesAt(d.Slot).SeparatePayload
 	case KindProposal:
-		q.Proposer, q.FeeRecipient, q.RandaoReveal, q.Graffiti, q.Builder = d.Validator, config.FeeRecipient, needed, config.Graffiti, config.Builder
+		q.Proposer = d.Validator
+		q.FeeRecipient = config.FeeRecipient
+		q.RandaoReveal = needed
+		q.Graffiti = config.Graffiti
+		q.Builder = config.Builder
 		q.MinBidGwei = config.MinBidGwei
 		q.Fork = c.ForkAt(c.EpochOf(d.Slot)).Name
 	case KindAggregate, KindContribution:

@@ -43,7 +43,8 @@ func (c *Chain) ForkAt(e Epoch) Fork {
 // CheckFork returns why nothing may be signed in an epoch: under rules that we do not know, we cannot tell what is slashable.
 func (c *Chain) CheckFork(e Epoch) error {
 	if f := c.ForkAt(e); f.Name == "" {
-		return fmt.Errorf("from epoch %d the chain is at fork %v, which this version of splitkey does not sign for", f.Epoch, f.Version)
+		return fmt.Errorf("from epoch %d the chain is at fork %v, which this version of splitkey does not sign for",
+			f.Epoch, f.Version)
 	}
 	return nil
 }

@@ -80,7 +80,9 @@ func parseHeader(b []byte) (Message, error) {
 	if err := h.UnmarshalSSZ(b); err != nil {
 		return nil, fmt.Errorf("block header: %w", err)
 	}
-	return Header{Slot(h.Slot), ValidatorIndex(h.ProposerIndex), Root(h.ParentRoot), Root(h.StateRoot), Root(h.BodyRoot)}, nil
+	return Header{
+		Slot(h.Slot), ValidatorIndex(h.ProposerIndex), Root(h.ParentRoot), Root(h.StateRoot), Root(h.BodyRoot),
+	}, nil
 }
 
 // Block is an unsigned Fulu block with its blobs.
@@ -115,7 +117,8 @@ func parseBlock(b []byte) (Bulky, error) {
 
 func newBlock(contents *fulu.BlockContents, encoded []byte) (*Block, error) {
 	if len(encoded) > MaxBlock {
-		return nil, fmt.Errorf("block: it takes %d bytes with its blobs, and the links carry %d", len(encoded), MaxBlock)
+		return nil, fmt.Errorf("block: it takes %d bytes with its blobs, and the links carry %d",
+			len(encoded), MaxBlock)
 	}
 	b := contents.Block
 	if b == nil || b.Body == nil || b.Body.ExecutionPayload == nil {

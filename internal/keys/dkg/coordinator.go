@@ -53,8 +53,10 @@ func NewCoordinator(s Session) *Coordinator {
 	n := len(s.Members)
 	return &Coordinator{
 		Session: s, Name: s.Digest(),
-		dealers: slices.Repeat([]dealerState{{dealing: true}}, len(s.Dealers())),
-		holding: slices.Repeat([]bool{true}, n), sharings: make([]*manifest.Sharing, n), signed: make([]manifest.Signature, n),
+		dealers:  slices.Repeat([]dealerState{{dealing: true}}, len(s.Dealers())),
+		holding:  slices.Repeat([]bool{true}, n),
+		sharings: make([]*manifest.Sharing, n),
+		signed:   make([]manifest.Signature, n),
 	}
 }
 

@@ -38,7 +38,9 @@ type intake struct {
 
 // NewParticipant joins a session that has passed Check, and makes our deals if we are a dealer. In a resharing, secret
 // is our present share; with a nil secret we only receive. For a new key the secret is drawn here.
-func NewParticipant(s Session, self cluster.OperatorID, identity ed25519.PrivateKey, secret *tbls.SecretKey) (p *Participant, err error) {
+func NewParticipant(
+	s Session, self cluster.OperatorID, identity ed25519.PrivateKey, secret *tbls.SecretKey,
+) (p *Participant, err error) {
 	if !slices.Contains(s.Parties(), manifest.Member{ID: self, Identity: manifest.KeyOf(identity)}) {
 		return nil, errors.New("we are not a party to this session")
 	}
@@ -152,7 +154,8 @@ func (p *Participant) Finish(dealers []int) (manifest.Sharing, *tbls.SecretKey, 
 	}
 	var seen []manifest.Digest
 	for i, dealer := range dealers {
-		if dealer < 0 || dealer >= len(p.received) || i > 0 && dealer <= dealers[i-1] || p.received[dealer].share == nil {
+		if dealer < 0 || dealer >= len(p.received) || i > 0 && dealer <= dealers[i-1] ||
+			p.received[dealer].share == nil {
 			return manifest.Sharing{}, nil, errors.New("we have no good deal from each of these dealers")
 		}
 		seen = append(seen, p.received[dealer].dealing.sighting().Dealing)

@@ -64,8 +64,10 @@ func parseKeystore(data []byte) (f keystoreFile, err error) {
 		return f, fmt.Errorf("it is of version %d, and a validator's keystore is of version 4", f.Version)
 	case kdf.Function != "scrypt" && (kdf.Function != "pbkdf2" || p.PRF != "hmac-sha256"),
 		checksum.Function != "sha256", encrypted.Function != "aes-128-ctr":
-		return f, fmt.Errorf("it uses %.20q, %.20q and %.20q, which are not all functions of EIP-2335", kdf.Function, checksum.Function, encrypted.Function)
-	case p.DKLen < 32 || len(encrypted.Params.IV) != aes.BlockSize || len(checksum.Message) != sha256.Size || len(encrypted.Message) != tbls.SecretKeySize:
+		return f, fmt.Errorf("it uses %.20q, %.20q and %.20q, which are not all functions of EIP-2335",
+			kdf.Function, checksum.Function, encrypted.Function)
+	case p.DKLen < 32 || len(encrypted.Params.IV) != aes.BlockSize ||
+		len(checksum.Message) != sha256.Size || len(encrypted.Message) != tbls.SecretKeySize:
 		return f, errors.New("it is damaged: a field has the wrong length")
 	case kdf.Function == "pbkdf2" && !within(float64(p.C)),
 		kdf.Function == "scrypt" && (min(p.N, p.R, p.P) < 1 || !within(float64(p.N)*float64(p.R)*float64(p.P))):
@@ -85,7 +87,8 @@ func DecryptKeystore(data []byte, password vault.Password) (*tbls.SecretKey, err
 		return nil, err
 	}
 	encrypted := f.Crypto.Cipher
-	if sum := sha256.Sum256(slices.Concat(derived[16:], encrypted.Message)); subtle.ConstantTimeCompare(sum[:], f.Crypto.Checksum.Message) == 0 {
+	sum := sha256.Sum256(slices.Concat(derived[16:], encrypted.Message))
+	if subtle.ConstantTimeCompare(sum[:], f.Crypto.Checksum.Message) == 0 {
 		return nil, fmt.Errorf("%w, or a damaged keystore", vault.ErrPassword)
 	}
 	block, err := aes.NewCipher(derived[:16])

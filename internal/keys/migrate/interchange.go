@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -53,9 +52,11 @@ func ParseInterchange(data []byte, genesisValidatorsRoot duty.Root) (map[tbls.Pu
 	case m.Network == nil || f.Data == nil:
 		return nil, errors.New("it is no EIP-3076 history, which has a genesis_validators_root and data")
 	case m.Version != interchangeVersion:
-		return nil, fmt.Errorf("it is of version %.10q, not %s: export it again with a newer client", m.Version, interchangeVersion)
+		return nil, fmt.Errorf("it is of version %.10q, not %s: export it again with a newer client",
+			m.Version, interchangeVersion)
 	case *m.Network != genesisValidatorsRoot:
-		return nil, fmt.Errorf("it is of another network: its genesis validators root is %v, not %v", m.Network, genesisValidatorsRoot)
+		return nil, fmt.Errorf("it is of another network: its genesis validators root is %v, not %v",
+			m.Network, genesisValidatorsRoot)
 	}
 	watermarks := make(map[tbls.PublicKey]duty.Watermark, len(f.Data))
 	for i, h := range f.Data {
@@ -100,7 +101,7 @@ func MarshalLastSlots(
 ) ([]byte, error) {
 	f := interchangeFile{Data: []history{}}
 	f.Metadata.Version, f.Metadata.Network = interchangeVersion, &genesisValidatorsRoot
-	for _, key := range slices.SortedFunc(maps.Keys(watermarks), func(a, b tbls.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+	for _, key := range slices.SortedFunc(maps.Keys(watermarks), tbls.PublicKey.Compare) {
 		watermark, h := watermarks[key], history{&key, []block{}, []vote{}}
 		for slot := watermark.Slot - min(slots, watermark.Slot); slot < watermark.Slot; slot++ {
 			h.Blocks = append(h.Blocks, block{new(slot)})

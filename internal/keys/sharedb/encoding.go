@@ -76,7 +76,7 @@ func (c *Contents) encode(w io.Writer) error {
 	_, err := w.Write(record)
 	defer func() { clear(record[:cap(record)]) }()
 	var e entry
-	for _, key := range slices.SortedFunc(maps.Keys(c.Validators), func(a, b tbls.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+	for _, key := range slices.SortedFunc(maps.Keys(c.Validators), tbls.PublicKey.Compare) {
 		if e = (entry{key, c.Validators[key]}); err == nil {
 			record = entryFormat.Append(record[:0], &e)
 			_, err = w.Write(record)

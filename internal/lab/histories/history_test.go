@@ -72,6 +72,11 @@ func runHistory(t *testing.T, seed uint64) {
 	stop()
 	w.running.Wait()
 	w.checkOneCommittee()
+	w.report(t, seed)
+}
+
+// report fails the test with the history's failures, and adds its cases to the tally.
+func (w *world) report(t *testing.T, seed uint64) {
 	if len(w.failures) > 0 || *tellAll {
 		t.Log("\n" + strings.Join(w.story, "\n"))
 	}

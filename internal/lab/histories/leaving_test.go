@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
@@ -96,13 +95,7 @@ func runLeavingHistory(t *testing.T, seed uint64) {
 	w.running.Wait()
 	w.checkOneCommittee()
 	w.checkExports()
-	if len(w.failures) > 0 || *tellAll {
-		t.Log("\n" + strings.Join(w.story, "\n"))
-	}
-	for _, failure := range w.failures {
-		t.Errorf("seed %d: %s", seed, failure)
-	}
-	addToTally(t, result{seed, len(w.failures) > 0, slices.Sorted(maps.Keys(w.cases))})
+	w.report(t, seed)
 }
 
 func leavingCases() []string {
@@ -114,7 +107,7 @@ func leavingCases() []string {
 }
 
 func (w *world) payOutOne(d dice) {
-	keys := slices.SortedFunc(maps.Keys(w.log.sharings), compareKeys)
+	keys := slices.SortedFunc(maps.Keys(w.log.sharings), tbls.PublicKey.Compare)
 	if len(keys) > 0 {
 		key := pick(d, keys...)
 		w.leaving.paidOut[key] = true

@@ -1,7 +1,6 @@
 package histories
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -114,7 +113,7 @@ var applyDropped = plain("apply --dropped", func(ctx context.Context, p *coordin
 // sortKeys returns the keys that must sign again, and those that must at least be able to exit. Both have been in a
 // committee's hands, and have a threshold of live shares.
 func (w *world) sortKeys() (owed, stranded []tbls.PublicKey) {
-	for _, key := range slices.SortedFunc(maps.Keys(w.log.sharings), compareKeys) { // dropped ones too
+	for _, key := range slices.SortedFunc(maps.Keys(w.log.sharings), tbls.PublicKey.Compare) { // dropped ones too
 		sharings := w.keys.byKey[key]
 		if !slices.ContainsFunc(sharings, func(s *sharing) bool { return len(s.everCertified) >= s.threshold() }) {
 			continue
@@ -133,8 +132,6 @@ func (w *world) sortKeys() (owed, stranded []tbls.PublicKey) {
 	}
 	return owed, stranded
 }
-
-func compareKeys(a, b tbls.PublicKey) int { return bytes.Compare(a[:], b[:]) }
 
 func (w *world) hasCertificate(s *sharing) bool {
 	return slices.ContainsFunc(w.living(), func(o *operator) bool { return o.holding.certified[s] })

@@ -64,7 +64,8 @@ func timeSyncs(dir string) (times []time.Duration, err error) {
 func (e *exam) judgeSyncs(times []time.Duration) {
 	const fix = "Put the data folder on a local SSD that the beacon node and execution client do not keep busy."
 	median, worst := times[len(times)/2], times[len(times)-1]
-	found := fmt.Sprintf("an fsync takes %v, and at worst %v", median.Round(10*time.Microsecond), worst.Round(10*time.Microsecond))
+	found := fmt.Sprintf("an fsync takes %v, and at worst %v",
+		median.Round(10*time.Microsecond), worst.Round(10*time.Microsecond))
 	switch {
 	case median > hopelessSync:
 		e.note(Failure, fix, "%s", found)

@@ -39,7 +39,8 @@ func (d *Driver) askChain() {
 	var err error
 	d.asking = true
 	d.platform.Go(d.cfg.ChainTimeout, func(ctx context.Context) {
-		if chain, err = d.cfg.Beacon.Chain(ctx); !errors.Is(err, beacon.ErrNoGenesis) && !errors.Is(err, beacon.ErrWrongNetwork) {
+		chain, err = d.cfg.Beacon.Chain(ctx)
+		if !errors.Is(err, beacon.ErrNoGenesis) && !errors.Is(err, beacon.ErrWrongNetwork) {
 			d.complain(ctx, err)
 		}
 	}, func() {
@@ -91,5 +92,7 @@ func (d *Driver) startEngine() {
 	d.noteNewShares()
 	d.running.Store(true)
 	d.tick() // which also replaces the alarm of the start-up
-	d.platform.Go(Forever, func(ctx context.Context) { d.cfg.Beacon.Follow(ctx, d.chain, d.platform.Wall, listener{d}) }, nil)
+	d.platform.Go(Forever, func(ctx context.Context) {
+		d.cfg.Beacon.Follow(ctx, d.chain, d.platform.Wall, listener{d})
+	}, nil)
 }

@@ -92,7 +92,8 @@ func (d *Driver) write(writes []write) (done func()) {
 
 func (d *Driver) combine(combiner Combiner, jobs []engine.Combine) (done func()) {
 	now := d.platform.Wall()
-	return stepAll(d, combiner.Run(slices.DeleteFunc(jobs, func(job engine.Combine) bool { return !now.Before(d.chain.DueAt(job.Duty)) })))
+	overdue := func(job engine.Combine) bool { return !now.Before(d.chain.DueAt(job.Duty)) }
+	return stepAll(d, combiner.Run(slices.DeleteFunc(jobs, overdue)))
 }
 
 func (d *Driver) parseBulk(jobs []engine.ParseBulk) (done func()) {

@@ -246,7 +246,8 @@ var errNotServed = errors.New("we do not serve this pool")
 
 func (pc *poolConnection) greet(g keyapi.Greeting) (none keyapi.Welcome, _ error) {
 	if !keyapi.Speaks(g.Version) {
-		return none, fmt.Errorf("we speak version %d, and the pool %d: one of us must upgrade", keyapi.Version, g.Version)
+		return none, fmt.Errorf("we speak version %d, and the pool %d: one of us must upgrade",
+			keyapi.Version, g.Version)
 	}
 	if pc.Logs.Access(g.Pool, pc.key) == logkeeper.None {
 		return none, errors.New("we do not serve this pool, or this is not its hot key")

@@ -325,7 +325,9 @@ func (m *Manager) syncInterval() time.Duration {
 // countCleared notes that one member's doppelganger check has cleared these keys. It returns the keys that f+1 members,
 // and so at least one honest member, have now cleared. A member that was down during the check cannot repeat the check:
 // by then the chain shows the votes of its own committee.
-func (m *Manager) countCleared(c *sharedb.Contents, from cluster.OperatorID, keys []tbls.PublicKey) (cleared []tbls.PublicKey) {
+func (m *Manager) countCleared(
+	c *sharedb.Contents, from cluster.OperatorID, keys []tbls.PublicKey,
+) (cleared []tbls.PublicKey) {
 	for _, key := range keys {
 		v, known := c.Validators[key]
 		if !known || v.Doppelganger.State == sharedb.DoppelgangerCleared {
@@ -352,7 +354,9 @@ func (m *Manager) endDoppelgangerCheck(keys []tbls.PublicKey) {
 	err := m.ShareDB.Update(func(c *sharedb.Contents) (changed bool) {
 		for _, key := range keys {
 			// A vote that we saw before the committee's first epoch came from a real doppelganger, so no peer can overrule it.
-			if v := c.Validators[key]; v.Doppelganger.State != sharedb.DoppelgangerDetected || v.Doppelganger.Epoch >= v.Newest().LowWatermark.Target {
+			v := c.Validators[key]
+			if v.Doppelganger.State != sharedb.DoppelgangerDetected ||
+				v.Doppelganger.Epoch >= v.Newest().LowWatermark.Target {
 				c.Change(key, func(v *sharedb.ValidatorShares) { v.Doppelganger = sharedb.DoppelgangerCheck{} })
 				changed = true
 			}

@@ -189,7 +189,9 @@ func (s Snapshot) rankPeers() []Peer {
 		}
 		peers = append(peers, peer)
 	}
-	slices.SortFunc(peers, func(a, b Peer) int { return cmp.Or(cmp.Compare(b.badness(), a.badness()), cmp.Compare(a.ID, b.ID)) })
+	slices.SortFunc(peers, func(a, b Peer) int {
+		return cmp.Or(cmp.Compare(b.badness(), a.badness()), cmp.Compare(a.ID, b.ID))
+	})
 	return peers
 }
 
@@ -234,7 +236,8 @@ func (s Snapshot) assessRisk(halted bool, peers []Peer) Risk {
 		// The list stays sorted and short as it grows: v goes behind all that are no better off, and pushes out the last.
 		at := sort.Search(len(risk.Validators), func(i int) bool { return risk.Validators[i].Spare > spare })
 		if at < mostValidators {
-			listed := ValidatorAtRisk{v.Index, len(v.Operators), slices.DeleteFunc(slices.Clone(v.Committee().Members), healthy), spare, fenced}
+			unhealthy := slices.DeleteFunc(slices.Clone(v.Committee().Members), healthy)
+			listed := ValidatorAtRisk{v.Index, len(v.Operators), unhealthy, spare, fenced}
 			risk.Validators = slices.Insert(risk.Validators[:min(len(risk.Validators), mostValidators-1)], at, listed)
 		}
 	}

@@ -79,14 +79,16 @@ func (c Config) SetDeadlines(chain *duty.Chain) error {
 		chain.Deadline, chain.ProposalDeadline = c.Deadline, 0
 	}
 	if chain.Deadline > chain.SlotLength {
-		return fmt.Errorf("deadline is %v, but this chain's slots last only %v; lower it in %s", c.Deadline, chain.SlotLength, ConfigFile)
+		return fmt.Errorf("deadline is %v, but this chain's slots last only %v; lower it in %s",
+			c.Deadline, chain.SlotLength, ConfigFile)
 	}
 	return c.checkAttestationWait(chain)
 }
 
 func (c Config) checkAttestationWait(chain *duty.Chain) error {
 	if c.AttestationWait >= chain.Deadline {
-		return fmt.Errorf("attestation_wait is %v, but this chain's attestations are due after %v; lower it in %s", c.AttestationWait, chain.Deadline, ConfigFile)
+		return fmt.Errorf("attestation_wait is %v, but this chain's attestations are due after %v; lower it in %s",
+			c.AttestationWait, chain.Deadline, ConfigFile)
 	}
 	return nil
 }

@@ -30,7 +30,8 @@ func CheckRecordName(dir string) error {
 	former := filepath.Join(dir, "card.json")
 	_, formerErr := os.Stat(former)
 	if _, err := os.Stat(filepath.Join(dir, RecordFile)); formerErr == nil && errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s has the name that earlier builds gave to the operator record: rename it to %s", former, RecordFile)
+		return fmt.Errorf("%s has the name that earlier builds gave to the operator record: rename it to %s",
+			former, RecordFile)
 	}
 	return nil
 }
@@ -66,7 +67,8 @@ func (o *operator) openShareDB(password vault.Password) (err error) {
 		return err
 	}
 	if own := o.shareDB.Contents().Record; own.Member() != o.record.Member() || own.Network != o.record.Network {
-		return fmt.Errorf("%s is not the record of the operator in %s, whose name is %s: put its own record back", RecordFile, sharedb.File, own.Name)
+		return fmt.Errorf("%s is not the record of the operator in %s, whose name is %s: put its own record back",
+			RecordFile, sharedb.File, own.Name)
 	}
 	return nil
 }

@@ -105,7 +105,9 @@ func (o *operator) Unlinked() (peers []cluster.OperatorID) {
 func (o *operator) PeerStats(pool manifest.Digest) map[cluster.OperatorID]keyapi.PeerStats {
 	seen := map[cluster.OperatorID]keyapi.PeerStats{}
 	for id, s := range o.driver.Outcomes().Peers((*[32]byte)(&pool)) {
-		seen[id] = keyapi.PeerStats{Duties: uint32(s.Duties), Absent: uint32(s.Absent), Late: uint32(s.Late), Faults: uint32(s.Lies)}
+		seen[id] = keyapi.PeerStats{
+			Duties: uint32(s.Duties), Absent: uint32(s.Absent), Late: uint32(s.Late), Faults: uint32(s.Lies),
+		}
 	}
 	return seen
 }

@@ -146,7 +146,9 @@ func Run(
 		}
 		opened = append(opened, closer)
 	}
-	o.platform.Post(func() { o.driver.Open(driver.Folder{Store: o.store, ShareDB: o.shareDB, Links: driverLinks{o.links}}) })
+	o.platform.Post(func() {
+		o.driver.Open(driver.Folder{Store: o.store, ShareDB: o.shareDB, Links: driverLinks{o.links}})
+	})
 	o.opened.Store(true)
 	o.inForce <- config // a reload waits for this, since it needs the parts that were just opened
 	background.Go(func() { o.awaitStop(ctx) })
@@ -157,7 +159,8 @@ func Run(
 	background.Go(func() { o.followAddresses(ctx) })
 	background.Go(func() { o.watchPoolFiles(ctx) })
 	background.Go(func() { o.collectWhenQuiet(ctx) })
-	log.Info("started", "operator", o.record.Name, "validators", o.shareDB.Contents().Count().Validators, "listen", o.config.Listen)
+	log.Info("started",
+		"operator", o.record.Name, "validators", o.shareDB.Contents().Count().Validators, "listen", o.config.Listen)
 
 	if err := <-ended; err != nil {
 		return err

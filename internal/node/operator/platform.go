@@ -25,7 +25,9 @@ type platform struct {
 }
 
 func newPlatform(ctx context.Context, seams Seams) *platform {
-	p := &platform{wall: seams.Now, mono: seams.Monotonic, inbox: make(chan func()), alarm: time.NewTimer(driver.Forever)}
+	p := &platform{
+		wall: seams.Now, mono: seams.Monotonic, inbox: make(chan func()), alarm: time.NewTimer(driver.Forever),
+	}
 	p.ctx, p.stop = context.WithCancel(ctx)
 	return p
 }

@@ -46,7 +46,13 @@ func (o *operator) serveStatus() (_ io.Closer, err error) {
 
 // Observe implements monitor.Operator.
 func (o *operator) Observe() monitor.Snapshot {
-	s := monitor.Snapshot{Name: o.record.Name, Now: o.Now(), Tracker: o.driver.Outcomes(), Store: filepath.Join(o.dir, DataDir), Chain: o.Chain()}
+	s := monitor.Snapshot{
+		Name:    o.record.Name,
+		Now:     o.Now(),
+		Tracker: o.driver.Outcomes(),
+		Store:   filepath.Join(o.dir, DataDir),
+		Chain:   o.Chain(),
+	}
 	s.Status = monitor.Status{
 		Operator:   o.record.ID,
 		Count:      o.shareDB.Contents().Count(),

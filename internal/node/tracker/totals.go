@@ -81,6 +81,8 @@ func (t *Tracker) Totals() Totals {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	totals := t.totals
-	totals.Reasons, totals.Endings, totals.Conducts = maps.Clone(totals.Reasons), maps.Clone(totals.Endings), maps.Clone(totals.Conducts)
+	totals.Reasons = maps.Clone(totals.Reasons)
+	totals.Endings = maps.Clone(totals.Endings)
+	totals.Conducts = maps.Clone(totals.Conducts)
 	return totals
 }

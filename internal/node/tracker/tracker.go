@@ -66,7 +66,9 @@ func (t *Tracker) Settle(traces []engine.DutyTrace) (missed int, example Duty) {
 		latest = a.Duty.Slot
 		start := t.chain.Start(latest)
 		opens, due := t.chain.Window(a.Duty.Kind, latest)
-		e := &entry{DutyTrace: a, delivery: t.deliveries[a.Duty], self: t.self, opens: opens.Sub(start), due: due.Sub(start)}
+		e := &entry{
+			DutyTrace: a, delivery: t.deliveries[a.Duty], self: t.self, opens: opens.Sub(start), due: due.Sub(start),
+		}
 		if !a.Done {
 			e.forkErr = t.chain.CheckFork(t.chain.EpochOf(latest))
 		}
@@ -91,7 +93,9 @@ func (t *Tracker) Settle(traces []engine.DutyTrace) (missed int, example Duty) {
 	}
 	t.giveUpBefore(latest - min(latest, keptSlots))
 	maps.DeleteFunc(t.deliveries, func(d duty.Duty, _ delivery) bool { return d.Slot < latest })
-	t.slots, t.misses, t.recent = keepLast(t.slots, keptSlots), keepLast(t.misses, keptMisses), keepLast(t.recent, keptDuties)
+	t.slots = keepLast(t.slots, keptSlots)
+	t.misses = keepLast(t.misses, keptMisses)
+	t.recent = keepLast(t.recent, keptDuties)
 	t.recent = slices.DeleteFunc(t.recent, func(e *entry) bool { return e.Duty.Slot < t.slots[0].Slot })
 	if missed > 0 {
 		example = t.misses[len(t.misses)-1].view()

@@ -129,7 +129,9 @@ func OpenWith(ctx context.Context, dir string, access Access) (*Pool, error) {
 	if err := CheckFolder(dir); err != nil {
 		return nil, err
 	}
-	p := &Pool{dir: dir, password: access.Password, readOnly: access.ReadOnly, Sockets: sockets.TCP, Timeout: DefaultTimeout}
+	p := &Pool{
+		dir: dir, password: access.Password, readOnly: access.ReadOnly, Sockets: sockets.TCP, Timeout: DefaultTimeout,
+	}
 	p.Progress = func(string, int, int) {}
 	p.Dial = p.dial
 	definition, err := manifest.LoadPoolDefinition(p.path(DefinitionFile))

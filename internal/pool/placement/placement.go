@@ -81,7 +81,9 @@ func (r *roster) seat(sizes []int, rng *rand.Rand) ([][]cluster.OperatorID, erro
 // Refit returns a committee of the given size, sorted, and counts its new members' seats in ops. If keep fits, all
 // of it stays, whatever its labels. Otherwise as many stay as the labels allow. The preferred come first among those
 // who stay and among those who join. To keep an operator out, leave it out of ops or give it no capacity.
-func Refit(ops []Operator, keep []cluster.OperatorID, size int, preferred []cluster.OperatorID, rng *rand.Rand) ([]cluster.OperatorID, error) {
+func Refit(
+	ops []Operator, keep []cluster.OperatorID, size int, preferred []cluster.OperatorID, rng *rand.Rand,
+) ([]cluster.OperatorID, error) {
 	if err := cluster.CheckSize(size); err != nil {
 		return nil, fmt.Errorf("the committee asked for: %w", err)
 	}
@@ -147,7 +149,9 @@ func (r *roster) requeue(queue []int, o int, rng *rand.Rand) {
 	at := slices.Index(queue, o)
 	behind := queue[at+1:]
 	place := func(rank int) int {
-		i, _ := slices.BinarySearchFunc(behind, rank, func(o, rank int) int { return cmp.Compare(r.ops[o].rank(), rank) })
+		i, _ := slices.BinarySearchFunc(behind, rank, func(o, rank int) int {
+			return cmp.Compare(r.ops[o].rank(), rank)
+		})
 		return i
 	}
 	first, last := place(r.ops[o].rank()), place(r.ops[o].rank()+1)

@@ -57,7 +57,9 @@ func (o Operator) allLabels() []label {
 			all = append(all, label{strings.ToLower(key), strings.ToLower(value)})
 		}
 	}
-	slices.SortFunc(all, func(a, b label) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.value, b.value)) })
+	slices.SortFunc(all, func(a, b label) int {
+		return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.value, b.value))
+	})
 	return slices.Compact(all)
 }
 
@@ -117,7 +119,8 @@ func (r *roster) sharing(members []int, l int) (count int) {
 func (r *roster) complete(members []int, size int, candidates []int, rng *rand.Rand) []int {
 	for range searches {
 		steps := searchSteps
-		if found := r.search(slices.Grow(slices.Clone(members), size), size, candidates, &steps); found != nil || steps > 0 {
+		found := r.search(slices.Grow(slices.Clone(members), size), size, candidates, &steps)
+		if found != nil || steps > 0 {
 			return found
 		}
 		candidates = slices.Clone(candidates)
@@ -137,7 +140,8 @@ func (r *roster) search(members []int, size int, candidates []int, steps *int) [
 		if *steps <= 0 {
 			break
 		}
-		if !r.admits(members, size, o) || slices.ContainsFunc(failed, func(f int) bool { return slices.Equal(r.has[f], r.has[o]) }) {
+		if !r.admits(members, size, o) ||
+			slices.ContainsFunc(failed, func(f int) bool { return slices.Equal(r.has[f], r.has[o]) }) {
 			continue
 		}
 		if found := r.search(append(members, o), size, candidates[i+1:], steps); found != nil {

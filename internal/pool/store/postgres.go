@@ -50,7 +50,8 @@ func connect(ctx context.Context, url string, pool manifest.Digest) (_ *postgres
 		return nil, "", errors.New("the store's URL is malformed; write it as postgres://USER@HOST:5432/DATABASE")
 	}
 	schema := fmt.Sprintf("splitkey_%x", pool[:8])
-	name = fmt.Sprintf("the store in schema %s of database %q at %s:%d", schema, config.Database, config.Host, config.Port)
+	name = fmt.Sprintf("the store in schema %s of database %q at %s:%d",
+		schema, config.Database, config.Host, config.Port)
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	conn, err := pgx.ConnectConfig(ctx, config)

@@ -63,7 +63,8 @@ func (f findings) list(names map[cluster.OperatorID]string) []Finding {
 			continue
 		}
 		finding := Finding{
-			Cause: k.cause, Severity: g.severity, Title: k.title, Fix: k.fix, Validators: g.validators, Stopped: g.stopped,
+			Cause: k.cause, Severity: g.severity, Title: k.title, Fix: k.fix,
+			Validators: g.validators, Stopped: g.stopped,
 		}
 		for s, c := range g.cases {
 			c.Text = cmp.Or(s.text, k.text)

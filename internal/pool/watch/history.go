@@ -129,7 +129,9 @@ func (h *History) Last(most int) []Epoch {
 func (h *History) update(epoch duty.Epoch, change func(*Epoch)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	at, found := slices.BinarySearchFunc(h.epochs, epoch, func(e Epoch, n duty.Epoch) int { return cmp.Compare(e.Epoch, n) })
+	at, found := slices.BinarySearchFunc(h.epochs, epoch, func(e Epoch, n duty.Epoch) int {
+		return cmp.Compare(e.Epoch, n)
+	})
 	if !found {
 		h.epochs = slices.Insert(h.epochs, at, Epoch{Epoch: epoch})
 	}

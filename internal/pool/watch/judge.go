@@ -60,7 +60,10 @@ func Judge(facts Facts) *Report {
 
 func (j *judge) begin() {
 	roster := j.Roster
-	r := &Report{Operators: make([]Operator, len(roster.Operators)), Validators: make([]Validator, len(roster.Validators))}
+	r := &Report{
+		Operators:  make([]Operator, len(roster.Operators)),
+		Validators: make([]Validator, len(roster.Validators)),
+	}
 	r.Overview = Overview{
 		Pool: roster.Name, Time: j.Now, Log: roster.Log, Planned: roster.Planned, Mandated: roster.Mandated,
 		Rule:    roster.Rule,
@@ -211,7 +214,8 @@ func (j *judge) noteMembers(v *Validator, members committee) {
 			operator.Stopped++
 		}
 		// A lasting trouble with a share must not hide behind a passing one of the whole operator.
-		if member.trouble == member.halt && member.seat.State != coordinator.SeatSigning && !member.stopsAfter(j.epoch) {
+		if member.trouble == member.halt && member.seat.State != coordinator.SeatSigning &&
+			!member.stopsAfter(j.epoch) {
 			j.findings.count(v, seatKinds[member.seat.State], subject{operator: member.id})
 		}
 	}
