@@ -4,7 +4,7 @@
 
 Each entry opens with two lines. The first gives the date and the commit at which its findings were last revised, and its status: it holds, it holds with an exception, or another entry has replaced it.
 The second gives the result. A note on a later change names that change's own commit or entry.
-Every hash is a commit of this repository, and "the baseline" is `41c97d5b2d175b452979cf387858b0fd6b2c6b35`.
+A hash is a commit of this repository, unless the entry says what else it is, and "the baseline" is `41c97d5b2d175b452979cf387858b0fd6b2c6b35`.
 The entries use today's words and paths. Quoted output, and commands in an account of a past run, are as they were at the time.
 Older entries speak of the pool's *registry* (its own list of operators and validators) and *inventory* (asking every operator what it holds). [The pool's log](decisions/pool-log.md) has replaced both.
 
@@ -37,8 +37,6 @@ One entry for each design decision: the problem, every option tried with its num
 | [pool-commands](decisions/pool-commands.md) | the pool's side of the log: one way to carry out a mandate, a store that is only a cache, a second program, an offline guardian |
 | [leaving](decisions/leaving.md) | how an imported key goes back to its owner; who may free a seat and erase a share; further withdrawal addresses and top-ups |
 | [passes](decisions/passes.md) | how the guardian gets through a flood: a pass from one offline key, shown with the knock |
-| [overload](decisions/overload.md) | 200,000 seats on two cores: the order of work when not all fits, the first slot of an epoch, and the memory of a seat |
-| [dkg-cost](decisions/dkg-cost.md) | the time and memory of a large DKG: each point checked once, entries read from disk, and two pipelines that gained nothing |
 | [shared-store](decisions/shared-store.md) | PostgreSQL for a pool that several people run; reading with no key and no lock |
 | [pool-watch](decisions/pool-watch.md) | how a pool sees itself: whose word counts, a line to each operator, and votes read from rewards |
 | [standing-rule](decisions/standing-rule.md) | committees that mend themselves: who may call a member dead, and what bounds a thief of the hot key |
@@ -58,6 +56,8 @@ One entry for each design decision: the problem, every option tried with its num
 | [wasted-pairings](decisions/wasted-pairings.md) | what really slowed the largest operator |
 | [cost-of-a-message](decisions/cost-of-a-message.md) | what a frame and a wake-up cost; timer slack and garbage collection |
 | [cpu-of-a-duty](decisions/cpu-of-a-duty.md) | slack for the monitor alone, a sample for reports, one fsync a slot, how long a collector waits, and kept registrations |
+| [overload](decisions/overload.md) | 200,000 seats on two cores: the order of work when not all fits, the first slot of an epoch, and the memory of a seat |
+| [dkg-cost](decisions/dkg-cost.md) | the time and memory of a large DKG: each point checked once, entries read from disk, and two pipelines that gained nothing |
 | **The operator** | |
 | [links](decisions/links.md) | 510 links in one process |
 | [datagrams](decisions/datagrams.md) | a lost packet costs no timeout: our own datagrams, against TCP and two uses of QUIC |
@@ -67,6 +67,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [liars-blocks](decisions/liars-blocks.md) | parsing the largest blocks beside the engine |
 | [duties](decisions/duties.md) | aggregates, sync duties, builders and large blocks in the one pipeline |
 | [gloas](decisions/gloas.md) | rules that belong to a fork; payload attestations by agreement, against signing one's own view; envelopes |
+| [fees](decisions/fees.md) | a leader's bid above a floor, against the best bid that any member saw; what a delay costs |
 | [beacon-client](decisions/beacon-client.md) | a thin client, and the simulated chain |
 | [failover](decisions/failover.md) | several beacon nodes: when to ask the next, and whose clock counts |
 | [late-events](decisions/late-events.md) | seeing blocks promptly behind a proxy that buffers; gzip from a shared cache |
@@ -83,7 +84,6 @@ One entry for each design decision: the problem, every option tried with its num
 | [judging-every-duty](decisions/judging-every-duty.md) | the simulated chain's extra duties, checked with Prysm's validator client |
 | [one-driver](decisions/one-driver.md) | the simulation runs the operator's own driver; what it and the planted bugs found |
 | [third-edition](decisions/third-edition.md) | late, empty and orphaned blocks in the lab, and where the scenario format is open |
-| [fees](decisions/fees.md) | a leader's bid above a floor, against the best bid that any member saw; what a delay costs |
 | [gloas-in-the-lab](decisions/gloas-in-the-lab.md) | a strict node under Gloas, the mark that the pool's earnings are held to, and a liar that takes the fees |
 | [virtual-time](decisions/virtual-time.md) | whole operators and a pool inside a test; the bugs of a handover that only they catch |
 | [real-packets](decisions/real-packets.md) | lost packets, thin uplinks and NAT in the lab, and how the product does on them before any cure |
@@ -123,7 +123,9 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [third-check](evidence/third-check.md) | each promise again under the third edition and the pool's log: a new judge, 20 scenarios, real power cuts, and three findings about resharings |
 | **Keys** | |
 | [pool-log-review](evidence/pool-log-review.md) | an independent review of the pool's log, which tried to slash, lose, stop and steal a key |
+| [pool-second-review](evidence/pool-second-review.md) | a second attempt to slash, lose, stop and steal a key: the stop, dropped entries and the shared store |
 | [generations-and-policies](evidence/generations-and-policies.md) | the audit by every generation and policy, and a fee recipient changed under load |
+| [rebalance](evidence/rebalance.md) | planning and rebalancing a large pool under load |
 | [key-review](evidence/key-review.md) | four independent reviews of the DKG and of authority |
 | [key-faults](evidence/key-faults.md) | Byzantine members, kills and power cuts in the middle of DKGs |
 | [standing-rule](evidence/standing-rule.md) | a dead operator, a cheat and an outage under a standing rule, with real processes and in drawn histories |
@@ -139,7 +141,5 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [real-networks](evidence/real-networks.md) | thin uplinks, lost packets, far committees, NAT and an upgrade, with the right heads and the simulation after them |
 | **Readers** | |
 | [newcomer](evidence/newcomer.md) | a first trial from the README alone, and what the newcomer stumbled over |
-| [rebalance](evidence/rebalance.md) | planning and rebalancing a large pool under load |
 | [last-read](evidence/last-read.md) | reading all the code as its next maintainer, and the bugs that this found |
-| [pool-second-review](evidence/pool-second-review.md) | a second attempt to slash, lose, stop and steal a key: the stop, dropped entries and the shared store |
 | [first-reader](evidence/first-reader.md) | finding four mechanisms and explaining a resharing from the code alone, and the stumbles on the way |

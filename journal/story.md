@@ -90,3 +90,36 @@ The guardian stays offline, and a new operator gets no share before a delay has 
 The price is that a pool's changes wait while over f witnesses are down, and that making keys costs more CPU and memory.
 
 [The last runs](evidence/third-edition-runs.md) say what holds after these three chapters, and what is still missed or open.
+
+**12. Real networks.** The lab's links had never lost a packet. On [real packets](decisions/real-packets.md), a loss of 3% multiplied the stressed p99 by about 1.7, and no block landed from a home's uplink. Two operators behind NAT never linked.
+Short frames now go as [datagrams](decisions/datagrams.md), with copies after a loss. We also built two uses of QUIC, and each cost about 1.6 times the CPU.
+Members agree on a block's *outline* of 601 bytes, and [the bulk follows](decisions/bulk.md). With f faulty members, a proposal's p99 fell from 1,675 to 594 ms.
+We expected a bulk that follows the vote to save a crashed leader's block, and it hardly does. So members wait for the bulk wherever the links can carry it in time.
+Every operator that can be called is [a relay](decisions/relays.md), [rounds on far links](decisions/far-rounds.md) are timed in hops, and members [upgrade with no agreed moment](decisions/upgrades.md).
+In [the runs](evidence/real-networks.md), every eligible duty landed. The price is that a leader which does not wait for its bulk can lose the block by a crash, or keep it back.
+
+**13. Gloas, and the fees.** The next fork changes deadlines and encodings, so [rules now belong to a fork](decisions/gloas.md), and an operator crosses it with no restart.
+Committees agree on their payload attestations, and landed all 2,976 in a harsh run. Signing one's own view would have landed 74 to 92%.
+[The lab's new liar](decisions/gloas-in-the-lab.md) then cost the pool 16% of its fees, although we checked the fee recipient. Members now hold a leader's bid against [their own nodes' offers](decisions/fees.md), and the pool earned 99.87% or more of the median honest offer.
+Taking the best bid would earn 0.9% more, but one liar could then spoil every slot. We argued that, and did not run it.
+[Real processes](evidence/gloas-runs.md) passed under Gloas, on the simulated chain.
+
+**14. Speed, and its misses.** We set new targets against `59370f2`, and missed every one for [the CPU of a duty](decisions/cpu-of-a-duty.md).
+On a quarter of each scenario, a duty costs 1.27 times as much in calm, 1.47 times in clusters, and 0.84 times in storm. No one thing is left to remove.
+[A large DKG](decisions/dkg-cost.md) takes 0.66 of the time, for a target of 0.5. [An overloaded operator](decisions/overload.md) now does its blocks first, but 203,000 seats on two cores missed both targets: one seed of three landed 99.46%, and the peak was 610 MiB.
+Our own arithmetic on shares now serves [only the few operators that need it](decisions/a-table-for-the-few.md).
+On real machines at [three sites](evidence/three-sites.md), with 1% loss, storm's stressed p99 was 624 ms, and a million validators had a p99 of 646 ms.
+The million's keys came from a dealer. The largest DKG made 100,000, and by calculation the pool's log does not scale to a million.
+
+**15. A pool's daily work.** A pool could take a key in, and never give it back. Now [a stop](decisions/leaving.md) is a resharing to no members, and Prysm's client took four validators back with no epoch missed.
+The pool [chooses its own hard labels, and rebalances](decisions/placement-by-the-pool.md). We guessed that spreading committees over regions would stop fewer validators. It stops more, but leaves no region with a whole key.
+[Under load](evidence/rebalance.md), a rebalance passed at a quarter of the full size, and failed at half of it.
+Operators [join by a link](decisions/invitations.md), several people can [share a store](decisions/shared-store.md), and [a pass](decisions/passes.md) gets the guardian through a flood.
+Operators also keep [the entries that a takeover drops](decisions/dropped-entries.md), so the drawn histories no longer excuse a stopped key.
+[A second review](evidence/pool-second-review.md) found eight faults that those histories had not met. Three could get an imported key slashed after its stop. All eight are fixed.
+
+**16. A pool that sees and mends itself.** With every beacon node down, `pool status` had said that all validators could sign. It now shares [one judge](decisions/pool-watch.md) with the page of `pool serve`, and both are right two slots after each fault that we tried.
+An operator is woken [only for what it can mend](decisions/own-faults.md).
+Under [a standing rule](decisions/standing-rule.md), a dead member is replaced with no guardian, once a threshold of its fellows accuses it. In [the runs](evidence/standing-rule.md), two liars that accused everybody got nobody replaced, and nor did an outage of a third of the pool.
+The price is that the hot key is online, and that a spare in league with f liars makes over f. [A review](evidence/mending-review.md) found four faults, since mended, and that a mending can leave a validator worse off than doing nothing.
+Last came [a release](decisions/release.md) that anybody can build again. Docker itself has not run its image.

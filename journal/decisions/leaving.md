@@ -1,6 +1,6 @@
 # How a validator leaves a pool
 
-**2027-01-05 · holds**
+**2027-01-05 · commit 7958937 · holds**
 
 **Result:** A stop is a resharing to no members, and its certificate's watermark is the owner's EIP-3076 history. Prysm's client took four validators back from a pool with no slashing and no epoch missed.
 A member erases a validator that is paid out only if the guardian and all of its own beacon nodes say so. [The runs](../evidence/leaving.md).

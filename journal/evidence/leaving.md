@@ -1,6 +1,10 @@
 # Leaving a pool
 
-The runs behind [the decision](../decisions/leaving.md).
+**2027-01-05 · commits ed54f3d7 and 9c427f82 · holds, but [a later review](pool-second-review.md) found faults that these runs had not**
+
+**Result:** Prysm's client took four validators back from a pool, with no slashing and no epoch missed. None of 8,000 drawn histories failed.
+
+These are the runs behind [the decision](../decisions/leaving.md).
 
 ## Back to Prysm's client
 

@@ -2,8 +2,9 @@
 
 **2027-01-05 · commit 67cbba1b · missed at full size**
 
+**Result:** The plan was quick enough. **The rebalance has not been shown at full size**, and failed at half of it on 8 cores.
+
 The aim: plan 40,000 validators over 600 operators in three regions in under a minute, and rebalance after 30 operators join, while 99.9% of duties land.
-The plan was quick enough. **The rebalance has not been shown at that size**, and failed at half of it on 8 cores.
 
 Each row is one run of `scenarios/rebalance.yaml` with the sizes shown, and with the block's times scaled to the slot. Each machine has 8 cores.
 

@@ -43,7 +43,7 @@ It found three faults.
 
 ### Why not a million
 
-At the measured 9.4 ms a validator, a million take 2.6 hours, and we had 230 core-hours for all runs. These costs would remain, by calculation:
+At the measured 9.4 ms a validator, a million take 2.6 hours, and we did not have the machines for that long. These costs would remain, by calculation:
 
 | | 100,000, measured | A million |
 |---|---|---|
