@@ -35,6 +35,7 @@ type dialler struct {
 	running    bool
 	frameWaits bool  // a frame came to wait since the latest dial began
 	slowHello  bool  // the peer took our latest connection, and did not answer in time
+	refused    bool  // the latest dial met a closed port
 	failures   int   // in a row
 	failure    error // of the latest dial, until there is a link
 }
@@ -65,6 +66,9 @@ func (d *dialler) cancel() {
 
 // dial makes one attempt, on a goroutine that then ends and so frees the stack that TLS has grown.
 func (p *peer) dial() {
+	if !p.awaitBudget() {
+		return
+	}
 	routes, firstTry := p.beginDial()
 	if routes == nil {
 		return
@@ -79,6 +83,25 @@ func (p *peer) dial() {
 		p.network.warnings.warn(p.network.log, "cannot link to a peer", "peer", p.ID, "error", err)
 	}
 	p.endDial(err)
+}
+
+// awaitBudget holds a redial back until the budget allows it, and reports whether the dial is still wanted.
+// A first try is free. So is one after a refused connection, which costs nobody anything.
+func (p *peer) awaitBudget() (wanted bool) {
+	p.mu.Lock()
+	before := p.dialler
+	p.mu.Unlock()
+	if before.failures == 0 || before.refused {
+		return true
+	}
+	p.network.redials.await(before.failures)
+	p.mu.Lock()
+	wanted = p.dialler.timer == before.timer
+	p.mu.Unlock()
+	if !wanted {
+		p.network.redials.grant(1)
+	}
+	return wanted
 }
 
 // beginDial returns no routes if the dial is not to be made.
@@ -105,6 +128,7 @@ func (p *peer) endDial(err error) {
 	}
 	p.expireWaiting(now)
 	d.failures++
+	d.refused = errors.Is(err, syscall.ECONNREFUSED)
 	if !p.linked() {
 		d.failure = err
 	}

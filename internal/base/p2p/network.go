@@ -45,6 +45,7 @@ type network struct {
 	stop context.CancelFunc
 
 	dialPermits chan struct{}
+	redials     *redials
 	strangers   room     // callers that have not knocked yet
 	clientRooms sync.Map // from each key that was ever admitted, to its *clientRooms
 
@@ -121,6 +122,7 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 		refusals:    sparing{lines: lines},
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.redials = newRedials(n.ctx, cfg.Timeout)
 	n.list.Store(&peerList{})
 	n.port, err = openPort(cfg, listener)
 	if err != nil {

@@ -182,6 +182,9 @@ func (p *peer) expireWaiting(now time.Time) {
 // and looks for twins.
 func (p *peer) reviewLinks() {
 	if p.linked() {
+		if p.dialler.failure != nil {
+			p.network.redials.grant(redialsPerLink)
+		}
 		p.dialler.cancel()
 		p.dialler.failures = 0
 		p.dialler.failure = nil

@@ -28,6 +28,9 @@ type connections struct {
 	ctx        context.Context
 	closeAll   context.CancelFunc
 	byOperator map[cluster.OperatorID]*connection
+
+	slowestStep time.Duration // by stepTime
+	allSteps    time.Duration // by stepTime
 }
 
 type connection struct {
@@ -151,6 +154,8 @@ func askAll[S, Q, A any](conns *connections, step keyapi.Step[Q, A], subjects []
 		})
 	}
 	ids := slices.Collect(maps.Keys(requests))
+	began := time.Now()
+	times := make([]answerTime, len(ids))
 	fanout.Over(len(ids), len(ids), func(i int) {
 		r := requests[ids[i]]
 		link := conns.byOperator[ids[i]]
@@ -166,7 +171,11 @@ func askAll[S, Q, A any](conns *connections, step keyapi.Step[Q, A], subjects []
 			r.results = results
 			link.err = explain(err)
 		}
+		times[i] = answerTime{len(r.questions), time.Since(began)}
 	})
+	took := stepTime(times)
+	conns.slowestStep = max(conns.slowestStep, took)
+	conns.allSteps += took
 	fanout.Cores(len(subjects), func(i int) {
 		for _, hear := range callbacks[i] {
 			hear()

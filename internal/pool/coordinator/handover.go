@@ -31,7 +31,8 @@ func (a *attempt) chooseWatermark(jobs []*job) (_ duty.Watermark, err error) {
 		return duty.Watermark{}, err
 	}
 	settling := min(chain.SlotLength*3/2, epochLength(chain)/4)
-	needed := min(a.timeFor(a.busiest(jobs)), epochLength(chain)*2/5)
+	// The steps that are left take about as long as those of the session took. We allow twice that.
+	needed := min(max(a.timeFor(a.busiest(jobs)), 2*a.conns.allSteps), epochLength(chain)*2/5)
 	slot, begun := chain.SlotAt(time.Now())
 	start := chain.Start(chain.FirstSlot(chain.EpochOf(slot)))
 	if time.Since(start) > epochLength(chain)-needed {
@@ -106,6 +107,7 @@ func (a *attempt) handOver(jobs []*job) {
 	askAll(a.conns, keyapi.Prove, all, (*handing).prove)
 	for _, h := range all {
 		h.countProofs()
+		a.checkQuorumIsLeft(h)
 	}
 	all = filter(all, func(h *handing) bool { return h.err == nil })
 	askAll(a.conns, keyapi.Handover, all, (*handing).askFormerMembers)
@@ -150,11 +152,13 @@ func (a *attempt) renewWatermarks(jobs []*job) {
 // handoverPause is the time between two requests for a handover that is missing.
 const handoverPause = time.Second
 
-// insistOnHandovers tries again the jobs that some former members have handed over, but too few. Their validators would
-// stop at the watermark, and the other members may only be restarting. It gives up after the pool's timeout.
+// insistOnHandovers tries again the failed jobs that some former members have handed over. Their validators would stop
+// at the watermark, and the other members may only be restarting, or busy.
+// It gives up once the pool's timeout has passed with no job finished.
 func (r *runner) insistOnHandovers(jobs []*job) error {
+	isStopping := func(j *job) bool { return j.stopping && j.err != nil && !j.noRetry }
 	for began := time.Now(); time.Since(began) < r.Timeout && r.ctx.Err() == nil; {
-		jobs = filter(jobs, func(j *job) bool { return j.stopping && j.err != nil && !j.noRetry })
+		jobs = filter(jobs, isStopping)
 		if len(jobs) == 0 {
 			break
 		}
@@ -163,6 +167,9 @@ func (r *runner) insistOnHandovers(jobs []*job) error {
 		a := &attempt{runner: r, retry: true}
 		if err := a.run(jobs); err != nil {
 			return err
+		}
+		if slices.ContainsFunc(jobs, func(j *job) bool { return j.err == nil }) {
+			began = time.Now()
 		}
 	}
 	return nil
@@ -191,6 +198,20 @@ func (h *handing) countProofs() {
 	}
 }
 
+// checkQuorumIsLeft fails a job whose certificate cannot be made in this attempt. To ask the members that still answer
+// would only stop the validator.
+func (a *attempt) checkQuorumIsLeft(h *handing) {
+	if h.err != nil || !a.hasLostOverF(h.dealt.Former) {
+		return
+	}
+	h.err = errors.New("too few of its former members answer, so no more were asked to hand it over")
+	for _, m := range h.dealt.Former {
+		if !a.conns.reachable(m.ID) {
+			h.blame(m.ID, a.conns.byOperator[m.ID].err)
+		}
+	}
+}
+
 func (h *handing) askFormerMembers(ask asker[keyapi.HandoverRequest, manifest.Handover]) {
 	for _, m := range h.dealt.Former {
 		ask(m.ID, h.request, func(handover manifest.Handover, err error) {
@@ -208,8 +229,8 @@ func (h *handing) askFormerMembers(ask asker[keyapi.HandoverRequest, manifest.Ha
 
 func (h *handing) certify() {
 	needed := h.dealt.Former.Threshold()
+	h.stopping = h.stopping || len(h.handovers) > 0
 	if len(h.handovers) < needed {
-		h.stopping = h.stopping || len(h.handovers) > 0
 		h.err = fmt.Errorf("too few of its former members handed it over, "+
 			"and those that did stop signing in epoch %d or before: run this again soon",
 			h.request.Watermark.Target)

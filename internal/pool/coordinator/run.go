@@ -10,7 +10,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
-	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
@@ -30,7 +29,7 @@ type job struct {
 	dealt       *manifest.Certificate // a sharing and its receipts, with nothing else yet
 	mandate     manifest.Digest       // whose move we have dealt
 	madeNow     bool                  // this command made the key, so its deposit cannot have been sent
-	stopping    bool                  // a former member has handed over, though too few had for a certificate
+	stopping    bool                  // a former member has handed over, so the validator stops unless the job is finished
 	certificate *manifest.Certificate
 	deposit     *deposit.Data
 
@@ -90,6 +89,7 @@ type runner struct {
 	*Pool
 	ctx         context.Context
 	done, total int
+	pace        int                            // the most resharings that one operator has in the next batch
 	failures    map[cluster.OperatorID][]error // each operator's connection errors since its last good connection
 	atFault     map[cluster.OperatorID]bool    // the operators at fault in any job so far
 
@@ -98,7 +98,7 @@ type runner struct {
 }
 
 func (p *Pool) newRunner(ctx context.Context) *runner {
-	r := &runner{Pool: p, ctx: ctx, at: map[manifest.Digest]int{}}
+	r := &runner{Pool: p, ctx: ctx, pace: resharingsAtFirst, at: map[manifest.Digest]int{}}
 	r.failures = map[cluster.OperatorID][]error{}
 	r.atFault = map[cluster.OperatorID]bool{}
 	for id, err := range p.report.Silent {
@@ -136,11 +136,16 @@ func (r *runner) run(jobs []*job) error {
 	}
 	r.done = 0
 	r.total = len(todo)
-	for _, batch := range r.batches(todo) {
+	for r.done < len(todo) {
+		batch := r.nextBatch(todo[r.done:])
 		if err := r.runBatch(batch); err != nil {
 			return err
 		}
 		r.done += len(batch)
+		if r.done == len(todo) {
+			// Whoever was too busy during an earlier batch may answer by now.
+			return r.insistOnHandovers(todo[:r.done-len(batch)])
+		}
 	}
 	return nil
 }
@@ -153,28 +158,6 @@ func (r *runner) finish(err error) (*Outcome, error) {
 	err = errors.Join(err, unsaved, r.writeDeposits(r.jobs, outcome), r.saveClusterFile())
 	r.writer.Spread(r.ctx)
 	return outcome, err
-}
-
-// mostAtOnce is the most validators that one operator has in a batch.
-// An operator holds all of their sessions in memory.
-const mostAtOnce = 2048
-
-func (r *runner) batches(jobs []*job) (all [][]*job) {
-	first := 0
-	seats := map[cluster.OperatorID]int{}
-	for i, j := range jobs {
-		parties := r.parties(j)
-		full := func(id cluster.OperatorID) bool { return seats[id] == mostAtOnce }
-		if i-first == keyapi.MaxQuestions || slices.ContainsFunc(parties, full) {
-			all = append(all, jobs[first:i])
-			first = i
-			clear(seats)
-		}
-		for _, id := range parties {
-			seats[id]++
-		}
-	}
-	return append(all, jobs[first:])
 }
 
 const (
@@ -275,6 +258,7 @@ func (a *attempt) run(jobs []*job) error {
 	a.spreadTo(where(all))
 	a.conns.commit(where(all))
 	a.takeStock(jobs)
+	a.adaptPace()
 	return nil
 }
 
