@@ -1,0 +1,85 @@
+package coordinator_test
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+)
+
+// batchesOfARefresh returns the sizes of the batches, while some operators take over a slot to deal.
+func batchesOfARefresh(t *testing.T, validators int, slow ...id) (sizes []int) {
+	shape{operators: 4, capacity: validators}.run(t, func(w *world) {
+		w.create(slices.Repeat([][]id{four}, validators)...)
+		w.hooks(nil, func(of id, toPool bool, b []byte) error {
+			if !toPool && asksFor(b, keyapi.Deal.Name) && slices.Contains(slow, of) {
+				time.Sleep(slotLength + time.Second)
+			}
+			return nil
+		})
+		finished := 0
+		w.pool.Progress = func(_ string, done, _ int) {
+			if done > finished {
+				sizes = append(sizes, done-finished)
+				finished = done
+			}
+		}
+		outcome := w.done(w.refresh(), nil)
+		sizes = append(sizes, outcome.Done-finished)
+	})
+	return sizes
+}
+
+func TestBatchesShrinkWhileOperatorsAreSlow(t *testing.T) {
+	t.Parallel()
+	if sizes := batchesOfARefresh(t, 49, 1, 2); !slices.Equal(sizes, []int{32, 16, 1}) {
+		t.Errorf("the batches had %v validators", sizes)
+	}
+}
+
+func TestOneSlowMemberDoesNotSetThePace(t *testing.T) {
+	t.Parallel()
+	if sizes := batchesOfARefresh(t, 65, 1); !slices.Equal(sizes, []int{32, 33}) {
+		t.Errorf("the batches had %v validators", sizes)
+	}
+}
+
+func TestNobodyHandsOverOnceTooManyFormerMembersAreLost(t *testing.T) {
+	inWorld(t, 7, func(w *world) {
+		c := w.create(four)[0]
+		var lost atomic.Bool
+		w.hooks(nil, func(of id, toPool bool, b []byte) error {
+			if !toPool && asksFor(b, keyapi.Prove.Name) {
+				lost.Store(true)
+			}
+			if lost.Load() && of <= 2 {
+				return errors.New("connection reset")
+			}
+			return nil
+		})
+		// Five of the seven new members prove their shares, but only two of the four former members are left.
+		w.fails("too few of its former members answer", must(w.pool.Move(w.Context(), nil, seven)))
+		for _, m := range four {
+			if _, stops := w.nodes[m].limit(c); stops {
+				w.Errorf("operator %d has a signing limit", m)
+			}
+		}
+	})
+}
+
+func TestACertificateIsOfferedUntilItsMembersAnswerAgain(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.create(four)
+		var refusals atomic.Int32
+		w.hooks(nil, func(_ id, toPool bool, b []byte) error {
+			if !toPool && asksFor(b, keyapi.Commit.Name) && refusals.Add(1) <= 3*4 {
+				return errors.New("connection reset")
+			}
+			return nil
+		})
+		w.done(w.refresh(), nil)
+	})
+}
