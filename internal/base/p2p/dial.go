@@ -38,6 +38,8 @@ type dialler struct {
 	refused    bool  // the latest dial met a closed port
 	failures   int   // in a row
 	failure    error // of the latest dial, until there is a link
+
+	leave func(redialEnd) // gives up the latest redial's place in the window
 }
 
 // dialAt plans a dial, unless an earlier one is planned or running.
@@ -66,9 +68,11 @@ func (d *dialler) cancel() {
 
 // dial makes one attempt, on a goroutine that then ends and so frees the stack that TLS has grown.
 func (p *peer) dial() {
-	if !p.awaitBudget() {
+	leave, wanted := p.enterWindow()
+	if !wanted {
 		return
 	}
+	defer leave(redialFailed) // unless a link has come
 	routes, firstTry := p.beginDial()
 	if routes == nil {
 		return
@@ -85,23 +89,25 @@ func (p *peer) dial() {
 	p.endDial(err)
 }
 
-// awaitBudget holds a redial back until the budget allows it, and reports whether the dial is still wanted.
-// A first try is free. So is one after a refused connection, which costs nobody anything.
-func (p *peer) awaitBudget() (wanted bool) {
+// enterWindow holds a redial back until the window has room, and reports whether the dial is still wanted.
+// A first try needs no room. Nor does one after a refused connection, which costs nobody anything.
+func (p *peer) enterWindow() (leave func(redialEnd), wanted bool) {
 	p.mu.Lock()
 	before := p.dialler
+	isFirstTry := before.failures == 0 && p.inService() == 0
 	p.mu.Unlock()
-	if before.failures == 0 || before.refused {
-		return true
+	if isFirstTry || before.refused {
+		return func(redialEnd) {}, true
 	}
-	p.network.redials.await(before.failures)
+	leave = p.network.redials.enter(p.network.ctx, before.failures)
 	p.mu.Lock()
-	wanted = p.dialler.timer == before.timer
-	p.mu.Unlock()
-	if !wanted {
-		p.network.redials.grant(1)
+	defer p.mu.Unlock()
+	if p.dialler.timer != before.timer || p.dialler.running {
+		leave(redialNeedless)
+		return nil, false
 	}
-	return wanted
+	p.dialler.leave = leave
+	return leave, true
 }
 
 // beginDial returns no routes if the dial is not to be made.

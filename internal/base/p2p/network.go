@@ -45,7 +45,7 @@ type network struct {
 	stop context.CancelFunc
 
 	dialPermits chan struct{}
-	redials     *redials
+	redials     redials
 	strangers   room     // callers that have not knocked yet
 	clientRooms sync.Map // from each key that was ever admitted, to its *clientRooms
 
@@ -116,13 +116,13 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 		sockets:     cmp.Or(cfg.Sockets, sockets.TCP),
 		listener:    listener,
 		dialPermits: make(chan struct{}, concurrentDials),
+		redials:     redials{timeout: cfg.Timeout, window: leastRedials},
 		clients:     cfg.Clients,
 		relays:      cfg.Relays,
 		warnings:    sparing{lines: lines},
 		refusals:    sparing{lines: lines},
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
-	n.redials = newRedials(n.ctx, cfg.Timeout)
 	n.list.Store(&peerList{})
 	n.port, err = openPort(cfg, listener)
 	if err != nil {

@@ -182,12 +182,14 @@ func (p *peer) expireWaiting(now time.Time) {
 // and looks for twins.
 func (p *peer) reviewLinks() {
 	if p.linked() {
-		if p.dialler.failure != nil {
-			p.network.redials.grant(redialsPerLink)
+		if p.dialler.leave != nil {
+			p.dialler.leave(redialLinked)
+			p.dialler.leave = nil
 		}
 		p.dialler.cancel()
 		p.dialler.failures = 0
 		p.dialler.failure = nil
+		p.dialler.refused = false
 	}
 	if p.needs(false) {
 		p.dialAt(time.Now().Add(jitter(p.network.timeout / 4)))

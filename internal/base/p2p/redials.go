@@ -9,23 +9,26 @@ import (
 )
 
 const (
-	// redialsPerTimeout is how many redials we may make in each Config.Timeout while none brings a link.
-	redialsPerTimeout = 16
-	// redialsPerLink is how many more we may make for each peer that gets its link back.
-	redialsPerLink = 8
+	// leastRedials is how many redials may run at once while none brings a link quickly.
+	leastRedials = 16
+	// windowStep is how far one redial widens or narrows the window.
+	windowStep = 2
+	// redialLease is the longest that a redial keeps its place in the window, in units of Config.Timeout.
+	redialLease = 3
 )
 
-// redials is the one budget, for all peers, of dials that follow a failed dial.
+// redials is one congestion window, for all peers, over the dials that follow a failed dial or a silent link.
 //
 // A peer's silence does not say whether it is dead, cut off or overloaded. Against an overloaded peer or network, each
-// redial makes things worse. So the budget is small while redials fail, and grows as fast as links come back.
+// redial makes things worse. So the window widens only while redials bring links within Config.Timeout.
+// journal/decisions/redials.md has the reasons and the numbers.
 type redials struct {
-	ctx context.Context // ends at Close
+	timeout time.Duration
 
 	mu      sync.Mutex
-	budget  bucket
-	waiting []redial    // the peers with the fewest failures first, so that long-dead peers hold up no other
-	timer   *time.Timer // runs while a redial waits
+	window  int
+	running int
+	waiting []redial // the peers with the fewest failures first, so that long-dead peers hold up no other
 }
 
 type redial struct {
@@ -33,44 +36,61 @@ type redial struct {
 	begin    chan struct{}
 }
 
-func newRedials(ctx context.Context, timeout time.Duration) *redials {
-	budget := bucket{perSecond: redialsPerTimeout / timeout.Seconds(), burst: 2 * redialsPerTimeout}
-	return &redials{ctx: ctx, budget: budget}
-}
+// redialEnd is how a redial has left the window.
+type redialEnd int
 
-// await returns once the budget allows a redial of a peer that has failed so often, or the network is closed.
-func (r *redials) await(failures int) {
+const (
+	redialNeedless redialEnd = iota
+	redialLinked
+	redialFailed
+)
+
+// enter waits for a place in the window, or for the end of ctx. Only the first call of leave counts.
+func (r *redials) enter(ctx context.Context, failures int) (leave func(redialEnd)) {
 	ours := redial{failures, make(chan struct{})}
 	r.mu.Lock()
 	behindEquals, _ := slices.BinarySearchFunc(r.waiting, failures+1, func(other redial, failures int) int {
 		return cmp.Compare(other.failures, failures)
 	})
 	r.waiting = slices.Insert(r.waiting, behindEquals, ours)
+	r.admit()
 	r.mu.Unlock()
-	r.grant(0)
 	select {
 	case <-ours.begin:
-	case <-r.ctx.Done():
+	case <-ctx.Done():
+		return func(redialEnd) {}
+	}
+
+	began := time.Now()
+	var once sync.Once
+	leaveOnce := func(end redialEnd) { once.Do(func() { r.leave(end, time.Since(began)) }) }
+	lease := time.AfterFunc(redialLease*r.timeout, func() { leaveOnce(redialFailed) })
+	return func(end redialEnd) {
+		lease.Stop()
+		leaveOnce(end)
 	}
 }
 
-// grant adds to the budget, and begins the waiting redials that it then allows.
-func (r *redials) grant(extra int) {
+func (r *redials) leave(end redialEnd, took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.budget.spent -= float64(extra)
-	for len(r.waiting) > 0 && r.budget.allow(time.Now()) {
-		close(r.waiting[0].begin)
-		r.waiting = r.waiting[1:]
+	r.running--
+	switch {
+	case len(r.waiting) == 0:
+		r.window = leastRedials // what this outage has taught us says nothing about the next
+	case end == redialLinked && took <= r.timeout:
+		r.window += windowStep
+	case end != redialNeedless:
+		r.window = max(r.window-windowStep, leastRedials)
 	}
-	if len(r.waiting) > 0 && r.timer == nil && r.ctx.Err() == nil {
-		r.timer = time.AfterFunc(time.Duration(float64(time.Second)/r.budget.perSecond), r.tick)
-	}
+	r.admit()
 }
 
-func (r *redials) tick() {
-	r.mu.Lock()
-	r.timer = nil
-	r.mu.Unlock()
-	r.grant(0)
+// admit begins the waiting redials for which the window has room. It needs r.mu held.
+func (r *redials) admit() {
+	for len(r.waiting) > 0 && r.running < r.window {
+		close(r.waiting[0].begin)
+		r.waiting = r.waiting[1:]
+		r.running++
+	}
 }
