@@ -154,21 +154,27 @@ const handoverPause = time.Second
 
 // insistOnHandovers tries again the failed jobs that some former members have handed over. Their validators would stop
 // at the watermark, and the other members may only be restarting, or busy.
-// It gives up once the pool's timeout has passed with no job finished.
+// It gives up once the pool's timeout has passed with no job finished, and with no fall in the pace.
 func (r *runner) insistOnHandovers(jobs []*job) error {
-	isStopping := func(j *job) bool { return j.stopping && j.err != nil && !j.noRetry }
+	var queue []*job
 	for began := time.Now(); time.Since(began) < r.Timeout && r.ctx.Err() == nil; {
-		jobs = filter(jobs, isStopping)
-		if len(jobs) == 0 {
-			break
+		if len(queue) == 0 {
+			queue = filter(jobs, func(j *job) bool { return j.stopping && j.err != nil && !j.noRetry })
+			if len(queue) == 0 {
+				break
+			}
+			wait.Sleep(r.ctx, handoverPause)
 		}
-		wait.Sleep(r.ctx, handoverPause)
+		// The batch may have failed for its size, and then the pace has fallen since.
+		batch := r.nextBatch(queue)
+		queue = queue[len(batch):]
 		maps.DeleteFunc(r.failures, func(id cluster.OperatorID, _ []error) bool { return r.report.Silent[id] == nil })
+		paceBefore := r.pace
 		a := &attempt{runner: r, retry: true}
-		if err := a.run(jobs); err != nil {
+		if err := a.run(batch); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(jobs, func(j *job) bool { return j.err == nil }) {
+		if r.pace < paceBefore || slices.ContainsFunc(batch, func(j *job) bool { return j.err == nil }) {
 			began = time.Now()
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	fewestResharings = 8
 )
 
+func (j *job) isResharing() bool { return j.generation > 0 }
+
 // nextBatch returns the first of some jobs, as many as may run together.
 func (r *runner) nextBatch(jobs []*job) []*job {
 	seats := map[cluster.OperatorID]int{}
@@ -34,7 +36,7 @@ func (r *runner) nextBatch(jobs []*job) []*job {
 		}
 		for _, id := range parties {
 			seats[id]++
-			if j.deals && j.generation > 0 {
+			if j.isResharing() {
 				resharings[id]++
 			}
 		}
@@ -43,11 +45,12 @@ func (r *runner) nextBatch(jobs []*job) []*job {
 }
 
 // adaptPace sizes the next batch by the slowest step of this attempt.
-func (a *attempt) adaptPace() {
-	if a.chain.Chain == nil {
-		return // it has reshared nothing
+func (a *attempt) adaptPace(jobs []*job) {
+	if !slices.ContainsFunc(jobs, (*job).isResharing) {
+		return
 	}
-	switch slot := a.chain.SlotLength; {
+	slot := time.Duration(a.Definition().ChainSpec.SlotMS) * time.Millisecond
+	switch {
 	case a.conns.slowestStep > slot:
 		a.pace = max(a.pace/2, fewestResharings)
 	case a.conns.slowestStep <= slot*3/4 && !a.retry:

@@ -83,3 +83,21 @@ func TestACertificateIsOfferedUntilItsMembersAnswerAgain(t *testing.T) {
 		w.done(w.refresh(), nil)
 	})
 }
+
+// The operators are so slow that they answer a Handover step in time only if it has at most 8 questions.
+func TestHandoversThatWereTooManyAtOnceAreFinishedInSmallerBatches(t *testing.T) {
+	t.Parallel()
+	shape{operators: 4, capacity: 20}.run(t, func(w *world) {
+		w.create(slices.Repeat([][]id{four}, 20)...)
+		w.hooks(nil, func(of id, toPool bool, b []byte) error {
+			if toPool || of == 1 || !asksFor(b, keyapi.Handover.Name) {
+				return nil
+			}
+			if len(must(keyapi.RequestFormat.Decode(b[4:])).Questions) > 8 {
+				time.Sleep(2 * w.pool.Timeout)
+			}
+			return nil
+		})
+		w.done(w.refresh(), nil)
+	})
+}

@@ -258,7 +258,7 @@ func (a *attempt) run(jobs []*job) error {
 	a.spreadTo(where(all))
 	a.conns.commit(where(all))
 	a.takeStock(jobs)
-	a.adaptPace()
+	a.adaptPace(jobs)
 	return nil
 }
 
