@@ -37,6 +37,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [pool-commands](decisions/pool-commands.md) | the pool's side of the log: one way to carry out a mandate, a store that is only a cache, a second program, an offline guardian |
 | [leaving](decisions/leaving.md) | how an imported key goes back to its owner; who may free a seat and erase a share; further withdrawal addresses and top-ups |
 | [passes](decisions/passes.md) | how the guardian gets through a flood: a pass from one offline key, shown with the knock |
+| [overload](decisions/overload.md) | 200,000 seats on two cores: the order of work when not all fits, the first slot of an epoch, and the memory of a seat |
 | [dkg-cost](decisions/dkg-cost.md) | the time and memory of a large DKG: each point checked once, entries read from disk, and two pipelines that gained nothing |
 | [shared-store](decisions/shared-store.md) | PostgreSQL for a pool that several people run; reading with no key and no lock |
 | [pool-watch](decisions/pool-watch.md) | how a pool sees itself: whose word counts, a line to each operator, and votes read from rewards |
@@ -56,6 +57,7 @@ One entry for each design decision: the problem, every option tried with its num
 | [a-table-for-the-few](decisions/a-table-for-the-few.md) | when our own arithmetic on shares is worth its risk, and a test of its constant time |
 | [wasted-pairings](decisions/wasted-pairings.md) | what really slowed the largest operator |
 | [cost-of-a-message](decisions/cost-of-a-message.md) | what a frame and a wake-up cost; timer slack and garbage collection |
+| [cpu-of-a-duty](decisions/cpu-of-a-duty.md) | slack for the monitor alone, a sample for reports, one fsync a slot, how long a collector waits, and kept registrations |
 | **The operator** | |
 | [links](decisions/links.md) | 510 links in one process |
 | [datagrams](decisions/datagrams.md) | a lost packet costs no timeout: our own datagrams, against TCP and two uses of QUIC |
@@ -125,11 +127,13 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [key-review](evidence/key-review.md) | four independent reviews of the DKG and of authority |
 | [key-faults](evidence/key-faults.md) | Byzantine members, kills and power cuts in the middle of DKGs |
 | [standing-rule](evidence/standing-rule.md) | a dead operator, a cheat and an outage under a standing rule, with real processes and in drawn histories |
+| [mending-review](evidence/mending-review.md) | an independent review of the standing rule, placement, invitations and the pool's page: four faults, and six missed duties traced |
 | [pool-histories](evidence/pool-histories.md) | the pool and the key managers in drawn histories of commands and faults, and the faults that those found |
 | [pool-models](evidence/pool-models.md) | Spin models of the pool's log and resharing, and the five gaps that they closed |
 | **Speed** | |
 | [comparing-designs](evidence/comparing-designs.md) | how rival designs were measured, and the sum of the gains |
 | [million](evidence/million.md) | from 40,000 validators to a million |
+| [three-sites](evidence/three-sites.md) | storm, a DKG of 100,000 and a million validators, over real delays and losses; why the log does not reach a million |
 | [last-benchmark](evidence/last-benchmark.md) | `make bench` at `21a2ca4`, and what makes a slow run slow |
 | [storm-after-the-third-edition](evidence/storm-after-the-third-edition.md) | storm beside `cfc4093`: as fast, with 15 to 20% more CPU, and where that goes |
 | [real-networks](evidence/real-networks.md) | thin uplinks, lost packets, far committees, NAT and an upgrade, with the right heads and the simulation after them |
@@ -137,4 +141,5 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [newcomer](evidence/newcomer.md) | a first trial from the README alone, and what the newcomer stumbled over |
 | [rebalance](evidence/rebalance.md) | planning and rebalancing a large pool under load |
 | [last-read](evidence/last-read.md) | reading all the code as its next maintainer, and the bugs that this found |
+| [pool-second-review](evidence/pool-second-review.md) | a second attempt to slash, lose, stop and steal a key: the stop, dropped entries and the shared store |
 | [first-reader](evidence/first-reader.md) | finding four mechanisms and explaining a resharing from the code alone, and the stumbles on the way |
