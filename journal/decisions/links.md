@@ -56,6 +56,7 @@ In hindsight, the hybrid would gain little: a quantum computer that breaks X2551
   made no handshake, and lost no frame. A timer that fires late is put down to our own pause, and is set again.
 - **Redialling** backs off to 64 × the timeout after a refusal, since a process that starts dials everyone. After silence the wait stays
   at one timeout for 100 tries: the other side may still trust a link that we gave up, and would lose its next frame on it.
+  Since 2027-01-05 all peers' redials share [one window](redials.md).
 
 `-bench Heal` drops every packet in the kernel for 0.4 to 15 s, 40 lengths. The worst wait for traffic after the heal was
 0.94 s with a timeout of 0.5 s, and 2.7 s with 3 s.

@@ -53,6 +53,7 @@
 //  5. Commit (commit). The new members sign from the watermark on. The former members erase their old shares once
 //     every new member has proved its share anew. A member that misses this step hears of it from its peers.
 //
+// Resharings go in batches, whose size follows how fast the operators answer (pace.go).
 // If too few hand over, the pool asks again for a while (insistOnHandovers). Once the watermark's epoch has begun, an
 // attempt appends a later one (renewWatermarks). If the new shares are lost, a new mandate deals the same generation to
 // the same members (generationToDealAgain). An open move to the next generation waits for that.
