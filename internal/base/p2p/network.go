@@ -45,6 +45,7 @@ type network struct {
 	stop context.CancelFunc
 
 	dialPermits chan struct{}
+	redials     redials
 	strangers   room     // callers that have not knocked yet
 	clientRooms sync.Map // from each key that was ever admitted, to its *clientRooms
 
@@ -115,6 +116,7 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 		sockets:     cmp.Or(cfg.Sockets, sockets.TCP),
 		listener:    listener,
 		dialPermits: make(chan struct{}, concurrentDials),
+		redials:     redials{timeout: cfg.Timeout, window: leastRedials},
 		clients:     cfg.Clients,
 		relays:      cfg.Relays,
 		warnings:    sparing{lines: lines},
