@@ -16,7 +16,8 @@ import (
 func (o *options) checkUnused(names ...string) error {
 	for _, name := range names {
 		if o.has(name) {
-			return fmt.Errorf("%s exists already, so nothing was changed; to start anew, name another folder with --dir", o.path(name))
+			return fmt.Errorf("%s exists already, so nothing was changed; to start anew, "+
+				"name another folder with --dir", o.path(name))
 		}
 	}
 	return nil
@@ -37,7 +38,8 @@ func (o *options) operatorsRecord() (manifest.OperatorRecord, error) {
 		return manifest.OperatorRecord{}, err
 	}
 	if !o.has(operator.RecordFile) && !o.has(sharedb.File) {
-		return manifest.OperatorRecord{}, fmt.Errorf("%s is no operator's folder: name one with --dir, or make one with `splitkey init`", filepath.Clean(o.dir))
+		return manifest.OperatorRecord{}, fmt.Errorf("%s is no operator's folder: name one with --dir, "+
+			"or make one with `splitkey init`", filepath.Clean(o.dir))
 	}
 	record, err := manifest.LoadOperatorRecord(o.path(operator.RecordFile))
 	if err != nil {

@@ -21,7 +21,8 @@ func recordFlags(cmd *cobra.Command, record *manifest.OperatorRecord) {
 	cmd.Flags().StringArrayVar(&record.MoreAddresses, "other-address", nil,
 		"another `HOST:PORT`, such as one of IPv6, which is tried after --address; repeat the flag for more")
 	cmd.Flags().IntVar(&record.Capacity, "capacity", 0, "the most validators to serve, for all pools together")
-	cmd.Flags().StringToStringVar(&record.Labels, "label", nil, "a `NAME=VALUE` for something that can make several operators fail together, such as provider=acme; repeat the flag for more")
+	cmd.Flags().StringToStringVar(&record.Labels, "label", nil, "a `NAME=VALUE` for something that can make several "+
+		"operators fail together, such as provider=acme; repeat the flag for more")
 }
 
 func recordCommand(o *options) *cobra.Command {
@@ -39,7 +40,8 @@ A label with no value is removed. With no flag, the record is written again as i
 	}
 	var asked manifest.OperatorRecord
 	recordFlags(cmd, &asked)
-	cmd.Flags().IntVar(&asked.Sequence, "sequence", 0, "raise the sequence number to this, if a pool has a later record than this folder")
+	cmd.Flags().IntVar(&asked.Sequence, "sequence", 0,
+		"raise the sequence number to this, if a pool has a later record than this folder")
 	amend := func(record manifest.OperatorRecord) manifest.OperatorRecord {
 		if asked.Address != "" || len(asked.MoreAddresses) > 0 {
 			addresses := append([]string{cmp.Or(asked.Address, record.Address)}, asked.MoreAddresses...)

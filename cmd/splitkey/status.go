@@ -34,7 +34,8 @@ func statusCommand(o *options) *cobra.Command {
 The exit code is 1 if the operator does not answer, or if any of its validators cannot sign.`,
 		Args: cobra.NoArgs,
 	}
-	canStop := cmd.Flags().Bool("can-stop", false, "say whether the operator can be stopped now; exit 1 if it should wait")
+	canStop := cmd.Flags().Bool("can-stop", false,
+		"say whether the operator can be stopped now; exit 1 if it should wait")
 	absence := cmd.Flags().Duration("for", time.Minute, "with --can-stop, how long the operator would be away")
 	alive := cmd.Flags().Bool("alive", false, "print nothing, and exit 1 only if the operator needs a restart")
 	asJSON := cli.JSONFlag(cmd)

@@ -43,16 +43,19 @@ func vouchCommand(o *options) *cobra.Command {
 			}
 			cmd.Print(vouchWarning, "\n")
 			if report.SetAside != "" {
-				cmd.Printf("This operator's store was corrupt at its start (see %s). Its disk is NOT current.\n\n", report.SetAside)
+				cmd.Printf("This operator's store was corrupt at its start (see %s). Its disk is NOT current.\n\n",
+					report.SetAside)
 			}
-			cmd.Printf("Operator %d has %d of %d validators behind the fence. ", report.Operator, report.Fenced, report.Validators)
+			cmd.Printf("Operator %d has %d of %d validators behind the fence. ",
+				report.Operator, report.Fenced, report.Validators)
 			if err := cli.Confirm(cmd, "vouch", vouchPhrase); err != nil {
 				return err
 			}
 			if err := client.Vouch(cmd.Context()); err != nil {
 				return err
 			}
-			cmd.Println("Vouched. The operator now plans by its disk alone. `splitkey status` shows whether the fence has fallen.")
+			cmd.Println("Vouched. The operator now plans by its disk alone. " +
+				"`splitkey status` shows whether the fence has fallen.")
 			return nil
 		}),
 	}

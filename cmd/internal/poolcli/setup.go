@@ -120,8 +120,8 @@ func (s *setup) loadPool() (manifest.PoolDefinition, error) {
 		}
 	}
 	if !reflect.DeepEqual(policy, pool.Policy) {
-		return pool, errors.New("this folder has a pool with another fee recipient or policy, so nothing was changed: " +
-			"leave those flags out, and change them later with `splitkey pool policy`")
+		return pool, errors.New("this folder has a pool with another fee recipient or policy, " +
+			"so nothing was changed: leave those flags out, and change them later with `splitkey pool policy`")
 	}
 	s.cmd.PrintErrln("This folder has a pool, so setup goes on with it. Operators that run need not join again.")
 	cli.DescribeDefinition(s.cmd, pool)

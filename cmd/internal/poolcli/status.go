@@ -179,8 +179,9 @@ func (p openPool) printChain(report *watch.Report) {
 		if v.Leak {
 			heads = "an unknown number"
 		}
-		cli.Say(p.cmd, "Of the %d votes of epoch %d, the chain has %d: %d with the right target, and %s with the right head. "+
-			"They earned %d Gwei.", v.Owed, *report.VotesEpoch, v.Included, v.Target, heads, v.Gwei)
+		cli.Say(p.cmd,
+			"Of the %d votes of epoch %d, the chain has %d: %d with the right target, and %s with the right head. "+
+				"They earned %d Gwei.", v.Owed, *report.VotesEpoch, v.Included, v.Target, heads, v.Gwei)
 	}
 }
 

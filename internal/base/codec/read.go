@@ -192,7 +192,8 @@ func (l *Layout) readFields(fields map[uint64]view, v reflect.Value, filled func
 	var unknown []byte
 	for _, number := range slices.Sorted(maps.Keys(fields)) {
 		if number < FirstOptional || !l.Open() {
-			return fmt.Errorf("this build does not know field %d and may not ignore it; if a later build wrote it, upgrade Splitkey", number)
+			return fmt.Errorf("this build does not know field %d and may not ignore it; if a later build wrote it, "+
+				"upgrade Splitkey", number)
 		}
 		unknown = appendHead(unknown, majorUnsigned, number)
 		unknown = append(unknown, fields[number]...)

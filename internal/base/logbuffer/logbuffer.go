@@ -117,7 +117,8 @@ func (l *Log) pop() []byte {
 
 // tellOfGap writes its line whatever the log's level.
 func (l *Log) tellOfGap(lines uint64) error {
-	gap := slog.NewRecord(time.Now(), slog.LevelWarn, "lines of this log were dropped here; check what reads the operator's standard error", 0)
+	gap := slog.NewRecord(time.Now(), slog.LevelWarn,
+		"lines of this log were dropped here; check what reads the operator's standard error", 0)
 	gap.Add("lines", lines)
 	return l.handlers.Load().direct.Handle(context.Background(), gap)
 }

@@ -26,7 +26,8 @@ type ClientHandler interface {
 var (
 	ErrUnreachable   = errors.New("no operator answers")
 	errOtherIdentity = errors.New("the operator there has another identity than its operator record")
-	ErrNotAdmitted   = errors.New("the operator does not serve this pool: its owner must accept the pool definition with `splitkey serve`")
+	ErrNotAdmitted   = errors.New("the operator does not serve this pool: " +
+		"its owner must accept the pool definition with `splitkey serve`")
 )
 
 const (

@@ -146,7 +146,8 @@ func (p *peer) endDial(err error) {
 		pause = 0
 	case p.network.hidden() && !p.passive:
 		pause /= 4 // the peer cannot call us, so we must not back off
-	case errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, errRefused), errors.Is(err, errHandshake), d.failures > eagerDials:
+	case errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, errRefused), errors.Is(err, errHandshake),
+		d.failures > eagerDials:
 		// A process that starts dials us. Silence is different: after a
 		// partition the other side may still believe in a link that we gave up.
 		pause <<= min(d.failures, maxDoublings)
@@ -166,7 +167,8 @@ func (p *peer) call(s *socket, deadline time.Time) error {
 		return err
 	}
 	if claimed.id != p.ID && !claimed.names(p.Identity) {
-		return fmt.Errorf("%w: operator %d answers at this address; the operator record that gave the address may be old",
+		return fmt.Errorf("%w: operator %d answers at this address; "+
+			"the operator record that gave the address may be old",
 			errRefused, claimed.id)
 	}
 	if err := errors.Join(p.checkKey(claimed), n.prepareHandshake(s)); err != nil {

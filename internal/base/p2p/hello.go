@@ -81,8 +81,9 @@ func readHello(r io.Reader, network [32]byte) (hello, error) {
 	}
 	version := int(binary.BigEndian.Uint16(b[len(magic):]))
 	if version < OldestVersion || version > Version+1 {
-		return hello{}, fmt.Errorf("%w: the other side speaks protocol version %d and we speak %d; upgrade the older one",
-			errRefused, version, Version)
+		return hello{},
+			fmt.Errorf("%w: the other side speaks protocol version %d and we speak %d; upgrade the older one",
+				errRefused, version, Version)
 	}
 	if _, err := io.ReadFull(r, b[n:]); err != nil {
 		return hello{}, err

@@ -107,7 +107,9 @@ func start(cfg Config, handler Handler, listener net.Listener) (*network, error)
 	}
 	lines := bucket{perSecond: 0.1, burst: 10}
 	n := &network{
-		self:        hello{network: cfg.Network, id: cfg.Self, incarnation: rand.Uint64(), key: publicKey(cfg.Identity)},
+		self: hello{
+			network: cfg.Network, id: cfg.Self, incarnation: rand.Uint64(), key: publicKey(cfg.Identity),
+		},
 		identity:    cfg.Identity,
 		timeout:     cfg.Timeout,
 		handler:     handler,

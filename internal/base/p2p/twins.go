@@ -19,7 +19,8 @@ func (p *peer) hasTwins() bool {
 func (p *peer) reviewTwins() {
 	twins := !p.closed() && p.hasTwins()
 	if twins && !p.twins {
-		p.network.log.Error("TWO PROCESSES HOLD ONE OPERATOR'S IDENTITY: it counts as Byzantine until its owner stops one", "peer", p.ID)
+		p.network.log.Error("TWO PROCESSES HOLD ONE OPERATOR'S IDENTITY: "+
+			"it counts as Byzantine until its owner stops one", "peer", p.ID)
 	} else if p.twins && !twins {
 		p.network.log.Info("only one process holds the operator's identity again", "peer", p.ID)
 	}
@@ -32,8 +33,9 @@ func (p *peer) reviewTwins() {
 // noteTwinReport records what the peer says about our own identity.
 func (l *link) noteTwinReport(reported bool) {
 	if reported && !l.reportsTwin {
-		l.peer.network.warnings.warn(l.peer.network.log, "A PEER SAYS THAT A SECOND PROCESS HOLDS OUR IDENTITY: one peer may be lying, "+
-			"but if the status lists several, find the other process and stop it now", "reporter", l.peer.ID)
+		l.peer.network.warnings.warn(l.peer.network.log,
+			"A PEER SAYS THAT A SECOND PROCESS HOLDS OUR IDENTITY: one peer may be lying, "+
+				"but if the status lists several, find the other process and stop it now", "reporter", l.peer.ID)
 	}
 	l.reportsTwin = reported
 }

@@ -165,7 +165,8 @@ func parse(data []byte, kind string) (header []byte, d derivation, encrypted []b
 	end := len(data) - sha256.Size
 	switch {
 	case line == nil:
-		return nil, d, nil, fmt.Errorf("%w: it does not begin as a vault does; if it should be one, restore it from a backup", ErrForeign)
+		return nil, d, nil, fmt.Errorf("%w: it does not begin as a vault does; if it should be one, "+
+			"restore it from a backup", ErrForeign)
 	case string(line[1]) != Version:
 		return nil, d, nil, fmt.Errorf("%w: its format is %s, and this build reads %s", ErrVersion, line[1], Version)
 	case end < len(line[0]) || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]):

@@ -11,8 +11,9 @@ import (
 
 // Why a message may not be signed.
 var (
-	ErrConflict          = errors.New("it conflicts with what was signed before")
-	ErrFenced            = errors.New("we have no plan for this epoch, so it may conflict with what was signed and forgotten")
+	ErrConflict = errors.New("it conflicts with what was signed before")
+	ErrFenced   = errors.New("we have no plan for this epoch, " +
+		"so it may conflict with what was signed and forgotten")
 	ErrOffPlan           = errors.New("its slot or its source is not the one that was planned for this epoch")
 	ErrClosed            = errors.New("its slot is closed")
 	ErrOutsideGeneration = errors.New("it lies outside what this committee may sign")

@@ -92,7 +92,8 @@ func (c *Client) CurrentSlot(ctx context.Context) (Slots, error) {
 		slots = Slots{min(slots.Earliest, reached), max(slots.Latest, slot)}
 	}
 	if slots.Earliest > slots.Latest {
-		return Slots{}, errors.New("no beacon node has told the time: each answers from a cache, or has just been replaced")
+		return Slots{},
+			errors.New("no beacon node has told the time: each answers from a cache, or has just been replaced")
 	}
 	return slots, nil
 }

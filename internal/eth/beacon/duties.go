@@ -197,7 +197,9 @@ func (s dutySource) addSyncMember(
 		list.duties = append(list.duties, owed)
 	}
 	list.syncSubnets = append(list.syncSubnets, object{
-		"validator_index": number(owed.Validator), "sync_committee_indices": places, "until_epoch": number((epoch/period + 1) * period),
+		"validator_index":        number(owed.Validator),
+		"sync_committee_indices": places,
+		"until_epoch":            number((epoch/period + 1) * period),
 	})
 	return nil
 }
@@ -205,7 +207,9 @@ func (s dutySource) addSyncMember(
 // announce has every node find peers on the subnets where a list's duties will be published.
 func (s dutySource) announce(ctx context.Context, list dutyList, now duty.Slot) error {
 	if len(list.syncSubnets) > 0 {
-		return s.client.post(ctx, request{path: "/eth/v1/validator/sync_committee_subscriptions", body: encode(list.syncSubnets)})
+		return s.client.post(ctx, request{
+			path: "/eth/v1/validator/sync_committee_subscriptions", body: encode(list.syncSubnets),
+		})
 	}
 	if s.chain.AggregatorsPerCommittee == 0 {
 		return nil

@@ -111,9 +111,11 @@ func questionFor(q duty.Query, rules *duty.Rules) (request, parser) {
 	case duty.KindSyncMessage:
 		return at("/eth/v1/beacon/blocks/head/root"), parseHead
 	case duty.KindAggregate:
-		return at("/eth/v2/validator/aggregate_attestation?slot=%d&committee_index=%d&attestation_data_root=%v", q.Slot, q.CommitteeIndex, q.About), parseAggregate
+		return at("/eth/v2/validator/aggregate_attestation?slot=%d&committee_index=%d&attestation_data_root=%v",
+			q.Slot, q.CommitteeIndex, q.About), parseAggregate
 	case duty.KindContribution:
-		return at("/eth/v1/validator/sync_committee_contribution?slot=%d&subcommittee_index=%d&beacon_block_root=%v", q.Slot, q.CommitteeIndex, q.About), parseContribution
+		return at("/eth/v1/validator/sync_committee_contribution?slot=%d&subcommittee_index=%d&beacon_block_root=%v",
+			q.Slot, q.CommitteeIndex, q.About), parseContribution
 	case duty.KindProposal:
 		r := at("/eth/v3/validator/blocks/%d?randao_reveal=%v", q.Slot, q.RandaoReveal)
 		if q.Graffiti != (duty.Graffiti{}) {
@@ -183,7 +185,8 @@ func parseBlock(answer queryAnswer) (duty.Value, error) {
 	if err := answer.checkBlocksFork(); err != nil {
 		return nil, err
 	}
-	blinded, ssz := answer.header.Get(blindedHeader) == "true", strings.HasPrefix(answer.header.Get("Content-Type"), contentSSZ)
+	blinded := answer.header.Get(blindedHeader) == "true"
+	ssz := strings.HasPrefix(answer.header.Get("Content-Type"), contentSSZ)
 	switch {
 	case blinded && ssz:
 		return duty.ParseBlindedBlock(answer.body)

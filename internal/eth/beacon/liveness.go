@@ -13,10 +13,12 @@ import (
 )
 
 // LivenessAdvice says how to make a node answer liveness requests.
-const LivenessAdvice = "start Teku with --beacon-liveness-tracking-enabled=true or Grandine with --track-liveness, or add a beacon node that answers them"
+const LivenessAdvice = "start Teku with --beacon-liveness-tracking-enabled=true or Grandine with --track-liveness, " +
+	"or add a beacon node that answers them"
 
 // ErrNoLiveness means that a node is set up to refuse liveness requests, so that asking again will not help.
-var ErrNoLiveness = errors.New("the node refuses liveness requests, which the doppelganger check of an imported key needs: " + LivenessAdvice)
+var ErrNoLiveness = errors.New("the node refuses liveness requests, " +
+	"which the doppelganger check of an imported key needs: " + LivenessAdvice)
 
 // Liveness says of each validator whether the chain saw it at work in an epoch: the current one, or the one before.
 // The doppelganger check rests on this answer, so only a node that is in sync is believed.

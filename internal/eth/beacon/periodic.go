@@ -178,7 +178,8 @@ func (r *reviewer) reviewValidators(ctx context.Context) error {
 	for status, indices := range changed {
 		slices.Sort(indices)
 		if strings.HasSuffix(string(status), "_slashed") {
-			r.notice(ctx, slog.LevelError, "validators %v have been SLASHED. Find out whether their keys are in use elsewhere", indices)
+			r.notice(ctx, slog.LevelError,
+				"validators %v have been SLASHED. Find out whether their keys are in use elsewhere", indices)
 		} else {
 			r.notice(ctx, slog.LevelInfo, "validators %v are %.30s", indices, status)
 		}

@@ -79,12 +79,16 @@ func (c *Client) Submit(ctx context.Context, done []duty.Signed) error {
 func itemFor(s duty.Signed) (path string, item any) {
 	switch v := s.Value.(type) {
 	case duty.Attestation:
-		return "/eth/v2/beacon/pool/attestations", singleAttestation{s.Duty.CommitteeIndex, s.Duty.Validator, v, s.Signature}
+		return "/eth/v2/beacon/pool/attestations",
+			singleAttestation{s.Duty.CommitteeIndex, s.Duty.Validator, v, s.Signature}
 	case duty.Aggregate:
 		return "/eth/v2/validator/aggregate_and_proofs", signed{v.Spec(), s.Signature}
 	case duty.SyncMessage:
 		return "/eth/v1/beacon/pool/sync_committees",
-			object{"slot": number(v.Slot), "beacon_block_root": v.Head, "validator_index": number(s.Duty.Validator), "signature": s.Signature}
+			object{
+				"slot": number(v.Slot), "beacon_block_root": v.Head,
+				"validator_index": number(s.Duty.Validator), "signature": s.Signature,
+			}
 	case duty.Contribution:
 		return "/eth/v1/validator/contribution_and_proofs", signed{v.Spec(), s.Signature}
 	case duty.PayloadAttestation:
@@ -105,7 +109,8 @@ func (c *Client) submitBlock(ctx context.Context, s duty.Signed, fork string) (e
 	r, signature := request{fork: fork, contentType: contentSSZ}, phase0.BLSSignature(s.Signature)
 	switch v := s.Value.(type) {
 	case *duty.BlindedBlock:
-		r.path, block = "/eth/v2/beacon/blinded_blocks", &apielectra.SignedBlindedBeaconBlock{Message: v.Spec(), Signature: signature}
+		r.path = "/eth/v2/beacon/blinded_blocks"
+		block = &apielectra.SignedBlindedBeaconBlock{Message: v.Spec(), Signature: signature}
 	case *duty.Block:
 		r.path, block = "/eth/v2/beacon/blocks", &fulu.SignedBlockContents{
 			SignedBlock: &electra.SignedBeaconBlock{Message: v.Contents().Block, Signature: signature},

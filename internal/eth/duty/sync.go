@@ -87,7 +87,11 @@ func (s SyncSelection) Bytes() []byte {
 
 // Check implements Message.
 func (s SyncSelection) Check(_ *Chain, d Duty) error {
-	return cmp.Or(differs("kind", s.Kind(), d.Kind), differs("slot", s.Slot, d.Slot), differs("subnet", s.Subnet, d.CommitteeIndex))
+	return cmp.Or(
+		differs("kind", s.Kind(), d.Kind),
+		differs("slot", s.Slot, d.Slot),
+		differs("subnet", s.Subnet, d.CommitteeIndex),
+	)
 }
 
 func parseSyncSelection(b []byte) (Message, error) {

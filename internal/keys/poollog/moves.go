@@ -172,7 +172,8 @@ func (s *State) checkNewcomers(v *Validator, move Move) error {
 			return fmt.Errorf("%s is retired, and gets no new seat until it is admitted again", s.Operators[id].Name)
 		}
 		if s.Placement.Barred(id) && !stays {
-			return fmt.Errorf("%s is barred, and gets no new seat until `splitkey pool bar --lift`", s.Operators[id].Name)
+			return fmt.Errorf("%s is barred, and gets no new seat until `splitkey pool bar --lift`",
+				s.Operators[id].Name)
 		}
 	}
 	return nil

@@ -152,7 +152,8 @@ func decode(data []byte) (*Contents, error) {
 		c.Limits[l.Name] = l.Limit
 	}
 	if len(data) > 0 || len(c.Limits) != h.Limits || len(c.Validators) != h.Validators || len(c.Pending) != h.Pending {
-		return nil, errors.New("the share database does not hold the records that its head counts: restore it from a backup")
+		return nil, errors.New("the share database does not hold the records that its head counts: " +
+			"restore it from a backup")
 	}
 	return c, nil
 }

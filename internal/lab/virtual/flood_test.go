@@ -70,9 +70,7 @@ func TestAFloodHidesNoMandateAndHoldsUpNoNoticeFromACallerWithAPass(t *testing.T
 	}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		const delay = 30 * time.Second
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-			return nil, p.SetDelay(ctx, delay)
-		})
+		setDelay(n, delay)
 		f := &flood{thief: steal(n)}
 		if err := f.order(poollog.Order{Admit: f.madeUp()}, f.guardian); err != nil {
 			n.T.Fatal(err)

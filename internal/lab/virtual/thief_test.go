@@ -230,6 +230,12 @@ func TestAThiefOfTheHotKeyGetsNothingAndANewKeyMendsWhatItLeaves(t *testing.T) {
 	})
 }
 
+func setDelay(n *virtual.Network, delay time.Duration) {
+	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		return nil, p.SetDelay(ctx, delay)
+	})
+}
+
 func resume(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
 	return p.Resume(ctx)
 }
@@ -242,9 +248,7 @@ func TestAThiefOfBothKeysGetsNoShareUntilItsOperatorsHaveWaitedInPlainSight(t *t
 	}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		const delay = 3 * time.Minute
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-			return nil, p.SetDelay(ctx, delay)
-		})
+		setDelay(n, delay)
 		th := steal(n)
 		getsNothing := func(when string) {
 			n.T.Helper()

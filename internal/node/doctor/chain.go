@@ -78,7 +78,8 @@ func (e *exam) beaconNodes(ctx context.Context) (healthy []reading) {
 		case r.err != nil && len(healthy) > 0:
 			e.note(Warning, "Mend or remove it. Another node serves meanwhile.", "%v", r.err)
 		case r.err != nil:
-			e.note(Failure, "Check the URL, that the node runs with its HTTP API on, and that it and its execution client are in sync.", "%v", r.err)
+			e.note(Failure, "Check the URL, that the node runs with its HTTP API on, "+
+				"and that it and its execution client are in sync.", "%v", r.err)
 		default:
 			e.judgeNode(r, healthy[0])
 		}
@@ -89,7 +90,8 @@ func (e *exam) beaconNodes(ctx context.Context) (healthy []reading) {
 
 // liveness names the nodes that cannot serve a doppelganger check.
 func (e *exam) liveness(healthy []reading) {
-	const fix, found = "To run that check, " + beacon.LivenessAdvice + ".", "%s refuses liveness requests, which the doppelganger check of an imported key needs"
+	const fix = "To run that check, " + beacon.LivenessAdvice + "."
+	const found = "%s refuses liveness requests, which the doppelganger check of an imported key needs"
 	answered := slices.ContainsFunc(healthy, func(r reading) bool { return !r.noLiveness })
 	for _, r := range healthy {
 		switch {
@@ -119,6 +121,7 @@ func (e *exam) judgeNode(r, first reading) {
 	} else if err := e.Config.SetDeadlines(r.chain); err != nil {
 		e.note(Failure, "Lower that setting, or leave it out.", "%v", err)
 	} else {
-		e.note(Healthy, "", "%s is in sync at slot %d, and answered in %v", r.name, r.slot, r.answered.Sub(r.asked).Round(time.Millisecond/10))
+		e.note(Healthy, "", "%s is in sync at slot %d, and answered in %v",
+			r.name, r.slot, r.answered.Sub(r.asked).Round(time.Millisecond/10))
 	}
 }

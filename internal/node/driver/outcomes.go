@@ -40,6 +40,8 @@ func (d *Driver) settle(traces []engine.DutyTrace) {
 			facts = append(facts, string(conduct), ids)
 		}
 	}
-	d.cfg.Log.Warn(fmt.Sprintf("slot %d: we could not do our part in %d of our %d duties, such as validator %d's %s: %s",
-		example.Slot, missed, len(traces), example.Validator, example.Kind, advice.Meaning), append(facts, "fix", advice.Fix)...)
+	d.cfg.Log.Warn(fmt.Sprintf("slot %d: we could not do our part in %d of our %d duties, "+
+		"such as validator %d's %s: %s",
+		example.Slot, missed, len(traces), example.Validator, example.Kind, advice.Meaning),
+		append(facts, "fix", advice.Fix)...)
 }

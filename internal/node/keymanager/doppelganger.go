@@ -133,7 +133,8 @@ func (f *ChainFollower) saveVerdicts(verdicts map[tbls.PublicKey]sharedb.Doppelg
 		if verdict.State == sharedb.DoppelgangerCleared {
 			f.Log.Info("an imported key has passed its doppelganger check, and may sign", "key", key)
 		} else {
-			f.Log.Error("DOPPELGANGER DETECTED: an imported key is signing elsewhere, so we will not sign with it: stop its old client, and have the pool import it again",
+			f.Log.Error("DOPPELGANGER DETECTED: an imported key is signing elsewhere, so we will not sign with it: "+
+				"stop its old client, and have the pool import it again",
 				"key", key, "epoch", verdict.Epoch)
 		}
 	}

@@ -68,7 +68,8 @@ func (r *review) weighProposals(a *StopAdvice, upcoming engine.Upcoming, last du
 
 // weighEpochEdge objects only to an absence that would fit between two edges.
 func (r *review) weighEpochEdge(a *StopAdvice, absence time.Duration, last duty.Slot) {
-	const cost = "We would be away as epoch %d begins, and would then attest only once 2f+1 other members confirm its plans."
+	const cost = "We would be away as epoch %d begins, " +
+		"and would then attest only once 2f+1 other members confirm its plans."
 	epoch := r.Chain.EpochOf(r.Slot)
 	if r.Slot >= r.Chain.FirstSlot(epoch)+planningSlots {
 		epoch++

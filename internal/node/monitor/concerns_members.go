@@ -18,7 +18,8 @@ const mostNamed = 5
 func (s Snapshot) unlinked() bool { return s.Links.Peers > 0 && s.Links.Linked == 0 }
 
 func noLinks(r *review) []Concern {
-	const fix = "Let TCP in at the address in our operator record, and out to the peers. Then ask whether the peers run."
+	const fix = "Let TCP in at the address in our operator record, and out to the peers. " +
+		"Then ask whether the peers run."
 	return when(r.unlinked(), fix, "it has no link to any peer")
 }
 
@@ -93,7 +94,8 @@ func (r *review) fenceFix() string {
 		"Ask the others what their status says. If they are fenced too, only finality or a vouch helps. "
 	switch {
 	case r.SetAside != "" || r.VouchRefused > 0:
-		return lockedOut + "This store cannot be vouched for. Have a member whose store was never lost run `splitkey vouch`."
+		return lockedOut + "This store cannot be vouched for. " +
+			"Have a member whose store was never lost run `splitkey vouch`."
 	case r.Vouched:
 		return lockedOut + "This disk is vouched for, and that was not enough: see the runbook on finality."
 	}

@@ -36,13 +36,15 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 	e.concerns("warning", "1 while this needs a look, though the operator signs.", warningNames, r.Warnings)
 	e.Family("splitkey_clock_wrong", "1 while our clock and a beacon node's disagree.")(s.ClockWrong)
 	e.Family("splitkey_store_failing", "1 while the slashing store cannot be written.")(s.StoreFailing)
-	e.Family("splitkey_unknown_fork_in_seconds", "The time until a fork that this build does not sign for.")(s.secondsToUnknownFork())
+	e.Family("splitkey_unknown_fork_in_seconds",
+		"The time until a fork that this build does not sign for.")(s.secondsToUnknownFork())
 	e.Family("splitkey_store_bytes", "The size of the slashing store.")(folderBytes(s.Store))
 	e.Family("splitkey_slot", "The slot that our clock is in.")(s.Slot)
 	e.Family("splitkey_validators", "Validators that we hold a share of.")(s.Validators)
 	e.Family("splitkey_validators_lacking_share",
 		"Validators that a pool counts on us for, with no share here.")(s.Lacking)
-	e.Family("splitkey_validators_fenced", "Validators that may not attest here, for want of a plan for this epoch.")(s.Fenced)
+	e.Family("splitkey_validators_fenced",
+		"Validators that may not attest here, for want of a plan for this epoch.")(s.Fenced)
 	e.Family("splitkey_validators_brink", "Validators that are one failure from stopping.")(r.risk.Brink)
 	e.Family("splitkey_validators_stopped",
 		"Validators with more failing members than they can bear, or for which we cannot sign.")(r.risk.Stopped)
@@ -51,7 +53,8 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 	e.Family("splitkey_partials_released_total", "Partial signatures released.")(s.Counters.Partials)
 	e.Family("splitkey_partials_refused_total", "Partial signatures that the signer refused.")(s.Counters.Refused)
 	e.Family("splitkey_round_timeouts_total", "Rounds of consensus that ran out of time.")(s.Counters.Timeouts)
-	e.Family("splitkey_log_lines_dropped_total", "Lines of the log that were lost, because standard error did not take them.")(s.LogLinesDropped)
+	e.Family("splitkey_log_lines_dropped_total",
+		"Lines of the log that were lost, because standard error did not take them.")(s.LogLinesDropped)
 	e.duties(totals)
 	e.onChain(totals.OnChain)
 	e.phases(totals)
@@ -228,7 +231,8 @@ func (e exposition) process() {
 	e.Family("process_start_time_seconds", "When the process started, in Unix time.")(started.Unix())
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
-		e.Family("process_cpu_seconds_total", "User and system CPU time.")(time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds())
+		used := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+		e.Family("process_cpu_seconds_total", "User and system CPU time.")(used.Seconds())
 	}
 	if limit := FileLimit(); limit != 0 {
 		e.Family("process_max_fds", "The limit on open files.")(limit)

@@ -32,7 +32,9 @@ type Operator interface {
 }
 
 // ErrUnplaced says that a vouching came too soon to count.
-var ErrUnplaced = errors.New("nothing was changed, since no beacon node has confirmed the operator's clock since its start; see `splitkey status`, and vouch once that is mended")
+var ErrUnplaced = errors.New("nothing was changed, " +
+	"since no beacon node has confirmed the operator's clock since its start; see `splitkey status`, " +
+	"and vouch once that is mended")
 
 // Server is the running service.
 type Server struct {

@@ -52,7 +52,8 @@ func OpenShareDB(dir string, password vault.Password) (*sharedb.DB, error) {
 	}
 	db, err := sharedb.Open(folder, password)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s has no %s: restore it from a backup, or make a new operator with `splitkey init`", dir, sharedb.File)
+		return nil, fmt.Errorf("%s has no %s: restore it from a backup, or make a new operator with `splitkey init`",
+			dir, sharedb.File)
 	}
 	return db, err
 }

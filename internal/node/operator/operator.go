@@ -195,7 +195,8 @@ func (o *operator) openStore() (io.Closer, error) {
 		return nil, err
 	}
 	if name := o.store.SetAside(); name != "" {
-		o.log.Error("the slashing store is corrupt; it was set aside, and we catch up as from an empty one. Check the disk", "file", name)
+		o.log.Error("the slashing store is corrupt; it was set aside, and we catch up as from an empty one. "+
+			"Check the disk", "file", name)
 	}
 	return o.store, nil
 }

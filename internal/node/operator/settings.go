@@ -34,7 +34,8 @@ func (f Form) Several() bool { return f == URLList || f == NameList || f == Pair
 // Settings has every field of Config but password_file, whose flag and variable all commands share.
 var Settings = []Setting{
 	{"listen", Address, "where peers and pools reach this operator"},
-	{"beacon", URLList, "its beacon node; give several to have spares. End a URL with #headers=/path/to/file to send that node headers"},
+	{"beacon", URLList, "its beacon node; give several to have spares. " +
+		"End a URL with #headers=/path/to/file to send that node headers"},
 	{"status_listen", Address, "where the status page and the metrics are served (default: any port of 127.0.0.1)"},
 	{"status_hosts", NameList, "host names by which the status is reached, besides localhost and IP addresses"},
 	{"log_level", Text, "debug, info, warn or error (default: info)"},

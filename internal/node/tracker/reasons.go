@@ -34,21 +34,40 @@ type Advice struct {
 // Catalogue has every reason.
 var Catalogue = []Advice{
 	{UnknownFork, true, "the chain is at a fork that this build does not know", "Upgrade splitkey."},
-	{ClockWrong, true, "our clock and a beacon node's disagree", "While it lasts, `splitkey status` names the node, and the clock to mend. Signing resumes by itself."},
-	{Starting, true, "we had only just started, or stood still", "Wait: signing resumes within two slots, once a beacon node has told the time. If nobody restarted the operator, the log says what counted as a start."},
-	{Fenced, true, "the validator waits behind the fence", "While the fence stands, `splitkey status` says what it waits for. On a chain that finalises, it falls with the next epoch at the latest."},
-	{OffPlan, true, "its slot or its source is not the one that we planned for this epoch", "After a reorg, nothing: the next epoch has a new plan. If it recurs, compare the beacon node's duties and justified checkpoint with another node's."},
-	{BeaconNode, true, "our beacon node gave us nothing to sign", "Check that the node is up, in sync and has the right time. List a spare under `beacon`."},
-	{Refused, true, "signing it could have been slashable", "Once after a reorg or a handover, nothing. If it recurs, compare the beacon node with another. Never delete the store."},
-	{DiskFailed, true, "the slashing store could not be written", "Free space or repair the disk. Signing resumes by itself."},
-	{DiskSlow, true, "the slashing store was not synced in time", "Give the data folder a faster disk, or one of its own. `splitkey doctor` times it."},
-	{CutOff, true, "no other member was heard", "Check our network and firewall, and that peers reach the address in our operator record. Members that are linked all the same are fenced, or have no beacon node."},
+	{ClockWrong, true, "our clock and a beacon node's disagree",
+		"While it lasts, `splitkey status` names the node, and the clock to mend. Signing resumes by itself."},
+	{Starting, true, "we had only just started, or stood still",
+		"Wait: signing resumes within two slots, once a beacon node has told the time. " +
+			"If nobody restarted the operator, the log says what counted as a start."},
+	{Fenced, true, "the validator waits behind the fence",
+		"While the fence stands, `splitkey status` says what it waits for. " +
+			"On a chain that finalises, it falls with the next epoch at the latest."},
+	{OffPlan, true, "its slot or its source is not the one that we planned for this epoch",
+		"After a reorg, nothing: the next epoch has a new plan. " +
+			"If it recurs, compare the beacon node's duties and justified checkpoint with another node's."},
+	{BeaconNode, true, "our beacon node gave us nothing to sign",
+		"Check that the node is up, in sync and has the right time. List a spare under `beacon`."},
+	{Refused, true, "signing it could have been slashable",
+		"Once after a reorg or a handover, nothing. " +
+			"If it recurs, compare the beacon node with another. Never delete the store."},
+	{DiskFailed, true, "the slashing store could not be written",
+		"Free space or repair the disk. Signing resumes by itself."},
+	{DiskSlow, true, "the slashing store was not synced in time",
+		"Give the data folder a faster disk, or one of its own. `splitkey doctor` times it."},
+	{CutOff, true, "no other member was heard",
+		"Check our network and firewall, and that peers reach the address in our operator record. " +
+			"Members that are linked all the same are fenced, or have no beacon node."},
 	{NoQuorum, false, "too few members took part in time", "Tell the absent members, or have the pool replace them."},
-	{NoAgreement, false, "the members did not agree in time", "Compare our beacon node's head with another's. If it is right, look at the late and lying members."},
-	{TooFewPartials, false, "too few good partial signatures came", "A late member may have a slow disk. Have the pool replace one that lies."},
-	{BadShares, false, "the shares do not add up to the validator's key", "Tell the pool, which can check the certificate with `splitkey verify`."},
-	{TooLate, false, "it was agreed too late to finish", "The timeline shows which phase took the time. Look at the late members, and at this machine's load."},
-	{NotAccepted, true, "our beacon node did not accept the signature in time", "Read the node's log. Another collector may still have delivered it."},
+	{NoAgreement, false, "the members did not agree in time",
+		"Compare our beacon node's head with another's. If it is right, look at the late and lying members."},
+	{TooFewPartials, false, "too few good partial signatures came",
+		"A late member may have a slow disk. Have the pool replace one that lies."},
+	{BadShares, false, "the shares do not add up to the validator's key",
+		"Tell the pool, which can check the certificate with `splitkey verify`."},
+	{TooLate, false, "it was agreed too late to finish",
+		"The timeline shows which phase took the time. Look at the late members, and at this machine's load."},
+	{NotAccepted, true, "our beacon node did not accept the signature in time",
+		"Read the node's log. Another collector may still have delivered it."},
 }
 
 // Advice returns the reason's entry in the catalogue.

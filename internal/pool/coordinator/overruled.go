@@ -86,7 +86,8 @@ func (p *Pool) findOverruled(entries []droppedEntry) (found overruled) {
 // endsMove reports whether a mandate withdraws an open move, takes its place, or retires one of its newcomers.
 func endsMove(m *poollog.Mandate, v *validator, open *poollog.OpenMove) bool {
 	replaces := func(move poollog.Move) bool {
-		return move.Ticket == v.Ticket && move.Generation == open.Generation && !slices.Equal(move.Members, open.Members)
+		return move.Ticket == v.Ticket && move.Generation == open.Generation &&
+			!slices.Equal(move.Members, open.Members)
 	}
 	isNewcomer := func(id cluster.OperatorID) bool {
 		seated := v.Newest() != nil && slices.Contains(v.Newest().Members, id)

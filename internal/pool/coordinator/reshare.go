@@ -45,7 +45,8 @@ func (m *mover) draftLeaving(leaver cluster.OperatorID) (orders []poollog.Order,
 		witnesses, err := chooseWitnesses(others, state.Witnesses.IDs(), state.Placement)
 		if err != nil {
 			return nil, fmt.Errorf("%s is a witness: %w. Admit another operator with `splitkey pool add`, "+
-				"and see that it runs. It counts once the pool's delay has passed; `splitkey pool invite` gets its record",
+				"and see that it runs. It counts once the pool's delay has passed; "+
+				"`splitkey pool invite` gets its record",
 				m.record(leaver).Name, err)
 		}
 		orders = append(orders, poollog.Order{Witnesses: witnesses})

@@ -115,7 +115,8 @@ func Refit(
 		staying, candidates = nil, append(preferredFirst(staying), candidates...)
 	}
 	if lacking := size - len(staying) - len(candidates); lacking > 0 {
-		return nil, fmt.Errorf("a committee of %d lacks %d of its members, since no other operator that may join has a free seat: add operators or capacity", size, lacking)
+		return nil, fmt.Errorf("a committee of %d lacks %d of its members, "+
+			"since no other operator that may join has a free seat: add operators or capacity", size, lacking)
 	}
 	members := r.completeThinly(staying, size, candidates, rng)
 	if members == nil {

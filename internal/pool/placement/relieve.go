@@ -24,7 +24,8 @@ func (r *roster) relieve(committees [][]int) error {
 		for r.ops[o].Seats > r.ops[o].Capacity {
 			last := r.chain(o, committees, seats)
 			if last == nil {
-				return fmt.Errorf("no way was found to seat %d validators within both the labels and the capacities: add operators like operator %v, or raise its capacity", len(committees), r.ops[o])
+				return fmt.Errorf("no way was found to seat %d validators within both the labels and the "+
+					"capacities: add operators like operator %v, or raise its capacity", len(committees), r.ops[o])
 			}
 			r.ops[o].Seats--
 			r.ops[last.to].Seats++

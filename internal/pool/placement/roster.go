@@ -179,8 +179,10 @@ func (r *roster) haveSeats(sizes []int) error {
 	for _, key := range r.keys() {
 		usable, plenty := r.usableSeats(key, sizes)
 		if usable < needed && !r.isSoft(key) {
-			return fmt.Errorf("%d seats are needed, and since no %s may hold a third of a committee only %d can be used: "+
-				"add operators whose %[2]s is not %[4]s, %s", needed, key, usable, strings.Join(plenty, " or "), orSoften)
+			return fmt.Errorf("%d seats are needed, "+
+				"and since no %s may hold a third of a committee only %d can be used: "+
+				"add operators whose %[2]s is not %[4]s, %s",
+				needed, key, usable, strings.Join(plenty, " or "), orSoften)
 		}
 	}
 	return nil

@@ -156,9 +156,10 @@ var (
 		fix:  "Check this machine's network, and then call the owners. Under a flood, see `splitkey pool pass --help`.",
 	})
 	absent = define(kind{
-		cause: "absent", severity: Warning, effect: doubtful, title: "Operators say that they are ready, and miss duties",
-		text: "was absent or late in its last attestation, say more than f fellow members",
-		fix:  "After a restart this ends with the next attestation. Otherwise see `splitkey pool scorecard`. " + replaceFix,
+		cause: "absent", severity: Warning, effect: doubtful,
+		title: "Operators say that they are ready, and miss duties",
+		text:  "was absent or late in its last attestation, say more than f fellow members",
+		fix:   "After a restart this ends with the next attestation. Otherwise see `splitkey pool scorecard`. " + replaceFix,
 	})
 	tooOld = define(kind{
 		cause: "too_old", severity: Warning, effect: doubtful, title: "Operators cannot say whether they are ready",
@@ -196,7 +197,8 @@ var (
 	notDeposited = define(kind{
 		cause: "not_deposited", severity: Note, title: "Validators are not on the chain",
 		text: "not deposited, or the deposit is still in the chain's queue",
-		fix:  "Send each deposit in the pool's deposits/ once. The queue can take weeks: check before you send one again.",
+		fix: "Send each deposit in the pool's deposits/ once. The queue can take weeks: " +
+			"check before you send one again.",
 	})
 	retired = define(kind{
 		cause: "retired", severity: Warning, title: "Retired operators still have seats",
@@ -209,7 +211,8 @@ var (
 	unerased = define(kind{
 		cause: "unerased", severity: Note, title: "Old shares may still exist",
 		text: "has not confirmed that its old share is erased",
-		fix:  "Wait a few epochs. A threshold of old shares is still the key, so exit the validator if too many survive.",
+		fix: "Wait a few epochs. A threshold of old shares is still the key, " +
+			"so exit the validator if too many survive.",
 	})
 	sharedCause = define(kind{
 		cause: "shared_cause", severity: Note, title: "More than f members of a committee could fail together",
