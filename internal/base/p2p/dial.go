@@ -35,8 +35,11 @@ type dialler struct {
 	running    bool
 	frameWaits bool  // a frame came to wait since the latest dial began
 	slowHello  bool  // the peer took our latest connection, and did not answer in time
+	refused    bool  // the latest dial met a closed port
 	failures   int   // in a row
 	failure    error // of the latest dial, until there is a link
+
+	leave func(redialEnd) // gives up the latest redial's place in the window
 }
 
 // dialAt plans a dial, unless an earlier one is planned or running.
@@ -65,6 +68,11 @@ func (d *dialler) cancel() {
 
 // dial makes one attempt, on a goroutine that then ends and so frees the stack that TLS has grown.
 func (p *peer) dial() {
+	leave, wanted := p.enterWindow()
+	if !wanted {
+		return
+	}
+	defer leave(redialFailed) // unless a link has come
 	routes, firstTry := p.beginDial()
 	if routes == nil {
 		return
@@ -79,6 +87,27 @@ func (p *peer) dial() {
 		p.network.warnings.warn(p.network.log, "cannot link to a peer", "peer", p.ID, "error", err)
 	}
 	p.endDial(err)
+}
+
+// enterWindow holds a redial back until the window has room, and reports whether the dial is still wanted.
+// A first try needs no room. Nor does one after a refused connection, which costs nobody anything.
+func (p *peer) enterWindow() (leave func(redialEnd), wanted bool) {
+	p.mu.Lock()
+	before := p.dialler
+	isFirstTry := before.failures == 0 && p.inService() == 0
+	p.mu.Unlock()
+	if isFirstTry || before.refused {
+		return func(redialEnd) {}, true
+	}
+	leave = p.network.redials.enter(p.network.ctx, before.failures)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.dialler.timer != before.timer || p.dialler.running {
+		leave(redialNeedless)
+		return nil, false
+	}
+	p.dialler.leave = leave
+	return leave, true
 }
 
 // beginDial returns no routes if the dial is not to be made.
@@ -105,6 +134,7 @@ func (p *peer) endDial(err error) {
 	}
 	p.expireWaiting(now)
 	d.failures++
+	d.refused = errors.Is(err, syscall.ECONNREFUSED)
 	if !p.linked() {
 		d.failure = err
 	}
@@ -116,7 +146,8 @@ func (p *peer) endDial(err error) {
 		pause = 0
 	case p.network.hidden() && !p.passive:
 		pause /= 4 // the peer cannot call us, so we must not back off
-	case errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, errRefused), errors.Is(err, errHandshake), d.failures > eagerDials:
+	case errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, errRefused), errors.Is(err, errHandshake),
+		d.failures > eagerDials:
 		// A process that starts dials us. Silence is different: after a
 		// partition the other side may still believe in a link that we gave up.
 		pause <<= min(d.failures, maxDoublings)
@@ -136,7 +167,8 @@ func (p *peer) call(s *socket, deadline time.Time) error {
 		return err
 	}
 	if claimed.id != p.ID && !claimed.names(p.Identity) {
-		return fmt.Errorf("%w: operator %d answers at this address; the operator record that gave the address may be old",
+		return fmt.Errorf("%w: operator %d answers at this address; "+
+			"the operator record that gave the address may be old",
 			errRefused, claimed.id)
 	}
 	if err := errors.Join(p.checkKey(claimed), n.prepareHandshake(s)); err != nil {

@@ -76,7 +76,7 @@ func (c *Contents) encode(w io.Writer) error {
 	_, err := w.Write(record)
 	defer func() { clear(record[:cap(record)]) }()
 	var e entry
-	for _, key := range slices.SortedFunc(maps.Keys(c.Validators), func(a, b tbls.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+	for _, key := range slices.SortedFunc(maps.Keys(c.Validators), tbls.PublicKey.Compare) {
 		if e = (entry{key, c.Validators[key]}); err == nil {
 			record = entryFormat.Append(record[:0], &e)
 			_, err = w.Write(record)
@@ -152,7 +152,8 @@ func decode(data []byte) (*Contents, error) {
 		c.Limits[l.Name] = l.Limit
 	}
 	if len(data) > 0 || len(c.Limits) != h.Limits || len(c.Validators) != h.Validators || len(c.Pending) != h.Pending {
-		return nil, errors.New("the share database does not hold the records that its head counts: restore it from a backup")
+		return nil, errors.New("the share database does not hold the records that its head counts: " +
+			"restore it from a backup")
 	}
 	return c, nil
 }
