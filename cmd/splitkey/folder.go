@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/spf13/cobra"
+
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -14,7 +16,8 @@ import (
 func (o *options) checkUnused(names ...string) error {
 	for _, name := range names {
 		if o.has(name) {
-			return fmt.Errorf("%s exists already, so nothing was changed; to start anew, name another folder with --dir", o.path(name))
+			return fmt.Errorf("%s exists already, so nothing was changed; to start anew, "+
+				"name another folder with --dir", o.path(name))
 		}
 	}
 	return nil
@@ -35,13 +38,24 @@ func (o *options) operatorsRecord() (manifest.OperatorRecord, error) {
 		return manifest.OperatorRecord{}, err
 	}
 	if !o.has(operator.RecordFile) && !o.has(sharedb.File) {
-		return manifest.OperatorRecord{}, fmt.Errorf("%s is no operator's folder: name one with --dir, or make one with `splitkey init`", filepath.Clean(o.dir))
+		return manifest.OperatorRecord{}, fmt.Errorf("%s is no operator's folder: name one with --dir, "+
+			"or make one with `splitkey init`", filepath.Clean(o.dir))
 	}
 	record, err := manifest.LoadOperatorRecord(o.path(operator.RecordFile))
 	if err != nil {
 		return record, fmt.Errorf("%w; `splitkey record` writes it again", err)
 	}
 	return record, nil
+}
+
+// openFolder reads the settings, and unlocks the share database.
+func (o *options) openFolder(cmd *cobra.Command) (operator.Config, *sharedb.DB, error) {
+	config, err := o.config(cmd)
+	if err != nil {
+		return config, nil, err
+	}
+	db, err := o.openShareDB(config)
+	return config, db, err
 }
 
 func (o *options) openShareDB(config operator.Config) (*sharedb.DB, error) {

@@ -49,7 +49,9 @@ func (p openPool) showStatus(ctx context.Context, asJSON, readOnly bool) error {
 		return err
 	}
 	if !roster.Log.HasHotKey && !readOnly {
-		err := cli.Show(p.cmd, asJSON, roster.Summary, func(*cobra.Command, coordinator.Summary) { p.printLog(roster.Log) })
+		err := cli.Show(p.cmd, asJSON, roster.Summary, func(*cobra.Command, coordinator.Summary) {
+			p.printLog(roster.Log)
+		})
 		return cmp.Or(err, fmt.Errorf("the members were not asked about the validators: %w", p.CheckHotKey()))
 	}
 	p.Progress("asking the operators and the chain how the validators are doing", 0, len(roster.Validators))
@@ -177,8 +179,9 @@ func (p openPool) printChain(report *watch.Report) {
 		if v.Leak {
 			heads = "an unknown number"
 		}
-		cli.Say(p.cmd, "Of the %d votes of epoch %d, the chain has %d: %d with the right target, and %s with the right head. "+
-			"They earned %d Gwei.", v.Owed, *report.VotesEpoch, v.Included, v.Target, heads, v.Gwei)
+		cli.Say(p.cmd,
+			"Of the %d votes of epoch %d, the chain has %d: %d with the right target, and %s with the right head. "+
+				"They earned %d Gwei.", v.Owed, *report.VotesEpoch, v.Included, v.Target, heads, v.Gwei)
 	}
 }
 

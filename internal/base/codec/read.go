@@ -172,7 +172,8 @@ func (l *Layout) readFields(fields map[uint64]view, v reflect.Value, filled func
 			// An older build may have stored any bytes under this number, from a Byzantine signer. They stay unknown, or
 			// the vault would not open after the upgrade.
 			field := v.Field(f.Index)
-			if !present || readValue(data, field) != nil || !f.written(v) || !bytes.Equal(appendValue(nil, field), data) {
+			if !present || readValue(data, field) != nil || !f.written(v) ||
+				!bytes.Equal(appendValue(nil, field), data) {
 				field.SetZero()
 				continue
 			}
@@ -191,7 +192,8 @@ func (l *Layout) readFields(fields map[uint64]view, v reflect.Value, filled func
 	var unknown []byte
 	for _, number := range slices.Sorted(maps.Keys(fields)) {
 		if number < FirstOptional || !l.Open() {
-			return fmt.Errorf("this build does not know field %d and may not ignore it; if a later build wrote it, upgrade Splitkey", number)
+			return fmt.Errorf("this build does not know field %d and may not ignore it; if a later build wrote it, "+
+				"upgrade Splitkey", number)
 		}
 		unknown = appendHead(unknown, majorUnsigned, number)
 		unknown = append(unknown, fields[number]...)
