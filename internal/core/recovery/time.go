@@ -34,7 +34,8 @@ const (
 	edgePause        = 50 * time.Millisecond
 	edgeRequestPause = 190 * time.Millisecond
 	// A resumed snapshot's clock is behind, and does not know that the edge is near.
-	// So for approachLength before that, our wall clock is looked at every approachPause.
+	// So our wall clock is looked at every approachPause through the epoch's last slot,
+	// and for approachLength before the edge at least.
 	approachLength = 2 * time.Second
 	approachPause  = 250 * time.Millisecond
 	// A wall clock that is far off is looked at every farOffPause, since it may be put right at any moment.
@@ -387,7 +388,7 @@ func (m *Machine) untilTimeKeeping() time.Duration {
 	case m.someNodeIsFarOff():
 		wait = min(wait, farOffPause)
 	}
-	untilApproach := m.untilEdge() - approachLength
+	untilApproach := m.untilEdge() - max(approachLength, m.Chain.SlotLength-edgeLength)
 	wait = min(wait, max(untilApproach, approachPause))
 	return min(wait, max(m.untilEdge(), edgePause))
 }
