@@ -34,8 +34,7 @@ const (
 	edgePause        = 50 * time.Millisecond
 	edgeRequestPause = 190 * time.Millisecond
 	// A resumed snapshot's clock is behind, and does not know that the edge is near.
-	// So our wall clock is looked at every approachPause through the epoch's last slot,
-	// and for approachLength before the edge at least.
+	// So for approachLength before that, our wall clock is looked at every approachPause.
 	approachLength = 2 * time.Second
 	approachPause  = 250 * time.Millisecond
 	// A wall clock that is far off is looked at every farOffPause, since it may be put right at any moment.
@@ -388,7 +387,7 @@ func (m *Machine) untilTimeKeeping() time.Duration {
 	case m.someNodeIsFarOff():
 		wait = min(wait, farOffPause)
 	}
-	untilApproach := m.untilEdge() - max(approachLength, m.Chain.SlotLength-edgeLength)
+	untilApproach := m.untilEdge() - approachLength
 	wait = min(wait, max(untilApproach, approachPause))
 	return min(wait, max(m.untilEdge(), edgePause))
 }
