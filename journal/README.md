@@ -111,6 +111,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [review](evidence/review.md) | five independent reviews of the promises, and their findings |
 | [recovery-review](evidence/recovery-review.md) | an independent review of the epoch plan, its models and its code, with attacks on clocks |
 | [node-review](evidence/node-review.md) | an independent review of the new rule 5, the new clock, a beacon node's word and split heads |
+| [network-review](evidence/network-review.md) | an independent review of datagrams, relays, outlines, bids and the speed work, with soaks of the simulation |
 | [leaving](evidence/leaving.md) | a stop judged by Prysm's client, and the histories and the model of leaving |
 | [changed-tests](evidence/changed-tests.md) | an independent check of every test that was moved, ported, replaced or deleted since `cfc4093` |
 | [power-cuts](evidence/power-cuts.md) | real power cuts in the middle of signing |
