@@ -166,7 +166,7 @@ func (r *runner) insistOnHandovers(jobs []*job) error {
 			wait.Sleep(r.ctx, handoverPause)
 		}
 		// The batch may have failed for its size, and then the pace has fallen since.
-		batch := r.nextBatch(queue)
+		batch := r.firstOf(queue, r.pace)
 		queue = queue[len(batch):]
 		maps.DeleteFunc(r.failures, func(id cluster.OperatorID, _ []error) bool { return r.report.Silent[id] == nil })
 		paceBefore := r.pace

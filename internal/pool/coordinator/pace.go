@@ -24,11 +24,11 @@ const (
 
 func (j *job) isResharing() bool { return j.generation > 0 }
 
-// nextBatch returns the first of some jobs, as many as may run together.
-func (r *runner) nextBatch(jobs []*job) []*job {
+// firstOf returns the first of some jobs, as many as fit into a batch with at most so many resharings for one operator.
+func (r *runner) firstOf(jobs []*job, most int) []*job {
 	seats := map[cluster.OperatorID]int{}
 	resharings := map[cluster.OperatorID]int{}
-	isFull := func(id cluster.OperatorID) bool { return seats[id] == mostAtOnce || resharings[id] == r.pace }
+	isFull := func(id cluster.OperatorID) bool { return seats[id] == mostAtOnce || resharings[id] == most }
 	for i, j := range jobs {
 		parties := r.parties(j)
 		if i == keyapi.MaxQuestions || slices.ContainsFunc(parties, isFull) {

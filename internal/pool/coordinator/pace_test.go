@@ -22,7 +22,7 @@ func batchesOfARefresh(t *testing.T, validators int, slow ...id) (sizes []int) {
 		})
 		finished := 0
 		w.pool.Progress = func(_ string, done, _ int) {
-			if done > finished {
+			if done > finished && done < validators {
 				sizes = append(sizes, done-finished)
 				finished = done
 			}

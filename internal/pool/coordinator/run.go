@@ -136,16 +136,13 @@ func (r *runner) run(jobs []*job) error {
 	}
 	r.done = 0
 	r.total = len(todo)
-	for r.done < len(todo) {
-		batch := r.nextBatch(todo[r.done:])
-		if err := r.runBatch(batch); err != nil {
+	for len(todo) > 0 {
+		together := r.firstOf(todo, mostAtOnce)
+		if err := r.runRounds(together); err != nil {
 			return err
 		}
-		r.done += len(batch)
-		if r.done == len(todo) {
-			// Whoever was too busy during an earlier batch may answer by now.
-			return r.insistOnHandovers(todo[:r.done-len(batch)])
-		}
+		todo = todo[len(together):]
+		r.done = r.total - len(todo)
 	}
 	return nil
 }
@@ -165,11 +162,12 @@ const (
 	mostAttempts  = 4
 )
 
-func (r *runner) runBatch(batch []*job) error {
-	open := batch
+// runRounds gives each job an attempt, and then the failed ones further attempts. So all batches share the time that
+// goes to a faulty member.
+func (r *runner) runRounds(open []*job) error {
 	for attempts := 1; len(open) > 0 && r.ctx.Err() == nil; attempts++ {
-		a := &attempt{runner: r, retry: attempts > 1}
-		if err := a.run(open); err != nil {
+		attemptOf, err := r.runRound(open, attempts > 1)
+		if err != nil {
 			return err
 		}
 		if err := r.insistOnHandovers(open); err != nil {
@@ -185,10 +183,46 @@ func (r *runner) runBatch(batch []*job) error {
 		}
 		// A failed job always gets a second attempt, so that a member that misses one attempt still gets a share.
 		if attempts >= leastAttempts {
-			open = filter(open, func(j *job) bool { return a.mayDoBetter(j, before) })
+			open = filter(open, func(j *job) bool { return attemptOf[j] != nil && attemptOf[j].mayDoBetter(j, before) })
 		}
 	}
 	return nil
+}
+
+// runRound makes one attempt at each job, a batch at a time.
+func (r *runner) runRound(jobs []*job, retry bool) (map[*job]*attempt, error) {
+	attemptOf := map[*job]*attempt{}
+	for len(jobs) > 0 && r.ctx.Err() == nil {
+		batch := r.firstOf(jobs, r.pace)
+		jobs = jobs[len(batch):]
+		a := &attempt{runner: r, retry: retry}
+		if err := a.run(batch); err != nil {
+			return nil, err
+		}
+		for _, j := range batch {
+			attemptOf[j] = a
+		}
+		if !retry {
+			r.done += len(batch)
+		}
+		// Hand no more over while validators would stop for a member that was here a moment ago.
+		if len(jobs) > 0 && a.hasLostAnOperator() {
+			if err := r.insistOnHandovers(batch); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return attemptOf, nil
+}
+
+// hasLostAnOperator reports whether a connection has failed to an operator that answered when the command began.
+func (a *attempt) hasLostAnOperator() bool {
+	for id := range a.conns.byOperator {
+		if !a.conns.reachable(id) && a.report.Silent[id] == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // mayDoBetter reports whether a failed job is worth a further attempt. Something else must have come between: another
