@@ -111,9 +111,11 @@ func questionFor(q duty.Query, rules *duty.Rules) (request, parser) {
 	case duty.KindSyncMessage:
 		return at("/eth/v1/beacon/blocks/head/root"), parseHead
 	case duty.KindAggregate:
-		return at("/eth/v2/validator/aggregate_attestation?slot=%d&committee_index=%d&attestation_data_root=%v", q.Slot, q.CommitteeIndex, q.About), parseAggregate
+		return at("/eth/v2/validator/aggregate_attestation?slot=%d&committee_index=%d&attestation_data_root=%v",
+			q.Slot, q.CommitteeIndex, q.About), parseAggregate
 	case duty.KindContribution:
-		return at("/eth/v1/validator/sync_committee_contribution?slot=%d&subcommittee_index=%d&beacon_block_root=%v", q.Slot, q.CommitteeIndex, q.About), parseContribution
+		return at("/eth/v1/validator/sync_committee_contribution?slot=%d&subcommittee_index=%d&beacon_block_root=%v",
+			q.Slot, q.CommitteeIndex, q.About), parseContribution
 	case duty.KindProposal:
 		r := at("/eth/v3/validator/blocks/%d?randao_reveal=%v", q.Slot, q.RandaoReveal)
 		if q.Graffiti != (duty.Graffiti{}) {
@@ -151,7 +153,9 @@ func parseAggregate(answer queryAnswer) (duty.Value, error) {
 		return nil, err
 	}
 	a, err := duty.NewAggregate(answer.fork, &electra.AggregateAndProof{
-		AggregatorIndex: phase0.ValidatorIndex(answer.Aggregator), Aggregate: &sum, SelectionProof: phase0.BLSSignature(answer.Proof),
+		AggregatorIndex: phase0.ValidatorIndex(answer.Aggregator),
+		Aggregate:       &sum,
+		SelectionProof:  phase0.BLSSignature(answer.Proof),
 	})
 	if err == nil && a.Data.Root() != answer.About {
 		err = fmt.Errorf("the aggregate is of other votes: %+v", a.Data)
@@ -165,9 +169,12 @@ func parseContribution(answer queryAnswer) (duty.Value, error) {
 		return nil, err
 	}
 	c, err := duty.NewContribution(&altair.ContributionAndProof{
-		AggregatorIndex: phase0.ValidatorIndex(answer.Aggregator), Contribution: &sum, SelectionProof: phase0.BLSSignature(answer.Proof),
+		AggregatorIndex: phase0.ValidatorIndex(answer.Aggregator),
+		Contribution:    &sum,
+		SelectionProof:  phase0.BLSSignature(answer.Proof),
 	})
-	if err == nil && (c.Data != duty.SyncMessage{Slot: answer.Slot, Head: answer.About} || c.Subnet != answer.CommitteeIndex) {
+	asked := duty.SyncMessage{Slot: answer.Slot, Head: answer.About}
+	if err == nil && (c.Data != asked || c.Subnet != answer.CommitteeIndex) {
 		err = fmt.Errorf("the contribution is of other messages: %+v in subnet %d", c.Data, c.Subnet)
 	}
 	return c, err
@@ -178,7 +185,8 @@ func parseBlock(answer queryAnswer) (duty.Value, error) {
 	if err := answer.checkBlocksFork(); err != nil {
 		return nil, err
 	}
-	blinded, ssz := answer.header.Get(blindedHeader) == "true", strings.HasPrefix(answer.header.Get("Content-Type"), contentSSZ)
+	blinded := answer.header.Get(blindedHeader) == "true"
+	ssz := strings.HasPrefix(answer.header.Get("Content-Type"), contentSSZ)
 	switch {
 	case blinded && ssz:
 		return duty.ParseBlindedBlock(answer.body)

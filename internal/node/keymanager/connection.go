@@ -191,6 +191,8 @@ func (pc *poolConnection) serveStep(r keyapi.Request) error {
 		return keyapi.Prove.Serve(pc.conn, r, pc.prove)
 	case keyapi.Handover.Name:
 		return keyapi.Handover.Serve(pc.conn, r, pc.handOver)
+	case keyapi.RehearseStop.Name:
+		return keyapi.RehearseStop.Serve(pc.conn, r, pc.rehearseStops)
 	case keyapi.Commit.Name:
 		return keyapi.Commit.Serve(pc.conn, r, pc.commit)
 	case keyapi.Survey.Name:
@@ -246,7 +248,8 @@ var errNotServed = errors.New("we do not serve this pool")
 
 func (pc *poolConnection) greet(g keyapi.Greeting) (none keyapi.Welcome, _ error) {
 	if !keyapi.Speaks(g.Version) {
-		return none, fmt.Errorf("we speak version %d, and the pool %d: one of us must upgrade", keyapi.Version, g.Version)
+		return none, fmt.Errorf("we speak version %d, and the pool %d: one of us must upgrade",
+			keyapi.Version, g.Version)
 	}
 	if pc.Logs.Access(g.Pool, pc.key) == logkeeper.None {
 		return none, errors.New("we do not serve this pool, or this is not its hot key")
