@@ -16,29 +16,30 @@ const (
 	// mostAtOnce is the most validators that one operator has in a batch.
 	// An operator holds all of their sessions in memory.
 	mostAtOnce = 2048
-	// resharingsAtFirst is the most resharings that one operator has in a command's first batch.
-	resharingsAtFirst = 32
-	// fewestResharings is as far as slow operators can bring that number down.
+	// defaultFirstBatch is how many resharings a command begins with. Each batch may have to wait for an epoch, so
+	// a few hundred are not worth splitting.
+	defaultFirstBatch = 512
+	// fewestResharings is as far as slow operators can bring a batch down.
 	fewestResharings = 8
 )
 
 func (j *job) isResharing() bool { return j.generation > 0 }
 
-// firstOf returns the first of some jobs, as many as fit into a batch with at most so many resharings for one operator.
+// firstOf returns the first of some jobs, as many as fit into a batch with at most so many resharings.
 func (r *runner) firstOf(jobs []*job, most int) []*job {
 	seats := map[cluster.OperatorID]int{}
-	resharings := map[cluster.OperatorID]int{}
-	isFull := func(id cluster.OperatorID) bool { return seats[id] == mostAtOnce || resharings[id] == most }
+	resharings := 0
+	isFull := func(id cluster.OperatorID) bool { return seats[id] == mostAtOnce }
 	for i, j := range jobs {
 		parties := r.parties(j)
-		if i == keyapi.MaxQuestions || slices.ContainsFunc(parties, isFull) {
+		if i == keyapi.MaxQuestions || resharings == most || slices.ContainsFunc(parties, isFull) {
 			return jobs[:i]
 		}
 		for _, id := range parties {
 			seats[id]++
-			if j.isResharing() {
-				resharings[id]++
-			}
+		}
+		if j.isResharing() {
+			resharings++
 		}
 	}
 	return jobs
@@ -54,7 +55,7 @@ func (a *attempt) adaptPace(jobs []*job) {
 	case a.conns.slowestStep > slot:
 		a.pace = max(a.pace/2, fewestResharings)
 	case a.conns.slowestStep <= slot*3/4 && !a.retry:
-		a.pace = min(a.pace*2, mostAtOnce)
+		a.pace = min(a.pace*2, keyapi.MaxQuestions)
 	}
 }
 

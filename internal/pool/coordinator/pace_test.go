@@ -20,6 +20,7 @@ func batchesOfARefresh(t *testing.T, validators int, slow ...id) (sizes []int) {
 			}
 			return nil
 		})
+		w.pool.FirstBatch = 32
 		finished := 0
 		w.pool.Progress = func(_ string, done, _ int) {
 			if done > finished && done < validators {
@@ -89,6 +90,7 @@ func TestHandoversThatWereTooManyAtOnceAreFinishedInSmallerBatches(t *testing.T)
 	t.Parallel()
 	shape{operators: 4, capacity: 20}.run(t, func(w *world) {
 		w.create(slices.Repeat([][]id{four}, 20)...)
+		w.pool.FirstBatch = 32
 		w.hooks(nil, func(of id, toPool bool, b []byte) error {
 			if toPool || of == 1 || !asksFor(b, keyapi.Handover.Name) {
 				return nil

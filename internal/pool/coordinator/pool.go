@@ -42,6 +42,8 @@ const DefaultTimeout = 15 * time.Second
 type Pool struct {
 	Beacon  Beacon // needed for whatever names an epoch
 	Timeout time.Duration
+	// FirstBatch is how many validators a command reshares at once, until it knows how fast the operators answer.
+	FirstBatch int
 	// Progress is called as each stage of a command begins, with how many validators earlier batches have finished.
 	Progress func(step string, done, total int)
 	// Without lists members that a resharing may leave with no share, even if their committee then has no share to
@@ -134,6 +136,7 @@ func OpenWith(ctx context.Context, dir string, access Access) (*Pool, error) {
 	}
 	p.Progress = func(string, int, int) {}
 	p.Dial = p.dial
+	p.FirstBatch = defaultFirstBatch
 	definition, err := manifest.LoadPoolDefinition(p.path(DefinitionFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no pool: name its folder, or make one with `splitkey pool init`", dir)

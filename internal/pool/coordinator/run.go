@@ -89,7 +89,7 @@ type runner struct {
 	*Pool
 	ctx         context.Context
 	done, total int
-	pace        int                            // the most resharings that one operator has in the next batch
+	pace        int                            // the most resharings in the next batch
 	failures    map[cluster.OperatorID][]error // each operator's connection errors since its last good connection
 	atFault     map[cluster.OperatorID]bool    // the operators at fault in any job so far
 
@@ -98,7 +98,7 @@ type runner struct {
 }
 
 func (p *Pool) newRunner(ctx context.Context) *runner {
-	r := &runner{Pool: p, ctx: ctx, pace: resharingsAtFirst, at: map[manifest.Digest]int{}}
+	r := &runner{Pool: p, ctx: ctx, pace: p.FirstBatch, at: map[manifest.Digest]int{}}
 	r.failures = map[cluster.OperatorID][]error{}
 	r.atFault = map[cluster.OperatorID]bool{}
 	for id, err := range p.report.Silent {
@@ -137,7 +137,7 @@ func (r *runner) run(jobs []*job) error {
 	r.done = 0
 	r.total = len(todo)
 	for len(todo) > 0 {
-		together := r.firstOf(todo, mostAtOnce)
+		together := r.firstOf(todo, len(todo))
 		if err := r.runRounds(together); err != nil {
 			return err
 		}
