@@ -4,6 +4,7 @@
 
 **Result:** Yes, several were, and they are restored. One of them then failed, and showed that a command could empty the pool's cluster file.
 [A second check](#a-second-check-at-dd0dfc4) found no more weakened tests, and left five findings open.
+[A later check](#from-76e97cd-to-LAST) restored three tests, and found one new excuse in the simulation's judge.
 
 Between `cfc4093` and the pool's log, 64 test names vanished, and many more tests were ported or changed.
 Somebody who had written none of that read the difference in the tests, the scenarios, the mutants, the models' searches, the `Makefile`, `.ci/run` and the judges.
@@ -110,3 +111,52 @@ Another independent reader judged these at `e424b27`, by reading.
 | The test of a stop has 160 sync positions, where it had 32 | The same assertions. With more contributors, "at least one" would miss a stop that loses only some |
 | The simulation excuses a wrong checkpoint if every honest signer was a snapshot on its old time, under bait, after the deadline | Accepted. Our first form of this excuse was too wide |
 | The histories' excuse after a takeover that drops entries | Stricter than before |
+
+## From `76e97cd` to `LAST`
+
+Another reader, who had written none of it, read the difference in the tests, scenarios, judges, models, mutants, `Makefile` and `.ci/run`.
+That reader also read each later edit of a test that was new in this span. The 12 scenarios of the format's authors equal our copies.
+
+### Weakened, and restored
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `TestNoLeaderTakesTheFees` | Its load had a bid in every slot, after a run had lost envelopes. So the liar never got to build a payload. | The old load is back. It passed 25 runs of 25: eight seeds once, and the default seed 17 times. The whole file passed too, with 1,056 of 1,056 blocks. We did not see the failure again. |
+| The crash sweep of labels and bars | It repeated every command after the crash, so **it could not notice a lost change.** | It first checks that the log has every change that a command had confirmed. |
+| `TestNearLiarsCannotUseUpTheTimeThatAFarMemberNeeds` | Its liars' delay went from 280 to 400 ms. | It tries 16 delays, up to 600 ms. Both old ones are among them, and all pass. |
+| Mutant `planned-source-waits` | A change of timing let it survive its seed. | A new unit test catches it. The seed still runs in `make sweeps`. |
+
+The sweep's first form still fails at one step. There the pool confirms an entry, reaches nobody with it, and then gets an older store back.
+A command that only reads then shows the log without that entry. The entry is not lost: the witnesses are locked on it, and the next command that writes finishes it.
+The sweep now has that command finish the entry before it counts.
+
+### Looser, because the design has changed
+
+| Test | The change |
+|---|---|
+| **The simulation's judge excuses a block whose leader fails after its go-ahead** | This narrows the third promise: one crash can lose a block of over 272 KiB. [safety.md](../../docs/safety.md#a-byzantine-leaders-block) says so. Only the new range of seeds has such blocks, and its first 903 seeds never used the excuse. The audit has no such excuse. |
+| `TestALargeBlockDoesNotWaitForASlowBulk`: 1,550 became 1,750 ms | The block lands after 1,700 ms, so the old limit fails. The leader needs a round trip to see that its bulk is slow. The test has no fault. |
+| `TestALeaderThatLiedLatelyIsPassedOver`: 100 became 300 ms | The next leader's bulk is now awaited, and the block lands after 220 ms. With the rule taken out it takes 470 ms, and the test fails. |
+| A leader that hears nobody | Its block once landed by 1.2 s. Now it gives no go-ahead, and the next leader's block must land by 3 s. |
+| `TestAFarMembersPartialIsWaitedFor`: lags of 50 and 120 became 40 and 110 ms | The old lags now cost two pairings, and no duty. The longer wait had let a liar delay duties. |
+| The stalling liar may send a proposal's frames after 126 ms, not 700 | A proposal's rounds are shorter. Every other frame has the old bound. |
+| The links' tests send no frame of 12 MiB | A block now travels in pieces. 300 frames of the new largest size take their place. |
+| Drawn histories let a stopped or freed key lose its threshold | That is what leaving means. A new check holds each erasure to a mandate and to the member's own node. |
+| `leaving.pml` has 2 epochs, not 3, and tries no freeing beside a stop | The model is new, and its search of 3 epochs did not finish. |
+
+### As strict, or stricter
+
+| Test | Why |
+|---|---|
+| Nine tests of one seed each | All nine seeds are in `TestSeedsThatEachShowedOneFault`, which `make sweeps` runs. |
+| `engine/blocks_test.go` | `bulk_test.go` has both tests and the benchmark, in the new design's terms. |
+| The histories' judge | Two excuses are gone: a key that stays stopped after a takeover, and shares lost in the epoch of their proofs. |
+| The audit | It judges a duty by the members of its epoch, and a block by the policy of its epoch. One test no longer needs to allow a wrong block. |
+| `TestALostPacketCostsNoRetransmissionTimeout`: 1 in 200 became 1 in 100 | The network changed too, so that TCP alone fails clearly, with 7%. |
+| The liar of `TestThePoolSeesEachCase` | The old liar did not answer the pool, which is another case. The expected sight and its two slots are the same. |
+| The test of two dead peers leaves out the warm-up | The lab's chain keeps no sync messages there. Every measured slot still counts. |
+| `status` and `pool status` must now exit with an error where a validator cannot sign | The texts are the same. |
+| The test of the least bid: a delay of 400 became 250 ms, and every slot has a bid | It has no fault, and it gained the check that no low bid is taken. |
+| `seats.pml`, `snapshot.pml`, `rounds.pml`, `shares.pml`, `resharing.pml` | Each gained behaviours or properties. Two switches replace `OPEN_MOVE_UNCOUNTED`. We read these, and ran no search. |
+| Nine mutants whose text, seed or test had changed | We planted each again, and each was caught. |
+| `scenarios/demo.yaml` | It is longer, with the same faults. |
