@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"net"
 	"os"
 	"regexp"
@@ -9,10 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/cmd/internal/poolcli"
 	"github.com/splitkey/splitkey/internal/base/invitation"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
 // job is a command that runs in the background, and prints to a file.
@@ -141,6 +145,59 @@ func TestSetupGoesOnAfterEachMistakeAndInterruption(t *testing.T) {
 	s.ok(again, "The pool is set up")
 }
 
+func TestASlipInSetupCostsNoOtherAnswer(t *testing.T) {
+	s := newShell(t)
+	home := t.TempDir()
+	t.Setenv("HOME", home)
+	addresses := s.freeAddresses(5)
+	answers := []string{
+		"My Pool", "", "tidewell",
+		"localhost", "http://127.0.0.1:1", s.beacon,
+		withdrawal, withdrawal,
+		"three", "-1", "1",
+		"p/guardian.vault", "~/", "password/guardian.vault", "~/usb/guardian.vault",
+		"http://" + addresses[4], strings.TrimPrefix(s.beacon, "http://"), addresses[4],
+		"y", "yes", // to the chain spec
+		"", "Yes", // to the operators
+	}
+	setup := s.start("pool setup --dir p --guardian-password-file second", strings.Join(answers, "\n")+"\n")
+	join := setup.joinCommand()
+	for i, name := range []string{"a", "b", "c", "d"} {
+		s.start(join+" --dir "+name+" --name "+name+" --address "+addresses[i], "yes\n")
+	}
+	setup.await("Invite a spare operator")
+	<-setup.ended
+	s.ok(setup.await(`verify p/\S+ --deposits \S+`), "valid: 1 deposit")
+	s.read(home + "/usb/guardian.vault")
+
+	s.fails("status --dir p", "no operator's folder")
+	s.fails("pool refresh --all --dir p --password-file none --guardian lost.vault", "bring its disk")
+}
+
+func TestOnlyThePhraseConfirms(t *testing.T) {
+	for typed, confirms := range map[string]bool{
+		"YES\n": true, "y\n\nyes\n": true, "": false, "y\n": false, "no\nyes\n": false, "y\ny\ny\nyes\n": false,
+	} {
+		cmd := newCommand()
+		cmd.SetIn(strings.NewReader(typed))
+		cmd.SetErr(io.Discard)
+		if err := cli.Confirm(cmd, "go on", "yes"); (err == nil) != confirms {
+			t.Errorf("%q gave %v", typed, err)
+		}
+	}
+}
+
+func TestJoinTriesThePasswordBeforeItApplies(t *testing.T) {
+	s := newShell(t)
+	s.ok(s.initPool("p"), "")
+	s.newOperator("e")
+	invite := s.start("pool invite --dir p", s.freeAddresses(1)[0]+"\n")
+	s.fails(invite.joinCommand()+" --dir e --password-file second", "wrong password")
+	if _, err := os.Stat("p/applicants/e.json"); err == nil {
+		t.Error("the pool got the record of an operator that cannot start")
+	}
+}
+
 func TestAnInvitationNeverReplacesARecordThatWasHandedIn(t *testing.T) {
 	s := newShell(t)
 	s.ok(s.initPool("p"), "")
@@ -182,5 +239,32 @@ func TestJoinHoldsAPoolToItsInvitation(t *testing.T) {
 		}()
 		s.fails("join --no-run --name e --beacon BEACON --dir "+t.TempDir()+" "+desk.Link().String(), want)
 		desk.Close()
+	}
+}
+
+// Otherwise whoever has a link could fill the pool's disk, since an operator that comes again uses up no place.
+func TestAnInvitationKeepsOneRecordOfEachOperator(t *testing.T) {
+	s := newShell(t)
+	s.ok(s.initPool("p"), "")
+	pool, err := manifest.LoadPoolDefinition("p/definition.json")
+	s.must(err)
+	invite := s.start("pool invite --dir p --operators 2 --address "+s.freeAddresses(1)[0], "")
+	link, err := invitation.ParseLink(invite.await(`splitkey://\S+`))
+	s.must(err)
+	apply := func(id cluster.OperatorID, name string) error {
+		record := pool.Operators[0]
+		record.ID = id
+		record.Name = name
+		record, err := record.Sign(testpool.Identity(id))
+		s.must(err)
+		_, err = link.Apply(t.Context(), record.Text())
+		return err
+	}
+	s.must(apply(77, "erin"))
+	if apply(77, "erin2") == nil {
+		t.Error("one operator has handed in records under two names")
+	}
+	if apply(78, "Erin") == nil {
+		t.Error("on a disk that ignores case, Erin's record has replaced erin's")
 	}
 }

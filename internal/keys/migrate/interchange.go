@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -53,9 +52,11 @@ func ParseInterchange(data []byte, genesisValidatorsRoot duty.Root) (map[tbls.Pu
 	case m.Network == nil || f.Data == nil:
 		return nil, errors.New("it is no EIP-3076 history, which has a genesis_validators_root and data")
 	case m.Version != interchangeVersion:
-		return nil, fmt.Errorf("it is of version %.10q, not %s: export it again with a newer client", m.Version, interchangeVersion)
+		return nil, fmt.Errorf("it is of version %.10q, not %s: export it again with a newer client",
+			m.Version, interchangeVersion)
 	case *m.Network != genesisValidatorsRoot:
-		return nil, fmt.Errorf("it is of another network: its genesis validators root is %v, not %v", m.Network, genesisValidatorsRoot)
+		return nil, fmt.Errorf("it is of another network: its genesis validators root is %v, not %v",
+			m.Network, genesisValidatorsRoot)
 	}
 	watermarks := make(map[tbls.PublicKey]duty.Watermark, len(f.Data))
 	for i, h := range f.Data {
@@ -90,12 +91,20 @@ func (h history) watermark() (watermark duty.Watermark, err error) {
 // MarshalInterchange writes each low watermark as one block and one attestation, which need never have been signed. They
 // have no signing root, so no client will sign them again.
 func MarshalInterchange(watermarks map[tbls.PublicKey]duty.Watermark, genesisValidatorsRoot duty.Root) ([]byte, error) {
+	return MarshalLastSlots(watermarks, genesisValidatorsRoot, 1)
+}
+
+// MarshalLastSlots is MarshalInterchange with a block in each of so many slots under the watermark. It is for a client
+// that starts during those slots. Prysm refuses only the listed slots, and those under the lowest that it has ever had.
+func MarshalLastSlots(
+	watermarks map[tbls.PublicKey]duty.Watermark, genesisValidatorsRoot duty.Root, slots duty.Slot,
+) ([]byte, error) {
 	f := interchangeFile{Data: []history{}}
 	f.Metadata.Version, f.Metadata.Network = interchangeVersion, &genesisValidatorsRoot
-	for _, key := range slices.SortedFunc(maps.Keys(watermarks), func(a, b tbls.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+	for _, key := range slices.SortedFunc(maps.Keys(watermarks), tbls.PublicKey.Compare) {
 		watermark, h := watermarks[key], history{&key, []block{}, []vote{}}
-		if watermark.Slot > 0 {
-			h.Blocks = []block{{new(watermark.Slot - 1)}}
+		for slot := watermark.Slot - min(slots, watermark.Slot); slot < watermark.Slot; slot++ {
+			h.Blocks = append(h.Blocks, block{new(slot)})
 		}
 		if watermark.Source > 0 || watermark.Target > 0 {
 			// Some clients refuse a source that is above its target.
