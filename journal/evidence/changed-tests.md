@@ -4,7 +4,7 @@
 
 **Result:** Yes, several were, and they are restored. One of them then failed, and showed that a command could empty the pool's cluster file.
 [A second check](#a-second-check-at-dd0dfc4) found no more weakened tests, and left five findings open.
-[A later check](#from-76e97cd-to-LAST) restored three tests, and found one new excuse in the simulation's judge.
+[A later check](#from-76e97cd-to-982f4b2) restored three tests, and found one new excuse in the simulation's judge that narrows a promise.
 
 Between `cfc4093` and the pool's log, 64 test names vanished, and many more tests were ported or changed.
 Somebody who had written none of that read the difference in the tests, the scenarios, the mutants, the models' searches, the `Makefile`, `.ci/run` and the judges.
@@ -112,7 +112,7 @@ Another independent reader judged these at `e424b27`, by reading.
 | The simulation excuses a wrong checkpoint if every honest signer was a snapshot on its old time, under bait, after the deadline | Accepted. Our first form of this excuse was too wide |
 | The histories' excuse after a takeover that drops entries | Stricter than before |
 
-## From `76e97cd` to `LAST`
+## From `76e97cd` to `982f4b2`
 
 Another reader, who had written none of it, read the difference in the tests, scenarios, judges, models, mutants, `Makefile` and `.ci/run`.
 That reader also read each later edit of a test that was new in this span. The 12 scenarios of the format's authors equal our copies.
@@ -151,6 +151,7 @@ The sweep now has that command finish the entry before it counts.
 | Nine tests of one seed each | All nine seeds are in `TestSeedsThatEachShowedOneFault`, which `make sweeps` runs. |
 | `engine/blocks_test.go` | `bulk_test.go` has both tests and the benchmark, in the new design's terms. |
 | The histories' judge | Two excuses are gone: a key that stays stopped after a takeover, and shares lost in the epoch of their proofs. |
+| The simulation's judge, after seed 9023288517 | Proposer preferences are signed in the slot before the proposal. So at a handover the judge now asks whether the former members were able. That is right: it is looser where they are down, and stricter where only their successors are. The audit's `ableBefore` still asks about the successors. |
 | The audit | It judges a duty by the members of its epoch, and a block by the policy of its epoch. One test no longer needs to allow a wrong block. |
 | `TestALostPacketCostsNoRetransmissionTimeout`: 1 in 200 became 1 in 100 | The network changed too, so that TCP alone fails clearly, with 7%. |
 | The liar of `TestThePoolSeesEachCase` | The old liar did not answer the pool, which is another case. The expected sight and its two slots are the same. |
@@ -158,5 +159,16 @@ The sweep now has that command finish the entry before it counts.
 | `status` and `pool status` must now exit with an error where a validator cannot sign | The texts are the same. |
 | The test of the least bid: a delay of 400 became 250 ms, and every slot has a bid | It has no fault, and it gained the check that no low bid is taken. |
 | `seats.pml`, `snapshot.pml`, `rounds.pml`, `shares.pml`, `resharing.pml` | Each gained behaviours or properties. Two switches replace `OPEN_MOVE_UNCOUNTED`. We read these, and ran no search. |
-| Nine mutants whose text, seed or test had changed | We planted each again, and each was caught. |
+| The mutants whose text or seed had changed by `1a490c5` | We planted those of `76e97cd` again, and three newer ones. All nine were caught. Later ones we only read. |
 | `scenarios/demo.yaml` | It is longer, with the same faults. |
+
+### `make test` on two cores
+
+Eight virtual machines of two AMD EPYC cores each ran it, with the test vectors and without promtool. The modules were already on the disk.
+No run failed, so no test has moved to `make sweeps`. `lab/virtual` takes the longest, some 155 s.
+
+| Commit | Build cache | Runs | Seconds |
+|---|---|---|---|
+| `a1c753c` | empty | 8 | 361 to 437 |
+| `a1c753c` | full, with no cached test result | 13 | 284 to 353 |
+| `c27dbfc` | filled from another folder | 8 | 372 to 436 |
