@@ -4,7 +4,7 @@
 
 **Result:** Yes, several were, and they are restored. One of them then failed, and showed that a command could empty the pool's cluster file.
 [A second check](#a-second-check-at-dd0dfc4) found no more weakened tests, and left five findings open.
-[A later check](#from-76e97cd-to-982f4b2) restored three tests, and found one new excuse in the simulation's judge that narrows a promise.
+[A later check](#from-76e97cd-to-8eda79f) restored three tests, and found one new excuse in the simulation's judge that narrows a promise.
 
 Between `cfc4093` and the pool's log, 64 test names vanished, and many more tests were ported or changed.
 Somebody who had written none of that read the difference in the tests, the scenarios, the mutants, the models' searches, the `Makefile`, `.ci/run` and the judges.
@@ -112,7 +112,7 @@ Another independent reader judged these at `e424b27`, by reading.
 | The simulation excuses a wrong checkpoint if every honest signer was a snapshot on its old time, under bait, after the deadline | Accepted. Our first form of this excuse was too wide |
 | The histories' excuse after a takeover that drops entries | Stricter than before |
 
-## From `76e97cd` to `982f4b2`
+## From `76e97cd` to `8eda79f`
 
 Another reader, who had written none of it, read the difference in the tests, scenarios, judges, models, mutants, `Makefile` and `.ci/run`.
 That reader also read each later edit of a test that was new in this span. The 12 scenarios of the format's authors equal our copies.
@@ -121,7 +121,7 @@ That reader also read each later edit of a test that was new in this span. The 1
 
 | Test | What it had lost | Now |
 |---|---|---|
-| `TestNoLeaderTakesTheFees` | Its load had a bid in every slot, after a run had lost envelopes. So the liar never got to build a payload. | The old load is back. It passed 25 runs of 25: eight seeds once, and the default seed 17 times. The whole file passed too, with 1,056 of 1,056 blocks. We did not see the failure again. |
+| `TestNoLeaderTakesTheFees` | Its load had a bid in every slot, after a run had lost envelopes. So the liar never got to build a payload. | The old load is back. It passed 25 runs of 25: eight seeds once, and the default seed 17 times. The whole file passed too, with 1,056 of 1,056 blocks. It also passed 16 runs at `c27dbfc`. We did not see the failure again. |
 | The crash sweep of labels and bars | It repeated every command after the crash, so **it could not notice a lost change.** | It first checks that the log has every change that a command had confirmed. |
 | `TestNearLiarsCannotUseUpTheTimeThatAFarMemberNeeds` | Its liars' delay went from 280 to 400 ms. | It tries 16 delays, up to 600 ms. Both old ones are among them, and all pass. |
 | Mutant `planned-source-waits` | A change of timing let it survive its seed. | A new unit test catches it. The seed still runs in `make sweeps`. |
@@ -160,6 +160,7 @@ The sweep now has that command finish the entry before it counts.
 | The test of the least bid: a delay of 400 became 250 ms, and every slot has a bid | It has no fault, and it gained the check that no low bid is taken. |
 | `seats.pml`, `snapshot.pml`, `rounds.pml`, `shares.pml`, `resharing.pml` | Each gained behaviours or properties. Two switches replace `OPEN_MOVE_UNCOUNTED`. We read these, and ran no search. |
 | The mutants whose text or seed had changed by `1a490c5` | We planted those of `76e97cd` again, and three newer ones. All nine were caught. Later ones we only read. |
+| The tests of a resharing's pace | They set the first batch to 32, since the default has become 512. Their loads and expected sizes are the same. |
 | `scenarios/demo.yaml` | It is longer, with the same faults. |
 
 ### `make test` on two cores
@@ -172,3 +173,7 @@ No run failed, so no test has moved to `make sweeps`. `lab/virtual` takes the lo
 | `a1c753c` | empty | 8 | 361 to 437 |
 | `a1c753c` | full, with no cached test result | 13 | 284 to 353 |
 | `c27dbfc` | filled from another folder | 8 | 372 to 436 |
+| `c27dbfc` | full, with no cached test result | 1 | 276 |
+| `bed6127` | filled from other folders | 2 | 407 and 425 |
+
+We ended six more runs at `bed6127` unfinished, with no failure so far.
