@@ -224,6 +224,21 @@ func TestAClockThatIsPutRightAtTheLastMomentDoesNotCostTheNextEpoch(t *testing.T
 	}
 }
 
+// No reading proves this snapshot's clock to be over a second behind. Only the node's jump shows that it is far off.
+func TestAClockWithNoVetoIsWatchedOnceItsNodeHasJumped(t *testing.T) {
+	for early := 3 * ms; early < 120*ms; early += 13 * ms {
+		o := owner(t, 56)
+		o.roundTrip = 20 * ms
+		o.resume(1015 * ms)
+		o.runTo(60, -time.Second-early)
+		expect(t, "starts", o.starts, 1)
+		expect(t, "the clock is known to be wrong", o.State().ClockWrong, false)
+		o.wallAhead = 0
+		o.runTo(60, midSlot)
+		o.expectStart(59)
+	}
+}
+
 // The second node shares our clock. The veto ends, and the slot is confirmed, while that clock is still catching up.
 func TestStepsBeforeAndAfterASlotIsConfirmedAddUp(t *testing.T) {
 	o := newOperator(t, 55, midSlot)
