@@ -3,7 +3,7 @@
 **2027-01-05 · commit e56ceb0c · holds**
 
 **Result:** Only `provider` is hard until the pool chooses, and other labels are spread as thinly as can be. In three regions that leaves no committee with a threshold of its shares in one, where ignoring the label left 3,900.
-After 30 operators join 600, a rebalance reshares 8,760 of 40,000 validators, which is one for each seat that the new operators get. Under load that has been [shown only at a quarter of the size](../evidence/rebalance.md).
+After 30 operators join 600, a rebalance reshares 8,760 of 40,000 validators, which is one for each seat that the new operators get. In [one run under load](../evidence/rebalance.md), every duty landed meanwhile.
 
 **Problem.** [The first planner](placement.md) took every label as hard. A committee of 4 may have one member with each value, so the documents' own `region` label needed four regions.
 Labels were the operators' word, with no appeal. Nothing moved a seat to a new operator, and a dealer that was caught cheating went on getting seats.

@@ -13,7 +13,7 @@ So an operator with 600 silent peers kept hundreds of handshakes going. On a bus
 
 ## Options
 
-Each figure is one run of calm.yaml on 8 cores. The time counts from the start of the processes. The network needs 156,000 links.
+Each figure is one run of calm.yaml on 8 cores. The time counts from the start of the processes. The network needs about 156,000 links.
 
 | Option | All linked after | Calls | |
 |---|---|---|---|
