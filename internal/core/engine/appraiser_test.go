@@ -54,21 +54,13 @@ func TestOnlyOffersOfOverFMembersBarABlock(t *testing.T) {
 
 // The liar's own builder promises a payment that nobody enforces, and our node cannot say whose bid that is.
 func TestAStrangersPaymentNeverReachesTheLeastBid(t *testing.T) {
-	blockWith := func(bid gloas.ExecutionPayloadBid) *duty.BidBlock {
-		body := &gloas.BeaconBlockBody{SignedExecutionPayloadBid: &gloas.SignedExecutionPayloadBid{Message: &bid}}
-		block, err := duty.NewBidBlock(&gloas.BeaconBlock{Body: body})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return block
-	}
 	chain := &duty.Chain{SlotsPerEpoch: 8}
 	chain.SetForks([]duty.Fork{{Name: duty.Gloas}})
 	committee := &cluster.Committee{Members: []cluster.OperatorID{1, 2, 3, 4}}
-	outline := blockWith(gloas.ExecutionPayloadBid{Value: 40, ExecutionPayment: 60}).Outline().(*duty.BidOutline)
+	outline := blockWith(t, gloas.ExecutionPayloadBid{Value: 40, ExecutionPayment: 60}).Outline().(*duty.BidOutline)
 
 	for name, own := range map[string]*duty.BidBlock{
-		"lists no builders": blockWith(gloas.ExecutionPayloadBid{BuilderIndex: duty.SelfBuild}),
+		"lists no builders": blockWith(t, gloas.ExecutionPayloadBid{BuilderIndex: duty.SelfBuild}),
 		"has not answered":  nil,
 	} {
 		p := newAppraiser(&instance{stepper: &stepper{chain: chain}, committee: committee}, "", 100)
@@ -80,4 +72,31 @@ func TestAStrangersPaymentNeverReachesTheLeastBid(t *testing.T) {
 			t.Errorf("a member whose node %s takes the bid", name)
 		}
 	}
+}
+
+func TestAMemberObjectsToABidThatOverFOffersOutbid(t *testing.T) {
+	chain := &duty.Chain{SlotsPerEpoch: 8}
+	chain.SetForks([]duty.Fork{{Name: duty.Gloas}})
+	committee := &cluster.Committee{Members: []cluster.OperatorID{1, 2, 3, 4}}
+	outline := blockWith(t, gloas.ExecutionPayloadBid{Value: 40}).Outline().(*duty.BidOutline)
+
+	for secondOffer, objects := range map[uint64]bool{40: false, 100: true} {
+		p := newAppraiser(&instance{stepper: &stepper{chain: chain}, committee: committee}, "", 0)
+		p.known = knowledge{waitOver: true, stuck: true, late: true}
+		for place, gwei := range []uint64{100, secondOffer, 40, 40} {
+			p.hearOffer(committee.Members[place], duty.Offer{Gwei: gwei})
+		}
+		if why, _ := p.objection(outline); (why != nil) != objects {
+			t.Errorf("with a second offer of %d, the objection is %v", secondOffer, why)
+		}
+	}
+}
+
+func blockWith(t *testing.T, bid gloas.ExecutionPayloadBid) *duty.BidBlock {
+	body := &gloas.BeaconBlockBody{SignedExecutionPayloadBid: &gloas.SignedExecutionPayloadBid{Message: &bid}}
+	block, err := duty.NewBidBlock(&gloas.BeaconBlock{Body: body})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return block
 }
