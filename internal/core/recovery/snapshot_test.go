@@ -112,3 +112,37 @@ func TestANodeThatIsFarAwayGivesASnapshotAwayToo(t *testing.T) {
 		o.expectNoticedBy(56, fmt.Sprint("our clock is ahead by ", wallAhead))
 	}
 }
+
+// By its own clock the snapshot is still far from the epoch's end, and nothing has shown that clock to be wrong.
+func TestASnapshotDoesNotSleepThroughTheStepThatPutsItsClockRight(t *testing.T) {
+	for age := 1100 * ms; age <= 6700*ms; age += 400 * ms {
+		o := owner(t, 58)
+		o.runTo(59, time.Second)
+		o.resume(age)
+		o.passUnwatched(o.chain.Start(60).Add(-time.Second - 260*ms))
+		o.wallAhead = 0
+		o.runTo(60, midSlot)
+		o.expectStart(59)
+	}
+}
+
+// The last chance goes by the nodes' clocks. A clock that is ahead of them must be watched for longer.
+func TestAClockThatIsALittleAheadIsWatchedUntilTheTrueLastChance(t *testing.T) {
+	for early := 55 * ms; early < 300*ms; early += 20 * ms {
+		o := newOperator(t, 55, midSlot)
+		o.wallAhead = 700 * ms
+		o.start(o.disk)
+		o.passUnwatched(o.chain.Start(60).Add(-time.Second - early))
+		o.wallAhead = -310 * ms
+		o.runTo(60, midSlot)
+		o.expectStart(59)
+	}
+}
+
+// passUnwatched is like run, but leaves the machine asleep at the end, so that its own timer decides the next look.
+func (o *operator) passUnwatched(until time.Time) {
+	for o.wakeAt.Before(until) {
+		o.run(o.wakeAt.Sub(o.now))
+	}
+	o.now = until
+}

@@ -28,14 +28,15 @@ const (
 	earlyRequestEvery = 64
 
 	// A start is placed where it is noticed, and one that is noticed too late costs the next epoch.
-	// So through the last edgeLength of each epoch, our wall clock is looked at every edgePause.
+	// So through the last edgeLength of each epoch, our wall clock is looked at every edgePause,
+	// until any start would fall in the next epoch.
 	// A node whose clock is far off is read every edgeRequestPause, since it is a start if that clock is put forward.
 	edgeLength       = 3 * time.Second
 	edgePause        = 50 * time.Millisecond
 	edgeRequestPause = 190 * time.Millisecond
 	// A resumed snapshot's clock is behind, and does not know that the edge is near.
 	// So for approachLength before that, our wall clock is looked at every approachPause.
-	approachLength = 2 * time.Second
+	approachLength = 5 * time.Second
 	approachPause  = 250 * time.Millisecond
 	// A wall clock that is far off is looked at every farOffPause, since it may be put right at any moment.
 	// Around the last moment at which that costs no epoch, it is looked at every lastChancePause.
@@ -389,7 +390,17 @@ func (m *Machine) untilTimeKeeping() time.Duration {
 	}
 	untilApproach := m.untilEdge() - approachLength
 	wait = min(wait, max(untilApproach, approachPause))
+	if m.lastChanceHasPassed() {
+		return wait
+	}
 	return min(wait, max(m.untilEdge(), edgePause))
+}
+
+// lastChanceHasPassed reports whether the nodes' clocks would put a start in our wall clock's next epoch.
+// To notice a start sooner then saves nothing. Safety does not rest on this: it only spaces our looks.
+func (m *Machine) lastChanceHasPassed() bool {
+	untilNextEpoch := m.untilEdge() + edgeLength + max(m.Clock.Lead(), 0)
+	return untilNextEpoch <= m.Clock.nodeMargin() && !m.someNodeIsFarOff()
 }
 
 // showsLastChance reports whether a node's clock is far from ours, and may be about to pass the last moment at which a

@@ -280,6 +280,9 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 		// A member restarts 194 ms before that would cost the next epoch, and each reading of a clock takes 250 ms.
 		"slow readings place a start with no pause between them": 6_407_970_628,
 
+		// Three snapshots of 5.4 s slept through the step that put their clocks right, and woke in the next epoch.
+		"a snapshot does not sleep through its correction": 8_907_400_478,
+
 		// A wrong clock is put right 19 ms before a start would fall in the next epoch.
 		"a clock that is put right just in time costs no epoch": firstFinalitySeed + 5532,
 	} {
