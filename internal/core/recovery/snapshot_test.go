@@ -128,11 +128,11 @@ func TestASnapshotDoesNotSleepThroughTheStepThatPutsItsClockRight(t *testing.T) 
 
 // The last chance goes by the nodes' clocks. A clock that is ahead of them must be watched for longer.
 func TestAClockThatIsALittleAheadIsWatchedUntilTheTrueLastChance(t *testing.T) {
-	for early := 55 * ms; early < 300*ms; early += 20 * ms {
+	for early := 910 * ms; early < 1300*ms; early += 20 * ms {
 		o := newOperator(t, 55, midSlot)
 		o.wallAhead = 700 * ms
 		o.start(o.disk)
-		o.passUnwatched(o.chain.Start(60).Add(-time.Second - early))
+		o.passUnwatched(o.chain.Start(60).Add(-early))
 		o.wallAhead = -310 * ms
 		o.runTo(60, midSlot)
 		o.expectStart(59)
