@@ -79,4 +79,19 @@ In seed 8000000420, two members were resumed 3.3 s behind, near an epoch's edge.
 They noticed the step only in the next epoch, and lost that epoch. Nothing was slashable.
 
 An operator now also looks at its wall clock every 250 ms, through the 2 s before the edge's last 3 s. Nine seconds would cover more, but took a quiet operator from 9 to 12.5 wake-ups a slot in the test of its rest, which allows 10.
-So a snapshot of over 5 s that is put right at such a moment can still cost an epoch.
+So a snapshot of over 5 s could still cost an epoch, and in seed 8907400478 three of 5.4 s did.
+
+| Option | That seed | An idle operator's looks in 200 slots, of 2,000 allowed |
+|---|---|---|
+| watch the epoch's whole last slot, `7ed58673` | passes | 2,500 |
+| look more often only while our clock is known to be wrong | not built: we do that already, and these snapshots had no sign of it | |
+| watch from 8 s before the epoch's end | not run | 2,206 |
+| **the same, and look only every 250 ms in the last 750 ms** | passes | within the limit |
+
+In those last 750 ms the nodes' clocks put any start in the next epoch, so close looks saved nothing there. A clock that is ahead of the nodes, or far off, is still watched closely.
+Only the spacing of the looks has changed, and no rule. A stall in those 750 ms may need up to 200 ms more to be noticed, within [the same promise](../../docs/safety.md#snapshots).
+
+**A snapshot of over 7 s that is put right at such a moment can still cost an epoch.** So can a younger one, if the step comes within 250 ms of the last chance.
+
+At `02dc0fa2`, all 33 searches of `clock.pml` and `snapshot.pml` ended as they should. They check the rules, and not the spacing of the looks.
+11,346 new seeds of wrong clocks and 1,774 of long uptimes passed. Of 2,074 new seeds from every range, [one failed](../evidence/network-review.md#left-open), and fails without this change too.

@@ -14,7 +14,7 @@ Each ran `bin/devnet soak --for` on six machines of 8 cores, with new seeds from
 | `addd5d92`, with four of those mended | 2 min | 4,049 | 0 |
 | `1bee9965`, with all five mended | 8 min | 17,262 | 1, which also fails at `1a490c57` |
 
-So about one seed in 8,000 has failed. **Seed 8907400478 still fails**; see [below](#left-open).
+So about one seed in 8,000 has failed. Seed 8907400478 was [mended later](../decisions/date-header.md#a-later-finding-a-snapshot-that-sleeps-through-its-own-correction).
 
 | Seed | What happened | The fix |
 |---|---|---|
@@ -52,10 +52,9 @@ This is by reading, unless a run is named.
 
 ## Left open
 
-- **Seed 8907400478 misses an epoch's attestations.** Three snapshots of 5.4 s sleep through the step that puts their clocks right, and wake in the next epoch.
-  The clock is watched only in an epoch's last 5 s, by its own time. `7ed58673` watched it through the whole last slot. That mended the seed, and 2,947 new seeds passed.
-  But an idle operator then made 2,500 looks in 200 slots, where `TestTheMachineRestsAndNeverSleepsLongerThanASlot` allows 2,000. Three more looks in each epoch were too many as well.
-  So it was taken back. A timer that the kernel ends when the clock is set would need no looks at all.
+- **A snapshot of over 7 s can sleep through the step that puts its clock right**, and so cost an epoch's attestations. Seed 8907400478 showed that at 5.4 s, and now passes.
+  A timer that the kernel ends when the clock is set would need no looks at all.
+- **Seed 10804381618 misses a proposal.** In a committee of 7, one member is silent, and another loses power just after it has decided. The other five decide too. The cause was not traced.
 - **`TestFarCommitteesWithTwoLiarsAndSplitHeadsMissNoDuty` fails now and then.** It missed a duty in 1 of 24 runs at `1a490c57`, and in 3 of 24 at `1bee9965`.
   Each time one or two of 488 attestations were lost beside `mixed` liars. In some, the honest members had signed. The cause was not traced.
 - A slow reading of a node's clock can still put a start late. That fix only narrows the gap.
