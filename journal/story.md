@@ -105,7 +105,7 @@ Taking the best bid would earn 0.9% more, but one liar could then spoil every sl
 [Real processes](evidence/gloas-runs.md) passed under Gloas, on the simulated chain.
 
 **14. Speed, and its misses.** We set new targets against `59370f2`, and missed every one for [the CPU of a duty](decisions/cpu-of-a-duty.md).
-On a quarter of each scenario, a duty costs 1.27 times as much in calm, 1.47 times in clusters, and 0.84 times in storm. No one thing is left to remove.
+On a quarter of each scenario, a duty costs 1.27 times as much in calm, 1.47 times in clusters, and 0.84 times in storm. [At full size](evidence/against-59370f2.md), calm costs 1.6 times as much.
 [A large DKG](decisions/dkg-cost.md) takes 0.66 of the time, for a target of 0.5. [An overloaded operator](decisions/overload.md) now does its blocks first, but 203,000 seats on two cores missed both targets: one seed of three landed 99.46%, and the peak was 610 MiB.
 Our own arithmetic on shares now serves [only the few operators that need it](decisions/a-table-for-the-few.md).
 On real machines at [three sites](evidence/three-sites.md), with 1% loss, storm's stressed p99 was 624 ms, and a million validators had a p99 of 646 ms.
@@ -113,7 +113,8 @@ The million's keys came from a dealer. The largest DKG made 100,000, and by calc
 
 **15. A pool's daily work.** A pool could take a key in, and never give it back. Now [a stop](decisions/leaving.md) is a resharing to no members, and Prysm's client took four validators back with no epoch missed.
 The pool [chooses its own hard labels, and rebalances](decisions/placement-by-the-pool.md). We guessed that spreading committees over regions would stop fewer validators. It stops more, but leaves no region with a whole key.
-[Under load](evidence/rebalance.md), a rebalance passed at a quarter of the full size, and failed at half of it.
+[Under load](evidence/rebalance.md), a first rebalance stopped a fifth of the validators, and 630 operators drowned in their own calls. Resharings now [keep a pace](decisions/pace.md), and [redials share a window](decisions/redials.md).
+The full size then landed all 80,064 duties, in one run. With 39 operators on each core it still fails its audit.
 Operators [join by a link](decisions/invitations.md), several people can [share a store](decisions/shared-store.md), and [a pass](decisions/passes.md) gets the guardian through a flood.
 Operators also keep [the entries that a takeover drops](decisions/dropped-entries.md), so the drawn histories no longer excuse a stopped key.
 [A second review](evidence/pool-second-review.md) found eight faults that those histories had not met. Three could get an imported key slashed after its stop. All eight are fixed.

@@ -69,6 +69,16 @@ The lab's liar is now passed over after its first few slots. So the table above,
 
 One commit earlier, before the policy's keys counted as a check, seeds 1 to 6 passed the audit and missed one block in all.
 
+**Those runs no longer test the floor.** We saw that when a planted bug survived: with no floor at all, 96 slots of the scenario still earned 99.08%.
+So at `d0c16f4` we ran a patient liar, which is never passed over. It uses only the four thefts that are valid, low bids (1, 2, 3 and 8 of `thefts` in `lab/adversary/fees.go`, counted from 0).
+
+| Patient liar | Landed | Earned, % | Audit |
+|---|---|---|---|
+| seeds 11, 12 and 13 | 3,168 of 3,168 | 100.78, 100.36, 101.01 | passed |
+| seed 11, with no floor | 1,056 of 1,056 | 87.28 | failed |
+
+That liar was an edit by hand, and no scenario has it. A unit test now catches the planted bug.
+
 ## The delay
 
 Each cell is one run of 528 proposals, at `4d4d683`, on three continents with round trips of up to 200 ms. Nodes take 600 ms to build. A block is due at 3 s.
