@@ -163,6 +163,21 @@ The sweep now has that command finish the entry before it counts.
 | The tests of a resharing's pace | They set the first batch to 32, since the default has become 512. Their loads and expected sizes are the same. |
 | `scenarios/demo.yaml` | It is longer, with the same faults. |
 
+### The judge of preferences, read once more
+
+A second engineer, who wrote none of it, checked the change for seed 9023288517. **It is sound, and may stay.**
+
+- It changes only a proposal in a handover's first slot. Every other duty is judged as before.
+- The old rule could not be met. The successors sign nothing before their first epoch, and preferences are due before that. In the seed all four former members had just restarted.
+- The rule is now the same as with no handover: preferences are owed if their signers were able in the slot before the proposal.
+- It catches more. We planted a bug: former members do not prepare for a successor's proposal. The new judge caught it in 2 of 3,546 seeds, 9000001392 and 9000003217. The old judge caught it in none of 3,410, and passes those two.
+
+The seed's duty itself was not beyond every design. Its former members were well for some slots in which no attempt is due. Neither judge asks for such an attempt.
+
+**The audit's `ableBefore` should change too.** It should ask about the generation of the slot before, where there is one.
+As it is, the audit can blame a correct system whose former members were down. It also excuses lost preferences, auths and earnings where only the successors were down.
+No safety check rests on it. We have not changed it.
+
 ### `make test` on two cores
 
 Eight virtual machines of two AMD EPYC cores each ran it, with the test vectors and without promtool. The modules were already on the disk.
