@@ -56,7 +56,8 @@ func (b budget) firstRoundEnd(from time.Time) time.Time {
 	return later(from, b.ready).Add(b.shortestRound() * 2 / 3)
 }
 
-// splitEnd returns when we stop waiting for the last first votes, once a quorum has voted and has not agreed.
+// splitEnd returns when we stop waiting for the last first votes, once a quorum has voted and the votes differ.
+// A member that has committed waits no longer, or its report would be late. Its Commit counts even so.
 // Every healthy member has voted when the wait for the block ends, so its vote is here a hop later.
 // On near links a measured round trip will do, which is twice the time that a quorum's votes take.
 func (b budget) splitEnd(from time.Time) time.Time {
@@ -96,9 +97,14 @@ func (b budget) votesEnd(r qbft.Round, underway, proposed time.Time) time.Time {
 }
 
 // reportWait returns how long a leader that has a quorum of reports can wait for more, without losing its round.
+// The proposal and the votes on it then need a hop each. The measured trip would not do: it counts the near liars.
+// The last rounds have no share, so there the wait must leave time for the finish.
+// There is always time for the reports that healthy members send as a split first round ends.
 func (b budget) reportWait(r qbft.Round, from time.Time) time.Duration {
-	spare := b.votesEnd(r, from, from).Sub(from) - b.trip - b.grace
-	return min(spare, b.shortestRound()/3)
+	spare := b.votesEnd(r, from, from).Sub(from) - 2*b.hop - b.grace
+	spare = min(spare, b.due.Sub(from)-b.finish())
+	firstReportsDue := b.ready.Add(2*b.hop + b.grace)
+	return min(max(spare, firstReportsDue.Sub(from)), b.shortestRound()/3)
 }
 
 func earlier(a, b time.Time) time.Time {

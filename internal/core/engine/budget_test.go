@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -160,4 +161,43 @@ func TestNearLiarsCannotUseUpTheTimeThatAFarMemberNeeds(t *testing.T) {
 			n.afterTheWait()
 		})
 	}
+}
+
+// expectNoLostRound runs the split slot, whose second round has an honest leader. That round must settle the duty.
+func (n *network) expectNoLostRound() {
+	n.t.Helper()
+	if took, limit := n.afterTheWait(), 6*farHop+2*grace+2*step; took > limit {
+		n.t.Errorf("the duty landed %v after the wait, want at most %v", took, limit)
+	}
+}
+
+// The leader and one other healthy member have the block. The liars vote for it towards the leader, and never report.
+// With the liars a quorum is near the leader, but its round needs the far members.
+func TestALeaderDoesNotLoseItsRoundByWaitingForTheReportsOfLiars(t *testing.T) {
+	t.Parallel()
+	n := newChainNetwork(t, 7)
+	inTurn := func(k qbft.Round) *member { return n.members[n.leader(splitSlot, 2+k)] }
+	for k, lag := range []time.Duration{farHop, step, step, step, step, farHop, farHop} {
+		inTurn(qbft.Round(k)).lag = lag
+	}
+	n.runTo(splitSlot, -step)
+	for k := qbft.Round(4); k < 7; k++ {
+		inTurn(k).headless = true
+	}
+	n.tamperWith([2]*member{inTurn(1), inTurn(2)}, func(_, to cluster.OperatorID, m *wire.Consensus) bool {
+		return m.Round == 1 && m.Type == qbft.Prepare && to == inTurn(0).Self
+	})
+	n.expectNoLostRound()
+}
+
+// The liars show their first votes to two members only, and those two commit.
+func TestMembersThatCommitInASplitFirstRoundLeaveItWithTheOthers(t *testing.T) {
+	t.Parallel()
+	n, liars := newSplitNetwork(t, farHop, 3)
+	liars[1].seeHead(0)
+	misled := []cluster.OperatorID{n.leader(splitSlot, 5), n.leader(splitSlot, 7)}
+	n.tamperWith(liars, func(_, to cluster.OperatorID, m *wire.Consensus) bool {
+		return m.Round == 1 && m.Type == qbft.Prepare && slices.Contains(misled, to)
+	})
+	n.expectNoLostRound()
 }

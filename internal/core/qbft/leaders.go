@@ -18,9 +18,10 @@ func (i *Instance) Absent(m Member) bool {
 	return i.quorumHasVoted() && !i.firstVoters().has(m)
 }
 
-// Contested reports whether a quorum has voted in a round with no leader, and no value has a quorum's votes yet.
+// Contested reports whether a quorum has voted in a round with no leader, and the votes differ.
+// A value may have a quorum's votes even so. But Byzantine members may have shown their votes to us alone.
 func (i *Instance) Contested() bool {
-	return i.quorumHasVoted() && i.log(1).prepares.leading().votes() < i.committee.Quorum()
+	return i.quorumHasVoted() && len(i.log(1).prepares.counts) > 1
 }
 
 func (i *Instance) quorumHasVoted() bool {
