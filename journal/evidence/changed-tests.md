@@ -176,7 +176,7 @@ The seed's duty itself was not beyond every design. Its former members were well
 
 **The audit's `ableBefore` should change too.** It should ask about the generation of the slot before, where there is one.
 As it is, the audit can blame a correct system whose former members were down. It also excuses lost preferences, auths and earnings where only the successors were down.
-No safety check rests on it. We have not changed it.
+No safety check rests on it. It has since been changed so.
 
 ### `make test` on two cores
 

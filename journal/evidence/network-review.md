@@ -61,7 +61,6 @@ This is by reading, unless a run is named.
   Each time one or two of 488 attestations were lost beside `mixed` liars. In some, the honest members had signed. The cause was not traced.
 - A slow reading of a node's clock can still put a start late. That fix only narrows the gap.
 - A member that has decided before its node drops the target still signs it. So does one whose node keeps its first answer.
-- The audit still holds preferences against the proposal's own generation, as the simulation's judge did.
 
 These three are from reading, and have no test:
 

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -98,11 +99,12 @@ func (r *run) judgeGloasProposal(sofar *proposalTallies, d record.Duty) {
 }
 
 // ableBefore reports whether a committee could sign in the slot before a proposal, and had known of that proposal.
+// In a handover's first slot, that committee is the former one.
 func (r *run) ableBefore(v *validator, s duty.Slot) bool {
-	owing := r.generationIn(v, s)
 	if s == r.cluster.FirstSlot {
 		return false
 	}
+	owing := cmp.Or(r.generationIn(v, s-1), r.generationIn(v, s))
 	redrawn := slices.ContainsFunc(r.faults[theChain], func(f scenario.Fault) bool {
 		return f.Do == scenario.Reshuffle && r.cluster.StartMS(s-2) <= f.FromMS && f.FromMS <= r.cluster.DueMS(s)
 	})
