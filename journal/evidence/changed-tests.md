@@ -192,3 +192,27 @@ No run failed, so no test has moved to `make sweeps`. `lab/virtual` takes the lo
 | `bed6127` | filled from other folders | 2 | 407 and 425 |
 
 We ended six more runs at `bed6127` unfinished, with no failure so far.
+
+## From `9b5a37c` to `4b7b0ba`
+
+Another reader, who had written none of it, read each commit's change to the tests, mutants and judges. The last commit checked is `4b7b0ba`, and the runs are from `dd124dc`.
+**No limit, timing, workload or seed was eased to make a test pass.** No scenario has changed, and no code of a model.
+
+| Change | Verdict |
+|---|---|
+| The audit's `ableBefore` | Sound. It changes only a proposal in a handover's first slot. It is stricter where only the successors were down in the slot before. It is looser where over f former members were, and only they can sign preferences and auths then. That proposal's earnings are excused too, as with no handover. `TestPreferencesAreOwedByTheMembersOfTheSlotBefore` fails both ways under the old rule |
+| `TestAClockThatIsALittleAheadIsWatchedUntilTheTrueLastChance` | It is new, and its range moved from 1,055–1,295 ms before the epoch to 910–1,290 ms. That is wider, and nearer to the edge. Each moment has shifted by 5 ms |
+| Seed 8907400478, and six other new tests | Only added |
+| Mutant `bid-is-not-held-against-offers` | The same bug, and the new unit test catches it. But `TestNoLeaderTakesTheFees` no longer does, so that test shows less of this rule than it did |
+| Mutant `jumped-clock-is-not-watched` | The same bug, and the new unit test catches it. Its old seed still runs, but no longer shows the bug |
+
+The reader also checked [the four restorations](#weakened-and-restored), and ran each once.
+
+| Restoration | Verdict |
+|---|---|
+| `TestNoLeaderTakesTheFees` | The load is exactly the one from before it was weakened. It passed. The one earlier failure is still not explained by a run |
+| The crash sweep of labels and bars | Stricter: it only gained a check. That check counts entries, and does not compare them. It passed |
+| `TestNearLiarsCannotUseUpTheTimeThatAFarMemberNeeds` | Stricter: 280 and 400 ms are among its delays, with the same assertion. It passed |
+| Mutant `planned-source-waits` | The same bug, and it is caught. Its seed still runs |
+
+As with no handover, the audit asks only about the last slot before a proposal. Operators also prepare in two earlier slots, and the audit does not demand those.

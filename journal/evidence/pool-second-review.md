@@ -1,6 +1,6 @@
 # A second review of the pool's log
 
-**2027-01-05 · commit ef5f1216 · holds**
+**2027-01-05 · commit ef5f1216 · [a later check](#a-check-of-these-fixes) found two more faults**
 
 **Result:** Eight findings, each fixed with a test and a planted bug. Three could get an imported key slashed after its stop, and one could lose a key. [One limit is left](#left-as-it-is).
 The drawn histories pass before the fixes and after them, so they had caught none of the eight.
@@ -66,3 +66,26 @@ The pool now asks each member about the very watermark before it logs the stop, 
 
 The proof in a draft that never reached the log is still good. Such a draft is the owner's own consent, and using it also takes the guardian's quorum, which can exit the key anyway.
 [docs/safety.md](../../docs/safety.md#when-a-validator-leaves) says to destroy the draft before the keystore.
+
+## A check of these fixes
+
+Another reader, who had written none of it, read the fixes above, the rehearsal of a stop, and [the pace of a resharing](../decisions/pace.md). The last commit checked is `dd124dc`.
+**Two attacks succeeded at that commit.** Each was run with real key managers and log keepers.
+
+| | Attack | What happened | Cause |
+|---|---|---|---|
+| 1 | **Slash.** A stop is open. A thief has the hot key, and can write to the store. It logs a stop whose former members have made-up identities, and stores a certificate that those have signed | `pool stop` succeeds: "the owner has the history …, and only 0 members keep under it" | The fix of finding 3 checks the handovers against the certificate's own list of former members. Nothing compares that list with the log's |
+| 2 | **Stop.** All four members store their limits, and answer a Handover step in time only if it has at most 8 questions | The command gives up after two attempts. All 20 validators stay at their limits, with no certificate | The pool insists only if it has heard a handover. In the test of smaller batches, one member always answers |
+
+By reading, a later command does not cure the second case, since it begins with the first batch's size again. A longer `--timeout` does.
+
+The reader found no way through the rest, by reading only:
+
+- **A spent proof.** A proof has one encoding, so a thief cannot disguise an old one.
+- **An earlier export, and the slots that a history lists.**
+- **An open stop beside other commands, and mandates that were overruled.**
+- **The rehearsal.** A member judges by the code of a handover, only for a stop that is open in its own log, and stores nothing.
+- **The mender's suspects, and the records of applicants.**
+- **The pace.** It changes only the sizes of batches. Each member still judges every watermark itself.
+
+The planted bugs `leave-open-stop-stalls` and `handovers-are-retried-all-at-once` are caught.

@@ -58,3 +58,37 @@ func TestADutyIsJudgedByTheMembersOfItsEpoch(t *testing.T) {
 		t.Errorf("%d duties are eligible with two new members cut off, and %d without", after, before)
 	}
 }
+
+// Validator 0 goes from operators 1 to 4 to operators 5 to 8 in slot 4. Its preferences for that slot are signed in
+// slot 3. A moment's fault in slot 2 counts for slots 2 and 3.
+func TestPreferencesAreOwedByTheMembersOfTheSlotBefore(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		cutOff []uint32
+		slot   int
+		want   int // of the seven proposals after the first
+	}{
+		{"no fault", nil, 0, 7},
+		{"two successors before their epoch", []uint32{5, 6}, 2, 7},
+		{"two successors in their first slot", []uint32{5, 6}, 4, 4},
+		{"one former member", []uint32{1}, 2, 7},
+		{"two former members", []uint32{1, 2}, 2, 4},
+		{"two former members after their epoch", []uint32{1, 2}, 4, 7},
+	} {
+		f := newFixture(t, 4, 4, 8)
+		f.addGloas()
+		successor := record.Successor{Validator: f.cluster.Validators[0], FromEpoch: vote(4).Target.Epoch}
+		successor.Operators = []uint32{5, 6, 7, 8}
+		f.successors = append(f.successors, successor)
+		for _, id := range c.cutOff {
+			f.fault(id, scenario.Partition, at(c.slot, 0), at(c.slot, 1))
+		}
+		result, err := Judge(f.write())
+		f.must(err)
+		report := result.Report.Gloas
+		if report.Preferences.Eligible != c.want || report.BuilderAuths.Eligible != c.want {
+			t.Errorf("%s: %d preferences and %d auths are eligible, want %d",
+				c.name, report.Preferences.Eligible, report.BuilderAuths.Eligible, c.want)
+		}
+	}
+}
