@@ -58,6 +58,34 @@ Two dead members used to cost up to 2,052 ms. So no liar costs more than a dead 
 
 With real processes, `far.yaml` landed [all 5,952 eligible duties](../evidence/real-networks.md#far-committees) of three seeds, with a p99 of 1,545 ms.
 
+## Honest leaders that lost their rounds
+
+Later, `TestFarCommitteesWithTwoLiarsAndSplitHeadsMissNoDuty` failed about one run in eight, with one or two of 488 duties missed.
+We traced every message of ten misses. In each, an *honest* leader had lost its round, and the budget has no room for that. There were three causes.
+
+1. **The leader waited too long for the liars' reports.** That wait went by the measured round trip, which counts the near liars. It now leaves two of the budget's hops.
+2. **A member that had committed stayed in a split first round,** 140 ms longer than the others. Liars bring that about by showing their votes to some members only. It now leaves with the others.
+3. **A member that had decided alone stopped its timer.** It followed the others a hop late, in every round, and the leader needed its report. Its timer now runs on: see `Settled` in `internal/core/qbft/leaders.go`.
+
+The model already lets any member enter any later round at any time, so it needed no change.
+The table has the runs that missed a duty. The quick scenario has 60 validators, epochs of four slots, and `mixed` liars throughout.
+
+| Design | The test | The quick scenario |
+|---|---|---|
+| as before (3fbd64f) | 8 of 66 | 19 of 160 |
+| 1 and 2 (4bd3e23) | 5 of 228 | 1 of 560 |
+| **1, 2 and 3** | 0 of 287 | 0 of 320, on a draft of 3 |
+
+`make heads` gives 14,694 right heads and no miss, before and after.
+
+**The cost.** Suppose that the first votes differ, and that one member never commits. The members that have decided then go through one more round, which the duty does not wait for.
+One liar can bring that about in every slot. We did not measure its CPU.
+
+**Our wrong guesses.** We suspected the waits that share an fsync and a submission, and the collector's wait. In the traces, the time was lost before the decision.
+We also tried a short wait for the proposal in every round after the (f + 1)th. With a first form of 1 and 2, that failed 20 of 124 quick runs: it cut off the one honest leader that was left.
+
+**Still open.** Liars can start one member's timer early, with early round changes. On these links an honest leader has under a hop to spare for that.
+
 ## Measuring round trips
 
 | Option | Against it |

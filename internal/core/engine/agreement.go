@@ -136,6 +136,15 @@ func (a *agreement) keepTime() {
 	a.wakeAt(a.timer.expiry())
 }
 
+// keepStep runs the timers after our decision, while other members may lack it.
+func (a *agreement) keepStep() {
+	if a.consensus.Settled() || a.timeLeft() <= 0 {
+		return
+	}
+	a.resumeChoice()
+	a.keepTime()
+}
+
 // round returns the round that we are in.
 func (a *agreement) round() qbft.Round { return a.consensus.Phase().Round }
 

@@ -201,3 +201,22 @@ func TestMembersThatCommitInASplitFirstRoundLeaveItWithTheOthers(t *testing.T) {
 	})
 	n.expectNoLostRound()
 }
+
+// The liars show their first votes to the three members that agree with them, and their Commits to one of those.
+func TestAMemberThatDecidesAloneLeavesASplitFirstRoundWithTheOthers(t *testing.T) {
+	t.Parallel()
+	n, liars := newSplitNetwork(t, farHop, 3)
+	liars[1].seeHead(0)
+	misled := []cluster.OperatorID{n.leader(splitSlot, 5), n.leader(splitSlot, 7), n.leader(splitSlot, 2)}
+	for _, m := range []*member{liars[0], liars[1], n.members[misled[1]], n.members[misled[2]]} {
+		m.lag = step // so that the one member decides before its timer expires
+	}
+	n.tamperWith(liars, func(_, to cluster.OperatorID, m *wire.Consensus) bool {
+		getsVotes := slices.Contains(misled, to) || to == liars[0].Self || to == liars[1].Self
+		return m.Round == 1 && (m.Type == qbft.Prepare && getsVotes || to == misled[0])
+	})
+	// The leader is near, which saves a hop.
+	if took, limit := n.afterTheWait(), 5*farHop+2*grace+2*step; took > limit {
+		t.Errorf("the duty landed %v after the wait, want at most %v", took, limit)
+	}
+}

@@ -99,6 +99,9 @@ func (e *Engine) advance(t *task) {
 		return
 	}
 	t.mark(&t.trace.Decided)
+	if t.agreement != nil {
+		t.agreement.keepStep()
+	}
 	e.requestPartials(t)
 	e.releaseHeld(t)
 	if t.collector != nil {

@@ -25,7 +25,7 @@ type Phase struct {
 
 // Instance is one member's part in agreeing on one value.
 // A member that has decided cannot prove the decision, and a Byzantine member may have let it decide alone.
-// So a member goes on voting after it decides, and only its round timer stops.
+// So a member goes on voting after it decides, and only its round timer stops: see Settled.
 type Instance struct {
 	committee Committee
 	self      Member
@@ -42,6 +42,7 @@ type Instance struct {
 	seen        []Digest               // the keys of values, in the order of their arrival
 	claims      tally                  // of Decided
 	decision    []byte
+	decidedIn   Round // the round that we were in when we decided
 
 	cheats   memberSet // sent something that no honest member would, and are not heard again
 	answered []Round   // the RoundChange of each member that we last answered with the decision
@@ -123,7 +124,7 @@ func (i *Instance) Receive(from Member, m Message) ([]Outgoing, error) {
 // Timeout says that the round timer ran out for the present phase (Algorithm 3, line 1).
 func (i *Instance) Timeout() []Outgoing {
 	switch {
-	case i.decision != nil:
+	case i.Settled():
 	case !i.Phase().Underway:
 		i.announceRound() // the first one may have been lost
 	case i.round < MaxRound:
@@ -163,7 +164,7 @@ func (i *Instance) isNew(from Member, m Message) bool {
 	case RoundChange:
 		return !l.reporters.has(from)
 	default:
-		return i.decision == nil && !i.claims.voters.has(from)
+		return !i.claims.voters.has(from)
 	}
 }
 

@@ -24,6 +24,25 @@ func (i *Instance) Contested() bool {
 	return i.quorumHasVoted() && len(i.log(1).prepares.counts) > 1
 }
 
+// Settled reports whether we have decided, and our round timer can stop.
+//
+// After a contested first round, Byzantine members may have let us decide alone. The next leader then needs our report.
+// If we only followed the others, that report would come a hop late in every round. So the timer runs on
+//
+//   - in the first round, until every member has committed; and
+//   - in a round that we entered after deciding, until a quorum has decided. Then f+1 honest members tell the rest.
+func (i *Instance) Settled() bool {
+	switch {
+	case i.decision == nil:
+		return false
+	case !i.Contested():
+		return true
+	case i.round == 1:
+		return i.log(1).commits.voters.size() == len(i.committee.Keys)
+	}
+	return i.round == i.decidedIn || i.claims.voters.size()+1 >= i.committee.Quorum()
+}
+
 func (i *Instance) quorumHasVoted() bool {
 	return i.committee.Leaderless && i.firstVoters().size() >= i.committee.Quorum()
 }

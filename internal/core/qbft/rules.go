@@ -149,6 +149,7 @@ func (i *Instance) decide() bool {
 			i.decision = i.winner(&l.commits, i.committee.Quorum())
 		}
 	}
+	i.decidedIn = i.round
 	return i.decision != nil
 }
 
