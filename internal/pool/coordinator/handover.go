@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -235,7 +236,13 @@ func (h *handing) askFormerMembers(ask asker[keyapi.HandoverRequest, manifest.Ha
 
 func (h *handing) certify() {
 	needed := h.dealt.Former.Threshold()
-	h.stopping = h.stopping || len(h.handovers) > 0
+	// Members that were too slow to answer may have stored their limits all the same. Over f would stop the validator.
+	wasSlow := func(m manifest.Member) bool {
+		return slices.ContainsFunc(h.faults, func(f dkg.Fault) bool {
+			return f.Operator == m.ID && errors.Is(f.Err, errSilent)
+		})
+	}
+	h.stopping = h.stopping || len(h.handovers) > 0 || len(filter(h.dealt.Former, wasSlow)) > h.dealt.Former.F()
 	if len(h.handovers) < needed {
 		h.err = fmt.Errorf("too few of its former members handed it over, "+
 			"and those that did stop signing in epoch %d or before: run this again soon",

@@ -72,6 +72,10 @@ func (p *Pool) misnamed(s sharing) bool {
 	if c == nil {
 		return false
 	}
+	// No member checks a stop's certificate for us, and a forged one may name former members of its own.
+	if c.IsStop() && p.State().Backs(c) != nil {
+		return true
+	}
 	return c.Ticket != s.validator.Ticket || c.Generation != s.generation || !p.State().Lists(c.Members, s.members())
 }
 
