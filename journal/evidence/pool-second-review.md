@@ -1,6 +1,6 @@
 # A second review of the pool's log
 
-**2027-01-05 · commit ef5f1216 · [a later check](#a-check-of-these-fixes) found two more faults**
+**2027-01-05 · commit ef5f1216 · [a later check](#a-check-of-these-fixes) found two more faults, since fixed**
 
 **Result:** Eight findings, each fixed with a test and a planted bug. Three could get an imported key slashed after its stop, and one could lose a key. [One limit is left](#left-as-it-is).
 The drawn histories pass before the fixes and after them, so they had caught none of the eight.
@@ -78,6 +78,9 @@ Another reader, who had written none of it, read the fixes above, the rehearsal 
 | 2 | **Stop.** All four members store their limits, and answer a Handover step in time only if it has at most 8 questions | The command gives up after two attempts. All 20 validators stay at their limits, with no certificate | The pool insists only if it has heard a handover. In the test of smaller batches, one member always answers |
 
 By reading, a later command does not cure the second case, since it begins with the first batch's size again. A longer `--timeout` does.
+
+**Both are fixed in `de59226`,** by that reader's own patch, which a second reader has read. A stop's certificate now counts only if the log backs it, former members included.
+The pool also insists if over f former members were too slow to answer. Each attack is a test, with a planted bug.
 
 The reader found no way through the rest, by reading only:
 

@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -97,6 +98,30 @@ func TestHandoversThatWereTooManyAtOnceAreFinishedInSmallerBatches(t *testing.T)
 			}
 			if len(must(keyapi.RequestFormat.Decode(b[4:])).Questions) > 8 {
 				time.Sleep(2 * w.pool.Timeout)
+			}
+			return nil
+		})
+		w.done(w.refresh(), nil)
+	})
+}
+
+// Every member stores its limits, and answers a Handover step in time only if it has at most 8 questions.
+func TestHandoversThatNobodyAnsweredInTimeAreFinishedInSmallerBatches(t *testing.T) {
+	t.Parallel()
+	shape{operators: 4, capacity: 20}.run(t, func(w *world) {
+		w.create(slices.Repeat([][]id{four}, 20)...)
+		w.pool.FirstBatch = 32
+		var late sync.Map
+		w.hooks(nil, func(of id, toPool bool, b []byte) error {
+			if !toPool && asksFor(b, keyapi.Handover.Name) {
+				if len(must(keyapi.RequestFormat.Decode(b[4:])).Questions) > 8 {
+					late.Store(of, true)
+				}
+			}
+			if toPool {
+				if _, isLate := late.LoadAndDelete(of); isLate {
+					time.Sleep(2 * w.pool.Timeout)
+				}
 			}
 			return nil
 		})

@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"crypto/ed25519"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -220,6 +221,39 @@ func TestAWithdrawnRuleDoesNotComeBackWithTheDroppedEntries(t *testing.T) {
 		w.ok(w.pool.AppendDropped(ctx))
 		if w.pool.State().Rule != nil {
 			w.Error("the hot key may move seats again")
+		}
+	})
+}
+
+// A thief of the hot key who can write to the store logs a stop whose former members are its own.
+func TestAStopSignedByMadeUpMembersExportsNoHistory(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		secret, old := w.importedAndSigning()
+		w.orderStop(secret)
+		state := w.pool.State()
+		forged := manifest.Certificate{Sharing: must(state.StopSharing(state.Validators[old.Ticket]))}
+		forged.LowWatermark = w.nextWatermark()
+		var keys []ed25519.PrivateKey
+		for place := range forged.Former {
+			public, key, err := ed25519.GenerateKey(nil)
+			w.ok(err)
+			forged.Former[place].Identity = manifest.Key(public)
+			keys = append(keys, key)
+		}
+		for place, m := range forged.Former {
+			forged.Handovers = append(forged.Handovers, forged.SignHandover(m.ID, keys[place], forged.LowWatermark))
+		}
+		outcome := poollog.OutcomeOf(&forged.Sharing, forged.LowWatermark)
+		w.ok(w.hotKey().append(poollog.Change{Sharings: []poollog.Outcome{outcome}}))
+		w.ok(w.pool.Close())
+		tampered := must(store.Open(w.Context(), w.path("pool", coordinator.StoreFile), state.Pool, nil))
+		w.ok(tampered.SaveCertificates([]*manifest.Certificate{&forged}))
+		w.ok(tampered.Close())
+		w.pool = w.open("pool")
+		w.pass(1)
+		history, _ := w.stop(secret)
+		if history != (duty.Watermark{}) {
+			w.stoppedUnder(old, history)
 		}
 	})
 }
