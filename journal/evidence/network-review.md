@@ -57,8 +57,8 @@ This is by reading, unless a run is named.
 - **Seed 10804381618 misses a proposal.** In a committee of 7, one member is silent, and the leader loses power just after it has decided.
   The other five decide and sign, but none holds the leader's whole bulk of 315 kB. The leader had given its go-ahead, and the judge excuses such a loss.
   But the simulation notes no go-ahead of a member that lies at any time in the run, and this leader begins to lie 143 s later. So the judge seems to be wrong. It has not been changed.
-- **`TestFarCommitteesWithTwoLiarsAndSplitHeadsMissNoDuty` fails now and then.** It missed a duty in 1 of 24 runs at `1a490c57`, and in 3 of 24 at `1bee9965`.
-  Each time one or two of 488 attestations were lost beside `mixed` liars. In some, the honest members had signed. The cause was not traced.
+- **`TestFarCommitteesWithTwoLiarsAndSplitHeadsMissNoDuty` failed now and then.** It missed a duty in 1 of 24 runs at `1a490c57`, and in 3 of 24 at `1bee9965`.
+  Each time one or two of 488 attestations were lost beside `mixed` liars. That has since been [traced and fixed](../decisions/far-rounds.md), and 287 of 287 runs passed.
 - A slow reading of a node's clock can still put a start late. That fix only narrows the gap.
 - A member that has decided before its node drops the target still signs it. So does one whose node keeps its first answer.
 

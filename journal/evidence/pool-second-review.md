@@ -81,6 +81,7 @@ By reading, a later command does not cure the second case, since it begins with 
 
 **Both are fixed in `de59226`,** by that reader's own patch, which a second reader has read. A stop's certificate now counts only if the log backs it, former members included.
 The pool also insists if over f former members were too slow to answer. Each attack is a test, with a planted bug.
+At that commit, `make histories` passed all 10,000, and every case came up. 3,000 histories of leaving and 1,500 with a rule passed too; their cases were not counted.
 
 The reader found no way through the rest, by reading only:
 
