@@ -58,10 +58,9 @@ func needNamespaces(t *testing.T) {
 	}
 }
 
+// openLab is for a test that runs alone. This process carries the packets, so a busy machine would slow the links.
 func openLab(t *testing.T, keys string) lab {
-	t.Parallel()
 	needNamespaces(t)
-	takeTurn(t, stageWork)
 	n, err := packets.Open(labPlan(keys))
 	if err != nil {
 		t.Fatal(err)

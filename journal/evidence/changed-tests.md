@@ -216,3 +216,8 @@ The reader also checked [the four restorations](#weakened-and-restored), and ran
 | Mutant `planned-source-waits` | The same bug, and it is caught. Its seed still runs |
 
 As with no handover, the audit asks only about the last slot before a proposal. Operators also prepare in two earlier slots, and the audit does not demand those.
+
+### The lab's own tests of real packets
+
+At `6138a6f`, `make scenarios` failed two tests that measure the lab's uplink of 10 Mbit/s. They got 6.1 and 5.7 Mbit/s, and the lab counted a third to a half of their packets as over 10 ms late.
+Both ran in the suite's first seconds, while the tests beside them were starting. The tests that call `openLab` now run one at a time, before the others. Their limits and their traffic are unchanged.
