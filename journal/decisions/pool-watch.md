@@ -45,3 +45,10 @@ Such a member is not counted on, but cannot make a validator `stopped`.
 | a real older build as one member of four, by hand | `too_old` until its fellows had seen it attest, and then a note with its release |
 
 **Not run:** any node but Prysm; a chain that does not finalise, but for one unit test; 600 real operators. The page's test with 600 operators has made-up facts.
+
+## A page that flapped
+
+The case "a member lacks shares" failed 5 runs of 20. Whenever a validator attested for which the member had no share, its fellows called it absent. All of its other validators then showed as one failure from stopping, until the next attestation.
+The test had passed only by the moment at which it looked. A missing share now explains the absence, and the unchanged test passed 24 runs of 24.
+
+The price is that a liar which reports one missing share is not called absent from its other seats. The page still names that liar. Fellows that said which validator was missed would close the gap.

@@ -25,6 +25,8 @@ type speaker struct {
 	*Word // nil if the operator is silent
 	halt  *kind
 	views map[cluster.OperatorID]view // nil unless the operator has told its condition
+	// lacksShare says that the operator has a seat with no share. It is absent whenever that validator attests.
+	lacksShare bool
 }
 
 func newSpeaker(word *Word) *speaker {
@@ -129,7 +131,7 @@ func (p *place) findTrouble(said testimony, f int, epoch *duty.Epoch) *kind {
 		return seatKinds[p.seat.State]
 	case said.unlinked > f:
 		return cutOff
-	case said.absent > f:
+	case said.absent > f && !p.lacksShare:
 		return absent // only doubtful, since that attestation may lie minutes back
 	case p.Condition == nil && said.present <= f:
 		return tooOld

@@ -100,6 +100,24 @@ func (j *judge) begin() {
 		j.operators[record.ID] = &r.Operators[i]
 		j.speakers[record.ID] = newSpeaker(j.Words[record.ID])
 	}
+	for v := range roster.Validators {
+		logged := &roster.Validators[v]
+		for i, id := range logged.Members {
+			if j.seatOf(logged, i).State == coordinator.SeatShareless {
+				j.speakers[id].lacksShare = true
+			}
+		}
+	}
+}
+
+// seatOf returns the latest that we know of a member's seat.
+func (j *judge) seatOf(logged *coordinator.ValidatorSummary, member int) coordinator.Seat {
+	if word := j.speakers[logged.Members[member]].Word; word != nil {
+		if seat, asked := word.Seats[logged.Sharing]; asked { // otherwise the roster's own survey is the later one
+			return seat
+		}
+	}
+	return logged.Seats[member]
 }
 
 // judgeValidator fills in v. It builds the committee in members, and returns that for the next call to use.
@@ -107,12 +125,7 @@ func (j *judge) judgeValidator(v *Validator, logged *coordinator.ValidatorSummar
 	*v = Validator{PublicKey: logged.PublicKey, Generation: logged.Generation, FromEpoch: logged.FromEpoch}
 	j.readAccount(v)
 	for i, id := range logged.Members {
-		member := place{id: id, speaker: j.speakers[id], seat: logged.Seats[i]}
-		if member.Word != nil {
-			if seat, asked := member.Seats[logged.Sharing]; asked { // otherwise the roster's own survey is the later one
-				member.seat = seat
-			}
-		}
+		member := place{id: id, speaker: j.speakers[id], seat: j.seatOf(logged, i)}
 		// A start passes within two slots, and so costs a validator nothing that has no duties yet.
 		if member.halt == starting && (v.Status == NotDeposited || v.Status == Pending) {
 			member.speaker = &speaker{Word: member.Word, views: member.views}
