@@ -66,5 +66,5 @@ The ratio is 0.66 for the medians, and 0.69 for the worst pair. The CPU is the s
 3. **A dropped log's memory goes back at once.** The collector runs only when the heap is full, so a quiet operator had kept it.
 4. An entry is encoded once for its checks, where it was three times. A witness copies the state twice for an entry, where it did three times.
 
-**What is left.** We have not run calm.yaml again, whose 161 MiB began this. The folded log is still in memory for up to two minutes after a start or a command, and whoever has the pool's id can keep it there by asking.
+**What is left.** calm.yaml, whose 161 MiB began this, peaked at 130 MiB at `4e40286`. That was one run with partials recorded, beside other work: it landed every duty, at 20 ms of CPU each. The folded log is still in memory for up to two minutes after a start or a command, and whoever has the pool's id can keep it there by asking.
 An operator with 300 seats in a pool of 40,000 is over 35 MiB for that time. To fold only its own seats would end that.
