@@ -14,6 +14,7 @@ searches='
 rounds   holds
 rounds   holds                 -DTWO_HEADS
 recovery holds                 -DEPOCHS=3 -DSLOTS=1
+recovery holds                 -DHANDOVER -DLIMIT_ROLLED_BACK -DIN_DOUBT -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds
 recovery holds                 -DHANDOVER -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
