@@ -20,18 +20,25 @@ import (
 
 var bin string // holds splitkey and devnet
 
+// binVariable hands bin on to a test that runs in a process of its own, as that of a known bug does.
+const binVariable = "SPLITKEY_E2E_BIN"
+
 func TestMain(m *testing.M) {
 	if target := os.Getenv(relayVariable); target != "" {
 		check(relay(target))
 	}
 	// Scenarios mostly wait, and takeTurn keeps them from crowding the cores.
 	check(flag.Set("test.parallel", fmt.Sprint(max(16, runtime.GOMAXPROCS(0)))))
+	if bin = os.Getenv(binVariable); bin != "" {
+		os.Exit(m.Run())
+	}
 	var err error
 	bin, err = os.MkdirTemp("", "splitkey-e2e")
 	check(err)
 	build := exec.Command("go", "build", "-o", bin, "../cmd/...")
 	build.Stderr = os.Stderr
 	check(build.Run())
+	check(os.Setenv(binVariable, bin))
 	code := m.Run()
 	check(os.RemoveAll(bin))
 	os.Exit(code)

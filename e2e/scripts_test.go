@@ -1,0 +1,178 @@
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+	"github.com/splitkey/splitkey/internal/lab/known"
+)
+
+// Each of these tests is a script of testdata/scripts, which types what a person would, and says at its top what must hold.
+// With CONTROL=1 in the environment, most of them leave their fault out.
+
+func TestScriptRestoredFormerMembersSignNothing(t *testing.T) {
+	s := awaitScript(t, "restored-former-members.sh")
+	known.Bug(t, "S1", `FAIL: the chain has seen conflicting signatures`)
+	s.run()
+}
+
+func TestScriptABackupDoesNotReplaceALaterOne(t *testing.T) {
+	s := awaitScript(t, "backup-replaces-later-backup.sh")
+	known.Bug(t, "L1", `FAIL: alice.backup held the shares of 4`)
+	s.run()
+}
+
+func TestScriptAPlantedTemporaryFileIsNotWrittenThrough(t *testing.T) {
+	s := awaitScript(t, "planted-temporary-file.sh")
+	known.Bug(t, "L2", `FAIL: (pool sign has destroyed|the saved exits have mode)`)
+	s.run()
+}
+
+func TestScriptALostStoreCatchesUpAfterTheFoundersHaveLeft(t *testing.T) {
+	s := awaitScript(t, "store-lost-after-founders-left.sh")
+	known.Bug(t, "L3", `FAIL: the pool cannot (find|exit) its validator`)
+	s.run()
+}
+
+func TestScriptADamagedStoreIsNotBelieved(t *testing.T) {
+	s := awaitScript(t, "damaged-store-is-believed.sh", "python3")
+	known.Bug(t, "L4", `FAIL: (the status blames|the validator cannot be exited|a valid cluster.json|the one validator's deposit|the pool has given)`)
+	s.run()
+}
+
+func TestScriptASaveLeavesNoStaleFileBehindALink(t *testing.T) {
+	s := awaitScript(t, "saves-replace-links.sh")
+	known.Bug(t, "L5", `FAIL: (the backup holds|the history lists|bob has confirmed)`)
+	s.run()
+}
+
+func TestScriptASecondDraftOfAHotKeyKeepsTheFirstKey(t *testing.T) {
+	s := awaitScript(t, "hot-key-draft-loses-its-key.sh")
+	known.Bug(t, "L6", `FAIL: the pool has no hot key`)
+	s.run()
+}
+
+func TestScriptEveryGuardianKeyThatIsPrintedExists(t *testing.T) {
+	s := awaitScript(t, "two-guardian-keys-in-one-file.sh")
+	known.Bug(t, "L9", `FAIL: a command has printed the key`)
+	s.run()
+}
+
+func TestScriptTheGuardianSeesEveryCommitteeThatItSigns(t *testing.T) {
+	s := awaitScript(t, "sign-hides-committees.sh", "python3")
+	known.Bug(t, "T2", `FAIL: pool sign shows the same`)
+	s.run()
+}
+
+func TestScriptACommandThatReachesNobodyFails(t *testing.T) {
+	s := awaitScript(t, "commands-that-reach-nobody.sh")
+	known.Bug(t, "T3", `FAIL: pool .* succeeded, and`)
+	s.run()
+}
+
+func TestScriptFormerMembersEraseAfterTwoLaterNewcomers(t *testing.T) {
+	s := awaitScript(t, "former-members-never-erase.sh")
+	known.Bug(t, "T6", `FAIL: all four present members run`)
+	s.run()
+}
+
+func TestScriptAPolicyReachesACommitteeThatWasAway(t *testing.T) {
+	s := awaitScript(t, "policy-misses-a-committee.sh")
+	known.Bug(t, "W5", `FAIL: seven epochs after the change`)
+	s.run()
+}
+
+func TestScriptAnOperatorWithItsFirstBackupSaysThatItLacksShares(t *testing.T) {
+	s := awaitScript(t, "first-backup-says-ready.sh")
+	known.Bug(t, "W5", `FAIL: bob has no share`)
+	s.run()
+}
+
+func TestScriptThePolicyInForceIsShownAndCanBeChanged(t *testing.T) {
+	s := awaitScript(t, "policy-in-force-is-hidden.sh")
+	known.Bug(t, "W6", `FAIL: (pool policy does not show|the command succeeded and ordered nothing)`)
+	s.run()
+}
+
+func TestScriptAValidatorWhoseIndexNoMemberKnowsIsNotShownToSign(t *testing.T) {
+	s := awaitScript(t, "status-of-unindexed-validators.sh", "python3")
+	known.Bug(t, "W8", `FAIL: (pool status succeeds|the operator's status names no concern)`)
+	s.run()
+}
+
+func TestScriptARefreshThatTookEffectIsNotCalledAFailure(t *testing.T) {
+	s := awaitScript(t, "refresh-fails-though-done.sh")
+	known.Bug(t, "W10", `FAIL: the command says that the validator is not done`)
+	s.run()
+}
+
+func TestScriptAMendedDefinitionIsServed(t *testing.T) {
+	s := awaitScript(t, "mended-definition-stays-refused.sh", "setpriv")
+	known.Bug(t, "W12", `FAIL: dave still refuses the pool`)
+	s.run()
+}
+
+func TestScriptAStoreCanBeReadAfterACrashInsideAWrite(t *testing.T) {
+	s := awaitScript(t, "store-after-a-crash.sh", "strace")
+	known.Bug(t, "W12", `FAIL: the pool cannot be watched`)
+	s.run()
+}
+
+func TestScriptDutiesGoOnIfTheStoreFailsAfterTheHandovers(t *testing.T) {
+	s := awaitScript(t, "store-fails-after-handovers.sh", "python3")
+	known.Bug(t, "M1", `FAIL: no member is faulty`)
+	s.run()
+}
+
+const (
+	scriptPorts    = 16
+	scriptPatience = 10 * time.Minute // the longest takes two; this only ends one that hangs
+)
+
+type script struct {
+	*testing.T
+	file string
+}
+
+// awaitScript waits for the script's turn on the cores. It skips the test if a program that it needs is absent.
+func awaitScript(t *testing.T, name string, needs ...string) script {
+	t.Parallel()
+	for _, program := range append(needs, "bash") {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("skipped: this needs %s", program)
+		}
+	}
+	takeTurn(t, scriptWork)
+	return script{T: t, file: must(filepath.Abs(filepath.Join("testdata", "scripts", name)))}
+}
+
+func (s script) run() {
+	ports := must(machine.ReservePorts(scriptPorts))
+	defer ports.Close()
+	var numbers []string
+	for _, address := range ports.Addresses {
+		numbers = append(numbers, portOf(address))
+	}
+	var output bytes.Buffer
+	bash := exec.Command("bash", s.file)
+	bash.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "PORTS="+strings.Join(numbers, " "))
+	bash.Stdout, bash.Stderr = &output, &output
+	bash.WaitDelay = time.Second // what it has left running holds the output open, until the group ends
+	group := must(machine.NewGroup())
+	process := must(group.Start(bash, machine.Nobody))
+	select {
+	case <-process.Exited():
+	case <-time.After(scriptPatience):
+	}
+	group.Close()
+	if state := process.State(); !state.Success() {
+		s.Fatalf("%s: %v\n%s", filepath.Base(s.file), state, &output)
+	}
+	s.Log(&output)
+}

@@ -1,0 +1,82 @@
+package known
+
+import (
+	"io/fs"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var repository = os.DirFS("../../..")
+
+func TestTheReadmeListsExactlyTheMarkedBugs(t *testing.T) {
+	listed := listedBugs(t)
+	marked, markedByChance := markedBugs(t)
+	for _, id := range listed {
+		if marked[id] == "" {
+			t.Errorf("the README lists %s, and no test is marked with known.Bug for it", id)
+		}
+	}
+	maps.Copy(marked, markedByChance)
+	for id, file := range marked {
+		if !slices.Contains(listed, id) {
+			t.Errorf("%s marks a test as showing %s, which the README's \"Known issues\" do not list", file, id)
+		}
+	}
+}
+
+func read(t *testing.T, file string) string {
+	text, err := fs.ReadFile(repository, file)
+	if err != nil {
+		t.Error(err)
+	}
+	return string(text)
+}
+
+// listedBugs returns the ids of the README's entries, each of which begins like "- [M4](journal/bugs/M4.md)".
+func listedBugs(t *testing.T) (ids []string) {
+	_, section, found := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	if !found {
+		t.Fatal("the README has no heading \"Known issues\"")
+	}
+	section, _, _ = strings.Cut(section, "\n## ")
+	for _, entry := range regexp.MustCompile(`(?m)^- (?:\[(\w+)\]\(journal/bugs/(\w+)\.md\))?.*`).FindAllStringSubmatch(section, -1) {
+		if id := entry[1]; id == "" || id != entry[2] || slices.Contains(ids, id) {
+			t.Errorf("this entry must begin with a link to its own file in journal/bugs, and be the only one: %s", entry[0])
+		} else {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// markedBugs returns a file for each bug that is marked with Bug, and for each that is marked with BugByChance.
+func markedBugs(t *testing.T) (always, byChance map[string]string) {
+	always, byChance = map[string]string{}, map[string]string{}
+	call := regexp.MustCompile(`(?m)^\s*known\.Bug(ByChance)?\((?:t, "(\w+)")?`)
+	visit := func(file string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(file, "_test.go") {
+			return err
+		}
+		for _, mark := range call.FindAllStringSubmatch(read(t, file), -1) {
+			switch id := mark[2]; {
+			case id == "":
+				t.Errorf("%s: a mark must spell its bug out, as in known.Bug(t, \"M4\", ...)", file)
+			case mark[1] == "":
+				always[id] = file
+			default:
+				byChance[id] = file
+			}
+		}
+		return nil
+	}
+	for _, dir := range []string{"cmd", "e2e", "internal"} {
+		if err := fs.WalkDir(repository, dir, visit); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return always, byChance
+}

@@ -1,0 +1,46 @@
+package virtual_test
+
+import (
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/known"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+)
+
+// markScenario marks the scenarios that show a bug which is still open.
+func markScenario(t *testing.T, name string) {
+	t.Helper()
+	const (
+		fewPossible = `only \d+ of \d+ possible duties landed`
+		fewEligible = `Liveness: Only \d+ of the \d+ .* landed`
+	)
+	switch name {
+	case "go-ahead", "leader-dies-after-go-ahead":
+		known.Bug(t, "M4", fewEligible)
+	case "lagging-node-plans-alone":
+		known.Bug(t, "M11", fewEligible)
+	case "stalling-leaders-of-seven", "stalling-leaders-of-ten":
+		known.Bug(t, "M12", fewEligible)
+	case "stalling-leaders": // the keys, which each run draws anew, decide how often the three lead in a row
+		known.BugByChance(t, "M12", fewPossible+"|"+fewEligible)
+	case "all-restart-at-the-edge", "clocks-put-right", "dead-member-and-restart-at-the-edge",
+		"dead-member-returns-without-finality", "pause-without-finality", "silent-member-and-restart-without-finality":
+		known.Bug(t, "M14", fewPossible)
+	case "reshuffle-early":
+		known.Bug(t, "M15", fewPossible)
+	}
+}
+
+// Each of these fails the audit itself, which excuses recoveries and reshuffles.
+func TestFoundScenariosPassTheAudit(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{
+		"lagging-node-plans-alone", "leader-dies-after-go-ahead", "stalling-leaders-of-seven", "stalling-leaders-of-ten",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			markScenario(t, name)
+			virtual.Run(t, virtual.Options{File: repository + "scenarios/found/" + name + ".yaml"}, nil)
+		})
+	}
+}
