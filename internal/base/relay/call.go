@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -23,6 +24,16 @@ const connectTime = 30 * time.Second
 // Call connects to an operator as a client: at any of its addresses, or else through relays. ctx bounds the connecting.
 func (n *Node) Call(ctx context.Context, operator Operator) (*tls.Conn, error) {
 	c := &call{node: n, operator: operator, connectTime: connectTime, useRelays: true}
+	return c.run(ctx)
+}
+
+// Visit is Call for one operator that calls another, with any key. An address that takes no connection is dialled again
+// until ctx ends. So an operator that is down costs us no lines to relays if we soon do without it.
+func (n *Node) Visit(ctx context.Context, operator Operator, key ed25519.PrivateKey) (*tls.Conn, error) {
+	c := &call{
+		node: n, operator: operator, key: key,
+		connectTime: max(n.Timeout, time.Second), redialPause: n.Timeout / 8, useRelays: true,
+	}
 	return c.run(ctx)
 }
 
@@ -83,7 +94,9 @@ func (c *call) run(ctx context.Context) (*tls.Conn, error) {
 type call struct {
 	node         *Node
 	operator     Operator
-	connectTime  time.Duration // how long an address may stay silent
+	key          ed25519.PrivateKey // nil for the Node's own
+	connectTime  time.Duration      // how long an address may stay silent
+	redialPause  time.Duration      // zero if an address is dialled only once
 	useRelays    bool
 	connected    atomic.Bool   // an address has taken the connection
 	directFailed chan struct{} // closed once every address has failed
@@ -97,7 +110,11 @@ type attempt struct {
 }
 
 func (c *call) introduce(ctx context.Context, raw net.Conn) attempt {
-	conn, err := c.node.Caller.Introduce(ctx, raw, c.operator.Key[:])
+	caller := c.node.Caller
+	if c.key != nil {
+		caller.Key = c.key
+	}
+	conn, err := caller.Introduce(ctx, raw, c.operator.Key[:])
 	if err != nil {
 		return attempt{err: err}
 	}
@@ -105,14 +122,21 @@ func (c *call) introduce(ctx context.Context, raw net.Conn) attempt {
 }
 
 func (c *call) tryAddress(ctx context.Context, address string) attempt {
-	connecting, cancel := context.WithTimeout(ctx, c.connectTime)
-	defer cancel()
-	raw, err := c.node.Sockets.Dial(connecting, address)
+	raw, err := c.dial(ctx, address)
+	for err != nil && c.redialPause > 0 && wait.Sleep(ctx, c.redialPause) {
+		raw, err = c.dial(ctx, address)
+	}
 	if err != nil {
 		return attempt{err: fmt.Errorf("%w at %s: %w", p2p.ErrUnreachable, address, err)}
 	}
 	c.connected.Store(true)
 	return c.introduce(ctx, raw)
+}
+
+func (c *call) dial(ctx context.Context, address string) (net.Conn, error) {
+	connecting, cancel := context.WithTimeout(ctx, c.connectTime)
+	defer cancel()
+	return c.node.Sockets.Dial(connecting, address)
 }
 
 // tryRelays goes on for as long as an address may yet answer: the operator may be about to open its lines.

@@ -114,6 +114,7 @@ func (b *briefing) seams(base operator.Seams, log *slog.Logger, fail func(error)
 		return b.Timetable.FS(folder, dir, b.SyncedCopy)
 	}
 	seams.Links = b.Timetable.Links(p2p.Open)
+	seams.Call = b.Timetable.Call
 	if b.Record != "" {
 		keep, err := b.keepPartials(b.Record, fail)
 		if err != nil {

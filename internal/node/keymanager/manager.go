@@ -117,7 +117,7 @@ func (m *Manager) Admits(key ed25519.PublicKey) bool { return m.Logs.Admits(mani
 
 // Serve implements p2p.ClientHandler.
 func (m *Manager) Serve(conn *tls.Conn, key ed25519.PublicKey) {
-	err := m.ServePool(&keyapi.Conn{Conn: conn}, manifest.Key(key))
+	err := m.ServePool(m.Logs.Accept(conn, manifest.Key(key)), manifest.Key(key))
 	// Anybody can be a reader, and must not be able to fill our log.
 	isReader := func(pool manifest.Digest) bool { return m.Logs.Access(pool, manifest.Key(key)) == logkeeper.Reader }
 	if !errors.Is(err, io.EOF) && !slices.ContainsFunc(m.Logs.Pools(), isReader) {

@@ -1,6 +1,7 @@
 package logkeeper
 
 import (
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
@@ -12,6 +13,7 @@ type Directory struct {
 
 // Listing is as much of an operator record as it takes to call the operator.
 type Listing struct {
+	ID        cluster.OperatorID // in the pool
 	Name      string
 	Addresses []string
 	MovedAt   uint64
@@ -22,7 +24,7 @@ func newDirectory(state *poollog.State) *Directory {
 	d := &Directory{Operators: make(map[manifest.Key]Listing, len(state.Operators))}
 	for id, record := range state.Operators {
 		d.Operators[record.Identity] = Listing{
-			Name: record.Name, Addresses: record.Addresses(), MovedAt: record.MovedAt, Retired: !state.Admitted(id),
+			ID: id, Name: record.Name, Addresses: record.Addresses(), MovedAt: record.MovedAt, Retired: !state.Admitted(id),
 		}
 	}
 	return d

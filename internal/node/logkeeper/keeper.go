@@ -12,12 +12,14 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -36,6 +38,10 @@ type Config struct {
 	Chain    func() *duty.Chain // the operator's, which is nil until it has reached its beacon node
 	Log      *slog.Logger
 	Peers    Peers // nil for an operator with no links
+	Dial     Dial  // nil for an operator that calls nobody
+	// OnCall gets our end of each call between us and another operator, and returns what to use in its place.
+	// It may be nil.
+	OnCall func(conn net.Conn, other cluster.OperatorID) net.Conn
 	// Holds, if set, is told about how many more bytes of memory the logs take now. For fewer, the number is negative.
 	Holds func(moreBytes int)
 }
@@ -72,6 +78,9 @@ func New(cfg Config) *Keeper {
 	}
 	if cfg.Chain == nil {
 		cfg.Chain = func() *duty.Chain { return nil }
+	}
+	if cfg.OnCall == nil {
+		cfg.OnCall = func(conn net.Conn, _ cluster.OperatorID) net.Conn { return conn }
 	}
 	return &Keeper{
 		Config:      cfg,
@@ -205,7 +214,7 @@ type Access uint8
 const (
 	// None is for a stranger, and for a hot key that the guardian has replaced.
 	None Access = iota
-	// Reader may read the log, and bring what the guardian or the witnesses have signed.
+	// Reader may read the log, and bring what the guardian or the witnesses have signed. The pool's operators are readers.
 	Reader
 	// PassHolder may do the same as a Reader, and waits behind no Reader.
 	PassHolder

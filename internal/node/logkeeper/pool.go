@@ -22,6 +22,8 @@ type pool struct {
 	summary    atomic.Pointer[summary] // nil until the log has been read once
 	hotTurn    turn
 	passes     passes
+	// operatorsTurns has a turn for each of the pool's operators that has called us, by its identity.
+	operatorsTurns sync.Map
 
 	mu      sync.Mutex
 	log     *poollog.Log // nil while it is only on disk
@@ -153,6 +155,8 @@ func (p *pool) access(key manifest.Key) Access {
 		return Reader
 	case s != nil && p.passes.turnOf(key, s.guardian) != nil:
 		return PassHolder
+	case s != nil && s.directory.lists(key):
+		return Reader
 	}
 	return None
 }
@@ -163,7 +167,7 @@ func (p *pool) turnOf(key manifest.Key) turn {
 	case Hot:
 		return p.hotTurn
 	case Reader:
-		return p.keeper.readersTurn
+		return p.readersTurnOf(key)
 	case PassHolder:
 		return p.passes.turnOf(key, p.brief().guardian)
 	default:

@@ -80,7 +80,8 @@ func answer[Q, A any](c call, step keyapi.Step[Q, A], do func(*poollog.Log, Q) (
 // them together get only a small part of one processor.
 const readersRest = 9
 
-// turn lets one request at a time at a log. The hot key, each pass, and all readers together have one each.
+// turn lets one request at a time at a log. The hot key, each pass, each operator, and all other readers together
+// have one each.
 // So a request waits behind one request of each other kind of caller, however many those send.
 type turn chan struct{}
 
@@ -103,8 +104,9 @@ func (c call) awaitTurn() (endTurn func(), _ error) {
 		return nil, net.ErrClosed
 	}
 	began := time.Now()
+	rests := p.access(c.caller) == Reader
 	return sync.OnceFunc(func() {
-		if ours == c.readersTurn {
+		if rests {
 			time.AfterFunc(readersRest*time.Since(began), func() { <-ours })
 		} else {
 			<-ours

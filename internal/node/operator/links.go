@@ -22,6 +22,8 @@ func (o *operator) openLogs() {
 		Chain:    o.Chain,
 		Log:      o.log.Logger,
 		Peers:    o,
+		Dial:     o.dial,
+		OnCall:   o.onCall,
 		Holds:    noteLogHeap,
 	})
 }

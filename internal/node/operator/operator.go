@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/relay"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -40,7 +42,9 @@ type Seams struct {
 	Sockets   sockets.Network
 	FS        func(dir string) (disk.FS, error)
 	Links     func(p2p.Config, p2p.Handler) (p2p.Links, error)
-	Machine   func(honest *engine.Engine, cfg engine.Config) engine.Machine
+	// Call gets our end of each call between us and another operator, beside the links. ctx ends with the operator.
+	Call    func(ctx context.Context, conn net.Conn, other cluster.OperatorID) net.Conn
+	Machine func(honest *engine.Engine, cfg engine.Config) engine.Machine
 }
 
 func (s *Seams) fillDefaults() {
@@ -58,6 +62,9 @@ func (s *Seams) fillDefaults() {
 	}
 	if s.Links == nil {
 		s.Links = p2p.Open
+	}
+	if s.Call == nil {
+		s.Call = func(_ context.Context, conn net.Conn, _ cluster.OperatorID) net.Conn { return conn }
 	}
 }
 

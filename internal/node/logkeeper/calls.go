@@ -1,0 +1,82 @@
+package logkeeper
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// Two operators of a pool have a link only if they share a committee. For all else, one calls the other as a pool does.
+
+// CallTime is how long an operator may take to take our call, or to answer one question.
+const CallTime = 10 * time.Second
+
+// Dial connects to an operator as a client that holds a key. It keeps trying until the operator has taken or refused
+// the call, or ctx ends. ctx bounds the connecting only.
+type Dial func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (net.Conn, error)
+
+// Call connects to one of a pool's operators, and greets it. We may then ask what a Reader may.
+// ctx bounds the connecting only, and the caller closes the connection.
+//
+// We call under our identity, which no stranger can crowd out. An operator refuses that if its log does not list us yet,
+// or if it runs an earlier release. We then call with the reader key.
+func (k *Keeper) Call(ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord) (*keyapi.Conn, error) {
+	if k.Dial == nil {
+		return nil, errors.New("we can call nobody")
+	}
+	ctx, cancel := context.WithTimeout(ctx, CallTime)
+	defer cancel()
+	conn, err := k.callWith(ctx, pool, to, k.Identity)
+	if err == nil || ctx.Err() != nil {
+		return conn, err
+	}
+	return k.callWith(ctx, pool, to, manifest.ReaderKey(pool))
+}
+
+func (k *Keeper) callWith(
+	ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord, key ed25519.PrivateKey,
+) (*keyapi.Conn, error) {
+	raw, err := k.Dial(ctx, to, key)
+	if err != nil {
+		return nil, err
+	}
+	conn := &keyapi.Conn{Conn: k.OnCall(raw, to.ID)}
+	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	_, err = askOne(conn, keyapi.Greet, keyapi.Greeting{Version: keyapi.Version, Pool: pool})
+	if !keep() || err != nil {
+		_ = conn.Close()
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	return conn, nil
+}
+
+// Accept returns our end of a client's call. The caller has checked that the other end holds the key.
+func (k *Keeper) Accept(conn net.Conn, key manifest.Key) *keyapi.Conn {
+	for _, directory := range k.Directories() {
+		if caller, listed := directory.Operators[key]; listed {
+			return &keyapi.Conn{Conn: k.OnCall(conn, caller.ID)}
+		}
+	}
+	return &keyapi.Conn{Conn: conn}
+}
+
+// askOne returns an operator's answer to one question. A refusal is an error.
+func askOne[Q, A any](conn *keyapi.Conn, step keyapi.Step[Q, A], question Q) (A, error) {
+	result, err := step.AskOne(conn, question, CallTime)
+	return result.Answer, cmp.Or(err, result.Err())
+}
+
+// readersTurnOf returns the turn of a Reader. Each of the pool's operators has its own, and all others share one.
+func (p *pool) readersTurnOf(key manifest.Key) turn {
+	if key == p.readerKey {
+		return p.keeper.readersTurn
+	}
+	own, _ := p.operatorsTurns.LoadOrStore(key, newTurn())
+	return own.(turn)
+}
