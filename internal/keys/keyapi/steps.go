@@ -186,6 +186,8 @@ type HandoverRequest struct {
 type Committed struct {
 	Holds   bool   `codec:"1,holds_share"`     // the member's share of that certificate is on disk too
 	Deposit []byte `codec:"2,deposit_partial"` // its partial signature on the deposit, if every member has signed a receipt
+	// Cleared is the low watermark of an earlier import that the member had cleared, and has now stopped signing with.
+	Cleared *duty.Watermark `codec:"100,cleared_watermark"`
 	Unknown codec.Unknown
 }
 
@@ -204,7 +206,9 @@ type Holding struct {
 	Fenced               bool `codec:"8,fenced"`                     // it waits behind its fence for this key
 	// Withdrawn says that its beacon nodes have finalised the validator's withdrawal.
 	Withdrawn bool `codec:"100,withdrawn"`
-	Unknown   codec.Unknown
+	// Import names the import of its newest certificate, of which the doppelganger fields speak.
+	Import  manifest.ImportName `codec:"101,import"`
+	Unknown codec.Unknown
 }
 
 // Shown is what an operator can show of a sharing: its certificate, or else a receipt for a pending share, or nothing.

@@ -8,9 +8,9 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// Fingerprint changes with all that only a backup can bring back: the shares, and the limits that we have promised.
-// Certificates, indices and policies come back from peers and nodes, so they do not count. The fingerprint is zero if
-// there is no share and no limit. It is made of public values alone.
+// Fingerprint changes with all that only a backup can bring back: the shares, the limits that we have promised, and
+// the low watermark of an import. Other certificates, indices and policies come back from peers and nodes, so they do
+// not count. The fingerprint is zero if there is no share and no limit. It is made of public values alone.
 func (c *Contents) Fingerprint() (fingerprint manifest.Digest) {
 	add := func(item []byte) {
 		hash := sha256.Sum256(item)
@@ -18,8 +18,13 @@ func (c *Contents) Fingerprint() (fingerprint manifest.Digest) {
 	}
 	for _, v := range c.Validators {
 		for i := range v.Generations {
-			if v.Generations[i].Share != nil {
-				add(codec.Marshal(v.Generations[i].Shares))
+			held := &v.Generations[i]
+			if held.Share == nil {
+				continue
+			}
+			add(codec.Marshal(held.Shares))
+			if name := held.ImportName(); name != (manifest.ImportName{}) {
+				add(codec.Marshal(name))
 			}
 		}
 	}

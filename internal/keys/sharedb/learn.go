@@ -118,9 +118,8 @@ func (c *Contents) IsNews(cert *manifest.Certificate) bool {
 	digest := cert.Digest()
 	_, awaited := c.Pending[digest]
 	if held := v.Find(digest); held != nil && !awaited {
-		// An import may be certified again with a higher low watermark, as long as we have signed nothing.
-		higher := cert.LowWatermark != held.LowWatermark && cert.LowWatermark.Covers(held.LowWatermark)
-		return higher && cert.Generation == 0 && v.Doppelganger.State != DoppelgangerCleared
+		// An import may be certified again with a higher low watermark. That holds even if we have cleared the key.
+		return cert.ImportName().Renews(held.ImportName())
 	}
 	return awaited || cert.Generation >= v.Newest().Generation
 }

@@ -80,6 +80,7 @@ func (o *operator) start() {
 	p.manager = keymanager.New(keymanager.Config{ShareDB: db, Logs: logs, Host: p})
 	follower := &keymanager.ChainFollower{
 		ShareDB: db, Node: o.node, Proofs: p.manager, Chain: w.chain, Now: p.Now, Log: noLog, Trouble: func(error) {},
+		LogOf: logs.State,
 	}
 	withdrawals := &keymanager.WithdrawalFollower{
 		ShareDB: db, Withdrawn: o.node.Withdrawn, LogOf: logs.State, Chain: w.chain, Now: p.Now, Log: noLog,

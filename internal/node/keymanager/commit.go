@@ -27,6 +27,7 @@ func (pc *poolConnection) commit(certificates []manifest.Certificate) ([]keyapi.
 			verified = append(verified, &certificates[i])
 		}
 	}
+	before := pc.ShareDB.Contents()
 	refuseAll(refusals, pc.learnFromPool(verified))
 
 	c := pc.ShareDB.Contents()
@@ -39,9 +40,20 @@ func (pc *poolConnection) commit(certificates []manifest.Certificate) ([]keyapi.
 	answers := make([]keyapi.Committed, len(certificates))
 	inParallel(pc.Manager, accepted, func(i int) (none keyapi.None, _ error) {
 		answers[i], refusals[i] = pc.confirm(c, &certificates[i])
+		answers[i].Cleared = clearedBefore(before, &certificates[i])
 		return none, nil
 	})
 	return answers, refusals
+}
+
+// clearedBefore returns the low watermark of the import that a certificate renews, if we had cleared that import.
+func clearedBefore(c *sharedb.Contents, cert *manifest.Certificate) *duty.Watermark {
+	v, known := c.Validators[cert.PublicKey]
+	if !known || v.Doppelganger.State != sharedb.DoppelgangerCleared ||
+		!cert.ImportName().Renews(v.Newest().ImportName()) {
+		return nil
+	}
+	return &v.Newest().LowWatermark
 }
 
 // learnFromPool is learn, with the later records that the pool has shown us.
@@ -60,7 +72,7 @@ func (pc *poolConnection) confirm(c *sharedb.Contents, cert *manifest.Certificat
 		return a, nil
 	}
 	if cert.Generation == 0 && !held.LowWatermark.Covers(cert.LowWatermark) {
-		return a, fmt.Errorf("we sign with it from epoch %d already", held.LowWatermark.Target)
+		return a, fmt.Errorf("we have another import of it, which signs from epoch %d", held.LowWatermark.Target)
 	}
 	a.Holds = true
 	if !cert.Imported() && cert.FullyHeld() && !pc.log.Validators[cert.Ticket].GivenUp {

@@ -19,6 +19,7 @@ type observation struct {
 	index  duty.ValidatorIndex // the one that is observed
 	from   duty.Epoch          // the first of the quiet epochs in a row
 	until  duty.Epoch          // the epoch after the last of them
+	warned bool                // we have said that the check waits for a later import
 }
 
 // continuedFor keeps the observation if it belongs to the validator's present check and index.
@@ -76,7 +77,7 @@ func (f *ChainFollower) checkDoppelgangers(ctx context.Context) error {
 		}
 		seen := f.observations[key].quietIn(last)
 		f.observations[key] = seen
-		if seen.until-seen.from >= sharedb.DoppelgangerEpochs {
+		if seen.until-seen.from >= sharedb.DoppelgangerEpochs && !f.awaitsLaterImport(key) {
 			verdicts[key] = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerCleared}
 		}
 	}
@@ -89,6 +90,21 @@ func (f *ChainFollower) checkDoppelgangers(ctx context.Context) error {
 		delete(verdicts, key)
 	}
 	return f.saveVerdicts(verdicts)
+}
+
+// awaitsLaterImport reports whether a key that has been quiet must still not be cleared, and says so once.
+func (f *ChainFollower) awaitsLaterImport(key tbls.PublicKey) bool {
+	v, known := f.ShareDB.Contents().Validators[key]
+	if !known || f.LogOf == nil || !mayLackHistory(f.LogOf(v.Newest().Pool), v) {
+		return false
+	}
+	if seen := f.observations[key]; !seen.warned {
+		seen.warned = true
+		f.observations[key] = seen
+		f.Log.Warn("an imported key waits, since its pool's log has a later import than ours, or we lack that log: "+
+			"have the pool run `splitkey pool status`", "key", key)
+	}
+	return true
 }
 
 // restartMisnamed looks up keys that are under observation. If a key's index is not the observed one, we have observed

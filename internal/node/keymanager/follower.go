@@ -10,6 +10,8 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
@@ -39,6 +41,7 @@ type ChainFollower struct {
 	ShareDB ShareDB
 	Node    BeaconNode
 	Proofs  Proofs
+	LogOf   func(pool manifest.Digest) *poollog.State // nil only where no key is imported twice
 	Chain   *duty.Chain
 	Now     func() time.Time
 	Log     *slog.Logger

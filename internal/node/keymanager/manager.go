@@ -80,9 +80,9 @@ type Manager struct {
 	behind  []tbls.PublicKey // validators of which a log has a later generation than we do; only Run uses it
 
 	inbox     inbox
-	malformed badframes.Count                                // frames that no honest peer sends
-	crowded   badframes.Count                                // frames over their sender's allowance in the inbox
-	clearedBy map[tbls.PublicKey]map[cluster.OperatorID]bool // who says that a key has passed its doppelganger check; only Run uses it
+	malformed badframes.Count             // frames that no honest peer sends
+	crowded   badframes.Count             // frames over their sender's allowance in the inbox
+	clearedBy map[tbls.PublicKey]clearers // who says that an import has passed its doppelganger check; only Run uses it
 
 	mu          sync.Mutex
 	dealt       map[manifest.Digest]bool // recent sessions; a second dealing in one would look Byzantine
@@ -97,7 +97,7 @@ func New(cfg Config) *Manager {
 	return &Manager{
 		Config: cfg, self: c.Record, identity: c.Identity, inbox: newInbox(),
 		proofs:    proofBook{noted: make(chan struct{}, 1)},
-		clearedBy: map[tbls.PublicKey]map[cluster.OperatorID]bool{},
+		clearedBy: map[tbls.PublicKey]clearers{},
 		learned:   make(chan struct{}, 1),
 		dealt:     map[manifest.Digest]bool{},
 		working:   map[caller]chan struct{}{},

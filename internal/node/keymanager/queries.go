@@ -40,6 +40,7 @@ func (pc *poolConnection) survey(keys []tbls.PublicKey) ([]keyapi.Holding, []err
 		if limit, stored := c.Limit(sharedb.NameOf(&validator.Newest().Sharing)); stored {
 			h.SigningLimit = &limit.Watermark
 		}
+		h.Import = validator.Newest().ImportName()
 		h.DoppelgangerChecking = validator.Doppelganger.State == sharedb.DoppelgangerChecking
 		h.DoppelgangerDetected = validator.Doppelganger.State == sharedb.DoppelgangerDetected
 		h.DoppelgangerBlocked = h.DoppelgangerChecking && pc.Host.NoLiveness()

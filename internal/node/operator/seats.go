@@ -31,6 +31,7 @@ func (o *operator) onChain(chain *duty.Chain) error {
 		ShareDB: o.shareDB,
 		Node:    o.node,
 		Proofs:  o.keyManager,
+		LogOf:   o.keyManager.Logs.State,
 		Chain:   chain,
 		Now:     o.seams.Now,
 		Log:     o.log.Logger,

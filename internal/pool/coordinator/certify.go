@@ -194,7 +194,10 @@ func (a *attempt) certifyFirst(jobs []*job) {
 	imports := filter(jobs, func(j *job) bool { return j.secret != nil })
 	a.appendWatermarks(imports, func(j *job, _ *validator) (poollog.Outcome, bool) {
 		_, logged, err := a.State().Find(&j.dealt.Sharing)
-		isNew := err == nil && !slices.Contains(logged.Watermarks, j.watermark)
+		// Members clear no import that a fuller one follows in the log, so ours may have to be logged again.
+		followed := a.State().HasFullerImport(j.ticket,
+			manifest.ImportName{Sharing: j.dealt.Digest(), LowWatermark: j.watermark})
+		isNew := err == nil && (followed || !slices.Contains(logged.Watermarks, j.watermark))
 		return poollog.OutcomeOf(&j.dealt.Sharing, j.watermark), isNew
 	})
 	state := a.State()

@@ -48,6 +48,10 @@ func (conns *connections) confirm(j *job, answers []keyapi.Committed) (err error
 	if c.IsStop() {
 		return nil
 	}
+	if err := j.cameTooLate(answers); err != nil {
+		j.noRetry = true // the members would not say it twice
+		return err
+	}
 	holders := 0
 	lacksMember := false
 	partials := make([][]byte, len(answers))

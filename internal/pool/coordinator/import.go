@@ -24,7 +24,25 @@ type WholeKey struct {
 // ended. Importing a key again restarts its doppelganger check, if a member has seen that key running elsewhere.
 //
 // A key that the log has already goes to the members that the log names, whichever copy of the pool has chosen them.
+// A key may sign although its import has failed. The outcome says so, or the error if there is no outcome.
 func (p *Pool) Import(
+	ctx context.Context, keys []WholeKey, size int, first duty.Epoch, options ValidatorOptions,
+) (*Outcome, error) {
+	outcome, err := p.importKeys(ctx, keys, size, first, options)
+	if outcome != nil {
+		return outcome, err
+	}
+	var earlier MaySign
+	for _, key := range keys {
+		earlier.note(p.State(), manifest.ImportTicket(key.Secret.PublicKey()))
+	}
+	if earlier.Keys > 0 {
+		err = fmt.Errorf("%w\n%v", err, earlier)
+	}
+	return nil, err
+}
+
+func (p *Pool) importKeys(
 	ctx context.Context, keys []WholeKey, size int, first duty.Epoch, options ValidatorOptions,
 ) (*Outcome, error) {
 	now, err := p.now(ctx)
@@ -55,7 +73,7 @@ func (p *Pool) Import(
 			continue
 		}
 		j.generation = c.Generation
-		j.watermark = j.watermark.Max(c.LowWatermark)
+		j.watermark = j.watermark.Max(c.LowWatermark).Max(p.importedHistory(v))
 		if !j.deals {
 			p.considerRenewal(j)
 		}
@@ -106,7 +124,7 @@ func (p *Pool) draftImports(
 			return nil, fmt.Errorf("validator %v has left this pool, or is being stopped, and cannot be imported again",
 				v.PublicKey)
 		}
-		if v != nil && (p.firstSharesLost(v) || p.watermarksUsedUp(v)) {
+		if v != nil && (p.firstSharesLost(v) || p.watermarksUsedUp(v) || p.awaitsLaterSharing(v)) {
 			moves = append(moves, poollog.Move{Ticket: j.ticket, PublicKey: v.PublicKey, Members: v.Newest().Members})
 		}
 	}
@@ -120,7 +138,7 @@ func (p *Pool) watermarksUsedUp(v *validator) bool {
 		return false
 	}
 	c := p.current(v)
-	return c == nil || len(p.summariseValidator(v, c).DoppelgangerDetected) > c.Members.F()
+	return c == nil || p.awaitsLaterImport(v) || len(p.summariseValidator(v, c).DoppelgangerDetected) > c.Members.F()
 }
 
 // firstSharesLost reports whether a key that was never reshared cannot sign, as its members tell it. A sharing with a
@@ -145,6 +163,15 @@ const mostLead = 2000
 // importWatermark returns an import's low watermark. Its first epoch leaves time for the doppelganger check, which
 // begins after the current epoch and after everything in the key's history.
 func importWatermark(now chainState, history duty.Watermark, first duty.Epoch) (duty.Watermark, error) {
+	last := now.epoch() + mostLead
+	tooLate := func(epoch duty.Epoch) error {
+		return fmt.Errorf("it would wait until epoch %d, and this is epoch %d: check the history and --first-epoch",
+			epoch, now.epoch())
+	}
+	// This comes first, so that no sum below can overflow.
+	if end := max(history.Source, history.Target, now.EpochOf(history.Slot)); end > last {
+		return history, tooLate(end)
+	}
 	var earliest duty.Epoch
 	if now.begun || history != (duty.Watermark{}) {
 		earliest = max(now.epoch()+1, history.Target, now.EpochOf(history.Slot)) + sharedb.DoppelgangerEpochs
@@ -156,9 +183,8 @@ func importWatermark(now chainState, history duty.Watermark, first duty.Epoch) (
 		return history, fmt.Errorf("its first epoch can be %d at the earliest: the doppelganger check takes %d epochs",
 			earliest, sharedb.DoppelgangerEpochs)
 	}
-	if last := now.epoch() + mostLead; first > last || history.Source > last {
-		return history, fmt.Errorf("it would wait until epoch %d, and this is epoch %d: "+
-			"check the history and --first-epoch", max(first, history.Source), now.epoch())
+	if first > last {
+		return history, tooLate(first)
 	}
 	// The history may miss the key's last votes. Their source was at most the epoch that is justified now.
 	source := now.justified
@@ -171,13 +197,14 @@ func importWatermark(now chainState, history duty.Watermark, first duty.Epoch) (
 }
 
 // considerRenewal has a job issue an import's certificate again with a higher low watermark, which restarts the
-// doppelganger check. It does so if a member has detected a doppelganger, or the staker asks for a later start.
+// doppelganger check. It does so if a member has detected a doppelganger, or the staker asks for a later start,
+// or the members wait for an import that has no certificate.
 // The job fails if the committee may be signing already.
 func (p *Pool) considerRenewal(j *job) {
 	v := p.validatorOf(j)
 	c := p.current(v)
 	summary := p.summariseValidator(v, c)
-	if c.LowWatermark.Covers(j.atLeast) && len(summary.DoppelgangerDetected) == 0 {
+	if c.LowWatermark.Covers(j.atLeast) && len(summary.DoppelgangerDetected) == 0 && !p.awaitsLaterImport(v) {
 		return
 	}
 	maySign := summary.Signing + len(summary.Silent) + len(summary.Fenced) + len(summary.Stopping)
@@ -188,7 +215,7 @@ func (p *Pool) considerRenewal(j *job) {
 		mostSigning = c.Members.Threshold() - 1
 	}
 	if c.Generation > 0 || maySign > mostSigning {
-		j.fail(errors.New("some members do not answer, or sign already, and those take no later start; " +
+		j.fail(errors.New("some members do not answer, or sign already, so it gets no later start; " +
 			"if the key still runs elsewhere, stop that at once"))
 		return
 	}

@@ -24,6 +24,7 @@ type Outcome struct {
 	Recovered []string       // the paths of deposit data that an earlier command may have given out already
 	Resumed   bool           // an earlier command made some of the validators in Deposits
 	Epoch     duty.Epoch     // the epoch by which all of the changes are in effect
+	MaySign   MaySign        // of the imports that failed
 }
 
 // Blame is what one operator did wrong during a command.
@@ -60,6 +61,9 @@ func (o *Outcome) String() string {
 	for _, reason := range slices.Sorted(maps.Keys(o.Failed)) {
 		fmt.Fprintf(&b, "%d validators failed: %s\n", o.Failed[reason], reason)
 	}
+	if o.MaySign.Keys > 0 {
+		fmt.Fprintln(&b, o.MaySign)
+	}
 	for _, blame := range o.Blamed {
 		fmt.Fprintf(&b, "operator %s, in %d validators: %s\n", blame.Operator.Name, blame.Validators, blame.Reason)
 		if blame.Evidence != "" {
@@ -73,6 +77,11 @@ func (o *Outcome) String() string {
 // summarise returns the outcome of jobs. It saves one evidence file for each operator that was proved Byzantine.
 func (p *Pool) summarise(jobs []*job) (*Outcome, error) {
 	o := &Outcome{Failed: map[string]int{}}
+	for _, j := range jobs {
+		if j.err != nil && (j.secret != nil || j.generation == 0) {
+			o.MaySign.note(p.State(), j.ticket)
+		}
+	}
 	blamed := map[cluster.OperatorID]*Blame{}
 	for _, j := range jobs {
 		if j.err != nil {

@@ -159,7 +159,7 @@ func (p *Pool) needs(v *validator) string {
 	_, lost := p.generationToDealAgain(v)
 	firstUnfinished := newest(v) == 0 && (p.lacksCertificate(v) || v.Open != nil && v.Open.Generation == 0)
 	switch {
-	case v.Imported() && (firstUnfinished || p.firstSharesLost(v)):
+	case v.Imported() && (firstUnfinished || p.firstSharesLost(v) || p.awaitsLaterImport(v)):
 		return NeedsImport
 	case hasMandate(v):
 		return NeedsDealing

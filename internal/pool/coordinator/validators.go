@@ -145,6 +145,7 @@ func (p *Pool) lacksCertificate(v *validator) bool {
 }
 
 // lacksCommit reports whether a member holds a share of the current certificate, but not that certificate.
+// The certificate of an earlier import of the same sharing does not count.
 func (p *Pool) lacksCommit(v *validator) bool {
 	c := p.current(v)
 	if c == nil {
@@ -152,6 +153,9 @@ func (p *Pool) lacksCommit(v *validator) bool {
 	}
 	for _, h := range p.holdings[v.Ticket] {
 		if len(h.Pending) > 0 && slices.Contains(h.Pending, c.Digest()) {
+			return true
+		}
+		if c.ImportName().Renews(h.Import) {
 			return true
 		}
 	}

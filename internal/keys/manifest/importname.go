@@ -1,0 +1,23 @@
+package manifest
+
+import "github.com/splitkey/splitkey/internal/eth/duty"
+
+// ImportName tells one import of a key from every other. A second import may keep the sharing and raise only the low
+// watermark, so the sharing's digest alone does not. The name is what the key's owner signs in the certificate.
+type ImportName struct {
+	Sharing      Digest         `codec:"1,sharing_digest"`
+	LowWatermark duty.Watermark `codec:"2,low_watermark"`
+}
+
+// ImportName returns the name of the import that a certificate is for, or zero if it is for none.
+func (c *Certificate) ImportName() ImportName {
+	if c.Generation > 0 || !c.Imported() {
+		return ImportName{}
+	}
+	return ImportName{c.Digest(), c.LowWatermark}
+}
+
+// Renews reports whether an import has the other's sharing, and a higher low watermark.
+func (n ImportName) Renews(other ImportName) bool {
+	return n != other && n.Sharing == other.Sharing && n.LowWatermark.Covers(other.LowWatermark)
+}

@@ -1,0 +1,65 @@
+package keymanager_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/keymanager"
+)
+
+// clearedFrame says that an import has passed its check. With no name, it is the frame of v0.1.0.
+func clearedFrame(key tbls.PublicKey, name manifest.ImportName) []byte {
+	msg := blank(keymanager.MessageFormat)
+	if name == (manifest.ImportName{}) {
+		msg.Cleared = []tbls.PublicKey{key}
+	} else {
+		msg.GenerationCounts = slices.Grow(msg.GenerationCounts, 1)[:1]
+		count := &msg.GenerationCounts[0]
+		count.Key, count.Generations, count.Rank, count.Import = key, 1, 1, name
+	}
+	return keymanager.MessageFormat.Append([]byte{keymanager.Tag}, msg)
+}
+
+func TestAVerdictCountsOnlyForTheImportThatItNames(t *testing.T) {
+	for name, c := range map[string]struct {
+		verdicts      [2]string
+		importedTwice bool
+		clears        bool
+	}{
+		"both name ours":                        {[2]string{"ours", "ours"}, true, true},
+		"one names another watermark":           {[2]string{"ours", "another watermark"}, true, false},
+		"one names another sharing":             {[2]string{"another sharing", "ours"}, true, false},
+		"one names none, of the only import":    {[2]string{"ours", "none"}, false, true},
+		"one names none, of one of two imports": {[2]string{"ours", "none"}, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(first *pool) {
+				victim := first.op[2]
+				p := first.secondPoolOf(victim)
+				cert := p.importAlone(2, first.watermarkAt(0, 1000))
+				lower := first.watermarkAt(0, 999)
+				if c.importedTwice {
+					p.append(poollog.Change{Watermarks: []poollog.Outcome{poollog.OutcomeOf(&cert.Sharing, lower)}})
+				}
+				names := map[string]manifest.ImportName{
+					"ours":              cert.ImportName(),
+					"another watermark": {Sharing: cert.Digest(), LowWatermark: lower},
+					"another sharing":   {Sharing: manifest.Digest{1}, LowWatermark: cert.LowWatermark},
+				}
+				for i, own := range []id{11, 12} {
+					p.frameFrom(own, victim, clearedFrame(cert.PublicKey, names[c.verdicts[i]]))
+				}
+				time.Sleep(time.Second)
+				check := victim.stored().Validators[cert.PublicKey].Doppelganger
+				if (check.State == sharedb.DoppelgangerCleared) != c.clears {
+					first.Errorf("the doppelganger check is %+v", check)
+				}
+			})
+		})
+	}
+}

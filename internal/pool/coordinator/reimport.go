@@ -1,0 +1,87 @@
+package coordinator
+
+import (
+	"fmt"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// This file says where a key stands that was imported more than once, or whose import has failed.
+
+// importedHistory returns a watermark over those of all the key's imports of which we have a certificate.
+func (p *Pool) importedHistory(v *validator) (history duty.Watermark) {
+	for _, s := range sharingsOf(v, 0) {
+		if c := p.certificateOf(s); c != nil {
+			history = history.Max(c.LowWatermark)
+		}
+	}
+	return history
+}
+
+// awaitsLaterImport reports whether a key cannot sign because the log has a fuller import than its certificate's.
+// Members end no doppelganger check then. That import was interrupted, or a thief of the hot key has logged it.
+func (p *Pool) awaitsLaterImport(v *validator) bool {
+	if !v.Imported() || len(v.Generations) != 1 {
+		return false
+	}
+	c := p.current(v)
+	if c == nil || !p.State().HasFullerImport(v.Ticket, c.ImportName()) {
+		return false
+	}
+	waiting, cleared := 0, 0
+	for _, h := range p.holdings[v.Ticket] {
+		if h.DoppelgangerChecking || h.DoppelgangerDetected {
+			waiting++
+		} else if holds(h, c.Digest()) {
+			cleared++
+		}
+	}
+	return waiting > 0 && cleared < c.Members.Threshold()
+}
+
+// awaitsLaterSharing reports whether that import has a sharing of its own. Only a new dealing comes after it in the log.
+func (p *Pool) awaitsLaterSharing(v *validator) bool {
+	return v.Open == nil && p.awaitsLaterImport(v) && p.current(v).Digest() != lastSharing(v, 0).Digest
+}
+
+// cameTooLate fails if over f members had cleared an earlier import, with less history than the job has. They have
+// taken the new one and stopped. But the committee may have signed, which the owner must hear.
+func (j *job) cameTooLate(answers []keyapi.Committed) error {
+	late := filter(answers, func(a keyapi.Committed) bool { return a.Cleared != nil && !a.Cleared.Covers(j.atLeast) })
+	if len(late) <= j.certificate.Members.F() {
+		return nil
+	}
+	return fmt.Errorf(`its members said "we sign with it from epoch %d already"; those that answered have now stopped, `+
+		"but what they have signed was not held against this history", late[0].Cleared.Target)
+}
+
+// MaySign counts the keys whose committees may sign although their import has failed.
+type MaySign struct {
+	Keys int
+	From duty.Epoch // the earliest epoch of any
+}
+
+// note counts a key if the log has an import of it. Members need only the certificate, which they pass on to each other
+// and which `pool resume` sends. Another command may have made one that we lack, so its absence here proves nothing.
+func (m *MaySign) note(log *poollog.State, ticket manifest.Digest) {
+	imports := log.Imports(ticket)
+	if len(imports) == 0 || log.Validators[ticket].HasLeft() {
+		return
+	}
+	if m.Keys == 0 {
+		m.From = imports[0].LowWatermark.Target
+	}
+	m.Keys++
+	for _, logged := range imports {
+		m.From = min(m.From, logged.LowWatermark.Target)
+	}
+}
+
+func (m MaySign) String() string {
+	return fmt.Sprintf("DO NOT RUN THESE KEYS ELSEWHERE: operators have shares of %d of them, and may sign "+
+		"from epoch %d on, although the command has failed. Finish the import; or take a key back with "+
+		"`splitkey pool stop`, which says when another client may start.", m.Keys, m.From)
+}

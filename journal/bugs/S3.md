@@ -1,0 +1,24 @@
+# S3: a second import's fuller history was lost
+
+**Status.** Fixed.
+
+**How it showed.** The second import was interrupted and `pool resume` followed, or three members came back from backups that the status called current. The committee then signed under the history.
+
+**Cause.** A second import keeps the sharing and raises only the low watermark, and everything went by the sharing's digest. A member that had cleared the key also ignored the new certificate.
+
+**Fix.** One design for S3, [S6](S6.md) and [S12](S12.md). An import has a name, `manifest.ImportName`: its sharing and its low watermark, which is what the key's owner signs.
+
+- Generation counts and the answers to a survey carry the name. Whoever has the earlier import gets the later one, from a peer or from `pool resume`, and the status shows the lack.
+- A member takes a later import even if it has cleared the key, and checks again. If over f members had cleared it with less history, the command fails and says so.
+- No check ends, by the member's own count or by its peers' word, while the log has a later import with more history, or while the member has no log of the pool.
+  That covers an import that reached nobody, and members that are all back from old vaults.
+- The backup's fingerprint covers the name.
+
+Dealing the key anew for each import would not have done: members that missed the dealing would still clear their old shares.
+One case is left, which no member can see: 2f + 1 members go back to before the second import, and reach nobody who has its certificate or its entry during their whole check. `pool status` shows it, and `pool resume` mends it.
+
+**Cost.** The log cannot tell the owner's watermark from one that a thief of the hot key has logged. So that thief, or an import that dies between its entry and its certificate, holds up a key that is still under its check, until the owner imports again. The status says so.
+A key that signs already goes on, but a member of it that has not ended its check stays out until a refresh. An operator with an imported key is asked for one new backup after the upgrade.
+Three optional fields are new: `import` in a generation count and in a holding, and `cleared_watermark` in a commit confirmation. Members compare counts of imported keys on each new link, and every four slots during a check.
+
+**Tests.** `TestTheHistoryOfASecondImportHolds`, `TestAFullerHistoryHoldsWhoeverHasMissedIt`, `TestMembersThatHaveClearedAKeyStopForAFullerHistory`, `TestTheStatusShowsASecondImportThatHasReachedNobody`, `TestAnImportThatOnlyTheLogHasHoldsAKeyUpUntilTheNext`.

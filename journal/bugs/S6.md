@@ -1,0 +1,13 @@
+# S6: one liar ended the doppelganger check of a second import
+
+**Status.** Fixed.
+
+**How it showed.** A member had heard one honest verdict during the first check. One frame from a liar then cleared the second import, while the key was live elsewhere.
+
+**Cause.** Verdicts were counted by key, and the count outlived its check.
+
+**Fix.** A verdict names its import ([S3](S3.md)), and is counted only for that one. The name is compared again when the check's end is saved, since a later certificate can come in between.
+
+**Cost.** See [S12](S12.md).
+
+**Tests.** `TestOneLiarDoesNotEndTheDoppelgangerCheckOfASecondImport`, `TestAVerdictCountsOnlyForTheImportThatItNames`.
