@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
+	"sync"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -22,22 +24,46 @@ var ErrNoLiveness = errors.New("the node refuses liveness requests, " +
 
 // Liveness says of each validator whether the chain saw it at work in an epoch: the current one, or the one before.
 // The doppelganger check rests on this answer, so only a node that is in sync is believed.
+//
+// A node that has lost its peers may still call itself in sync, and sees nobody at work. So "not live" counts only
+// from a node whose head is in a later epoch. If there is no such node, the answer has only the live validators.
 func (c *Client) Liveness(
 	ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex,
 ) (map[duty.ValidatorIndex]bool, error) {
-	return askPatiently(ctx, c, func(ctx context.Context, n *node) (map[duty.ValidatorIndex]bool, error) {
+	var mu sync.Mutex
+	seen := map[duty.ValidatorIndex]bool{} // as live, by the nodes whose heads are too old
+	live, err := askPatiently(ctx, c, func(ctx context.Context, n *node) (map[duty.ValidatorIndex]bool, error) {
 		if err := n.checkSync(ctx); err != nil {
 			return nil, err
 		}
+		head := n.snapshot().head // from before the answer, which a later head would not vouch for
 		live := make(map[duty.ValidatorIndex]bool, len(indices))
 		for chunk := range slices.Chunk(indices, idsAtOnce) {
 			if err := n.readLiveness(ctx, epoch, chunk, live); err != nil {
 				return nil, err
 			}
 		}
-		return live, nil
+		if chain := c.chain.Load(); chain != nil && chain.EpochOf(head) > epoch {
+			return live, nil
+		}
+		maps.DeleteFunc(live, func(_ duty.ValidatorIndex, isLive bool) bool { return !isLive })
+		mu.Lock()
+		defer mu.Unlock()
+		maps.Copy(seen, live)
+		return nil, errNoLaterBlock
 	})
+	if err != nil && !errors.Is(err, errNoLaterBlock) {
+		return nil, err
+	}
+	answer := make(map[duty.ValidatorIndex]bool, len(indices))
+	maps.Copy(answer, live)
+	mu.Lock()
+	defer mu.Unlock()
+	maps.Copy(answer, seen)
+	return answer, nil
 }
+
+var errNoLaterBlock = errors.New("the node has no block after that epoch")
 
 func (n *node) readLiveness(
 	ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, live map[duty.ValidatorIndex]bool,

@@ -2,6 +2,7 @@ package beacon
 
 import (
 	"errors"
+	"maps"
 	"net/http"
 	"strings"
 	"testing"
@@ -65,4 +66,28 @@ func TestRefusedLivenessIsKnownBeforeAnyImport(t *testing.T) {
 			t.Error("the refusal is not forgotten")
 		}
 	})
+}
+
+// The fake nodes say that validator 0 is not live, and that validator 1 is.
+func TestOnlyANodeWithALaterBlockCallsAValidatorQuiet(t *testing.T) {
+	for name, c := range map[string]struct {
+		stuck []int
+		want  map[duty.ValidatorIndex]bool
+	}{
+		"no node is stuck":        {nil, map[duty.ValidatorIndex]bool{0: false, 1: true}},
+		"the first node is stuck": {[]int{0}, map[duty.ValidatorIndex]bool{0: false, 1: true}},
+		"both are stuck":          {[]int{0, 1}, map[duty.ValidatorIndex]bool{1: true}},
+	} {
+		several(t, 2, func(r *rig) {
+			next := uint64(ok(r.client.Chain(r.t.Context())).FirstSlot(1))
+			for _, rank := range c.stuck {
+				r.nodes[rank].empty = map[uint64]bool{next: true, next + 1: true}
+			}
+			r.at(float64(next)+1.5, func() {})
+			live, err := r.client.Liveness(r.t.Context(), 0, []duty.ValidatorIndex{0, 1})
+			if err != nil || !maps.Equal(live, c.want) {
+				t.Errorf("%s: got %v, %v", name, live, err)
+			}
+		})
+	}
 }

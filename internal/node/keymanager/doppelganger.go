@@ -3,6 +3,8 @@ package keymanager
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -70,8 +72,14 @@ func (f *ChainFollower) checkDoppelgangers(ctx context.Context) error {
 		return cmp.Or(err, lookUpErr)
 	}
 	verdicts := map[tbls.PublicKey]sharedb.DoppelgangerCheck{}
+	var untold error
 	for i, key := range keys {
-		if live[indices[i]] {
+		isLive, told := live[indices[i]]
+		if !told {
+			untold = f.whyUntold()
+			continue
+		}
+		if isLive {
 			verdicts[key] = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: last}
 			continue
 		}
@@ -89,7 +97,17 @@ func (f *ChainFollower) checkDoppelgangers(ctx context.Context) error {
 	for _, key := range misnamed {
 		delete(verdicts, key)
 	}
-	return f.saveVerdicts(verdicts)
+	return errors.Join(f.saveVerdicts(verdicts), untold)
+}
+
+// whyUntold explains why no node can call the previous epoch quiet. Early in an epoch that is no trouble yet.
+func (f *ChainFollower) whyUntold() error {
+	slot, _ := f.Chain.SlotAt(f.Now())
+	if slot < (f.Chain.FirstSlot(f.epoch)+f.Chain.FirstSlot(f.epoch+1))/2 {
+		return nil
+	}
+	return fmt.Errorf("the doppelganger check waits, since no beacon node that answers liveness requests has a block "+
+		"of epoch %d: see that each has peers", f.epoch)
 }
 
 // awaitsLaterImport reports whether a key that has been quiet must still not be cleared, and says so once.

@@ -19,6 +19,7 @@ import (
 type BeaconNode interface {
 	CurrentSlot(context.Context) (beacon.Slots, error)
 	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
+	// Liveness leaves out each validator of which the node cannot tell yet.
 	Liveness(context.Context, duty.Epoch, []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error)
 }
 

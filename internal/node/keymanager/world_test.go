@@ -296,8 +296,12 @@ func (*member) Validators(_ context.Context, keys []tbls.PublicKey) (map[tbls.Pu
 	return states, nil
 }
 
-func (*member) Liveness(context.Context, duty.Epoch, []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error) {
-	return map[duty.ValidatorIndex]bool{}, nil
+func (*member) Liveness(_ context.Context, _ duty.Epoch, indices []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error) {
+	live := map[duty.ValidatorIndex]bool{}
+	for _, index := range indices {
+		live[index] = false
+	}
+	return live, nil
 }
 
 // pool is a pool whose every key the test holds.
