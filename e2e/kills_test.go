@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -138,7 +137,9 @@ func (k *killing) survive(b blow, args ...string) (struck bool) {
 	defer stuck.Stop()
 	if b.file != "" {
 		k.ok(os.MkdirAll(filepath.Dir(k.path("pool", b.file)), 0o700))
-		k.ok(syscall.Mkfifo(k.path("pool", b.file+".tmp"), 0o600)) // whoever opens it waits for ever
+		// The pool takes us for another writer of that file, and waits for far longer than stuckAfter.
+		rival := must(must(disk.OS(k.path("pool"))).Create(b.file + ".tmp"))
+		defer func() { k.ok(rival.Close()) }()
 	}
 	k.onTurn.Store(new(func() {
 		if b.file != "" {

@@ -140,6 +140,9 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 	// The file may be an earlier export, whose watermarks must not be lowered.
 	// Or the user may have named another file by mistake.
 	history := watermarks{}
+	if err := disk.CheckReplaceable(path); err != nil {
+		return err
+	}
 	if _, err := os.Stat(path); err == nil {
 		if history, err = cli.ReadHistory(path, network); err != nil {
 			return fmt.Errorf("%w; it was left as it is", err)

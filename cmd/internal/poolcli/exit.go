@@ -57,7 +57,7 @@ func exitFlags(cmd *cobra.Command) *exitOptions {
 
 // check asks before exits are sent. No keys stands for all validators.
 func (options *exitOptions) check(cmd *cobra.Command, keys []tbls.PublicKey) error {
-	if _, err := os.Stat(options.save); err == nil {
+	if _, err := os.Lstat(options.save); err == nil {
 		return fmt.Errorf("%s exists already, and was left as it is: name another file", options.save)
 	}
 	switch {

@@ -69,6 +69,9 @@ This pool cannot take a stopped key back.`,
 
 // openExport returns what an earlier stop has written to a file. A wrong path must fail before any validator stops.
 func (p openPool) openExport(ctx context.Context, path string) (map[tbls.PublicKey]duty.Watermark, error) {
+	if err := disk.CheckReplaceable(path); err != nil {
+		return nil, fmt.Errorf("nothing was changed: %w", err)
+	}
 	_, err := os.Stat(path)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return p.readEarlierExport(ctx, path)

@@ -14,11 +14,12 @@ type FS interface {
 	ReadFile(name string) ([]byte, error)
 	// Exposed reports whether users other than its owner may read or write a file.
 	Exposed(name string) bool
-	// Create makes a file that only its owner can read, or empties the one that is there.
+	// Create makes an empty file that only its owner can read. It takes the place of whatever had that name.
+	// Another process that creates the same name waits until the file is closed.
 	Create(name string) (File, error)
 	// Append opens an existing file for writing at its end.
 	Append(name string) (File, error)
-	// Rename is atomic, and replaces any file of that name.
+	// Rename is atomic, and replaces any file of that name. It refuses what CheckReplaceable does.
 	Rename(from, to string) error
 	Remove(name string) error
 	SyncDir() error
@@ -33,16 +34,28 @@ type File interface {
 
 // Replace gives a file new contents, durably. Whatever fails or crashes, the file is wholly old or wholly new.
 func Replace(fs FS, name string, data []byte) error {
+	return ReplaceIf(fs, name, data, func() error { return nil })
+}
+
+// ReplaceIf is Replace, unless check fails. No other Replace of that file comes between the check and the change.
+func ReplaceIf(fs FS, name string, data []byte, check func() error) error {
+	// With one name for all writers, a crash leaves at most one stale copy, and the next Replace removes it.
 	temp := name + ".tmp"
 	f, err := fs.Create(temp)
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(WriteSynced(f, data), f.Close()); err == nil {
+	if err = check(); err == nil {
+		err = WriteSynced(f, data)
+	}
+	if err == nil {
 		err = fs.Rename(temp, name)
 	}
 	if err != nil {
-		_ = fs.Remove(temp) // only to free the space: the next Replace overwrites it
+		_ = fs.Remove(temp) // only to free the space
+		return errors.Join(err, f.Close())
+	}
+	if err := f.Close(); err != nil { // only now may another writer have that name
 		return err
 	}
 	return fs.SyncDir()

@@ -50,19 +50,38 @@ func Exposed(path string) bool {
 	return err == nil && info.Mode().IsRegular() && info.Mode()&0o066 != 0
 }
 
-func (d folder) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
-
-func (d folder) Append(name string) (File, error) { return d.open(name, os.O_APPEND) }
-
-func (d folder) open(name string, flags int) (File, error) {
-	f, err := os.OpenFile(d.path(name), os.O_WRONLY|flags, 0o600)
+func (d folder) Append(name string) (File, error) {
+	f, err := os.OpenFile(d.path(name), os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return nil, err
 	}
 	return f, nil
 }
 
-func (d folder) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+func (d folder) Rename(from, to string) error {
+	if err := CheckReplaceable(d.path(to)); err != nil {
+		return err
+	}
+	return os.Rename(d.path(from), d.path(to))
+}
+
+// CheckReplaceable fails unless a path is free, or names a regular file itself. A save would replace a symbolic link,
+// and leave the real file stale. Nor may it follow the link, with which a stranger could choose what we overwrite.
+func CheckReplaceable(path string) error {
+	info, err := os.Lstat(path)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case info.Mode()&os.ModeSymlink != 0:
+		return fmt.Errorf("%s is a symbolic link, which is neither followed nor replaced: "+
+			"use the file itself, or link to its folder", path)
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("%s is no regular file, and is not replaced", path)
+	}
+	return nil
+}
 
 func (d folder) Remove(name string) error { return os.Remove(d.path(name)) }
 

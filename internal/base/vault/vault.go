@@ -3,6 +3,7 @@ package vault
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
@@ -85,19 +86,27 @@ type Vault struct {
 
 // Create writes a new vault. Its kind, such as "operator", keeps it from being taken for another.
 func Create(fs disk.FS, name, kind string, password Password, cost Cost, contents []byte) (*Vault, error) {
-	_, err := fs.ReadFile(name)
-	if err == nil {
-		err = ErrExists
+	isAbsent := func() error {
+		_, err := fs.ReadFile(name)
+		if errors.Is(err, os.ErrNotExist) {
+			return nil
+		}
+		return cmp.Or(err, ErrExists)
 	}
-	if !errors.Is(err, os.ErrNotExist) {
+	if err := isAbsent(); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	v, err := derive(fs, name, kind, password, cost)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	if err := v.Save(contents); err != nil {
+	sealed, err := v.seal(len(contents), writerOf(contents))
+	if err != nil {
 		return nil, err
+	}
+	// Another process may have made the vault while we derived its key.
+	if err := disk.ReplaceIf(fs, name, sealed, isAbsent); err != nil {
+		return nil, fmt.Errorf("saving %s: %w", name, err)
 	}
 	return v, nil
 }
@@ -183,28 +192,39 @@ func parse(data []byte, kind string) (header []byte, d derivation, encrypted []b
 }
 
 // Save replaces the contents, atomically and durably. Once it has returned nil, no file holds the earlier ones.
-func (v *Vault) Save(contents []byte) error {
-	return v.SaveFrom(len(contents), func(w io.Writer) error {
+func (v *Vault) Save(contents []byte) error { return v.SaveFrom(len(contents), writerOf(contents)) }
+
+func writerOf(contents []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
 		_, err := w.Write(contents)
 		return err
-	})
+	}
 }
 
 // SaveFrom is like Save for the contents that write produces, which are about size bytes. They are encrypted in place,
 // so large contents are in memory once.
 func (v *Vault) SaveFrom(size int, write func(io.Writer) error) error {
+	sealed, err := v.seal(size, write)
+	if err != nil {
+		return err
+	}
+	if err := disk.Replace(v.fs, v.name, sealed); err != nil {
+		return fmt.Errorf("saving %s: %w", v.name, err)
+	}
+	return nil
+}
+
+// seal returns the whole file.
+func (v *Vault) seal(size int, write func(io.Writer) error) ([]byte, error) {
 	trailer := v.aead.Overhead() + sha256.Size
 	b := bytes.NewBuffer(append(make([]byte, 0, len(v.header)+size+trailer), v.header...))
 	if err := write(b); err != nil {
 		clear(b.Bytes())
-		return err
+		return nil, err
 	}
 	b.Grow(trailer)
 	data := b.Bytes()
 	data = v.aead.Seal(data[:len(v.header)], nil, data[len(v.header):], v.header)
 	sum := sha256.Sum256(data)
-	if err := disk.Replace(v.fs, v.name, append(data, sum[:]...)); err != nil {
-		return fmt.Errorf("saving %s: %w", v.name, err)
-	}
-	return nil
+	return append(data, sum[:]...), nil
 }

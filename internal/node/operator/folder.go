@@ -64,6 +64,10 @@ func Lock(dir string) (io.Closer, error) { return disk.Lock(filepath.Join(dir, R
 // openShareDB unlocks the share database, and checks that the operator record belongs to it.
 // The record was read first, so that the beacon node could be asked while the vault opens.
 func (o *operator) openShareDB(password vault.Password) (err error) {
+	// Otherwise we would learn that the vault cannot be saved only when a share depends on it.
+	if err := disk.CheckReplaceable(filepath.Join(o.dir, sharedb.File)); err != nil {
+		return err
+	}
 	if o.shareDB, err = OpenShareDB(o.dir, password); err != nil {
 		return err
 	}
