@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
@@ -13,7 +15,7 @@ func backupCommand(o *options) *cobra.Command {
 		Short: "Copy the operator's keys to a file, and check that the copy opens",
 		Long: `Copy keys.vault to FILE. The operator may be running, and the copy stays encrypted.
 After each change of its shares, the operator's status asks for a backup until this command has run.
-FILE is replaced only if it is an earlier backup of this operator.
+FILE is replaced only if it is an earlier backup of this operator: one with a share that keys.vault lacks is kept.
 To restore, stop the operator, and put FILE in the place of keys.vault.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -29,8 +31,16 @@ To restore, stop the operator, and put FILE in the place of keys.vault.`,
 			if err != nil {
 				return err
 			}
-			cli.Say(cmd, "Wrote the shares of %s to %s. Move it off this machine, and destroy older backups.",
-				cli.Counted(copied.Count().Validators, "validator"), args[0])
+			advice := "Move it off this machine, and destroy older backups."
+			if copied.Lacking > 0 {
+				advice = fmt.Sprintf("It lacks the shares of %s, so KEEP YOUR OTHER BACKUPS: one may have them.",
+					cli.Counted(copied.Lacking, "validator"))
+			}
+			cli.Say(cmd, "Wrote the shares of %s to %s. %s",
+				cli.Counted(copied.Count().Validators, "validator"), args[0], advice)
+			if copied.Unnoted != nil {
+				cmd.PrintErrf("The copy is sound, but the status will go on asking for a backup: %v\n", copied.Unnoted)
+			}
 			return nil
 		},
 	}

@@ -73,7 +73,10 @@ func lackingShares(r *review) []Concern {
 }
 
 func needsBackup(r *review) []Concern {
-	const fix = "Run `splitkey backup FILE`, and move that file off this machine."
+	fix := "Run `splitkey backup FILE`, and move that file off this machine."
+	if r.Lacking > 0 {
+		fix = "See to the lacking shares first, and keep every backup until then. " + fix
+	}
 	return when(r.NeedsBackup, fix, "its shares have changed since its last backup")
 }
 

@@ -11,38 +11,60 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
 )
 
 // BackupNoteFile holds the fingerprint of the share database's last backup.
 const BackupNoteFile = "last-backup"
 
+// Backup is a copy of the vault that was written, and has been opened again.
+type Backup struct {
+	*sharedb.Contents
+	// Lacking counts the validators that a pool's log gives us a seat for, and of which the copy has no share.
+	// Another backup may have those.
+	Lacking int
+	// Unnoted is why the folder has no note of this backup, or nil. The status then goes on asking for one.
+	Unnoted error
+}
+
 // BackUp copies an operator's vault to a file, opens that copy, and notes what it holds. The operator may be running.
-// BackUp replaces only an earlier backup of the same operator. It returns the contents of the copy.
-func BackUp(dir, path string, password vault.Password) (*sharedb.Contents, error) {
+// BackUp replaces only an earlier backup of the same operator.
+func BackUp(dir, path string, password vault.Password) (Backup, error) {
 	db, err := OpenShareDB(dir, password)
 	if err != nil {
-		return nil, err
+		return Backup{}, err
 	}
+	logs := logkeeper.StoredStates(filepath.Join(dir, PoolsDir))
 	original := filepath.Join(dir, sharedb.File)
-	if err := checkReplaceable(path, original, password, db.Contents().Record); err != nil {
-		return nil, fmt.Errorf("%s was left as it is: %w; name another file", path, err)
+	if err := checkReplaceable(path, original, password, db.Contents(), logs); err != nil {
+		return Backup{}, fmt.Errorf("%s was left as it is: %w; name another file", path, err)
 	}
 	sealed, err := os.ReadFile(original)
 	if err != nil {
-		return nil, err
+		return Backup{}, err
 	}
 	if err := disk.Save(path, sealed); err != nil {
-		return nil, err
+		return Backup{}, err
 	}
 	copied, err := readBackup(path, password)
 	if err != nil {
-		return nil, fmt.Errorf("the copy cannot be read back: %w", err)
+		return Backup{}, fmt.Errorf("the copy cannot be read back: %w", err)
 	}
-	return copied, NoteBackup(dir, copied)
+	backup := Backup{Contents: copied, Unnoted: NoteBackup(dir, copied)}
+	for _, log := range logs {
+		backup.Lacking += copied.Lacking(log)
+	}
+	return backup, nil
 }
 
-func checkReplaceable(path, original string, password vault.Password, self manifest.OperatorRecord) error {
+func checkReplaceable(
+	path, original string, password vault.Password, present *sharedb.Contents, logs map[manifest.Digest]*poollog.State,
+) error {
+	if err := disk.CheckReplaceable(path); err != nil {
+		return err
+	}
 	target, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -54,12 +76,16 @@ func checkReplaceable(path, original string, password vault.Password, self manif
 	if err != nil || os.SameFile(target, inUse) {
 		return errors.Join(err, errors.New("it is the vault itself"))
 	}
-	earlier, err := readBackup(path, password)
+	other, err := readBackup(path, password)
 	if errors.Is(err, vault.ErrPassword) {
 		return errors.New("it has another password")
 	}
-	if err != nil || earlier.Record.Identity != self.Identity {
+	if err != nil || other.Record.Identity != present.Record.Identity {
 		return errors.New("it is no backup of this operator")
+	}
+	if !present.Outdates(other, logs) {
+		return fmt.Errorf("it has shares or signing limits that %s lacks, so it may be the later of the two. "+
+			"Keep it, and restore it if this operator is back from an old disk", sharedb.File)
 	}
 	return nil
 }

@@ -1,0 +1,63 @@
+package sharedb
+
+import (
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// Outdates reports whether nothing is lost if these contents take the place of a copy: each share of the copy is here
+// too, or is known to be of no more use, and so is each of its limits. The logs are by the pool's id, and may be missing.
+func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]*poollog.State) bool {
+	for name, theirs := range other.Limits {
+		ours, stored := c.Limits[name]
+		if !stored || !theirs.Watermark.Covers(ours.Watermark) {
+			return false
+		}
+	}
+	for _, v := range other.Validators {
+		for i := range v.Generations {
+			theirs := &v.Generations[i]
+			if theirs.Share != nil && !c.keeps(theirs) && !c.hasErased(theirs) &&
+				!isFreed(logs[theirs.Pool], &theirs.Sharing) {
+				return false
+			}
+		}
+	}
+	for _, theirs := range other.Pending {
+		if !c.outdatesPending(&theirs, logs[theirs.Pool]) {
+			return false
+		}
+	}
+	return true
+}
+
+// keeps reports whether we have a certified share too, with a low watermark that is as high.
+func (c *Contents) keeps(s *CertifiedShare) bool {
+	ours := c.Validators[s.PublicKey].Find(s.Digest())
+	return ours != nil && ours.Share != nil && ours.LowWatermark.Covers(s.LowWatermark)
+}
+
+// hasErased goes by our oldest sharing. Erase drops all but the newest, so a share that we lack between two others is
+// one that we never had.
+func (c *Contents) hasErased(s *CertifiedShare) bool {
+	v, known := c.Validators[s.PublicKey]
+	if !known {
+		return false
+	}
+	oldest := v.Generations[0]
+	if TicketOf(&oldest.Sharing) != TicketOf(&s.Sharing) || oldest.Digest() == s.Digest() {
+		return false
+	}
+	// A sharing with no rank may come back.
+	return oldest.Generation > s.Generation || s.Rank > 0 && oldestFirst(*s, oldest) < 0
+}
+
+func (c *Contents) outdatesPending(p *PendingShare, log *poollog.State) bool {
+	if _, share := c.ShareOf(p.PublicKey, p.Digest()); share != nil {
+		return true
+	}
+	if v, known := c.Validators[p.PublicKey]; known && v.Generations[0].replaces(p) {
+		return true
+	}
+	return log != nil && p.hasLost(log) || isFreed(log, &p.Sharing)
+}

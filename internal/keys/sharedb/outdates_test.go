@@ -1,0 +1,72 @@
+package sharedb
+
+import (
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+func TestOnlyALaterVaultOutdatesACopy(t *testing.T) {
+	var key tbls.PublicKey
+	type part func(*Contents)
+	sharing := func(generation uint32, rank int) (s manifest.Sharing) {
+		s.Generation, s.Shares = generation, make([]tbls.PublicKey, rank)
+		return s
+	}
+	certified := func(generation uint32, rank int, share *tbls.SecretKey) part {
+		s := CertifiedShare{Certificate: manifest.Certificate{Sharing: sharing(generation, rank)}, Share: share, Rank: rank}
+		return func(c *Contents) {
+			c.Change(key, func(v *ValidatorShares) { v.Generations = append(v.Generations, s) })
+		}
+	}
+	share := func(generation uint32, rank int) part { return certified(generation, rank, new(tbls.SecretKey)) }
+	pending := func(c *Contents) {
+		s := sharing(1, 1)
+		c.Pending[s.Digest()] = PendingShare{Sharing: s, Share: new(tbls.SecretKey)}
+	}
+	limit := func(target duty.Epoch) part {
+		return func(c *Contents) { c.End(GenerationName{}, duty.Watermark{Target: target}, nil) }
+	}
+	raised := func(c *Contents) { c.Validators[key].Newest().LowWatermark.Target = 9 }
+	closed := &poollog.State{Height: 1}
+	freed := &poollog.State{Validators: map[manifest.Digest]*poollog.Validator{{}: {Freed: true}}}
+
+	for name, c := range map[string]struct {
+		vault, file []part
+		log         *poollog.State
+		outdates    bool
+	}{
+		"the same":                      {[]part{share(0, 1)}, []part{share(0, 1)}, nil, true},
+		"a validator that came later":   {nil, []part{share(0, 1)}, nil, false},
+		"a validator that was freed":    {nil, []part{share(0, 1)}, freed, true},
+		"an erased share":               {[]part{share(1, 1)}, []part{share(0, 1)}, nil, true},
+		"a validator that has left":     {[]part{certified(1, 1, nil)}, []part{share(0, 1)}, nil, true},
+		"only the certificate":          {[]part{certified(1, 1, nil)}, []part{share(1, 1)}, nil, false},
+		"a share between two":           {[]part{share(0, 1), certified(2, 1, nil)}, []part{share(1, 1)}, nil, false},
+		"an earlier dealing":            {[]part{share(1, 2)}, []part{share(1, 1)}, nil, true},
+		"a later dealing":               {[]part{share(1, 1)}, []part{share(1, 2)}, nil, false},
+		"a higher low watermark":        {[]part{share(0, 1)}, []part{share(0, 1), raised}, nil, false},
+		"a pending share":               {[]part{share(0, 1)}, []part{pending}, nil, false},
+		"a pending share, certified":    {[]part{share(1, 1)}, []part{pending}, nil, true},
+		"a pending share, replaced":     {[]part{share(2, 1)}, []part{pending}, nil, true},
+		"a pending share that has lost": {nil, []part{pending}, closed, true},
+		"a limit":                       {nil, []part{limit(5)}, nil, false},
+		"a lower limit":                 {[]part{limit(6)}, []part{limit(5)}, nil, false},
+		"a higher limit":                {[]part{limit(4)}, []part{limit(5)}, nil, true},
+	} {
+		build := func(parts []part) *Contents {
+			contents := NewContents(nil, manifest.OperatorRecord{})
+			for _, add := range parts {
+				add(contents)
+			}
+			return contents
+		}
+		logs := map[manifest.Digest]*poollog.State{{}: c.log}
+		if got := build(c.vault).Outdates(build(c.file), logs); got != c.outdates {
+			t.Errorf("%s: the vault outdates the file: %v", name, got)
+		}
+	}
+}
