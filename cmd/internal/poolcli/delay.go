@@ -135,6 +135,7 @@ Changes wait meanwhile, and duties go on. Exits need no witness, and go on too.
 	yes := cmd.Flags().Bool("yes", false, "do not ask")
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		o.mayMakeKey = true
 		options := coordinator.TakeoverOptions{Cost: vault.Strong}
 		if cmd.Flags().Changed("keep") {
 			options.Keep = keep

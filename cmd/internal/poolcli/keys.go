@@ -107,11 +107,13 @@ func hotKeyCommand(o *poolOptions) *cobra.Command {
 		Long: `Make a new hot key in this folder, and have the guardian name it.
 Each operator refuses the old key as soon as it hears of the new one. This takes no vote, no delay and no old key:
 a folder with only definition.json will do.
-Other copies of the folder need the new pool.vault. Each run makes another key, so apply only the last draft.`,
+Other copies of the folder need the new pool.vault. Each run makes another key.
+The folder keeps the key of each earlier draft, but a thief of the folder has those too: apply only the last draft.`,
 		Args: cobra.NoArgs,
 	}
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		o.mayMakeKey = true
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			key, err := p.ReplaceHotKey(ctx, vault.Strong)
 			if err == nil {

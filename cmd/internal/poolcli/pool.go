@@ -39,6 +39,7 @@ type poolOptions struct {
 	beacons               []string
 	storeURL              string
 	readOnly              bool
+	mayMakeKey            bool // the command may lock a new hot key with the password
 	timeout               time.Duration
 	without, leftOut      []string
 	guardians             []string

@@ -30,7 +30,11 @@ func (o *poolOptions) access(cmd *cobra.Command) (access coordinator.Access, err
 	if err != nil || o.readOnly {
 		return access, err
 	}
-	access.Password, err = o.password(vault.ReadPassword)
+	read := vault.ReadPassword
+	if o.mayMakeKey && !o.has(coordinator.KeyFile) && !o.has(coordinator.NextKeyFile) {
+		read = vault.ChoosePassword // no vault would show a slip
+	}
+	access.Password, err = o.password(read)
 	return access, err
 }
 

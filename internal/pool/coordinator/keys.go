@@ -124,25 +124,56 @@ func (p *Pool) CheckHotKey() error {
 }
 
 // promoteNextKey makes the next key this folder's hot key, once the guardian has named it.
+// The guardian may name the key of an earlier draft instead.
 func (p *Pool) promoteNextKey() error {
-	if !isKey(p.nextKey, p.log.HotKey().Key) {
-		return nil
+	named := p.log.HotKey().Key
+	key, file := p.nextKey, NextKeyFile
+	if !isKey(key, named) {
+		file = draftedKeyFile(named)
+		if p.readOnly || isKey(p.key, named) || !exists(p.path(file)) {
+			return nil
+		}
+		var err error
+		if key, err = loadKey(p.path(file), hotKind, p.password); err != nil || !isKey(key, named) {
+			return err
+		}
 	}
 	folder, err := disk.OS(p.dir)
 	if err != nil {
 		return err
 	}
-	if err := folder.Rename(NextKeyFile, KeyFile); err != nil {
+	if err := folder.Rename(file, KeyFile); err != nil {
 		return err
 	}
-	p.key = p.nextKey
-	p.writer.Key = p.nextKey
+	p.key = key
+	p.writer.Key = key
+	if file == NextKeyFile {
+		p.nextKey = nil
+	}
+	return folder.SyncDir()
+}
+
+// draftedKeyFile holds a key that was the next one, until another draft was made.
+func draftedKeyFile(key manifest.Key) string { return fmt.Sprintf("pool.%x.vault", key[:8]) }
+
+// setNextKeyAside does not delete it: its draft may yet be signed, and the operators would then obey no other key.
+func (p *Pool) setNextKeyAside() error {
+	folder, err := disk.OS(p.dir)
+	if err != nil {
+		return err
+	}
+	if err := folder.Rename(NextKeyFile, draftedKeyFile(manifest.KeyOf(p.nextKey))); err != nil {
+		return err
+	}
 	p.nextKey = nil
 	return folder.SyncDir()
 }
 
 // makeNextKey stores a key before any mandate names it, so that no interruption can lose a key that is in force.
 func (p *Pool) makeNextKey(cost vault.Cost) (manifest.Key, error) {
+	if err := disk.CheckReplaceable(p.path(KeyFile)); err != nil { // or the key could not be promoted
+		return manifest.Key{}, err
+	}
 	key, err := keepKey(p.path(NextKeyFile), hotKind, p.password, cost)
 	if err != nil {
 		return manifest.Key{}, err
@@ -159,7 +190,7 @@ func (p *Pool) ReplaceHotKey(ctx context.Context, cost vault.Cost) (manifest.Key
 	// A next key that no waiting takeover names is from an unused draft, and may have been stolen with the folder.
 	takeover := p.log.WaitingTakeover()
 	if p.nextKey != nil && (takeover == nil || !isKey(p.nextKey, takeover.Takeover.HotKey)) {
-		if err := os.Remove(p.path(NextKeyFile)); err != nil {
+		if err := p.setNextKeyAside(); err != nil {
 			return manifest.Key{}, err
 		}
 	}
