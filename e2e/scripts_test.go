@@ -24,13 +24,11 @@ func TestScriptRestoredFormerMembersSignNothing(t *testing.T) {
 
 func TestScriptABackupDoesNotReplaceALaterOne(t *testing.T) {
 	s := awaitScript(t, "backup-replaces-later-backup.sh")
-	known.Bug(t, "L1", `FAIL: alice.backup held the shares of 4`)
 	s.run()
 }
 
 func TestScriptAPlantedTemporaryFileIsNotWrittenThrough(t *testing.T) {
 	s := awaitScript(t, "planted-temporary-file.sh")
-	known.Bug(t, "L2", `FAIL: (pool sign has destroyed|the saved exits have mode)`)
 	s.run()
 }
 
@@ -48,25 +46,21 @@ func TestScriptADamagedStoreIsNotBelieved(t *testing.T) {
 
 func TestScriptASaveLeavesNoStaleFileBehindALink(t *testing.T) {
 	s := awaitScript(t, "saves-replace-links.sh")
-	known.Bug(t, "L5", `FAIL: (the backup holds|the history lists|bob has confirmed)`)
 	s.run()
 }
 
 func TestScriptASecondDraftOfAHotKeyKeepsTheFirstKey(t *testing.T) {
 	s := awaitScript(t, "hot-key-draft-loses-its-key.sh")
-	known.Bug(t, "L6", `FAIL: the pool has no hot key`)
 	s.run()
 }
 
 func TestScriptEveryGuardianKeyThatIsPrintedExists(t *testing.T) {
 	s := awaitScript(t, "two-guardian-keys-in-one-file.sh")
-	known.Bug(t, "L9", `FAIL: a command has printed the key`)
 	s.run()
 }
 
 func TestScriptTheGuardianSeesEveryCommitteeThatItSigns(t *testing.T) {
 	s := awaitScript(t, "sign-hides-committees.sh", "python3")
-	known.Bug(t, "T2", `FAIL: pool sign shows the same`)
 	s.run()
 }
 

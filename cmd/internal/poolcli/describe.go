@@ -2,35 +2,32 @@ package poolcli
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
-	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
-// describeMandates prints all that a guardian must know before it signs.
-func describeMandates(cmd *cobra.Command, mandates []poollog.Mandate) {
+// describeMandates prints all that a guardian must know before it signs. The log is that before the mandates, or nil.
+func describeMandates(cmd *cobra.Command, mandates []poollog.Mandate, log *poollog.State) {
 	cli.Say(cmd, "For the pool with the id %v:", mandates[0].Pool)
 	var moves []poollog.Move
 	for i := range mandates {
 		order := &mandates[i].Order
 		cli.Say(cmd, "%d. %s", i+1, cli.Printable(order.Summary()))
-		for _, line := range details(order) {
+		for _, line := range slices.Concat(details(order), keysOf(order.Withdraw, log), keysOf(order.GiveUp, log)) {
 			cli.Say(cmd, "     %s", cli.Printable(line))
 		}
 		if len(order.Stop) == 0 {
 			moves = append(moves, order.Moves()...)
 		}
 	}
-	describeMoves(cmd, moves)
+	describeMoves(cmd, moves, log)
 }
 
 // details returns what an order says beyond its summary and its moves.
@@ -84,28 +81,16 @@ func details(order *poollog.Order) (lines []string) {
 	return lines
 }
 
-// describeMoves lists a few moves one by one. Of many it shows how many seats each operator gets.
-func describeMoves(cmd *cobra.Command, moves []poollog.Move) {
-	seats := map[cluster.OperatorID]int{}
-	for _, move := range moves {
-		for _, id := range move.Members {
-			seats[id]++
+// keysOf names the keys of some tickets, as far as the log has them.
+func keysOf(tickets []manifest.Digest, log *poollog.State) (lines []string) {
+	for _, ticket := range tickets {
+		line := fmt.Sprintf("ticket %x", ticket[:6])
+		if log != nil && log.Validators[ticket] != nil && len(log.Validators[ticket].Generations) > 0 {
+			line = log.Validators[ticket].PublicKey.String()
 		}
-		if len(moves) > mostListed {
-			continue
-		}
-		key := move.PublicKey.String()
-		if move.PublicKey == (tbls.PublicKey{}) {
-			key = "a new key"
-		}
-		cli.Say(cmd, "%s\n  generation %d goes to the operators %v", key, move.Generation, move.Members)
+		lines = append(lines, line)
 	}
-	if len(moves) <= mostListed {
-		return
-	}
-	for _, id := range slices.Sorted(maps.Keys(seats)) {
-		cli.Say(cmd, "operator %d gets a share of %s", id, cli.Counted(seats[id], "validator"))
-	}
+	return lines
 }
 
 func describePolicy(policy manifest.Policy) string {

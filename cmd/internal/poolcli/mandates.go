@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -71,7 +72,8 @@ func (o *poolOptions) saveIfUnsigned(err error) error {
 		return fmt.Errorf("%w. %s exists already, and was left as it is: "+
 			"go on with that file, or name another with --draft", err, path)
 	}
-	if saveErr := manifest.Save(path, poollog.MandateFile{Mandates: unsigned.Mandates}); saveErr != nil {
+	draft := poollog.MandateFile{Mandates: unsigned.Mandates, Log: unsigned.Log}
+	if saveErr := manifest.Save(path, draft); saveErr != nil {
 		return errors.Join(err, saveErr)
 	}
 	return fmt.Errorf("%w. Run this again with --guardian, or:\n"+
@@ -104,18 +106,26 @@ func signCommand(o *poolOptions) *cobra.Command {
 		Short: "Read a file of mandates, and sign it with a guardian key; it needs no network and no folder",
 		Long: `Show what the mandates order, and add the signature of each guardian key to the file.
 Whoever has the pool's folder can write such a file.
-Compare the pool's id, and the operators' ids, with your own notes.`,
+Compare the pool's id, and the operators' ids, with your own notes.
+Every committee is listed. For a resharing, the file's copy of the pool's log proves how many of the members are new.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	o.guardianFlags(cmd)
 	cli.RequireFlags(cmd, "guardian")
 	yes := cmd.Flags().Bool("yes", false, "do not ask before signing")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := disk.CheckReplaceable(args[0]); err != nil {
+			return err
+		}
 		file, err := loadMandates(args[0])
 		if err != nil {
 			return err
 		}
-		describeMandates(cmd, file.Mandates)
+		log, err := file.StateBefore()
+		if err != nil {
+			return fmt.Errorf("nothing was signed, since the pool's log in %s is damaged or forged: %w", args[0], err)
+		}
+		describeMandates(cmd, file.Mandates, log)
 		if !*yes {
 			if err := cli.Confirm(cmd, "sign "+cli.Counted(len(file.Mandates), "mandate"), "yes"); err != nil {
 				return err

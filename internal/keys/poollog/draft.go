@@ -18,6 +18,7 @@ var MandateFileFormat = codec.Define[MandateFile]("mandate file", 1)
 // MandateFile carries mandates to the guardian's machine and back.
 type MandateFile struct {
 	Mandates []Mandate `codec:"1,mandates"`
+	Log      *Excerpt  `codec:"100,log"` // in a draft that reshares, withdraws or gives up
 	Unknown  codec.Unknown
 }
 

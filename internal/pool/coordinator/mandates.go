@@ -113,7 +113,8 @@ func (p *Pool) look(ctx context.Context) error {
 // and then given to Apply.
 type UnsignedError struct {
 	Mandates []poollog.Mandate
-	Missing  int // how many more of the guardian's keys must sign
+	Missing  int              // how many more of the guardian's keys must sign
+	Log      *poollog.Excerpt // nil unless the guardian needs it to understand the mandates
 }
 
 func (e *UnsignedError) Error() string {
@@ -150,7 +151,12 @@ func (p *Pool) sign(mandates []poollog.Mandate) error {
 	}
 	poollog.SignAll(mandates, p.guardians...)
 	if !p.HasQuorum() {
-		return &UnsignedError{Mandates: mandates, Missing: p.missingKeys()}
+		unsigned := &UnsignedError{Mandates: mandates, Missing: p.missingKeys()}
+		namesTickets := func(m poollog.Mandate) bool { return len(m.Reshare)+len(m.Withdraw)+len(m.GiveUp) > 0 }
+		if slices.ContainsFunc(mandates, namesTickets) {
+			unsigned.Log = &poollog.Excerpt{Definition: p.Definition(), Entries: p.log.Entries()}
+		}
+		return unsigned
 	}
 	return nil
 }

@@ -1,0 +1,91 @@
+package poolcli
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// shownMove is a move, with what the draft's excerpt of the log proves of it.
+type shownMove struct {
+	poollog.Move
+	former    []cluster.OperatorID // nil for a key that has no members yet, or whose members are not proved
+	newcomers int
+}
+
+func (m shownMove) isUnproved() bool { return m.Generation > 0 && m.former == nil }
+
+// describeMoves lists every move, those with the most new members first. Nobody reads hundreds of lines, so it also
+// counts the new members. The log is nil if the draft has none.
+func describeMoves(cmd *cobra.Command, moves []poollog.Move, log *poollog.State) {
+	shown := make([]shownMove, len(moves))
+	seats := map[cluster.OperatorID]int{}
+	for i, move := range moves {
+		shown[i].Move = move
+		if log != nil {
+			shown[i].former = log.MembersBefore(move)
+		}
+		for _, id := range move.Members {
+			seats[id]++
+			if shown[i].former != nil && !slices.Contains(shown[i].former, id) {
+				shown[i].newcomers++
+			}
+		}
+	}
+	slices.SortStableFunc(shown, func(a, b shownMove) int { return b.newcomers - a.newcomers })
+
+	countNewcomers(cmd, shown)
+	for _, move := range shown {
+		key := move.PublicKey.String()
+		if move.PublicKey == (tbls.PublicKey{}) {
+			key = "a new key"
+		}
+		from := ""
+		if move.former != nil {
+			from = fmt.Sprintf(", from %v: %s", move.former, cli.Counted(move.newcomers, "new member"))
+		}
+		cli.Say(cmd, "%s\n  generation %d goes to the operators %v%s", key, move.Generation, move.Members, from)
+	}
+	if len(moves) <= mostListed {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(seats)) {
+		cli.Say(cmd, "operator %d gets a share of %s", id, cli.Counted(seats[id], "validator"))
+	}
+	countNewcomers(cmd, shown) // the first count has scrolled away
+}
+
+func countNewcomers(cmd *cobra.Command, moves []shownMove) {
+	committees := map[int]int{} // by the number of new members
+	var unproved, handedOver int
+	for _, move := range moves {
+		if move.isUnproved() {
+			unproved++
+		}
+		if move.former != nil {
+			committees[move.newcomers]++
+		}
+		if move.newcomers >= make(manifest.Committee, len(move.Members)).Threshold() {
+			handedOver++
+		}
+	}
+	for _, newcomers := range slices.Backward(slices.Sorted(maps.Keys(committees))) {
+		cli.Say(cmd, "%s in %s", cli.Counted(newcomers, "new member"), cli.Counted(committees[newcomers], "committee"))
+	}
+	if handedOver > 0 {
+		cli.Say(cmd, "WARNING: in %s, the new members are enough to sign without the others.",
+			cli.Counted(handedOver, "committee"))
+	}
+	if unproved > 0 {
+		cli.Say(cmd, "WARNING: the file does not prove who holds %s now, so any of those members may be new. "+
+			"Compare each committee with your own notes, or ask for a new draft.", cli.Counted(unproved, "key"))
+	}
+}
