@@ -102,7 +102,6 @@ func TestScriptAValidatorWhoseIndexNoMemberKnowsIsNotShownToSign(t *testing.T) {
 
 func TestScriptARefreshThatTookEffectIsNotCalledAFailure(t *testing.T) {
 	s := awaitScript(t, "refresh-fails-though-done.sh")
-	known.Bug(t, "W10", `FAIL: the command says that the validator is not done`)
 	s.run()
 }
 

@@ -69,6 +69,16 @@ func (conns *connections) confirm(j *job, answers []keyapi.Committed) (err error
 	if !conns.lacksDeposit(conns.validatorOf(j)) {
 		return nil
 	}
+	err = conns.combineDeposit(j, holders, partials)
+	// A resharing has taken effect, with or without a deposit that this copy of the pool lacks.
+	if j.noDeposit = err != nil && j.isResharing() && !j.forDeposit; j.noDeposit {
+		return nil
+	}
+	return err
+}
+
+func (conns *connections) combineDeposit(j *job, holders int, partials [][]byte) (err error) {
+	c := j.certificate
 	if holders < len(c.Members) || !c.FullyHeld() {
 		return errors.New("it has no deposit here, and gets none until every member holds a share: " +
 			"bring them back, and run `splitkey pool refresh`")

@@ -143,7 +143,7 @@ func (p *Pool) Cancel(ctx context.Context, ids []string) ([]WaitingMandate, erro
 	if err := p.ReadLog(ctx); err != nil {
 		return nil, err
 	}
-	cancellable := p.cancellable()
+	cancellable, unread := p.cancellable(), p.report.Unread
 	var chosen []WaitingMandate
 	for _, id := range ids {
 		at := slices.IndexFunc(cancellable, func(w WaitingMandate) bool { return strings.EqualFold(w.ID, id) })
@@ -177,6 +177,10 @@ func (p *Pool) Cancel(ctx context.Context, ids []string) ([]WaitingMandate, erro
 				chosen[i] = now
 			}
 		}
+	}
+	if len(ids) == 0 && len(unread) > 0 {
+		return chosen, fmt.Errorf("%d mandates were cancelled, but more may wait at %s, which was too slow to show "+
+			"them all: run this again, or raise --timeout", len(chosen), p.record(unread[0]).Name)
 	}
 	return chosen, nil
 }

@@ -203,8 +203,8 @@ func (e *UnheardError) Unwrap() error { return e.Cause }
 func (p *Pool) announce(ctx context.Context, notices []poollog.Mandate) error {
 	var failures error
 	var unheard []poollog.Mandate
-	for _, notice := range notices {
-		err := p.writer.Announce(ctx, notice)
+	for i, err := range p.writer.AnnounceAll(ctx, notices) {
+		notice := notices[i]
 		// A notice that our own copy has refused is not worth sending.
 		if err != nil && slices.Contains(p.log.NoticeDigests(), notice.Digest()) {
 			unheard = append(unheard, notice)

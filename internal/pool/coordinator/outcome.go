@@ -23,6 +23,7 @@ type Outcome struct {
 	Deposits  string         // the path of the new deposit data, if there is any
 	Recovered []string       // the paths of deposit data that an earlier command may have given out already
 	Resumed   bool           // an earlier command made some of the validators in Deposits
+	NoDeposit int            // how many of those that are done were reshared, and still have no deposit here
 	Epoch     duty.Epoch     // the epoch by which all of the changes are in effect
 	MaySign   MaySign        // of the imports that failed
 }
@@ -58,6 +59,10 @@ func (o *Outcome) String() string {
 		fmt.Fprintf(&b, "The deposits in %s may have been sent already: "+
 			"look each key up on the chain, and in its queue of deposits, first.\n", path)
 	}
+	if o.NoDeposit > 0 {
+		fmt.Fprintf(&b, "%d validators are reshared, but this folder has no deposit for them. If none was sent, bring "+
+			"all of their members back, and run `splitkey pool refresh` to get it.\n", o.NoDeposit)
+	}
 	for _, reason := range slices.Sorted(maps.Keys(o.Failed)) {
 		fmt.Fprintf(&b, "%d validators failed: %s\n", o.Failed[reason], reason)
 	}
@@ -88,6 +93,9 @@ func (p *Pool) summarise(jobs []*job) (*Outcome, error) {
 			o.Failed[j.err.Error()]++
 		} else {
 			o.Done++
+			if j.noDeposit {
+				o.NoDeposit++
+			}
 			o.Epoch = max(o.Epoch, j.certificate.LowWatermark.Target)
 		}
 		counted := map[cluster.OperatorID]bool{}

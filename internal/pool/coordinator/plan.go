@@ -202,7 +202,9 @@ func (p *Pool) creationJobs() (jobs []*job) {
 		if awaitsKey(v) {
 			jobs = append(jobs, dealingJob(v))
 		} else if newest(v) == 0 || !p.lacksCertificate(v) {
-			jobs = append(jobs, finishingJob(v))
+			j := finishingJob(v)
+			j.forDeposit = true
+			jobs = append(jobs, j)
 		}
 	}
 	return jobs

@@ -32,6 +32,8 @@ type job struct {
 	stopping    bool                  // a former member has handed over, so the validator stops unless the job is finished
 	certificate *manifest.Certificate
 	deposit     *deposit.Data
+	forDeposit  bool // the command was given for the deposit, so the job fails without it
+	noDeposit   bool // the resharing is done, and the validator still has no deposit here
 
 	err     error
 	noRetry bool // a second attempt would not help
@@ -284,12 +286,13 @@ func (a *attempt) run(jobs []*job) error {
 	a.logSharings(filter(dealing, func(j *job) bool { return j.err == nil }))
 	a.findSharings(where(all))
 	a.certifyFirst(where(func(j *job) bool { return uncertified(j) && j.generation == 0 }))
+	// Once former members have their limits, nothing must wait for a straggler before Commit.
+	a.spreadTo(where(func(j *job) bool { return !uncertified(j) }))
 	a.handOver(where(uncertified))
 	if err := a.keepNewCertificates(where(all)); err != nil {
 		return err
 	}
 	a.step("confirming")
-	a.spreadTo(where(all))
 	a.conns.commit(where(all))
 	a.takeStock(jobs)
 	a.adaptPace(jobs)

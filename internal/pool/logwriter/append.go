@@ -150,7 +150,7 @@ func (w *Writer) gatherWitnesses(ctx context.Context) error {
 	for {
 		witnesses := w.Log.State().Witnesses
 		w.askEach(ctx, witnesses.IDs(), witnesses.Threshold(), askStanding)
-		if err := w.pull(ctx, witnesses.IDs()); err != nil {
+		if err := w.pullFromWitnesses(ctx, witnesses); err != nil {
 			return err
 		}
 		if w.Log.State().Witnesses.Equal(witnesses) {

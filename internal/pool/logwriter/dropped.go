@@ -24,9 +24,36 @@ func (w *Writer) FetchDropped(ctx context.Context, known []poollog.Decided) (fet
 	for _, entry := range slices.Concat(w.Log.Entries(), known) {
 		all.entries[entry.Digest()] = entry
 	}
-	for i, id := range ids {
-		fetched = append(fetched, all.fetch(ctx, w.linkTo(id), lists[i])...)
+	isKnown := func(digest manifest.Digest) (known bool) {
+		w.withLog(func() { _, known = all.entries[digest] })
+		return known
 	}
+	listedBy := func(l *link) []manifest.Digest { return lists[slices.Index(ids, l.record.ID)] }
+	listsMore := func(l *link) bool {
+		return slices.ContainsFunc(listedBy(l), func(digest manifest.Digest) bool { return !isKnown(digest) })
+	}
+	w.askInWaves(ctx, ids, listsMore, func(ctx context.Context, l *link) {
+		for _, digest := range listedBy(l) {
+			if isKnown(digest) {
+				continue
+			}
+			entry, err := ask(ctx, l, keyapi.FetchDropped, digest)
+			if err != nil || entry.Digest() != digest {
+				return
+			}
+			w.withLog(func() {
+				if _, known := all.entries[digest]; !known {
+					if err = all.add(entry); err == nil {
+						fetched = append(fetched, entry)
+					}
+				}
+			})
+			if err != nil {
+				return // a Byzantine operator could list any number
+			}
+			l.earn(timeForEach + timeToCarry(&entry))
+		}
+	})
 	return fetched
 }
 
@@ -34,21 +61,6 @@ func (w *Writer) FetchDropped(ctx context.Context, known []poollog.Decided) (fet
 type branches struct {
 	entries map[manifest.Digest]poollog.Decided
 	last    *poollog.State // after the entry that was last added, which the next one as a rule follows
-}
-
-// fetch adds the entries that one operator has listed, and returns those that are new.
-func (b *branches) fetch(ctx context.Context, l *link, listed []manifest.Digest) (added []poollog.Decided) {
-	for _, digest := range listed {
-		if _, known := b.entries[digest]; known {
-			continue
-		}
-		entry, err := ask(ctx, l, keyapi.FetchDropped, digest)
-		if err != nil || entry.Digest() != digest || b.add(entry) != nil {
-			break // a Byzantine operator could list any number
-		}
-		added = append(added, entry)
-	}
-	return added
 }
 
 func (b *branches) add(entry poollog.Decided) error {

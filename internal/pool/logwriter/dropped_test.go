@@ -12,11 +12,15 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
-// plantDropped has an operator say that a takeover has dropped an entry.
-func (w *world) plantDropped(operator id, entry poollog.Decided) {
-	record := poollog.DecidedFormat.Encode(&entry)
-	framed := append(binary.BigEndian.AppendUint32(nil, uint32(len(record))), record...)
-	framed = binary.BigEndian.AppendUint32(framed, crc32.Checksum(framed, crc32.MakeTable(crc32.Castagnoli)))
+// plantDropped has an operator say that a takeover has dropped some entries.
+func (w *world) plantDropped(operator id, entries ...poollog.Decided) {
+	var framed []byte
+	for _, entry := range entries {
+		record := poollog.DecidedFormat.Encode(&entry)
+		frame := append(binary.BigEndian.AppendUint32(nil, uint32(len(record))), record...)
+		checksum := crc32.Checksum(frame, crc32.MakeTable(crc32.Castagnoli))
+		framed = binary.BigEndian.AppendUint32(append(framed, frame...), checksum)
+	}
 	w.must(os.WriteFile(filepath.Join(w.folders[operator], fmt.Sprintf("%x.dropped", w.pool[:])), framed, 0o600))
 	w.start(operator)
 }

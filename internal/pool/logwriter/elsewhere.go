@@ -2,6 +2,7 @@ package logwriter
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -18,22 +19,58 @@ import (
 // findWaitingElsewhere adds to a report the mandates that wait at some operator, and not in our copy.
 func (w *Writer) findWaitingElsewhere(ctx context.Context, report *Report) {
 	w.askRetired(ctx)
-	for _, id := range w.answering() {
-		l := w.linkTo(id)
-		standing := l.standing
-		if standing.Head == w.Log.Head() && !w.holdsOtherTakeover(standing) {
-			continue
+	ids := slices.DeleteFunc(w.answering(), func(id cluster.OperatorID) bool {
+		standing := w.linkTo(id).standing
+		return standing.Head == w.Log.Head() && !w.holdsOtherTakeover(standing)
+	})
+	shown := make([][]shownWait, len(ids))
+	failures := w.askEach(ctx, ids, len(ids), func(ctx context.Context, l *link) (err error) {
+		shown[slices.Index(ids, l.record.ID)], err = w.fetchWaiting(ctx, l, report)
+		return err
+	})
+	for i, id := range ids {
+		for _, wait := range shown[i] {
+			report.noteElsewhere(id, wait)
 		}
-		for _, wait := range standing.Waits {
-			if wait.Cancelled && !wait.Voted || w.Log.Confirms(wait.Mandate) {
-				continue
-			}
-			if !w.noteElsewhere(ctx, report, l, wait) {
-				report.Strange = append(report.Strange, id)
-				break
-			}
+		if failures[id] != nil {
+			report.Strange = append(report.Strange, id)
+		}
+		if errors.Is(failures[id], errOutOfTime) {
+			report.Unread = append(report.Unread, id)
 		}
 	}
+}
+
+// shownWait is an operator's wait, with its mandate unless the report has that already.
+type shownWait struct {
+	poollog.Wait
+	mandate *poollog.Mandate
+}
+
+// fetchWaiting returns what waits at one operator, up to the first mandate that the operator cannot show.
+func (w *Writer) fetchWaiting(ctx context.Context, l *link, report *Report) (shown []shownWait, _ error) {
+	state := w.Log.State()
+	for _, wait := range l.standing.Waits {
+		if wait.Cancelled && !wait.Voted || w.Log.Confirms(wait.Mandate) {
+			continue
+		}
+		if report.find(wait.Mandate) >= 0 {
+			shown = append(shown, shownWait{Wait: wait})
+			continue
+		}
+		mandate, err := ask(ctx, l, keyapi.FetchNotice, wait.Mandate)
+		if err != nil {
+			return shown, err
+		}
+		if mandate.Digest() != wait.Mandate || mandate.Verify(state.Pool, state.Guardian) != nil {
+			return shown, errors.New("our guardian has not signed it")
+		}
+		if !w.Log.MayWaitElsewhere(&mandate) {
+			return shown, errors.New("it never had to wait")
+		}
+		shown = append(shown, shownWait{wait, &mandate})
+	}
+	return shown, nil
 }
 
 // holdsOtherTakeover is for an operator with our entries, at which nothing else can wait that does not wait here.
@@ -44,31 +81,25 @@ func (w *Writer) holdsOtherTakeover(standing *poollog.Standing) bool {
 	})
 }
 
-// noteElsewhere adds one operator's wait to a report. It returns false if the operator cannot show the mandate.
-func (w *Writer) noteElsewhere(ctx context.Context, report *Report, l *link, wait poollog.Wait) bool {
+// noteElsewhere adds one operator's wait to the report.
+func (r *Report) noteElsewhere(id cluster.OperatorID, wait shownWait) {
 	left := max(wait.Left, 0)
-	at := report.find(wait.Mandate)
+	at := r.find(wait.Mandate)
 	if at < 0 {
-		state := w.Log.State()
-		mandate, err := ask(ctx, l, keyapi.FetchNotice, wait.Mandate)
-		if err != nil || mandate.Digest() != wait.Mandate || mandate.Verify(state.Pool, state.Guardian) != nil {
-			return false
-		}
-		report.Waiting = append(report.Waiting, Waiting{
-			Waiting:   poollog.Waiting{Digest: wait.Mandate, Mandate: &mandate},
+		r.Waiting = append(r.Waiting, Waiting{
+			Waiting:   poollog.Waiting{Digest: wait.Mandate, Mandate: wait.mandate},
 			Left:      left,
 			Soonest:   left,
-			Elsewhere: []cluster.OperatorID{l.record.ID},
+			Elsewhere: []cluster.OperatorID{id},
 		})
-		return true
+		return
 	}
-	known := &report.Waiting[at]
+	known := &r.Waiting[at]
 	known.Soonest = min(known.Soonest, left)
 	if len(known.Elsewhere) > 0 {
 		known.Left = known.Soonest
-		known.Elsewhere = cluster.Union(known.Elsewhere, []cluster.OperatorID{l.record.ID})
+		known.Elsewhere = cluster.Union(known.Elsewhere, []cluster.OperatorID{id})
 	}
-	return true
 }
 
 // find returns where Waiting has a mandate, or -1.

@@ -27,20 +27,47 @@ func (w *Writer) NextNumber() poollog.Moment {
 // Announce gives a notice to every admitted operator that it reaches. It succeeds once 2f+1 witnesses hold the notice.
 // For a takeover, and for a takeover's cancellation, those are the takeover's own witnesses.
 func (w *Writer) Announce(ctx context.Context, notice poollog.Mandate) error {
+	return w.AnnounceAll(ctx, []poollog.Mandate{notice})[0]
+}
+
+// AnnounceAll is Announce for many notices, and returns an error for each. They go out together, since a thief chooses
+// how many mandates there are to cancel, and a slow operator would cost its time for each.
+func (w *Writer) AnnounceAll(ctx context.Context, notices []poollog.Mandate) (errs []error) {
+	for len(errs) < len(notices) {
+		rest := notices[len(errs):]
+		errs = append(errs, w.announceTogether(ctx, rest[:w.Log.FitTogether(rest)])...)
+	}
+	return errs
+}
+
+func (w *Writer) announceTogether(ctx context.Context, notices []poollog.Mandate) []error {
 	before := w.Sync(ctx)
-	if before.Unsaved != nil {
-		return before.Unsaved
+	errs := make([]error, len(notices))
+	for i, notice := range notices {
+		// Only what waits can be cancelled. An operator that is behind would refuse a takeover that the others have
+		// followed.
+		_, err := w.targetsOf(notice, before)
+		if errs[i] = cmp.Or(before.Unsaved, err); errs[i] == nil {
+			errs[i] = w.Log.Hear(notice)
+		}
 	}
-	// Only what waits can be cancelled. An operator that is behind would refuse a takeover that the others have
-	// followed.
-	if _, err := w.targetsOf(notice, before); err != nil {
-		return err
-	}
-	if err := w.Log.Hear(notice); err != nil {
-		return err
+	if !slices.Contains(errs, nil) {
+		return errs
 	}
 	refusals := w.Spread(ctx)
 	report := w.Sync(ctx)
+	for i, notice := range notices {
+		if errs[i] == nil {
+			errs[i] = w.checkAnnounced(notice, before, report, refusals)
+		}
+	}
+	return errs
+}
+
+// checkAnnounced fails unless a notice is at work, by the reports from before and after it was spread.
+func (w *Writer) checkAnnounced(
+	notice poollog.Mandate, before, report Report, refusals map[cluster.OperatorID]error,
+) error {
 	targets, err := w.targetsOf(notice, before)
 	if err != nil {
 		return err

@@ -23,6 +23,8 @@ type Report struct {
 	Waiting []Waiting
 	// Strange lists the operators that say a mandate waits there, and cannot show it with our guardian's signatures.
 	Strange []cluster.OperatorID
+	// Unread lists those of them that ran out of time before they had shown all that they say waits there.
+	Unread []cluster.OperatorID
 	// CanDecide says that 2f+1 witnesses answer with our branch of the log, and that no takeover has stopped them.
 	CanDecide bool
 	// Unsaved is set if our own copy could not be saved, and so is behind.
@@ -67,7 +69,7 @@ func (w *Writer) Sync(ctx context.Context) Report {
 	}
 	for _, id := range w.serving() {
 		l := w.linkTo(id)
-		if l.standing == nil {
+		if l.standing == nil || l.isTooSlow && l.standing.Head.AheadOf(w.Log.Head()) {
 			report.Silent[id] = l.whySilent()
 			continue
 		}
@@ -95,72 +97,24 @@ func (l *link) whySilent() error {
 	if l.err != nil {
 		return l.err
 	}
+	if l.outOfTime || l.isTooSlow {
+		return errOutOfTime
+	}
 	return errors.New("it cannot read its copy of the log")
 }
 
 func askStanding(ctx context.Context, l *link) error {
 	standing, err := ask(ctx, l, keyapi.Standing, keyapi.None{})
-	l.standing = nil
-	if err == nil {
-		l.standing = &standing
+	l.standing, l.isTooSlow = nil, false
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-// pull fetches what these operators have claimed in their standings. It fails only if our copy cannot be saved.
-func (w *Writer) pull(ctx context.Context, ids []cluster.OperatorID) error {
-	for _, id := range ids {
-		if err := w.pullEntries(ctx, w.linkTo(id), w.Log); err != nil {
-			return err
-		}
-	}
-	for _, id := range ids {
-		w.pullNotices(ctx, w.linkTo(id))
+	standing.Trim()
+	l.standing = &standing
+	if l.writer.Log.Has(standing.Head.Height, standing.Head.Entry) {
+		l.had = max(l.had, standing.Head.Height)
 	}
 	return nil
-}
-
-// pullEntries goes on for as long as the operator's answers move a log on.
-func (w *Writer) pullEntries(ctx context.Context, l *link, log *poollog.Log) error {
-	for l.standing != nil && l.standing.Head.AheadOf(log.Head()) {
-		before := log.Head()
-		entries, refused := ask(ctx, l, keyapi.Fetch, before)
-		if refused != nil {
-			break
-		}
-		err := log.Offer(entries)
-		if errors.Is(err, poollog.ErrForged) {
-			l.hangUp()
-			l.err = err
-		} else if err != nil {
-			return err
-		}
-		if log.Head() == before {
-			break
-		}
-	}
-	return nil
-}
-
-// pullNotices stops after a few notices that we refuse, since a Byzantine operator could list any number.
-func (w *Writer) pullNotices(ctx context.Context, l *link) {
-	const mostRefused = 3
-	if l.standing == nil {
-		return
-	}
-	held := w.Log.NoticeDigests()
-	refused := 0
-	for _, digest := range l.standing.Notices {
-		if slices.Contains(held, digest) || refused == mostRefused {
-			continue
-		}
-		notice, err := ask(ctx, l, keyapi.FetchNotice, digest)
-		if err != nil || notice.Digest() != digest || w.Log.Hear(notice) != nil {
-			refused++
-			continue
-		}
-		held = append(held, digest)
-	}
 }
 
 // waiting returns the mandates that wait and are not cancelled for good, by the witnesses' last standings.
@@ -228,6 +182,11 @@ func (w *Writer) Spread(ctx context.Context, ids ...cluster.OperatorID) map[clus
 		ids = cluster.Union(w.serving(), w.answering())
 	}
 	ids = cluster.Union(ids)
+	for _, id := range ids {
+		if l := w.linkTo(id); l.passedOver {
+			l.err = nil
+		}
+	}
 	turns := make(chan struct{}, pushesAtOnce)
 	return w.askEach(ctx, ids, len(ids), func(ctx context.Context, l *link) error {
 		if err := askStanding(ctx, l); err != nil {
@@ -265,11 +224,19 @@ var errOtherBranch = errors.New("its log does not take our entries: it may have 
 
 func (w *Writer) pushEntries(ctx context.Context, l *link) error {
 	standing := *l.standing
+	w.pushing.Add(1)
+	defer w.pushing.Add(-1)
 	// Each offer brings at least one entry, so an operator that asks for more offers than that is lying.
 	for offers := 0; w.Log.Head().AheadOf(standing.Head); offers++ {
 		entries := w.Log.After(standing.Head, keyapi.OfferBytes)
 		if len(entries) == 0 || offers > len(w.Log.Entries()) {
 			return errOtherBranch
+		}
+		// Each entry earns time once, however often the operator says that it lacks it. All transfers share our uplink.
+		for i := range entries {
+			if entry := &entries[i]; entry.Height > l.had && l.isFirstGiven(entry.Previous) {
+				l.earn(timeToCarry(entry) * time.Duration(max(1, w.pushing.Load()/pushesAtOnce)))
+			}
 		}
 		head, err := ask(ctx, l, keyapi.Offer, entries)
 		if err != nil {
@@ -293,6 +260,9 @@ func (w *Writer) pushNotices(ctx context.Context, l *link, theirs []manifest.Dig
 		if slices.Contains(theirs, notice.Digest()) {
 			continue
 		}
+		if l.isFirstGiven(notice.Digest()) {
+			l.earn(timeForEach)
+		}
 		_, err := ask(ctx, l, keyapi.Notify, notice)
 		if firstErr == nil {
 			firstErr = err
@@ -301,31 +271,60 @@ func (w *Writer) pushNotices(ctx context.Context, l *link, theirs []manifest.Dig
 	return firstErr
 }
 
+func (l *link) isFirstGiven(digest manifest.Digest) bool {
+	first := !l.given[digest]
+	l.given[digest] = true
+	return first
+}
+
 // noStorage is for a log that lives only in memory.
 type noStorage struct{}
 
 func (noStorage) SaveEntries([]poollog.Decided) error { return nil }
 func (noStorage) SaveNotes(*poollog.Notes) error      { return nil }
 
+// rivalsAtOnce is how many other logs are in memory at once.
+const rivalsAtOnce = 8
+
 // Rivals fetches the logs of the operators that Sync found forked, and returns their decided entries that ours lacks.
 // A takeover that keeps our branch drops these.
+//
+// Each log is fetched whole, and any operator can claim one of its own. So all of them share the longest budget, and
+// the heads that most operators name come first. An operator keeps what a takeover drops, for FetchDropped.
 func (w *Writer) Rivals(ctx context.Context, report Report) []poollog.Decided {
+	ctx, cancel := context.WithTimeout(ctx, (timeoutsEach+mostEarned)*w.Timeout)
+	defer cancel()
+	namedBy := map[manifest.Digest]int{}
+	for _, id := range report.Forked {
+		namedBy[report.Heads[id].Entry]++
+	}
+	forked := slices.Clone(report.Forked)
+	slices.SortStableFunc(forked, func(a, b cluster.OperatorID) int {
+		return namedBy[report.Heads[b].Entry] - namedBy[report.Heads[a].Entry]
+	})
 	var rivals []poollog.Decided
 	seen := map[manifest.Digest]bool{}
-	for _, id := range report.Forked {
-		if seen[report.Heads[id].Entry] {
-			continue
-		}
-		// With no storage, neither call can fail.
-		theirs, _ := poollog.Open(*w.Log.State().Definition, nil, poollog.Notes{}, noStorage{}, w.now)
-		_ = w.pullEntries(ctx, w.linkTo(id), theirs)
-		for _, entry := range theirs.Entries() {
-			digest := entry.Digest()
-			if !w.Log.Has(entry.Height, digest) && !seen[digest] {
-				rivals = append(rivals, entry)
+	for len(forked) > 0 && ctx.Err() == nil {
+		some := forked[:min(len(forked), rivalsAtOnce)]
+		logs := make([]*poollog.Log, len(some))
+		w.askEach(ctx, some, len(some), func(ctx context.Context, l *link) error {
+			// With no storage, neither call can fail.
+			theirs, _ := poollog.Open(*w.Log.State().Definition, nil, poollog.Notes{}, noStorage{}, w.now)
+			logs[slices.Index(some, l.record.ID)] = theirs
+			return w.pullEntries(ctx, l, theirs)
+		})
+		for _, theirs := range logs {
+			for _, entry := range theirs.Entries() {
+				digest := entry.Digest()
+				if !w.Log.Has(entry.Height, digest) && !seen[digest] {
+					rivals = append(rivals, entry)
+				}
+				seen[digest] = true
 			}
-			seen[digest] = true
 		}
+		forked = slices.DeleteFunc(forked[len(some):], func(id cluster.OperatorID) bool {
+			return seen[report.Heads[id].Entry]
+		})
 	}
 	return rivals
 }

@@ -1,5 +1,6 @@
 // Package logwriter is a command's side of a pool's log. It brings the command's copy and the operators' copies into
 // step (sync.go), leads the witnesses' vote (append.go), and hands out the guardian's notices (notices.go).
+// No operator chooses how long any of that takes (budget.go).
 //
 // Package keys/poollog has the rules. Any number of writers may run at once, each on a copy of its own.
 package logwriter
@@ -14,10 +15,10 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -39,18 +40,29 @@ type Writer struct {
 	// Decided, if set, is told each entry of ours that the witnesses have decided, even one that our copy cannot save.
 	Decided func(*poollog.Entry)
 
-	links map[cluster.OperatorID]*link
+	links    map[cluster.OperatorID]*link
+	logInUse sync.Mutex
+	pushing  atomic.Int64 // how many operators are being given entries
 }
 
 // link is the connection to one operator, with the last that we have heard on it.
 type link struct {
 	writer *Writer
+	pool   manifest.Digest
 	record manifest.OperatorRecord
 	conn   *keyapi.Conn
 	hot    bool  // the connection is the hot key's
 	err    error // why the operator counts as silent; it is not dialled again until Writer.forgive
 
 	standing *poollog.Standing
+
+	budget
+	outOfTime  bool                     // its budget ended its last request
+	isTooSlow  bool                     // its budget has ended a fetch of entries, since its last standing
+	late       time.Duration            // how long it has kept the other witnesses waiting
+	passedOver bool                     // err is only because it is often late
+	had        uint64                   // the most of our entries that it has said it has
+	given      map[manifest.Digest]bool // the entries and notices that have earned it time
 }
 
 func (w *Writer) now() time.Time {
@@ -73,7 +85,7 @@ func (w *Writer) linkTo(id cluster.OperatorID) *link {
 		w.links = map[cluster.OperatorID]*link{}
 	}
 	if w.links[id] == nil {
-		w.links[id] = &link{writer: w}
+		w.links[id] = &link{writer: w, pool: w.Log.State().Pool, budget: w.newBudget(), given: map[manifest.Digest]bool{}}
 	}
 	w.links[id].record = w.Log.State().Operators[id]
 	return w.links[id]
@@ -122,7 +134,7 @@ func (l *link) connect(ctx context.Context, needsHot bool) error {
 			return err
 		}
 	}
-	return l.greet(ctx, manifest.ReaderKey(w.Log.State().Pool))
+	return l.greet(ctx, manifest.ReaderKey(l.pool))
 }
 
 func (l *link) greet(ctx context.Context, key ed25519.PrivateKey) error {
@@ -134,7 +146,7 @@ func (l *link) greet(ctx context.Context, key ed25519.PrivateKey) error {
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	greeting := keyapi.Greeting{Version: keyapi.Version, Pool: w.Log.State().Pool}
+	greeting := keyapi.Greeting{Version: keyapi.Version, Pool: l.pool}
 	result, err := keyapi.Greet.AskOne(conn, greeting, w.Timeout)
 	if err := cmp.Or(err, result.Err()); err != nil {
 		_ = conn.Close()
@@ -149,23 +161,34 @@ func isTimeout(err error) bool {
 	return errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded)
 }
 
-// ask puts one question to an operator. Every step of the log may be repeated, so a connection that had grown stale
-// is dialled once more. If that fails too, the operator counts as silent.
+// ask puts one question to an operator, within its budget. Every step of the log may be repeated, so a connection that
+// had grown stale is dialled once more. If that fails too, the operator counts as silent.
 func ask[Q, A any](ctx context.Context, l *link, step keyapi.Step[Q, A], question Q) (A, error) {
 	var none A
 	if l.err != nil {
 		return none, l.err
 	}
+	if l.outOfTime = l.left <= 0; l.outOfTime {
+		return none, errOutOfTime
+	}
+	asking, cancel := context.WithTimeout(ctx, l.left)
+	defer cancel()
+	defer l.spendSince(time.Now())
+	standing := l.standing
 	wasOpen := l.conn != nil
-	result, err := exchange(ctx, l, step, question)
-	if err != nil && wasOpen && !isTimeout(err) && ctx.Err() == nil {
+	result, err := exchange(asking, l, step, question)
+	if err != nil && wasOpen && !isTimeout(err) && asking.Err() == nil {
 		l.hangUp()
-		result, err = exchange(ctx, l, step, question)
+		result, err = exchange(asking, l, step, question)
 	}
 	if err == nil {
 		return result.Answer, result.Err()
 	}
 	l.hangUp()
+	if l.outOfTime = asking.Err() != nil && ctx.Err() == nil; l.outOfTime {
+		l.standing = standing // it is not silent, and must still be asked for the next thing
+		return none, errOutOfTime
+	}
 	l.err = fmt.Errorf("the connection to it failed: %w", err)
 	if isTimeout(err) || ctx.Err() != nil {
 		l.err = errors.New("it did not answer in time")
@@ -181,42 +204,6 @@ func exchange[Q, A any](ctx context.Context, l *link, step keyapi.Step[Q, A], qu
 	conn := l.conn
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	return step.AskOne(conn, question, l.writer.Timeout)
-}
-
-// stragglerWait is how long the other witnesses still get, once 2f+1 have answered. One that takes longer counts as
-// silent, so that a slow witness costs this once, and not for every entry.
-const stragglerWait = 2 * time.Second
-
-// askEach calls do for all of some operators at once, and returns the errors by operator. Once enough calls have
-// succeeded, the rest get stragglerWait. The calls may read the log, and must not change it.
-func (w *Writer) askEach(
-	ctx context.Context, ids []cluster.OperatorID, enough int, do func(context.Context, *link) error,
-) map[cluster.OperatorID]error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	links := make([]*link, len(ids))
-	for i, id := range ids {
-		links[i] = w.linkTo(id)
-	}
-	errs := make([]error, len(ids))
-	var succeeded atomic.Int64
-	var cutOff *time.Timer
-	fanout.Over(len(ids), len(ids), func(i int) {
-		errs[i] = do(ctx, links[i])
-		if errs[i] == nil && succeeded.Add(1) == int64(enough) {
-			cutOff = time.AfterFunc(stragglerWait, cancel)
-		}
-	})
-	if cutOff != nil {
-		cutOff.Stop()
-	}
-	failures := map[cluster.OperatorID]error{}
-	for i, id := range ids {
-		if errs[i] != nil {
-			failures[id] = errs[i]
-		}
-	}
-	return failures
 }
 
 // ErrTooFewWitnesses says that 2f+1 witnesses did not do what was asked. Changes wait, and duties go on.
