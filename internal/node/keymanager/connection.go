@@ -42,6 +42,11 @@ type poolConnection struct {
 	exits map[tbls.PublicKey]error // the exits that a mandate names, each with why we still refuse it, or nil
 
 	lastBasis surveyBasis // as of the last request for our condition
+
+	place chan struct{} // at which the request is being worked on, or nil
+	// The Manager's lock guards these.
+	unread   int // the bytes of the answer that is being written
+	unreadOf caller
 }
 
 // openSession is our side of a session.
@@ -55,12 +60,12 @@ type openSession struct {
 func (m *Manager) ServePool(conn *keyapi.Conn, key manifest.Key) error {
 	pc := &poolConnection{
 		Manager: m,
-		conn:    conn,
 		key:     key,
 		met:     map[cluster.OperatorID]manifest.OperatorRecord{},
 		open:    map[manifest.Digest]*openSession{},
 		exits:   map[tbls.PublicKey]error{},
 	}
+	pc.conn = &keyapi.Conn{Conn: answering{conn.Conn, pc}}
 	ctx, hangUp := context.WithCancel(context.Background())
 	defer hangUp()
 	pc.hangUp = hangUp
@@ -94,8 +99,12 @@ func (pc *poolConnection) begin() {
 	if len(same) <= mostConnections {
 		return
 	}
-	evicted := slices.MaxFunc(same, func(a, b *poolConnection) int { return byHost[a.host()] - byHost[b.host()] })
-	pc.connections = slices.DeleteFunc(pc.connections, func(other *poolConnection) bool { return other == evicted })
+	pc.evict(slices.MaxFunc(same, func(a, b *poolConnection) int { return byHost[a.host()] - byHost[b.host()] }))
+}
+
+// evict ends a connection. The caller holds the lock.
+func (m *Manager) evict(evicted *poolConnection) {
+	m.connections = slices.DeleteFunc(m.connections, func(other *poolConnection) bool { return other == evicted })
 	evicted.hangUp()
 	go func() { _ = evicted.conn.Close() }()
 }
@@ -126,7 +135,8 @@ func (pc *poolConnection) serve(ctx context.Context, r keyapi.Request) error {
 	working := pc.workingFor(caller{pc.pool, pc.Logs.Access(pc.pool, pc.key)})
 	select {
 	case working <- struct{}{}:
-		defer func() { <-working }()
+		pc.place = working
+		defer pc.endWork()
 	case <-ctx.Done():
 		return net.ErrClosed
 	}
@@ -140,7 +150,6 @@ func (pc *poolConnection) serve(ctx context.Context, r keyapi.Request) error {
 		return errors.New("our log has lost a change of the guardian or the hot key, and must get that again first")
 	}
 	pc.log = pc.Logs.State(pc.pool)
-	defer func() { pc.log = nil }()
 	if pc.log == nil {
 		return errNotServed
 	}
