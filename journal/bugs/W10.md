@@ -8,6 +8,7 @@ And one operator could make any old mandate show as `WAITING`, which is the alar
 **Cause.** `confirm` failed a job that could not also produce the missing deposit. `noteElsewhere` took any mandate that the guardian had ever signed.
 
 **Fix.** A resharing is done with or without the deposit, and the command says which validators still lack one. `pool create` still fails without it.
+So does a resharing in the folder that planned the key, if every member has a share and a second try would bring the deposit. It then says that the new shares are in force.
 A mandate counts as waiting elsewhere only if it is of a kind that waits, and our log has not carried it out at once (`Log.MayWaitElsewhere`). Otherwise the status names the operator as one that may be lying.
 
 **Cost.** None. An operator can still show a mandate that did wait, and that new witnesses voided: an honest operator that is behind says the same, and `pool cancel` ends it.

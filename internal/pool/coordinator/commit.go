@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
@@ -37,6 +38,12 @@ func (conns *connections) commit(jobs []*job) {
 			}
 		}
 	})
+	if slices.ContainsFunc(jobs, func(j *job) bool { return j.isResharing() && conns.lacksDeposit(conns.validatorOf(j)) }) {
+		planned, _ := conns.store.PlannedHere() // this only chooses the words, and no deposit is written by it
+		for _, j := range jobs {
+			j.plannedHere = planned[j.ticket]
+		}
+	}
 	fanout.Cores(len(jobs), func(i int) { jobs[i].err = conns.confirm(jobs[i], answers[jobs[i]]) })
 }
 
@@ -70,11 +77,14 @@ func (conns *connections) confirm(j *job, answers []keyapi.Committed) (err error
 		return nil
 	}
 	err = conns.combineDeposit(j, holders, partials)
-	// A resharing has taken effect, with or without a deposit that this copy of the pool lacks.
-	if j.noDeposit = err != nil && j.isResharing() && !j.forDeposit; j.noDeposit {
+	if err == nil || !j.isResharing() || j.forDeposit {
+		return err
+	}
+	// The resharing has taken effect. It fails only in the folder that owes the deposit, and that a second try can help.
+	if j.noDeposit = !c.FullyHeld() || !j.plannedHere; j.noDeposit {
 		return nil
 	}
-	return err
+	return fmt.Errorf("its new shares are in force, but %w", err)
 }
 
 func (conns *connections) combineDeposit(j *job, holders int, partials [][]byte) (err error) {

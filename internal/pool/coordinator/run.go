@@ -33,6 +33,7 @@ type job struct {
 	certificate *manifest.Certificate
 	deposit     *deposit.Data
 	forDeposit  bool // the command was given for the deposit, so the job fails without it
+	plannedHere bool // this folder planned the key, and so owes its deposit
 	noDeposit   bool // the resharing is done, and the validator still has no deposit here
 
 	err     error
