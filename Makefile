@@ -29,12 +29,13 @@ demo: build ## a small network with a crash and a Byzantine operator, and a live
 FIRST_SCENARIOS := tiny|kill-power-loss
 FIRST_E2E       := ^TestScenarios$$/^($(FIRST_SCENARIOS))$$|^TestFsync|^TestOperatorsCommands|^TestOperatorGoesOn|^TestThePoolSeesEachCase$$/nodes_stop|^TestThePoolSeesEachCase$$/link
 
-# These try many seeds, or every step of a command. `make sweeps` runs them, so that `make test` fits two cores.
+# These try many seeds, or every step of a command, or are slow for another reason. `make sweeps` runs them, so that `make test` fits two cores.
 sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSecondImport WrongFields$$ \
 	ACommitteeNamesMoreRightHeads ACommitteeThatIsStoppedAndStarted EachFaultShowsInEachView AddingAndRemovingNodes \
 	ASnapshotOfAProcessThatCarriedOn FarCommittees TheTableTakesConstantTime NoLeaderTakesTheFees SeedsThat \
 	TheBriefsShare FoundScenarios OneMemberCannotUseUpAnothers ASecondPoolCannotKeepANewValidator AStartDoesNotWaitFor \
-	ARefreshDoesNotBringAnEnded AMemberThatHasStoppedServing OneMemberDoesNotBlockItsOwn
+	ARefreshDoesNotBringAnEnded AMemberThatHasStoppedServing OneMemberDoesNotBlockItsOwn OldSharesStopOnce \
+	AKeyWhoseImportWasDropped AMemberWhoseNodeIsUpgradedLate OneRelayCannotKeep ASecondPoolCannotSwell MembersWithOldLogs
 SWEEPS := ^Test($(subst $() ,|,$(strip $(sweep-names))))
 
 # go-test NAME,ARGUMENTS shows each package's result as it comes, and keeps the events for the summary.
@@ -52,7 +53,7 @@ test: ## unit tests, the simulation, whole operators in virtual time, and a few 
 	$(call go-test,e2e,-timeout 30m -count=1 ./e2e/ -run '$(FIRST_E2E)') || status=1; \
 	$(summarise) && exit $$status
 
-sweeps: ## the tests that try many seeds, or a crash at every step: four minutes of one core
+sweeps: ## the tests that try many seeds, or a crash at every step, and other slow ones: a quarter of an hour of one core
 	go test -timeout 30m -run '$(SWEEPS)' ./cmd/... ./internal/...
 	go test -timeout 30m ./internal/lab/virtual -run '^TestWrongFields$$' -wrong-fields-sample 8
 
@@ -73,6 +74,7 @@ day: ## seven whole operators for a day of chain in virtual time, with restarts,
 
 race: ## the beacon client, the share database, the status port and the key manager, under the race detector
 	go test -race $(addprefix ./internal/,eth/beacon keys/sharedb node/monitor node/keymanager)
+	go test -race ./internal/base/relay ./cmd/splitkey -run '^Test(TheSearchForAnAbsentPeer|EverybodyIsToldThatANodeRefuses|EveryCommandReachesAHostedNode)'
 
 endurance: ## a rolling restart under load, and 2,048 slots of faults that must leak nothing: half an hour
 	go test -count=1 -timeout 1h -v ./e2e/ -run Endurance -endurance $(CURDIR)/runs

@@ -263,6 +263,8 @@ func TestACommitteeBehindHomeRoutersFromCreationToExit(t *testing.T) {
 	for _, name := range atHome {
 		s.eventually(name+" has its relays", func() bool { return len(s.status(name).Reach.Relays) == 2 })
 	}
+	// Until it has placed its start, an operator has a problem, and doctor may rightly fail.
+	s.eventually("op1 is ready", func() bool { return s.status("op1").Ready })
 	said := s.on("op1", "splitkey", "doctor", "--quick", "--dir", s.path("op1"))
 	if !strings.Contains(said, "is shut") {
 		t.Errorf("doctor misses the router:\n%s", said)

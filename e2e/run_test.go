@@ -137,7 +137,19 @@ func (r *run) poolFlags(beaconURL string) []string {
 // await waits for a file of the record to be written, and returns what it holds.
 func (r *run) await(path string) string {
 	r.Helper()
-	for limit := time.Now().Add(time.Minute); time.Now().Before(limit); time.Sleep(20 * time.Millisecond) {
+	return r.awaitWithin(time.Minute, path)
+}
+
+// awaitKeys waits for the end of a large run's set-up. Its DKG comes before the first slot, and takes as long as the
+// machine needs: over a minute for 2,100 validators on two cores. The limit only ends a set-up that hangs.
+func (r *run) awaitKeys() {
+	r.Helper()
+	r.awaitWithin(10*time.Minute, "cluster.json")
+}
+
+func (r *run) awaitWithin(patience time.Duration, path string) string {
+	r.Helper()
+	for limit := time.Now().Add(patience); time.Now().Before(limit); time.Sleep(20 * time.Millisecond) {
 		if text, err := os.ReadFile(filepath.Join(r.dir, path)); err == nil && len(text) > 0 {
 			return strings.TrimSpace(string(text))
 		}

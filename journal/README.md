@@ -106,6 +106,8 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | Entry | Subject |
 |---|---|
 | **The promises** | |
+| [promises](evidence/promises.md) | all that the brief and the documents promise, numbered, with a way to check each from outside |
+| [recovery-rules](evidence/recovery-rules.md) | a search of changes to the rules of recovery, and the losses that no rule can cure |
 | [gloas-runs](evidence/gloas-runs.md) | storm, home and churn under Gloas, as real processes; `make interop` on Fulu |
 | [simulation](evidence/simulation.md) | the deterministic simulation, what it found, and the planted bugs |
 | [review](evidence/review.md) | five independent reviews of the promises, and their findings |
@@ -149,3 +151,45 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [second-newcomer](evidence/second-newcomer.md) | setting up four machines by hand from the release, with a tired person's slips |
 | [last-read](evidence/last-read.md) | reading all the code as its next maintainer, and the bugs that this found |
 | [first-reader](evidence/first-reader.md) | finding four mechanisms and explaining a resharing from the code alone, and the stumbles on the way |
+
+## Bugs
+
+One file for each bug that the check of `c99aaf23` found, or a later one: how it showed, its cause, its fix or the lead, the cost, and its tests.
+Each file gives its status. Those that are open are the README's [known issues](../README.md#known-issues).
+
+| Bug | What went wrong |
+|---|---|
+| **A thief gets more than the documents allow** | |
+| [T7](bugs/T7.md) | Under Gloas, a leader takes a slot's whole fees if the honest nodes name no payload value |
+| **A wrong vote, or a false word** | |
+| [W1](bugs/W1.md) | Another pool's `--attestation-wait` makes our validators vote for an old head and target, or miss |
+| [W2](bugs/W2.md) | One liar gets a target signed that no honest node names |
+| [W3](bugs/W3.md) | Under Gloas, a committee votes a payload absent that every node has |
+| [W4](bugs/W4.md) | An honest member is "caught lying", and the standing rule takes its seats |
+| [W7](bugs/W7.md) | With a stuck node an operator is "ready", and `doctor` says "in sync" |
+| [W8](bugs/W8.md) | The pool says "can sign" or "safe" where that is false |
+| [W9](bugs/W9.md) | Honest operators are blamed on a liar's word |
+| [W11](bugs/W11.md) | `status --can-stop` says yes during a passing halt, and a reload accepts a spare whose clock then stops all signing |
+| [W13](bugs/W13.md) | Duties that landed are counted as missed |
+| [W16](bugs/W16.md) | An overloaded operator signs and submits after the deadline |
+| **Duties are missed with at most f faulty members** | |
+| [M1](bugs/M1.md) | If a command dies or its store fails after the handovers, the whole batch stops until a person acts |
+| [M2](bugs/M2.md) | One lying relay keeps two honest operators behind NAT from linking |
+| [M3](bugs/M3.md) | One member uses up another's budget at the relays |
+| [M4](bugs/M4.md) | A leader that dies after its go-ahead loses a block of over 272 KiB |
+| [M5](bugs/M5.md) | One liar deposes every honest leader of a large block, and so chooses to lead |
+| [M6](bugs/M6.md) | Under Gloas a spare costs blocks, though the first node is healthy |
+| [M7](bugs/M7.md) | A resharing of 7 leaves out a member that is briefly down, and succeeds |
+| [M8](bugs/M8.md) | One request from a liar locks a committee out until the chain finalises |
+| [M9](bugs/M9.md) | An adopted plan is not saved, so an ordinary stop fences the member again |
+| [M10](bugs/M10.md) | One stale `Date` header counts as a start |
+| [M11](bugs/M11.md) | A node that lags for two slots costs the rest of the epoch |
+| [M12](bugs/M12.md) | f liars use up the rounds |
+| [M13](bugs/M13.md) | One member spoils 18% of a committee's aggregates |
+| [M14](bugs/M14.md) | An absence over an epoch's edge costs that epoch, and without finality it costs until a person vouches |
+| [M15](bugs/M15.md) | A reshuffle, or a source that rises in mid-epoch, costs the rest of the epoch |
+| **The lab and the tests** | |
+| [J2](bugs/J2.md) | `devnet run` said "the promises held" when 41% of the possible duties landed |
+| [J3](bugs/J3.md) | The project's judges excuse these bugs |
+| [J4](bugs/J4.md) | Tests were loosened |
+| [J5](bugs/J5.md) | Tests could fail by chance, or on a small machine |

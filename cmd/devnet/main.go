@@ -62,7 +62,8 @@ func newCommand() *cobra.Command {
 		Use:   "devnet",
 		Short: "Run a scenario with real operator processes on a simulated chain, and judge its record",
 		Long: "Run a scenario with real operator processes on a simulated chain, and judge its record.\n" +
-			"Exit 0: the promises held. Exit 1: one broke. Exit 2: could not run.",
+			"Exit 0: no rule of the audit broke. Exit 1: one broke. Exit 2: could not run.\n" +
+			"The audit excuses some missed duties, so the verdict also says if under 99% of the possible ones landed.",
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},

@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -80,9 +81,27 @@ func (s *shell) read(path string) string {
 	return string(data)
 }
 
+// terminal takes both of a command's outputs. The lines of its progress come from another goroutine than its result.
+type terminal struct {
+	mu   sync.Mutex
+	text bytes.Buffer
+}
+
+func (t *terminal) Write(text []byte) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text.Write(text)
+}
+
+func (t *terminal) String() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text.String()
+}
+
 func (s *shell) run(line, want string, fails bool) (output string) {
 	s.Helper()
-	var out bytes.Buffer
+	var out terminal
 	cmd := newCommand()
 	if strings.HasPrefix(strings.TrimPrefix(line, "__complete "), "pool ") {
 		cmd = poolcli.Root()

@@ -176,17 +176,18 @@ func TestTheSearchForAnAbsentPeerIsSilentAndEndsWhenItComes(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		w.startRelays(0)
 		a := w.start(1, true)
-		var arrived time.Time
+		arrived := make(chan time.Time, 1)
 		time.AfterFunc(10*time.Second+300*time.Millisecond, func() {
 			if !a.roster.Lacks(w.key(0), w.key(2)) {
 				w.Error("it goes on asking")
 			}
 			w.start(2, true)
-			arrived = time.Now()
+			arrived <- time.Now()
 		})
 		key := w.key(2)
 		must(a.Dial(w.Context(), key[:]))
-		if took := time.Since(arrived); took > 50*time.Millisecond {
+		found := time.Now()
+		if took := found.Sub(<-arrived); took < 0 || took > 50*time.Millisecond {
 			w.Errorf("the peer was found %v after it came", took)
 		}
 	})

@@ -35,13 +35,14 @@ type proposal struct {
 	build time.Duration
 	hold  func(*member, engine.Action) (handled bool)
 
-	query     duty.Query
-	asked     time.Duration // when a block was first asked for
-	round     qbft.Round    // the last in which a block was proposed
-	signers   []cluster.OperatorID
-	submitted []cluster.OperatorID
-	builder   cluster.OperatorID // of the block that was submitted
-	landedAt  time.Duration
+	query      duty.Query
+	asked      time.Duration // when a block was first asked for
+	round      qbft.Round    // the last in which a block was proposed
+	proposedAt time.Duration // of that round's first proposal
+	signers    []cluster.OperatorID
+	submitted  []cluster.OperatorID
+	builder    cluster.OperatorID // of the block that was submitted
+	landedAt   time.Duration
 }
 
 func newProposal(t testing.TB, members, size int) *proposal {
@@ -88,7 +89,9 @@ func (p *proposal) watch(m *member, action engine.Action) (handled bool) {
 	case engine.Send:
 		frame, _, _ := wire.Decode(a.Frame)
 		if vote, ok := frame.(*wire.Consensus); ok && vote.Instance == p.id && vote.Type == qbft.Propose {
-			p.round = max(p.round, vote.Round)
+			if vote.Round > p.round {
+				p.round, p.proposedAt = vote.Round, p.into()
+			}
 		}
 	case engine.Submit:
 		if a.Duty.Kind != duty.KindProposal {
@@ -179,6 +182,13 @@ func TestALeaderGainsNoTrustByMakingItsBlockLarge(t *testing.T) {
 	p.build = 1500 * time.Millisecond // so it gives the go-ahead at once
 	p.withhold()
 	p.expectBlock(2, 2500*time.Millisecond)
+}
+
+func TestALeaderGainsNoTrustByALargeBlockThatIsBuiltAtOnce(t *testing.T) {
+	p := newProposal(t, 4, smallBlock)
+	p.sizes[p.leaders[0]] = largeBlock
+	p.withhold()
+	p.expectBlock(2, time.Second)
 }
 
 func TestTheOnlyHonestHolderSubmitsTheBlock(t *testing.T) {
@@ -410,6 +420,10 @@ func TestALeaderThatLiedLatelyIsPassedOver(t *testing.T) {
 	}
 	p.withhold()
 	p.expectBlock(2, 300*time.Millisecond)
+	// That time is for the next leader's bulk. The passing over takes none: that leader proposes once it has its block.
+	if p.proposedAt > step {
+		t.Errorf("the next leader proposed only after %v", p.proposedAt)
+	}
 }
 
 // A round trip of 900 ms is longer than any first timer.

@@ -1,9 +1,11 @@
 package audit
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
@@ -47,6 +49,20 @@ func TestWrongTarget(t *testing.T) {
 			f.fault(3, scenario.Fork, at(0, 0), at(4, 0))
 		}, broken},
 	})
+}
+
+// The scenario format exempts an epoch's first slot from its rule on targets, so this can be no finding.
+// But no member is faulty, and no node has named that target: a reader must be told.
+func TestATargetThatIsNoBlockIsReportedInAnEpochsFirstSlotToo(t *testing.T) {
+	known.Bug(t, "J3", `nothing tells of the wrong target`)
+	f := newFixture(t, 4, 4, 8)
+	astray := vote(4)
+	astray.Target.Root = duty.Root{9}
+	f.miss(0, vote(4))
+	f.land(0, astray, 300)
+	if summary := f.expect().Summary(); !strings.Contains(summary, "target") {
+		t.Errorf("nothing tells of the wrong target:\n%s", summary)
+	}
 }
 
 func TestAMemberThatIsBehindIsExcusedOnlyForARealBlock(t *testing.T) {

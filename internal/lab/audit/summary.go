@@ -77,10 +77,14 @@ func (r *Result) Summary() string {
 	if gap := r.PossibleGap(); gap != "" {
 		say("\n%s", gap)
 	}
-	if r.Held() {
-		say("\nVerdict: the promises held.")
-	} else {
+	switch {
+	case !r.Held():
 		say("\nVerdict: A PROMISE BROKE.")
+	case r.MissedThePossible():
+		say("\nVerdict: no rule of the audit broke, but THE PROMISE OF 99%% WAS MISSED: of the possible duties, %s.",
+			landedOf(report.LandedPossible, report.Possible))
+	default:
+		say("\nVerdict: the promises held.")
 	}
 	return strings.Join(lines, "\n") + "\n"
 }
@@ -112,15 +116,19 @@ func gloasLines(report *record.GloasReport) (lines []string) {
 	return lines
 }
 
+// MissedThePossible reports whether under 99% of the possible duties landed. That is no finding, and changes no exit
+// code: the scenario format judges only the eligible duties. But nothing may then say that the promises held.
+func (r *Result) MissedThePossible() bool { return 100*r.Report.LandedPossible < 99*r.Report.Possible }
+
 // PossibleGap says, if under 99% of the possible duties landed, how that stands to the third promise.
 func (r *Result) PossibleGap() string {
 	report := r.Report
-	if 100*report.LandedPossible >= 99*report.Possible {
+	if !r.MissedThePossible() {
 		return ""
 	}
 	missed := report.Possible - report.LandedPossible
 	excused := missed - (report.Eligible - report.LandedEligible)
-	return fmt.Sprintf("Under 99%% of the possible duties landed. The promise of 99%% is judged on the eligible ones, "+
+	return fmt.Sprintf("Under 99%% of the possible duties landed. The audit judges only the eligible ones, "+
 		"and %d of those %d misses are excused.", excused, missed)
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/report"
 )
 
-// Audit judges the record in dir, writes its reports, prints the verdict, and reports whether the promises held.
+// Audit judges the record in dir, writes its reports, prints the verdict, and reports whether the audit's rules held.
 func Audit(ctx context.Context, dir string, out io.Writer) (held bool, err error) {
 	result, err := interruptible(ctx, func() (*audit.Result, error) { return audit.Judge(dir) })
 	if err != nil {

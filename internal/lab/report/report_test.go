@@ -140,6 +140,22 @@ func TestALongLargeRunMakesASmallReport(t *testing.T) {
 	}
 }
 
+func TestNoVerdictSaysThatThePromisesHeldUnder99PercentOfThePossibleDuties(t *testing.T) {
+	for landed, held := range map[int]bool{82: false, 197: false, 198: true} {
+		result := run(4)
+		result.Report.Possible, result.Report.LandedPossible = 200, landed
+		if !result.Held() {
+			t.Fatal("the exit code follows the scenario format, and must stay 0")
+		}
+		for _, text := range []string{render(t, result), result.Summary()} {
+			text = strings.ToLower(text)
+			if strings.Contains(text, "the promises held") != held || strings.Contains(text, "the promise of 99% was missed") == held {
+				t.Errorf("%d of 200 possible duties landed:\n%.2000s", landed, text)
+			}
+		}
+	}
+}
+
 func TestAPromiseThatHeldDoesNotHideMissedPossibleDuties(t *testing.T) {
 	result := run(4)
 	r := &result.Report

@@ -1,6 +1,7 @@
 package virtual_test
 
 import (
+	"path"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/lab/known"
@@ -21,10 +22,11 @@ func markScenario(t *testing.T, name string) {
 		known.Bug(t, "M11", fewEligible)
 	case "stalling-leaders-of-seven", "stalling-leaders-of-ten":
 		known.Bug(t, "M12", fewEligible)
-	case "stalling-leaders": // the keys, which each run draws anew, decide how often the three lead in a row
+	case "stalling-leaders": // it turns on a few milliseconds, and about one run in six loses no block
 		known.BugByChance(t, "M12", fewPossible+"|"+fewEligible)
 	case "all-restart-at-the-edge", "clocks-put-right", "dead-member-and-restart-at-the-edge",
-		"dead-member-returns-without-finality", "pause-without-finality", "silent-member-and-restart-without-finality":
+		"dead-member-returns-without-finality", "pause-without-finality", "silent-member-and-restart-without-finality",
+		"away-two-slots", "restart-as-finality-stops", "long-spell-without-finality":
 		known.Bug(t, "M14", fewPossible)
 	case "reshuffle-early":
 		known.Bug(t, "M15", fewPossible)
@@ -41,6 +43,21 @@ func TestFoundScenariosPassTheAudit(t *testing.T) {
 			t.Parallel()
 			markScenario(t, name)
 			virtual.Run(t, virtual.Options{File: repository + "scenarios/found/" + name + ".yaml"}, nil)
+		})
+	}
+}
+
+// The audit excuses these misses. The brief's count of possible duties does not.
+func TestFoundScenariosLandTheBriefsShare(t *testing.T) {
+	t.Parallel()
+	for _, file := range []string{"costs/away-two-slots", "costs/restart-as-finality-stops", "found/long-spell-without-finality"} {
+		t.Run(path.Base(file), func(t *testing.T) {
+			t.Parallel()
+			markScenario(t, path.Base(file))
+			report := virtual.Run(t, virtual.Options{File: repository + "scenarios/" + file + ".yaml"}, nil).Report
+			if 100*report.LandedPossible < 99*report.Possible {
+				t.Errorf("only %d of %d possible duties landed", report.LandedPossible, report.Possible)
+			}
 		})
 	}
 }

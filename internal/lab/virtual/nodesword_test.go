@@ -36,6 +36,11 @@ func addTo(object virtual.Object, field string, amount int64) {
 // shiftGenesis makes a node of a chain that began some slots later, or earlier if the number is negative.
 // The node announces no head, and votes for one of its own.
 func shiftGenesis(n *virtual.Network, node *virtual.Node, slots int64) (undo func()) {
+	return shiftGenesisAndHang(n, node, slots, "/events", "/headers")
+}
+
+// shiftGenesisAndHang is shiftGenesis with a choice of the requests that the node never answers.
+func shiftGenesisAndHang(n *virtual.Network, node *virtual.Node, slots int64, paths ...string) (undo func()) {
 	hang := func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() }
 	removers := []func(){
 		node.Use(virtual.Edit("/beacon/genesis", func(answer virtual.Object) {
@@ -47,8 +52,9 @@ func shiftGenesis(n *virtual.Network, node *virtual.Node, slots int64) (undo fun
 		node.Use(virtual.Edit("/attestation_data", func(answer virtual.Object) {
 			dataOf(answer)["beacon_block_root"] = duty.Root{0xba, 0xd}.String()
 		})),
-		node.Use(virtual.On("/events", hang)),
-		node.Use(virtual.On("/headers", hang)),
+	}
+	for _, path := range paths {
+		removers = append(removers, node.Use(virtual.On(path, hang)))
 	}
 	return func() {
 		for _, remove := range removers {
@@ -97,6 +103,25 @@ func TestAnEarlierGenesisAtOneStartBlocksNothing(t *testing.T) {
 			o.Restart(0)
 		}
 		n.ExpectAllLanded(24, 64)
+	})
+}
+
+// These nodes are a thousand epochs ahead, and still answer for their headers.
+func TestAMuchEarlierGenesisAtOneStartBlocksNothing(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: shortEpochs, Allow: mayMissDuties}, func(n *virtual.Network) {
+		n.RunTo(2.9)
+		var undo []func()
+		for _, o := range n.Operators(1, 2) {
+			undo = append(undo, shiftGenesisAndHang(n, o.Nodes[0], -8000, "/events"))
+			o.Restart(0)
+		}
+		n.RunTo(20.9)
+		for i, o := range n.Operators(1, 2) {
+			undo[i]()
+			o.Restart(0)
+		}
+		n.ExpectAllLanded(24, 48)
 	})
 }
 
