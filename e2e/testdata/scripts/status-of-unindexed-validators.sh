@@ -27,7 +27,7 @@ http.server.ThreadingHTTPServer.request_queue_size = 128
 http.server.ThreadingHTTPServer(("127.0.0.1", int(sys.argv[1])), Proxy).serve_forever()
 END
 beacon=http://127.0.0.1:$proxy
-sleep 1
+must within 60 bash -c ": > /dev/tcp/127.0.0.1/$proxy" # until it listens
 
 found alice bob carol dave
 create 1
