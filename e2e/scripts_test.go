@@ -141,7 +141,7 @@ func awaitScript(t *testing.T, name string, needs ...string) script {
 			t.Skipf("skipped: this needs %s", program)
 		}
 	}
-	takeTurn(t, scriptWork)
+	takeTurn(t, walkThroughWork)
 	return script{T: t, file: must(filepath.Abs(filepath.Join("testdata", "scripts", name)))}
 }
 

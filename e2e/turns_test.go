@@ -25,7 +25,6 @@ const (
 	browserWork     = 2 * roomOfACore
 	walkThroughWork = 2 * roomOfACore // each of its commands derives a key from a password
 	stageWork       = 90              // five operators that restart, and a pool
-	scriptWork      = roomOfACore     // its commands derive keys too, but it mostly waits for the chain
 )
 
 var (

@@ -159,6 +159,12 @@ Each file gives its status. Those that are open are the README's [known issues](
 
 | Bug | What went wrong |
 |---|---|
+| **A validator can be slashed** | |
+| [S3](bugs/S3.md) | a second import's fuller history was lost |
+| [S5](bugs/S5.md) | `pool import` said "failed", and the committee signed |
+| [S6](bugs/S6.md) | one liar ended the doppelganger check of a second import |
+| [S11](bugs/S11.md) | a stuck node passed the doppelganger check |
+| [S12](bugs/S12.md) | the verdicts of a first doppelganger check ended the second |
 | **A thief gets more than the documents allow** | |
 | [T7](bugs/T7.md) | Under Gloas, a leader takes a slot's whole fees if the honest nodes name no payload value |
 | **A wrong vote, or a false word** | |
@@ -171,6 +177,7 @@ Each file gives its status. Those that are open are the README's [known issues](
 | [W9](bugs/W9.md) | Honest operators are blamed on a liar's word |
 | [W11](bugs/W11.md) | `status --can-stop` says yes during a passing halt, and a reload accepts a spare whose clock then stops all signing |
 | [W13](bugs/W13.md) | Duties that landed are counted as missed |
+| [W15](bugs/W15.md) | a history with the target 2^64 - 2 passed the check for the far future |
 | [W16](bugs/W16.md) | An overloaded operator signs and submits after the deadline |
 | **Duties are missed with at most f faulty members** | |
 | [M1](bugs/M1.md) | If a command dies or its store fails after the handovers, the whole batch stops until a person acts |
@@ -189,6 +196,7 @@ Each file gives its status. Those that are open are the README's [known issues](
 | [M14](bugs/M14.md) | An absence over an epoch's edge costs that epoch, and without finality it costs until a person vouches |
 | [M15](bugs/M15.md) | A reshuffle, or a source that rises in mid-epoch, costs the rest of the epoch |
 | **The lab and the tests** | |
+| [J1](bugs/J1.md) | The lab could not judge a resharing beside aggregation or Gloas |
 | [J2](bugs/J2.md) | `devnet run` said "the promises held" when 41% of the possible duties landed |
 | [J3](bugs/J3.md) | The project's judges excuse these bugs |
 | [J4](bugs/J4.md) | Tests were loosened |

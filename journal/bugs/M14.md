@@ -11,3 +11,4 @@ A *forecast* is safe in the search, and took these six cases from 41 to 71% to a
 `scenarios/costs/` has the cases by which to price a cure. Whatever remains, safety.md and the status are wrong to say that the lock-out ends when the silent members return.
 
 **Tests.** Marked as expected to fail: six cases of `TestTheBriefsShareOfDutiesLands`, and `TestFoundScenariosLandTheBriefsShare` (`internal/lab/virtual`).
+`scenarios/found/long-spell-without-finality.yaml` is the same at size. No test runs it, since it had not ended after five minutes of one core in virtual time.

@@ -114,7 +114,13 @@ func (r *run) checkPartialsBehindSignatures(v *validator) {
 	}
 	for _, s := range v.submissions {
 		t := v.generationAt(r.chain.EpochOf(ethspec.SlotOf(s.message)))
-		if shares, needed := v.partialsFor(t, s.message), threshold(t.Operators)-1; shares < needed {
+		shares := 0
+		for _, dealing := range v.generations {
+			if dealing.dealtFirst == t.dealtFirst {
+				shares = max(shares, v.partialsFor(dealing, s.message))
+			}
+		}
+		if needed := threshold(t.Operators) - 1; shares < needed {
 			r.find(KeysAndRecord, "The record lacks the partials behind validator %d's signature on %s: it accounts for %d of operators %v, not %d.",
 				v.Index, describe(s.message), shares, t.Operators, needed)
 		}

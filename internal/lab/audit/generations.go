@@ -12,9 +12,10 @@ import (
 // generation is one generation of a validator's shares.
 type generation struct {
 	record.Validator
-	byzantine int        // members that were Byzantine at any time
-	from      duty.Epoch // its first
-	committee committee
+	byzantine  int        // members that were Byzantine at any time
+	from       duty.Epoch // its first
+	committee  committee
+	dealtFirst *generation // the generation's first dealing, which is itself unless it was dealt again
 }
 
 func (r *run) newGeneration(keys record.Validator, from duty.Epoch) (*generation, error) {
@@ -30,7 +31,7 @@ func (r *run) newGeneration(keys record.Validator, from duty.Epoch) (*generation
 			t.byzantine++
 		}
 	}
-	t.committee = r.newCommittee(t.Operators)
+	t.committee, t.dealtFirst = r.newCommittee(t.Operators), t
 	return t, nil
 }
 
@@ -42,14 +43,18 @@ func (r *run) loadSuccessors(dir string) error {
 	if optional(err) != nil {
 		return err
 	}
-	for _, h := range successors {
+	for i, h := range successors {
 		v := r.byIndex[h.Index]
-		if v == nil || v.PublicKey != h.PublicKey || h.FromEpoch <= v.generations[len(v.generations)-1].from {
+		again := i > 0 && h.DealtAgain(successors[i-1]) && h.FromEpoch == successors[i-1].FromEpoch
+		if v == nil || v.PublicKey != h.PublicKey || !again && h.FromEpoch <= v.generations[len(v.generations)-1].from {
 			return fmt.Errorf("%s: validator %d is unknown, has another key, or is out of order", record.Successors, h.Index)
 		}
 		t, err := r.newGeneration(h.Validator, h.FromEpoch)
 		if err != nil {
 			return fmt.Errorf("%s: %w", record.Successors, err)
+		}
+		if again {
+			t.dealtFirst = v.generations[len(v.generations)-1].dealtFirst
 		}
 		v.generations = append(v.generations, t)
 	}
@@ -88,7 +93,7 @@ func (r *run) membersFor(d record.Duty) []uint32 {
 
 // checkGeneration checks that no honest member signs outside its generation's epochs, so that two generations never sign for one epoch.
 func (r *run) checkGeneration(v *validator, p *signed) {
-	if t := v.generationAt(r.chain.EpochOf(ethspec.SlotOf(p.message))); t != p.generation && !slices.ContainsFunc(v.generations, (*generation).outnumbered) {
+	if t := v.generationAt(r.chain.EpochOf(ethspec.SlotOf(p.message))); t.dealtFirst != p.generation.dealtFirst && !slices.ContainsFunc(v.generations, (*generation).outnumbered) {
 		r.find(Overlap, "Operator %d signed %s for validator %d with a share of operators %v, in an epoch that belongs to the shares of %v.",
 			p.from, describe(p.message), v.Index, p.generation.Operators, t.Operators)
 	}

@@ -44,6 +44,30 @@ func TestSuccessors(t *testing.T) {
 	})
 }
 
+func TestAGenerationThatWasDealtAgain(t *testing.T) {
+	// The first dealing lands the vote of slot 5, and the fixture then signs with the second.
+	dealTwice := func(f *fixture) {
+		f.miss(1, vote(5))
+		f.reshare()
+		f.land(1, vote(5), 300)
+		f.reshare()
+		f.successors[0].Generation, f.successors[1].Generation = 1, 1
+	}
+	tryEach(t, 4, []planted{
+		{"both dealings sign in its epochs", func(f *fixture) { dealTwice(f); f.release(1, vote(5), 200, 2) }, nil},
+		{"the second signs before them", func(f *fixture) { dealTwice(f); f.release(1, vote(1), 200, 2) }, []Rule{Overlap}},
+		{"the two sign a double vote", func(f *fixture) {
+			dealTwice(f)
+			f.release(1, otherVote(5), 200, 1, 2, 3)
+		}, []Rule{Slashable, DoublePartial}},
+		{"the generation before signs on", func(f *fixture) {
+			old := *f.release(1, vote(5), 200, 2)
+			dealTwice(f)
+			f.partials = append(f.partials, old)
+		}, []Rule{Overlap}},
+	})
+}
+
 // Operators 1 and 2 are down in the second epoch, so the first members could land nothing there.
 func TestADutyIsJudgedByTheMembersOfItsEpoch(t *testing.T) {
 	f := newFixture(t, 4, 4, 8)

@@ -238,24 +238,24 @@ func (s *server) cachedEnvelope(c *call) error {
 	return c.sendEncoded(contents.ExecutionPayloadEnvelope, object{"version": ethspec.Gloas})
 }
 
-// offersOf returns the most that each member's node could have earned with a slot's proposal.
+// offersOf returns the most that each operator's node could have earned with a slot's proposal.
+// The chain knows only a validator's first members, and a resharing can give it any others.
 func (s *server) offersOf(proposal duty.Duty) []record.Offer {
-	v := s.Cluster.Validator(proposal.Validator)
-	if v == nil || !s.world.underGloas(proposal.Slot) {
+	if s.Cluster.Validator(proposal.Validator) == nil || !s.world.underGloas(proposal.Slot) {
 		return nil
 	}
 	s.proposals.mu.Lock()
 	defer s.proposals.mu.Unlock()
 	var offers []record.Offer
-	for _, id := range v.Operators {
-		at, asked := s.proposals.asked[nodeSlot{uint32(id), proposal.Slot}]
+	for id := uint32(1); id <= uint32(s.Plan.Operators); id++ {
+		at, asked := s.proposals.asked[nodeSlot{id, proposal.Slot}]
 		if !asked {
 			at = s.world.Start(proposal.Slot)
 		}
-		best := s.world.View(uint32(id), at).BestOffer(proposal.Slot, s.world.PoolsMarket())
+		best := s.world.View(id, at).BestOffer(proposal.Slot, s.world.PoolsMarket())
 		offers = append(offers, record.Offer{
 			Slot:     proposal.Slot,
-			Operator: uint32(id),
+			Operator: id,
 			AtMS:     s.start.Add(at).UnixMilli(),
 			Gwei:     best.Gwei + best.PaymentGwei,
 		})

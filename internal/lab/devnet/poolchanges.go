@@ -61,7 +61,7 @@ func successorOf(index int, c *manifest.Certificate) record.Successor {
 	for _, m := range c.Members {
 		keys.Operators = append(keys.Operators, uint32(m.ID))
 	}
-	return record.Successor{Validator: keys, FromEpoch: c.LowWatermark.Target}
+	return record.Successor{Validator: keys, FromEpoch: c.LowWatermark.Target, Generation: c.Generation}
 }
 
 func laterPolicies(state *poollog.State, founders int) (policies []record.Policy) {
@@ -82,18 +82,35 @@ func laterPolicies(state *poollog.State, founders int) (policies []record.Policy
 	return policies
 }
 
-// addSuccessors keeps the generations that the record has already. A sharing counts from its earliest certificate.
+// addSuccessors keeps the generations that the record has already. A sharing counts from its earliest certificate,
+// and one that was dealt again from that of the first dealing.
 func addSuccessors(recordDir string, more []record.Successor) error {
 	all, err := record.Successors.Load(recordDir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	all = append(all, more...)
-	slices.SortStableFunc(all, func(a, b record.Successor) int {
+	inOrder := func(a, b record.Successor) int {
 		return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.FromEpoch, b.FromEpoch))
-	})
-	all = slices.CompactFunc(all, func(a, b record.Successor) bool { return slices.Equal(a.Shares, b.Shares) })
-	return record.Successors.Save(recordDir, all)
+	}
+	slices.SortStableFunc(all, inOrder)
+	var kept []record.Successor
+	first := 0 // where in kept the present validator begins
+	for _, s := range all {
+		if first < len(kept) && kept[first].Index != s.Index {
+			first = len(kept)
+		}
+		earlier := kept[first:]
+		if slices.ContainsFunc(earlier, func(e record.Successor) bool { return slices.Equal(e.Shares, s.Shares) }) {
+			continue
+		}
+		if i := slices.IndexFunc(earlier, s.DealtAgain); i >= 0 {
+			s.FromEpoch = earlier[i].FromEpoch
+		}
+		kept = append(kept, s)
+	}
+	slices.SortStableFunc(kept, inOrder)
+	return record.Successors.Save(recordDir, kept)
 }
 
 // watchGenerations records each generation that the run's pool publishes, since its store keeps only the last few.

@@ -2,10 +2,14 @@ package devnet
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
+	"sync"
 
+	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
@@ -21,13 +25,13 @@ func writeSelections(dir string, operators Range) error {
 	if err != nil {
 		return err
 	}
-	type order struct {
-		record.Selection
-		digest   *tbls.Digest
-		partials []tbls.Partial
+	thresholds, err := collectThresholds(dir, operators)
+	if err != nil {
+		return err
 	}
-	var orders []*order
-	network, signers := public.Network(), map[uint32][]*order{}
+	var lines []record.Selection
+	var digests []*tbls.Digest
+	network := public.Network()
 	for _, c := range committees {
 		if c.Kind == ethspec.PayloadAttestation { // it has no aggregators
 			continue
@@ -35,39 +39,60 @@ func writeSelections(dir string, operators Range) error {
 		root := network.Selection(c.Kind, c.Slot, c.Index)
 		digest := tbls.Hash(root[:])
 		for _, m := range c.Members {
-			members := public.Validators[m.Validator].Operators
-			members = members[:len(members)-len(members)/3] // a threshold of them
-			o := &order{record.Selection{Kind: c.Kind, Slot: c.Slot, Committee: c.Index, Validator: m.Validator}, digest, make([]tbls.Partial, len(members))}
-			orders = append(orders, o)
-			for _, id := range members {
-				signers[id] = append(signers[id], o)
+			if int(m.Validator) >= len(public.Validators) { // it joined during the run, and the audit does not judge it
+				continue
 			}
+			if thresholds[public.Validators[m.Validator].PublicKey] == nil {
+				return fmt.Errorf("no sharing of validator %d has a threshold of its shares left", m.Validator)
+			}
+			lines = append(lines, record.Selection{Kind: c.Kind, Slot: c.Slot, Committee: c.Index, Validator: m.Validator})
+			digests = append(digests, digest)
 		}
 	}
-	err = inParallel(context.Background(), operators, func(id uint32) error {
+	errs := make([]error, len(lines))
+	fanout.Cores(len(lines), func(i int) {
+		var partials []tbls.Partial
+		for _, share := range thresholds[public.Validators[lines[i].Validator].PublicKey] {
+			partials = append(partials, tbls.Partial{X: share.x, Point: share.secret.SignPartial(digests[i])})
+		}
+		lines[i].Proof, errs[i] = tbls.Combine(partials)
+	})
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	return record.Selections.Save(dir, lines)
+}
+
+type heldShare struct {
+	x      int
+	secret *tbls.SecretKey
+}
+
+// collectThresholds returns a threshold of one sharing's shares for each key that still has one.
+// Any sharing will do, since all make the same signatures. After a resharing, the first one's shares are erased.
+func collectThresholds(dir string, operators Range) (map[tbls.PublicKey][]heldShare, error) {
+	var mu sync.Mutex
+	found, thresholds := map[manifest.Digest][]heldShare{}, map[tbls.PublicKey][]heldShare{}
+	err := inParallel(context.Background(), operators, func(id uint32) error {
 		keys, err := readVault(record.OperatorDir(dir, id))
 		if err != nil {
 			return err
 		}
-		for _, o := range signers[id] {
-			v := public.Validators[o.Validator]
-			k, held := slices.Index(v.Operators, id), keys.Validators[v.PublicKey]
-			if len(held.Generations) == 0 {
-				return fmt.Errorf("it has no share of validator %d", v.Index)
+		for key, v := range keys.Validators {
+			for _, g := range v.Generations {
+				if g.Share == nil {
+					continue
+				}
+				sharing := g.Digest()
+				mu.Lock()
+				found[sharing] = append(found[sharing], heldShare{g.Members.Place(cluster.OperatorID(id)) + 1, g.Share})
+				if len(found[sharing]) == g.Members.Threshold() {
+					thresholds[key] = found[sharing]
+				}
+				mu.Unlock()
 			}
-			o.partials[k] = tbls.Partial{X: k + 1, Point: held.Generations[0].Share.SignPartial(o.digest)}
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	lines := make([]record.Selection, len(orders))
-	for i, o := range orders {
-		if o.Proof, err = tbls.Combine(o.partials); err != nil {
-			return err
-		}
-		lines[i] = o.Selection
-	}
-	return record.Selections.Save(dir, lines)
+	return thresholds, err
 }

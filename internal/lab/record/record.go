@@ -154,6 +154,14 @@ type Validator struct {
 type Successor struct {
 	Validator
 	FromEpoch duty.Epoch `json:"from_epoch"`
+	// Generation is zero in a record that does not number them. A generation that was dealt again comes more than once.
+	Generation uint32 `json:"generation,omitempty"`
+}
+
+// DealtAgain reports whether two sharings are of one generation, to the same members. The shares of both sign in all
+// of that generation's epochs, since each member has one slashing store for them.
+func (s Successor) DealtAgain(other Successor) bool {
+	return s.Index == other.Index && s.Generation > 0 && s.Generation == other.Generation && slices.Equal(s.Operators, other.Operators)
 }
 
 // Policy is what a pool has ordered for a validator during the run, from an epoch on.

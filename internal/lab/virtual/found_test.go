@@ -26,7 +26,7 @@ func markScenario(t *testing.T, name string) {
 		known.BugByChance(t, "M12", fewPossible+"|"+fewEligible)
 	case "all-restart-at-the-edge", "clocks-put-right", "dead-member-and-restart-at-the-edge",
 		"dead-member-returns-without-finality", "pause-without-finality", "silent-member-and-restart-without-finality",
-		"away-two-slots", "restart-as-finality-stops", "long-spell-without-finality":
+		"away-two-slots", "restart-as-finality-stops":
 		known.Bug(t, "M14", fewPossible)
 	case "reshuffle-early":
 		known.Bug(t, "M15", fewPossible)
@@ -50,7 +50,7 @@ func TestFoundScenariosPassTheAudit(t *testing.T) {
 // The audit excuses these misses. The brief's count of possible duties does not.
 func TestFoundScenariosLandTheBriefsShare(t *testing.T) {
 	t.Parallel()
-	for _, file := range []string{"costs/away-two-slots", "costs/restart-as-finality-stops", "found/long-spell-without-finality"} {
+	for _, file := range []string{"costs/away-two-slots", "costs/restart-as-finality-stops"} {
 		t.Run(path.Base(file), func(t *testing.T) {
 			t.Parallel()
 			markScenario(t, path.Base(file))
