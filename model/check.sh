@@ -139,6 +139,7 @@ pool/shares      holds                  -DMANY_LOSSES
 pool/shares      holds                  -DLIAR
 pool/first_epoch holds
 pool/takeover    holds
+pool/dropped     holds
 pool/delay       holds
 pool/delay       holds                  -DTAKEOVER
 pool/delay       holds                  -DTHIEVES=1 -DQUORUM_CANCELS
@@ -228,6 +229,14 @@ pool/takeover    old_log_stands_still   -DVOTE_WHILE_WAITING
 pool/takeover    never_stuck            -DOLD_WITNESSES_ENDORSE
 pool/takeover    goal_unreached         -DGOAL_FORK_ENDED
 pool/takeover    goal_unreached         -DGOAL_STRAGGLER_MISLED
+pool/dropped     withdrawal_holds       -DCHAIN_GOES_ON
+pool/dropped     withdrawal_holds       -DMOVES_STAY_OPEN
+pool/dropped     one_committee          -DONLY_WHAT_FITS_BLOCKS
+pool/dropped     eviction_holds         -DEVICTIONS_BLOCK_NOTHING
+pool/dropped     withdrawal_holds       -DPREPARES_ARE_A_LOCK
+pool/dropped     only_mandated_lists    -DSTORE_UNCHECKED
+pool/dropped     never_stuck            -DONLY_THE_SAME_GUARDIAN
+pool/dropped     goal_unreached         -DGOAL_BACK_AFTER_A_BAR
 pool/handover    no_overlap             -DNO_RULE_6
 pool/handover    no_overlap             -DUNDER_STORED_LIMIT
 pool/handover    no_overlap             -DLIMIT_RISES

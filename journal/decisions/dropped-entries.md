@@ -6,6 +6,8 @@
 The drawn histories no longer excuse a stopped key after a takeover, nor a key that is lost in the epoch of its proofs. [They pass](../evidence/pool-histories.md#with-no-excuse-for-a-takeover).
 The price: two more steps and a file at each operator, and after a takeover one more question to every operator in each command.
 
+[The gate](takeover-gate.md) has since replaced what this page says of the commands, and of appending dropped mandates.
+
 **Problem.** Of 20,000 drawn histories, 8 left a validator stopped after a takeover, whatever was run. `pool apply --dropped` had been mended twice, and the test excused five ways in which it still failed.
 All of those have one cause. Members had acted on an entry, and commands went on as if that entry had never been.
 

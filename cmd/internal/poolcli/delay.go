@@ -112,8 +112,8 @@ This takes the guardian, but no vote and no hot key. It succeeds once enough wit
 }
 
 const aboutDroppedEntries = `WARNING: A takeover drops every entry after the one that it keeps,
-also at operators that do not answer now.
-Run "pool apply --dropped" afterwards, since a dropped resharing can stall.
+also at operators that do not answer now. It also closes every open move, and voids every signed file.
+Run "pool apply --dropped" afterwards, since a dropped resharing can stall. Then order again what was open.
 A dropped import lets its key be imported to a second committee, and so be SLASHED.
 Do not import a key again whose import was dropped, unless it goes to the same members.`
 

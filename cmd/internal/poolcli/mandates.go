@@ -178,10 +178,11 @@ An open stop is left for "pool stop".
 This signs nothing in the file, even with --guardian: only "pool sign" shows what a file orders.
 A file can be applied any number of times: each mandate is carried out once.
 A file is stale once another mandate has entered the log since its draft. Then run the first command again.
-With --dropped, the guardian may have to sign again the moves that the dropped sharings had closed.`,
+With --dropped, the guardian signs again the moves of the dropped sharings, and the dropped retirements and bars.
+Run that until it succeeds: a dropped admission waits for the delay again.`,
 		Args: cli.WithUsage(cobra.MaximumNArgs(1)),
 	}
-	dropped := cmd.Flags().Bool("dropped", false, "append again the entries that a takeover has dropped")
+	dropped := cmd.Flags().Bool("dropped", false, "bring back the sharings, retirements and bars that a takeover has dropped")
 	exits := exitFlags(cmd)
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -214,20 +215,29 @@ func (o *poolOptions) applyDropped(cmd *cobra.Command) error {
 		if err != nil {
 			return err
 		}
-		if len(dropped) == 0 {
-			cli.Say(cmd, "Neither this folder nor an operator that answers knows a dropped entry.")
-			return nil
-		}
 		for _, entry := range dropped {
 			cli.Say(cmd, "Entry %d was %s.", entry.Height, cli.Printable(entry.Summary()))
 		}
-		if err := cli.Confirm(cmd, "append them again, and order their moves again where need be", "yes"); err != nil {
-			return err
+		p.ConfirmDropped = func(orders []poollog.Order) error {
+			var mandates []poollog.Mandate
+			for _, order := range orders {
+				mandates = append(mandates, poollog.Mandate{Pool: p.State().Pool, Order: order})
+			}
+			cli.Say(cmd, "To bring them back, the guardian may have to order all of this again. Check the members.")
+			describeMandates(cmd, mandates, p.State())
+			return cli.Confirm(cmd, "order this again, and append the dropped sharings", "yes")
 		}
+		height := p.State().Height
 		err = p.AppendDropped(ctx)
 		if err != nil && !errors.Is(err, coordinator.ErrStillDropped) {
 			return err
 		}
+		if err == nil && len(dropped) == 0 && p.State().Height == height {
+			cli.Say(cmd, "Neither this folder nor an operator that answers knows a dropped entry.")
+			return nil
+		}
+		cli.Say(cmd, "Only sharings, watermarks, retirements and bars come back. "+
+			"`splitkey pool status` lists the other dropped mandates: order again those that you still want.")
 		return errors.Join(err, p.reportResumed(p.ResumeExceptStops(ctx)))
 	})
 }

@@ -111,8 +111,8 @@ func (p openPool) printLog(log coordinator.LogSummary) {
 		cli.Say(p.cmd, "A takeover has dropped %s.", cli.Printable(dropped))
 	}
 	if len(log.Dropped) > 0 {
-		cli.Say(p.cmd, "The dropped entries are %d in all. `splitkey pool apply --dropped` appends them again.",
-			len(log.Dropped))
+		cli.Say(p.cmd, "The dropped entries are %d in all. `splitkey pool apply --dropped` brings back their sharings, "+
+			"retirements and bars. Order again any other mandate that you still want.", len(log.Dropped))
 	}
 }
 

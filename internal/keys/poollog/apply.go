@@ -130,7 +130,7 @@ func (s *State) applyMandate(mandate *Mandate) error {
 	}
 	switch {
 	case mandate.Takeover != nil:
-		return s.takeOver(mandate.Takeover)
+		return s.takeOver(mandate)
 	case !mandate.IsChained():
 		return errors.New("the mandate takes no entry")
 	case mandate.Previous != s.LastMandate:
@@ -270,15 +270,18 @@ func (s *State) checkTakeover(takeover *Takeover) error {
 	return cmp.Or(err, s.Guardian.Check(takeover.HotKey))
 }
 
-// takeOver leaves the chain of mandates as it is, so that dropped mandates can be appended again.
-// It admits its witnesses again, if they were retired.
-func (s *State) takeOver(takeover *Takeover) error {
+// takeOver admits its witnesses again, if they were retired.
+func (s *State) takeOver(mandate *Mandate) error {
+	takeover := mandate.Takeover
 	if err := s.checkTakeover(takeover); err != nil {
 		return err
 	}
 	s.Takeover = takeover.Number
 	s.takeoverHeight = s.Height
 	s.endRule() // the dropped entries may have withdrawn the rule, or have used it
+	if mandate.beginsChain() {
+		s.beginChain()
+	}
 	s.HotKey = HotKey{takeover.Number, takeover.HotKey}
 	for _, id := range takeover.Witnesses {
 		delete(s.Retired, id)

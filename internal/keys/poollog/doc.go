@@ -55,6 +55,14 @@
 //
 // A takeover ends a fork, a jam, or the loss of over f witnesses. An operator that holds one stops voting. Each of the
 // takeover's own witnesses endorses it after the whole delay, and 2f+1 endorsements make it an entry. That entry
-// follows the last one that the takeover keeps, and so drops all later ones. Members may have acted on those. So
-// operators keep them, and a mandate lets the log take a dropped sharing again, with its old watermark.
+// follows the last one that the takeover keeps, and so drops all later ones.
+//
+// # Dropped entries
+//
+// The log cannot know what the dropped entries had said. So after a takeover no key moves without a new mandate.
+//
+//  1. A takeover closes every open move, and ends the standing rule and all that waits for the delay.
+//  2. It begins a new chain of mandates, so that none which was signed before it fits the log.
+//  3. Members may have acted on dropped entries. So operators keep them, and a new mandate lets the log take a dropped
+//     sharing again, with its old watermark.
 package poollog

@@ -77,6 +77,7 @@ func (s *State) try(draft *Mandate) error {
 	case draft.HotKey != nil:
 		return s.Guardian.Check(draft.HotKey.Key)
 	case draft.Takeover != nil:
+		draft.Previous = draft.Takeover.Kept
 		return s.checkTakeover(draft.Takeover)
 	}
 	return nil

@@ -295,9 +295,20 @@ func (l *Log) continueFrom(state *State, entries []Decided) error {
 
 // HasMandate reports whether an entry holds the chained mandate with this digest.
 func (l *Log) HasMandate(digest manifest.Digest) bool {
-	// Each mandate names the one before, so none has to be hashed.
-	namesIt := func(entry Decided) bool { return entry.Mandate != nil && entry.Mandate.Previous == digest }
-	return digest == l.state.LastMandate || slices.ContainsFunc(l.Entries(), namesIt)
+	// Each mandate names the one before, so only the last of each chain has to be hashed.
+	var last *Mandate
+	for _, entry := range l.Entries() {
+		switch mandate := entry.Mandate; {
+		case mandate == nil:
+		case mandate.Takeover == nil && mandate.Previous == digest:
+			return true
+		case mandate.Takeover != nil && last != nil && last.Digest() == digest:
+			return true
+		default:
+			last = mandate
+		}
+	}
+	return digest == l.state.LastMandate
 }
 
 // Confirms reports whether the log has carried out a mandate that had to wait: by its second entry, or as a takeover.

@@ -84,6 +84,9 @@ func (f *files) keepLock() error {
 	if err != nil || lock == nil || len(lock.Entry.Sharings) == 0 {
 		return err
 	}
+	if lock.Entry.Height < uint64(len(f.ends)) {
+		return nil // our log has the entry that was decided in its place, which may be the same
+	}
 	locked := poollog.Decided{Entry: lock.Entry, Quorum: lock.Prepares}
 	return f.keepDropped(appendFramed(nil, poollog.DecidedFormat.Encode(&locked)))
 }

@@ -16,7 +16,7 @@
 // has the cryptography. Below, the names in brackets are this package's functions.
 //
 // After a takeover, step 1 also fetches the dropped entries. While the log can take a dropped sharing again, no command
-// touches a key but [Pool.AppendDropped] (dropped.go).
+// touches a key but [Pool.AppendDropped] (gate.go).
 //
 // # A DKG
 //

@@ -176,6 +176,9 @@ func (p *Pool) orderAfresh(ctx context.Context, compose func() ([]poollog.Order,
 		if err != nil {
 			return err
 		}
+		if err := p.checkMayOrder(ctx, orders); err != nil {
+			return err
+		}
 		mandates, err := p.draft(orders...)
 		if err != nil {
 			return err

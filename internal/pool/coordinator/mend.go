@@ -66,10 +66,14 @@ func (p *Pool) beginMending(ctx context.Context, concerned func(*validator) bool
 	if err := p.CheckHotKey(); err != nil {
 		return nil, err
 	}
-	if err := p.checkNothingDropped(ctx); err != nil {
+	held, err := p.passGate(ctx)
+	if err != nil {
 		return nil, err
 	}
-	validators := filter(p.validators(), concerned)
+	validators := filter(p.validators(), func(v *validator) bool {
+		_, isHeld := held[v.Ticket]
+		return !isHeld && concerned(v)
+	})
 	return validators, p.survey(ctx, validators)
 }
 

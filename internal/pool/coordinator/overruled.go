@@ -8,46 +8,26 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
-// Dropped mandates go back into the log only up to the first that no longer fits. So a move or a standing rule can come
-// back without the later mandate that had overruled it.
+// The takeovers of earlier builds closed no move, and let the hot key append any beginning of the dropped mandates. So a
+// log with such a takeover can have a move or a standing rule in force, without the dropped entry that had ended it.
 
-// overruled is what the log has in force, and a dropped mandate had ended.
-type overruled struct {
-	tickets []manifest.Digest // of open or postponed moves
-	rule    bool
-	// cameBack says that one of those was dropped itself, and has been appended again.
-	cameBack bool
-}
-
-// orders returns what ends those moves and that rule again.
-func (o overruled) orders() []poollog.Order {
-	orders := []poollog.Order{{Withdraw: o.tickets}}
-	if o.rule {
-		orders = append(orders, poollog.Order{Rule: &poollog.StandingRule{}})
-	}
-	return orders
-}
-
-// findOverruled compares the log with the dropped mandates that the log lacks.
-func (p *Pool) findOverruled(entries []droppedEntry) (found overruled) {
-	if len(entries) == 0 {
-		return found
+// endOverruled returns the orders that end those moves and that rule again, or nil.
+func (p *Pool) endOverruled(d dropped) (orders []poollog.Order) {
+	if len(d.entries) == 0 {
+		return nil
 	}
 	previous := map[manifest.Digest]manifest.Digest{}
 	for _, entry := range p.log.Entries() {
-		if entry.Mandate != nil {
+		if entry.Mandate != nil && entry.Takeover() == nil {
 			previous[entry.Mandate.Digest()] = entry.Mandate.Previous
 		}
 	}
-	cameBack := map[manifest.Digest]bool{}
 	var lacking []*poollog.Mandate
-	for _, entry := range entries {
-		if entry.Mandate == nil {
+	for _, entry := range d.entries {
+		if entry.Mandate == nil || entry.Takeover() != nil {
 			continue
 		}
-		_, isLogged := previous[entry.Mandate.Digest()]
-		cameBack[entry.Mandate.Digest()] = isLogged
-		if !isLogged {
+		if _, isLogged := previous[entry.Mandate.Digest()]; !isLogged {
 			lacking = append(lacking, entry.Mandate)
 		}
 	}
@@ -66,21 +46,29 @@ func (p *Pool) findOverruled(entries []droppedEntry) (found overruled) {
 		return false
 	}
 
+	held := d.held(p.State())
+	var tickets []manifest.Digest
 	for _, v := range p.State().InOrder() {
-		for _, move := range []*poollog.OpenMove{v.Open, v.Postponed} {
-			if move != nil && isEnded(move.Mandate, func(m *poollog.Mandate) bool { return endsMove(m, v, move) }) {
-				found.tickets = append(found.tickets, v.Ticket)
-				found.cameBack = found.cameBack || cameBack[move.Mandate]
-				break
+		o, isHeld := held[v.Ticket]
+		isOverruled := func(move *poollog.OpenMove) bool {
+			if move == nil {
+				return false
 			}
+			isRival := isHeld && move.Generation == o.Generation && !slices.Equal(move.Members, o.move.Members)
+			return isRival || isEnded(move.Mandate, func(m *poollog.Mandate) bool { return endsMove(m, v, move) })
 		}
+		if isOverruled(v.Open) || isOverruled(v.Postponed) {
+			tickets = append(tickets, v.Ticket)
+		}
+	}
+	if len(tickets) > 0 {
+		orders = append(orders, poollog.Order{Withdraw: tickets})
 	}
 	rule := p.State().Rule
 	if rule != nil && isEnded(rule.Mandate, func(m *poollog.Mandate) bool { return m.Rule != nil }) {
-		found.rule = true
-		found.cameBack = found.cameBack || cameBack[rule.Mandate]
+		orders = append(orders, poollog.Order{Rule: &poollog.StandingRule{}})
 	}
-	return found
+	return orders
 }
 
 // endsMove reports whether a mandate withdraws an open move, takes its place, or retires one of its newcomers.

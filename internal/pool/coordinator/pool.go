@@ -46,6 +46,8 @@ type Pool struct {
 	FirstBatch int
 	// Progress is called as each stage of a command begins, with how many validators earlier batches have finished.
 	Progress func(step string, done, total int)
+	// ConfirmDropped is shown all that AppendDropped may have the guardian sign. An error stops that command.
+	ConfirmDropped func([]poollog.Order) error
 	// Without lists members that a resharing may leave with no share, even if their committee then has no share to
 	// spare.
 	Without []cluster.OperatorID
@@ -135,6 +137,7 @@ func OpenWith(ctx context.Context, dir string, access Access) (*Pool, error) {
 		dir: dir, password: access.Password, readOnly: access.ReadOnly, Sockets: sockets.TCP, Timeout: DefaultTimeout,
 	}
 	p.Progress = func(string, int, int) {}
+	p.ConfirmDropped = func([]poollog.Order) error { return nil }
 	p.Dial = p.dial
 	p.FirstBatch = defaultFirstBatch
 	definition, err := manifest.LoadPoolDefinition(p.path(DefinitionFile))

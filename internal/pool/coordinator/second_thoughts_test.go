@@ -178,9 +178,11 @@ func TestNothingResumesBetweenADroppedStopAndItsWithdrawal(t *testing.T) {
 		secret, old := w.importedAndSigning()
 		kept := w.pool.State().Height
 		w.orderStop(secret)
+		stop := w.hotKey().writer.Log.Entries()[kept].Change
 		w.orderPolicy()
 		must(w.pool.Discard(w.Context()))
-		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+		w.takeOverByAnEarlierBuild(kept) // after no other can a dropped stop be appended
+		w.ok(w.hotKey().append(stop))
 		w.ok(w.pool.Close())
 		w.pool = w.openOffline("pool")
 		withdrawal := w.signOffline(w.pool.AppendDropped(w.Context()), "pool.guardian")

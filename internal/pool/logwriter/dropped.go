@@ -1,6 +1,7 @@
 package logwriter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,89 +12,179 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
-// FetchDropped returns the entries that takeovers have dropped from the operators' logs, but for those that we know.
-// It takes no operator's word: the witnesses of its own branch must have decided, or locked, each entry.
-func (w *Writer) FetchDropped(ctx context.Context, known []poollog.Decided) (fetched []poollog.Decided) {
+// spareLocks is how many locks one operator may show beyond one for each takeover in our log. A witness keeps one for
+// each takeover that it has followed, but a thief of the hot key can have had any number of entries prepared.
+const spareLocks = 8
+
+// Dropped is an entry of another branch than our log, which the witnesses of that branch have voted for.
+type Dropped struct {
+	poollog.Decided
+	Fork uint64 // the height of the last entry that its branch shares with our log
+	// IsLock says that we have seen only its prepares. It may have been decided, with nobody to hear the commits.
+	IsLock  bool
+	Fetched bool // the caller had no such proof of it
+}
+
+// FetchDropped returns by height the entries that takeovers have dropped, of those that the caller has stored and those
+// that the operators keep. It takes nobody's word: the witnesses of its own branch must have voted for each entry.
+func (w *Writer) FetchDropped(ctx context.Context, stored []poollog.Decided) []Dropped {
 	ids := w.answering()
 	lists := make([][]manifest.Digest, len(ids))
 	w.askEach(ctx, ids, len(ids), func(ctx context.Context, l *link) (err error) {
 		lists[slices.Index(ids, l.record.ID)], err = ask(ctx, l, keyapi.ListDropped, keyapi.None{})
 		return err
 	})
-	all := branches{last: w.Log.State(), entries: map[manifest.Digest]poollog.Decided{}}
-	for _, entry := range slices.Concat(w.Log.Entries(), known) {
-		all.entries[entry.Digest()] = entry
-	}
-	isKnown := func(digest manifest.Digest) (known bool) {
-		w.withLog(func() { _, known = all.entries[digest] })
-		return known
+	all := newBranches(w.Log)
+	all.addStored(stored)
+	isWanted := func(digest manifest.Digest) (wanted bool) {
+		w.withLog(func() { wanted = !all.isDecided(digest) })
+		return wanted
 	}
 	listedBy := func(l *link) []manifest.Digest { return lists[slices.Index(ids, l.record.ID)] }
-	listsMore := func(l *link) bool {
-		return slices.ContainsFunc(listedBy(l), func(digest manifest.Digest) bool { return !isKnown(digest) })
-	}
+	listsMore := func(l *link) bool { return slices.ContainsFunc(listedBy(l), isWanted) }
 	w.askInWaves(ctx, ids, listsMore, func(ctx context.Context, l *link) {
+		locks := 0
 		for _, digest := range listedBy(l) {
-			if isKnown(digest) {
+			if !isWanted(digest) {
 				continue
 			}
 			entry, err := ask(ctx, l, keyapi.FetchDropped, digest)
 			if err != nil || entry.Digest() != digest {
 				return
 			}
-			w.withLog(func() {
-				if _, known := all.entries[digest]; !known {
-					if err = all.add(entry); err == nil {
-						fetched = append(fetched, entry)
-					}
-				}
-			})
-			if err != nil {
+			var isLock bool
+			w.withLog(func() { isLock, err = all.add(entry, true) })
+			if isLock {
+				locks++
+			} else if err == nil {
+				l.earn(timeForEach + timeToCarry(&entry))
+			}
+			if err != nil || locks > all.takeovers+spareLocks {
 				return // a Byzantine operator could list any number
 			}
-			l.earn(timeForEach + timeToCarry(&entry))
 		}
 	})
-	return fetched
+	all.addStored(stored) // some may follow an entry that only an operator had
+	return all.mayBeDecided()
 }
 
-// branches has the decided entries of a log, dropped or not.
+// branches has the entries of a log, and those that branch off it.
 type branches struct {
-	entries map[manifest.Digest]poollog.Decided
-	last    *poollog.State // after the entry that was last added, which the next one as a rule follows
+	log       []poollog.Decided
+	heights   map[manifest.Digest]uint64 // of the log's entries, from entry 0
+	takeovers int                        // in the log
+	dropped   map[manifest.Digest]*Dropped
+	// The states around the entry that was last added. The next one as a rule follows it, or is its rival.
+	before, after *poollog.State
 }
 
-func (b *branches) add(entry poollog.Decided) error {
+func newBranches(log *poollog.Log) *branches {
+	state := log.State()
+	b := &branches{log: log.Entries(), before: state, after: state, dropped: map[manifest.Digest]*Dropped{}}
+	b.heights = map[manifest.Digest]uint64{state.Entry: state.Height}
+	for _, entry := range b.log {
+		b.heights[entry.Previous] = entry.Height - 1
+		if entry.Takeover() != nil {
+			b.takeovers++
+		}
+	}
+	return b
+}
+
+// isDecided reports whether we have the commits of an entry.
+func (b *branches) isDecided(digest manifest.Digest) bool {
+	_, isLogged := b.heights[digest]
+	return isLogged || b.dropped[digest] != nil && !b.dropped[digest].IsLock
+}
+
+// addStored passes over each entry that has no proof, since others than the pool may be able to write to its store.
+func (b *branches) addStored(stored []poollog.Decided) {
+	for _, entry := range stored {
+		if b.dropped[entry.Digest()] == nil {
+			_, _ = b.add(entry, false)
+		}
+	}
+}
+
+func (b *branches) add(entry poollog.Decided, fetched bool) (isLock bool, _ error) {
+	if b.isDecided(entry.Digest()) {
+		return false, nil
+	}
 	before, err := b.stateAfter(entry.Previous)
 	if err != nil {
-		return err
+		return false, err
 	}
 	after, err := before.NextDropped(&entry)
 	if err != nil {
-		return err
+		return false, err
 	}
-	b.last = after
-	b.entries[after.Entry] = entry
-	return nil
+	b.before, b.after = before, after
+	isLock = entry.Quorum.Check(before.Witnesses, poollog.Prepare, after.Entry) == nil
+	if isLock && b.dropped[after.Entry] != nil {
+		return true, nil
+	}
+	added := &Dropped{Decided: entry, Fork: before.Height, IsLock: isLock, Fetched: fetched}
+	if parent := b.dropped[entry.Previous]; parent != nil {
+		added.Fork = parent.Fork
+	}
+	b.dropped[after.Entry] = added
+	return isLock, nil
 }
 
 func (b *branches) stateAfter(digest manifest.Digest) (*poollog.State, error) {
-	if digest == b.last.Entry {
-		return b.last, nil
+	switch digest {
+	case b.after.Entry:
+		return b.after, nil
+	case b.before.Entry:
+		return b.before, nil
 	}
-	var branch []poollog.Decided
-	for digest != b.last.Pool {
-		entry, known := b.entries[digest]
-		if !known {
-			return nil, errors.New("the entry follows none that we know")
-		}
-		branch = append(branch, entry)
-		digest = entry.Previous
+	var branch []*Dropped
+	for ; b.dropped[digest] != nil; digest = b.dropped[digest].Previous {
+		branch = append(branch, b.dropped[digest])
 	}
-	slices.Reverse(branch)
-	log, err := poollog.Open(*b.last.Definition, branch, poollog.Notes{}, noStorage{}, time.Now)
+	fork, isLogged := b.heights[digest]
+	if !isLogged {
+		return nil, errors.New("the entry follows none that we know")
+	}
+	shared, err := poollog.Open(*b.after.Definition, b.log[:fork], poollog.Notes{}, noStorage{}, time.Now)
 	if err != nil {
 		return nil, err
 	}
-	return log.State(), nil
+	state := shared.State()
+	for _, entry := range slices.Backward(branch) {
+		if state, err = state.Next(&entry.Entry); err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
+}
+
+// mayBeDecided returns the dropped entries by height. It leaves out each lock in whose place the witnesses have decided
+// another entry: they decide one at most, so nobody has acted on that lock.
+func (b *branches) mayBeDecided() (entries []Dropped) {
+	for _, entry := range b.dropped {
+		if parent := b.dropped[entry.Previous]; parent != nil {
+			parent.IsLock = false // witnesses vote only on what follows a decided entry
+		}
+	}
+	filled := map[manifest.Digest]bool{} // by the entry before the place
+	for _, entry := range b.log {
+		filled[entry.Previous] = entry.Takeover() == nil
+	}
+	for _, entry := range b.dropped {
+		filled[entry.Previous] = filled[entry.Previous] || !entry.IsLock && entry.Takeover() == nil
+	}
+	var digests []manifest.Digest
+	for digest, entry := range b.dropped {
+		if !entry.IsLock || !filled[entry.Previous] {
+			digests = append(digests, digest)
+		}
+	}
+	slices.SortFunc(digests, func(one, other manifest.Digest) int {
+		return cmp.Or(cmp.Compare(b.dropped[one].Height, b.dropped[other].Height), slices.Compare(one[:], other[:]))
+	})
+	for _, digest := range digests {
+		entries = append(entries, *b.dropped[digest])
+	}
+	return entries
 }

@@ -56,13 +56,15 @@ func (s *Store) Dropped() ([]poollog.Decided, error) {
 	return records(s, poollog.DecidedFormat, do(`SELECT record FROM dropped ORDER BY height, digest`))
 }
 
-// AddDropped keeps entries that a takeover has dropped from other copies of the log.
+// AddDropped keeps entries that a takeover has dropped from other copies of the log. Each replaces what the store
+// had under its digest, which may be a mere lock, or be forged.
 func (s *Store) AddDropped(entries []poollog.Decided) error {
 	var statements []statement
 	for i := range entries {
 		entry := &entries[i]
 		digest := entry.Digest()
-		statements = append(statements, do(`INSERT INTO dropped VALUES ($1, $2, $3) ON CONFLICT DO NOTHING`,
+		statements = append(statements, do(`INSERT INTO dropped VALUES ($1, $2, $3)
+			ON CONFLICT (digest) DO UPDATE SET height = excluded.height, record = excluded.record`,
 			digest[:], entry.Height, poollog.DecidedFormat.Encode(entry)))
 	}
 	return s.change(statements...)

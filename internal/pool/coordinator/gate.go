@@ -1,0 +1,108 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// After a takeover the log lets no key move without a new mandate. This file is the one gate before such mandates.
+//
+//  1. No command touches any key while AppendDropped can bring back a sharing, a watermark, a retirement or a bar.
+//  2. A key is held for as long as the log lacks the members of its next generation, and a dropped sharing has those.
+//     No mandate for it is drafted, whether or not that sharing can come back yet.
+//
+// AppendDropped can always end the first. Only the sharing's return ends the second, so that holds up no other key.
+
+// checkNothingDropped is the gate's first rule.
+func (p *Pool) checkNothingDropped(ctx context.Context) error {
+	_, err := p.passGate(ctx)
+	return err
+}
+
+// checkMayOrder is the gate before each draft. A takeover can come in the middle of a command, too.
+func (p *Pool) checkMayOrder(ctx context.Context, orders []poollog.Order) error {
+	givesSeats := func(o poollog.Order) bool { return len(o.Moves()) > 0 || o.Rule != nil && len(o.Rule.Spares) > 0 }
+	if !slices.ContainsFunc(orders, givesSeats) {
+		return nil
+	}
+	held, err := p.passGate(ctx)
+	if err != nil {
+		return err
+	}
+	for _, order := range orders {
+		for _, move := range order.Moves() {
+			if o, isHeld := held[move.Ticket]; isHeld {
+				return fmt.Errorf("a takeover has dropped a sharing of validator %v, by which the operators %v may "+
+					"sign, so nothing was ordered: run `splitkey pool apply --dropped` until it succeeds",
+					o.PublicKey, o.move.Members)
+			}
+		}
+	}
+	return nil
+}
+
+// passGate fails by the gate's first rule, and otherwise returns the keys that the second holds.
+func (p *Pool) passGate(ctx context.Context) (map[manifest.Digest]droppedOutcome, error) {
+	d, err := p.readDropped(ctx)
+	if err != nil {
+		return nil, err
+	}
+	state := p.State()
+	for _, entry := range d.entries {
+		if entry.canComeBack(state) {
+			return nil, fmt.Errorf("a takeover has dropped entry %d, by which members may hold shares: "+
+				"run `splitkey pool apply --dropped` first", entry.Height)
+		}
+	}
+	if retire, bar := d.owedEvictions(state); len(retire)+len(bar) > 0 {
+		return nil, fmt.Errorf("a takeover has dropped the retirement or the bar of the operators %v: "+
+			"run `splitkey pool apply --dropped` first", slices.Concat(retire, bar))
+	}
+	if len(p.endOverruled(d)) > 0 {
+		return nil, errors.New("a mandate is in force without the dropped entry that had overruled it: " +
+			"run `splitkey pool apply --dropped` with the guardian")
+	}
+	return d.held(state), nil
+}
+
+// canComeBack reports whether all commands must wait for an entry. They need not for a lock or for what another guardian
+// had ordered, unless its move is open: a liar may be able to show ever more of those.
+func (entry droppedEntry) canComeBack(state *poollog.State) bool {
+	fitting := partThatFits(state, entry.outcomes)
+	if fitting != nil && (len(fitting.Sharings) > 0 || !entry.IsLock) {
+		return true
+	}
+	if entry.IsLock || entry.outlived {
+		return false
+	}
+	isOurs := map[*poollog.Mandate]bool{}
+	ours := filter(entry.outcomes, func(o droppedOutcome) bool {
+		if _, checked := isOurs[o.mandate]; !checked {
+			isOurs[o.mandate] = o.mandate.Verify(state.Pool, state.Guardian) == nil
+		}
+		return isOurs[o.mandate]
+	})
+	reopening, _ := reopenable(state, ours)
+	return len(reopening) > 0
+}
+
+// held returns, by ticket, a dropped sharing of each key that the gate's second rule holds.
+func (d dropped) held(state *poollog.State) map[manifest.Digest]droppedOutcome {
+	held := map[manifest.Digest]droppedOutcome{}
+	for _, entry := range d.entries {
+		for _, o := range entry.outcomes {
+			v := state.Validators[o.Ticket]
+			isNext := o.follows(state) && (v == nil || len(v.Generations) == int(o.Generation))
+			// Former members hand over to one list only. But nothing else keeps a first generation from a second list.
+			if isNext && (!entry.outlived || o.Generation == 0) {
+				held[o.Ticket] = o
+			}
+		}
+	}
+	return held
+}

@@ -1,0 +1,13 @@
+# L12: After a takeover, a second key took the ticket of a key that had its deposit
+
+**Status.** Fixed.
+
+**How it showed.** A takeover kept a mandate to create a key, and dropped the key's sharing with a member's admission. `pool resume` made another key, and wrote a second deposit.
+
+**Cause.** The kept move was open again, and a sharing that could not come back yet blocked nothing.
+
+**Fix.** A takeover closes every open move, and the gate holds the ticket. `pool apply --dropped` orders the admission again, and brings the key back after the delay. See [the gate](../decisions/takeover-gate.md).
+
+**Cost.** As for [S9](S9.md) and [L11](L11.md).
+
+**Tests.** `TestNoSecondKeyTakesTheTicketOfAKeyThatATakeoverHasDropped`, `TestAnEarlierBuildsTakeoverLetsNoSecondKeyTakeATicket`.

@@ -1,0 +1,13 @@
+# S9: A key whose import a takeover had dropped got a second committee
+
+**Status.** Fixed.
+
+**How it showed.** A takeover dropped an import, and the admission of one of its members. `pool import` then gave the key to other members, and the chain slashed it.
+
+**Cause.** Commands refused only while a dropped sharing could come back at once. They also looked only when they began, and drafted again after a takeover that came meanwhile.
+
+**Fix.** A key is held while a dropped sharing has its next list of members, whether or not that can come back. Every draft that gives seats checks this. See [the gate](../decisions/takeover-gate.md).
+
+**Cost.** A held key cannot be moved or imported until its sharing is back, which may take the pool's delay. A command that would move it with others orders nothing. In a pool that has had a takeover, each such draft asks the operators for dropped entries once more. A command that reaches no copy of those entries is still not stopped.
+
+**Tests.** `TestAKeyWhoseImportWasDroppedGetsNoSecondCommittee`, `TestNoKeyIsImportedAgainWhileItsImportCannotComeBackYet`, `TestAKeyThatCannotComeBackYetHoldsUpNoOtherKey`, `TestATakeoverInTheMiddleOfAnImportLetsNoSecondCommitteeIn`.

@@ -1,0 +1,13 @@
+# T9: A dropped retirement or bar blocked nothing
+
+**Status.** Fixed.
+
+**How it showed.** A takeover dropped the eviction of three operators, and the next command gave them a threshold of a key.
+
+**Cause.** Commands looked only at dropped sharings, moves and the standing rule.
+
+**Fix.** A takeover closes every open move. No command touches a key until the dropped retirements and bars are ordered again, which `pool apply --dropped` does. It bars a witness, which cannot be retired. See [the gate](../decisions/takeover-gate.md).
+
+**Cost.** A thief's dropped eviction blocks too, until the owner bars that operator and lifts the bar.
+
+**Tests.** `TestOperatorsWhoseRetirementWasDroppedGetNoKey`, `TestNoMoveIsDealtWhileTheBarOfItsNewcomersIsDropped`, `TestAnEvictionThatWasUndoneOrThatCameBackBlocksNothing`, `TestAnOperatorThatIsAdmittedForADroppedSharingIsRetiredAgain`.
