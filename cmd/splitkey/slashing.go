@@ -32,7 +32,7 @@ func slashingImportCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import HISTORY.json",
 		Short: "From now on, refuse to sign anything that could conflict with a history",
-		Long: `Add a history to the slashing store, while the operator is stopped.
+		Long: `Add a history to the slashing store and to the vault, while the operator is stopped.
 An import can only raise low watermarks, and cannot be undone.
 So the command asks first if the history reaches into the future, or if no beacon node can say what the present slot
 is.`,
@@ -48,14 +48,13 @@ is.`,
 		if err != nil {
 			return err
 		}
-		owner := slashing.Owner{Network: record.Network.GenesisValidatorsRoot, Identity: record.Identity}
 		return o.whileStopped(func() error {
 			if !*yes {
 				if err := o.confirmIfFuture(cmd, record, highestOf(history)); err != nil {
 					return err
 				}
 			}
-			return o.importHistory(cmd, owner, history)
+			return o.importHistory(cmd, history)
 		})
 	}
 	return cmd
@@ -88,28 +87,23 @@ func (o *options) confirmIfFuture(cmd *cobra.Command, record manifest.OperatorRe
 		"which cannot be undone", watermark.Source, watermark.Target, watermark.Slot), "forbid")
 }
 
-func (o *options) importHistory(cmd *cobra.Command, owner slashing.Owner, history watermarks) error {
-	fs, err := disk.OS(o.path(operator.DataDir))
+func (o *options) importHistory(cmd *cobra.Command, history watermarks) error {
+	_, db, err := o.openFolder(cmd)
 	if err != nil {
 		return err
 	}
-	store, err := slashing.Open(fs, owner)
-	if err != nil {
-		return err
-	}
-	if name := store.SetAside(); name != "" {
+	setAside, err := operator.ImportHistory(o.dir, db, history)
+	if setAside != "" {
 		cmd.PrintErrf("The slashing store was corrupt, and was set aside as %s. Check the disk, "+
-			"and do not vouch for it.\n", name)
+			"and do not vouch for it.\n", setAside)
 	}
-	for key, watermark := range history {
-		store.Raise(key, watermark)
-	}
-	if err := errors.Join(store.Commit(), store.Close()); err != nil {
+	if err != nil {
 		return err
 	}
 	highest := highestOf(history)
 	cli.Say(cmd, "Imported the history of %s. It forbids nothing from target epoch %d and slot %d on.",
 		cli.Counted(len(history), "validator"), highest.Target, highest.Slot)
+	cli.Say(cmd, "Run `splitkey backup` now: an older backup lacks this history.")
 	return nil
 }
 
@@ -160,7 +154,21 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 		}
 	}
 	for key, v := range db.Contents().Validators {
-		history[key] = history[key].Max(v.Newest().LowWatermark)
+		for _, held := range v.Generations {
+			history[key] = history[key].Max(held.LowWatermark)
+		}
+	}
+	for key, imported := range db.Contents().Histories {
+		history[key] = history[key].Max(imported)
+	}
+	if !diskOnly { // the disk says nothing of what these have signed
+		expected, unread := operator.ExpectedKeys(o.dir, db.Contents())
+		if unread != nil {
+			cmd.PrintErrf("The history may lack validators, since a pool's files cannot be read: %v\n", unread)
+		}
+		for _, key := range expected {
+			history[key] = history[key].Max(fence)
+		}
 	}
 	for key := range history {
 		history[key] = history[key].Max(fence)
@@ -172,6 +180,8 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 	if err == nil {
 		cli.Say(cmd, "Wrote the history of %s to %s. It does not cover what is signed from now on.",
 			cli.Counted(len(history), "validator"), path)
+		cli.Say(cmd, "If this folder is back from a backup, it knows later validators only once the operator has run, "+
+			"and has caught up with its pools' logs.")
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"testing"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
@@ -57,4 +58,19 @@ func TestAHistoryOfTheFutureIsImportedOnlyIfConfirmed(t *testing.T) {
 	t.Setenv("SPLITKEY_BEACON", "http://127.0.0.1:1")
 	s.fails("slashing import --dir a history.json", "cannot be compared")
 	s.ok("slashing import --dir a history.json --yes", "1 validator")
+}
+
+func TestAnImportedHistoryIsInTheVaultAndAsksForABackup(t *testing.T) {
+	s := newShell(t)
+	record := s.newOperator("a")
+	s.writeHistory("ours.json", watermarks{{1}: {Source: 8000, Target: 9000, Slot: 7}}, record.Network)
+	s.writeHistory("less.json", watermarks{{1}: {Source: 1, Target: 2, Slot: 3}}, record.Network)
+	s.ok("slashing import --dir a ours.json --yes", "splitkey backup")
+	s.ok("slashing import --dir a less.json --yes", "1 validator")
+
+	s.must(os.RemoveAll("a/data"))
+	s.ok("slashing export --dir a disk.json --disk-only", "1 validator")
+	if s.read("disk.json") != s.read("ours.json") {
+		t.Error(s.read("disk.json"))
+	}
 }

@@ -26,7 +26,10 @@ type Contents struct {
 	Pending    map[manifest.Digest]PendingShare // by the sharing's digest
 	Limits     map[GenerationName]Limit         // kept for good, with or without a share
 	Pools      map[manifest.Digest]PoolMark     // by the pool's id
-	Unknown    codec.Unknown                    // of the first record in the vault
+	// Histories has what `splitkey slashing import` was given. The slashing store may be lost, and no fence covers a
+	// history that reaches into the future.
+	Histories map[tbls.PublicKey]duty.Watermark
+	Unknown   codec.Unknown // of the first record in the vault
 }
 
 // Clone returns a copy that an Update may change.
@@ -37,6 +40,7 @@ func (c *Contents) Clone() *Contents {
 	clone.Pending = maps.Clone(c.Pending)
 	clone.Limits = maps.Clone(c.Limits)
 	clone.Pools = maps.Clone(c.Pools)
+	clone.Histories = maps.Clone(c.Histories)
 	return &clone
 }
 

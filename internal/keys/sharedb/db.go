@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
@@ -43,6 +44,7 @@ func NewContents(identity ed25519.PrivateKey, record manifest.OperatorRecord) *C
 		Pending:    map[manifest.Digest]PendingShare{},
 		Limits:     map[GenerationName]Limit{},
 		Pools:      map[manifest.Digest]PoolMark{},
+		Histories:  map[tbls.PublicKey]duty.Watermark{},
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
@@ -34,6 +35,7 @@ type head struct {
 	Pending    int                                            `codec:"5,pending_share_count"`
 	Limits     int                                            `codec:"6,limit_count"`
 	Pools      []poolEntry                                    `codec:"7,pools"`
+	Histories  []historyEntry                                 `codec:"100,imported_histories"`
 	Unknown    codec.Unknown
 }
 
@@ -47,6 +49,11 @@ type poolEntry struct {
 	Mark PoolMark        `codec:"2,mark"`
 }
 
+type historyEntry struct {
+	Key       tbls.PublicKey `codec:"1,pubkey"`
+	Watermark duty.Watermark `codec:"2,low_watermark"`
+}
+
 type limitEntry struct {
 	Name  GenerationName `codec:"1,generation"`
 	Limit Limit          `codec:"2,limit"`
@@ -55,11 +62,13 @@ type limitEntry struct {
 // size is, as a rule, a little more than encode writes.
 func (c *Contents) size() int {
 	const (
-		entrySize  = 896
-		memberSize = 160
-		limitSize  = 192
+		entrySize   = 896
+		memberSize  = 160
+		limitSize   = 192
+		historySize = 96
 	)
 	size := 4096 + entrySize*(len(c.Peers)+len(c.Validators)+len(c.Pending)) + limitSize*len(c.Limits)
+	size += historySize * len(c.Histories)
 	for _, members := range c.SharedSeats() {
 		size += memberSize * members
 	}
@@ -68,7 +77,10 @@ func (c *Contents) size() int {
 
 // encode writes the same bytes for the same contents.
 func (c *Contents) encode(w io.Writer) error {
-	h := head{c.Identity, c.Record, c.Peers, len(c.Validators), len(c.Pending), len(c.Limits), nil, c.Unknown}
+	h := head{c.Identity, c.Record, c.Peers, len(c.Validators), len(c.Pending), len(c.Limits), nil, nil, c.Unknown}
+	for _, key := range slices.SortedFunc(maps.Keys(c.Histories), tbls.PublicKey.Compare) {
+		h.Histories = append(h.Histories, historyEntry{key, c.Histories[key]})
+	}
 	for _, id := range slices.SortedFunc(maps.Keys(c.Pools), compareDigests) {
 		h.Pools = append(h.Pools, poolEntry{id, c.Pools[id]})
 	}
@@ -122,11 +134,15 @@ func decode(data []byte) (*Contents, error) {
 		map[manifest.Digest]PendingShare{},
 		map[GenerationName]Limit{},
 		map[manifest.Digest]PoolMark{},
+		map[tbls.PublicKey]duty.Watermark{},
 		h.Unknown,
 	}
 	maps.Copy(c.Peers, h.Peers)
 	for _, pool := range h.Pools {
 		c.Pools[pool.ID] = pool.Mark
+	}
+	for _, history := range h.Histories {
+		c.Histories[history.Key] = history.Watermark
 	}
 	repeats := newRepeats()
 	for i := range h.Validators {

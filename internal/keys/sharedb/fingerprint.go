@@ -8,9 +8,9 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// Fingerprint changes with all that only a backup can bring back: the shares, the limits that we have promised, and
-// the low watermark of an import. Other certificates, indices and policies come back from peers and nodes, so they do
-// not count. The fingerprint is zero if there is no share and no limit. It is made of public values alone.
+// Fingerprint changes with all that only a backup can bring back: the shares, the limits that we have promised, the
+// low watermark of an import, and imported histories. Other certificates, indices and policies come back from peers and
+// nodes, so they do not count. The fingerprint is zero if there is none of those. It is made of public values alone.
 func (c *Contents) Fingerprint() (fingerprint manifest.Digest) {
 	add := func(item []byte) {
 		hash := sha256.Sum256(item)
@@ -33,6 +33,9 @@ func (c *Contents) Fingerprint() (fingerprint manifest.Digest) {
 	}
 	for name, limit := range c.Limits {
 		add(codec.Marshal(limitEntry{name, limit}))
+	}
+	for key, watermark := range c.Histories {
+		add(codec.Marshal(historyEntry{key, watermark}))
 	}
 	return fingerprint
 }

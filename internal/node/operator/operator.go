@@ -205,5 +205,6 @@ func (o *operator) openStore() (io.Closer, error) {
 		o.log.Error("the slashing store is corrupt; it was set aside, and we catch up as from an empty one. "+
 			"Check the disk", "file", name)
 	}
+	raiseToHistories(o.store, o.shareDB.Contents())
 	return o.store, nil
 }

@@ -1,0 +1,14 @@
+# W17: `slashing export` omitted keys that the committee may sign with
+
+**Status.** Fixed.
+
+**How it showed.** A member that had missed an import's Commit exported nothing for that key. After a restore it also omitted the keys that came later.
+
+**Cause.** The export went over the vault's certified validators only.
+
+**Fix.** It adds each pending share's key, and each key for which the folder's copy of a pool's log gives the operator a seat. It names a log that it cannot read.
+A folder whose logs are old too cannot know the later keys, so the command says to let the operator catch up first.
+
+**Cost.** The export reads and checks every pool's log.
+
+**Tests.** `TestAnExportCoversAKeyWhoseShareIsPending`, `TestAVaultFromBeforeAnImportExpectsItsKey`.
