@@ -48,6 +48,9 @@ func ParseInterchange(data []byte, genesisValidatorsRoot duty.Root) (map[tbls.Pu
 	if err := json.Unmarshal(data, &f); err != nil {
 		return nil, fmt.Errorf("it is damaged, or no EIP-3076 history: %w", err)
 	}
+	if err := checkNoFieldTwice(data); err != nil {
+		return nil, err
+	}
 	switch m := f.Metadata; {
 	case m.Network == nil || f.Data == nil:
 		return nil, errors.New("it is no EIP-3076 history, which has a genesis_validators_root and data")
