@@ -19,6 +19,7 @@ type observation struct {
 	of     sharedb.DoppelgangerCheck
 	active bool                // the validator has duties. With none, it is quiet wherever its key runs
 	index  duty.ValidatorIndex // the one that is observed
+	began  duty.Epoch          // the first epoch that was observed
 	from   duty.Epoch          // the first of the quiet epochs in a row
 	until  duty.Epoch          // the epoch after the last of them
 	warned bool                // we have said that the check waits for a later import
@@ -36,7 +37,13 @@ func (o observation) continuedFor(v sharedb.ValidatorShares) observation {
 // begun starts the count of quiet epochs, now that the validator has duties.
 func (o observation) begun(now duty.Epoch, index duty.ValidatorIndex) observation {
 	first := max(now, o.of.Epoch)
-	return observation{of: o.of, active: true, index: index, from: first, until: first}
+	return observation{of: o.of, active: true, index: index, began: first, from: first, until: first}
+}
+
+// mayBeOurOwn reports whether a vote may be our own committee's, from before we began to observe. That happens if the
+// members are back from backups that were made during the check. A real doppelganger shows again in the next epoch.
+func (o observation) mayBeOurOwn(liveIn duty.Epoch) bool {
+	return liveIn == o.began && liveIn >= o.of.Epoch+sharedb.DoppelgangerEpochs
 }
 
 // quietIn counts one more quiet epoch. If we did not observe the epoch before, the count starts again.
@@ -77,6 +84,11 @@ func (f *ChainFollower) checkDoppelgangers(ctx context.Context) error {
 		isLive, told := live[indices[i]]
 		if !told {
 			untold = f.whyUntold()
+			continue
+		}
+		if seen := f.observations[key]; isLive && seen.mayBeOurOwn(last) {
+			seen.from, seen.until = last+1, last+1
+			f.observations[key] = seen
 			continue
 		}
 		if isLive {

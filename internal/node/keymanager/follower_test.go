@@ -197,6 +197,23 @@ func TestKeyThatIsSeenIsRefused(t *testing.T) {
 	r.verdictIn(67, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 5})
 }
 
+// The committee's first epoch is 7.
+func TestAVoteInTheEpochOfALateStartMayBeOurOwn(t *testing.T) {
+	for nextIsLive, verdict := range map[bool]struct {
+		slot duty.Slot
+		sharedb.DoppelgangerCheck
+	}{
+		false: {120, sharedb.DoppelgangerCheck{}},
+		true:  {110, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 10}},
+	} {
+		r := underDoppelgangerCheck(t, "active_ongoing")
+		r.restart()
+		r.liveIn[9], r.liveIn[10] = true, nextIsLive
+		r.poll(95, 95)
+		r.verdictIn(verdict.slot, verdict.DoppelgangerCheck)
+	}
+}
+
 func TestEpochThatWasNotObservedDoesNotCount(t *testing.T) {
 	for name, spoil := range map[string]func(*rig){
 		"the node was down": func(r *rig) {
