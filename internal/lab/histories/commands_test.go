@@ -42,6 +42,8 @@ func (w *world) drawTask(kind string, d dice) task {
 		return create(size, 1+d.IntN(2))
 	case "import":
 		return importKeys(size, some(d, 1+d.IntN(len(w.wholeKeys)), w.wholeKeys))
+	case "import-again":
+		return w.importAgain(size)
 	case "replace":
 		chosen := some(d, 1+d.IntN(2), w.ids())
 		return replace(chosen[0], chosen[1:]...)

@@ -14,6 +14,10 @@
 // There an owner with an exported history counts as a committee. A member may erase a key only after its stop, or if
 // both the guardian and the member's own node say so. And once the faults end, the owner of a stopped key gets a history.
 //
+// TestHistoriesOfImports imports keys again and again, each time with more of their histories. Its flag
+// -import-histories says how many to run. There nothing signs under the history of an import that was done, unless over
+// f members cheat or are restored. And a member gets each later import, from `pool resume` or from its fellows.
+//
 // From seed 1,000,001 the pool also has a standing rule, a mender and a thief of the hot key.
 // `make rule-histories` runs those. They add a promise:
 //

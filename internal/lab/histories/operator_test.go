@@ -33,11 +33,12 @@ type operator struct {
 	node     *beaconNode
 	clock    atomic.Int64 // how far it is ahead, as a time.Duration
 
-	disk    *memdisk.Disk // has the vault
-	folder  string        // has the pool's definition and log
-	backups []backup
-	process *process // nil while it is down
-	gone    bool     // for good
+	disk     *memdisk.Disk // has the vault
+	folder   string        // has the pool's definition and log
+	backups  []backup
+	restores int      // how often it has been restored
+	process  *process // nil while it is down
+	gone     bool     // for good
 
 	contents *sharedb.Contents // the vault, when the world last looked
 	holding  holding
@@ -147,6 +148,7 @@ func (o *operator) restore() {
 	}
 	w := o.w
 	o.crash()
+	o.restores++
 	b := o.backups[max(o.dice.IntN(len(o.backups)), o.dice.IntN(len(o.backups)))]
 	what := pick(o.dice, "vault", "log", "both", "both")
 	if what != "vault" && w.forgetVotes(o, b.votes) {

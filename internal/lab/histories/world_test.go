@@ -65,6 +65,7 @@ type world struct {
 	keys          keyWatch
 	leaving       leavingWatch
 	rule          ruleWatch
+	doneImports   []doneImport
 	victim        id // the operator that was last made to look dead
 
 	story    []string

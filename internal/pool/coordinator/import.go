@@ -188,6 +188,10 @@ func importWatermark(now chainState, history duty.Watermark, first duty.Epoch) (
 	}
 	// The history may miss the key's last votes. Their source was at most the epoch that is justified now.
 	source := now.justified
+	if source > now.epoch() && history != (duty.Watermark{}) {
+		return history, fmt.Errorf("the beacon node calls epoch %d justified in epoch %d: try another node",
+			source, now.epoch())
+	}
 	if history == (duty.Watermark{}) {
 		// The key may have a history that is lost. A node that names too low an epoch would then allow a surrounding
 		// vote, so we go by the clock. While the chain does not finalise, such a key waits.
