@@ -22,3 +22,5 @@ A key that signs already goes on, but a member of it that has not ended its chec
 Three optional fields are new: `import` in a generation count and in a holding, and `cleared_watermark` in a commit confirmation. Members compare counts of imported keys on each new link, and every four slots during a check.
 
 **Tests.** `TestTheHistoryOfASecondImportHolds`, `TestAFullerHistoryHoldsWhoeverHasMissedIt`, `TestMembersThatHaveClearedAKeyStopForAFullerHistory`, `TestTheStatusShowsASecondImportThatHasReachedNobody`, `TestAnImportThatOnlyTheLogHasHoldsAKeyUpUntilTheNext`.
+`TestHistoriesOfImports` draws such imports under faults. With the fix taken out of `pool resume` it failed in 1 of its first 80 seeds, and with the fix taken out of the peers' counts in at least 5.
+It also showed that an import with a history took any justified epoch that passed the beacon client's check. The import now refuses one of the future itself.

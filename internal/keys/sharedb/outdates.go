@@ -6,11 +6,17 @@ import (
 )
 
 // Outdates reports whether nothing is lost if these contents take the place of a copy: each share of the copy is here
-// too, or is known to be of no more use, and so is each of its limits. The logs are by the pool's id, and may be missing.
+// too, or is known to be of no more use, and so is each of its limits and imported histories.
+// The logs are by the pool's id, and may be missing.
 func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]*poollog.State) bool {
 	for name, theirs := range other.Limits {
 		ours, stored := c.Limits[name]
 		if !stored || !theirs.Watermark.Covers(ours.Watermark) {
+			return false
+		}
+	}
+	for key, theirs := range other.Histories {
+		if !c.Histories[key].Covers(theirs) {
 			return false
 		}
 	}

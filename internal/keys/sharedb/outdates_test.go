@@ -31,6 +31,7 @@ func TestOnlyALaterVaultOutdatesACopy(t *testing.T) {
 		return func(c *Contents) { c.End(GenerationName{}, duty.Watermark{Target: target}, nil) }
 	}
 	raised := func(c *Contents) { c.Validators[key].Newest().LowWatermark.Target = 9 }
+	history := func(c *Contents) { c.Histories[key] = duty.Watermark{Target: 9} }
 	closed := &poollog.State{Height: 1}
 	freed := &poollog.State{Validators: map[manifest.Digest]*poollog.Validator{{}: {Freed: true}}}
 
@@ -53,6 +54,7 @@ func TestOnlyALaterVaultOutdatesACopy(t *testing.T) {
 		"a pending share, certified":    {[]part{share(1, 1)}, []part{pending}, nil, true},
 		"a pending share, replaced":     {[]part{share(2, 1)}, []part{pending}, nil, true},
 		"a pending share that has lost": {nil, []part{pending}, closed, true},
+		"an imported history":           {nil, []part{history}, nil, false},
 		"a limit":                       {nil, []part{limit(5)}, nil, false},
 		"a lower limit":                 {[]part{limit(6)}, []part{limit(5)}, nil, false},
 		"a higher limit":                {[]part{limit(4)}, []part{limit(5)}, nil, true},

@@ -2,6 +2,7 @@ package logkeeper
 
 import (
 	"log/slog"
+	"path/filepath"
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -12,19 +13,20 @@ import (
 func StoredStates(folder string) map[manifest.Digest]*poollog.State {
 	states := map[manifest.Digest]*poollog.State{}
 	for _, path := range manifest.Files(folder) {
-		definition, err := manifest.LoadPoolDefinition(path)
-		if err != nil {
-			continue
-		}
-		if state, err := storedState(folder, definition); err == nil {
+		if state, err := StoredState(path); err == nil {
 			states[state.Pool] = state
 		}
 	}
 	return states
 }
 
-func storedState(folder string, definition manifest.PoolDefinition) (*poollog.State, error) {
-	f, err := openFiles(folder, definition.ID(), slog.New(slog.DiscardHandler))
+// StoredState is StoredStates for the log beside one pool's definition.
+func StoredState(definitionPath string) (*poollog.State, error) {
+	definition, err := manifest.LoadPoolDefinition(definitionPath)
+	if err != nil {
+		return nil, err
+	}
+	f, err := openFiles(filepath.Dir(definitionPath), definition.ID(), slog.New(slog.DiscardHandler))
 	if err != nil {
 		return nil, err
 	}
