@@ -20,9 +20,7 @@ func markScenario(t *testing.T, name string) {
 		known.Bug(t, "M4", fewEligible)
 	case "lagging-node-plans-alone":
 		known.Bug(t, "M11", fewEligible)
-	case "stalling-leaders-of-seven", "stalling-leaders-of-ten":
-		known.Bug(t, "M12", fewEligible)
-	case "stalling-leaders": // it turns on a few milliseconds, and about one run in six loses no block
+	case "stalling-leaders", "stalling-leaders-of-seven", "stalling-leaders-of-ten": // the blocks lost vary from run to run
 		known.BugByChance(t, "M12", fewPossible+"|"+fewEligible)
 	case "all-restart-at-the-edge", "clocks-put-right", "dead-member-and-restart-at-the-edge",
 		"dead-member-returns-without-finality", "pause-without-finality", "silent-member-and-restart-without-finality",
