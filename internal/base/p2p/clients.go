@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
@@ -33,11 +34,13 @@ var (
 const (
 	// maxClients bounds the clients with one key that are served at once, and also those that are in their handshake.
 	maxClients = 64
+	// maxClientsOfPool is maxClients for all keys of one pool together. A pool can list any number of made-up keys.
+	maxClientsOfPool = 1024
 	// clientKeepAlive finds a client that has vanished in a long call. It is also the default of Go's dialler.
 	clientKeepAlive = 15 * time.Second
 )
 
-// clientRooms holds the connections of one key. Some admitted keys are public, and must not crowd out the others.
+// clientRooms holds the connections of one key, or of one pool. Some admitted keys are public, and must not crowd out the others.
 type clientRooms struct {
 	calling room // between their knock and the end of their handshake
 	served  room
@@ -51,6 +54,27 @@ func (n *network) roomsOf(key ed25519.PublicKey) *clientRooms {
 	}
 	return rooms.(*clientRooms)
 }
+
+// poolRoomsOf returns the emptiest rooms of a key's pools. So a pool that lists another's operators takes no place of
+// theirs. The keys that are no operators' are few in each pool, and share the rooms of pool zero.
+func (n *network) poolRoomsOf(key ed25519.PublicKey) *clientRooms {
+	var pools [][32]byte
+	if n.relays != nil {
+		pools = n.relays.PoolsOf(key)
+	}
+	if len(pools) == 0 {
+		pools = [][32]byte{{}}
+	}
+	var all []*clientRooms
+	for _, pool := range pools {
+		fresh := &clientRooms{calling: room{capacity: maxClientsOfPool}, served: room{capacity: maxClientsOfPool}}
+		rooms, _ := n.poolRooms.LoadOrStore(pool, fresh)
+		all = append(all, rooms.(*clientRooms))
+	}
+	return slices.MinFunc(all, func(a, b *clientRooms) int { return a.size() - b.size() })
+}
+
+func (r *clientRooms) size() int { return r.calling.size() + r.served.size() }
 
 // closeUnadmittedRooms bounds the rooms by the keys that are admitted now, however many have come and gone.
 func (n *network) closeUnadmittedRooms() {
@@ -77,8 +101,10 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 		_, _ = s.Write([]byte{turnedAway}) // only so that it can tell its user why
 		return fmt.Errorf("%w: we serve no pool with the key %#x", errRefused, []byte(key))
 	}
-	rooms := n.roomsOf(key)
+	rooms, ofPool := n.roomsOf(key), n.poolRoomsOf(key)
 	defer rooms.calling.leave(s)
+	ofPool.calling.enterAs(s, string(key))
+	defer ofPool.calling.leave(s)
 	if err := n.admit(s, &rooms.calling, exchange); err != nil {
 		return err
 	}
@@ -93,6 +119,9 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 	rooms.calling.leave(s)
 	rooms.served.enter(s)
 	defer rooms.served.leave(s)
+	ofPool.calling.leave(s)
+	ofPool.served.enterAs(s, string(key))
+	defer ofPool.served.leave(s)
 	s.trusted = true
 	// Unlike a peer, a client may take its time over reading.
 	err := errors.Join(s.SetDeadline(time.Time{}), s.setUserTimeout(0),

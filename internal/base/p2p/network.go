@@ -48,6 +48,7 @@ type network struct {
 	redials     redials
 	strangers   room     // callers that have not knocked yet
 	clientRooms sync.Map // from each key that was ever admitted, to its *clientRooms
+	poolRooms   sync.Map // *clientRooms, by the id of the pool
 
 	dropped  atomic.Uint64
 	oversize badframes.Count

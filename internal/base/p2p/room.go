@@ -1,23 +1,23 @@
 package p2p
 
 import (
-	"net/netip"
 	"slices"
 	"sync"
 )
 
-// room bounds a set of inbound connections: those of strangers, of one peer, or of the clients with one key.
+// room bounds a set of inbound connections: those of strangers, of one peer, or of the clients of one key or pool.
 // A connection can be evicted only by another in the same room.
 type room struct {
 	mu        sync.Mutex
 	capacity  int
 	occupants []occupant // oldest first
-	byHost    map[netip.Addr]*int
+	byGroup   map[any]*int
 }
 
 type occupant struct {
-	socket *socket
-	ofHost *int // how many occupants come from the socket's host
+	socket  *socket
+	group   any
+	ofGroup *int // how many occupants are of that group
 }
 
 func (r *room) resize(capacity int) {
@@ -27,23 +27,31 @@ func (r *room) resize(capacity int) {
 }
 
 // enter adds s. When the room is full, the host with the most connections loses its oldest one.
-func (r *room) enter(s *socket) {
+func (r *room) enter(s *socket) { r.enterAs(s, s.remote()) }
+
+// enterAs is enter for a room that is fair to other groups than hosts.
+func (r *room) enterAs(s *socket, group any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.byHost == nil {
-		r.byHost = map[netip.Addr]*int{}
+	if r.byGroup == nil {
+		r.byGroup = map[any]*int{}
 	}
-	host := s.remote()
-	if r.byHost[host] == nil {
-		r.byHost[host] = new(int)
+	if r.byGroup[group] == nil {
+		r.byGroup[group] = new(int)
 	}
-	*r.byHost[host]++
-	r.occupants = append(r.occupants, occupant{s, r.byHost[host]})
+	*r.byGroup[group]++
+	r.occupants = append(r.occupants, occupant{s, group, r.byGroup[group]})
 	if len(r.occupants) > r.capacity {
-		evicted := slices.MaxFunc(r.occupants, func(a, b occupant) int { return *a.ofHost - *b.ofHost }).socket
+		evicted := slices.MaxFunc(r.occupants, func(a, b occupant) int { return *a.ofGroup - *b.ofGroup }).socket
 		evicted.hangUp()
 		r.remove(evicted)
 	}
+}
+
+func (r *room) size() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.occupants)
 }
 
 // close hangs up on every occupant, and on all that enter later.
@@ -68,9 +76,9 @@ func (r *room) remove(s *socket) {
 	if i < 0 {
 		return
 	}
-	*r.occupants[i].ofHost--
-	if *r.occupants[i].ofHost == 0 {
-		delete(r.byHost, s.remote())
+	*r.occupants[i].ofGroup--
+	if *r.occupants[i].ofGroup == 0 {
+		delete(r.byGroup, r.occupants[i].group)
 	}
 	r.occupants = slices.Delete(r.occupants, i, i+1)
 }

@@ -31,6 +31,8 @@ type Relays interface {
 	Accept() (net.Conn, error)
 	// Welcomes reports whether a key may have a line to us, although the ClientHandler may not admit it.
 	Welcomes(key ed25519.PublicKey) bool
+	// PoolsOf returns the ids of the pools that list a key as an operator's. The caller does not change the slice.
+	PoolsOf(key ed25519.PublicKey) [][32]byte
 	// Serve is ClientHandler.Serve for a client that asked for RelayProtocol.
 	Serve(conn *tls.Conn, key ed25519.PublicKey)
 }

@@ -1,9 +1,12 @@
 package p2p
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,6 +16,9 @@ type socket struct {
 	relayed       bool
 	trusted       bool
 	readUntrusted int // bytes read before it was trusted
+
+	closed atomic.Bool
+	cancel atomic.Pointer[context.CancelFunc]
 }
 
 func (s *socket) Read(b []byte) (int, error) {
@@ -29,6 +35,27 @@ func (s *socket) Read(b []byte) (int, error) {
 
 // hangUp never blocks, unlike closing the TLS connection, which writes.
 func (s *socket) hangUp() { _ = s.Close() }
+
+// Close implements net.Conn.
+func (s *socket) Close() error {
+	s.closed.Store(true)
+	if cancel := s.cancel.Load(); cancel != nil {
+		(*cancel)()
+	}
+	return s.Conn.Close()
+}
+
+// UntilHangUp returns a context that ends when we hang up on a client, as to make room for another.
+// Whoever serves the client may call it once.
+func UntilHangUp(parent context.Context, client *tls.Conn) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	if s, isOurs := client.NetConn().(*socket); isOurs {
+		if s.cancel.Store(&cancel); s.closed.Load() {
+			cancel()
+		}
+	}
+	return ctx, cancel
+}
 
 func (s *socket) remote() netip.Addr {
 	address, _ := s.RemoteAddr().(*net.TCPAddr)

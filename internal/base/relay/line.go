@@ -1,11 +1,11 @@
 package relay
 
 import (
+	"container/list"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tunnel"
@@ -64,18 +64,15 @@ func splitParty(body []byte) (_ tunnel.Party, packet []byte, ok bool) {
 	return tunnel.Party{Key: Key(body), Process: binary.BigEndian.Uint64(body[len(Key{}):])}, body[partySize:], true
 }
 
-// readMessage reads a message, and waits until all the budgets can afford it.
+// readMessage waits until all the budgets can afford the next message, and only then reads its body.
 func readMessage(ctx context.Context, r io.Reader, budgets ...budget) (kind byte, body []byte, _ error) {
 	var header [headerSize]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return 0, nil, err
 	}
 	kind = header[0]
-	body = make([]byte, binary.BigEndian.Uint16(header[1:]))
-	if _, err := io.ReadFull(r, body); err != nil {
-		return 0, nil, err
-	}
-	price := max(len(body), messagePrice)
+	length := int(binary.BigEndian.Uint16(header[1:]))
+	price := max(length, messagePrice)
 	if kind == kindNote {
 		price = max(price, notePrice)
 	}
@@ -83,6 +80,10 @@ func readMessage(ctx context.Context, r io.Reader, budgets ...budget) (kind byte
 		if err := b.WaitN(ctx, price); err != nil {
 			return 0, nil, err
 		}
+	}
+	body = make([]byte, length)
+	if _, err := io.ReadFull(r, body); err != nil {
+		return 0, nil, err
 	}
 	return kind, body, nil
 }
@@ -102,15 +103,18 @@ func encodeMessage(kind byte, parts ...[]byte) []byte {
 
 // line is an authenticated connection to a relay, at either end. It has a writing goroutine only while it has messages.
 type line struct {
-	conn *tls.Conn
+	conn   *tls.Conn
+	wanted wantList // at the relay's end
 
-	mu      sync.Mutex
+	*queues               // its mutex guards the fields below
+	place   *list.Element // among the waiting lines, while the queue has messages
+	ofKey   *int          // the bytes in the queues of all lines of the same key
 	queue   []queued
 	bytes   int
 	bytesBy map[Key]int
 	writing bool
 	broken  bool
-	absent  map[Key]time.Time // the keys that the relay has called absent on this line, and when
+	absent  map[Key]time.Time // at the caller's end: the keys that the relay has called absent, and when
 
 	pingedAt time.Time // zero unless an echo is awaited
 	echoTime time.Duration
@@ -123,8 +127,8 @@ type queued struct {
 
 func (q queued) size() int { return max(len(q.message), messagePrice) }
 
-func newLine(conn *tls.Conn) *line {
-	return &line{conn: conn, bytesBy: map[Key]int{}, absent: map[Key]time.Time{}}
+func newLine(conn *tls.Conn, all *queues, ofKey *int) *line {
+	return &line{conn: conn, queues: all, ofKey: ofKey, absent: map[Key]time.Time{}}
 }
 
 func (l *line) ping() {
@@ -186,12 +190,11 @@ func (l *line) sendFor(origin Key, kind byte, parts ...[]byte) {
 	q := queued{origin: origin, message: encodeMessage(kind, parts...)}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.broken || l.bytes+q.size() > queueRoom || l.bytesBy[origin]+q.size() > queueRoom/2 {
+	isFull := l.bytes+q.size() > queueRoom || *l.ofKey+q.size() > keyRoom
+	if l.broken || isFull || l.bytesBy[origin]+q.size() > queueRoom/2 {
 		return
 	}
-	l.queue = append(l.queue, q)
-	l.bytes += q.size()
-	l.bytesBy[origin] += q.size()
+	l.push(q)
 	if !l.writing {
 		l.writing = true
 		go l.write()
@@ -205,7 +208,7 @@ func (l *line) write() {
 			l.hangUp()
 			l.mu.Lock()
 			l.broken = true
-			l.queue = nil
+			l.dropQueue()
 			l.mu.Unlock()
 			return
 		}
@@ -217,21 +220,13 @@ func (l *line) takeBatch() (batch []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for len(l.queue) > 0 && (batch == nil || len(batch)+len(l.queue[0].message) <= batchSize) {
-		q := l.queue[0]
-		l.queue[0] = queued{}
-		l.queue = l.queue[1:]
-		l.bytes -= q.size()
-		l.bytesBy[q.origin] -= q.size()
+		q := l.pop()
 		if batch == nil {
 			batch = q.message
 		} else {
 			batch = append(batch, q.message...)
 		}
 	}
-	if batch == nil {
-		l.queue = nil
-		l.writing = false
-		clear(l.bytesBy)
-	}
+	l.writing = batch != nil
 	return batch
 }

@@ -57,6 +57,7 @@ type liveLines struct {
 // candidate is an operator that may be a relay. The roster's mutex guards it.
 type candidate struct {
 	Operator
+	pools     [][32]byte // that list it; never changed in place
 	line      *line
 	dialling  bool
 	graceEnds time.Time // while dialling
@@ -118,6 +119,10 @@ func (n *Node) SetPools(pools []Pool) {
 				c.retryAt = time.Time{}
 			}
 			c.Operator = operator
+			if r.candidates[operator.Key] == nil {
+				c.pools = nil
+			}
+			c.pools = append(slices.Clip(c.pools), pool.ID)
 			r.candidates[operator.Key] = c
 			if !operator.Retired {
 				ranking = append(ranking, c)
@@ -267,7 +272,7 @@ func (n *Node) runLine(c *candidate, operator Operator) {
 		c.graceEnds = time.Now().Add(handshakeGrace)
 	})
 	if err == nil {
-		l := newLine(conn)
+		l := newLine(conn, new(queues), new(int))
 		keep := context.AfterFunc(n.ctx, l.hangUp)
 		l.send(kindAttach, binary.BigEndian.AppendUint64(nil, n.self.Process))
 		n.setLine(c, l)

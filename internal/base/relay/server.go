@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/binary"
+	"hash/maphash"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/tunnel"
 )
 
@@ -29,7 +31,10 @@ const (
 // server is our work as a relay for others.
 type server struct {
 	work      *rate.Limiter // of all keys together
+	byPool    sync.Map      // *inTurn at work, by the id of the pool
 	forwarded atomic.Uint64 // bytes
+	queues    *queues
+	seed      maphash.Seed // of the digests in a wantList
 
 	mu     sync.Mutex
 	guests map[Key]*guest
@@ -37,9 +42,10 @@ type server struct {
 
 // guest is all that we keep for one key. It outlasts the key's lines, so that a new line brings no new budget.
 type guest struct {
-	work      *rate.Limiter
+	work      *inTurn
 	share     *share
 	callbacks *rate.Limiter
+	queued    int        // bytes, in all its lines; guarded by the mutex of the queues
 	lines     []attached // oldest first; guarded by the server's mutex
 }
 
@@ -50,7 +56,7 @@ type attached struct {
 
 func newServer() *server {
 	work := rate.NewLimiter(allKeysFactor*workPerSecond, allKeysFactor*workBurst)
-	return &server{work: work, guests: map[Key]*guest{}}
+	return &server{work: work, queues: new(queues), seed: maphash.MakeSeed(), guests: map[Key]*guest{}}
 }
 
 // Welcomes implements p2p.Relays.
@@ -58,15 +64,28 @@ func (n *Node) Welcomes(identity ed25519.PublicKey) bool {
 	return n.roster.lists(Key(identity)) || n.Admits(Key(identity))
 }
 
+// PoolsOf implements p2p.Relays.
+func (n *Node) PoolsOf(identity ed25519.PublicKey) [][32]byte {
+	n.roster.mu.Lock()
+	defer n.roster.mu.Unlock()
+	if c := n.roster.candidates[Key(identity)]; c != nil {
+		return c.pools
+	}
+	return nil
+}
+
 // Serve implements p2p.Relays. The links have checked that the caller holds the key, and bound its connections.
 func (n *Node) Serve(conn *tls.Conn, identity ed25519.PublicKey) {
+	// That bounds our memory only if no wait outlasts the connection.
+	ctx, cancel := p2p.UntilHangUp(n.ctx, conn)
+	defer cancel()
 	key := Key(identity)
-	l := newLine(conn)
+	g := n.guestOf(key)
+	l := newLine(conn, n.server.queues, &g.queued)
 	defer l.hangUp()
-	g := n.server.guestOf(key)
 	next := func() (byte, []byte, error) {
 		_ = conn.SetReadDeadline(time.Now().Add(idleTime)) // fails only if the read will too
-		return readMessage(n.ctx, conn, g.work, g.share)
+		return readMessage(ctx, conn, g.work, g.share)
 	}
 
 	kind, body, err := next()
@@ -99,13 +118,14 @@ func (n *Node) Serve(conn *tls.Conn, identity ed25519.PublicKey) {
 	}
 }
 
-func (s *server) guestOf(key Key) *guest {
+func (n *Node) guestOf(key Key) *guest {
+	s := n.server
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.guests[key] == nil {
 		s.guests[key] = &guest{
-			work:      rate.NewLimiter(workPerSecond, workBurst),
-			share:     newShare(s.work),
+			work:      newInTurn(rate.NewLimiter(workPerSecond, workBurst)),
+			share:     newShare(func() budget { return s.budgetOf(n.PoolsOf(key[:])) }),
 			callbacks: rate.NewLimiter(rate.Every(callbackPause), callbackBurst),
 		}
 	}
@@ -137,9 +157,10 @@ func (s *server) attach(key Key, g *guest, a attached) (detach func()) {
 	defer s.mu.Unlock()
 	s.guests[key] = g
 	g.lines = append(g.lines, a)
+	digest := s.digestOf(key)
 	for _, other := range s.guests {
 		for _, asker := range other.lines {
-			if asker.notePresent(key) {
+			if asker.wanted.take(digest) {
 				asker.send(kindPresent, key[:])
 			}
 		}
@@ -161,13 +182,36 @@ func (s *server) forward(from *line, sender tunnel.Party, body []byte) {
 	defer s.mu.Unlock()
 	lines := s.linesOf(receiver)
 	if len(lines) == 0 && receiver.Process == 0 {
-		from.noteAbsent(receiver.Key)
+		from.wanted.add(s.digestOf(receiver.Key))
 		from.send(kindAbsent, receiver.Key[:])
 	}
 	for _, to := range lines {
 		to.sendFor(sender.Key, kindPacket, encodeParty(sender), packet)
 		s.forwarded.Add(uint64(len(packet)))
 	}
+}
+
+// wantList is the keys that we have called absent on one line, as sorted digests. The server's mutex guards it.
+// Whole keys would take too much memory, and a false match costs only a message that the other end ignores.
+type wantList []uint32
+
+func (s *server) digestOf(key Key) uint32 { return uint32(maphash.Comparable(s.seed, key)) }
+
+func (w *wantList) add(digest uint32) {
+	if len(*w) == maxAbsent {
+		*w = nil
+	}
+	if i, found := slices.BinarySearch(*w, digest); !found {
+		*w = slices.Insert(*w, i, digest)
+	}
+}
+
+func (w *wantList) take(digest uint32) (found bool) {
+	i, found := slices.BinarySearch(*w, digest)
+	if found {
+		*w = slices.Delete(*w, i, i+1)
+	}
+	return found
 }
 
 // linesOf returns the newest line of a process, or the newest few lines of a key. It needs s.mu held.

@@ -16,6 +16,8 @@ const (
 	sendWindow = 256
 	// receiveWindow is how many segments we keep for Read.
 	receiveWindow = sendWindow + 64
+	// A closed tunnel lasts so many times giveUpTime at most, whatever the other side answers.
+	lingerTimes = 5
 )
 
 var errSilent = errors.New("no relay gets through to the other side")
@@ -47,6 +49,7 @@ type Conn struct {
 	failure     error // why the tunnel has ended
 
 	readDeadline, writeDeadline time.Time
+	linger                      *time.Timer // from Close on
 
 	sender
 	arrived     map[uint64][]byte // the segments that Read has yet to take, by number
@@ -176,7 +179,7 @@ func (c *Conn) wake() {
 	}
 }
 
-// Close never blocks. The other side can still read what was written, and then the end of the stream.
+// Close never blocks. The other side can still read what was written, and then the end of the stream, if it is quick.
 func (c *Conn) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -190,6 +193,7 @@ func (c *Conn) Close() error {
 	}
 	if c.failure == nil {
 		c.send(nil)
+		c.linger = time.AfterFunc(lingerTimes*c.giveUpTime(), func() { c.abort(net.ErrClosed) })
 	}
 	c.wake()
 	return nil
@@ -203,6 +207,9 @@ func (c *Conn) end(why error) {
 	c.failure = why
 	c.underWay = nil
 	c.stopTimer()
+	if c.linger != nil {
+		c.linger.Stop()
+	}
 	c.wake()
 	go c.endpoint.forget(c)
 }

@@ -47,6 +47,7 @@ type poolConnection struct {
 	// The Manager's lock guards these.
 	unread   int // the bytes of the answer that is being written
 	unreadOf caller
+	asked    asked
 }
 
 // openSession is our side of a session.
@@ -72,7 +73,7 @@ func (m *Manager) ServePool(conn *keyapi.Conn, key manifest.Key) error {
 	pc.begin()
 	defer pc.end()
 	for {
-		r, err := conn.Next(connectionTimeout)
+		r, err := pc.next()
 		if err != nil {
 			return err
 		}

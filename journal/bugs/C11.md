@@ -1,0 +1,26 @@
+# C11: a relay's lines had no bound in total
+
+**Status.** Fixed.
+
+**How it showed.** One key held 89 MiB in queues. 280 keys that a pool had made up held all 16,384 descriptors of a real operator.
+
+**Cause.** Each bound was for one line or one key, and a pool can list any number of keys.
+
+**Fix.** Each thing that a caller takes now has a bound above the key.
+
+| What | Bound | Who loses beyond it |
+|---|---|---|
+| connections that are served, and as many in their handshake | 1,024 for a pool | the oldest of the key with the most |
+| queues | 6 MiB for a key, and 32 for the relay | the line that has been behind for longest |
+| the keys that a line has asked for | four bytes each, not a whole entry | |
+| the relay's budget | an equal part for each pool | |
+| requests to the key manager, but for the hot key's | 32 MiB for a pool and a kind of caller | the longest |
+
+A key that several pools list counts in the least busy of them. So a pool gains nothing by listing another's operators.
+
+**Cost.** A relay can serve 1,024 hidden operators of one pool. More would push each other out; Tidewell has 600.
+The bounds are for each pool, so two hostile pools take more than one. The kernel's buffers are not counted.
+
+**Tests.** `TestOneKeysLinesTogetherHoldLittleMemory`, the tests of `relay/crowd_test.go`, and `TestRequestsThatNeverEndHoldLittleMemoryTogether`.
+`TestAnOperatorStaysSmallAndSignsThroughAFloodOfLines` aims two minutes of [C2](C2.md)'s calls, and of 280 made-up keys, at a real operator whose committee has no member to spare.
+On three cores that made 93,426 calls. The operator had 239 MiB and 1,120 open files at most, and 62 of 62 attestations and 123 of 123 blocks landed.
