@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -13,7 +14,7 @@ import (
 // answerAllowance is what parsing any answer may allocate, whatever its length.
 const answerAllowance = 1 << 20
 
-// A node may be hostile, and may send 48 MiB for a block.
+// A node may be hostile, and may send 33 MiB for a block.
 func TestADenseAnswerTakesLittleMemory(t *testing.T) {
 	source := dutySource{chain: &duty.Chain{SlotsPerEpoch: 4}, validatorSet: newValidatorSet(testValidators)}
 	for name, parse := range map[string]func(body []byte){
@@ -31,6 +32,20 @@ func TestADenseAnswerTakesLittleMemory(t *testing.T) {
 		}
 		for _, dense := range allocation.DenseJSON(compact.Bytes(), 50_000) {
 			allocation.CheckWith(t, answerAllowance, dense, func() { parse(dense) })
+		}
+	}
+}
+
+func TestABlockOfAnyForkIsMeasuredBeforeItIsDecoded(t *testing.T) {
+	ssz := http.Header{"Content-Type": {contentSSZ}}
+	for _, parse := range []parser{parseBlock, parseBidBlock} {
+		for want, answer := range map[string]queryAnswer{
+			"values":          {body: bytes.Repeat([]byte(`"0x00",`), maxBlockValues+1), header: http.Header{}},
+			"the links carry": {body: make([]byte, duty.MaxBlock+1), header: ssz},
+		} {
+			if _, err := parse.run(answer); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("want a refusal with %q, got %v", want, err)
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -16,8 +17,12 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// maxBlockAnswer leaves room for the largest payload that gossip carries and a full load of blobs, as hex.
-const maxBlockAnswer = 48 << 20
+// maxBlockAnswer leaves room for the largest block that the links carry, as hex. The decoder takes seven times as much.
+const maxBlockAnswer = 2*duty.MaxBlock + 1<<20
+
+// maxBlockValues is for a block in JSON. The longest honest lists are those of an attester slashing, with 2 × 131,072
+// indices, and of the transactions and deposit requests, with under 75,000 values.
+const maxBlockValues = 400_000
 
 // Fetch returns the value for a query, from a node that is neither syncing nor optimistic.
 func (c *Client) Fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
@@ -180,9 +185,21 @@ func parseContribution(answer queryAnswer) (duty.Value, error) {
 	return c, err
 }
 
+// checkBlocksSize refuses what can be no block of ours, before a decoder spends memory on it.
+func (answer queryAnswer) checkBlocksSize() error {
+	isSSZ := strings.HasPrefix(answer.header.Get("Content-Type"), contentSSZ)
+	if size := len(answer.body); isSSZ && size > duty.MaxBlock {
+		return fmt.Errorf("block: it takes %d bytes with its blobs, and the links carry %d", size, duty.MaxBlock)
+	}
+	if !isSSZ && bytes.Count(answer.body, []byte(",")) > maxBlockValues {
+		return fmt.Errorf("block: it has over %d values", maxBlockValues)
+	}
+	return nil
+}
+
 // parseBlock reads Electra's blocks as Fulu's, which differ only in how many proofs a blob has.
 func parseBlock(answer queryAnswer) (duty.Value, error) {
-	if err := answer.checkBlocksFork(); err != nil {
+	if err := cmp.Or(answer.checkBlocksFork(), answer.checkBlocksSize()); err != nil {
 		return nil, err
 	}
 	blinded := answer.header.Get(blindedHeader) == "true"

@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -46,7 +47,7 @@ func gloasQuestionFor(q duty.Query) (request, parser) {
 }
 
 func parseBidBlock(answer queryAnswer) (duty.Value, error) {
-	if err := answer.checkBlocksFork(); err != nil {
+	if err := cmp.Or(answer.checkBlocksFork(), answer.checkBlocksSize()); err != nil {
 		return nil, err
 	}
 	read := readBareBlock
