@@ -53,7 +53,7 @@ func ReadPassword(path, what string) (p Password, err error) {
 	if path == "" {
 		p, err = ask("Type the " + what + ": ")
 	} else {
-		p, err = readPasswordFile(path)
+		p, err = readFileOrPipe(path)
 	}
 	if err != nil {
 		return p, fmt.Errorf("the %s: %w", what, err)
@@ -102,6 +102,31 @@ func chooseByAsking(ask func(question string) (Password, error), what string) (P
 	}
 }
 
+var errInterrupted = errors.New("interrupted")
+
+// readFileOrPipe gives up on a pipe at a signal. Nobody may ever write to it, and the caller may be catching signals.
+func readFileOrPipe(path string) (Password, error) {
+	if info, err := os.Stat(path); err != nil || info.Mode().IsRegular() {
+		return readPasswordFile(path)
+	}
+	interrupt := make(chan os.Signal, 1)
+	signal.Notify(interrupt, syscall.SIGINT, syscall.SIGTERM)
+	defer signal.Stop(interrupt)
+	var p Password
+	read := make(chan error, 1)
+	go func() {
+		var err error
+		p, err = readPasswordFile(path)
+		read <- err
+	}()
+	select {
+	case err := <-read:
+		return p, err
+	case <-interrupt:
+		return Password{}, fmt.Errorf("%w while we waited for somebody to write to %s", errInterrupted, path)
+	}
+}
+
 // readPasswordFile names only a file that exists: somebody may have given the password in place of its path.
 func readPasswordFile(path string) (Password, error) {
 	f, err := os.Open(path)
@@ -146,6 +171,6 @@ func ask(question string) (Password, error) {
 	case err := <-typed:
 		return PasswordOf(string(text)), err
 	case <-interrupt:
-		return Password{}, errors.Join(errors.New("interrupted"), term.Restore(terminal, state))
+		return Password{}, errors.Join(errInterrupted, term.Restore(terminal, state))
 	}
 }
