@@ -15,6 +15,10 @@ import (
 // checkUnused fails if the folder has any of these files, so that a second init changes nothing.
 func (o *options) checkUnused(names ...string) error {
 	for _, name := range names {
+		if name == sharedb.File && o.has(name) && !o.has(operator.RecordFile) {
+			return fmt.Errorf("%s exists already, so nothing was changed; "+
+				"`splitkey record` writes the %s that the folder lacks", o.path(name), operator.RecordFile)
+		}
 		if o.has(name) {
 			return fmt.Errorf("%s exists already, so nothing was changed; to start anew, "+
 				"name another folder with --dir", o.path(name))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -62,7 +63,7 @@ func newOperatorFlags(cmd *cobra.Command, record *manifest.OperatorRecord) {
 // prepareOperator checks the folder and the settings, and gives the record its network. It writes nothing.
 func (o *options) prepareOperator(cmd *cobra.Command, record *manifest.OperatorRecord) (operator.Config, error) {
 	err := cmp.Or(
-		o.checkUnused(sharedb.File, operator.RecordFile, operator.ConfigFile),
+		o.checkUnused(sharedb.File, operator.RecordFile),
 		operator.CheckRecordName(o.dir),
 	)
 	if err != nil {
@@ -71,6 +72,12 @@ func (o *options) prepareOperator(cmd *cobra.Command, record *manifest.OperatorR
 	config, err := firstConfig(cmd, record.Address)
 	if err != nil {
 		return config, err
+	}
+	// An attempt that was killed may have left these very settings.
+	if !config.IsSavedIn(o.path(operator.ConfigFile)) {
+		if err := o.checkUnused(operator.ConfigFile); err != nil {
+			return config, fmt.Errorf("%w, or remove that file", err)
+		}
 	}
 	record.Network, record.ConfirmedSpec, err = cli.LearnNetwork(cmd, config.Beacon)
 	return config, err
@@ -119,10 +126,16 @@ func (o *options) createOperator(contents *sharedb.Contents, config operator.Con
 		if err != nil {
 			return err
 		}
+		if err := o.checkUnused(sharedb.File); err != nil { // another init may have come first
+			return err
+		}
+		// In this order, a kill leaves a folder in which init can be run again, or else `splitkey record`.
+		if err := config.Save(o.path(operator.ConfigFile)); err != nil {
+			return err
+		}
 		if _, err := sharedb.Create(fs, password, vault.Strong, contents); err != nil {
 			return err
 		}
-		return errors.Join(config.Save(o.path(operator.ConfigFile)),
-			manifest.Save(o.path(operator.RecordFile), contents.Record))
+		return manifest.Save(o.path(operator.RecordFile), contents.Record)
 	})
 }

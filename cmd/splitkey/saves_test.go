@@ -29,3 +29,18 @@ func TestAFirstHotKeyInAFolderTakesNoShortPassword(t *testing.T) {
 		s.fails("pool "+command+" --dir p --password-file short", "too short")
 	}
 }
+
+// Init writes the settings, the vault and the record, in that order.
+func TestAnInitThatWasKilledCanBeFinished(t *testing.T) {
+	s := newShell(t)
+	s.must(os.MkdirAll("alice/keys.vault.tmp/in-the-way", 0o700))
+	s.fails(initOperator("alice"), "keys.vault")
+	s.must(os.RemoveAll("alice/keys.vault.tmp"))
+	s.fails(initOperator("alice")+" --log-format json", "or remove that file")
+	record := s.newOperator("alice")
+
+	s.must(os.Remove("alice/record.json"))
+	s.fails(initOperator("alice"), "`splitkey record` writes")
+	s.ok("record --dir alice", record.Name)
+	s.ok("validators --dir alice", "")
+}

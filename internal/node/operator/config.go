@@ -160,6 +160,13 @@ func (c Config) logHandler(w io.Writer, replace func([]string, slog.Attr) slog.A
 	return slog.NewTextHandler(w, options)
 }
 
+// IsSavedIn reports whether a file holds just what Save would write.
+func (c Config) IsSavedIn(path string) bool {
+	data, errEncoding := yaml.Marshal(c)
+	saved, errReading := os.ReadFile(path)
+	return errEncoding == nil && errReading == nil && bytes.Equal(data, saved)
+}
+
 // Save writes the configuration file, so that a power cut leaves the old one or the new.
 func (c Config) Save(path string) error {
 	data, err := yaml.Marshal(c)
