@@ -107,13 +107,11 @@ func TestScriptARefreshThatTookEffectIsNotCalledAFailure(t *testing.T) {
 
 func TestScriptAMendedDefinitionIsServed(t *testing.T) {
 	s := awaitScript(t, "mended-definition-stays-refused.sh", "setpriv")
-	known.Bug(t, "W12", `FAIL: dave still refuses the pool`)
 	s.run()
 }
 
 func TestScriptAStoreCanBeReadAfterACrashInsideAWrite(t *testing.T) {
 	s := awaitScript(t, "store-after-a-crash.sh", "strace")
-	known.Bug(t, "W12", `FAIL: the pool cannot be watched`)
 	s.run()
 }
 

@@ -68,6 +68,7 @@ type definitionFile struct {
 	modified time.Time
 	size     int64
 	pool     *pool // nil if the file is no definition of a pool on our network
+	unread   bool  // reading it failed, which may pass with no change to its time or size
 }
 
 // New returns a Keeper. It handles no frame from a peer until Run is called.
@@ -136,11 +137,16 @@ func (k *Keeper) readDefinition(path string) definitionFile {
 		return definitionFile{}
 	}
 	file := k.definitions[path]
-	if file.modified.Equal(info.ModTime()) && file.size == info.Size() {
+	unchanged := file.modified.Equal(info.ModTime()) && file.size == info.Size()
+	if unchanged && !file.unread {
 		return file
 	}
 	file = definitionFile{modified: info.ModTime(), size: info.Size()}
 	definition, err := manifest.LoadPoolDefinition(path)
+	_, file.unread = errors.AsType[*os.PathError](err)
+	if unchanged && file.unread {
+		return file // we have said so
+	}
 	if err == nil && definition.Network != k.Self.Network {
 		err = errors.New("the pool is on another network")
 	}

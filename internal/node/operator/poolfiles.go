@@ -45,13 +45,19 @@ func (o *operator) watchPoolFiles(ctx context.Context) {
 	}
 }
 
+// canOpen changes with a file's owner too, and with a passing failure.
+func canOpen(path string) bool {
+	file, err := os.Open(path)
+	return err == nil && file.Close() == nil
+}
+
 // checkPoolFiles is DamagedPoolFiles, but loads the files only after a change. It logs each new damage.
 func (o *operator) checkPoolFiles() []string {
 	pools := filepath.Join(o.dir, PoolsDir)
 	var listing []string
 	for _, path := range append(manifest.Files(pools), pools) {
 		if info, err := os.Stat(path); err == nil {
-			listing = append(listing, fmt.Sprint(path, info.Size(), info.Mode(), info.ModTime()))
+			listing = append(listing, fmt.Sprint(path, info.Size(), info.Mode(), info.ModTime(), canOpen(path)))
 		}
 	}
 

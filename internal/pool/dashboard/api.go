@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -97,7 +98,7 @@ func matcher(r *http.Request) (func(*watch.Validator) bool, error) {
 	if err != nil {
 		return nil, err
 	}
-	operator, err := number(r, "operator", 0, 1<<31-1)
+	operator, err := number(r, "operator", 0, math.MaxUint32)
 	if err != nil {
 		return nil, err
 	}

@@ -33,7 +33,7 @@ func (s *Store) copyFrom(ctx context.Context, location string, pool manifest.Dig
 	} else if _, missing := os.Stat(location); errors.Is(missing, fs.ErrNotExist) {
 		return nil
 	} else {
-		source, err = openSQLite(location, "ro")
+		source, err = openToRead(location)
 	}
 	if err != nil {
 		return err
