@@ -87,5 +87,4 @@ Our first guess was to count every member at fault. But honest members refuse to
 - If every folder and every operator loses the dropped entries, nothing rebuilds them.
 - Former members may hand over to two lists, so that neither gets a certificate. That takes a fork, or a command that reaches nobody with the dropped entries. Each member keeps its promise for good, so the key can only exit.
 - A copy of the log refuses a takeover that names a witness which that copy has as retired. `pool takeover` avoids each operator that a dropped entry retires, unless too few others answer, or `--witnesses` names it.
-  A copy that is caught so stays behind until its `pool.db`, or its `pools/ID.log`, is deleted.
-- The status goes on listing a dropped mandate that no longer follows the log's last one, even after the owner has ordered the same again.
+  A copy that is caught so stays behind until a takeover with other witnesses, or until its `pool.db`, or its `pools/ID.log`, is deleted.

@@ -277,7 +277,7 @@ func (s *State) takeOver(mandate *Mandate) error {
 		return err
 	}
 	s.Takeover = takeover.Number
-	s.takeoverHeight = s.Height
+	s.takeovers = append(slices.Clip(s.takeovers), Head{Takeover: s.Takeover, Height: s.Height})
 	s.endRule() // the dropped entries may have withdrawn the rule, or have used it
 	if mandate.beginsChain() {
 		s.beginChain()

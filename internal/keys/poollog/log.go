@@ -141,21 +141,26 @@ func (l *Log) ForksFrom(other Head) bool {
 	return other.Takeover == l.state.Takeover && other.Height <= l.state.Height && !l.Has(other.Height, other.Entry)
 }
 
-// After returns the entries to offer next to a copy with this head. Beside our last takeover, they are as many as fit
+// After returns the entries to offer next to a copy with this head. Beside takeovers, they are as many as fit
 // in so many bytes, and at least one that can be read.
 func (l *Log) After(other Head, bytes int) []Decided {
 	if !l.Head().AheadOf(other) {
 		return nil
 	}
 	var offer []Decided
-	if other.Takeover < l.state.Takeover {
-		offer = l.fitting(l.state.takeoverHeight, l.state.takeoverHeight, bytes)
+	missed := slices.DeleteFunc(slices.Clone(l.state.takeovers), func(h Head) bool { return h.Takeover <= other.Takeover })
+	if len(missed) > 0 {
+		last := missed[len(missed)-1].Height
+		offer = l.fitting(last, last, bytes)
 	}
 	switch {
 	case other.Wanted > 0 && other.Wanted <= l.state.Height:
 		return append(offer, l.fitting(other.Wanted, 1, bytes)...)
 	case l.Has(other.Height, other.Entry) && other.Height < l.state.Height:
 		return append(offer, l.fitting(other.Height+1, l.state.Height, bytes)...)
+	case len(missed) > 1:
+		// The copy ends in a dropped entry, and may know neither the guardian nor the witnesses of our last takeover.
+		return append(offer, l.fitting(missed[0].Height, missed[0].Height, bytes)...)
 	}
 	return offer
 }

@@ -38,7 +38,7 @@ type State struct {
 	Vouched        duty.Epoch                     // the latest epoch that a vouch has named
 	Validators     map[manifest.Digest]*Validator // by ticket
 	guardianHeight uint64                         // of the entry that put the guardian in force
-	takeoverHeight uint64                         // of the last takeover's entry
+	takeovers      []Head                         // the head after each takeover, oldest first
 	tickets        int                            // how many tickets the log has had
 	addedAddresses []duty.Address                 // the withdrawal addresses beside the definition's
 }

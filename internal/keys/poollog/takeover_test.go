@@ -54,3 +54,31 @@ func TestATakeoverNamesNoOtherPreviousMandateThanItsKeptEntry(t *testing.T) {
 	takeover.Sign(testpool.GuardianKey)
 	expect(t, r.Hear(takeover), "previous mandate")
 }
+
+// The copy was away while a takeover dropped its last entry. The next takeover has a witness that was admitted since.
+func TestACopyThatHasMissedATakeoverFollowsALaterOne(t *testing.T) {
+	r, away := withKey(t), withKey(t)
+	away.order(Order{Retire: ids{8}})
+	r.must(r.Offer([]Decided{endorsed(r.takeover(r.State().Height, firstFour), 1, 2, 3)}))
+	admission := r.order(admitNine)
+	r.change(Change{Confirm: &admission})
+	r.must(r.Offer([]Decided{endorsed(r.takeover(r.State().Height, ids{1, 2, 3, 9}), 1, 2, 3)}))
+	away.catchUp(r)
+	if away.Head() != r.Head() {
+		t.Errorf("its head is %+v, and the takeover's is %+v", away.Head(), r.Head())
+	}
+}
+
+// A copy cannot tell such a takeover from that of a thief whose operators have left, which would wait for no delay.
+func TestACopyThatHasRetiredATakeoversWitnessFollowsTheNextTakeover(t *testing.T) {
+	r, away := withKey(t), withKey(t)
+	away.order(Order{Retire: ids{8}})
+	r.must(r.Offer([]Decided{endorsed(r.takeover(r.State().Height, ids{1, 2, 3, 8}), 1, 2, 8)}))
+	if away.catchUp(r); away.State().Takeover != 0 {
+		t.Fatal("it follows a takeover that a retired operator has endorsed")
+	}
+	r.must(r.Offer([]Decided{endorsed(r.takeover(r.State().Height, firstFour), 1, 2, 3)}))
+	if away.catchUp(r); away.Head() != r.Head() {
+		t.Errorf("its head is %+v, and the takeover's is %+v", away.Head(), r.Head())
+	}
+}
