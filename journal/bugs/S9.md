@@ -11,3 +11,4 @@
 **Cost.** A held key cannot be moved or imported until its sharing is back, which may take the pool's delay. A command that would move it with others orders nothing. In a pool that has had a takeover, each such draft asks the operators for dropped entries once more. A command that reaches no copy of those entries is still not stopped.
 
 **Tests.** `TestAKeyWhoseImportWasDroppedGetsNoSecondCommittee`, `TestNoKeyIsImportedAgainWhileItsImportCannotComeBackYet`, `TestAKeyThatCannotComeBackYetHoldsUpNoOtherKey`, `TestATakeoverInTheMiddleOfAnImportLetsNoSecondCommitteeIn`.
+`TestHistoriesOfTakeovers` draws such takeovers, and excuses no second committee. At c99aaf23 it fails on 4 of its first 40 seeds.

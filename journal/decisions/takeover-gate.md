@@ -32,6 +32,8 @@ The second holds single keys, because a sharing may never be able to come back, 
 
 `pool apply --dropped` orders only what members may have acted on, what that needs, and the evictions. Signing all dropped mandates again would bring L15 back: the hot key could stop between a move and its withdrawal.
 
+The status lists a dropped mandate until the log has a later one on the same keys, operators or setting.
+
 [`dropped.pml`](../../model/pool/README.md#droppedpml) has the rules, and breaks a property without any one of them.
 
 ## Left open

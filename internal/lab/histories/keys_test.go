@@ -250,7 +250,8 @@ func (w *world) checkOneCommittee() {
 		neverCertified := func(s *sharing) bool { return len(s.everCertified) == 0 }
 		certified := slices.DeleteFunc(slices.Clone(sharings), neverCertified)
 		imports := slices.DeleteFunc(slices.Clone(certified), func(s *sharing) bool { return s.Generation > 0 })
-		if len(imports) > 1 && slices.ContainsFunc(dropped, func(o poollog.Outcome) bool { return o.Generation == 0 }) {
+		importDropped := slices.ContainsFunc(dropped, func(o poollog.Outcome) bool { return o.Generation == 0 })
+		if len(imports) > 1 && importDropped && !w.droppedAtHand {
 			w.cameUp(caseImportedTwice)
 			continue
 		}

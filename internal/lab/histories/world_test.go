@@ -59,6 +59,7 @@ type world struct {
 	sources       map[duty.Epoch]duty.Epoch // the source of each epoch's votes
 	indices       map[tbls.PublicKey]duty.ValidatorIndex
 	takeoverBegun bool
+	droppedAtHand bool // no fault hides a dropped entry from a command
 	poolBackups   []files
 	folders       int
 	log           logWatch

@@ -254,3 +254,23 @@ func TestAnEarlierBuildsTakeoverLetsNoSecondKeyTakeATicket(t *testing.T) {
 		w.allCanExit(1)
 	})
 }
+
+func TestTheStatusListsADroppedMandateUntilItIsOrderedAgain(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.create(four)
+		kept := w.pool.State().Height
+		w.orderPolicy()
+		w.ok(w.pool.SetDelay(w.Context(), poolDelay+time.Second))
+		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+		expectListed := func(count int) {
+			if listed := w.status().Log.Dropped; len(listed) != count {
+				w.Errorf("the status lists %q, and %d mandates are still dropped", listed, count)
+			}
+		}
+		expectListed(2)
+		w.orderPolicy()
+		expectListed(1)
+		w.ok(w.pool.SetDelay(w.Context(), poolDelay+time.Second))
+		expectListed(0)
+	})
+}
