@@ -43,8 +43,13 @@ func TestSignShowsWhoJoinsEachCommittee(t *testing.T) {
 
 	s.ok(doctored(func(f *poollog.MandateFile) { f.Log = nil }), "does not prove who holds 5 keys")
 	s.ok(doctored(func(f *poollog.MandateFile) { f.Log.Entries = f.Log.Entries[:1] }), "does not prove who holds 5")
-	s.fails(doctored(func(f *poollog.MandateFile) { f.Log.Entries = nil }), "its last mandate is not")
-	s.fails(doctored(func(f *poollog.MandateFile) { f.Log.Definition.Name = "other" }), "another pool")
+	s.fails(doctored(func(f *poollog.MandateFile) { f.Log.Entries = nil }), "mandate 1 does not follow")
+	s.fails(doctored(func(f *poollog.MandateFile) { // a decoy must not vouch for another log than the real mandate's
+		decoy := poollog.Mandate{Pool: f.Mandates[0].Pool, Previous: f.Mandates[0].Pool}
+		decoy.Vouch = &poollog.Vouch{}
+		f.Mandates, f.Log.Entries = append([]poollog.Mandate{decoy}, f.Mandates...), nil
+	}), "mandate 2 does not follow")
+	s.fails(doctored(func(f *poollog.MandateFile) { f.Mandates[0].Pool[0]++ }), "another pool")
 	s.fails(doctored(func(f *poollog.MandateFile) {
 		moves := f.Log.Entries[0].Mandate.Create.Moves
 		moves[validators-1].Members = slices.Clone(f.Mandates[0].Reshare[validators-1].Members)

@@ -3,7 +3,6 @@ package poollog
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -21,23 +20,28 @@ type Excerpt struct {
 // The file may be a stranger's: a mandate names the definition by the pool's id, and the guardian and the witnesses
 // have signed the rest.
 func (f *MandateFile) StateBefore() (*State, error) {
-	first := slices.IndexFunc(f.Mandates, func(m Mandate) bool { return m.IsChained() })
-	if f.Log == nil || first < 0 {
+	if f.Log == nil {
 		return nil, nil
 	}
-	e, mandate := f.Log, &f.Mandates[first]
-	if e.Definition.ID() != mandate.Pool {
-		return nil, errors.New("it is the log of another pool")
-	}
-	if err := e.Definition.Verify(); err != nil {
+	if err := f.Log.Definition.Verify(); err != nil {
 		return nil, err
 	}
-	state, err := Fold(e.Definition, e.Entries)
+	state, err := Fold(f.Log.Definition, f.Log.Entries)
 	if err != nil {
 		return nil, err
 	}
-	if state.LastMandate != mandate.Previous {
-		return nil, fmt.Errorf("its last mandate is not %x, which the draft follows", mandate.Previous[:6])
+	// Each mandate is checked, or a decoy could vouch for entries that a takeover has dropped.
+	last := state.LastMandate
+	for i := range f.Mandates {
+		switch mandate := &f.Mandates[i]; {
+		case mandate.Pool != state.Pool:
+			return nil, errors.New("it is the log of another pool")
+		case !mandate.IsChained():
+		case mandate.Previous != last:
+			return nil, fmt.Errorf("mandate %d does not follow it", i+1)
+		default:
+			last = mandate.Digest()
+		}
 	}
 	return state, nil
 }
