@@ -18,7 +18,6 @@ import (
 
 func TestScriptRestoredFormerMembersSignNothing(t *testing.T) {
 	s := awaitScript(t, "restored-former-members.sh")
-	known.Bug(t, "S1", `FAIL: the chain has seen conflicting signatures`)
 	s.run()
 }
 

@@ -158,6 +158,8 @@ func (e *Engine) Step(now Instant, event Event) []Action {
 		e.do(LimitAnswer{e.recovery.CheckSigningLimit(event.Validator, event.Limit)})
 	case Vouch:
 		e.recovery.Vouch()
+	case Testified:
+		e.recovery.HearWitnesses(event.Testimony)
 	}
 	e.obeyRecovery()
 	e.releaseGathered()

@@ -87,8 +87,11 @@ type (
 	}
 	// Vouch says that a person vouches for the disk.
 	Vouch struct{}
+	// Testified is what a pool's witnesses have shown since a start.
+	Testified struct{ recovery.Testimony }
 )
 
+func (Testified) isEvent()         {}
 func (Tick) isEvent()              {}
 func (Received) isEvent()          {}
 func (Head) isEvent()              {}

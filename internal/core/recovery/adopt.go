@@ -81,6 +81,7 @@ func (m *Machine) hearReports(from cluster.OperatorID, frame *wire.Reports) {
 		p := m.openPoll(v, report.Plan)
 		if report.Planned && p != nil {
 			m.notePlanReport(from, v, p, report.Plan)
+			m.clearByFellows(v, p)
 			polled = append(polled, v)
 		}
 	}
@@ -88,7 +89,7 @@ func (m *Machine) hearReports(from cluster.OperatorID, frame *wire.Reports) {
 	m.refreshListsIfStale()
 }
 
-// planAfterFall writes a plan that the lowest source has held back until now.
+// planAfterFall writes a plan that the lowest source, or the clearing, has held back until now.
 func (m *Machine) planAfterFall(v *cluster.Validator) {
 	m.tryToPlan(v)
 	if !m.awaitsOwnPlan(v) {

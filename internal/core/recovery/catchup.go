@@ -57,7 +57,7 @@ func (m *Machine) setLacking(validators []*cluster.Validator) {
 		}
 		c.lacking = append(c.lacking, v)
 		_, planned := m.Guard.Plan(v, m.since.epoch)
-		if !planned && !m.writesSoon(v) {
+		if !planned && (!m.writesSoon(v) || !m.Guard.Cleared(v)) {
 			c.fenced = append(c.fenced, v.Index)
 		}
 	}
@@ -196,6 +196,10 @@ func (m *Machine) warnOfFence() {
 			"lags or theirs follow another chain. Compare the nodes"
 	)
 	s := &m.since
+	if len(s.uncleared) > 0 {
+		m.warnOfClearing()
+		return
+	}
 	source, _ := m.nodeSource()
 	behind := func(v *cluster.Validator) bool { return m.nodeSeemsBehind(v, source) }
 	var advice string

@@ -70,6 +70,7 @@ type Clock struct {
 	maxSkew time.Duration
 	now     Instant
 	start   Instant
+	starts  uint64
 	// confirmedOrigin is our wall clock's origin when the last confirmed slot began, or at the start if that is later.
 	confirmedOrigin time.Time
 
@@ -97,7 +98,7 @@ func (s openSlot) openedLate() bool { return s.wallOrigin.Add(s.openedAt).Sub(s.
 // NewClock returns the clock of a process that starts now. maxSkew must not exceed LargestSkew.
 // Call NewClock as soon as no other process of the operator can be running.
 func NewClock(now Instant, maxSkew time.Duration) *Clock {
-	return &Clock{maxSkew: maxSkew, now: now, start: now, confirmedOrigin: now.origin()}
+	return &Clock{maxSkew: maxSkew, now: now, start: now, starts: 1, confirmedOrigin: now.origin()}
 }
 
 // Look takes a reading of our own clocks, which was due at most expected after the last one.
@@ -124,6 +125,9 @@ func (c *Clock) Look(now Instant, expected time.Duration) (cause string) {
 // Now returns the last reading of our own clocks.
 func (c *Clock) Now() Instant { return c.now }
 
+// Starts counts the starts, from one.
+func (c *Clock) Starts() uint64 { return c.starts }
+
 // MaxSkew returns how far a healthy operator's wall clock may be from true time.
 func (c *Clock) MaxSkew() time.Duration { return c.maxSkew }
 
@@ -139,6 +143,7 @@ func (c *Clock) Lead() time.Duration {
 func (c *Clock) Restart() {
 	gained := max(0, c.now.origin().Sub(c.confirmedOrigin))
 	c.start = c.now
+	c.starts++
 	c.confirmedOrigin = c.now.origin()
 	c.slot = openSlot{}
 	c.nodesOrigin = time.Time{}

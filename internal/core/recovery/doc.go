@@ -24,6 +24,8 @@
 //  5. Each validator has a lowest source, and no plan is written under it. The next section says what moves it.
 //  6. A signing limit lies past the latest epoch. It is at or over the lowest source, and the source of the latest
 //     epoch's plan. Nothing is planned, signed or confirmed over a signing limit.
+//  7. Only a cleared member writes a plan. After a start a member is cleared for no generation, and until it is, it
+//     signs a block only in an epoch for which it has found or adopted a plan. See "Rule 7: the clearing".
 //
 // All of this holds for each generation of a validator apart. Signing limits keep the generations from conflicting.
 //
@@ -80,8 +82,25 @@
 //
 // No overlap at a handover: 2f+1 members give a signing limit, so one of them is a backer of each signature. If it
 // backed the plan before it gave its limit, then its lowest source and its latest epoch cover the plan. If after, rule
-// 6 does. Likewise one of them signed each block. This part alone rests on a disk: the limit is kept beside the share,
-// in the vault. A member that runs from an older vault after it has set a limit counts as Byzantine for that handover.
+// 6 does. Likewise one of them signed each block. The limit is kept beside the share, in the vault. If the member runs
+// from an older vault, rule 7 keeps the promise.
+//
+// # Rule 7: the clearing
+//
+// S is the start epoch. P is the epoch of the last plan that the disk has for a generation, or none.
+//
+//   - 2f+1 witnesses of the pool clear a generation, by answers since the start, unless a watermark is in doubt: one of
+//     the next generation, for an epoch after P and up to S+1. A lock counts as an entry.
+//   - A takeover may have dropped a watermark. So a generation that was dealt before it is in doubt, unless P is after
+//     the epoch in which we first had the takeover.
+//   - 2f+1 other members clear it by reporting a plan for one epoch after S. That also ends a doubt.
+//   - A person's vouch clears it. A pool's vouch does not, since it would clear every old disk.
+//
+// A member promises a limit only in the epoch before it, and only once the witnesses have decided its watermark. So an
+// earlier image has promised none after S+1, and any 2f+1 witnesses show each that it has promised. A plan for P shows
+// that the member was cleared in P, and had no limit up to P. By the epoch after S, each certificate that an earlier
+// image has helped with has f+1 limits at honest members. One of those is among any 2f+1 others, and has no plan.
+// model/clearing/README.md says what is assumed of the witnesses, and what no rule can close.
 //
 // # A vouch
 //
@@ -108,9 +127,11 @@
 //   - A partial or a confirmation of too high a source has left f+1 members. A liar can bring that about, and can count
 //     as one of them. A signature may then exist, so only finality helps.
 //
+// With or without finality, a member that starts needs 2f+1 witnesses, or 2f+1 other members that plan.
+//
 // # Shape
 //
 // The package has no goroutine, socket or file, and reads no clock. A [Machine] never calls its caller: each method
-// returns before anything else happens, and what the machine wants done waits in [Machine.Orders]. model/recovery.pml
-// and model/clock.pml check these rules.
+// returns before anything else happens, and what the machine wants done waits in [Machine.Orders]. model/recovery.pml,
+// model/clock.pml and model/clearing check these rules.
 package recovery

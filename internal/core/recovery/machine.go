@@ -53,6 +53,10 @@ type sinceStart struct {
 	vouch   *vouch // nil unless a person has vouched
 	// poolVouches has the epoch of the last vouch of its pool that each generation has taken or refused.
 	poolVouches map[cluster.GenerationID]duty.Epoch
+
+	testimonies map[[32]byte]Testimony // by pool
+	// uncleared has the generations that attest soon and are not cleared. inDoubt has those of them whose pool has testified.
+	uncleared, inDoubt map[cluster.GenerationID]bool
 }
 
 func newSinceStart() sinceStart {
@@ -61,6 +65,7 @@ func newSinceStart() sinceStart {
 		tallies:     map[cluster.GenerationID]*tally{},
 		answers:     answers{allowances: map[cluster.OperatorID]*allowance{}},
 		poolVouches: map[cluster.GenerationID]duty.Epoch{},
+		testimonies: map[[32]byte]Testimony{},
 	}
 }
 
@@ -156,6 +161,7 @@ func (m *Machine) place() {
 	} else {
 		m.Guard.OpenFrom(0) // nothing can have been signed yet
 	}
+	m.takeTestimonies()
 	m.enter(s.startEpoch)
 }
 
@@ -189,6 +195,10 @@ type State struct {
 	// Fenced counts the validators that owe an attestation in this epoch, for which we have no plan and can write none.
 	Fenced  int                   `json:"fenced_validators"`
 	Waiting []duty.ValidatorIndex `json:"-"` // those validators, in order. It must not be changed
+	// Uncleared counts the validators that attest soon, and are not cleared. InDoubt counts those of them whose pool's
+	// witnesses have answered.
+	Uncleared int `json:"uncleared_validators"`
+	InDoubt   int `json:"validators_in_doubt"`
 	// NamedSource is from the beacon node's latest attestation data since the start, or nil.
 	NamedSource *NamedSource `json:"named_source,omitempty"`
 	// NodeSourceLags says that a fence has lasted in this epoch, and that f+1 other members name a later source.
@@ -211,6 +221,8 @@ func (m *Machine) State() State {
 		Clocks:     m.time.clocks,
 		Fenced:     len(s.catchUp.fenced),
 		Waiting:    s.catchUp.fenced,
+		Uncleared:  len(s.uncleared),
+		InDoubt:    len(s.inDoubt),
 	}
 	state.NodeSourceLags = s.catchUp.sourceLags
 	if s.source != nil {

@@ -23,6 +23,7 @@ type openReview struct {
 	unplanned bool
 	lacking   []*cluster.Validator
 	unsettled []*cluster.Validator
+	uncleared []*cluster.Validator
 }
 
 // review writes each plan that may be written, and notes the validators about which the other members must be asked.
@@ -89,6 +90,7 @@ func (m *Machine) continueReview() {
 	c.review = nil
 	c.unplanned = r.unplanned
 	c.unsettled = r.unsettled
+	m.noteUncleared(r.uncleared)
 	m.orders.Unblocked = true
 	m.setLacking(r.lacking)
 }
@@ -117,5 +119,8 @@ func (m *Machine) reviewValidator(r *openReview, v *cluster.Validator) {
 	}
 	if m.isUnsettled(v) {
 		r.unsettled = append(r.unsettled, v)
+	}
+	if !m.Guard.Cleared(v) {
+		r.uncleared = append(r.uncleared, v)
 	}
 }

@@ -19,7 +19,7 @@ func (m *Machine) Planned(epoch duty.Epoch) bool {
 	}
 	for index := range list.slots {
 		v := m.cluster.During(index, epoch)
-		if v == nil {
+		if v == nil || !m.Guard.Cleared(v) {
 			continue
 		}
 		plan, written := m.Guard.Written(v)

@@ -53,6 +53,7 @@ func (m *Machine) applyVouch() {
 		}
 		m.lowestSource(v) // which fixes the value from the start, so that there is one to lower
 		m.Guard.LowerByVouch(v)
+		m.Guard.Clear(v) // a current vault has every signing limit
 		s.vouch.applied[v.GenerationID()] = true
 	}
 }

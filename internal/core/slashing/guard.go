@@ -20,7 +20,7 @@ var (
 )
 
 // Guard decides what may be signed. A message must lie in an open slot, within its generation's bounds, and over the
-// store's low watermark. An attestation must also follow its validator's plan.
+// store's low watermark. An attestation must also follow its validator's plan. A block needs a plan or a clearing.
 // The signer and the engine use the guard at once, and neither waits for the other's disk.
 type Guard struct {
 	store *Store
@@ -32,6 +32,8 @@ type Guard struct {
 	adopted       map[cluster.GenerationID]Plan
 	lowestSources map[cluster.GenerationID]LowestSource
 	limits        map[cluster.GenerationID]duty.Watermark // from SetSigningLimit
+	doubts        map[[32]byte]Doubts                     // by pool, once its witnesses have answered
+	beyondDoubt   map[cluster.GenerationID]bool           // from Clear
 }
 
 // NewGuard returns a guard that allows nothing until OpenFrom is called.
@@ -41,7 +43,7 @@ func NewGuard(store *Store, chain *duty.Chain) *Guard {
 	return g
 }
 
-// Close closes every slot, and forgets the latest epoch, the adopted plans and the lowest sources.
+// Close closes every slot, and forgets the latest epoch, the adopted plans, the lowest sources and all clearing.
 func (g *Guard) Close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -49,6 +51,8 @@ func (g *Guard) Close() {
 	g.latestEpoch = 0
 	g.adopted = map[cluster.GenerationID]Plan{}
 	g.lowestSources = map[cluster.GenerationID]LowestSource{}
+	g.doubts = map[[32]byte]Doubts{}
+	g.beyondDoubt = map[cluster.GenerationID]bool{}
 }
 
 // OpenFrom opens a slot and all that follow it.
@@ -83,6 +87,9 @@ func (g *Guard) allows(v *cluster.Validator, s duty.Slot, m duty.Message) error 
 	}
 	if vote, attests := m.(duty.Attestation); attests {
 		return g.followsPlan(v, vote)
+	}
+	if _, proposes := m.(duty.Header); proposes && !g.mayPropose(v, s) {
+		return ErrFenced
 	}
 	return nil
 }

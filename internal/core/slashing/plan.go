@@ -13,7 +13,8 @@ type Plan struct {
 }
 
 // WritePlan stages a plan of our own for the next Commit, and reports whether it did. It refuses a plan that
-// lies outside the generation's bounds. It never replaces a plan for the same epoch and generation, or for a later one.
+// lies outside the generation's bounds, or whose generation is not cleared. It never replaces a plan for the same epoch
+// and generation, or for a later one.
 func (g *Guard) WritePlan(v *cluster.Validator, p Plan) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -24,6 +25,10 @@ func (g *Guard) WritePlan(v *cluster.Validator, p Plan) bool {
 		return false
 	}
 	if !g.planInGeneration(v, p) {
+		return false
+	}
+	// Rule 7: only a cleared member plans.
+	if !g.cleared(v) {
 		return false
 	}
 	g.store.stage(entry{validator: v.PublicKey, plan: storedPlan{p, v.Generation, true}})

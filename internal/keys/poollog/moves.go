@@ -252,7 +252,7 @@ func (s *State) addSharing(outcome Outcome) error {
 	v.PublicKey = outcome.PublicKey
 	v.Generations = slices.Clone(v.Generations)
 	if int(outcome.Generation) == len(v.Generations) {
-		v.Generations = append(v.Generations, Generation{Members: v.Open.Members, Leaver: v.Open.Leaver})
+		v.Generations = append(v.Generations, Generation{Members: v.Open.Members, Leaver: v.Open.Leaver, Takeover: s.Takeover})
 	}
 	v.closeOpen()
 	mayBeDropped := s.Takeover != 0

@@ -82,6 +82,7 @@ type Generation struct {
 	Members  []cluster.OperatorID
 	Sharings []LoggedSharing    // oldest first
 	Leaver   cluster.OperatorID // zero unless the standing rule has chosen the members
+	Takeover Moment             // the log's last before the generation's first sharing, or zero
 }
 
 // LoggedSharing is a sharing that an entry has named.

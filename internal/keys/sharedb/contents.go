@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
 // Contents is one state of the share database. Only an Update may change it, and only by setting or deleting a map's
@@ -111,6 +112,8 @@ type CertifiedShare struct {
 	// Superseded says that the log had two later generations when the certificate came. We may have lost this
 	// generation's limit, so the share signs no duty. It can deal the next generation again, or sign an exit.
 	Superseded bool `codec:"6,superseded"`
+	// DealtUnder is as in cluster.GenerationBounds.
+	DealtUnder poollog.Moment `codec:"101,dealt_under_takeover"`
 	Unknown    codec.Unknown
 }
 

@@ -32,6 +32,7 @@ type PoolMark struct {
 	Vouched duty.Epoch  `codec:"2,vouched_epoch"`
 	// Authority is the latest that our log has had. A log that is behind it may obey a stolen key that was replaced.
 	Authority poollog.Authority `codec:"3,authority"`
+	Takeover  SeenTakeover      `codec:"100,takeover_seen"`
 	Unknown   codec.Unknown
 }
 

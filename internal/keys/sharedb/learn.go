@@ -132,6 +132,7 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 	}
 	digest := cert.Digest()
 	share := c.Pending[digest].Share
+	dealtUnder := min(c.Pending[digest].DealtAt.Takeover, cert.Logged.Takeover)
 	delete(c.Pending, digest)
 	c.AddPeers(cert.Records...)
 	c.Change(cert.PublicKey, func(v *ValidatorShares) {
@@ -139,6 +140,9 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 			v.Policies = cert.Policies
 		}
 		v.add(cert, share)
+		if share != nil {
+			v.Find(digest).DealtUnder = dealtUnder
+		}
 		fromGenesis := beforeGenesis && cert.LowWatermark.Target == 0 // the key cannot have run anywhere yet
 		if cert.Imported() && cert.Generation == 0 && v.Newest().Digest() == digest && !fromGenesis {
 			first := max(cert.LowWatermark.Target, DoppelgangerEpochs) - DoppelgangerEpochs

@@ -70,12 +70,16 @@ func (c *Contents) Describe(v ValidatorShares, generation uint32) cluster.Valida
 	validator.Operators = nil
 	validator.Vouched = c.Pools[latest.Pool].Vouched
 	validator.FirstEpoch = latest.FirstEpoch
+	validator.DealtUnder = uint64(latest.DealtUnder)
 	for i := range v.Generations {
 		other := &v.Generations[i]
 		if other.Generation != generation {
 			continue
 		}
 		validator.FirstEpoch = min(validator.FirstEpoch, other.FirstEpoch)
+		if other.Share != nil {
+			validator.DealtUnder = min(validator.DealtUnder, uint64(other.DealtUnder))
+		}
 		if generation == 0 {
 			// Each watermark of an import is a part of the key's history.
 			validator.LowWatermark = validator.LowWatermark.Max(other.LowWatermark)

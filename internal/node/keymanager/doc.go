@@ -14,6 +14,7 @@
 //   - topup.go: TopUp, which signs a further deposit.
 //   - accuse.go: ListSuspects and Accuse, for a pool's standing rule. watch.go says who is dead or a cheat.
 //   - peers.go: the messages between operators, by which a member gets a certificate that it missed.
+//   - successors.go: the calls by which a member gets that certificate from members that it has never met.
 //   - proofs.go: the proofs for which an old share waits before it is erased.
 //
 // A [ChainFollower] (follower.go) keeps the share database in step with the chain. It looks up the indices of new
@@ -26,8 +27,8 @@
 //     the move, the member deals only while it accuses the leaver itself.
 //  2. An entry names the new sharing and a watermark.
 //  3. A former member signs exactly that watermark, or refuses. Its own clock and beacon node must agree with the
-//     watermark. If it has stored a limit, the watermark must lie at or over that limit, which never rises. If not, the
-//     watermark must pass rule 6 of package recovery, and the member stores it as its limit before it signs. All this
+//     watermark. If it has stored a limit, the watermark must lie at or over that limit, which never rises. Unless it is
+//     that very limit, it must pass rule 6 of package recovery. A member with no limit stores it before it signs. All this
 //     holds with or without a share. A member that would refuse does not deal.
 //  4. It signs only once 2f+1 new members have proved their shares in the present epoch.
 //  5. It hands a generation over to one list of members, for good.

@@ -103,12 +103,15 @@ func (j *judge) decide(c *sharedb.Contents, h handover, rule6 func(*cluster.Vali
 	}
 
 	limit, stored := c.Limit(sharedb.NameBefore(next))
-	if !stored {
+	passesRule6 := func() error {
 		err := rule6(&former, watermark)
 		if errors.Is(err, recovery.ErrUnplaced) {
 			j.unable = err
 		}
 		return err
+	}
+	if !stored {
+		return passesRule6()
 	}
 	// Rule 5: one list of members.
 	if !limit.Allows(next.Members) {
@@ -116,6 +119,10 @@ func (j *judge) decide(c *sharedb.Contents, h handover, rule6 func(*cluster.Vali
 	}
 	if !watermark.Covers(limit.Watermark) {
 		return fmt.Errorf("the watermark lies under the signing limit that we have stored, %+v", limit.Watermark)
+	}
+	// Another image of this operator may have lacked the limit, been cleared, and signed on.
+	if watermark != limit.Watermark {
+		return passesRule6()
 	}
 	return nil
 }

@@ -140,6 +140,8 @@ func (m *Manager) Run(ctx context.Context) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { m.watchMembers(ctx) })
+	behind := make(chan []tbls.PublicKey)
+	watching.Go(func() { m.askSuccessors(ctx, behind) })
 	unfollowed := m.followLogs()
 	var rested <-chan time.Time // nil unless we rest from following the logs
 	follow := func() {
@@ -169,6 +171,10 @@ func (m *Manager) Run(ctx context.Context) {
 				unfollowed = m.followLogs()
 			}
 			m.syncWithPeers()
+			select {
+			case behind <- m.behind:
+			default: // the last round is still under way
+			}
 			again.Reset(m.syncInterval())
 		case <-ctx.Done():
 			return

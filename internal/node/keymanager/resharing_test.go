@@ -163,12 +163,31 @@ func TestAStoredLimitNeverRisesAndNoLowerWatermarkIsSigned(t *testing.T) {
 		p.refused("lies under the signing limit", p.askHandover(1, p.handoverRequest(lower)))
 
 		p.nextEpoch()
-		p.op[1].set(func() { p.op[1].lowestSource = 99 }) // with a stored limit, rule 6 has no say
 		later := p.handOver(p.logWatermark(first, p.watermark()), 1, 2, 3)
 		p.commit(later, 1)
 		p.expectLimit(1, old, first.LowWatermark)
 		if v := p.op[1].inService(&old.Sharing); v.SigningLimit != first.LowWatermark {
 			p.Errorf("the engine gets the limit %+v", v.SigningLimit)
+		}
+	})
+}
+
+// Another image of the member may have lacked the limit, and may have signed on once its fellows had cleared it.
+func TestAStoredLimitTakesThePlaceOfRule6OnlyForThatVeryWatermark(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		first := p.handOver(p.begin(p.create(1, 2, 3, 4), 1, 2, 3, 5), 1)
+		p.nextEpoch()
+		later := p.logWatermark(first, p.watermark())
+		p.op[1].set(func() { p.op[1].lowestSource = 99 })
+		p.refused("may have signed over", p.askHandover(1, p.handoverRequest(later)))
+
+		p.op[1].set(func() { p.op[1].lowestSource = 0 })
+		p.nextEpoch()
+		p.refused("may have signed over", p.askHandover(1, p.handoverRequest(later)))
+
+		p.op[1].set(func() { p.op[1].lowestSource = 99 })
+		if err := p.askHandover(1, p.handoverRequest(first)); err != nil {
+			p.Errorf("it refuses the watermark that it has promised: %v", err)
 		}
 	})
 }

@@ -1,6 +1,8 @@
 package logkeeper
 
 import (
+	"slices"
+
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -9,6 +11,7 @@ import (
 // Directory is who a pool's operators are, and where its log says that they are. It never changes.
 type Directory struct {
 	Operators map[manifest.Key]Listing
+	witnesses []manifest.OperatorRecord
 }
 
 // Listing is as much of an operator record as it takes to call the operator.
@@ -26,6 +29,9 @@ func newDirectory(state *poollog.State) *Directory {
 		d.Operators[record.Identity] = Listing{
 			ID: id, Name: record.Name, Addresses: record.Addresses(), MovedAt: record.MovedAt, Retired: !state.Admitted(id),
 		}
+	}
+	for _, witness := range state.Witnesses {
+		d.witnesses = append(d.witnesses, state.Operators[witness.ID])
 	}
 	return d
 }
@@ -48,6 +54,25 @@ func (k *Keeper) Directories() map[manifest.Digest]*Directory {
 
 // DirectoriesChanged is Changed, for one more receiver.
 func (k *Keeper) DirectoriesChanged() <-chan struct{} { return k.directoriesChanged }
+
+// PoolsChanged is Changed, for a third receiver.
+func (k *Keeper) PoolsChanged() <-chan struct{} { return k.poolsChanged }
+
+// Witnesses returns the witnesses of a pool's log, as far as our copy knows.
+func (k *Keeper) Witnesses(id manifest.Digest) []manifest.OperatorRecord {
+	if p := k.pools()[id]; p != nil && p.brief() != nil {
+		return slices.Clone(p.brief().directory.witnesses)
+	}
+	return nil
+}
+
+// Head returns how far our copy of a pool's log has come. It is zero for a log that we cannot read.
+func (k *Keeper) Head(id manifest.Digest) poollog.Head {
+	if p := k.pools()[id]; p != nil && p.brief() != nil {
+		return p.brief().head
+	}
+	return poollog.Head{}
+}
 
 // Lists reports whether one of our pools has ever admitted an operator.
 func (k *Keeper) Lists(identity manifest.Key) bool {

@@ -2,7 +2,7 @@
 // steps, votes if the operator is a witness, and passes entries and notices on to the operator's peers.
 //
 // Package keys/poollog has the rules. Here are the files (files.go), the steps (steps.go), the callers' passes
-// (passes.go), and the peers (peers.go).
+// (passes.go), the peers (peers.go), our own calls (calls.go), and the asking of the witnesses (witnesses.go).
 package logkeeper
 
 import (
@@ -54,6 +54,7 @@ type Keeper struct {
 	readersTurn turn // taken while a reader is served, and for a while after
 
 	directoriesChanged chan struct{}
+	poolsChanged       chan struct{}
 
 	mu          sync.Mutex // guards the fields below, and is never held while a log is read or written
 	scannedAt   time.Time
@@ -91,6 +92,7 @@ func New(cfg Config) *Keeper {
 		known:       map[manifest.Digest]*pool{},
 
 		directoriesChanged: make(chan struct{}, 1),
+		poolsChanged:       make(chan struct{}, 1),
 	}
 }
 
@@ -165,6 +167,7 @@ func (k *Keeper) readDefinition(path string) definitionFile {
 func (k *Keeper) announceChange() {
 	wait.Signal(k.changed)
 	wait.Signal(k.directoriesChanged)
+	wait.Signal(k.poolsChanged)
 	wait.Signal(k.gossip.changed)
 }
 

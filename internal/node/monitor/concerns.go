@@ -33,6 +33,7 @@ var catalogue = []check{
 	{name: "no_liveness", severity: problem, find: noLiveness},
 	{name: "few_files", severity: problem, find: fewFiles, beforeChain: true},
 
+	{name: "uncleared", severity: warning, find: uncleared},
 	{name: "duty_missed", severity: warning, find: dutyMissed},
 	{name: "twin_reported", severity: warning, find: twinReported, beforeChain: true},
 	{name: "doppelganger", severity: warning, find: doppelganger, beforeChain: true},

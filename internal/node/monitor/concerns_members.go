@@ -79,6 +79,8 @@ func (r *review) fenceFix() string {
 	switch {
 	case r.Slot <= r.StartSlot+patience:
 		return "Wait a few slots: the fence falls once 2f+1 other members confirm the plans."
+	case r.Uncleared > 0:
+		return r.clearingFix()
 	case r.NodeSourceLags:
 		return "More than f other members name a later source than our beacon node does. " +
 			"Compare our node with another: either it lags, or theirs follow another chain. Do not vouch."

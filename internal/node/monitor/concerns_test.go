@@ -95,6 +95,7 @@ var snapshotFaults = []snapshotFault{
 	{"stale_settings", 0, func(f *fixed) { f.LastReload = &Reloaded{NeedRestart: []string{"listen"}} }},
 	{"store_set_aside", 0, func(f *fixed) { f.SetAside = "log.corrupt-1" }},
 	{"pool_file_damaged", 0, func(f *fixed) { f.DamagedPools = []string{"a.json is torn"} }},
+	{"uncleared", 0, func(f *fixed) { f.Uncleared = 3 }},
 	{"lacking_shares", 0, func(f *fixed) { f.Lacking = 3 }},
 	{"needs_backup", 0, func(f *fixed) { f.NeedsBackup = true }},
 	{"no_finality", 0, func(f *fixed) { f.NamedSource = &recovery.NamedSource{Source: 0, Target: 2} }},

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/clearing"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/profiles"
 	"github.com/splitkey/splitkey/internal/node/tracker"
@@ -38,6 +39,9 @@ type Status struct {
 	// Lacking counts the validators that a pool's log gives it a seat for, and of which it has no share.
 	Lacking     int  `json:"validators_lacking_share"`
 	NeedsBackup bool `json:"needs_backup"` // its shares or limits have changed since its last backup
+
+	// AwaitsWitnesses has each pool of which too few witnesses have answered since the start.
+	AwaitsWitnesses []clearing.Wait `json:"awaits_witnesses,omitempty"`
 
 	KeyManager keymanager.DroppedFrames `json:"key_manager"`
 	Stopping   string                   `json:"stopping,omitempty"` // what an ordinary stop waits for

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -48,6 +49,11 @@ func (o *operator) Placed() bool {
 
 // ExpectHandovers implements keymanager.Host.
 func (o *operator) ExpectHandovers() { o.platform.Post(o.driver.ExpectHandovers) }
+
+// Testify implements clearing.Host.
+func (o *operator) Testify(t recovery.Testimony) {
+	o.platform.Post(func() { o.driver.HearWitnesses(t) })
+}
 
 // Fenced implements keymanager.Host.
 func (o *operator) Fenced() []duty.ValidatorIndex { return o.driver.State().Waiting }

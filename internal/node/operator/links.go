@@ -7,6 +7,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/clearing"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/profiles"
@@ -26,6 +27,7 @@ func (o *operator) openLogs() {
 		OnCall:   o.onCall,
 		Holds:    noteLogHeap,
 	})
+	o.asker = clearing.New(o.logs, o.shareDB, o)
 }
 
 // openLinks holds the peer list's lock, so that a client who calls at once waits until there are links.

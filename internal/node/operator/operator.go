@@ -27,6 +27,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/addressbook"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/clearing"
 	"github.com/splitkey/splitkey/internal/node/driver"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
@@ -76,6 +77,7 @@ type operator struct {
 	record     manifest.OperatorRecord
 	shareDB    *sharedb.DB
 	logs       *logkeeper.Keeper
+	asker      *clearing.Asker
 	keyManager *keymanager.Manager
 	profiles   *profiles.Exchange
 	peerList   peerList
@@ -154,13 +156,16 @@ func Run(
 		opened = append(opened, closer)
 	}
 	o.platform.Post(func() {
-		o.driver.Open(driver.Folder{Store: o.store, ShareDB: o.shareDB, Links: driverLinks{o.links}})
+		o.driver.Open(driver.Folder{
+			Store: o.store, ShareDB: o.shareDB, Links: driverLinks{o.links}, AskWitnesses: o.asker.Ask,
+		})
 	})
 	o.opened.Store(true)
 	o.inForce <- config // a reload waits for this, since it needs the parts that were just opened
 	background.Go(func() { o.awaitStop(ctx) })
 	background.Go(func() { o.awaitReloads(ctx) })
 	background.Go(func() { o.logs.Run(ctx) })
+	background.Go(func() { o.asker.Run(ctx) })
 	background.Go(func() { o.keyManager.Run(ctx) })
 	background.Go(func() { o.followShareDB(ctx) })
 	background.Go(func() { o.followAddresses(ctx) })

@@ -71,6 +71,7 @@ func (o *operator) Observe() monitor.Snapshot {
 	s.Profiles = o.profiles.Peers()
 	s.NoChainSpec = o.pinned.waiting()
 	s.Lacking = o.keyManager.Lacking()
+	s.AwaitsWitnesses = o.asker.Waits()
 	s.NeedsBackup = needsBackup(o.dir, o.shareDB.Contents())
 	s.DamagedPools = o.checkPoolFiles()
 	s.KeyManager = o.keyManager.DroppedFrames()

@@ -1,0 +1,103 @@
+package recovery
+
+import (
+	"log/slog"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file has rule 7: what clears a generation after a start. The guard enforces it.
+
+// Watermarks has, for each generation of ours that has a successor in a pool's log, the epochs of the successor's
+// watermarks.
+type Watermarks map[cluster.GenerationID][]duty.Epoch
+
+// Testimony is what 2f+1 witnesses of one pool have shown since a start.
+type Testimony struct {
+	Start uint64 // as Clock.Starts was before the first witness was asked
+	Pool  [32]byte
+	// Shown has every watermark that was decided before the start, unless a takeover has dropped it.
+	Shown Watermarks
+	// Later is from the log as it has grown since. It may be nil.
+	Later Watermarks
+	// Takeover is the number of the last takeover that the witnesses have shown, or zero.
+	// That takeover can have dropped a watermark for any epoch up to Dropped.
+	Takeover uint64
+	Dropped  duty.Epoch
+}
+
+// Doubts returns the signing limits that an earlier image can have promised, before a start in this epoch.
+// A member promises a limit only for the next epoch, so none lies beyond the epoch after the start.
+func (t Testimony) Doubts(start duty.Epoch) slashing.Doubts {
+	doubts := slashing.Doubts{Limits: map[cluster.GenerationID]duty.Epoch{}, Takeover: t.Takeover, DroppedLimit: t.Dropped}
+	note := func(watermarks Watermarks, last duty.Epoch) {
+		for id, epochs := range watermarks {
+			for _, epoch := range epochs {
+				if epoch <= last {
+					doubts.Limits[id] = max(doubts.Limits[id], epoch)
+				}
+			}
+		}
+	}
+	note(t.Shown, start+1)
+	// A watermark for the next epoch may be a new one. An earlier one is old, and too many witnesses had lost it.
+	note(t.Later, start)
+	return doubts
+}
+
+// HearWitnesses takes a pool's testimony, in place of any earlier one. It ignores one from before the last start.
+func (m *Machine) HearWitnesses(t Testimony) {
+	if t.Start != m.Clock.Starts() {
+		return
+	}
+	m.since.testimonies[t.Pool] = t
+	if m.since.placed {
+		m.Guard.SetDoubts(t.Pool, t.Doubts(m.since.startEpoch))
+		m.orders.Unblocked = true
+		m.review()
+	}
+}
+
+// takeTestimonies takes those that came before the start was placed.
+func (m *Machine) takeTestimonies() {
+	for pool, t := range m.since.testimonies {
+		m.Guard.SetDoubts(pool, t.Doubts(m.since.startEpoch))
+	}
+}
+
+// clearByFellows clears a generation once 2f+1 other members have reported a plan for one epoch after the start's.
+func (m *Machine) clearByFellows(v *cluster.Validator, p *poll) {
+	if m.since.epoch <= m.since.startEpoch || len(p.reported) < v.Committee().Threshold() || m.Guard.Cleared(v) {
+		return
+	}
+	m.Guard.Clear(v)
+	delete(m.since.uncleared, v.GenerationID())
+	delete(m.since.inDoubt, v.GenerationID())
+	m.orders.Unblocked = true
+	if m.awaitsOwnPlan(v) {
+		m.planAfterFall(v)
+	}
+}
+
+// noteUncleared takes the generations that a review has found not to be cleared, and keeps those that still are not.
+func (m *Machine) noteUncleared(found []*cluster.Validator) {
+	s := &m.since
+	s.uncleared, s.inDoubt = map[cluster.GenerationID]bool{}, map[cluster.GenerationID]bool{}
+	for _, v := range found {
+		if m.Guard.Cleared(v) {
+			continue
+		}
+		s.uncleared[v.GenerationID()] = true
+		if _, testified := s.testimonies[v.Pool]; testified {
+			s.inDoubt[v.GenerationID()] = true
+		}
+	}
+}
+
+func (m *Machine) warnOfClearing() {
+	m.notice(slog.LevelWarn, "%d validators are not cleared: since our start nothing has ruled out that this disk is "+
+		"from before they left us. They plan again once the pool's witnesses do, or 2f+1 other members report a plan. "+
+		"`splitkey status` says whom we wait for", len(m.since.uncleared))
+}

@@ -1,0 +1,232 @@
+// Package clearing asks the witnesses of an operator's pools what the operator's disk may have missed.
+//
+// After each start it asks until enough have answered, and makes a testimony of that. Package core/recovery plans for no
+// validator of the pool meanwhile, unless the other members clear it: see rule 7 there, and model/clearing.
+// From then on it asks one witness now and then, so that an operator whose peers are as far behind still gets each entry.
+package clearing
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
+)
+
+// Host is what an Asker needs from the running operator.
+type Host interface {
+	// Chain is nil until the operator has reached its beacon node.
+	Chain() *duty.Chain
+	Now() time.Time
+	// Placed reports whether the operator's clock agrees with its beacon nodes'.
+	Placed() bool
+	// Testify takes a pool's testimony, and again whenever that has changed. It may wait.
+	Testify(recovery.Testimony)
+}
+
+// Asker is safe for concurrent use.
+type Asker struct {
+	logs    *logkeeper.Keeper
+	shareDB *sharedb.DB
+	host    Host
+	started chan struct{}
+
+	mu    sync.Mutex
+	start uint64                   // zero until Ask is called
+	waits map[manifest.Digest]Wait // of the pools that have no testimony for that start
+}
+
+// Wait says why a pool has no testimony yet. With no Lacking, the witnesses have less of the log than our vault has seen.
+type Wait struct {
+	Pool    string   `json:"pool"`
+	Silent  []string `json:"silent_witnesses,omitempty"`
+	Lacking int      `json:"answers_lacking"`
+}
+
+// New returns an Asker, which asks nobody until Run and Ask have been called.
+func New(logs *logkeeper.Keeper, shareDB *sharedb.DB, host Host) *Asker {
+	return &Asker{
+		logs: logs, shareDB: shareDB, host: host, started: make(chan struct{}, 1), waits: map[manifest.Digest]Wait{},
+	}
+}
+
+// Ask says that there has been a start, after which no earlier answer counts. It never waits.
+func (a *Asker) Ask(start uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.start = start
+	wait.Signal(a.started)
+}
+
+// Waits returns why each pool that we serve has no testimony yet.
+func (a *Asker) Waits() []Wait {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.SortedFunc(maps.Values(a.waits), func(x, y Wait) int { return strings.Compare(x.Pool, y.Pool) })
+}
+
+func (a *Asker) setWait(pool manifest.Digest, w *Wait) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if w == nil {
+		delete(a.waits, pool)
+	} else {
+		a.waits[pool] = *w
+	}
+}
+
+// Run returns when ctx has ended.
+func (a *Asker) Run(ctx context.Context) {
+	for started := wait.ForSignal(ctx, a.started); started; started = ctx.Err() == nil {
+		a.mu.Lock()
+		start := a.start
+		a.mu.Unlock()
+		a.runUntilNextStart(ctx, start)
+	}
+}
+
+func (a *Asker) runUntilNextStart(ctx context.Context, start uint64) {
+	var working sync.WaitGroup
+	defer working.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	followed := map[manifest.Digest]bool{}
+	for {
+		for _, pool := range a.logs.Pools() {
+			a.noteTakeover(pool)
+			if !followed[pool] {
+				followed[pool] = true
+				working.Go(func() { a.follow(ctx, start, pool) })
+				working.Go(func() { a.keepConsulting(ctx, pool) })
+			}
+		}
+		select {
+		case <-a.logs.PoolsChanged():
+		case <-time.After(a.slotLength()):
+		case <-a.started:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (a *Asker) slotLength() time.Duration {
+	if chain := a.host.Chain(); chain != nil {
+		return chain.SlotLength
+	}
+	return time.Second
+}
+
+// noteTakeover saves in which epoch we first had a takeover. If that fails, the takeover only counts as later.
+func (a *Asker) noteTakeover(pool manifest.Digest) {
+	takeover := a.logs.Authority(pool).Takeover
+	chain := a.host.Chain()
+	if takeover <= a.shareDB.Contents().Pools[pool].Takeover.Number || chain == nil || !a.host.Placed() {
+		return
+	}
+	slot, _ := chain.SlotAt(a.host.Now().Add(2 * recovery.LargestSkew)) // by the fastest healthy clock
+	_ = a.shareDB.Update(func(c *sharedb.Contents) bool { return c.NoteTakeover(pool, takeover, chain.EpochOf(slot)) })
+}
+
+// follow gets a pool's testimony for one start, and keeps it up to date with our log.
+func (a *Asker) follow(ctx context.Context, start uint64, pool manifest.Digest) {
+	var t recovery.Testimony
+	var head poollog.Head
+	for t.Shown == nil {
+		a.logs.HearWitnesses(ctx, pool, func(h logkeeper.Hearing) {
+			c := a.shareDB.Contents()
+			if h.States == nil || c.IsAheadOf(h.States[0]) {
+				a.setWait(pool, &Wait{Pool: h.Pool, Silent: h.Silent, Lacking: h.Lacking})
+				return
+			}
+			log := h.States[0]
+			head = poollog.Head{Takeover: log.Takeover, Height: log.Height, Entry: log.Entry}
+			t = recovery.Testimony{
+				Start: start, Pool: pool, Shown: watermarksAfter(c.Record.ID, h.States...),
+				Takeover: uint64(log.Takeover), Dropped: c.LastDropped(log),
+			}
+			a.host.Testify(t)
+			a.setWait(pool, nil)
+		})
+		if !slices.Contains(a.logs.Pools(), pool) {
+			a.setWait(pool, nil)
+		}
+		if t.Shown == nil && !wait.Sleep(ctx, a.slotLength()) {
+			return
+		}
+	}
+	for later := t.Shown; ; {
+		if now := a.logs.Head(pool); now != head {
+			head = now
+			if log := a.logs.State(pool); log != nil {
+				t.Later = watermarksAfter(a.shareDB.Contents().Record.ID, log)
+			}
+			if !reflect.DeepEqual(t.Later, later) {
+				later = t.Later
+				a.host.Testify(t)
+			}
+		}
+		if !wait.Sleep(ctx, a.slotLength()) {
+			return
+		}
+	}
+}
+
+// watermarksAfter covers every generation that lists a member, since a share of any may yet be dealt again.
+func watermarksAfter(member cluster.OperatorID, logs ...*poollog.State) recovery.Watermarks {
+	watermarks := recovery.Watermarks{}
+	for _, log := range logs {
+		for _, v := range log.Validators {
+			for next := 1; next < len(v.Generations); next++ {
+				if !slices.Contains(v.Generations[next-1].Members, member) {
+					continue
+				}
+				id := cluster.GenerationID{PublicKey: v.PublicKey, Generation: uint32(next - 1)}
+				for _, sharing := range v.Generations[next].Sharings {
+					for _, watermark := range sharing.Watermarks {
+						watermarks[id] = append(watermarks[id], watermark.Target)
+					}
+				}
+			}
+		}
+	}
+	return watermarks
+}
+
+// consultsInEpoch is how often we ask a witness. A change of policy is logged two epochs ahead.
+const consultsInEpoch = 4
+
+// keepConsulting asks the witnesses in turn. It leaves out our peers, which tell us of each entry by themselves.
+func (a *Asker) keepConsulting(ctx context.Context, pool manifest.Digest) {
+	for turn := rand.IntN(1 << 16); wait.Sleep(ctx, a.consultPause()); turn++ {
+		peers := a.shareDB.Contents().LocalIDs()
+		strangers := slices.DeleteFunc(a.logs.Witnesses(pool), func(w manifest.OperatorRecord) bool {
+			return peers[w.Identity] != 0
+		})
+		if len(strangers) > 0 {
+			_ = a.logs.Consult(ctx, pool, strangers[turn%len(strangers)]) // the next has its turn soon
+		}
+	}
+}
+
+// consultPause is drawn, so that operators which have started together do not call together.
+func (a *Asker) consultPause() time.Duration {
+	pause := time.Minute
+	if chain := a.host.Chain(); chain != nil {
+		pause = chain.SlotLength * time.Duration(chain.SlotsPerEpoch) / consultsInEpoch
+	}
+	return pause/2 + rand.N(pause)
+}

@@ -1,0 +1,181 @@
+package logkeeper
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
+)
+
+// court is a pool of nine operators that can call each other. The first four are its witnesses, and the ninth asks.
+type court struct {
+	*testing.T
+	keepers map[cluster.OperatorID]*Keeper
+	id      manifest.Digest
+	up      []cluster.OperatorID
+	// earlierRelease has the operators take no call under an operator's identity.
+	earlierRelease bool
+}
+
+func inCourt(t *testing.T, test func(*court)) {
+	synctest.Test(t, func(t *testing.T) {
+		definition := testpool.Definition(9)
+		c := &court{T: t, keepers: map[cluster.OperatorID]*Keeper{}, id: definition.ID()}
+		for _, id := range testpool.IDs(1, 9) {
+			folder := t.TempDir()
+			must(t, os.WriteFile(filepath.Join(folder, "tidewell.json"), definition.Text(), 0o600))
+			c.keepers[id] = newKeeper(folder, id, nil)
+			c.keepers[id].Dial = c.dial
+		}
+		test(c)
+	})
+}
+
+func (c *court) dial(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (net.Conn, error) {
+	k, caller := c.keepers[to.ID], manifest.KeyOf(key)
+	if !slices.Contains(c.up, to.ID) || !k.Admits(caller) || c.earlierRelease && k.Lists(caller) {
+		return nil, errors.New("it takes no call")
+	}
+	ours, theirs := net.Pipe()
+	go func() {
+		defer func() { _ = theirs.Close() }()
+		conn := k.Accept(theirs, caller)
+		welcome := func(keyapi.Greeting) (keyapi.Welcome, error) { return keyapi.Welcome{}, nil }
+		for r, err := conn.Next(time.Hour); err == nil; r, err = conn.Next(time.Hour) {
+			if handled, _ := k.Serve(context.Background(), conn, r, c.id, caller); !handled {
+				_ = keyapi.Greet.Serve(conn, r, keyapi.InTurn(welcome))
+			}
+		}
+	}()
+	return ours, ctx.Err()
+}
+
+func (c *court) at(ids []cluster.OperatorID, do func(*poollog.Log) error) {
+	c.Helper()
+	for _, id := range ids {
+		must(c, c.keepers[id].with(c.id, do))
+	}
+}
+
+func (c *court) order(order poollog.Order, at ...cluster.OperatorID) {
+	c.Helper()
+	c.at(at, func(log *poollog.Log) error { return testpool.Order(log, order) })
+}
+
+// lock has witness 1 hold a lock on an order, with the prepares of these witnesses.
+func (c *court) lock(order poollog.Order, prepared ...cluster.OperatorID) poollog.Standing {
+	state := c.keepers[1].State(c.id)
+	entry := testpool.Next(state, poollog.Change{Mandate: testpool.Mandate(state, order)})
+	return poollog.Standing{Lock: &poollog.Lock{Entry: entry, Prepares: testpool.Votes(poollog.Prepare, 1, entry, prepared...)}}
+}
+
+// hear has operator 9 ask for a minute while these operators are up, and returns how far that has come.
+func (c *court) hear(up ...cluster.OperatorID) (last Hearing) {
+	c.up = up
+	ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
+	defer cancel()
+	c.keepers[9].HearWitnesses(ctx, c.id, func(h Hearing) { last = h })
+	synctest.Wait()
+	return last
+}
+
+func (c *court) expectWait(h Hearing, lacking int, silent ...cluster.OperatorID) {
+	c.Helper()
+	var names []string
+	for _, id := range silent {
+		names = append(names, testpool.Record(id).Name)
+	}
+	if h.States != nil || h.Lacking != lacking || !slices.Equal(h.Silent, names) {
+		c.Errorf("want a wait for %d of %s, got %+v", lacking, strings.Join(names, ", "), h)
+	}
+}
+
+func (c *court) expectHeight(h Hearing, height uint64) {
+	c.Helper()
+	if h.States == nil || h.States[len(h.States)-1].Height != height {
+		c.Errorf("want a hearing that ends at height %d, got %+v", height, h)
+	}
+}
+
+func creation(ticket byte) poollog.Order {
+	return testpool.Create(testpool.IDs(1, 4), manifest.Digest{ticket})
+}
+
+func TestAHearingTakes2fPlus1WitnessesAndAllThatAnyOfThemHas(t *testing.T) {
+	for _, earlierRelease := range []bool{false, true} {
+		inCourt(t, func(c *court) {
+			c.earlierRelease = earlierRelease
+			c.order(creation(1), 3, 4)
+			c.order(creation(2), 4)
+			c.expectWait(c.hear(1, 2, 5, 6, 7, 8), 1, 3, 4)
+			c.expectHeight(c.hear(1, 2, 3), 1)
+			c.expectHeight(c.hear(1, 2, 3, 4), 2)
+		})
+	}
+}
+
+func TestAHearingGoesOnToTheWitnessesThatTheOldOnesName(t *testing.T) {
+	inCourt(t, func(c *court) {
+		c.order(poollog.Order{Witnesses: testpool.IDs(5, 8)}, 1, 5, 6, 7, 8)
+		c.at(testpool.IDs(7, 8), func(log *poollog.Log) error { return testpool.Order(log, creation(1)) })
+		c.expectWait(c.hear(1, 2, 3, 4, 5, 6), 1, 7, 8)
+		c.expectHeight(c.hear(5, 6, 7), 2)
+	})
+}
+
+func TestAHearingNeedsTheWitnessesOfATakeoverThatWaits(t *testing.T) {
+	inCourt(t, func(c *court) {
+		c.at(testpool.IDs(1, 1), func(log *poollog.Log) error {
+			return log.Hear(*testpool.Mandate(log.State(), poollog.Order{Takeover: &poollog.Takeover{
+				Number: poollog.MomentOf(time.Now()), Kept: c.id, HotKey: manifest.KeyOf(testpool.Key("next")),
+				Witnesses: testpool.IDs(5, 8),
+			}}))
+		})
+		c.expectWait(c.hear(1, 2, 3, 4, 5), 2, 6, 7, 8)
+		c.expectHeight(c.hear(1, 2, 3, 5, 6, 7), 0)
+	})
+}
+
+func TestAWitnessOnAnotherBranchDoesNotCount(t *testing.T) {
+	inCourt(t, func(c *court) {
+		c.order(creation(1), 1, 2, 9)
+		c.order(creation(2), 3, 4)
+		c.order(creation(3), 4)
+		c.expectWait(c.hear(1, 2, 3, 4), 1, 3, 4)
+	})
+}
+
+func TestALockCountsAsAnEntry(t *testing.T) {
+	inCourt(t, func(c *court) {
+		count := func(lock poollog.Standing) *tally {
+			t := &tally{self: testpool.Record(9).Identity, answers: map[manifest.Key]poollog.Standing{
+				testpool.Record(1).Identity: lock, testpool.Record(2).Identity: {}, testpool.Record(3).Identity: {},
+			}}
+			c.at(testpool.IDs(9, 9), t.count)
+			return t
+		}
+		if t := count(c.lock(creation(1), 1, 2, 3)); t.lacking != 0 || len(t.states) != 2 || len(t.states[1].Validators) != 1 {
+			c.Errorf("a lock on a creation gives %+v", t)
+		}
+		others := poollog.Order{Witnesses: testpool.IDs(5, 8)}
+		if t := count(c.lock(others, 1, 2, 3)); t.lacking != 3 {
+			c.Errorf("a lock on other witnesses gives %+v", t)
+		}
+		if t := count(c.lock(others, 1, 2)); t.lacking != 0 || len(t.states) != 1 {
+			c.Errorf("a false lock gives %+v", t)
+		}
+	})
+}
