@@ -77,13 +77,11 @@ func TestScriptFormerMembersEraseAfterTwoLaterNewcomers(t *testing.T) {
 
 func TestScriptAPolicyReachesACommitteeThatWasAway(t *testing.T) {
 	s := awaitScript(t, "policy-misses-a-committee.sh")
-	known.Bug(t, "W5", `FAIL: seven epochs after the change`)
 	s.run()
 }
 
 func TestScriptAnOperatorWithItsFirstBackupSaysThatItLacksShares(t *testing.T) {
 	s := awaitScript(t, "first-backup-says-ready.sh")
-	known.Bug(t, "W5", `FAIL: bob has no share`)
 	s.run()
 }
 

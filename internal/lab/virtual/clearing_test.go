@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -19,6 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
 // apart has the validators at operators 1 to 4. nameWitnesses makes the other four the witnesses.
@@ -234,6 +236,9 @@ func TestACommitteeThatKeepsRunningGetsAPolicyThatItHasMissed(t *testing.T) {
 			from, err = p.SetPolicy(ctx, 0, func(policy *manifest.Policy) { policy.FeeRecipient = after })
 			return nil, err
 		})
+		if !saysPolicyIsLacking(n) {
+			n.T.Error("the pool's status does not say that the members lack the policy")
+		}
 		n.RunTo(float64(n.Chain.FirstSlot(from) - n.Slot(0) - 1))
 		for _, o := range n.Operators(1, 2, 3, 4) {
 			for _, v := range o.Shares().Validators {
@@ -242,5 +247,39 @@ func TestACommitteeThatKeepsRunningGetsAPolicyThatItHasMissed(t *testing.T) {
 				}
 			}
 		}
+		if saysPolicyIsLacking(n) {
+			n.T.Error("the pool's status still says that the members lack the policy")
+		}
+	})
+}
+
+func saysPolicyIsLacking(n *virtual.Network) bool {
+	pool, node := n.Pool.Onlooker()
+	defer func() { _ = pool.Close() }()
+	report := must(watch.Look(n.T.Context(), must(watch.ReadRoster(n.T.Context(), pool)), node, 5*time.Second))
+	return slices.ContainsFunc(report.Findings, func(f watch.Finding) bool { return f.Cause == "policy_lacking" })
+}
+
+// Every copy of the log is lost, but for the pool's. The vaults have seen entries that no witness shows.
+func TestMembersWaitForALogThatTheirVaultsHaveSeenMoreOf(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{slots_per_epoch: 8, slots: 40}", Allow: mayMissDuties}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			_, err := p.SetPolicy(ctx, 0, func(policy *manifest.Policy) { policy.FeeRecipient = duty.Address{1} })
+			return nil, err
+		})
+		n.RunTo(4)
+		killAll(n, 1, 2, 3, 4)
+		for _, o := range n.Operators() {
+			if err := os.Remove(must(filepath.Glob(filepath.Join(o.Dir, operator.PoolsDir, "*.log")))[0]); err != nil {
+				n.T.Fatal(err)
+			}
+		}
+		startAll(n, 1, 2, 3, 4)
+		n.ExpectNoneLanded(8, 20)
+		expectUncleared(n, 1, "have lost entries")
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) { return p.Resume(ctx) })
+		n.ExpectAllLanded(24, 40)
 	})
 }

@@ -269,6 +269,17 @@ var viewedFaults = []viewedFault{
 		},
 		concerns: "lacking_shares", says: "no share of 4 validators",
 	}, {
+		name: "a start with no log of the pool",
+		harm: func(n *virtual.Network, o *virtual.Operator) {
+			n.RunTo(0.9)
+			o.Kill()
+			if err := os.RemoveAll(filepath.Join(o.Dir, operator.PoolsDir)); err != nil {
+				n.T.Fatal(err)
+			}
+			o.Start()
+		},
+		concerns: "uncleared", says: "splitkey serve",
+	}, {
 		name: "a setting that needs a restart",
 		harm: func(n *virtual.Network, o *virtual.Operator) {
 			reload(n, o, func(c *operator.Config) { c.MaxClockSkew = 300 * time.Millisecond })

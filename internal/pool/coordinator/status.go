@@ -30,13 +30,15 @@ type LogSummary struct {
 	HotKey    manifest.Key         `json:"hot_key"`
 	HasHotKey bool                 `json:"has_hot_key"` // without it, the members say nothing of their validators
 	Witnesses []cluster.OperatorID `json:"witnesses"`
-	// CanDecide says that 2f+1 witnesses answer, and have our log. If not, changes wait and duties go on.
+	// CanDecide says that 2f+1 witnesses answer, and have our log. If not, changes wait, and so may a member that starts.
 	CanDecide bool                 `json:"can_decide"`
 	Silent    []cluster.OperatorID `json:"silent,omitempty"`
 	Forked    []cluster.OperatorID `json:"forked,omitempty"`  // these have other entries in the place of ours
 	Strange   []cluster.OperatorID `json:"strange,omitempty"` // at these a mandate waits that we have never seen
-	Waiting   []WaitingMandate     `json:"waiting,omitempty"`
-	Dropped   []string             `json:"dropped,omitempty"` // what each entry did that a takeover has dropped
+	// Lagging have a seat, answer, and lack the last change of policy.
+	Lagging []cluster.OperatorID `json:"lagging,omitempty"`
+	Waiting []WaitingMandate     `json:"waiting,omitempty"`
+	Dropped []string             `json:"dropped,omitempty"` // what each entry did that a takeover has dropped
 
 }
 
@@ -129,6 +131,7 @@ func (p *Pool) summariseLog(ctx context.Context) (LogSummary, error) {
 		Silent:    filter(slices.Sorted(maps.Keys(p.report.Silent)), p.State().Admitted),
 		Strange:   p.report.Strange,
 		Forked:    p.report.Forked,
+		Lagging:   p.lackingPolicy(),
 		Waiting:   p.cancellable(),
 	}
 	dropped, err := p.Dropped(ctx)

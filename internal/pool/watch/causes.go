@@ -235,6 +235,11 @@ var (
 		text: "says that it has other entries than ours, or a mandate that it cannot show",
 		fix:  "So few may be lying. If they are over a third of the witnesses, see `splitkey pool takeover --help`.",
 	})
+	policyLacking = define(kind{
+		cause: "policy_lacking", severity: Warning, title: "Members lack the last change of policy",
+		text: "has yet to fetch it from a peer or a witness",
+		fix:  "If that lasts, it reaches no witness. `splitkey pool resume` gives it the log.",
+	})
 	departure = define(kind{
 		cause: "departure", severity: Warning, title: "Validators have left the pool, but not cleanly",
 		fix: "Run `splitkey pool status`, which says what is left to do.",

@@ -342,6 +342,9 @@ func (j *judge) judgeLog() {
 	for _, id := range slices.Concat(log.Forked, log.Strange) {
 		j.findings.add(logDiffers, subject{operator: id})
 	}
+	for _, id := range log.Lagging {
+		j.findings.add(policyLacking, subject{operator: id})
+	}
 	j.report.Departed = j.Roster.Departed
 	for _, v := range j.Roster.Departed {
 		if !v.Freed && v.StopsAt == 0 {
