@@ -203,8 +203,8 @@ func (w *walk) step() {
 			w.tell("a takeover drops all watermarks")
 		}
 	default:
-		everybody := span(0, uint8(len(w.holders)-1))
-		for i := range (everybody & (set(w.Uint32()) | set(w.Uint32())&set(w.Uint32()))).all {
+		half, second, third := set(w.Uint32()), set(w.Uint32()), set(w.Uint32())
+		for i := range (span(0, uint8(len(w.holders)-1)) & (half | second&third)).all {
 			w.act(i, draw, g, watermark)
 		}
 	}

@@ -50,13 +50,14 @@ func startAll(n *virtual.Network, ids ...uint32) {
 	}
 }
 
-func expectUncleared(n *virtual.Network, id uint32, fix ...string) {
+// expectUncleared asks operator 1.
+func expectUncleared(n *virtual.Network, fix string) {
 	n.T.Helper()
-	status := n.Operator(id).Status()
+	status := n.Operator(1).Status()
 	said := strings.Join(status.ConcernLines(), "\n")
-	for _, want := range append(fix, "warning uncleared") {
+	for _, want := range []string{"warning uncleared", fix} {
 		if !strings.Contains(said, want) {
-			n.T.Errorf("operator %d does not say %q:\n%s", id, want, said)
+			n.T.Errorf("it does not say %q:\n%s", want, said)
 		}
 	}
 }
@@ -94,7 +95,7 @@ func TestARestartedCommitteeWaitsForItsWitnessesAndSaysSo(t *testing.T) {
 		startAll(n, 1, 2, 3, 4)
 		n.ExpectAllLanded(12, 16) // by the plans on their disks
 		n.ExpectNoneLanded(16, 28)
-		expectUncleared(n, 1, "1 more of these witnesses answer: operator-7, operator-8")
+		expectUncleared(n, "1 more of these witnesses answer: operator-7, operator-8")
 		n.RunTo(31.5)
 		startAll(n, 7)
 		n.ExpectAllLanded(32, 56)
@@ -155,7 +156,7 @@ func TestMembersThatKnowNoWitnessesSignNothing(t *testing.T) {
 		}
 		startAll(n, 1, 2, 3)
 		n.ExpectNoneLanded(21, 50)
-		expectUncleared(n, 1, "splitkey serve")
+		expectUncleared(n, "splitkey serve")
 	})
 }
 
@@ -205,7 +206,7 @@ func TestATakeoverLeavesInDoubtOnlyThoseWithNoPlanSince(t *testing.T) {
 				startAll(n, 1, 2, 3)
 				if !planned {
 					n.ExpectNoneLanded(next, next+10)
-					expectUncleared(n, 1, "splitkey pool refresh")
+					expectUncleared(n, "splitkey pool refresh")
 					startAll(n, 4)
 					n.Pool.Do(refreshAll)
 					next += 24
@@ -278,7 +279,7 @@ func TestMembersWaitForALogThatTheirVaultsHaveSeenMoreOf(t *testing.T) {
 		}
 		startAll(n, 1, 2, 3, 4)
 		n.ExpectNoneLanded(8, 20)
-		expectUncleared(n, 1, "have lost entries")
+		expectUncleared(n, "have lost entries")
 		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) { return p.Resume(ctx) })
 		n.ExpectAllLanded(24, 40)
 	})

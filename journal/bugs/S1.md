@@ -1,0 +1,31 @@
+# S1: former members that came back from old disks signed beside their successors
+
+**Status.** Fixed, but for the case that [no rule can close](../../model/clearing/README.md#what-no-rule-can-close): over f witnesses have lost the entry or lie, and all who know better are off.
+
+**How it showed.** One member was down during a move or a stop, and one was off afterwards. The other two were restored from before it. The three signed beside the new members, or beside the owner, and 7 validators were slashed. Nobody lied.
+
+**Cause.** The signing limit is in the vault, and goes with a restore. A restored member heard of a resharing only from its old fellows. It ignored its own log, and asked no witness.
+
+**Fix.** Rules 1 to 4 of [model/clearing](../../model/clearing/README.md), which are rule 7 of `core/recovery`.
+
+- After each start the guard writes no plan for a generation, and allows a block only under a found or adopted plan, until the generation is cleared.
+- `node/clearing` and `logkeeper/witnesses.go` call the witnesses, fetch their entries and notices, and count their locks. That clears all that is not in doubt, also a share that comes later.
+- 2f + 1 fellows that plan clear too, and so does a person's vouch. A member with no log has only these two ways.
+- A member whose log has a later generation calls the members that the log names, for the certificate.
+- A stored limit takes the place of rule 6 only for that very watermark.
+- The lab's cuts and delays fall on these calls as on the links.
+
+**Cost.**
+
+- A member that starts while over f witnesses are out of reach stops at the epoch's end, unless 2f + 1 other members plan. With one member of four dead, that stops the validator. A pool whose witnesses are gone needs a takeover before its committees restart.
+- A committee that restarts with an unfinished resharing, an unfinished stop or a takeover in the log from after its last plans waits for `pool resume`, `pool refresh` or a vouch.
+  A validator that is not active yet has no plans, so this can befall it after a rolling restart too. So can the first start of this release in a pool that has had a takeover.
+- A member that has stored a limit refuses a later watermark once that one's epoch has begun, or while its fence is over that source. The pool then logs another, or vouches.
+- `splitkey vouch` now speaks for the vault too.
+- Each start makes one call to each witness. Operators take calls under each other's identities, and an earlier release is called with the reader key.
+- The vault has two more optional fields.
+
+No scenario of `make virtual-scenarios` was lost. Keys from the lab's dealer have no pool, and need no clearing.
+
+**Tests.** `TestOldDiskImagesDoNotSignBesideTheNewMembers`, `TestMembersWithOldLogsAskTheWitnessesBeforeTheySign`, `TestRestoredMembersSignNothingOverAStopThatTheirLogsShow` and `TestScriptRestoredFormerMembersSignNothing` showed it.
+The rules are held by `clearing_test.go` in `core/recovery` and `lab/virtual`, `logkeeper/witnesses_test.go`, and `TestAStoredLimitTakesThePlaceOfRule6OnlyForThatVeryWatermark`.
