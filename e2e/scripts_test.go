@@ -33,13 +33,11 @@ func TestScriptAPlantedTemporaryFileIsNotWrittenThrough(t *testing.T) {
 
 func TestScriptALostStoreCatchesUpAfterTheFoundersHaveLeft(t *testing.T) {
 	s := awaitScript(t, "store-lost-after-founders-left.sh")
-	known.Bug(t, "L3", `FAIL: the pool cannot (find|exit) its validator`)
 	s.run()
 }
 
 func TestScriptADamagedStoreIsNotBelieved(t *testing.T) {
 	s := awaitScript(t, "damaged-store-is-believed.sh", "python3")
-	known.Bug(t, "L4", `FAIL: (the status blames|the validator cannot be exited|a valid cluster.json|the one validator's deposit|the pool has given)`)
 	s.run()
 }
 
@@ -65,7 +63,6 @@ func TestScriptTheGuardianSeesEveryCommitteeThatItSigns(t *testing.T) {
 
 func TestScriptACommandThatReachesNobodyFails(t *testing.T) {
 	s := awaitScript(t, "commands-that-reach-nobody.sh")
-	known.Bug(t, "T3", `FAIL: pool .* succeeded, and`)
 	s.run()
 }
 

@@ -97,12 +97,13 @@ This takes the guardian, but no vote and no hot key. It succeeds once enough wit
 		if *all == (len(ids) > 0) {
 			return errors.New("give either the ids of mandates or --all")
 		}
+		o.needsNoWitness = !*all // a cancellation fails by itself if too few hear it
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			cancelled, err := p.Cancel(ctx, ids)
 			for _, w := range cancelled {
 				p.sayCancelled(w)
 			}
-			if err == nil && len(cancelled) == 0 {
+			if err == nil && len(cancelled) == 0 && p.CheckCurrent() == nil {
 				cli.Say(cmd, "No mandate waits.")
 			}
 			return err
@@ -136,6 +137,7 @@ Changes wait meanwhile, and duties go on. Exits need no witness, and go on too.
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		o.mayMakeKey = true
+		o.needsNoWitness = true
 		options := coordinator.TakeoverOptions{Cost: vault.Strong}
 		if cmd.Flags().Changed("keep") {
 			options.Keep = keep

@@ -23,7 +23,8 @@ func exitCommand(o *poolOptions) *cobra.Command {
 		Use:   "exit 0xKEY...|--all",
 		Short: "Have the members sign voluntary exits, and send them or save them",
 		Long: `End validators for good. The guardian mandates the exits, and a threshold of each committee signs them.
-That needs no witness. The operators must keep running until the validators have exited.
+That needs no witness. But if too few witnesses answer, --all exits those that this folder knows, and then fails.
+The operators must keep running until the validators have exited.
 A saved exit never expires, outlives any resharing, and can be sent by whoever has it.`,
 		Example: "  splitkey pool exit 0x8f3a...\n  splitkey pool exit --all --save exits.json",
 	}
@@ -34,6 +35,7 @@ A saved exit never expires, outlives any resharing, and can be sent by whoever h
 		if err := options.check(cmd, *keys); err != nil {
 			return err
 		}
+		o.needsNoWitness = len(*keys) > 0
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			return p.exit(ctx, *keys, options, p.SignExits)
 		})

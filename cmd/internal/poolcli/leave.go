@@ -46,6 +46,7 @@ This pool cannot take a stopped key back.`,
 	cli.RequireFlags(cmd, "export")
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		o.needsNoWitness = true // each history has its certificate
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			history, err := p.openExport(ctx, *export)
 			if err != nil {

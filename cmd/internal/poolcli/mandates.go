@@ -250,6 +250,7 @@ func (o *poolOptions) applyExits(cmd *cobra.Command, mandates []poollog.Mandate,
 	if err := options.check(cmd, keys); err != nil {
 		return err
 	}
+	o.needsNoWitness = true
 	return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 		sign := func(ctx context.Context, staying []tbls.PublicKey) ([]coordinator.Exit, *coordinator.Outcome, error) {
 			return p.SignMandatedExits(ctx, staying, mandates)

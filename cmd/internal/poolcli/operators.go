@@ -38,6 +38,7 @@ An admitted operator's later record holds at once, and needs no guardian.`,
 			return err
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			o.needsNoWitness = p.AreLater(records) // they may hold the very addresses at which the witnesses are
 			if err := p.Add(ctx, records...); err != nil {
 				return err
 			}

@@ -47,6 +47,8 @@ type poolOptions struct {
 	draftFile             string
 	passFile              string
 	passwords             cli.Passwords
+	// needsNoWitness is set by a command whose success is true whatever entries this folder lacks.
+	needsNoWitness bool
 }
 
 // Root returns the command `splitkey` with the pool's commands and no others.
@@ -166,6 +168,9 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 		return err
 	}
 	defer func() { err = errors.Join(err, p.Close()) }()
+	if warning := p.StoreWarning(); warning != "" {
+		cmd.PrintErrf("WARNING: %s.\n", warning)
+	}
 	err = o.eachGuardianFile(vault.ReadPassword, p.UnlockGuardian)
 	if err != nil {
 		return err
@@ -185,6 +190,9 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 	p.Timeout = o.timeout
 	p.Progress = shown.Show
 	err = work(ctx, p)
+	if err == nil && !o.needsNoWitness {
+		err = p.failIfBehind()
+	}
 	for _, line := range p.BrokenLinks() {
 		cmd.PrintErrf("WARNING: %s\n", cli.Printable(line))
 	}
@@ -245,7 +253,7 @@ func (p openPool) report(outcome *coordinator.Outcome, err error, done func(vali
 	}
 	if outcome.Done > 0 {
 		done(cli.Counted(outcome.Done, "validator"))
-	} else if len(outcome.Failed) == 0 && err == nil {
+	} else if len(outcome.Failed) == 0 && err == nil && p.CheckCurrent() == nil {
 		cli.Say(p.cmd, "%s", idle)
 	}
 	if outcome.Deposits != "" {

@@ -49,6 +49,7 @@ func serveCommand(o *poolOptions) *cobra.Command {
 	mend := mendFlag(cmd)
 	serve := func(m *mender.Mender) error {
 		o.readOnly = true
+		o.needsNoWitness = true // the page says when they are silent
 		s.history = cmp.Or(s.history, o.path(historyFile))
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error { return s.serve(ctx, p, m) })
 	}

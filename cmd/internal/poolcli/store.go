@@ -73,3 +73,15 @@ func (p openPool) sayWhatIsLogged(failure error) {
 		cli.Say(p.cmd, "This command added NO MANDATE to the log. Run it again once the store is back.")
 	}
 }
+
+// failIfBehind is for the end of a command that has met no other error.
+func (p openPool) failIfBehind() error {
+	behind := p.CheckCurrent()
+	if behind == nil {
+		return nil
+	}
+	return fmt.Errorf("%w.\nWhat this command has done stands, but IT MAY NOT KNOW ALL that the pool has ordered. "+
+		"Run it again once the witnesses answer.\nIf the pool has other witnesses by now, give the record of any "+
+		"present operator to `splitkey pool add`. If they are gone for good, see `splitkey pool takeover --help`",
+		behind)
+}

@@ -241,15 +241,26 @@ func (s *State) Find(sharing *manifest.Sharing) (*Generation, *LoggedSharing, er
 	if logged == nil {
 		return nil, nil, ErrNotLogged
 	}
+	if !s.Mandates(sharing) {
+		return nil, nil, errors.New("the sharing is not what the guardian has mandated")
+	}
+	return generation, logged, nil
+}
+
+// Mandates reports whether a sharing has the key, the parameters, the members and the former members that the log has
+// for its generation.
+func (s *State) Mandates(sharing *manifest.Sharing) bool {
+	v := s.Validators[sharing.Ticket]
+	if v == nil || uint64(sharing.Generation) >= uint64(len(v.Generations)) {
+		return false
+	}
 	var former []cluster.OperatorID
 	if sharing.Generation > 0 {
 		former = v.Generations[sharing.Generation-1].Members
 	}
+	members := v.Generations[sharing.Generation].Members
 	sameValidator := sharing.ValidatorParameters == v.ValidatorParameters && sharing.PublicKey == v.PublicKey
-	if !sameValidator || !s.Lists(sharing.Members, generation.Members) || !s.Lists(sharing.Former, former) {
-		return nil, nil, errors.New("the sharing is not what the guardian has mandated")
-	}
-	return generation, logged, nil
+	return sameValidator && s.Lists(sharing.Members, members) && s.Lists(sharing.Former, former)
 }
 
 // Lists reports whether a committee is exactly these of the pool's operators, with their identities.

@@ -28,6 +28,7 @@ func (p *Pool) ReadLog(ctx context.Context) error {
 	p.writer = &logwriter.Writer{Log: p.log, Key: p.key, PassKey: p.passKey, Dial: dial, Timeout: p.Timeout}
 	p.writer.Decided = p.noteDecided
 	err := p.catchUp(ctx)
+	p.behind = cmp.Or(p.behind, p.checkWitnessesHeard())
 	if first {
 		p.waitedFirst = p.report.Waiting
 	}
@@ -35,6 +36,7 @@ func (p *Pool) ReadLog(ctx context.Context) error {
 }
 
 func (p *Pool) noteDecided(entry *poollog.Entry) {
+	p.behind = nil
 	if entry.Mandate != nil {
 		p.appended = append(p.appended, entry.Height)
 	}

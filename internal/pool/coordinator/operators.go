@@ -21,8 +21,9 @@ func (p *Pool) loadLaterRecords() error {
 	records, err := p.store.Records()
 	p.laterRecords = manifest.Roster{}
 	for _, record := range records {
-		if err := record.Verify(); err != nil {
-			return p.store.Damaged(err)
+		if p.Definition().CheckRecord(record) != nil {
+			p.store.NoteFalse(1)
+			continue
 		}
 		p.laterRecords[record.ID] = record
 	}
@@ -76,7 +77,7 @@ func (p *Pool) Add(ctx context.Context, records ...manifest.OperatorRecord) erro
 	if err := p.UpdateRecords(records...); err != nil {
 		return err
 	}
-	if err := p.begin(ctx); err != nil {
+	if err := p.beginWithHelpOf(ctx, records); err != nil {
 		return err
 	}
 	if err := p.UpdateRecords(records...); err != nil {
@@ -104,6 +105,13 @@ func (p *Pool) Add(ctx context.Context, records ...manifest.OperatorRecord) erro
 		return err
 	}
 	return p.confirmSoon(ctx)
+}
+
+// AreLater reports whether each of these records is an admitted operator's, and later than the one that we have.
+func (p *Pool) AreLater(records []manifest.OperatorRecord) bool {
+	return !slices.ContainsFunc(records, func(r manifest.OperatorRecord) bool {
+		return !p.State().Admitted(r.ID) || r.Sequence <= p.record(r.ID).Sequence
+	})
 }
 
 // checkRecord also refuses a record that differs from ours, unless its sequence number is higher.
@@ -180,6 +188,7 @@ func (p *Pool) AwaitOperators(ctx context.Context) error {
 			}
 		}
 		if len(silent) == 0 {
+			p.behind = p.checkWitnessesHeard()
 			return nil
 		}
 		answering := len(p.answering())

@@ -89,6 +89,7 @@ type Pool struct {
 	writer      *logwriter.Writer
 	waitedFirst []logwriter.Waiting // when the log was first read
 	report      logwriter.Report
+	behind      error // see CheckCurrent
 	links       linkReport
 	holdings    map[manifest.Digest]holdings   // by ticket
 	surveyed    map[manifest.Digest]*validator // each validator as the log had it when its members were asked
@@ -175,25 +176,6 @@ func (p *Pool) openStore(ctx context.Context, id manifest.Digest, access Access)
 	}
 	p.store, err = store.Open(ctx, location, id, access.Waiting)
 	return err
-}
-
-func (p *Pool) load(definition manifest.PoolDefinition) (err error) {
-	p.log, err = p.store.OpenLog(definition)
-	if err != nil {
-		return err
-	}
-	if err := p.loadCertificates(); err != nil {
-		return err
-	}
-	if err := p.loadLaterRecords(); err != nil {
-		return err
-	}
-	if err := p.loadCheats(); err != nil {
-		return err
-	}
-	p.openSwitchboard()
-	p.links = newLinkReport()
-	return p.loadDeposits()
 }
 
 // Close unlocks the folder for other processes.

@@ -54,8 +54,8 @@ func (p *Pool) newestCertificates(published []*manifest.Certificate) (chosen []*
 	return chosen
 }
 
-// loadDeposits learns which deposits were written: from the store, and from each batch that the store does not know.
-// Such a batch is from an interrupted command, or from after the store's backup.
+// loadDeposits learns which deposits were written: from the store, and from the folder's own files, since the store
+// may be old or damaged, and a command may have been interrupted.
 func (p *Pool) loadDeposits() (err error) {
 	p.deposits, err = p.store.Deposits()
 	if err != nil {
@@ -69,20 +69,33 @@ func (p *Pool) loadDeposits() (err error) {
 	folders, _ := os.ReadDir(p.path(DepositsDir)) // there is none before the first deposit
 	for _, folder := range folders {
 		batch, err := strconv.Atoi(folder.Name())
-		if err != nil || batch < 1 || known[batch] {
+		if err != nil || batch < 1 {
 			continue
 		}
 		for _, path := range manifest.Files(p.path(DepositsDir, folder.Name())) {
-			p.unannounced = append(p.unannounced, depositBatch{batch, path})
-			p.lastBatch = max(p.lastBatch, batch)
-			deposits, err := readDeposits(path)
-			if err != nil {
+			if err := p.loadBatch(depositBatch{batch, path}, known[batch]); err != nil {
 				return err
 			}
-			for _, d := range deposits {
-				p.deposits[d.PublicKey] = batch
-			}
 		}
+	}
+	return nil
+}
+
+// loadBatch reads a file of deposits. Only the file of a batch that the store knows may be damaged.
+func (p *Pool) loadBatch(batch depositBatch, known bool) error {
+	p.lastBatch = max(p.lastBatch, batch.number)
+	deposits, err := readDeposits(batch.path)
+	if err != nil && !known {
+		return err
+	}
+	for _, d := range deposits {
+		if !known || p.deposits[d.PublicKey] == 0 {
+			p.deposits[d.PublicKey] = batch.number
+			known = false
+		}
+	}
+	if !known {
+		p.unannounced = append(p.unannounced, batch)
 	}
 	return nil
 }

@@ -189,8 +189,12 @@ func TestAnOldStoreDropsNothingFromTheClusterFileWhileMembersAreSilent(t *testin
 			if m != 4 && m != 8 {
 				continue
 			}
-			for _, store := range [][]byte{old, nil} {
-				w.reopen(store)
+			for i, store := range [][]byte{old, nil, old, nil} {
+				if i < 2 {
+					w.reopen(store)
+				} else {
+					w.reopenWithClusterFile(store)
+				}
 				_, _ = w.pool.Create(w.Context())
 				_, _ = w.pool.Discard(w.Context())
 				if file := w.clusterFile(); !bytes.Equal(file.Text(), want) {
@@ -211,7 +215,7 @@ func TestAnEditedClusterFileIsNotTakenIn(t *testing.T) {
 		for _, m := range four {
 			w.nodes[m].kill()
 		}
-		w.reopen(nil)
+		w.reopenWithClusterFile(nil)
 		if len(w.clusterFileAfterResume().Validators) > 0 {
 			w.Error("an edited certificate was taken in")
 		}

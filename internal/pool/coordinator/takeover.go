@@ -152,5 +152,6 @@ func (p *Pool) finishTakeover(ctx context.Context) (finished bool, _ error) {
 	if _, err := p.writer.TakeOver(ctx); err != nil {
 		return false, err
 	}
+	p.behind = nil
 	return true, p.catchUp(ctx)
 }

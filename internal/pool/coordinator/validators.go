@@ -14,19 +14,6 @@ import (
 
 type validator = poollog.Validator
 
-func (p *Pool) loadCertificates() error {
-	stored, err := p.store.Certificates()
-	p.certificates = make(map[manifest.Digest]*manifest.Certificate, len(stored))
-	for i := range stored {
-		// Members check any other certificate before it counts. A stop's goes to the key's owner as it is.
-		if stored[i].IsStop() && stored[i].Verify() != nil {
-			continue
-		}
-		p.certificates[stored[i].Digest()] = &stored[i]
-	}
-	return err
-}
-
 // keepCertificates stores certificates that the caller has verified.
 func (p *Pool) keepCertificates(certificates []*manifest.Certificate) error {
 	for _, c := range certificates {
@@ -65,18 +52,14 @@ func sharingsOf(v *validator, generation uint32) (all []sharing) {
 
 func lastSharing(v *validator, generation uint32) sharing { return sharingsOf(v, generation)[0] }
 
-// misnamed reports whether we know a sharing as another validator's, another generation's or other members'.
+// misnamed reports whether we know a sharing as another validator's or generation's, or as one that nobody mandated.
 // A thief of the hot key can log any digest.
 func (p *Pool) misnamed(s sharing) bool {
 	c := p.certificates[s.Digest]
 	if c == nil {
 		return false
 	}
-	// No member checks a stop's certificate for us, and a forged one may name former members of its own.
-	if c.IsStop() && p.State().Backs(c) != nil {
-		return true
-	}
-	return c.Ticket != s.validator.Ticket || c.Generation != s.generation || !p.State().Lists(c.Members, s.members())
+	return c.Ticket != s.validator.Ticket || c.Generation != s.generation || !p.State().Mandates(&c.Sharing)
 }
 
 // certificateOf returns our certificate of a sharing, or nil.

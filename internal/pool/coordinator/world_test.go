@@ -235,7 +235,16 @@ func (w *world) copyFolder(name string) string {
 func (w *world) store() []byte { return must(os.ReadFile(w.path("pool", coordinator.StoreFile))) }
 
 // reopen starts the pool afresh from a backup of its store. With no backup, the store is lost.
+// The cluster file is out of sight meanwhile, so the pool knows no more than that store.
 func (w *world) reopen(store []byte) {
+	published, aside := w.path("pool", coordinator.ClusterFile), w.path("aside.json")
+	if os.Rename(published, aside) == nil {
+		defer func() { w.ok(os.Rename(aside, published)) }()
+	}
+	w.reopenWithClusterFile(store)
+}
+
+func (w *world) reopenWithClusterFile(store []byte) {
 	w.ok(w.pool.Close())
 	w.ok(os.WriteFile(w.path("pool", coordinator.StoreFile), store, 0o600))
 	w.pool = w.open("pool")

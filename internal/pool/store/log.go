@@ -8,6 +8,7 @@ import (
 )
 
 // OpenLog returns the stored copy of the pool's log, which saves its changes here.
+// It removes the first entry that the witnesses have not decided, and all after it.
 func (s *Store) OpenLog(definition manifest.PoolDefinition) (*poollog.Log, error) {
 	entries, err := records(s, poollog.DecidedFormat, do(`SELECT record FROM entries ORDER BY height`))
 	if err != nil {
@@ -20,11 +21,17 @@ func (s *Store) OpenLog(definition manifest.PoolDefinition) (*poollog.Log, error
 	if notes == nil {
 		notes = new(poollog.Notes)
 	}
-	log, err := poollog.Open(definition, entries, *notes, s, time.Now)
+	log, err := poollog.OpenUntrusted(definition, entries, *notes, s, time.Now)
 	if err != nil {
 		return nil, s.Damaged(err)
 	}
-	return log, nil
+	sound := len(log.Entries())
+	if sound == len(entries) {
+		return log, nil
+	}
+	s.NoteFalse(len(entries) - sound)
+	const keepFirst = `DELETE FROM entries WHERE height NOT IN (SELECT height FROM entries ORDER BY height LIMIT $1)`
+	return log, s.change(do(keepFirst, sound))
 }
 
 // SaveEntries implements poollog.Storage. It keeps the entries that it replaces, as dropped ones.

@@ -34,7 +34,8 @@ func openSQLite(path, mode string) (database, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := url.Values{"mode": {mode}, "_pragma": {"busy_timeout(" + sqliteWait + ")"}}
+	// A commit is the removal of its journal. With less than EXTRA that is not synced, and a power cut can undo it.
+	options := url.Values{"mode": {mode}, "_pragma": {"busy_timeout(" + sqliteWait + ")", "synchronous(EXTRA)"}}
 	address := url.URL{Scheme: "file", Path: absolute, RawQuery: options.Encode()}
 	db, err := sql.Open("sqlite", address.String())
 	if err != nil {

@@ -62,10 +62,11 @@ var errDisconnected = errors.New("the connection is lost")
 
 // Store is an open database. Each method that changes it is one transaction, which is durable when the method returns.
 type Store struct {
-	name   string // for messages
-	remote bool
-	db     database
-	failed bool
+	name    string // for messages
+	remote  bool
+	db      database
+	failed  bool
+	unsound int // how many of its records were found to be false
 }
 
 // Open opens a pool's store, and creates an empty one if there is none. The location is a file's path, or a URL.
@@ -128,6 +129,19 @@ func (s *Store) Close() error { return s.db.close() }
 
 // Failed reports whether the store's disk or server has failed since the store was opened.
 func (s *Store) Failed() bool { return s.failed }
+
+// NoteFalse counts records that the caller has passed over, since they fail their checks.
+func (s *Store) NoteFalse(records int) { s.unsound += records }
+
+// Warning says that false records were found. It is empty if none were.
+func (s *Store) Warning() string {
+	if s.unsound == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s is damaged, or somebody has edited it. Its records that cannot be verified (%d) were "+
+		"passed over, and the operators are asked for the true ones. Check its disk, and who can write to it",
+		s.name, s.unsound)
+}
 
 // Damaged returns the error for a store whose contents cannot be used.
 func (s *Store) Damaged(why error) error {

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"math"
+
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -111,7 +113,11 @@ func (s *Store) Deposits() (map[tbls.PublicKey]int, error) {
 	err := s.eachRow(do(`SELECT pubkey, batch FROM deposits`), []any{&column, &batch}, func() error {
 		var key tbls.PublicKey
 		err := fill(key[:], column)
-		batches[key] = batch
+		if batch < 1 || batch > math.MaxInt32 { // no command writes such a number, and the next batch's would overflow
+			s.NoteFalse(1)
+		} else {
+			batches[key] = batch
+		}
 		return err
 	})
 	return batches, err
