@@ -84,7 +84,6 @@ func TestScriptAnOperatorWithItsFirstBackupSaysThatItLacksShares(t *testing.T) {
 
 func TestScriptThePolicyInForceIsShownAndCanBeChanged(t *testing.T) {
 	s := awaitScript(t, "policy-in-force-is-hidden.sh")
-	known.Bug(t, "W6", `FAIL: (pool policy does not show|the command succeeded and ordered nothing)`)
 	s.run()
 }
 

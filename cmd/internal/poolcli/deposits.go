@@ -59,7 +59,8 @@ func topUpCommand(o *poolOptions) *cobra.Command {
 		Use:   "top-up 0xKEY...|--all",
 		Short: "Have the members sign a further deposit for each validator, to the same withdrawal address",
 		Long: `Write a file of deposits in the launchpad's format. Each sending of that file costs the amount again.
-The same keys and amount always give the same file, so the command can be run again after any failure.
+The command can be run again after any failure: it writes the same file again, or names the file in top-ups/ that has
+this amount for one of the validators already.
 The chain must know each validator, and must show it with the address of its first deposit.`,
 		Example: "  splitkey pool top-up 0x8f3a... --amount 8 --guardian /media/usb/guardian.vault",
 	}

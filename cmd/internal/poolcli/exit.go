@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +16,9 @@ import (
 	"github.com/splitkey/splitkey/internal/base/sparsejson"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -71,6 +75,15 @@ func (options *exitOptions) check(cmd *cobra.Command, keys []tbls.PublicKey) err
 	return confirmExits(cmd, cli.Counted(len(keys), "validator"))
 }
 
+// sayExitsLimit tells the guardian until when the last of some exits' mandates counts.
+func sayExitsLimit(cmd *cobra.Command, mandates []poollog.Mandate) {
+	last := slices.MaxFunc(mandates, func(a, b poollog.Mandate) int { return a.ExitUntil().Compare(b.ExitUntil()) })
+	if len(last.Exit) > 0 {
+		cli.Say(cmd, "Until %s, whoever has the pool's hot key can have these exits signed.",
+			last.ExitUntil().UTC().Format(time.RFC3339))
+	}
+}
+
 // exitSigner has the members sign the exits of some validators.
 type exitSigner func(context.Context, []tbls.PublicKey) ([]coordinator.Exit, *coordinator.Outcome, error)
 
@@ -100,13 +113,9 @@ func confirmExits(cmd *cobra.Command, which string) error {
 // With no keys, it looks at all of the pool's validators.
 func (p openPool) staying(ctx context.Context, keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
 	if len(keys) == 0 {
-		if err := p.ReadLog(ctx); err != nil { // our copy may be old, and lack some validators
+		var err error
+		if keys, err = p.allKeys(ctx); err != nil {
 			return nil, err
-		}
-		for _, v := range p.State().InOrder() {
-			if len(v.Generations) > 0 && !v.GivenUp && !v.Stopped() {
-				keys = append(keys, v.PublicKey)
-			}
 		}
 	}
 	if _, err := p.Chain(ctx); err != nil {
@@ -123,6 +132,34 @@ func (p openPool) staying(ctx context.Context, keys []tbls.PublicKey) ([]tbls.Pu
 		cli.Say(p.cmd, "Passed over %s that the chain shows as leaving or gone.", cli.Counted(leaving, "validator"))
 	}
 	return staying, nil
+}
+
+// allKeys returns the keys of the pool's validators. A given-up key is among them if the chain has it with our address.
+func (p openPool) allKeys(ctx context.Context) (keys []tbls.PublicKey, _ error) {
+	if err := p.ReadLog(ctx); err != nil { // our copy may be old, and lack some validators
+		return nil, err
+	}
+	givenUp := map[tbls.PublicKey]duty.Address{}
+	for _, v := range p.State().InOrder() {
+		if v.GivenUp {
+			givenUp[v.PublicKey] = v.Credentials.Address()
+		} else if len(v.Generations) > 0 && !v.Stopped() {
+			keys = append(keys, v.PublicKey)
+		}
+	}
+	if len(givenUp) == 0 {
+		return keys, nil
+	}
+	if _, err := p.Chain(ctx); err != nil {
+		return nil, err
+	}
+	onChain, err := p.node.Validators(ctx, slices.Collect(maps.Keys(givenUp)))
+	for key, state := range onChain {
+		if address, asked := givenUp[key]; asked && state.Credentials.Address() == address && !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys, err
 }
 
 func broadcastCommand(o *poolOptions) *cobra.Command {

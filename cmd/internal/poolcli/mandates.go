@@ -126,6 +126,7 @@ Every committee is listed. For a resharing, the file's copy of the pool's log pr
 			return fmt.Errorf("nothing was signed, since the pool's log in %s is damaged or forged: %w", args[0], err)
 		}
 		describeMandates(cmd, file.Mandates, log)
+		sayExitsLimit(cmd, file.Mandates)
 		if !*yes {
 			if err := cli.Confirm(cmd, "sign "+cli.Counted(len(file.Mandates), "mandate"), "yes"); err != nil {
 				return err

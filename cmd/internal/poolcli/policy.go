@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 func policyFlags(cmd *cobra.Command, policy *manifest.Policy) {
@@ -66,7 +68,7 @@ func policyCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "policy [0xKEY...]",
 		Short: "Show or change the fee recipient, graffiti, builders, least bid, gas limit and timing",
-		Long: `Change what the flags name, and leave the rest.
+		Long: `Change what the flags name, also in each policy that is due later. The rest keeps its schedule.
 Every member changes over at the start of the same epoch.
 With public keys, give those validators a fee recipient and graffiti of their own, in place of any that they had.
 What is not given then follows the pool again. With no flag, show the policy.`,
@@ -116,10 +118,16 @@ What is not given then follows the pool again. With no flag, show the policy.`,
 	return cmd
 }
 
-// sayPolicies prints the last two policies of some validators, or else of the pool.
+// sayPolicies prints the policy in force, and each that is due, of some validators or else of the pool.
 func (p openPool) sayPolicies(keys []tbls.PublicKey) error {
+	var now duty.Epoch // if the chain's genesis is not known, all policies are printed
+	if chain := p.State().Chain(); chain != nil {
+		slot, _ := chain.SlotAt(time.Now())
+		now = chain.EpochOf(slot)
+		cli.Say(p.cmd, "By this machine's clock it is epoch %d.", now)
+	}
 	say := func(changes []poollog.PoolPolicy) {
-		for _, change := range changes[max(0, len(changes)-2):] {
+		for _, change := range coordinator.PoliciesFrom(changes, now) {
 			cli.Say(p.cmd, "From epoch %d: %s", change.From, describePolicy(change.Policy))
 		}
 	}

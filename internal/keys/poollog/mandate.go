@@ -31,8 +31,8 @@ var mandateFormat = codec.Define("mandate", 2, codec.Earlier(1, mandateFromV1))
 type Mandate struct {
 	Pool manifest.Digest `codec:"1,pool_id"`
 	// Previous is the last mandate in the log, or the pool's id if there is none. So a mandate is carried out once.
-	// It is zero in a notice and in an exit, which stand outside the chain. But a takeover names its kept entry here,
-	// and the next mandate names the takeover.
+	// Notices and exits stand outside the chain. It holds an exit's limits (see LimitExit), and is zero in a notice.
+	// But a takeover names its kept entry here, and the next mandate names the takeover.
 	Previous   manifest.Digest `codec:"2,previous_mandate"`
 	Order      `codec:"3,order"`
 	Signatures []GuardianSignature `codec:"4,signatures,unsigned"`
@@ -237,7 +237,7 @@ func (m *Mandate) Verify(pool manifest.Digest, guardian manifest.Guardian) error
 	if err := m.checkShape(); err != nil {
 		return err
 	}
-	if m.IsChained() == (m.Previous == manifest.Digest{}) && !m.beginsChain() {
+	if len(m.Exit) == 0 && m.IsChained() == (m.Previous == manifest.Digest{}) && !m.beginsChain() {
 		return errors.New("only a notice or an exit names no previous mandate")
 	}
 	if len(m.Signatures) > maxSignatures {

@@ -127,6 +127,9 @@ func Mandate(state *poollog.State, order poollog.Order, keys ...ed25519.PrivateK
 	if order.IsChained() {
 		mandate.Previous = state.LastMandate
 	}
+	if len(order.Exit) > 0 {
+		mandate.LimitExit(state.HotKey.Key, time.Now().AddDate(1, 0, 0))
+	}
 	if len(keys) == 0 {
 		keys = append(keys, GuardianKey)
 	}

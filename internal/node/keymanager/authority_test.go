@@ -37,6 +37,8 @@ func TestAMemberThatHasLostItsLogObeysNoReplacedGuardian(t *testing.T) {
 		key := p.create(1, 2, 3, 4).PublicKey
 		thiefsKey := newKey()
 		stolenExit := p.signed(poollog.Order{Exit: []tbls.PublicKey{key}})
+		stolenExit.LimitExit(manifest.KeyOf(thiefsKey), stolenExit.ExitUntil())
+		stolenExit.Sign(p.guardian)
 		guardian := newKey()
 		p.order(poollog.Order{Guardian: &manifest.Guardian{Threshold: 1, Keys: []manifest.Key{manifest.KeyOf(guardian)}}})
 		p.append(poollog.Change{Confirm: new(p.state.LastMandate)})

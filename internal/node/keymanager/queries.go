@@ -1,6 +1,7 @@
 package keymanager
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -79,7 +80,7 @@ func (pc *poolConnection) showExits(mandates []poollog.Mandate) ([]keyapi.None, 
 	c := pc.ShareDB.Contents()
 	ids := c.LocalIDs()
 	return keyapi.InTurn(func(mandate poollog.Mandate) (none keyapi.None, _ error) {
-		if err := pc.log.CheckExit(&mandate); err != nil {
+		if err := cmp.Or(pc.log.CheckExit(&mandate), mandate.CheckExitLimits(pc.key, time.Now())); err != nil {
 			return none, err
 		}
 		refusals := map[tbls.PublicKey]error{}

@@ -394,6 +394,9 @@ func (p *pool) append(change poollog.Change) {
 
 func (p *pool) signed(order poollog.Order) poollog.Mandate {
 	mandate := must(poollog.Draft(p.state, order))[0]
+	if len(order.Exit) > 0 {
+		mandate.LimitExit(manifest.KeyOf(p.hotKey), time.Now().AddDate(1, 0, 0))
+	}
 	mandate.Sign(p.guardian)
 	return mandate
 }

@@ -105,7 +105,12 @@ func (a *attempt) findSharings(jobs []*job) {
 			j.fail(errWithdrawn)
 			continue
 		}
-		if v.Stopped() && j.generation == newest(v) {
+		isStop := len(v.Generations[j.generation].Members) == 0
+		if isStop != j.stops {
+			j.fail(errWithdrawn)
+			continue
+		}
+		if isStop {
 			a.findStop(j, v)
 			continue
 		}

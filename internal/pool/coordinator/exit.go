@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -31,7 +33,7 @@ func (p *Pool) SignExits(ctx context.Context, keys []tbls.PublicKey) ([]Exit, *O
 	if err := p.beginExiting(ctx); err != nil {
 		return nil, nil, err
 	}
-	validators, err := p.findAmong(p.exitable(), keys)
+	validators, err := p.findExitable(keys)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -39,11 +41,33 @@ func (p *Pool) SignExits(ctx context.Context, keys []tbls.PublicKey) ([]Exit, *O
 	for _, v := range validators {
 		order.Exit = append(order.Exit, v.PublicKey)
 	}
-	mandates, err := p.draft(order)
+	mandates, err := p.draftExits(order)
 	if err != nil {
 		return nil, nil, err
 	}
 	return p.signExits(ctx, validators, mandates)
+}
+
+// How long an exit's mandate counts. Until then, a thief of the same hot key could use it too.
+const (
+	exitTime        = time.Hour
+	offlineExitTime = 7 * 24 * time.Hour // the guardian's holders have yet to sign
+)
+
+// draftExits is draft for an order to exit.
+func (p *Pool) draftExits(order poollog.Order) ([]poollog.Mandate, error) {
+	mandates, err := poollog.Draft(p.State(), order)
+	if err != nil || len(mandates) == 0 {
+		return nil, err
+	}
+	until := time.Now().Add(exitTime)
+	if !p.HasQuorum() {
+		until = time.Now().Add(offlineExitTime)
+	}
+	for i := range mandates {
+		mandates[i].LimitExit(p.log.HotKey().Key, until)
+	}
+	return mandates, p.sign(mandates)
 }
 
 // SignMandatedExits is SignExits with mandates that were signed on other machines, and must cover the keys.
@@ -54,11 +78,12 @@ func (p *Pool) SignMandatedExits(
 		return nil, nil, err
 	}
 	for i := range mandates {
-		if err := p.State().CheckExit(&mandates[i]); err != nil {
+		limits := mandates[i].CheckExitLimits(p.log.HotKey().Key, time.Now())
+		if err := cmp.Or(p.State().CheckExit(&mandates[i]), limits); err != nil {
 			return nil, nil, err
 		}
 	}
-	validators, err := p.findAmong(p.exitable(), keys)
+	validators, err := p.findExitable(keys)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -81,6 +106,12 @@ func (p *Pool) beginExiting(ctx context.Context) error {
 // exitable has the freed validators too. A thief of the guardian's keys can free one that is active, and its members then
 // keep their shares.
 func (p *Pool) exitable() []*validator { return slices.Concat(p.validators(), p.freed()) }
+
+// findExitable is find for an exit. It also finds a given-up key that is named, which only the chain may show as funded.
+func (p *Pool) findExitable(keys []tbls.PublicKey) ([]*validator, error) {
+	named := filter(p.givenUp(), func(v *validator) bool { return !p.mayBeFunded(v) && slices.Contains(keys, v.PublicKey) })
+	return p.findAmong(slices.Concat(p.exitable(), named), keys)
+}
 
 // exiting is one validator whose members are asked for an exit.
 type exiting struct {

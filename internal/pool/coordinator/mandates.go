@@ -260,6 +260,9 @@ func (p *Pool) Apply(ctx context.Context, mandates []poollog.Mandate) error {
 			return fmt.Errorf("%w; nothing was changed", err)
 		}
 	}
+	if err := p.checkGivingUp(ctx, mandates); err != nil {
+		return err
+	}
 	if err := p.enact(ctx, mandates); err != nil {
 		return err
 	}

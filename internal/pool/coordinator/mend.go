@@ -72,7 +72,7 @@ func (p *Pool) beginMending(ctx context.Context, concerned func(*validator) bool
 	}
 	validators := filter(p.validators(), func(v *validator) bool {
 		_, isHeld := held[v.Ticket]
-		return !isHeld && concerned(v)
+		return !isHeld && !v.GivenUp && concerned(v)
 	})
 	return validators, p.survey(ctx, validators)
 }

@@ -14,25 +14,53 @@ import (
 // signingTime is how long we leave a guardian that is offline to sign a policy, which must still lie ahead by then.
 const signingTime = 24 * time.Hour
 
-// SetPolicy changes the pool's policy. The function change gets the policy that is to hold last. If from is zero, the
-// new policy begins as soon as it safely can. SetPolicy returns the epoch from which the policy holds.
+// SetPolicy changes the pool's policy from an epoch on. The function change gets the policy that holds then, and each
+// that is due later, so what it leaves alone keeps its schedule. If from is zero, the change begins as soon as it
+// safely can. SetPolicy returns the epoch from which the change holds.
 func (p *Pool) SetPolicy(ctx context.Context, from duty.Epoch, change func(*manifest.Policy)) (duty.Epoch, error) {
 	if err := p.begin(ctx); err != nil {
 		return 0, err
 	}
-	var ordered poollog.PoolPolicy
-	err := p.orderAfresh(ctx, func() (_ []poollog.Order, err error) {
-		policies := p.State().Policies
-		last := policies[len(policies)-1]
-		ordered = last
-		change(&ordered.Policy)
-		if ordered == last && (from == 0 || from == last.From) {
-			return nil, nil
+	var first duty.Epoch
+	err := p.orderAfresh(ctx, func() (orders []poollog.Order, err error) {
+		if first, err = p.policyEpoch(ctx, from); err != nil {
+			return nil, err
 		}
-		ordered.From, err = p.policyEpoch(ctx, from)
-		return []poollog.Order{{Policy: &ordered}}, err
+		policies := PoliciesFrom(p.State().Policies, first)
+		if orders = changePolicies(policies, first, change); len(orders) == 0 {
+			first = policies[0].From
+		}
+		return orders, nil
 	})
-	return ordered.From, err
+	return first, err
+}
+
+// PoliciesFrom returns the policy that holds in an epoch, and those that are due later.
+func PoliciesFrom(all []poollog.PoolPolicy, epoch duty.Epoch) []poollog.PoolPolicy {
+	for len(all) > 1 && all[1].From <= epoch {
+		all = all[1:]
+	}
+	return all
+}
+
+// changePolicies returns no order if the change alters none of the policies. Otherwise its first order ends all that
+// was due later, and the others bring that back.
+func changePolicies(
+	policies []poollog.PoolPolicy, from duty.Epoch, change func(*manifest.Policy),
+) (orders []poollog.Order) {
+	altered := false
+	for _, old := range policies {
+		next := poollog.PoolPolicy{From: max(old.From, from), Policy: old.Policy}
+		change(&next.Policy)
+		altered = altered || next.Policy != old.Policy
+		if len(orders) == 0 || next.Policy != orders[len(orders)-1].Policy.Policy {
+			orders = append(orders, poollog.Order{Policy: &next})
+		}
+	}
+	if !altered {
+		return nil
+	}
+	return orders
 }
 
 // SetOwnPolicy gives these validators, or all if keys is empty, a policy of their own in place of any that they had.

@@ -357,23 +357,31 @@ func (m *mover) draftMoves() (orders []poollog.Order, refused []*job, err error)
 	if err != nil {
 		return nil, nil, err
 	}
-	var moves []poollog.Move
+	var takenBack, moves []poollog.Move
 	for _, v := range m.validators() {
 		if !m.scope[v.Ticket] || len(v.Generations) == 0 || v.Stopping() {
 			continue
 		}
 		generation, members, err := m.nextMove(v)
+		if members != nil && m.checkCanTakeBack(v) != nil {
+			members, err = nil, m.checkCanTakeBack(v)
+		}
 		last := m.lastJob(v.Ticket)
 		if err != nil && (last == nil || last.err == nil) {
 			refused = append(refused, &job{ticket: v.Ticket, err: err})
 		}
 		isOpen := hasMandate(v) && v.Open.Generation == generation && slices.Equal(v.Open.Members, members)
-		if members != nil && !isOpen && !m.hasTried(v, generation, members) {
-			moves = append(moves,
-				poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: generation, Members: members})
+		if members == nil || isOpen || m.hasTried(v, generation, members) {
+			continue
+		}
+		move := poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: generation, Members: members}
+		if v.GivenUp { // the log takes it back only before a member is retired
+			takenBack = append(takenBack, move)
+		} else {
+			moves = append(moves, move)
 		}
 	}
-	return append(orders, poollog.Order{Reshare: moves}), refused, nil
+	return slices.Concat([]poollog.Order{{Reshare: takenBack}}, orders, []poollog.Order{{Reshare: moves}}), refused, nil
 }
 
 // nextMove returns the move that a validator needs next. It returns no members if the validator needs none.

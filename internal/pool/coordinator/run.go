@@ -20,6 +20,7 @@ type job struct {
 	ticket     manifest.Digest
 	generation uint32
 	deals      bool // the job carries out the generation's open move, for as long as there is one
+	stops      bool // that move is a stop; no other job may carry one out, since its history would reach nobody
 
 	secret    *tbls.SecretKey // an import's whole key
 	watermark duty.Watermark  // an import's low watermark
@@ -42,7 +43,7 @@ type job struct {
 }
 
 func dealingJob(v *validator) *job {
-	return &job{ticket: v.Ticket, generation: v.Open.Generation, deals: true}
+	return &job{ticket: v.Ticket, generation: v.Open.Generation, deals: true, stops: v.Stopping()}
 }
 
 func finishingJob(v *validator) *job { return &job{ticket: v.Ticket, generation: newest(v)} }
@@ -62,7 +63,7 @@ func (p *Pool) validatorOf(j *job) *validator { return p.State().Validators[j.ti
 // hasMove reports whether the log has a move open that the job is to deal.
 func (p *Pool) hasMove(j *job) bool {
 	v := p.validatorOf(j)
-	return j.deals && v != nil && v.Open != nil && v.Open.Generation == j.generation
+	return j.deals && v != nil && v.Open != nil && v.Open.Generation == j.generation && v.Stopping() == j.stops
 }
 
 // parties returns the members and former members of a job's generation.

@@ -50,6 +50,7 @@ const (
 	NeedsCommit      = "confirmation" // a member lacks its certificate
 	NeedsDeposit     = "deposit"      // this folder has written none for it
 	NeedsImport      = "import"       // only the whole key can finish it
+	NeedsTakingBack  = "taking_back"  // it was given up, though it may be funded
 	NeedsDiscard     = "discard"      // it is a new key whose shares are lost
 )
 
@@ -164,6 +165,8 @@ func (p *Pool) needs(v *validator) string {
 	switch {
 	case v.Imported() && (firstUnfinished || p.firstSharesLost(v) || p.awaitsLaterImport(v)):
 		return NeedsImport
+	case v.GivenUp:
+		return NeedsTakingBack
 	case hasMandate(v):
 		return NeedsDealing
 	case p.firstSharesLost(v) && p.mayGiveUp(v):

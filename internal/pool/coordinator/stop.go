@@ -137,7 +137,7 @@ func (p *Pool) checkMembersCanStop(v *validator) error {
 
 // stoppingJob carries out a validator's open stop, or finishes the one that the log has.
 func stoppingJob(v *validator) *job {
-	j := &job{ticket: v.Ticket, generation: v.GenerationToStop(), deals: v.Stopping()}
+	j := &job{ticket: v.Ticket, generation: v.GenerationToStop(), deals: v.Stopping(), stops: true}
 	if !v.Stopping() && !v.Stopped() {
 		j.fail(errWithdrawn)
 	}

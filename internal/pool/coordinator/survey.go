@@ -31,6 +31,7 @@ func everMembers(v *validator) (ids []cluster.OperatorID) {
 // survey asks every member and former member what it holds of these validators. It then fetches the certificates that
 // the log names and the store lacks.
 func (p *Pool) survey(ctx context.Context, validators []*validator) error {
+	validators = p.withGivenUp(validators)
 	p.Progress("asking the members", 0, len(validators))
 	conns := p.connectToAnswering(ctx)
 	defer conns.closeAll()

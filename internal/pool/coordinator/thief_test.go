@@ -84,6 +84,9 @@ func (c *caller) mandates(order poollog.Order) []poollog.Mandate {
 	if order.IsChained() {
 		mandates[0].Previous = c.state().LastMandate
 	}
+	if len(order.Exit) > 0 {
+		mandates[0].LimitExit(manifest.KeyOf(c.writer.Key), time.Now().AddDate(1, 0, 0))
+	}
 	poollog.SignAll(mandates, c.guardians...)
 	return mandates
 }

@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
@@ -41,13 +43,16 @@ type toppingUp struct {
 
 // TopUp has the guardian mandate, and the members sign, a further deposit for each of these validators, or for all if
 // keys is empty. It writes the deposits only if every one is signed, and names the file after its contents. So a second
-// run writes the same file again, and never a second file for the same stake.
+// run writes the same file again, or fails. It never writes a second file for the same stake.
 func (p *Pool) TopUp(ctx context.Context, keys []tbls.PublicKey, gwei uint64) ([]deposit.Data, *Outcome, error) {
 	if err := p.beginWithSurvey(ctx); err != nil {
 		return nil, nil, err
 	}
 	all, err := p.chooseTopUps(ctx, keys, gwei)
 	if err != nil {
+		return nil, nil, err
+	}
+	if err := p.checkInNoOtherFile(all); err != nil {
 		return nil, nil, err
 	}
 	err = p.orderAfresh(ctx, func() ([]poollog.Order, error) {
@@ -103,6 +108,35 @@ func (p *Pool) topUpPath(all []*toppingUp) string {
 	return p.path(TopUpsDir, fmt.Sprintf("%x", digest[:6]), "deposit_data.json")
 }
 
+// checkInNoOtherFile fails if another file has the same amount for one of these validators. The same command names
+// another file once a validator has begun to leave, or has changed the type of its credentials.
+func (p *Pool) checkInNoOtherFile(all []*toppingUp) error {
+	amounts := map[tbls.PublicKey]uint64{}
+	for _, t := range all {
+		amounts[t.topUp.PublicKey] = t.topUp.Gwei
+	}
+	ours := p.topUpPath(all)
+	folders, _ := os.ReadDir(p.path(TopUpsDir)) // there is none before the first top-up
+	for _, folder := range folders {
+		path := p.path(TopUpsDir, folder.Name(), filepath.Base(ours))
+		if path == ours || !exists(path) {
+			continue
+		}
+		earlier, err := readDeposits(path)
+		if err != nil {
+			return err
+		}
+		for _, d := range earlier {
+			if amounts[d.PublicKey] == d.Gwei {
+				return fmt.Errorf("%s has this amount for validator %v already, so no deposit was written. "+
+					"If that file was sent and you want to stake more, or if you will never send it, "+
+					"move it out of %s and run this again", path, d.PublicKey, p.path(TopUpsDir))
+			}
+		}
+	}
+	return nil
+}
+
 // chooseTopUps takes each validator's credentials from the chain. It fails if a named validator should get no
 // deposit. With no keys, it passes over those that are leaving.
 func (p *Pool) chooseTopUps(ctx context.Context, keys []tbls.PublicKey, gwei uint64) (all []*toppingUp, _ error) {
@@ -135,6 +169,8 @@ func (p *Pool) chooseTopUps(ctx context.Context, keys []tbls.PublicKey, gwei uin
 
 func checkTopUp(v *validator, state beacon.ValidatorState, topUp poollog.TopUp, certified bool) error {
 	switch {
+	case v.GivenUp:
+		return errors.New("the log has given it up: take it back with `splitkey pool refresh`")
 	case state.Status == "":
 		return errors.New("the chain does not know it yet: wait until its first deposit has left the queue")
 	case state.Status.Leaving():

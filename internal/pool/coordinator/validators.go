@@ -22,9 +22,12 @@ func (p *Pool) keepCertificates(certificates []*manifest.Certificate) error {
 	return p.store.SaveCertificates(certificates)
 }
 
-// validators returns those of the log that were not given up and have not left, in the order of their first mandates.
+// validators returns those of the log that have not left, in the order of their first mandates. It leaves out a key
+// that was given up, unless that key may be funded.
 func (p *Pool) validators() []*validator {
-	return filter(p.State().InOrder(), func(v *validator) bool { return !v.GivenUp && !v.HasLeft() })
+	return filter(p.State().InOrder(), func(v *validator) bool {
+		return !v.HasLeft() && (!v.GivenUp || p.mayBeFunded(v))
+	})
 }
 
 // newest returns the number of a validator's newest generation. It must have one.
@@ -145,7 +148,9 @@ func (p *Pool) lacksCommit(v *validator) bool {
 	return false
 }
 
-func (p *Pool) lacksDeposit(v *validator) bool { return !v.Imported() && p.deposits[v.PublicKey] == 0 }
+func (p *Pool) lacksDeposit(v *validator) bool {
+	return !v.Imported() && !v.GivenUp && p.deposits[v.PublicKey] == 0
+}
 
 // intended returns the members that a validator has once its mandates are carried out.
 // A validator keeps its seats until its stop is in the log.

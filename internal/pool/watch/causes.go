@@ -286,6 +286,8 @@ var needTexts = map[string]string{
 	coordinator.NeedsCommit:      "a member lacks its certificate: run `splitkey pool resume`",
 	coordinator.NeedsDeposit: "this folder has written no deposit for it; if it needs one, " +
 		"run `splitkey pool create`",
-	coordinator.NeedsImport:  "its import is unfinished: run `splitkey pool import` again",
+	coordinator.NeedsImport: "its import is unfinished: run `splitkey pool import` again",
+	coordinator.NeedsTakingBack: "the log has GIVEN IT UP, though it may be funded: `splitkey pool refresh` takes it " +
+		"back; if nobody of yours gave it up, the guardian is stolen, so exit it",
 	coordinator.NeedsDiscard: "its first shares are lost, so it must get no deposit: run `splitkey pool discard`",
 }

@@ -1,0 +1,13 @@
+# W6: `pool policy` hides the policy in force, and can succeed without acting
+
+**Status.** Fixed.
+
+**How it showed.** With two changes scheduled, `pool policy` did not show where the fees went. `--fee-recipient X` ordered nothing if X was due in 99,000 epochs, and `--gas-limit` alone brought X forward.
+
+**Cause.** The command went by the last policies of the log, and not by those of the epoch.
+
+**Fix.** It prints the present epoch, the policy in force, and each that is due. A change applies to the policy of its first epoch and to each later one, so what the flags do not name keeps its schedule.
+
+**Cost.** A change takes one more mandate for each scheduled one. The first ends the schedule and the others bring it back, so after a command that fails between them, read `pool policy`.
+
+**Tests.** `TestAChangeOfPolicyLeavesTheRestOnItsSchedule`, and the script `policy-in-force-is-hidden.sh`.
