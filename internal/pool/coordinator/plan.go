@@ -246,7 +246,7 @@ func (p *Pool) dropPlanIfMandated() error {
 	return store.SaveDocument(p.store, planFormat, nil)
 }
 
-// mayGiveUp reports whether a new key cannot be finished now, and can have had no deposit. No command reaches a key
+// mayGiveUp reports whether a new key cannot be finished now, and can have had no deposit. No command finishes a key
 // that was given up, so this never rests on the word of f members.
 func (p *Pool) mayGiveUp(v *validator) bool {
 	if v.Imported() || len(v.Generations) != 1 || v.Open != nil || p.heldCertificate(v, 0) != nil {

@@ -1,6 +1,7 @@
 package logwriter
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
@@ -10,17 +11,14 @@ import (
 // FetchFrom takes entries from operators that our copy need not know. That is the way back for a copy whose own
 // operators have all left. It fails only if our copy cannot be saved.
 func (w *Writer) FetchFrom(ctx context.Context, records []manifest.OperatorRecord) error {
-	links := make([]*link, len(records))
+	pool := w.Log.State().Pool
+	unsaved := make([]error, len(records))
 	fanout.Over(len(records), len(records), func(i int) {
-		links[i] = &link{writer: w, record: records[i]}
-		_ = askStanding(ctx, links[i]) // a silent operator has no standing, and is asked for nothing
-	})
-	var unsaved error
-	for _, l := range links {
-		if unsaved == nil {
-			unsaved = w.pullEntries(ctx, l, w.Log)
+		l := &link{writer: w, pool: pool, record: records[i], budget: w.newBudget()}
+		defer l.hangUp()
+		if askStanding(ctx, l) == nil {
+			unsaved[i] = w.pullEntries(ctx, l, w.Log)
 		}
-		l.hangUp()
-	}
-	return unsaved
+	})
+	return cmp.Or(unsaved...)
 }
