@@ -128,6 +128,7 @@ snapshot goal_unreached        -DGOAL
 # pool/README.md explains these.
 pool_searches='
 pool/handover    holds
+pool/ending      holds
 pool/vote        holds
 pool/vote        holds                  -DF=2 -DROUNDS=3
 pool/leaving     holds
@@ -252,6 +253,14 @@ pool/handover    no_overlap             -DSUPERSEDED_SIGNS -DDEALT_AGAIN -DEPOCH
 pool/handover    no_overlap             -DSUPERSEDED_BY_A_LIMIT -DDEALT_AGAIN -DEPOCHS=2
 pool/handover    goal_unreached         -DGOAL_LATER_WATERMARK
 pool/handover    goal_unreached         -DGOAL_CERTIFICATE
+pool/ending      no_overlap             -DLATER_WATERMARK_IS_THE_LIMIT
+pool/ending      no_overlap             -DANY_WATERMARK_IS_THE_FIRST
+pool/ending      no_overlap             -DTRUSTED_WITHOUT_A_LOG
+pool/ending      no_overlap             -DTAKEOVER_IGNORED
+pool/ending      no_overlap             -DFRESH_SHARE_SIGNS
+pool/ending      no_overlap             -DANY_LIMIT_COVERS_A_FRESH_SHARE
+pool/ending      no_overlap             -DDOUBT_ENDS_WHEN_TOLD
+pool/ending      no_needless_stop       -DALWAYS_AT_ONCE
 pool/leaving     no_overlap             -DNO_RULE_6
 pool/leaving     no_overlap             -DFEW_HANDOVERS
 pool/leaving     no_overlap             -DHISTORY_FROM_THE_LOG

@@ -62,6 +62,12 @@ func (s *Sharing) Follows(earlier *Sharing) bool {
 	return s.sameValidator(earlier) && s.Generation == earlier.Generation+1 && s.Former.Equal(earlier.Members)
 }
 
+// ComesFrom reports whether the sharing is of any later generation than an earlier sharing's, and was handed over by
+// that sharing's members.
+func (s *Sharing) ComesFrom(earlier *Sharing) bool {
+	return s.sameValidator(earlier) && s.Generation > earlier.Generation && s.Former.Equal(earlier.Members)
+}
+
 func (s *Sharing) sameValidator(other *Sharing) bool {
 	sameKey := s.PublicKey == other.PublicKey && s.Ticket == other.Ticket
 	return sameKey && s.ValidatorParameters == other.ValidatorParameters

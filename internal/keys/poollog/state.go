@@ -201,6 +201,16 @@ func (s *State) FirstEpoch(sharing *manifest.Sharing) duty.Epoch {
 	return generation.Sharings[0].Watermarks[0].Target
 }
 
+// NextEpoch is FirstEpoch for the generation after a sharing's. It is zero too if the log has no such generation.
+func (s *State) NextEpoch(sharing *manifest.Sharing) duty.Epoch {
+	v := s.Validators[sharing.Ticket]
+	next := uint64(sharing.Generation) + 1
+	if v == nil || next >= uint64(len(v.Generations)) || s.Takeover != 0 {
+		return 0
+	}
+	return v.Generations[next].Sharings[0].Watermarks[0].Target
+}
+
 // Sharing returns the generation's sharing with this digest, or nil.
 func (g *Generation) Sharing(digest manifest.Digest) *LoggedSharing {
 	for i := range g.Sharings {

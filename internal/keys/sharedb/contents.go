@@ -69,7 +69,10 @@ type ValidatorShares struct {
 	// Withdrawn says that our beacon nodes, when last asked, had finalised the validator's withdrawal. Its seat is then
 	// free. The shares stay in service, so a wrong answer costs no duty.
 	Withdrawn bool `codec:"100,withdrawn"`
-	Unknown   codec.Unknown
+	// Partings has earlier certificates by which a committee of ours has handed over to other members, oldest first.
+	// A former fellow with no log can check no later one.
+	Partings []manifest.Certificate `codec:"101,partings"`
+	Unknown  codec.Unknown
 }
 
 // Newest returns the newest sharing that we know to be certified.
@@ -109,8 +112,8 @@ type CertifiedShare struct {
 	Rank int `codec:"4,rank"`
 	// FirstEpoch is as in cluster.GenerationBounds.
 	FirstEpoch duty.Epoch `codec:"5,first_epoch"`
-	// Superseded says that the log had two later generations when the certificate came. We may have lost this
-	// generation's limit, so the share signs no duty. It can deal the next generation again, or sign an exit.
+	// Superseded says that a successor may sign from before this generation's limit, or that we may have lost the
+	// limit: see ending.go. The share signs no duty. It can deal the next generation again, or sign an exit.
 	Superseded bool `codec:"6,superseded"`
 	// DealtUnder is as in cluster.GenerationBounds.
 	DealtUnder poollog.Moment `codec:"101,dealt_under_takeover"`
@@ -142,8 +145,16 @@ const (
 	DoppelgangerDetected DoppelgangerState = 2
 )
 
-// Change replaces a validator by what change makes of a copy of it.
+// Change replaces a validator by what change makes of a copy of it. It does nothing for an unknown key: the validator
+// may have been erased since the caller saw it.
 func (c *Contents) Change(key tbls.PublicKey, change func(*ValidatorShares)) {
+	if _, known := c.Validators[key]; known {
+		c.changeOrAdd(key, change)
+	}
+}
+
+// changeOrAdd gives change an empty validator for an unknown key, and change must then add a certificate.
+func (c *Contents) changeOrAdd(key tbls.PublicKey, change func(*ValidatorShares)) {
 	v := c.Validators[key]
 	v.Generations = slices.Clone(v.Generations)
 	v.Former = slices.Clone(v.Former)

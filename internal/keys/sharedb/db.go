@@ -127,6 +127,9 @@ func (db *DB) Update(change func(*Contents) bool) error {
 	if !change(c) {
 		return nil
 	}
+	if err := c.checkUsable(); err != nil {
+		return err
+	}
 	if err := db.file.SaveFrom(c.size(), c.encode); err != nil {
 		return fmt.Errorf("cannot save the keys; check the disk: %w", err)
 	}

@@ -171,5 +171,6 @@ func decode(data []byte) (*Contents, error) {
 		return nil, errors.New("the share database does not hold the records that its head counts: " +
 			"restore it from a backup")
 	}
+	c.mend()
 	return c, nil
 }

@@ -38,7 +38,11 @@ func (c *Contents) Erase(proved []*CertifiedShare) int {
 		v, known := c.Validators[s.PublicKey]
 		if known && v.Newest().Digest() == s.Digest() {
 			newest[s.PublicKey] = s
-			c.Change(s.PublicKey, func(v *ValidatorShares) { v.Generations = []CertifiedShare{*v.Newest()} })
+			c.Change(s.PublicKey, func(v *ValidatorShares) {
+				erased := v.Generations
+				v.Generations = []CertifiedShare{*v.Newest()}
+				v.keepPartings(c.Record.Member(), erased)
+			})
 		}
 	}
 	maps.DeleteFunc(c.Pending, func(_ manifest.Digest, p PendingShare) bool {

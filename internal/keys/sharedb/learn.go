@@ -50,8 +50,8 @@ type Backed struct {
 	*manifest.Certificate
 	Logged     *poollog.Generation
 	FirstEpoch duty.Epoch
-	// Superseded says that the log has two later generations.
-	Superseded bool
+	Later      int        // how many later generations the log has
+	NextEpoch  duty.Epoch // the FirstEpoch of the next generation
 	Policies   []duty.PolicyChange
 	Records    []manifest.OperatorRecord // of its members and former members
 }
@@ -65,7 +65,8 @@ func Back(log *poollog.State, cert *manifest.Certificate) (Backed, error) {
 		Certificate: cert,
 		Logged:      &log.Validators[cert.Ticket].Generations[cert.Generation],
 		FirstEpoch:  log.FirstEpoch(&cert.Sharing),
-		Superseded:  len(log.Validators[cert.Ticket].Generations) > int(cert.Generation)+2,
+		Later:       len(log.Validators[cert.Ticket].Generations) - int(cert.Generation) - 1,
+		NextEpoch:   log.NextEpoch(&cert.Sharing),
 		Policies:    policiesOf(log, cert.Ticket),
 	}
 	for _, member := range slices.Concat(cert.Members, cert.Former) {
@@ -127,19 +128,22 @@ func (c *Contents) IsNews(cert *manifest.Certificate) bool {
 // Learn stores a certificate, and reports whether that changed anything. A matching pending share becomes a certified
 // share, and each earlier generation gets its limit. An imported key begins its doppelganger check here.
 func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
+	log := logged{firstEpoch: cert.FirstEpoch, dealtAgain: len(cert.Logged.Sharings) > 1}
 	if !c.IsNews(cert.Certificate) {
-		return c.EndBefore(cert.Certificate)
+		return c.endBefore(cert.Certificate, log)
 	}
 	digest := cert.Digest()
 	share := c.Pending[digest].Share
 	dealtUnder := min(c.Pending[digest].DealtAt.Takeover, cert.Logged.Takeover)
 	delete(c.Pending, digest)
 	c.AddPeers(cert.Records...)
-	c.Change(cert.PublicKey, func(v *ValidatorShares) {
+	c.changeOrAdd(cert.PublicKey, func(v *ValidatorShares) {
 		if len(v.Generations) == 0 {
 			v.Policies = cert.Policies
 		}
-		v.add(cert, share)
+		known := append(slices.Clone(v.Generations), CertifiedShare{Certificate: *cert.Certificate})
+		v.add(cert, share, share != nil && c.comesTooLate(cert))
+		v.keepPartings(c.Record.Member(), known)
 		if share != nil {
 			v.Find(digest).DealtUnder = dealtUnder
 		}
@@ -154,24 +158,26 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 			v.Doppelganger = DoppelgangerCheck{}
 		}
 	})
-	limited := c.EndBefore(cert.Certificate)
+	limited := c.endBefore(cert.Certificate, log)
 	// The certificate may be older than our newest, and then its own generation has ended.
-	c.EndBefore(&c.Validators[cert.PublicKey].Newest().Certificate)
+	newest := c.Validators[cert.PublicKey].Newest()
+	c.endBefore(&newest.Certificate, logged{firstEpoch: newest.FirstEpoch})
 	// We keep no earlier sharing without a share, so a peer could bring one again and again.
 	return limited || c.Validators[cert.PublicKey].Find(digest) != nil
 }
 
 // add puts a certificate in its place. It drops each certificate but the newest that has no share of ours.
-func (v *ValidatorShares) add(cert Backed, share *tbls.SecretKey) {
+func (v *ValidatorShares) add(cert Backed, share *tbls.SecretKey, superseded bool) {
 	if held := v.Find(cert.Digest()); held != nil {
 		held.Certificate = *cert.Certificate
 		held.Share = cmp.Or(held.Share, share) // a slow member may store its share after the certificate
+		held.Superseded = held.Superseded || superseded
 	} else {
 		v.Generations = append(v.Generations, CertifiedShare{
 			Certificate: *cert.Certificate,
 			Share:       share,
 			FirstEpoch:  cert.FirstEpoch,
-			Superseded:  cert.Superseded,
+			Superseded:  superseded,
 		})
 	}
 	v.follow(cert.Generation, cert.Logged)

@@ -2,7 +2,6 @@ package sharedb
 
 import (
 	"crypto/sha256"
-	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -72,18 +71,4 @@ func (c *Contents) end(name GenerationName, watermark duty.Watermark, successors
 	}
 	c.Limits[name] = limit
 	return !stored || limit != old
-}
-
-// EndBefore ends each generation before a certificate's of which we are, or were, a member. It reports whether that
-// changed anything. The caller has verified the certificate, and knows its former members to be the true ones.
-func (c *Contents) EndBefore(cert *manifest.Certificate) (changed bool) {
-	if slices.Contains(cert.Former, c.Record.Member()) {
-		changed = c.End(NameBefore(&cert.Sharing), cert.LowWatermark, cert.Members)
-	}
-	for _, held := range c.Validators[cert.PublicKey].Generations {
-		if held.Pool == cert.Pool && held.Generation+1 < cert.Generation {
-			changed = c.end(NameOf(&held.Sharing), cert.LowWatermark, manifest.Digest{}) || changed
-		}
-	}
-	return changed
 }

@@ -30,6 +30,9 @@ func (c *Contents) AddPeers(records ...manifest.OperatorRecord) (changed bool) {
 	}
 	ids := c.LocalIDs()
 	for _, record := range records {
+		if isBlank(record.ID, record) {
+			continue // it is what a log gives for an operator that it lacks
+		}
 		id, known := ids[record.Identity]
 		if known && (id == c.Record.ID || record.Sequence <= c.Peers[id].Sequence) {
 			continue

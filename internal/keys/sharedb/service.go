@@ -148,7 +148,7 @@ func (c *Contents) StageOf(v ValidatorShares) Stage {
 	switch {
 	case v.Doppelganger.State == DoppelgangerDetected:
 		return LiveElsewhere
-	case limited:
+	case limited || v.Generations[0].Superseded:
 		return HandingOver
 	case !v.Indexed:
 		return NotOnChain

@@ -14,6 +14,7 @@
 //   - topup.go: TopUp, which signs a further deposit.
 //   - accuse.go: ListSuspects and Accuse, for a pool's standing rule. watch.go says who is dead or a cheat.
 //   - peers.go: the messages between operators, by which a member gets a certificate that it missed.
+//     rumours.go has those that it still asks for.
 //   - successors.go: the calls by which a member gets that certificate from members that it has never met.
 //   - proofs.go: the proofs for which an old share waits before it is erased.
 //
@@ -36,6 +37,9 @@
 //  7. Lost shares are dealt again to the same members. So limits go by key and generation, never by sharing.
 //  8. An old share is erased only once every new member has proved its share in the present epoch, and has just
 //     answered again.
+//  9. An old share stops at the earliest watermark that any successor can have, or at once if that is not known.
+//     That holds for a member that is told of a later generation, and for a share that is certified after its
+//     successors were logged. Without a log, a member believes only what its own committee has signed.
 //
 // A stop is a resharing to no members. Nothing is dealt, and the owner's proof of the whole key, which the log has
 // checked, takes the place of the proofs in rules 4 and 8. The other rules hold as they are.

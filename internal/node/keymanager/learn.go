@@ -26,7 +26,7 @@ func (m *Manager) learn(
 	err := m.ShareDB.Update(func(c *sharedb.Contents) bool {
 		for _, cert := range backed {
 			if laterRecords != nil {
-				cert.Records = laterRecords(&cert.Sharing)
+				cert.Records = append(cert.Records, laterRecords(&cert.Sharing)...)
 			}
 			learned := c.Learn(cert, beforeGenesis)
 			if learned && cert.Generation > 0 {
@@ -34,13 +34,10 @@ func (m *Manager) learn(
 			}
 			changed = changed || learned
 		}
-		// Our log may be behind. The new share waits for the log, but the old one must stop: our own committee has
+		// Our log may be behind, or gone. The new share waits for the log, but the old one must stop: our own committee has
 		// handed it over.
 		for _, cert := range unbacked {
-			former := c.Validators[cert.PublicKey].Latest(cert.Generation - 1)
-			if former != nil && cert.Follows(&former.Sharing) {
-				changed = c.EndBefore(cert) || changed
-			}
+			changed = c.EndUnbacked(cert) || changed
 		}
 		return changed
 	})

@@ -78,6 +78,7 @@ type Manager struct {
 	proofs  proofBook
 	watch   watch
 	behind  []tbls.PublicKey // validators of which a log has a later generation than we do; only Run uses it
+	rumours rumours          // only Run uses it
 
 	inbox     inbox
 	malformed badframes.Count             // frames that no honest peer sends
@@ -98,6 +99,7 @@ func New(cfg Config) *Manager {
 		Config: cfg, self: c.Record, identity: c.Identity, inbox: newInbox(),
 		proofs:    proofBook{noted: make(chan struct{}, 1)},
 		clearedBy: map[tbls.PublicKey]clearers{},
+		rumours:   rumours{},
 		learned:   make(chan struct{}, 1),
 		dealt:     map[manifest.Digest]bool{},
 		working:   map[caller]chan struct{}{},

@@ -41,6 +41,9 @@ func (pc *poolConnection) survey(keys []tbls.PublicKey) ([]keyapi.Holding, []err
 		if limit, stored := c.Limit(sharedb.NameOf(&validator.Newest().Sharing)); stored {
 			h.SigningLimit = &limit.Watermark
 		}
+		if newest := validator.Newest(); newest.Superseded {
+			h.SigningLimit = &newest.LowWatermark // it signs nothing
+		}
 		h.Import = validator.Newest().ImportName()
 		h.DoppelgangerChecking = validator.Doppelganger.State == sharedb.DoppelgangerChecking
 		h.DoppelgangerDetected = validator.Doppelganger.State == sharedb.DoppelgangerDetected

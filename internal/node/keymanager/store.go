@@ -1,6 +1,7 @@
 package keymanager
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -40,6 +41,10 @@ func (pc *poolConnection) store(choices []keyapi.Choice) ([]keyapi.Receipt, []er
 			return errNotServed
 		}
 		p := pending[i]
+		// A takeover may have dropped an operator's admission since the session was opened.
+		if !pc.log.Lists(p.Members, p.Members.IDs()) || !pc.log.Lists(p.Former, p.Former.IDs()) {
+			return errors.New("the pool's log no longer has all of its members")
+		}
 		if err := c.CheckFits(&p.Sharing); err != nil {
 			return err
 		}

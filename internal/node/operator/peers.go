@@ -2,6 +2,7 @@ package operator
 
 import (
 	"maps"
+	"net"
 	"sync"
 	"sync/atomic"
 
@@ -45,6 +46,11 @@ func (o *operator) peers() []p2p.Peer {
 	l := &o.peerList
 	peers := make([]p2p.Peer, 0, len(l.records))
 	for id, record := range l.records {
+		// The links would refuse the whole list, and we would not start.
+		if _, _, err := net.SplitHostPort(record.Address); err != nil {
+			o.log.Error("a peer's record has no usable address, so we have no link to it; tell its pool", "peer", id)
+			continue
+		}
 		peers = append(peers, p2p.Peer{
 			ID:            p2p.ID(id),
 			Address:       record.Address,

@@ -419,7 +419,7 @@ func (m *mover) whyNotCertified(v *validator) error {
 }
 
 // generationToDealAgain finds a generation whose new shares are lost, and that the generation before can deal again.
-// Enough of its members must answer, so that shares which are only out of reach do not count as lost.
+// Enough members of it, and of each later one, must answer. Shares that are only out of reach are not lost.
 func (p *Pool) generationToDealAgain(v *validator) (generation uint32, found bool) {
 	for generation = newest(v); generation > 0; generation-- {
 		last := lastSharing(v, generation)
@@ -427,8 +427,11 @@ func (p *Pool) generationToDealAgain(v *validator) (generation uint32, found boo
 		if holders >= last.threshold() || p.heldCertificate(v, generation) != nil {
 			return 0, false
 		}
+		if holders+shareless < last.threshold() {
+			return 0, false
+		}
 		if p.heldCertificate(v, generation-1) != nil {
-			return generation, holders+shareless >= last.threshold()
+			return generation, true
 		}
 	}
 	return 0, false

@@ -1,0 +1,13 @@
+# C1: one frame from any peer ended an operator
+
+**Status.** Fixed.
+
+**How it showed.** A generation count of 92 bytes, for an unknown key and with the rank -1, made each receiver panic.
+
+**Cause.** `compareGenerations` took the sender to be behind, and looked for the newest certificate of a validator that it did not have.
+
+**Fix.** Only a validator that we know is answered with a certificate.
+
+**Cost.** None.
+
+**Tests.** `TestAPeersGenerationCountEndsNoOperator`.

@@ -1,0 +1,14 @@
+# S10: a member with no log, two generations behind, ignored its peers for good
+
+**Status.** Fixed.
+
+**How it showed.** After `serve --stop`, restored former members signed beside their successors. Eight validators were slashed.
+
+**Cause.** With no log, a certificate counted only for the very next generation, and peers kept and sent only their newest.
+
+**Fix.** A certificate of any later generation counts if the member's own committee has signed its handovers, so one liar can forge none. Each member keeps the last 8 certificates by which a committee of its own handed over to other members, and sends the fitting one before its newest. The rule of [S2](S2.md) then stops the share at once.
+A fellow that dropped that certificate under v0.1.0, or never had it, cannot tell a member with no log. Then only the rules of a start (S1) keep that member from signing.
+
+**Cost.** The vault has a new optional field, with one certificate for each change of members that another resharing has followed. It is too large for v0.1.0 to keep, so that release refuses such a vault.
+
+**Tests.** `TestAMemberThatHasStoppedServingStopsOnceAPeerTellsIt`, `TestAMemberWithNoLogStopsHoweverFarItsCommitteeHasMoved`. `TestNoForgedCertificateOfAFarGenerationStopsAShare` has the liar.
