@@ -68,7 +68,6 @@ func TestScriptACommandThatReachesNobodyFails(t *testing.T) {
 
 func TestScriptFormerMembersEraseAfterTwoLaterNewcomers(t *testing.T) {
 	s := awaitScript(t, "former-members-never-erase.sh")
-	known.Bug(t, "T6", `FAIL: all four present members run`)
 	s.run()
 }
 

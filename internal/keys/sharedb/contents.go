@@ -65,7 +65,7 @@ type ValidatorShares struct {
 	Index        duty.ValidatorIndex `codec:"3,validator_index"`
 	Indexed      bool                `codec:"4,index_known"` // Index is known
 	Doppelganger DoppelgangerCheck   `codec:"5,doppelganger_check"`
-	Policies     []duty.PolicyChange `codec:"6,policies"` // from the pool's log, by epoch; the first is from epoch 0
+	Policies     []duty.PolicyChange `codec:"6,policies"` // from the pool's log, by epoch; see mostPolicies. The first is from epoch 0
 	// Withdrawn says that our beacon nodes, when last asked, had finalised the validator's withdrawal. Its seat is then
 	// free. The shares stay in service, so a wrong answer costs no duty.
 	Withdrawn bool `codec:"100,withdrawn"`

@@ -47,16 +47,24 @@ func (c *Contents) NoteAuthority(pool manifest.Digest, authority poollog.Authori
 	return true
 }
 
+// noteCopied says that something was copied from a log at this position, which no earlier log may undo.
+func (c *Contents) noteCopied(pool manifest.Digest, at LogPosition) {
+	if mark := c.Pools[pool]; mark.Copied.before(at) {
+		mark.Copied = at
+		c.Pools[pool] = mark
+	}
+}
+
 // Follow copies what has changed in a pool's log, and drops the pending shares that can no longer be certified.
 // It reports whether the contents have changed.
-func (c *Contents) Follow(log *poollog.State) (changed bool) {
+func (c *Contents) Follow(log *poollog.State, now Present) (changed bool) {
 	mark := c.Pools[log.Pool]
 	if PositionOf(log).before(mark.Copied) {
 		return false
 	}
 	for key, v := range c.Validators {
 		if v.Newest().Pool == log.Pool {
-			changed = c.followValidator(key, log) || changed
+			changed = c.followValidator(key, log, now) || changed
 		}
 	}
 	pending := len(c.Pending)
@@ -71,14 +79,14 @@ func (c *Contents) Follow(log *poollog.State) (changed bool) {
 	return true
 }
 
-func (c *Contents) followValidator(key tbls.PublicKey, log *poollog.State) (changed bool) {
+func (c *Contents) followValidator(key tbls.PublicKey, log *poollog.State, now Present) (changed bool) {
 	ticket := c.Validators[key].Newest().Ticket
 	logged := log.Validators[ticket]
 	if logged == nil {
 		return false // the log is behind, or a takeover has dropped the validator's entries
 	}
 	c.Change(key, func(v *ValidatorShares) {
-		policies := policiesOf(log, ticket)
+		policies := policiesOf(log, ticket, now, v.Policies)
 		changed = !slices.Equal(v.Policies, policies)
 		v.Policies = policies
 		for generation := range logged.Generations {
@@ -89,7 +97,42 @@ func (c *Contents) followValidator(key tbls.PublicKey, log *poollog.State) (chan
 			}
 		}
 	})
-	return changed
+	return c.addEarlierMembers(key, log) || changed
+}
+
+// addEarlierMembers makes a party of every member of the generations before our newest. Each may still hold a share,
+// which it erases only once it has our proof. A certificate names only the members just before its own.
+func (c *Contents) addEarlierMembers(key tbls.PublicKey, log *poollog.State) (changed bool) {
+	v := c.Validators[key]
+	if v.Newest().Generation < 2 {
+		return false
+	}
+	if _, _, err := log.Find(&v.Newest().Sharing); err != nil {
+		return false
+	}
+	parties := map[manifest.Key]bool{}
+	for _, identity := range v.Parties() {
+		parties[identity] = true
+	}
+	var missing []manifest.OperatorRecord
+	for _, generation := range log.Validators[v.Newest().Ticket].Generations[:v.Newest().Generation] {
+		for _, id := range generation.Members {
+			if record := log.Operators[id]; !parties[record.Identity] {
+				parties[record.Identity] = true
+				missing = append(missing, record)
+			}
+		}
+	}
+	if len(missing) == 0 {
+		return false
+	}
+	c.AddPeers(missing...)
+	c.Change(key, func(v *ValidatorShares) {
+		for _, record := range missing {
+			v.Former = append(v.Former, record.Identity)
+		}
+	})
+	return true
 }
 
 // follow copies what the log says of one generation's sharings, and puts them in the log's order.
@@ -111,14 +154,6 @@ func (v *ValidatorShares) follow(generation uint32, logged *poollog.Generation) 
 	}
 	slices.SortStableFunc(v.Generations, oldestFirst)
 	return changed
-}
-
-func policiesOf(log *poollog.State, ticket manifest.Digest) []duty.PolicyChange {
-	var policies []duty.PolicyChange
-	for _, change := range log.PolicyChanges(ticket) {
-		policies = append(policies, duty.PolicyChange{From: change.From, Policy: duty.Policy(change.Policy)})
-	}
-	return policies
 }
 
 // hasLost reports whether the log has closed the share's move without the share's sharing. A share from before a

@@ -42,12 +42,24 @@ func (c *Contents) Taken() map[Ticket]bool {
 	return taken
 }
 
+// Outgoing counts the validators that have moved on, and of which we still hold an earlier share. Their new members
+// choose when we erase it.
+func (c *Contents) Outgoing() (outgoing int) {
+	for _, v := range c.Validators {
+		if v.Held() && v.Newest().Share == nil && !v.Withdrawn {
+			outgoing++
+		}
+	}
+	return outgoing
+}
+
 // ErrUnknown says that we have nothing to do with a validator.
 var ErrUnknown = errors.New("we have no share of it")
 
 // Backed is a verified certificate, with what its pool's log says of it.
 type Backed struct {
 	*manifest.Certificate
+	At         LogPosition // of that log
 	Logged     *poollog.Generation
 	FirstEpoch duty.Epoch
 	Later      int        // how many later generations the log has
@@ -57,17 +69,18 @@ type Backed struct {
 }
 
 // Back returns what a pool's log says of a verified certificate, or fails if the log does not back it.
-func Back(log *poollog.State, cert *manifest.Certificate) (Backed, error) {
+func Back(log *poollog.State, cert *manifest.Certificate, now Present) (Backed, error) {
 	if err := log.Backs(cert); err != nil {
 		return Backed{}, err
 	}
 	backed := Backed{
 		Certificate: cert,
+		At:          PositionOf(log),
 		Logged:      &log.Validators[cert.Ticket].Generations[cert.Generation],
 		FirstEpoch:  log.FirstEpoch(&cert.Sharing),
 		Later:       len(log.Validators[cert.Ticket].Generations) - int(cert.Generation) - 1,
 		NextEpoch:   log.NextEpoch(&cert.Sharing),
-		Policies:    policiesOf(log, cert.Ticket),
+		Policies:    policiesOf(log, cert.Ticket, now, nil),
 	}
 	for _, member := range slices.Concat(cert.Members, cert.Former) {
 		backed.Records = append(backed.Records, log.Operators[member.ID])
@@ -137,6 +150,7 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 	dealtUnder := min(c.Pending[digest].DealtAt.Takeover, cert.Logged.Takeover)
 	delete(c.Pending, digest)
 	c.AddPeers(cert.Records...)
+	c.noteCopied(cert.Pool, cert.At)
 	c.changeOrAdd(cert.PublicKey, func(v *ValidatorShares) {
 		if len(v.Generations) == 0 {
 			v.Policies = cert.Policies

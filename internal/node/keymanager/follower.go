@@ -140,8 +140,9 @@ func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 			return true, errors.Join(err, f.lookUp(ctx, unknown, false))
 		}
 	}
-	err = f.erase(f.Proofs.Proved(replaced, f.epoch))
-	return waiting, errors.Join(err, f.lookUp(ctx, unknown, true), f.checkDoppelgangers(ctx))
+	// The erasure comes last: other operators can make it take seconds, and so use up the time of ctx.
+	err = errors.Join(f.lookUp(ctx, unknown, true), f.checkDoppelgangers(ctx))
+	return waiting, errors.Join(err, f.erase(f.Proofs.Proved(replaced, f.epoch)))
 }
 
 func (f *ChainFollower) erase(proved []*sharedb.CertifiedShare) error {

@@ -46,7 +46,9 @@ func (j *judge) prepare() {
 	host.ExpectHandovers()
 	j.epoch, j.source, j.unable = host.NodeSource()
 	if j.unable != nil {
-		j.unable = fmt.Errorf("our beacon node cannot tell us the present source: %w", j.unable)
+		// The node's host, or what it has said, may hold a secret.
+		j.pc.Log.Warn("we refuse a pool's request, since our beacon node gives no present source", "error", j.unable)
+		j.unable = errors.New("our beacon node cannot tell us the present source; our own log says why")
 		return
 	}
 	if err := j.pc.checkPresent(j.epoch); err != nil {

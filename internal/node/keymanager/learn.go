@@ -67,7 +67,7 @@ func (m *Manager) sortByLog(all []*manifest.Certificate) (backed []sharedb.Backe
 			unbacked = append(unbacked, cert)
 			continue
 		}
-		withLog, err := sharedb.Back(log, cert)
+		withLog, err := sharedb.Back(log, cert, m.present())
 		if err != nil {
 			unbacked = append(unbacked, cert)
 			continue
@@ -81,13 +81,14 @@ func (m *Manager) sortByLog(all []*manifest.Certificate) (backed []sharedb.Backe
 func (m *Manager) followLogs() error {
 	lacking := 0
 	m.behind = nil
+	m.followedIn = m.present()
 	for _, pool := range m.Logs.Pools() {
 		err := m.ShareDB.Update(func(c *sharedb.Contents) bool {
 			log := m.Logs.State(pool) // read under the lock, so that it is no older than any share's
 			if log == nil {
 				return false
 			}
-			changed := c.Follow(log)
+			changed := c.Follow(log, m.followedIn)
 			changed = c.NoteAuthority(pool, m.Logs.Authority(pool)) || changed
 			lacking += c.Lacking(log)
 			m.behind = append(m.behind, c.Behind(log)...)
@@ -103,6 +104,11 @@ func (m *Manager) followLogs() error {
 			"ask the pool to refresh those validators", "count", lacking)
 	}
 	return nil
+}
+
+func (m *Manager) present() sharedb.Present {
+	epoch, _, err := m.epoch()
+	return sharedb.Present{Epoch: epoch, Known: err == nil}
 }
 
 // Lacking counts the validators that a pool's log gives us a seat for, and of which we have no share to sign with.

@@ -73,12 +73,13 @@ type Manager struct {
 	self     manifest.OperatorRecord
 	identity ed25519.PrivateKey
 
-	learned chan struct{} // signalled after a certificate, which may change what we lack
-	lacking atomic.Int64
-	proofs  proofBook
-	watch   watch
-	behind  []tbls.PublicKey // validators of which a log has a later generation than we do; only Run uses it
-	rumours rumours          // only Run uses it
+	learned    chan struct{} // signalled after a certificate, which may change what we lack
+	lacking    atomic.Int64
+	proofs     proofBook
+	watch      watch
+	behind     []tbls.PublicKey // validators of which a log has a later generation than we do; only Run uses it
+	followedIn sharedb.Present  // when we last followed the logs; only Run uses it
+	rumours    rumours          // only Run uses it
 
 	inbox     inbox
 	malformed badframes.Count             // frames that no honest peer sends
@@ -170,6 +171,8 @@ func (m *Manager) Run(ctx context.Context) {
 		case <-again.C:
 			if unfollowed != nil {
 				m.Log.Error("a change of a pool's log is not in force here yet; we try again", "error", unfollowed)
+				unfollowed = m.followLogs()
+			} else if m.present() != m.followedIn && m.ShareDB.Contents().MayLackPolicies() {
 				unfollowed = m.followLogs()
 			}
 			m.syncWithPeers()

@@ -21,6 +21,8 @@ const (
 	proofsInFrame = 128
 	// secondAnswerWait is how long the members have for their second answers.
 	secondAnswerWait = 2 * time.Second
+	// secondAnswerRounds is how often one call waits for them.
+	secondAnswerRounds = 3
 )
 
 // shareProof is a member's proof that it holds its share of a certified sharing.
@@ -111,13 +113,56 @@ func (m *Manager) Proved(sharings []*sharedb.CertifiedShare, epoch duty.Epoch) [
 		}
 	}
 	// While we wait in vain for one sharing, the answers for the others grow old. So those are asked for once more.
-	for {
-		stillHeld := m.askAgain(proved, epoch)
-		if len(stillHeld) == len(proved) {
+	// The chain follower waits for us, so the rounds are few.
+	var passedOver []*sharedb.CertifiedShare
+	for range secondAnswerRounds {
+		unanswered := m.askAgain(proved, epoch)
+		if len(unanswered) == 0 {
 			return proved
 		}
-		proved = stillHeld
+		var behindSilent []*sharedb.CertifiedShare
+		proved, behindSilent = m.nextRound(proved, unanswered, epoch)
+		passedOver = append(passedOver, behindSilent...)
 	}
+	// Or the same members could use up the rounds of every call.
+	for _, s := range passedOver {
+		m.proofs.giveUp(s)
+	}
+	return nil
+}
+
+// nextRound returns the sharings to ask about once more, and those with a member that has failed to answer.
+// The pools whose members have all answered come first, so that no pool holds up another's erasures.
+func (m *Manager) nextRound(
+	asked, unanswered []*sharedb.CertifiedShare, epoch duty.Epoch,
+) (next, behindSilent []*sharedb.CertifiedShare) {
+	silent := map[manifest.Key]bool{}
+	slowPools := map[manifest.Digest]bool{}
+	failed := map[*sharedb.CertifiedShare]bool{}
+	for _, s := range unanswered {
+		missing, _ := m.missingProofs(s, epoch)
+		for _, member := range missing {
+			silent[member.Identity] = true
+		}
+		slowPools[s.Pool] = true
+		failed[s] = true
+	}
+	var ofSlowPools []*sharedb.CertifiedShare
+	for _, s := range asked {
+		hasSilent := slices.ContainsFunc(s.Members, func(member manifest.Member) bool { return silent[member.Identity] })
+		switch {
+		case !slowPools[s.Pool]:
+			next = append(next, s)
+		case failed[s] || hasSilent:
+			behindSilent = append(behindSilent, s)
+		default:
+			ofSlowPools = append(ofSlowPools, s)
+		}
+	}
+	if len(next) == 0 {
+		return ofSlowPools, behindSilent
+	}
+	return next, behindSilent
 }
 
 // askForProofs asks for the proofs that are missing, and returns the sharings that miss none.
@@ -167,7 +212,7 @@ func (m *Manager) missingProofs(
 	return missing, false
 }
 
-// askAgain returns the sharings of which every member answers once more, within secondAnswerWait. An honest member
+// askAgain returns the sharings of which a member does not answer once more within secondAnswerWait. An honest member
 // answers only while it holds its share, and a Byzantine one may have kept its first proof. So nothing is verified.
 func (m *Manager) askAgain(sharings []*sharedb.CertifiedShare, epoch duty.Epoch) []*sharedb.CertifiedShare {
 	for _, s := range sharings {
@@ -187,12 +232,10 @@ func (m *Manager) askAgain(sharings []*sharedb.CertifiedShare, epoch duty.Epoch)
 		select {
 		case <-m.proofs.noted:
 		case <-timeout:
-			return slices.DeleteFunc(slices.Clone(sharings), func(s *sharedb.CertifiedShare) bool {
-				return !isAnswered(s)
-			})
+			return slices.DeleteFunc(slices.Clone(sharings), isAnswered)
 		}
 	}
-	return sharings
+	return nil
 }
 
 // exchangeProofs answers a peer's requests for proofs, and notes the proofs that the peer brings.

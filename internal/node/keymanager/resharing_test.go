@@ -499,7 +499,7 @@ func TestPolicyAndVouchComeFromTheLogAndOutliveIt(t *testing.T) {
 		p.order(poollog.Order{Vouch: &poollog.Vouch{Epoch: 10}})
 
 		c := p.op[1].stored().Clone()
-		if c.Follow(must(poollog.Fold(*p.state.Definition, entries))) {
+		if c.Follow(must(poollog.Fold(*p.state.Definition, entries)), sharedb.Present{}) {
 			p.Error("an older copy of the log has changed the share database")
 		}
 		v := p.op[1].inService(&cert.Sharing)

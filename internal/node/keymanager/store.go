@@ -116,16 +116,22 @@ func (a attempts) add(c *sharedb.Contents, log *poollog.State, p sharedb.Pending
 type seatCounter struct {
 	capacity int
 	taken    map[sharedb.Ticket]bool
+	outgoing int
 }
 
 func newSeatCounter(c *sharedb.Contents) *seatCounter {
-	return &seatCounter{c.Record.Capacity, c.Taken()}
+	return &seatCounter{c.Record.Capacity, c.Taken(), c.Outgoing()}
 }
 
 // reserve takes a seat for a validator, unless that validator has one already.
 func (seats *seatCounter) reserve(ticket sharedb.Ticket) error {
 	if !seats.taken[ticket] && len(seats.taken) >= seats.capacity {
 		return fmt.Errorf("our capacity of %d validators is used up", seats.capacity)
+	}
+	// A rebalance gives a full operator new seats before the old shares are erased. So those have as much room again.
+	if !seats.taken[ticket] && (len(seats.taken)+seats.outgoing)/2 >= seats.capacity {
+		return fmt.Errorf("our capacity of %d validators is used up, since we still hold the shares of %d that have "+
+			"moved on: have their new members run, or replace those", seats.capacity, seats.outgoing)
 	}
 	seats.taken[ticket] = true
 	return nil

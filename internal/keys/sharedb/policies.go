@@ -1,0 +1,55 @@
+package sharedb
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// mostPolicies bounds the policies that we keep of one validator. A pool can log any number, and all pools share the
+// vault. Of more, we keep the one in force, the one before it, and the next few.
+const mostPolicies = 8
+
+// Present is the present epoch, which an operator knows only once it has reached its beacon node.
+type Present struct {
+	Epoch duty.Epoch
+	Known bool
+}
+
+// policiesOf returns the policies that we should keep of a validator, in place of those that we have kept so far.
+func policiesOf(log *poollog.State, ticket manifest.Digest, now Present, kept []duty.PolicyChange) []duty.PolicyChange {
+	changes := log.PolicyChanges(ticket)
+	if len(changes) > mostPolicies {
+		if !now.Known && len(kept) > 0 {
+			return kept
+		}
+		next := slices.IndexFunc(changes, func(change poollog.PoolPolicy) bool { return change.From > now.Epoch })
+		if next < 0 {
+			next = len(changes)
+		}
+		first := min(max(next-2, 0), len(changes)-mostPolicies)
+		changes = changes[first : first+mostPolicies]
+		changes[0].From = 0
+	}
+	var policies []duty.PolicyChange
+	for _, change := range changes {
+		policy := duty.Policy(change.Policy)
+		// The log bounds the builders, but not the spaces between them.
+		policy.Builders = duty.BuilderList(strings.Join(strings.Fields(string(policy.Builders)), " "))
+		policies = append(policies, duty.PolicyChange{From: change.From, Policy: policy})
+	}
+	return policies
+}
+
+// MayLackPolicies reports whether a log may have policies that we do not keep yet. Follow must then come in each epoch.
+func (c *Contents) MayLackPolicies() bool {
+	for _, v := range c.Validators {
+		if len(v.Policies) >= mostPolicies {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,84 @@
+package keymanager_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+func TestAFullOperatorGetsANewSeatBeforeTheOldShareIsErased(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		var leaving *manifest.Certificate
+		for range p.op[4].record.Capacity {
+			leaving = p.create(1, 2, 3, 4)
+		}
+		p.commit(p.handOver(p.begin(leaving, 2, 3, 5, 6), 1, 2, 3), 1, 2, 3, 4, 5, 6)
+		if coming := p.create(1, 4, 5, 6); !p.op[4].holds(&coming.Sharing) || !p.op[4].holds(&leaving.Sharing) {
+			p.Error("it must hold both shares")
+		}
+	})
+}
+
+func TestASecondPoolThatWithholdsProofsHoldsUpNoOtherPoolsErasure(t *testing.T) {
+	inWorld(t, func(first *pool) {
+		victim := first.op[1]
+		old := first.create(1, 2, 3, 4)
+		second := first.secondPoolOf(victim)
+		var moved []movedKey
+		for range 8 {
+			moved = append(moved, second.moveAway(second.importAlone(1, duty.Watermark{})))
+		}
+		first.reshare(old, 1, 2, 3, 5)
+
+		ctx, stop := context.WithCancel(first.Context())
+		defer time.Sleep(time.Hour)
+		defer stop()
+		must(victim.follower.Poll(ctx))
+		go second.answerProofs(ctx, victim, moved, true)
+		time.Sleep(1500 * time.Millisecond)
+		began := time.Now()
+		must(victim.follower.Poll(ctx))
+		if took := time.Since(began); victim.holds(&old.Sharing) || took > 3*time.Second {
+			first.Errorf("after %v, it holds the first pool's old share: %v", took, victim.holds(&old.Sharing))
+		}
+	})
+}
+
+func TestEachOfManyPoliciesComesIntoForceThoughFewAreKept(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		cert := p.create(1, 2, 3, 4)
+		recipientIn := func(epoch duty.Epoch) duty.Address { return duty.Address{9, byte(epoch)} }
+		for epoch := duty.Epoch(11); epoch < 31; epoch++ {
+			policy := manifest.Policy{FeeRecipient: recipientIn(epoch)}
+			p.order(poollog.Order{Policy: &poollog.PoolPolicy{From: epoch, Policy: policy}})
+		}
+		for p.nextEpoch(); p.epoch() < 30; p.nextEpoch() {
+			if p.epoch() == 25 {
+				p.op[1].restore(p.op[1].disk)
+			}
+			v := p.op[1].inService(&cert.Sharing)
+			for _, epoch := range []duty.Epoch{max(p.epoch()-1, 11), p.epoch(), p.epoch() + 1} {
+				if got := v.PolicyAt(epoch).Policy.FeeRecipient; got != recipientIn(epoch) || len(v.PolicyChanges) > 7 {
+					p.Fatalf("in epoch %d it pays %v, and keeps %d changes", epoch, got, len(v.PolicyChanges))
+				}
+			}
+		}
+	})
+}
+
+func TestANewcomerKnowsTheMembersOfEveryEarlierGeneration(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		second := p.reshare(p.create(1, 2, 3, 4), 1, 2, 3, 5)
+		newest := p.reshare(p.reshare(second, 1, 2, 3, 5), 1, 2, 3, 6)
+		c := p.op[6].stored()
+		first := p.op[4].record.Identity
+		if !slices.Contains(c.Validators[newest.PublicKey].Parties(), first) || c.LocalIDs()[first] == 0 {
+			p.Error("operator 4 could get no proof from it")
+		}
+	})
+}

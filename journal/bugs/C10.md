@@ -1,0 +1,14 @@
+# C10: a second pool stalled the chain follower, and took more than the capacity
+
+**Status.** Fixed.
+
+**How it showed.** The first pool's new validator had no index for minutes. An operator with a capacity of 9 held 36 shares.
+
+**Cause.** `Manager.Proved` waited again for as long as one more proof was withheld, before the follower looked anything up. And a share that had moved on took no seat, though its pool chooses when it is erased.
+
+**Fix.** The follower looks up and checks first, and erases last. `Proved` waits three times at most. After a failed round it goes on with the pools whose members have all answered, or else without the silent members.
+An operator takes no new seat while its seats and its unerased shares together are twice its capacity. So a full operator still gets a seat in a rebalance.
+
+**Cost.** After three failed rounds, the sharings of the silent members wait for the next epoch. A poll can still wait 6 s. The certificate and the limit of a validator that has moved on still stay in the vault, and take no seat.
+
+**Tests.** `TestASecondPoolCannotKeepANewValidatorOutOfService`, `TestASecondPoolCannotMakeUsHoldMoreSharesThanOurCapacity`, `TestASecondPoolThatWithholdsProofsHoldsUpNoOtherPoolsErasure`. `TestAFullOperatorGetsANewSeatBeforeTheOldShareIsErased` bounds the cost.

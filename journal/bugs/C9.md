@@ -1,0 +1,14 @@
+# C9: a second pool swelled the shared vault
+
+**Status.** Fixed.
+
+**How it showed.** 8 seats and 400 policies made a vault of 24 MiB, which `serve --stop` did not shrink.
+
+**Cause.** Every past and future policy was copied into every validator, with any number of spaces in its list of builders.
+
+**Fix.** A validator keeps 8 policies at most: the one in force, the one before it, and the next ones. The rest are copied as the epochs pass. Spare spaces are dropped. So a seat's policies take some 35 KB at most. The log's rules are unchanged.
+A vault that is swollen already shrinks once it has followed that pool's log again.
+
+**Cost.** A member that loses its log, or stops serving the pool, knows only the next six changes of policy.
+
+**Tests.** `TestASecondPoolCannotSwellTheVaultForGood`, `TestEachOfManyPoliciesComesIntoForceThoughFewAreKept`.

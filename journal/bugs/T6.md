@@ -1,0 +1,13 @@
+# T6: honest former members never erased their shares
+
+**Status.** Fixed.
+
+**How it showed.** Two later newcomers joined before the first four had erased. Those four kept the whole key.
+
+**Cause.** A newcomer knew only the members that its certificates name, so it had no link to earlier ones, and gave them no proof.
+
+**Fix.** `Contents.Follow` adds the members of all earlier generations from the log. That also mends a newcomer's vault of v0.1.0.
+
+**Cost.** A vault keeps the record of every earlier member of its validators.
+
+**Tests.** `TestScriptFormerMembersEraseAfterTwoLaterNewcomers`, `TestANewcomerKnowsTheMembersOfEveryEarlierGeneration`.
