@@ -47,7 +47,7 @@ func (o *operator) openLinks() (_ io.Closer, err error) {
 		Network:  o.record.Network.GenesisValidatorsRoot,
 		Listen:   o.config.Listen,
 		Sockets:  o.seams.Sockets,
-		Peers:    o.peers(),
+		Peers:    o.usablePeers(),
 		Clients:  o.keyManager,
 		Timeout:  o.config.linkTimeout(),
 		Relays:   o.relays,

@@ -3,6 +3,7 @@ package operator
 import (
 	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -46,11 +47,6 @@ func (o *operator) peers() []p2p.Peer {
 	l := &o.peerList
 	peers := make([]p2p.Peer, 0, len(l.records))
 	for id, record := range l.records {
-		// The links would refuse the whole list, and we would not start.
-		if _, _, err := net.SplitHostPort(record.Address); err != nil {
-			o.log.Error("a peer's record has no usable address, so we have no link to it; tell its pool", "peer", id)
-			continue
-		}
 		peers = append(peers, p2p.Peer{
 			ID:            p2p.ID(id),
 			Address:       record.Address,
@@ -63,9 +59,20 @@ func (o *operator) peers() []p2p.Peer {
 	return peers
 }
 
+// usablePeers leaves out each peer for which the links would refuse the whole list. No peer may keep us from starting.
+func (o *operator) usablePeers() []p2p.Peer {
+	return slices.DeleteFunc(o.peers(), func(p p2p.Peer) bool {
+		_, _, err := net.SplitHostPort(p.Address)
+		if err != nil {
+			o.log.Error("a peer's record has no usable address, so we have no link to it; tell its pool", "id", p.ID)
+		}
+		return err != nil
+	})
+}
+
 // relink tells the links of a change. The caller holds peerList.mu.
 func (o *operator) relink() {
-	if err := o.links.SetPeers(o.peers()); err != nil {
+	if err := o.links.SetPeers(o.usablePeers()); err != nil {
 		o.log.Error("the links keep their former peers", "error", err)
 	}
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"log/slog"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
@@ -24,5 +25,16 @@ func TestAFormerMemberIsAPassivePeer(t *testing.T) {
 	}
 	if len(want) > 0 {
 		t.Errorf("these are missing: %v", want)
+	}
+}
+
+func TestAPeerWithNoAddressCostsOnlyItsOwnLink(t *testing.T) {
+	o := &operator{log: slog.New(slog.DiscardHandler)}
+	o.peerList.records = map[cluster.OperatorID]manifest.OperatorRecord{
+		2: {ID: 2, Identity: manifest.Key{2}, Address: "member:1"},
+		3: {ID: 3, Identity: manifest.Key{3}},
+	}
+	if peers := o.usablePeers(); len(peers) != 1 || peers[0].ID != 2 {
+		t.Errorf("got %+v", peers)
 	}
 }
