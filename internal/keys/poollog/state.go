@@ -205,7 +205,7 @@ func (s *State) FirstEpoch(sharing *manifest.Sharing) duty.Epoch {
 func (s *State) NextEpoch(sharing *manifest.Sharing) duty.Epoch {
 	v := s.Validators[sharing.Ticket]
 	next := uint64(sharing.Generation) + 1
-	if v == nil || next >= uint64(len(v.Generations)) || s.Takeover != 0 {
+	if s.Takeover != 0 || v == nil || next >= uint64(len(v.Generations)) {
 		return 0
 	}
 	return v.Generations[next].Sharings[0].Watermarks[0].Target

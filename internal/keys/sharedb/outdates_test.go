@@ -19,7 +19,7 @@ func TestOnlyALaterVaultOutdatesACopy(t *testing.T) {
 	certified := func(generation uint32, rank int, share *tbls.SecretKey) part {
 		s := CertifiedShare{Certificate: manifest.Certificate{Sharing: sharing(generation, rank)}, Share: share, Rank: rank}
 		return func(c *Contents) {
-			c.Change(key, func(v *ValidatorShares) { v.Generations = append(v.Generations, s) })
+			c.changeOrAdd(key, func(v *ValidatorShares) { v.Generations = append(v.Generations, s) })
 		}
 	}
 	share := func(generation uint32, rank int) part { return certified(generation, rank, new(tbls.SecretKey)) }

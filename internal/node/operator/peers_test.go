@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/base/logbuffer"
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -29,7 +30,7 @@ func TestAFormerMemberIsAPassivePeer(t *testing.T) {
 }
 
 func TestAPeerWithNoAddressCostsOnlyItsOwnLink(t *testing.T) {
-	o := &operator{log: slog.New(slog.DiscardHandler)}
+	o := &operator{log: &logbuffer.Log{Logger: slog.New(slog.DiscardHandler)}}
 	o.peerList.records = map[cluster.OperatorID]manifest.OperatorRecord{
 		2: {ID: 2, Identity: manifest.Key{2}, Address: "member:1"},
 		3: {ID: 3, Identity: manifest.Key{3}},
