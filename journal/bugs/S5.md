@@ -9,6 +9,6 @@
 **Fix.** For each failed key of which the log has a sharing, the command says that the committee may sign, from which epoch, and what to do. It goes by the log, since another command may have made a certificate that this one lacks.
 `pool resume` says it too, and so does a later import that is refused before it begins. A command that is killed can say nothing, so the help has the rule.
 
-**Cost.** The warning also comes for a sharing that never gets a certificate.
+**Cost.** The warning also comes for a sharing that never gets a certificate. `pool stop` takes a key back only once it has a certificate and its first epoch has come, and says so until then.
 
-**Tests.** `TestAnImportThatFailsSignsNothingOrSaysSo`, `TestOnlyAnImportThatMaySignSaysSo`.
+**Tests.** `TestAnImportThatFailsSignsNothingOrSaysSo`, `TestOnlyAnImportThatMaySignSaysSo`, `TestAKeyWhoseImportHasFailedCanBeStopped`.

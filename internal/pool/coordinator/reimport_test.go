@@ -94,3 +94,15 @@ func TestOnlyAnImportThatMaySignSaysSo(t *testing.T) {
 		})
 	}
 }
+
+// The warning of a failed import names `pool stop` as the way back.
+func TestAKeyWhoseImportHasFailedCanBeStopped(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := oneKey()
+		w.cutAt(keyapi.Commit.Name, []id{4}, func() { w.fails("may sign", must(w.importKeys(keys, 0))) })
+		w.nodes[4].kill()
+		c := w.pool.Validators()[0]
+		w.pass(c.LowWatermark.Target - w.epoch())
+		w.stoppedUnder(c, must(w.stop(keys[0].Secret)))
+	})
+}
