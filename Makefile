@@ -57,7 +57,7 @@ sweeps: ## the tests that try many seeds, or a crash at every step, and other sl
 	go test -timeout 30m -run '$(SWEEPS)' ./cmd/... ./internal/...
 	go test -timeout 30m ./internal/lab/virtual -run '^TestWrongFields$$' -wrong-fields-sample 8
 
-scenarios: ## every test with real processes, as many at once as the cores can carry: 25 minutes on two cores
+scenarios: ## every test with real processes, as many at once as the cores can carry; the largest needs more than two cores
 	@$(start-logs)
 	@status=0; \
 	$(call go-test,e2e,-timeout 3h -count=1 ./e2e/) || status=1; \

@@ -1,6 +1,6 @@
 # J5: Tests could fail by chance, or on a small machine
 
-**Status.** Fixed, but for the tests that allow no miss in real time, which stay as they are.
+**Status.** Partly fixed. `TestMendingReplacesADeadOperatorBesideLiars` still fails on two cores, and the tests that allow no miss in real time stay as they are.
 
 **How it showed.** `TestMendingReplacesADeadOperatorBesideLiars` waited 60 s for a DKG that takes 63 s on two cores.
 Under `-race`, tests of `cmd/splitkey` and one of `base/relay` failed. A fault in `TestACommitteeBehindHomeRoutersFromCreationToExit` was found by reading.
@@ -13,6 +13,10 @@ Under `-race`, tests of `cmd/splitkey` and one of `base/relay` failed. A fault i
 | The committee behind home routers | It ran `doctor` while the operator might not have placed its start | It first waits until that operator is ready |
 | The shell of `cmd/splitkey` | One buffer took both outputs, and progress is printed by another goroutine | The buffer has a lock |
 | `TestTheSearchForAnAbsentPeerIsSilentAndEndsWhenItComes` | A timer's goroutine wrote what the test then read | A channel hands it over |
+
+**What remains.** With the longer wait, the mending was run once on two cores of a busy machine, at `3ccdea6b`, and failed. Its DKG took 56.5 s, but only 85.67% of the eligible duties landed, and the mender moved few seats.
+Its 525 attestations a slot cost 6.2 ms each, which is 3.3 s of processor within a deadline of 1.5 s. So two cores cannot carry it. [It has passed on eight](../evidence/standing-rule.md).
+Its load was not lowered, and it does not skip. `workOf` in `e2e/turns_test.go` reckons by operators and not by duties, so it gives this run the room of only some three cores.
 
 `TestAFeeRecipientChangesTwiceAndNoDutyIsLost`, `TestARollingUpgradeMissesNoEligibleDuty` and the scenarios with `everyDutyLanded` allow no miss in real time.
 A machine that freezes fails them. They were not seen to fail otherwise, and to excuse a miss would weaken them.
