@@ -160,25 +160,77 @@ Each file gives its status. Those that are open are the README's [known issues](
 | Bug | What went wrong |
 |---|---|
 | **A validator can be slashed** | |
+| [S1](bugs/S1.md) | former members that came back from old disks signed beside their successors |
+| [S2](bugs/S2.md) | a member that was two generations behind was told, and signed on |
 | [S3](bugs/S3.md) | a second import's fuller history was lost |
+| [S4](bugs/S4.md) | whoever can write the pool's store gets a stop's history exported that no member has promised |
 | [S5](bugs/S5.md) | `pool import` said "failed", and the committee signed |
 | [S6](bugs/S6.md) | one liar ended the doppelganger check of a second import |
+| [S8](bugs/S8.md) | a member that was told of a second dealing signed on |
+| [S9](bugs/S9.md) | A key whose import a takeover had dropped got a second committee |
+| [S10](bugs/S10.md) | a member with no log, two generations behind, ignored its peers for good |
 | [S11](bugs/S11.md) | a stuck node passed the doppelganger check |
 | [S12](bugs/S12.md) | the verdicts of a first doppelganger check ended the second |
+| [S13](bugs/S13.md) | `splitkey slashing import` was undone by a lost `data/` |
+| [S14](bugs/S14.md) | `pool refresh` brought an ended generation back to life |
+| **Something irreplaceable is lost** | |
+| [L1](bugs/L1.md) | `splitkey backup` overwrote a later backup |
+| [L2](bugs/L2.md) | a planted `FILE.tmp` made `pool sign` destroy the guardian's key |
+| [L3](bugs/L3.md) | once the founders have left, a lost `pool.db` locks the pool out |
+| [L4](bugs/L4.md) | one flipped bit in `pool.db` is believed |
+| [L5](bugs/L5.md) | a save replaced a symbolic link, and left the real file stale |
+| [L6](bugs/L6.md) | a second `pool hot-key` deleted the key of the first draft |
+| [L7](bugs/L7.md) | an earlier copy of the log brought an earlier fee recipient back |
+| [L8](bugs/L8.md) | a running refresh carries out a stop that raced it |
+| [L9](bugs/L9.md) | two `pool guardian-key` at once printed two keys, and the file kept one |
+| [L10](bugs/L10.md) | a stale draft of `pool discard` gives up a key that has its deposit |
+| [L11](bugs/L11.md) | After a takeover, `pool resume` carried out a withdrawn stop |
+| [L12](bugs/L12.md) | After a takeover, a second key took the ticket of a key that had its deposit |
+| [L13](bugs/L13.md) | A new guardian stranded a key that a takeover had dropped |
+| [L14](bugs/L14.md) | the same `pool top-up` writes a second file for the same deposits |
+| [L15](bugs/L15.md) | After a takeover, the hot key alone revived a withdrawn stop |
+| **A crash, a hang, or no memory** | |
+| [C1](bugs/C1.md) | one frame from any peer ended an operator |
+| [C2](bugs/C2.md) | whoever knew a pool's id could exhaust an operator's memory |
+| [C3](bugs/C3.md) | a second pool could keep an operator from ever starting again |
+| [C4](bugs/C4.md) | a late "cleared" frame saved an empty validator, and every later start panicked |
+| [C5](bugs/C5.md) | one operator could stall any pool command for hours |
+| [C6](bugs/C6.md) | Entries that were only prepared counted as dropped |
+| [C7](bugs/C7.md) | unread answers held an operator's places for 30 minutes |
+| [C9](bugs/C9.md) | a second pool swelled the shared vault |
+| [C10](bugs/C10.md) | a second pool stalled the chain follower, and took more than the capacity |
+| [C11](bugs/C11.md) | a relay's lines had no bound in total |
+| [C12](bugs/C12.md) | a spare node could make an operator take 800 MiB at a proposal |
+| [C13](bugs/C13.md) | a liar kept closed tunnels alive for ever |
+| [C14](bugs/C14.md) | an operator that waited on a password pipe ignored every signal |
 | **A thief gets more than the documents allow** | |
+| [T1](bugs/T1.md) | Whoever could write the pool's store chose a key's members |
+| [T2](bugs/T2.md) | above 20 moves, `pool sign` printed neither keys nor committees |
+| [T3](bugs/T3.md) | commands that reach nobody exit 0 and say that all is done |
+| [T4](bugs/T4.md) | a thief of the guardian hides validators from the status and from `pool exit` |
+| [T5](bugs/T5.md) | an exit's mandate is good for ever |
+| [T6](bugs/T6.md) | honest former members never erased their shares |
 | [T7](bugs/T7.md) | Under Gloas, a leader takes a slot's whole fees if the honest nodes name no payload value |
+| [T8](bugs/T8.md) | a refusal told the pool a node's host and its error text |
+| [T9](bugs/T9.md) | A dropped retirement or bar blocked nothing |
 | **A wrong vote, or a false word** | |
 | [W1](bugs/W1.md) | Another pool's `--attestation-wait` makes our validators vote for an old head and target, or miss |
 | [W2](bugs/W2.md) | One liar gets a target signed that no honest node names |
 | [W3](bugs/W3.md) | Under Gloas, a committee votes a payload absent that every node has |
 | [W4](bugs/W4.md) | An honest member is "caught lying", and the standing rule takes its seats |
+| [W5](bugs/W5.md) | a new fee recipient never reached a committee that was away |
+| [W6](bugs/W6.md) | `pool policy` hides the policy in force, and can succeed without acting |
 | [W7](bugs/W7.md) | With a stuck node an operator is "ready", and `doctor` says "in sync" |
 | [W8](bugs/W8.md) | The pool says "can sign" or "safe" where that is false |
 | [W9](bugs/W9.md) | Honest operators are blamed on a liar's word |
+| [W10](bugs/W10.md) | a command said the opposite of what had happened |
 | [W11](bugs/W11.md) | `status --can-stop` says yes during a passing halt, and a reload accepts a spare whose clock then stops all signing |
+| [W12](bugs/W12.md) | a mended definition stayed refused, and `--read-only` called a sound store unusable |
 | [W13](bugs/W13.md) | Duties that landed are counted as missed |
+| [W14](bugs/W14.md) | the pool's page could not list the validators of half of all real operators |
 | [W15](bugs/W15.md) | a history with the target 2^64 - 2 passed the check for the far future |
 | [W16](bugs/W16.md) | An overloaded operator signs and submits after the deadline |
+| [W17](bugs/W17.md) | `slashing export` omitted keys that the committee may sign with |
 | **Duties are missed with at most f faulty members** | |
 | [M1](bugs/M1.md) | If a command dies or its store fails after the handovers, the whole batch stops until a person acts |
 | [M2](bugs/M2.md) | One lying relay keeps two honest operators behind NAT from linking |
@@ -201,3 +253,7 @@ Each file gives its status. Those that are open are the README's [known issues](
 | [J3](bugs/J3.md) | The project's judges excuse these bugs |
 | [J4](bugs/J4.md) | Tests were loosened |
 | [J5](bugs/J5.md) | Tests could fail by chance, or on a small machine |
+| **Found or reproduced later** | |
+| [history-field-twice](bugs/history-field-twice.md) | a history with two `data` keys imported only the last |
+| [missed-takeover](bugs/missed-takeover.md) | A copy of the log refused a valid takeover for good |
+| [restore-during-check](bugs/restore-during-check.md) | a restore to a backup from during the doppelganger check stopped an imported key |
