@@ -39,6 +39,6 @@ The status lists a dropped mandate until the log has a later one on the same key
 ## Left open
 
 - A command that reaches nobody with the dropped entries, from a folder that has lost them, passes the gate. After a takeover no number of answers proves that nothing more was decided.
-- The proof in a stop counts as unused again if a takeover drops that stop, or closes it. Using it takes the guardian.
+- The proof in a stop counts as unused again if a takeover drops that stop, or closes it. Using it takes the guardian: [L16](../bugs/L16.md).
 - After a takeover the hot key can still log a later watermark for a sharing of the log, as it can at any time.
 - `pool apply --dropped` brings back all that it shows, or nothing. A person cannot leave out one sharing.
