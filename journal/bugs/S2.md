@@ -14,4 +14,4 @@ A member with no log never asked again at all. Now any member asks until the cer
 
 **Cost.** None for a committee that works: its old shares have ended by then.
 
-**Tests.** `TestOldSharesStopOnceAPeerTellsOfAnyLaterGeneration`, `TestAMemberAsksAgainForACertificateThatWasLost`.
+**Tests.** `TestOldSharesStopOnceAPeerTellsOfAnyLaterGeneration`, `TestAMemberAsksAgainForACertificateThatWasLost`, `TestAnOldShareStopsAtOnceTwoGenerationsBehind`. The fix of [S1](S1.md) alone also passes the first.

@@ -81,6 +81,21 @@ func TestAnOldShareStopsAtOnceUnlessItsCertificateHasTheEarliestWatermark(t *tes
 	}
 }
 
+func TestAnOldShareStopsAtOnceTwoGenerationsBehind(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		old := p.create(1, 2, 3, 4)
+		backup := p.op[4].disk.Durable()
+		newest := p.handOver(p.begin(p.reshare(old, 1, 2, 3, 5), 1, 2, 3, 5), 1, 2, 3)
+		p.op[4].set(func() { p.op[4].deaf = true })
+		p.op[4].restore(backup)
+		p.tell(3, 4, newest)
+		if p.signsNow(4, old) {
+			p.Error("its old share signs beside the generation between")
+		}
+		p.expectLimit(4, old, newest.LowWatermark) // a lower one would waive rule 6
+	})
+}
+
 func TestAFailedWatermarkCostsThoseThatHandOverNoDuty(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		old := p.create(1, 2, 3, 4)
