@@ -166,6 +166,7 @@ Each file gives its status. Those that are open are the README's [known issues](
 | [S4](bugs/S4.md) | whoever can write the pool's store gets a stop's history exported that no member has promised |
 | [S5](bugs/S5.md) | `pool import` said "failed", and the committee signed |
 | [S6](bugs/S6.md) | one liar ended the doppelganger check of a second import |
+| [S7](bugs/S7.md) | A witness that has lost its vote votes again, so the log forks and one key gets two committees |
 | [S8](bugs/S8.md) | a member that was told of a second dealing signed on |
 | [S9](bugs/S9.md) | A key whose import a takeover had dropped got a second committee |
 | [S10](bugs/S10.md) | a member with no log, two generations behind, ignored its peers for good |
@@ -189,6 +190,7 @@ Each file gives its status. Those that are open are the README's [known issues](
 | [L13](bugs/L13.md) | A new guardian stranded a key that a takeover had dropped |
 | [L14](bugs/L14.md) | the same `pool top-up` writes a second file for the same deposits |
 | [L15](bugs/L15.md) | After a takeover, the hot key alone revived a withdrawn stop |
+| [L16](bugs/L16.md) | After a takeover, the proof of a withdrawn stop is good again |
 | **A crash, a hang, or no memory** | |
 | [C1](bugs/C1.md) | one frame from any peer ended an operator |
 | [C2](bugs/C2.md) | whoever knew a pool's id could exhaust an operator's memory |
@@ -197,6 +199,7 @@ Each file gives its status. Those that are open are the README's [known issues](
 | [C5](bugs/C5.md) | one operator could stall any pool command for hours |
 | [C6](bugs/C6.md) | Entries that were only prepared counted as dropped |
 | [C7](bugs/C7.md) | unread answers held an operator's places for 30 minutes |
+| [C8](bugs/C8.md) | Every start waits for every pool's log, which a second pool can make as slow as it likes |
 | [C9](bugs/C9.md) | a second pool swelled the shared vault |
 | [C10](bugs/C10.md) | a second pool stalled the chain follower, and took more than the capacity |
 | [C11](bugs/C11.md) | a relay's lines had no bound in total |

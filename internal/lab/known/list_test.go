@@ -28,6 +28,14 @@ func TestTheReadmeListsExactlyTheMarkedBugs(t *testing.T) {
 	}
 }
 
+func TestEachListedBugHasItsEntryInTheJournal(t *testing.T) {
+	for _, id := range listedBugs(t) {
+		if !strings.HasPrefix(read(t, "journal/bugs/"+id+".md"), "# "+id+": ") {
+			t.Errorf("journal/bugs/%s.md does not begin with the title `# %s: ...`", id, id)
+		}
+	}
+}
+
 func read(t *testing.T, file string) string {
 	text, err := fs.ReadFile(repository, file)
 	if err != nil {
