@@ -70,6 +70,8 @@ type succession struct {
 	generations [2]*cluster.Validator
 	sharing     manifest.Sharing // of the new members
 	releases    map[cluster.OperatorID]duty.Watermark
+	logged      []duty.Epoch                         // of each limit that an honest member has promised
+	farAhead    map[cluster.OperatorID]bool          // the member has promised a limit beyond the next epoch
 	watermark   *duty.Watermark                      // of the certificate, once there is one
 	heard       map[cluster.OperatorID]time.Duration // when each operator last took that in
 }
@@ -83,6 +85,9 @@ func (s *simulation) prepareHandover(records map[cluster.OperatorID]manifest.Ope
 			sharing:  s.keys.Sharing(&successor, records),
 			releases: map[cluster.OperatorID]duty.Watermark{}, heard: map[cluster.OperatorID]time.Duration{},
 		}
+		c.farAhead = map[cluster.OperatorID]bool{}
+		c.sharing.Pool = simulatedPool
+		s.joinPool(old)
 		c.sharing.Former = s.keys.Sharing(old, records).Members
 		c.generations = [2]*cluster.Validator{old, must(cluster.New(s.keys.Cluster.Network, s.keys.Cluster.Operators(), []cluster.Validator{successor})).Validators()[0]}
 		s.successions[old.Index] = c
@@ -161,7 +166,7 @@ func (p *process) release() {
 func (p *process) setLowestLimit(key tbls.PublicKey, done func(duty.Watermark)) {
 	const farAhead = 1 << 20
 	vault := p.Contents()
-	if stored, found := vault.Limit(sharedb.GenerationName{PublicKey: key}); found {
+	if stored, found := vault.Limit(sharedb.GenerationName{Pool: simulatedPool, PublicKey: key}); found {
 		done(stored.Watermark)
 		return
 	}
@@ -210,6 +215,7 @@ func (p *process) promise(limits map[*succession]duty.Watermark) {
 		for _, c := range p.uncertified() {
 			if c.releases[p.id] = limits[c]; !p.lies {
 				vault.End(sharedb.NameBefore(&c.sharing), limits[c], c.sharing.Members)
+				c.notePromise(p.id, limits[c], p.chain.EpochOf(p.trueSlot()))
 			}
 			if len(c.releases) == c.generations[0].Committee().Threshold() {
 				certified = append(certified, c)

@@ -124,11 +124,13 @@ func (s *simulation) judgeSlashable(byzantine byzantineSet) {
 	}
 }
 
-// excuses reports whether a threshold of old shares was free of any promise, because an old vault came back. That is not promised against.
+// excuses reports whether a threshold of old shares was free of any promise that a real pool can get.
+// An old vault frees a member only of a promise that the simulated pool has stretched.
 func (c *succession) excuses(b *ballot, byzantine byzantineSet) bool {
 	return !slices.ContainsFunc(b.signersOf(0), func(id cluster.OperatorID) bool {
 		_, released := c.releases[id]
-		return released && !byzantine[uint32(id)] && !b.signers[signer{0, id}].forgetful
+		freed := b.signers[signer{0, id}].forgetful && c.isStretched(id)
+		return released && !byzantine[uint32(id)] && !freed
 	})
 }
 

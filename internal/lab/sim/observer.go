@@ -167,7 +167,7 @@ func (p *process) observeSigning(seats *cluster.Cluster, vault *sharedb.Contents
 		}
 		v := seats.During(r.Duty.Validator, p.chain.EpochOf(r.Duty.Slot))
 		p.genuine[tbls.Partial{X: v.X(p.id), Point: r.Partial}] = partialOrigin{p.subjectOf(v.Index, r.Message), v.Generation}
-		_, limited := vault.Limit(sharedb.GenerationName{PublicKey: v.PublicKey})
+		_, limited := vault.Limit(sharedb.GenerationName{Pool: v.Pool, PublicKey: v.PublicKey})
 		p.partials[r.Partial] = signerState{v, v.Generation == 0 && promised && !limited && !v.HasSigningLimit()}
 		p.checkWindow("made", r.Duty.Kind, r.Duty.Slot)
 	}
