@@ -126,6 +126,7 @@ func takeoverCommand(o *poolOptions) *cobra.Command {
 a hot key and new witnesses.
 Each operator then stops voting, and waits for the pool's delay. After that, run this again, or "pool resume".
 Changes wait meanwhile, and duties go on. Exits need no witness, and go on too.
+Until the epoch after the takeover, a member that restarts needs 2f+1 other members of its committee.
 
 ` + aboutDroppedEntries,
 		Args: cobra.NoArgs,

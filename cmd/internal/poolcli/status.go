@@ -104,7 +104,7 @@ func (p openPool) printLog(log coordinator.LogSummary) {
 	if !log.CanDecide {
 		cli.Say(p.cmd,
 			"The witnesses cannot decide an entry now, so CHANGES WAIT, and this folder's log may be behind. "+
-				"Duties and exits go on.")
+				"Duties and exits go on. A member that restarts now may have to wait for 2f+1 others of its committee.")
 	}
 	p.sayWaiting(log.Waiting)
 	for _, dropped := range log.Dropped[:min(len(log.Dropped), mostListed)] {

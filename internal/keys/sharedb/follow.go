@@ -12,6 +12,7 @@ import (
 )
 
 // The share database copies from each pool's log all that duties need. So duties go on if the log is lost.
+// Only the clearing after a start reads the log itself.
 
 // LogPosition says how far our copy of a pool's log had come.
 type LogPosition struct {

@@ -78,7 +78,8 @@ func (p *pool) load() error {
 	p.log, p.failure = p.read()
 	if p.failure != nil {
 		p.log = nil
-		p.keeper.Log.Error("we cannot read a pool's log, so that pool can change nothing here; duties go on",
+		p.keeper.Log.Error("we cannot read a pool's log, so that pool can change nothing here; "+
+			"duties go on, but after a start only once the other members have cleared us",
 			"pool", p.definition.Name, "error", p.failure)
 		return p.failure
 	}
