@@ -18,6 +18,9 @@
 // -import-histories says how many to run. There nothing signs under the history of an import that was done, unless over
 // f members cheat or are restored. And a member gets each later import, from `pool resume` or from its fellows.
 //
+// TestHistoriesOfRestores gives the operators the clearing of package recovery, and excuses no lost signing limit.
+// The other histories have no clearing, and so excuse a generation of which over f members have lost theirs.
+//
 // From seed 1,000,001 the pool also has a standing rule, a mender and a thief of the hot key.
 // `make rule-histories` runs those. They add a promise:
 //

@@ -211,7 +211,7 @@ func (w *world) noteSigners() {
 		}
 		for s, bounds := range o.holding.inService {
 			s.lowWatermarks[bounds.LowWatermark] = true
-			if !w.allows(bounds) {
+			if !w.allows(bounds) || !o.process.passesFence(s, bounds) {
 				continue
 			}
 			if s.signers[epoch] == nil {
@@ -299,10 +299,11 @@ func (w *world) checkUnderSuccessors(old *sharing, epoch duty.Epoch) {
 	}
 }
 
-// faultyMembers counts the members of a generation that cheat, or have lost its signing limit in a restore.
+// faultyMembers counts the members of a generation that cheat, or have lost its signing limit in a restore and
+// need no clearing.
 func (w *world) faultyMembers(members manifest.Committee, name sharedb.GenerationName) (faulty int) {
 	for _, member := range members.IDs() {
-		if w.operator(member).cheat || slices.Contains(w.keys.forgot[name], member) {
+		if w.operator(member).cheat || !w.clears && slices.Contains(w.keys.forgot[name], member) {
 			faulty++
 		}
 	}

@@ -88,6 +88,9 @@ func (o *operator) start() {
 	}
 	w.running.Go(func() { withdrawals.Run(p.ctx) })
 	o.process = p
+	if w.clears {
+		p.startClearing()
+	}
 	changed := make(chan struct{}, 1)
 	w.running.Go(func() { p.manager.Run(p.ctx) })
 	w.running.Go(func() { logs.Run(p.ctx) })
@@ -190,6 +193,7 @@ type process struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	links   map[*operator]*process
+	fence   *fence // nil unless the world clears
 }
 
 // relink brings links up and down. A link needs both ends to run, and to have each other's records.

@@ -59,6 +59,7 @@ type world struct {
 	sources       map[duty.Epoch]duty.Epoch // the source of each epoch's votes
 	indices       map[tbls.PublicKey]duty.ValidatorIndex
 	takeoverBegun bool
+	clears        bool // each process must be cleared, so that a lost limit is no excuse
 	droppedAtHand bool // no fault hides a dropped entry from a command
 	poolBackups   []files
 	folders       int
