@@ -27,5 +27,8 @@
 
 No scenario of `make virtual-scenarios` was lost. Keys from the lab's dealer have no pool, and need no clearing.
 
+Not measured: `churn.yaml` before and after, and a start of 600 operators at once.
+
 **Tests.** `TestOldDiskImagesDoNotSignBesideTheNewMembers`, `TestMembersWithOldLogsAskTheWitnessesBeforeTheySign`, `TestRestoredMembersSignNothingOverAStopThatTheirLogsShow` and `TestScriptRestoredFormerMembersSignNothing` showed it.
-The rules are held by `clearing_test.go` in `core/recovery` and `lab/virtual`, `logkeeper/witnesses_test.go`, and `TestAStoredLimitTakesThePlaceOfRule6OnlyForThatVeryWatermark`.
+The rules are held by `clearing_test.go` in `core/recovery` and `lab/virtual`, `logkeeper/witnesses_test.go`, `TestAStoredLimitTakesThePlaceOfRule6OnlyForThatVeryWatermark` and `TestHistoriesOfRestores`.
+The mutants `a-start-clears`, `clearing-*` and `limit-waives-rule-6` take the fix out.
