@@ -114,6 +114,8 @@ var stepSchemas = []stepSchema{
 	schemaOf(keyapi.FetchNotice),
 	schemaOf(keyapi.Notify),
 	schemaOf(keyapi.Endorse),
+	schemaOf(keyapi.AnswerChallenge),
+	schemaOf(keyapi.CatchUp),
 	schemaOf(keyapi.ListDropped),
 	schemaOf(keyapi.FetchDropped),
 	schemaOf(keyapi.PrepareEntry),

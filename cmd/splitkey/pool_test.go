@@ -98,6 +98,10 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 	s.fails("pool plan --dir p --validators 2 --amount 64", "from 1 to 32 ETH")
 	s.ok("pool plan --dir p --validators 2 --amount 64 --compounding", "Planned 2 validators of 64 ETH")
 	s.fails("pool plan --dir p --validators 2", "not made yet")
+	s.fails("pool create --dir p"+guardian, "has not heard from d")
+	s.ok("pool status --dir p", "WAITS TO HEAR FROM d")
+	s.fails("pool gone --dir p a"+guardian, "a answers")
+	s.ok("pool gone --dir p d"+guardian, "can decide without d")
 	s.fails("pool create --dir p"+guardian, "operator d, in 2 validators: the connection to it failed")
 	if _, err := os.Stat("p/deposits"); err == nil {
 		t.Error("there are deposits")

@@ -1,12 +1,30 @@
-# S7: A witness that has lost its vote votes again, so the log forks and one key gets two committees
+# S7: a witness that had lost its vote voted again, and the log forked
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed, up to the bound below.
 
-**How it showed.** A witness that has lost its vote votes again, so the log forks and one key gets two committees. Nobody lies, but it takes two emptied witnesses and a partition. Breaks P10, P39 of [the promises](../evidence/promises.md).
+**How it showed.** Three of four witnesses decided an import. Two of them came back with empty `pools/` folders while the third was away, and decided a second import of the key with the fourth. Nobody lied.
 
-**Cause.** A witness whose disk is old or empty no longer knows its vote, and votes again without catching up.
+**Cause.** A witness took its disk for current. No disk can show that.
 
-**Lead.** Rule 5 of [the model of clearing](../../model/clearing/README.md).
-Its cost: with four witnesses and one dead, a restart blocks changes and mending until the guardian signs that the dead one is gone. On that word they must still be able to replace it.
+**Fix.** Rule 5 of [the model](../../model/clearing/README.md), which now also has the places before and after the vote. It is rule 8 of `keys/poollog`, in `catchup.go`.
 
-**Tests.** Marked as expected to fail: `TestAWitnessThatHasLostItsVoteCatchesUpBeforeItVotes` (`internal/pool/coordinator`).
+- At its start a witness signs a challenge, with a nonce and a round: its clock plus `MaxLead`. A step of its wall clock of over 2 s counts as a start, since a resumed snapshot shows as one.
+- Another witness enters that round for all places, and signs its head and its lock. The answer counts once the first has that head, and it takes the lock.
+- It votes once it has the answers of 2f + 1 others of the present witnesses. It calls them itself (`logkeeper/catchup.go`), and a command carries what is missing (`logwriter/catchup.go`).
+- The guardian's word that a witness is gone stands for one answer. That is a mandate to retire the witness, which no entry can carry. So no lasting format changed, and an offline guardian signs it like any other.
+  `pool gone` gives it. With the guardian at hand, so do `pool replace`, `--without` and the end of a takeover, but only for a witness that is silent, and only if the vote needs it.
+- Each witness may raise another's round four times, and then once a minute. So it cannot jam the vote.
+
+The log now bears f + 1 witnesses that lie or lose their vote, of which f lie. On the guardian's word it bears f, as before.
+The model's `assumption` cases show the forks beyond that: three lost votes of four, a liar and two, or two and a wrong word.
+
+**Cost.**
+
+- With f witnesses dead, a restart of another blocks changes and the standing rule until the guardian gives its word. The word is not saved, so each further restart needs it again until the dead one is replaced. A lying witness can play dead to the same effect.
+- A witness of v0.1.0 cannot answer. So changes wait in the middle of an upgrade of the witnesses, as if it were dead.
+- New witnesses must hear each other. If f of them are dead from the beginning, they need the word.
+- For as long after a start as two witnesses' clocks differ, one may refuse the other's round.
+- Two new steps, and three optional fields of a standing.
+
+**Tests.** `TestAWitnessThatHasLostItsVoteCatchesUpBeforeItVotes`, `logwriter/catchup_test.go`, `coordinator/gone_test.go`, `TestAWitnessThatDiesAfterTheOthersRestartBlocksNoChange`, and `TestVote` of the model.
+The test worlds of `logwriter` and `coordinator` make no calls between operators, so a writer now carries the first answers there.

@@ -57,6 +57,30 @@ An admitted operator's later record holds at once, and needs no guardian.`,
 	return cmd
 }
 
+func goneCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "gone WITNESS...",
+		Short: "Let witnesses that have restarted vote without hearing from a dead one",
+		Long: `After a start, a witness hears the others before it votes, since its disk may be old. If it waits for a dead one,
+this gives it the guardian's word that that one is gone. It holds until the next start, so replace the dead one soon.
+
+Do not say it of a witness that can come back, if other witnesses have lost their disks: it may have the only copy of
+an entry, and the log would fork. The mandate reads as the witness's retirement, but changes nothing in the log.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	o.mandateFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, names []string) error {
+		return o.withOperators(cmd, names, func(ctx context.Context, p openPool, ids []cluster.OperatorID) error {
+			if err := p.SayGone(ctx, ids); err != nil {
+				return err
+			}
+			cli.Say(cmd, "The witnesses can decide without %s. Now run `splitkey pool replace`.", p.names().list(ids))
+			return nil
+		})
+	}
+	return cmd
+}
+
 func witnessesCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "witnesses [OPERATOR...]",

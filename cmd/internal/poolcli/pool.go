@@ -80,7 +80,7 @@ func poolCommand(o *poolOptions) *cobra.Command {
 		stopCommand(o), freeCommand(o), topUpCommand(o), withdrawalAddressCommand(o),
 		labelsCommand(o), barCommand(o), moveCommand(o), rebalanceCommand(o), ruleCommand(o),
 		guardianKeyCommand(o), signCommand(o), applyCommand(o),
-		guardianCommand(o), hotKeyCommand(o), delayCommand(o), witnessesCommand(o), cancelCommand(o),
+		guardianCommand(o), hotKeyCommand(o), delayCommand(o), witnessesCommand(o), goneCommand(o), cancelCommand(o),
 		takeoverCommand(o), passCommand(o), cli.VersionCommand())
 	cmd.PersistentFlags().StringArrayVar(&o.beacons, "beacon", nil,
 		"a beacon node's `URL`; repeat it to have spares (default: $SPLITKEY_BEACON, or those given to pool init)")

@@ -106,6 +106,10 @@ func (p openPool) printLog(log coordinator.LogSummary) {
 			"The witnesses cannot decide an entry now, so CHANGES WAIT, and this folder's log may be behind. "+
 				"Duties and exits go on. A member that restarts now may have to wait for 2f+1 others of its committee.")
 	}
+	if len(log.Awaited) > 0 {
+		cli.Say(p.cmd, "A witness has started, and may have lost a vote, so it WAITS TO HEAR FROM %s. Bring that back, "+
+			"or if it is gone for good, run `splitkey pool gone NAME`.", names.list(log.Awaited))
+	}
 	p.sayWaiting(log.Waiting)
 	for _, dropped := range log.Dropped[:min(len(log.Dropped), mostListed)] {
 		cli.Say(p.cmd, "A takeover has dropped %s.", cli.Printable(dropped))

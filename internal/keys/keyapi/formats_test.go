@@ -33,6 +33,8 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, FetchNotice)
 	checkStep(t, Notify)
 	checkStep(t, Endorse)
+	checkStep(t, AnswerChallenge)
+	checkStep(t, CatchUp)
 	checkStep(t, ListDropped)
 	checkStep(t, FetchDropped)
 	checkStep(t, PrepareEntry)

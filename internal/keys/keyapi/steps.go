@@ -38,6 +38,10 @@ var (
 	Notify      = Step[poollog.Mandate, None]{"notify", maxWithEntries}
 	Endorse     = Step[manifest.Digest, poollog.Vote]{"endorse", maxEach} // a takeover, by its mandate's digest
 
+	// A witness catches up after its start. Only an operator whose standing has a floor knows these two.
+	AnswerChallenge = Step[poollog.Challenge, poollog.Answer]{"answer-challenge", maxWithEntries}
+	CatchUp         = Step[poollog.Answers, None]{"catch-up", maxWithEntries}
+
 	// The entries that takeovers have dropped from the operator's log, in the order of their heights.
 	ListDropped  = Step[None, []manifest.Digest]{"list-dropped", maxWithEntries}
 	FetchDropped = Step[manifest.Digest, poollog.Decided]{"fetch-dropped", maxWithEntries}

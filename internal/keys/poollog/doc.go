@@ -13,8 +13,8 @@
 // # The vote
 //
 // The vote has Tendermint's two steps, and the writing command leads. A round's number is the time on the writer's
-// clock. There are 3f+1 witnesses. For any one entry, at most f of them may lie, or vote again after losing their
-// vote.
+// clock. There are 3f+1 witnesses. For any one entry, at most f+1 of them may lie or lose their vote, and at most f
+// of those may lie. Where the guardian has said that a witness is gone, it is f in all.
 //
 //  1. A witness prepares one entry in a round. It never acts in an earlier round again.
 //  2. Shown 2f+1 prepares of one round, it commits, and locks that entry.
@@ -23,6 +23,9 @@
 //  5. A writer first spreads the longest log, and then finishes the latest lock's entry.
 //  6. A witness that is shown 2f+1 prepares does not judge the entry by its own clock and notices again.
 //  7. The old witnesses decide the entry that names new ones.
+//  8. After its start a witness catches up before it votes. It leaves every round in which it can have voted. 2f+1
+//     other witnesses must leave those too, and it takes their longest log and their latest lock. New witnesses must
+//     be heard in the same way. The guardian's word that a witness is gone stands for one answer.
 //
 // # The delay
 //

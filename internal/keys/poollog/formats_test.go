@@ -12,6 +12,8 @@ func TestSampleRecords(t *testing.T) {
 	samples.CheckFilled(t, entryFormat)
 	samples.CheckFilled(t, DecidedFormat)
 	samples.CheckFilled(t, voteFormat)
+	samples.CheckFilled(t, challengeFormat)
+	samples.CheckFilled(t, answerFormat)
 	samples.CheckFilled(t, stopFormat)
 	samples.CheckFilled(t, accusationFormat)
 	samples.CheckFilled(t, NotesFormat)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -44,7 +45,12 @@ type Standing struct {
 	Lock    *Lock             `codec:"3,lock"`
 	Notices []manifest.Digest `codec:"4,notice_digests"`
 	Waits   []Wait            `codec:"5,waits"`
-	Unknown codec.Unknown
+	// Floor is the first round in which it may still vote, in any place. It is zero in a release that does not catch up.
+	Floor Moment `codec:"100,floor"`
+	// These are set while it is a witness that has yet to catch up.
+	Challenge *Challenge           `codec:"101,challenge"`
+	Unheard   []cluster.OperatorID `codec:"102,unheard"`
+	Unknown   codec.Unknown
 }
 
 // maxListed bounds the lists in a Standing, and in a message between operators.
@@ -82,6 +88,7 @@ type Witness struct {
 	Self     manifest.Member
 	Identity ed25519.PrivateKey
 	Chain    *duty.Chain // the operator's own, or nil; it counts only if the definition has no genesis time
+	Start    *Start      // nil only for a witness that cannot have lost a vote, and that nobody asks to catch up or answer
 }
 
 // ballotFor returns the witness's ballot on the next entry, if it may act in this round.
@@ -180,6 +187,9 @@ func (w Witness) checkFollows(entry *Entry, digest manifest.Digest) error {
 
 // vote saves a ballot, and only then signs.
 func (w Witness) vote(phase Phase, b ballot, entry *Entry) (Vote, error) {
+	if err := w.checkCaughtUp(b.Round); err != nil {
+		return Vote{}, err
+	}
 	notes := w.Log.notes.clone()
 	notes.Ballot = b
 	if entry.Confirm != nil {

@@ -147,7 +147,12 @@ func (th *thief) order(order poollog.Order, key ed25519.PrivateKey) error {
 	change := poollog.Change{Mandate: testpool.Mandate(th.Log.State(), order, key)}
 	conn := th.connect(th.Log.State().Witnesses[0].ID)
 	defer func() { _ = conn.Close() }()
-	proposal := poollog.Proposal{Round: poollog.MomentOf(time.Now()), Entry: testpool.Next(th.Log.State(), change)}
+	standing, err := thiefAsks(conn, keyapi.Standing, keyapi.None{})
+	if err != nil {
+		return err
+	}
+	round := max(poollog.MomentOf(time.Now()), standing.Floor)
+	proposal := poollog.Proposal{Round: round, Entry: testpool.Next(th.Log.State(), change)}
 	if _, err := thiefAsks(conn, keyapi.PrepareEntry, proposal); err != nil {
 		return err
 	}

@@ -55,6 +55,8 @@ type Keeper struct {
 
 	directoriesChanged chan struct{}
 	poolsChanged       chan struct{}
+	catchUpDue         chan struct{}
+	began              began
 
 	mu          sync.Mutex // guards the fields below, and is never held while a log is read or written
 	scannedAt   time.Time
@@ -93,6 +95,8 @@ func New(cfg Config) *Keeper {
 
 		directoriesChanged: make(chan struct{}, 1),
 		poolsChanged:       make(chan struct{}, 1),
+		catchUpDue:         make(chan struct{}, 1),
+		began:              beginsNow(cfg.Now),
 	}
 }
 
@@ -168,6 +172,7 @@ func (k *Keeper) announceChange() {
 	wait.Signal(k.changed)
 	wait.Signal(k.directoriesChanged)
 	wait.Signal(k.poolsChanged)
+	wait.Signal(k.catchUpDue)
 	wait.Signal(k.gossip.changed)
 }
 

@@ -125,6 +125,11 @@ func (k *Keeper) Run(ctx context.Context) {
 	var askNext, announceNext <-chan time.Time
 	changed := false
 	k.pools() // the first scan signals Changed
+	if k.Dial != nil {
+		var asking sync.WaitGroup
+		defer asking.Wait()
+		asking.Go(func() { k.keepCaughtUp(ctx) })
+	}
 	for {
 		select {
 		case <-k.gossip.filled:

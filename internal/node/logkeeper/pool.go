@@ -29,7 +29,9 @@ type pool struct {
 	log     *poollog.Log // nil while it is only on disk
 	held    int          // about how many bytes the log takes, as Config.Holds was last told
 	usedAt  time.Time
-	failure error // why the log could not be read at usedAt
+	failure error          // why the log could not be read at usedAt
+	heard   *poollog.Start // use it through start
+	began   began          // when heard did
 }
 
 // summary is all that stays in memory of an idle log. It never changes.
@@ -40,6 +42,7 @@ type summary struct {
 	authority poollog.Authority
 	notices   []manifest.Digest
 	directory *Directory
+	witnesses manifest.Committee
 }
 
 func newPool(k *Keeper, definition manifest.PoolDefinition) *pool {
@@ -104,6 +107,7 @@ func (p *pool) read() (*poollog.Log, error) {
 
 func (p *pool) summarise() *summary {
 	s := &summary{head: p.log.Head(), hotKey: p.log.HotKey().Key, notices: p.log.NoticeDigests()}
+	s.witnesses = p.log.State().Witnesses
 	s.authority = p.log.Authority()
 	s.guardian = p.log.State().Guardian.Keys
 	if old := p.summary.Load(); old != nil && old.head == s.head {

@@ -20,6 +20,7 @@ type call struct {
 	request keyapi.Request
 	pool    manifest.Digest
 	caller  manifest.Key
+	served  *pool // nil if we do not serve it
 }
 
 // Serve answers a request if it is one of the log's steps, and reports whether it was. The caller has checked that the
@@ -28,10 +29,10 @@ type call struct {
 func (k *Keeper) Serve(
 	ctx context.Context, conn *keyapi.Conn, r keyapi.Request, pool manifest.Digest, key manifest.Key,
 ) (bool, error) {
-	c := call{k, ctx.Done(), conn, r, pool, key}
+	c := call{k, ctx.Done(), conn, r, pool, key, k.pools()[pool]}
 	switch r.Step {
 	case keyapi.Standing.Name:
-		return true, answer(c, keyapi.Standing, standing)
+		return true, answer(c, keyapi.Standing, c.standing)
 	case keyapi.Fetch.Name:
 		return true, answer(c, keyapi.Fetch, fetch)
 	case keyapi.Offer.Name:
@@ -42,6 +43,10 @@ func (k *Keeper) Serve(
 		return true, answer(c, keyapi.Notify, notify)
 	case keyapi.Endorse.Name:
 		return true, answer(c, keyapi.Endorse, c.endorse)
+	case keyapi.AnswerChallenge.Name:
+		return true, answer(c, keyapi.AnswerChallenge, c.answerChallenge)
+	case keyapi.CatchUp.Name:
+		return true, answer(c, keyapi.CatchUp, c.catchUp)
 	case keyapi.ListDropped.Name:
 		return true, answer(c, keyapi.ListDropped, withDropped(listDropped))
 	case keyapi.FetchDropped.Name:
@@ -114,7 +119,9 @@ func (c call) awaitTurn() (endTurn func(), _ error) {
 	}), nil
 }
 
-func standing(log *poollog.Log, _ keyapi.None) (poollog.Standing, error) { return log.Standing(), nil }
+func (c call) standing(log *poollog.Log, _ keyapi.None) (poollog.Standing, error) {
+	return c.witness(log).Standing(), nil
+}
 
 func fetch(log *poollog.Log, theirs poollog.Head) ([]poollog.Decided, error) {
 	return log.After(theirs, keyapi.OfferBytes), nil
@@ -143,9 +150,7 @@ func notify(log *poollog.Log, notice poollog.Mandate) (keyapi.None, error) {
 	return keyapi.None{}, log.Hear(notice)
 }
 
-func (c call) witness(log *poollog.Log) poollog.Witness {
-	return poollog.Witness{Log: log, Self: c.Self.Member(), Identity: c.Identity, Chain: c.Chain()}
-}
+func (c call) witness(log *poollog.Log) poollog.Witness { return c.served.witness(log) }
 
 func (c call) endorse(log *poollog.Log, takeover manifest.Digest) (poollog.Vote, error) {
 	return c.witness(log).Endorse(takeover)

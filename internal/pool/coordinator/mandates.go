@@ -27,6 +27,7 @@ func (p *Pool) ReadLog(ctx context.Context) error {
 	}
 	p.writer = &logwriter.Writer{Log: p.log, Key: p.key, PassKey: p.passKey, Dial: dial, Timeout: p.Timeout}
 	p.writer.Decided = p.noteDecided
+	p.writer.Gone = p.impliedGone
 	err := p.catchUp(ctx)
 	p.behind = cmp.Or(p.behind, p.checkWitnessesHeard())
 	if first {
@@ -259,6 +260,9 @@ func (p *Pool) Apply(ctx context.Context, mandates []poollog.Mandate) error {
 		if err := mandates[i].Verify(p.State().Pool, p.State().Guardian); err != nil {
 			return fmt.Errorf("%w; nothing was changed", err)
 		}
+	}
+	if len(mandates) == 1 && p.State().SaysGone(&mandates[0]) {
+		return p.bringGone(ctx, &mandates[0])
 	}
 	if err := p.checkGivingUp(ctx, mandates); err != nil {
 		return err

@@ -73,6 +73,8 @@ type Pool struct {
 	passKey   ed25519.PrivateKey   // nil unless a pass is in use
 	pass      manifest.Pass
 
+	leaver cluster.OperatorID // whom the present command replaces, or zero
+
 	cheats map[manifest.Key]bool // the identities against which EvidenceDir has a file
 
 	// What the store holds.

@@ -19,6 +19,8 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 	if slices.Contains(with, leaver) {
 		return nil, errors.New("an operator cannot replace itself; to give it new shares, use `splitkey pool refresh`")
 	}
+	p.leaver = leaver
+	defer func() { p.leaver = 0 }()
 	if err := p.beginWithSurvey(ctx); err != nil {
 		return nil, err
 	}

@@ -37,6 +37,8 @@ type LogSummary struct {
 	Strange   []cluster.OperatorID `json:"strange,omitempty"` // at these a mandate waits that we have never seen
 	// Lagging have a seat, answer, and lack the last change of policy.
 	Lagging []cluster.OperatorID `json:"lagging,omitempty"`
+	// Awaited lists absent witnesses that others must hear before they vote, since those have started.
+	Awaited []cluster.OperatorID `json:"awaited,omitempty"`
 	Waiting []WaitingMandate     `json:"waiting,omitempty"`
 	Dropped []string             `json:"dropped,omitempty"` // what each entry did that a takeover has dropped
 
@@ -128,7 +130,8 @@ func (p *Pool) summariseLog(ctx context.Context) (LogSummary, error) {
 		HotKey:    p.log.HotKey().Key,
 		HasHotKey: p.CheckHotKey() == nil,
 		Witnesses: p.State().Witnesses.IDs(),
-		CanDecide: p.report.CanDecide,
+		CanDecide: p.report.CanDecide && len(p.report.Awaited) == 0,
+		Awaited:   p.report.Awaited,
 		Silent:    filter(slices.Sorted(maps.Keys(p.report.Silent)), p.State().Admitted),
 		Strange:   p.report.Strange,
 		Forked:    p.report.Forked,

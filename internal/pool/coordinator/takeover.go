@@ -149,6 +149,9 @@ func (p *Pool) finishTakeover(ctx context.Context) (finished bool, _ error) {
 	if err := p.store.AddDropped(p.writer.Rivals(ctx, p.report)); err != nil {
 		return false, err
 	}
+	// The guardian may have named a witness that is gone, for want of a fourth.
+	p.writer.Gone = p.goneIfAtHand
+	defer func() { p.writer.Gone = p.impliedGone }()
 	if _, err := p.writer.TakeOver(ctx); err != nil {
 		return false, err
 	}

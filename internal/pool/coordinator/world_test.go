@@ -26,6 +26,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
@@ -131,7 +132,7 @@ func (s shape) run(t *testing.T, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{T: t, dir: t.TempDir(), nodes: map[id]*node{}}
 		w.spec = duty.ChainSpec{
-			GenesisTime:    uint32(time.Now().Add(-firstEpoch*epochLength - intoEpoch).Unix()),
+			GenesisTime:    uint32(time.Now().Add(poollog.MaxLead - firstEpoch*epochLength - intoEpoch).Unix()),
 			SlotMS:         uint32(slotLength.Milliseconds()),
 			SlotsPerEpoch:  slotsPerEpoch,
 			AttestationDue: duty.UsualAttestationDue,
@@ -143,8 +144,14 @@ func (s shape) run(t *testing.T, test func(*world)) {
 		}
 		w.serve(w.initPool("pool", w.records(w.everyone()[:s.operators]...)))
 		w.pool = w.open("pool")
-		for _, n := range w.nodes {
-			n.start()
+		// A witness votes in no round before its start plus MaxLead, and tests make their own rounds from the clock.
+		keepers := map[id]*logkeeper.Keeper{}
+		for m, n := range w.nodes {
+			keepers[m] = n.newKeeper()
+		}
+		time.Sleep(poollog.MaxLead)
+		for m, n := range w.nodes {
+			n.startWith(keepers[m])
 		}
 		defer func() {
 			for _, n := range w.nodes {
@@ -152,6 +159,10 @@ func (s shape) run(t *testing.T, test func(*world)) {
 				n.last.running.Wait()
 			}
 		}()
+		// Real witnesses call each other as they start. These make no calls, so a writer carries their answers.
+		courier := w.bothKeys().writer
+		w.ok(courier.GatherWitnesses(w.Context()))
+		courier.Close()
 		test(w)
 	})
 }
@@ -318,14 +329,21 @@ func (n *node) current() *process {
 	return n.process
 }
 
+func (n *node) newKeeper() *logkeeper.Keeper {
+	return logkeeper.New(logkeeper.Config{
+		Folder: n.folder, Self: n.record, Identity: n.identity, Now: time.Now, Chain: n.Chain, Peers: n,
+		Log: slog.New(slog.DiscardHandler),
+	})
+}
+
 func (n *node) start() {
 	if n.last != nil {
 		n.last.running.Wait()
 	}
-	logs := logkeeper.New(logkeeper.Config{
-		Folder: n.folder, Self: n.record, Identity: n.identity, Now: time.Now, Chain: n.Chain, Peers: n,
-		Log: slog.New(slog.DiscardHandler),
-	})
+	n.startWith(n.newKeeper())
+}
+
+func (n *node) startWith(logs *logkeeper.Keeper) {
 	db := must(sharedb.Open(n.disk, password))
 	p := &process{Manager: keymanager.New(keymanager.Config{ShareDB: db, Logs: logs, Host: n})}
 	p.ctx, p.stop = context.WithCancel(context.Background())

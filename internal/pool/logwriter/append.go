@@ -36,11 +36,15 @@ var (
 // An entry that an earlier writer left locked is finished first.
 func (w *Writer) Append(ctx context.Context, build func(*poollog.State) (*poollog.Change, error)) error {
 	a := &appending{Writer: w, build: build}
+	witnesses := w.Log.State().Witnesses
 	err := a.run(ctx)
 	if ours := a.decidedEntry(); ours != nil && w.Decided != nil {
 		w.Decided(ours)
 	}
 	if a.isDecided() {
+		if !w.Log.State().Witnesses.Equal(witnesses) {
+			_ = w.GatherWitnesses(ctx) // new witnesses hear each other while all are there; the next vote tells if not
+		}
 		return nil
 	}
 	if err != nil && a.mayBeLocked && a.unsaved == nil {
@@ -100,7 +104,7 @@ func (a *appending) run(ctx context.Context) error {
 // round leads one round of the vote. It reports whether the Append is over.
 func (a *appending) round(ctx context.Context) (finished bool, _ error) {
 	// Rule 5: a writer first spreads the longest log, and then finishes the latest lock's entry.
-	absent := a.gatherWitnesses(ctx)
+	absent := a.GatherWitnesses(ctx)
 	if a.isDecided() || absent != nil && !errors.Is(absent, ErrTooFewWitnesses) {
 		return true, absent
 	}
@@ -142,21 +146,6 @@ func (w *Writer) checkCanWrite() error {
 		return ErrNotHotKey
 	}
 	return nil
-}
-
-// gatherWitnesses brings our copy and the witnesses' copies into step. An entry that we fetch may name other
-// witnesses.
-func (w *Writer) gatherWitnesses(ctx context.Context) error {
-	for {
-		witnesses := w.Log.State().Witnesses
-		w.askEach(ctx, witnesses.IDs(), witnesses.Threshold(), askStanding)
-		if err := w.pullFromWitnesses(ctx, witnesses); err != nil {
-			return err
-		}
-		if w.Log.State().Witnesses.Equal(witnesses) {
-			return w.tooFew(witnesses, w.askEach(ctx, witnesses.IDs(), witnesses.Threshold(), w.push))
-		}
-	}
 }
 
 // standings returns the standings of the witnesses whose logs end as ours does.

@@ -168,7 +168,12 @@ func TestATakeoverEndsAForkThatRestoresHaveMade(t *testing.T) {
 		w.emptyDisk(2)
 		w.emptyDisk(3)
 		w.start(4)
+		w.expect(other.order(create(4)), "has not heard from op1")
+		other.Gone = func(silent ids) *poollog.Mandate { // the guardian is wrong to say so
+			return testpool.Mandate(other.Log.State(), poollog.Order{Retire: silent})
+		}
 		w.must(other.order(create(4)))
+		other.Gone = nil
 		other.Spread(w.Context(), 6)
 		w.start(1)
 

@@ -183,5 +183,7 @@ func (w *Writer) TakeOver(ctx context.Context) (dropped []poollog.Decided, _ err
 	if w.Log.State().Takeover != takeover.Number {
 		return nil, errors.New("the takeover does not fit the entries that it keeps: sign another")
 	}
-	return dropped, w.tooFew(w.Log.State().Witnesses, w.Spread(ctx))
+	failures := w.Spread(ctx)
+	_ = w.GatherWitnesses(ctx) // as after any entry that names new witnesses
+	return dropped, w.tooFew(w.Log.State().Witnesses, failures)
 }

@@ -27,9 +27,9 @@ func (w *Writer) pull(ctx context.Context, ids []cluster.OperatorID) (unsaved er
 	return nil
 }
 
-// pullFromWitnesses is pull for a round of the vote, which waits only for 2f+1 witnesses.
-func (w *Writer) pullFromWitnesses(ctx context.Context, witnesses manifest.Committee) (unsaved error) {
-	w.askEach(ctx, witnesses.IDs(), witnesses.Threshold(), func(ctx context.Context, l *link) error {
+// pullFromWitnesses is pull for a round of the vote, which waits only for enough witnesses.
+func (w *Writer) pullFromWitnesses(ctx context.Context, witnesses manifest.Committee, enough int) (unsaved error) {
+	w.askEach(ctx, witnesses.IDs(), enough, func(ctx context.Context, l *link) error {
 		if err := w.pullEntries(ctx, l, w.Log); err != nil {
 			w.withLog(func() { unsaved = err })
 			return err

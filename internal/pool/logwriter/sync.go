@@ -27,6 +27,8 @@ type Report struct {
 	Unread []cluster.OperatorID
 	// CanDecide says that 2f+1 witnesses answer with our branch of the log, and that no takeover has stopped them.
 	CanDecide bool
+	// Awaited lists absent witnesses, if those 2f+1 have started since they last heard from them, and so cannot vote.
+	Awaited []cluster.OperatorID
 	// Unsaved is set if our own copy could not be saved, and so is behind.
 	Unsaved error
 }
@@ -85,6 +87,7 @@ func (w *Writer) Sync(ctx context.Context) Report {
 		return report.Silent[id] != nil || slices.Contains(report.Forked, id)
 	})
 	report.CanDecide = len(able) >= witnesses.Threshold() && w.Log.WaitingTakeover() == nil
+	report.Awaited = w.awaited(able)
 	return report
 }
 
@@ -111,9 +114,11 @@ func askStanding(ctx context.Context, l *link) error {
 	}
 	standing.Trim()
 	l.standing = &standing
-	if l.writer.Log.Has(standing.Head.Height, standing.Head.Entry) {
-		l.had = max(l.had, standing.Head.Height)
-	}
+	l.writer.withLog(func() {
+		if l.writer.Log.Has(standing.Head.Height, standing.Head.Entry) {
+			l.had = max(l.had, standing.Head.Height)
+		}
+	})
 	return nil
 }
 

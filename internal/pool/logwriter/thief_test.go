@@ -23,6 +23,7 @@ func (c *command) mandated(order poollog.Order) poollog.Change {
 func (c *command) force(change poollog.Change) error {
 	ctx := c.world.Context()
 	c.Sync(ctx)
+	_, _ = c.gather(ctx, false) // so that a witness that has just started refuses for no other reason than the entry
 	entry := testpool.Next(c.Log.State(), change)
 	entry.HotKey = c.Log.HotKeyNotice()
 	return (&appending{Writer: c.Writer, vainRounds: 1}).decide(ctx, poollog.Proposal{Entry: entry})

@@ -49,6 +49,8 @@ func inWorld(t *testing.T, operators id, script func(*world)) {
 		for _, operator := range testpool.IDs(1, operators) {
 			w.start(operator)
 		}
+		// Real witnesses call each other as they start. These have no network, so a writer carries their answers.
+		w.must(w.command(nil).GatherWitnesses(w.Context()))
 		script(w)
 	})
 }

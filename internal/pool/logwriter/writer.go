@@ -40,6 +40,10 @@ type Writer struct {
 	// Decided, if set, is told each entry of ours that the witnesses have decided, even one that our copy cannot save.
 	Decided func(*poollog.Entry)
 
+	// Gone, if set, may return the guardian's word that some of these silent witnesses are gone. It is called only if
+	// too few witnesses can catch up without that.
+	Gone func(silent []cluster.OperatorID) *poollog.Mandate
+
 	links    map[cluster.OperatorID]*link
 	logInUse sync.Mutex
 	pushing  atomic.Int64 // how many operators are being given entries
@@ -54,7 +58,8 @@ type link struct {
 	hot    bool  // the connection is the hot key's
 	err    error // why the operator counts as silent; it is not dialled again until Writer.forgive
 
-	standing *poollog.Standing
+	standing   *poollog.Standing
+	challenged poollog.Challenge // its last that we have taken to the other witnesses
 
 	budget
 	outOfTime  bool                     // its budget ended its last request

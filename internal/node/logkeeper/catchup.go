@@ -1,0 +1,122 @@
+package logkeeper
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// A witness votes only once it has heard the others since its start. It asks them at once, while they are likely to be
+// there, so that one which dies later blocks nothing. A command brings whatever answers it still lacks.
+
+const (
+	firstCatchUpPause   = time.Second
+	longestCatchUpPause = time.Minute
+	// longestStep is how far the wall clock may step forward, or back, and not count as a start. A resumed snapshot has
+	// lost votes too, and shows as such a step.
+	longestStep = 2 * time.Second
+)
+
+// began is a start, by the wall clock and by the monotonic one.
+type began struct{ wall, monotonic time.Time }
+
+func beginsNow(wall func() time.Time) began { return began{wall().Round(0), time.Now()} }
+
+// start returns what we have heard since our latest start. The caller holds the pool's lock.
+func (p *pool) start() *poollog.Start {
+	k := p.keeper
+	if p.heard == nil {
+		p.began = k.began
+		p.heard = poollog.NewStart(p.id, k.Self.Member(), k.Identity, p.began.wall)
+	}
+	now := beginsNow(k.Now)
+	if step := now.wall.Sub(p.began.wall) - now.monotonic.Sub(p.began.monotonic); step.Abs() > longestStep {
+		p.began = now
+		p.heard = p.heard.Again(k.Identity, now.wall)
+	}
+	return p.heard
+}
+
+// witness is for a caller that is inside with.
+func (p *pool) witness(log *poollog.Log) poollog.Witness {
+	k := p.keeper
+	return poollog.Witness{Log: log, Self: k.Self.Member(), Identity: k.Identity, Chain: k.Chain(), Start: p.start()}
+}
+
+func (c call) answerChallenge(log *poollog.Log, challenge poollog.Challenge) (poollog.Answer, error) {
+	answer, err := c.witness(log).Answer(challenge)
+	if err == nil && slices.Contains(c.witness(log).Standing().Unheard, challenge.Witness) {
+		wait.Signal(c.catchUpDue) // that witness is back, and we lack its answer
+	}
+	return answer, err
+}
+
+func (c call) catchUp(log *poollog.Log, answers poollog.Answers) (keyapi.None, error) {
+	return keyapi.None{}, c.witness(log).CatchUp(answers)
+}
+
+// keepCaughtUp asks the other witnesses whenever we need their answers, until ctx ends.
+func (k *Keeper) keepCaughtUp(ctx context.Context) {
+	for pause := firstCatchUpPause; ctx.Err() == nil; pause = min(2*pause, longestCatchUpPause) {
+		pools := slices.Collect(maps.Values(k.pools()))
+		fanout.Over(len(pools), len(pools), func(i int) { pools[i].askWitnesses(ctx) })
+		wait.Sleep(ctx, firstCatchUpPause/10) // so that nobody can make us call without rest
+		select {
+		case <-k.catchUpDue:
+			pause = firstCatchUpPause / 2
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// askWitnesses asks once each witness whose answer we lack. It reads the log only if there is any.
+func (p *pool) askWitnesses(ctx context.Context) {
+	ours := p.brief()
+	if ours == nil {
+		return
+	}
+	p.mu.Lock()
+	unheard, challenge := p.start().Unheard(ours.witnesses), p.start().Challenge()
+	p.mu.Unlock()
+	if len(unheard) == 0 {
+		return
+	}
+	records := map[cluster.OperatorID]manifest.OperatorRecord{}
+	_ = p.with(func(log *poollog.Log) error { // with has logged any failure
+		for _, id := range unheard {
+			records[id] = log.State().Operators[id]
+		}
+		return nil
+	})
+	fanout.Over(len(unheard), len(records), func(i int) {
+		if err := p.askWitness(ctx, records[unheard[i]], challenge); err != nil {
+			p.keeper.Log.Debug("we have no answer of another witness yet",
+				"pool", p.definition.Name, "witness", records[unheard[i]].Name, "error", err)
+		}
+	})
+}
+
+func (p *pool) askWitness(ctx context.Context, other manifest.OperatorRecord, challenge poollog.Challenge) error {
+	conn, err := p.keeper.Call(ctx, p.id, other)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close() }()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	answer, err := askOne(conn, keyapi.AnswerChallenge, challenge)
+	if err != nil {
+		return err
+	}
+	return p.with(func(log *poollog.Log) error {
+		return p.witness(log).CatchUp(poollog.Answers{Answers: []poollog.Answer{answer}})
+	})
+}
