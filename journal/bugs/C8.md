@@ -1,11 +1,17 @@
-# C8: Every start waits for every pool's log, which a second pool can make as slow as it likes
+# C8: every start waited for every pool's log
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed for the start and for the vault's lock. A pool's log still has no bound on its length.
 
-**How it showed.** Every start waits for every pool's log, which a second pool can make as slow as it likes. 78 KiB of valid entries cost 20 s. Breaks P66 of [the promises](../evidence/promises.md).
+**How it showed.** 78 KiB of a second pool's valid entries kept the links shut for 20 s.
 
-**Cause.** `openRelays` folds all logs before the links open, and `closeMovesTo` is quadratic. `followLogs` also folds under the vault's lock.
+**Cause.** `openRelays` folded all logs before the links opened, and `followLogs` folded under the vault's lock. `closeMovesTo` went over all validators for each retired id.
 
-**Lead.** Fold in the background and outside that lock, and bound each pool's log.
+**Fix.** Whatever serves all pools waits 2 s for a log, and then goes on without it (`logkeeper/slowlog.go`). The reading goes on in the background, and its end counts as a change.
+`followLogs` takes only a state that is in memory under the lock. A retirement goes over the validators once.
 
-**Tests.** Marked as expected to fail: `TestAStartDoesNotWaitForAPoolsLog` (`internal/node/operator`).
+**Cost.** While its log is read for the first time, a pool's commands are refused at that operator, as they were while the links were shut.
+
+**What is left.** Work for the slow pool itself still waits for its log, and some of that shares a goroutine with the other pools: the chain follower, a peer's certificates and a peer's entries.
+Duties of validators that are in service do not. A bound on the log's length would be a new rule of the log.
+
+**Tests.** `TestAStartDoesNotWaitForAPoolsLog`, `TestALogThatIsSlowToReadHoldsUpNoOtherPool`.

@@ -169,7 +169,7 @@ func (s *State) carryOut(mandate *Mandate) error {
 	case len(mandate.Witnesses) > 0:
 		return s.setWitnesses(mandate.Witnesses)
 	case len(mandate.Retire) > 0:
-		return forEach(mandate.Retire, s.retire)
+		return s.retireAll(mandate.Retire)
 	case mandate.Placement != nil:
 		return s.changePlacement(mandate.Placement)
 	case mandate.Rule != nil:
@@ -225,6 +225,14 @@ func (s *State) admit(record manifest.OperatorRecord) error {
 	return nil
 }
 
+func (s *State) retireAll(ids []cluster.OperatorID) error {
+	if err := forEach(ids, s.retire); err != nil {
+		return err
+	}
+	s.closeMovesTo(ids)
+	return nil
+}
+
 func (s *State) retire(id cluster.OperatorID) error {
 	record, known := s.Operators[id]
 	if !known {
@@ -234,7 +242,6 @@ func (s *State) retire(id cluster.OperatorID) error {
 		return fmt.Errorf("%s is a witness: name other witnesses first", record.Name)
 	}
 	s.Retired[id] = true
-	s.closeMovesTo(id)
 	return nil
 }
 

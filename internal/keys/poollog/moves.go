@@ -190,13 +190,19 @@ func (s *State) withdraw(ticket manifest.Digest) error {
 	return nil
 }
 
-// closeMovesTo closes each move that would give an operator a share of a validator in which it has no seat.
+// closeMovesTo closes each move that would give one of some operators a share of a validator in which it has no seat.
 // Otherwise the hot key alone could give a retired operator a seat.
-func (s *State) closeMovesTo(id cluster.OperatorID) {
-	names := func(move *OpenMove) bool { return move != nil && slices.Contains(move.Members, id) }
+func (s *State) closeMovesTo(ids []cluster.OperatorID) {
+	leaves := make(map[cluster.OperatorID]bool, len(ids))
+	for _, id := range ids {
+		leaves[id] = true
+	}
 	for _, v := range s.Validators {
-		seated := v.Newest() != nil && slices.Contains(v.Newest().Members, id)
-		if !seated && (names(v.Open) || names(v.Postponed)) {
+		isNewcomer := func(id cluster.OperatorID) bool {
+			return leaves[id] && (v.Newest() == nil || !slices.Contains(v.Newest().Members, id))
+		}
+		names := func(move *OpenMove) bool { return move != nil && slices.ContainsFunc(move.Members, isNewcomer) }
+		if names(v.Open) || names(v.Postponed) {
 			s.closeMoves(v, names)
 		}
 	}

@@ -83,8 +83,9 @@ func (m *Manager) followLogs() error {
 	m.behind = nil
 	m.followedIn = m.present()
 	for _, pool := range m.Logs.Pools() {
+		m.Logs.StateSoon(pool) // so that no log is folded under the lock
 		err := m.ShareDB.Update(func(c *sharedb.Contents) bool {
-			log := m.Logs.State(pool) // read under the lock, so that it is no older than any share's
+			log := m.Logs.StateInMemory(pool) // read under the lock, so that it is no older than any share's
 			if log == nil {
 				return false
 			}

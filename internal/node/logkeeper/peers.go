@@ -229,13 +229,15 @@ func (k *Keeper) handleFrames(from cluster.OperatorID, frames [][]byte) {
 // handle fails only for a message that no honest peer sends.
 func (k *Keeper) handle(from source, msg *message) error {
 	p := k.pools()[msg.Pool]
+	if p != nil && msg.Holds != nil {
+		k.gossip.noteHead(from, msg.Holds.Head)
+	}
 	if p == nil || p.brief() == nil {
 		return nil
 	}
 	if msg.Holds == nil {
 		return k.take(p, from, msg)
 	}
-	k.gossip.noteHead(from, msg.Holds.Head)
 	switch {
 	case msg.Holds.Asks:
 		k.answer(p, from, msg.Holds)

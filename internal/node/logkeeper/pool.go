@@ -19,7 +19,10 @@ type pool struct {
 	id         manifest.Digest
 	definition manifest.PoolDefinition
 	readerKey  manifest.Key
-	summary    atomic.Pointer[summary] // nil until the log has been read once
+	summary    atomic.Pointer[summary]       // nil until the log has been read once
+	state      atomic.Pointer[poollog.State] // nil while the log is only on disk
+	lookedAt   atomic.Pointer[time.Time]     // when state was last asked for
+	reading    reading
 	hotTurn    turn
 	passes     passes
 	// operatorsTurns has a turn for each of the pool's operators that has called us, by its identity.
@@ -116,6 +119,7 @@ func (p *pool) summarise() *summary {
 		s.directory = newDirectory(p.log.State())
 	}
 	p.summary.Store(s)
+	p.state.Store(p.log.State())
 	p.hold(bytesEach * len(p.log.State().Validators))
 	return s
 }
@@ -141,10 +145,10 @@ func (p *pool) report(before *poollog.State, noticesBefore []manifest.Digest) {
 	}
 }
 
-// brief returns the summary, or nil if the log cannot be read.
+// brief returns the summary, or nil if the log cannot be read, or is slow to read for the first time.
 func (p *pool) brief() *summary {
 	if p.summary.Load() == nil {
-		_ = p.with(func(*poollog.Log) error { return nil })
+		p.readSoon()
 	}
 	return p.summary.Load()
 }
@@ -182,10 +186,13 @@ func (p *pool) turnOf(key manifest.Key) turn {
 
 // dropIfIdle frees the memory of a log that nobody has used for a while.
 func (p *pool) dropIfIdle() {
-	p.mu.Lock()
+	if !p.mu.TryLock() {
+		return // it is in use, and perhaps for long
+	}
 	defer p.mu.Unlock()
-	if time.Since(p.usedAt) >= idleLife {
+	if time.Since(p.usedAt) >= idleLife && !p.wasLookedAt() {
 		p.log = nil
+		p.state.Store(nil)
 		p.hold(0)
 	}
 }
