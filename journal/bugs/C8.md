@@ -11,7 +11,7 @@
 
 **Cost.** While its log is read for the first time, a pool's commands are refused at that operator, as they were while the links were shut.
 
-**What is left.** Work for the slow pool itself still waits for its log, and some of that shares a goroutine with the other pools: the chain follower, a peer's certificates and a peer's entries.
+**What is left.** Work for the slow pool itself still waits for its log, and some of that shares a goroutine with the other pools: a peer's certificates, verdicts and entries.
 Duties of validators that are in service do not. A bound on the log's length would be a new rule of the log.
 
 **Tests.** `TestAStartDoesNotWaitForAPoolsLog`, `TestALogThatIsSlowToReadHoldsUpNoOtherPool`.

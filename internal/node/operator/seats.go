@@ -31,7 +31,7 @@ func (o *operator) onChain(chain *duty.Chain) error {
 		ShareDB: o.shareDB,
 		Node:    o.node,
 		Proofs:  o.keyManager,
-		LogOf:   o.keyManager.Logs.State,
+		LogOf:   o.keyManager.Logs.StateSoon,
 		Chain:   chain,
 		Now:     o.seams.Now,
 		Log:     o.log.Logger,
@@ -41,7 +41,7 @@ func (o *operator) onChain(chain *duty.Chain) error {
 	withdrawals := &keymanager.WithdrawalFollower{
 		ShareDB:   o.shareDB,
 		Withdrawn: o.node.Withdrawn,
-		LogOf:     o.keyManager.Logs.State,
+		LogOf:     o.keyManager.Logs.StateSoon,
 		Chain:     chain,
 		Now:       o.seams.Now,
 		Log:       o.log.Logger,
