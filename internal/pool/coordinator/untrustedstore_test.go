@@ -182,6 +182,7 @@ func TestALogIsCurrentOnlyOnTheWordOfEnoughWitnesses(t *testing.T) {
 		w.ok(w.pool.ReadLog(w.Context()))
 		w.refused("may be behind", w.pool.CheckCurrent())
 
+		w.pool.Without = []id{1} // or else witness 2, which has just started, would wait for it
 		w.orderPolicy()
 		w.ok(w.pool.CheckCurrent())
 	})
