@@ -10,7 +10,8 @@ So it stopped a whole batch at its limit, vetoed its own replacement, and outlas
 **Fix.** Every request is put inside `askEach` (`logwriter/budget.go`), where each operator has one budget: twice the timeout.
 
 - Only work that the operator cannot invent adds to it, and at most 20 timeouts: entries that are new to one side, at 128 KiB/s, and our own notices. What it is given earns time once in a command.
-- Operators are asked side by side. Entries and dropped entries are fetched in waves of 1, 8, 64 and 512 operators.
+- Operators are asked side by side. Entries and dropped entries are fetched from one operator at a time, in their order, and if that is slow from 8, 64 and 512.
+  A random order was tried first. A fresh copy then followed either branch of a fork, and `TestACancellationThatMissesTheRivalBranchFails` failed by chance.
 - A round of the vote waits for a fetch only as for any straggler. A witness that has been late for one timeout in all then gets 250 ms, and not 2 s.
 - Nothing is spread between the handovers and Commit.
 - Cancellations go out together, and not each with its own three passes over all operators.

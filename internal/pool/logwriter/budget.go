@@ -3,9 +3,6 @@ package logwriter
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
-	"reflect"
-	"slices"
 	"sync"
 	"time"
 
@@ -118,18 +115,16 @@ func (w *Writer) withLog(use func()) {
 	use()
 }
 
-// waveGrowth is how many times larger each wave is than the one before.
+// Each time that waves have taken stragglerWait, the next are so many times larger.
 const waveGrowth = 8
 
-// askInWaves is askEach for what many operators have, and one is enough to give. It asks one operator, then eight, then
-// 64 and so on, of those that are still worth asking. So as a rule the data comes once, and hundreds of operators that
-// stall cost four budgets.
+// askInWaves is askEach for what many operators have, and one is enough to give. It asks in their order those that are
+// still worth asking: one at a time, and if that is slow eight, then 64 and so on. So as a rule the data comes once, a
+// forked log is read alike each time, and hundreds of operators that stall cost four budgets.
 func (w *Writer) askInWaves(
 	ctx context.Context, ids []cluster.OperatorID, isWorthAsking func(*link) bool, do func(context.Context, *link),
 ) {
-	ids = slices.Clone(ids)
-	rand.Shuffle(len(ids), reflect.Swapper(ids)) // so that nobody is always the first
-	for size := 1; len(ids) > 0; size *= waveGrowth {
+	for size, grown := 1, time.Now(); len(ids) > 0; {
 		var wave []cluster.OperatorID
 		for ; len(ids) > 0 && len(wave) < size; ids = ids[1:] {
 			if isWorthAsking(w.linkTo(ids[0])) {
@@ -140,5 +135,8 @@ func (w *Writer) askInWaves(
 			do(ctx, l)
 			return nil
 		})
+		if time.Since(grown) >= stragglerWait {
+			size, grown = size*waveGrowth, time.Now()
+		}
 	}
 }
