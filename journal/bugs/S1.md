@@ -21,8 +21,9 @@
 - A committee that restarts with an unfinished resharing, an unfinished stop or a takeover in the log from after its last plans waits for `pool resume`, `pool refresh` or a vouch.
   A validator that is not active yet has no plans, so this can befall it after a rolling restart too. So can the first start of this release in a pool that has had a takeover.
 - A member that has stored a limit refuses a later watermark once that one's epoch has begun, or while its fence is over that source. The pool then logs another, or vouches.
+- After `serve --stop` an operator knows no witnesses, so after a restart it needs 2f + 1 other members that plan.
 - `splitkey vouch` now speaks for the vault too.
-- Each start makes one call to each witness. Operators take calls under each other's identities, and an earlier release is called with the reader key.
+- Each start, and so each pause too, reads the log if that is not in memory: 0.7 s and 25 MiB for 40,000 validators, on a busy machine. It also makes one call to each witness. Operators take calls under each other's identities, and an earlier release is called with the reader key.
 - The vault has two more optional fields.
 
 No scenario of `make virtual-scenarios` was lost. Keys from the lab's dealer have no pool, and need no clearing.
