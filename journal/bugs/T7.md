@@ -1,11 +1,13 @@
 # T7: Under Gloas, a leader takes a slot's whole fees if the honest nodes name no payload value
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed. Found at `c99aaf23`.
 
-**How it showed.** Under Gloas, a leader takes a slot's whole fees if the honest nodes name no payload value. The Beacon API commits that we cite have no such header, and the lab's node always sends it. Breaks P24 of [the promises](../evidence/promises.md).
+**How it showed.** The honest nodes built their own payloads, and sent no `Eth-Execution-Payload-Value`. A leader's bid of 1 Gwei was signed. Breaks P24 of [the promises](../evidence/promises.md).
 
-**Cause.** `parseBidBlock` reads a missing `Eth-Execution-Payload-Value` as 0.
+**Cause.** `gweiOf` read a missing or malformed value as 0, which outbids nothing.
 
-**Lead.** Begin with the cause. A trial patch was written to show it, and is no fix.
+**Fix.** Such a value is `duty.UnknownGwei`, which outbids every bid: the node has found its payload better than all the bids that it saw.
 
-**Tests.** Marked as expected to fail: `TestNoLeaderTakesTheFeesOfNodesThatNameNoPayloadValue` (`internal/lab/virtual`).
+**Cost.** If over f members have such nodes and build their own payloads, an honest leader's bid loses its round too, however good it is. The next leader's self-built block lands.
+
+**Tests.** `TestNoLeaderTakesTheFeesOfNodesThatNameNoPayloadValue`, in `internal/lab/virtual`.

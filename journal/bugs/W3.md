@@ -1,11 +1,16 @@
 # W3: Under Gloas, a committee votes a payload absent that every node has
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed. Found at `c99aaf23`.
 
-**How it showed.** Under Gloas, a committee votes a payload absent that every node has. One silent member and a late block do it. Breaks P19 of [the promises](../evidence/promises.md).
+**How it showed.** With one silent member and a late block, no head had f + 1 votes. The committee signed its target with the index 0. Breaks P19 of [the promises](../evidence/promises.md).
 
-**Cause.** `View.CommonVote` always sets the index 0. The audit is right here, and gloas.md is wrong. Check liveness where nodes differ on the target's payload.
+**Cause.** `View.CommonVote` always set the index 0.
 
-**Lead.** Begin with the cause. A trial patch was written to show it, and is no fix.
+**Fix.** The engine keeps its node's last word on the payloads of an epoch's worth of blocks, and the common vote has that index. The other index is hearsay.
+Of 2f + 1 honest members f + 1 say the same, and the rest follow them.
 
-**Tests.** Marked as expected to fail: `TestNoCommitteeVotesAPayloadAbsentThatEveryNodeHas` (`internal/lab/virtual`), `TestAVoteForTheTargetIsNoWrongStatus` (`internal/lab/virtual`).
+A member that has heard nothing of the target's payload, as after a restart, takes it for absent. It takes f + 1 such members, liars included, to get that signed.
+
+**Cost.** Where nodes differ on the head and also on the target's payload, a leader of the minority loses its round.
+
+**Tests.** `TestNoCommitteeVotesAPayloadAbsentThatEveryNodeHas` and `TestAVoteForTheTargetIsNoWrongStatus`, in `internal/lab/virtual`. `TestAVoteForTheTargetGivesItsPayloadTheStatusOfMostNodes`, in `internal/core/engine`, tries every split of three members with the fourth dead.

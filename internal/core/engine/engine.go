@@ -15,7 +15,6 @@
 package engine
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"slices"
 	"time"
@@ -49,7 +48,7 @@ type Engine struct {
 
 	nextCluster  *cluster.Cluster // takes the place of Cluster once there is no task
 	nextSettings *Reconfigure     // take effect with the next slot
-	ownWait      time.Duration    // the operator's own AttestationWait, for slots in which no pool has set one
+	ownWait      time.Duration    // the operator's own AttestationWait, for the pools that have set none
 	peers        []*peer
 	peerByID     map[cluster.OperatorID]*peer
 
@@ -59,7 +58,7 @@ type Engine struct {
 	reveals  map[turn]earlyReveal    // for the present slot's proposal
 	auths    map[builderTurn]tbls.Signature
 	head     Head
-	payload  PayloadStatus // the node's latest word on a payload
+	payloads []PayloadStatus // the node's latest word on each recent block's payload, the newest last
 	heads    headLog
 	lastData duty.Attestation // the beacon node's latest attestation data
 	slot     *slot            // nil before genesis
@@ -180,21 +179,9 @@ func (e *Engine) takeUpSettings(s duty.Slot) {
 		e.Preferences = e.nextSettings.Preferences
 		e.nextSettings = nil
 	}
-	e.AttestationWait = cmp.Or(e.poolsWait(s), e.ownWait)
+	e.AttestationWait = e.waitFor(e.duties[s])
 	e.recovery.AskAfter = e.Chain.Hasten(e.askAfter(), s)
 	e.AttestationWait = e.Chain.Hasten(e.AttestationWait, s)
-}
-
-// poolsWait returns how long the pools of a slot's duties want us to wait for its block, or zero if none has said.
-// All of a slot's votes share one answer of the beacon node, so of two pools the one with the longer wait prevails.
-func (e *Engine) poolsWait(s duty.Slot) (longest time.Duration) {
-	for _, d := range e.duties[s] {
-		wait := e.policyOf(d).AttestationWait
-		if d.Kind.WaitsForHead() && wait < e.Chain.Deadline {
-			longest = max(longest, wait)
-		}
-	}
-	return longest
 }
 
 // Wake implements Machine.
@@ -255,6 +242,7 @@ func (e *Engine) onHead(h Head) {
 		return
 	}
 	if h.Slot >= e.slot.number {
+		e.slot.blockInTime = e.slot.blockInTime || !e.slot.waitOver
 		e.slot.waitOver = true
 	} else if head, _ := duty.HeadOf(e.slot.standingData); head != h.Root {
 		e.slot.standingData = nil

@@ -49,6 +49,6 @@ func (e *Engine) publishEnvelope(t *task) {
 // owesEnvelope reports whether a proposal's task has decided a self-built block, whose payload our node still lacks.
 func (e *Engine) owesEnvelope(proposal *task) bool {
 	outline, hasBid := proposal.value.(*duty.BidOutline)
-	revealed := PayloadStatus{Block: proposal.message.Root(), Present: true}
-	return hasBid && outline.SelfBuilt() && e.payload != revealed
+	revealed, _ := e.payloadOf(proposal.message.Root())
+	return hasBid && outline.SelfBuilt() && !revealed
 }

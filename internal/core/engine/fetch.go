@@ -12,29 +12,31 @@ import (
 // So nothing that names a head is asked for before the slot's block has come, or the wait for it is over.
 // Until then, a member judges the others' votes by what its node said in the slot before.
 
-// fetch is the beacon node's answer to one query. All of a slot's attestations share one.
+// fetch is the beacon node's answer to one query. As a rule, all of a slot's attestations share one.
 type fetch struct {
 	duty     duty.Duty // the first duty that needed this answer
 	view     duty.View // its Own is the answer, or nil until there is one
 	hadBlock bool      // the node had announced the slot's block when we asked
 
-	pending bool
 	err     error // from the last request
 	retryAt time.Time
 }
 
-// opened reports whether a task waits no longer for the slot's block.
-func (e *Engine) opened(t *task) bool { return e.slot.waitOver || !t.id.Kind.WaitsForHead() }
+// fetchKey names a fetch.
+type fetchKey struct {
+	duty.Query
+	extraWait time.Duration // how much longer than the slot's own wait for the block its tasks wait
+}
 
 // nodeHasAnswered reports whether a task's request has come back, with a value or with an error.
 func (e *Engine) nodeHasAnswered(t *task) bool {
-	f := e.slot.fetches[t.query]
+	f := e.slot.fetches[e.fetchKeyOf(t)]
 	return f != nil && (f.view.Own != nil || f.err != nil)
 }
 
 // fetchFor returns the beacon node's answer for a task. It asks for the answer once the task has opened.
 func (e *Engine) fetchFor(t *task) *fetch {
-	f := e.fetchOf(t.query, t.duties[0])
+	f := e.fetchOf(e.fetchKeyOf(t), t.duties[0])
 	if _, sums := t.id.Kind.SumsUp(); sums && t.query.About == (duty.Root{}) {
 		return f // we have no vote to ask about, but can still judge what the others found
 	}
@@ -55,22 +57,22 @@ func (e *Engine) fetchAhead() {
 		return
 	}
 	d := duty.Duty{Kind: duty.KindAttestation, Slot: e.slot.number}
-	f := e.fetchOf(e.Chain.NewQuery(d, duty.ProposerConfig{}, tbls.Signature{}, duty.Root{}), d)
+	f := e.fetchOf(fetchKey{Query: e.Chain.NewQuery(d, duty.ProposerConfig{}, tbls.Signature{}, duty.Root{})}, d)
 	if f.view.Own == nil { // only an undecided task needs a second answer
 		e.request(f)
 	}
 }
 
-func (e *Engine) fetchOf(q duty.Query, d duty.Duty) *fetch {
-	if e.slot.fetches[q] == nil {
-		e.slot.fetches[q] = &fetch{duty: d, view: duty.View{Query: q}}
+func (e *Engine) fetchOf(key fetchKey, d duty.Duty) *fetch {
+	if e.slot.fetches[key] == nil {
+		e.slot.fetches[key] = &fetch{duty: d, view: duty.View{Query: key.Query}}
 	}
-	return e.slot.fetches[q]
+	return e.slot.fetches[key]
 }
 
 // request sends a query, unless its answer stands, or it is under way, has only just failed, or would be too early.
 func (e *Engine) request(f *fetch) {
-	if f.pending || f.view.Own != nil && !e.targetMayBeOrphaned(f) {
+	if e.slot.asking[f.view.Query] != nil || f.view.Own != nil && !e.targetMayBeOrphaned(f) {
 		return
 	}
 	if !e.reached(f.retryAt) {
@@ -81,7 +83,7 @@ func (e *Engine) request(f *fetch) {
 	if f.view.Kind.WaitsForHead() && !f.hadBlock && !e.may(toAskWithoutBlock) {
 		return
 	}
-	f.pending = true
+	e.slot.asking[f.view.Query] = f
 	e.do(Fetch{f.view.Query})
 }
 
@@ -116,11 +118,11 @@ func (e *Engine) onFetched(answer Fetched) {
 	if e.slot == nil {
 		return
 	}
-	f := e.slot.fetches[answer.Query]
-	if f == nil || !f.pending {
+	f := e.slot.asking[answer.Query]
+	if f == nil {
 		return
 	}
-	f.pending = false
+	delete(e.slot.asking, answer.Query)
 	if f.view.Own != nil {
 		e.onFetchedAgain(f, answer)
 		return

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -14,7 +15,9 @@ import (
 // vote that f + 1 members have cast, or else the empty vote.
 
 func (e *Engine) onPayloadStatus(status PayloadStatus) {
-	e.payload = status
+	e.payloads = slices.DeleteFunc(e.payloads, func(s PayloadStatus) bool { return s.Block == status.Block })
+	kept := int(e.Chain.SlotsPerEpoch) + keptHeads // back to the epoch's target
+	e.payloads = append(e.payloads[max(0, len(e.payloads)-kept):], status)
 	if e.slot == nil {
 		return
 	}
@@ -23,14 +26,36 @@ func (e *Engine) onPayloadStatus(status PayloadStatus) {
 	}
 }
 
+// payloadOf returns our node's latest word on a block's payload.
+func (e *Engine) payloadOf(block duty.Root) (present, known bool) {
+	i := slices.IndexFunc(e.payloads, func(s PayloadStatus) bool { return s.Block == block })
+	return i >= 0 && e.payloads[i].Present, i >= 0
+}
+
+// withFullBlocks adds to an attestation's view what our node has said of the payloads of the blocks in it.
+func (e *Engine) withFullBlocks(view duty.View) duty.View {
+	own, attests := view.Own.(duty.Attestation)
+	if !attests || !view.SeparatePayload {
+		return view
+	}
+	view.Full.Target = own.Index == 1
+	if own.Head != own.Target.Root {
+		view.Full.Target, _ = e.payloadOf(own.Target.Root)
+	}
+	view.Full.Parent, _ = e.payloadOf(view.Parent)
+	view.Full.BeforeParent, _ = e.payloadOf(view.BeforeParent)
+	return view
+}
+
 // withPayloadStatus gives attestation data for an older head the index that our node would give it now.
 // The node's last answer may not have that index: a vote for the slot's own block always has 0.
 func (e *Engine) withPayloadStatus(data duty.Attestation) duty.Attestation {
-	if !e.Chain.RulesAt(data.Slot).SeparatePayload || e.payload.Block != data.Head {
+	present, known := e.payloadOf(data.Head)
+	if !e.Chain.RulesAt(data.Slot).SeparatePayload || !known {
 		return data
 	}
 	data.Index = 0
-	if e.payload.Present {
+	if present {
 		data.Index = 1
 	}
 	return data
@@ -61,7 +86,7 @@ func (e *Engine) owedNothing(d duty.Duty) bool {
 	case d.Kind == duty.KindEnvelope:
 		return true
 	case d.Kind == duty.KindPayloadAttestation && t != nil:
-		f := e.slot.fetches[t.query]
+		f := e.slot.fetches[e.fetchKeyOf(t)]
 		return f != nil && errors.Is(f.err, duty.ErrNoBlock)
 	}
 	return false

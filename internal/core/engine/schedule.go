@@ -42,6 +42,9 @@ func (e *Engine) schedule() {
 			e.assign(d)
 		}
 	}
+	for _, t := range s.tasks {
+		e.setWait(t)
+	}
 	e.wakeAt(s.nextMilestone)
 	e.advanceAll()
 }

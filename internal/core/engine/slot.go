@@ -12,9 +12,10 @@ import (
 
 // slot is the work of the current slot. There is no other work: at each deadline, all that was due is dropped whole.
 type slot struct {
-	number   duty.Slot
-	waitOver bool // the block is here, or we wait for it no longer
-	over     bool // the deadline of all that is slashable has passed
+	number      duty.Slot
+	waitOver    bool // the block is here, or we wait for it no longer
+	blockInTime bool // the block came before that wait had ended
+	over        bool // the deadline of all that is slashable has passed
 
 	// standingData is what our node would say if it were asked before the slot's block, or nil if we cannot tell.
 	standingData duty.Value
@@ -32,7 +33,8 @@ type slot struct {
 
 	tasks    []*task
 	taskByID map[wire.Instance]*task
-	fetches  map[duty.Query]*fetch
+	fetches  map[fetchKey]*fetch
+	asking   map[duty.Query]*fetch          // whom the request that is under way will answer
 	voted    map[wire.Instance]duty.Message // what each dropped task voted for. The aggregate's query names that vote
 }
 
@@ -67,37 +69,19 @@ func (e *Engine) keepTime() {
 	e.advanceAll()
 }
 
-// waitForBlock ends the wait for the slot's block, if the time for that has come.
-func (e *Engine) waitForBlock() {
-	if e.slot.waitOver {
-		return
-	}
-	if end := e.waitEnds(); e.reached(end) {
-		e.slot.waitOver = true
-	} else {
-		e.wakeAt(end)
-	}
-}
-
-// waitEnds returns when we wait no longer for the slot's block. The wait goes by the beacon nodes' clocks.
-// A member whose own clock is a little ahead would otherwise offer the old head just before the block comes.
-// A member whose clock is a little behind would leave the others too little time before their deadline.
-func (e *Engine) waitEnds() time.Time {
-	lead := min(e.recovery.Clock.Lead(), (e.Chain.DeadlineIn(e.slot.number)-e.AttestationWait)/2)
-	return e.Chain.Start(e.slot.number).Add(e.AttestationWait + lead)
-}
-
 func (e *Engine) beginSlot(number duty.Slot) {
 	e.takeUpSettings(number)
 	start := e.Chain.Start(number)
 	e.slot = &slot{
 		number:        number,
 		waitOver:      e.head.Slot >= number,
+		blockInTime:   e.head.Slot >= number,
 		askSyncAt:     e.afterFetchPause(), // each slot begins with a ReadClocks
 		lastMilestone: start,
 		standingData:  e.carryOver(number),
 		taskByID:      map[wire.Instance]*task{},
-		fetches:       map[duty.Query]*fetch{},
+		fetches:       map[fetchKey]*fetch{},
+		asking:        map[duty.Query]*fetch{},
 		voted:         map[wire.Instance]duty.Message{},
 	}
 	e.wakeAt(e.now.Wall)
@@ -121,9 +105,11 @@ func (e *Engine) passMilestone() {
 		}
 	}
 	s.tasks = slices.DeleteFunc(s.tasks, isPast)
-	maps.DeleteFunc(s.fetches, func(q duty.Query, _ *fetch) bool {
+	isOver := func(q duty.Query) bool {
 		return e.past(q.Kind, q.Slot) && q.Kind != duty.KindAttestation // fetchAhead would ask for that data again
-	})
+	}
+	maps.DeleteFunc(s.fetches, func(key fetchKey, _ *fetch) bool { return isOver(key.Query) })
+	maps.DeleteFunc(s.asking, func(q duty.Query, _ *fetch) bool { return isOver(q) })
 	e.inbox.dropInstances(func(id wire.Instance) bool { return id.Slot == s.number && e.past(id.Kind, id.Slot) })
 	closing := !s.over && e.past(duty.KindAttestation, s.number)
 	if closing {

@@ -16,6 +16,9 @@ type task struct {
 	instance
 	duties []duty.Duty
 
+	wait     time.Duration // for the slot's block, if the task is a vote
+	waitOver bool
+
 	query     duty.Query // what to ask the beacon node. Its Kind is 0 until the query is known
 	before    *task      // the task whose signature went into the query, such as a proposal's RANDAO reveal
 	own       duty.Value // the beacon node's answer, or nil
@@ -182,6 +185,7 @@ func (e *Engine) agree(t *task) {
 	if t.own == nil {
 		view = e.standingView(t.query)
 	}
+	view = e.withFullBlocks(view)
 	if e.opened(t) {
 		t.mark(&t.trace.Opened)
 	}

@@ -172,7 +172,7 @@ func (e *Engine) failure(t *task, d duty.Duty) *Failure {
 	if t.agreement != nil {
 		f.Misfit = t.agreement.misfit
 	}
-	if answer := e.slot.fetches[t.query]; answer != nil {
+	if answer := e.slot.fetches[e.fetchKeyOf(t)]; answer != nil {
 		f.Beacon = answer.err
 	}
 	set := t.partialSets[d.Validator]

@@ -59,19 +59,19 @@ func signedAuth(auth duty.BuilderAuth, signature tbls.Signature) *gloas.SignedBu
 	}
 }
 
-// gweiOf reads an amount of Wei. It returns 0 for what is not one.
+// gweiOf reads an amount of Wei. What is not one says nothing of the amount, and least of all that it is 0.
 func gweiOf(wei string) uint64 {
 	const mostDigits = 30
 	if len(wei) > mostDigits {
-		return 0
+		return duty.UnknownGwei
 	}
 	amount, isNumber := new(big.Int).SetString(wei, 10)
 	if !isNumber {
-		return 0
+		return duty.UnknownGwei
 	}
 	amount.Quo(amount, big.NewInt(1e9))
 	if !amount.IsUint64() {
-		return 0
+		return duty.UnknownGwei
 	}
 	return amount.Uint64()
 }

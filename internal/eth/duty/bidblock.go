@@ -29,7 +29,7 @@ type BidBlock struct {
 
 	// These are what our own node says with its block. They are no part of the value.
 	BuilderURL  string         // the builder whose bid has won, if the node asked that builder
-	PayloadGwei uint64         // what a self-built payload pays
+	PayloadGwei uint64         // what a self-built payload pays, or UnknownGwei
 	Staked      StakedBuilders // only if the pool takes builders' bids
 }
 

@@ -3,6 +3,7 @@ package duty
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/attestantio/go-eth2-client/spec/gloas"
@@ -27,6 +28,10 @@ type StakedBuilder struct {
 
 // StakedBuilders holds all active builders. It is nil if the node has not listed them.
 type StakedBuilders map[gloas.BuilderIndex]StakedBuilder
+
+// UnknownGwei stands for what a self-built payload pays, if its node has not said.
+// It outbids every bid: that node has found its payload better than all the bids that it saw.
+const UnknownGwei = math.MaxUint64
 
 // Offer is what a block earns the pool.
 type Offer struct {

@@ -10,6 +10,10 @@ type View struct {
 	LacksFirstBlock bool // the node's answer is from before the slot's block
 	Parent          Root // the node's last head of an earlier epoch, if that is known
 	BeforeParent    Root // the node's head before Parent, on which the slot's block builds if it orphans Parent
+
+	// Full says which of the blocks that an attestation can fall back on are of an earlier slot, and have their
+	// payloads at the node. It is zero before Gloas.
+	Full struct{ Target, Parent, BeforeParent bool }
 }
 
 // hadBeforeEpoch reports whether a block was one of the node's last two heads before this epoch.
@@ -40,22 +44,32 @@ func (v View) FirstHand(value Value) bool {
 	if _, votes := HeadOf(value); !votes {
 		return true
 	}
-	// In an epoch's first slot, nodes that differ on the head share no target. They need a block that all have had.
-	vote, attests := value.(Attestation)
-	if attests && vote.Head == vote.Target.Root && vote.Index == 0 && v.hadBeforeEpoch(vote.Head) {
-		return true
-	}
 	return value == v.Own || value == v.CommonVote()
+}
+
+// EarlierTarget reports whether a value is a vote, in an epoch's first slot, for one of the node's last two heads.
+// Nodes that differ on the head share no target there, and may need a block that all have had.
+// But no honest node need name that block now.
+func (v View) EarlierTarget(value Value) bool {
+	vote, attests := value.(Attestation)
+	if !attests || vote.Head != vote.Target.Root || !v.hadBeforeEpoch(vote.Head) {
+		return false
+	}
+	return vote.Index == 0 || vote.Head == v.Parent && v.Full.Parent || vote.Head == v.BeforeParent && v.Full.BeforeParent
 }
 
 // CommonVote returns a vote that needs no other member's word, for a committee whose nodes differ on the head.
 // For an attestation, that is our own with the target for its head: every member that shares the target has that block.
 // The attestation then still earns the rewards for its source and its target.
+// Its index says of the target's payload what our node does. Of 2f+1 honest members f+1 say the same, and the rest follow.
 // Other kinds have nothing but our own value.
 func (v View) CommonVote() Value {
 	if vote, attests := v.Own.(Attestation); attests {
 		vote.Head = vote.Target.Root
-		vote.Index = 0 // which claims no payload
+		vote.Index = 0
+		if v.Full.Target {
+			vote.Index = 1
+		}
 		return vote
 	}
 	return v.Own

@@ -55,6 +55,9 @@ type Result struct {
 	Findings []Finding // in order of rule
 	Missed   []string  // the first few eligible duties that did not land, each with its committee's faults
 	Outcomes []Outcome // in order of slot
+	// OddTargets tells of each vote in an epoch's first slot whose target is neither that slot's block nor the one before.
+	// The scenario format has no rule on them, so they are no findings.
+	OddTargets []string
 	// ExtraOutcomes is Outcomes for the sync messages, aggregates and contributions. A Miss here has no details.
 	ExtraOutcomes []Outcome
 	Bites         Bites

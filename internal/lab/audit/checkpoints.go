@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -20,6 +21,10 @@ func (r *run) checkCheckpoints(v *validator) {
 			r.result.Report.WrongTargets++
 			r.find(WrongTarget, "Validator %d (operators %v) signed %s, whose target root is %.10s, not %.10s.",
 				v.Index, members, describe(vote), vote.Target.Root, r.slots[vote.Slot].Target)
+		}
+		if r.oddTarget(vote) {
+			r.result.OddTargets = append(r.result.OddTargets, fmt.Sprintf("Validator %d (operators %v) signed %s, whose target root is %.10s.",
+				v.Index, members, describe(vote), vote.Target.Root))
 		}
 		if r.WrongSource(vote, members) {
 			r.result.Report.WrongSources++
@@ -43,6 +48,17 @@ func (t *Timeline) WrongTarget(vote duty.Attestation, members []uint32) bool {
 		}
 	}
 	return excused < threshold(members)
+}
+
+// oddTarget reports whether a vote of an epoch's first slot names another target than a node that is in step can have.
+func (t *Timeline) oddTarget(vote duty.Attestation) bool {
+	slot, measured := t.slots[vote.Slot]
+	if !measured || vote.Slot != t.firstOfEpoch(vote.Slot) {
+		return false
+	}
+	root := vote.Target.Root
+	of, isBlock := t.slotOfBlock[root]
+	return root != slot.Target && root != slot.Parent && (!isBlock || of+1 < vote.Slot)
 }
 
 // WrongSource reports whether a committee that signed an attestation broke the rule on sources.

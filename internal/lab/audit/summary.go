@@ -72,6 +72,9 @@ func (r *Result) Summary() string {
 		say("Partials    not recorded, so only what reached the chain was judged")
 	}
 	list(fmt.Sprintf("Eligible duties missed (%d of %d):", len(r.Missed), missed), r.Missed)
+	const mostListed = 10
+	list(fmt.Sprintf("Votes in an epoch's first slot for an old or unknown target, on which there is no rule (%d):", len(r.OddTargets)),
+		r.OddTargets[:min(mostListed, len(r.OddTargets))])
 	list("The machine itself disturbed the run, which excuses nothing:", report.Stalls)
 	list("Findings:", report.Reasons)
 	if gap := r.PossibleGap(); gap != "" {
