@@ -72,6 +72,7 @@ type Engine struct {
 	recovery     *recovery.Machine
 	peersAhead   time.Duration // how far most peers' clocks seem ahead of ours, or 0 if that is not far
 	storeFailing bool
+	lastAgreed   Instant   // when the beacon nodes' clocks last agreed with ours, or our start
 	settled      time.Time // every duty that was due by then has had its trace reported
 }
 
@@ -107,6 +108,7 @@ func New(cfg Config, clock *recovery.Clock) *Engine {
 		auths:   map[builderTurn]tbls.Signature{},
 		inbox:   newInbox(cfg.Chain.SlotsPerEpoch),
 	}
+	e.lastAgreed = clock.Now()
 	e.registrations = map[duty.ValidatorIndex]keptRegistration{}
 	e.recovery = recovery.New(recovery.Config{
 		Self:     cfg.Self,

@@ -36,6 +36,7 @@ func (e *Engine) onClocksRead(answer ClocksRead) {
 		e.slot.inSync = true
 	}
 	e.recovery.HearClocks(answer.Began, answer.Readings)
+	e.noteClockAgrees(answer)
 }
 
 func (e *Engine) onPlansSaved(saved PlansSaved) {

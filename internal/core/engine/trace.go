@@ -95,13 +95,16 @@ func (e *Engine) settle(until time.Time) {
 	if end := e.Chain.Start(e.slot.number + 1); end.Before(until) {
 		until = end
 	}
+	until = e.surelyOver(until)
 	if !until.After(e.settled) {
 		return
 	}
 	var traces []DutyTrace
 	first, _ := e.Chain.SlotAt(e.settled)
 	known := duty.Slot(2 * e.Chain.SlotsPerEpoch) // no duty is known for longer ahead
-	for s := max(first, e.slot.number-min(known, e.slot.number)); s <= e.slot.number; s++ {
+	last, _ := e.Chain.SlotAt(until)
+	last = min(last, e.slot.number)
+	for s := max(first, last-min(known, last)); s <= last; s++ {
 		for _, d := range e.agenda(s) {
 			if due := e.Chain.DueAt(d); !d.Kind.Submitted() || !due.After(e.settled) || due.After(until) {
 				continue

@@ -83,7 +83,7 @@ func (c *Client) fetchWithBuilders(ctx context.Context, q duty.Query) (duty.Valu
 	defer cancel()
 	listed := make(chan duty.StakedBuilders, 1)
 	go func() {
-		staked, _ := ask(ctx, c, stakedBuilders)
+		staked, _ := askPatiently(ctx, c, stakedBuilders)
 		listed <- staked
 	}()
 	value, err := c.fetch(ctx, q)

@@ -75,6 +75,35 @@ func (c *Client) tell(ctx context.Context, send func(context.Context, *node) err
 	})
 }
 
+// insist is tell for what has no second chance. A spare may say yes and drop it.
+// So while the node that we go by is healthy, we wait for its answer too, and its refusal counts.
+func (c *Client) insist(ctx context.Context, send func(context.Context, *node) error) error {
+	preferred := c.preferred()
+	verdict := make(chan error, 1)
+	err := c.each(ctx, func(ctx context.Context, n *node) error {
+		err := c.admit(ctx, n)
+		if err == nil {
+			err = send(ctx, n)
+		}
+		if n == preferred {
+			verdict <- err
+		}
+		return err
+	})
+	if err != nil || preferred.snapshot().problem != nil {
+		return err
+	}
+	select {
+	case err = <-verdict:
+	case <-time.After(c.patience()):
+	case <-ctx.Done():
+	}
+	if preferred.snapshot().problem != nil {
+		return nil
+	}
+	return err
+}
+
 // each calls put for all nodes at once, and returns when one succeeds. The others get until ctx's deadline.
 // Once every healthy node has failed, those that had a problem before get only a moment more.
 func (c *Client) each(ctx context.Context, put func(context.Context, *node) error) error {

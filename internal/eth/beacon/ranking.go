@@ -102,11 +102,15 @@ func ask[T any](ctx context.Context, c *Client, q question[T]) (T, error) {
 // askPatiently is ask for a question that takes a healthy node a while, such as the request for a block.
 // Later nodes are asked as soon as ask would, but their answers are kept back while an earlier node may still answer.
 func askPatiently[T any](ctx context.Context, c *Client, q question[T]) (T, error) {
-	var patience time.Duration
+	return askWithPatience(ctx, c, c.patience(), q)
+}
+
+// patience returns how long a healthy node may take over a slow answer, or zero until the chain is known.
+func (c *Client) patience() time.Duration {
 	if chain := c.chain.Load(); chain != nil {
-		patience = chain.Span(duty.SlowAnswer)
+		return chain.Span(duty.SlowAnswer)
 	}
-	return askWithPatience(ctx, c, patience, q)
+	return 0
 }
 
 func askWithPatience[T any](ctx context.Context, c *Client, patience time.Duration, q question[T]) (T, error) {

@@ -101,5 +101,6 @@ func (c *Client) SubmitExit(
 	ctx context.Context, epoch duty.Epoch, index duty.ValidatorIndex, signature tbls.Signature,
 ) error {
 	exit := signed{object{"epoch": number(epoch), "validator_index": number(index)}, signature}
-	return c.post(ctx, request{path: "/eth/v1/beacon/pool/voluntary_exits", body: encode(exit)})
+	r := request{path: "/eth/v1/beacon/pool/voluntary_exits", body: encode(exit)}
+	return c.insist(ctx, func(ctx context.Context, n *node) error { return n.post(ctx, r) })
 }

@@ -32,47 +32,67 @@ type singleAttestation struct {
 }
 
 // Submit publishes duties done, through every node: each block or envelope in a request of its own,
-// and one request for each other kind. A failure does not hold back the rest.
+// and one request for each other kind. A failure does not hold back the rest, and ErrorFor says whose it was.
 func (c *Client) Submit(ctx context.Context, done []duty.Signed) error {
 	chain, err := c.Chain(ctx)
 	if err != nil {
 		return err
 	}
 	type list struct{ path, fork string }
-	lists := map[list][]any{}
-	var sends []func() error
+	lists := map[list]*submission{}
+	var sends []*submission
+	alone := func(i int, send func() error) { sends = append(sends, &submission{duties: []int{i}, send: send}) }
 	var blocks sync.WaitGroup // a node refuses an envelope until it has the block
-	for _, s := range done {
+	for i, s := range done {
 		fork := chain.ForkAt(chain.EpochOf(s.Duty.PolicySlot())).Name
 		switch path, item := itemFor(s); {
 		case s.Duty.Kind == duty.KindProposal:
 			blocks.Add(1)
-			sends = append(sends, func() error {
+			alone(i, func() error {
 				defer blocks.Done()
 				return c.submitBlock(ctx, s, fork)
 			})
 		case s.Duty.Kind == duty.KindEnvelope:
-			sends = append(sends, func() error {
+			alone(i, func() error {
 				blocks.Wait()
 				return c.submitBlock(ctx, s, fork)
 			})
 		case item != nil:
-			lists[list{path, fork}] = append(lists[list{path, fork}], item)
+			l := lists[list{path, fork}]
+			if l == nil {
+				l = new(submission)
+				l.send = func() error { return c.post(ctx, request{path: path, fork: fork, body: encode(l.items)}) }
+				lists[list{path, fork}] = l
+				sends = append(sends, l)
+			}
+			l.duties = append(l.duties, i)
+			l.items = append(l.items, item)
 		default:
-			sends = append(sends, func() error { return fmt.Errorf("a beacon node takes no %v", s.Duty.Kind) })
+			alone(i, func() error { return fmt.Errorf("a beacon node takes no %v", s.Duty.Kind) })
 		}
 	}
-	for l, items := range lists {
-		sends = append(sends, func() error {
-			return c.post(ctx, request{path: l.path, fork: l.fork, body: encode(items)})
-		})
-	}
 	if len(sends) == 1 {
-		return sends[0]()
+		return sends[0].send()
 	}
 	errs := make([]error, len(sends))
-	fanout.Over(len(sends), len(sends), func(i int) { errs[i] = sends[i]() })
-	return errors.Join(errs...)
+	byDuty := make([]error, len(done))
+	fanout.Over(len(sends), len(sends), func(i int) {
+		errs[i] = sends[i].send()
+		for _, k := range sends[i].duties {
+			byDuty[k] = errs[i]
+		}
+	})
+	if err := errors.Join(errs...); err != nil {
+		return refusals{err, byDuty}
+	}
+	return nil
+}
+
+// submission is one request of a Submit.
+type submission struct {
+	duties []int // their places among those of the Submit
+	items  []any // of a list
+	send   func() error
 }
 
 // itemFor returns where a duty is published, and as what.
@@ -133,7 +153,7 @@ func (c *Client) submitBlock(ctx context.Context, s duty.Signed, fork string) (e
 	if r.body, err = block.MarshalSSZ(); err != nil {
 		return err
 	}
-	return c.tell(ctx, func(ctx context.Context, n *node) error {
+	return c.insist(ctx, func(ctx context.Context, n *node) error {
 		err := n.post(ctx, r)
 		if refusedWith(err, http.StatusUnsupportedMediaType) {
 			return n.post(ctx, request{path: r.path, fork: fork, headers: r.headers, body: encode(block)})

@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
@@ -70,9 +71,27 @@ func (d *Driver) readClocks() {
 	}, func() { d.step(answer) })
 }
 
+var errTooLate = errors.New("its deadline passed before it could be submitted")
+
+// submit looks at the clock once more, since a batch may have waited for a processor, or for another try.
 func (d *Driver) submit(ctx context.Context, done []duty.Signed) error {
-	err := d.cfg.Beacon.Submit(ctx, done)
-	d.duties.Delivered(done, d.platform.Wall(), err)
+	now := d.platform.Wall()
+	var timely []duty.Signed
+	for _, s := range done {
+		if now.Before(d.chain.DueAt(s.Duty)) {
+			timely = append(timely, s)
+		} else {
+			d.duties.Abandoned(s.Duty, errTooLate)
+		}
+	}
+	if len(timely) == 0 {
+		return nil
+	}
+	err := d.cfg.Beacon.Submit(ctx, timely)
+	now = d.platform.Wall()
+	for i := range timely {
+		d.duties.Delivered(timely[i:i+1], now, beacon.ErrorFor(err, i))
+	}
 	return err
 }
 

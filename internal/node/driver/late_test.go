@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -57,7 +56,6 @@ func TestASignatureIsSubmittedUntilItsDeadline(t *testing.T) {
 }
 
 func TestAnOverloadedOperatorSubmitsNothingAfterTheDeadline(t *testing.T) {
-	known.Bug(t, "W16", `after its deadline`)
 	if submittedAfter(3 * time.Second) {
 		t.Error("a signature was submitted 2.9 s after its deadline")
 	}

@@ -49,11 +49,23 @@ func (t *Tracker) Delivered(done []duty.Signed, at time.Time, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, s := range done {
+		if t.deliveries[s.Duty].accepted != 0 {
+			continue // a batch is tried again whole, and the node may refuse what it has already
+		}
 		d := delivery{err: err}
 		if err == nil {
 			d.accepted = max(1, at.Sub(t.chain.Start(s.Duty.Slot)))
 		}
 		t.deliveries[s.Duty] = d
+	}
+}
+
+// Abandoned notes why a signature is submitted no more, unless a beacon node has answered for it.
+func (t *Tracker) Abandoned(d duty.Duty, why error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, tried := t.deliveries[d]; !tried {
+		t.deliveries[d] = delivery{err: why}
 	}
 }
 
