@@ -24,20 +24,17 @@ type edit struct{ file, pattern, replacement string }
 // It is also the worked example of docs/formats.md.
 var (
 	changeAFrame = []edit{
-		{"base/p2p/hello.go", `\tVersion = 9\n`, "\tVersion = 10\n"},
-		{"core/wire/frame.go", `tagPartials +byte = 2\n`, "tagPartials byte = 64\n"},
+		{"base/p2p/hello.go", `\tVersion = 10\n`, "\tVersion = 11\n"},
+		{"core/wire/frame.go", `tagPartials +byte = 20\n`, "tagPartials byte = 64\n"},
 		{"core/wire/frame.go", `type Partials struct {`, "$0\nAttempt uint32"},
-		{"core/wire/frame.go", `func \(f \*Partials\) code\(`, "func (f *Partials) codeV9("},
-		{"core/wire/frame.go", `case tagPartials:`, "case tagPartialsV9:\nreturn new(partialsV9)\n$0"},
-		{"core/wire/coder.go", `return f, sent, nil`, "return fromVersion9(f), sent, nil"},
+		{"core/wire/frame.go", `func \(f \*Partials\) code\(`, "func (f *Partials) codeV10("},
+		{"core/wire/frame.go", `case tagPartials:`, "case tagPartialsV10:\nreturn new(partialsV10)\n$0"},
+		{"core/wire/coder.go", `fromVersion9\(f\)`, "fromVersion10(f)"},
+		{"node/operator/links.go", `frame = wire.InVersion9\(frame\)`, "_ = wire.InVersion10"},
 	}
-	speakVersion9 = []edit{
-		{"node/operator/links.go", `import \(`, "$0\n\"github.com/splitkey/splitkey/internal/core/wire\""},
-		{
-			"node/operator/links.go",
-			`func \(l driverLinks\) Send\(to cluster.OperatorID, frame \[\]byte\) {`,
-			"$0\nif l.VersionOf(p2p.ID(to)) < 10 {\nframe = wire.InVersion9(frame)\n}\n",
-		},
+	speakVersion10 = []edit{
+		{"node/operator/links.go", `VersionOf\(p2p.ID\(to\)\) < 10`, "VersionOf(p2p.ID(to)) < 11"},
+		{"node/operator/links.go", `_ = wire.InVersion10`, "frame = wire.InVersion10(frame)"},
 	}
 	changeTheStore = []edit{
 		{"core/slashing/log.go", `StoreVersion = 3`, "StoreVersion = 4"},
@@ -53,7 +50,7 @@ var upgradeSeed = flag.String("upgrade-seed", "1", "the seed of the rolling upgr
 
 func TestARollingUpgradeMissesNoEligibleDuty(t *testing.T) {
 	t.Parallel()
-	r := startUpgrade(t, slices.Concat(changeAFrame, speakVersion9, changeTheStore))
+	r := startUpgrade(t, slices.Concat(changeAFrame, speakVersion10, changeTheStore))
 	report := r.held()
 	x := report.Extras
 	for kind, n := range map[string]record.Group{

@@ -12,7 +12,7 @@ import (
 // docs/formats.md says how to change the links or a frame.
 const (
 	// Version is that of the links, and of all frames that they carry.
-	Version = 9
+	Version = 10
 	// OldestVersion is the earliest version that this build speaks.
 	OldestVersion = max(firstReleased, Version-1)
 

@@ -55,6 +55,7 @@ type partialSet struct {
 
 	// These are the collector's.
 	senders   placeSet // only a member's first partial counts
+	sameBasis placeSet // the senders that claim to have signed what we check. Only their bad partials are lies
 	partials  []tbls.Partial
 	waitUntil time.Time // how long to wait for the last partials, once a threshold has come
 	combining bool

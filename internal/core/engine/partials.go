@@ -129,7 +129,10 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 		if signatures[t] == nil {
 			tasks = append(tasks, t)
 		}
-		signatures[t] = append(signatures[t], wire.PartialSignature{Validator: r.Duty.Validator, Point: r.Partial})
+		signatures[t] = append(signatures[t], wire.PartialSignature{
+			Validator: r.Duty.Validator, Point: r.Partial,
+			Basis: wire.BasisOf(r.SigningRoot, r.Sharing.Shares[r.Sharing.X(e.Self)-1]),
+		})
 		set.released = true
 		t.mark(&set.releasedAt)
 		e.counters.Partials++
@@ -160,11 +163,27 @@ func (e *Engine) onPartials(t *task, from *peer, frame *wire.Partials) {
 		e.counters.BadPartials += uint64(len(frame.Signatures))
 		return
 	}
-	t.mark(&t.memberTrace(from.id).Partial)
+	root := e.Chain.SigningRoot(t.message)
+	counts := false
 	for _, signature := range frame.Signatures {
-		if set := t.partialSets[signature.Validator]; set != nil {
-			e.collect(t, set, from.id, signature.Point)
+		set := t.partialSets[signature.Validator]
+		if set == nil {
+			counts = true
+			continue
 		}
+		place := set.validator.X(from.id) - 1
+		basis := wire.BasisOf(root, set.validator.Shares[place])
+		if signature.Basis != basis && signature.Basis != (wire.Basis{}) {
+			continue // the sender goes by another fork or sharing, and either of us may be behind
+		}
+		counts = true
+		if signature.Basis == basis && !set.senders.has(place) {
+			set.sameBasis = set.sameBasis.with(place)
+		}
+		e.collect(t, set, from.id, signature.Point)
+	}
+	if counts {
+		t.mark(&t.memberTrace(from.id).Partial)
 	}
 }
 
@@ -188,7 +207,9 @@ func (e *Engine) onCombined(answer Combined) {
 	for _, x := range answer.Bad {
 		culprit := set.validator.Operators[x-1]
 		e.blame(culprit, answer.Duty)
-		t.catch(culprit, set.validator)
+		if set.sameBasis.has(x - 1) {
+			t.catch(culprit, set.validator)
+		}
 	}
 	completed := t.collector.onCombined(set, answer)
 	if completed {

@@ -13,6 +13,7 @@ const plainSignatures = 32
 // lastDigest is the message that was last signed for one kind of duty. A slot's attestations mostly share one.
 type lastDigest struct {
 	message    duty.Message
+	root       duty.Root
 	digest     *tbls.Digest
 	signatures int
 }
@@ -27,7 +28,7 @@ func (s *Signer) digest(r SignRequest) *tbls.Digest {
 	if last.message != r.Message {
 		isLarge = last.signatures > plainSignatures
 		root := s.chain.SigningRoot(r.Message)
-		last = lastDigest{message: r.Message, digest: tbls.Hash(root[:])}
+		last = lastDigest{message: r.Message, root: root, digest: tbls.Hash(root[:])}
 	}
 	if isLarge && !s.noTable {
 		last.digest.Tabulate()

@@ -38,6 +38,10 @@ type SignResult struct {
 	SignRequest
 	Partial tbls.Point
 	Err     error
+
+	// What the partial is on, and by. The schedule of forks or our seats may have changed since the request.
+	SigningRoot duty.Root
+	Sharing     *cluster.Validator
 }
 
 // Shares holds an operator's share for each generation of each validator.
@@ -98,8 +102,9 @@ func (s *Signer) Sign(requests []SignRequest) []SignResult {
 			if r.Err = s.inTime(r.Duty); r.Err != nil { // the fsync may have taken any time
 				continue
 			}
-			_, share := keys.find(s.chain, r.Duty)
+			sharing, share := keys.find(s.chain, r.Duty)
 			r.Partial = share.SignPartial(s.digest(r.SignRequest))
+			r.SigningRoot, r.Sharing = s.digests[r.Duty.Kind].root, sharing
 		}
 	}
 	return results

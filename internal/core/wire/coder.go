@@ -31,7 +31,7 @@ func Decode(b []byte) (f Frame, sent time.Time, err error) {
 	if c.err != nil || len(c.bytes) > 0 {
 		return nil, sent, ErrMalformed
 	}
-	return f, sent, nil
+	return fromVersion9(f), sent, nil
 }
 
 // coder appends fields to bytes or, when reading, takes them off the front.

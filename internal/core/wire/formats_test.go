@@ -12,6 +12,17 @@ import (
 	stored "github.com/splitkey/splitkey/internal/lab/samples"
 )
 
+func TestPartialsOfVersion9AreReadAndWritten(t *testing.T) {
+	want := partials(attestation, 2)
+	frame := stored.Same(t, "partial-signatures.v9.bin", wire.InVersion9(wire.Encode(stamp, want)))
+	for i := range want.Signatures {
+		want.Signatures[i].Basis = wire.Basis{}
+	}
+	if got, _, err := wire.Decode(frame); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, and the error %v", got, err)
+	}
+}
+
 func TestSampleFrames(t *testing.T) {
 	subject := wire.Subject{Validator: 300, Key: [8]byte{1, 7: 2}, Generation: 3}
 	plan := slashing.Plan{Slot: 70, Source: 4}

@@ -67,11 +67,11 @@ type Partials struct {
 type PartialSignature struct {
 	Validator duty.ValidatorIndex
 	Point     tbls.Point
+	Basis     Basis
 }
 
 const (
 	tagConsensus           byte = 1
-	tagPartials            byte = 2
 	tagReportRequest       byte = 5
 	tagReports             byte = 6
 	tagConfirmationRequest byte = 7
@@ -80,6 +80,7 @@ const (
 	tagReceipt             byte = 17
 	tagGoAhead             byte = 18
 	tagOffer               byte = 19
+	tagPartials            byte = 20
 )
 
 func (*Consensus) tag() byte           { return tagConsensus }
@@ -96,6 +97,8 @@ func blank(tag byte) Frame {
 		return new(Consensus)
 	case tagPartials:
 		return new(Partials)
+	case tagPartialsV9:
+		return new(partialsV9)
 	case tagReportRequest:
 		return new(ReportRequest)
 	case tagReports:
@@ -150,6 +153,18 @@ func (f *Consensus) code(c *coder) {
 }
 
 func (f *Partials) code(c *coder) {
+	f.codeWith(c, func(c *coder, s *PartialSignature) {
+		codePoint(c, s)
+		c.fixed(s.Basis[:])
+	})
+}
+
+func codePoint(c *coder, s *PartialSignature) {
+	number(c, &s.Validator)
+	c.fixed(s.Point[:])
+}
+
+func (f *Partials) codeWith(c *coder, signature func(*coder, *PartialSignature)) {
 	f.Instance.code(c)
 	var message []byte
 	if !c.reading {
@@ -159,8 +174,5 @@ func (f *Partials) code(c *coder) {
 	if c.reading && c.err == nil {
 		f.Message, c.err = duty.ParseMessage(f.Instance.Kind, message)
 	}
-	list(c, &f.Signatures, MaxItems, func(c *coder, s *PartialSignature) {
-		number(c, &s.Validator)
-		c.fixed(s.Point[:])
-	})
+	list(c, &f.Signatures, MaxItems, signature)
 }

@@ -32,7 +32,7 @@ func instance(k duty.Kind) wire.Instance {
 }
 
 func partials(m duty.Message, count int) *wire.Partials {
-	signature := wire.PartialSignature{Validator: math.MaxUint64, Point: tbls.Point{1, 191: 2}}
+	signature := wire.PartialSignature{Validator: math.MaxUint64, Point: tbls.Point{1, 191: 2}, Basis: wire.Basis{3, 7: 4}}
 	return &wire.Partials{Instance: instance(m.Kind()), Message: m, Signatures: slices.Repeat([]wire.PartialSignature{signature}, count)}
 }
 
@@ -113,7 +113,7 @@ func TestFramesChangeOnlyWithTheVersion(t *testing.T) {
 	for _, f := range samples() {
 		hash.Write(wire.Encode(stamp, f))
 	}
-	if got := fmt.Sprintf("version %d: %.8x", p2p.Version, hash.Sum(nil)); got != "version 9: 442cff8c1ca860e9" {
+	if got := fmt.Sprintf("version %d: %.8x", p2p.Version, hash.Sum(nil)); got != "version 10: 20a4df161eca8ee1" {
 		t.Errorf("got %q. If a frame has changed, raise p2p.Version; then put the new line here", got)
 	}
 }

@@ -174,6 +174,9 @@ func (a *adversary) sendPartials(l lies, at time.Time, p *plot, to []qbft.Member
 }
 
 func (a *adversary) send(l lies, at time.Time, p *plot, to []qbft.Member, f wire.Frame) {
+	if partials, ok := f.(*wire.Partials); ok {
+		f = a.withOurBasis(*partials)
+	}
 	a.sendBytes(l, at, p, to, wire.Encode(at, f))
 }
 

@@ -28,6 +28,19 @@ func (a *adversary) ownPartials(validators []duty.ValidatorIndex, m duty.Message
 	return partials
 }
 
+// withOurBasis has each partial claim to be ours, on the frame's message. A collector would not look at it otherwise.
+func (a *adversary) withOurBasis(frame wire.Partials) *wire.Partials {
+	root := a.Chain.SigningRoot(frame.Message)
+	frame.Signatures = slices.Clone(frame.Signatures)
+	for i, s := range frame.Signatures {
+		frame.Signatures[i].Basis = wire.Basis{}
+		if v := a.validator(s.Validator); v != nil && slices.Contains(v.Operators, a.Self) {
+			frame.Signatures[i].Basis = wire.BasisOf(root, v.Shares[v.X(a.Self)-1])
+		}
+	}
+	return &frame
+}
+
 // complete returns the validator's signature on a signing, if the gang's shares fill the gap to the threshold.
 func (a *adversary) complete(v *cluster.Validator, d *signing) (signature tbls.Signature, ok bool) {
 	if v == nil || d == nil {

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
@@ -54,7 +53,6 @@ func TestWrongTarget(t *testing.T) {
 // The scenario format exempts an epoch's first slot from its rule on targets, so this can be no finding.
 // But no member is faulty, and no node has named that target: a reader must be told.
 func TestATargetThatIsNoBlockIsReportedInAnEpochsFirstSlotToo(t *testing.T) {
-	known.Bug(t, "J3", `nothing tells of the wrong target`)
 	f := newFixture(t, 4, 4, 8)
 	astray := vote(4)
 	astray.Target.Root = duty.Root{9}
