@@ -5,12 +5,14 @@
 **How it showed.** The project's judges passed `c99aaf23` while it could slash, because they excuse some bugs or never draw them.
 
 **Cause.** The simulation has `succession.excuses`, which even skips the check for slashing (S1), `failedAfterGoAhead` (M4), `membersFor` (M1) and `mayBeLockedOut` (M8; seed 7000000023 fails without it).
-The histories have `caseTooManyForgot` (S1), and the audit exempts first slots (W2). The lab's liars also tell none of the lies of C1, C5, M2, M3 and M5.
+The histories have `caseTooManyForgot` (S1). The lab's liars also tell none of the lies of C1, C5, M2, M3 and M5.
 
 **Narrowed for S1.** The simulation now plays the witnesses, and its members need a clearing. `succession.excuses` covers only a promise that its pool has stretched further than a key manager allows: one for a later epoch than the next, or one under the certificate's epoch.
 The mutant `a-start-clears` shows that it finds S1. `TestHistoriesOfRestores` asks the witnesses with the product's code, and excuses no lost limit. It finds that mutant in 2 of its first 12 histories, and nothing in the product in its first 20.
 The other histories have wrong clocks, takeovers and stops, but no clearing. So they still have `caseTooManyForgot`.
 
-**Lead.** Narrow each excuse to what was shown impossible, with the fix of its bug. The audit's exit code follows the scenario format, which exempts first slots. So the audit can only report such a target beside its verdict.
+**Lead.** Narrow each excuse to what was shown impossible, with the fix of its bug.
 
-**Tests.** Marked as expected to fail: `TestATargetThatIsNoBlockIsReportedInAnEpochsFirstSlotToo` (`internal/lab/audit`). It shows the audit's excuse. No test shows the others yet.
+**Done so far.** The audit's exit code follows the scenario format, which exempts first slots (W2). It now lists an old or unknown target of such a slot beside its verdict: `TestATargetThatIsNoBlockIsReportedInAnEpochsFirstSlotToo`.
+
+**Tests.** Marked as expected to fail: `TestTheJudgeExcusesNoBlockThatWasLostWithItsLeader` (`internal/lab/sim`). It shows the excuse for M4. No test shows the others yet.

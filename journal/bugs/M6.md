@@ -1,11 +1,14 @@
 # M6: Under Gloas a spare costs blocks, though the first node is healthy
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed. Found at `c99aaf23`.
 
-**How it showed.** Under Gloas a spare costs blocks, though the first node is healthy: by a "200" for an envelope that it drops, or by an empty list of builders. Breaks P4, and P26 of [the promises](../evidence/promises.md).
+**How it showed.** A spare answered "200" to an envelope that it dropped, or listed no builders. Breaks P4 and P26 of [the promises](../evidence/promises.md).
 
-**Cause.** `Client.each` returns on any node's success, as `SubmitExit` does too; `fetchWithBuilders` does not wait.
+**Cause.** `Client.each` returned on any node's success, so the first node's refusal led to no second try. `fetchWithBuilders` took the quickest list.
 
-**Lead.** Begin with the cause. A trial patch was written to show it, and is no fix.
+**Fix.** For a block, an envelope or an exit, `Client.insist` also waits for the node that we go by, and its refusal counts while it is healthy. The list of builders is asked for patiently.
 
-**Tests.** Marked as expected to fail: `TestASpareThatSwallowsBlocksCostsNoEnvelope` (`internal/lab/virtual`), `TestASpareThatListsNoBuildersCostsNoBlock` (`internal/lab/virtual`).
+**Cost.** A first node that hangs holds an envelope back for up to a sixth of a slot, and may leave a member without the list of builders.
+A block that only a spare took is tried again, and counts as refused if the healthy first node never takes it.
+
+**Tests.** `TestASpareThatSwallowsBlocksCostsNoEnvelope` and `TestASpareThatListsNoBuildersCostsNoBlock`, in `internal/lab/virtual`.

@@ -1,11 +1,16 @@
 # W13: Duties that landed are counted as missed
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed. Found at `c99aaf23`.
 
-**How it showed.** Duties that landed are counted as missed: all of a batch in which the node refused one kind, and future slots after a clock was briefly ahead. Breaks P56 of [the promises](../evidence/promises.md).
+**How it showed.** All duties of a batch were missed if the node refused one kind. After a clock was briefly ahead, so were those of slots still to come. Breaks P56 of [the promises](../evidence/promises.md).
 
-**Cause.** `Driver.submit` has one error for a batch; `Engine.settle` goes by the wrong clock.
+**Cause.** `Driver.submit` had one error for a batch. `Engine.settle` went by the wall clock alone.
 
-**Lead.** No fix has been tried yet. Begin with the cause.
+**Fix.** `beacon.ErrorFor` gives each duty the error of its own request, and a later try never undoes an acceptance.
+After a leap of the clock that no node has confirmed, duties are settled only as the monotonic clock passes them (`engine/overdue.go`).
 
-**Tests.** Marked as expected to fail: `TestAnAcceptedAttestationIsNotCountedAsMissed` (`internal/lab/virtual`), `TestAClockThatWasAheadLeavesNoMissOfASlotToCome` (`internal/lab/virtual`).
+A node that refuses some items of one list still fails that whole request.
+
+**Cost.** After a suspension, the misses are reported only once a node has shown the time.
+
+**Tests.** `TestAnAcceptedAttestationIsNotCountedAsMissed` and `TestAClockThatWasAheadLeavesNoMissOfASlotToCome`, in `internal/lab/virtual`.

@@ -1,11 +1,17 @@
 # W4: An honest member is "caught lying", and the standing rule takes its seats
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed. Found at `c99aaf23`.
 
-**How it showed.** An honest member is "caught lying", and the standing rule takes its seats. A node that is upgraded late for a fork does it, with no attacker. So can outdated shares ([the review of mending](../evidence/mending-review.md)), and once a disk that was full for 2 s. Breaks P49, P56 of [the promises](../evidence/promises.md).
+**How it showed.** A member's node was upgraded three slots after a fork. Its partials failed their checks, and the standing rule replaced it as a cheat. Outdated shares did the same. Breaks P49 and P56 of [the promises](../evidence/promises.md).
 
-**Cause.** `wire.Partials` names neither the fork version nor the sharing, and `poolWatch` keeps one failed pairing for good.
+**Cause.** `wire.Partials` named neither the fork version nor the sharing, so a failed pairing could not tell a lie from a difference.
 
-**Lead.** Name both, and count a mismatch as an absence.
+**Fix.** Each partial names its basis: a hash of the signing root and of the public share, as the signer used them. A collector takes one with another basis for absent.
+It calls a member a liar only if the basis is its own and the check fails.
 
-**Tests.** Marked as expected to fail: `TestAMemberWhoseNodeIsUpgradedLateIsNoCheat` (`internal/lab/virtual`).
+A member was once caught after its disk had been full for 2 s. That case has no repro, and was not traced.
+
+**Cost.** Version 10 of the links, with a new tag and 8 more bytes for each partial. A peer of version 9 gets the old frame. Its own bad partials are left out, and never count as lies, and it may still accuse as before.
+A liar can pass for absent by naming another basis, as it could by silence.
+
+**Tests.** `TestAMemberWhoseNodeIsUpgradedLateIsNoCheat` (`internal/lab/virtual`), `TestABadPartialIsALieOnlyOnOurOwnBasis` (`internal/core/engine`) and `TestPartialsOfVersion9AreReadAndWritten` (`internal/core/wire`).

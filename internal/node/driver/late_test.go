@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -58,5 +62,28 @@ func TestASignatureIsSubmittedUntilItsDeadline(t *testing.T) {
 func TestAnOverloadedOperatorSubmitsNothingAfterTheDeadline(t *testing.T) {
 	if submittedAfter(3 * time.Second) {
 		t.Error("a signature was submitted 2.9 s after its deadline")
+	}
+}
+
+// countingLinks counts the frames that they are given.
+type countingLinks struct {
+	Links
+	sent int
+}
+
+func (l *countingLinks) Send(cluster.OperatorID, []byte) { l.sent++ }
+
+// The engine released a partial in time, but its step took until after the deadline.
+func TestAnOverloadedOperatorSendsNoPartialAfterTheDeadline(t *testing.T) {
+	known.Bug(t, "W16", `after its deadline`)
+	chain := &duty.Chain{
+		Genesis: time.Unix(1_700_000_000, 0), SlotLength: 12 * time.Second, SlotsPerEpoch: 32, Deadline: 4 * time.Second,
+	}
+	due, links := chain.Due(100), new(countingLinks)
+	d := &Driver{platform: &overloaded{now: due.Add(70 * time.Millisecond)}, chain: chain, folder: Folder{Links: links}}
+	frame := &wire.Partials{Instance: wire.Instance{Kind: duty.KindAttestation, Slot: 100}, Message: duty.Attestation{}}
+	d.perform(engine.Send{To: 2, Frame: wire.Encode(due.Add(-100*time.Millisecond), frame)})
+	if links.sent > 0 {
+		t.Error("a partial was sent 70 ms after its deadline")
 	}
 }
