@@ -3,6 +3,7 @@ package engine_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -180,9 +181,28 @@ func TestASignerThatStaysFencedIsAskedOnlyTwice(t *testing.T) {
 }
 
 // One member hears of a refresh a second into its first slot, and has signed with its old share by then.
+// Its partial names that share, and is left out. Even one that named the new share would be no lie so soon.
 func TestAMemberThatIsLateForARefreshIsNotCalledALiar(t *testing.T) {
+	t.Run("it names its old share", func(t *testing.T) { beLateForARefresh(t, false) })
+	t.Run("it names the new share", func(t *testing.T) { beLateForARefresh(t, true) })
+}
+
+func beLateForARefresh(t *testing.T, namesNewShare bool) {
 	const late = 3
 	n := newNetwork(t, 4, 1, 2, 3, 4)
+	usedOldShare := false
+	n.tamper = func(from, _ cluster.OperatorID, f wire.Frame) wire.Frame {
+		if p, ok := f.(*wire.Partials); ok && from == late && p.Instance.Slot == handover.Slot {
+			s := &p.Signatures[0]
+			v := n.keys.Successors[s.Validator]
+			ofNewShare := wire.BasisOf(chain.SigningRoot(p.Message), v.Shares[v.X(late)-1])
+			usedOldShare = usedOldShare || s.Basis != ofNewShare
+			if namesNewShare {
+				s.Basis = ofNewShare
+			}
+		}
+		return f
+	}
 	n.intercept = func(m *member, action engine.Action) (handled bool) {
 		if lie, caught := action.(engine.Caught); caught {
 			t.Errorf("operator %d says that operator %d has lied", m.Self, lie.Peer)
@@ -198,5 +218,8 @@ func TestAMemberThatIsLateForARefreshIsNotCalledALiar(t *testing.T) {
 	n.runTo(handover.Slot, time.Second)
 	n.reseat(c)
 	n.expectLanded("xxxxxxxxxxxx")
-	n.expectNotice(n.members[1], fmt.Sprintf("operator %d sent a bad partial", late))
+	blamed := strings.Contains(n.members[1].notices, fmt.Sprintf("operator %d sent a bad partial", late))
+	if !usedOldShare || blamed != namesNewShare {
+		t.Errorf("it used its old share: %v; it was blamed: %v", usedOldShare, blamed)
+	}
 }

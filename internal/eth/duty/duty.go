@@ -234,6 +234,9 @@ type Signed struct {
 	Message   Message
 	Value     Value // nil for a kind that is not agreed on, but for an envelope
 	Signature tbls.Signature
+
+	// Timeless has it submitted even after the duty's deadline. The honest engine never asks for that.
+	Timeless bool
 }
 
 // ParseMessage reads a message from untrusted bytes.

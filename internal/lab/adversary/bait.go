@@ -166,6 +166,7 @@ func (a *adversary) submit(v *cluster.Validator, d *signing, signature tbls.Sign
 	}
 	if signed.Value != nil {
 		d.submitted = true
+		signed.Timeless = true // an old vote still gets its validator slashed
 		a.actions = append(a.actions, engine.Submit{Signed: signed})
 		a.countLies(bait)
 	}

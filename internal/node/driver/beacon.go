@@ -78,7 +78,7 @@ func (d *Driver) submit(ctx context.Context, done []duty.Signed) error {
 	now := d.platform.Wall()
 	var timely []duty.Signed
 	for _, s := range done {
-		if now.Before(d.chain.DueAt(s.Duty)) {
+		if s.Timeless || now.Before(d.chain.DueAt(s.Duty)) {
 			timely = append(timely, s)
 		} else {
 			d.duties.Abandoned(s.Duty, errTooLate)

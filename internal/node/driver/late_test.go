@@ -80,7 +80,7 @@ func TestAnOverloadedOperatorSendsNoPartialAfterTheDeadline(t *testing.T) {
 		Genesis: time.Unix(1_700_000_000, 0), SlotLength: 12 * time.Second, SlotsPerEpoch: 32, Deadline: 4 * time.Second,
 	}
 	due, links := chain.Due(100), new(countingLinks)
-	d := &Driver{platform: &overloaded{now: due.Add(70 * time.Millisecond)}, chain: chain, folder: Folder{Links: links}}
+	d := &Driver{platform: &overloaded{now: due.Add(70 * time.Millisecond)}, chain: chain, folder: &Folder{Links: links}}
 	frame := &wire.Partials{Instance: wire.Instance{Kind: duty.KindAttestation, Slot: 100}, Message: duty.Attestation{}}
 	d.perform(engine.Send{To: 2, Frame: wire.Encode(due.Add(-100*time.Millisecond), frame)})
 	if links.sent > 0 {
