@@ -16,6 +16,12 @@ import (
 // In an epoch's first slot, two honest nodes have the block and one lacks it. The liar leads the second round before
 // one of the two has answered. So its reports prove no value, and it proposes the last block but one.
 func TestALiarThatLeavesAReportOutGetsNoOldTargetSigned(t *testing.T) {
+	for late := 100 * time.Millisecond; late <= time.Second; late += 100 * time.Millisecond {
+		t.Run(late.String(), func(t *testing.T) { leaveAReportOut(t, late) })
+	}
+}
+
+func leaveAReportOut(t *testing.T, late time.Duration) {
 	const s = firstSlot + slotsPerEpoch
 	n := newChainNetwork(t, 4)
 	n.runTo(s, -step)
@@ -24,7 +30,7 @@ func TestALiarThatLeavesAReportOutGetsNoOldTargetSigned(t *testing.T) {
 		m.blockLag = n.attestationWait - 2*step
 	}
 	n.members[n.leader(s, 3)].headless = true
-	n.answerLate(n.members[n.leader(s, 4)], s, n.attestationWait+400*time.Millisecond)
+	n.answerLate(n.members[n.leader(s, 4)], s, n.attestationWait+late)
 	epoch := chain.EpochOf(s)
 	stale := duty.Attestation{
 		Slot: s, Head: blockOf(s - 2),
@@ -34,7 +40,7 @@ func TestALiarThatLeavesAReportOutGetsNoOldTargetSigned(t *testing.T) {
 		if m.Type == qbft.Propose {
 			m.Value = stale.Bytes()
 		}
-		return m.Type == qbft.Propose
+		return m.Round == 1 || m.Type == qbft.Propose || m.Type == qbft.RoundChange
 	})
 	n.members[n.leader(s, 2)].answer = func(duty.Attestation) duty.Attestation { return stale }
 	n.runTo(s+1, -step)
