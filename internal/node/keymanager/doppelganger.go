@@ -131,8 +131,8 @@ func (f *ChainFollower) awaitsLaterImport(key tbls.PublicKey) bool {
 	if seen := f.observations[key]; !seen.warned {
 		seen.warned = true
 		f.observations[key] = seen
-		f.Log.Warn("an imported key waits, since its pool's log has a later import than ours, or we lack that log: "+
-			"have the pool run `splitkey pool status`", "key", key)
+		f.Log.Warn("an imported key waits, since its pool's log has a later import than ours, or too few witnesses "+
+			"have shown us that log: have the pool run `splitkey pool status`", "key", key)
 	}
 	return true
 }

@@ -42,7 +42,7 @@ type ChainFollower struct {
 	ShareDB ShareDB
 	Node    BeaconNode
 	Proofs  Proofs
-	LogOf   func(pool manifest.Digest) *poollog.State // nil only where no key is imported twice
+	LogOf   func(pool manifest.Digest) *poollog.State // as Config.HeardLog; nil only where no key is imported twice
 	Chain   *duty.Chain
 	Now     func() time.Time
 	Log     *slog.Logger

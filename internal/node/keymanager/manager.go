@@ -21,6 +21,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 )
@@ -65,6 +66,9 @@ type Config struct {
 	Condition func() keyapi.Condition
 	// Nodes describes the operator's beacon nodes to anybody who has a pool's definition. It may be nil.
 	Nodes func() []keyapi.BeaconNode
+	// HeardLog returns nil until a pool's witnesses have answered since the last start. It is nil for an operator that
+	// calls nobody.
+	HeardLog func(pool manifest.Digest) *poollog.State
 }
 
 // Manager answers pools, and exchanges messages with the Managers of its peers. It is safe for concurrent use.
@@ -95,6 +99,9 @@ type Manager struct {
 // New returns a Manager. It handles no frame from a peer until Run is called.
 func New(cfg Config) *Manager {
 	c := cfg.ShareDB.Contents()
+	if cfg.HeardLog == nil {
+		cfg.HeardLog = cfg.Logs.State
+	}
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	return &Manager{
 		Config: cfg, self: c.Record, identity: c.Identity, inbox: newInbox(),

@@ -31,7 +31,7 @@ func (o *operator) onChain(chain *duty.Chain) error {
 		ShareDB: o.shareDB,
 		Node:    o.node,
 		Proofs:  o.keyManager,
-		LogOf:   o.keyManager.Logs.StateSoon,
+		LogOf:   o.asker.HeardLog,
 		Chain:   chain,
 		Now:     o.seams.Now,
 		Log:     o.log.Logger,

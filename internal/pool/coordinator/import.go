@@ -60,6 +60,9 @@ func (p *Pool) importKeys(
 	if err != nil {
 		return nil, err
 	}
+	if err := p.logImportsAgain(ctx, jobs); err != nil {
+		return nil, err
+	}
 
 	for _, j := range jobs {
 		v := p.validatorOf(j)
@@ -211,14 +214,13 @@ func (p *Pool) considerRenewal(j *job) {
 	if c.LowWatermark.Covers(j.atLeast) && len(summary.DoppelgangerDetected) == 0 && !p.awaitsLaterImport(v) {
 		return
 	}
-	maySign := summary.Signing + len(summary.Silent) + len(summary.Fenced) + len(summary.Stopping)
 	// A later start holds only if at most f members may sign already. To restart a check, it is enough that the
 	// committee does not sign: the members would take its votes for a doppelganger's.
 	mostSigning := c.Members.F()
 	if c.LowWatermark.Covers(j.atLeast) {
 		mostSigning = c.Members.Threshold() - 1
 	}
-	if c.Generation > 0 || maySign > mostSigning {
+	if c.Generation > 0 || summary.maySign() > mostSigning {
 		j.fail(errors.New("some members do not answer, or sign already, so it gets no later start; " +
 			"if the key still runs elsewhere, stop that at once"))
 		return

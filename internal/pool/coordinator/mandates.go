@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -22,6 +23,7 @@ func (p *Pool) ReadLog(ctx context.Context) error {
 	p.links = newLinkReport()
 	p.holdings = map[manifest.Digest]holdings{}
 	p.surveyed = map[manifest.Digest]*validator{}
+	p.shownImports = map[manifest.Digest]duty.Watermark{}
 	dial := func(ctx context.Context, logged manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
 		return p.Dial(ctx, p.latest(logged), key)
 	}

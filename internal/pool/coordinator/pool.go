@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -95,6 +96,8 @@ type Pool struct {
 	links       linkReport
 	holdings    map[manifest.Digest]holdings   // by ticket
 	surveyed    map[manifest.Digest]*validator // each validator as the log had it when its members were asked
+	// shownImports covers, by sharing, the low watermark of each import's certificate that a member has shown.
+	shownImports map[manifest.Digest]duty.Watermark
 }
 
 // CheckFolder fails if a folder is that of a pool from before the log. Such a folder is left as it is.

@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"context"
 	"fmt"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -11,24 +13,78 @@ import (
 
 // This file says where a key stands that was imported more than once, or whose import has failed.
 
-// importedHistory returns a watermark over those of all the key's imports of which we have a certificate.
+// importedHistory returns a watermark over those of all the key's imports of which we have seen a certificate.
 func (p *Pool) importedHistory(v *validator) (history duty.Watermark) {
 	for _, s := range sharingsOf(v, 0) {
 		if c := p.certificateOf(s); c != nil {
-			history = history.Max(c.LowWatermark)
+			history = history.Max(c.LowWatermark).Max(p.shownImports[s.Digest])
 		}
 	}
 	return history
 }
 
+// claimsOtherImport reports whether a member names an import of a certificate's sharing that none which we have seen
+// covers. Two copies of the pool can each certify a watermark that does not cover the other's.
+func (p *Pool) claimsOtherImport(v *validator, c *manifest.Certificate) bool {
+	digest := c.Digest()
+	seen := c.LowWatermark.Max(p.shownImports[digest])
+	for _, h := range p.holdings[v.Ticket] {
+		if h.Import.Sharing == digest && !seen.Covers(h.Import.LowWatermark) {
+			return true
+		}
+	}
+	return false
+}
+
+// logImportsAgain gives the owner the last word in the log, for each key that may sign already and so gets no later
+// start. A member whose check is still open would otherwise never take its fellows' verdicts.
+func (p *Pool) logImportsAgain(ctx context.Context, jobs []*job) error {
+	var outcomes []poollog.Outcome
+	for _, j := range jobs {
+		v := p.validatorOf(j)
+		if v == nil || v.Open != nil || len(v.Generations) != 1 {
+			continue
+		}
+		last := lastSharing(v, 0)
+		c := p.certificateOf(last)
+		if c == nil || !p.State().HasFullerImport(v.Ticket, c.ImportName()) ||
+			!c.LowWatermark.Covers(j.atLeast.Max(p.importedHistory(v))) {
+			continue
+		}
+		summary := p.summariseValidator(v, c)
+		waiting := slices.Concat(summary.DoppelgangerChecking, summary.DoppelgangerDetected, summary.DoppelgangerBlocked)
+		hasRoom := len(last.Watermarks) < poollog.MaxImportWatermarks
+		if len(waiting) > 0 && hasRoom && summary.maySign() >= c.Members.Threshold() {
+			outcomes = append(outcomes, poollog.OutcomeOf(&c.Sharing, c.LowWatermark))
+		}
+	}
+	for chunk := range slices.Chunk(outcomes, poollog.MaxItems) {
+		change := func(*poollog.State) (*poollog.Change, error) { return &poollog.Change{Watermarks: chunk}, nil }
+		if err := p.writer.Append(ctx, change); err != nil {
+			return err
+		}
+		p.writer.Spread(ctx)
+	}
+	return nil
+}
+
+// maySign counts the members that are not known to wait for their doppelganger check, or to lack their share.
+func (s ValidatorSummary) maySign() int {
+	return s.Signing + len(s.Silent) + len(s.Fenced) + len(s.Stopping)
+}
+
 // awaitsLaterImport reports whether a key cannot sign because the log has a fuller import than its certificate's.
 // Members end no doppelganger check then. That import was interrupted, or a thief of the hot key has logged it.
+// Or the certificate is the fuller import, and the members refuse it for a rival's.
 func (p *Pool) awaitsLaterImport(v *validator) bool {
 	if !v.Imported() || len(v.Generations) != 1 {
 		return false
 	}
 	c := p.current(v)
-	if c == nil || !p.State().HasFullerImport(v.Ticket, c.ImportName()) {
+	if c == nil {
+		return false
+	}
+	if !p.State().HasFullerImport(v.Ticket, c.ImportName()) && c.LowWatermark.Covers(p.shownImports[c.Digest()]) {
 		return false
 	}
 	waiting, cleared := 0, 0

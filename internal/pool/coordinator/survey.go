@@ -6,6 +6,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -66,6 +67,7 @@ type wanted struct {
 	name    keyapi.SharingName
 	claimed []cluster.OperatorID // the operators that say they have it
 	found   *manifest.Certificate
+	imports duty.Watermark // covers each import that was shown, and that found did not cover then
 }
 
 func (conns *connections) fetchCertificates(validators []*validator, askEvery bool) error {
@@ -88,7 +90,12 @@ func (conns *connections) fetchCertificates(validators []*validator, askEvery bo
 		for _, id := range asked {
 			ask(id, w.name, func(shown keyapi.Shown, _ error) {
 				c := shown.Certificate
-				if c != nil && outranks(c, w.found) && isCertificateOf(state, w.name.Digest, c) {
+				if c == nil || w.found != nil && w.found.LowWatermark.Covers(c.LowWatermark) ||
+					!isCertificateOf(state, w.name.Digest, c) {
+					return
+				}
+				w.imports = w.imports.Max(c.ImportName().LowWatermark)
+				if outranks(c, w.found) {
 					w.found = c
 				}
 			})
@@ -96,6 +103,9 @@ func (conns *connections) fetchCertificates(validators []*validator, askEvery bo
 	})
 	var found []*manifest.Certificate
 	for _, w := range all {
+		if w.imports != (duty.Watermark{}) {
+			conns.shownImports[w.name.Digest] = conns.shownImports[w.name.Digest].Max(w.imports)
+		}
 		if w.found != conns.certificates[w.name.Digest] && w.found != nil {
 			found = append(found, w.found)
 		}
@@ -123,7 +133,7 @@ func (p *Pool) want(logged sharing) *wanted {
 	ours := p.certificateOf(logged)
 	if ours != nil {
 		mayBeRenewed := ours.Generation == 0 && ours.LowWatermark != logged.Watermarks[len(logged.Watermarks)-1]
-		if !mayBeRenewed {
+		if !mayBeRenewed && !p.claimsOtherImport(v, ours) {
 			return nil
 		}
 	}

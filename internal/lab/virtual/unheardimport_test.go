@@ -1,0 +1,71 @@
+package virtual_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+func copyOver(n *virtual.Network, to, from string) {
+	if err := errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(from))); err != nil {
+		n.T.Fatal(err)
+	}
+}
+
+// A second import succeeds. Three members then go back to disks from before it, while the fourth and the witnesses are
+// away for longer than a doppelganger check. The witnesses come back first, and clear the members to plan.
+func TestRestoredMembersEndNoCheckBeforeTheyHaveHeardTheWitnesses(t *testing.T) {
+	t.Parallel()
+	options := oneImport()
+	options.Scenario = "{operators: 8, validators: 1, slots_per_epoch: 4, slots: 64, proposal_share: 0}"
+	options.Committee = []uint32{1, 2, 3, 4}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		nameWitnesses(n)
+		n.RunTo(0.7)
+		secret := keyOnTheChain(n)
+		importWith := func(history duty.Watermark) {
+			n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+				members := coordinator.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
+				return p.Import(ctx, []coordinator.WholeKey{{Secret: secret, History: history}}, 4, 0, members)
+			})
+		}
+		history := duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 11}
+		importWith(duty.Watermark{})
+		n.RunTo(1.7)
+		var backups []virtual.Backup
+		var logs []string
+		for i, o := range n.Operators(1, 2, 3) {
+			backups, logs = append(backups, o.BackUp()), append(logs, n.T.TempDir())
+			copyOver(n, logs[i], filepath.Join(o.Dir, operator.PoolsDir))
+		}
+		importWith(history)
+
+		killAll(n, 1, 2, 3, 4, 5, 6, 7, 8)
+		for i, o := range n.Operators(1, 2, 3) {
+			o.RestoreAll(backups[i])
+			copyOver(n, filepath.Join(o.Dir, operator.PoolsDir), logs[i])
+			o.Start()
+		}
+		n.RunTo(20.7)
+		startAll(n, 5, 6, 7, 8)
+		n.RunTo(36.7)
+		startAll(n, 4)
+
+		n.RunTo(64)
+		votes := votesOfTheImport(n)
+		if len(votes) == 0 {
+			n.T.Fatal("the key never signs")
+		}
+		if first := votes[0].Target.Epoch; first < history.Target {
+			n.T.Errorf("the committee votes in epoch %d, and the history ends in %d", first, history.Target-1)
+		}
+	})
+}

@@ -1,0 +1,78 @@
+package coordinator_test
+
+import (
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// Operator 1 has missed the check, or is back from a backup. A thief's watermark keeps it from its fellows' verdicts.
+// With one more member dead the key can neither sign nor be reshared, and gets no later start.
+func TestAThiefsWatermarkStrandsNoKeyThatHasSigned(t *testing.T) {
+	for name, state := range map[string]sharedb.DoppelgangerState{
+		"it still checks":                    sharedb.DoppelgangerChecking,
+		"it has seen its own fellows' votes": sharedb.DoppelgangerDetected,
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 4, func(w *world) {
+				keys := oneKey()
+				w.done(w.importKeys(keys, 0))
+				c := w.pool.Validators()[0]
+				junk := outcomes(c)
+				junk[0].Watermark.Target = 1 << 40
+				w.ok(w.hotKey().append(poollog.Change{Watermarks: junk}))
+				w.pass(5)
+				w.clearDoppelgangerChecks()
+				w.setDoppelganger(1, sharedb.DoppelgangerCheck{State: state, Epoch: c.LowWatermark.Target})
+				w.nodes[4].kill()
+				if needs := w.status().Validators[0].Needs; needs != coordinator.NeedsImport {
+					w.Errorf("the key needs %q", needs)
+				}
+
+				said := must(w.importKeys(keys, 0))
+				w.pass(1)
+				if w.checkOf(keys) != sharedb.DoppelgangerCleared || w.lowWatermark(keys) != c.LowWatermark {
+					w.Errorf("the check's state is %v, and the import says: %v", w.checkOf(keys), said)
+				}
+			})
+		})
+	}
+}
+
+// Two copies of the pool import a key again, one with its history and one without, and neither watermark covers the
+// other. The members take the first and wait, since the second follows it in the log.
+func TestEitherCopyMendsTwoImportsThatHaveRaced(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := oneKey()
+		w.done(w.importKeys(keys, 0))
+		other := w.open(w.copyFolder("other"))
+		history := duty.Watermark{Source: w.epoch() - 3, Target: 50}
+		w.uncommitted(wholeKeys{{Secret: keys[0].Secret, History: history}})
+		w.pass(1)
+		raced := false
+		other.Progress = func(step string, _, _ int) {
+			if step == "confirming" && !raced {
+				raced = true
+				w.done(w.pool.Resume(w.Context()))
+			}
+		}
+		importAt := func(first duty.Epoch) (*coordinator.Outcome, error) {
+			return other.Import(w.Context(), keys, 4, first, coordinator.ValidatorOptions{})
+		}
+		w.fails("we have another import of it", must(importAt(20)))
+		if needs := must(other.Summary(w.Context())).Validators[0].Needs; needs != coordinator.NeedsImport {
+			w.Errorf("the key needs %q", needs)
+		}
+
+		w.done(importAt(20))
+		w.setDoppelganger(2, sharedb.DoppelgangerCheck{})
+		w.setDoppelganger(3, sharedb.DoppelgangerCheck{})
+		w.pass(1)
+		if w.checkOf(keys) != sharedb.DoppelgangerCleared || !w.lowWatermark(keys).Covers(history) {
+			w.Errorf("the low watermark is %+v, and the check's state %v", w.lowWatermark(keys), w.checkOf(keys))
+		}
+	})
+}
