@@ -112,10 +112,19 @@ What is not given then follows the pool again. With no flag, show the policy.`,
 			if err != nil {
 				return err
 			}
-			return p.sayPolicies(keys)
+			return errors.Join(p.sayPolicies(keys), p.sayOwedPolicies())
 		})
 	}
 	return cmd
+}
+
+func (p openPool) sayOwedPolicies() error {
+	owed, _, err := p.OwedPolicies()
+	for _, change := range owed {
+		cli.Say(p.cmd, "NOT IN THE LOG, since a change was cut short; run that command again. From epoch %d: %s",
+			change.From, describePolicy(change.Policy))
+	}
+	return err
 }
 
 // sayPolicies prints the policy in force, and each that is due, of some validators or else of the pool.

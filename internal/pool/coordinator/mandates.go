@@ -236,6 +236,9 @@ func (p *Pool) enact(ctx context.Context, mandates []poollog.Mandate) error {
 	if err := p.CheckHotKey(); err != nil {
 		return err
 	}
+	if err := p.keepSeries(chained); err != nil {
+		return err
+	}
 	defer func() {
 		p.Progress("sending the log to the operators", 0, len(chained))
 		p.writer.Spread(ctx)
@@ -245,6 +248,9 @@ func (p *Pool) enact(ctx context.Context, mandates []poollog.Mandate) error {
 		if err := p.writer.AppendMandates(ctx, chained[i:i+1]); err != nil {
 			return err
 		}
+	}
+	if chained[0].Policy != nil {
+		return p.forgetSeries()
 	}
 	return nil
 }

@@ -22,15 +22,27 @@ func (p *Pool) SetPolicy(ctx context.Context, from duty.Epoch, change func(*mani
 		return 0, err
 	}
 	var first duty.Epoch
-	err := p.orderAfresh(ctx, func() (orders []poollog.Order, err error) {
+	err := p.orderAfresh(ctx, func() (_ []poollog.Order, err error) {
 		if first, err = p.policyEpoch(ctx, from); err != nil {
 			return nil, err
 		}
-		policies := PoliciesFrom(p.State().Policies, first)
-		if orders = changePolicies(policies, first, change); len(orders) == 0 {
-			first = policies[0].From
+		all, someOwed, err := p.meantPolicies()
+		if err != nil {
+			return nil, err
 		}
-		return orders, nil
+		policies := PoliciesFrom(all, first)
+		orders, altered := changePolicies(policies, first, change)
+		if !altered && !someOwed {
+			first = policies[0].From
+			return nil, nil
+		}
+		if !someOwed {
+			return orders, nil
+		}
+		// What is owed may be due before the change begins, or be overdue.
+		soonest, err := p.policyEpoch(ctx, 0)
+		before, _ := changePolicies(PoliciesFrom(all, soonest), soonest, func(*manifest.Policy) {})
+		return append(filter(before, func(o poollog.Order) bool { return o.Policy.From < first }), orders...), err
 	})
 	return first, err
 }
@@ -43,12 +55,11 @@ func PoliciesFrom(all []poollog.PoolPolicy, epoch duty.Epoch) []poollog.PoolPoli
 	return all
 }
 
-// changePolicies returns no order if the change alters none of the policies. Otherwise its first order ends all that
-// was due later, and the others bring that back.
+// changePolicies also reports whether the change alters any of the policies. Its first order ends all that was due
+// later, and the others bring that back.
 func changePolicies(
 	policies []poollog.PoolPolicy, from duty.Epoch, change func(*manifest.Policy),
-) (orders []poollog.Order) {
-	altered := false
+) (orders []poollog.Order, altered bool) {
 	for _, old := range policies {
 		next := poollog.PoolPolicy{From: max(old.From, from), Policy: old.Policy}
 		change(&next.Policy)
@@ -57,10 +68,7 @@ func changePolicies(
 			orders = append(orders, poollog.Order{Policy: &next})
 		}
 	}
-	if !altered {
-		return nil
-	}
-	return orders
+	return orders, altered
 }
 
 // SetOwnPolicy gives these validators, or all if keys is empty, a policy of their own in place of any that they had.
