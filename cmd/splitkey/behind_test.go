@@ -22,3 +22,13 @@ func TestNoCommandThatReachesNobodySucceeds(t *testing.T) {
 		}
 	}
 }
+
+// A draft of `pool exit --all` could lack validators, and `pool apply` takes a signed one with no witness.
+func TestADraftFromALogThatMayBeBehindSaysSo(t *testing.T) {
+	s := newShell(t)
+	s.ok(s.initPool("p"), "")
+	said := s.fails("pool policy --graffiti new --from-epoch 99999999 --dir p", "splitkey pool sign")
+	if !strings.Contains(said, "may be behind") {
+		t.Errorf("it does not say that its log may be behind:\n%s", said)
+	}
+}

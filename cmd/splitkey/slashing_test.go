@@ -74,3 +74,16 @@ func TestAnImportedHistoryIsInTheVaultAndAsksForABackup(t *testing.T) {
 		t.Error(s.read("disk.json"))
 	}
 }
+
+func TestAVaultWithTheHistoriesOfAWholePoolOpens(t *testing.T) {
+	s := newShell(t)
+	record := s.newOperator("a")
+	history := watermarks{}
+	for i := range 70_000 {
+		history[[48]byte{byte(i), byte(i >> 8), byte(i >> 16)}] = duty.Watermark{Source: 1, Target: 2, Slot: 3}
+	}
+	s.writeHistory("all.json", history, record.Network)
+	s.ok("slashing import --dir a all.json --yes", "70000 validators")
+	s.must(os.RemoveAll("a/data"))
+	s.ok("slashing export --dir a disk.json --disk-only", "70000 validators")
+}

@@ -11,3 +11,5 @@
 **Cost.** Such a file can be applied only while enough of those members answer, as for its draft.
 
 **Tests.** `TestADraftOfDiscardGivesUpNoKeyThatHasGotItsDeposit`, `TestAStaleDraftOfDiscardIsRefused`.
+
+**Attacked.** By reading only. A key that is finished between the survey of `pool apply` and its entry is still given up. Commands then count it by [T4](T4.md). Nothing else was found.

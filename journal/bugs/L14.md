@@ -11,3 +11,5 @@
 **Cost.** To stake the same amount again with another list, the earlier file must be moved away. A folder does not know another folder's files.
 
 **Tests.** `TestTheSameTopUpCommandWritesNoSecondDeposit`.
+
+**Attacked.** By reading only. The check comes before any order, and a damaged file fails it. Nothing was found beyond the stated cost.

@@ -13,3 +13,6 @@ Until then each command fails and says so: see [T3](T3.md).
 **Cost.** Each command reads `cluster.json` as it starts.
 
 **Tests.** `TestALostStoreFindsThePoolAfterItsFoundersHaveLeft`, with an empty and an old store, and with and without a takeover.
+
+**Attacked.** A `cluster.json` from a branch that a takeover has dropped misleads no empty store: the pool follows the takeover, and refuses to reshare until `pool apply --dropped` (`TestAClusterFileOfADroppedBranchMisleadsNoEmptyStore`).
+After a fork with no takeover, removing `pool.db` no longer changes a folder's branch, unless `cluster.json` goes too. That is by reading. The cost is measured in [S4](S4.md).

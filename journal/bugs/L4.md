@@ -13,3 +13,5 @@ SQLite now runs with `synchronous=EXTRA`. With less, the removal of the journal,
 **Cost.** That of S4, one reading of `deposits/` for each command, and one more sync for each write to the store.
 
 **Tests.** `TestNoFlippedBitOfTheStoreIsBelieved` flips a bit in every field of an entry, a certificate and a deposit's note. `TestAFalseBatchNumberHidesNoDeposit`, `TestSQLiteSyncsTheRemovalOfItsJournal`.
+
+**Attacked.** A made-up row in the table of deposits is still believed: [T12](T12.md). For the rest, and the cost, see [S4](S4.md).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestARunningRefreshDoesNotCarryOutAStop`, `TestARefreshDoesNotCountARivalsStopAsDone`.
+
+**Attacked.** By reading only. Each job that deals takes its kind from the move, and a finishing job is no stop, so it fails on a rival's stop. Nothing was found.

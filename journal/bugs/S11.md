@@ -12,3 +12,5 @@ An epoch that no node can speak for is not quiet. From the middle of the next ep
 **Cost.** The check ends only once the committee's first epoch has a block, so each empty slot at its start delays the first signature. In those slots a spare is asked too, and its "live" stops the key.
 
 **Tests.** `TestANodeThatHasNoBlockOfAnEpochDoesNotMakeItQuiet`, `TestOnlyANodeWithALaterBlockCallsAValidatorQuiet`.
+
+**Attacked.** By reading only. The head is read before the answer, a missing index is never quiet, and a failed request yields no quiet epoch. A node that follows a minority fork, or lies, is still believed, as it was. Nothing new was found.

@@ -11,3 +11,6 @@
 **Cost.** v0.1.0 names no import. Verdicts are exchanged with it only for a key that the log shows to have been imported once, with no takeover. For any other key, a member that has missed its check waits until it and f + 1 others are upgraded.
 
 **Tests.** `TestTheVerdictsOfAFirstCheckDoNotEndASecond`, `TestAVerdictCountsOnlyForTheImportThatItNames`.
+
+**Attacked.** By reading only. `wasImportedOnce` trusts a log that may be old. But a member takes no certificate that its log does not back, so one that has a second import also sees two, and takes no verdict without a name.
+A member that has only the first import, and an old log, is held by [S17](S17.md). Nothing else was found. No test ran v0.1.0 beside this release.

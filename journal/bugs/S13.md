@@ -12,3 +12,5 @@
 The vault's head has a new optional field. v0.1.0 keeps 512 bytes of such fields, so it cannot open a vault with the histories of more than some seven keys.
 
 **Tests.** `TestAnImportedHistoryOutlivesTheStore`, which now calls the command's own function, and `TestAnImportedHistoryIsInTheVaultAndAsksForABackup`.
+
+**Attacked.** A vault with the histories of 70,000 keys opens, and exports them all after `data/` is lost: `TestAVaultWithTheHistoriesOfAWholePoolOpens`. The repro's change was checked: [it is as strict](../evidence/changed-tests.md#since-c99aaf23). Nothing was found.

@@ -15,12 +15,20 @@
 - The backup's fingerprint covers the name.
 
 Dealing the key anew for each import would not have done: members that missed the dealing would still clear their old shares.
-One case is left, which no member can see: 2f + 1 members go back to before the second import, and reach nobody who has its certificate or its entry during their whole check. `pool status` shows it, and `pool resume` mends it.
+One case is left, which no member can see: 2f + 1 members and over f witnesses go back to before the second import, and all who know better are off ([S17](S17.md)). `pool status` shows it, and `pool resume` mends it.
 
 **Cost.** The log cannot tell the owner's watermark from one that a thief of the hot key has logged. So that thief, or an import that dies between its entry and its certificate, holds up a key that is still under its check, until the owner imports again. The status says so.
-A key that signs already goes on, but a member of it that has not ended its check stays out until a refresh. An operator with an imported key is asked for one new backup after the upgrade.
+A key that signs already goes on, but a member of it that has not ended its check stays out until then too. An operator with an imported key is asked for one new backup after the upgrade.
 Three optional fields are new: `import` in a generation count and in a holding, and `cleared_watermark` in a commit confirmation. Members compare counts of imported keys on each new link, and every four slots during a check.
 
 **Tests.** `TestTheHistoryOfASecondImportHolds`, `TestAFullerHistoryHoldsWhoeverHasMissedIt`, `TestMembersThatHaveClearedAKeyStopForAFullerHistory`, `TestTheStatusShowsASecondImportThatHasReachedNobody`, `TestAnImportThatOnlyTheLogHasHoldsAKeyUpUntilTheNext`.
 `TestHistoriesOfImports` draws such imports under faults. With the fix taken out of `pool resume` it failed in 1 of its first 80 seeds, and with the fix taken out of the peers' counts in at least 5.
 It also showed that an import with a history took any justified epoch that passed the beacon client's check. The import now refuses one of the future itself.
+
+**Attacked.** By somebody who wrote none of the fix. Three attacks worked, and are fixed. Each test failed first.
+
+- 2f + 1 restored members signed under the history although the clearing held them: [S17](S17.md).
+- A thief's watermark, a member that had missed the check and a dead member left a key that had signed unable to sign, and `pool import` refused to help. It now logs the certificate's own watermark again, which restarts no check: `TestAThiefsWatermarkStrandsNoKeyThatHasSigned`. A thief that fills the list is still open, as [M16](M16.md).
+- Two copies of the pool certified watermarks of which neither covered the other. The members waited for good, the second copy's status showed no need, and its imports all failed. A survey now fetches the other certificate, and the next import covers both: `TestEitherCopyMendsTwoImportsThatHaveRaced`.
+
+A takeover that drops a second import lost no history, even with the store lost: `TestATakeoverThatDropsASecondImportLosesNoHistory`.

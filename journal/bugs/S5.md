@@ -12,3 +12,5 @@
 **Cost.** The warning also comes for a sharing that never gets a certificate. `pool stop` takes a key back only once it has a certificate and its first epoch has come, and says so until then.
 
 **Tests.** `TestAnImportThatFailsSignsNothingOrSaysSo`, `TestOnlyAnImportThatMaySignSaysSo`, `TestAKeyWhoseImportHasFailedCanBeStopped`.
+
+**Attacked.** The failures of the attacks on [S3](S3.md) all printed the warning, with the first import's epoch. `pool stop` took a key back with one member dead and one still under its check ([M16](M16.md)). Nothing was found.

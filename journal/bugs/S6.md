@@ -11,3 +11,5 @@
 **Cost.** See [S12](S12.md).
 
 **Tests.** `TestOneLiarDoesNotEndTheDoppelgangerCheckOfASecondImport`, `TestAVerdictCountsOnlyForTheImportThatItNames`.
+
+**Attacked.** By reading only. A verdict is counted for one name, from members only, and the name is compared again under the vault's lock. A liar's other names reset no count, since a verdict that is not awaited is dropped first. Nothing was found.

@@ -13,3 +13,6 @@ Every command does what it can, and then fails by that check, in one place. A co
 **Cost.** While over f witnesses are away, scripts see a failure from `pool status`, `pool plan`, `pool exit --all` and the others, though what they did stands.
 
 **Tests.** `TestNoCommandThatReachesNobodySucceeds`, `TestALogIsCurrentOnlyOnTheWordOfEnoughWitnesses`.
+
+**Attacked.** A command that ended in a draft for an offline guardian did not say that its log might be behind. So `pool exit --all` could draft too few exits in silence, and `pool apply` needs no witness for those.
+It now warns: `TestADraftFromALogThatMayBeBehindSaysSo`. Witnesses with other entries count as unheard, so a fork gets the same warning. The draft is still written, since an exit must not need the witnesses.

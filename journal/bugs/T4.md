@@ -13,3 +13,5 @@ The status then says so. `pool replace` and any other resharing take it back, be
 If a thief has also retired a member, the key can be exited, but moves only once that operator is admitted again.
 
 **Tests.** `TestAThiefOfTheGuardianHidesNoValidatorFromAnExit`, `TestAFundedKeyThatWasGivenUpIsShownAndMoved`, `TestAGivenUpKeyWithARetiredMemberHoldsUpNoOtherKey`.
+
+**Attacked.** A given-up key is taken back after a takeover, also if that has dropped the resharing which took it back: `TestAGivenUpKeyIsTakenBackAcrossATakeover`. Nothing was found.

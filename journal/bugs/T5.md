@@ -14,3 +14,5 @@ So during an upgrade a validator exits only if the pool and 2f + 1 members have 
 Until the mandate expires, a thief of that same hot key can still use it. `pool hot-key` ends that at once, and also voids a draft that is with the guardian.
 
 **Tests.** `TestAThiefOfTheHotKeyExitsNoValidatorByAnOldMandate`, `TestAnExitsMandateExpiresUnderTheSameHotKey`, `TestAnExitsMandateCountsOnlyWithinItsLimits`.
+
+**Attacked.** By reading only. The limits are under the guardian's signature, a member compares the key that the connection has proved, and an exit's mandate is not chained whatever `previous_mandate` holds. Nothing was found beyond the stated cost.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestAnImportRefusesEveryHistoryOfTheFarFuture`.
+
+**Attacked.** By reading only. Source, target and slot are each bounded before any sum, and `--first-epoch` before its slot is computed. Nothing was found.

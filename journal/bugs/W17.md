@@ -12,3 +12,5 @@ A folder whose logs are old too cannot know the later keys, so the command says 
 **Cost.** The export reads and checks every pool's log.
 
 **Tests.** `TestAnExportCoversAKeyWhoseShareIsPending`, `TestAVaultFromBeforeAnImportExpectsItsKey`.
+
+**Attacked.** By reading only. A key that is ordered and not dealt has no seat, so no blank key gets into the file. A key that the log has given up or freed is listed only if the vault has it. Nothing else was found.

@@ -8,6 +8,10 @@
 
 **Fix.** It prints the present epoch, the policy in force, and each that is due. A change applies to the policy of its first epoch and to each later one, so what the flags do not name keeps its schedule.
 
-**Cost.** A change takes one more mandate for each scheduled one. The first ends the schedule and the others bring it back, so after a command that fails between them, read `pool policy`.
+**Cost.** A change takes one more mandate for each scheduled one. The first ends the schedule and the others bring it back.
 
 **Tests.** `TestAChangeOfPolicyLeavesTheRestOnItsSchedule`, and the script `policy-in-force-is-hidden.sh`.
+
+**Attacked.** The fix could lose a scheduled fee recipient, and say nothing. If another copy got any mandate in after the first of the series, the command drafted again from the ended schedule, and succeeded. So did the same command after a crash there.
+The folder now keeps the series in `unfinished-policy/` until it is whole. `pool policy` shows what is owed, and the next change brings it back. If the policy has been changed elsewhere meanwhile, that change fails once, and names what was lost.
+Another folder does not know what is owed. `TestAChangeOfPolicyThatIsCutShortLosesNoSchedule` and `TestAChangeOfPolicyThatARivalsCutsShortSaysSo` failed first. `TestAnOverduePolicyThatIsOwedComesBeforeALaterChange` came with the fix.

@@ -12,3 +12,5 @@ A vote in a later epoch still stops the key. If it is the committee's own, then 
 **Cost.** Such a check finds a real doppelganger one epoch later. The member does not sign meanwhile.
 
 **Tests.** `TestAKeySignsAgainAfterARestoreToTheTimeOfItsCheck`, `TestAVoteInTheEpochOfALateStartMayBeOurOwn`.
+
+**Attacked.** By reading only. `mayBeOurOwn` passes over one live epoch after a start, but counts it as no quiet one. So a key that is live in each epoch is never cleared, however often members restart. Nothing was found.

@@ -25,6 +25,7 @@ func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*mender.Mender) 
 	if err != nil {
 		return err
 	}
+	hot.Checked = new(coordinator.Checked)
 	node, err := o.node()
 	if err != nil {
 		return err
@@ -42,7 +43,8 @@ func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*mender.Mender) 
 	if err != nil && !errors.Is(err, disk.ErrLocked) {
 		return err
 	}
-	m.Reader, err = o.openForMender(ctx, coordinator.Access{ReadOnly: true, StoreURL: hot.StoreURL}, node)
+	reading := coordinator.Access{ReadOnly: true, StoreURL: hot.StoreURL, Checked: hot.Checked}
+	m.Reader, err = o.openForMender(ctx, reading, node)
 	if err != nil {
 		return err
 	}

@@ -190,8 +190,8 @@ func (o *poolOptions) withPool(cmd *cobra.Command, work func(context.Context, op
 	p.Timeout = o.timeout
 	p.Progress = shown.Show
 	err = work(ctx, p)
-	if err == nil && !o.needsNoWitness {
-		err = p.failIfBehind()
+	if !o.needsNoWitness {
+		err = p.failIfBehind(err)
 	}
 	for _, line := range p.BrokenLinks() {
 		cmd.PrintErrf("WARNING: %s\n", cli.Printable(line))

@@ -74,11 +74,15 @@ func (p openPool) sayWhatIsLogged(failure error) {
 	}
 }
 
-// failIfBehind is for the end of a command that has met no other error.
-func (p openPool) failIfBehind() error {
+// failIfBehind is for the end of a command, and takes the error that this has met, if any.
+func (p openPool) failIfBehind(err error) error {
 	behind := p.CheckCurrent()
-	if behind == nil {
-		return nil
+	if _, drafted := errors.AsType[*coordinator.UnsignedError](err); drafted && behind != nil {
+		p.cmd.PrintErrf("WARNING: %s.\nSo the draft may leave validators out, or be stale. "+
+			"Draft it again once the witnesses answer.\n", cli.Printable(behind.Error()))
+	}
+	if err != nil || behind == nil {
+		return err
 	}
 	return fmt.Errorf("%w.\nWhat this command has done stands, but IT MAY NOT KNOW ALL that the pool has ordered. "+
 		"Run it again once the witnesses answer.\nIf the pool has other witnesses by now, give the record of any "+

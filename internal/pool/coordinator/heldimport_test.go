@@ -6,6 +6,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -40,6 +41,33 @@ func TestAThiefsWatermarkStrandsNoKeyThatHasSigned(t *testing.T) {
 			})
 		})
 	}
+}
+
+// As above, but the thief has left no room in the log for the owner's watermark.
+func TestAThiefThatFillsTheListOfWatermarksStrandsNoKey(t *testing.T) {
+	known.Bug(t, "M16", `operator 1 still waits, and the key can be stopped: true`)
+	inWorld(t, 4, func(w *world) {
+		keys := oneKey()
+		w.done(w.importKeys(keys, 0))
+		c := w.pool.Validators()[0]
+		junk := outcomes(c)
+		for range poollog.MaxImportWatermarks - 1 {
+			junk[0].Watermark.Target += 1 << 40
+			w.ok(w.hotKey().append(poollog.Change{Watermarks: junk}))
+		}
+		w.pass(5)
+		w.clearDoppelgangerChecks()
+		w.setDoppelganger(1, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking})
+		w.nodes[4].kill()
+
+		must(w.importKeys(keys, 0))
+		w.pass(1)
+		if w.checkOf(keys) != sharedb.DoppelgangerCleared {
+			must(w.pool.Discard(w.Context()))
+			w.stoppedUnder(c, must(w.stop(keys[0].Secret)))
+			w.Errorf("operator 1 still waits, and the key can be stopped: %v", !w.Failed())
+		}
+	})
 }
 
 // Two copies of the pool import a key again, one with its history and one without, and neither watermark covers the

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"crypto/sha256"
 	"math"
 	"time"
 
@@ -13,6 +14,13 @@ import (
 
 // This file reads the store. A disk can damage it, and whoever runs its server can write it. So what it gives is
 // checked as if a stranger had sent it, and what fails is passed over and fetched again.
+
+// Checked remembers what the last opening of a pool has checked, so that the next checks only what has changed.
+// It is not safe for concurrent use.
+type Checked struct {
+	head         poollog.Head               // of the log, with all that the cluster file had
+	certificates map[[sha256.Size]byte]bool // the sound ones, by a hash of all their bytes
+}
 
 func (p *Pool) load(definition manifest.PoolDefinition) (err error) {
 	p.log, err = p.store.OpenLog(definition)
@@ -42,6 +50,9 @@ func (p *Pool) StoreWarning() string { return p.store.Warning() }
 // loadPublishedLog takes the entries that the cluster file has and the store lacks. After a loss of the store, they
 // may be all that names an operator which still runs.
 func (p *Pool) loadPublishedLog() error {
+	if last := p.checked.head; last.Height > 0 && p.log.Has(last.Height, last.Entry) {
+		return nil
+	}
 	published := p.publishedLog()
 	for published != nil {
 		before := p.log.Head()
@@ -52,6 +63,7 @@ func (p *Pool) loadPublishedLog() error {
 			break
 		}
 	}
+	p.checked.head = p.log.Head()
 	return nil
 }
 
@@ -81,7 +93,12 @@ func (unsaved) SaveNotes(*poollog.Notes) error      { return nil }
 func (p *Pool) loadCertificates() error {
 	stored, err := p.store.Certificates()
 	sound := make([]bool, len(stored))
-	fanout.Cores(len(stored), func(i int) { sound[i] = stored[i].Verify() == nil })
+	hashes := make([][sha256.Size]byte, len(stored))
+	fanout.Cores(len(stored), func(i int) {
+		hashes[i] = sha256.Sum256(manifest.CertificateFormat.Encode(&stored[i]))
+		sound[i] = p.checked.certificates[hashes[i]] || stored[i].Verify() == nil
+	})
+	p.checked.certificates = make(map[[sha256.Size]byte]bool, len(stored))
 	p.certificates = make(map[manifest.Digest]*manifest.Certificate, len(stored))
 	for i := range stored {
 		c := &stored[i]
@@ -89,6 +106,7 @@ func (p *Pool) loadCertificates() error {
 			p.store.NoteFalse(1)
 			continue
 		}
+		p.checked.certificates[hashes[i]] = true
 		if c.Generation > 0 || !c.Imported() {
 			c.Owner = tbls.Proof{} // only an import has one, so nothing has checked these bytes
 		}

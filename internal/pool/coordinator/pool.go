@@ -65,6 +65,7 @@ type Pool struct {
 	lock     io.Closer // nil if readOnly
 	store    *store.Store
 	log      *poollog.Log
+	checked  *Checked
 
 	switchboard switchboard
 
@@ -132,6 +133,8 @@ type Access struct {
 	StoreURL string
 	// Waiting is called if another machine's command has that database, and must end first.
 	Waiting func()
+	// Checked is for a process that opens the pool again and again. It may be nil.
+	Checked *Checked
 }
 
 // OpenWith is Open with every choice. ctx bounds the opening only.
@@ -142,6 +145,7 @@ func OpenWith(ctx context.Context, dir string, access Access) (*Pool, error) {
 	p := &Pool{
 		dir: dir, password: access.Password, readOnly: access.ReadOnly, Sockets: sockets.TCP, Timeout: DefaultTimeout,
 	}
+	p.checked = cmp.Or(access.Checked, new(Checked))
 	p.Progress = func(string, int, int) {}
 	p.ConfirmDropped = func([]poollog.Order) error { return nil }
 	p.Dial = p.dial

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -185,5 +186,33 @@ func TestALogIsCurrentOnlyOnTheWordOfEnoughWitnesses(t *testing.T) {
 		w.pool.Without = []id{1} // or else witness 2, which has just started, would wait for it
 		w.orderPolicy()
 		w.ok(w.pool.CheckCurrent())
+	})
+}
+
+// The mender opens the pool for each piece of work, and checks only what has changed since.
+func TestWhatAnEarlierOpeningHasCheckedVouchesForNothingElse(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		empty := w.store()
+		forged := *w.create(four)[0]
+		forged.Receipts = slices.Clone(forged.Receipts)
+		forged.Receipts[0][0] ^= 1
+		height := w.pool.State().Height
+		access := coordinator.Access{ReadOnly: true, Checked: new(coordinator.Checked)}
+		open := func() *coordinator.Pool {
+			p := must(coordinator.OpenWith(w.Context(), w.path("pool"), access))
+			w.ok(p.Close())
+			return p
+		}
+		if len(open().Validators()) != 1 {
+			w.Fatal("a sound certificate is passed over")
+		}
+		w.tamper(func(s *store.Store) { w.ok(s.SaveCertificates([]*manifest.Certificate{&forged})) })
+		if len(open().Validators())+len(open().Validators()) > 0 {
+			w.Error("a forged certificate of the same sharing is believed")
+		}
+		w.reopen(empty)
+		if got := open().State().Height; got != height {
+			w.Errorf("after a loss of the store, the log has %d of the cluster file's %d entries", got, height)
+		}
 	})
 }

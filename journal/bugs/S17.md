@@ -1,0 +1,13 @@
+# S17: restored members ended a doppelganger check before they had heard the witnesses
+
+**Status.** Fixed, but for the case that [no rule can close](../../model/clearing/README.md#what-no-rule-can-close).
+
+**How it showed.** A second import succeeded. Three members then went back to disks from before it, and the fourth and the witnesses were away for five epochs. The witnesses came back, and the committee voted five epochs before the end of the key's history.
+
+**Cause.** The fix of [S3](S3.md) holds a check open by the member's own log, which was old too. The [clearing](S1.md) kept the members from signing until the witnesses answered. But the check had ended by then, and a later entry opens none again.
+
+**Fix.** No check ends, by the member's own count or by its fellows' verdicts, until 2f + 1 witnesses have answered since the member's last start (`clearing.Asker.HeardLog`). Its log then has every decided import.
+
+**Cost.** A member that starts while over f witnesses are out of reach ends no doppelganger check until they are back. Neither its fellows nor a vouch take their place in that. Its log says why it waits.
+
+**Tests.** `TestRestoredMembersEndNoCheckBeforeTheyHaveHeardTheWitnesses`.
