@@ -6,8 +6,10 @@
 
 **Cause.** The fix of [S3](S3.md) holds a check open by the member's own log, which was old too. The [clearing](S1.md) kept the members from signing until the witnesses answered. But the check had ended by then, and a later entry opens none again.
 
-**Fix.** No check ends, by the member's own count or by its fellows' verdicts, until 2f + 1 witnesses have answered since the member's last start (`clearing.Asker.HeardLog`). Its log then has every decided import.
+**Fix.** No check ends, by the member's own count or by its fellows' verdicts, until 2f + 1 witnesses have answered since the member's last start (`clearing.Asker.HeardLog`).
+The witnesses may know a decided import only as a lock. So if one shows a lock on a further import, the member also waits for its log's next entry. A first fix lacked that, and the committee still voted under the history.
 
-**Cost.** A member that starts while over f witnesses are out of reach ends no doppelganger check until they are back. Neither its fellows nor a vouch take their place in that. Its log says why it waits.
+**Cost.** A member that starts while over f witnesses are out of reach ends no doppelganger check until they are back. Neither its fellows nor a vouch take their place in that. Its log says that it waits.
+After a second import that died with its entry locked, a member that then starts ends no check in that pool until a command has finished that entry, as `pool resume` does.
 
-**Tests.** `TestRestoredMembersEndNoCheckBeforeTheyHaveHeardTheWitnesses`.
+**Tests.** `TestRestoredMembersEndNoCheckBeforeTheyHaveHeardTheWitnesses`, `TestRestoredMembersEndNoCheckWhileTheWitnessesHaveLockedAnImport`.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -24,6 +25,21 @@ func copyOver(n *virtual.Network, to, from string) {
 // away for longer than a doppelganger check. The witnesses come back first, and clear the members to plan.
 func TestRestoredMembersEndNoCheckBeforeTheyHaveHeardTheWitnesses(t *testing.T) {
 	t.Parallel()
+	restoreAfterASecondImport(t, func(cluster.OperatorID) error { return nil })
+}
+
+// The witnesses have voted for the second import's entry, and have not heard that it was decided.
+func TestRestoredMembersEndNoCheckWhileTheWitnessesHaveLockedAnImport(t *testing.T) {
+	t.Parallel()
+	restoreAfterASecondImport(t, func(to cluster.OperatorID) error {
+		if to > 4 {
+			return errors.New("the pool's link is down")
+		}
+		return nil
+	})
+}
+
+func restoreAfterASecondImport(t *testing.T, beforeOffer func(cluster.OperatorID) error) {
 	options := oneImport()
 	options.Scenario = "{operators: 8, validators: 1, slots_per_epoch: 4, slots: 64, proposal_share: 0}"
 	options.Committee = []uint32{1, 2, 3, 4}
@@ -31,14 +47,14 @@ func TestRestoredMembersEndNoCheckBeforeTheyHaveHeardTheWitnesses(t *testing.T) 
 		nameWitnesses(n)
 		n.RunTo(0.7)
 		secret := keyOnTheChain(n)
-		importWith := func(history duty.Watermark) {
-			n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		importWith := func(history duty.Watermark) virtual.Command {
+			return func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
 				members := coordinator.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
 				return p.Import(ctx, []coordinator.WholeKey{{Secret: secret, History: history}}, 4, 0, members)
-			})
+			}
 		}
 		history := duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 11}
-		importWith(duty.Watermark{})
+		n.Pool.Do(importWith(duty.Watermark{}))
 		n.RunTo(1.7)
 		var backups []virtual.Backup
 		var logs []string
@@ -46,7 +62,7 @@ func TestRestoredMembersEndNoCheckBeforeTheyHaveHeardTheWitnesses(t *testing.T) 
 			backups, logs = append(backups, o.BackUp()), append(logs, n.T.TempDir())
 			copyOver(n, logs[i], filepath.Join(o.Dir, operator.PoolsDir))
 		}
-		importWith(history)
+		n.Pool.Do(virtual.Before(keyapi.Offer.Name, beforeOffer, importWith(history)))
 
 		killAll(n, 1, 2, 3, 4, 5, 6, 7, 8)
 		for i, o := range n.Operators(1, 2, 3) {

@@ -44,9 +44,9 @@ type Asker struct {
 	started chan struct{}
 
 	mu    sync.Mutex
-	start uint64                     // zero until Ask is called
-	waits map[manifest.Digest]Wait   // of the pools that have no testimony for that start
-	heard map[manifest.Digest]uint64 // for each pool, the last start for which it has a testimony
+	start uint64                      // zero until Ask is called
+	waits map[manifest.Digest]Wait    // of the pools that have no testimony for that start
+	heard map[manifest.Digest]hearing // the last of each pool
 }
 
 // Wait says why a pool has no testimony yet. With no Lacking, the witnesses have less of the log than our vault has seen.
@@ -60,7 +60,7 @@ type Wait struct {
 func New(logs *logkeeper.Keeper, shareDB *sharedb.DB, host Host) *Asker {
 	return &Asker{
 		logs: logs, shareDB: shareDB, host: host, started: make(chan struct{}, 1), waits: map[manifest.Digest]Wait{},
-		heard: map[manifest.Digest]uint64{},
+		heard: map[manifest.Digest]hearing{},
 	}
 }
 
@@ -77,25 +77,6 @@ func (a *Asker) Waits() []Wait {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return slices.SortedFunc(maps.Values(a.waits), func(x, y Wait) int { return strings.Compare(x.Pool, y.Pool) })
-}
-
-// HeardLog returns a pool's log if enough of its witnesses have answered since the last start. Until then it returns
-// nil, since the log may be from an old disk.
-func (a *Asker) HeardLog(pool manifest.Digest) *poollog.State {
-	a.mu.Lock()
-	isHeard := a.start != 0 && a.heard[pool] == a.start
-	a.mu.Unlock()
-	if !isHeard {
-		return nil
-	}
-	return a.logs.StateSoon(pool)
-}
-
-func (a *Asker) setHeard(pool manifest.Digest, start uint64) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.heard[pool] = start
-	delete(a.waits, pool)
 }
 
 func (a *Asker) setWait(pool manifest.Digest, w *Wait) {
@@ -180,7 +161,7 @@ func (a *Asker) follow(ctx context.Context, start uint64, pool manifest.Digest) 
 				Takeover: uint64(log.Takeover), Dropped: c.LastDropped(log),
 			}
 			a.host.Testify(t)
-			a.setHeard(pool, start)
+			a.setHeard(start, h.States)
 		})
 		if !slices.Contains(a.logs.Pools(), pool) {
 			a.setWait(pool, nil)
