@@ -237,6 +237,7 @@ pool/dropped     eviction_holds         -DEVICTIONS_BLOCK_NOTHING
 pool/dropped     withdrawal_holds       -DPREPARES_ARE_A_LOCK
 pool/dropped     only_mandated_lists    -DSTORE_UNCHECKED
 pool/dropped     never_stuck            -DONLY_THE_SAME_GUARDIAN
+pool/dropped     proof_serves_once      -DANY_CHAINS_PROOF
 pool/dropped     goal_unreached         -DGOAL_BACK_AFTER_A_BAR
 pool/handover    no_overlap             -DNO_RULE_6
 pool/handover    no_overlap             -DUNDER_STORED_LIMIT

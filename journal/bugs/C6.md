@@ -11,3 +11,5 @@
 **Cost.** Each command asks again for an entry of which it has only the prepares, in case somebody has the commits.
 
 **Tests.** `TestEntriesThatNoWitnessLockedBlockNoCommandAfterATakeover`, `TestEntriesThatNoWitnessLockedBringNoWithdrawnMoveBack`, `TestASharingThatWasOnlyLockedOutlastsATakeover`.
+
+**Attacked.** Held for resharings: read for a lock that passes for decided, and for a liar's endless list. A locked stop did come back, and no longer does: see [L16](L16.md).

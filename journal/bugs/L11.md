@@ -11,3 +11,6 @@
 **Cost.** Whatever was open at a takeover must be ordered again, even if nothing was dropped. A stop then needs its keystore again.
 
 **Tests.** `TestAStopIsNotCarriedOutWhileItsWithdrawalIsDropped`, `TestAfterATakeoverTheHotKeyAloneMovesNoKey`, `TestAnEarlierBuildsTakeoverLetsNoWithdrawnStopBeCarriedOut`, `TestADroppedStopComesBackAlthoughTheTakeoverHasClosedItsMove`.
+
+**Attacked.** A stop that a takeover had closed came back by `pool apply --dropped` if its sharing had been locked, and by a thief of the guardian: see [L16](L16.md).
+With real processes, a stop was dropped and brought back, and gave the same history from an empty store. Postponed moves were only read, and nothing was found.

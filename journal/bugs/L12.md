@@ -11,3 +11,6 @@
 **Cost.** As for [S9](S9.md) and [L11](L11.md).
 
 **Tests.** `TestNoSecondKeyTakesTheTicketOfAKeyThatATakeoverHasDropped`, `TestAnEarlierBuildsTakeoverLetsNoSecondKeyTakeATicket`.
+
+**Attacked.** Read for a way round the gate by an offline mandate and by `pool resume`, and none was found: a rival move of a held ticket stops every command.
+With real processes, a key that v0.1.0 had made, funded and dropped came back after the upgrade. The gate's third rule does not cover `pool create`.

@@ -8,7 +8,14 @@
 
 **Fix.** A key is held while a dropped sharing has its next list of members, whether or not that can come back. Every draft that gives seats checks this. See [the gate](../decisions/takeover-gate.md).
 
-**Cost.** A held key cannot be moved or imported until its sharing is back, which may take the pool's delay. A command that would move it with others orders nothing. In a pool that has had a takeover, each such draft asks the operators for dropped entries once more. A command that reaches no copy of those entries is still not stopped.
+**Cost.** A held key cannot be moved or imported until its sharing is back, which may take the pool's delay. A command that would move it with others orders nothing. In a pool that has had a takeover, each such draft asks the operators for dropped entries once more.
 
 **Tests.** `TestAKeyWhoseImportWasDroppedGetsNoSecondCommittee`, `TestNoKeyIsImportedAgainWhileItsImportCannotComeBackYet`, `TestAKeyThatCannotComeBackYetHoldsUpNoOtherKey`, `TestATakeoverInTheMiddleOfAnImportLetsNoSecondCommitteeIn`.
 `TestHistoriesOfTakeovers` draws such takeovers, and excuses no second committee. At c99aaf23 it fails on 4 of its first 40 seeds.
+
+**Attacked.** Broken, and fixed again. The witnesses were the key's members and out of reach, and the folder was old. After a takeover the key got a second committee.
+The gate now refuses any new import until 2f+1 of the witnesses from before each takeover have shown their dropped entries, or are retired: one honest voter is then among them.
+That costs imports after a takeover for lost witnesses, until `pool replace` has retired those. This rule is not in the model.
+Tests: `TestNoKeyIsImportedWhileTheWitnessesFromBeforeATakeoverAreSilent`, `TestKeysAreImportedAgainOnceTheLostWitnessesAreRetired`.
+What remains: the guardian retires witnesses that still run out of reach, and then imports their key again. A command sees just the same if they are dead and never had the key, so only never importing again would stop that.
+The rule also misses witnesses that only unseen entries have named. The general histories, which lose folders and disks, still excuse a second import after a dropped one.

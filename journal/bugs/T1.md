@@ -11,3 +11,5 @@
 **Cost.** In a pool that has had a takeover, each command checks the votes of every dropped entry.
 
 **Tests.** `TestMadeUpDroppedEntriesChooseNoMembers`, `TestNothingComesBackThatThePersonHasNotSeen`.
+
+**Attacked.** Held against rows with no votes, by reading. Rows that a replaced guardian and former witnesses had signed were believed: see [L13](L13.md).

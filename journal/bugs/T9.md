@@ -11,3 +11,7 @@
 **Cost.** A thief's dropped eviction blocks too, until the owner bars that operator and lifts the bar.
 
 **Tests.** `TestOperatorsWhoseRetirementWasDroppedGetNoKey`, `TestNoMoveIsDealtWhileTheBarOfItsNewcomersIsDropped`, `TestAnEvictionThatWasUndoneOrThatCameBackBlocksNothing`, `TestAnOperatorThatIsAdmittedForADroppedSharingIsRetiredAgain`.
+
+**Attacked.** Broken twice, and fixed again. Dropped hard labels and corrections of labels blocked nothing, and unlike at c99aaf23 never came back, although they keep one party from a threshold as a bar does. They now shut the gate, and come back.
+After a fork, an older word of the kept branch passed for a later word on an eviction. Only a mandate after the takeover counts now. Neither rule is in the model.
+Tests: `TestOperatorsWhoseCommonLabelWasDroppedGetNoKeyTogether`, `TestDroppedHardLabelsComeBack`, `TestOfTwoDroppedWordsOnALabelTheLaterComesBack`, `TestAnEvictionOfOneForkIsNotUndoneByAnOlderWordOfTheOther`.

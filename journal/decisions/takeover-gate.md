@@ -23,22 +23,22 @@ A takeover that names none folds as it always did. For those logs `overruled.go`
 
 ## The commands
 
-`gate.go` has two rules, and checks them before each draft, since a takeover can come in the middle of a command.
+`gate.go` has three rules, and checks them before each draft, since a takeover can come in the middle of a command.
 
-1. No key is touched while a sharing, a watermark, a retirement or a bar can come back.
+1. No key is touched while a sharing, a watermark, a retirement, a bar or a label can come back.
 2. A key is held while a dropped sharing has its next list of members, even if that sharing cannot come back yet.
+3. No key is imported anew until 2f+1 of the witnesses from before each takeover have said what it has dropped, or are retired.
 
 The second holds single keys, because a sharing may never be able to come back, and must not stop the pool for good.
 
-`pool apply --dropped` orders only what members may have acted on, what that needs, and the evictions. Signing all dropped mandates again would bring L15 back: the hot key could stop between a move and its withdrawal.
+`pool apply --dropped` orders only what members may have acted on, what that needs, the evictions and the labels. Signing all dropped mandates again would bring L15 back: the hot key could stop between a move and its withdrawal.
 
 The status lists a dropped mandate until the log has a later one on the same keys, operators or setting.
 
-[`dropped.pml`](../../model/pool/README.md#droppedpml) has the rules, and breaks a property without any one of them.
+[`dropped.pml`](../../model/pool/README.md#droppedpml) has the log's rules and the gate's first two, and breaks a property without any one of them.
 
 ## Left open
 
-- A command that reaches nobody with the dropped entries, from a folder that has lost them, passes the gate. After a takeover no number of answers proves that nothing more was decided.
-- The proof in a stop counts as unused again if a takeover drops that stop, or closes it. Using it takes the guardian: [L16](../bugs/L16.md).
+- A command that reaches nobody with the dropped entries, from a folder that has lost them, passes the first two rules. It passes the third once the guardian has retired the lost witnesses: see [S9](../bugs/S9.md).
 - After a takeover the hot key can still log a later watermark for a sharing of the log, as it can at any time.
 - `pool apply --dropped` brings back all that it shows, or nothing. A person cannot leave out one sharing.

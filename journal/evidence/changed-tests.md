@@ -223,3 +223,23 @@ At `6138a6f`, `make scenarios` failed two tests that measure the lab's uplink of
 Both ran in the suite's first seconds, while the tests beside them were starting. The tests that call `openLab` now run one at a time, before the others. Their limits and their traffic are unchanged.
 An independent reader found them as strict in what they assert, but easier to pass, since they have lost that load. No operator runs in them.
 No test now asserts that the lab keeps a link's rate on a busy machine. A scenario there may get slower links than it asked for.
+
+## Since c99aaf23
+
+### Takeovers and dropped entries
+
+A reader who had written none of it read the tests and mutants in `4943601f`, `d719ed56`, `7d72de6f` and `69cd5e4a`, and ran the mutants.
+
+| Change | Verdict |
+|---|---|
+| The repros of S9, L11, L12, L13, L15, C6, T1 and T9 | Only their marks were removed |
+| `TestNothingResumesBetweenADroppedStopAndItsWithdrawal` | As strict. It reaches the same state by a takeover of v0.1.0 and the hot key, and asserts the same |
+| Mutant `log-overruled-mandate-comes-back` | The same bug, caught by that test. Its old test still runs, but no longer reaches `overruled.go` |
+| Mutants `command-ignores-dropped-entries` and `command-appends-a-beaten-list` | The same bugs at the moved lines, caught by the same tests |
+| The histories' `checkOneCommittee` | Stricter in the new histories of takeovers, and unchanged in the others |
+
+The fix of [L16](../bugs/L16.md) made these changes. **Nobody but its author has checked them.**
+
+- The helper `orderStop` makes its proof for the present chain of mandates, as the command does.
+- Witnesses now refuse a dropped mandate, so `TestNothingResumesBetweenADroppedStopAndItsWithdrawal` decides that entry by hand. Its assertions are unchanged.
+- Mutant `command-imports-a-held-key` plants its bug in `held`, and `log-takeover-keeps-the-chain` names a test of the log alone. Each had got a second guard. Three more mutants follow changed lines.

@@ -4,6 +4,7 @@
  * One key is imported to list A or to list B, and may be stopped. B has an operator that must first be admitted, and
  * that may be barred. A thief has the hot key: it replays any mandate, and has any open move dealt. The guardian signs
  * what the commands draft. The commands see each dropped entry, and each entry that was only prepared.
+ * The thief may also have the guardian sign a stop, with the proof of any earlier one. A witness may know no dropped entry.
  */
 #include "common.h"
 
@@ -21,6 +22,8 @@
 
 typedef Log {
 	byte last;     /* what the next mandate must name: 0, a mandate from 1, or a takeover from MANDATES+1 */
+	byte chain;    /* the takeover that began the chain of mandates, or 0 */
+	byte spent;    /* the set of the proofs that its stops have used */
 	byte open;     /* the mandate whose move is open, or 0 */
 	byte list;     /* the members of the import, or 0 */
 	bool stopped;
@@ -32,6 +35,8 @@ typedef Log {
 typedef Mandate {
 	byte previous;
 	byte order;
+	byte proof; /* of a stop: the mandate for which the owner had made it */
+	byte chain; /* that a proof names */
 	bool ended /* a decided entry, dropped or not, has withdrawn or replaced its move */
 }
 
@@ -50,13 +55,15 @@ bool one_committee = true;       /* The key is never imported to both lists. */
 bool withdrawal_holds = true;    /* A move that was ended is dealt only if the owner orders it anew. */
 bool eviction_holds = true;      /* After a bar, no command drafts a move to B but the one that B had a sharing for. */
 bool only_mandated_lists = true; /* What comes back had been ordered by a guardian. */
+bool proof_serves_once = true;   /* No stop opens by an old proof, unless some branch has decided a stop's sharing. */
 bool never_stuck = true;         /* Each dropped sharing can come back, once its members are admitted and not barred. */
 
 /* Scratch values, which are 0 between steps. */
-byte m, order, i;
+byte m, order, proof, i;
 bool found;
 
-#define copy(to, from) to.last = from.last; to.open = from.open; to.list = from.list; to.stopped = from.stopped; \
+#define copy(to, from) to.last = from.last; to.chain = from.chain; to.spent = from.spent; \
+	to.open = from.open; to.list = from.list; to.stopped = from.stopped; \
 	to.admitted = from.admitted; to.barred = from.barred; to.newGuardian = from.newGuardian
 
 #define isLogged(move) (move == STOP -> log.stopped : log.list == move)
@@ -98,6 +105,10 @@ inline append() {
 	decideEntry();
 	log.last = m;
 	if
+	:: mandates[m].order == STOP -> add(log.spent, mandates[m].proof)
+	:: else
+	fi;
+	if
 	:: mandates[m].order == BAR -> log.barred = true; everBarred = true
 	:: else ->
 		mandates[log.open].ended = log.open != 0;
@@ -111,6 +122,8 @@ inline signAndAppend() {
 	m = signedMandates;
 	mandates[m].previous = log.last;
 	mandates[m].order = order;
+	mandates[m].proof = (order != STOP -> 0 : (proof == 0 -> m : proof));
+	mandates[m].chain = (order == STOP -> log.chain : 0);
 	append()
 }
 
@@ -140,6 +153,17 @@ inline bringBack() {
 	signAndAppend()
 }
 
+/* A stop with the proof of an earlier mandate. Its witnesses take one of another chain only beside its dropped sharing. */
+inline reuseProof() {
+	require(proof <= signedMandates && mandates[proof].proof == proof && !has(log.spent, proof));
+#ifndef ANY_CHAINS_PROOF
+	require(mandates[proof].chain == log.chain || has(decided, STOP));
+#endif
+	order = STOP;
+	signAndAppend();
+	check(proof_serves_once, has(decided, STOP))
+}
+
 inline deal() {
 	require(log.open != 0);
 	order = mandates[log.open].order;
@@ -161,6 +185,8 @@ inline takeOver() {
 	takeovers++;
 	preparedIsDropped = prepared != 0;
 	copy(log, kept);
+	log.chain = takeovers;
+	log.spent = log.spent & ~(1 << mandates[log.open].proof);
 #ifndef CHAIN_GOES_ON
 	log.last = MANDATES + takeovers;
 #endif
@@ -178,6 +204,7 @@ active proctype steps() {
 		:: select (m : 1 .. MANDATES);
 			require(m <= signedMandates && mandates[m].previous == log.last && fits(mandates[m].order));
 			append()
+		:: select (proof : 1 .. MANDATES); reuseProof()
 		:: deal()
 		:: prepared == 0 -> prepared = log.open
 		:: !log.admitted -> decideEntry(); log.admitted = true
@@ -185,7 +212,7 @@ active proctype steps() {
 		:: copy(kept, log)
 		:: takeOver()
 		fi;
-done:		m = 0; order = 0; i = 0; found = false
+done:		m = 0; order = 0; proof = 0; i = 0; found = false
 	}
 	od
 }

@@ -179,11 +179,11 @@ An open stop is left for "pool stop".
 This signs nothing in the file, even with --guardian: only "pool sign" shows what a file orders.
 A file can be applied any number of times: each mandate is carried out once.
 A file is stale once another mandate has entered the log since its draft. Then run the first command again.
-With --dropped, the guardian signs again the moves of the dropped sharings, and the dropped retirements and bars.
+With --dropped, the guardian signs again the moves of the dropped sharings, and the dropped retirements, bars and labels.
 Run that until it succeeds: a dropped admission waits for the delay again.`,
 		Args: cli.WithUsage(cobra.MaximumNArgs(1)),
 	}
-	dropped := cmd.Flags().Bool("dropped", false, "bring back the sharings, retirements and bars that a takeover has dropped")
+	dropped := cmd.Flags().Bool("dropped", false, "bring back the sharings, retirements, bars and labels that a takeover has dropped")
 	exits := exitFlags(cmd)
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -237,7 +237,7 @@ func (o *poolOptions) applyDropped(cmd *cobra.Command) error {
 			cli.Say(cmd, "Neither this folder nor an operator that answers knows a dropped entry.")
 			return nil
 		}
-		cli.Say(cmd, "Only sharings, watermarks, retirements and bars come back. "+
+		cli.Say(cmd, "Only sharings, watermarks, retirements, bars and labels come back. "+
 			"`splitkey pool status` lists the other dropped mandates: order again those that you still want.")
 		return errors.Join(err, p.reportResumed(p.ResumeExceptStops(ctx)))
 	})

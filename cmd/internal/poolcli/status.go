@@ -116,7 +116,7 @@ func (p openPool) printLog(log coordinator.LogSummary) {
 	}
 	if len(log.Dropped) > 0 {
 		cli.Say(p.cmd, "The dropped entries are %d in all. `splitkey pool apply --dropped` brings back their sharings, "+
-			"retirements and bars. Order again any other mandate that you still want.", len(log.Dropped))
+			"retirements, bars and labels. Order again any other mandate that you still want.", len(log.Dropped))
 	}
 }
 

@@ -68,4 +68,6 @@
 //  2. It begins a new chain of mandates, so that none which was signed before it fits the log.
 //  3. Members may have acted on dropped entries. So operators keep them, and a new mandate lets the log take a dropped
 //     sharing again, with its old watermark.
+//  4. The proof in a stop names its chain. A witness prepares one for an earlier chain only if it has kept that stop's
+//     decided sharing.
 package poollog

@@ -20,7 +20,7 @@ const maxStops = MaxItems / 2
 var stopFormat = codec.Define[stopStatement]("stop proof", 1)
 
 type stopStatement struct {
-	Pool       manifest.Digest `codec:"1,pool_id"`
+	Chain      manifest.Digest `codec:"1,pool_id"` // see State.ChainStart
 	PublicKey  tbls.PublicKey  `codec:"2,pubkey"`
 	Generation uint32          `codec:"3,generation"`
 }
@@ -35,18 +35,22 @@ type Stop struct {
 	Owner tbls.Proof `codec:"4,owner_proof"`
 }
 
-// NewStop returns the stop of an imported key, with its owner's proof.
-func NewStop(pool manifest.Digest, whole *tbls.SecretKey, generation uint32) (Stop, error) {
+// NewStop returns the stop of an imported key, with its owner's proof for a chain of mandates: see [State.ChainStart].
+func NewStop(chain manifest.Digest, whole *tbls.SecretKey, generation uint32) (Stop, error) {
 	key := whole.PublicKey()
 	stop := Stop{Ticket: manifest.ImportTicket(key), PublicKey: key, Generation: generation}
 	var err error
-	stop.Owner, err = whole.Prove(stop.statement(pool), rand.Reader)
+	stop.Owner, err = whole.Prove(stop.statement(chain), rand.Reader)
 	return stop, err
 }
 
-func (stop Stop) statement(pool manifest.Digest) []byte {
-	digest := manifest.Hash(stopFormat, stopStatement{pool, stop.PublicKey, stop.Generation})
+func (stop Stop) statement(chain manifest.Digest) []byte {
+	digest := manifest.Hash(stopFormat, stopStatement{chain, stop.PublicKey, stop.Generation})
 	return digest[:]
+}
+
+func (stop Stop) isProvedFor(chain manifest.Digest) bool {
+	return stop.Owner.Holds(stop.PublicKey, stop.statement(chain))
 }
 
 func movesOf(stops []Stop) (moves []Move) {
@@ -70,8 +74,10 @@ func (s *State) openStop(stop Stop) error {
 		return fmt.Errorf("validator %v can be stopped in generation %d, and not in %d",
 			v.PublicKey, v.GenerationToStop(), stop.Generation)
 	}
-	if !stop.Owner.Holds(stop.PublicKey, stop.statement(s.Pool)) {
-		return fmt.Errorf("the stop of validator %v lacks the proof that its owner has the whole key", v.PublicKey)
+	// The witnesses judge a proof for an earlier chain: see checkNotRevived.
+	if !slices.ContainsFunc(s.chains, stop.isProvedFor) {
+		return fmt.Errorf("the stop of validator %v lacks the proof that its owner has the whole key: "+
+			"run `splitkey pool stop` with the keystore", v.PublicKey)
 	}
 	// Anybody can read the proof of a withdrawn stop in the log, and its owner may have destroyed the key since.
 	if !v.Stopped() && slices.Contains(v.spent, stop.Owner) {

@@ -39,6 +39,7 @@ type State struct {
 	Validators     map[manifest.Digest]*Validator // by ticket
 	guardianHeight uint64                         // of the entry that put the guardian in force
 	takeovers      []Head                         // the head after each takeover, oldest first
+	chains         []manifest.Digest              // the start of each chain of mandates, oldest first
 	tickets        int                            // how many tickets the log has had
 	addedAddresses []duty.Address                 // the withdrawal addresses beside the definition's
 }
@@ -112,6 +113,7 @@ func NewState(definition manifest.PoolDefinition) *State {
 		Retired:     map[cluster.OperatorID]bool{},
 		Policies:    []PoolPolicy{{Policy: definition.Policy}},
 		Validators:  map[manifest.Digest]*Validator{},
+		chains:      []manifest.Digest{id},
 	}
 	for _, record := range definition.Operators {
 		s.Operators[record.ID] = record

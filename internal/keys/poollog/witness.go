@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -89,6 +90,8 @@ type Witness struct {
 	Identity ed25519.PrivateKey
 	Chain    *duty.Chain // the operator's own, or nil; it counts only if the definition has no genesis time
 	Start    *Start      // nil only for a witness that cannot have lost a vote, and that nobody asks to catch up or answer
+	// Dropped yields the entries that takeovers have dropped from this copy. It may be nil.
+	Dropped iter.Seq[*Decided]
 }
 
 // ballotFor returns the witness's ballot on the next entry, if it may act in this round.
@@ -237,6 +240,9 @@ func (w Witness) judge(entry *Entry) error {
 	}
 	if entry.Confirm != nil {
 		return l.checkRipe(*entry.Confirm)
+	}
+	if err := w.checkNotRevived(entry.Mandate); err != nil {
+		return err
 	}
 	return CheckTimely(&entry.Change, cmp.Or(l.state.Chain(), w.Chain), l.now())
 }

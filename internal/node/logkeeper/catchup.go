@@ -48,7 +48,10 @@ func (p *pool) start() *poollog.Start {
 // witness is for a caller that is inside with.
 func (p *pool) witness(log *poollog.Log) poollog.Witness {
 	k := p.keeper
-	return poollog.Witness{Log: log, Self: k.Self.Member(), Identity: k.Identity, Chain: k.Chain(), Start: p.start()}
+	return poollog.Witness{
+		Log: log, Self: k.Self.Member(), Identity: k.Identity, Chain: k.Chain(), Start: p.start(),
+		Dropped: log.Storage().(*files).eachDropped,
+	}
 }
 
 func (c call) answerChallenge(log *poollog.Log, challenge poollog.Challenge) (poollog.Answer, error) {

@@ -60,6 +60,13 @@ func (f *files) readDropped() (*droppedEntries, error) {
 	return dropped, nil
 }
 
+// eachDropped yields the dropped entries, or none if their file cannot be read.
+func (f *files) eachDropped(yield func(*poollog.Decided) bool) {
+	if dropped, err := f.readDropped(); err == nil {
+		maps.Values(dropped.entries)(yield)
+	}
+}
+
 // keepDropped saves framed entries that are about to leave the log.
 func (f *files) keepDropped(framed []byte) error {
 	if len(framed) == 0 {

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +18,8 @@ var ErrStillDropped = errors.New("the log does not take all of the dropped shari
 // erased the shares that could deal them again.
 //
 // The guardian first orders the admissions, lifts and withdrawal addresses that they need, which may wait for the delay.
-// It then orders their moves again, and last the dropped retirements and bars. No other dropped order comes back, and no
-// move that had no sharing: so nothing that was withdrawn is ever in force again, not even for a moment.
+// It then orders their moves again, and last the dropped evictions, labels and stops. No other dropped order comes back,
+// and no move that had no sharing: so nothing that was withdrawn is ever in force again, not even for a moment.
 func (p *Pool) AppendDropped(ctx context.Context) error {
 	if err := p.begin(ctx); err != nil {
 		return err
@@ -34,14 +33,15 @@ func (p *Pool) AppendDropped(ctx context.Context) error {
 		if p.State().Takeover != takeover {
 			return errors.New("another takeover has come meanwhile: run this again")
 		}
-		mandates, err := p.draft(orders...)
+		mandates, err := p.draft(slices.Concat(d.endChain(p.State()), orders)...)
 		if err != nil {
 			return err
 		}
 		return p.enact(ctx, mandates)
 	}
 	prerequisites := d.prerequisites(p.State())
-	if all := slices.Concat(prerequisites, d.furtherOrders(p.State()), p.endOverruled(d)); len(all) > 0 {
+	all := slices.Concat(d.endChain(p.State()), prerequisites, d.furtherOrders(p.State()), p.lastOrders(d))
+	if len(all) > 0 {
 		if err := p.ConfirmDropped(all); err != nil {
 			return err
 		}
@@ -60,13 +60,25 @@ func (p *Pool) AppendDropped(ctx context.Context) error {
 			return err
 		}
 		next, refusal := d.nextMoves(p.State())
-		if len(next) == 0 {
-			return cmp.Or(order(slices.Concat(p.endOverruled(d), p.dueEvictions(d))), refusal)
+		if dealt := filter(next, func(o droppedOutcome) bool { return !o.isStop() }); len(dealt) > 0 {
+			if err := order(ordersFor(dealt)); err != nil {
+				return err
+			}
+			continue
 		}
-		if err := order(ordersFor(next)); err != nil {
+		// The stops come last, since witnesses that have never had one refuse its old proof.
+		if err := order(slices.Concat(p.lastOrders(d), p.dueEvictions(d), ordersFor(next))); err != nil {
 			return err
 		}
+		if len(next) == 0 {
+			return refusal
+		}
 	}
+}
+
+// lastOrders returns what AppendDropped orders with the evictions.
+func (p *Pool) lastOrders(d dropped) []poollog.Order {
+	return slices.Concat(p.endOverruled(d), d.owedLabels(p.State()))
 }
 
 // furtherOrders returns all that AppendDropped may order after the prerequisites, for a person to read.
@@ -141,7 +153,8 @@ func (d dropped) nextMoves(state *poollog.State) (next []droppedOutcome, firstRe
 		outcomes := filter(entry.outcomes, func(o droppedOutcome) bool { return !taken[o.Ticket] })
 		reopening, refusal := reopenable(state, outcomes)
 		if entry.outlived && len(reopening) > 0 {
-			reopening, refusal = nil, errors.New("its guardian had been replaced before the takeover")
+			reopening, refusal = nil, errors.New("its guardian had been replaced before the takeover; "+
+				"or since, and the witnesses never had the entry: if it is yours, name witnesses that had it")
 		}
 		if refusal != nil && firstRefusal == nil {
 			firstRefusal = fmt.Errorf("%w: entry %d: %w", ErrStillDropped, entry.Height, refusal)

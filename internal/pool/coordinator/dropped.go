@@ -35,15 +35,18 @@ type dropped struct {
 	entries     []droppedEntry                     // by height
 	known       map[manifest.Digest]*poollog.Entry // those, and the log's
 	lastOrdered map[subject]uint64                 // the height of the log's last mandate on each subject
+	told        logwriter.Told
 }
 
 // droppedEntry is a dropped entry with the outcomes that the log lacked when it was read.
 type droppedEntry struct {
 	logwriter.Dropped
-	order    *poollog.Order // of its mandate, or of the one that it confirms
-	outcomes []droppedOutcome
-	// outlived says that our log had replaced the guardian of its branch before any takeover. That guardian may have been
-	// stolen, and the witnesses of its time may have left, so such a branch can have been made up at any time since.
+	order     *poollog.Order // of its mandate, or of the one that it confirms
+	outcomes  []droppedOutcome
+	droppedAt uint64 // the height of the log's first takeover after its branch has left the log
+	// outlived says that our log has replaced the guardian of its branch: before any takeover, or else 2f+1 witnesses
+	// never had the entry. That guardian may have been stolen, and the witnesses of its time may have left, so such a
+	// branch can have been made up at any time since.
 	outlived bool
 }
 
@@ -87,13 +90,21 @@ func (p *Pool) fetchDropped(ctx context.Context) (d dropped, _ error) {
 		}
 	}
 	var fetched []poollog.Decided
-	for _, entry := range p.writer.FetchDropped(ctx, stored) {
+	var entries []logwriter.Dropped
+	entries, d.told = p.writer.FetchDropped(ctx, stored)
+	isTakeover := func(turn *poollog.Entry) bool { return turn.Takeover() != nil }
+	for _, entry := range entries {
 		later := filter(turns, func(turn *poollog.Entry) bool { return turn.Height > entry.Fork })
-		if !slices.ContainsFunc(later, func(turn *poollog.Entry) bool { return turn.Takeover() != nil }) {
+		takeovers := filter(later, isTakeover)
+		if len(takeovers) == 0 {
 			continue // it follows the last takeover, so none has dropped it
 		}
 		order := note(&entry.Entry)
-		d.entries = append(d.entries, droppedEntry{Dropped: entry, order: order, outlived: later[0].Takeover() == nil})
+		isDisowned := len(takeovers) < len(later) && d.isDisowned(&entry.Entry, p.State().Witnesses)
+		d.entries = append(d.entries, droppedEntry{
+			Dropped: entry, order: order, droppedAt: takeovers[0].Height,
+			outlived: later[0].Takeover() == nil || isDisowned,
+		})
 		if entry.Fetched {
 			fetched = append(fetched, entry.Decided)
 		}
@@ -104,8 +115,18 @@ func (p *Pool) fetchDropped(ctx context.Context) (d dropped, _ error) {
 	return d, p.store.AddDropped(fetched)
 }
 
-// readDropped is fetchDropped with the outcomes. It leaves out the watermarks that witnesses would refuse today, and the
-// lists of members that have lost to another.
+// isDisowned reports whether 2f+1 witnesses have told us their dropped entries, and this is not among them.
+func (d dropped) isDisowned(entry *poollog.Entry, witnesses manifest.Committee) bool {
+	digest := entry.Digest()
+	lacking := filter(witnesses.IDs(), func(id cluster.OperatorID) bool {
+		listed, hasTold := d.told[id]
+		return hasTold && !slices.Contains(listed, digest)
+	})
+	return len(lacking) >= witnesses.Threshold()
+}
+
+// readDropped is fetchDropped with the outcomes. It leaves out the watermarks that witnesses would refuse today, the
+// lists of members that have lost to another, and a stop that was only locked: that has no shares to lose.
 func (p *Pool) readDropped(ctx context.Context) (dropped, error) {
 	if p.State().Takeover == 0 {
 		return dropped{}, nil
@@ -121,7 +142,8 @@ func (p *Pool) readDropped(ctx context.Context) (dropped, error) {
 			change := poollog.Change{Watermarks: []poollog.Outcome{o}}
 			return !p.State().Has(o) && poollog.CheckTimely(&change, chain, time.Now()) == nil
 		})
-		d.entries[i].outcomes = withTheirMoves(lacking, entry.Previous, d.known)
+		outcomes := withTheirMoves(lacking, entry.Previous, d.known)
+		d.entries[i].outcomes = filter(outcomes, func(o droppedOutcome) bool { return !entry.IsLock || !o.isStop() })
 	}
 	p.leaveOutBeatenLists(ctx, d.entries)
 	return d, ctx.Err()
@@ -189,6 +211,8 @@ func movesOf(
 	}
 	return nil, nil
 }
+
+func (o droppedOutcome) isStop() bool { return len(o.move.Members) == 0 }
 
 // follows reports whether a state has the outcome's key with the members that it was dealt from, or has no other key
 // for the ticket of a first generation.

@@ -35,6 +35,12 @@ func subjectsOf(order *poollog.Order) (subjects []subject) {
 		subjects = append(subjects, retirement(id))
 	}
 	if order.Placement != nil {
+		if order.Placement.Hard != nil {
+			subjects = append(subjects, hardLabels)
+		}
+		for _, correction := range order.Placement.Corrections {
+			subjects = append(subjects, label(correction))
+		}
 		for _, id := range order.Placement.Bar {
 			subjects = append(subjects, bar(id))
 		}
@@ -70,9 +76,10 @@ func lastOrdered(log []poollog.Decided) map[subject]uint64 {
 	return heights
 }
 
-// orderedSince reports whether the log has a mandate on any of some subjects, after it left an entry's branch.
+// orderedSince reports whether the log has a mandate on any of some subjects, after the takeover that has dropped an
+// entry. One from before that is of a fork, and may be the older word.
 func (d dropped) orderedSince(entry droppedEntry, subjects ...subject) bool {
-	return slices.ContainsFunc(subjects, func(s subject) bool { return d.lastOrdered[s] > entry.Fork })
+	return slices.ContainsFunc(subjects, func(s subject) bool { return d.lastOrdered[s] > entry.droppedAt })
 }
 
 // isOrderedAgain reports whether the log has a later word on all that an entry had ordered.

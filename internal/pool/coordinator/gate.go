@@ -12,9 +12,10 @@ import (
 
 // After a takeover the log lets no key move without a new mandate. This file is the one gate before such mandates.
 //
-//  1. No command touches any key while AppendDropped can bring back a sharing, a watermark, a retirement or a bar.
+//  1. No command touches any key while AppendDropped can bring back a sharing, a watermark, an eviction or a label.
 //  2. A key is held for as long as the log lacks the members of its next generation, and a dropped sharing has those.
 //     No mandate for it is drafted, whether or not that sharing can come back yet.
+//  3. No key is imported anew while too few of the witnesses from before a takeover say what that has dropped.
 //
 // AppendDropped can always end the first. Only the sharing's return ends the second, so that holds up no other key.
 
@@ -30,48 +31,78 @@ func (p *Pool) checkMayOrder(ctx context.Context, orders []poollog.Order) error 
 	if !slices.ContainsFunc(orders, givesSeats) {
 		return nil
 	}
-	held, err := p.passGate(ctx)
+	d, err := p.passGate(ctx)
 	if err != nil {
 		return err
 	}
+	held := d.held(p.State())
 	for _, order := range orders {
 		for _, move := range order.Moves() {
+			if o, isHeld := held[move.Ticket]; isHeld && o.isStop() && len(order.Stop) > 0 {
+				continue // it is the same move, with a new proof
+			}
 			if o, isHeld := held[move.Ticket]; isHeld {
-				return fmt.Errorf("a takeover has dropped a sharing of validator %v, by which the operators %v may "+
-					"sign, so nothing was ordered: run `splitkey pool apply --dropped` until it succeeds",
-					o.PublicKey, o.move.Members)
+				return o.errHeld()
 			}
 		}
+	}
+	if slices.ContainsFunc(orders, func(order poollog.Order) bool { return importsAnew(p.State(), order) }) {
+		return p.checkNoImportUnseen(d)
 	}
 	return nil
 }
 
-// passGate fails by the gate's first rule, and otherwise returns the keys that the second holds.
-func (p *Pool) passGate(ctx context.Context) (map[manifest.Digest]droppedOutcome, error) {
+// checkNotHeld is the gate's second rule for jobs that may need no new mandate.
+func (p *Pool) checkNotHeld(ctx context.Context, jobs []*job) error {
+	d, err := p.readDropped(ctx)
+	held := d.held(p.State())
+	for _, j := range jobs {
+		if o, isHeld := held[j.ticket]; isHeld {
+			return o.errHeld()
+		}
+	}
+	return err
+}
+
+func (o droppedOutcome) errHeld() error {
+	what := fmt.Sprintf("a sharing of validator %v, by which the operators %v may sign", o.PublicKey, o.move.Members)
+	if o.isStop() {
+		what = fmt.Sprintf("the stop of validator %v", o.PublicKey)
+	}
+	return fmt.Errorf("a takeover has dropped %s, so nothing was ordered: "+
+		"run `splitkey pool apply --dropped` until it succeeds", what)
+}
+
+// passGate is readDropped, and fails by the gate's first rule.
+func (p *Pool) passGate(ctx context.Context) (dropped, error) {
 	d, err := p.readDropped(ctx)
 	if err != nil {
-		return nil, err
+		return d, err
 	}
 	state := p.State()
 	for _, entry := range d.entries {
 		if entry.canComeBack(state) {
-			return nil, fmt.Errorf("a takeover has dropped entry %d, by which members may hold shares: "+
+			return d, fmt.Errorf("a takeover has dropped entry %d, by which members may hold shares: "+
 				"run `splitkey pool apply --dropped` first", entry.Height)
 		}
 	}
 	if retire, bar := d.owedEvictions(state); len(retire)+len(bar) > 0 {
-		return nil, fmt.Errorf("a takeover has dropped the retirement or the bar of the operators %v: "+
+		return d, fmt.Errorf("a takeover has dropped the retirement or the bar of the operators %v: "+
 			"run `splitkey pool apply --dropped` first", slices.Concat(retire, bar))
 	}
+	if len(d.owedLabels(state)) > 0 {
+		return d, errors.New("a takeover has dropped a change of labels: run `splitkey pool apply --dropped` first")
+	}
 	if len(p.endOverruled(d)) > 0 {
-		return nil, errors.New("a mandate is in force without the dropped entry that had overruled it: " +
+		return d, errors.New("a mandate is in force without the dropped entry that had overruled it: " +
 			"run `splitkey pool apply --dropped` with the guardian")
 	}
-	return d.held(state), nil
+	return d, nil
 }
 
 // canComeBack reports whether all commands must wait for an entry. They need not for a lock or for what another guardian
-// had ordered, unless its move is open: a liar may be able to show ever more of those.
+// had ordered, unless its move is open: a liar may be able to show ever more of those. Nor for a stop,
+// which may need its keystore.
 func (entry droppedEntry) canComeBack(state *poollog.State) bool {
 	fitting := partThatFits(state, entry.outcomes)
 	if fitting != nil && (len(fitting.Sharings) > 0 || !entry.IsLock) {
@@ -85,7 +116,7 @@ func (entry droppedEntry) canComeBack(state *poollog.State) bool {
 		if _, checked := isOurs[o.mandate]; !checked {
 			isOurs[o.mandate] = o.mandate.Verify(state.Pool, state.Guardian) == nil
 		}
-		return isOurs[o.mandate]
+		return isOurs[o.mandate] && !o.isStop()
 	})
 	reopening, _ := reopenable(state, ours)
 	return len(reopening) > 0

@@ -56,6 +56,9 @@ func (p *Pool) importKeys(
 	if err := p.beginWithSurvey(ctx); err != nil {
 		return nil, err
 	}
+	if err := p.checkNotHeld(ctx, jobs); err != nil {
+		return nil, err
+	}
 	err = p.orderAfresh(ctx, func() ([]poollog.Order, error) { return p.draftImports(ctx, jobs, size, options) })
 	if err != nil {
 		return nil, err

@@ -66,10 +66,11 @@ func (p *Pool) beginMending(ctx context.Context, concerned func(*validator) bool
 	if err := p.CheckHotKey(); err != nil {
 		return nil, err
 	}
-	held, err := p.passGate(ctx)
+	d, err := p.passGate(ctx)
 	if err != nil {
 		return nil, err
 	}
+	held := d.held(p.State())
 	validators := filter(p.validators(), func(v *validator) bool {
 		_, isHeld := held[v.Ticket]
 		return !isHeld && !v.GivenUp && concerned(v)

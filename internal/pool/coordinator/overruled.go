@@ -84,3 +84,14 @@ func endsMove(m *poollog.Mandate, v *validator, open *poollog.OpenMove) bool {
 	return slices.Contains(m.Withdraw, v.Ticket) || slices.ContainsFunc(m.Moves(), replaces) ||
 		slices.ContainsFunc(m.Retire, isNewcomer)
 }
+
+// endChain returns an order that changes nothing, if a dropped mandate still fits the log. None fits after that.
+func (d dropped) endChain(state *poollog.State) []poollog.Order {
+	fits := func(entry droppedEntry) bool {
+		return entry.Mandate != nil && entry.Mandate.Previous == state.LastMandate
+	}
+	if !slices.ContainsFunc(d.entries, fits) {
+		return nil
+	}
+	return []poollog.Order{{Delay: new(state.Delay)}}
+}

@@ -19,7 +19,7 @@ import (
 // orderStop leaves a stop open, as `pool apply` does with a file that was signed on another machine.
 func (w *world) orderStop(secret *tbls.SecretKey) poollog.Order {
 	w.Helper()
-	order := poollog.Order{Stop: []poollog.Stop{must(poollog.NewStop(w.pool.State().Pool, secret, 1))}}
+	order := poollog.Order{Stop: []poollog.Stop{must(poollog.NewStop(w.pool.State().ChainStart(), secret, 1))}}
 	w.ok(w.orderBlindly(order))
 	return order
 }
@@ -182,7 +182,7 @@ func TestNothingResumesBetweenADroppedStopAndItsWithdrawal(t *testing.T) {
 		w.orderPolicy()
 		must(w.pool.Discard(w.Context()))
 		w.takeOverByAnEarlierBuild(kept) // after no other can a dropped stop be appended
-		w.ok(w.hotKey().append(stop))
+		w.decideAsAnEarlierBuild(stop)
 		w.ok(w.pool.Close())
 		w.pool = w.openOffline("pool")
 		withdrawal := w.signOffline(w.pool.AppendDropped(w.Context()), "pool.guardian")

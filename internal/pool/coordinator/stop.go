@@ -25,6 +25,10 @@ func (p *Pool) Stop(
 	if err := p.beginWithSurvey(ctx); err != nil {
 		return nil, nil, err
 	}
+	d, err := p.readDropped(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	if err := p.survey(ctx, p.stopped()); err != nil {
 		return nil, nil, err
 	}
@@ -44,8 +48,10 @@ func (p *Pool) Stop(
 	}
 	err = p.orderAfresh(ctx, func() ([]poollog.Order, error) {
 		var stops []poollog.Stop
+		held := d.held(p.State())
 		for _, ticket := range tickets {
-			stop, err := p.draftStop(owned[ticket], now.epoch())
+			o, isHeld := held[ticket]
+			stop, err := p.draftStop(owned[ticket], now.epoch(), isHeld && o.isStop())
 			if err != nil {
 				return nil, fmt.Errorf("validator %v: %w", owned[ticket].PublicKey(), err)
 			}
@@ -54,6 +60,9 @@ func (p *Pool) Stop(
 		return []poollog.Order{{Stop: stops}}, nil
 	})
 	if err != nil {
+		return nil, nil, err
+	}
+	if err := p.appendDroppedStops(ctx, d); err != nil {
 		return nil, nil, err
 	}
 
@@ -70,6 +79,19 @@ func (p *Pool) Stop(
 		}
 	}
 	return histories, outcome, err
+}
+
+// appendDroppedStops carries out the open stops whose sharings a takeover has dropped, with their old watermarks.
+func (p *Pool) appendDroppedStops(ctx context.Context, d dropped) error {
+	before := p.State()
+	for i, entry := range d.entries {
+		d.entries[i].outcomes = filter(entry.outcomes, droppedOutcome.isStop)
+	}
+	if err := p.appendWhatFits(ctx, d); err != nil || p.State() == before {
+		return err
+	}
+	p.writer.Spread(ctx)
+	return p.survey(ctx, p.stopped())
 }
 
 // HasExported reports whether a history lists only keys whose stop has a certificate, and covers each certificate.
@@ -90,8 +112,8 @@ func (p *Pool) HasExported(ctx context.Context, history map[tbls.PublicKey]duty.
 }
 
 // draftStop returns the stop that the log lacks for a key, or none. A stop cannot be undone, and the members that
-// hand over stop signing. So draftStop refuses a stop that it expects to stall.
-func (p *Pool) draftStop(secret *tbls.SecretKey, present duty.Epoch) ([]poollog.Stop, error) {
+// hand over stop signing. So draftStop refuses a stop that it expects to stall, unless that was logged before.
+func (p *Pool) draftStop(secret *tbls.SecretKey, present duty.Epoch, wasDropped bool) ([]poollog.Stop, error) {
 	v := p.State().Validators[manifest.ImportTicket(secret.PublicKey())]
 	switch {
 	case v == nil || len(v.Generations) == 0:
@@ -100,12 +122,12 @@ func (p *Pool) draftStop(secret *tbls.SecretKey, present duty.Epoch) ([]poollog.
 		return nil, errors.New("the pool has freed it")
 	case v.Stopping() || p.stopCertificate(v) != nil || v.Stopped() && p.loggedStop(v) != nil:
 		return nil, nil
-	case !v.Stopped():
+	case !v.Stopped() && !wasDropped:
 		if err := p.checkCanStop(v, present); err != nil {
 			return nil, err
 		}
 	}
-	stop, err := poollog.NewStop(p.State().Pool, secret, v.GenerationToStop())
+	stop, err := poollog.NewStop(p.State().ChainStart(), secret, v.GenerationToStop())
 	return []poollog.Stop{stop}, err
 }
 

@@ -171,7 +171,7 @@ func TestAnOperatorThatDripsDroppedEntriesHidesNone(t *testing.T) {
 		})
 		c.Sync(w.Context())
 		w.within(3*c.Timeout, func() {
-			if fetched := c.FetchDropped(w.Context(), nil); len(fetched) != 40 {
+			if fetched, _ := c.FetchDropped(w.Context(), nil); len(fetched) != 40 {
 				w.Errorf("it has fetched %d entries", len(fetched))
 			}
 		})

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -25,12 +26,15 @@ type Dropped struct {
 	Fetched bool // the caller had no such proof of it
 }
 
+// Told has the dropped entries of each operator that has followed our last takeover, and has shown all that it lists.
+type Told map[cluster.OperatorID][]manifest.Digest
+
 // FetchDropped returns by height the entries that takeovers have dropped, of those that the caller has stored and those
 // that the operators keep. It takes nobody's word: the witnesses of its own branch must have voted for each entry.
-func (w *Writer) FetchDropped(ctx context.Context, stored []poollog.Decided) []Dropped {
+func (w *Writer) FetchDropped(ctx context.Context, stored []poollog.Decided) ([]Dropped, Told) {
 	ids := w.answering()
 	lists := make([][]manifest.Digest, len(ids))
-	w.askEach(ctx, ids, len(ids), func(ctx context.Context, l *link) (err error) {
+	failures := w.askEach(ctx, ids, len(ids), func(ctx context.Context, l *link) (err error) {
 		lists[slices.Index(ids, l.record.ID)], err = ask(ctx, l, keyapi.ListDropped, keyapi.None{})
 		return err
 	})
@@ -65,7 +69,16 @@ func (w *Writer) FetchDropped(ctx context.Context, stored []poollog.Decided) []D
 		}
 	})
 	all.addStored(stored) // some may follow an entry that only an operator had
-	return all.mayBeDecided()
+	told := Told{}
+	isUnknown := func(digest manifest.Digest) bool { return !all.isDecided(digest) && all.dropped[digest] == nil }
+	for i, id := range ids {
+		standing := w.linkTo(id).standing
+		follows := standing != nil && standing.Head.Takeover == w.Log.State().Takeover
+		if follows && failures[id] == nil && !slices.ContainsFunc(lists[i], isUnknown) {
+			told[id] = lists[i]
+		}
+	}
+	return all.mayBeDecided(), told
 }
 
 // branches has the entries of a log, and those that branch off it.

@@ -36,7 +36,7 @@ func TestADroppedEntryCountsOnlyIfItsWitnessesHaveDecidedIt(t *testing.T) {
 		w.plantDropped(1, forged)
 		w.plantDropped(2, genuine)
 		c.Sync(w.Context())
-		fetched := c.FetchDropped(w.Context(), nil)
+		fetched, _ := c.FetchDropped(w.Context(), nil)
 		if len(fetched) != 1 || fetched[0].Digest() != genuine.Digest() {
 			w.Errorf("it has fetched %d entries, want the genuine one alone", len(fetched))
 		}
