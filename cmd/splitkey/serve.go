@@ -113,7 +113,7 @@ func (o *options) stopServing(cmd *cobra.Command, name string) error {
 	}
 	if err == nil {
 		cli.Say(cmd, "Requests from %s are now refused. Any validators that it still has here keep running, "+
-			"until it replaces this operator.", name)
+			"until it replaces this operator. After a restart here, each waits until 2f+1 other members plan.", name)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package sharedb
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -13,7 +14,7 @@ import (
 // vault. Of more, we keep the one in force, the one before it, and the next few.
 const mostPolicies = 8
 
-// Present is the present epoch, which an operator knows only once it has reached its beacon node.
+// Present is the present epoch, which an operator knows only while its clock agrees with its beacon nodes'.
 type Present struct {
 	Epoch duty.Epoch
 	Known bool
@@ -21,7 +22,10 @@ type Present struct {
 
 // policiesOf returns the policies that we should keep of a validator, in place of those that we have kept so far.
 func policiesOf(log *poollog.State, ticket manifest.Digest, now Present, kept []duty.PolicyChange) []duty.PolicyChange {
-	changes := log.PolicyChanges(ticket)
+	if !now.Known {
+		now.Epoch = math.MaxUint64 // as a rule, few policies lie ahead
+	}
+	changes := log.PolicyChangesAround(ticket, now.Epoch, mostPolicies+1)
 	if len(changes) > mostPolicies {
 		if !now.Known && len(kept) > 0 {
 			return kept
@@ -44,10 +48,15 @@ func policiesOf(log *poollog.State, ticket manifest.Digest, now Present, kept []
 	return policies
 }
 
-// MayLackPolicies reports whether a log may have policies that we do not keep yet. Follow must then come in each epoch.
-func (c *Contents) MayLackPolicies() bool {
+// NeedsPresent reports whether a validator may have more policies than we keep. Only then does the present epoch count.
+func NeedsPresent(log *poollog.State, ticket manifest.Digest) bool {
+	return log.PolicyChangesAtMost(ticket) > mostPolicies
+}
+
+// NeedsPresent is that for any of our validators. Follow must then come in each epoch.
+func (c *Contents) NeedsPresent(log *poollog.State) bool {
 	for _, v := range c.Validators {
-		if len(v.Policies) >= mostPolicies {
+		if v.Newest().Pool == log.Pool && NeedsPresent(log, v.Newest().Ticket) {
 			return true
 		}
 	}

@@ -67,7 +67,11 @@ func (m *Manager) sortByLog(all []*manifest.Certificate) (backed []sharedb.Backe
 			unbacked = append(unbacked, cert)
 			continue
 		}
-		withLog, err := sharedb.Back(log, cert, m.present())
+		var now sharedb.Present
+		if sharedb.NeedsPresent(log, cert.Ticket) {
+			now = m.present()
+		}
+		withLog, err := sharedb.Back(log, cert, now)
 		if err != nil {
 			unbacked = append(unbacked, cert)
 			continue
@@ -81,13 +85,18 @@ func (m *Manager) sortByLog(all []*manifest.Certificate) (backed []sharedb.Backe
 func (m *Manager) followLogs() error {
 	lacking := 0
 	m.behind = nil
-	m.followedIn = m.present()
+	if m.needsPresent {
+		m.followedIn = m.present()
+	}
 	for _, pool := range m.Logs.Pools() {
 		m.Logs.StateSoon(pool) // so that no log is folded under the lock
 		err := m.ShareDB.Update(func(c *sharedb.Contents) bool {
 			log := m.Logs.StateInMemory(pool) // read under the lock, so that it is no older than any share's
 			if log == nil {
 				return false
+			}
+			if !m.needsPresent && c.NeedsPresent(log) {
+				m.needsPresent, m.followedIn = true, m.present()
 			}
 			changed := c.Follow(log, m.followedIn)
 			changed = c.NoteAuthority(pool, m.Logs.Authority(pool)) || changed
@@ -109,7 +118,7 @@ func (m *Manager) followLogs() error {
 
 func (m *Manager) present() sharedb.Present {
 	epoch, _, err := m.epoch()
-	return sharedb.Present{Epoch: epoch, Known: err == nil}
+	return sharedb.Present{Epoch: epoch, Known: err == nil && m.Host.Placed()}
 }
 
 // Lacking counts the validators that a pool's log gives us a seat for, and of which we have no share to sign with.

@@ -77,13 +77,16 @@ type Manager struct {
 	self     manifest.OperatorRecord
 	identity ed25519.PrivateKey
 
-	learned    chan struct{} // signalled after a certificate, which may change what we lack
-	lacking    atomic.Int64
-	proofs     proofBook
-	watch      watch
-	behind     []tbls.PublicKey // validators of which a log has a later generation than we do; only Run uses it
-	followedIn sharedb.Present  // when we last followed the logs; only Run uses it
-	rumours    rumours          // only Run uses it
+	learned chan struct{} // signalled after a certificate, which may change what we lack
+	lacking atomic.Int64
+	proofs  proofBook
+	watch   watch
+	behind  []tbls.PublicKey // validators of which a log has a later generation than we do; only Run uses it
+	rumours rumours          // only Run uses it
+
+	// Only Run uses these.
+	needsPresent bool            // a log has had more policies than the vault keeps
+	followedIn   sharedb.Present // if so, when we last followed the logs
 
 	inbox     inbox
 	malformed badframes.Count             // frames that no honest peer sends
@@ -142,6 +145,9 @@ const (
 	longestRest   = 2 * time.Second
 )
 
+// presentPause is how often we look whether the present epoch has become known.
+const presentPause = 500 * time.Millisecond
+
 // Run handles the peers' frames, follows the pools' logs, watches the fellow members, and periodically asks the peers
 // for missed certificates, until ctx ends.
 func (m *Manager) Run(ctx context.Context) {
@@ -153,7 +159,8 @@ func (m *Manager) Run(ctx context.Context) {
 	behind := make(chan []tbls.PublicKey)
 	watching.Go(func() { m.askSuccessors(ctx, behind) })
 	unfollowed := m.followLogs()
-	var rested <-chan time.Time // nil unless we rest from following the logs
+	var rested <-chan time.Time       // nil unless we rest from following the logs
+	var awaitPresent <-chan time.Time // of many policies, we can choose only once we know the epoch
 	follow := func() {
 		began := time.Now()
 		unfollowed = m.followLogs()
@@ -166,9 +173,17 @@ func (m *Manager) Run(ctx context.Context) {
 			changed = nil
 			learned = nil
 		}
+		if awaitPresent == nil && m.needsPresent && !m.followedIn.Known {
+			awaitPresent = time.After(presentPause)
+		}
 		select {
 		case <-rested:
 			rested = nil
+		case <-awaitPresent:
+			awaitPresent = nil
+			if m.present().Known {
+				unfollowed = m.followLogs()
+			}
 		case <-m.inbox.filled:
 			m.handlePeerEvents(m.inbox.drain())
 		case <-changed:
@@ -179,7 +194,7 @@ func (m *Manager) Run(ctx context.Context) {
 			if unfollowed != nil {
 				m.Log.Error("a change of a pool's log is not in force here yet; we try again", "error", unfollowed)
 				unfollowed = m.followLogs()
-			} else if m.present() != m.followedIn && m.ShareDB.Contents().MayLackPolicies() {
+			} else if m.needsPresent && m.present() != m.followedIn {
 				unfollowed = m.followLogs()
 			}
 			m.syncWithPeers()

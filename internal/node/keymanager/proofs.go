@@ -38,6 +38,7 @@ type proofBook struct {
 	// awaited has the new members' proofs by place, for each sharing that we ask about. It has nil after a false proof.
 	awaited map[manifest.Digest][]tbls.Signature
 	ours    map[manifest.Digest]tbls.Signature // so that no peer can make us sign one twice
+	slow    map[manifest.Digest]bool           // the pools of which a member has failed to answer once more
 	noted   chan struct{}                      // is signalled when a proof has come
 }
 
@@ -47,6 +48,7 @@ func (b *proofBook) turnTo(epoch duty.Epoch) {
 		b.epoch = epoch
 		b.awaited = map[manifest.Digest][]tbls.Signature{}
 		b.ours = map[manifest.Digest]tbls.Signature{}
+		b.slow = map[manifest.Digest]bool{}
 	}
 }
 
@@ -88,6 +90,26 @@ func (b *proofBook) forget(s *sharedb.CertifiedShare) {
 	delete(b.awaited, s.Digest())
 }
 
+func (b *proofBook) noteSlow(sharings []*sharedb.CertifiedShare) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, s := range sharings {
+		b.slow[s.Pool] = true
+	}
+}
+
+// promptFirst leaves out the pools that were slow in this epoch, unless that leaves nothing. So each pool can use up
+// one round of the others in an epoch.
+func (b *proofBook) promptFirst(sharings []*sharedb.CertifiedShare) []*sharedb.CertifiedShare {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	prompt := slices.DeleteFunc(slices.Clone(sharings), func(s *sharedb.CertifiedShare) bool { return b.slow[s.Pool] })
+	if len(prompt) == 0 {
+		return sharings
+	}
+	return prompt
+}
+
 func (b *proofBook) note(proof shareProof, place int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -114,12 +136,14 @@ func (m *Manager) Proved(sharings []*sharedb.CertifiedShare, epoch duty.Epoch) [
 	}
 	// While we wait in vain for one sharing, the answers for the others grow old. So those are asked for once more.
 	// The chain follower waits for us, so the rounds are few.
+	proved = m.proofs.promptFirst(proved)
 	var passedOver []*sharedb.CertifiedShare
 	for range secondAnswerRounds {
 		unanswered := m.askAgain(proved, epoch)
 		if len(unanswered) == 0 {
 			return proved
 		}
+		m.proofs.noteSlow(unanswered)
 		var behindSilent []*sharedb.CertifiedShare
 		proved, behindSilent = m.nextRound(proved, unanswered, epoch)
 		passedOver = append(passedOver, behindSilent...)

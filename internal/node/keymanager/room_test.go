@@ -2,6 +2,7 @@ package keymanager_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 func TestAFullOperatorGetsANewSeatBeforeTheOldShareIsErased(t *testing.T) {
@@ -79,6 +82,61 @@ func TestANewcomerKnowsTheMembersOfEveryEarlierGeneration(t *testing.T) {
 		first := p.op[4].record.Identity
 		if !slices.Contains(c.Validators[newest.PublicKey].Parties(), first) || c.LocalIDs()[first] == 0 {
 			p.Error("operator 4 could get no proof from it")
+		}
+	})
+}
+
+// Each of three pools stays silent in another round, with new sharings in each poll.
+func TestThreePoolsThatWithholdProofsInTurnHoldUpAnErasureOnlyOnce(t *testing.T) {
+	inWorld(t, func(first *pool) {
+		victim := first.op[1]
+		first.ok(victim.db.Update(func(c *sharedb.Contents) bool { c.Record.Capacity = 100; return true }))
+		old := first.create(1, 2, 3, 4)
+		var hostile [3]*pool
+		var moved [2][3][]movedKey // by poll and pool. A pool answers once for each of its keys
+		for i := range hostile {
+			hostile[i] = first.poolOf(victim, fmt.Sprint("hostile", i))
+			for poll := range moved {
+				for range i + 1 {
+					moved[poll][i] = append(moved[poll][i], hostile[i].moveAway(hostile[i].importAlone(1, duty.Watermark{})))
+				}
+			}
+		}
+		first.reshare(old, 1, 2, 3, 5)
+
+		must(victim.follower.Poll(first.Context()))
+		for poll := range moved {
+			for i, p := range hostile {
+				go p.answerProofs(first.Context(), victim, moved[poll][i], false)
+			}
+			time.Sleep(1500 * time.Millisecond)
+			must(victim.follower.Poll(first.Context()))
+			time.Sleep(10 * time.Second)
+		}
+		if victim.holds(&old.Sharing) {
+			first.Error("it still holds the first pool's old share")
+		}
+	})
+}
+
+func TestValidatorsThatHaveLeftDoNotSwellTheVaultWithoutBound(t *testing.T) {
+	known.Bug(t, "C15", `the vault keeps \d+ validators, and has shares of 0`)
+	inWorld(t, func(first *pool) {
+		victim := first.op[1]
+		first.ok(victim.db.Update(func(c *sharedb.Contents) bool { c.Record.Capacity = 2; return true }))
+		second := first.secondPoolOf(victim)
+		for range 10 {
+			moved := []movedKey{second.moveAway(second.importAlone(1, duty.Watermark{}))}
+			first.nextEpoch()
+			must(victim.follower.Poll(first.Context()))
+			go second.answerProofs(first.Context(), victim, moved, false)
+			time.Sleep(1500 * time.Millisecond)
+			go second.answerProofs(first.Context(), victim, moved, false)
+			must(victim.follower.Poll(first.Context()))
+			time.Sleep(10 * time.Second)
+		}
+		if c := victim.stored(); len(c.Validators) > 4*c.Record.Capacity {
+			first.Errorf("the vault keeps %d validators, and has shares of %d", len(c.Validators), c.Count().Validators)
 		}
 	})
 }

@@ -129,6 +129,8 @@ type member struct {
 	lowestSource duty.Epoch // stands in for rule 6 of package recovery
 	nodeLag      duty.Epoch // how far its node's source lies behind a finalising chain's
 	clockAhead   time.Duration
+	clockDenied  bool // by its beacon node
+	noNode       bool // it has not reached its beacon node
 	limitsSet    int
 	deaf         bool // it hears no peer
 }
@@ -274,9 +276,21 @@ func (m *member) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) err
 	return m.CheckSigningLimit(v, limit)
 }
 
-func (m *member) Chain() *duty.Chain          { return m.w.chain }
+func (m *member) Chain() *duty.Chain {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.noNode {
+		return nil
+	}
+	return m.w.chain
+}
+
+func (m *member) Placed() (placed bool) {
+	m.set(func() { placed = !m.noNode && !m.clockDenied })
+	return placed
+}
+
 func (*member) NoLiveness() bool              { return false }
-func (*member) Placed() bool                  { return true }
 func (*member) ExpectHandovers()              {}
 func (*member) Fenced() []duty.ValidatorIndex { return nil }
 func (*member) Unlinked() []id                { return nil }
