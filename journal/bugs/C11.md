@@ -16,7 +16,7 @@
 | the relay's budget | an equal part for each pool | |
 | requests to the key manager, but for the hot key's | 32 MiB for a pool and a kind of caller | the longest |
 
-A key that several pools list counts in the least busy of them. So a pool gains nothing by listing another's operators.
+A connection has a place in each pool that lists its key, and ends only once it has lost them all. The key waits in the shortest of their queues for the budget.
 
 **Cost.** A relay can serve 1,024 hidden operators of one pool. More would push each other out; Tidewell has 600.
 The bounds are for each pool, so two hostile pools take more than one. The kernel's buffers are not counted.
@@ -24,3 +24,7 @@ The bounds are for each pool, so two hostile pools take more than one. The kerne
 **Tests.** `TestOneKeysLinesTogetherHoldLittleMemory`, the tests of `relay/crowd_test.go`, and `TestRequestsThatNeverEndHoldLittleMemoryTogether`.
 `TestAnOperatorStaysSmallAndSignsThroughAFloodOfLines` aims two minutes of [C2](C2.md)'s calls, and of 280 made-up keys, at a real operator whose committee has no member to spare.
 On three cores that made 93,426 calls. The operator had 239 MiB and 1,120 open files at most, and 62 of 62 attestations and 123 of 123 blocks landed.
+
+**Attacked.** A hostile pool that listed another's operators could end half of their lines, and again after each redial. A line went into the emptiest room of its key's pools, and the hostile pool then filled its own.
+A connection now has a place in each. Test: `TestAPoolThatListsAnothersOperatorsCannotEndTheirLines`.
+The bounds stay for each pool. Only the operator's owner can add a pool, and a bound on all together would let one pool crowd out another.

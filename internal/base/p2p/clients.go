@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
@@ -55,9 +54,9 @@ func (n *network) roomsOf(key ed25519.PublicKey) *clientRooms {
 	return rooms.(*clientRooms)
 }
 
-// poolRoomsOf returns the emptiest rooms of a key's pools. So a pool that lists another's operators takes no place of
-// theirs. The keys that are no operators' are few in each pool, and share the rooms of pool zero.
-func (n *network) poolRoomsOf(key ed25519.PublicKey) *clientRooms {
+// poolRoomsOf returns the rooms of a key's pools.
+// The keys that are no operators' are few in each pool, and share the rooms of pool zero.
+func (n *network) poolRoomsOf(key ed25519.PublicKey) (calling, served poolRooms) {
 	var pools [][32]byte
 	if n.relays != nil {
 		pools = n.relays.PoolsOf(key)
@@ -65,16 +64,13 @@ func (n *network) poolRoomsOf(key ed25519.PublicKey) *clientRooms {
 	if len(pools) == 0 {
 		pools = [][32]byte{{}}
 	}
-	var all []*clientRooms
 	for _, pool := range pools {
 		fresh := &clientRooms{calling: room{capacity: maxClientsOfPool}, served: room{capacity: maxClientsOfPool}}
 		rooms, _ := n.poolRooms.LoadOrStore(pool, fresh)
-		all = append(all, rooms.(*clientRooms))
+		calling, served = append(calling, &rooms.(*clientRooms).calling), append(served, &rooms.(*clientRooms).served)
 	}
-	return slices.MinFunc(all, func(a, b *clientRooms) int { return a.size() - b.size() })
+	return calling, served
 }
-
-func (r *clientRooms) size() int { return r.calling.size() + r.served.size() }
 
 // closeUnadmittedRooms bounds the rooms by the keys that are admitted now, however many have come and gone.
 func (n *network) closeUnadmittedRooms() {
@@ -101,10 +97,11 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 		_, _ = s.Write([]byte{turnedAway}) // only so that it can tell its user why
 		return fmt.Errorf("%w: we serve no pool with the key %#x", errRefused, []byte(key))
 	}
-	rooms, ofPool := n.roomsOf(key), n.poolRoomsOf(key)
+	rooms := n.roomsOf(key)
+	callingOfPools, servedOfPools := n.poolRoomsOf(key)
 	defer rooms.calling.leave(s)
-	ofPool.calling.enterAs(s, string(key))
-	defer ofPool.calling.leave(s)
+	callingOfPools.enter(s, string(key))
+	defer callingOfPools.leave(s)
 	if err := n.admit(s, &rooms.calling, exchange); err != nil {
 		return err
 	}
@@ -119,9 +116,9 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 	rooms.calling.leave(s)
 	rooms.served.enter(s)
 	defer rooms.served.leave(s)
-	ofPool.calling.leave(s)
-	ofPool.served.enterAs(s, string(key))
-	defer ofPool.served.leave(s)
+	callingOfPools.leave(s)
+	servedOfPools.enter(s, string(key))
+	defer servedOfPools.leave(s)
 	s.trusted = true
 	// Unlike a peer, a client may take its time over reading.
 	err := errors.Join(s.SetDeadline(time.Time{}), s.setUserTimeout(0),

@@ -3,6 +3,7 @@ package p2p
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // room bounds a set of inbound connections: those of strangers, of one peer, or of the clients of one key or pool.
@@ -18,6 +19,7 @@ type occupant struct {
 	socket  *socket
 	group   any
 	ofGroup *int // how many occupants are of that group
+	evict   func()
 }
 
 func (r *room) resize(capacity int) {
@@ -27,10 +29,10 @@ func (r *room) resize(capacity int) {
 }
 
 // enter adds s. When the room is full, the host with the most connections loses its oldest one.
-func (r *room) enter(s *socket) { r.enterAs(s, s.remote()) }
+func (r *room) enter(s *socket) { r.enterAs(s, s.remote(), s.hangUp) }
 
-// enterAs is enter for a room that is fair to other groups than hosts.
-func (r *room) enterAs(s *socket, group any) {
+// enterAs is enter for a room that is fair to other groups than hosts. It calls evict if s loses its place.
+func (r *room) enterAs(s *socket, group any, evict func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.byGroup == nil {
@@ -40,18 +42,34 @@ func (r *room) enterAs(s *socket, group any) {
 		r.byGroup[group] = new(int)
 	}
 	*r.byGroup[group]++
-	r.occupants = append(r.occupants, occupant{s, group, r.byGroup[group]})
+	r.occupants = append(r.occupants, occupant{s, group, r.byGroup[group], evict})
 	if len(r.occupants) > r.capacity {
-		evicted := slices.MaxFunc(r.occupants, func(a, b occupant) int { return *a.ofGroup - *b.ofGroup }).socket
-		evicted.hangUp()
-		r.remove(evicted)
+		evicted := slices.MaxFunc(r.occupants, func(a, b occupant) int { return *a.ofGroup - *b.ofGroup })
+		evicted.evict()
+		r.remove(evicted.socket)
 	}
 }
 
-func (r *room) size() int {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return len(r.occupants)
+// poolRooms are those of all the pools that list one key.
+type poolRooms []*room
+
+// enter gives s a place in each room, and hangs up on it only once it has lost all of them.
+// So a pool that lists another's operators cannot end their connections.
+func (all poolRooms) enter(s *socket, key string) {
+	var lost atomic.Int32
+	for _, r := range all {
+		r.enterAs(s, key, func() {
+			if int(lost.Add(1)) == len(all) {
+				s.hangUp()
+			}
+		})
+	}
+}
+
+func (all poolRooms) leave(s *socket) {
+	for _, r := range all {
+		r.leave(s)
+	}
 }
 
 // close hangs up on every occupant, and on all that enter later.

@@ -118,3 +118,24 @@ func TestAPoolOfMadeUpKeysTakesNoMoreOfTheBudgetThanAnotherPool(t *testing.T) {
 		}
 	})
 }
+
+// The second pool's room is the emptier while the honest lines come, and then fills with keys that have one line each.
+func TestAPoolThatListsAnothersOperatorsCannotEndTheirLines(t *testing.T) {
+	const honestKeys, madeUp = 10, 1024
+	inWorld(t, 1+honestKeys+madeUp, func(w *world) {
+		relay := w.startRelays(0)[0]
+		relay.SetPools([]Pool{
+			{ID: [32]byte{1}, Operators: w.pool.Operators[:1+honestKeys]},
+			{ID: [32]byte{2}, Operators: w.pool.Operators},
+		})
+		var lines []*tls.Conn
+		for i := range honestKeys + madeUp {
+			lines = append(lines, w.rawLine(1+i, 0))
+		}
+		for i, conn := range lines[:honestKeys] {
+			if !echoes(conn) {
+				w.Errorf("the line of honest operator %d has ended", 1+i)
+			}
+		}
+	})
+}
