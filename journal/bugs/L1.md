@@ -14,3 +14,6 @@ A backup whose note cannot be saved, as from a read-only folder, now succeeds an
 **Cost.** A backup reads and verifies the pools' logs. In doubt it refuses, as for a pending share from before a takeover, or one of a pool that is served no more. The person must then name another file.
 
 **Tests.** `TestScriptABackupDoesNotReplaceALaterOne`, `TestAnOperatorFromAnOldDiskLeavesALaterBackupAlone`, `TestOnlyALaterVaultOutdatesACopy`, `TestABackupIsMadeThoughItCannotBeNoted`.
+
+**Attacked.** `Outdates` still let a later backup go in three cases, which it now refuses. The file alone knew that a share is superseded, which may come with no limit.
+It alone knew of a takeover, or of a new guardian or hot key. Or its share had been erased for a successor that a takeover has dropped. Test: the further cases of `TestOnlyALaterVaultOutdatesACopy`.

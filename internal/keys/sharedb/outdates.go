@@ -6,7 +6,7 @@ import (
 )
 
 // Outdates reports whether nothing is lost if these contents take the place of a copy: each share of the copy is here
-// too, or is known to be of no more use, and so is each of its limits and imported histories.
+// too, or is known to be of no more use, and so is each of its limits, imported histories and replaced keys.
 // The logs are by the pool's id, and may be missing.
 func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]*poollog.State) bool {
 	for name, theirs := range other.Limits {
@@ -17,6 +17,11 @@ func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]*poollog.S
 	}
 	for key, theirs := range other.Histories {
 		if !c.Histories[key].Covers(theirs) {
+			return false
+		}
+	}
+	for pool, theirs := range other.Pools {
+		if ours := c.Pools[pool]; ours.Authority.Before(theirs.Authority) || ours.Takeover.Number < theirs.Takeover.Number {
 			return false
 		}
 	}
@@ -38,9 +43,10 @@ func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]*poollog.S
 }
 
 // keeps reports whether we have a certified share too, with a low watermark that is as high.
+// One that is superseded may have no limit to show for it.
 func (c *Contents) keeps(s *CertifiedShare) bool {
 	ours := c.Validators[s.PublicKey].Find(s.Digest())
-	return ours != nil && ours.Share != nil && ours.LowWatermark.Covers(s.LowWatermark)
+	return ours != nil && ours.Share != nil && ours.LowWatermark.Covers(s.LowWatermark) && (ours.Superseded || !s.Superseded)
 }
 
 // hasErased goes by our oldest sharing. Erase drops all but the newest, so a share that we lack between two others is
@@ -54,8 +60,8 @@ func (c *Contents) hasErased(s *CertifiedShare) bool {
 	if TicketOf(&oldest.Sharing) != TicketOf(&s.Sharing) || oldest.Digest() == s.Digest() {
 		return false
 	}
-	// A sharing with no rank may come back.
-	return oldest.Generation > s.Generation || s.Rank > 0 && oldestFirst(*s, oldest) < 0
+	// A takeover has dropped a sharing with no rank. It may come back, or the one before it may be all that is left.
+	return oldest.Rank > 0 && (oldest.Generation > s.Generation || s.Rank > 0 && oldestFirst(*s, oldest) < 0)
 }
 
 func (c *Contents) outdatesPending(p *PendingShare, log *poollog.State) bool {

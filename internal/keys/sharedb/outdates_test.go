@@ -32,6 +32,9 @@ func TestOnlyALaterVaultOutdatesACopy(t *testing.T) {
 	}
 	raised := func(c *Contents) { c.Validators[key].Newest().LowWatermark.Target = 9 }
 	history := func(c *Contents) { c.Histories[key] = duty.Watermark{Target: 9} }
+	superseded := func(c *Contents) { c.Validators[key].Newest().Superseded = true }
+	takeover := func(c *Contents) { c.Pools[manifest.Digest{}] = PoolMark{Takeover: SeenTakeover{Number: 1}} }
+	newHotKey := func(c *Contents) { c.NoteAuthority(manifest.Digest{}, poollog.Authority{HotKey: 1}) }
 	closed := &poollog.State{Height: 1}
 	freed := &poollog.State{Validators: map[manifest.Digest]*poollog.Validator{{}: {Freed: true}}}
 
@@ -55,6 +58,12 @@ func TestOnlyALaterVaultOutdatesACopy(t *testing.T) {
 		"a pending share, replaced":     {[]part{share(2, 1)}, []part{pending}, nil, true},
 		"a pending share that has lost": {nil, []part{pending}, closed, true},
 		"an imported history":           {nil, []part{history}, nil, false},
+		"a share that was superseded":   {[]part{share(0, 1)}, []part{share(0, 1), superseded}, nil, false},
+		"a share that is superseded":    {[]part{share(0, 1), superseded}, []part{share(0, 1)}, nil, true},
+		"a successor that was dropped":  {[]part{certified(1, 0, nil)}, []part{share(0, 1)}, nil, false},
+		"a later takeover":              {nil, []part{takeover}, nil, false},
+		"a later authority":             {nil, []part{newHotKey}, nil, false},
+		"the same authority":            {[]part{takeover, newHotKey}, []part{takeover, newHotKey}, nil, true},
 		"a limit":                       {nil, []part{limit(5)}, nil, false},
 		"a lower limit":                 {[]part{limit(6)}, []part{limit(5)}, nil, false},
 		"a higher limit":                {[]part{limit(4)}, []part{limit(5)}, nil, true},
