@@ -5,7 +5,10 @@ import (
 	"encoding/json"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
@@ -48,4 +51,32 @@ func TestABlockOfAnyForkIsMeasuredBeforeItIsDecoded(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Each takes seven times its size while it is decoded, and all our nodes may send one at once.
+func TestHugeAnswersAreDecodedOneAtATime(t *testing.T) {
+	var decoding atomic.Int32
+	honestDone := make(chan struct{})
+	slow := parser(func(queryAnswer) (duty.Value, error) {
+		if decoding.Add(1) > 1 {
+			t.Error("two are being decoded")
+		}
+		defer decoding.Add(-1)
+		<-honestDone
+		time.Sleep(10 * time.Millisecond)
+		return nil, http.ErrBodyNotAllowed
+	})
+	huge := queryAnswer{body: make([]byte, maxBlockAnswer), header: http.Header{}}
+	var spares sync.WaitGroup
+	for range 4 {
+		spares.Go(func() { _, _ = slow.run(huge) })
+	}
+	for decoding.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	// These wait for none of them: the largest block in SSZ, and one with 21 blobs in JSON.
+	_, _ = parser(parseBlock).run(queryAnswer{body: make([]byte, duty.MaxBlock), header: http.Header{"Content-Type": {contentSSZ}}})
+	_, _ = parser(parseBlock).run(queryAnswer{body: make([]byte, 10<<20), header: http.Header{}})
+	close(honestDone)
+	spares.Wait()
 }

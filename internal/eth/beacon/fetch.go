@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 
 	apielectra "github.com/attestantio/go-eth2-client/api/v1/electra"
 	"github.com/attestantio/go-eth2-client/api/v1/fulu"
@@ -86,6 +87,9 @@ func (answer queryAnswer) checkBlocksFork() error {
 // parser reads the value in an answer.
 type parser func(queryAnswer) (duty.Value, error)
 
+// decodingHuge lets one answer at a time be decoded that is longer than any block in SSZ, so that hostile nodes do not add up.
+var decodingHuge sync.Mutex
+
 // run parses an answer, and holds the value against the query.
 func (parse parser) run(answer queryAnswer) (value duty.Value, err error) {
 	// The library's JSON decoders were not written for hostile input.
@@ -94,6 +98,10 @@ func (parse parser) run(answer queryAnswer) (value duty.Value, err error) {
 			err = fmt.Errorf("malformed %v: %v", answer.Kind, r)
 		}
 	}()
+	if len(answer.body) > duty.MaxBlock {
+		decodingHuge.Lock()
+		defer decodingHuge.Unlock()
+	}
 	if value, err = parse(answer); err != nil {
 		return nil, err
 	}
