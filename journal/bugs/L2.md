@@ -13,3 +13,6 @@ The file is locked until it has been renamed, so two writers cannot remove or pu
 
 **Tests.** `TestScriptAPlantedTemporaryFileIsNotWrittenThrough`, `TestASaveWritesThroughNothingThatWasPlanted`, `TestSavesAtOnceLeaveAWholeFile`.
 `TestKillsAtEveryStepOfADKG` held the pool before a save with a pipe of that name. It now holds it at the same place with the lock.
+
+**Attacked.** Every place that writes a file was read. One still wrote through a planted link: the `.new` file of the status port's address, at each start. It now uses `Create` too (`TestTheStatusFileIsWrittenThroughNoPlantedLink`).
+By reading, a hard link, a pipe or a folder at `FILE.tmp` loses nothing. No file system without locks was at hand. There two saves of one file are as unguarded as before the fix.

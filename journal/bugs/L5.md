@@ -9,6 +9,9 @@
 **Fix.** `disk.CheckReplaceable` refuses all but a regular file, at every rename. Following the link would reopen [L2](L2.md).
 An operator's start, `backup`, `slashing export`, `pool sign`, `pool stop` and `pool hot-key` also ask before they do anything.
 
-**Cost.** A file that Splitkey writes can no longer be a link. Link its folder instead. An operator whose `keys.vault` is a link does not start, and says why.
+**Cost.** A file that Splitkey writes can no longer be a link. Link its folder instead. An operator whose `keys.vault` or `slashing.log` is a link does not start, and says why.
 
 **Tests.** `TestScriptASaveLeavesNoStaleFileBehindALink`, `TestASaveReplacesOnlyARegularFile`, `TestABackupGoesOnlyToARegularFile`.
+
+**Attacked.** The fix had made one case worse. An operator whose `slashing.log` was a link started, but could never write its store, and so could not sign. It now refuses to start, and says why
+(`TestAnOperatorWhoseSlashingStoreIsALinkSaysSoAtItsStart`). A linked folder works (`TestAnOperatorWhoseDataFolderIsALinkStarts`). The files of `deploy/` mount whole folders; they were read, and not run.

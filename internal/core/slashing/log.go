@@ -152,3 +152,6 @@ func decodeEntry(b []byte) entry {
 	}
 	return e
 }
+
+// File is the store's name in its folder.
+const File = logName

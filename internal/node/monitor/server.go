@@ -11,9 +11,11 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/relay"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/web"
@@ -167,8 +169,16 @@ func (c contact) save(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
+	folder, err := disk.OS(filepath.Dir(path))
+	if err != nil {
 		return err
 	}
-	return os.Rename(path+".new", path)
+	file, err := folder.Create(filepath.Base(path) + ".new")
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(data); err == nil {
+		err = os.Rename(path+".new", path)
+	}
+	return errors.Join(err, file.Close())
 }

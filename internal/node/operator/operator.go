@@ -198,6 +198,10 @@ func (o *operator) newBeaconClient(addresses ...string) (*beacon.Client, error) 
 }
 
 func (o *operator) openStore() (io.Closer, error) {
+	// Otherwise we would run with a store that can never be written, and sign nothing.
+	if err := disk.CheckReplaceable(filepath.Join(o.dir, DataDir, slashing.File)); err != nil {
+		return nil, err
+	}
 	fs, err := o.seams.FS(filepath.Join(o.dir, DataDir))
 	if err != nil {
 		return nil, err
