@@ -13,10 +13,13 @@ a false unsafe release beside a key with no index yet, and a false miss when `fu
 | The record had the offers of a validator's first members only | It has every operator's |
 | A second dealing of a generation counted as a new generation, from its own watermark | `heirs.jsonl` numbers the generations. Dealings of one generation to the same members share its epochs. Any other share there is still an overlap |
 | `lookAtStore` filed a key with no index under validator 0 | It leaves that key out |
-| Electra names no proposers ahead, so nobody can prepare for a first Gloas block that follows it | The lab refuses such a scenario. No real network can go that way |
+| Electra names no proposers ahead, so nobody can prepare for a first Gloas block that follows it | The audit asks for no preferences, auths or earnings in that one slot |
 
 **Cost.** Under Gloas, `offers.jsonl` has a line for each operator and proposal, where it had one for each member.
 A run in which no threshold of some validator's shares is left at the end still cannot be judged beside aggregation: the lab says so.
 
 **Tests.** `TestARunWithAggregationIsJudgedAfterAReplacement`, `TestARunUnderGloasIsJudgedAfterAReplacement` and `TestARunIsJudgedAfterAGenerationWasDealtAgain` (`internal/lab/virtual`);
-`TestAGenerationThatWasDealtAgain` (`internal/lab/audit`); `TestAKeyWithNoIndexIsNotTakenForValidatorZero` (`internal/lab/devnet`); a case of the scenario parser's test.
+`TestAGenerationThatWasDealtAgain` (`internal/lab/audit`); `TestAKeyWithNoIndexIsNotTakenForValidatorZero` (`internal/lab/devnet`).
+
+**Attacked.** The first fix refused a scenario whose `gloas_epoch` equals its `fulu_epoch`. Such a scenario was valid before, and could pass, so it is accepted again, and the audit excuses only its first slot under Gloas
+(`TestARunThatGoesFromElectraToGloasIsJudged`). [The other changes were checked](../evidence/changed-tests.md#since-c99aaf23).

@@ -104,6 +104,10 @@ func (r *run) ableBefore(v *validator, s duty.Slot) bool {
 	if s == r.cluster.FirstSlot {
 		return false
 	}
+	// Electra names no proposers of the next epoch.
+	if skipsFulu := r.scenario.GloasEpoch != nil && *r.scenario.GloasEpoch == r.scenario.FuluEpoch; skipsFulu && !r.network.UnderGloas(s-1) {
+		return false
+	}
 	owing := cmp.Or(r.generationIn(v, s-1), r.generationIn(v, s))
 	redrawn := slices.ContainsFunc(r.faults[theChain], func(f scenario.Fault) bool {
 		return f.Do == scenario.Reshuffle && r.cluster.StartMS(s-2) <= f.FromMS && f.FromMS <= r.cluster.DueMS(s)

@@ -130,8 +130,7 @@ func (s *Scenario) checkGloas() error {
 		}
 		return nil
 	}
-	// Gloas's first block is prepared for in the epoch before, and only Fulu names the next epoch's proposers.
-	if s.FuluEpoch > 0 && *s.GloasEpoch >= 0 && *s.GloasEpoch <= s.FuluEpoch {
+	if *s.GloasEpoch >= 0 && *s.GloasEpoch < s.FuluEpoch {
 		return errors.New("the Gloas fork follows Fulu: raise gloas_epoch, or lower fulu_epoch")
 	}
 	if s.UnknownForkEpoch > 0 && s.UnknownForkEpoch <= *s.GloasEpoch {

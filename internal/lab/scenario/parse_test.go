@@ -124,7 +124,6 @@ func TestErrorsNameTheMistake(t *testing.T) {
 		"gloas_epoch: -1":                 "gloas_epoch is -1",
 		"payload_committee: 4":            "set gloas_epoch",
 		"{gloas_epoch: 1, fulu_epoch: 2}": "follows Fulu",
-		"{gloas_epoch: 2, fulu_epoch: 2}": "follows Fulu",
 		"network: {loss_percent: 101}":    "loss_percent is 101",
 		"network: {uplink_mbit: -1}":      "uplink_mbit (0 for no limit) is -1",
 		"events: [{do: melt, who: all}]":  `event 1: do is "melt"`,

@@ -47,3 +47,14 @@ func TestARunIsJudgedAfterAGenerationWasDealtAgain(t *testing.T) {
 		t.Errorf("want two dealings of generation 1 for each validator, got %+v, %v", successors, err)
 	}
 }
+
+// Electra names no proposers ahead, so nobody can prepare for a first Gloas block that follows it. All else is owed.
+func TestARunThatGoesFromElectraToGloasIsJudged(t *testing.T) {
+	t.Parallel()
+	const both = "{validators: 8, slots_per_epoch: 4, slots: 16, fulu_epoch: 2, gloas_epoch: 2, proposal_share: 1, " +
+		"listed_builders: 2, builder_share: 0.5}"
+	result := virtual.Run(t, virtual.Options{Scenario: both}, func(n *virtual.Network) { n.ExpectAllLanded(0, 16) })
+	if f := result.Report.Gloas.Preferences; f.Owed != 8 || f.Eligible != 7 || f.LandedEligible != 7 {
+		t.Errorf("want all preferences but the first to be eligible and to land, got %+v", f)
+	}
+}
