@@ -11,7 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
-// The drafting machine is not trusted. Whatever it writes, the guardian sees the new members, a warning or a refusal.
+// The drafting machine is not trusted. Whatever it writes, the guardian sees the new members or a refusal.
 func TestSignShowsWhoJoinsEachCommittee(t *testing.T) {
 	const validators = 5
 	s := newShell(t)
@@ -41,8 +41,17 @@ func TestSignShowsWhoJoinsEachCommittee(t *testing.T) {
 		t.Errorf("a theft reads:\n%s", said)
 	}
 
-	s.ok(doctored(func(f *poollog.MandateFile) { f.Log = nil }), "does not prove who holds 5 keys")
-	s.ok(doctored(func(f *poollog.MandateFile) { f.Log.Entries = f.Log.Entries[:1] }), "does not prove who holds 5")
+	for _, hide := range []func(*poollog.MandateFile){
+		func(f *poollog.MandateFile) { f.Log = nil },
+		func(f *poollog.MandateFile) { f.Log.Entries = f.Log.Entries[:1] },
+	} {
+		sign := doctored(hide)
+		unsigned := s.read("doctored.json")
+		if s.fails(sign, "does not prove who holds 5 keys"); s.read("doctored.json") != unsigned {
+			t.Error("a draft that hides who joins was signed")
+		}
+		s.ok(sign+" --unproved", "does not prove who holds 5 keys")
+	}
 	s.fails(doctored(func(f *poollog.MandateFile) { f.Log.Entries = nil }), "mandate 1 does not follow")
 	s.fails(doctored(func(f *poollog.MandateFile) { // a decoy must not vouch for another log than the real mandate's
 		decoy := poollog.Mandate{Pool: f.Mandates[0].Pool, Previous: f.Mandates[0].Pool}

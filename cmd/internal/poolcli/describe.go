@@ -14,7 +14,8 @@ import (
 )
 
 // describeMandates prints all that a guardian must know before it signs. The log is that before the mandates, or nil.
-func describeMandates(cmd *cobra.Command, mandates []poollog.Mandate, log *poollog.State) {
+// It returns what describeMoves does.
+func describeMandates(cmd *cobra.Command, mandates []poollog.Mandate, log *poollog.State) (unproved int) {
 	cli.Say(cmd, "For the pool with the id %v:", mandates[0].Pool)
 	var moves []poollog.Move
 	for i := range mandates {
@@ -27,7 +28,7 @@ func describeMandates(cmd *cobra.Command, mandates []poollog.Mandate, log *pooll
 			moves = append(moves, order.Moves()...)
 		}
 	}
-	describeMoves(cmd, moves, log)
+	return describeMoves(cmd, moves, log)
 }
 
 // details returns what an order says beyond its summary and its moves.

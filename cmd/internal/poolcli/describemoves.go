@@ -1,6 +1,7 @@
 package poolcli
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,13 +20,14 @@ type shownMove struct {
 	poollog.Move
 	former    []cluster.OperatorID // nil for a key that has no members yet, or whose members are not proved
 	newcomers int
+	joined    int // since the key was made, the newcomers included
 }
 
 func (m shownMove) isUnproved() bool { return m.Generation > 0 && m.former == nil }
 
 // describeMoves lists every move, those with the most new members first. Nobody reads hundreds of lines, so it also
-// counts the new members. The log is nil if the draft has none.
-func describeMoves(cmd *cobra.Command, moves []poollog.Move, log *poollog.State) {
+// counts the new members. The log is nil if the draft has none. It returns how many keys' present members are unproved.
+func describeMoves(cmd *cobra.Command, moves []poollog.Move, log *poollog.State) (unproved int) {
 	shown := make([]shownMove, len(moves))
 	seats := map[cluster.OperatorID]int{}
 	for i, move := range moves {
@@ -38,11 +40,14 @@ func describeMoves(cmd *cobra.Command, moves []poollog.Move, log *poollog.State)
 			if shown[i].former != nil && !slices.Contains(shown[i].former, id) {
 				shown[i].newcomers++
 			}
+			if shown[i].former != nil && !slices.Contains(log.Validators[move.Ticket].Generations[0].Members, id) {
+				shown[i].joined++
+			}
 		}
 	}
-	slices.SortStableFunc(shown, func(a, b shownMove) int { return b.newcomers - a.newcomers })
+	slices.SortStableFunc(shown, func(a, b shownMove) int { return cmp.Or(b.newcomers-a.newcomers, b.joined-a.joined) })
 
-	countNewcomers(cmd, shown)
+	unproved = countNewcomers(cmd, shown)
 	for _, move := range shown {
 		key := move.PublicKey.String()
 		if move.PublicKey == (tbls.PublicKey{}) {
@@ -52,20 +57,23 @@ func describeMoves(cmd *cobra.Command, moves []poollog.Move, log *poollog.State)
 		if move.former != nil {
 			from = fmt.Sprintf(", from %v: %s", move.former, cli.Counted(move.newcomers, "new member"))
 		}
+		if move.joined > move.newcomers {
+			from += fmt.Sprintf(", and %d since the key was made", move.joined)
+		}
 		cli.Say(cmd, "%s\n  generation %d goes to the operators %v%s", key, move.Generation, move.Members, from)
 	}
 	if len(moves) <= mostListed {
-		return
+		return unproved
 	}
 	for _, id := range slices.Sorted(maps.Keys(seats)) {
 		cli.Say(cmd, "operator %d gets a share of %s", id, cli.Counted(seats[id], "validator"))
 	}
-	countNewcomers(cmd, shown) // the first count has scrolled away
+	return countNewcomers(cmd, shown) // the first count has scrolled away
 }
 
-func countNewcomers(cmd *cobra.Command, moves []shownMove) {
+func countNewcomers(cmd *cobra.Command, moves []shownMove) (unproved int) {
 	committees := map[int]int{} // by the number of new members
-	var unproved, handedOver int
+	var handedOver, handedOverInSteps int
 	for _, move := range moves {
 		if move.isUnproved() {
 			unproved++
@@ -73,8 +81,10 @@ func countNewcomers(cmd *cobra.Command, moves []shownMove) {
 		if move.former != nil {
 			committees[move.newcomers]++
 		}
-		if move.newcomers >= make(manifest.Committee, len(move.Members)).Threshold() {
+		if threshold := make(manifest.Committee, len(move.Members)).Threshold(); move.newcomers >= threshold {
 			handedOver++
+		} else if move.newcomers > 0 && move.joined >= threshold {
+			handedOverInSteps++
 		}
 	}
 	for _, newcomers := range slices.Backward(slices.Sorted(maps.Keys(committees))) {
@@ -84,8 +94,13 @@ func countNewcomers(cmd *cobra.Command, moves []shownMove) {
 		cli.Say(cmd, "WARNING: in %s, the new members are enough to sign without the others.",
 			cli.Counted(handedOver, "committee"))
 	}
-	if unproved > 0 {
-		cli.Say(cmd, "WARNING: the file does not prove who holds %s now, so any of those members may be new. "+
-			"Compare each committee with your own notes, or ask for a new draft.", cli.Counted(unproved, "key"))
+	if handedOverInSteps > 0 {
+		cli.Say(cmd, "With the earlier resharings, those who have joined %s since the key was made "+
+			"are enough to sign without the others.", cli.Counted(handedOverInSteps, "committee"))
 	}
+	if unproved > 0 {
+		cli.Say(cmd, "WARNING: the file does not prove who holds %s now, so any of those members may be new.",
+			cli.Counted(unproved, "key"))
+	}
+	return unproved
 }

@@ -107,12 +107,15 @@ func signCommand(o *poolOptions) *cobra.Command {
 		Long: `Show what the mandates order, and add the signature of each guardian key to the file.
 Whoever has the pool's folder can write such a file.
 Compare the pool's id, and the operators' ids, with your own notes.
-Every committee is listed. For a resharing, the file's copy of the pool's log proves how many of the members are new.`,
+Every committee is listed. For a resharing, the file's copy of the pool's log proves how many of the members are new.
+A resharing without that proof is refused.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	o.guardianFlags(cmd)
 	cli.RequireFlags(cmd, "guardian")
 	yes := cmd.Flags().Bool("yes", false, "do not ask before signing")
+	trusts := cmd.Flags().Bool("unproved", false,
+		"sign a resharing whose file hides who is new; first compare every committee with your own notes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := disk.CheckReplaceable(args[0]); err != nil {
 			return err
@@ -125,7 +128,10 @@ Every committee is listed. For a resharing, the file's copy of the pool's log pr
 		if err != nil {
 			return fmt.Errorf("nothing was signed, since the pool's log in %s is damaged or forged: %w", args[0], err)
 		}
-		describeMandates(cmd, file.Mandates, log)
+		if unproved := describeMandates(cmd, file.Mandates, log); unproved > 0 && !*trusts {
+			return errors.New("nothing was signed, since a thief's draft can look like this one: " +
+				"ask for a new draft, made with this release")
+		}
 		sayExitsLimit(cmd, file.Mandates)
 		if !*yes {
 			if err := cli.Confirm(cmd, "sign "+cli.Counted(len(file.Mandates), "mandate"), "yes"); err != nil {
