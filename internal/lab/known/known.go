@@ -56,9 +56,11 @@ func (m mark) run(t *testing.T) {
 	t.Skip(skip)
 }
 
-// neverExpected matches a crash, a race, or the audit's finding of a slashable signature.
+// neverExpected matches a crash, a race, or a finding of the audit that concerns safety.
 // No mark excuses such a line unless its own pattern matches it, whatever else the test has printed.
-var neverExpected = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE| +Slashable: ).*`)
+var neverExpected = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE| +(` +
+	`Slashable|Double partial|Unsafe release|Keys and record|Unsynced release|Crash|Wrong block|Blind signing|Overlap` +
+	`): ).*`)
 
 // judge returns the reason for the skip, or why the test must fail.
 func (m mark) judge(name, output string, failed bool) (string, error) {

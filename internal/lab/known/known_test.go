@@ -22,6 +22,8 @@ var examples = []struct {
 	{"fails otherwise", Bug, func(t *testing.T) { t.Error("no disk") }, "FAIL", "fails in another way"},
 	{"also panics", Bug, func(t *testing.T) { t.Error("7 were lost"); panic("no disk") }, "FAIL", "does not explain"},
 	{"also slashes", Bug, func(t *testing.T) { t.Error("7 were lost\nSlashable: one") }, "FAIL", "does not explain"},
+	{"also overlaps", Bug, func(t *testing.T) { t.Error("7 were lost\nOverlap: one") }, "FAIL", "does not explain"},
+	{"also releases", BugByChance, func(t *testing.T) { t.Error("7 were lost\nUnsafe release: one") }, "FAIL", "does not explain"},
 	{"skips", Bug, func(t *testing.T) { t.Skip("no root") }, "SKIP", "skips on this machine"},
 	{"shows by chance", BugByChance, func(t *testing.T) { t.Error("7 were lost") }, "SKIP", "it still shows"},
 	{"passes by chance", BugByChance, func(*testing.T) {}, "SKIP", "did not show this time"},
