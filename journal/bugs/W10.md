@@ -14,3 +14,7 @@ A mandate counts as waiting elsewhere only if it is of a kind that waits, and ou
 **Cost.** None. An operator can still show a mandate that did wait, and that new witnesses voided: an honest operator that is behind says the same, and `pool cancel` ends it.
 
 **Tests.** `refresh-fails-though-done.sh`, `TestAnOperatorCannotMakeACarriedOutMandateLookWaiting`, `TestOnlyAShorterDelayCanLookWaiting`.
+
+**Attacked.** The fix had opened a hole. At the first mandate that "never had to wait", the pool stopped reading that operator's list. But such a delay can wait on a thief's branch, at an honest operator.
+An admission behind it was then not shown, and `pool cancel --all` left it. The rest of the list is now read (`TestADelayThatNeverWaitedHereHidesNothingThatWaitsBehindIt`).
+The kinds that `MayWaitElsewhere` names are those that the log makes wait.

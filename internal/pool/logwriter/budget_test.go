@@ -244,3 +244,30 @@ func TestOnlyAShorterDelayCanLookWaiting(t *testing.T) {
 		}
 	})
 }
+
+// A delay that ours carried out at once can wait on a branch that lacks the confirmation of a shorter one before it.
+// The honest operator there must still be heard on what else waits, or `pool cancel --all` would leave that.
+func TestADelayThatNeverWaitedHereHidesNothingThatWaitsBehindIt(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		c := w.command(testpool.HotKey)
+		w.must(c.order(poollog.Order{Delay: new(2 * manifest.DefaultDelay)}))
+		atOnce := *c.Log.Entries()[0].Mandate
+		theft := poollog.Mandate{Pool: atOnce.Pool, Previous: atOnce.Digest()}
+		theft.Admit = []manifest.OperatorRecord{testpool.Record(9)}
+		theft.Sign(testpool.GuardianKey)
+		unshown := []poollog.Mandate{atOnce, theft}
+		c.lying(ids{4}, func(step string, _ codec.Raw) (answer codec.Raw) {
+			switch step {
+			case keyapi.Standing.Name:
+				waits := []poollog.Wait{{Mandate: atOnce.Digest()}, {Mandate: theft.Digest()}}
+				answer = codec.Marshal(poollog.Standing{Head: poollog.Head{Height: 1}, Waits: waits})
+			case keyapi.FetchNotice.Name:
+				answer, unshown = codec.Marshal(unshown[0]), unshown[1:]
+			}
+			return answer
+		})
+		if report := c.Sync(w.Context()); len(report.Waiting) != 1 || report.Waiting[0].Digest != theft.Digest() {
+			w.Errorf("want only the admission to wait, got %+v", report.Waiting)
+		}
+	})
+}

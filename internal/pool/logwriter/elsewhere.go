@@ -48,7 +48,7 @@ type shownWait struct {
 }
 
 // fetchWaiting returns what waits at one operator, up to the first mandate that the operator cannot show.
-func (w *Writer) fetchWaiting(ctx context.Context, l *link, report *Report) (shown []shownWait, _ error) {
+func (w *Writer) fetchWaiting(ctx context.Context, l *link, report *Report) (shown []shownWait, strange error) {
 	state := w.Log.State()
 	for _, wait := range l.standing.Waits {
 		if wait.Cancelled && !wait.Voted || w.Log.Confirms(wait.Mandate) {
@@ -66,11 +66,13 @@ func (w *Writer) fetchWaiting(ctx context.Context, l *link, report *Report) (sho
 			return shown, errors.New("our guardian has not signed it")
 		}
 		if !w.Log.MayWaitElsewhere(&mandate) {
-			return shown, errors.New("it never had to wait")
+			// On a thief's branch it may wait after all, and so may what the operator lists next.
+			strange = errors.New("it never had to wait")
+			continue
 		}
 		shown = append(shown, shownWait{wait, &mandate})
 	}
-	return shown, nil
+	return shown, strange
 }
 
 // holdsOtherTakeover is for an operator with our entries, at which nothing else can wait that does not wait here.
