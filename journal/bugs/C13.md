@@ -11,3 +11,5 @@
 **Cost.** What has not arrived by then is lost, as when a link breaks.
 
 **Tests.** `TestAClosedTunnelEndsWhateverTheOtherSideAnswers`.
+
+**Attacked.** By reading, and nothing was found. The other side has no say in the time, and every way to end a tunnel stops the timer.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestAnOperatorThatWaitsForItsPasswordPipeCanBeStopped`.
+
+**Attacked.** By reading, and nothing was found. A device or a socket in place of the pipe is given up in the same way.

@@ -12,3 +12,5 @@ A key's lines pay in turn. Otherwise the lines that had ended would leave a debt
 **Cost.** None.
 
 **Tests.** `TestALineThatHasEndedWaitsForNoBudget`, `TestLinesThatHaveEndedLeaveNoDebt`, and `TestAnOperatorStaysSmallAndSignsThroughAFloodOfLines`, whose figures are under [C11](C11.md).
+
+**Attacked.** By reading, and nothing was found. Every wait of a line ends with its connection, but for one ration of each key, which holds no message. See also [C11](C11.md).

@@ -23,3 +23,6 @@ Before a takeover, the rival logs share 22 timeouts, so the list of what would b
 A liar still costs a bounded time: up to one budget in each step, and one timeout in each step of a DKG or a resharing. One that delays its handover can so make the certificates late by that timeout.
 
 **Tests.** `TestOneMemberDoesNotHoldBackTheCertificatesOfAResharing`, `TestOneMemberDoesNotBlockItsOwnReplacement`, `TestOneOperatorDoesNotHoldUpACancellationForTheWholeDelay`, and `logwriter/budget_test.go`.
+
+**Attacked.** By reading, and nothing was found. Tried: liars in each wave, invented work, a budget spent on notices or on what waits, and a slow operator that is taken for forked.
+A pool whose uplink cannot give a long log to hundreds of new operators within 22 timeouts needs several commands, which keep what was sent. That was not run.

@@ -12,3 +12,6 @@ Past it, connections end: a replaced hot key's first, and then the oldest of the
 **Cost.** A flood from many hosts can end an honest reader's connection in the middle of a large answer. It could already crowd that connection out, and a pass has its own bound.
 
 **Tests.** `TestTheNewHotKeyDoesNotWaitBehindTheOldKeysRequests`, `TestOneConnectionBlindsNoOtherReader`, `TestUnreadAnswersTakeBoundedMemory`.
+
+**Attacked.** By reading. Each answer is one write, and a place is freed on every path. One cost stays: the answer that has just begun is never the one to end.
+So a stranger on one host can end honest readers' unread answers, if its own answer and theirs pass 32 MiB together. The other way round, one unread byte would end every large honest answer. Hot keys have a bound of their own.

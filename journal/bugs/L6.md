@@ -12,3 +12,5 @@ In a folder with no key, `hot-key` and `takeover` now treat the password as a ne
 **Cost.** Each unused draft leaves a small file in the folder.
 
 **Tests.** `TestScriptASecondDraftOfAHotKeyKeepsTheFirstKey`, `TestTheHotKeyOfAnEarlierDraftIsNotLost`, `TestAFirstHotKeyInAFolderTakesNoShortPassword`.
+
+**Attacked.** By reading, and nothing was found. Tried: the drafts signed in either order, a takeover that waits beside them, and a planted key file, which fails for lack of the password.

@@ -11,3 +11,5 @@
 **Cost.** None. On a file system with no locks, a gap of one write remains.
 
 **Tests.** `TestScriptEveryGuardianKeyThatIsPrintedExists`, `TestOfSeveralCreationsAtOnceOneSucceeds`.
+
+**Attacked.** By reading, and nothing was found. The second look and the rename are under one lock. No file system without locks was at hand.

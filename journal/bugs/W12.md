@@ -12,3 +12,5 @@ A reader that meets a crashed write rolls it back in a temporary copy. So it sti
 **Cost.** Until a command mends the store, each reading copies it to the temporary folder.
 
 **Tests.** `TestScriptAMendedDefinitionIsServed`, `TestScriptAStoreCanBeReadAfterACrashInsideAWrite`, `TestASnapshotAfterACrashInsideAWriteIsWholeAndChangesNothing`.
+
+**Attacked.** By reading, and nothing was found. A copy is used only if the journal is the same before and after it, and a missing temporary folder gives an error that says what to do.

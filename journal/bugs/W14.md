@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestTheValidatorsOfAnyOperatorCanBeListed`.
+
+**Attacked.** By reading, and nothing was found. The bound is that of the id itself.
