@@ -34,8 +34,9 @@ type mending struct {
 
 // startMending signs a rule of two epochs, which allows one leaver in the whole run.
 func startMending(t *testing.T, name string, firstSpare, lastSpare int) *mending {
-	m := &mending{replacement: replacement{run: start(t, "../scenarios/"+name+".yaml", "--keys", "dkg")}}
-	m.awaitKeys()
+	file := "../scenarios/" + name + ".yaml"
+	m := &mending{replacement: replacement{run: start(t, file, "--keys", "dkg")}}
+	m.awaitKeys(file)
 	m.before = m.cluster()
 	m.sleepToSlot(1)
 	config, err := operator.LoadConfig(filepath.Join(record.OperatorDir(m.dir, 1), operator.ConfigFile))

@@ -43,7 +43,7 @@ type replacement struct {
 func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	t.Parallel()
 	r := &replacement{run: start(t, *replaceScenario, "--keys", "dkg")}
-	r.awaitKeys()
+	r.awaitKeys(*replaceScenario)
 	r.before = r.cluster()
 	time.Sleep(time.Until(time.UnixMilli(r.before.StartMS(r.before.FirstSlot + 1))))
 	dir, added := filepath.Join(r.dir, "pool"), len(r.before.Validators)/8

@@ -16,6 +16,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
 var bin string // holds splitkey and devnet
@@ -140,11 +141,13 @@ func (r *run) await(path string) string {
 	return r.awaitWithin(time.Minute, path)
 }
 
-// awaitKeys waits for the end of a large run's set-up. Its DKG comes before the first slot, and takes as long as the
-// machine needs: over a minute for 2,100 validators on two cores. The limit only ends a set-up that hangs.
-func (r *run) awaitKeys() {
+// awaitKeys waits a minute for the end of a run's set-up, and longer only where the cores are too few for its DKG.
+// That takes some 60 ms of a core for each validator.
+func (r *run) awaitKeys(file string) {
 	r.Helper()
-	r.awaitWithin(10*time.Minute, "cluster.json")
+	const forEachKey = 150 * time.Millisecond
+	work := time.Duration(must(scenario.Load(file)).Validators) * forEachKey
+	r.awaitWithin(max(time.Minute, work/time.Duration(runtime.GOMAXPROCS(0))), "cluster.json")
 }
 
 func (r *run) awaitWithin(patience time.Duration, path string) string {

@@ -9,7 +9,7 @@ Under `-race`, tests of `cmd/splitkey` and one of `base/relay` failed. A fault i
 
 | Test | Cause | Fix |
 |---|---|---|
-| The mendings, and the replacement of a dead operator | The wait for the set-up's DKG had a limit of a minute. That DKG comes before the first slot, and no promise bounds it | `awaitKeys` ends only a set-up that hangs for ten minutes |
+| The mendings, and the replacement of a dead operator | The wait for the set-up's DKG had a limit of a minute. That DKG comes before the first slot, and no promise bounds it | `awaitKeys` keeps the minute, and allows 150 ms of a core for each validator where that is more |
 | The committee behind home routers | It ran `doctor` while the operator might not have placed its start | It first waits until that operator is ready |
 | The shell of `cmd/splitkey` | One buffer took both outputs, and progress is printed by another goroutine | The buffer has a lock |
 | `TestTheSearchForAnAbsentPeerIsSilentAndEndsWhenItComes` | A timer's goroutine wrote what the test then read | A channel hands it over |
@@ -21,6 +21,6 @@ Its load was not lowered, and it does not skip. `workOf` in `e2e/turns_test.go` 
 `TestAFeeRecipientChangesTwiceAndNoDutyIsLost`, `TestARollingUpgradeMissesNoEligibleDuty` and the scenarios with `everyDutyLanded` allow no miss in real time.
 A machine that freezes fails them. They were not seen to fail otherwise, and to excuse a miss would weaken them.
 
-**Cost.** A large set-up that fails is reported after ten minutes, and not after one.
+**Cost.** On under six cores, the largest set-up may take over a minute unnoticed: 158 s on two.
 
 **Tests.** Those of the table. `make race` now runs the relay's and the shell's tests that raced.

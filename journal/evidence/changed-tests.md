@@ -243,3 +243,21 @@ The fix of [L16](../bugs/L16.md) made these changes. **Nobody but its author has
 - The helper `orderStop` makes its proof for the present chain of mandates, as the command does.
 - Witnesses now refuse a dropped mandate, so `TestNothingResumesBetweenADroppedStopAndItsWithdrawal` decides that entry by hand. Its assertions are unchanged.
 - Mutant `command-imports-a-held-key` plants its bug in `held`, and `log-takeover-keeps-the-chain` names a test of the log alone. Each had got a second guard. Three more mutants follow changed lines.
+### The marks, the scripts and the lab's judges
+
+A reader who had written none of them read these changes. Three were looser than they had to be, and are restored.
+
+| Change | Verdict |
+|---|---|
+| Scenarios whose `gloas_epoch` equals `fulu_epoch` were refused | **Restored.** They were valid, and the scenario format keeps such keys as they were described. One without builders passed before, and would have exited 2. The audit now excuses only the preferences, auths and earnings of the one slot for which nobody can prepare. The parser's case for the refusal is gone |
+| The wait for a set-up's DKG rose from 1 to 10 minutes | **Restored.** It had risen for every mending and replacement, even with 40 validators, and would have hidden a stall. It is a minute again, but for the largest runs on under six cores, where [the old limit was wrong](../bugs/J5.md) |
+| `known.Bug` and `known.BugByChance` | **Tightened.** A marked test that failed as expected was excused every other finding of the audit but a slashable signature: an overlap, say, or an unsafe release. No finding that concerns safety is excused now. A mark still hides a further loss of duties in its own test |
+| `BugByChance` on three scenarios of stalling leaders | Sound. Each runs once, with no retry. They can no longer tell that [M12](../bugs/M12.md) is gone, and two tests of the engine do |
+| The audit takes two dealings of one generation to the same members as one | Sound, and looser in one place: either dealing may sign anywhere in that generation's epochs. Each member has one slashing store for both, and a double vote across them is still found. Other members, another generation or an earlier epoch are still an overlap. The partials behind a signature must all be of one dealing |
+| `offers.jsonl` has every operator, and `lookAtStore` leaves out keys with no index | As strict. The audit reads only the members' offers, and such a key has no duty |
+| The 19 scripts in `e2e/testdata/scripts/` | The same as the ones that showed the bugs, but for their ports and `PATH`, and one `sleep 1` that became a wait for the proxy. A failed set-up fails its test |
+| `TestKillsAtEveryStepOfADKG` holds the pool with a lock, where it had a pipe | As strict: the same call, the same kill after 10 s, the same checks. A pool that is not held there fails the test. Its case "the pool" passed, with 124 kills |
+| The wait before `doctor` behind home routers, the relay test's channel, the shell's lock | As strict. The relay's test gained a check |
+| `long-spell-without-finality` was given a test, and lost it again | It had none at `c99aaf23`. [M14](../bugs/M14.md) says why |
+
+That reader also made `TestSignShowsWhoJoinsEachCommittee` expect a refusal where it expected a warning. Nobody else has checked the reader's own changes.
