@@ -198,12 +198,12 @@ func (o *operator) newBeaconClient(addresses ...string) (*beacon.Client, error) 
 }
 
 func (o *operator) openStore() (io.Closer, error) {
-	// Otherwise we would run with a store that can never be written, and sign nothing.
-	if err := disk.CheckReplaceable(filepath.Join(o.dir, DataDir, slashing.File)); err != nil {
-		return nil, err
-	}
 	fs, err := o.seams.FS(filepath.Join(o.dir, DataDir))
 	if err != nil {
+		return nil, err
+	}
+	// Otherwise we would run with a store that can never be written, and sign nothing.
+	if err := disk.CheckReplaceable(filepath.Join(o.dir, DataDir, slashing.File)); err != nil {
 		return nil, err
 	}
 	owner := slashing.Owner{Network: o.record.Network.GenesisValidatorsRoot, Identity: o.record.Identity}
