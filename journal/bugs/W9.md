@@ -8,4 +8,5 @@
 
 **Lead.** Begin with the cause. A trial patch was written to show it, and is no fix.
 
-**Tests.** Marked as expected to fail: `TestASecondPoolCannotMakeOurStatusCallHonestOperatorsLiars` (`internal/lab/virtual`), `TestAMoveCannotBorrowAnotherOperatorsName` (`internal/lab/virtual`), `TestALiarCannotStopAValidatorWhoseMembersWeCannotReach` (`internal/pool/watch`).
+**Tests.** Marked as expected to fail: `TestAMoveCannotBorrowAnotherOperatorsName` (`internal/lab/virtual`), `TestALiarCannotStopAValidatorWhoseMembersWeCannotReach` (`internal/pool/watch`).
+`TestASecondPoolCannotMakeOurStatusCallHonestOperatorsLiars` passes since the fix of [W4](W4.md): a partial of another sharing is no lie. `Tracker.Peers(nil)` is unchanged.
