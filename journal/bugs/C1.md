@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestAPeersGenerationCountEndsNoOperator`.
+
+**Attacked.** The key manager's other handlers of frames were read for unknown keys and far counts. Nothing was found, and nothing more was run.

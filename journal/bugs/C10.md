@@ -12,3 +12,6 @@ An operator takes no new seat while its seats and its unerased shares together a
 **Cost.** After three failed rounds, the sharings of the silent members wait for the next epoch. A poll can still wait 6 s. The certificate and the limit of a validator that has moved on still stay in the vault, and take no seat.
 
 **Tests.** `TestASecondPoolCannotKeepANewValidatorOutOfService`, `TestASecondPoolCannotMakeUsHoldMoreSharesThanOurCapacity`, `TestASecondPoolThatWithholdsProofsHoldsUpNoOtherPoolsErasure`. `TestAFullOperatorGetsANewSeatBeforeTheOldShareIsErased` bounds the cost.
+
+**Attacked.** Three pools could each stay silent in one of the three rounds, with new sharings in each poll, so that a fourth pool's old shares were not erased.
+A pool that has been slow now waits, for the rest of the epoch, until no other has anything to erase (`TestThreePoolsThatWithholdProofsInTurnHoldUpAnErasureOnlyOnce`, which failed before). What stays in the vault is [C15](C15.md).

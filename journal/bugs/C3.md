@@ -11,3 +11,5 @@
 **Cost.** Each save also looks once at every validator and peer.
 
 **Tests.** `TestASecondPoolCannotKeepAnOperatorFromStarting`, and those of `sharedb/mend_test.go`.
+
+**Attacked.** Read for other records that make the links refuse their list. The vault's types rule out the other two refusals. Nothing more was run.

@@ -11,3 +11,5 @@
 **Cost.** None beyond that of [C3](C3.md).
 
 **Tests.** `TestALateClearanceLeavesNoEmptyValidatorInTheVault`, and those of `sharedb/mend_test.go`.
+
+**Attacked.** Read for another way to save a validator with no certificate. Only `Learn` adds one. Nothing more was run.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestAnEarlierLogDoesNotBringAnEarlierFeeRecipientBack`.
+
+**Attacked.** An earlier fee recipient came back by another way, which the fix of [C9](C9.md) had opened. That is fixed. Nothing was found in this fix itself.

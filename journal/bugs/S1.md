@@ -33,3 +33,10 @@ Not measured: `churn.yaml` before and after, and a start of 600 operators at onc
 **Tests.** `TestOldDiskImagesDoNotSignBesideTheNewMembers`, `TestMembersWithOldLogsAskTheWitnessesBeforeTheySign`, `TestRestoredMembersSignNothingOverAStopThatTheirLogsShow` and `TestScriptRestoredFormerMembersSignNothing` showed it.
 The rules are held by `clearing_test.go` in `core/recovery` and `lab/virtual`, `logkeeper/witnesses_test.go`, `TestAStoredLimitTakesThePlaceOfRule6OnlyForThatVeryWatermark` and `TestHistoriesOfRestores`.
 The mutants `a-start-clears`, `clearing-*` and `limit-waives-rule-6` take the fix out.
+
+**Attacked.** The code was read against each rule of the model, and no difference was found. `TestDrawnOldDisksSignBesideNobody` runs whole operators: committees go back to any vault, store and log, among moves, refreshes, commands that are cut off, and takeovers that drop nothing. Nobody lies in it.
+It found nothing in 90 histories, of which nine first needed their set-up mended. With the clearing taken out, 3 of 12 failed.
+In those runs a takeover could make members the witnesses, whose restores the rules do not promise to bear. It now keeps the witnesses.
+With real processes, a member with an empty store was cleared beside two witnesses of c99aaf23 and a dead one. Three whole old folders of c99aaf23 learned of their move from the one witness that knew, and nothing was slashed.
+Found: [S18](S18.md). Also, `serve --stop` still printed that the validators keep running. It now says what a restart costs.
+By our reading only: a plan that c99aaf23 wrote counts as a clearing, so the fix protects a committee only once no old disk has run that release.

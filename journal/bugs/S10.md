@@ -12,3 +12,6 @@ A fellow that dropped that certificate under v0.1.0, or never had it, cannot tel
 **Cost.** The vault has a new optional field, with one certificate for each change of members that another resharing has followed. It is too large for v0.1.0 to keep, so that release refuses such a vault.
 
 **Tests.** `TestAMemberThatHasStoppedServingStopsOnceAPeerTellsIt`, `TestAMemberWithNoLogStopsHoweverFarItsCommitteeHasMoved`. `TestNoForgedCertificateOfAFarGenerationStopsAShare` has the liar.
+
+**Attacked.** Read for a liar who puts true handovers into a made-up certificate. A handover names its generation, members and watermark, so each that counts shows that our generation has ended. Nothing was found.
+A member whose fellows all lack the certificate signs nothing: `TestMembersThatKnowNoWitnessesSignNothing`.

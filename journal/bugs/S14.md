@@ -11,3 +11,5 @@
 **Cost.** Such a share signs nothing until the next generation takes office, even if that never had a certificate. If over f members of a later generation are silent, no earlier one is dealt again.
 
 **Tests.** `TestARefreshDoesNotBringAnEndedGenerationBackToLife`, `TestAShareThatComesAfterItsSuccessorsWereLoggedSignsNothing`, `TestNoEarlierGenerationIsDealtAgainWhileTheNewestIsOnlySilent`.
+
+**Attacked.** Read, and run in the histories of `TestDrawnOldDisksSignBesideNobody`, in which whole committees lose their shares before a refresh (see [S1](S1.md)). A share that is dealt after a takeover has dropped its successors is in no doubt: that is [S18](S18.md).

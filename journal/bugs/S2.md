@@ -15,3 +15,5 @@ A member with no log never asked again at all. Now any member asks until the cer
 **Cost.** None for a committee that works: its old shares have ended by then.
 
 **Tests.** `TestOldSharesStopOnceAPeerTellsOfAnyLaterGeneration`, `TestAMemberAsksAgainForACertificateThatWasLost`, `TestAnOldShareStopsAtOnceTwoGenerationsBehind`. The fix of [S1](S1.md) alone also passes the first.
+
+**Attacked.** Read for limits that a later certificate could raise or stand in for, and run in the histories of `TestDrawnOldDisksSignBesideNobody` (see [S1](S1.md)). Nothing was found.

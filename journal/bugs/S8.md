@@ -12,3 +12,5 @@ A member that has itself handed over at a later watermark of the same sharing ke
 **Cost.** A member that did not hand over loses the rest of one epoch after a second watermark, after any takeover, or while its log lags. All former members lose it if a first dealing never took office and the generation is dealt again.
 
 **Tests.** `TestOldSharesStopOnceAPeerTellsOfAGenerationThatWasDealtAgain`, `TestAnOldShareStopsAtOnceUnlessItsCertificateHasTheEarliestWatermark`, `TestARestoredMemberThatHandsOverToASecondDealingStopsOnceItIsTold`. `TestAFailedWatermarkCostsThoseThatHandOverNoDuty` bounds the cost.
+
+**Attacked.** Read for a restored member that hands over at a later watermark. Only its own plan for that epoch, its fellows or a vouch end its doubt, and a vouch for a restored vault is false. `TestDrawnOldDisksSignBesideNobody` cuts handovers off and resumes them (see [S1](S1.md)). Nothing was found.

@@ -11,3 +11,5 @@
 **Cost.** A vault keeps the record of every earlier member of its validators.
 
 **Tests.** `TestScriptFormerMembersEraseAfterTwoLaterNewcomers`, `TestANewcomerKnowsTheMembersOfEveryEarlierGeneration`.
+
+**Attacked.** Read for harm that the added parties could do. They can be asked for proofs and certificates, and have no vote. Three hostile pools could still hold up an erasure: see [C10](C10.md).

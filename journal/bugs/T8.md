@@ -11,3 +11,5 @@
 **Cost.** The pool must ask the operator why its node failed.
 
 **Tests.** `TestARefusalDoesNotTellThePoolOurNodesHost`.
+
+**Attacked.** The judge's other refusals were read. They hold epochs and fixed texts. Nothing more was run.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -69,6 +70,7 @@ type diskImage struct {
 }
 
 func (d *oldDisks) takeImages() {
+	synctest.Wait() // so that no file is being replaced
 	for _, o := range d.n.Operators(1, 2, 3, 4, 5, 6, 7, 8) {
 		image := diskImage{o.BackUp(), d.n.T.TempDir()}
 		if err := os.CopyFS(image.pools, os.DirFS(filepath.Join(o.Dir, operator.PoolsDir))); err != nil {
@@ -110,7 +112,8 @@ func (d *oldDisks) command() {
 		what = "a takeover"
 		command = func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
 			confirm := func([]poollog.Decided) error { return nil }
-			_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{Cost: vault.Light, Confirm: confirm})
+			options := coordinator.TakeoverOptions{Cost: vault.Light, Confirm: confirm, Witnesses: p.State().Witnesses.IDs()}
+			_, err := p.TakeOver(ctx, options)
 			return nil, err
 		}
 	}

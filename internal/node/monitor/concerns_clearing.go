@@ -30,7 +30,8 @@ func (r *review) clearingFix() string {
 	case len(fixes) > 0:
 	case r.InDoubt > 0:
 		fixes = append(fixes, "The pool's log has a resharing, a stop or a takeover from after their last plan on this "+
-			"disk. Ask the pool to run `splitkey pool resume`, or after a takeover `splitkey pool refresh`.")
+			"disk. Ask the pool to run `splitkey pool resume`, or after a takeover `splitkey pool refresh`. "+
+			"If this folder was ever restored, say so: a refresh is then safe only if the witnesses from before the takeover answer.")
 	default:
 		fixes = append(fixes, "It has not heard their pool's witnesses. If that lasts, it cannot read the pool's log: "+
 			"take the pool's definition again with `splitkey serve`.")
