@@ -261,3 +261,18 @@ A reader who had written none of them read these changes. Three were looser than
 | `long-spell-without-finality` was given a test, and lost it again | It had none at `c99aaf23`. [M14](../bugs/M14.md) says why |
 
 That reader also made `TestSignShowsWhoJoinsEachCommittee` expect a refusal where it expected a warning. Nobody else has checked the reader's own changes.
+
+### Old shares and the clearing
+
+A reader who had written none of it read the changes to tests, judges and mutants in `470090c5`, `b821a74d`, `4ebe0124`, `c1fe8d2f`, `77befdce`, `9c5e83bf`, `008de6a1`, `0114a93a`, `7a8ca760`, `22241c9b` and `4eeaeb85`. Nothing had to be restored.
+
+| Change | Verdict |
+|---|---|
+| The repros of S1, S10, W5, C1, C3, C9, C10, L7, T6 and T8 | Only their marks were removed |
+| The repros of S2, S8 and S14, which the clearing alone passes | Unchanged, but they now show less. With the clearing taken out they still pass, and so does that of S10. Tests of the key manager hold each rule apart |
+| `TestAStoredLimitNeverRisesAndNoLowerWatermarkIsSigned` lost a line of its set-up | The rule has changed, to a stricter one. That line asserted a handover which the model shows to slash. A new test holds the rule both ways, and mutant `stored-limit-rises` is still caught |
+| The second pool's made-up witnesses answer | As strict: without them its validators would sign nothing |
+| `TestPolicyAndVouchComeFromTheLogAndOutliveIt`, `TestOnlyALaterVaultOutdatesACopy` | As strict: only a call has changed |
+| The simulation's `excuses`, and the histories' `faultyMembers` | Stricter: each excuse gained a condition. The other histories are judged as before |
+| Mutants `any-certificate-stops-a-share` and `limit-waits-for-the-log` | The same bugs at the moved lines. Both were run, and the same tests caught them |
+| Mutants `stored-limit-rises`, `low-limit` and `no-limit` begin at later seeds | The same bugs. The first was run, and was caught at history 70. Each is now rarer in its search than it was |
