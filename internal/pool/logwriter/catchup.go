@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -25,11 +27,29 @@ func (w *Writer) GatherWitnesses(ctx context.Context) error {
 	if err == nil && w.tooFew(witnesses, failures) == nil && w.tooFewVoters(failures) != nil {
 		w.forgive(witnesses.IDs())
 		failures, err = w.gather(ctx, true)
+		for range slowestClock / time.Second {
+			if err != nil || w.tooFewVoters(failures) == nil || !w.mayBeTooEarly() || !wait.Sleep(ctx, time.Second) {
+				break
+			}
+			failures, err = w.gather(ctx, true)
+		}
 	}
 	if err != nil {
 		return err
 	}
 	return w.tooFewVoters(failures)
+}
+
+// slowestClock is how far a witness's clock may be behind, and not fail a command that comes right after a start.
+const slowestClock = 5 * time.Second
+
+// mayBeTooEarly reports whether a witness has refused the challenge of one that has only just started. It must do so
+// until its own clock has reached that start.
+func (w *Writer) mayBeTooEarly() bool {
+	recent := poollog.MomentOf(w.now().Add(poollog.MaxLead - slowestClock))
+	return slices.ContainsFunc(w.Log.State().Witnesses.IDs(), func(id cluster.OperatorID) bool {
+		return w.linkTo(id).refusedRound > recent
+	})
 }
 
 // gather returns the error of each witness that is not in step. It waits for stragglers only if it is patient.
@@ -85,6 +105,9 @@ func (w *Writer) bringAnswers(ctx context.Context, witnesses manifest.Committee,
 				continue
 			}
 			answer, err := ask(ctx, l, keyapi.AnswerChallenge, *standing.Challenge)
+			if err != nil && l.err == nil {
+				l.refusedRound = max(l.refusedRound, standing.Challenge.Round)
+			}
 			if err == nil && answer.Witness == l.record.ID && fitsAnEntry(answer.Lock) {
 				w.withLog(func() { answers[id] = append(answers[id], answer) })
 			}

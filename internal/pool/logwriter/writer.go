@@ -58,8 +58,9 @@ type link struct {
 	hot    bool  // the connection is the hot key's
 	err    error // why the operator counts as silent; it is not dialled again until Writer.forgive
 
-	standing   *poollog.Standing
-	challenged poollog.Challenge // its last that we have taken to the other witnesses
+	standing     *poollog.Standing
+	challenged   poollog.Challenge // its last that we have taken to the other witnesses
+	refusedRound poollog.Moment    // the latest of another's challenge that it would not answer
 
 	budget
 	outOfTime  bool                     // its budget ended its last request
