@@ -215,6 +215,7 @@ func TestAPoolIsToldWhatItsCommandsLeave(t *testing.T) {
 	guardian := guardianOf("p")
 	s.ok("pool plan --dir p --validators 2", "")
 	s.ok("pool create --dir p"+guardian, "Made 2 validators")
+	s.ok("pool create --dir p", "No planned validator")
 	if said := s.run("verify p/cluster.json", "is valid", false); strings.Contains(said, "WARNING") {
 		t.Errorf("a whole file gets a warning:\n%s", said)
 	}
