@@ -276,3 +276,19 @@ A reader who had written none of it read the changes to tests, judges and mutant
 | The simulation's `excuses`, and the histories' `faultyMembers` | Stricter: each excuse gained a condition. The other histories are judged as before |
 | Mutants `any-certificate-stops-a-share` and `limit-waits-for-the-log` | The same bugs at the moved lines. Both were run, and the same tests caught them |
 | Mutants `stored-limit-rises`, `low-limit` and `no-limit` begin at later seeds | The same bugs. The first was run, and was caught at history 70. Each is now rarer in its search than it was |
+
+### Imports, and the pool's store
+
+Read by somebody who wrote none of these changes. Two had lost something, and are restored.
+
+| Change | Verdict |
+|---|---|
+| The drawn histories' fault "loses its store", which nobody had edited | **Weakened, and restored.** A pool now takes its log from `cluster.json`, so that copy no longer lost its log. It now loses both files. The draws are the same, and all 18 mutants that name a history are still caught. |
+| `TestVerifyRefusesWhatWasNotSigned` expects `pool create` to fail with no operator running | Right, by [T3](../bugs/T3.md). But no test was left that `pool create` succeeds with nothing to make. **Restored** in `TestAPoolIsToldWhatItsCommandsLeave`. |
+| `world.reopen` hides `cluster.json` while the pool opens | As strict: the pool knows what it knew before, and the file is back before any command writes it. With the file left in sight, the package's tests passed too (two sweeps were not run), but for three whose premise is that no folder knows the entries. One was the test of [S7](../bugs/S7.md), which the file would have masked. |
+| `TestAnOldStoreDropsNothingFromTheClusterFileWhileMembersAreSilent`, `TestAnEditedClusterFileIsNotTakenIn` | As strict. The first runs both ways, and the second keeps the file in sight. |
+| Hand-made mandates for exits carry the limits of [T5](../bugs/T5.md) | As strict. Each names the key that shows it, for a year, so the limits are not what refuses it. |
+| The key manager's fake `Liveness` says false for each index | As strict. It means what the empty answer meant. |
+| The helper of `TestAnImportedHistoryOutlivesTheStore` calls the command's own function | As strict, and no longer a copy. Its faults, timing and assertion are the same. |
+| The mutants `command-believes-a-misnamed-sharing`, `leave-history-from-the-store`, `log-backs-any-digest` and `command-takes-a-logged-import-watermark` | The same bugs in moved lines, with the same tests. Each was run, and is caught. |
+| The mutant `leave-stop-by-made-up-members` | It now takes out the check for every certificate, and not only for a stop's. The same test must still catch it by a stop, and does. |
