@@ -18,4 +18,4 @@ A resharing that v0.1.0 drafted needs `--unproved`. The count cannot tell whethe
 **Attacked.** Two holes were found, and closed. A thief could leave the log out, and the draft was signed after one line of warning: it is now refused.
 And three drafts with one new member each handed a key over, and each read as harmless. Each move now also says how many have joined since the key was made, and a line says if they are a threshold.
 Honest replacements add up in the same way, so that line refuses nothing. Tests: `TestSignShowsWhoJoinsEachCommittee`, `TestTheNewMembersOfEarlierDraftsAreAddedUp`.
-By reading, no shortened log, dropped branch or second dealing can hide a new member.
+By reading, no shortened log, dropped branch or second dealing can hide a new member. A draft whose log orders 40,192 keys, with none of their sharings, has 8 MB, and is read and verified in about a second.
