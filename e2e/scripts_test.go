@@ -88,7 +88,6 @@ func TestScriptThePolicyInForceIsShownAndCanBeChanged(t *testing.T) {
 
 func TestScriptAValidatorWhoseIndexNoMemberKnowsIsNotShownToSign(t *testing.T) {
 	s := awaitScript(t, "status-of-unindexed-validators.sh", "python3")
-	known.Bug(t, "W8", `FAIL: (pool status succeeds|the operator's status names no concern)`)
 	s.run()
 }
 

@@ -1,11 +1,14 @@
 # W11: `status --can-stop` says yes during a passing halt, and a reload accepts a spare whose clock then stops all signing
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed.
 
 **How it showed.** `status --can-stop` says yes during a passing halt, and a reload accepts a spare whose clock then stops all signing. Breaks P33, P57 of [the promises](../evidence/promises.md).
 
 **Cause.** `adviseOnStop` takes any halt for lasting; `tryNode` takes one reading.
 
-**Lead.** No fix has been tried yet. Begin with the cause.
+**Fix.** A stop is free only under a halt that needs a person: an unknown fork, a failing store, or no chain spec. Under any other, and behind a fence, it is judged as if the operator signed. In the slot of a start the answer is no.
+A reload reads a node that shows another second than ours for a second more, and holds it to the rule of the veto.
 
-**Tests.** Marked as expected to fail: `TestAnOperatorThatIsStartingKnowsThatItCannotStop` (`internal/lab/virtual`), `TestAReloadRefusesASpareWhoseClockWouldHaveAVeto` (`internal/lab/virtual`).
+**Cost.** Such a reload takes a second longer, and refuses a clock that is within 20 ms of a veto. `--can-stop` can say no to a halted operator whose cure is a restart; a note says so.
+
+**Tests.** `TestAnOperatorThatIsStartingKnowsThatItCannotStop`, `TestAReloadRefusesASpareWhoseClockWouldHaveAVeto`, `TestAReloadJudgesASparesClockAtEveryPhaseOfASecond` (`internal/lab/virtual`), `TestOnlyALastingHaltMakesAStopFree` (`internal/node/monitor`).

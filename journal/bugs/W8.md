@@ -1,11 +1,14 @@
 # W8: The pool says "can sign" or "safe" where that is false
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed.
 
 **How it showed.** The pool says "can sign" or "safe" where that is false: for a validator whose index no member knows, and for all seats of an absent member that lacks one share (since 4a250fb8). Breaks P59 of [the promises](../evidence/promises.md).
 
-**Cause.** `SeatOf` has no such state; `lacksShare` in `watch.findTrouble`. Do not bring the page's flapping back.
+**Cause.** `SeatOf` has no such state; `lacksShare` in `watch.findTrouble`.
 
-**Lead.** No fix has been tried yet. Begin with the cause.
+**Fix.** A member says that it knows no index. The pool counts that as `no_index` if its own node shows the validator active since an earlier epoch. The operator warns with `index_unknown` while its look-ups fail.
+A member also names the peers that have failed every attestation for a whole epoch. One missing share cannot explain that, so such a peer is `absent`, and the page does not flap.
 
-**Tests.** Marked as expected to fail: `TestScriptAValidatorWhoseIndexNoMemberKnowsIsNotShownToSign` (`e2e`, with `status-of-unindexed-validators.sh`), `TestOneMissingShareDoesNotHideAnAbsenceFromEverySeat` (`e2e`).
+**Cost.** `Holding` has the optional field 103, and `Condition` 100. The absence of a member that lacks a share shows after up to two epochs. A pool that cannot read the chain does not judge indices, and its verdict is then `unknown` already.
+
+**Tests.** `TestScriptAValidatorWhoseIndexNoMemberKnowsIsNotShownToSign`, `TestOneMissingShareDoesNotHideAnAbsenceFromEverySeat` (`e2e`), `TestAValidatorThatIsNotOnTheChainNeedsNoIndex` (`internal/pool/watch`).

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"log/slog"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
@@ -85,15 +86,18 @@ func (m *Machine) clearByFellows(v *cluster.Validator, p *poll) {
 func (m *Machine) noteUncleared(found []*cluster.Validator) {
 	s := &m.since
 	s.uncleared, s.inDoubt = map[cluster.GenerationID]bool{}, map[cluster.GenerationID]bool{}
+	s.awaitClearing = nil
 	for _, v := range found {
 		if m.Guard.Cleared(v) {
 			continue
 		}
 		s.uncleared[v.GenerationID()] = true
+		s.awaitClearing = append(s.awaitClearing, v.Index)
 		if _, testified := s.testimonies[v.Pool]; testified {
 			s.inDoubt[v.GenerationID()] = true
 		}
 	}
+	slices.Sort(s.awaitClearing)
 }
 
 func (m *Machine) warnOfClearing() {

@@ -57,6 +57,7 @@ type sinceStart struct {
 	testimonies map[[32]byte]Testimony // by pool
 	// uncleared has the generations that attest soon and are not cleared. inDoubt has those of them whose pool has testified.
 	uncleared, inDoubt map[cluster.GenerationID]bool
+	awaitClearing      []duty.ValidatorIndex // see State.AwaitClearing
 }
 
 func newSinceStart() sinceStart {
@@ -199,6 +200,8 @@ type State struct {
 	// witnesses have answered.
 	Uncleared int `json:"uncleared_validators"`
 	InDoubt   int `json:"validators_in_doubt"`
+	// AwaitClearing has, in order, the validators that the last review found not to be cleared. It must not be changed.
+	AwaitClearing []duty.ValidatorIndex `json:"-"`
 	// NamedSource is from the beacon node's latest attestation data since the start, or nil.
 	NamedSource *NamedSource `json:"named_source,omitempty"`
 	// NodeSourceLags says that a fence has lasted in this epoch, and that f+1 other members name a later source.
@@ -223,6 +226,9 @@ func (m *Machine) State() State {
 		Waiting:    s.catchUp.fenced,
 		Uncleared:  len(s.uncleared),
 		InDoubt:    len(s.inDoubt),
+	}
+	if state.Uncleared > 0 {
+		state.AwaitClearing = s.awaitClearing
 	}
 	state.NodeSourceLags = s.catchUp.sourceLags
 	if s.source != nil {

@@ -31,6 +31,18 @@ func (r ClockReading) Contradicts(asked, answered time.Time, tolerance time.Dura
 	return r.Date.After(answered.Add(tolerance)) || r.Date.Add(time.Second).Before(asked.Add(-tolerance))
 }
 
+// LeastOffset returns how far the node's clock is at least ahead of a wall clock, or behind if negative, so that a
+// slow answer accuses no clock. It is 0 for a clock that has no say.
+func (r ClockReading) LeastOffset(asked, answered time.Time) time.Duration {
+	switch {
+	case r.Date.IsZero() || r.Untrusted:
+		return 0
+	case r.Date.After(answered):
+		return r.Date.Sub(answered)
+	}
+	return min(r.Date.Add(time.Second).Sub(asked), 0)
+}
+
 // SyncStatus is a node's answer to /eth/v1/node/syncing.
 type SyncStatus struct {
 	Head       duty.Slot `json:"head_slot,string"`

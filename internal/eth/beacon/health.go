@@ -152,6 +152,16 @@ type Health struct {
 // Usable reports whether the node was up and in sync when it last answered.
 func (h Health) Usable() bool { return h.Problem == "" || h.Overtaken }
 
+// Stuck reports whether the node's head is so old that it has likely stopped following the chain, whatever it says.
+// That is over an epoch, and over eight slots where epochs are shorter.
+func (h Health) Stuck(chain *duty.Chain, present duty.Slot) bool {
+	return h.Head+max(duty.Slot(chain.SlotsPerEpoch), 8) < present
+}
+
+// StuckCure says what to do about a node that is Stuck.
+const StuckCure = "See whether the node has peers and follows the chain, and compare its head with another source. " +
+	"If the whole chain has no blocks, leave all running."
+
 // Cause returns the problem, without the node's name in front.
 func (h Health) Cause() string { return strings.TrimPrefix(h.Problem, "beacon node "+h.Address+": ") }
 

@@ -211,8 +211,12 @@ type Holding struct {
 	// Withdrawn says that its beacon nodes have finalised the validator's withdrawal.
 	Withdrawn bool `codec:"100,withdrawn"`
 	// Import names the import of its newest certificate, of which the doppelganger fields speak.
-	Import  manifest.ImportName `codec:"101,import"`
-	Unknown codec.Unknown
+	Import manifest.ImportName `codec:"101,import"`
+	// Uncleared says that it is fenced because it has not been cleared since its start.
+	Uncleared bool `codec:"102,uncleared"`
+	// Unindexed says that its beacon nodes have not told it the validator's index.
+	Unindexed bool `codec:"103,unindexed"`
+	Unknown   codec.Unknown
 }
 
 // Shown is what an operator can show of a sharing: its certificate, or else a receipt for a pending share, or nothing.
@@ -245,7 +249,9 @@ type Condition struct {
 
 	// Changed says that its log, or its answer to a survey, may have changed since this connection last asked.
 	Changed bool `codec:"7,changed"`
-	Unknown codec.Unknown
+	// LongAbsent are those of Absent that were absent or late in all attestations with it for a whole epoch.
+	LongAbsent []cluster.OperatorID `codec:"100,long_absent"`
+	Unknown    codec.Unknown
 }
 
 // MostNodes is how many nodes an answer to ListNodes has at most.

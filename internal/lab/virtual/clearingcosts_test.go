@@ -54,7 +54,6 @@ func TestTwoRestartsStopNoCommitteeWhileTheWitnessesAreDown(t *testing.T) {
 
 func TestThePoolsStatusNamesTheCureForMembersInDoubt(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "W25", `no finding names the refresh`)
 	virtual.Run(t, sixEpochs, func(n *virtual.Network) {
 		restartTwoAfterATakeover(n)
 		n.RunTo(32.5)

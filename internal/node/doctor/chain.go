@@ -80,12 +80,27 @@ func (e *exam) beaconNodes(ctx context.Context) (healthy []reading) {
 		case r.err != nil:
 			e.note(Failure, "Check the URL, that the node runs with its HTTP API on, "+
 				"and that it and its execution client are in sync.", "%v", r.err)
+		case r.stuck():
+			e.noteStuck(r, healthy)
 		default:
 			e.judgeNode(r, healthy[0])
 		}
 	}
 	e.liveness(healthy)
 	return healthy
+}
+
+func (r reading) stuck() bool { return r.health.Stuck(r.chain, r.slot) }
+
+// noteStuck is for a node that says it is in sync, and has an old head. That is a failure unless another node serves.
+func (e *exam) noteStuck(r reading, healthy []reading) {
+	const found = "%s has had no block since slot %d, and this is slot %d"
+	switch {
+	case !slices.ContainsFunc(healthy, func(other reading) bool { return !other.stuck() }):
+		e.note(Failure, beacon.StuckCure, found, r.name, r.health.Head, r.slot)
+	case !e.operatorSays("node_unusable", r.name):
+		e.note(Warning, beacon.StuckCure, found, r.name, r.health.Head, r.slot)
+	}
 }
 
 // liveness names the nodes that cannot serve a doppelganger check.
@@ -122,6 +137,6 @@ func (e *exam) judgeNode(r, first reading) {
 		e.note(Failure, "Lower that setting, or leave it out.", "%v", err)
 	} else {
 		e.note(Healthy, "", "%s is in sync at slot %d, and answered in %v",
-			r.name, r.slot, r.answered.Sub(r.asked).Round(time.Millisecond/10))
+			r.name, r.health.Head, r.answered.Sub(r.asked).Round(time.Millisecond/10))
 	}
 }

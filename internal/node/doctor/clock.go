@@ -18,26 +18,18 @@ func (r reading) measureOffset(ctx context.Context) time.Duration {
 	if r.date.IsZero() || r.untrusted {
 		return 0
 	}
-	offset := leastOffset(r.date, r.asked, r.answered)
+	offset := beacon.ClockReading{Date: r.date}.LeastOffset(r.asked, r.answered)
 	for i := 0; offset != 0 && i < tries && wait.Sleep(ctx, pause); i++ {
 		asked := time.Now()
 		clocks, err := r.client.ReadClocks(ctx)
 		if err != nil || len(clocks) == 0 || clocks[0].Date.IsZero() {
 			break
 		}
-		if again := leastOffset(clocks[0].Date, asked, time.Now()); again.Abs() > offset.Abs() {
+		if again := clocks[0].LeastOffset(asked, time.Now()); again.Abs() > offset.Abs() {
 			offset = again
 		}
 	}
 	return offset.Round(10 * time.Millisecond)
-}
-
-// leastOffset returns the offset nearest to zero that one answer allows, so that a slow answer accuses no clock.
-func leastOffset(date, asked, answered time.Time) time.Duration {
-	if date.After(answered) {
-		return date.Sub(answered)
-	}
-	return min(date.Add(time.Second).Sub(asked), 0)
 }
 
 // clock holds our clock against the nodes' by the operator's own rules, and asks the kernel about a time service.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
@@ -14,7 +15,7 @@ import (
 func TestEachFaultIsFoundAndHasAFix(t *testing.T) {
 	nodeAhead := func(by time.Duration) func(*exam) {
 		now := time.Unix(108, 0)
-		r := reading{name: "node", date: now.Add(by), offset: leastOffset(now.Add(by), now, now)}
+		r := reading{name: "node", date: now.Add(by), offset: beacon.ClockReading{Date: now.Add(by)}.LeastOffset(now, now)}
 		return func(e *exam) { e.clock([]reading{r}) }
 	}
 	says := func(problem monitor.Concern) func(*exam) {

@@ -18,12 +18,21 @@ type surveyBasis struct {
 	contents   weak.Pointer[sharedb.Contents]
 	log        weak.Pointer[poollog.State]
 	fenced     []duty.ValidatorIndex
+	uncleared  []duty.ValidatorIndex
 	noLiveness bool
 }
 
 func (b surveyBasis) equal(other surveyBasis) bool {
 	return b.contents == other.contents && b.log == other.log &&
-		b.noLiveness == other.noLiveness && slices.Equal(b.fenced, other.fenced)
+		b.noLiveness == other.noLiveness && slices.Equal(b.fenced, other.fenced) &&
+		slices.Equal(b.uncleared, other.uncleared)
+}
+
+func (pc *poolConnection) uncleared() []duty.ValidatorIndex {
+	if pc.Uncleared == nil {
+		return nil
+	}
+	return pc.Uncleared()
 }
 
 // condition serves the ShowCondition step. It names only this pool's operators, and by the pool's ids.
@@ -33,8 +42,8 @@ func (pc *poolConnection) condition(questions []keyapi.None) ([]keyapi.Condition
 		return make([]keyapi.Condition, len(questions)), slices.Repeat([]error{refusal}, len(questions))
 	}
 	contents := pc.ShareDB.Contents()
-	basis := surveyBasis{weak.Make(contents), weak.Make(pc.log), pc.Host.Fenced(), pc.Host.NoLiveness()}
-	c := pc.Condition()
+	basis := surveyBasis{weak.Make(contents), weak.Make(pc.log), pc.Host.Fenced(), pc.uncleared(), pc.Host.NoLiveness()}
+	c := pc.Condition(pc.pool)
 	c.Changed = !basis.equal(pc.lastBasis)
 	pc.lastBasis = basis
 
@@ -43,7 +52,7 @@ func (pc *poolConnection) condition(questions []keyapi.None) ([]keyapi.Condition
 	for id, record := range pc.log.Operators {
 		inPool[local[record.Identity]] = id
 	}
-	for _, list := range []*[]cluster.OperatorID{&c.Unlinked, &c.Absent, &c.Lying, &c.Unjudged} {
+	for _, list := range []*[]cluster.OperatorID{&c.Unlinked, &c.Absent, &c.LongAbsent, &c.Lying, &c.Unjudged} {
 		var named []cluster.OperatorID
 		for _, peer := range *list {
 			if id, known := inPool[peer]; known {

@@ -47,6 +47,8 @@ type ChainFollower struct {
 	Now     func() time.Time
 	Log     *slog.Logger
 	Trouble func(error) // is told of each failed poll, which Run then repeats
+	// LookedUp is told whether each look-up of indices has worked. It may be nil.
+	LookedUp func(worked bool)
 
 	epoch        duty.Epoch              // of the last poll
 	asked        map[tbls.PublicKey]bool // the validators that were looked up in that epoch
@@ -168,6 +170,9 @@ func (f *ChainFollower) lookUp(ctx context.Context, keys []tbls.PublicKey, inSte
 		return nil
 	}
 	found, err := f.Node.Validators(ctx, keys)
+	if f.LookedUp != nil {
+		f.LookedUp(err == nil)
+	}
 	if err != nil {
 		return err
 	}

@@ -62,8 +62,10 @@ type Config struct {
 	Log     *slog.Logger
 	// Probe returns why we cannot call an operator, or nil. It is nil for an operator with no links.
 	Probe func(manifest.OperatorRecord) error
-	// Condition says how the operator is doing, with local ids. It is nil for an operator with no engine.
-	Condition func() keyapi.Condition
+	// Uncleared returns, in order, the validators that are not cleared. It is nil for an operator with no engine.
+	Uncleared func() []duty.ValidatorIndex
+	// Condition says how the operator is doing in a pool, with local ids. It is nil for an operator with no engine.
+	Condition func(pool manifest.Digest) keyapi.Condition
 	// Nodes describes the operator's beacon nodes to anybody who has a pool's definition. It may be nil.
 	Nodes func() []keyapi.BeaconNode
 	// HeardLog returns nil until a pool's witnesses have answered since the last start. It is nil for an operator that

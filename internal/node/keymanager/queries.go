@@ -20,7 +20,7 @@ import (
 func (pc *poolConnection) survey(keys []tbls.PublicKey) ([]keyapi.Holding, []error) {
 	c := pc.ShareDB.Contents()
 	pending := c.PendingByKey()
-	fenced := pc.Host.Fenced()
+	fenced, uncleared := pc.Host.Fenced(), pc.uncleared()
 	return keyapi.InTurn(func(key tbls.PublicKey) (h keyapi.Holding, _ error) {
 		for _, digest := range pending[key] {
 			if c.Pending[digest].Pool == pc.pool {
@@ -50,6 +50,9 @@ func (pc *poolConnection) survey(keys []tbls.PublicKey) ([]keyapi.Holding, []err
 		h.DoppelgangerBlocked = h.DoppelgangerChecking && pc.Host.NoLiveness()
 		_, waits := slices.BinarySearch(fenced, validator.Index)
 		h.Fenced = validator.Indexed && waits
+		_, waits = slices.BinarySearch(uncleared, validator.Index)
+		h.Uncleared = h.Fenced && waits
+		h.Unindexed = !validator.Indexed
 		h.Withdrawn = validator.Withdrawn
 		return h, nil
 	})(keys)

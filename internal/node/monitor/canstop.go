@@ -22,17 +22,37 @@ const planningSlots = 2
 // adviseOnStop judges an absence from now on. A member signs again from the slot after its start.
 func (r *review) adviseOnStop(upcoming engine.Upcoming, absence time.Duration) StopAdvice {
 	a := &StopAdvice{Against: []string{}, Notes: []string{}}
-	if r.halted() {
-		a.note("This operator signs nothing now, so a stop costs nothing more: %s.", r.Problems[0].Text)
-	} else {
+	if at := slices.IndexFunc(r.Problems, r.lasts); at >= 0 {
+		a.note("This operator signs nothing now, so a stop costs nothing more: %s.", r.Problems[at].Text)
+		a.CanStop = true
+		return *a
+	}
+	r.weighPassingHalt(a)
+	r.weighPeers(a)
+	if r.Running {
 		last, _ := r.Chain.SlotAt(r.Now.Add(absence))
-		r.weighPeers(a)
 		r.weighProposals(a, upcoming, last)
 		r.weighEpochEdge(a, absence, last)
 		r.weighSyncDuties(a, upcoming, last)
 	}
 	a.CanStop = len(a.Against) == 0
 	return *a
+}
+
+// lasts reports whether a concern is a halt that only a person can end. Any other may be over in the next slot.
+func (r *review) lasts(c Concern) bool {
+	return c.Halts && (c.Name == "unknown_fork" || c.Name == "store_failing" || c.Name == "no_chain" && r.NoChainSpec)
+}
+
+func (r *review) weighPassingHalt(a *StopAdvice) {
+	switch {
+	case !r.halted():
+	case r.Problems[0].Passes:
+		a.against("This operator has just started, and has yet to see how its peers do. Ask again in two slots.")
+	default:
+		a.note("This operator cannot be counted on now, but that may pass: %s. If it takes a stop to mend that, stop.",
+			r.Problems[0].Text)
+	}
 }
 
 func (a *StopAdvice) against(format string, args ...any) {
@@ -45,10 +65,17 @@ func (a *StopAdvice) note(format string, args ...any) {
 
 func (r *review) weighPeers(a *StopAdvice) {
 	failing := r.peersWhere(Peer.Failing)
+	unfenced := r.Snapshot // a fence of ours may fall at any moment, as a halt may
+	unfenced.Waiting = nil
+	risk := unfenced.assessRisk(false, r.peers)
+	needUs := risk.Brink
+	if r.halted() {
+		needUs += risk.Stopped // the peers may seem to fail only for our halt
+	}
 	switch {
-	case r.risk.Brink > 0:
+	case needUs > 0 && len(failing) > 0:
 		a.against("%s stop without us. Wait for these peers: %s.",
-			counted(r.risk.Brink, "validator would", "validators would"), r.nameAll(failing))
+			counted(needUs, "validator would", "validators would"), r.nameAll(failing))
 	case len(failing) > 0:
 		a.note("These peers are failing, but no validator that signs now needs us for that: %s.", r.nameAll(failing))
 	}

@@ -34,6 +34,7 @@ var catalogue = []check{
 	{name: "few_files", severity: problem, find: fewFiles, beforeChain: true},
 
 	{name: "uncleared", severity: warning, find: uncleared},
+	{name: "index_unknown", severity: warning, find: indexUnknown},
 	{name: "duty_missed", severity: warning, find: dutyMissed},
 	{name: "twin_reported", severity: warning, find: twinReported, beforeChain: true},
 	{name: "doppelganger", severity: warning, find: doppelganger, beforeChain: true},

@@ -30,7 +30,26 @@ func noBeaconNode(r *review) []Concern {
 	if slices.ContainsFunc(r.Beacons, func(node beacon.Health) bool { return node.DateCached }) {
 		fix = beacon.CachedDateCure
 	}
-	return when(r.NodesSilent, fix, "no beacon node has answered /eth/v1/node/syncing in this slot or the last")
+	if r.NodesSilent {
+		return one(fix, "no beacon node has answered /eth/v1/node/syncing in this slot or the last")
+	}
+	return when(r.nodesStuck(), beacon.StuckCure, "no beacon node that answers has had a block for over an epoch")
+}
+
+// nodesStuck reports whether no usable node has a recent head. A head is judged only by a clock that a node agrees with.
+func (s Snapshot) nodesStuck() bool {
+	follows := func(node beacon.Health) bool { return node.Usable() && !node.Stuck(s.Chain, s.Slot) }
+	return s.judgesHeads() && !slices.ContainsFunc(s.Beacons, follows)
+}
+
+func (s Snapshot) judgesHeads() bool { return s.Running && s.Placed && !s.ClockWrong }
+
+// indexUnknown stays silent beside a halt, whose fix is the better one.
+func indexUnknown(r *review) []Concern {
+	const fix = "See in the log why. The node must serve /eth/v1/beacon/states/head/validators, also through any proxy."
+	return when(r.LookUpFails && r.Undeposited > 0 && !r.halted(), fix,
+		"no beacon node will look up %s, so it cannot sign for any of those that are active",
+		counted(r.Undeposited, "validator with no index", "validators with no index"))
 }
 
 func dutiesUnknown(r *review) []Concern {
@@ -51,6 +70,9 @@ func nodeUnusable(r *review) (concerns []Concern) {
 			concerns = append(concerns, aboutNode(node.Address, node.Cause(), dissentFix))
 		case node.Problem != "":
 			concerns = append(concerns, aboutNode(node.Address, "cannot be used: "+node.Cause(), fix))
+		case r.judgesHeads() && node.Stuck(r.Chain, r.Slot) && !r.nodesStuck():
+			what := fmt.Sprintf("has had no block since slot %d", node.Head)
+			concerns = append(concerns, aboutNode(node.Address, what, dissentFix))
 		}
 	}
 	return concerns

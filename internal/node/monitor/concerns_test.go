@@ -39,7 +39,7 @@ func clocks(all ...recovery.NodeClock) func(*fixed) {
 		for id, clock := range all {
 			clock.ID = id
 			f.Clocks = append(f.Clocks, clock)
-			f.Beacons = append(f.Beacons, beacon.Health{ID: id, Address: clock.Node})
+			f.Beacons = append(f.Beacons, beacon.Health{ID: id, Address: clock.Node, Head: 70})
 			f.ClockWrong = f.ClockWrong || clock.Vetoes
 		}
 	}
@@ -67,6 +67,11 @@ var snapshotFaults = []snapshotFault{
 	{"!no_chain", 8, func(f *fixed) { *f = fixed{Snapshot{Status: Status{Count: f.Count}, Tracker: f.Tracker}} }},
 	{"!no_beacon_node node_unusable", 8, func(f *fixed) { f.Beacons[0].Problem = "syncing" }},
 	{"!no_beacon_node", 8, func(f *fixed) { f.NodesSilent = true }},
+	{"!no_beacon_node", 8, func(f *fixed) { f.Beacons[0].Head = 37 }},
+	{"", 0, func(f *fixed) { f.Beacons[0].Head = 38 }},
+	{"node_unusable", 0, func(f *fixed) { f.Beacons = append(f.Beacons, beacon.Health{Head: 37}) }},
+	{"index_unknown", 0, func(f *fixed) { f.LookUpFails = true; f.Undeposited = 1 }},
+	{"", 0, func(f *fixed) { f.Undeposited = 1 }},
 	{"!engine_stuck", 8, func(f *fixed) { f.Now = f.Chain.Start(71).Add(2 * time.Second) }},
 	{"!unknown_fork", 8, forkAt(1)},
 	{"!unknown_fork", 8, forkAt(2)},

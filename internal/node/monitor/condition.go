@@ -28,6 +28,9 @@ func (s Snapshot) Condition() (c keyapi.Condition) {
 		switch peer.Conduct {
 		case tracker.Absent, tracker.Late:
 			c.Absent = append(c.Absent, peer.ID)
+			if s.Pool != nil && s.Tracker.LongAbsent(*s.Pool, peer.ID) {
+				c.LongAbsent = append(c.LongAbsent, peer.ID)
+			}
 		case tracker.Lying:
 			c.Lying = append(c.Lying, peer.ID)
 		case tracker.Unjudged:

@@ -47,7 +47,7 @@ func (f *fixed) get(path string) (int, string) {
 func seated(t testing.TB, seats int) *fixed {
 	chain := &duty.Chain{Genesis: time.Unix(0, 0), SlotLength: 12 * time.Second, SlotsPerEpoch: 32, Deadline: 4 * time.Second}
 	f := &fixed{Snapshot{Chain: chain, Now: chain.Start(70), Tracker: tracker.New(1, chain), Seats: map[id]int{}, Store: t.TempDir()}}
-	f.Operator, f.Running, f.Placed, f.Slot, f.Beacons = 1, true, true, 70, []beacon.Health{{Address: "host:1"}, {Address: "host:1", Problem: "down"}}
+	f.Operator, f.Running, f.Placed, f.Slot, f.Beacons = 1, true, true, 70, []beacon.Health{{Address: "host:1", Head: 70}, {Address: "host:1", Problem: "down"}}
 	var operators []cluster.Operator
 	for i := range id(603) {
 		operators = append(operators, cluster.Operator{ID: i + 1})
@@ -176,7 +176,7 @@ func BenchmarkAnswersAt30000Seats(b *testing.B) {
 // On a busy machine, each of two nodes can answer some question later than the other.
 func TestNodesThatOvertakeEachOtherHaltNothing(t *testing.T) {
 	f := seated(t, 4)
-	f.Beacons = slices.Repeat([]beacon.Health{{Problem: "another node answered sooner", Overtaken: true}}, 2)
+	f.Beacons = slices.Repeat([]beacon.Health{{Head: 70, Problem: "another node answered sooner", Overtaken: true}}, 2)
 	if halts := f.Condition().Halts; len(halts) > 0 {
 		t.Errorf("the pool is told %v", halts)
 	}

@@ -84,7 +84,8 @@ type Snapshot struct {
 	Records map[cluster.OperatorID]manifest.OperatorRecord
 	Seats   map[cluster.OperatorID]int // shared with each peer
 	Tracker *tracker.Tracker
-	Store   string // its folder
+	Store   string    // its folder
+	Pool    *[32]byte // if set, the peers are judged by this pool's duties alone
 
 	Profiles map[cluster.OperatorID]profiles.Profile
 	Versions map[cluster.OperatorID]int // of each peer's links
@@ -165,7 +166,7 @@ func (p Peer) badness() float64 {
 }
 
 func (s Snapshot) rankPeers() []Peer {
-	peers, conducts := []Peer{}, s.Tracker.Peers(nil)
+	peers, conducts := []Peer{}, s.Tracker.Peers(s.Pool)
 	for id, seats := range s.Seats {
 		if id == s.Operator || seats == 0 {
 			continue

@@ -40,6 +40,9 @@ type Status struct {
 	Lacking     int  `json:"validators_lacking_share"`
 	NeedsBackup bool `json:"needs_backup"` // its shares or limits have changed since its last backup
 
+	// LookUpFails says that the last request for validators' indices has failed.
+	LookUpFails bool `json:"look_up_fails,omitempty"`
+
 	// AwaitsWitnesses has each pool of which too few witnesses have answered since the start.
 	AwaitsWitnesses []clearing.Wait `json:"awaits_witnesses,omitempty"`
 

@@ -58,6 +58,8 @@ func (o *operator) Testify(t recovery.Testimony) {
 // Fenced implements keymanager.Host.
 func (o *operator) Fenced() []duty.ValidatorIndex { return o.driver.State().Waiting }
 
+func (o *operator) uncleared() []duty.ValidatorIndex { return o.driver.State().AwaitClearing }
+
 // NodeSource implements keymanager.Host. The node's attestation data says in which epoch the node is.
 func (o *operator) NodeSource() (epoch, source duty.Epoch, _ error) {
 	chain := o.Chain()

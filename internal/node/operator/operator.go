@@ -95,9 +95,10 @@ type operator struct {
 	driver     *driver.Driver
 	upkeep     chan struct{} // tells the key manager's upkeep that the share database has changed
 
-	opened     atomic.Bool // every part is open, so Observe may be called
-	inForce    chan Config // holds the configuration in force, except while a reload has it
-	lastReload atomic.Pointer[monitor.Reloaded]
+	opened      atomic.Bool // every part is open, so Observe may be called
+	lookUpFails atomic.Bool // as in monitor.Status
+	inForce     chan Config // holds the configuration in force, except while a reload has it
+	lastReload  atomic.Pointer[monitor.Reloaded]
 }
 
 // Run runs the operator whose folder is dir, until ctx ends or an ordinary stop has found its moment.

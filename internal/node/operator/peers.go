@@ -36,7 +36,9 @@ func (l *peerList) load(contents *sharedb.Contents, addresses *addressbook.Book)
 				l.records = maps.Clone(l.records)
 				shared = false
 			}
-			l.records[id] = latest
+			// A move is signed by the peer alone, so it changes nothing but the addresses.
+			record.Address, record.MoreAddresses, record.MovedAt = latest.Address, latest.MoreAddresses, latest.MovedAt
+			l.records[id] = record
 		}
 	}
 	l.seats = contents.SharedSeats()

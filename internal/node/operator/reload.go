@@ -12,6 +12,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 )
@@ -173,6 +175,34 @@ func (o *operator) tryNode(ctx context.Context, address string) error {
 			return fmt.Errorf("beacon node %s shows %s, and our clock %s: %w", node.Health()[0].Address,
 				r.Date.UTC().Format(time.DateTime), answered.UTC().Format(time.DateTime), errNodeClock)
 		}
+		if offset, vetoes := o.findVeto(ctx, node, r, asked, answered); vetoes {
+			return fmt.Errorf("the clock of beacon node %s is off by %v or more: %w", node.Health()[0].Address,
+				offset.Abs().Round(10*time.Millisecond), errNodeClock)
+		}
 	}
 	return err
+}
+
+// findVeto reports whether the clock of a client's only node would have a veto, given a first reading.
+// A Date header is cut to the second. So a node that has shown another second than ours is read for a second more.
+func (o *operator) findVeto(ctx context.Context, node *beacon.Client, r beacon.ClockReading, asked, answered time.Time,
+) (offset time.Duration, vetoes bool) {
+	const pause = 20 * time.Millisecond
+	if r.LeastOffset(asked, answered) == 0 {
+		return 0, false
+	}
+	for until := time.Now().Add(time.Second + 2*pause); ; {
+		// The readings may all miss the node's tick by a pause, and the running operator's need not.
+		offset = r.LeastOffset(asked, answered)
+		if recovery.ClockAt(0, "", offset+pause).Vetoes || recovery.ClockAt(0, "", offset-pause).Vetoes {
+			return offset, true
+		}
+		if time.Now().After(until) || !wait.Sleep(ctx, pause) {
+			return 0, false
+		}
+		before := o.Now()
+		if readings, _ := node.ReadClocks(ctx); len(readings) > 0 && readings[0].Answered != r.Answered {
+			r, asked, answered = readings[0], before, o.Now()
+		}
+	}
 }

@@ -28,14 +28,15 @@ func (o *operator) onChain(chain *duty.Chain) error {
 		return err
 	}
 	follower := &keymanager.ChainFollower{
-		ShareDB: o.shareDB,
-		Node:    o.node,
-		Proofs:  o.keyManager,
-		LogOf:   o.asker.HeardLog,
-		Chain:   chain,
-		Now:     o.seams.Now,
-		Log:     o.log.Logger,
-		Trouble: o.driver.Trouble,
+		ShareDB:  o.shareDB,
+		Node:     o.node,
+		Proofs:   o.keyManager,
+		LogOf:    o.asker.HeardLog,
+		Chain:    chain,
+		Now:      o.seams.Now,
+		Log:      o.log.Logger,
+		Trouble:  o.driver.Trouble,
+		LookedUp: func(worked bool) { o.lookUpFails.Store(!worked) },
 	}
 	o.platform.Go(driver.Forever, func(ctx context.Context) { follower.Run(ctx, o.upkeep) }, nil)
 	withdrawals := &keymanager.WithdrawalFollower{

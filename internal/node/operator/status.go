@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 )
@@ -71,6 +72,7 @@ func (o *operator) Observe() monitor.Snapshot {
 	s.Profiles = o.profiles.Peers()
 	s.NoChainSpec = o.pinned.waiting()
 	s.Lacking = o.keyManager.Lacking()
+	s.LookUpFails = o.lookUpFails.Load()
 	s.AwaitsWitnesses = o.asker.Waits()
 	s.NeedsBackup = needsBackup(o.dir, o.shareDB.Contents())
 	s.DamagedPools = o.checkPoolFiles()
@@ -114,9 +116,11 @@ func (o *operator) Vouch(context.Context) error {
 }
 
 // condition is what a pool is told. A pool may call as soon as there are links, before all parts have been opened.
-func (o *operator) condition() keyapi.Condition {
+func (o *operator) condition(pool manifest.Digest) keyapi.Condition {
 	if !o.opened.Load() {
 		return keyapi.Condition{Halts: []string{"starting"}}
 	}
-	return o.Observe().Condition()
+	s := o.Observe()
+	s.Pool = (*[32]byte)(&pool)
+	return s.Condition()
 }

@@ -1,6 +1,8 @@
 package tracker
 
 import (
+	"maps"
+
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -14,6 +16,30 @@ const periodEpochs = 32
 type peerHistory struct {
 	period    duty.Epoch
 	now, past map[poolPeer]peerCounts
+	epoch     duty.Epoch // of the last duty
+	streaks   map[poolPeer]streak
+}
+
+// streak has the epochs of the first and the last attestation that a peer has failed since it last did one.
+type streak struct{ first, last duty.Epoch }
+
+// long reports whether the streak spans a whole epoch, in which each of the shared validators has attested.
+func (s streak) long(present duty.Epoch) bool { return s.last > s.first && present > s.first+1 }
+
+func (h *peerHistory) extendStreak(key poolPeer, conduct Conduct) {
+	if conduct != Absent && conduct != Late {
+		delete(h.streaks, key)
+		return
+	}
+	s, begun := h.streaks[key]
+	if !begun {
+		s.first = h.epoch
+	}
+	s.last = h.epoch
+	if h.streaks == nil {
+		h.streaks = map[poolPeer]streak{}
+	}
+	h.streaks[key] = s
 }
 
 // poolPeer keeps each pool's counts apart. So no pool can spoil an operator's name with another pool, or learn of that pool's seats.
@@ -39,6 +65,7 @@ type PeerConduct struct {
 func (h *peerHistory) turnTo(epoch duty.Epoch) {
 	if period := epoch / periodEpochs; h.now == nil || period != h.period {
 		h.period, h.past, h.now = period, h.now, map[poolPeer]peerCounts{}
+		maps.DeleteFunc(h.streaks, func(key poolPeer, _ streak) bool { return h.past[key].Duties == 0 })
 	}
 }
 
@@ -56,6 +83,7 @@ func (t *Tracker) Caught(lie engine.Caught) {
 
 func (h *peerHistory) add(e *entry, epoch duty.Epoch) {
 	h.turnTo(epoch)
+	h.epoch = epoch
 	if !e.attests() || !e.tookPart() || e.alone() { // if we heard nobody, the fault is more likely ours than theirs
 		return
 	}
@@ -77,6 +105,7 @@ func (h *peerHistory) add(e *entry, epoch duty.Epoch) {
 			counts.latest, counts.slot = conduct, e.Duty.Slot
 		}
 		h.now[key] = counts
+		h.extendStreak(key, counts.latest)
 	}
 }
 
@@ -105,4 +134,11 @@ func (t *Tracker) Peers(pool *[32]byte) map[cluster.OperatorID]PeerConduct {
 		}
 	}
 	return conducts
+}
+
+// LongAbsent reports whether a peer has been absent or late in all of a pool's attestations with us for a whole epoch.
+func (t *Tracker) LongAbsent(pool [32]byte, peer cluster.OperatorID) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.peers.streaks[poolPeer{pool, peer}].long(t.peers.epoch)
 }

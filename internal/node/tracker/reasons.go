@@ -41,7 +41,7 @@ var Catalogue = []Advice{
 			"If nobody restarted the operator, the log says what counted as a start."},
 	{Fenced, true, "the validator waits behind the fence",
 		"While the fence stands, `splitkey status` says what it waits for. " +
-			"On a chain that finalises, it falls with the next epoch at the latest."},
+			"Once it is cleared, it falls by the next epoch if the chain finalises."},
 	{OffPlan, true, "its slot or its source is not the one that we planned for this epoch",
 		"After a reorg, nothing: the next epoch has a new plan. " +
 			"If it recurs, compare the beacon node's duties and justified checkpoint with another node's."},

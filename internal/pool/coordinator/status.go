@@ -190,6 +190,10 @@ func (p *Pool) needs(v *validator) string {
 type Seat struct {
 	State   SeatState
 	StopsAt duty.Epoch // for SeatStopping
+	// Uncleared says, for SeatFenced, that the member waits to be cleared.
+	Uncleared bool
+	// Unindexed says, for SeatSigning, that the member knows no index. That is as it should be before the deposit.
+	Unindexed bool
 }
 
 // SeatState says whether a member may use its share, or why not.
@@ -226,9 +230,9 @@ func SeatOf(sharing manifest.Digest, h *keyapi.Holding) Seat {
 	case h.DoppelgangerChecking:
 		return Seat{State: SeatDoppelgangerChecking}
 	case h.Fenced:
-		return Seat{State: SeatFenced}
+		return Seat{State: SeatFenced, Uncleared: h.Uncleared}
 	}
-	return Seat{State: SeatSigning}
+	return Seat{State: SeatSigning, Unindexed: h.Unindexed}
 }
 
 func (s *ValidatorSummary) note(member cluster.OperatorID, seat Seat) {

@@ -146,6 +146,16 @@ var (
 		text: "waits behind its fence, and does not attest",
 		fix:  "A fence ends when the chain finalises. If it does not, see `splitkey pool vouch --help`.",
 	})
+	uncleared = define(kind{
+		cause: "uncleared", severity: Warning, effect: blocking, title: "Members wait to be cleared after a start",
+		text: "has not ruled out that its disk is from before a resharing, a stop or a takeover, and does not attest",
+		fix: "Bring back any witnesses that are down, and run `splitkey pool resume`. After a takeover, run " +
+			"`splitkey pool refresh`. Neither finality nor a vouch of the pool clears a member.",
+	})
+	unindexed = define(kind{
+		cause: "no_index", severity: Warning, effect: blocking, title: "Members do not know that validators are active",
+		text: "has not learnt the validator's index from its beacon node", fix: askOwner,
+	})
 	brokenLink = define(kind{
 		cause: "broken_link", severity: Warning, effect: blocking, title: "Members cannot link",
 		fix: "Ask both ends to run `splitkey doctor`, which checks the firewall and the address.",
@@ -276,6 +286,14 @@ var seatKinds = map[coordinator.SeatState]*kind{
 	coordinator.SeatDoppelgangerBlocked:  checkBlocked,
 	coordinator.SeatDoppelgangerChecking: checking,
 	coordinator.SeatFenced:               fenced,
+}
+
+// seatKind returns what keeps a member from using its share.
+func seatKind(seat coordinator.Seat) *kind {
+	if seat.Uncleared {
+		return uncleared
+	}
+	return seatKinds[seat.State]
 }
 
 // needTexts says what to do about each need of a validator.

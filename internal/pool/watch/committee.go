@@ -18,6 +18,7 @@ const (
 	seenAbsent
 	seenLying
 	seenNothing
+	seenLongAbsent
 )
 
 // speaker is an operator's word, made quick to consult.
@@ -25,7 +26,8 @@ type speaker struct {
 	*Word // nil if the operator is silent
 	halt  *kind
 	views map[cluster.OperatorID]view // nil unless the operator has told its condition
-	// lacksShare says that the operator has a seat with no share. It is absent whenever that validator attests.
+	// lacksShare says that the operator has a seat with no share. It is absent whenever that validator attests,
+	// so only an absence from a whole epoch's attestations says anything of its other seats.
 	lacksShare bool
 }
 
@@ -47,6 +49,7 @@ func newSpeaker(word *Word) *speaker {
 	s.views = map[cluster.OperatorID]view{}
 	for seen, ids := range map[view][]cluster.OperatorID{
 		seenUnlinked: c.Unlinked, seenAbsent: c.Absent, seenLying: c.Lying, seenNothing: c.Unjudged,
+		seenLongAbsent: c.LongAbsent,
 	} {
 		for _, id := range ids {
 			s.views[id] |= seen
@@ -65,10 +68,11 @@ func (p places) count() int         { return bits.OnesCount64(uint64(p)) }
 type place struct {
 	id cluster.OperatorID
 	*speaker
-	seat     coordinator.Seat
-	trouble  *kind  // nil if the member can be counted on
-	unlinked places // the members to which it says that it has no link
-	broken   places // the members with which either end says that there is no link
+	seat      coordinator.Seat
+	owesIndex bool   // the member has had an epoch in which to learn the validator's index
+	trouble   *kind  // nil if the member can be counted on
+	unlinked  places // the members to which it says that it has no link
+	broken    places // the members with which either end says that there is no link
 }
 
 // committee is the members of one validator.
@@ -77,7 +81,7 @@ type committee []place
 func (c committee) f() int { return cluster.Tolerated(len(c)) }
 
 // testimony counts the other members that say each thing of one member.
-type testimony struct{ linked, unlinked, absent, lying, present int }
+type testimony struct{ linked, unlinked, absent, longAbsent, lying, present int }
 
 // judge fills in each member's trouble and links. epoch is the present one, and nil if that is not known.
 func (c committee) judge(epoch *duty.Epoch) {
@@ -109,6 +113,9 @@ func (t *testimony) add(seen view) {
 	if seen&seenAbsent != 0 {
 		t.absent++
 	}
+	if seen&seenLongAbsent != 0 {
+		t.longAbsent++
+	}
 	if seen&seenLying != 0 {
 		t.lying++
 	}
@@ -121,17 +128,19 @@ func (p *place) findTrouble(said testimony, f int, epoch *duty.Epoch) *kind {
 	switch {
 	case said.lying > f:
 		return lying
-	case p.Word == nil && said.unlinked > 0 && said.linked <= f:
-		return down // we are one more witness, and an honest one
+	case p.Word == nil && said.unlinked > f && said.linked <= f:
+		return down // we are no witness to that, since the fault may be on our own way to it
 	case p.Word == nil:
 		return silent
 	case p.halt != nil:
 		return p.halt
 	case p.seat.State != coordinator.SeatSigning && !p.stopsAfter(epoch):
-		return seatKinds[p.seat.State]
+		return seatKind(p.seat)
+	case p.seat.Unindexed && p.owesIndex:
+		return unindexed
 	case said.unlinked > f:
 		return cutOff
-	case said.absent > f && !p.lacksShare:
+	case said.absent > f && !p.lacksShare, said.longAbsent > f:
 		return absent // only doubtful, since that attestation may lie minutes back
 	case p.Condition == nil && said.present <= f:
 		return tooOld

@@ -124,8 +124,9 @@ func (j *judge) seatOf(logged *coordinator.ValidatorSummary, member int) coordin
 func (j *judge) judgeValidator(v *Validator, logged *coordinator.ValidatorSummary, members committee) committee {
 	*v = Validator{PublicKey: logged.PublicKey, Generation: logged.Generation, FromEpoch: logged.FromEpoch}
 	j.readAccount(v)
+	owesIndex := j.owedVotes(v)
 	for i, id := range logged.Members {
-		member := place{id: id, speaker: j.speakers[id], seat: j.seatOf(logged, i)}
+		member := place{id: id, speaker: j.speakers[id], seat: j.seatOf(logged, i), owesIndex: owesIndex}
 		// A start passes within two slots, and so costs a validator nothing that has no duties yet.
 		if member.halt == starting && (v.Status == NotDeposited || v.Status == Pending) {
 			member.speaker = &speaker{Word: member.Word, views: member.views}
@@ -151,6 +152,14 @@ func (j *judge) judgeValidator(v *Validator, logged *coordinator.ValidatorSummar
 		j.noteWork(v, logged)
 	}
 	return members
+}
+
+// owedVotes reports whether a validator's present members have owed it a vote in an earlier epoch.
+// A member that knows no index asks its node once in each epoch.
+func (j *judge) owedVotes(v *Validator) bool {
+	account := j.Registry.Accounts[v.PublicKey]
+	return account != nil && account.Status.Active() && j.epoch != nil &&
+		*j.epoch > max(account.Validator.Activation, v.FromEpoch)
 }
 
 func (j *judge) readAccount(v *Validator) {
@@ -229,7 +238,7 @@ func (j *judge) noteMembers(v *Validator, members committee) {
 		// A lasting trouble with a share must not hide behind a passing one of the whole operator.
 		if member.trouble == member.halt && member.seat.State != coordinator.SeatSigning &&
 			!member.stopsAfter(j.epoch) {
-			j.findings.count(v, seatKinds[member.seat.State], subject{operator: member.id})
+			j.findings.count(v, seatKind(member.seat), subject{operator: member.id})
 		}
 	}
 }

@@ -1,0 +1,45 @@
+package monitor
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// Peer 2 is dead, so validator 0 needs us as soon as we can sign.
+func TestOnlyALastingHaltMakesAStopFree(t *testing.T) {
+	for name, c := range map[string]struct {
+		harm    func(*fixed)
+		canStop bool
+	}{
+		"a node that is down": {func(f *fixed) { f.Beacons[0].Problem = "down" }, false},
+		"a wrong clock":       {func(f *fixed) { f.ClockWrong = true }, false},
+		"no link yet":         {func(f *fixed) { f.Placed = false; f.Links.Unlinked = []p2p.ID{2, 3, 4} }, false},
+		"no chain yet":        {func(f *fixed) { f.Running, f.Chain, f.Cluster = false, nil, nil }, false},
+		"a fence":             {func(f *fixed) { f.Fenced = 1; f.Waiting = []duty.ValidatorIndex{0} }, false},
+		"a failing store":     {func(f *fixed) { f.StoreFailing = true }, true},
+		"an unknown fork":     {forkAt(1), true},
+	} {
+		f := healthy(t)
+		f.Links.Unlinked = []p2p.ID{2}
+		c.harm(f)
+		if advice := f.review().adviseOnStop(engine.Upcoming{}, time.Hour); advice.CanStop != c.canStop {
+			t.Errorf("%s: %+v", name, advice)
+		}
+	}
+}
+
+func TestAPoolIsToldOnlyOfLiesInItsOwnDuties(t *testing.T) {
+	f := healthy(t)
+	f.Tracker.Caught(engine.Caught{Pool: [32]byte{1}, Peer: 2, Slot: 70})
+	for pool, want := range map[[32]byte][]id{{1}: {2}, {2}: nil} {
+		f.Pool = &pool
+		if lying := f.Condition().Lying; !slices.Equal(lying, want) {
+			t.Errorf("pool %d is told that %v lie", pool[0], lying)
+		}
+	}
+}

@@ -1,0 +1,27 @@
+package watch
+
+import (
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+func TestAnUnclearedMemberIsToldFromAFencedOne(t *testing.T) {
+	facts := oneCommittee(4)
+	seats := facts.Roster.Validators[0].Seats
+	seats[0] = coordinator.Seat{State: coordinator.SeatFenced}
+	seats[1] = coordinator.Seat{State: coordinator.SeatFenced, Uncleared: true}
+	if got := Judge(facts).Validators[0].Members; got[0].Trouble != "fenced" || got[1].Trouble != "uncleared" {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestAValidatorThatIsNotOnTheChainNeedsNoIndex(t *testing.T) {
+	facts := oneCommittee(4)
+	for i := range facts.Roster.Validators[0].Seats {
+		facts.Roster.Validators[0].Seats[i].Unindexed = true
+	}
+	if got := Judge(facts).Validators[0]; got.Signing != Safe {
+		t.Errorf("%+v", got)
+	}
+}
