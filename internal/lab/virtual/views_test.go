@@ -46,6 +46,7 @@ var notInVirtualTime = map[monitor.ConcernName]string{
 	"doppelganger":  "it takes an imported keystore",
 	"no_liveness":   "it takes an imported keystore",
 	"upgrade_due":   "it takes a build of the next release",
+	"index_unknown": "it takes a new key; status-of-unindexed-validators.sh has it with real processes",
 }
 
 func event(text string) string { return "events: [{" + text + "}]" }
