@@ -1,6 +1,6 @@
 # S7: a witness that had lost its vote voted again, and the log forked
 
-**Status.** Fixed, up to the bound below.
+**Status.** Fixed, up to the bound below, and but for [S21](S21.md).
 
 **How it showed.** Three of four witnesses decided an import. Two of them came back with empty `pools/` folders while the third was away, and decided a second import of the key with the fourth. Nobody lied.
 
@@ -28,3 +28,6 @@ The model's `assumption` cases show the forks beyond that: three lost votes of f
 
 **Tests.** `TestAWitnessThatHasLostItsVoteCatchesUpBeforeItVotes`, `logwriter/catchup_test.go`, `coordinator/gone_test.go`, `TestAWitnessThatDiesAfterTheOthersRestartBlocksNoChange`, and `TestVote` of the model.
 The test worlds of `logwriter` and `coordinator` make no calls between operators, so a writer now carries the first answers there.
+
+**Attacked.** [A fresh reader](../evidence/key-life-review.md) replayed an old word at restored witnesses ([S19](S19.md)), and found two ways to lose a vote with no start ([S20](S20.md)). Both are fixed. Snapshots whose clocks show nothing remain ([S21](S21.md)).
+By reading, forged or late answers and a liar's lock gain nothing. An implied word is no weaker than `pool gone`, but `--without` gives it with no warning that the bound falls to f.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +21,12 @@ func describeMandates(cmd *cobra.Command, mandates []poollog.Mandate, log *pooll
 	var moves []poollog.Move
 	for i := range mandates {
 		order := &mandates[i].Order
-		cli.Say(cmd, "%d. %s", i+1, cli.Printable(order.Summary()))
+		summary := order.Summary()
+		if at, isWord := mandates[i].GoneAt(); isWord {
+			summary = fmt.Sprintf("say that witnesses %v are gone, to each witness that has started before %s, "+
+				"which must not be in the future", order.Retire, at.UTC().Format(time.RFC3339))
+		}
+		cli.Say(cmd, "%d. %s", i+1, cli.Printable(summary))
 		for _, line := range slices.Concat(details(order), keysOf(order.Withdraw, log), keysOf(order.GiveUp, log)) {
 			cli.Say(cmd, "     %s", cli.Printable(line))
 		}

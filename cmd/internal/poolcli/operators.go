@@ -65,7 +65,7 @@ func goneCommand(o *poolOptions) *cobra.Command {
 this gives it the guardian's word that that one is gone. It holds until the next start, so replace the dead one soon.
 
 Do not say it of a witness that can come back, if other witnesses have lost their disks: it may have the only copy of
-an entry, and the log would fork. The mandate reads as the witness's retirement, but changes nothing in the log.`,
+an entry, and the log would fork. The mandate changes nothing in the log, and counts for no start after its draft.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	o.mandateFlags(cmd)

@@ -187,8 +187,7 @@ func (w Witness) Answer(c Challenge) (Answer, error) {
 
 // CatchUp takes each answer that is sound and whose log we have, and the guardian's word. It returns why not the rest.
 func (w Witness) CatchUp(brought Answers) error {
-	state := w.Log.state
-	if len(brought.Answers) > len(state.Witnesses) {
+	if len(brought.Answers) > len(w.Log.state.Witnesses) {
 		return errors.New("there are more answers than witnesses")
 	}
 	var errs []error
@@ -197,22 +196,10 @@ func (w Witness) CatchUp(brought Answers) error {
 			errs = append(errs, fmt.Errorf("the answer of operator %d: %w", brought.Answers[i].Witness, err))
 		}
 	}
-	if word := brought.Gone; word != nil {
-		if !state.SaysGone(word) || word.Verify(state.Pool, state.Guardian) != nil {
-			return errors.New("our guardian has not said, since the log's last mandate, that a witness is gone")
-		}
-		for _, id := range word.Retire {
-			w.Start.gone[state.Operators[id].Member()] = true
-		}
+	if brought.Gone != nil {
+		errs = append(errs, w.takeGone(brought.Gone))
 	}
 	return errors.Join(errs...)
-}
-
-// SaysGone reports whether a mandate is the guardian's word that some witnesses are gone. That is an order to retire
-// them, which no entry can carry while they are witnesses. It counts until the log's next mandate.
-func (s *State) SaysGone(m *Mandate) bool {
-	isNone := func(id cluster.OperatorID) bool { return !s.Witnesses.Has(id) }
-	return len(m.Retire) > 0 && m.Previous == s.LastMandate && !slices.ContainsFunc(m.Retire, isNone)
 }
 
 func (w Witness) takeAnswer(a *Answer) error {

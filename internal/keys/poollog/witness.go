@@ -39,6 +39,22 @@ type ballot struct {
 	Lock     *Lock           `codec:"4,lock"`
 }
 
+// LastVote differs between any two ballots of a witness.
+type LastVote struct {
+	after, prepared manifest.Digest
+	round, locked   Moment
+}
+
+// LastVote tells whether a log that was read again has kept its ballot.
+func (l *Log) LastVote() LastVote {
+	b := l.notes.Ballot
+	vote := LastVote{after: b.Head.Entry, prepared: b.Prepared, round: b.Round}
+	if b.Lock != nil {
+		vote.locked = b.Lock.Prepares.Round
+	}
+	return vote
+}
+
 // Standing is what an operator says of its copy of the log.
 type Standing struct {
 	Head    Head              `codec:"1,head"`

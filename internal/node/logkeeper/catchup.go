@@ -38,11 +38,30 @@ func (p *pool) start() *poollog.Start {
 		p.heard = poollog.NewStart(p.id, k.Self.Member(), k.Identity, p.began.wall)
 	}
 	now := beginsNow(k.Now)
-	if step := now.wall.Sub(p.began.wall) - now.monotonic.Sub(p.began.monotonic); step.Abs() > longestStep {
-		p.began = now
-		p.heard = p.heard.Again(k.Identity, now.wall)
+	step := now.wall.Sub(p.began.wall) - now.monotonic.Sub(p.began.monotonic)
+	if stalls := k.pulse.beat(); step.Abs() > longestStep || stalls != p.stalls {
+		p.stalls = stalls
+		p.startAgain()
 	}
 	return p.heard
+}
+
+func (p *pool) startAgain() {
+	p.began = beginsNow(p.keeper.Now)
+	p.heard = p.heard.Again(p.keeper.Identity, p.began.wall)
+	wait.Signal(p.keeper.catchUpDue)
+}
+
+// noteReadAgain counts it as a start if a log that was idle comes back from the disk with another head or vote than it
+// had. Its files may have been damaged, restored or removed meanwhile. The caller holds the pool's lock.
+func (p *pool) noteReadAgain() {
+	before := p.summary.Load()
+	if before == nil || p.heard == nil || before.head == p.log.Head() && before.vote == p.log.LastVote() {
+		return
+	}
+	p.keeper.Log.Warn("the files of a pool's log have changed under us, so we hear the other witnesses before we vote again",
+		"pool", p.definition.Name)
+	p.startAgain()
 }
 
 // witness is for a caller that is inside with.

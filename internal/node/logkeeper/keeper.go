@@ -57,6 +57,7 @@ type Keeper struct {
 	poolsChanged       chan struct{}
 	catchUpDue         chan struct{}
 	began              began
+	pulse              pulse
 
 	mu          sync.Mutex // guards the fields below, and is never held while a log is read or written
 	scannedAt   time.Time

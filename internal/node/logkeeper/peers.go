@@ -129,6 +129,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		var asking sync.WaitGroup
 		defer asking.Wait()
 		asking.Go(func() { k.keepCaughtUp(ctx) })
+		asking.Go(func() { k.watchForStalls(ctx) })
 	}
 	for {
 		select {

@@ -35,6 +35,7 @@ type pool struct {
 	failure error          // why the log could not be read at usedAt
 	heard   *poollog.Start // use it through start
 	began   began          // when heard did
+	stalls  int            // how often the process had stood still by then
 }
 
 // summary is all that stays in memory of an idle log. It never changes.
@@ -46,6 +47,7 @@ type summary struct {
 	notices   []manifest.Digest
 	directory *Directory
 	witnesses manifest.Committee
+	vote      poollog.LastVote
 }
 
 func newPool(k *Keeper, definition manifest.PoolDefinition) *pool {
@@ -89,6 +91,7 @@ func (p *pool) load() error {
 			"pool", p.definition.Name, "error", p.failure)
 		return p.failure
 	}
+	p.noteReadAgain()
 	p.summarise()
 	return nil
 }
@@ -111,6 +114,7 @@ func (p *pool) read() (*poollog.Log, error) {
 func (p *pool) summarise() *summary {
 	s := &summary{head: p.log.Head(), hotKey: p.log.HotKey().Key, notices: p.log.NoticeDigests()}
 	s.witnesses = p.log.State().Witnesses
+	s.vote = p.log.LastVote()
 	s.authority = p.log.Authority()
 	s.guardian = p.log.State().Guardian.Keys
 	if old := p.summary.Load(); old != nil && old.head == s.head {

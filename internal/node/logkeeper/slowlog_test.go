@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
@@ -50,5 +51,38 @@ func TestALogThatIsSlowToReadHoldsUpNoOtherPool(t *testing.T) {
 		if len(k.Directories()) != 2 || k.StateInMemory(second.ID()) == nil {
 			t.Error("the second pool is not served once its log is read")
 		}
+	})
+}
+
+// The second pool's log has been idle, and a peer's frame has it read again, which takes a minute.
+func TestAPeersEntriesWaitForNoOtherPoolsLog(t *testing.T) {
+	known.Bug(t, "C8", `the first pool's entry has not come`)
+	synctest.Test(t, func(t *testing.T) {
+		m := newMesh(t, 1, 2)
+		k := m.keepers[1]
+		second := testpool.Definition(4, func(d *manifest.PoolDefinition) { d.Name = "second" })
+		must(t, os.WriteFile(filepath.Join(k.Folder, "second.json"), second.Text(), 0o600))
+		k.State(poolID)
+		k.State(second.ID())
+		time.Sleep(idleLife)
+		k.pools()[second.ID()].dropIfIdle()
+		var slow atomic.Bool
+		k.Holds = func(int) { // as a reading ends, if the size has changed
+			if slow.Swap(false) {
+				time.Sleep(time.Minute)
+			}
+		}
+		k.pools()[second.ID()].held = 1
+		slow.Store(true)
+
+		m.run()
+		m.keepers[2].send(1, message{Pool: second.ID()})
+		synctest.Wait()
+		m.keepers[2].grow(t, 1)
+		time.Sleep(10 * readingPatience)
+		if k.Head(poolID).Height != 1 {
+			t.Error("the first pool's entry has not come")
+		}
+		time.Sleep(time.Minute)
 	})
 }

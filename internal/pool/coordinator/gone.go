@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -33,7 +34,7 @@ func (p *Pool) SayGone(ctx context.Context, gone []cluster.OperatorID) error {
 }
 
 func (p *Pool) signGone(gone []cluster.OperatorID) (*poollog.Mandate, error) {
-	word := []poollog.Mandate{{Pool: p.State().Pool, Previous: p.State().LastMandate, Order: poollog.Order{Retire: gone}}}
+	word := []poollog.Mandate{p.State().DraftGone(gone, time.Now())}
 	return &word[0], p.sign(word)
 }
 

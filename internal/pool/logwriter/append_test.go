@@ -170,7 +170,7 @@ func TestATakeoverEndsAForkThatRestoresHaveMade(t *testing.T) {
 		w.start(4)
 		w.expect(other.order(create(4)), "has not heard from op1")
 		other.Gone = func(silent ids) *poollog.Mandate { // the guardian is wrong to say so
-			return testpool.Mandate(other.Log.State(), poollog.Order{Retire: silent})
+			return other.wordGone(silent, testpool.GuardianKey)
 		}
 		w.must(other.order(create(4)))
 		other.Gone = nil

@@ -35,6 +35,12 @@ func (c *command) bring(to id, brought poollog.Answers) error {
 	return err
 }
 
+func (c *command) wordGone(gone ids, key ed25519.PrivateKey) *poollog.Mandate {
+	word := c.Log.State().DraftGone(gone, time.Now())
+	word.Sign(key)
+	return &word
+}
+
 // prepareAt asks one witness to prepare an order's entry, in the latest round that there is.
 func (c *command) prepareAt(witness id, order poollog.Order) error {
 	return c.prepareIn(poollog.MomentOf(time.Now().Add(poollog.MaxLead)), witness, order)
@@ -126,9 +132,7 @@ func TestAWitnessAlsoHearsTheNewWitnesses(t *testing.T) {
 func TestOnlyTheGuardiansPresentWordStandsForAnAnswer(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		c := w.command(testpool.HotKey)
-		word := func(gone ids, keys ...ed25519.PrivateKey) *poollog.Mandate {
-			return testpool.Mandate(c.Log.State(), poollog.Order{Retire: gone}, keys...)
-		}
+		word := func(gone ids) *poollog.Mandate { return c.wordGone(gone, testpool.GuardianKey) }
 		stale := word(ids{4})
 		w.must(c.order(create(1)))
 		w.start(1)
@@ -138,12 +142,33 @@ func TestOnlyTheGuardiansPresentWordStandsForAnAnswer(t *testing.T) {
 
 		w.start(1)
 		w.must(c.bring(1, c.answersFor(1, 2, 3)))
-		for _, bad := range []*poollog.Mandate{stale, word(ids{4}, testpool.HotKey)} {
+		retirement := testpool.Mandate(c.Log.State(), poollog.Order{Retire: ids{4}})
+		for _, bad := range []*poollog.Mandate{stale, c.wordGone(ids{4}, testpool.HotKey), retirement} {
 			w.expect(c.bring(1, poollog.Answers{Gone: bad}), "has not said")
 			w.expect(c.prepareAt(1, create(2)), notCaughtUp)
 		}
 		w.must(c.bring(1, poollog.Answers{Gone: word(ids{4})}))
 		w.must(c.prepareAt(1, create(2)))
+	})
+}
+
+// Witness 1 was once called gone, and has come back. Whoever has kept that word shows it to two witnesses whose disks
+// are from before the log's next mandate, so that they vote without the only one that has that mandate.
+func TestTheGuardiansWordCountsForNoLaterStart(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		c := w.command(testpool.HotKey)
+		kept := c.wordGone(ids{1}, testpool.GuardianKey)
+		time.Sleep(time.Hour)
+		w.kill(4)
+		w.must(c.order(create(1)))
+
+		w.kill(1)
+		w.emptyDisk(2)
+		w.emptyDisk(3)
+		w.start(4)
+		thief := w.command(testpool.HotKey)
+		thief.Gone = func(ids) *poollog.Mandate { return kept }
+		w.expect(thief.order(create(2)), "has not heard from op1")
 	})
 }
 
