@@ -23,11 +23,12 @@ A takeover that names none folds as it always did. For those logs `overruled.go`
 
 ## The commands
 
-`gate.go` has three rules, and checks them before each draft, since a takeover can come in the middle of a command.
+`gate.go` has four rules, and checks them before each draft, since a takeover can come in the middle of a command.
 
 1. No key is touched while a sharing, a watermark, a retirement, a bar or a label can come back.
 2. A key is held while a dropped sharing has its next list of members, even if that sharing cannot come back yet.
 3. No key is imported anew until 2f+1 of the witnesses from before each takeover have said what it has dropped, or are retired.
+4. Until then no key is reshared whose members may have forgotten a handover ([S18](../bugs/S18.md)).
 
 The second holds single keys, because a sharing may never be able to come back, and must not stop the pool for good.
 

@@ -116,7 +116,8 @@ const aboutDroppedEntries = `WARNING: A takeover drops every entry after the one
 also at operators that do not answer now. It also closes every open move, and voids every signed file.
 Run "pool apply --dropped" afterwards, since a dropped resharing can stall. Then order again what was open.
 A dropped import lets its key be imported to a second committee, and so be SLASHED.
-Do not import a key again whose import was dropped, unless it goes to the same members.`
+Do not import a key again whose import was dropped, unless it goes to the same members.
+A key whose dropped resharing nobody in reach has can be SLASHED too, if members that are back from backups reshare it.`
 
 func takeoverCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{

@@ -16,6 +16,7 @@ import (
 //  2. A key is held for as long as the log lacks the members of its next generation, and a dropped sharing has those.
 //     No mandate for it is drafted, whether or not that sharing can come back yet.
 //  3. No key is imported anew while too few of the witnesses from before a takeover say what that has dropped.
+//  4. Nor is a key reshared meanwhile whose members may have forgotten a handover.
 //
 // AppendDropped can always end the first. Only the sharing's return ends the second, so that holds up no other key.
 
@@ -47,9 +48,11 @@ func (p *Pool) checkMayOrder(ctx context.Context, orders []poollog.Order) error 
 		}
 	}
 	if slices.ContainsFunc(orders, func(order poollog.Order) bool { return importsAnew(p.State(), order) }) {
-		return p.checkNoImportUnseen(d)
+		if err := p.checkNoImportUnseen(d); err != nil {
+			return err
+		}
 	}
-	return nil
+	return p.checkNoHandoverUnseen(d, orders)
 }
 
 // checkNotHeld is the gate's second rule for jobs that may need no new mandate.

@@ -16,18 +16,65 @@ func importsAnew(state *poollog.State, order poollog.Order) bool {
 	})
 }
 
-// checkNoImportUnseen is the gate's third rule. 2f+1 witnesses have voted for any dropped import, so among any 2f+1 of
-// them an honest one has kept it. A retired witness is one that the guardian has given up.
+// checkNoImportUnseen is the gate's third rule.
 func (p *Pool) checkNoImportUnseen(d dropped) error {
+	if unheard := p.unheardWitnesses(d); unheard != nil {
+		return fmt.Errorf("the operators %v were witnesses before a takeover, and do not say what it has dropped, "+
+			"so nothing was imported: A KEY THAT IS IMPORTED TWICE GETS SLASHED. Bring them back; or, if you know that "+
+			"this pool has never had these keys, retire them with `splitkey pool replace`", unheard)
+	}
+	return nil
+}
+
+// checkNoHandoverUnseen is the gate's fourth rule. A member that is back from an old disk waits, and has forgotten to
+// whom it has handed over. Orders that retire an unheard witness pass, or the rule could never end.
+func (p *Pool) checkNoHandoverUnseen(d dropped, orders []poollog.Order) error {
+	unheard := p.unheardWitnesses(d)
+	isUnheard := func(id cluster.OperatorID) bool { return slices.Contains(unheard, id) }
+	givesUp := func(order poollog.Order) bool { return slices.ContainsFunc(order.Retire, isUnheard) }
+	if unheard == nil || slices.ContainsFunc(orders, givesUp) {
+		return nil
+	}
+	for _, order := range orders {
+		for _, move := range order.Reshare {
+			if p.mayHaveHandedOver(p.State().Validators[move.Ticket]) {
+				return fmt.Errorf("members of validator %v may be back from old disks, and the operators %v, which were "+
+					"witnesses before a takeover, do not say whether it has moved. So nothing was ordered: A KEY THAT IS "+
+					"HANDED OVER TWICE GETS SLASHED. Bring them back; or, if you know that it has not moved, retire them "+
+					"with `splitkey pool replace`", move.PublicKey, unheard)
+			}
+		}
+	}
+	return nil
+}
+
+// mayHaveHandedOver reports whether a key's members are from before the last takeover, some of them wait, and fewer than
+// 2f+1 do not. Among so many, an honest one would remember a handover.
+func (p *Pool) mayHaveHandedOver(v *validator) bool {
+	if v == nil || v.Newest() == nil || v.Newest().Takeover == p.State().Takeover {
+		return false
+	}
+	waiting, silent := 0, 0
+	for _, id := range v.Newest().Members {
+		if h := p.holdings[v.Ticket][id]; h == nil {
+			silent++
+		} else if h.Fenced {
+			waiting++
+		}
+	}
+	return waiting > 0 && waiting+silent > cluster.Tolerated(len(v.Newest().Members))
+}
+
+// unheardWitnesses returns nil if no dropped entry can be unseen. 2f+1 witnesses have voted for each, so among any 2f+1
+// of them an honest one has kept it. A retired witness is one that the guardian has given up.
+func (p *Pool) unheardWitnesses(d dropped) []cluster.OperatorID {
 	for _, witnesses := range p.witnessesOfDropped(d) {
 		unheard := filter(witnesses, func(id cluster.OperatorID) bool {
 			_, hasTold := d.told[id]
 			return !hasTold && p.State().Admitted(id)
 		})
 		if len(unheard) > cluster.Tolerated(len(witnesses)) {
-			return fmt.Errorf("the operators %v were witnesses before a takeover, and do not say what it has dropped, "+
-				"so nothing was imported: A KEY THAT IS IMPORTED TWICE GETS SLASHED. Bring them back; or, if you know that "+
-				"this pool has never had these keys, retire them with `splitkey pool replace`", unheard)
+			return unheard
 		}
 	}
 	return nil
