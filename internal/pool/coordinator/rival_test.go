@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -75,8 +76,10 @@ func TestAnAdmissionOnARivalBranchIsShownAndCancelled(t *testing.T) {
 				second := poollog.Entry{Height: admitting.Height + 1, Previous: admitting.Entry}
 				second.Confirm = &admitting.LastMandate
 				proposal := poollog.Proposal{Round: poollog.MomentOf(time.Now()), Entry: second}
-				if ask(thief.connect(2), keyapi.PrepareEntry, proposal) == nil {
-					w.Error("the one honest witness that the thief needs has voted for the admission")
+				// It has just started. That is its last reason to refuse, and one that a thief could take away.
+				err := ask(thief.connect(2), keyapi.PrepareEntry, proposal)
+				if err == nil || strings.Contains(err.Error(), "start") {
+					w.Errorf("the one honest witness that the thief needs would vote for the admission: %v", err)
 				}
 			})
 		})
