@@ -292,3 +292,18 @@ Read by somebody who wrote none of these changes. Two had lost something, and ar
 | The helper of `TestAnImportedHistoryOutlivesTheStore` calls the command's own function | As strict, and no longer a copy. Its faults, timing and assertion are the same. |
 | The mutants `command-believes-a-misnamed-sharing`, `leave-history-from-the-store`, `log-backs-any-digest` and `command-takes-a-logged-import-watermark` | The same bugs in moved lines, with the same tests. Each was run, and is caught. |
 | The mutant `leave-stop-by-made-up-members` | It now takes out the check for every certificate, and not only for a stop's. The same test must still catch it by a stop, and does. |
+### The witnesses
+
+A reader who had written none of them read the tests and mutants that the fixes of S7, C5, C7, C8 and W10 have changed. One test had lost its force, and is restored.
+
+| Change | Verdict |
+|---|---|
+| `TestAnAdmissionOnARivalBranchIsShownAndCancelled`, whose text had not changed | **Restored.** It took any refusal, and its restarted witness now refuses until it has caught up. It passed with the cancellation taken out. It now fails then, in all three cases |
+| The worlds of `logwriter` and `coordinator` carry the first answers, and the latter's keepers start a minute early | As strict. In a build that reported each refusal for a start, only S7's own tests met one: of all of `logwriter`'s, and of the 168 of `coordinator` whose files ask for votes by hand or as a thief |
+| `force` helps the witnesses to catch up, and the virtual thief uses a witness's floor | Stricter than leaving them: a start would otherwise refuse for them |
+| `TestATakeoverEndsAForkThatRestoresHaveMade`, `TestAPoolsMistakesLoseNothing`, `TestALogIsCurrentOnlyOnTheWordOfEnoughWitnesses` | As strict. Each needs the guardian's word, which is the rule's cost, and keeps all its assertions. The first two gained some |
+| The repros of S7, C5, C7, C8 and W10, and `plantDropped` | Only their marks were removed. The helper plants the same bytes for one entry |
+| Mutants `log-no-lock` and `log-earlier-round` begin at histories 17 and 60, and not 4 and 1 | The same bugs, and both are still caught by a history and by their tests. The three histories of `make test` no longer catch the second |
+| Mutant `log-move-outlasts-retirement` | The same bug at the changed line, and caught |
+
+That reader's fix of [S19](../bugs/S19.md) changed the form of the guardian's word in two tests of `logwriter`, and one of them gained a refusal. **Nobody else has checked that, or the restoration.**

@@ -10,7 +10,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -20,7 +19,6 @@ import (
 // 8 are away. The guardian takes over, and refreshes to end the members' doubt. Nobody lies, and no witness has lost an entry.
 func TestARefreshEndsNoDoubtAboutWhatATakeoverHasDropped(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S18", `(Slashable|Overlap|Keys and record): `)
 	virtual.Run(t, apart(""), func(n *virtual.Network) {
 		nameWitnesses(n)
 		n.RunTo(2)
