@@ -11,7 +11,7 @@ To all who run, this looks just like a pool whose witnesses are dead and whose m
 **Fix.** The gate's fourth rule: while over f witnesses from before a takeover neither answer nor are retired, no key is reshared of which some members wait, and over f wait or are silent. Like the third rule, it is not in the model.
 The takeover's warning, the status and the runbook name the risk.
 
-**What is left.** A member says that it waits only while it owes a vote, so not just after its start, nor for a validator that is not active. Retiring the lost witnesses lifts the rule, and so does the `pool replace` that retires one. The standing rule does not pass the gate.
+**What is left.** A member says that it waits only for a validator that attests in this epoch or the next, and only once its node has said so. A holding could say what `Guard.Cleared` says. Retiring the lost witnesses lifts the rule, and so does the `pool replace` that retires one. The standing rule does not pass the gate.
 A lead: after a takeover that fewer than 2f + 1 of the former witnesses have endorsed, a member with no limit hands an earlier generation over only once it is cleared.
 On paper that strands keys. Nothing clears a member that has lost its share, or whose validator the chain does not know yet, and a vouch is refused after an emptied store.
 So it needs a way out on the guardian's word, with the risk spelt out, and a second list of members in `model/clearing/lineage.go`.

@@ -303,7 +303,7 @@ A reader who had written none of them read the tests and mutants that the fixes 
 | `force` helps the witnesses to catch up, and the virtual thief uses a witness's floor | Stricter than leaving them: a start would otherwise refuse for them |
 | `TestATakeoverEndsAForkThatRestoresHaveMade`, `TestAPoolsMistakesLoseNothing`, `TestALogIsCurrentOnlyOnTheWordOfEnoughWitnesses` | As strict. Each needs the guardian's word, which is the rule's cost, and keeps all its assertions. The first two gained some |
 | The repros of S7, C5, C7, C8 and W10, and `plantDropped` | Only their marks were removed. The helper plants the same bytes for one entry |
-| Mutants `log-no-lock` and `log-earlier-round` begin at histories 17 and 60, and not 4 and 1 | The same bugs, and both are still caught by a history and by their tests. The three histories of `make test` no longer catch the second |
+| Mutants `log-no-lock` and `log-earlier-round` begin at histories 17 and 60, and not 4 and 1 | The same bugs, and both are still caught by a history and by their tests. The second now lies beyond the three histories that `make test` draws |
 | Mutant `log-move-outlasts-retirement` | The same bug at the changed line, and caught |
 
 That reader's fix of [S19](../bugs/S19.md) changed the form of the guardian's word in two tests of `logwriter`, and one of them gained a refusal. **Nobody else has checked that, or the restoration.**

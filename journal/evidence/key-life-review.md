@@ -7,7 +7,7 @@ The tests use the real key managers and log keepers, in virtual time. None of th
 
 | Finding | Where it lay | Status |
 |---|---|---|
-| [S18](../bugs/S18.md): restored members hand a key over a second time | Between the clearing, which lets them hand over, and the takeover's gate, which trusted them to remember. Another reader found it too, and had a chain slash it | The gate refuses the usual case. The rest is open |
+| [S18](../bugs/S18.md): restored members hand a key over a second time | Between the clearing, which lets them hand over, and the takeover's gate, which trusted them to remember. Another reader found it too, and had a chain slash it | The gate refuses it while the members show as fenced. The rest is open |
 | [S19](../bugs/S19.md): an old word of the guardian let restored witnesses fork the log | A witness judged the word's age by its own old log | Fixed |
 | [S20](../bugs/S20.md): a vote lost with no start | Between the catching up and the dropping of idle logs. And the duties took a stall for a start, where a witness did not | Fixed |
 | [S21](../bugs/S21.md): a snapshot whose clocks show nothing | A witness asks no beacon node for the time | Open |

@@ -56,7 +56,7 @@ func TestAKeyWhoseMembersWaitIsNotResharedWhileTheLostWitnessesAreSilent(t *test
 	})
 }
 
-// A member says that it waits only while it owes a vote.
+// A member says that it waits only for a validator that is active.
 func TestAKeyGetsNoSecondListOfSuccessorsAfterATakeover(t *testing.T) {
 	known.Bug(t, "S18", `generation 1 is with .*, and with`)
 	inWorld(t, 12, func(w *world) {
