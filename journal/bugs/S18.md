@@ -9,7 +9,7 @@ The members were not cleared, and signed nothing. The guardian took over, and ra
 To all who run, this looks just like a pool whose witnesses are dead and whose members have restarted. There the refresh is the way out.
 
 **Fix.** The gate's fourth rule: while over f witnesses from before a takeover neither answer nor are retired, no key is reshared of which some members wait, and over f wait or are silent. Like the third rule, it is not in the model.
-The takeover's warning, the status and the runbook name the risk.
+The takeover's warning, the status and the runbook name the risk. With real processes, the case that had slashed two of two validators was run once more: the refresh was refused, and none was slashed.
 
 **What is left.** A member says that it waits only for a validator that attests in this epoch or the next, and only once its node has said so. A holding could say what `Guard.Cleared` says. Retiring the lost witnesses lifts the rule, and so does the `pool replace` that retires one. The standing rule does not pass the gate.
 A lead: after a takeover that fewer than 2f + 1 of the former witnesses have endorsed, a member with no limit hands an earlier generation over only once it is cleared.
