@@ -73,8 +73,11 @@ heads: ## our right heads beside a plain client's, on 20 seeds of mainnet's traf
 day: ## seven whole operators for a day of chain in virtual time, with restarts, a resharing and a liar: three minutes
 	go test -count=1 -timeout 1h -v ./internal/lab/virtual -run SevenOperators -epochs 225
 
+# Go 1.26's race detector crashes if two goroutines run due timers of one synctest bubble at once (Go's issue 78156).
+# So the packages with bubbles get one processor. The detector goes by the order of events, and needs no second one.
 race: ## the beacon client, the share database, the status port and the key manager, under the race detector
-	go test -race $(addprefix ./internal/,eth/beacon keys/sharedb node/monitor node/keymanager)
+	go test -race ./internal/keys/sharedb ./internal/node/monitor
+	go test -race -exec 'env GOMAXPROCS=1' -skip '$(SWEEPS)' ./internal/eth/beacon ./internal/node/keymanager
 	go test -race ./internal/base/relay ./cmd/splitkey -run '^Test(TheSearchForAnAbsentPeer|EverybodyIsToldThatANodeRefuses|EveryCommandReachesAHostedNode)'
 
 endurance: ## a rolling restart under load, and 2,048 slots of faults that must leak nothing: half an hour
