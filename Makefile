@@ -78,7 +78,7 @@ day: ## seven whole operators for a day of chain in virtual time, with restarts,
 race: ## the beacon client, the share database, the status port and the key manager, under the race detector
 	go test -race ./internal/keys/sharedb ./internal/node/monitor
 	go test -race -exec 'env GOMAXPROCS=1' -skip '$(SWEEPS)' ./internal/eth/beacon ./internal/node/keymanager
-	go test -race ./internal/base/relay ./cmd/splitkey -run '^Test(TheSearchForAnAbsentPeer|EverybodyIsToldThatANodeRefuses|EveryCommandReachesAHostedNode)'
+	go test -race -exec 'env GOMAXPROCS=1' ./internal/base/relay ./cmd/splitkey -run '^Test(TheSearchForAnAbsentPeer|EverybodyIsToldThatANodeRefuses|EveryCommandReachesAHostedNode)'
 
 endurance: ## a rolling restart under load, and 2,048 slots of faults that must leak nothing: half an hour
 	go test -count=1 -timeout 1h -v ./e2e/ -run Endurance -endurance $(CURDIR)/runs
