@@ -12,3 +12,5 @@
 A block that only a spare took is tried again, and counts as refused if the healthy first node never takes it.
 
 **Tests.** `TestASpareThatSwallowsBlocksCostsNoEnvelope` and `TestASpareThatListsNoBuildersCostsNoBlock`, in `internal/lab/virtual`.
+
+**Attacked.** By reading only, and nothing found beyond the cost above. `insist` cannot hang, and with one node it does what `tell` does.

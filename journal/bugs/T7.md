@@ -11,3 +11,5 @@
 **Cost.** If over f members have such nodes and build their own payloads, an honest leader's bid loses its round too, however good it is. The next leader's self-built block lands.
 
 **Tests.** `TestNoLeaderTakesTheFeesOfNodesThatNameNoPayloadValue`, in `internal/lab/virtual`.
+
+**Attacked.** By reading only, and nothing found. `Outbids` does not overflow on `UnknownGwei`. Where half of the nodes have bids and half name no value, one side has f + 1 members, and the rest follow it.

@@ -14,3 +14,5 @@ Where two pools have the very same committee, their validators share one vote. I
 A pool with a longer wait than the operator's own gains nothing by it in a slot that it shares with another pool, if the node keeps its first answer or the committee is the same.
 
 **Tests.** `TestAnotherPoolsShorterWaitDoesNotHaveOurValidatorVoteBeforeTheBlock`, `TestAnotherPoolsLongerWaitDoesNotCostOurValidatorItsVote` and `TestEachPoolKeepsItsOwnWait`, in `internal/core/engine`.
+
+**Attacked.** By reading only, and nothing found. Tried: a task that opens before its wait is set, a block that comes between two waits, two answers for one query, and a pool whose wait is past the deadline.

@@ -14,3 +14,5 @@ A node that refuses some items of one list still fails that whole request.
 **Cost.** After a suspension, the misses are reported only once a node has shown the time.
 
 **Tests.** `TestAnAcceptedAttestationIsNotCountedAsMissed` and `TestAClockThatWasAheadLeavesNoMissOfASlotToCome`, in `internal/lab/virtual`.
+
+**Attacked.** By reading only, and nothing found. Tried: the places of the errors in a batch that has lost its overdue duties, a second try that is refused, and a clock that leaps and stays.

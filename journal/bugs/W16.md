@@ -14,3 +14,5 @@ Of 137,391 partials, 11 were computed late and 3 sent late, by 74 ms at most. Br
 **Lead.** Give a partial's frame a deadline, in the driver and in the link's queue. A pause just after the last look at the clock cannot be closed.
 
 **Tests.** `TestAnOverloadedOperatorSubmitsNothingAfterTheDeadline`. Marked as expected to fail: `TestAnOverloadedOperatorSendsNoPartialAfterTheDeadline`. Both are in `internal/node/driver`.
+
+**Attacked.** By reading only, and nothing found. Each kind is dropped by its own deadline, and only the lab's liar sets `Timeless`.

@@ -12,6 +12,10 @@ It calls a member a liar only if the basis is its own and the check fails.
 A member was once caught after its disk had been full for 2 s. That case has no repro, and was not traced.
 
 **Cost.** Version 10 of the links, with a new tag and 8 more bytes for each partial. A peer of version 9 gets the old frame. Its own bad partials are left out, and never count as lies, and it may still accuse as before.
-A liar can pass for absent by naming another basis, as it could by silence.
+A liar can pass for absent by naming another basis, as it could by silence. One that poses as version 9 costs its collectors pairings, and counts as late.
 
 **Tests.** `TestAMemberWhoseNodeIsUpgradedLateIsNoCheat` (`internal/lab/virtual`), `TestABadPartialIsALieOnlyOnOurOwnBasis` (`internal/core/engine`) and `TestPartialsOfVersion9AreReadAndWritten` (`internal/core/wire`).
+
+**Attacked.** Two holes, both fixed. A collector that heard of a fork between two partials checked the first against the new root, and called its sender a liar (`TestAForkThatIsLearntBetweenTwoPartialsMakesNoLiar`).
+A liar that named no basis was neither lying nor late, so nothing counted against it (`TestBadPartialsWithNoBasisCountAsNone`). By reading: a partial for a validator that has no duty still shows its sender present, as at `c99aaf23`.
+`scenarios/rolling-upgrade.yaml` was run twice with real processes, from the programs of `c99aaf23` to those of `a564c458`: with a dealer's keys, and with a DKG's. With one member dead, old and new members had to sign together. All 1,066 eligible duties landed in each run.

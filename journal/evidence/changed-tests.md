@@ -238,7 +238,7 @@ A reader who had written none of it read the tests and mutants in `4943601f`, `d
 | Mutants `command-ignores-dropped-entries` and `command-appends-a-beaten-list` | The same bugs at the moved lines, caught by the same tests |
 | The histories' `checkOneCommittee` | Stricter in the new histories of takeovers, and unchanged in the others |
 
-The fix of [L16](../bugs/L16.md) made these changes. **Nobody but its author has checked them.**
+The fix of [L16](../bugs/L16.md) made these changes. [Another reader has checked them](#votes-partials-and-the-proofs-of-stops).
 
 - The helper `orderStop` makes its proof for the present chain of mandates, as the command does.
 - Witnesses now refuse a dropped mandate, so `TestNothingResumesBetweenADroppedStopAndItsWithdrawal` decides that entry by hand. Its assertions are unchanged.
@@ -307,3 +307,24 @@ A reader who had written none of them read the tests and mutants that the fixes 
 | Mutant `log-move-outlasts-retirement` | The same bug at the changed line, and caught |
 
 That reader's fix of [S19](../bugs/S19.md) changed the form of the guardian's word in two tests of `logwriter`, and one of them gained a refusal. **Nobody else has checked that, or the restoration.**
+
+### Votes, partials and the proofs of stops
+
+A reader who had written none of them read the tests, judges and mutants in `c34c5453`, `bf2e9d8b`, `df9197d3`, `fe78aa8c`, `3e886025`, `c1d32e8b` and `8d302e45`.
+The reader ran the seven mutants named here, and each was caught. Nothing had to be restored.
+
+| Change | Verdict |
+|---|---|
+| The repros of W1, W2, W3, T7, W4, W13, W16, M6 and L16, and the audit's test of J3 | Only their marks were removed. The audit's list of odd targets adds to its report, and excuses nothing |
+| The rolling upgrade goes from version 10 to 11 | As strict: the same scenario, seed and assertions, and its control still leaves out the old frame. No test runs a real version 9, which [was done by hand](../bugs/W4.md) |
+| The samples of frames are renamed, and their hash is new | As strict. Ten files are unchanged, and the old frame of partials is still held to its bytes |
+| The lab's liar names its true basis, and sets `Timeless` | Needed to keep it as strong. It never names a false basis or none, which only `basis_test.go` tries |
+| `TestAMemberThatIsLateForARefreshIsNotCalledALiar` | Stricter. Its second case has both old assertions, and the first adds that an honest member draws no warning |
+| `TestALiarThatLeavesAReportOutGetsNoOldTargetSigned` | Stricter. It has ten delays, the old one among them, and its liar votes |
+| J3's marked test of a block that is lost with its leader | Sound. It asks the judge directly, where it had relied on one seed |
+| Mutant `wait-ignores-the-fork` | The same bug and test, where a vote's wait is now set. No mutant covers the old line, which now sets only the slot's own wait |
+| `orderStop`, and `decideAsAnEarlierBuild` in `TestNothingResumesBetweenADroppedStopAndItsWithdrawal` | As strict. The proof is the same until a takeover. The same entry reaches every log, or the test fails, and `log-overruled-mandate-comes-back` is still caught there |
+| Two tests of `FetchDropped` take a second result | Their assertions are unchanged |
+| Mutant `command-imports-a-held-key` | The same bug, but broader: it now switches off both guards, so the loss of one alone is not shown |
+| Mutant `log-takeover-keeps-the-chain` | The same plant. Its new test asks the log alone, and its old one still runs |
+| Mutants `command-obeys-a-replaced-guardian`, `leave-proof-for-any-pool` and `leave-stop-without-the-key` | The same bugs at the changed lines, caught by the same tests |

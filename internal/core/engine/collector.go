@@ -54,8 +54,9 @@ type partialSet struct {
 	answeredAt  time.Time // when the signer first answered
 
 	// These are the collector's.
-	senders   placeSet // only a member's first partial counts
-	sameBasis placeSet // the senders that claim to have signed what we check. Only their bad partials are lies
+	senders   placeSet  // only a member's first partial counts
+	root      duty.Root // the signing root that we go by
+	sameBasis placeSet  // the senders that claim to have signed what we check. Only their bad partials are lies
 	partials  []tbls.Partial
 	waitUntil time.Time // how long to wait for the last partials, once a threshold has come
 	combining bool
@@ -65,6 +66,13 @@ type partialSet struct {
 	// These are for the duty trace.
 	releasedAt time.Duration
 	combinedAt time.Duration
+}
+
+// goBy takes the signing root as it is now. If we have just heard of a fork, no earlier partial claims to be on that root.
+func (set *partialSet) goBy(root duty.Root) {
+	if set.root != root {
+		set.root, set.sameBasis = root, 0
+	}
 }
 
 // add takes a member's partial, and reports whether that has completed the signature.
@@ -115,6 +123,7 @@ func (c *collector) combine(set *partialSet) {
 	}
 	set.combining = true
 	job.Root = c.chain.SigningRoot(set.message)
+	set.goBy(job.Root)
 	job.Alone = c.isAlone()
 	c.do(job)
 }

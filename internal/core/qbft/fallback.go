@@ -9,14 +9,38 @@ func (i *Instance) needsFallback() bool {
 	if i.winner(&i.log(i.round).reportedFirst, f+1) != nil {
 		return false // the leader's own reports prove a value
 	}
-	// A leader can leave reports out. But if a Byzantine member leads round f+2 or a later one, an honest leader has
-	// had its turn. Until then, the first votes that we lack could all be for the leading value.
-	if int(i.round) > f+1 {
-		return true
-	}
+	// A leader can leave reports out, so we also go by the first votes that we have heard ourselves.
+	// But a Byzantine member may have shown each of us another one. So they hold us back only until f other leaders
+	// have had their turns. If the present leader is Byzantine, one of those was honest.
 	votes := &i.log(1).prepares
+	if votes.leading().votes() > f {
+		others := i.hadTurn &^ (1 << i.committee.Leader(i.round))
+		return others.size() >= f
+	}
+	// The first votes that we lack could all be for the leading value.
 	unheard := len(i.committee.Keys) - votes.voters.size()
-	return votes.leading().votes()+unheard <= f
+	return votes.leading().votes()+unheard <= f || i.round > 2 && i.firstVotesOverdue
+}
+
+// NoteTurn notes whether the present leader has had its turn: it has proposed, in a round that began after we had
+// heard f+1 first votes for one value. Call it once all messages at hand are in,
+// since a member that joins late must first reach the others' round.
+func (i *Instance) NoteTurn() {
+	switch l := i.log(i.round); {
+	case i.backedIn == 0 && i.log(1).prepares.leading().votes() > i.committee.F():
+		i.backedIn = i.round
+	case i.backedIn != 0 && i.round > i.backedIn && l.proposal != Digest{}:
+		i.hadTurn.add(i.committee.Leader(i.round))
+	}
+}
+
+// GiveUpFirstVotes says that the members whose first votes we lack have had their time, and may be dead.
+func (i *Instance) GiveUpFirstVotes() []Outgoing {
+	if i.firstVotesOverdue {
+		return nil
+	}
+	i.firstVotesOverdue = true
+	return i.settle()
 }
 
 // firstVotesOf counts the first round's votes, as reports show them.
