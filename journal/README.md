@@ -127,6 +127,7 @@ One entry for each check or measurement: what was run, on which commit, what it 
 | [recovery-runs](evidence/recovery-runs.md) | churn, storm and the simulation on the finished epoch plan, and what still fails |
 | [third-check](evidence/third-check.md) | each promise again under the third edition and the pool's log: a new judge, 20 scenarios, real power cuts, and three findings about resharings |
 | [fourth-check](evidence/fourth-check.md) | each promise again on the last code, counting possible duties: storm, churn, real packets, Gloas, and 1,586 real power cuts |
+| [fifth-check](evidence/fifth-check.md) | each of the 70 promises, in small runs: a pool's commands under faults, many old disks, a flood, and what the clearing costs |
 | **Keys** | |
 | [pool-log-review](evidence/pool-log-review.md) | an independent review of the pool's log, which tried to slash, lose, stop and steal a key |
 | [pool-second-review](evidence/pool-second-review.md) | a second attempt to slash, lose, stop and steal a key: the stop, dropped entries and the shared store |

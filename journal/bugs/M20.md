@@ -2,7 +2,7 @@
 
 **Status.** Open. It came with the fix of [S1](S1.md), and is listed under the README's [known issues](../../README.md#known-issues).
 
-**How it showed.** The fifth check restarted a committee after a takeover. All four members then ran, the chain finalised, and the validator signed nothing until a person ran `pool refresh`.
+**How it showed.** [The fifth check](../evidence/fifth-check.md) restarted a committee after a takeover. All four members then ran, the chain finalised, and the validator signed nothing until a person ran `pool refresh`.
 In virtual time, two of four restarts with intact disks in the takeover's epoch are enough. Two restarts while over f witnesses are down do the same, until the witnesses return.
 Breaks P4, P9, P15, P16 and P50 of [the promises](../evidence/promises.md).
 
