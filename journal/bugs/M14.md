@@ -8,7 +8,7 @@
 
 **Lead.** No rule cures it in general while any disk may be old, and six obvious cures slash: see [the search of recovery's rules](../evidence/recovery-rules.md). That includes "a pause is no start".
 A *forecast* is safe in the search, and took these six cases from 41 to 71% to all, with each run's first epoch exempted by hand. A trial patch without that exemption loses slot 0. It also loses a slot when finality resumes, and it failed 7 of 81 fault scenarios, which nobody has traced.
-`scenarios/costs/` has the cases by which to price a cure. Whatever remains, safety.md and the status are wrong to say that the lock-out ends when the silent members return.
+`scenarios/costs/` has the cases by which to price a cure. The lock-out need not end when the silent members return, although the status asks for them.
 
 **Tests.** Marked as expected to fail: six cases of `TestTheBriefsShareOfDutiesLands`, and `TestFoundScenariosLandTheBriefsShare` (`internal/lab/virtual`).
 `scenarios/found/long-spell-without-finality.yaml` is the same at size. No test runs it, since it had not ended after five minutes of one core in virtual time.

@@ -1,6 +1,6 @@
 # S1: former members that came back from old disks signed beside their successors
 
-**Status.** Fixed, but for the case that [no rule can close](../../model/clearing/README.md#what-no-rule-can-close): over f witnesses have lost the entry or lie, and all who know better are off.
+**Status.** Fixed, but for the case that [no rule can close](../../model/clearing/README.md#what-no-rule-can-close): over f witnesses have lost the entry or lie, and all who know better are off. That is open, as [S26](S26.md).
 
 **How it showed.** One member was down during a move or a stop, and one was off afterwards. The other two were restored from before it. The three signed beside the new members, or beside the owner, and 7 validators were slashed. Nobody lied.
 

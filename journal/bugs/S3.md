@@ -15,7 +15,7 @@
 - The backup's fingerprint covers the name.
 
 Dealing the key anew for each import would not have done: members that missed the dealing would still clear their old shares.
-One case is left, which no member can see: 2f + 1 members and over f witnesses go back to before the second import, and all who know better are off ([S17](S17.md)). `pool status` shows it, and `pool resume` mends it.
+One case is left, which no member can see: 2f + 1 members and over f witnesses go back to before the second import, and all who know better are off ([S26](S26.md)). `pool status` shows it, and `pool resume` mends it.
 
 **Cost.** The log cannot tell the owner's watermark from one that a thief of the hot key has logged. So that thief, or an import that dies between its entry and its certificate, holds up a key that is still under its check, until the owner imports again. The status says so.
 A key that signs already goes on, but a member of it that has not ended its check stays out until then too. An operator with an imported key is asked for one new backup after the upgrade.

@@ -1,6 +1,6 @@
 # S7: a witness that had lost its vote voted again, and the log forked
 
-**Status.** Fixed, up to the bound below, and but for [S21](S21.md).
+**Status.** Fixed, up to the bound below, and but for [S21](S21.md). What lies beyond the bound is open, as [S28](S28.md).
 
 **How it showed.** Three of four witnesses decided an import. Two of them came back with empty `pools/` folders while the third was away, and decided a second import of the key with the fourth. Nobody lied.
 

@@ -1,6 +1,6 @@
 # S9: A key whose import a takeover had dropped got a second committee
 
-**Status.** Fixed.
+**Status.** Fixed, but for the cases that are open as [S27](S27.md).
 
 **How it showed.** A takeover dropped an import, and the admission of one of its members. `pool import` then gave the key to other members, and the chain slashed it.
 

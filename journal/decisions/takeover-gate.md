@@ -40,6 +40,6 @@ The status lists a dropped mandate until the log has a later one on the same key
 
 ## Left open
 
-- A command that reaches nobody with the dropped entries, from a folder that has lost them, passes the first two rules. It passes the third once the guardian has retired the lost witnesses: see [S9](../bugs/S9.md).
+- A command that reaches nobody with the dropped entries, from a folder that has lost them, passes the first two rules. It passes the third once the guardian has retired the lost witnesses: see [S27](../bugs/S27.md). `pool create` passes at once: see [L21](../bugs/L21.md).
 - After a takeover the hot key can still log a later watermark for a sharing of the log, as it can at any time.
 - `pool apply --dropped` brings back all that it shows, or nothing. A person cannot leave out one sharing.
