@@ -2,11 +2,11 @@
 
 **2027-01-05 · commit a564c458 · holds with an exception**
 
-**Result:** One directed run got two validators slashed: old disks, a takeover and a refresh ([S18](../bugs/S18.md)). No other run of the new code did, though the same old disks slash at `c99aaf23`.
+**Result:** One directed run got two validators slashed: old disks, a takeover and a refresh ([S18](../bugs/S18.md)); a later build refused that refresh. No other run of the new code did, though the same old disks slash at `c99aaf23`.
 The clearing cost no possible duty in a small churn, which landed 98.93% before and after. With over f witnesses dead it cost 62% of them ([M20](../bugs/M20.md)).
 
 A checker who wrote none of the code held real processes against [the promises](promises.md), while fixes were still landing. So the runs are of four builds, and of `c99aaf23` as a control:
-`318be9d8`, `3e886025`, `a564c458` and `7eb34dd1`. No later commit was checked. This page has every run that was made.
+`318be9d8`, `3e886025`, `a564c458` and `7eb34dd1`. Of later commits, only `0214fd06` was checked, and only for S18. This page has every run that was made.
 
 All of it ran on four cores of a busy machine, several runs at a time, so **the runs are small**. No run of `devnet` said that the machine had disturbed it.
 The pool's runs shared two cores, and at times overloaded them. Their drivers and the second judge are not in the repository.
@@ -62,6 +62,7 @@ with no log and no store, beside a paused witness, after `serve --stop`, cut off
 After the takeover, a key that had never moved stayed stopped until `pool refresh` ([M20](../bugs/M20.md)). The pool's status named another cure ([W25](../bugs/W25.md)).
 
 **S18.** At `a564c458`, two keys moved to the witnesses. The pool and the former members went back to old folders, cut off from those. Nothing was signed twice until the guardian took over and refreshed. **Both were then slashed.**
+At `0214fd06`, which has a fix, the same script's refresh was refused, and nothing was slashed. [S18](../bugs/S18.md) says what remains open.
 
 **Imports, dropped entries and stores.** A second import is killed and finished, and three members are restored from backups of before it. A takeover drops an import and a move, and four key commands must refuse until `pool apply --dropped`.
 Ten single bits of `pool.db` are flipped, 14 commands reach nobody and must fail, and a validator exits. All of that held at `3e886025` and `a564c458`. It has no control.
