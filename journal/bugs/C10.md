@@ -15,3 +15,4 @@ An operator takes no new seat while its seats and its unerased shares together a
 
 **Attacked.** Three pools could each stay silent in one of the three rounds, with new sharings in each poll, so that a fourth pool's old shares were not erased.
 A pool that has been slow now waits, for the rest of the epoch, until no other has anything to erase (`TestThreePoolsThatWithholdProofsInTurnHoldUpAnErasureOnlyOnce`, which failed before). What stays in the vault is [C15](C15.md).
+[A second reader](../evidence/key-life-second-review.md) read that second fix. It only leaves sharings out of a round, so it erases no share sooner.

@@ -17,3 +17,4 @@ A backup whose note cannot be saved, as from a read-only folder, now succeeds an
 
 **Attacked.** `Outdates` still let a later backup go in three cases, which it now refuses. The file alone knew that a share is superseded, which may come with no limit.
 It alone knew of a takeover, or of a new guardian or hot key. Or its share had been erased for a successor that a takeover has dropped. Test: the further cases of `TestOnlyALaterVaultOutdatesACopy`.
+[A second reader](../evidence/key-life-second-review.md) read those three refusals. Each only keeps more backups.

@@ -17,4 +17,6 @@ A dropped stop needs its keystore if 2f+1 of the present witnesses do not have i
 As for the delay, it takes one honest witness among any 2f+1. After a takeover of v0.1.0, that witness must also have kept the dropped mandate.
 
 **Tests.** `TestTheProofOfAWithdrawnStopStaysSpentAfterATakeover`, `TestTheProofOfAStopThatATakeoverHasClosedIsSpent`, `TestAStopThatWasOnlyLockedDoesNotComeBack`, `TestADroppedStopThatNoWitnessKnowsComesBackWithItsKeystore`, `TestAKeyWhoseStopWasDroppedIsNotCalledImported`,
-and `proof_serves_once` in `model/pool/dropped.pml`. Nobody but its author has attacked this fix.
+and `proof_serves_once` in `model/pool/dropped.pml`.
+
+**Attacked.** [A second reader](../evidence/key-life-second-review.md) read the chains of mandates, `checkNotRevived` and the stops that come back, and found no way to use an old proof. That was by reading only.

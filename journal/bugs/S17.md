@@ -13,3 +13,5 @@ The witnesses may know a decided import only as a lock. So if one shows a lock o
 After a second import that died with its entry locked, a member that then starts ends no check in that pool until a command has finished that entry, as `pool resume` does.
 
 **Tests.** `TestRestoredMembersEndNoCheckBeforeTheyHaveHeardTheWitnesses`, `TestRestoredMembersEndNoCheckWhileTheWitnessesHaveLockedAnImport`.
+
+**Attacked.** [A second reader](../evidence/key-life-second-review.md) found no way past `HeardLog` by reading. But a failed import could take the log's hold away: see [S3](S3.md).

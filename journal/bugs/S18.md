@@ -20,3 +20,5 @@ So it needs a way out on the guardian's word, with the risk spelt out, and a sec
 
 **Tests.** `TestARefreshEndsNoDoubtAboutWhatATakeoverHasDropped`, `TestAKeyWhoseMembersWaitIsNotResharedWhileTheLostWitnessesAreSilent`, and a mutant.
 `TestAKeyGetsNoSecondListOfSuccessorsAfterATakeover` shows what is left, and is marked as expected to fail.
+
+**Attacked.** [A second reader](../evidence/key-life-second-review.md) found two ways round the fourth rule, which are closed: [S23](S23.md). `pool stop` is none, since it refuses while over f members wait.

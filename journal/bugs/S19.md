@@ -13,3 +13,5 @@ Shown the old word, they decided another entry in that place. One lost disk and 
 A draft with a moment in the future lasts until then, and only the guardian's eye checks that.
 
 **Tests.** `TestTheGuardiansWordCountsForNoLaterStart`, and mutant `witness-takes-an-old-word`.
+
+**Attacked.** [A second reader](../evidence/key-life-second-review.md) tried, on paper, to pass the word off as another mandate and another as the word, and to keep it over a start. Nothing was found.

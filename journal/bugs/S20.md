@@ -14,3 +14,5 @@
 **Cost.** After such a stall a witness hears the others again, and beside a dead one it needs the guardian's word. An operator wakes once more in each second.
 
 **Tests.** `TestAWitnessWhoseFilesChangeWhileItRunsCatchesUpAgain`, `TestASnapshotThatHasOnlyStoodStillCatchesUpAgain`, and a mutant for each. No real snapshot was resumed.
+
+**Attacked.** [A second reader](../evidence/key-life-second-review.md) read both new kinds of start, and found nothing: each keeps the floor, and forgets the answers and the guardian's word.

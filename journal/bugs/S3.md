@@ -32,3 +32,4 @@ It also showed that an import with a history took any justified epoch that passe
 - Two copies of the pool certified watermarks of which neither covered the other. The members waited for good, the second copy's status showed no need, and its imports all failed. A survey now fetches the other certificate, and the next import covers both: `TestEitherCopyMendsTwoImportsThatHaveRaced`.
 
 A takeover that drops a second import lost no history, even with the store lost: `TestATakeoverThatDropsASecondImportLosesNoHistory`.
+[A second reader](../evidence/key-life-second-review.md) broke the second of those fixes. It counted silent members as signing, so an import with no history overruled a fuller one that only they had. Over f members must now say that their checks have ended, and the cure waits until they do: `TestSilentMembersAreNoReasonToOverruleAFullerImport`.

@@ -31,3 +31,4 @@ The test worlds of `logwriter` and `coordinator` make no calls between operators
 
 **Attacked.** [A fresh reader](../evidence/key-life-review.md) replayed an old word at restored witnesses ([S19](S19.md)), and found two ways to lose a vote with no start ([S20](S20.md)). Both are fixed. Snapshots whose clocks show nothing remain ([S21](S21.md)).
 By reading, forged or late answers and a liar's lock gain nothing. An implied word is no weaker than `pool gone`, but `--without` gives it with no warning that the bound falls to f.
+[A second reader](../evidence/key-life-second-review.md) read the wait for a witness with a slow clock. It changes only how long a command asks.

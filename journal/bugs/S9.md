@@ -19,3 +19,4 @@ That costs imports after a takeover for lost witnesses, until `pool replace` has
 Tests: `TestNoKeyIsImportedWhileTheWitnessesFromBeforeATakeoverAreSilent`, `TestKeysAreImportedAgainOnceTheLostWitnessesAreRetired`.
 What remains: the guardian retires witnesses that still run out of reach, and then imports their key again. A command sees just the same if they are dead and never had the key, so only never importing again would stop that.
 The rule also misses witnesses that only unseen entries have named. The general histories, which lose folders and disks, still excuse a second import after a dropped one.
+[A second reader](../evidence/key-life-second-review.md) got a second import past the third rule in two ways ([S24](S24.md)), and a second handover past the test for made-up entries ([S23](S23.md)).

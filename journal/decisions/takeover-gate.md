@@ -29,6 +29,7 @@ A takeover that names none folds as it always did. For those logs `overruled.go`
 2. A key is held while a dropped sharing has its next list of members, even if that sharing cannot come back yet.
 3. No key is imported anew until 2f+1 of the witnesses from before each takeover have said what it has dropped, or are retired.
 4. Until then no key is reshared whose members may have forgotten a handover ([S18](../bugs/S18.md)).
+   Nor is such a key reshared while a replaced guardian's dropped entry has its next generation ([S23](../bugs/S23.md)).
 
 The second holds single keys, because a sharing may never be able to come back, and must not stop the pool for good.
 

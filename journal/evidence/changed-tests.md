@@ -260,7 +260,7 @@ A reader who had written none of them read these changes. Three were looser than
 | The wait before `doctor` behind home routers, the relay test's channel, the shell's lock | As strict. The relay's test gained a check |
 | `long-spell-without-finality` was given a test, and lost it again | It had none at `c99aaf23`. [M14](../bugs/M14.md) says why |
 
-That reader also made `TestSignShowsWhoJoinsEachCommittee` expect a refusal where it expected a warning. Nobody else has checked the reader's own changes.
+That reader also made `TestSignShowsWhoJoinsEachCommittee` expect a refusal where it expected a warning. Those changes are [checked below](#the-attackers-own-changes).
 
 ### Old shares and the clearing
 
@@ -306,7 +306,7 @@ A reader who had written none of them read the tests and mutants that the fixes 
 | Mutants `log-no-lock` and `log-earlier-round` begin at histories 17 and 60, and not 4 and 1 | The same bugs, and both are still caught by a history and by their tests. The second now lies beyond the three histories that `make test` draws |
 | Mutant `log-move-outlasts-retirement` | The same bug at the changed line, and caught |
 
-That reader's fix of [S19](../bugs/S19.md) changed the form of the guardian's word in two tests of `logwriter`, and one of them gained a refusal. **Nobody else has checked that, or the restoration.**
+That reader's fix of [S19](../bugs/S19.md) changed the form of the guardian's word in two tests of `logwriter`, and one of them gained a refusal. Both are [checked below](#the-attackers-own-changes).
 
 ### Votes, partials and the proofs of stops
 
@@ -328,3 +328,21 @@ The reader ran the seven mutants named here, and each was caught. Nothing had to
 | Mutant `command-imports-a-held-key` | The same bug, but broader: it now switches off both guards, so the loss of one alone is not shown |
 | Mutant `log-takeover-keeps-the-chain` | The same plant. Its new test asks the log alone, and its old one still runs |
 | Mutants `command-obeys-a-replaced-guardian`, `leave-proof-for-any-pool` and `leave-stop-without-the-key` | The same bugs at the changed lines, caught by the same tests |
+
+### The attackers' own changes
+
+A reader who had written none of them read the diffs of what the checkers of the four parts above had changed themselves. None of their mutants was run again.
+
+| Change | Verdict |
+|---|---|
+| The histories' fault "loses its store" also loses `cluster.json`, and `TestAPoolIsToldWhatItsCommandsLeave` has one more command | Stricter. No draw has changed |
+| `TestRestoredMembersEndNoCheckBeforeTheyHaveHeardTheWitnesses` shares its body with a new test | As strict |
+| The key manager's fake member can be unplaced or lack a node, and `secondPoolOf` calls `poolOf` | As strict: by default both do what they did |
+| The takeovers of `TestDrawnOldDisksSignBesideNobody` keep the witnesses | **Narrower** than its first form, which was as new and had not failed. It is right: a takeover could make restored members the witnesses, against the test's own premise and the model's assumption. But no drawn history now has such a takeover |
+| `awaitKeys` waits a minute, or 150 ms of a core for each validator | Stricter than the ten minutes that it replaced. It is the minute of `c99aaf23` up to 400 validators for each core, and **looser** beyond, for the set-up alone |
+| `gloas_epoch` may equal `fulu_epoch` again, and `ableBefore` excuses one slot | As at `c99aaf23` for the parser. The audit is **looser** by the preparation for the first Gloas slot of such a run, which nobody can make. A new test wants all the others |
+| `known.neverExpected` | Stricter. Its names are the audit's |
+| `TestSignShowsWhoJoinsEachCommittee` | Stricter: both cases now want a refusal and an unchanged file, and still the warning |
+| `TestASecondPoolCannotMakeOurStatusCallHonestOperatorsLiars` and `TestARefreshEndsNoDoubtAboutWhatATakeoverHasDropped` | Only their marks were removed. The second takes any refusal of the refresh, and a test of the coordinator names the right one |
+| `TestAnAdmissionOnARivalBranchIsShownAndCancelled` | Stricter: it takes fewer refusals |
+| Two tests of `logwriter` make the guardian's word by `DraftGone` | As strict. The stale word is still refused for the log's last mandate, before its time is looked at. One gained a refusal |

@@ -70,6 +70,27 @@ func TestAThiefThatFillsTheListOfWatermarksStrandsNoKey(t *testing.T) {
 	})
 }
 
+// The members that have the second import are away, and the store is from before it. Should they come back from backups,
+// only the log still keeps them from signing under that history.
+func TestSilentMembersAreNoReasonToOverruleAFullerImport(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		w.ok(w.pool.SetWitnesses(w.Context(), []id{5, 6, 7, 8}))
+		keys := oneKey()
+		w.done(w.importTo(keys, four...))
+		first, old := w.pool.Validators()[0], w.store()
+		w.killEach(1)
+		must(w.importKeys(wholeKeys{{Secret: keys[0].Secret, History: duty.Watermark{Source: 9, Target: 50}}}, 0))
+		w.killEach(2, 3, 4)
+		w.startEach(1)
+		w.reopen(old)
+
+		said, err := w.importKeys(keys, 0)
+		if !w.pool.State().HasFullerImport(first.Ticket, first.ImportName()) {
+			w.Errorf("the log now lets the members end their checks, though none has signed: %v, %v", said, err)
+		}
+	})
+}
+
 // Two copies of the pool import a key again, one with its history and one without, and neither watermark covers the
 // other. The members take the first and wait, since the second follows it in the log.
 func TestEitherCopyMendsTwoImportsThatHaveRaced(t *testing.T) {

@@ -54,7 +54,9 @@ func (p *Pool) logImportsAgain(ctx context.Context, jobs []*job) error {
 		summary := p.summariseValidator(v, c)
 		waiting := slices.Concat(summary.DoppelgangerChecking, summary.DoppelgangerDetected, summary.DoppelgangerBlocked)
 		hasRoom := len(last.Watermarks) < poollog.MaxImportWatermarks
-		if len(waiting) > 0 && hasRoom && summary.maySign() >= c.Members.Threshold() {
+		// Silent members may all be waiting for a fuller import, so an honest one must say that its check has ended.
+		someHaveEnded := summary.maySign()-len(summary.Silent) > c.Members.F()
+		if len(waiting) > 0 && hasRoom && someHaveEnded && summary.maySign() >= c.Members.Threshold() {
 			outcomes = append(outcomes, poollog.OutcomeOf(&c.Sharing, c.LowWatermark))
 		}
 	}

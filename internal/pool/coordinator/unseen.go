@@ -21,7 +21,8 @@ func (p *Pool) checkNoImportUnseen(d dropped) error {
 	if unheard := p.unheardWitnesses(d); unheard != nil {
 		return fmt.Errorf("the operators %v were witnesses before a takeover, and do not say what it has dropped, "+
 			"so nothing was imported: A KEY THAT IS IMPORTED TWICE GETS SLASHED. Bring them back; or, if you know that "+
-			"this pool has never had these keys, retire them with `splitkey pool replace`", unheard)
+			"this pool has never had these keys, retire them with `splitkey pool replace`. "+
+			"One that the pool does not list needs `splitkey pool add` first", unheard)
 	}
 	return nil
 }
@@ -32,12 +33,21 @@ func (p *Pool) checkNoHandoverUnseen(d dropped, orders []poollog.Order) error {
 	unheard := p.unheardWitnesses(d)
 	isUnheard := func(id cluster.OperatorID) bool { return slices.Contains(unheard, id) }
 	givesUp := func(order poollog.Order) bool { return slices.ContainsFunc(order.Retire, isUnheard) }
-	if unheard == nil || slices.ContainsFunc(orders, givesUp) {
-		return nil
-	}
+	allHeard := unheard == nil || slices.ContainsFunc(orders, givesUp)
+	wasDropped, outlived := d.generations()
 	for _, order := range orders {
 		for _, move := range order.Reshare {
-			if p.mayHaveHandedOver(p.State().Validators[move.Ticket]) {
+			v := p.State().Validators[move.Ticket]
+			if !p.mayHaveHandedOver(v, wasDropped) {
+				continue
+			}
+			if outlived[generationName{v.Ticket, newest(v) + 1}] {
+				return fmt.Errorf("members of validator %v may be back from old disks, and a takeover has dropped its "+
+					"next generation, which an earlier guardian had ordered. So nothing was ordered: A KEY THAT IS HANDED "+
+					"OVER TWICE GETS SLASHED. Run `splitkey pool apply --dropped` until it succeeds; or, if a thief has "+
+					"made that up, have each member whose disk is not old run `splitkey vouch`", move.PublicKey)
+			}
+			if !allHeard {
 				return fmt.Errorf("members of validator %v may be back from old disks, and the operators %v, which were "+
 					"witnesses before a takeover, do not say whether it has moved. So nothing was ordered: A KEY THAT IS "+
 					"HANDED OVER TWICE GETS SLASHED. Bring them back; or, if you know that it has not moved, retire them "+
@@ -48,10 +58,27 @@ func (p *Pool) checkNoHandoverUnseen(d dropped, orders []poollog.Order) error {
 	return nil
 }
 
+// generations returns those of which takeovers have dropped a sharing, and those among them whose entry is outlived.
+func (d dropped) generations() (all, outlived map[generationName]bool) {
+	all, outlived = map[generationName]bool{}, map[generationName]bool{}
+	for _, entry := range d.entries {
+		for _, o := range entry.Sharings {
+			name := generationName{o.Ticket, o.Generation}
+			all[name] = true
+			outlived[name] = outlived[name] || entry.outlived
+		}
+	}
+	return all, outlived
+}
+
 // mayHaveHandedOver reports whether a key's members are from before the last takeover, some of them wait, and fewer than
-// 2f+1 do not. Among so many, an honest one would remember a handover.
-func (p *Pool) mayHaveHandedOver(v *validator) bool {
-	if v == nil || v.Newest() == nil || v.Newest().Takeover == p.State().Takeover {
+// 2f+1 do not. Among so many, an honest one would remember a handover. A generation that was dropped is from before,
+// although the log has it only since it has come back.
+func (p *Pool) mayHaveHandedOver(v *validator, wasDropped map[generationName]bool) bool {
+	if v == nil || v.Newest() == nil {
+		return false
+	}
+	if v.Newest().Takeover == p.State().Takeover && !wasDropped[generationName{v.Ticket, newest(v)}] {
 		return false
 	}
 	waiting, silent := 0, 0
@@ -66,12 +93,13 @@ func (p *Pool) mayHaveHandedOver(v *validator) bool {
 }
 
 // unheardWitnesses returns nil if no dropped entry can be unseen. 2f+1 witnesses have voted for each, so among any 2f+1
-// of them an honest one has kept it. A retired witness is one that the guardian has given up.
+// of them an honest one has kept it. A retired witness is one that the guardian has given up. One whose admission was
+// dropped is not, although we cannot ask it.
 func (p *Pool) unheardWitnesses(d dropped) []cluster.OperatorID {
 	for _, witnesses := range p.witnessesOfDropped(d) {
 		unheard := filter(witnesses, func(id cluster.OperatorID) bool {
 			_, hasTold := d.told[id]
-			return !hasTold && p.State().Admitted(id)
+			return !hasTold && !p.State().Retired[id]
 		})
 		if len(unheard) > cluster.Tolerated(len(witnesses)) {
 			return unheard
