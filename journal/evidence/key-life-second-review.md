@@ -2,8 +2,8 @@
 
 **2027-01-05 · one reader who had written none of the code · half an hour**
 
-**Result:** Four ways round the takeover's gate, each to two certified committees, and one way to overrule an imported history. Four of the five are fixed, by refusing more. No way to lose a key was found.
-Each test failed first. They use the real key managers and log keepers, in virtual time. No real process was run.
+**Result:** Four ways round the takeover's gate, each to two certified committees, and one way to overrule an imported history. Four of the five are fixed, by refusing more. One known gap across the upgrade now has a test. No way to lose a key was found.
+Each test failed first. All but the last use the real key managers and log keepers, in virtual time. No real process was run.
 
 | Finding | Where it lay | Status |
 |---|---|---|
@@ -12,6 +12,7 @@ Each test failed first. They use the real key managers and log keepers, in virtu
 | [S24](../bugs/S24.md): witnesses whose admission was dropped counted as retired | The third rule | Fixed |
 | [S24](../bugs/S24.md): witnesses that a replaced guardian had named are not waited for | The third rule, and `isDisowned` | Open |
 | [S3](../bugs/S3.md): a failed import with no history overruled a fuller one | `logImportsAgain` took silent members for signing ones. It would have slashed only once those came back from backups | Fixed |
+| [S25](../bugs/S25.md): a plan that v0.1.0 has written counts as a clearing | Another reader had seen it. It is now shown on a store of that release. Those members signed before the upgrade too | Open |
 
 Four of them lie in two rules that no model has, and that have now needed fix after fix. The commands guess from outside what a member may have forgotten. The lead in [S18](../bugs/S18.md) would let the member refuse by itself.
 
@@ -24,8 +25,6 @@ Four of them lie in two rules that no model has, and that have now needed fix af
 
 ## Seen, and left
 
-- **A plan that c99aaf23 wrote counts as a clearing.** `Guard.cleared` cannot tell who wrote a plan. So members that went back to old disks under that release, and planned there, go on after the upgrade until a certificate reaches them.
-  They signed beside their successors before it too, so nothing is worse. The doubt about a takeover is not ended so, since it dates from this release's first start. This is by reading: no test has such a store.
 - A replaced guardian's dropped retirements, bars and labels do not come back if the new witnesses lack them.
 - `pool apply` of a signed file does not pass the gate again. It was passed when the file was drafted.
 

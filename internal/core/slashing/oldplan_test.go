@@ -1,0 +1,41 @@
+package slashing_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/known"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
+)
+
+// v0.1.0 has written this store. It planned with no clearing, so also from a disk that had lost its signing limit.
+func TestAPlanOfAReleaseWithNoClearingEndsNoDoubt(t *testing.T) {
+	known.Bug(t, "S25", `it is cleared, although the witnesses show a successor`)
+	stored, err := os.ReadFile("testdata/slashing-store.v3.bin")
+	if err != nil {
+		t.Fatal(err)
+	}
+	fs := memdisk.New()
+	if err := disk.Replace(fs, slashing.File, stored); err != nil {
+		t.Fatal(err)
+	}
+	store, err := slashing.Open(fs, slashing.Owner{Network: duty.Root{1, 31: 2}, Identity: [32]byte{3, 31: 4}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	guard := slashing.NewGuard(store, decimalChain)
+	v := &cluster.Validator{PublicKey: tbls.PublicKey{10, 47: 11}}
+	v.Pool, v.Generation = [32]byte{1}, 16
+	if _, written := guard.Written(v); !written {
+		t.Fatal("the store has no plan")
+	}
+	guard.SetDoubts(v.Pool, slashing.Doubts{Limits: map[cluster.GenerationID]duty.Epoch{v.GenerationID(): 5}})
+	if guard.Cleared(v) {
+		t.Error("it is cleared, although the witnesses show a successor")
+	}
+}
