@@ -15,3 +15,7 @@
 **Attacked.** The fix could lose a scheduled fee recipient, and say nothing. If another copy got any mandate in after the first of the series, the command drafted again from the ended schedule, and succeeded. So did the same command after a crash there.
 The folder now keeps the series in `unfinished-policy/` until it is whole. `pool policy` shows what is owed, and the next change brings it back. If the policy has been changed elsewhere meanwhile, that change fails once, and names what was lost.
 Another folder does not know what is owed. `TestAChangeOfPolicyThatIsCutShortLosesNoSchedule` and `TestAChangeOfPolicyThatARivalsCutsShortSaysSo` failed first. `TestAnOverduePolicyThatIsOwedComesBeforeALaterChange` came with the fix.
+
+**Attacked again.** The folder's series was believed if each mandate had the guardian's signature. So whoever could write the folder could put an abandoned, signed policy behind the one in force, and the next change of the graffiti signed its fee recipient anew, and said nothing.
+A series now counts only if each mandate names the one before. `TestAPlantedSeriesBringsNoAbandonedPolicyBack` failed first.
+By reading: only `pool policy` tells of what is owed, and `pool apply` of a policy that was drafted in another folder forgets it without a word.

@@ -20,7 +20,7 @@ const unfinishedPolicyDir = "unfinished-policy"
 
 // keepSeries comes before the first of some signed mandates is appended.
 func (p *Pool) keepSeries(mandates []poollog.Mandate) error {
-	if len(mandates) < 2 || mandates[0].Policy == nil {
+	if len(mandates) < 2 || mandates[0].Policy == nil || !followEachOther(mandates) {
 		return nil
 	}
 	first := mandates[0].Digest()
@@ -40,6 +40,9 @@ func (p *Pool) OwedPolicies() (owed []poollog.PoolPolicy, overtaken bool, _ erro
 		if err != nil {
 			return nil, false, fmt.Errorf("%w; remove it, and read `splitkey pool policy`", err)
 		}
+		if !followEachOther(file.Mandates) {
+			return nil, false, fmt.Errorf("%s holds no series of mandates; remove it, and read `splitkey pool policy`", path)
+		}
 		series := filter(file.Mandates, func(m poollog.Mandate) bool { return m.Policy != nil })
 		inForce := slices.IndexFunc(series, func(m poollog.Mandate) bool { return !p.log.HasMandate(m.Digest()) })
 		if inForce < 1 {
@@ -55,6 +58,16 @@ func (p *Pool) OwedPolicies() (owed []poollog.PoolPolicy, overtaken bool, _ erro
 		}
 	}
 	return owed, overtaken, nil
+}
+
+// followEachOther reports whether each mandate names the one before. Only then has the guardian signed them as a series.
+func followEachOther(mandates []poollog.Mandate) bool {
+	for i := 1; i < len(mandates); i++ {
+		if mandates[i].Previous != mandates[i-1].Digest() {
+			return false
+		}
+	}
+	return true
 }
 
 // meantPolicies returns the log's policies and those that are owed. Of overtaken ones it tells once, by failing.
