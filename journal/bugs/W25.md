@@ -13,3 +13,5 @@ The advice for a duty that was missed behind the fence no longer promises the ne
 **Cost.** `Holding` has the optional field 102. The finding names all cures, and only the member's own status says which one it waits for.
 
 **Tests.** `TestThePoolsStatusNamesTheCureForMembersInDoubt` (`internal/lab/virtual`), `TestAnUnclearedMemberIsToldFromAFencedOne` (`internal/pool/watch`).
+
+**Attacked**, by reading only. Nothing was found. A clearing makes the pool ask again, and a member of v0.1.0 sends no such field and shows as `fenced`, as before.

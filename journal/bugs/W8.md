@@ -12,3 +12,6 @@ A member also names the peers that have failed every attestation for a whole epo
 **Cost.** `Holding` has the optional field 103, and `Condition` 100. The absence of a member that lacks a share shows after up to two epochs. A pool that cannot read the chain does not judge indices, and its verdict is then `unknown` already.
 
 **Tests.** `TestScriptAValidatorWhoseIndexNoMemberKnowsIsNotShownToSign`, `TestOneMissingShareDoesNotHideAnAbsenceFromEverySeat` (`e2e`), `TestAValidatorThatIsNotOnTheChainNeedsNoIndex` (`internal/pool/watch`).
+
+**Attacked**, by reading only. No false alarm was found: `no_index` waits for an epoch after the activation or the move, and one attestation that a member does ends its streak. The mender reads neither.
+That also means that a member which lacks a share and fails only now and then is never `absent`, and its other seats count as safe. The pool warns of its `no_share` meanwhile, so it never says that all is well. No test shows this.

@@ -346,3 +346,18 @@ A reader who had written none of them read the diffs of what the checkers of the
 | `TestASecondPoolCannotMakeOurStatusCallHonestOperatorsLiars` and `TestARefreshEndsNoDoubtAboutWhatATakeoverHasDropped` | Only their marks were removed. The second takes any refusal of the refresh, and a test of the coordinator names the right one |
 | `TestAnAdmissionOnARivalBranchIsShownAndCancelled` | Stricter: it takes fewer refusals |
 | Two tests of `logwriter` make the guardian's word by `DraftGone` | As strict. The stale word is still refused for the log's last mandate, before its time is looked at. One gained a refusal |
+### The statuses, and the race detector
+
+A reader who had written none of them read the changes to tests in `dadced36`, `7eb34dd1` and `0214fd06`, and to `make race` in `158c5c8c` and `f11706c5`. Nothing had to be restored.
+
+| Change | Verdict |
+|---|---|
+| The repros of W7, W8, W9, W11 and W25 | Only their marks were removed |
+| The monitor's fixtures give their nodes a head of slot 70 | As strict. A head of 0 in slot 70 was no healthy node, and new rows hold the limit from both sides |
+| `doctor`'s test calls `LeastOffset` | As strict: the same sums, moved |
+| `index_unknown` is excused from `TestEachFaultShowsInEachView` | No old fault is excused. The new warning has a row in the monitor's table, and a script |
+| The engine's tests in `0214fd06` | Only additions. No existing test, judge or mutant changed |
+| `make race` gives the packages with virtual time one processor | The same tests run, and the detector goes by the order of events. It is a little weaker: one processor tries fewer orders, so a race on a path that only true parallel work reaches can be missed. The share database and the monitor keep all processors |
+| `make race` skips the sweeps of two packages | That is one test, `TestASecondPoolCannotKeepANewValidatorOutOfService`, which is newer than `c99aaf23`. `make sweeps` runs it, without the detector |
+
+That reader made the row "a failing store" of `TestOnlyALastingHaltMakesAStopFree` expect a no ([W11](../bugs/W11.md)). **Nobody else has checked that.**

@@ -90,7 +90,11 @@ func (e *exam) beaconNodes(ctx context.Context) (healthy []reading) {
 	return healthy
 }
 
-func (r reading) stuck() bool { return r.health.Stuck(r.chain, r.slot) }
+// stuck goes by the node's own clock, since ours may be the one that is wrong.
+func (r reading) stuck() bool {
+	present, _ := r.chain.SlotAt(r.answered.Add(r.offset))
+	return r.health.Stuck(r.chain, present)
+}
 
 // noteStuck is for a node that says it is in sync, and has an old head. That is a failure unless another node serves.
 func (e *exam) noteStuck(r reading, healthy []reading) {

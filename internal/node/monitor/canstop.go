@@ -41,7 +41,7 @@ func (r *review) adviseOnStop(upcoming engine.Upcoming, absence time.Duration) S
 
 // lasts reports whether a concern is a halt that only a person can end. Any other may be over in the next slot.
 func (r *review) lasts(c Concern) bool {
-	return c.Halts && (c.Name == "unknown_fork" || c.Name == "store_failing" || c.Name == "no_chain" && r.NoChainSpec)
+	return c.Halts && (c.Name == "unknown_fork" || c.Name == "no_chain" && r.NoChainSpec)
 }
 
 func (r *review) weighPassingHalt(a *StopAdvice) {

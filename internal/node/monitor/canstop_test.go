@@ -21,7 +21,7 @@ func TestOnlyALastingHaltMakesAStopFree(t *testing.T) {
 		"no link yet":         {func(f *fixed) { f.Placed = false; f.Links.Unlinked = []p2p.ID{2, 3, 4} }, false},
 		"no chain yet":        {func(f *fixed) { f.Running, f.Chain, f.Cluster = false, nil, nil }, false},
 		"a fence":             {func(f *fixed) { f.Fenced = 1; f.Waiting = []duty.ValidatorIndex{0} }, false},
-		"a failing store":     {func(f *fixed) { f.StoreFailing = true }, true},
+		"a failing store":     {func(f *fixed) { f.StoreFailing = true }, false},
 		"an unknown fork":     {forkAt(1), true},
 	} {
 		f := healthy(t)

@@ -14,6 +14,9 @@ import (
 
 var mendNode = tracker.BeaconNode.Advice().Fix
 
+// dissentFix is wary: to take a node out that rejects a bad chain would have us vote for that chain.
+const dissentFix = "See in that node's log whether it rejects blocks. Only if it is stuck, mend it or take it out."
+
 func noChain(r *review) []Concern {
 	if r.NoChainSpec {
 		const fix = "Run `splitkey chain-spec confirm`. The operator need not be stopped."
@@ -32,6 +35,11 @@ func noBeaconNode(r *review) []Concern {
 	}
 	if r.NodesSilent {
 		return one(fix, "no beacon node has answered /eth/v1/node/syncing in this slot or the last")
+	}
+	// We keep to the target of a node that dissents, so no spare makes up for it.
+	misleads := func(node beacon.Health) bool { return node.Dissents && node.Stuck(r.Chain, r.Slot) }
+	if r.judgesHeads() && slices.ContainsFunc(r.Beacons, misleads) {
+		return one(dissentFix, "the beacon node whose target it keeps to has had no block for over an epoch")
 	}
 	return when(r.nodesStuck(), beacon.StuckCure, "no beacon node that answers has had a block for over an epoch")
 }
@@ -62,8 +70,6 @@ func (s Snapshot) epoch() duty.Epoch { return s.Chain.EpochOf(s.Slot) }
 func nodeUnusable(r *review) (concerns []Concern) {
 	const fix = "Check the URL, and that the node and its execution client run and are in sync. " +
 		"Or take the node out of `beacon`, and reload."
-	// To take a node out that rejects a bad chain would have us vote for that chain.
-	const dissentFix = "See in that node's log whether it rejects blocks. Only if it is stuck, mend it or take it out."
 	for _, node := range r.Beacons {
 		switch {
 		case node.Dissents:
