@@ -169,7 +169,7 @@ Each file gives its status. Those that are open are the README's [known issues](
 | [S4](bugs/S4.md) | whoever can write the pool's store gets a stop's history exported that no member has promised |
 | [S5](bugs/S5.md) | `pool import` said "failed", and the committee signed |
 | [S6](bugs/S6.md) | one liar ended the doppelganger check of a second import |
-| [S7](bugs/S7.md) | A witness that has lost its vote votes again, so the log forks and one key gets two committees |
+| [S7](bugs/S7.md) | a witness that had lost its vote voted again, and the log forked |
 | [S8](bugs/S8.md) | a member that was told of a second dealing signed on |
 | [S9](bugs/S9.md) | A key whose import a takeover had dropped got a second committee |
 | [S10](bugs/S10.md) | a member with no log, two generations behind, ignored its peers for good |
@@ -177,6 +177,17 @@ Each file gives its status. Those that are open are the README's [known issues](
 | [S12](bugs/S12.md) | the verdicts of a first doppelganger check ended the second |
 | [S13](bugs/S13.md) | `splitkey slashing import` was undone by a lost `data/` |
 | [S14](bugs/S14.md) | `pool refresh` brought an ended generation back to life |
+| [S17](bugs/S17.md) | restored members ended a doppelganger check before they had heard the witnesses |
+| [S18](bugs/S18.md) | members in doubt about a takeover hand over, and their new shares sign beside the dropped successors |
+| [S19](bugs/S19.md) | the guardian's word that a witness is gone was good for ever |
+| [S20](bugs/S20.md) | a witness could lose its vote with no start, and vote again |
+| [S21](bugs/S21.md) | a witness's snapshot votes again until its clocks show that it is one |
+| [S23](bugs/S23.md) | two ways round the gate let restored members hand a key over twice |
+| [S24](bugs/S24.md) | a key is imported twice past witnesses that only a dropped entry names |
+| [S25](bugs/S25.md) | a plan that v0.1.0 has written counts as a clearing |
+| [S26](bugs/S26.md) | restored members sign again if over f witnesses have lost the change, and all who know of it are off |
+| [S27](bugs/S27.md) | once the lost witnesses are retired, a key that only they know can be imported again |
+| [S28](bugs/S28.md) | the log forks if over f + 1 witnesses lose an entry, and a key can then be imported twice |
 | **Something irreplaceable is lost** | |
 | [L1](bugs/L1.md) | `splitkey backup` overwrote a later backup |
 | [L2](bugs/L2.md) | a planted `FILE.tmp` made `pool sign` destroy the guardian's key |
@@ -193,7 +204,10 @@ Each file gives its status. Those that are open are the README's [known issues](
 | [L13](bugs/L13.md) | A new guardian stranded a key that a takeover had dropped |
 | [L14](bugs/L14.md) | the same `pool top-up` writes a second file for the same deposits |
 | [L15](bugs/L15.md) | After a takeover, the hot key alone revived a withdrawn stop |
-| [L16](bugs/L16.md) | After a takeover, the proof of a withdrawn stop is good again |
+| [L16](bugs/L16.md) | After a takeover, the proof of a withdrawn stop was good again |
+| [L20](bugs/L20.md) | the proof in a stop's stale draft is still good |
+| [L21](bugs/L21.md) | after a takeover, `pool create` gives the ticket of a funded key that it cannot see to a second key |
+| [L22](bugs/L22.md) | a takeover of v0.1.0 leaves a withdrawn stop open, and only the dropped entries say so |
 | **A crash, a hang, or no memory** | |
 | [C1](bugs/C1.md) | one frame from any peer ended an operator |
 | [C2](bugs/C2.md) | whoever knew a pool's id could exhaust an operator's memory |
@@ -202,13 +216,14 @@ Each file gives its status. Those that are open are the README's [known issues](
 | [C5](bugs/C5.md) | one operator could stall any pool command for hours |
 | [C6](bugs/C6.md) | Entries that were only prepared counted as dropped |
 | [C7](bugs/C7.md) | unread answers held an operator's places for 30 minutes |
-| [C8](bugs/C8.md) | Every start waits for every pool's log, which a second pool can make as slow as it likes |
+| [C8](bugs/C8.md) | every start waited for every pool's log |
 | [C9](bugs/C9.md) | a second pool swelled the shared vault |
 | [C10](bugs/C10.md) | a second pool stalled the chain follower, and took more than the capacity |
 | [C11](bugs/C11.md) | a relay's lines had no bound in total |
 | [C12](bugs/C12.md) | a spare node could make an operator take 800 MiB at a proposal |
 | [C13](bugs/C13.md) | a liar kept closed tunnels alive for ever |
 | [C14](bugs/C14.md) | an operator that waited on a password pipe ignored every signal |
+| [C15](bugs/C15.md) | validators that have left stay in the vault without bound |
 | **A thief gets more than the documents allow** | |
 | [T1](bugs/T1.md) | Whoever could write the pool's store chose a key's members |
 | [T2](bugs/T2.md) | above 20 moves, `pool sign` printed neither keys nor committees |
@@ -219,6 +234,7 @@ Each file gives its status. Those that are open are the README's [known issues](
 | [T7](bugs/T7.md) | Under Gloas, a leader takes a slot's whole fees if the honest nodes name no payload value |
 | [T8](bugs/T8.md) | a refusal told the pool a node's host and its error text |
 | [T9](bugs/T9.md) | A dropped retirement or bar blocked nothing |
+| [T12](bugs/T12.md) | whoever can write the pool's store can alter its notes of deposits and erasures |
 | **A wrong vote, or a false word** | |
 | [W1](bugs/W1.md) | Another pool's `--attestation-wait` makes our validators vote for an old head and target, or miss |
 | [W2](bugs/W2.md) | One liar gets a target signed that no honest node names |
@@ -237,6 +253,10 @@ Each file gives its status. Those that are open are the README's [known issues](
 | [W15](bugs/W15.md) | a history with the target 2^64 - 2 passed the check for the far future |
 | [W16](bugs/W16.md) | An overloaded operator signs and submits after the deadline |
 | [W17](bugs/W17.md) | `slashing export` omitted keys that the committee may sign with |
+| [W25](bugs/W25.md) | The pool's status names the wrong cure for members that are not cleared |
+| [W27](bugs/W27.md) | Beside a very late node, one liar still gets an old target signed |
+| [W33](bugs/W33.md) | Members whose nodes follow another branch are "ready", and the pool says "can sign" |
+| [W34](bugs/W34.md) | With a second pool's help, a peer borrows another's name in an operator's status |
 | **Duties are missed with at most f faulty members** | |
 | [M1](bugs/M1.md) | If a command dies or its store fails after the handovers, the whole batch stops until a person acts |
 | [M2](bugs/M2.md) | One lying relay keeps two honest operators behind NAT from linking |
@@ -253,6 +273,8 @@ Each file gives its status. Those that are open are the README's [known issues](
 | [M13](bugs/M13.md) | One member spoils 18% of a committee's aggregates |
 | [M14](bugs/M14.md) | An absence over an epoch's edge costs that epoch, and without finality it costs until a person vouches |
 | [M15](bugs/M15.md) | A reshuffle, or a source that rises in mid-epoch, costs the rest of the epoch |
+| [M16](bugs/M16.md) | a thief of the hot key can keep a member of an imported key out for as long as another member is dead |
+| [M20](bugs/M20.md) | A committee that restarts can wait for its clearing with no member down |
 | **The lab and the tests** | |
 | [J1](bugs/J1.md) | The lab could not judge a resharing beside aggregation or Gloas |
 | [J2](bugs/J2.md) | `devnet run` said "the promises held" when 41% of the possible duties landed |
