@@ -21,6 +21,12 @@ Its load was not lowered, and it does not skip. `workOf` in `e2e/turns_test.go` 
 `TestAFeeRecipientChangesTwiceAndNoDutyIsLost`, `TestARollingUpgradeMissesNoEligibleDuty` and the scenarios with `everyDutyLanded` allow no miss in real time.
 A machine that freezes fails them. They were not seen to fail otherwise, and to excuse a miss would weaken them.
 
+`TestReplacingRescuesACommitteeWithAByzantineAndADeadMember` failed twice while other work overloaded its cores. In the failure that was read, at `dda54b49`, the handovers ran over the edge of its 4 s epoch, and the moved validators lost that epoch.
+On quieter cores the steps from the watermark to the certificates took 0.8 s of the 3 s that they have, against 0.9 s at `c99aaf23`, in one run each. The test is unchanged.
+
+`make race` crashed inside Go's race detector in two runs of two, once the key manager had more tests in virtual time. Go 1.26 runs the due timers of one bubble in a single context of the detector, from several processors at once.
+Those packages now get one processor there.
+
 **Cost.** On under six cores, the largest set-up may take over a minute unnoticed: 158 s on two.
 
 **Tests.** Those of the table. `make race` now runs the relay's and the shell's tests that raced.
