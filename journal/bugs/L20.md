@@ -1,6 +1,6 @@
 # L20: the proof in a stop's stale draft is still good
 
-**Status.** Open. It was a lead at c99aaf23.
+**Status.** Open. It was a lead at c99aaf23. By reading, it was there: that proof names only the pool, the key and the generation, so it outlasted a takeover too.
 
 **How it showed.** An owner drafts `pool stop`, never applies it, and destroys the keystore. After a later mandate, a thief of the guardian's keys and of the hot key signs a new stop around the draft's proof, and the log takes it.
 The members would then erase their shares. No delay applies.

@@ -1,6 +1,6 @@
 # L22: a takeover of v0.1.0 leaves a withdrawn stop open, and only the dropped entries say so
 
-**Status.** Open. It is what the fix of [L11](L11.md) has left. No takeover that this release drafts is affected.
+**Status.** Open. It is what the fix of [L11](L11.md) has left. No takeover that this release drafts is affected. By reading, c99aaf23 had this too: no takeover of its closed a move.
 
 **How it showed.** A takeover in the form of v0.1.0 kept a stop, and dropped its withdrawal. The pool lost the dropped entry, and every operator lost its `pools/` folder.
 `pool resume` then carried out the stop with the hot key alone, and all four members erased their shares. With only the operators' `.dropped` files lost, it still refused.

@@ -1,6 +1,6 @@
 # S18: members in doubt about a takeover hand over, and their new shares sign beside the dropped successors
 
-**Status.** Open in part: the commands now refuse the case that showed it. Before the fix of [S1](S1.md), the same members signed with no takeover and no refresh.
+**Status.** Open in part: the commands now refuse the case that showed it. Before the fix of [S1](S1.md), the same members signed with no takeover and no refresh. By reading, c99aaf23 had this too: its gate asked neither whether members wait nor which witnesses are silent.
 
 **How it showed.** Eight validators moved to the four witnesses. The pool and the former members went back to old folders, while those four were away.
 The members were not cleared, and signed nothing. The guardian took over, and ran `pool refresh`, as their status advised. Once the four were back, six validators were slashed. Nobody lied, and no witness had lost an entry.

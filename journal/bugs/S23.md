@@ -16,3 +16,5 @@ A generation of which a sharing was dropped counts as from before the takeover. 
 **Cost.** A thief of a replaced guardian's keys, with 2f + 1 former witnesses, can make up an entry that holds a key for as long as its members wait. Their own vouches end that.
 
 **Tests.** `TestANewGuardianReleasesNoKeyWhoseMembersMayHaveHandedOver`, `TestAGenerationThatHasComeBackIsNotResharedWhileTheLostWitnessesAreSilent`, and a mutant for each.
+
+**Attacked.** By reading only, and nothing found beyond what is left of [S18](S18.md). The change only adds refusals. Tried: a generation that was dropped twice, a dropped lock, and an order that retires a witness, which does not lift the new refusal.

@@ -1,6 +1,6 @@
 # S26: restored members sign again if over f witnesses have lost the change, and all who know of it are off
 
-**Status.** Open. It is what the fixes of [S1](S1.md), [S3](S3.md) and [S17](S17.md) have left.
+**Status.** Open. It is what the fixes of [S1](S1.md), [S3](S3.md) and [S17](S17.md) have left. By reading, c99aaf23 had this too: restored members there asked no witness at all.
 
 **How it showed.** The four members were the pool's witnesses, and nobody lied. One was down during a move, and one was off afterwards. The other two came back from whole folders of before it.
 The three cleared each other, signed beside the new members, and all 8 validators were slashed. After a stop they voted over the exported history.

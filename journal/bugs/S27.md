@@ -1,6 +1,6 @@
 # S27: once the lost witnesses are retired, a key that only they know can be imported again
 
-**Status.** Open. It is what the fix of [S9](S9.md) has left.
+**Status.** Open. It is what the fix of [S9](S9.md) has left. By reading, c99aaf23 had this too: it waited for no silent witness, retired or not.
 
 **How it showed.** A key was imported to the four witnesses. They went out of reach, and the pool's folder went back to before the import. The guardian took over, and retired three of them.
 `pool import` then gave the key a second committee, with no warning. It did the same when the retired witnesses were truly dead, and the key was with later witnesses that only unseen entries had named.

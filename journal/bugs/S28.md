@@ -1,6 +1,6 @@
 # S28: the log forks if over f + 1 witnesses lose an entry, and a key can then be imported twice
 
-**Status.** Open. It is what lies beyond the bound of the fix of [S7](S7.md).
+**Status.** Open. It is what lies beyond the bound of the fix of [S7](S7.md). By reading, c99aaf23 had this too: a witness that had lost its log voted there at once.
 
 **How it showed.** Three witnesses of four decided an import while the fourth was down. All three then lost their `pools/` folders, the key's members were out of reach, and the pool's store was from a backup.
 All four witnesses answered, and `pool import` gave the key a second committee. Nobody lied.

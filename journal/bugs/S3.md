@@ -33,3 +33,6 @@ It also showed that an import with a history took any justified epoch that passe
 
 A takeover that drops a second import lost no history, even with the store lost: `TestATakeoverThatDropsASecondImportLosesNoHistory`.
 [A second reader](../evidence/key-life-second-review.md) broke the second of those fixes. It counted silent members as signing, so an import with no history overruled a fuller one that only they had. Over f members must now say that their checks have ended, and the cure waits until they do: `TestSilentMembersAreNoReasonToOverruleAFullerImport`.
+
+**Attacked again.** By reading only. The last fix only makes `logImportsAgain` rarer, and over f members that say so include an honest one whose check has ended.
+It still counts silent members towards 2f + 1. So if two of four have ended their checks, one waits, and only a silent one has the fuller certificate, a later import from an older store overrules that history. The command cannot tell it from a thief's watermark. c99aaf23 held no member back for it at all.

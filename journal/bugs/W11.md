@@ -15,3 +15,5 @@ A reload reads a node that shows another second than ours for a second more, and
 
 **Attacked.** The fix took a failing store for a lasting halt. But that ends by itself with the next write that works, so `--can-stop` said yes to an operator that a validator would need a slot later.
 It is now judged as any passing halt. That row of `TestOnlyALastingHaltMakesAStopFree` now expects a no, and failed first. Nothing was found in the reload's reading of a clock, which was only read.
+
+**Attacked again.** By reading only, and nothing found. After a failure the store's next commit writes a fresh file, so that halt does pass by itself. The change can only turn a yes into a no.

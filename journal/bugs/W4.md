@@ -19,3 +19,5 @@ A liar can pass for absent by naming another basis, as it could by silence. One 
 **Attacked.** Two holes, both fixed. A collector that heard of a fork between two partials checked the first against the new root, and called its sender a liar (`TestAForkThatIsLearntBetweenTwoPartialsMakesNoLiar`).
 A liar that named no basis was neither lying nor late, so nothing counted against it (`TestBadPartialsWithNoBasisCountAsNone`). By reading: a partial for a validator that has no duty still shows its sender present, as at `c99aaf23`.
 `scenarios/rolling-upgrade.yaml` was run twice with real processes, from the programs of `c99aaf23` to those of `a564c458`: with a dealer's keys, and with a DKG's. With one member dead, old and new members had to sign together. All 1,066 eligible duties landed in each run.
+
+**Attacked again.** By reading only, and nothing found in those two fixes. `goBy` only takes senders out of those that can be called liars, and a suspect's good partial is still combined.

@@ -13,3 +13,6 @@ An operator that was restored from its first backup said "ready", with seats tha
 **Cost.** Up to four calls in an epoch from each operator, for each pool. A witness that is called every minute keeps that pool's log in memory.
 
 **Tests.** `TestScriptAPolicyReachesACommitteeThatWasAway` and `TestScriptAnOperatorWithItsFirstBackupSaysThatItLacksShares` showed it. `TestACommitteeThatKeepsRunningGetsAPolicyThatItHasMissed` has members that never restart, and the status.
+
+**Attacked.** By reading only, and nothing found. Tried: a witness that is only a former peer, and so is not asked. It is dialled for each minute's announcement. A lying or silent witness costs one turn.
+`policy_lacking` goes by the member's own word of its log, and says nothing of a member that is silent.

@@ -20,3 +20,5 @@ A stuck spare beside a sound node is a warning. `doctor` prints the node's own h
 - A node on another branch still passes: [W33](W33.md).
 
 One run of 160 slots, with epochs of 4 slots and 40% of the blocks missing, raised no alarm at any of four operators. The mender and the standing rule read none of this.
+
+**Attacked again.** By reading only, and nothing found in those two fixes. Only the node that the operator keeps to can dissent, so a stuck spare raises no problem. `doctor` misses a stuck node whose clock is as far behind as its head, but then judges that clock.

@@ -360,4 +360,16 @@ A reader who had written none of them read the changes to tests in `dadced36`, `
 | `make race` gives the packages with virtual time one processor | The same tests run, and the detector goes by the order of events. It is a little weaker: one processor tries fewer orders, so a race on a path that only true parallel work reaches can be missed. The share database and the monitor keep all processors |
 | `make race` skips the sweeps of two packages | That is one test, `TestASecondPoolCannotKeepANewValidatorOutOfService`, which is newer than `c99aaf23`. `make sweeps` runs it, without the detector |
 
-That reader made the row "a failing store" of `TestOnlyALastingHaltMakesAStopFree` expect a no ([W11](../bugs/W11.md)). **Nobody else has checked that.**
+That reader made the row "a failing store" of `TestOnlyALastingHaltMakesAStopFree` expect a no ([W11](../bugs/W11.md)). Another reader has checked that by reading: **it is right, and stricter.**
+The store tries a fresh file at each commit, and the engine ends the halt with the first that works. So the row's validator may need the operator in the next slot. The set-up and the other rows are unchanged, and "an unknown fork" still wants a yes.
+
+### What the parts above had not listed
+
+That reader also went through each line that the test files of `c99aaf23` have lost, up to `c9735d28`, and searched their new lines for skips and marks. No further assertion was removed or loosened, and no test file was deleted. These changes were not listed.
+
+| Change | Verdict |
+|---|---|
+| The histories' `noteSigners` counts a member only if it passes the fence | As strict in the old histories, which have no fence. Only those with a clearing count fewer signers |
+| `TestALeaderThatLiedLatelyIsPassedOver`, and its watcher of proposals | Stricter: it also bounds when the next leader proposes |
+| `shiftGenesis` calls `shiftGenesisAndHang` | As strict: the same two requests hang |
+| The comment of `TestADenseAnswerTakesLittleMemory` names 33 MiB, and not 48 | Its body is unchanged |
