@@ -275,6 +275,7 @@ Each file gives its status. Those that are open are the README's [known issues](
 | [M15](bugs/M15.md) | A reshuffle, or a source that rises in mid-epoch, costs the rest of the epoch |
 | [M16](bugs/M16.md) | a thief of the hot key can keep a member of an imported key out for as long as another member is dead |
 | [M20](bugs/M20.md) | A committee that restarts can wait for its clearing with no member down |
+| [M21](bugs/M21.md) | Two liars of 7 that echo the first votes cost an epoch's first vote |
 | **The lab and the tests** | |
 | [J1](bugs/J1.md) | The lab could not judge a resharing beside aggregation or Gloas |
 | [J2](bugs/J2.md) | `devnet run` said "the promises held" when 41% of the possible duties landed |

@@ -17,7 +17,7 @@ A lead: count them, and let the present guardian say once that a dropped entry i
 
 **Tests.** `TestNoKeyIsImportedWhileWitnessesWhoseAdmissionWasDroppedAreUnheard`, and a mutant. `TestANewGuardianImportsNoKeyWhileDroppedWitnessesAreUnheard` shows what is left, and is marked as expected to fail.
 
-**Attacked.** One more way is open, and was shown once by a trial that is not yet among the tests. The gate knows a dropped entry's witnesses by their ids alone.
+**Attacked.** One more way is open, which `TestOperatorsWithTheIDsOfDroppedWitnessesDoNotAnswerForThem` shows, marked as expected to fail. The gate knows a dropped entry's witnesses by their ids alone.
 After the first case's takeover, three other operators with the same ids were admitted. Their answers counted for the true witnesses, and the key got a second committee.
 An id is derived from the identity key unless `init --id` names it, so it takes ids that were chosen by hand. By reading, c99aaf23 did not refuse that import either.
 A lead: hold each answer, and each retirement, against the identity that the dropped admission names.

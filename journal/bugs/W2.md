@@ -1,6 +1,6 @@
 # W2: One liar gets a target signed that no honest node names
 
-**Status.** Fixed, but for [W27](W27.md). The fix lets two liars of 7 cost a vote: see the last part. Found at `c99aaf23`.
+**Status.** Fixed, but for [W27](W27.md). The fix lets two liars of 7 cost a vote: see [M21](M21.md). Found at `c99aaf23`.
 
 **How it showed.** In an epoch's first slot, a lying leader proposed the last block but one as the target, and it landed. Breaks P19 of [the promises](../evidence/promises.md).
 
@@ -26,7 +26,7 @@ A leader no longer fell back on an earlier head for a sync message, which cost a
 A liar that echoes each member's first vote, or waits for a late member's report, got nowhere. A node that is later than a round's time is [W27](W27.md).
 
 **Attacked again.** By reading, QBFT's safety is untouched. `NoteTurn` and `GiveUpFirstVotes` only decide whether a member casts its one vote of a round, for a proposal that is already justified. A value that a quorum has prepared needs neither.
-**But the fix costs votes that landed at `c99aaf23`.** The trial was `TestALiarThatEchoesEachFirstVoteDoesNotBlockTheFallback` with 7 members, two liars and near links. It is not yet among the tests.
+**But the fix costs votes that landed at `c99aaf23`.** The trial was `TestALiarThatEchoesEachFirstVoteDoesNotBlockTheFallback` with 7 members, two liars and near links. It is now the test of [M21](M21.md).
 The honest nodes were 0, 0, 1, 1 and 2 blocks behind, or 0, 0, 1, 2 and 2. Of 42 cases, 12 missed the vote, against none at `c99aaf23`. In each, a liar led the second or third round, and the echoes came within 300 ms.
 By reading, the echoes make each member hear f + 1 first votes, and a silent leader has had no turn. So f honest leaders must fail too, and the fallback can take until round 2f + 2, where the timers allow for f + 2.
 It takes three heads in an epoch's first slot, and nothing is slashable.

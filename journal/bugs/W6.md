@@ -1,6 +1,6 @@
 # W6: `pool policy` hides the policy in force, and can succeed without acting
 
-**Status.** Fixed, but the fix lets whoever can write the pool's folder bring an abandoned policy back: see the last part.
+**Status.** Fixed.
 
 **How it showed.** With two changes scheduled, `pool policy` did not show where the fees went. `--fee-recipient X` ordered nothing if X was due in 99,000 epochs, and `--gas-limit` alone brought X forward.
 
@@ -21,6 +21,7 @@ A series now counts only if each mandate names the one before. `TestAPlantedSeri
 By reading: only `pool policy` tells of what is owed, and `pool apply` of a policy that was drafted in another folder forgets it without a word.
 
 **Attacked a third time.** That last fix is not enough. Any mandate that is drafted after a policy names it, so the two follow each other without being a series.
-The trial was `TestAPlantedSeriesBringsNoAbandonedPolicyBack`, with the abandoned policy signed after the other was in force, and then overtaken by other mandates. It is not yet among the tests.
+The trial was `TestAPlantedSeriesBringsNoAbandonedPolicyBack`, with the abandoned policy signed after the other was in force, and then overtaken by other mandates.
 `pool apply` refused the abandoned one. Once it was planted, a change of the graffiti signed its fee recipient anew, with no error. c99aaf23 kept no such series. Nothing is slashable.
-A lead: have the hot key sign the file, or bring back only policies that the log had scheduled before the series' first mandate.
+A policy now comes back only if the log had one scheduled for that epoch before the series began, and only with that one's fee recipient or the change's. `TestAPlantedDraftThatFollowsThePolicyInForceIsNotBroughtBack` failed first.
+The cost: if the change that brings a schedule back is cut short too, the next one can fail once, and names what to order again. The other fields of a policy are not held against the log.

@@ -152,3 +152,35 @@ func TestANewGuardianImportsNoKeyWhileDroppedWitnessesAreUnheard(t *testing.T) {
 		w.oneCommittee(keys[0].Secret.PublicKey())
 	})
 }
+
+// The gate knows the witnesses of a dropped entry by their ids alone.
+func TestOperatorsWithTheIDsOfDroppedWitnessesDoNotAnswerForThem(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "S24", `generation 0 is with .*, and with`)
+	shape{operators: 12, strangers: 4, capacity: 10}.run(t, func(w *world) {
+		keys, far := oneKey(), []id{13, 14, 15, 16}
+		w.importUnderDroppedWitnesses(keys, far...)
+		real := map[id]*node{}
+		for _, m := range far[:3] {
+			real[m] = w.nodes[m]
+			n := w.newNode(m, 10)
+			n.folder += "-other"
+			w.nodes[m] = n
+		}
+		w.serve(w.pool.Definition())
+		for _, m := range far[:3] {
+			n := w.nodes[m]
+			n.start()
+			w.admit(m)
+		}
+		w.startEach(four...)
+		_, err := w.importTo(keys, 9, 10, 11, 12)
+		t.Logf("import: %v", err)
+		w.killEach(far[:3]...)
+		for m, n := range real {
+			w.nodes[m].last.running.Wait()
+			w.nodes[m] = n
+		}
+		w.oneCommittee(keys[0].Secret.PublicKey())
+	})
+}

@@ -49,9 +49,11 @@ func (p *Pool) OwedPolicies() (owed []poollog.PoolPolicy, overtaken bool, _ erro
 			continue
 		}
 		owed, overtaken = nil, *series[inForce-1].Policy != state.Policies[len(state.Policies)-1]
+		ended := p.scheduleBefore(series[0].Digest())
 		for _, m := range series[inForce:] {
 			owed = append(owed, *m.Policy)
-			overtaken = overtaken || m.Verify(state.Pool, state.Guardian) != nil
+			overtaken = overtaken || m.Verify(state.Pool, state.Guardian) != nil ||
+				!bringsBack(*m.Policy, ended, series[0].Policy.Policy)
 		}
 		if !overtaken {
 			break
@@ -60,7 +62,32 @@ func (p *Pool) OwedPolicies() (owed []poollog.PoolPolicy, overtaken bool, _ erro
 	return owed, overtaken, nil
 }
 
-// followEachOther reports whether each mandate names the one before. Only then has the guardian signed them as a series.
+// scheduleBefore returns the policies that the log's mandates had set before this one.
+func (p *Pool) scheduleBefore(mandate manifest.Digest) (schedule []poollog.PoolPolicy) {
+	for _, decided := range p.log.Entries() {
+		m := decided.Mandate
+		if m == nil || m.Policy == nil {
+			continue
+		}
+		if m.Digest() == mandate {
+			break
+		}
+		schedule = filter(schedule, func(earlier poollog.PoolPolicy) bool { return earlier.From < m.Policy.From })
+		schedule = append(schedule, *m.Policy)
+	}
+	return schedule
+}
+
+// bringsBack reports whether a policy was on the ended schedule, and pays whom it paid there or whom the change names.
+// Anybody who can write the folder can put a signed but abandoned draft into a series, so the log must bear it out.
+func bringsBack(owed poollog.PoolPolicy, ended []poollog.PoolPolicy, changed manifest.Policy) bool {
+	pays := owed.Policy.FeeRecipient
+	return slices.ContainsFunc(ended, func(was poollog.PoolPolicy) bool {
+		return was.From == owed.From && (pays == was.Policy.FeeRecipient || pays == changed.FeeRecipient)
+	})
+}
+
+// followEachOther reports whether each mandate names the one before, as those of a series do.
 func followEachOther(mandates []poollog.Mandate) bool {
 	for i := 1; i < len(mandates); i++ {
 		if mandates[i].Previous != mandates[i-1].Digest() {
@@ -81,7 +108,8 @@ func (p *Pool) meantPolicies() (all []poollog.PoolPolicy, someOwed bool, _ error
 		lost = append(lost, fmt.Sprintf("the policy due in epoch %d, with the fee recipient %v",
 			policy.From, policy.Policy.FeeRecipient))
 	}
-	err = fmt.Errorf("an unfinished change has ended %s. The policy or the guardian has changed since, so nothing "+
-		"is brought back: read `splitkey pool policy`, and order again what you want", strings.Join(lost, ", and "))
+	err = fmt.Errorf("an unfinished change has ended %s. The policy or the guardian has changed since, or the log "+
+		"does not bear that out, so nothing is brought back: "+
+		"read `splitkey pool policy`, and order again what you want", strings.Join(lost, ", and "))
 	return nil, false, errors.Join(err, p.forgetSeries())
 }
