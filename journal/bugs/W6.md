@@ -26,6 +26,9 @@ The trial was `TestAPlantedSeriesBringsNoAbandonedPolicyBack`, with the abandone
 A policy now comes back only if the log had one scheduled for that epoch before the series began, and only with that one's fee recipient or the change's. `TestAPlantedDraftThatFollowsThePolicyInForceIsNotBroughtBack` failed first.
 The cost: if the change that brings a schedule back is cut short too, the next one can fail once, and names what to order again. The other fields of a policy are not held against the log.
 
-**Attacked a fourth time.** A way is still open, because the log cannot tell a schedule that was called off from one that a series has yet to bring back: in a trial that is not yet among the tests, a policy was scheduled for epoch 60 and called off by one for epoch 50, and then a draft for epoch 60 was signed and abandoned.
+**Attacked a fourth time.** A way was still open, because the log cannot tell a schedule that was called off from one that a series has yet to bring back: in a trial, a policy was scheduled for epoch 60 and called off by one for epoch 50, and then a draft for epoch 60 was signed and abandoned.
 Once that draft was planted behind the policy in force, a change of the graffiti signed its gas limit anew with no error, and its fee recipient too, which has to be the one that was called off or the one in force.
 An honest change that was cut short twice lost its schedule, but the next one failed and named it; a policy does not wait for the guardian's delay, by reading, and takeovers were not tried.
+
+**The design changed.** The log cannot tell a series from a plant, so that rule is gone again, and its cost with it. A series' file is now named by an HMAC of its mandates under the hot key.
+Any other file brings nothing back: the next change fails once, and names what it held. So does a true series after a change of the hot key. `TestAPlantedDraftForAnEpochThatWasCalledOffIsNotBroughtBack` failed first.

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -23,9 +25,19 @@ func (p *Pool) keepSeries(mandates []poollog.Mandate) error {
 	if len(mandates) < 2 || mandates[0].Policy == nil || !followEachOther(mandates) {
 		return nil
 	}
-	first := mandates[0].Digest()
-	path := p.path(unfinishedPolicyDir, fmt.Sprintf("%x.json", first[:6]))
-	return manifest.Save(path, poollog.MandateFile{Mandates: mandates})
+	return manifest.Save(p.seriesPath(mandates), poollog.MandateFile{Mandates: mandates})
+}
+
+// seriesPath names a series' file by a code that only the hot key can make.
+// Otherwise whoever can write the folder could put a signed but abandoned draft into a series.
+func (p *Pool) seriesPath(mandates []poollog.Mandate) string {
+	code := hmac.New(sha256.New, p.key)
+	code.Write([]byte("splitkey unfinished policy"))
+	for _, m := range mandates {
+		digest := m.Digest()
+		code.Write(digest[:])
+	}
+	return p.path(unfinishedPolicyDir, fmt.Sprintf("%x.json", code.Sum(nil)))
 }
 
 // forgetSeries comes after the last mandate of a change of policy.
@@ -33,6 +45,7 @@ func (p *Pool) forgetSeries() error { return os.RemoveAll(p.path(unfinishedPolic
 
 // OwedPolicies returns the scheduled policies that an unfinished change has ended, and has yet to bring back.
 // If overtaken is set, somebody else has changed the policy since, so they may no longer be wanted as they are.
+// It is also set for a series that this hot key did not keep.
 func (p *Pool) OwedPolicies() (owed []poollog.PoolPolicy, overtaken bool, _ error) {
 	state := p.State()
 	for _, path := range manifest.Files(p.path(unfinishedPolicyDir)) {
@@ -49,42 +62,16 @@ func (p *Pool) OwedPolicies() (owed []poollog.PoolPolicy, overtaken bool, _ erro
 			continue
 		}
 		owed, overtaken = nil, *series[inForce-1].Policy != state.Policies[len(state.Policies)-1]
-		ended := p.scheduleBefore(series[0].Digest())
+		overtaken = overtaken || path != p.seriesPath(file.Mandates)
 		for _, m := range series[inForce:] {
 			owed = append(owed, *m.Policy)
-			overtaken = overtaken || m.Verify(state.Pool, state.Guardian) != nil ||
-				!bringsBack(*m.Policy, ended, series[0].Policy.Policy)
+			overtaken = overtaken || m.Verify(state.Pool, state.Guardian) != nil
 		}
 		if !overtaken {
 			break
 		}
 	}
 	return owed, overtaken, nil
-}
-
-// scheduleBefore returns the policies that the log's mandates had set before this one.
-func (p *Pool) scheduleBefore(mandate manifest.Digest) (schedule []poollog.PoolPolicy) {
-	for _, decided := range p.log.Entries() {
-		m := decided.Mandate
-		if m == nil || m.Policy == nil {
-			continue
-		}
-		if m.Digest() == mandate {
-			break
-		}
-		schedule = filter(schedule, func(earlier poollog.PoolPolicy) bool { return earlier.From < m.Policy.From })
-		schedule = append(schedule, *m.Policy)
-	}
-	return schedule
-}
-
-// bringsBack reports whether a policy was on the ended schedule, and pays whom it paid there or whom the change names.
-// Anybody who can write the folder can put a signed but abandoned draft into a series, so the log must bear it out.
-func bringsBack(owed poollog.PoolPolicy, ended []poollog.PoolPolicy, changed manifest.Policy) bool {
-	pays := owed.Policy.FeeRecipient
-	return slices.ContainsFunc(ended, func(was poollog.PoolPolicy) bool {
-		return was.From == owed.From && (pays == was.Policy.FeeRecipient || pays == changed.FeeRecipient)
-	})
 }
 
 // followEachOther reports whether each mandate names the one before, as those of a series do.
@@ -108,8 +95,8 @@ func (p *Pool) meantPolicies() (all []poollog.PoolPolicy, someOwed bool, _ error
 		lost = append(lost, fmt.Sprintf("the policy due in epoch %d, with the fee recipient %v",
 			policy.From, policy.Policy.FeeRecipient))
 	}
-	err = fmt.Errorf("an unfinished change has ended %s. The policy or the guardian has changed since, or the log "+
-		"does not bear that out, so nothing is brought back: "+
+	err = fmt.Errorf("an unfinished change has ended %s. The policy or a key has changed since, or this folder's "+
+		"hot key did not begin that change. So nothing is brought back: "+
 		"read `splitkey pool policy`, and order again what you want", strings.Join(lost, ", and "))
 	return nil, false, errors.Join(err, p.forgetSeries())
 }
