@@ -1,6 +1,6 @@
 # W6: `pool policy` hides the policy in force, and can succeed without acting
 
-**Status.** Fixed.
+**Status.** Fixed as first found, and open for a change that was cut short: see the fifth attack. Listed under the README's [known issues](../../README.md#known-issues).
 
 **How it showed.** With two changes scheduled, `pool policy` did not show where the fees went. `--fee-recipient X` ordered nothing if X was due in 99,000 epochs, and `--gas-limit` alone brought X forward.
 
@@ -32,3 +32,7 @@ An honest change that was cut short twice lost its schedule, but the next one fa
 
 **The design changed.** The log cannot tell a series from a plant, so that rule is gone again, and its cost with it. A series' file is now named by an HMAC of its mandates under the hot key.
 Any other file brings nothing back: the next change fails once, and names what it held. So does a true series after a change of the hot key. `TestAPlantedDraftForAnEpochThatWasCalledOffIsNotBroughtBack` failed first.
+
+**Attacked a fifth time.** The planted drafts no longer come back, but a true series keeps its name for good: a copy that was put back after its schedule had been called off, by a change from the same first epoch, had the called-off fee recipient signed anew with no error (`TestASeriesThatIsPutBackBringsNoCalledOffPolicyBack`), because `OwedPolicies` compares the log's last policy by value, and does not ask which mandate set it.
+Applying a policy that was drafted without the owed schedule forgets that schedule, also with no error (`TestApplyingAPolicyForgetsNoOwedScheduleSilently`); both tests are marked as expected to fail, and no fix has been tried.
+By reading, deleting the file loses the schedule silently too, and no command is blocked for good, since a file that cannot be read is named for removal.
