@@ -33,6 +33,7 @@ An honest change that was cut short twice lost its schedule, but the next one fa
 **The design changed.** The log cannot tell a series from a plant, so that rule is gone again, and its cost with it. A series' file is now named by an HMAC of its mandates under the hot key.
 Any other file brings nothing back: the next change fails once, and names what it held. So does a true series after a change of the hot key. `TestAPlantedDraftForAnEpochThatWasCalledOffIsNotBroughtBack` failed first.
 
-**Attacked a fifth time.** The planted drafts no longer come back, but a true series keeps its name for good: a copy that was put back after its schedule had been called off, by a change from the same first epoch, had the called-off fee recipient signed anew with no error (`TestASeriesThatIsPutBackBringsNoCalledOffPolicyBack`), because `OwedPolicies` compares the log's last policy by value, and does not ask which mandate set it.
-Applying a policy that was drafted without the owed schedule forgets that schedule, also with no error (`TestApplyingAPolicyForgetsNoOwedScheduleSilently`); both tests are marked as expected to fail, and no fix has been tried.
+**Attacked a fifth time.** The planted drafts no longer come back, but a true series keeps its name for good: a copy that was put back after its schedule had been called off, by a change from the same first epoch, had the called-off fee recipient signed anew with no error (`TestASeriesThatIsPutBackBringsNoCalledOffPolicyBack`), because `OwedPolicies` compared the log's last policy by value, and did not ask which mandate set it.
+Applying a policy that was drafted without the owed schedule forgets that schedule, also with no error (`TestApplyingAPolicyForgetsNoOwedScheduleSilently`).
+The first is fixed: a series counts only while the log's last policy mandate is its own. Nobody has attacked that. The second test is marked as expected to fail, and no fix has been tried.
 By reading, deleting the file loses the schedule silently too, and no command is blocked for good, since a file that cannot be read is named for removal.

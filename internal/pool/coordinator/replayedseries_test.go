@@ -13,7 +13,6 @@ import (
 
 // Somebody without a key copies a true series, and puts it back once its schedule has been called off.
 func TestASeriesThatIsPutBackBringsNoCalledOffPolicyBack(t *testing.T) {
-	known.Bug(t, "W6", `the fees will go to the recipient that was called off`)
 	inWorld(t, 4, func(w *world) {
 		const later = 100_000
 		right, wrong := w.pool.Definition().Policy.FeeRecipient, duty.Address{6}

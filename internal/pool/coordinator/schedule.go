@@ -61,7 +61,7 @@ func (p *Pool) OwedPolicies() (owed []poollog.PoolPolicy, overtaken bool, _ erro
 		if inForce < 1 {
 			continue
 		}
-		owed, overtaken = nil, *series[inForce-1].Policy != state.Policies[len(state.Policies)-1]
+		owed, overtaken = nil, series[inForce-1].Digest() != p.lastPolicyMandate()
 		overtaken = overtaken || path != p.seriesPath(file.Mandates)
 		for _, m := range series[inForce:] {
 			owed = append(owed, *m.Policy)
@@ -72,6 +72,16 @@ func (p *Pool) OwedPolicies() (owed []poollog.PoolPolicy, overtaken bool, _ erro
 		}
 	}
 	return owed, overtaken, nil
+}
+
+// lastPolicyMandate returns the digest of the log's last mandate that sets the pool's policy, or zero.
+func (p *Pool) lastPolicyMandate() manifest.Digest {
+	for _, decided := range slices.Backward(p.log.Entries()) {
+		if m := decided.Mandate; m != nil && m.Policy != nil {
+			return m.Digest()
+		}
+	}
+	return manifest.Digest{}
 }
 
 // followEachOther reports whether each mandate names the one before, as those of a series do.
