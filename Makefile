@@ -58,10 +58,16 @@ sweeps: ## the tests that try many seeds, or a crash at every step, and other sl
 	go test -timeout 30m -run '$(SWEEPS)' ./cmd/... ./internal/...
 	go test -timeout 30m ./internal/lab/virtual -run '^TestWrongFields$$' -wrong-fields-sample 8
 
+# The scripts derive keys in bursts, and the flood takes what it can get. So neither runs beside the tests that keep short slots.
+SCRIPTS := ^TestScript
+FLOOD   := ^TestAnOperatorStaysSmallAndSignsThroughAFloodOfLines
+
 scenarios: ## every test with real processes, as many at once as the cores can carry; the largest needs more than two cores
 	@$(start-logs)
 	@status=0; \
-	$(call go-test,e2e,-timeout 3h -count=1 ./e2e/) || status=1; \
+	$(call go-test,e2e,-timeout 3h -count=1 ./e2e/ -skip '$(SCRIPTS)|$(FLOOD)') || status=1; \
+	$(call go-test,scripts,-timeout 3h -count=1 ./e2e/ -run '$(SCRIPTS)') || status=1; \
+	$(call go-test,flood,-timeout 3h -count=1 ./e2e/ -run '$(FLOOD)') || status=1; \
 	$(summarise) && exit $$status
 
 virtual-scenarios: ## the fault scenarios again, as whole operators in virtual time: five minutes of one core
