@@ -21,6 +21,9 @@ const (
 	roomOfACore = 130
 	leastWork   = 12 // what even the smallest scenario takes, to start and to be audited
 
+	// The reckoning leaves out bursts and DKGs, and a large machine may share its cores. So the rest stay free.
+	mostCores = 12
+
 	// Some tests take all the processor that they can get.
 	browserWork     = 2 * roomOfACore
 	walkThroughWork = 2 * roomOfACore // each of its commands derives a key from a password
@@ -28,7 +31,7 @@ const (
 )
 
 var (
-	allRoom  = int64(roomOfACore * runtime.GOMAXPROCS(0))
+	allRoom  = int64(roomOfACore * min(runtime.GOMAXPROCS(0), mostCores))
 	freeRoom = semaphore.NewWeighted(allRoom)
 	haveRoom sync.Map // the names of the tests that hold room
 )

@@ -27,6 +27,9 @@ On quieter cores the steps from the watermark to the certificates took 0.8 s of 
 `TestPoolServeAndStatus` failed once in `make scenarios`, at `aea889bf`: two of four operators reported no beacon node while the chain ran, on slots of one second. Their logs were not kept, so the cause is not proved.
 The new scripts ran beside it, and the load average reached 150 on 32 cores soon after. The scripts and the flood of calls now run after the other tests. No test has changed.
 
+The next run, at `eb2858e4`, failed three others: the mending beside liars, the rolling upgrade, and the replacement above. Duties were slow, and a signature check took 1.8 ms; shortly before, the host had withheld 15% of the processor.
+The first two had passed at `dda54b49` with the room of 13 cores. So the tests now fill at most 12 cores of any machine. `make scenarios` has not been run whole since.
+
 `make race` crashed inside Go's race detector in two runs of two, once the key manager had more tests in virtual time. Go 1.26 runs the due timers of one bubble in a single context of the detector, from several processors at once.
 Those packages now get one processor there.
 
