@@ -1,11 +1,16 @@
 # M2: One lying relay keeps two honest operators behind NAT from linking
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed.
 
-**How it showed.** One lying relay keeps two honest operators behind NAT from linking. 0 of 27 duties land, with three honest relays up. Breaks P4, and P64 of [the promises](../evidence/promises.md).
+**How it showed.** 0 of 27 duties landed, with three honest relays up. Breaks P4, and P64 of [the promises](../evidence/promises.md).
 
-**Cause.** It repeats the caller's knock in tunnels of its own, and `network.answer` evicts the real caller. A knock that is repeated at an open port looks as bad.
+**Cause.** The relay repeated the caller's knock in tunnels of its own. The repeats waited in the same room as the real caller, and evicted it. All tunnels counted as one host there. The same worked at an open port from a few addresses, and against a pool's call.
 
-**Lead.** Begin with the cause. A trial patch was written to show it, and is no fix.
+**Fix.** A knock is *doubtful* unless it comes through a tunnel that its own key has opened, or is stamped for the way that it has come and for about this minute, and comes for the first time. The stamp is half of the nonce, so the signature covers it.
+Doubtful callers and the others are each sure of half a room. A room is fair to each key that opens tunnels, as it is to each host.
+To refuse every knock in another key's tunnel would have been simpler. But an operator visits a witness with the reader key, through a tunnel of its own.
 
-**Tests.** Marked as expected to fail: `TestOneRelayCannotKeepHonestOperatorsFromLinking` (`internal/lab/virtual`).
+**Cost.** A knock's nonce has 64 random bits, where it had 128. It only guards the answer, and TLS authenticates the link. Up to 4 KiB of stamps are kept for each key.
+Earlier builds take the stamp for a nonce, and link as before. Their own knocks have no stamp, and nor has a caller's whose clock is a minute or two off. Those can still be crowded out at an open port by a relay with several addresses.
+
+**Tests.** `TestOneRelayCannotKeepHonestOperatorsFromLinking` (`internal/lab/virtual`), `TestRepeatedKnocksEvictNoRealCaller`, `TestWhichKnocksAreDoubted` (`internal/base/p2p`).

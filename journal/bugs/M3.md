@@ -1,11 +1,15 @@
 # M3: One member uses up another's budget at the relays
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed.
 
-**How it showed.** One member uses up another's budget at the relays. With real processes, 7 of 12 proposals landed. Breaks P4, and P64 of [the promises](../evidence/promises.md).
+**How it showed.** With real processes, 7 of 12 proposals landed. Breaks P4, and P64 of [the promises](../evidence/promises.md).
 
-**Cause.** `Conn.takeSegment` acknowledges every copy, at the victim's cost, in the queue of its votes.
+**Cause.** A line had one queue, and was written faster than the relay reads. So whatever another key had us send held up our votes: here an acknowledgement for each copy of a segment, but long replies do the same. At the relay too, two keys could fill the queue of a line.
 
-**Lead.** Limit packets for each relay and key, and pace our own line fairly.
+**Fix.** A line's queue has a lane for each key, at both ends, and the lanes take turns. A full queue drops from its longest lane.
+We write to a relay at 7/8 of the pace at which it reads, so that the waiting happens in our lanes. A tunnel's end takes 1,024 segments a second from one key through one relay, after a burst of 4,096.
 
-**Tests.** Marked as expected to fail: `TestOneMemberCannotUseUpAnothersBudgetAtTheRelays` (`internal/lab/virtual`).
+**Cost.** An operator sends 1.75 MiB a second through one relay, where it sent 2, after a burst of 14 MiB, where it had 16. No format changes.
+The pace does not know when a relay's budget for all keys has run short, or when our own uplink is thinner. Then the waiting is in the network again.
+
+**Tests.** `TestOneMemberCannotUseUpAnothersBudgetAtTheRelays` (`internal/lab/virtual`), `TestWhatOtherKeysHaveUsSendDelaysNoVote`, `TestSeveralKeysThatFillAQueueLeaveRoomForAVote` (`internal/base/relay`), `TestAFloodOfSegmentsGetsFewAcknowledgementsAndShutsNoOtherRelay` (`internal/base/tunnel`).

@@ -43,6 +43,7 @@ const (
 type clientRooms struct {
 	calling room // between their knock and the end of their handshake
 	served  room
+	knocks  knocks // of a key; unused for a pool
 }
 
 func (n *network) roomsOf(key ed25519.PublicKey) *clientRooms {
@@ -99,6 +100,7 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 	}
 	rooms := n.roomsOf(key)
 	callingOfPools, servedOfPools := n.poolRoomsOf(key)
+	s.doubtful = rooms.knocks.doubts(s, exchange)
 	defer rooms.calling.leave(s)
 	callingOfPools.enter(s, string(key))
 	defer callingOfPools.leave(s)

@@ -2,7 +2,6 @@ package p2p
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +17,7 @@ import (
 // A client puts its pass between its hello and its nonce: one byte for the length, which may be zero, and the pass.
 //
 // The knock comes with the caller's first bytes, so a real caller never waits among strangers.
-// An eavesdropper can repeat a knock, so a knock earns only a place to wait in.
+// An eavesdropper can repeat a knock, so a knock earns only a place to wait in: see knock.go.
 // The answer and the confirmation cover the other side's nonce, and cannot be repeated.
 // The proofs only decide who is worth any work. TLS alone authenticates the link.
 type step byte
@@ -56,11 +55,7 @@ func (p *proofs) signed(s step, signer, verifier hello) []byte {
 
 // prove writes a prefix, a nonce if the step has one, and our signature.
 func (p *proofs) prove(s step, prefix ...byte) error {
-	var nonce []byte
-	if s != stepConfirmation {
-		nonce = make([]byte, nonceSize)
-		_, _ = rand.Read(nonce) // never fails
-	}
+	nonce := p.drawNonce(s)
 	p.nonces = append(p.nonces, nonce...)
 	_, err := p.conn.Write(slices.Concat(prefix, nonce, ed25519.Sign(p.identity, p.signed(s, p.own, p.other))))
 	return err

@@ -8,16 +8,23 @@ import (
 
 // room bounds a set of inbound connections: those of strangers, of one peer, or of the clients of one key or pool.
 // A connection can be evicted only by another in the same room.
+// The doubtful connections and the others are each sure of half the room.
 type room struct {
 	mu        sync.Mutex
 	capacity  int
 	occupants []occupant // oldest first
-	byGroup   map[any]*int
+	byGroup   map[group]*int
+	doubtful  int // occupants
+}
+
+type group struct {
+	name     any
+	doubtful bool
 }
 
 type occupant struct {
 	socket  *socket
-	group   any
+	group   group
 	ofGroup *int // how many occupants are of that group
 	evict   func()
 }
@@ -28,15 +35,19 @@ func (r *room) resize(capacity int) {
 	r.capacity = capacity
 }
 
-// enter adds s. When the room is full, the host with the most connections loses its oldest one.
-func (r *room) enter(s *socket) { r.enterAs(s, s.remote(), s.hangUp) }
+// enter adds s. When the room is full, the origin with the most connections loses its oldest one.
+func (r *room) enter(s *socket) { r.enterAs(s, s.origin(), s.hangUp) }
 
-// enterAs is enter for a room that is fair to other groups than hosts. It calls evict if s loses its place.
-func (r *room) enterAs(s *socket, group any, evict func()) {
+// enterAs is enter for a room that is fair to other groups than origins. It calls evict if s loses its place.
+func (r *room) enterAs(s *socket, name any, evict func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.byGroup == nil {
-		r.byGroup = map[any]*int{}
+		r.byGroup = map[group]*int{}
+	}
+	group := group{name, s.doubtful}
+	if group.doubtful {
+		r.doubtful++
 	}
 	if r.byGroup[group] == nil {
 		r.byGroup[group] = new(int)
@@ -44,7 +55,14 @@ func (r *room) enterAs(s *socket, group any, evict func()) {
 	*r.byGroup[group]++
 	r.occupants = append(r.occupants, occupant{s, group, r.byGroup[group], evict})
 	if len(r.occupants) > r.capacity {
-		evicted := slices.MaxFunc(r.occupants, func(a, b occupant) int { return *a.ofGroup - *b.ofGroup })
+		mostAreDoubtful := 2*r.doubtful > len(r.occupants)
+		weight := func(o occupant) int {
+			if o.group.doubtful != mostAreDoubtful {
+				return 0
+			}
+			return *o.ofGroup
+		}
+		evicted := slices.MaxFunc(r.occupants, func(a, b occupant) int { return weight(a) - weight(b) })
 		evicted.evict()
 		r.remove(evicted.socket)
 	}
@@ -93,6 +111,9 @@ func (r *room) remove(s *socket) {
 	i := slices.IndexFunc(r.occupants, func(o occupant) bool { return o.socket == s })
 	if i < 0 {
 		return
+	}
+	if r.occupants[i].group.doubtful {
+		r.doubtful--
 	}
 	*r.occupants[i].ofGroup--
 	if *r.occupants[i].ofGroup == 0 {

@@ -15,7 +15,8 @@ type socket struct {
 	net.Conn
 	relayed       bool
 	trusted       bool
-	readUntrusted int // bytes read before it was trusted
+	doubtful      bool // its knock may be a repeat, and its caller has not confirmed it yet
+	readUntrusted int  // bytes read before it was trusted
 
 	closed atomic.Bool
 	cancel atomic.Pointer[context.CancelFunc]
@@ -55,6 +56,14 @@ func UntilHangUp(parent context.Context, client *tls.Conn) (context.Context, con
 		}
 	}
 	return ctx, cancel
+}
+
+// origin is what a room is fair to: the caller's host, or the key that has opened its tunnel.
+func (s *socket) origin() any {
+	if way := wayOf(s.RemoteAddr()); way != nil {
+		return string(way)
+	}
+	return s.remote()
 }
 
 func (s *socket) remote() netip.Addr {

@@ -8,6 +8,8 @@ import (
 	"io"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/splitkey/splitkey/internal/base/tunnel"
 )
 
@@ -30,9 +32,9 @@ const (
 )
 
 const (
-	// A line's queue holds queueRoom bytes at most, and half of that from any one key.
+	// A line's queue holds queueRoom bytes at most, and half of that for any one key.
 	queueRoom = 3 << 20
-	// batchSize is the most that goes into one write, unless one message is longer.
+	// batchSize is the most work that goes into one write, unless one message is more.
 	batchSize = 16 << 10
 	// writeTime is how long the other end may read nothing.
 	writeTime = 10 * time.Second
@@ -51,6 +53,17 @@ const (
 	messagePrice  = 256
 	notePrice     = 32 << 10 // a note may cost signature checks, and a long reply
 )
+
+func priceOf(kind byte, length int) int {
+	if kind == kindNote {
+		return max(length, notePrice)
+	}
+	return max(length, messagePrice)
+}
+
+// newPace returns how fast we write to one relay: a little slower than the relay reads. So what has to wait does so in
+// our own queue, where the keys take turns, and not in the network, where a vote would wait behind all of it.
+func newPace() *rate.Limiter { return rate.NewLimiter(workPerSecond*7/8, workBurst*7/8) }
 
 func encodeParty(party tunnel.Party) []byte {
 	return binary.BigEndian.AppendUint64(party.Key[:], party.Process)
@@ -72,10 +85,7 @@ func readMessage(ctx context.Context, r io.Reader, budgets ...budget) (kind byte
 	}
 	kind = header[0]
 	length := int(binary.BigEndian.Uint16(header[1:]))
-	price := max(length, messagePrice)
-	if kind == kindNote {
-		price = max(price, notePrice)
-	}
+	price := priceOf(kind, length)
 	for _, b := range budgets {
 		if err := b.WaitN(ctx, price); err != nil {
 			return 0, nil, err
@@ -104,14 +114,15 @@ func encodeMessage(kind byte, parts ...[]byte) []byte {
 // line is an authenticated connection to a relay, at either end. It has a writing goroutine only while it has messages.
 type line struct {
 	conn   *tls.Conn
-	wanted wantList // at the relay's end
+	wanted wantList      // at the relay's end
+	pace   *rate.Limiter // at the caller's end
 
 	*queues               // its mutex guards the fields below
 	place   *list.Element // among the waiting lines, while the queue has messages
 	ofKey   *int          // the bytes in the queues of all lines of the same key
-	queue   []queued
+	lanes   []*lane       // the queue; the first has its turn
+	laneOf  map[Key]*lane
 	bytes   int
-	bytesBy map[Key]int
 	writing bool
 	broken  bool
 	absent  map[Key]time.Time // at the caller's end: the keys that the relay has called absent, and when
@@ -119,13 +130,6 @@ type line struct {
 	pingedAt time.Time // zero unless an echo is awaited
 	echoTime time.Duration
 }
-
-type queued struct {
-	origin  Key // whom we forward the message for; zero for our own
-	message []byte
-}
-
-func (q queued) size() int { return max(len(q.message), messagePrice) }
 
 func newLine(conn *tls.Conn, all *queues, ofKey *int) *line {
 	return &line{conn: conn, queues: all, ofKey: ofKey, absent: map[Key]time.Time{}}
@@ -185,16 +189,16 @@ func (l *line) hangUp() { _ = l.conn.NetConn().Close() }
 
 func (l *line) send(kind byte, parts ...[]byte) { l.sendFor(Key{}, kind, parts...) }
 
-// sendFor never blocks. It drops the message if the queue has no room for it.
-func (l *line) sendFor(origin Key, kind byte, parts ...[]byte) {
-	q := queued{origin: origin, message: encodeMessage(kind, parts...)}
+// sendFor never blocks. It drops the message if the queue has no room for it. The cause is a packet's sender at the
+// relay's end, and its receiver at the caller's. It is zero for the line's own messages.
+func (l *line) sendFor(cause Key, kind byte, parts ...[]byte) {
+	message := encodeMessage(kind, parts...)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	isFull := l.bytes+q.size() > queueRoom || *l.ofKey+q.size() > keyRoom
-	if l.broken || isFull || l.bytesBy[origin]+q.size() > queueRoom/2 {
+	if l.broken || !l.makeRoom(cause, message) {
 		return
 	}
-	l.push(q)
+	l.push(cause, message)
 	if !l.writing {
 		l.writing = true
 		go l.write()
@@ -202,7 +206,10 @@ func (l *line) sendFor(origin Key, kind byte, parts ...[]byte) {
 }
 
 func (l *line) write() {
-	for batch := l.takeBatch(); batch != nil; batch = l.takeBatch() {
+	for batch, price := l.takeBatch(); batch != nil; batch, price = l.takeBatch() {
+		if l.pace != nil {
+			_ = l.pace.WaitN(context.Background(), price) // a short wait, which cannot fail
+		}
 		_ = l.conn.SetWriteDeadline(time.Now().Add(writeTime)) // fails only if the write will too
 		if _, err := l.conn.Write(batch); err != nil {
 			l.hangUp()
@@ -216,17 +223,21 @@ func (l *line) write() {
 }
 
 // takeBatch returns nil if the queue is empty. The writer must then end.
-func (l *line) takeBatch() (batch []byte) {
+func (l *line) takeBatch() (batch []byte, price int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for len(l.queue) > 0 && (batch == nil || len(batch)+len(l.queue[0].message) <= batchSize) {
-		q := l.pop()
+	for len(l.lanes) > 0 {
+		next := l.lanes[0].messages[0]
+		more := priceOf(next[0], len(next)-headerSize)
 		if batch == nil {
-			batch = q.message
+			batch = l.pop()
+		} else if price+more <= batchSize {
+			batch = append(batch, l.pop()...)
 		} else {
-			batch = append(batch, q.message...)
+			break
 		}
+		price += more
 	}
 	l.writing = batch != nil
-	return batch
+	return batch, price
 }

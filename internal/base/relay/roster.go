@@ -59,6 +59,7 @@ type candidate struct {
 	Operator
 	pools     [][32]byte // that list it; never changed in place
 	line      *line
+	pace      *rate.Limiter // it outlasts a line, as our budget at the relay does; never replaced
 	dialling  bool
 	graceEnds time.Time // while dialling
 	tried     bool      // since we last had no need of lines
@@ -83,7 +84,7 @@ func (r *roster) Lacks(relay, key Key) bool {
 func (r *roster) Send(relay Key, to tunnel.Party, packet []byte) {
 	l := r.live.Load().byRelay[relay]
 	if l != nil {
-		l.send(kindPacket, encodeParty(to), packet)
+		l.sendFor(to.Key, kindPacket, encodeParty(to), packet)
 	}
 }
 
@@ -113,7 +114,7 @@ func (n *Node) SetPools(pools []Pool) {
 				c = r.candidates[operator.Key] // it may be in two pools
 			}
 			if c == nil {
-				c = new(candidate)
+				c = &candidate{pace: newPace()}
 			}
 			if !slices.Equal(c.Addresses, operator.Addresses) {
 				c.retryAt = time.Time{}
@@ -273,6 +274,7 @@ func (n *Node) runLine(c *candidate, operator Operator) {
 	})
 	if err == nil {
 		l := newLine(conn, new(queues), new(int))
+		l.pace = c.pace
 		keep := context.AfterFunc(n.ctx, l.hangUp)
 		l.send(kindAttach, binary.BigEndian.AppendUint64(nil, n.self.Process))
 		n.setLine(c, l)

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/splitkey/splitkey/internal/base/wait"
 )
 
@@ -152,7 +150,7 @@ func (e *Endpoint) completeDial(from Party, tunnel name, acceptance []byte) {
 
 // answerOpening answers through the relay that brought the opening, however many others have brought it before.
 func (e *Endpoint) answerOpening(relay Key, from Party, tunnel name, opening []byte) {
-	if e.Knows == nil || !e.allowOpening(relay, from.Key) {
+	if e.Knows == nil || !e.allow(relay, e.allowanceOf(from.Key), kindOpening) {
 		return
 	}
 	e.mu.Lock()
@@ -166,17 +164,6 @@ func (e *Endpoint) answerOpening(relay Key, from Party, tunnel name, opening []b
 	}
 }
 
-// allowOpening keeps an allowance for each relay, so that a relay cannot use up a key's allowance at the others.
-func (e *Endpoint) allowOpening(relay, caller Key) bool {
-	account := [2]Key{relay, e.allowanceOf(caller)}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.openings[account] == nil {
-		e.openings[account] = rate.NewLimiter(openingsPerSecond, openingBurst)
-	}
-	return e.openings[account].Allow()
-}
-
 // accept returns the tunnel that an opening asks for, or nil if the opening is forged.
 func (e *Endpoint) accept(from Party, tunnel name, opening []byte) *Conn {
 	if !e.isSigned(from, opening, nil) {
@@ -187,11 +174,13 @@ func (e *Endpoint) accept(from Party, tunnel name, opening []byte) *Conn {
 	if err != nil {
 		return nil
 	}
+	allowance := e.allowanceOf(from.Key)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.tunnels[tunnel] == nil { // another relay's copy of the opening may have overtaken this one
 		c := newConn(e, from, tunnel.id, newSeal(shared, kindAcceptance), newSeal(shared, kindOpening))
 		c.acceptance = acceptance
+		c.allowance = allowance
 		c.unconfirmed = true
 		e.tunnels[tunnel] = c
 		time.AfterFunc(c.giveUpTime(), c.abortIfUnconfirmed)

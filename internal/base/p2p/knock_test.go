@@ -1,0 +1,90 @@
+package p2p
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tunnel"
+)
+
+// overheard is a connection whose first bytes somebody else keeps.
+type overheard struct {
+	net.Conn
+	local net.Addr
+	bytes bytes.Buffer
+}
+
+func (o *overheard) LocalAddr() net.Addr         { return o.local }
+func (o *overheard) Write(b []byte) (int, error) { return o.bytes.Write(b) }
+func (o *overheard) Read([]byte) (int, error)    { return 0, io.EOF }
+
+// The knocks are repeated from many addresses, all within one round trip of the real caller.
+func TestRepeatedKnocksEvictNoRealCaller(t *testing.T) {
+	t.Parallel()
+	for name, local := range map[string]net.Addr{
+		"a relay has seen them":             tunnel.Addr{Key: tunnel.Key{1}},
+		"they were sent to a false address": &net.TCPAddr{},
+	} {
+		for holder, h := range map[ID]hello{2: peerTwo(1), 7: clientHello([32]byte{}, key(7))} {
+			n := hostOfSeven(t)
+			must(0, n.SetPeers([]Peer{listed(2, nowhere)}))
+			knocks := make([]overheard, maxClients+1)
+			repeat := func(round byte) {
+				for i := range knocks {
+					conn := connectFrom(t, net.IPv4(127, 2, round, byte(i+1)), n.address())
+					must(conn.Write(knocks[i].bytes.Bytes()))
+					_, _ = io.ReadFull(conn, make([]byte, helloSize+1)) // it has its place, or has lost it
+				}
+			}
+			for i := range knocks {
+				knocks[i].local = local
+				_, _ = (&proofs{conn: &knocks[i], identity: key(holder), own: h}).knock(n.entry().Identity)
+			}
+			if wayOf(local) == nil {
+				repeat(0) // nothing tells their first use from a real call
+			}
+
+			conn, exchange := knock(t, n, h, holder)
+			repeat(1)
+			secured := tls.Client(conn, must(newTLSConfig(key(holder))))
+			if err := errors.Join(exchange.prove(stepConfirmation), repeatHellos(secured, h, n.self)); err != nil {
+				t.Errorf("%s, and caller %d fails: %v", name, holder, err)
+			}
+		}
+	}
+}
+
+type cameFrom struct {
+	net.Conn
+	remote net.Addr
+}
+
+func (c cameFrom) RemoteAddr() net.Addr { return c.remote }
+
+func TestWhichKnocksAreDoubted(t *testing.T) {
+	h, drawn, now := peerTwo(1), make([]byte, stampSize), time.Now()
+	direct, own, other := &net.TCPAddr{}, tunnel.Addr{Key: h.key}, tunnel.Addr{Key: tunnel.Key{1}}
+	for name, c := range map[string]struct {
+		stamp   []byte
+		from    net.Addr
+		doubted bool
+	}{
+		"direct":                         {stamp(drawn, nil, now), direct, false},
+		"an hour old":                    {stamp(drawn, nil, now.Add(-time.Hour)), direct, true},
+		"a visit with a second key":      {stamp(drawn, wayOf(other), now), other, false},
+		"in another's tunnel":            {stamp(drawn, wayOf(own), now), other, true},
+		"an earlier build's, direct":     {drawn, direct, true},
+		"an earlier build's, own tunnel": {drawn, own, false},
+	} {
+		exchange := &proofs{other: h, nonces: slices.Concat(drawn, c.stamp)}
+		if got := new(knocks).doubts(&socket{Conn: cameFrom{remote: c.from}}, exchange); got != c.doubted {
+			t.Errorf("%s: doubted is %v", name, got)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package relay
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tunnel"
+)
+
+// Three keys have us send them more than the relay takes from us, as by asking for a pool's log again and again.
+func TestWhatOtherKeysHaveUsSendDelaysNoVote(t *testing.T) {
+	inWorld(t, 6, func(w *world) {
+		w.startRelays(0)
+		sender, receiver := w.start(1, true), w.rawLine(2, 0)
+		time.Sleep(time.Second)
+		const pause = 10 * time.Millisecond
+		long := make([]byte, tunnel.MaxPacket)
+		for round := range 2000 {
+			for i := range 15 {
+				sender.roster.Send(w.key(0), tunnel.Party{Key: w.key(3 + i%3), Process: 1}, long)
+			}
+			time.Sleep(pause)
+			if round%100 != 0 {
+				continue
+			}
+			sender.roster.Send(w.key(0), tunnel.Party{Key: w.key(2), Process: 1}, make([]byte, 300))
+			_ = receiver.SetReadDeadline(time.Now().Add(50 * time.Millisecond))
+			if _, _, err := readMessage(w.Context(), receiver); err != nil {
+				w.Fatalf("the vote after %v: %v", time.Duration(round)*pause, err)
+			}
+		}
+	})
+}
+
+func TestSeveralKeysThatFillAQueueLeaveRoomForAVote(t *testing.T) {
+	l := newLine(nil, new(queues), new(int))
+	l.writing = true // so that no writer starts
+	for i := range 4 * queueRoom / messagePrice {
+		l.sendFor(Key{byte(1 + i%3)}, kindPacket)
+	}
+	vote := []byte("a vote")
+	l.sendFor(Key{9}, kindPacket, vote)
+	if batch, _ := l.takeBatch(); !bytes.Contains(batch, vote) || l.bytes > queueRoom {
+		t.Errorf("the vote is not in the next write, or %d bytes are too many", l.bytes)
+	}
+}
