@@ -116,6 +116,7 @@ var stepSchemas = []stepSchema{
 	schemaOf(keyapi.Endorse),
 	schemaOf(keyapi.AnswerChallenge),
 	schemaOf(keyapi.CatchUp),
+	schemaOf(keyapi.TellVote),
 	schemaOf(keyapi.ListDropped),
 	schemaOf(keyapi.FetchDropped),
 	schemaOf(keyapi.PrepareEntry),

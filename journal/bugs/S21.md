@@ -1,17 +1,29 @@
-# S21: a witness's snapshot votes again until its clocks show that it is one
+# S21: a witness's snapshot voted again until its own clocks showed that it was one
 
-**Status.** Open. It is what remains of [S7](S7.md) and [S20](S20.md). Such a witness counts among the f that may lie. By reading, c99aaf23 had this too: a witness there went by its stored ballot alone, so every snapshot could vote again.
+**Status.** Open in part. It is fixed for every snapshot that has lost over 10 s, and for a shorter one whose lost vote has reached a sound witness that it now hears.
 
-**How it showed.** A snapshot is resumed with both clocks standing where they stood. Until its wall clock is set, it prepares a second entry in a round that lies no more than a minute past the snapshot.
-A snapshot that has stood still for under 10 s, or whose clock steps by under 2 s, is not seen at all. With a liar or a second such witness, that can fork the log, and a fork can let a key be imported twice.
+**How it showed.** A snapshot was resumed with both clocks standing where they stood, and prepared a second entry in one round. With a liar, that can fork the log, and a fork can let a key be imported twice.
+By reading, a restart with a clock that is behind did the same.
 
-By reading, a restart with a clock that is behind does the same: the new floor lies under rounds in which the last process can have voted.
+**Cause.** A witness went by its own clocks alone.
 
-**Cause.** A witness goes by its own clocks alone. The duties also ask the beacon nodes' clocks.
+**Fix.** Rule 5 of [the model](../../model/clearing/README.md), and rule 9 of `keys/poollog` (`telling.go`, there and in `logkeeper`).
+A witness saves a vote, calls the other witnesses with a signed telling of it, and gives it once 2f have answered. Each remembers its last telling, and shows its own clock.
 
-**Fix.** None yet. A lead: have a vote wait for a fresh reading of the nodes' clocks, and take each start of `recovery.Clock` for the witness's own.
-But that counts a stall of a second and one stale `Date` header ([M10](M10.md)), and each would stop the standing rule beside a dead witness. And a pool must vote before genesis, with no node.
+- A telling that the witness has forgotten proves that it is a snapshot. That takes no clock, and a liar cannot forge it.
+- A clock that is over 10 s ahead of its own does not count towards the 2f. If it then has too few, it catches up as after a start.
 
-**Cost.** None so far.
+The beacon nodes' clocks were not used: a node often lies in the same snapshot, and a pool must vote before genesis.
 
-**Tests.** `TestASnapshotWhoseClocksHaveStoodStillCatchesUpAgain`, which is marked as expected to fail. It gives the witness no node, so a fix must add one to it.
+**Cost.**
+
+- One more step, `tell-vote`. Each of an entry's two votes waits for a new call to 2f witnesses.
+- Witnesses that the pool reaches, and that cannot call each other, do not vote. A command cannot carry the echoes, since it could keep them for a snapshot.
+- A witness whose clock is over 10 s slow does not vote. One that is so much fast counts as silent for the others.
+
+**What is left.** A votes with B and a liar while C is cut off. Within 10 s it goes back to a snapshot, B is cut off, and C is back. A, C and the liar see just what they would if B had died.
+So a rule with no clock must stop the vote for any dead witness: that is `tellsAll` in the model, which breaks `outlives_one`. It would end the standing rule beside a dead witness.
+A lead, not tried: pause for 10 s whenever a witness has to do without one that it told before, and never swap one for another without a start. A slow liar could then impose that pause on every other vote.
+By reading, two copies of a witness that run side by side are not covered. Nor is a snapshot whose clock is slewed to the true time before its next vote, if no witness in reach was told.
+
+**Tests.** `logkeeper/telling_test.go`, three mutants, and `TestVote` of the model. No real snapshot was resumed. `TestABriefSnapshotThatWasCutOffCatchesUpAgain` shows what is left, and is marked as expected to fail.

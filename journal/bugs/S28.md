@@ -1,16 +1,27 @@
 # S28: the log forks if over f + 1 witnesses lose an entry, and a key can then be imported twice
 
-**Status.** Open. It is what lies beyond the bound of the fix of [S7](S7.md). By reading, c99aaf23 had this too: a witness that had lost its log voted there at once.
+**Status.** Open in part. It is fixed where the witnesses can see their loss. No rule can close the rest.
 
 **How it showed.** Three witnesses of four decided an import while the fourth was down. All three then lost their `pools/` folders, the key's members were out of reach, and the pool's store was from a backup.
 All four witnesses answered, and `pool import` gave the key a second committee. Nobody lied.
 
-**Cause.** A witness catches up from 2f + 1 other witnesses, and none of them had the entry any more.
-By the model, a liar and two lost votes do the same, and so do two lost votes and a wrong `pool gone`.
+**Cause.** A witness caught up from 2f + 1 others, and an answer counted in full even if its maker could see that it had lost something.
 
-**Fix.** None. No witness and no operator in reach has the entry, so they see just what they would if it had never been decided.
-A lead: a witness that starts with no log at all knows that it has lost something, and could wait for the guardian's word. That does nothing for an old copy of the log.
+**Fix.** Rule 5 of [the model](../../model/clearing/README.md), and rule 10 of `keys/poollog` (`lostvotes.go`).
 
-**Cost.** None so far.
+- A witness's vault notes how far its log has come. While the log is behind that, it neither votes nor answers a witness.
+- A witness with no vote on its disk says so in its answer. If it was a witness for the log's last entry, it has lost its votes, or is one of at most f that never had any.
+  Of those that a witness hears, and itself, 2f + 1 must be no such one. That also holds beside a liar, and after a wrong `pool gone` for a silent witness.
 
-**Tests.** `TestThreeWitnessesThatHaveLostAnImportLetNoSecondCommitteeIn` (`internal/pool/coordinator`), which is marked as expected to fail. It shows the two committees, and runs no chain.
+**Cost.**
+
+- After two witnesses have lost their logs, changes wait for `pool gone` with their names, even if the pool's store has every entry.
+- If the witnesses' vaults know of an entry that nobody has, only a takeover gets the pool going again.
+- A witness saves its vault once more for each new entry. Three optional fields, and one more signed kind.
+
+**What is left.** Three witnesses come back with old copies of both the vault and the log. No disk in reach has anything from after those copies, so all see just what they would after a plain restart, in which they must vote.
+The model's `assumption` cases have that, and the same for two such witnesses beside a liar or a wrong `pool gone`.
+An old vault with no log is the same if the witness has never voted on an entry that anybody in reach still has.
+
+**Tests.** `TestThreeWitnessesThatHaveLostAnImportLetNoSecondCommitteeIn`, `coordinator/lostlogs_test.go`, two mutants, and `TestVote` of the model.
+`TestThreeWitnessesWithWholeOldDisksLetNoSecondCommitteeIn` shows what is left, and is marked as expected to fail. These show the two committees, and run no chain.

@@ -108,7 +108,7 @@ func (p openPool) printLog(log coordinator.LogSummary) {
 	}
 	if len(log.Awaited) > 0 {
 		cli.Say(p.cmd, "A witness has started, and may have lost a vote, so it WAITS TO HEAR FROM %s. Bring that back, "+
-			"or if it is gone for good, run `splitkey pool gone NAME`.", names.list(log.Awaited))
+			"or if it or its files of the log are gone for good, run `splitkey pool gone NAME`.", names.list(log.Awaited))
 	}
 	p.sayWaiting(log.Waiting)
 	for _, dropped := range log.Dropped[:min(len(log.Dropped), mostListed)] {

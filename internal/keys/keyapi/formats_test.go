@@ -35,6 +35,7 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, Endorse)
 	checkStep(t, AnswerChallenge)
 	checkStep(t, CatchUp)
+	checkStep(t, TellVote)
 	checkStep(t, ListDropped)
 	checkStep(t, FetchDropped)
 	checkStep(t, PrepareEntry)

@@ -50,10 +50,13 @@ type answerStatement struct {
 	Locked    manifest.Digest `codec:"4,locked_entry"`
 }
 
-func (a *Answer) digest(to Challenge) manifest.Digest {
+func (a *Answer) digest(to Challenge, blank bool) manifest.Digest {
 	statement := answerStatement{Challenge: to.digest(), Head: a.Head}
 	if a.Lock != nil {
 		statement.LockRound, statement.Locked = a.Lock.Prepares.Round, a.Lock.Entry.Digest()
+	}
+	if blank {
+		return manifest.Hash(blankAnswerFormat, statement)
 	}
 	return manifest.Hash(answerFormat, statement)
 }
@@ -72,6 +75,11 @@ type Start struct {
 	answered  map[manifest.Member]bool
 	gone      map[manifest.Member]bool
 	raised    map[cluster.OperatorID]time.Time // until when each witness has used up its raises of our floor
+	told      tellings
+
+	caughtUp bool
+	blank    map[manifest.Member]bool // ourselves and those that have answered: see lostvotes.go
+	lost     map[manifest.Member]bool // the blank ones that have had votes, and that the guardian has not named
 }
 
 // NewStart begins a witness's catching up. No earlier run of it can have voted after the moment given.
@@ -80,7 +88,7 @@ func NewStart(pool manifest.Digest, self manifest.Member, identity ed25519.Priva
 	_, _ = rand.Read(c.Nonce[:]) // never fails
 	c.Signature = manifest.Sign(identity, c.digest())
 	return &Start{
-		self: self, challenge: c, floor: c.Round,
+		self: self, challenge: c, floor: c.Round, blank: map[manifest.Member]bool{},
 		answered: map[manifest.Member]bool{}, gone: map[manifest.Member]bool{}, raised: map[cluster.OperatorID]time.Time{},
 	}
 }
@@ -100,12 +108,19 @@ func (s *Start) Challenge() Challenge { return s.challenge }
 
 // Unheard returns the other witnesses whose answers we lack, or nil if we need no more or are no witness.
 // It takes 2f+1 answers, or 2f and the guardian's word that one of the rest is gone.
+// And of those and ourselves, 2f+1 must not have lost their votes.
 func (s *Start) Unheard(witnesses manifest.Committee) (unheard []cluster.OperatorID) {
 	needed := witnesses.Threshold()
-	excused := false
+	excused, lost := false, 0
 	for _, m := range witnesses {
 		switch {
+		case m == s.self && s.lost[m]:
+			lost++
 		case m == s.self:
+		case s.lost[m]:
+			needed--
+			lost++
+			unheard = append(unheard, m.ID) // it may catch up, and answer again
 		case s.answered[m]:
 			needed--
 		case s.gone[m] && !excused:
@@ -115,7 +130,7 @@ func (s *Start) Unheard(witnesses manifest.Committee) (unheard []cluster.Operato
 			unheard = append(unheard, m.ID)
 		}
 	}
-	if needed <= 0 || !slices.Contains(witnesses, s.self) {
+	if needed+max(0, lost-1) <= 0 || !slices.Contains(witnesses, s.self) {
 		return nil
 	}
 	return unheard
@@ -141,6 +156,7 @@ func (w Witness) Standing() Standing {
 	standing.Floor = w.Start.floor
 	standing.Round = max(standing.Round, standing.Floor-1) // for a writer that knows of no floor
 	standing.Unheard = w.Start.Unheard(w.Log.state.Witnesses)
+	standing.Lost = w.hasLostVotes() || w.hasLostEntries()
 	if len(standing.Unheard) > 0 {
 		standing.Challenge = new(w.Start.challenge)
 	}
@@ -177,11 +193,10 @@ func (w Witness) Answer(c Challenge) (Answer, error) {
 		start.floor = c.Round
 	}
 	answer := Answer{Witness: w.Self.ID, Head: l.Head(), Lock: l.Standing().Lock}
-	// A ballot that is further than the entries shows that those are lost, and our answer would hide them.
-	if l.notes.Ballot.Head.AheadOf(answer.Head) {
-		return Answer{}, errors.New("our log has lost entries, so we answer no witness until we have them again")
+	if w.hasLostEntries() { // our answer would hide them
+		return Answer{}, errLostEntries
 	}
-	answer.Signature = manifest.Sign(w.Identity, answer.digest(c))
+	answer.Signature = manifest.Sign(w.Identity, answer.digest(c, w.isBlank()))
 	return answer, nil
 }
 
@@ -199,13 +214,18 @@ func (w Witness) CatchUp(brought Answers) error {
 	if brought.Gone != nil {
 		errs = append(errs, w.takeGone(brought.Gone))
 	}
+	w.weighBlanks()
 	return errors.Join(errs...)
 }
 
 func (w Witness) takeAnswer(a *Answer) error {
 	l := w.Log
 	place := l.state.Witnesses.Place(a.Witness)
-	if place < 0 || !l.state.Witnesses[place].Identity.Signed(a.digest(w.Start.challenge), a.Signature) {
+	signed := func(blank bool) bool {
+		return place >= 0 && l.state.Witnesses[place].Identity.Signed(a.digest(w.Start.challenge, blank), a.Signature)
+	}
+	blank := !signed(false)
+	if blank && !signed(true) {
 		return errors.New("it is no witness's answer to our present challenge")
 	}
 	if !l.Has(a.Head.Height, a.Head.Entry) {
@@ -217,7 +237,10 @@ func (w Witness) takeAnswer(a *Answer) error {
 			return err
 		}
 	}
-	w.Start.answered[l.state.Witnesses[place]] = true
+	other := l.state.Witnesses[place]
+	// A blank answer that comes late or again takes nothing from one that has counted in full.
+	w.Start.blank[other] = blank && (!w.Start.answered[other] || w.Start.blank[other])
+	w.Start.answered[other] = true
 	return nil
 }
 
@@ -230,6 +253,7 @@ func (w Witness) takeLock(lock *Lock) error {
 	}
 	head := Head{Takeover: l.state.Takeover, Height: l.state.Height, Entry: l.state.Entry}
 	notes := l.notes.clone()
+	notes.OnlyTaken = w.isBlank()
 	b := &notes.Ballot
 	switch {
 	case b.Head.AheadOf(head):

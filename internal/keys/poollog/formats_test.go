@@ -14,6 +14,8 @@ func TestSampleRecords(t *testing.T) {
 	samples.CheckFilled(t, voteFormat)
 	samples.CheckFilled(t, challengeFormat)
 	samples.CheckFilled(t, answerFormat)
+	samples.CheckFilled(t, blankAnswerFormat)
+	samples.CheckFilled(t, tellingFormat)
 	samples.CheckFilled(t, stopFormat)
 	samples.CheckFilled(t, accusationFormat)
 	samples.CheckFilled(t, NotesFormat)

@@ -27,8 +27,10 @@ type Notes struct {
 	Holds         []hold    `codec:"4,holds"`
 	Ballot        ballot    `codec:"5,ballot"`
 	// Voided is the number of a hot key whose notice a change of guardian has voided. No earlier key counts again.
-	Voided  Moment `codec:"6,voided_hot_key"`
-	Unknown codec.Unknown
+	Voided Moment `codec:"6,voided_hot_key"`
+	// OnlyTaken says that the ballot has only another witness's lock, and that we had no vote on our disk before it.
+	OnlyTaken bool `codec:"100,ballot_only_taken"`
+	Unknown   codec.Unknown
 }
 
 // hold says since when we have had a mandate that waits for the delay.

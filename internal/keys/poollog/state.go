@@ -38,6 +38,7 @@ type State struct {
 	Vouched        duty.Epoch                     // the latest epoch that a vouch has named
 	Validators     map[manifest.Digest]*Validator // by ticket
 	guardianHeight uint64                         // of the entry that put the guardian in force
+	deciders       manifest.Committee             // the witnesses that could vote on the last entry; none after a takeover
 	takeovers      []Head                         // the head after each takeover, oldest first
 	chains         []manifest.Digest              // the start of each chain of mandates, oldest first
 	tickets        int                            // how many tickets the log has had

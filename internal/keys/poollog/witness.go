@@ -67,7 +67,9 @@ type Standing struct {
 	// These are set while it is a witness that has yet to catch up.
 	Challenge *Challenge           `codec:"101,challenge"`
 	Unheard   []cluster.OperatorID `codec:"102,unheard"`
-	Unknown   codec.Unknown
+	// Lost says that it knows that it has lost votes or entries.
+	Lost    bool `codec:"103,lost"`
+	Unknown codec.Unknown
 }
 
 // maxListed bounds the lists in a Standing, and in a message between operators.
@@ -108,6 +110,8 @@ type Witness struct {
 	Start    *Start      // nil only for a witness that cannot have lost a vote, and that nobody asks to catch up or answer
 	// Dropped yields the entries that takeovers have dropped from this copy. It may be nil.
 	Dropped iter.Seq[*Decided]
+	// Remembered says how far the operator's vault has seen this copy come. It names no entry.
+	Remembered Head
 }
 
 // ballotFor returns the witness's ballot on the next entry, if it may act in this round.
@@ -127,6 +131,8 @@ func (w Witness) ballotFor(round Moment) (ballot, error) {
 	switch {
 	case stored.Head.AheadOf(head):
 		return ballot{}, errors.New("our log has lost entries, so we do not vote until we have them again")
+	case w.Remembered.AheadOf(head):
+		return ballot{}, errLostEntries
 	case stored.Head != head:
 		return ballot{Head: head}, nil
 	case round < stored.Round:
@@ -210,7 +216,7 @@ func (w Witness) vote(phase Phase, b ballot, entry *Entry) (Vote, error) {
 		return Vote{}, err
 	}
 	notes := w.Log.notes.clone()
-	notes.Ballot = b
+	notes.Ballot, notes.OnlyTaken = b, false
 	if entry.Confirm != nil {
 		notes.markVoted(*entry.Confirm)
 	}

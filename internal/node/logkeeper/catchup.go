@@ -46,9 +46,13 @@ func (p *pool) start() *poollog.Start {
 	return p.heard
 }
 
-func (p *pool) startAgain() {
+func (p *pool) startAgain() { p.startAfter(time.Time{}) }
+
+// startAfter is for a witness that has voted as late as some time, to which its clock may not have come.
+func (p *pool) startAfter(voted time.Time) {
 	p.began = beginsNow(p.keeper.Now)
-	p.heard = p.heard.Again(p.keeper.Identity, p.began.wall)
+	at := slices.MaxFunc([]time.Time{p.began.wall, voted.Add(time.Millisecond)}, time.Time.Compare)
+	p.heard = p.heard.Again(p.keeper.Identity, at)
 	wait.Signal(p.keeper.catchUpDue)
 }
 
@@ -64,13 +68,23 @@ func (p *pool) noteReadAgain() {
 	p.startAgain()
 }
 
+// RememberBy gives the keeper the vault's memory of how far each log has come, which shows that entries are lost.
+// The function must not wait.
+func (k *Keeper) RememberBy(vault func(pool manifest.Digest) poollog.Head) {
+	k.remembered.Store(&vault)
+}
+
 // witness is for a caller that is inside with.
 func (p *pool) witness(log *poollog.Log) poollog.Witness {
 	k := p.keeper
-	return poollog.Witness{
+	w := poollog.Witness{
 		Log: log, Self: k.Self.Member(), Identity: k.Identity, Chain: k.Chain(), Start: p.start(),
 		Dropped: log.Storage().(*files).eachDropped,
 	}
+	if vault := k.remembered.Load(); vault != nil {
+		w.Remembered = (*vault)(p.id)
+	}
+	return w
 }
 
 func (c call) answerChallenge(log *poollog.Log, challenge poollog.Challenge) (poollog.Answer, error) {

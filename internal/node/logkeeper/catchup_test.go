@@ -10,7 +10,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
@@ -87,20 +86,6 @@ func TestASnapshotThatHasOnlyStoodStillCatchesUpAgain(t *testing.T) {
 
 		time.Sleep(longestStall + time.Second)
 		round := poollog.MomentOf(time.Now())
-		must(t, wentOn.prepare(round, 1))
-		if snapshot.prepare(round, 2) == nil {
-			t.Error("it has prepared two entries in one round")
-		}
-	})
-}
-
-// The same, but the snapshot's clocks go on from where they stood, and nobody has set them yet. Only its beacon node
-// could tell it, and a witness asks none.
-func TestASnapshotWhoseClocksHaveStoodStillCatchesUpAgain(t *testing.T) {
-	known.Bug(t, "S21", `it has prepared two entries in one round`)
-	synctest.Test(t, func(t *testing.T) {
-		snapshot, wentOn := caughtUpWitness(t, newFolder(t)), caughtUpWitness(t, newFolder(t))
-		round := poollog.MomentOf(time.Now().Add(poollog.MaxLead))
 		must(t, wentOn.prepare(round, 1))
 		if snapshot.prepare(round, 2) == nil {
 			t.Error("it has prepared two entries in one round")

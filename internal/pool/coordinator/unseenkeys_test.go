@@ -65,7 +65,6 @@ func TestAKeyOfWitnessesThatOnlyUnseenEntriesNameGetsNoSecondCommittee(t *testin
 // The key's members are out of reach, and the pool's store is from a backup, so the owner imports the key again.
 func TestThreeWitnessesThatHaveLostAnImportLetNoSecondCommitteeIn(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S28", importedTwice)
 	shape{operators: 12, capacity: 10}.run(t, func(w *world) {
 		keys, first, second := oneKey(), []id{5, 6, 7, 8}, []id{9, 10, 11, 12}
 		w.ok(w.pool.SetWitnesses(w.Context(), four))

@@ -170,7 +170,7 @@ func TestATakeoverEndsAForkThatRestoresHaveMade(t *testing.T) {
 		w.start(4)
 		w.expect(other.order(create(4)), "has not heard from op1")
 		other.Gone = func(silent ids) *poollog.Mandate { // the guardian is wrong to say so
-			return other.wordGone(silent, testpool.GuardianKey)
+			return other.wordGone(append(silent, 2, 3), testpool.GuardianKey)
 		}
 		w.must(other.order(create(4)))
 		other.Gone = nil

@@ -148,6 +148,8 @@ func (w *Writer) tooFewVoters(failures map[cluster.OperatorID]error) error {
 			all[id] = failures[id]
 		case l.standing == nil:
 			all[id] = l.whySilent()
+		case l.isCatchingUp() && l.standing.Lost:
+			all[id] = fmt.Errorf("it has lost its files of the log, and has not heard from %s", w.namesOf(l.standing.Unheard))
 		case l.isCatchingUp():
 			all[id] = fmt.Errorf("since its start it has not heard from %s", w.namesOf(l.standing.Unheard))
 		}
@@ -158,8 +160,20 @@ func (w *Writer) tooFewVoters(failures map[cluster.OperatorID]error) error {
 	}) {
 		return err
 	}
+	if lost := w.lostWitnesses(); len(lost) > 1 {
+		return fmt.Errorf("%w. %s have lost their files of the log, and perhaps an entry. Run `splitkey pool status` "+
+			"until all operators answer, since any may have that entry. Then run `splitkey pool gone` with those names. "+
+			"If they still do not vote, they know of a lost entry, and that takes `splitkey pool takeover`", err, w.namesOf(lost))
+	}
 	return fmt.Errorf("%w. A witness that has started may have lost a vote, so it hears the others first: "+
 		"bring them back, or if one is gone for good, run `splitkey pool gone NAME`", err)
+}
+
+// lostWitnesses returns those that say that they have lost votes or entries. The others can do without one.
+func (w *Writer) lostWitnesses() []cluster.OperatorID {
+	return slices.DeleteFunc(w.Log.State().Witnesses.IDs(), func(id cluster.OperatorID) bool {
+		return w.linkTo(id).standing == nil || !w.linkTo(id).standing.Lost
+	})
 }
 
 // namesOf names the witnesses among some operators.
@@ -178,6 +192,7 @@ func (w *Writer) namesOf(ids []cluster.OperatorID) string {
 func (w *Writer) awaited(able []cluster.OperatorID) (absent []cluster.OperatorID) {
 	witnesses := w.Log.State().Witnesses
 	voters := 0
+	lost := w.lostWitnesses()
 	for _, id := range able {
 		l := w.linkTo(id)
 		if l.standing == nil {
@@ -185,6 +200,7 @@ func (w *Writer) awaited(able []cluster.OperatorID) (absent []cluster.OperatorID
 		}
 		lacking := slices.DeleteFunc(witnesses.IDs(), func(other cluster.OperatorID) bool {
 			answers := slices.Contains(able, other) && w.linkTo(other).standing != nil && w.linkTo(other).standing.Floor > 0
+			answers = answers && (len(lost) < 2 || !slices.Contains(lost, other))
 			return answers || !slices.Contains(l.standing.Unheard, other)
 		})
 		if len(witnesses)-1-len(lacking) >= witnesses.Threshold() {

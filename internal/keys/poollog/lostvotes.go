@@ -1,0 +1,53 @@
+package poollog
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// Most losses cannot be seen, and rule 8 bears f+1 of them. This file has rule 10, for the losses that can.
+//
+// A witness with no vote on its disk is blank. That is no loss in a new pool, or at a new witness. But all but f of the
+// witnesses that have decided the log's last entry have voted, so a blank one among them is taken to have lost its votes.
+
+// blankAnswerFormat is what a blank witness signs in the place of answerFormat.
+var blankAnswerFormat = codec.Define[answerStatement]("blank witness answer", 1)
+
+var errLostEntries = errors.New("our log has lost entries, so we neither vote nor answer a witness until we have them " +
+	"again; if nobody has them, run `splitkey pool takeover`")
+
+// isBlank is false once we have caught up, since that makes good whatever we have lost.
+func (w Witness) isBlank() bool {
+	notes := &w.Log.notes
+	return !w.Start.caughtUp && (notes.Ballot.Head.Entry == manifest.Digest{} || notes.OnlyTaken)
+}
+
+// hasLostEntries reports whether our ballot or the vault shows that we have had a later log.
+func (w Witness) hasLostEntries() bool {
+	return w.Log.notes.Ballot.Head.AheadOf(w.Log.Head()) || w.Remembered.AheadOf(w.Log.Head())
+}
+
+// hasLostVotes reports whether the others count us as a witness that has lost its votes.
+func (w Witness) hasLostVotes() bool {
+	return w.isBlank() && slices.Contains(w.Log.state.deciders, w.Self)
+}
+
+// weighBlanks finds which of the blank witnesses have lost votes, by our log as it is now. Each answer has brought
+// that as far as the answer's own.
+func (w Witness) weighBlanks() {
+	s, state := w.Start, w.Log.state
+	s.blank[s.self] = w.isBlank()
+	s.lost = maps.Clone(s.blank)
+	maps.DeleteFunc(s.lost, func(m manifest.Member, blank bool) bool {
+		return !blank || !slices.Contains(state.deciders, m) || s.gone[m]
+	})
+	if slices.Contains(state.Witnesses, s.self) && len(s.Unheard(state.Witnesses)) == 0 {
+		s.caughtUp = true
+		clear(s.blank)
+		clear(s.lost)
+	}
+}
