@@ -39,4 +39,4 @@ It found nothing in 90 histories, of which nine first needed their set-up mended
 In those runs a takeover could make members the witnesses, whose restores the rules do not promise to bear. It now keeps the witnesses.
 With real processes, a member with an empty store was cleared beside two witnesses of c99aaf23 and a dead one. Three whole old folders of c99aaf23 learned of their move from the one witness that knew, and nothing was slashed.
 Found: [S18](S18.md). Also, `serve --stop` still printed that the validators keep running. It now says what a restart costs.
-[S25](S25.md): a plan that c99aaf23 wrote counts as a clearing, so the fix protects a committee only once no old disk has run that release.
+[S25](S25.md): a plan that c99aaf23 wrote counted as a clearing. That is fixed.

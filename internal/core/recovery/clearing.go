@@ -68,6 +68,12 @@ func (m *Machine) takeTestimonies() {
 	}
 }
 
+// heedsPlans reports whether a member's plans count. One that speaks version 9 plans with no clearing, so also from a disk
+// that has lost its signing limit.
+func (m *Machine) heedsPlans(v *cluster.Validator, version9 bool) bool {
+	return !version9 || m.Guard.Cleared(v)
+}
+
 // clearByFellows clears a generation once 2f+1 other members have reported a plan for one epoch after the start's.
 func (m *Machine) clearByFellows(v *cluster.Validator, p *poll) {
 	if m.since.epoch <= m.since.startEpoch || len(p.reported) < v.Committee().Threshold() || m.Guard.Cleared(v) {

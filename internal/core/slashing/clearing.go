@@ -9,7 +9,7 @@ import (
 // The guard only keeps and enforces that. Package recovery says what clears a generation, and why.
 
 // Doubts is what one pool's witnesses have left open. An earlier image of this operator may have promised a signing
-// limit for an epoch that is named here. Only a plan of our own for that epoch, or a later one, shows that it has not.
+// limit for an epoch that is named here. Only a plan that we wrote while cleared, for that epoch or later, shows that it has not.
 type Doubts struct {
 	Limits map[cluster.GenerationID]duty.Epoch
 	// DroppedLimit is in doubt for each generation that was dealt before the pool's last takeover, which has this number.
@@ -55,7 +55,12 @@ func (g *Guard) cleared(v *cluster.Validator) bool {
 		return true
 	}
 	plan, written := g.Written(v)
-	return written && g.chain.EpochOf(plan.Slot) >= limit
+	return written && g.wroteCleared(v) && g.chain.EpochOf(plan.Slot) >= limit
+}
+
+// wroteCleared reports whether we were cleared when we wrote a validator's last plan.
+func (g *Guard) wroteCleared(v *cluster.Validator) bool {
+	return g.store.find(v.PublicKey).plan.cleared
 }
 
 // mayPropose reports whether a generation is cleared, or has found or adopted a plan for a slot's epoch.

@@ -9,13 +9,12 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/lab/samples"
 )
 
 // v0.1.0 has written this store. It planned with no clearing, so also from a disk that had lost its signing limit.
 func TestAPlanOfAReleaseWithNoClearingEndsNoDoubt(t *testing.T) {
-	known.Bug(t, "S25", `it is cleared, although the witnesses show a successor`)
 	stored, err := os.ReadFile("testdata/slashing-store.v3.bin")
 	if err != nil {
 		t.Fatal(err)
@@ -37,5 +36,40 @@ func TestAPlanOfAReleaseWithNoClearingEndsNoDoubt(t *testing.T) {
 	guard.SetDoubts(v.Pool, slashing.Doubts{Limits: map[cluster.GenerationID]duty.Epoch{v.GenerationID(): 5}})
 	if guard.Cleared(v) {
 		t.Error("it is cleared, although the witnesses show a successor")
+	}
+}
+
+func TestAPlanOfAReleaseWithNoClearingCountsForItsEpochOnlyOnceWeAreCleared(t *testing.T) {
+	fs := memdisk.New()
+	if err := disk.Replace(fs, slashing.File, samples.Stored(t, "slashing-store.v3.bin", nil)); err != nil {
+		t.Fatal(err)
+	}
+	v := &cluster.Validator{PublicKey: tbls.PublicKey{10, 47: 11}}
+	v.Pool, v.Generation = [32]byte{1}, 16
+	start := func() *slashing.Guard {
+		store, err := slashing.Open(fs, slashing.Owner{Network: duty.Root{1, 31: 2}, Identity: [32]byte{3, 31: 4}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return slashing.NewGuard(store, decimalChain)
+	}
+	start() // which writes the store anew
+	guard := start()
+	old, _ := guard.Written(v)
+	epoch := decimalChain.EpochOf(old.Slot)
+	if _, planned := guard.Plan(v, epoch); planned {
+		t.Error("it counts before the clearing")
+	}
+	guard.SetDoubts(v.Pool, slashing.Doubts{})
+	if _, planned := guard.Plan(v, epoch); !planned {
+		t.Error("it does not count after the clearing")
+	}
+
+	next := slashing.Plan{Slot: decimalChain.FirstSlot(epoch + 1), Source: epoch}
+	if !guard.WritePlan(v, next) || guard.Commit() != nil {
+		t.Fatal("the next plan is not written")
+	}
+	if _, planned := start().Plan(v, epoch+1); !planned {
+		t.Error("a plan of this release does not count after a start")
 	}
 }

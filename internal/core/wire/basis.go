@@ -41,8 +41,15 @@ func fromVersion9(f Frame) Frame {
 // InVersion9 returns a frame as a peer of version 9 can read it.
 func InVersion9(frame []byte) []byte {
 	f, sent, _ := Decode(frame)
-	if partials, is := f.(*Partials); is {
-		return Encode(sent, &partialsV9{*partials})
+	switch f := f.(type) {
+	case *Partials:
+		return Encode(sent, &partialsV9{*f})
+	case *Reports:
+		f.Version9 = true
+		return Encode(sent, f)
+	case *Confirmations:
+		f.Version9 = true
+		return Encode(sent, f)
 	}
 	return frame
 }

@@ -73,22 +73,20 @@ type PartialSignature struct {
 const (
 	tagConsensus           byte = 1
 	tagReportRequest       byte = 5
-	tagReports             byte = 6
 	tagConfirmationRequest byte = 7
-	tagConfirmations       byte = 8
 	tagPiece               byte = 16
 	tagReceipt             byte = 17
 	tagGoAhead             byte = 18
 	tagOffer               byte = 19
 	tagPartials            byte = 20
+	tagReports             byte = 21
+	tagConfirmations       byte = 22
 )
 
 func (*Consensus) tag() byte           { return tagConsensus }
 func (*Partials) tag() byte            { return tagPartials }
 func (*ReportRequest) tag() byte       { return tagReportRequest }
-func (*Reports) tag() byte             { return tagReports }
 func (*ConfirmationRequest) tag() byte { return tagConfirmationRequest }
-func (*Confirmations) tag() byte       { return tagConfirmations }
 
 // blank returns an empty frame to decode into, or nil if the tag is unknown.
 func blank(tag byte) Frame {
@@ -103,6 +101,10 @@ func blank(tag byte) Frame {
 		return new(ReportRequest)
 	case tagReports:
 		return new(Reports)
+	case tagReportsV9:
+		return &Reports{Version9: true}
+	case tagConfirmationsV9:
+		return &Confirmations{Version9: true}
 	case tagConfirmationRequest:
 		return new(ConfirmationRequest)
 	case tagConfirmations:
