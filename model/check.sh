@@ -141,6 +141,7 @@ pool/shares      holds                  -DLIAR
 pool/first_epoch holds
 pool/takeover    holds
 pool/dropped     holds
+pool/unseen      holds
 pool/delay       holds
 pool/delay       holds                  -DTAKEOVER
 pool/delay       holds                  -DTHIEVES=1 -DQUORUM_CANCELS
@@ -239,6 +240,19 @@ pool/dropped     only_mandated_lists    -DSTORE_UNCHECKED
 pool/dropped     never_stuck            -DONLY_THE_SAME_GUARDIAN
 pool/dropped     proof_serves_once      -DANY_CHAINS_PROOF
 pool/dropped     goal_unreached         -DGOAL_BACK_AFTER_A_BAR
+pool/unseen      one_committee          -DFEW_WITNESSES
+pool/unseen      one_committee          -DRETIREMENT_ENDS_IT
+pool/unseen      one_committee          -DNEW_GUARDIAN_ENDS_IT
+pool/unseen      one_committee          -DHEARD_BY_ID
+pool/unseen      one_committee          -DNAMING_LOCK_NOT_KEPT
+pool/unseen      one_committee          -DRECORD_NAMES_NO_ENTRY
+pool/unseen      one_committee          -DSILENCE_IS_CLEARED
+pool/unseen      one_committee          -DLIMIT_IS_CLEARED
+pool/unseen      one_committee          -DFEW_MEMBERS
+pool/unseen      one_committee          -DOLD_TICKET_SERVES
+pool/unseen      never_stuck            -DNO_WORD
+pool/unseen      goal_unreached         -DGOAL_MOVE_WITH_NO_WITNESS
+pool/unseen      goal_unreached         -DGOAL_IMPORT_BY_THE_RECORD
 pool/handover    no_overlap             -DNO_RULE_6
 pool/handover    no_overlap             -DUNDER_STORED_LIMIT
 pool/handover    no_overlap             -DLIMIT_RISES

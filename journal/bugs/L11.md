@@ -1,6 +1,6 @@
 # L11: After a takeover, `pool resume` carried out a withdrawn stop
 
-**Status.** Fixed, but for a takeover of v0.1.0 whose dropped entries are lost. That is open, as [L22](L22.md).
+**Status.** Fixed. A takeover of v0.1.0 whose dropped entries are lost was [L22](L22.md).
 
 **How it showed.** A takeover kept a stop and dropped its withdrawal. `pool resume` carried the stop out with no guardian, and all shares were erased.
 

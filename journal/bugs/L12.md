@@ -1,6 +1,6 @@
 # L12: After a takeover, a second key took the ticket of a key that had its deposit
 
-**Status.** Fixed, but for the case that is open as [L21](L21.md).
+**Status.** Fixed. One more case was [L21](L21.md).
 
 **How it showed.** A takeover kept a mandate to create a key, and dropped the key's sharing with a member's admission. `pool resume` made another key, and wrote a second deposit.
 

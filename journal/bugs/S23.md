@@ -1,6 +1,6 @@
 # S23: two ways round the gate let restored members hand a key over twice
 
-**Status.** Fixed, as far as [S18](S18.md) is: the gate must see that the members wait. Neither way was in a release.
+**Status.** Fixed. Since the fix of [S18](S18.md), the members must say that they are cleared. Neither way was in a release.
 
 **How it showed.** A key had moved, its former members and the pool were back from backups, and a takeover had dropped the move. Nobody lied.
 

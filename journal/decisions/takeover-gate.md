@@ -23,13 +23,11 @@ A takeover that names none folds as it always did. For those logs `overruled.go`
 
 ## The commands
 
-`gate.go` has four rules, and checks them before each draft, since a takeover can come in the middle of a command.
+`gate.go` has three rules, and checks them before each draft, since a takeover can come in the middle of a command.
 
 1. No key is touched while a sharing, a watermark, a retirement, a bar or a label can come back.
 2. A key is held while a dropped sharing has its next list of members, even if that sharing cannot come back yet.
-3. No key is imported anew until 2f+1 of the witnesses from before each takeover have said what it has dropped, or are retired.
-4. Until then no key is reshared whose members may have forgotten a handover ([S18](../bugs/S18.md)).
-   Nor is such a key reshared while a replaced guardian's dropped entry has its next generation ([S23](../bugs/S23.md)).
+3. While entries may be unseen, no key moves without evidence that it has no other members.
 
 The second holds single keys, because a sharing may never be able to come back, and must not stop the pool for good.
 
@@ -39,8 +37,34 @@ The status lists a dropped mandate until the log has a later one on the same key
 
 [`dropped.pml`](../../model/pool/README.md#droppedpml) has the log's rules and the gate's first two, and breaks a property without any one of them.
 
+## Unseen entries
+
+The third rule was once two, which had fix after fix: [S18](../bugs/S18.md), [S23](../bugs/S23.md), [S24](../bugs/S24.md), [S27](../bugs/S27.md) and [L21](../bugs/L21.md).
+Both let a key pass unless they saw a sign of danger, and other commands lifted them on the side. Now a key passes only on evidence.
+
+Entries may be unseen until 2f + 1 witnesses have shown what they have dropped: of those before each takeover, and of each list that a dropped entry or lock names. They count by identity.
+A hearing in the store remembers that, under the hot key's signature, so that those witnesses may leave later.
+
+| Until then | Needs |
+|---|---|
+| a new key | a ticket from after the takeover. Such a ticket ends in the takeover's number |
+| a move, a stop or a standing rule, for members from before the takeover | 2f + 1 members that say they are cleared, and have no signing limit |
+| an import | nothing can show that a key was never imported |
+| a lock that is to come back | the same as its move |
+
+Where evidence lacks, the command writes the keys to a file and orders nothing. `--risk-slashing` takes such a file, for one command, and the guardian signs the mandate as ever.
+
+| Option | |
+|---|---|
+| Members that are not cleared refuse to hand over | Not built. It stops no import, strands a member that has lost its share, and its way out would take a new version of the mandate. Whether a handover was certified is a fact of the past, so asking once before the mandate is as good |
+| The guardian gives up named witnesses for good | Not built. Dead witnesses may have named others (S27), and one word would cover keys that nobody had thought of |
+| **Evidence, or the word for named keys** | Chosen. [`unseen.pml`](../../model/pool/README.md#unseenpml) breaks a property without any one of its parts |
+
+The price: a pool whose witnesses are lost for good needs the flag for every import. So does one whose heard witnesses have left, once it loses its store or changes its hot key.
+
 ## Left open
 
-- A command that reaches nobody with the dropped entries, from a folder that has lost them, passes the first two rules. It passes the third once the guardian has retired the lost witnesses: see [S27](../bugs/S27.md). `pool create` passes at once: see [L21](../bugs/L21.md).
+- The flag is not in the mandate, so `pool sign` does not show a guardian on another machine that it was given.
+- A takeover that the folder does not know stays unseen, if 2f + 1 of the witnesses before it answer and have never heard of it. The guardian has signed it, so the guardian must know.
 - After a takeover the hot key can still log a later watermark for a sharing of the log, as it can at any time.
 - `pool apply --dropped` brings back all that it shows, or nothing. A person cannot leave out one sharing.

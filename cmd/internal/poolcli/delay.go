@@ -117,7 +117,8 @@ also at operators that do not answer now. It also closes every open move, and vo
 Run "pool apply --dropped" afterwards, since a dropped resharing can stall. Then order again what was open.
 A dropped import lets its key be imported to a second committee, and so be SLASHED.
 Do not import a key again whose import was dropped, unless it goes to the same members.
-A key whose dropped resharing nobody in reach has can be SLASHED too, if members that are back from backups reshare it.`
+Until two thirds of the present witnesses have said what was dropped, each import takes --risk-slashing.
+So does a move or a stop of a key whose members cannot rule out that they are back from old disks.`
 
 func takeoverCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{

@@ -45,6 +45,7 @@ This pool cannot take a stopped key back.`,
 	yes := cmd.Flags().Bool("yes", false, "do not ask")
 	cli.RequireFlags(cmd, "export")
 	o.mandateFlags(cmd)
+	o.riskFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		o.needsNoWitness = true // each history has its certificate
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {

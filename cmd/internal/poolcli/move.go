@@ -21,8 +21,10 @@ Until the old shares are erased, a threshold of them could still sign.`
 func (o *poolOptions) resharingFlags(cmd *cobra.Command) {
 	o.mandateFlags(cmd)
 	o.leaveOutFlag(cmd)
+	o.riskFlag(cmd)
 	cmd.Flags().StringSliceVar(&o.without, "without", nil,
-		"`OPERATORS` that may be left with no share, even if a committee then has none to spare")
+		"`OPERATORS` that may be left with no share, even if a committee then has none to spare. "+
+			"For a witness that is silent, it also gives the guardian's word that it is gone: see \"pool gone --help\"")
 }
 
 func (p openPool) reportResharing(outcome *coordinator.Outcome, err error, idle string) error {

@@ -36,6 +36,7 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 	withdraw := cmd.Flags().Bool("withdraw", false, "end the present rule")
 	cmd.MarkFlagsMutuallyExclusive("spares", "withdraw")
 	o.mandateFlags(cmd)
+	o.riskFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(*names) == 0 && !*withdraw {
 			return errors.New("name the spares with --spares, or end the rule with --withdraw")

@@ -73,5 +73,5 @@
 //  3. Members may have acted on dropped entries. So operators keep them, and a new mandate lets the log take a dropped
 //     sharing again, with its old watermark.
 //  4. The proof in a stop names its chain. A witness prepares one for an earlier chain only if it has kept that stop's
-//     decided sharing.
+//     decided sharing. It prepares the sharing of no stop that was opened before the last takeover.
 package poollog

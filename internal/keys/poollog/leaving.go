@@ -85,7 +85,7 @@ func (s *State) openStop(stop Stop) error {
 			"run `splitkey pool stop` with the keystore", v.PublicKey)
 	}
 	v.spent = append(slices.Clip(v.spent), stop.Owner)
-	v.Open = &OpenMove{Mandate: s.LastMandate, Generation: stop.Generation}
+	v.Open = &OpenMove{Mandate: s.LastMandate, Generation: stop.Generation, Takeover: s.Takeover}
 	v.Postponed = nil
 	return nil
 }

@@ -151,7 +151,7 @@ func (s *State) open(v *Validator, move Move) error {
 		}
 		v.Postponed = nil
 	}
-	v.Open = &OpenMove{Mandate: s.LastMandate, Generation: move.Generation, Members: move.Members}
+	v.Open = &OpenMove{Mandate: s.LastMandate, Generation: move.Generation, Members: move.Members, Takeover: s.Takeover}
 	v.GivenUp = false
 	return nil
 }

@@ -170,7 +170,9 @@ func (s *State) mend(mending *Mending) error {
 		if err := s.checkAccusers(v.Newest().Members, accusation, seat.Accusers); err != nil {
 			return fmt.Errorf("validator %v: %w", v.PublicKey, err)
 		}
-		v.Open = &OpenMove{Mandate: s.Entry, Generation: seat.Generation, Members: seat.Members, Leaver: mending.Leaver}
+		v.Open = &OpenMove{
+			Mandate: s.Entry, Generation: seat.Generation, Members: seat.Members, Leaver: mending.Leaver, Takeover: s.Takeover,
+		}
 		v.mendedTo = MomentOf(max(v.mendedTo, mending.At).Time().Add(s.EpochLength()))
 	}
 	if s.Rule.Leaver != mending.Leaver {

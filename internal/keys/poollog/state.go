@@ -77,6 +77,7 @@ type OpenMove struct {
 	Generation uint32
 	Members    []cluster.OperatorID // none for a stop
 	Leaver     cluster.OperatorID   // zero unless the standing rule has opened the move
+	Takeover   Moment               // the log's last before the move was opened, or zero
 }
 
 // Generation is one generation of a key. Several sharings may have been dealt to its members.

@@ -58,6 +58,22 @@ func (w Witness) checkNotRevived(mandate *Mandate) error {
 	return nil
 }
 
+// IsOldStop reports whether a validator's move, which may be nil, is a stop from before the last takeover. Only the
+// takeover of an earlier build leaves one open. It may have dropped the withdrawal, which nobody need have kept.
+func (s *State) IsOldStop(v *Validator, move *OpenMove) bool {
+	return move != nil && len(move.Members) == 0 && move.Takeover != s.Takeover && !v.Stopped()
+}
+
+func (s *State) checkNoOldStop(sharings []Outcome) error {
+	for _, o := range sharings {
+		if v := s.Validators[o.Ticket]; s.IsOldStop(v, v.Open) {
+			return fmt.Errorf("the stop of validator %v is from before a takeover: "+
+				"run `splitkey pool apply --dropped`, and then `splitkey pool stop` with the keystore", v.PublicKey)
+		}
+	}
+	return nil
+}
+
 func (w Witness) hasDropped(matches func(*Decided) bool) bool {
 	if w.Dropped == nil {
 		return false

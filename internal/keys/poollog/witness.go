@@ -263,7 +263,7 @@ func (w Witness) judge(entry *Entry) error {
 	if entry.Confirm != nil {
 		return l.checkRipe(*entry.Confirm)
 	}
-	if err := w.checkNotRevived(entry.Mandate); err != nil {
+	if err := cmp.Or(w.checkNotRevived(entry.Mandate), l.state.checkNoOldStop(entry.Sharings)); err != nil {
 		return err
 	}
 	return CheckTimely(&entry.Change, cmp.Or(l.state.Chain(), w.Chain), l.now())

@@ -68,12 +68,13 @@ type Driver struct {
 	honest  *engine.Engine
 	machine engine.Machine // nil until the engine runs
 	signer  Signer
+	guard   *slashing.Guard
 	duties  *tracker.Tracker
 	tick    func()
 	limit   engine.LimitAnswer // the engine's last answer
 	queues
 
-	running    atomic.Bool // once it is set, chain and duties may be read anywhere
+	running    atomic.Bool // once it is set, chain, guard and duties may be read anywhere
 	badSlots   atomic.Uint64
 	inService  atomic.Pointer[cluster.Cluster]
 	stopping   atomic.Pointer[string] // what an ordinary stop waits for
@@ -91,6 +92,9 @@ func New(cfg Config) *Driver {
 	d.tick = func() { d.step(engine.Tick{}) }
 	return d
 }
+
+// Cleared reports whether a generation is cleared since the last start. It may be called anywhere.
+func (d *Driver) Cleared(v *cluster.Validator) bool { return d.running.Load() && d.guard.Cleared(v) }
 
 // step gives the engine one event, and carries out what it asks for.
 func (d *Driver) step(event engine.Event) {

@@ -83,12 +83,11 @@ func (f *files) keepDropped(framed []byte) error {
 	return disk.Replace(f.folder, f.droppedName, dropped.framed)
 }
 
-// keepLock saves our lock on sharings as a dropped entry, with its prepares for a quorum. After a takeover no writer
-// finishes that lock, and its shares may be the last that a key has.
+// keepLock saves our lock as a dropped entry, with its prepares for a quorum. After a takeover no writer finishes it.
 func (f *files) keepLock() error {
 	notes, err := f.readNotes()
 	lock := notes.Ballot.Lock
-	if err != nil || lock == nil || len(lock.Entry.Sharings) == 0 {
+	if err != nil || lock == nil || !lock.Entry.LockIsKept() {
 		return err
 	}
 	if lock.Entry.Height < uint64(len(f.ends)) {

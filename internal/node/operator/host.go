@@ -60,6 +60,8 @@ func (o *operator) Fenced() []duty.ValidatorIndex { return o.driver.State().Wait
 
 func (o *operator) uncleared() []duty.ValidatorIndex { return o.driver.State().AwaitClearing }
 
+func (o *operator) cleared(v *cluster.Validator) bool { return o.Placed() && o.driver.Cleared(v) }
+
 // NodeSource implements keymanager.Host. The node's attestation data says in which epoch the node is.
 func (o *operator) NodeSource() (epoch, source duty.Epoch, _ error) {
 	chain := o.Chain()

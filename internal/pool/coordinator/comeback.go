@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,9 +26,13 @@ func (p *Pool) AppendDropped(ctx context.Context) error {
 		return err
 	}
 	d, err := p.readDropped(ctx)
+	if err == nil && p.callRetired(ctx, d) {
+		d, err = p.readDropped(ctx)
+	}
 	if err != nil {
 		return err
 	}
+	doubtedLock := p.leaveOutDoubtedLocks(ctx, d)
 	takeover := p.State().Takeover
 	order := func(orders []poollog.Order) error {
 		if p.State().Takeover != takeover {
@@ -39,7 +44,7 @@ func (p *Pool) AppendDropped(ctx context.Context) error {
 		}
 		return p.enact(ctx, mandates)
 	}
-	prerequisites := d.prerequisites(p.State())
+	prerequisites := slices.Concat(d.endRuleFirst(p.State()), d.prerequisites(p.State()))
 	all := slices.Concat(d.endChain(p.State()), prerequisites, d.furtherOrders(p.State()), p.lastOrders(d))
 	if len(all) > 0 {
 		if err := p.ConfirmDropped(all); err != nil {
@@ -71,7 +76,7 @@ func (p *Pool) AppendDropped(ctx context.Context) error {
 			return err
 		}
 		if len(next) == 0 {
-			return refusal
+			return cmp.Or(refusal, doubtedLock)
 		}
 	}
 }

@@ -48,14 +48,17 @@ func TestNoKeyIsImportedWhileTheWitnessesFromBeforeATakeoverAreSilent(t *testing
 	})
 }
 
-func TestKeysAreImportedAgainOnceTheLostWitnessesAreRetired(t *testing.T) {
+func TestAfterTheLossOfTheWitnessesOnlyRiskedKeysAreImported(t *testing.T) {
 	inWorld(t, 8, func(w *world) {
 		w.importThatNobodyInReachKnows(oneKey())
 		for _, m := range []id{5, 6, 7} {
 			w.refused("witnesses before a takeover", errorOf(w.importTo(oneKey(), four...)))
 			w.done(w.pool.Replace(w.Context(), m))
 		}
-		w.done(w.importTo(oneKey(), four...))
+		keys := oneKey()
+		w.pool.Risked = publicKeys(keys)
+		w.refused("witnesses before a takeover", errorOf(w.importTo(append(oneKey(), keys...), four...)))
+		w.done(w.importTo(keys, four...))
 	})
 }
 

@@ -13,6 +13,8 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.CheckText(t, passFileFormat, samples.Fill[PassFile]())
 	key := ed25519.NewKeyFromSeed(samples.Check(t, signingKeyFormat, samples.Fill[signingKey]()).Seed[:])
 
+	samples.Check(t, hearingFormat, samples.Fill[hearing]())
+
 	p := samples.Fill[plan]()
 	p.Signature = manifest.Sign(key, manifest.SignedDigest(planFormat, p))
 	read := samples.Check(t, planFormat, p)

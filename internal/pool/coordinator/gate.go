@@ -15,8 +15,7 @@ import (
 //  1. No command touches any key while AppendDropped can bring back a sharing, a watermark, an eviction or a label.
 //  2. A key is held for as long as the log lacks the members of its next generation, and a dropped sharing has those.
 //     No mandate for it is drafted, whether or not that sharing can come back yet.
-//  3. No key is imported anew while too few of the witnesses from before a takeover say what that has dropped.
-//  4. Nor is a key reshared meanwhile whose members may have forgotten a handover.
+//  3. While dropped entries may be unseen, no key moves without evidence that it has no other members: see unseen.go.
 //
 // AppendDropped can always end the first. Only the sharing's return ends the second, so that holds up no other key.
 
@@ -32,27 +31,37 @@ func (p *Pool) checkMayOrder(ctx context.Context, orders []poollog.Order) error 
 	if !slices.ContainsFunc(orders, givesSeats) {
 		return nil
 	}
-	d, err := p.passGate(ctx)
+	d, doubted, err := p.judgeOrders(ctx, orders)
+	if len(doubted) > 0 && p.callRetired(ctx, d) {
+		d, doubted, err = p.judgeOrders(ctx, orders)
+	}
 	if err != nil {
 		return err
 	}
+	return p.checkNothingUnseen(d, doubted)
+}
+
+// judgeOrders fails by the first two rules, and returns the moves that the third doubts.
+func (p *Pool) judgeOrders(ctx context.Context, orders []poollog.Order) (d dropped, doubted []poollog.Move, err error) {
+	d, err = p.passGate(ctx)
+	if err != nil {
+		return d, nil, err
+	}
 	held := d.held(p.State())
+	var moves []poollog.Move
 	for _, order := range orders {
+		moves = append(moves, p.movesOfRule(order.Rule)...)
 		for _, move := range order.Moves() {
-			if o, isHeld := held[move.Ticket]; isHeld && o.isStop() && len(order.Stop) > 0 {
-				continue // it is the same move, with a new proof
-			}
-			if o, isHeld := held[move.Ticket]; isHeld {
-				return o.errHeld()
+			o, isHeld := held[move.Ticket]
+			switch {
+			case !isHeld:
+				moves = append(moves, move)
+			case !o.isStop() || len(order.Stop) == 0: // otherwise it is the same move, with a new proof
+				return d, nil, o.errHeld()
 			}
 		}
 	}
-	if slices.ContainsFunc(orders, func(order poollog.Order) bool { return importsAnew(p.State(), order) }) {
-		if err := p.checkNoImportUnseen(d); err != nil {
-			return err
-		}
-	}
-	return p.checkNoHandoverUnseen(d, orders)
+	return d, p.doubted(ctx, d, moves), ctx.Err()
 }
 
 // checkNotHeld is the gate's second rule for jobs that may need no new mandate.
@@ -97,7 +106,7 @@ func (p *Pool) passGate(ctx context.Context) (dropped, error) {
 		return d, errors.New("a takeover has dropped a change of labels: run `splitkey pool apply --dropped` first")
 	}
 	if len(p.endOverruled(d)) > 0 {
-		return d, errors.New("a mandate is in force without the dropped entry that had overruled it: " +
+		return d, errors.New("a mandate is in force without a dropped entry that had overruled it, or may have: " +
 			"run `splitkey pool apply --dropped` with the guardian")
 	}
 	return d, nil

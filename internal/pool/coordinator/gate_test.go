@@ -18,11 +18,18 @@ import (
 
 // takeOverByAnEarlierBuild signs a takeover that closes no move, and begins no new chain of mandates.
 func (w *world) takeOverByAnEarlierBuild(kept uint64) {
+	w.takeOverByAnEarlierBuildWith(kept, w.pool.State().Witnesses.IDs())
+}
+
+func (w *world) takeOverByAnEarlierBuildWith(kept uint64, witnesses []id) {
 	state := w.pool.State()
 	notice := poollog.Mandate{Pool: state.Pool}
 	notice.Takeover = &poollog.Takeover{
-		Number: poollog.MomentOf(time.Now()), KeptHeight: kept, Kept: w.hotKey().writer.Log.Entries()[kept].Previous,
-		HotKey: state.HotKey.Key, Witnesses: state.Witnesses.IDs(),
+		Number: poollog.MomentOf(time.Now()), KeptHeight: kept, Kept: state.Entry,
+		HotKey: state.HotKey.Key, Witnesses: witnesses,
+	}
+	if kept < state.Height {
+		notice.Takeover.Kept = w.hotKey().writer.Log.Entries()[kept].Previous
 	}
 	notice.Sign(must(coordinator.LoadGuardianKey(w.path("pool.guardian"), password)))
 	w.ok(w.pool.Apply(w.Context(), []poollog.Mandate{notice}))

@@ -9,7 +9,6 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -136,13 +135,15 @@ func TestNoKeyIsImportedWhileWitnessesWhoseAdmissionWasDroppedAreUnheard(t *test
 			w.admit(m)
 			w.done(w.pool.Replace(w.Context(), m))
 		}
-		w.done(w.importTo(oneKey(), 9, 10, 11, 12))
+		keys = oneKey()
+		w.refused("witnesses before a takeover", errorOf(w.importTo(keys, 9, 10, 11, 12)))
+		w.pool.Risked = publicKeys(keys)
+		w.done(w.importTo(keys, 9, 10, 11, 12))
 	})
 }
 
 // The new guardian cannot tell the entry that names them from one that a thief of the old one has made up.
 func TestANewGuardianImportsNoKeyWhileDroppedWitnessesAreUnheard(t *testing.T) {
-	known.Bug(t, "S24", `generation 0 is with .*, and with`)
 	inWorld(t, 16, func(w *world) {
 		keys := oneKey()
 		w.importUnderDroppedWitnesses(keys)
@@ -156,7 +157,6 @@ func TestANewGuardianImportsNoKeyWhileDroppedWitnessesAreUnheard(t *testing.T) {
 // The gate knows the witnesses of a dropped entry by their ids alone.
 func TestOperatorsWithTheIDsOfDroppedWitnessesDoNotAnswerForThem(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S24", `generation 0 is with .*, and with`)
 	shape{operators: 12, strangers: 4, capacity: 10}.run(t, func(w *world) {
 		keys, far := oneKey(), []id{13, 14, 15, 16}
 		w.importUnderDroppedWitnesses(keys, far...)

@@ -133,8 +133,13 @@ func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID, suspects ...
 		return nil, poollog.ErrNoRule
 	}
 	p.writer.Spread(ctx) // a member accuses only by its own log
+	seats, doubted, err := p.withoutDoubted(ctx, seats)
+	if err != nil {
+		return nil, err
+	}
 	m := &mending{runner: p.newRunner(ctx), leaver: leaver, failedSpares: map[cluster.OperatorID]bool{}}
 	m.suspects = suspects
+	err = m.run(doubted)
 	knownCheats := filter(p.Barred(), p.isCheat)
 	for tries := 0; tries < poollog.MendingsAtOnce && len(seats) > 0 && ctx.Err() == nil && err == nil; tries++ {
 		seats, err = m.try(seats)

@@ -141,7 +141,7 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions)
 	}
 	tickets := make([]manifest.Digest, len(committees))
 	for i, members := range committees {
-		tickets[i] = randomDigest()
+		tickets[i] = newTicket(p.State().Takeover)
 		order.Moves = append(order.Moves, poollog.Move{Ticket: tickets[i], Members: members})
 	}
 	if _, err := poollog.Draft(p.State(), poollog.Order{Create: &order}); err != nil {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -52,13 +51,15 @@ func TestAKeyWhoseMembersWaitIsNotResharedWhileTheLostWitnessesAreSilent(t *test
 		for _, lost := range []id{9, 10, 11} {
 			w.done(w.pool.Replace(w.Context(), lost))
 		}
+		w.refused("HANDED OVER TWICE", errorOf(w.pool.Refresh(w.Context(), nil)))
+		w.oneCommittee(key)
+		w.pool.Risked = []tbls.PublicKey{key}
 		w.ok(errorOf(w.pool.Refresh(w.Context(), nil)))
 	})
 }
 
 // A member says that it waits only for a validator that is active.
 func TestAKeyGetsNoSecondListOfSuccessorsAfterATakeover(t *testing.T) {
-	known.Bug(t, "S18", `generation 1 is with .*, and with`)
 	inWorld(t, 12, func(w *world) {
 		key := w.afterAnUnseenHandover()
 		w.Logf("the refresh: %v", errorOf(w.pool.Refresh(w.Context(), nil)))

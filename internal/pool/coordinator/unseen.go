@@ -1,61 +1,140 @@
 package coordinator
 
 import (
+	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
-// importsAnew reports whether an order gives a whole key its first members, as far as a state knows.
-func importsAnew(state *poollog.State, order poollog.Order) bool {
-	return order.Import != nil && slices.ContainsFunc(order.Import.Moves, func(move poollog.Move) bool {
-		v := state.Validators[move.Ticket]
-		return v == nil || len(v.Generations) == 0
-	})
+// This file is the gate's third rule, and model/pool/unseen.pml is its model. While dropped entries may be unseen, any
+// key may have members that we do not know. So a move needs evidence that its key has none:
+//
+//   - the key has got its members, its open move or its ticket since the last takeover;
+//   - or 2f+1 of its members say that they are cleared, and have not handed it over. 2f+1 hand over for a certificate,
+//     so an honest member would be among both.
+//
+// Nothing can show that a key was never imported. Where evidence lacks, only Pool.Risked lets a key pass.
+
+// UnseenError says that some keys may have other members, by entries that a takeover has dropped.
+type UnseenError struct {
+	Keys    []tbls.PublicKey
+	unheard string // empty if a replaced guardian's dropped entry is the only reason
+	imports bool
 }
 
-// checkNoImportUnseen is the gate's third rule.
-func (p *Pool) checkNoImportUnseen(d dropped) error {
-	if unheard := p.unheardWitnesses(d); unheard != nil {
-		return fmt.Errorf("the operators %v were witnesses before a takeover, and do not say what it has dropped, "+
-			"so nothing was imported: A KEY THAT IS IMPORTED TWICE GETS SLASHED. Bring them back; or, if you know that "+
-			"this pool has never had these keys, retire them with `splitkey pool replace`. "+
-			"One that the pool does not list needs `splitkey pool add` first", unheard)
+func (e *UnseenError) Error() string {
+	keys := fmt.Sprint("validator ", e.Keys[0])
+	if len(e.Keys) > 1 {
+		keys += fmt.Sprintf(" and %d more", len(e.Keys)-1)
 	}
-	return nil
+	why := fmt.Sprintf("%s were witnesses before a takeover, and do not say what it has dropped", e.unheard)
+	remedy := "Bring them back (one that the pool does not list needs `splitkey pool add`)"
+	if e.unheard == "" {
+		why = "a takeover has dropped a move that an earlier guardian had ordered"
+		remedy = "Run `splitkey pool apply --dropped` until it succeeds"
+	}
+	if e.imports {
+		return fmt.Sprintf("%s. That may include an import of %s, so nothing was ordered: "+
+			"A KEY THAT IS IMPORTED TWICE GETS SLASHED. %s", why, keys, remedy)
+	}
+	return fmt.Sprintf("%s, and too few members of %s can rule out that they have handed it over. So nothing was "+
+		"ordered: A KEY THAT IS HANDED OVER TWICE GETS SLASHED. %s; or have the members run this release, and each "+
+		"that waits, and whose folder was never restored, run `splitkey vouch`", why, keys, remedy)
 }
 
-// checkNoHandoverUnseen is the gate's fourth rule. A member that is back from an old disk waits, and has forgotten to
-// whom it has handed over. Orders that retire an unheard witness pass, or the rule could never end.
-func (p *Pool) checkNoHandoverUnseen(d dropped, orders []poollog.Order) error {
-	unheard := p.unheardWitnesses(d)
-	isUnheard := func(id cluster.OperatorID) bool { return slices.Contains(unheard, id) }
-	givesUp := func(order poollog.Order) bool { return slices.ContainsFunc(order.Retire, isUnheard) }
-	allHeard := unheard == nil || slices.ContainsFunc(orders, givesUp)
-	wasDropped, outlived := d.generations()
-	for _, order := range orders {
-		for _, move := range order.Reshare {
+// movesOfRule returns a move for each key that a standing rule would let the hot key reshare.
+func (p *Pool) movesOfRule(rule *poollog.StandingRule) []poollog.Move {
+	if rule == nil || len(rule.Spares) == 0 {
+		return nil
+	}
+	return anyMoves(filter(p.validators(), func(v *validator) bool { return v.Newest() != nil }))
+}
+
+// anyMoves returns moves that name only their keys.
+func anyMoves(validators []*validator) (moves []poollog.Move) {
+	for _, v := range validators {
+		moves = append(moves, poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey})
+	}
+	return moves
+}
+
+// checkNothingUnseen fails if some moves lack evidence, and are not risked.
+func (p *Pool) checkNothingUnseen(d dropped, doubted []poollog.Move) error {
+	risked := map[tbls.PublicKey]bool{}
+	for _, key := range p.Risked {
+		risked[key] = true
+	}
+	refusal := &UnseenError{unheard: p.unheardNames(d)}
+	for _, move := range doubted {
+		if move.PublicKey == (tbls.PublicKey{}) {
+			return fmt.Errorf("%s were witnesses before a takeover, and do not say what it has dropped. "+
+				"The plan is from before that, and its keys may be made and funded already, so nothing was ordered. "+
+				"Bring them back; or run `splitkey pool discard`, and plan anew what you still lack", p.unheardNames(d))
+		}
+		if !risked[move.PublicKey] {
 			v := p.State().Validators[move.Ticket]
-			if !p.mayHaveHandedOver(v, wasDropped) {
-				continue
-			}
-			if outlived[generationName{v.Ticket, newest(v) + 1}] {
-				return fmt.Errorf("members of validator %v may be back from old disks, and a takeover has dropped its "+
-					"next generation, which an earlier guardian had ordered. So nothing was ordered: A KEY THAT IS HANDED "+
-					"OVER TWICE GETS SLASHED. Run `splitkey pool apply --dropped` until it succeeds; or, if a thief has "+
-					"made that up, have each member whose disk is not old run `splitkey vouch`", move.PublicKey)
-			}
-			if !allHeard {
-				return fmt.Errorf("members of validator %v may be back from old disks, and the operators %v, which were "+
-					"witnesses before a takeover, do not say whether it has moved. So nothing was ordered: A KEY THAT IS "+
-					"HANDED OVER TWICE GETS SLASHED. Bring them back; or, if you know that it has not moved, retire them "+
-					"with `splitkey pool replace`", move.PublicKey, unheard)
-			}
+			refusal.imports = refusal.imports || v == nil || v.Newest() == nil
+			refusal.Keys = append(refusal.Keys, move.PublicKey)
 		}
 	}
-	return nil
+	if len(refusal.Keys) == 0 {
+		return nil
+	}
+	return refusal
+}
+
+// doubted returns those of some moves that lack evidence.
+func (p *Pool) doubted(ctx context.Context, d dropped, moves []poollog.Move) []poollog.Move {
+	state := p.State()
+	wasDropped, outlived := d.generations()
+	moves = filter(moves, func(move poollog.Move) bool {
+		v := state.Validators[move.Ticket]
+		switch {
+		case v == nil:
+			return len(d.unheard) > 0 && !isTicketSince(state.Takeover, move)
+		case v.Newest() == nil:
+			return len(d.unheard) > 0 && v.Open.Takeover != state.Takeover
+		case v.Stopped():
+			return false
+		}
+		// A generation that was dropped is from before, although the log has it only since it has come back.
+		isFromBefore := v.Newest().Takeover != state.Takeover || wasDropped[generationName{v.Ticket, newest(v)}]
+		return isFromBefore && (len(d.unheard) > 0 || outlived[generationName{v.Ticket, newest(v) + 1}])
+	})
+	kept := p.keptByTheirMembers(ctx, d, moves)
+	return filter(moves, func(move poollog.Move) bool { return !kept[move.Ticket] })
+}
+
+// keptByTheirMembers asks the members afresh, and counts only those that have followed the last takeover. The others
+// could yet hand over by a dropped entry.
+func (p *Pool) keptByTheirMembers(ctx context.Context, d dropped, moves []poollog.Move) map[manifest.Digest]bool {
+	conns := p.connectToAnswering(ctx)
+	defer conns.closeAll()
+	kept := map[manifest.Digest]bool{}
+	askAll(conns, keyapi.Survey, moves, func(move poollog.Move, ask asker[tbls.PublicKey, keyapi.Holding]) {
+		v := p.State().Validators[move.Ticket]
+		if v == nil || v.Newest() == nil {
+			return
+		}
+		sure := 0
+		for _, id := range v.Newest().Members {
+			_, follows := d.told[id]
+			ask(id, v.PublicKey, func(h keyapi.Holding, err error) {
+				if err == nil && follows && h.Kept != nil && v.Newest().Sharing(*h.Kept) != nil {
+					sure++
+				}
+				kept[v.Ticket] = sure >= lastSharing(v, newest(v)).threshold()
+			})
+		}
+	})
+	return kept
 }
 
 // generations returns those of which takeovers have dropped a sharing, and those among them whose entry is outlived.
@@ -71,68 +150,83 @@ func (d dropped) generations() (all, outlived map[generationName]bool) {
 	return all, outlived
 }
 
-// mayHaveHandedOver reports whether a key's members are from before the last takeover, some of them wait, and fewer than
-// 2f+1 do not. Among so many, an honest one would remember a handover. A generation that was dropped is from before,
-// although the log has it only since it has come back.
-func (p *Pool) mayHaveHandedOver(v *validator, wasDropped map[generationName]bool) bool {
-	if v == nil || v.Newest() == nil {
-		return false
+// takeoverAt is where a new key's ticket has the number of the last takeover, if the log has had one.
+const takeoverAt = len(manifest.Digest{}) - 8
+
+// newTicket returns a ticket that no entry from before the last takeover can have.
+func newTicket(takeover poollog.Moment) manifest.Digest {
+	ticket := randomDigest()
+	if takeover != 0 {
+		binary.BigEndian.PutUint64(ticket[takeoverAt:], uint64(takeover))
 	}
-	if v.Newest().Takeover == p.State().Takeover && !wasDropped[generationName{v.Ticket, newest(v)}] {
-		return false
-	}
-	waiting, silent := 0, 0
-	for _, id := range v.Newest().Members {
-		if h := p.holdings[v.Ticket][id]; h == nil {
-			silent++
-		} else if h.Fenced {
-			waiting++
-		}
-	}
-	return waiting > 0 && waiting+silent > cluster.Tolerated(len(v.Newest().Members))
+	return ticket
 }
 
-// unheardWitnesses returns nil if no dropped entry can be unseen. 2f+1 witnesses have voted for each, so among any 2f+1
-// of them an honest one has kept it. A retired witness is one that the guardian has given up. One whose admission was
-// dropped is not, although we cannot ask it.
-func (p *Pool) unheardWitnesses(d dropped) []cluster.OperatorID {
-	for _, witnesses := range p.witnessesOfDropped(d) {
-		unheard := filter(witnesses, func(id cluster.OperatorID) bool {
-			_, hasTold := d.told[id]
-			return !hasTold && !p.State().Retired[id]
-		})
-		if len(unheard) > cluster.Tolerated(len(witnesses)) {
-			return unheard
-		}
-	}
-	return nil
+func isTicketSince(takeover poollog.Moment, move poollog.Move) bool {
+	return move.PublicKey == tbls.PublicKey{} && binary.BigEndian.Uint64(move.Ticket[takeoverAt:]) == uint64(takeover)
 }
 
-// witnessesOfDropped returns each list of witnesses that may have decided dropped entries: those at each takeover, and
-// those that dropped entries have named.
-func (p *Pool) witnessesOfDropped(d dropped) (lists [][]cluster.OperatorID) {
-	named := func(entry *poollog.Entry) []cluster.OperatorID {
-		switch {
-		case entry.Takeover() != nil:
-			return entry.Takeover().Witnesses
-		case entry.Mandate != nil:
-			return entry.Mandate.Witnesses
+// withoutDoubted splits off a failed job for each validator that the standing rule must not move.
+func (p *Pool) withoutDoubted(ctx context.Context, seats []*validator) (_ []*validator, refused []*job, _ error) {
+	d, err := p.readDropped(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, move := range p.doubted(ctx, d, anyMoves(seats)) {
+		seats = slices.DeleteFunc(seats, func(v *validator) bool { return v.Ticket == move.Ticket })
+		refusal := &UnseenError{Keys: []tbls.PublicKey{move.PublicKey}, unheard: p.unheardNames(d)}
+		refused = append(refused, &job{ticket: move.Ticket, err: refusal})
+	}
+	return seats, refused, nil
+}
+
+// leaveOutDoubtedLocks takes the outcomes that lack evidence out of the locks, and says why. Unseen entries may have
+// been decided in a lock's place, and have given its keys to other members.
+func (p *Pool) leaveOutDoubtedLocks(ctx context.Context, d dropped) (refusal error) {
+	for i, entry := range d.entries {
+		if !entry.IsLock || len(d.unheard) == 0 {
+			continue
 		}
+		var moves []poollog.Move
+		for _, o := range filter(entry.outcomes, func(o droppedOutcome) bool { return o.needsMandate(p.State()) || o.isOpen(p.State()) }) {
+			moves = append(moves, poollog.Move{Ticket: o.Ticket, PublicKey: o.PublicKey})
+		}
+		err := p.checkNothingUnseen(d, p.doubted(ctx, d, moves))
+		if unseen, is := errors.AsType[*UnseenError](err); is {
+			refusal = fmt.Errorf("%w: entry %d may never have been decided: %w", ErrStillDropped, entry.Height, err)
+			d.entries[i].outcomes = filter(entry.outcomes, func(o droppedOutcome) bool {
+				return !slices.Contains(unseen.Keys, o.PublicKey)
+			})
+		}
+	}
+	return refusal
+}
+
+// endRuleFirst withdraws a standing rule before dropped sharings come back. It was set with no evidence for those.
+func (d dropped) endRuleFirst(state *poollog.State) []poollog.Order {
+	if members, _ := d.needs(state); state.Rule == nil || len(d.unheard) == 0 || len(members) == 0 {
 		return nil
 	}
-	witnesses := p.Definition().Witnesses
-	for _, entry := range p.log.Entries() {
-		if entry.Takeover() != nil {
-			lists = append(lists, witnesses)
-		}
-		if next := named(&entry.Entry); len(next) > 0 {
-			witnesses = next
-		}
+	return []poollog.Order{{Rule: &poollog.StandingRule{}}}
+}
+
+// checkSignedBefore holds a file's mandates to the third rule, if they may be from before the last takeover. Only that
+// of an earlier build leaves such a file good, and only until the next mandate.
+func (p *Pool) checkSignedBefore(ctx context.Context, mandates []poollog.Mandate) error {
+	logged := filter(p.log.Entries(), func(entry poollog.Decided) bool { return entry.Mandate != nil })
+	if len(logged) == 0 || logged[len(logged)-1].Mandate.Previous != (manifest.Digest{}) {
+		return nil
 	}
-	for _, entry := range d.entries {
-		if next := named(&entry.Entry); len(next) > 0 && !entry.outlived {
-			lists = append(lists, next)
-		}
+	var moves []poollog.Move
+	for _, mandate := range mandates {
+		moves = slices.Concat(moves, mandate.Moves(), p.movesOfRule(mandate.Rule))
 	}
-	return lists
+	if len(moves) == 0 {
+		return nil
+	}
+	d, err := p.readDropped(ctx)
+	if err != nil {
+		return err
+	}
+	return p.checkNothingUnseen(d, p.doubted(ctx, d, moves))
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -25,7 +24,6 @@ func (w *world) swapOperators(off, on []id) {
 // The guardian takes the silent witnesses for dead, and retires them. They still have the key.
 func TestAKeyOfRetiredWitnessesGetsNoSecondCommittee(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S27", importedTwice)
 	shape{operators: 8, capacity: 10}.run(t, func(w *world) {
 		keys := oneKey()
 		w.importThatNobodyInReachKnows(keys)
@@ -41,7 +39,6 @@ func TestAKeyOfRetiredWitnessesGetsNoSecondCommittee(t *testing.T) {
 // The guardian retires only the witnesses of that folder, which are dead indeed, and have never had the key.
 func TestAKeyOfWitnessesThatOnlyUnseenEntriesNameGetsNoSecondCommittee(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S27", importedTwice)
 	shape{operators: 12, capacity: 10}.run(t, func(w *world) {
 		keys, dead, far := oneKey(), []id{9, 10, 11, 12}, []id{5, 6, 7, 8}
 		w.ok(w.pool.SetWitnesses(w.Context(), dead))
@@ -86,7 +83,6 @@ func TestThreeWitnessesThatHaveLostAnImportLetNoSecondCommitteeIn(t *testing.T) 
 // before. The owner takes over, and creates what is still planned. Later the witnesses are back.
 func TestNoSecondKeyTakesTheTicketOfAKeyThatNobodyInReachKnows(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "L21", `the pool no longer has the key that got the first deposit`)
 	shape{operators: 8, capacity: 10}.run(t, func(w *world) {
 		ctx, far := w.Context(), []id{5, 6, 7, 8}
 		w.ok(w.pool.SetWitnesses(ctx, far))
@@ -122,7 +118,6 @@ func TestNoSecondKeyTakesTheTicketOfAKeyThatNobodyInReachKnows(t *testing.T) {
 // pool is left with the kept entries alone.
 func TestAnEarlierBuildsTakeoverClosesAStopWhoseWithdrawalIsLost(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "L22", `still hold a share of the key`)
 	shape{operators: 4, capacity: 10}.run(t, func(w *world) {
 		secret, old := w.importedAndSigning()
 		w.orderStop(secret)

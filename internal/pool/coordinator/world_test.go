@@ -78,6 +78,8 @@ type node struct {
 	fenced      atomic.Bool   // the validator of index 0 waits behind the fence
 	misled      atomic.Bool   // its beacon node is an epoch ahead
 
+	isCleared bool // from its next start on
+
 	w        *world
 	record   manifest.OperatorRecord
 	identity ed25519.PrivateKey
@@ -345,7 +347,9 @@ func (n *node) start() {
 
 func (n *node) startWith(logs *logkeeper.Keeper) {
 	db := must(sharedb.Open(n.disk, password))
-	p := &process{Manager: keymanager.New(keymanager.Config{ShareDB: db, Logs: logs, Host: n})}
+	isCleared := n.last == nil || n.isCleared // no engine runs, so nothing else clears a member after a restart
+	cleared := func(*cluster.Validator) bool { return isCleared }
+	p := &process{Manager: keymanager.New(keymanager.Config{ShareDB: db, Logs: logs, Host: n, Cleared: cleared})}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	n.mu.Lock()
 	n.process = p

@@ -1,0 +1,191 @@
+/*
+ * Dropped entries that nobody in reach knows: internal/pool/coordinator/unseen.go.
+ *
+ * A branch of the log may name second witnesses, and may import a key, make a planned one, or move a third away from its
+ * four members. A takeover then drops all of that, from a folder that knows none of it. Each command hears any of the
+ * witnesses, and at worst every member. One of each four lies. Any member may go back to an old disk.
+ * The guardian retires whom it likes, may be replaced, and may admit other operators under the second witnesses' ids.
+ */
+#include "common.h"
+
+#define ALL 15
+#define LIAR 0
+#define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3))
+#define honest(set) ((set) & ~only(LIAR))
+
+/* What a branch can do to a key. */
+#define IMPORT 1
+#define CREATE 2
+#define MOVE 3
+
+/* The dropped branch. */
+byte deed;       /* or 0 */
+bool named;      /* the second witnesses took office, and have decided the deed */
+byte knowNaming; /* the first witnesses that have that entry */
+byte lockNaming; /* those that have committed to it */
+byte knowDeed;   /* the witnesses that have the deed, or a lock on it */
+byte handed;     /* the members that have handed over */
+
+/* The members since. */
+byte limited;    /* those whose disk has the signing limit */
+byte uncleared;
+
+bool takenOver, retiredFirst, retiredSecond, newGuardian, idsReused;
+bool sawNaming, sawDeed; /* the pool's store has them */
+bool recorded;           /* the store says that enough witnesses were heard */
+bool recordNeedsNaming, recordNeedsDeed;
+
+bool one_committee = true; /* Without the guardian's word, no command repeats the deed for other members. */
+bool never_stuck = true;   /* With it, each command goes on, unless it has seen the deed: that comes back instead. */
+
+/* Scratch values, which are 0 between steps. */
+byte first, second, order, m;
+bool word, unseen, passes;
+
+#ifdef FEW_WITNESSES
+#define ENOUGH 2
+#else
+#define ENOUGH 3
+#endif
+
+#ifdef RETIREMENT_ENDS_IT
+#define givenUp(retired) (retired)
+#else
+#define givenUp(retired) false
+#endif
+
+#ifdef NEW_GUARDIAN_ENDS_IT
+#define namingCounts (sawNaming && !newGuardian)
+#else
+#define namingCounts sawNaming
+#endif
+
+#ifdef HEARD_BY_ID
+#define secondAreHeard (size(second) >= ENOUGH || idsReused)
+#else
+#define secondAreHeard (size(second) >= ENOUGH)
+#endif
+
+#ifdef NAMING_LOCK_NOT_KEPT
+#define tellNaming knowNaming
+#else
+#define tellNaming (knowNaming | lockNaming)
+#endif
+
+#ifdef RECORD_NAMES_NO_ENTRY
+#define recordHolds recorded
+#else
+#define recordHolds (recorded && (sawNaming || !recordNeedsNaming) && (sawDeed || !recordNeedsDeed))
+#endif
+
+/* The members that say that the key is still theirs. A member that is not cleared may not know that it waits. */
+#if defined(SILENCE_IS_CLEARED)
+#define sure (~limited)
+#elif defined(LIMIT_IS_CLEARED)
+#define sure (~uncleared)
+#else
+#define sure (~uncleared & ~limited)
+#endif
+#ifdef FEW_MEMBERS
+#define membersAreSure (size(sure | only(LIAR)) >= 2)
+#else
+#define membersAreSure (size(sure | only(LIAR)) >= 3)
+#endif
+
+#ifdef OLD_TICKET_SERVES
+#define ticketServes true
+#else
+#define ticketServes false
+#endif
+
+inline quorum(set) {
+	if :: set = 7 :: set = 11 :: set = 13 :: set = 14 :: set = ALL fi
+}
+
+/* The liar always answers, and shows nothing. */
+inline answer(set) {
+	if :: set = 1 :: set = 3 :: set = 5 :: set = 9 :: set = 7 :: set = 11 :: set = 13 :: set = ALL fi
+}
+
+inline name() {
+	require(!takenOver && !named && deed == 0);
+	named = true;
+	quorum(lockNaming);
+	if :: knowNaming = lockNaming :: skip fi
+}
+
+inline act() {
+	require(!takenOver && deed == 0);
+	deed = order;
+	quorum(knowDeed);
+	if
+	:: deed == MOVE -> quorum(handed); limited = handed
+	:: else
+	fi
+}
+
+/* ../clearing shows that nothing clears a member which has lost the limit of a certified handover. */
+inline restart() {
+	add(uncleared, m);
+	if :: remove(limited, m) :: skip fi
+}
+
+inline clear() {
+	require(!has(handed, m) || has(limited, m));
+	remove(uncleared, m)
+}
+
+inline command() {
+	require(takenOver);
+	answer(first);
+	answer(second);
+	sawNaming = sawNaming || honest(first & tellNaming) != 0;
+	sawDeed = sawDeed || honest((named -> (sawNaming -> second : 0) : first) & knowDeed) != 0;
+	unseen = size(first) < ENOUGH && !givenUp(retiredFirst) || namingCounts && !secondAreHeard && !givenUp(retiredSecond);
+	first = 0; second = 0;
+	if
+	:: !unseen -> recorded = true; recordNeedsNaming = sawNaming; recordNeedsDeed = sawDeed
+	:: else -> unseen = !recordHolds
+	fi;
+	require(!sawDeed);
+
+	select (order : IMPORT .. MOVE);
+#ifndef NO_WORD
+	if :: word = true :: skip fi;
+#endif
+	passes = !unseen || word || order == MOVE && membersAreSure || order == CREATE && ticketServes;
+#ifdef NO_WORD
+	check(never_stuck, passes);
+#else
+	check(never_stuck, passes || !word);
+#endif
+	require(passes && !word);
+#ifdef GOAL_MOVE_WITH_NO_WITNESS
+	goal(order == MOVE && unseen);
+#endif
+#ifdef GOAL_IMPORT_BY_THE_RECORD
+	goal(order == IMPORT && retiredFirst && recorded);
+#endif
+	/* A member that has the limit hands over to nobody else. */
+	check(one_committee, order != deed || order == MOVE && size(honest(limited)) > 1)
+}
+
+active proctype steps() {
+	do
+	:: atomic {
+		if
+		:: name()
+		:: select (order : IMPORT .. MOVE); act()
+		:: takenOver = true
+		:: takenOver -> select (m : 1 .. 3); if :: restart() :: clear() fi
+		:: takenOver -> retiredFirst = true
+		:: takenOver -> retiredSecond = true
+		:: takenOver -> newGuardian = true
+		:: takenOver -> idsReused = true
+		:: sawNaming = false; sawDeed = false /* others can write to the store */
+		:: command()
+		fi;
+done:		first = 0; second = 0; order = 0; m = 0; word = false; unseen = false; passes = false
+	}
+	od
+}
