@@ -65,6 +65,6 @@ The price: a pool whose witnesses are lost for good needs the flag for every imp
 ## Left open
 
 - The flag is not in the mandate, so `pool sign` does not show a guardian on another machine that it was given.
-- A takeover that the folder does not know stays unseen, if 2f + 1 of the witnesses before it answer and have never heard of it. The guardian has signed it, so the guardian must know.
+- A takeover that the folder does not know stays unseen, if 2f + 1 of the witnesses before it answer and have never heard of it. See [S31](../bugs/S31.md).
 - After a takeover the hot key can still log a later watermark for a sharing of the log, as it can at any time.
 - `pool apply --dropped` brings back all that it shows, or nothing. A person cannot leave out one sharing.
