@@ -25,6 +25,7 @@ recovery holds                 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
 recovery holds                 -DEPOCHS=1 -DSLOTS=3 -DLAG=2
 recovery holds                 -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DVOUCH -DEPOCHS=1
+recovery holds                 -DBINDING -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DBLOCKS -DLAG=3
 recovery holds                 -DBLOCKS -DHANDOVER
 snapshot holds                 -DDATE_AGE=9 -DYOUNGEST=31 -DMAY_START_NEEDLESSLY
@@ -85,6 +86,8 @@ recovery no_overlap            -DPLAN_OVER_LIMIT -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery no_overlap            -DBLOCK_OVER_LIMIT -DHANDOVER -DBLOCKS
 recovery no_overlap            -DLIMIT_ROLLED_BACK -DHANDOVER -DSLOTS=1 -DLAG=0 -DSTARTS=1
 recovery no_double_vote        -DUNNOTICED_SNAPSHOT -DEPOCHS=1 -DSTARTS=0
+recovery no_needless_binding   -DASKING_IS_ENOUGH -DBINDING -DSLOTS=1 -DLAG=0
+recovery no_needless_binding   -DFEW_AGREE -DBINDING -DSLOTS=1 -DLAG=0
 recovery goal_unreached        -DGOAL_SIGNATURE -DEPOCHS=1
 recovery goal_unreached        -DGOAL_SIGNATURE -DBLOCKS
 recovery goal_unreached        -DGOAL_ADOPTION -DEPOCHS=1

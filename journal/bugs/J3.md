@@ -11,6 +11,8 @@ The histories have `caseTooManyForgot` (S1). The lab's liars also tell none of t
 The mutant `a-start-clears` shows that it finds S1. `TestHistoriesOfRestores` asks the witnesses with the product's code, and excuses no lost limit. It finds that mutant in 2 of its first 12 histories, and nothing in the product in its first 20.
 The other histories have wrong clocks, takeovers and stops, but no clearing. So they still have `caseTooManyForgot`.
 
+**Narrowed for [M8](M8.md).** `mayBeLockedOut` now excuses only a validator for which 2f + 1 members, liars included, have planned with the higher source, so that a signature may exist. The mutant `confirms-to-whoever-asks` shows that the simulation finds M8.
+
 **Lead.** Narrow each excuse to what was shown impossible, with the fix of its bug.
 
 **Done so far.** The audit's exit code follows the scenario format, which exempts first slots (W2). It now lists an old or unknown target of such a slot beside its verdict: `TestATargetThatIsNoBlockIsReportedInAnEpochsFirstSlotToo`.

@@ -163,14 +163,27 @@ func (s *simulation) outvotedFaults() (faults scenario.Faults) {
 	return faults
 }
 
-// mayBeLockedOut reports whether a harsh seed has shown a member a source that the chain has not reached by a slot.
-// A signature with that source may exist, and then no rule lets the committee sign.
-func (s *simulation) mayBeLockedOut(slot duty.Slot) bool {
+// mayBeLockedOut reports whether 2f+1 members, liars included, have planned for a validator with a source that the chain
+// has not reached by a duty's slot. A signature with that source may exist, and then no rule lets the committee sign.
+// Only a harsh seed misleads so many.
+func (s *simulation) mayBeLockedOut(d duty.Duty) bool {
 	if !harsh(s.plan.Seed) {
 		return false
 	}
-	epoch := s.chain.EpochOf(slot)
+	epoch := s.chain.EpochOf(d.Slot)
+	members := s.plan.Committees[d.Validator]
 	return slices.ContainsFunc(s.higherSourceEpochs, func(misled duty.Epoch) bool {
-		return misled <= epoch && s.world.Source(epoch) < misled-1
+		if misled > epoch || s.world.Source(epoch) >= misled-1 {
+			return false
+		}
+		key := planKey{s.keys.Cluster.Validator(d.Validator).GenerationID(), misled}
+		planners := 0
+		for _, m := range s.machines {
+			plan, written := m.plans[key]
+			if slices.Contains(members, uint32(m.id)) && (s.byzantine[uint32(m.id)] || written && plan.Source == misled-1) {
+				planners++
+			}
+		}
+		return planners > 2*(len(members)/3)
 	})
 }

@@ -291,7 +291,7 @@ func (s *simulation) countBlock(slot duty.Slot) {
 // owed returns the members that owe a duty if they are able, or nil if they are excused:
 // by the network, the lack of consensus, a handover, or a signature that may exist on a higher source.
 func (s *simulation) owed(d duty.Duty) []uint32 {
-	if !s.weather.Timely || s.consensusOff || d.Kind == duty.KindAttestation && s.mayBeLockedOut(d.Slot) {
+	if !s.weather.Timely || s.consensusOff || d.Kind == duty.KindAttestation && s.mayBeLockedOut(d) {
 		return nil
 	}
 	return s.membersFor(d)
