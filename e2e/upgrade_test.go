@@ -37,12 +37,11 @@ var (
 		{"node/operator/links.go", `_ = wire.InVersion10`, "frame = wire.InVersion10(frame)"},
 	}
 	changeTheStore = []edit{
-		{"core/slashing/log.go", `StoreVersion = 3`, "StoreVersion = 4"},
-		{"core/slashing/log.go", `\tentrySize += 116`, "entrySize = 120"},
-		{"core/slashing/log.go", `oldestVersion += 2`, "oldestVersion = 3"},
-		{"core/slashing/log.go", `oldestEntrySize = 103`, "oldestEntrySize = 116"},
+		{"core/slashing/log.go", `StoreVersion = 4`, "StoreVersion = 5"},
+		{"core/slashing/log.go", `\tentrySize += 137`, "entrySize = 141"},
+		{"core/slashing/log.go", `oldestVersion += 2`, "oldestVersion = 4"},
+		{"core/slashing/log.go", `oldestEntrySize = 103`, "oldestEntrySize = 137"},
 		{"core/slashing/log.go", `b = order.AppendUint32\(b, uint32\(settled\)\)`, "b = order.AppendUint32(b, 0)\n$0"},
-		{"core/slashing/log.go", `len\(b\) == entrySize`, "len(b) >= oldestEntrySize"},
 	}
 )
 
@@ -64,7 +63,7 @@ func TestARollingUpgradeMissesNoEligibleDuty(t *testing.T) {
 			t.Error("want every eligible one")
 		}
 	}
-	for id, want := range map[uint32]uint32{1: 4, 2: 4, 3: 4, 4: slashing.StoreVersion} {
+	for id, want := range map[uint32]uint32{1: 5, 2: 5, 3: 5, 4: slashing.StoreVersion} {
 		store, err := os.ReadFile(filepath.Join(record.OperatorDir(r.dir, id), "data", "slashing.log"))
 		r.must(err)
 		if version := binary.BigEndian.Uint32(store[8:]); version != want {

@@ -25,6 +25,9 @@ recovery holds                 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
 recovery holds                 -DEPOCHS=1 -DSLOTS=3 -DLAG=2
 recovery holds                 -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DVOUCH -DEPOCHS=1
+recovery holds                 -DKEEP_ADOPTED -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery holds                 -DKEEP_ADOPTED -DVOUCH -DEPOCHS=1
+recovery holds                 -DKEEP_ADOPTED -DHANDOVER -DLIMIT_ROLLED_BACK -DIN_DOUBT -DSLOTS=1 -DLAG=0
 recovery holds                 -DBINDING -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DBLOCKS -DLAG=3
 recovery holds                 -DBLOCKS -DHANDOVER
@@ -86,6 +89,8 @@ recovery no_overlap            -DPLAN_OVER_LIMIT -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery no_overlap            -DBLOCK_OVER_LIMIT -DHANDOVER -DBLOCKS
 recovery no_overlap            -DLIMIT_ROLLED_BACK -DHANDOVER -DSLOTS=1 -DLAG=0 -DSTARTS=1
 recovery no_double_vote        -DUNNOTICED_SNAPSHOT -DEPOCHS=1 -DSTARTS=0
+recovery no_double_vote        -DKEEPS_TOO_SOON -DKEEP_ADOPTED -DEPOCHS=1
+recovery no_surround_vote      -DKEEPS_AN_EARLIER_EPOCH -DKEEP_ADOPTED -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_needless_binding   -DASKING_IS_ENOUGH -DBINDING -DSLOTS=1 -DLAG=0
 recovery no_needless_binding   -DFEW_AGREE -DBINDING -DSLOTS=1 -DLAG=0
 recovery goal_unreached        -DGOAL_SIGNATURE -DEPOCHS=1
@@ -342,6 +347,8 @@ recovery holds                 -DVOUCH -DSLOTS=1
 recovery holds                 -DVOUCH -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery holds                 -DPOOL_VOUCH -DVOUCH -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery holds                 -DVOUCH -DLAG=0
+recovery holds                 -DKEEP_ADOPTED -DHANDOVER -DLIMIT_ROLLED_BACK -DIN_DOUBT -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery holds                 -DKEEP_ADOPTED -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 pool/resharing   holds -DEPOCHS=4
 pool/handover    holds -DEPOCHS=4
 pool/first_epoch holds -DEPOCHS=6

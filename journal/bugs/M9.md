@@ -1,11 +1,16 @@
 # M9: An adopted plan is not saved, so an ordinary stop fences the member again
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed. Found at `c99aaf23`.
 
-**How it showed.** An adopted plan is not saved, so an ordinary stop fences the member again. Breaks P4, and P18 of [the promises](../evidence/promises.md).
+**How it showed.** A member was away over an epoch's edge, adopted the others' plans, and was stopped and started in that epoch. It was fenced again, and with one more member dead the committee stopped. Broke P4 and P18 of [the promises](../evidence/promises.md).
 
-**Cause.** `recovery.adopt` writes only in an epoch that it owns.
+**Cause.** `recovery.adopt` wrote the plan only in an epoch that it owned, and only if it had none of its own.
 
-**Lead.** Store it, marked as adopted. That was searched (`keep-adopted`), but not beside a vouch or S1's rules.
+**Fix.** The store keeps the last adopted plan apart from the member's own. A start adopts it again, if it is for the start epoch. That is the same as hearing the old confirmations once more, which the rules have always allowed.
+It also serves a member that is not cleared, and one that had a wrong plan of its own. The clearing reads only the member's own plan, so an adopted one ends no doubt, and hides no plan that does.
 
-**Tests.** Marked as expected to fail: `TestAnAdoptedPlanOutlastsAnOrdinaryStop` (`internal/lab/virtual`).
+**Cost.** The slashing store has version 4, which v0.1.0 refuses. An entry has 137 bytes in place of 116. A frame that ends an adoption causes a sync.
+
+**Tests.** `TestAnAdoptedPlanOutlastsAnOrdinaryStop` (`internal/lab/virtual`), and `internal/core/recovery/adopted_test.go`.
+`recovery.pml` with `KEEP_ADOPTED`: beside a person's vouch, a pool's vouch and a lost signing limit, with two controls. `model/clearing` keeps an adopted plan over a restart, and has the control `adoptedClears`.
+Mutants: `adopts-again-for-any-epoch`, `adopted-plan-clears`.

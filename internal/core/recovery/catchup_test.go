@@ -85,9 +85,9 @@ func TestAnAdoptedPlanGoesBeforeOurOwn(t *testing.T) {
 	o.plans(65, 2)
 }
 
-func TestAStartForgetsWhatWasAdoptedAndHeard(t *testing.T) {
+func TestAStartForgetsWhatWasHeard(t *testing.T) {
 	o := fenced(t)
-	o.hears(55, 1, 2, 3, 4)
+	o.hears(55, 1, 4)
 	o.stall(15 * time.Second)
 	o.refuses(55, 1)
 	o.hears(55, 1, 2, 3)

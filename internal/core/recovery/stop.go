@@ -10,8 +10,10 @@ func (m *Machine) Planned(epoch duty.Epoch) bool {
 		return true
 	case !m.since.placed:
 		return false
-	case epoch < m.since.firstOwned || epoch < m.since.epoch:
-		return true // we may write no plan for that epoch
+	case epoch < m.since.epoch:
+		return true
+	case epoch < m.since.firstOwned:
+		return m.saved >= m.lastSave // we may write no plan for that epoch, but may have adopted one
 	}
 	list := m.attesters[epoch]
 	if list == nil || m.saved < m.lastSave {

@@ -130,6 +130,21 @@ func TestAVouchGivesNoSecondPlanForAnEpochWithAVote(t *testing.T) {
 	o.do(o.Vouch)
 	o.sees(58, 1)
 	o.sees(58, 4)
+	_, written := o.Guard.Written(o.validator(0))
+	expect(t, "a plan of our own", written, false)
+	o.allows(58, 4, slashing.ErrConflict)
+
+	// A store of version 3 has that vote, and not the plan that was adopted for it.
+	o = newOperator(t, 56, midSlot)
+	store, err := slashing.Open(o.disk, slashing.Owner{})
+	expect(t, "the error", err, nil)
+	store.NoteNewShare(o.validator(0).PublicKey, 0)
+	store.Raise(o.validator(0).PublicKey, slashing.WatermarkAfter(o.vote(55, 1)))
+	expect(t, "the error", store.Commit(), nil)
+	o.start(o.disk)
+	o.do(o.Vouch)
+	o.sees(58, 1)
+	o.sees(58, 4)
 	expect(t, "a plan", o.hasPlan(5), false)
 }
 

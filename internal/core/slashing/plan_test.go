@@ -97,7 +97,7 @@ func TestNoPlanIsWrittenOutsideItsGeneration(t *testing.T) {
 	g.writes(69, 4, true)
 }
 
-func TestWrittenPlansOutliveRestartsAndAdoptedOnesDoNot(t *testing.T) {
+func TestWrittenPlansOutliveRestartsAndAdoptedOnesDoNotReplaceThem(t *testing.T) {
 	fs, g := memdisk.New(), newGuardRig(t).successor()
 	g.Guard = guardOn(t, fs)
 	g.writes(43, 2, true)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -133,6 +134,19 @@ func (s *Store) find(validator tbls.PublicKey) entry {
 	s.memory.Lock()
 	defer s.memory.Unlock()
 	return s.table.find(validator)
+}
+
+// adoptedIn returns the adopted plans whose slots lie in a range, by generation.
+func (s *Store) adoptedIn(from, until duty.Slot) map[cluster.GenerationID]Plan {
+	s.memory.Lock()
+	defer s.memory.Unlock()
+	plans := map[cluster.GenerationID]Plan{}
+	for i := range s.table.entries {
+		if e := &s.table.entries[i]; e.adopted.written && e.adopted.Slot >= from && e.adopted.Slot < until {
+			plans[cluster.GenerationID{PublicKey: e.validator, Generation: e.adopted.generation}] = e.adopted.Plan
+		}
+	}
+	return plans
 }
 
 func (s *Store) stage(e entry) {

@@ -24,7 +24,7 @@ import (
 const (
 	logName    = "slashing.log"
 	headerSize = 84
-	entrySize  = 116
+	entrySize  = 137
 )
 
 var storeOwner = slashing.Owner{Network: duty.Root{1}, Identity: [32]byte{2}}
@@ -221,7 +221,7 @@ func TestCorruptStoresNeverOverwriteEachOther(t *testing.T) {
 }
 
 func TestAForeignStoreIsRefusedAndUntouched(t *testing.T) {
-	for want, at := range map[string]int{"version 3": 11, "another network": 12, "another operator": 75} {
+	for want, at := range map[string]int{"version 5": 11, "another network": 12, "another operator": 75} {
 		log := newHistory(t).log
 		log[at]++
 		binary.BigEndian.PutUint32(log[80:], crc32.Checksum(log[:80], crc32.MakeTable(crc32.Castagnoli)))
