@@ -11,7 +11,8 @@ The histories have `caseTooManyForgot` (S1). The lab's liars also tell none of t
 The mutant `a-start-clears` shows that it finds S1. `TestHistoriesOfRestores` asks the witnesses with the product's code, and excuses no lost limit. It finds that mutant in 2 of its first 12 histories, and nothing in the product in its first 20.
 The other histories have wrong clocks, takeovers and stops, but no clearing. So they still have `caseTooManyForgot`.
 
-**Narrowed for [M8](M8.md).** `mayBeLockedOut` now excuses only a validator for which 2f + 1 members, liars included, have planned with the higher source, so that a signature may exist. The mutant `confirms-to-whoever-asks` shows that the simulation finds M8.
+**Narrowed for [M8](M8.md).** `mayBeLockedOut` now excuses only a validator for which 2f + 1 members, liars included, have planned with the higher source, so that a signature may exist. Seed 7000000023 is such a case: two honest members and the liar of four were misled.
+The simulation's liars do not fall silent after their request, so it did not find M8 in some 100 seeds with the narrow excuse either. The tests of M8 do.
 
 **Lead.** Narrow each excuse to what was shown impossible, with the fix of its bug.
 
