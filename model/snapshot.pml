@@ -25,7 +25,9 @@
 #ifndef YOUNGEST
 #define YOUNGEST (SECOND + ROUND_TRIP + 1)
 #endif
+#ifndef OLDEST
 #define OLDEST (4 * SECOND)
+#endif
 
 #ifndef STEP_LIMIT
 #define STEP_LIMIT (2 * SKEW)
@@ -51,6 +53,9 @@ bool snapshot_noticed = true, no_needless_start = true, delay_is_bounded = true,
 /* Scratch values, which are 0 between steps. Moments count from the slot's start, by the wall clock. */
 short size, asked, answered, made, date, checkAt, dueAt, shown;
 bool checked, reached, lagged;
+#ifdef STALE
+bool stale; /* the node's last header was seconds old */
+#endif
 
 /* A start ends the run: clock.pml takes over from there. */
 inline start() {
@@ -102,6 +107,32 @@ inline read() {
 	}
 }
 
+#ifdef STALE
+/*
+ * A busy node may answer a slot's first request with a header that is seconds old. The next answer then leaps ahead.
+ * That is no start by itself. The slot's check is made anew, a whole number of seconds after it was due.
+ */
+inline weighStaleHeader() {
+	if
+	:: measured && asked == 0 && !stale -> date = -3 * SECOND; expected = min(expected, 0); stale = true
+	:: asked == 0 && !stale
+	:: stale ->
+		stale = false;
+#if defined(STALE_IS_A_START)
+		start();
+#elif defined(NO_SECOND_CHECK)
+		checked = asked >= checkAt && date >= 0;
+#else
+		checkAt = max(0, -expected);
+		checkAt = checkAt + (answered < checkAt -> 0 : secondOf(answered - checkAt) + SECOND);
+		dueAt = checkAt;
+		checked = false;
+#endif
+	:: else
+	fi
+}
+#endif
+
 /* One slot's requests, until Clock.confirm holds. */
 inline slot() {
 	shown = -10 * SECOND;
@@ -124,6 +155,9 @@ inline slot() {
 	asked = 0;
 	do
 	:: read();
+#ifdef STALE
+		weighStaleHeader();
+#endif
 		/* nodeClock.hasJumped, without the test against the last reading, which only adds starts after a snapshot. */
 		if
 		:: measured && date - answered - expected > LEAST_JUMP ->
