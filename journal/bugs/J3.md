@@ -12,7 +12,7 @@ The mutant `a-start-clears` shows that it finds S1. `TestHistoriesOfRestores` as
 The other histories have wrong clocks, takeovers and stops, but no clearing. So they still have `caseTooManyForgot`.
 
 **Narrowed for [M8](M8.md).** `mayBeLockedOut` now excuses only a validator for which 2f + 1 members, liars included, have planned with the higher source, so that a signature may exist. Seed 7000000023 is such a case: two honest members and the liar of four were misled.
-The simulation's liars do not fall silent after their request, so it did not find M8 in some 100 seeds with the narrow excuse either. The tests of M8 do.
+With M8 planted again, the narrow excuse let seed 7000000185 fail.
 
 **Lead.** Narrow each excuse to what was shown impossible, with the fix of its bug.
 

@@ -385,6 +385,7 @@ func TestADoubtfulSourceWaitsForASecondSlotAndForTheOthersWord(t *testing.T) {
 
 	o = lagging() // the chain has really stopped finalising, whatever one member says
 	o.hearsPlan(58, 4, 2)
+	o.receives(&wire.Reports{Epoch: 5, NodeSource: 3}, 3, 4)
 	names(o, 51, 3)
 	o.allows(58, 3, nil)
 	o.lists(68, 0)

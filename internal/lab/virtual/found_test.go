@@ -18,8 +18,6 @@ func markScenario(t *testing.T, name string) {
 	switch name {
 	case "go-ahead", "leader-dies-after-go-ahead":
 		known.Bug(t, "M4", fewEligible)
-	case "lagging-node-plans-alone":
-		known.Bug(t, "M11", fewEligible)
 	case "stalling-leaders", "stalling-leaders-of-seven", "stalling-leaders-of-ten": // the blocks lost vary from run to run
 		known.BugByChance(t, "M12", fewPossible+"|"+fewEligible)
 	case "all-restart-at-the-edge", "clocks-put-right", "dead-member-and-restart-at-the-edge",
@@ -48,7 +46,7 @@ func TestFoundScenariosPassTheAudit(t *testing.T) {
 // The audit excuses these misses. The brief's count of possible duties does not.
 func TestFoundScenariosLandTheBriefsShare(t *testing.T) {
 	t.Parallel()
-	for _, file := range []string{"costs/away-two-slots", "costs/restart-as-finality-stops"} {
+	for _, file := range []string{"costs/away-two-slots", "costs/restart-as-finality-stops", "costs/cut-off-then-restart"} {
 		t.Run(path.Base(file), func(t *testing.T) {
 			t.Parallel()
 			markScenario(t, path.Base(file))
