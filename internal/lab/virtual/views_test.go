@@ -218,7 +218,7 @@ var viewedFaults = []viewedFault{
 			killUntil(n, 13.1, o)
 		},
 		concerns: "!fenced !validators_stopped duty_missed no_finality brink peers_failing",
-		says:     "Ask these to come back: operator-4", never: "splitkey vouch",
+		says:     "Ask these whether they still run: operator-4", never: "splitkey vouch",
 	},
 
 	// Members.

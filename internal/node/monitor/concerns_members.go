@@ -89,8 +89,10 @@ func (r *review) fenceFix() string {
 	case !r.Finality.Stalled:
 		return "Wait: the chain finalises, so the fence falls with the next epoch at the latest."
 	case len(r.Links.Unlinked) > 0:
-		return "The chain does not finalise, so the fence waits for 2f+1 other members. " +
-			"Ask these to come back: " + r.nameAll(r.Links.Unlinked) + "."
+		return "The chain does not finalise, so the fence waits for 2f+1 other members that have a plan. " +
+			"Ask these whether they still run: " + r.nameAll(r.Links.Unlinked) + ". If so, mend the links. " +
+			"A member that has been down since an earlier epoch comes back fenced too. " +
+			"Then only finality or a vouch helps: read the runbook on finality."
 	}
 	const lockedOut = "The chain does not finalise, and every member is linked, but too few report a plan. " +
 		"Ask the others what their status says. If they are fenced too, only finality or a vouch helps. "

@@ -218,7 +218,7 @@ func TestAVouchIsSuggestedOnlyWhereWaitingHasFailed(t *testing.T) {
 		"the chain finalises, so":   func(f *fixed) { f.NamedSource.Source = 1 },
 		"No beacon node has named":  func(f *fixed) { f.NamedSource = nil },
 		"Compare our node":          func(f *fixed) { f.NodeSourceLags = true },
-		"come back: operator 4":     func(f *fixed) { f.Links.Unlinked = []p2p.ID{4} },
+		"still run: operator 4":     func(f *fixed) { f.Links.Unlinked = []p2p.ID{4} },
 		"cannot be vouched for":     func(f *fixed) { f.VouchRefused = 8 },
 		"vouched for, and that was": func(f *fixed) { f.Vouched = true },
 	} {
