@@ -1,15 +1,16 @@
-# L20: the proof in a stop's stale draft is still good
+# L20: the proof in a stop's stale draft was still good
 
-**Status.** Open. It was a lead at c99aaf23. By reading, it was there: that proof names only the pool, the key and the generation, so it outlasted a takeover too.
+**Status.** Fixed.
 
-**How it showed.** An owner drafts `pool stop`, never applies it, and destroys the keystore. After a later mandate, a thief of the guardian's keys and of the hot key signs a new stop around the draft's proof, and the log takes it.
-The members would then erase their shares. No delay applies.
+**How it showed.** An owner drafted `pool stop`, never applied it, and destroyed the keystore. After a later mandate, a thief of the guardian's keys and of the hot key signed a new stop around the draft's proof, and the log took it.
+The members would then have erased their shares. No delay applies.
 
-**Cause.** A proof names the chain of mandates, the key and the generation. The log spends only a proof that it has seen. So the proof lasts until the key's next resharing, or the next takeover.
+**Cause.** A proof names the chain of mandates, the key and the generation, and no mandate. It cannot name one: a dropped stop comes back with its old proof in a new mandate ([L16](L16.md)).
 
-**Fix.** None yet, and none was tried in code. A proof could name its mandate's `previous_mandate`. But a dropped stop comes back with its old proof in a new mandate ([L16](L16.md)), which the log could then not verify, and a mandate can gain no field.
-A lead: a second proof, for `previous_mandate`, that travels in the draft's file and in the proposal, and that only the witnesses judge.
+**Fix.** `pool stop` also signs the mandate itself, with the sum of the keys that it stops (`poollog/owner.go`). That signature stands among the guardian's, so no format changed, and it travels in the draft's file.
+A witness prepares a stop only with it, or if the stop was carried out before: in the log, or in a decided entry that a takeover has dropped.
 
-**Cost.** None so far.
+**Cost.** A stop that v0.1.0 has drafted is refused, and must be drafted again. Only the witnesses judge the signature, since old logs have none. So as for the delay, it takes one honest witness of this release among any 2f + 1.
+A draft that is not stale is still the owner's order, and a thief of both keys can apply it. Any later mandate ends that.
 
-**Tests.** `TestTheProofInAStaleDraftStopsNoKey`, which is marked as expected to fail.
+**Tests.** `TestTheProofInAStaleDraftStopsNoKey`, `TestTheOwnersSignatureServesOnlyItsOwnMandate`, `TestAnOfflineGuardianSignsTheStopOfTwoKeys`, and a mutant. The tests that order a stop by hand now sign as its owner.

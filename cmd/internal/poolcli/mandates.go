@@ -151,7 +151,7 @@ A resharing without that proof is refused.`,
 		if err := manifest.Save(args[0], file); err != nil {
 			return err
 		}
-		cli.Say(cmd, "%s now has %s.", args[0], cli.Counted(len(file.Mandates[0].Signatures), "signature"))
+		cli.Say(cmd, "%s now has %s.", args[0], cli.Counted(file.Mandates[0].GuardianSignatures(), "signature"))
 		return nil
 	}
 	return cmd

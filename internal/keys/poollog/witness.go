@@ -263,7 +263,8 @@ func (w Witness) judge(entry *Entry) error {
 	if entry.Confirm != nil {
 		return l.checkRipe(*entry.Confirm)
 	}
-	if err := cmp.Or(w.checkNotRevived(entry.Mandate), l.state.checkNoOldStop(entry.Sharings)); err != nil {
+	err := cmp.Or(w.checkNotRevived(entry.Mandate), l.state.checkNoOldStop(entry.Sharings), w.checkOwnerAgrees(entry.Mandate))
+	if err != nil {
 		return err
 	}
 	return CheckTimely(&entry.Change, cmp.Or(l.state.Chain(), w.Chain), l.now())

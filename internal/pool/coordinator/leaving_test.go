@@ -78,14 +78,25 @@ func (w *world) stoppedUnder(c *manifest.Certificate, history duty.Watermark) {
 }
 
 // orderBlindly has the guardian sign an order that no command would draft.
-func (w *world) orderBlindly(order poollog.Order) error {
+func (w *world) orderBlindly(order poollog.Order, owned ...*tbls.SecretKey) error {
 	w.ok(w.pool.ReadLog(w.Context()))
 	mandates, err := poollog.Draft(w.pool.State(), order)
 	if err != nil {
 		return err
 	}
+	w.signAsOwner(mandates, owned)
 	poollog.SignAll(mandates, must(coordinator.LoadGuardianKey(w.path("pool.guardian"), password)))
 	return w.pool.Apply(w.Context(), mandates)
+}
+
+func (w *world) signAsOwner(mandates []poollog.Mandate, secrets []*tbls.SecretKey) {
+	owned := map[manifest.Digest]*tbls.SecretKey{}
+	for _, secret := range secrets {
+		owned[manifest.ImportTicket(secret.PublicKey())] = secret
+	}
+	for i := range mandates {
+		w.ok(mandates[i].SignAsOwner(owned))
+	}
 }
 
 // logFalseSharing has a thief of the hot key close an open move with a digest that nobody holds.
@@ -341,7 +352,7 @@ func TestNoCrashShortensTheDelayOfAWithdrawalAddress(t *testing.T) {
 func TestAThiefOfTheHotKeyCannotKeepAnOwnerFromLeaving(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		secret, old := w.importedAndSigning()
-		w.ok(w.orderBlindly(poollog.Order{Stop: []poollog.Stop{must(poollog.NewStop(w.pool.State().Pool, secret, 1))}}))
+		w.orderStop(secret)
 		w.logFalseSharing(poollog.Move{Ticket: old.Ticket, PublicKey: old.PublicKey, Generation: 1})
 		w.fails("false digest", must(w.pool.Resume(w.Context())))
 		w.pass(1)

@@ -20,7 +20,7 @@ import (
 func (w *world) orderStop(secret *tbls.SecretKey) poollog.Order {
 	w.Helper()
 	order := poollog.Order{Stop: []poollog.Stop{must(poollog.NewStop(w.pool.State().ChainStart(), secret, 1))}}
-	w.ok(w.orderBlindly(order))
+	w.ok(w.orderBlindly(order, secret))
 	return order
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
@@ -92,9 +93,10 @@ func (c *caller) mandates(order poollog.Order) []poollog.Mandate {
 }
 
 // order asks a witness to prepare an order's entry, and if it does, appends that entry.
-func (c *caller) order(order poollog.Order) error {
+func (c *caller) order(order poollog.Order, owned ...*tbls.SecretKey) error {
 	c.writer.Sync(c.w.Context())
 	mandates := c.mandates(order)
+	c.w.signAsOwner(mandates, owned)
 	entry := poollog.Entry{Height: c.state().Height + 1, Previous: c.state().Entry,
 		HotKey: c.writer.Log.HotKeyNotice()}
 	entry.Mandate = &mandates[0]
