@@ -55,7 +55,7 @@ func (m *Manager) errandsFor(keys []tbls.PublicKey) (errands []*errand) {
 		}
 		pool := v.Newest().Pool
 		if logs[pool] == nil {
-			logs[pool] = m.Logs.State(pool)
+			logs[pool] = m.Logs.StateSoon(pool)
 		}
 		strangers, sharings := successorsOf(v, logs[pool], present)
 		if len(strangers) == 0 {

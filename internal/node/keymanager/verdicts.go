@@ -46,7 +46,7 @@ func (m *Manager) addVerdict(reply *message, v sharedb.ValidatorShares, ours, th
 
 // wasImportedOnce reports whether the log shows that a key has had no import but ours. A takeover may have dropped one.
 func (m *Manager) wasImportedOnce(v sharedb.ValidatorShares) bool {
-	log := m.Logs.State(v.Newest().Pool)
+	log := m.Logs.StateSoon(v.Newest().Pool)
 	if log == nil || log.Takeover != 0 {
 		return false
 	}

@@ -2,8 +2,8 @@ package logkeeper
 
 import (
 	"context"
-	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
@@ -100,16 +100,36 @@ func (c call) catchUp(log *poollog.Log, answers poollog.Answers) (keyapi.None, e
 }
 
 // keepCaughtUp asks the other witnesses whenever we need their answers, until ctx ends.
+// Each pool has a goroutine for that, so that none waits for another's log or witnesses.
 func (k *Keeper) keepCaughtUp(ctx context.Context) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	begun := map[*pool]bool{}
 	for pause := firstCatchUpPause; ctx.Err() == nil; pause = min(2*pause, longestCatchUpPause) {
-		pools := slices.Collect(maps.Values(k.pools()))
-		fanout.Over(len(pools), len(pools), func(i int) { pools[i].askWitnesses(ctx) })
+		for _, p := range k.pools() {
+			if !begun[p] {
+				begun[p] = true
+				asking.Go(func() { p.askWhenDue(ctx) })
+			}
+			wait.Signal(p.askDue)
+		}
 		wait.Sleep(ctx, firstCatchUpPause/10) // so that nobody can make us call without rest
 		select {
 		case <-k.catchUpDue:
 			pause = firstCatchUpPause / 2
 		case <-time.After(pause):
 		case <-ctx.Done():
+		}
+	}
+}
+
+func (p *pool) askWhenDue(ctx context.Context) {
+	for {
+		select {
+		case <-p.askDue:
+			p.askWitnesses(ctx)
+		case <-ctx.Done():
+			return
 		}
 	}
 }

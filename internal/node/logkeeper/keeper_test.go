@@ -288,6 +288,7 @@ func FuzzFrames(f *testing.F) {
 		allocation.Check(t, data, func() { _, _ = MessageFormat.Decode(data) })
 		clear(k.gossip.answeredAt)
 		k.handleFrames(2, [][]byte{append([]byte{Tag}, data...)})
+		k.gossip.working.Wait()
 		k.askOne()
 		_, _ = firstFramed(data)
 	})

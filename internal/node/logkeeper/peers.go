@@ -25,9 +25,10 @@ const (
 	askAgain      = time.Second            // one peer
 	announcePause = time.Second
 	announceAgain = time.Minute
-	announceTo    = 32 // peers in each pause, since a DKG changes the log all the time
-	vainAsks      = 2  // after so many asks that brought nothing, we wait for the peer's next announcement
-	queuedFrames  = 8  // from each peer
+	announceTo    = 32               // peers in each pause, since a DKG changes the log all the time
+	vainAsks      = 2                // after so many asks that brought nothing, we wait for the peer's next announcement
+	longestTaking = 10 * time.Second // for which we put off asking a peer again, since another can keep a pool busy
+	queuedFrames  = 8                // from each peer
 )
 
 // Tag is the first byte of every frame of a Keeper. No other frame starts with it.
@@ -75,6 +76,7 @@ type gossip struct {
 	changed   chan struct{}
 	filled    chan struct{}
 	malformed badframes.Count
+	working   sync.WaitGroup // see chores.go
 
 	mu         sync.Mutex
 	inbox      map[cluster.OperatorID][][]byte // a nil frame stands for a new link
@@ -122,6 +124,7 @@ func (g *gossip) drain() map[cluster.OperatorID][][]byte {
 func (k *Keeper) Run(ctx context.Context) {
 	again := time.NewTicker(announceAgain)
 	defer again.Stop()
+	defer k.gossip.working.Wait()
 	var askNext, announceNext <-chan time.Time
 	changed := false
 	k.pools() // the first scan signals Changed
@@ -215,33 +218,52 @@ func (k *Keeper) handleFrames(from cluster.OperatorID, frames [][]byte) {
 		}
 		msg, err := MessageFormat.Decode(frame[1:])
 		if err == nil {
-			err = k.handle(source{from, msg.Pool}, msg)
+			k.handle(source{from, msg.Pool}, msg, frame)
 		}
-		if err == nil {
-			continue
-		}
-		line, due := k.gossip.malformed.Add(uint32(from), err)
-		if due {
-			k.Log.Warn(line)
-		}
+		k.noteMalformed(from, err)
 	}
 }
 
-// handle fails only for a message that no honest peer sends.
-func (k *Keeper) handle(from source, msg *message) error {
+// noteMalformed does nothing if why is nil.
+func (k *Keeper) noteMalformed(from cluster.OperatorID, why error) {
+	if why == nil {
+		return
+	}
+	line, due := k.gossip.malformed.Add(uint32(from), why)
+	if due {
+		k.Log.Warn(line)
+	}
+}
+
+// handleWithLog fails only for a message that no honest peer sends. A frame waits as it came, which takes less memory.
+func (k *Keeper) handleWithLog(p *pool, from source, frame []byte) error {
+	msg, err := MessageFormat.Decode(frame[1:])
+	if err != nil {
+		return err
+	}
+	if msg.Holds == nil {
+		return k.take(p, from, msg)
+	}
+	k.answer(p, from, msg.Holds)
+	return nil
+}
+
+func (k *Keeper) handle(from source, msg *message, frame []byte) {
 	p := k.pools()[msg.Pool]
 	if p != nil && msg.Holds != nil {
 		k.gossip.noteHead(from, msg.Holds.Head)
 	}
 	if p == nil || p.brief() == nil {
-		return nil
-	}
-	if msg.Holds == nil {
-		return k.take(p, from, msg)
+		return
 	}
 	switch {
+	case msg.Holds == nil:
+		p.putOff(from.peer, frame)
 	case msg.Holds.Asks:
-		k.answer(p, from, msg.Holds)
+		if time.Since(k.gossip.answeredAt[from]) >= askAgain/2 {
+			k.gossip.answeredAt[from] = time.Now()
+			p.putOff(from.peer, frame)
+		}
 	case !msg.Holds.exceeds(p.brief()):
 		delete(k.gossip.claims, from)
 	case k.gossip.claims[from] == nil:
@@ -249,7 +271,6 @@ func (k *Keeper) handle(from source, msg *message) error {
 	default:
 		k.gossip.claims[from].holding = *msg.Holds
 	}
-	return nil
 }
 
 func (g *gossip) noteHead(from source, head poollog.Head) {
@@ -282,14 +303,29 @@ func (h *holding) exceeds(ours *summary) bool {
 func (k *Keeper) askOne() {
 	claims := k.gossip.claims
 	pools := k.pools()
-	maps.DeleteFunc(claims, func(from source, c *claim) bool {
-		givenUp := c.vainAsks >= vainAsks && time.Since(c.askedAt) >= askAgain
-		return pools[from.pool] == nil || !c.exceeds(pools[from.pool].brief()) || givenUp
-	})
-	if len(claims) == 0 {
+	var ready []source // a pool that is busy may be taking what we have asked for
+	for from, c := range claims {
+		p := pools[from.pool]
+		if p == nil || !c.exceeds(p.brief()) {
+			delete(claims, from)
+			continue
+		}
+		gained, busy := p.chores.look(from.peer)
+		if gained {
+			c.vainAsks = 0
+		}
+		switch {
+		case busy && time.Since(c.askedAt) < longestTaking:
+		case c.vainAsks >= vainAsks && time.Since(c.askedAt) >= askAgain:
+			delete(claims, from)
+		default:
+			ready = append(ready, from)
+		}
+	}
+	if len(ready) == 0 {
 		return
 	}
-	next := slices.MinFunc(slices.Collect(maps.Keys(claims)), func(a, b source) int {
+	next := slices.MinFunc(ready, func(a, b source) int {
 		return claims[a].askedAt.Compare(claims[b].askedAt)
 	})
 	c := claims[next]
@@ -304,10 +340,6 @@ func (k *Keeper) askOne() {
 
 // answer sends a peer a frame of the entries that it lacks, and a frame of the notices.
 func (k *Keeper) answer(p *pool, to source, theirs *holding) {
-	if time.Since(k.gossip.answeredAt[to]) < askAgain/2 {
-		return
-	}
-	k.gossip.answeredAt[to] = time.Now()
 	var entries []poollog.Decided
 	var notices []poollog.Mandate
 	_ = p.with(func(log *poollog.Log) error { // with has logged any failure
@@ -348,9 +380,8 @@ func (k *Keeper) take(p *pool, from source, msg *message) error {
 		return log.Offer(msg.Entries)
 	})
 	after := p.brief()
-	gained := after.head != before.head || !slices.Equal(after.notices, before.notices)
-	if c := k.gossip.claims[from]; c != nil && gained {
-		c.vainAsks = 0
+	if after.head != before.head || !slices.Equal(after.notices, before.notices) {
+		p.chores.noteGain(from.peer)
 	}
 	if err == nil || errors.Is(err, poollog.ErrForged) {
 		return err

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
@@ -56,7 +55,6 @@ func TestALogThatIsSlowToReadHoldsUpNoOtherPool(t *testing.T) {
 
 // The second pool's log has been idle, and a peer's frame has it read again, which takes a minute.
 func TestAPeersEntriesWaitForNoOtherPoolsLog(t *testing.T) {
-	known.Bug(t, "C8", `the first pool's entry has not come`)
 	synctest.Test(t, func(t *testing.T) {
 		m := newMesh(t, 1, 2)
 		k := m.keepers[1]
