@@ -41,6 +41,8 @@ type Answer struct {
 	Head      Head               `codec:"2,head"`
 	Lock      *Lock              `codec:"3,lock"` // on the entry after the head
 	Signature manifest.Signature `codec:"4,signature"`
+	Forbidden *Forbidden         `codec:"100,forbidden"`
+	Unknown   codec.Unknown
 }
 
 type answerStatement struct {
@@ -48,10 +50,12 @@ type answerStatement struct {
 	Head      Head            `codec:"2,head"`
 	LockRound Moment          `codec:"3,lock_round"`
 	Locked    manifest.Digest `codec:"4,locked_entry"`
+	Forbidden *Forbidden      `codec:"100,forbidden"`
+	Unknown   codec.Unknown
 }
 
 func (a *Answer) digest(to Challenge, blank bool) manifest.Digest {
-	statement := answerStatement{Challenge: to.digest(), Head: a.Head}
+	statement := answerStatement{Challenge: to.digest(), Head: a.Head, Forbidden: a.Forbidden}
 	if a.Lock != nil {
 		statement.LockRound, statement.Locked = a.Lock.Prepares.Round, a.Lock.Entry.Digest()
 	}
@@ -192,7 +196,7 @@ func (w Witness) Answer(c Challenge) (Answer, error) {
 		start.raised[c.Witness] = usedUntil.Add(raiseEvery)
 		start.floor = c.Round
 	}
-	answer := Answer{Witness: w.Self.ID, Head: l.Head(), Lock: l.Standing().Lock}
+	answer := Answer{Witness: w.Self.ID, Head: l.Head(), Lock: l.Standing().Lock, Forbidden: l.forbidden()}
 	if w.hasLostEntries() { // our answer would hide them
 		return Answer{}, errLostEntries
 	}
@@ -230,6 +234,9 @@ func (w Witness) takeAnswer(a *Answer) error {
 	}
 	if !l.Has(a.Head.Height, a.Head.Entry) {
 		return errors.New("it has entries that we lack")
+	}
+	if err := l.checkForbids(a.Forbidden); err != nil {
+		return err
 	}
 	// A lock in an earlier place is on an entry that we have, or that has lost.
 	if a.Lock != nil && a.Head.Entry == l.state.Entry {

@@ -24,8 +24,8 @@
 //  6. A witness that is shown 2f+1 prepares does not judge the entry by its own clock and notices again.
 //  7. The old witnesses decide the entry that names new ones.
 //  8. After its start a witness catches up before it votes. It leaves every round in which it can have voted. 2f+1
-//     other witnesses must leave those too, and it takes their longest log and their latest lock. New witnesses must
-//     be heard in the same way. The guardian's word that a witness is gone stands for one answer.
+//     other witnesses must leave those too, and it takes their longest log, notices and latest lock. New witnesses
+//     must be heard in the same way. The guardian's word that a witness is gone stands for one answer.
 //  9. A witness saves a vote, tells 2f others of it, and only then gives it. If they know of a vote that it has
 //     forgotten, or their clocks have gone on without its own, it is a snapshot, and catches up as after a start.
 //  10. A witness that knows of a later entry than its log has neither votes nor answers. And of the witnesses that one

@@ -18,6 +18,9 @@ import (
 // PolicyLead is how many epochs ahead a change of policy must begin, so that every member has it in time.
 const PolicyLead = 2
 
+// MostWaiting is how many mandates the witnesses let wait. Each takes a place in the notes, whose lists have a bound.
+const MostWaiting = 4096
+
 // Proposal asks a witness to prepare an entry.
 type Proposal struct {
 	Round    Moment  `codec:"1,round"`
@@ -263,8 +266,15 @@ func (w Witness) judge(entry *Entry) error {
 	if entry.Confirm != nil {
 		return l.checkRipe(*entry.Confirm)
 	}
-	err := cmp.Or(w.checkNotRevived(entry.Mandate), l.state.checkNoOldStop(entry.Sharings), w.checkOwnerAgrees(entry.Mandate))
-	if err != nil {
+	if entry.Mandate != nil && len(l.state.Waiting) >= MostWaiting {
+		if next, err := l.state.Next(entry); err != nil || len(next.Waiting) > len(l.state.Waiting) {
+			return errors.New("too many mandates wait for the delay, or were cancelled: a takeover ends them all")
+		}
+	}
+	if err := cmp.Or(w.checkNotRevived(entry.Mandate), l.state.checkNoOldStop(entry.Sharings)); err != nil {
+		return err
+	}
+	if err := w.checkOwnerAgrees(entry.Mandate); err != nil {
 		return err
 	}
 	return CheckTimely(&entry.Change, cmp.Or(l.state.Chain(), w.Chain), l.now())

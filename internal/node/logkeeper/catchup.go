@@ -172,7 +172,13 @@ func (p *pool) askWitness(ctx context.Context, other manifest.OperatorRecord, ch
 	if err != nil {
 		return err
 	}
-	return p.with(func(log *poollog.Log) error {
+	take := func(log *poollog.Log) error {
 		return p.witness(log).CatchUp(poollog.Answers{Answers: []poollog.Answer{answer}})
-	})
+	}
+	if p.with(take) == nil {
+		return nil
+	}
+	// It may have entries or notices that we lack. The answer says whether we then have enough of them.
+	_ = p.keeper.Consult(ctx, p.id, other)
+	return p.with(take)
 }

@@ -92,3 +92,19 @@ func TestASnapshotThatHasOnlyStoodStillCatchesUpAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAWitnessThatCatchesUpFetchesEntriesAndNotices(t *testing.T) {
+	inCourt(t, func(c *court) {
+		c.up = testpool.IDs(2, 4)
+		c.order(poollog.Order{Vouch: &poollog.Vouch{}}, c.up...)
+		key := poollog.HotKey{Number: poollog.MomentOf(time.Now()), Key: manifest.KeyOf(testpool.Key("another"))}
+		c.at(c.up, func(log *poollog.Log) error {
+			return log.Hear(*testpool.Mandate(log.State(), poollog.Order{HotKey: &key}))
+		})
+		p := c.keepers[1].pools()[c.id]
+		p.askWitnesses(c.Context())
+		if ours := p.brief(); ours.head.Height != 1 || ours.hotKey != key.Key {
+			c.Errorf("it has %d entries, and obeys %v", ours.head.Height, ours.hotKey)
+		}
+	})
+}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -37,17 +39,48 @@ func (p *Pool) ChainSpec() (duty.ChainSpec, error) {
 	if definition.ChainSpec.GenesisTime != 0 {
 		return definition.ChainSpec, nil
 	}
-	witnesses := p.State().Witnesses
-	confirmedBy := map[uint32]int{}
-	for _, witness := range witnesses {
-		genesis := p.record(witness.ID).ChainSpec().GenesisTime
-		confirmedBy[genesis]++
-		if genesis != 0 && confirmedBy[genesis] == witnesses.Threshold() {
+	present := p.State().Witnesses.IDs()
+	if genesis := p.genesisConfirmedBy(present); genesis != 0 {
+		return definition.SpecWithGenesis(genesis), nil
+	}
+	// New witnesses may have confirmed none yet. The earlier ones' time then stands, unless one of them says otherwise.
+	for _, earlier := range slices.Backward(p.allWitnesses()) {
+		genesis := p.genesisConfirmedBy(earlier)
+		differs := func(id cluster.OperatorID) bool { return p.genesisOf(id) != 0 && p.genesisOf(id) != genesis }
+		if genesis != 0 && !slices.ContainsFunc(present, differs) {
 			return definition.SpecWithGenesis(genesis), nil
 		}
 	}
 	return duty.ChainSpec{}, errors.New("the pool is older than its network's genesis: " +
 		"have the witnesses confirm the chain spec, and add their new records with `splitkey pool add`")
+}
+
+func (p *Pool) genesisOf(id cluster.OperatorID) uint32 { return p.record(id).ChainSpec().GenesisTime }
+
+// genesisConfirmedBy returns the time that 2f+1 of some witnesses have confirmed, or zero.
+func (p *Pool) genesisConfirmedBy(witnesses []cluster.OperatorID) uint32 {
+	confirmedBy := map[uint32]int{}
+	for _, id := range witnesses {
+		genesis := p.genesisOf(id)
+		confirmedBy[genesis]++
+		if genesis != 0 && confirmedBy[genesis] > 2*cluster.Tolerated(len(witnesses)) {
+			return genesis
+		}
+	}
+	return 0
+}
+
+// allWitnesses returns each set of witnesses that the log has had, oldest first.
+func (p *Pool) allWitnesses() [][]cluster.OperatorID {
+	sets := [][]cluster.OperatorID{p.Definition().Witnesses}
+	for _, entry := range p.log.Entries() {
+		if takeover := entry.Takeover(); takeover != nil {
+			sets = append(sets, takeover.Witnesses)
+		} else if entry.Mandate != nil && len(entry.Mandate.Witnesses) > 0 {
+			sets = append(sets, entry.Mandate.Witnesses)
+		}
+	}
+	return sets
 }
 
 // Chain returns the pool's chain, once a beacon node has agreed with it.

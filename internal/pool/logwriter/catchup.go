@@ -108,7 +108,7 @@ func (w *Writer) bringAnswers(ctx context.Context, witnesses manifest.Committee,
 			if err != nil && l.err == nil {
 				l.refusedRound = max(l.refusedRound, standing.Challenge.Round)
 			}
-			if err == nil && answer.Witness == l.record.ID && fitsAnEntry(answer.Lock) {
+			if err == nil && answer.Witness == l.record.ID && fitsAnEntry(answer) {
 				w.withLog(func() { answers[id] = append(answers[id], answer) })
 			}
 		}
@@ -128,9 +128,9 @@ func (w *Writer) bringAnswers(ctx context.Context, witnesses manifest.Committee,
 }
 
 // fitsAnEntry keeps one liar's answer from making the request that carries the others' too long.
-func fitsAnEntry(lock *poollog.Lock) bool {
-	const roomForVotes = 4 << 10
-	return lock == nil || len(codec.Marshal(*lock)) <= poollog.MaxEntry+roomForVotes
+func fitsAnEntry(answer poollog.Answer) bool {
+	const roomForTheRest = 16 << 10
+	return len(codec.Marshal(answer)) <= poollog.MaxEntry+roomForTheRest
 }
 
 func (l *link) isCatchingUp() bool { return l.standing != nil && l.standing.Challenge != nil }

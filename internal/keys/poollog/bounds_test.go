@@ -1,0 +1,73 @@
+package poollog_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	. "github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
+)
+
+// takeoverAfter returns a decided takeover that keeps an entry.
+func (r *replica) takeoverAfter(kept *Entry) Decided {
+	takeover := &Takeover{
+		Number: MomentOf(r.now), KeptHeight: kept.Height, Kept: kept.Digest(),
+		HotKey: manifest.KeyOf(testpool.HotKey), Witnesses: firstFour,
+	}
+	entry := TakeoverEntry(*testpool.Mandate(r.State(), Order{Takeover: takeover}))
+	return Decided{Entry: entry, Quorum: testpool.Votes(Endorse, 0, entry, 1, 2, 3)}
+}
+
+func TestAPoolCannotFillTheMemoryWithTheEntriesBeforeATakeover(t *testing.T) {
+	r := newReplica(t)
+	junk := make([]Decided, 1200)
+	previous := manifest.Digest{1}
+	outcomes := make([]Outcome, MaxItems)
+	for i := range junk {
+		junk[i].Entry = Entry{Height: uint64(1000 + i), Previous: previous, Change: Change{Sharings: outcomes}}
+		previous = junk[i].Digest()
+	}
+	slices.Reverse(junk)
+	r.must(r.Offer(append([]Decided{r.takeoverAfter(&junk[0].Entry)}, junk...)))
+	if size := r.BranchBytes(); size > 33<<20 || r.Head().Wanted != 999 {
+		t.Errorf("it holds %d bytes, and wants entry %d", size, r.Head().Wanted)
+	}
+}
+
+func TestAnEntryBeforeATakeoverCannotBePadded(t *testing.T) {
+	source, r := withKey(t), newReplica(t)
+	padded := source.Entries()[1]
+	padded.Quorum.Votes = make([]Vote, 100)
+	expect(t, r.Offer([]Decided{source.takeoverAfter(&padded.Entry), padded}), "too long")
+}
+
+func TestACopyThatIsFarBehindFollowsATakeoverInParts(t *testing.T) {
+	source, r := newReplica(t), newReplica(t)
+	for range 10 {
+		source.order(Order{Vouch: &Vouch{}})
+	}
+	source.must(source.Offer([]Decided{source.takeoverAfter(&source.Entries()[9].Entry)}))
+	for offers := 0; r.Head() != source.Head(); offers++ {
+		if offers == 5 || offers == 14 {
+			r.FillBranch()
+		}
+		r.must(r.Offer(source.After(r.Head(), 1)))
+		if offers > 40 {
+			t.Fatalf("it has come to %+v", r.Head())
+		}
+	}
+}
+
+func TestTheWitnessesLetOnlySoManyMandatesWait(t *testing.T) {
+	r := newReplica(t)
+	admission := r.mandate(Order{Admit: []manifest.OperatorRecord{testpool.Record(9)}})
+	r.must(r.judge(admission))
+	r.State().Waiting = slices.Repeat([]Waiting{{Mandate: admission.Mandate}}, MostWaiting)
+	prepare := func(change Change) error {
+		_, err := r.witness(1).Prepare(Proposal{Round: r.Standing().Round + 1, Entry: testpool.Next(r.State(), change)})
+		return err
+	}
+	expect(t, prepare(admission), "too many mandates wait")
+	r.must(prepare(r.mandate(Order{Vouch: &Vouch{}})))
+}
