@@ -37,6 +37,17 @@ snapshot holds                 -DSTALE -DOLDEST=22
 clock    holds                 -DNODES=2 -DCOARSE -DROUND_TRIP=1
 clock    holds
 clock    holds                 -DSYNC_DISTANCE
+fallback holds
+fallback holds                 -DF=2
+fallback not_older             -DGIVE_UP_ON_LATE
+fallback not_older             -DF_BEHIND
+fallback not_older             -DUNKNOWN_IS_BEHIND
+fallback not_older             -DANY_PAYLOAD
+fallback median_lands          -DONLY_ITS_VOTERS
+fallback named                 -DCHOICE=1
+fallback named                 -DCHOICE=2
+fallback named                 -DCHOICE=3
+fallback goal_unreached        -DGOAL
 rounds   agreement             -DSMALL_QUORUM
 rounds   agreement             -DUNJUSTIFIED
 rounds   agreement             -DF_VOTERS

@@ -2,7 +2,6 @@ package engine_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,66 +12,87 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// In an epoch's first slot, two honest nodes have the block and one lacks it. The liar leads the second round before
-// one of the two has answered. So its reports prove no value, and it proposes the last block but one.
-func TestALiarThatLeavesAReportOutGetsNoOldTargetSigned(t *testing.T) {
-	for late := 100 * time.Millisecond; late <= time.Second; late += 100 * time.Millisecond {
-		t.Run(late.String(), func(t *testing.T) { leaveAReportOut(t, late) })
+func TestNoNodeIsSoLateThatALiarGetsAnOldTargetSigned(t *testing.T) {
+	for late := 700 * time.Millisecond; late <= 2100*time.Millisecond; late += 200 * time.Millisecond {
+		t.Run(late.String(), func(t *testing.T) {
+			n := followASkippedLeader(t, late)
+			if _, landed := n.landed[firstSlot+slotsPerEpoch]; late < 1500*time.Millisecond && !landed {
+				t.Error("the duty was missed")
+			}
+		})
 	}
 }
 
-func leaveAReportOut(t *testing.T, late time.Duration) {
+// Two honest nodes have the block of an epoch's first slot, and one of them is late. The third lacks it.
+// All have the payload of the block before. The liar votes for that block without its payload, and proposes it.
+func TestALiarCannotDenyAPayloadThatEveryHonestNodeHas(t *testing.T) {
 	const s = firstSlot + slotsPerEpoch
-	n := newChainNetwork(t, 4)
-	n.runTo(s, -step)
-	for _, m := range n.members {
-		m.lag = step
-		m.blockLag = n.attestationWait - 2*step
-	}
-	n.members[n.leader(s, 3)].headless = true
-	n.answerLate(n.members[n.leader(s, 4)], s, n.attestationWait+late)
-	epoch := chain.EpochOf(s)
-	stale := duty.Attestation{
-		Slot: s, Head: blockOf(s - 2),
-		Source: duty.Checkpoint{Epoch: epoch - 1}, Target: duty.Checkpoint{Epoch: epoch, Root: blockOf(s - 2)},
-	}
-	n.liesAs(n.leader(s, 2), func(_ cluster.OperatorID, m *wire.Consensus) bool {
-		if m.Type == qbft.Propose {
-			m.Value = stale.Bytes()
+	g := newGloasNetwork(t, 4, firstSlot-slotsPerEpoch)
+	for _, m := range g.members {
+		m.answer = func(a duty.Attestation) duty.Attestation {
+			a.Head = blockOf(m.announced)
+			a.Target.Root = blockOf(min(m.announced, chain.FirstSlot(a.Target.Epoch)))
+			if m.announced < a.Slot {
+				a.Index = 1
+			}
+			return a
 		}
-		return m.Round == 1 || m.Type == qbft.Propose || m.Type == qbft.RoundChange
+	}
+	g.runTo(s, -step)
+	for id := range g.members {
+		g.post(id, engine.PayloadStatus{Block: blockOf(s - 1), Present: true})
+	}
+	g.members[g.leader(s, 4)].headless = true
+	g.answerLate(g.members[g.leader(s, 2)], s, g.chain.Hasten(g.attestationWait, s)+2*time.Second)
+	denial := staleVote(s)
+	denial.Head, denial.Target.Root = blockOf(s-1), blockOf(s-1)
+	g.members[g.leader(s, 3)].answer = func(duty.Attestation) duty.Attestation { return denial }
+	g.liesAs(g.leader(s, 3), func(_ cluster.OperatorID, m *wire.Consensus) bool {
+		if m.Type == qbft.Propose {
+			m.Value = denial.Bytes()
+		}
+		return true
 	})
-	n.members[n.leader(s, 2)].answer = func(duty.Attestation) duty.Attestation { return stale }
-	n.runTo(s+1, -step)
-	if got := n.votes[s].Target.Root; got != blockOf(s) && got != blockOf(s-1) {
-		t.Errorf("the target %.10s landed, which no honest node names", got)
+	g.runTo(s+1, -step)
+	if vote, landed := g.votes[s]; !landed || vote == denial {
+		t.Errorf("landed: %v, with the head %.10s and the index %d", landed, vote.Head, vote.Index)
 	}
 }
 
-// One member is dead, and the others have three heads, so the committee signs its target.
-// Each member is the dead one once, and each subset of the others has the target's payload.
-func TestAVoteForTheTargetGivesItsPayloadTheStatusOfMostNodes(t *testing.T) {
-	const s = firstSlot + 4
-	target := blockOf(firstSlot)
-	for dead := range cluster.OperatorID(4) {
-		for have := range 8 {
-			t.Run(fmt.Sprintf("operator %d is dead, %03b have it", dead+1, have), func(t *testing.T) {
-				g := newGloasNetwork(t, 4, firstSlot-slotsPerEpoch)
-				g.runTo(s, -step)
-				g.kill(dead + 1)
-				alive := slices.DeleteFunc([]cluster.OperatorID{1, 2, 3, 4}, func(id cluster.OperatorID) bool { return id == dead+1 })
-				count := 0
-				for i, id := range alive {
-					count += have >> i & 1
-					g.members[id].see(s, blockOf(s-duty.Slot(i)), target)
-					g.post(id, engine.PayloadStatus{Block: target, Present: have>>i&1 == 1})
+// The leaders come in the worst orders: those whose nodes are too far behind to find the fallback, and the liars.
+func TestTheFallbackIsFoundBehindLeadersThatLagOrLie(t *testing.T) {
+	const s, lies = firstSlot + slotsPerEpoch, -1
+	for _, behind := range [][]int{
+		{2, 2, lies, lies, 0, 0, 1}, {lies, lies, 2, 2, 0, 1, 0}, {2, lies, 2, lies, 1, 0, 0}, {2, 3, lies, 1}, {3, lies, 2, 1},
+	} {
+		t.Run(fmt.Sprint(behind), func(t *testing.T) {
+			n := newChainNetwork(t, len(behind))
+			inTurn := func(k int) *member { return n.members[n.leader(s, 2+qbft.Round(k))] }
+			for short := 3; short > 0; short-- {
+				n.runTo(s-duty.Slot(short)+1, -step)
+				for k := range behind {
+					inTurn(k).headless = behind[k] >= short
 				}
-				g.intercept = nil
-				g.runTo(s+1, -step)
-				if vote := g.votes[s]; vote.Head != target || vote.Index != uint64(count/2) {
-					t.Errorf("the head %.6s landed with the index %d, want %.6s and %d", vote.Head, vote.Index, target, count/2)
+			}
+			liars := map[cluster.OperatorID]bool{}
+			for k := range behind {
+				if behind[k] == lies {
+					liars[inTurn(k).Self] = true
+					n.kill(inTurn(k).Self)
 				}
-			})
-		}
+			}
+			at := chain.Start(s).Add(n.attestationWait + 2*step)
+			n.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
+				if m, ok := f.(*wire.Consensus); ok && liars[to] && m.Instance.Slot == s && m.Type == qbft.Prepare && m.Round == 1 {
+					echo := engine.Received{From: to, Frame: wire.Encode(at, m)}
+					n.delayed[at] = append(n.delayed[at], func() { n.post(from, echo) })
+				}
+				return f
+			}
+			n.runTo(s+1, -step)
+			if _, landed := n.landed[s]; !landed {
+				t.Error("the duty was missed")
+			}
+		})
 	}
 }

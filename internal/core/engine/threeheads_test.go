@@ -10,7 +10,6 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // In an epoch's first slot, two honest nodes have the block and one lacks it. One of the two answers late, and so its
@@ -22,11 +21,10 @@ func TestALiarThatFollowsASkippedLeaderGetsNoOldTargetSigned(t *testing.T) {
 }
 
 func TestALiarGetsNoOldTargetSignedBesideANodeThatIsASecondLate(t *testing.T) {
-	known.Bug(t, "W27", `landed, which no honest node names`)
 	followASkippedLeader(t, time.Second)
 }
 
-func followASkippedLeader(t *testing.T, late time.Duration) {
+func followASkippedLeader(t *testing.T, late time.Duration) *network {
 	const s = firstSlot + slotsPerEpoch
 	n := newChainNetwork(t, 4)
 	n.runTo(s, -step)
@@ -48,6 +46,7 @@ func followASkippedLeader(t *testing.T, late time.Duration) {
 	if got := n.votes[s].Target.Root; got != blockOf(s) && got != blockOf(s-1) {
 		t.Errorf("the target %.10s landed, which no honest node names", got)
 	}
+	return n
 }
 
 // In an epoch's first slot, f members are dead, and the others' nodes are up to two blocks short of the slot's.

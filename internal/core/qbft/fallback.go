@@ -1,46 +1,36 @@
 package qbft
 
 // A Fallback may be a value that no honest member has offered. It is there for a first round in which no value had
-// f+1 votes. A Byzantine leader must not get it decided where an honest leader would have found such a value.
+// f+1 votes. A Byzantine leader must not get one decided that every honest member has left behind.
+//
+// So the rule asks for votes that have come, and draws nothing from those that have not. It needs no timer, a late
+// member cannot pass for dead, and no lie can hold the fallback up. model/fallback.pml has the rule.
 
-// needsFallback reports whether we may vote for a Fallback on our own.
-func (i *Instance) needsFallback() bool {
+// needsFallback reports whether we may vote for a Fallback on our own: f+1 members are no further than it,
+// so an honest member is.
+func (i *Instance) needsFallback(value []byte) bool {
 	f := i.committee.F()
-	if i.winner(&i.log(i.round).reportedFirst, f+1) != nil {
+	reported := &i.log(i.round).reportedFirst
+	if i.winner(reported, f+1) != nil {
 		return false // the leader's own reports prove a value
 	}
-	// A leader can leave reports out, so we also go by the first votes that we have heard ourselves.
-	// But a Byzantine member may have shown each of us another one. So they hold us back only until f other leaders
-	// have had their turns. If the present leader is Byzantine, one of those was honest.
-	votes := &i.log(1).prepares
-	if votes.leading().votes() > f {
-		others := i.hadTurn &^ (1 << i.committee.Leader(i.round))
-		return others.size() >= f
-	}
-	// The first votes that we lack could all be for the leading value.
-	unheard := len(i.committee.Keys) - votes.voters.size()
-	return votes.leading().votes()+unheard <= f || i.round > 2 && i.firstVotesOverdue
+	return i.behind(value, reported, &i.log(1).prepares).size() > f
 }
 
-// NoteTurn notes whether the present leader has had its turn: it has proposed, in a round that began after we had
-// heard f+1 first votes for one value. Call it once all messages at hand are in,
-// since a member that joins late must first reach the others' round.
-func (i *Instance) NoteTurn() {
-	switch l := i.log(i.round); {
-	case i.backedIn == 0 && i.log(1).prepares.leading().votes() > i.committee.F():
-		i.backedIn = i.round
-	case i.backedIn != 0 && i.round > i.backedIn && l.proposal != Digest{}:
-		i.hadTurn.add(i.committee.Leader(i.round))
+// behind returns the members that some first votes show to be no further than a Fallback.
+func (i *Instance) behind(value []byte, firstVotes ...*tally) (members memberSet) {
+	for _, d := range i.judge.Behind(value) {
+		for _, votes := range firstVotes {
+			members |= votes.votersFor(d)
+		}
 	}
+	return members
 }
 
-// GiveUpFirstVotes says that the members whose first votes we lack have had their time, and may be dead.
-func (i *Instance) GiveUpFirstVotes() []Outgoing {
-	if i.firstVotesOverdue {
-		return nil
-	}
-	i.firstVotesOverdue = true
-	return i.settle()
+// needlessFallback reports whether a value is a Fallback that we may not vote for. An honest leader proposes one if
+// its node is so far behind that it cannot tell which of the others' values is the older.
+func (i *Instance) needlessFallback(d Digest) bool {
+	return i.values[d].verdict == Fallback && !i.mayVoteFor(d)
 }
 
 // firstVotesOf counts the first round's votes, as reports show them.

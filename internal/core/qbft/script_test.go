@@ -33,6 +33,8 @@ func (j *judge) Verdict(value []byte) qbft.Verdict {
 	return qbft.FirstHand
 }
 
+func (*judge) Behind([]byte) []qbft.Digest { return nil }
+
 func (j *judge) Choose(input []byte, candidates []qbft.Candidate) []byte {
 	j.candidates = candidates
 	return input
