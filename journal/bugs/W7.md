@@ -17,7 +17,7 @@ A stuck spare beside a sound node is a warning. `doctor` prints the node's own h
 
 - A stuck first node beside a sound spare was only a warning, though a member keeps to that node's target. Nothing landed, and the pool said "16 of 16 validators can sign". Once that node names other checkpoints and its head is over an epoch old, the operator has `no_beacon_node`: `TestMembersWhoseFirstNodesAreStuckAreNotReady`. So has one whose first node rightly rejects a bad chain, and the fix that it prints says to look first.
 - Since the fix, `doctor` called a sound node stuck if our own clock was over an epoch fast. It now goes by the node's clock: `TestAFastClockMakesNoNodeStuck`.
-- A node on another branch still passes: [W33](W33.md).
+- A node on another branch still passed. That was [W33](W33.md).
 
 One run of 160 slots, with epochs of 4 slots and 40% of the blocks missing, raised no alarm at any of four operators. The mender and the standing rule read none of this.
 

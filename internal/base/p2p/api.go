@@ -53,6 +53,8 @@ type Config struct {
 	Relays   Relays          // nil uses none, and is none
 	Timeout  time.Duration   // the time scale of waits and retries: a quarter of a slot
 	Log      *slog.Logger    // nil discards
+	// Overdue is asked each time that a frame is about to leave, and has it dropped. It must not block. Nil drops none.
+	Overdue func(frame []byte) bool
 }
 
 // Handler receives what the links bring. It is called from many goroutines,

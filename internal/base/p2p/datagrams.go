@@ -53,6 +53,8 @@ func (l *link) startFlow() {
 		First:  l.peer.weChoose(),
 		Local:  addrPort(l.socket.LocalAddr()),
 		Remote: remote,
+
+		Overdue: l.peer.network.dropsOverdue,
 	}
 	l.peer.mu.Lock()
 	defer l.peer.mu.Unlock()

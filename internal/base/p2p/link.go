@@ -171,12 +171,17 @@ func (l *link) fill(record []byte) (filled, rest []byte, goodbye bool) {
 			continue
 		}
 		signal, frame := l.takeRepair()
+		if signal == 0 && l.queue.empty() {
+			break
+		}
+		if signal == 0 {
+			frame = l.queue.pop().frame
+		}
+		if l.peer.network.dropsOverdue(frame) {
+			continue
+		}
 		if signal != 0 {
 			record = signal.appendTo(record)
-		} else if !l.queue.empty() {
-			frame = l.queue.pop().frame
-		} else {
-			break
 		}
 		record = header(len(frame)).appendTo(record)
 		n := min(len(frame), cap(record)-len(record))

@@ -34,6 +34,17 @@ func Decode(b []byte) (f Frame, sent time.Time, err error) {
 	return fromVersion9(f), sent, nil
 }
 
+// InstanceOfPartials returns the instance of a frame of partials, and reads no more of it. Other frames have none.
+func InstanceOfPartials(b []byte) (id Instance, found bool) {
+	if len(b) == 0 || b[0] != tagPartials && b[0] != tagPartialsV9 {
+		return id, false
+	}
+	c := coder{reading: true, bytes: b[1:]}
+	c.moment(new(time.Time))
+	id.code(&c)
+	return id, c.err == nil
+}
+
 // coder appends fields to bytes or, when reading, takes them off the front.
 // It never writes to a field unless it is reading.
 type coder struct {

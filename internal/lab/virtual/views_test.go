@@ -224,6 +224,14 @@ var viewedFaults = []viewedFault{
 	// Members.
 	{name: "a twin", keys: event("at: 1, for: 9, who: {ids: [1]}, do: twin"), concerns: "!runs_twice", says: "Stop one"},
 	{name: "a peer's twin", keys: event("at: 1, for: 9, who: {ids: [2]}, do: twin"), concerns: "peer_runs_twice"},
+	{
+		name: "a node on another branch", at: 13.8, concerns: "!no_agreement duty_missed", says: "branch",
+		harm: func(_ *virtual.Network, o *virtual.Operator) {
+			for _, node := range o.Nodes {
+				node.Use(otherBranch)
+			}
+		},
+	},
 	{name: "one peer down", harm: kill(4), concerns: "brink peers_failing", says: "operator-4 is not linked"},
 	{name: "two peers down", harm: kill(3, 4), concerns: "!validators_stopped duty_missed peers_failing"},
 	{

@@ -114,7 +114,9 @@ func (d *Driver) step(event engine.Event) {
 func (d *Driver) perform(action engine.Action) {
 	switch a := action.(type) {
 	case engine.Send:
-		d.folder.Links.Send(a.To, a.Frame)
+		if !d.overdue(a.Frame) {
+			d.folder.Links.Send(a.To, a.Frame)
+		}
 	case engine.Fetch:
 		d.fetch(a.Query)
 	case engine.ReadClocks:

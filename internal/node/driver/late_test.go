@@ -9,7 +9,6 @@ import (
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -75,7 +74,6 @@ func (l *countingLinks) Send(cluster.OperatorID, []byte) { l.sent++ }
 
 // The engine released a partial in time, but its step took until after the deadline.
 func TestAnOverloadedOperatorSendsNoPartialAfterTheDeadline(t *testing.T) {
-	known.Bug(t, "W16", `after its deadline`)
 	chain := &duty.Chain{
 		Genesis: time.Unix(1_700_000_000, 0), SlotLength: 12 * time.Second, SlotsPerEpoch: 32, Deadline: 4 * time.Second,
 	}

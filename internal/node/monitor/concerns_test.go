@@ -33,6 +33,16 @@ func missTwice(trace engine.TaskTrace) func(*fixed) {
 	}
 }
 
+// disagreeIn has attestations of one committee come to no decision, though all its members take part.
+func disagreeIn(slots ...duty.Slot) func(*fixed) {
+	trace := engine.TaskTrace{Round: 1, Members: []engine.MemberTrace{{ID: 1}, {ID: 2, Heard: 1}, {ID: 3, Heard: 1}, {ID: 4, Heard: 1}}}
+	return func(f *fixed) {
+		for _, s := range slots {
+			f.Tracker.Settle([]engine.DutyTrace{{Duty: duty.Duty{Kind: duty.KindAttestation, Slot: s}, Trace: &trace, Failure: new(engine.Failure)}})
+		}
+	}
+}
+
 func clocks(all ...recovery.NodeClock) func(*fixed) {
 	return func(f *fixed) {
 		f.Beacons = nil
@@ -95,6 +105,9 @@ var snapshotFaults = []snapshotFault{
 	{"brink peers_failing", 0, func(f *fixed) { f.Links.Unlinked = []p2p.ID{2} }},
 	{"!few_files", 0, func(f *fixed) { f.FileLimit = 1024; f.Links = p2p.Stats{Peers: 599, Linked: 599} }},
 	{"duty_missed", 0, missTwice(engine.TaskTrace{Round: 1})},
+	{"!no_agreement", 0, disagreeIn(5, 40)},
+	{"", 0, disagreeIn(40, 65)}, // not yet for a whole epoch
+	{"", 0, disagreeIn(5, 65)},
 	{"stopping", 0, func(f *fixed) { f.Stopping = "we wait" }},
 	{"stale_settings", 0, func(f *fixed) { f.LastReload = &Reloaded{Refused: "line 3 is bad"} }},
 	{"stale_settings", 0, func(f *fixed) { f.LastReload = &Reloaded{NeedRestart: []string{"listen"}} }},

@@ -21,6 +21,9 @@ func (s Snapshot) Condition() (c keyapi.Condition) {
 	if len(c.Halts) == 0 && s.nodesHang() {
 		c.Halts = []string{"no_beacon_node"}
 	}
+	if s.Running {
+		c.Disputed = s.Tracker.Disputed(s.Pool, s.epoch())
+	}
 	for _, peer := range r.peers {
 		if !peer.Linked {
 			c.Unlinked = append(c.Unlinked, peer.ID)

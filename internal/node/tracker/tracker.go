@@ -30,6 +30,7 @@ type Tracker struct {
 	misses     []*entry
 	totals     Totals
 	peers      peerHistory
+	disputes   map[string]dispute // by pool and members
 	pending    pending
 }
 
@@ -39,6 +40,7 @@ func New(self cluster.OperatorID, chain *duty.Chain) *Tracker {
 		self:       self,
 		chain:      chain,
 		deliveries: map[duty.Duty]delivery{},
+		disputes:   map[string]dispute{},
 		totals:     Totals{Endings: map[Ending]int{}, Conducts: map[Conduct]int{}},
 		pending:    pending{votes: map[duty.Attestation]int{}},
 	}
@@ -99,6 +101,7 @@ func (t *Tracker) Settle(traces []engine.DutyTrace) (missed int, example Duty) {
 			t.slot(latest).Unsynced++
 		}
 		t.peers.add(e, t.chain.EpochOf(latest))
+		t.noteAgreement(e)
 		if a.Duty.Kind == duty.KindProposal {
 			t.pending.proposals = append(t.pending.proposals, a.Duty)
 		}

@@ -171,6 +171,12 @@ var (
 		text:  "was absent or late in its last attestation, say more than f fellow members",
 		fix:   "After a restart this ends with the next attestation. Otherwise see `splitkey pool scorecard`. " + replaceFix,
 	})
+	noAgreement = define(kind{
+		cause: "no_agreement", severity: Warning, effect: doubtful, title: "Members do not agree on their votes",
+		text: "has agreed on no attestation with its fellow members for a whole epoch",
+		fix: "Their beacon nodes may follow different branches. " +
+			"Ask the owners to compare their heads, targets and sources with your node's.",
+	})
 	tooOld = define(kind{
 		cause: "too_old", severity: Warning, effect: doubtful, title: "Operators cannot say whether they are ready",
 		text: "runs a release that does not tell, and too few fellow members have seen it attest",

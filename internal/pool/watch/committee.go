@@ -19,6 +19,7 @@ const (
 	seenLying
 	seenNothing
 	seenLongAbsent
+	seenDisputed
 )
 
 // speaker is an operator's word, made quick to consult.
@@ -49,7 +50,7 @@ func newSpeaker(word *Word) *speaker {
 	s.views = map[cluster.OperatorID]view{}
 	for seen, ids := range map[view][]cluster.OperatorID{
 		seenUnlinked: c.Unlinked, seenAbsent: c.Absent, seenLying: c.Lying, seenNothing: c.Unjudged,
-		seenLongAbsent: c.LongAbsent,
+		seenLongAbsent: c.LongAbsent, seenDisputed: c.Disputed,
 	} {
 		for _, id := range ids {
 			s.views[id] |= seen
@@ -101,7 +102,21 @@ func (c committee) judge(epoch *duty.Epoch) {
 			}
 		}
 		c[i].trouble = c[i].findTrouble(said, c.f(), epoch)
+		if c[i].trouble == nil && c.disputedBy(i) {
+			c[i].trouble = noAgreement
+		}
 	}
+}
+
+// disputedBy reports whether a member says that it agrees on nothing in a committee with each of the others.
+// That is as a rule this committee. Its other committees may be well.
+func (c committee) disputedBy(member int) bool {
+	for i := range c {
+		if i != member && c[member].views[c[i].id]&seenDisputed == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (t *testimony) add(seen view) {
@@ -119,7 +134,7 @@ func (t *testimony) add(seen view) {
 	if seen&seenLying != 0 {
 		t.lying++
 	}
-	if seen == 0 {
+	if seen&^seenDisputed == 0 {
 		t.present++
 	}
 }
