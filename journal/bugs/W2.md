@@ -1,6 +1,6 @@
 # W2: One liar gets a target signed that no honest node names
 
-**Status.** Fixed, but for [W27](W27.md). The fix lets two liars of 7 cost a vote: see [M21](M21.md). Found at `c99aaf23`.
+**Status.** Fixed. The rule below left [W27](W27.md) and brought [M21](M21.md), and has been replaced: W27 has the present one. Found at `c99aaf23`.
 
 **How it showed.** In an epoch's first slot, a lying leader proposed the last block but one as the target, and it landed. Breaks P19 of [the promises](../evidence/promises.md).
 

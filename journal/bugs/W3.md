@@ -16,4 +16,4 @@ A member that has heard nothing of the target's payload, as after a restart, tak
 **Tests.** `TestNoCommitteeVotesAPayloadAbsentThatEveryNodeHas` and `TestAVoteForTheTargetIsNoWrongStatus`, in `internal/lab/virtual`. `TestAVoteForTheTargetGivesItsPayloadTheStatusOfMostNodes`, in `internal/core/engine`, tries every split of three members with the fourth dead.
 
 **Attacked.** By reading only. Tried: a payload that comes after a vote, a target that has left the engine's memory, and a committee that mixes both rules. None stops a vote.
-In an epoch's first slot with three heads, a lying leader can still give the fallback the index 0. The members cannot tell it from an honest node that lacks the payload.
+In an epoch's first slot, a lying leader could still give the fallback the index 0. Since [W27](W27.md) that takes an honest node that lacks the payload.

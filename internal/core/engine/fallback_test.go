@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 func TestNoNodeIsSoLateThatALiarGetsAnOldTargetSigned(t *testing.T) {
@@ -59,40 +60,53 @@ func TestALiarCannotDenyAPayloadThatEveryHonestNodeHas(t *testing.T) {
 	}
 }
 
+const lies = -1 // in place of how many blocks a member's node is behind
+
 // The leaders come in the worst orders: those whose nodes are too far behind to find the fallback, and the liars.
 func TestTheFallbackIsFoundBehindLeadersThatLagOrLie(t *testing.T) {
-	const s, lies = firstSlot + slotsPerEpoch, -1
 	for _, behind := range [][]int{
 		{2, 2, lies, lies, 0, 0, 1}, {lies, lies, 2, 2, 0, 1, 0}, {2, lies, 2, lies, 1, 0, 0}, {2, 3, lies, 1}, {3, lies, 2, 1},
+		{3, lies, 1, 3, lies, 2, 1},
 	} {
-		t.Run(fmt.Sprint(behind), func(t *testing.T) {
-			n := newChainNetwork(t, len(behind))
-			inTurn := func(k int) *member { return n.members[n.leader(s, 2+qbft.Round(k))] }
-			for short := 3; short > 0; short-- {
-				n.runTo(s-duty.Slot(short)+1, -step)
-				for k := range behind {
-					inTurn(k).headless = behind[k] >= short
-				}
-			}
-			liars := map[cluster.OperatorID]bool{}
-			for k := range behind {
-				if behind[k] == lies {
-					liars[inTurn(k).Self] = true
-					n.kill(inTurn(k).Self)
-				}
-			}
-			at := chain.Start(s).Add(n.attestationWait + 2*step)
-			n.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
-				if m, ok := f.(*wire.Consensus); ok && liars[to] && m.Instance.Slot == s && m.Type == qbft.Prepare && m.Round == 1 {
-					echo := engine.Received{From: to, Frame: wire.Encode(at, m)}
-					n.delayed[at] = append(n.delayed[at], func() { n.post(from, echo) })
-				}
-				return f
-			}
-			n.runTo(s+1, -step)
-			if _, landed := n.landed[s]; !landed {
-				t.Error("the duty was missed")
-			}
-		})
+		t.Run(fmt.Sprint(behind), func(t *testing.T) { leadInTurn(t, behind, 0) })
+	}
+}
+
+func TestTheFallbackIsFoundBehindLeadersThatLagOrLieOnFarLinks(t *testing.T) {
+	known.Bug(t, "M39", "the duty was missed")
+	leadInTurn(t, []int{2, lies, 1, 0}, farHop)
+}
+
+// leadInTurn runs an epoch's first slot, with the members in the order in which they lead.
+// The liars echo each member's first vote, and fall silent.
+func leadInTurn(t *testing.T, behind []int, hop time.Duration) {
+	const s = firstSlot + slotsPerEpoch
+	n := newChainNetwork(t, len(behind))
+	inTurn := func(k int) *member { return n.members[n.leader(s, 2+qbft.Round(k))] }
+	for short := 3; short > 0; short-- {
+		n.runTo(s-duty.Slot(short)+1, -step)
+		for k := range behind {
+			inTurn(k).headless = behind[k] >= short
+		}
+	}
+	liars := map[cluster.OperatorID]bool{}
+	for k := range behind {
+		inTurn(k).lag = hop
+		if behind[k] == lies {
+			liars[inTurn(k).Self] = true
+			n.kill(inTurn(k).Self)
+		}
+	}
+	at := chain.Start(s).Add(n.attestationWait + 2*step + hop)
+	n.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
+		if m, ok := f.(*wire.Consensus); ok && liars[to] && m.Instance.Slot == s && m.Type == qbft.Prepare && m.Round == 1 {
+			echo := engine.Received{From: to, Frame: wire.Encode(at, m)}
+			n.delayed[at] = append(n.delayed[at], func() { n.post(from, echo) })
+		}
+		return f
+	}
+	n.runTo(s+1, -step)
+	if _, landed := n.landed[s]; !landed {
+		t.Error("the duty was missed")
 	}
 }
