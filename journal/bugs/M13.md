@@ -1,11 +1,15 @@
 # M13: One member spoils 18% of a committee's aggregates
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed. Found at `c99aaf23`.
 
-**How it showed.** One member spoils 18% of a committee's aggregates. Breaks P4, and P23 of [the promises](../evidence/promises.md).
+**How it showed.** One member's node offered aggregates with a false summed signature, and the committee signed them whenever that member led. Contributions had the same flaw. Breaks P4 and P23 of [the promises](../evidence/promises.md).
 
-**Cause.** `View.FirstHand` accepts any leader's aggregate.
+**Cause.** `View.FirstHand` accepted any leader's aggregate.
 
-**Lead.** Verify the sum, or sign only what f + 1 members hold.
+**Fix.** A member has only its own node's sum at first hand, and follows f + 1 members as for any value. A leader proposes a sum that its reports prove, if there is one.
+Any other proposal is verified: each member asks its node for the committee and the voters' keys, and checks the summed signature. A false sum ends its round at once. The frames are unchanged.
 
-**Tests.** Marked as expected to fail: `TestOneMemberCannotSpoilAggregates` (`internal/lab/virtual`).
+**Cost.** Where fewer than f + 1 nodes have the same sum, each member makes two more requests, one of them for up to some 500 validators, and reads that many keys. That was not measured, and those requests have not been made of a real node.
+A sum passes unchecked if the node refuses them, or takes over half a round. One such honest member is enough for f liars to get a false sum signed. And a liar can still propose a true sum with few votes.
+
+**Tests.** `TestOneMemberCannotSpoilAggregates`, `TestOneMemberCannotHaveAFalseSumSigned` and `TestATrueSumThatOneMemberHasIsSigned` (`internal/lab/virtual`).

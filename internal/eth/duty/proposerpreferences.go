@@ -15,11 +15,20 @@ var proposerPreferencesTraits = traits{
 	domain:       preferencesDomain,
 	phase:        idling,
 	forEveryNode: true,
-	part:         func(d Duty) uint64 { return preparationPart(d, uint64(d.ProposalSlot)) },
+	part:         preferencesPart,
 	parseMessage: parseProposerPreferences,
 	onlyMessage: func(_ *Chain, d Duty, config ProposerConfig) Message {
 		return ProposerPreferences{d.DependentRoot, d.ProposalSlot, d.Validator, config.FeeRecipient, config.GasLimit}
 	},
+}
+
+// preferencesPart gives the last preferences before a proposal an instance for each dependent root.
+// A reorg can change that root once they are signed, and no later slot would sign them again.
+func preferencesPart(d Duty) uint64 {
+	if d.Slot+1 == d.ProposalSlot {
+		return preparationPart(d, uint64(binary.BigEndian.Uint32(d.DependentRoot[:])))
+	}
+	return preparationPart(d, uint64(d.ProposalSlot))
 }
 
 // ProposerPreferences tells builders and our own nodes whom one block must pay. It marshals to the Beacon API's JSON.

@@ -86,6 +86,8 @@ func tryEverything(t *testing.T) (trials []trial) {
 	try(200, nil, "GET /eth/v1/validator/attestation_data?slot=%d&committee_index=0", data.Slot)
 	try(200, nil, "GET /eth/v2/validator/aggregate_attestation?slot=%d&committee_index=0&attestation_data_root=%v", data.Slot, data.Root())
 	try(200, nil, "GET /eth/v1/validator/sync_committee_contribution?slot=%d&subcommittee_index=0&beacon_block_root=%v", data.Slot, data.Head)
+	try(200, nil, "GET /eth/v1/beacon/states/head/committees?slot=%d&index=0", data.Slot)
+	try(200, nil, "GET /eth/v1/beacon/states/head/sync_committees?epoch=1000")
 
 	proposal := b.world.Owed(data.Slot)[0]
 	reveal := b.query(proposal).RandaoReveal

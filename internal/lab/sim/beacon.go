@@ -158,6 +158,9 @@ func (c *client) Submit(_ context.Context, done []duty.Signed) error {
 	return c.answer()
 }
 
+// CheckSum passes every sum, in the time of any answer. The tests of lab/virtual verify them.
+func (c *client) CheckSum(context.Context, duty.Sum) error { return c.answer() }
+
 func (c *client) Subscribe(context.Context, []duty.Duty) error { return c.answer() }
 
 // committeeOf returns the committee in which the engine does a duty, or nil.

@@ -23,7 +23,9 @@ func (p *process) followChain() {
 // everyProof is a keymanager.Proofs. In the simulation every new member holds its share from the beginning.
 type everyProof struct{}
 
-func (everyProof) Proved(sharings []*sharedb.CertifiedShare, _ duty.Epoch) []*sharedb.CertifiedShare {
+func (everyProof) Proved(
+	_ context.Context, sharings []*sharedb.CertifiedShare, _ duty.Epoch,
+) []*sharedb.CertifiedShare {
 	return sharings
 }
 

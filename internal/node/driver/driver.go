@@ -119,6 +119,8 @@ func (d *Driver) perform(action engine.Action) {
 		}
 	case engine.Fetch:
 		d.fetch(a.Query)
+	case engine.CheckSum:
+		d.checkSum(a)
 	case engine.ReadClocks:
 		d.readClocks()
 	case engine.SavePlans:

@@ -32,8 +32,8 @@ type ShareDB interface {
 // Proofs is where a ChainFollower gets the new members' proofs. A *Manager is one.
 type Proofs interface {
 	// Proved returns those sharings of which every member has proved its share in this epoch, and has just said that
-	// it still holds that share.
-	Proved([]*sharedb.CertifiedShare, duty.Epoch) []*sharedb.CertifiedShare
+	// it still holds that share. It returns none once the context has ended.
+	Proved(context.Context, []*sharedb.CertifiedShare, duty.Epoch) []*sharedb.CertifiedShare
 }
 
 // ChainFollower keeps one share database in step with the chain. It looks up the indices of new validators, erases
@@ -132,19 +132,19 @@ func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 		}
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, 4*f.Chain.SlotLength)
+	timed, cancel := context.WithTimeout(ctx, 4*f.Chain.SlotLength)
 	defer cancel()
 	if len(replaced) > 0 || len(observations) > 0 {
 		// Go on only if the beacon node is in the same epoch as our clock. A clock that runs ahead would erase a share
 		// that is still needed, and would take a future epoch for a quiet one.
-		reached, err := f.Node.CurrentSlot(ctx)
+		reached, err := f.Node.CurrentSlot(timed)
 		if err != nil || f.Chain.EpochOf(reached.Earliest) != f.epoch {
-			return true, errors.Join(err, f.lookUp(ctx, unknown, false))
+			return true, errors.Join(err, f.lookUp(timed, unknown, false))
 		}
 	}
-	// The erasure comes last: other operators can make it take seconds, and so use up the time of ctx.
-	err = errors.Join(f.lookUp(ctx, unknown, true), f.checkDoppelgangers(ctx))
-	return waiting, errors.Join(err, f.erase(f.Proofs.Proved(replaced, f.epoch)))
+	// The erasure comes last: other operators can make it take seconds, and so outlast timed.
+	err = errors.Join(f.lookUp(timed, unknown, true), f.checkDoppelgangers(timed))
+	return waiting, errors.Join(err, f.erase(f.Proofs.Proved(ctx, replaced, f.epoch)))
 }
 
 func (f *ChainFollower) erase(proved []*sharedb.CertifiedShare) error {

@@ -65,7 +65,7 @@ func (r *rig) Liveness(_ context.Context, e duty.Epoch, indices []duty.Validator
 	return map[duty.ValidatorIndex]bool{indices[0]: r.liveIn[e]}, nil
 }
 
-func (r *rig) Proved(sharings []*sharedb.CertifiedShare, _ duty.Epoch) []*sharedb.CertifiedShare {
+func (r *rig) Proved(_ context.Context, sharings []*sharedb.CertifiedShare, _ duty.Epoch) []*sharedb.CertifiedShare {
 	return sharings
 }
 

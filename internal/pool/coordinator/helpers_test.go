@@ -187,7 +187,7 @@ func (w *world) eraseOldShares() {
 func (w *world) eraseWhatIsProved() {
 	for _, n := range w.nodes {
 		if p := n.current(); p != nil {
-			proved := p.Proved(slices.Collect(maps.Values(p.ShareDB.Contents().Replaced())), w.epoch())
+			proved := p.Proved(w.Context(), slices.Collect(maps.Values(p.ShareDB.Contents().Replaced())), w.epoch())
 			n.change(func(c *sharedb.Contents) { c.Erase(proved) })
 		}
 	}
