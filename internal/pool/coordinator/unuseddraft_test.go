@@ -43,6 +43,9 @@ func TestTheOwnersSignatureServesOnlyItsOwnMandate(t *testing.T) {
 		again[0].Signatures = stale.Signatures
 		poollog.SignAll(again, w.bothKeys().guardians...)
 		w.refused("has not signed this very mandate", w.pool.Apply(ctx, again))
+		if w.Failed() {
+			return // the proof is spent now
+		}
 
 		own := must(poollog.NewStop(w.pool.State().Pool, theirs[0].Secret, 1))
 		both := must(poollog.Draft(w.pool.State(), poollog.Order{Stop: append(stale.Stop, own)}))
