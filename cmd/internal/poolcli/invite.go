@@ -100,6 +100,15 @@ func readApplicant(
 	return *record, nil
 }
 
+// checkNotOlder keeps an operator's later record. Whoever has the link can hand in any that the operator has signed.
+func checkNotOlder(record manifest.OperatorRecord, roster manifest.Roster) error {
+	if held, known := roster[record.ID]; known && record.Sequence < held.Sequence {
+		return fmt.Errorf("a later record of %s has been handed in: if this folder is from a backup, "+
+			"run `splitkey record --sequence %d`, and join again", record.Name, held.Sequence+1)
+	}
+	return nil
+}
+
 func refuse(cmd *cobra.Command, a *invitation.Applicant, reason error) {
 	cmd.PrintErrf("Refused an operator: %s\n", cli.Printable(reason.Error()))
 	a.Refuse(reason)
@@ -183,6 +192,9 @@ func (o *poolOptions) saveApplicant(
 		return record, "", err
 	}
 	record, err = readApplicant(a, pool, manifest.RosterOf(append(earlier, pool.Operators...)))
+	if err == nil {
+		err = checkNotOlder(record, manifest.RosterOf(earlier))
+	}
 	if err != nil {
 		return record, "", err
 	}

@@ -1,6 +1,7 @@
 package poolcli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -176,7 +177,7 @@ func (s *setup) gather(desk *invitation.Desk) (founders []founder, _ error) {
 		}
 		record, err := readApplicant(applicant, s.init.Definition, roster)
 		if err == nil {
-			err = s.checkFounder(record, founders)
+			err = cmp.Or(checkNotOlder(record, roster), s.checkFounder(record, founders))
 		}
 		if err != nil {
 			refuse(s.cmd, applicant, err)

@@ -32,6 +32,7 @@ type Desk struct {
 	link       Link
 	terms      Terms
 	server     *http.Server
+	strangers  strangers
 	applicants chan *Applicant
 	closed     chan struct{}
 }
@@ -56,6 +57,7 @@ func Open(listener net.Listener, address string, terms Terms) (*Desk, error) {
 	d := &Desk{
 		link:       Link{address: address, pin: pinOf(certificate.Leaf.RawSubjectPublicKeyInfo)},
 		terms:      terms,
+		strangers:  strangers{ofHost: map[string]int{}},
 		applicants: make(chan *Applicant),
 		closed:     make(chan struct{}),
 	}
@@ -66,6 +68,8 @@ func Open(listener net.Listener, address string, terms Terms) (*Desk, error) {
 	routes.HandleFunc("POST "+applyPath, d.takeApplication)
 	d.server = &http.Server{
 		Handler:        d.onlyInvited(routes),
+		ConnContext:    d.strangers.enter,
+		ConnState:      d.strangers.follow,
 		ReadTimeout:    patience,
 		MaxHeaderBytes: 4 << 10,
 		ErrorLog:       log.New(io.Discard, "", 0), // a port scanner is no news
@@ -114,6 +118,7 @@ func (d *Desk) onlyInvited(next http.Handler) http.Handler {
 			http.Error(w, "the link's end is wrong: copy the link again", http.StatusUnauthorized)
 			return
 		}
+		d.strangers.welcome(r)
 		next.ServeHTTP(w, r)
 	})
 }
