@@ -97,6 +97,6 @@ A stranger sent 490,000 junk datagrams a second for 16 s, at an operator that wa
 - **The first loss on a clean network costs a repair**: 1.25 round trips and 140 ms, which is about what TCP's timer costs. So does each link's first frame after UDP becomes blocked.
 - The lab's losses are independent. Copies are 5 ms apart, so a longer burst takes them all.
 - A frame of over 4,640 bytes still waits for TCP. That is the partials of more than some 20 validators of one committee in one slot. So does whatever exceeds 64 frames or 32 KiB in flight.
-- One peer that reports losses, truly or not, makes us send three copies to everybody. That costs the fifth of CPU above, and no more.
+- Two peers that report losses, truly or not, make us send three copies to everybody ([one no longer can](../bugs/C21.md)). That costs the fifth of CPU above, and no more.
 - A firewall that tracks UDP, but translates no address, gets no keep-alives. After an idle time, a peer's first frame may then need a repair. Opening the port for UDP cures that.
 - A caller whose UDP leaves from another IP address than its TCP stays on the stream.

@@ -7,6 +7,7 @@
 //
 //  1. A flow takes frames only while it is up: the other end has lately shown that it hears us.
 //  2. A frame goes out once. While the port has lately seen a loss, the frame goes out two or three times.
+//     One peer's losses alone count only for the frames to that peer.
 //  3. A frame that is not acknowledged in time becomes a repair, which the link sends on its stream.
 //     The flow is then down, and sends probes ever more rarely until one is answered.
 //  4. Frames may overtake each other. The receiver drops a frame that it has had, also if it comes as a repair.

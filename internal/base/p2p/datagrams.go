@@ -50,6 +50,7 @@ func (l *link) startFlow() {
 	}
 	terms := datagram.Terms{
 		Secret: [datagram.SecretSize]byte(secret),
+		Peer:   uint32(l.peer.ID),
 		First:  l.peer.weChoose(),
 		Local:  addrPort(l.socket.LocalAddr()),
 		Remote: remote,
