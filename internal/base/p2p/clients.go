@@ -142,6 +142,7 @@ type Caller struct {
 	Pass     []byte // up to 255 bytes, which say why an operator should admit the key
 	Network  [32]byte
 	Protocol string // empty, or RelayProtocol
+	Greeted  func() // if set, it is called once the other side has said the hello of our network
 }
 
 // Call connects, as a client with the key own, to the operator that holds identity. ctx bounds the connecting only.
@@ -180,7 +181,7 @@ func (c Caller) Introduce(ctx context.Context, raw net.Conn, identity ed25519.Pu
 	conn := tls.Client(raw, pin(config, identity))
 	err = introduce(conn, identity, &proofs{
 		conn: raw, identity: c.Key, own: clientHello(c.Network, c.Key), pass: c.Pass,
-	})
+	}, c.Greeted)
 	if !keep() {
 		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, raw.RemoteAddr(), limited.Err())
 	}
@@ -191,10 +192,13 @@ func (c Caller) Introduce(ctx context.Context, raw net.Conn, identity ed25519.Pu
 }
 
 // introduce is a client's side of the handshake.
-func introduce(conn *tls.Conn, identity ed25519.PublicKey, exchange *proofs) error {
+func introduce(conn *tls.Conn, identity ed25519.PublicKey, exchange *proofs, greeted func()) error {
 	claimed, err := exchange.knock(identity)
 	if err != nil {
 		return err
+	}
+	if greeted != nil {
+		greeted()
 	}
 	if !claimed.names(identity) {
 		return errOtherIdentity

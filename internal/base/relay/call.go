@@ -38,8 +38,13 @@ func (n *Node) Visit(ctx context.Context, operator Operator, key ed25519.Private
 }
 
 // Probe returns why our links could not call an operator now, or nil. It takes only the ways that a link would.
+//
+// A pool chooses the addresses and hears the result, and they may lie in our own network. So every address at which no
+// operator says hello fails with the same words, and after the same time.
 func (n *Node) Probe(ctx context.Context, operator Operator) error {
-	c := &call{node: n, operator: operator, connectTime: max(n.Timeout, time.Second), useRelays: n.Hidden()}
+	c := &call{
+		node: n, operator: operator, connectTime: max(n.Timeout, time.Second), useRelays: n.Hidden(), discreet: true,
+	}
 	conn, err := c.run(ctx)
 	if err == nil {
 		_ = conn.NetConn().Close()
@@ -52,10 +57,14 @@ func (c *call) run(ctx context.Context) (*tls.Conn, error) {
 	defer cancel()
 	operator := c.operator
 	c.directFailed = make(chan struct{})
+	try := c.tryAddress
+	if c.discreet {
+		try = c.tryDiscreetly
+	}
 	direct := make(chan attempt, len(operator.Addresses))
 	relayed := make(chan attempt, 1)
 	for _, address := range operator.Addresses {
-		go func() { direct <- c.tryAddress(ctx, address) }()
+		go func() { direct <- try(ctx, address) }()
 	}
 	relaying := c.useRelays
 	if relaying {
@@ -98,6 +107,7 @@ type call struct {
 	connectTime  time.Duration      // how long an address may stay silent
 	redialPause  time.Duration      // zero if an address is dialled only once
 	useRelays    bool
+	discreet     bool          // see Probe
 	connected    atomic.Bool   // an address has taken the connection
 	directFailed chan struct{} // closed once every address has failed
 }
@@ -109,8 +119,9 @@ type attempt struct {
 	err  error
 }
 
-func (c *call) introduce(ctx context.Context, raw net.Conn) attempt {
+func (c *call) introduce(ctx context.Context, raw net.Conn, greeted func()) attempt {
 	caller := c.node.Caller
+	caller.Greeted = greeted
 	if c.key != nil {
 		caller.Key = c.key
 	}
@@ -130,7 +141,25 @@ func (c *call) tryAddress(ctx context.Context, address string) attempt {
 		return attempt{err: fmt.Errorf("%w at %s: %w", p2p.ErrUnreachable, address, err)}
 	}
 	c.connected.Store(true)
-	return c.introduce(ctx, raw)
+	return c.introduce(ctx, raw, nil)
+}
+
+func (c *call) tryDiscreetly(ctx context.Context, address string) attempt {
+	due := time.Now().Add(c.connectTime)
+	if raw, err := c.dial(ctx, address); err == nil {
+		greeted := false
+		_ = raw.SetDeadline(due) // fails only if the handshake will too
+		a := c.introduce(ctx, raw, func() {
+			greeted = true
+			c.connected.Store(true)
+			_ = raw.SetDeadline(time.Time{})
+		})
+		if greeted {
+			return a
+		}
+	}
+	wait.Sleep(ctx, time.Until(due))
+	return attempt{err: fmt.Errorf("%w at %s", p2p.ErrUnreachable, address)}
 }
 
 func (c *call) dial(ctx context.Context, address string) (net.Conn, error) {
@@ -161,7 +190,7 @@ func (c *call) tryRelays(ctx context.Context) attempt {
 	if err != nil {
 		return attempt{err: err}
 	}
-	return c.introduce(ctx, raw)
+	return c.introduce(ctx, raw, nil)
 }
 
 func (c *call) mayGiveUp() bool {

@@ -19,6 +19,8 @@ const (
 	checkers = 4
 	// checkPause is the longest time between two checks.
 	checkPause = 10 * time.Minute
+	// doubtPause is the shortest time before a doubt brings the next check forward. A dead peer is a lasting doubt.
+	doubtPause = time.Minute
 )
 
 // Reach is what came of asking other operators to call us. We count only the calls that arrive, so nobody can make us
@@ -47,6 +49,7 @@ type reach struct {
 	changed chan struct{} // our lines have
 	hasPool chan struct{}
 	called  chan struct{}
+	doubted chan struct{}
 	turn    chan struct{} // holds a value during a check
 
 	mu        sync.Mutex
@@ -66,6 +69,7 @@ type callback struct {
 func (r *reach) init() {
 	r.changed = make(chan struct{}, 1)
 	r.hasPool = make(chan struct{}, 1)
+	r.doubted = make(chan struct{}, 1)
 	r.called = make(chan struct{}, 1)
 	r.turn = make(chan struct{}, 1)
 }
@@ -75,6 +79,13 @@ func (n *Node) Hidden() bool { return n.reach.hidden.Load() && n.roster.known.Lo
 
 // Shut implements p2p.Relays.
 func (n *Node) Shut() bool { return n.reach.shut.Load() }
+
+// Doubt implements p2p.Relays.
+func (n *Node) Doubt() {
+	if !n.Hidden() {
+		wait.Signal(n.reach.doubted)
+	}
+}
 
 // SetAddresses says where we should be reachable, and whether some operators may still look for us elsewhere.
 func (n *Node) SetAddresses(addresses []string, moved bool) {
@@ -110,7 +121,12 @@ func (n *Node) keepChecking() {
 			pause = min(2*pause, checkPause)
 		}
 		n.server.forgetGuests(n.Admits)
-		if !wait.Sleep(n.ctx, jitter(pause)) {
+		due, cancel := context.WithTimeout(n.ctx, jitter(pause))
+		if wait.Sleep(due, jitter(doubtPause)) {
+			wait.ForSignal(due, n.reach.doubted)
+		}
+		cancel()
+		if n.ctx.Err() != nil {
 			return
 		}
 	}

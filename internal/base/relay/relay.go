@@ -33,11 +33,13 @@ type Operator struct {
 	Name      string
 	Addresses []string
 	Retired   bool // it may use relays, but is none
+	Arrival   int  // zero for a founder, and then counting up as the pool admitted them
 }
 
 // Pool lists the operators that may be relays for each other.
 type Pool struct {
 	ID        [32]byte
+	Reader    Key // a key that anybody may hold
 	Operators []Operator
 }
 

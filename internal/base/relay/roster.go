@@ -36,6 +36,16 @@ const (
 // linesWanted is how many relays an operator uses in a pool of a size. A larger pool has more traffic to spread.
 func linesWanted(operators int) int { return 12 + operators/64 }
 
+// seniorLines is how many lines we keep to the operators that came first, beside or among those above.
+// A latecomer knows the pool's id, so it can try keys until it ranks first. It cannot have come earlier.
+const seniorLines = 4
+
+// ranking is an order in which we try candidates, until we have so many lines.
+type ranking struct {
+	candidates []*candidate
+	wanted     int
+}
+
 // roster is the operators that we could use as relays, and our lines to some of them.
 type roster struct {
 	live     atomic.Pointer[liveLines] // never changed in place
@@ -44,8 +54,9 @@ type roster struct {
 	complete atomic.Bool               // every candidate that we need has been tried
 
 	mu         sync.Mutex
-	rankings   [][]*candidate // one for each pool
+	rankings   []ranking // two for each pool
 	candidates map[Key]*candidate
+	readers    []Key
 }
 
 type liveLines struct {
@@ -102,9 +113,10 @@ func (n *Node) SetPools(pools []Pool) {
 	r.mu.Lock()
 	before := r.candidates
 	r.candidates = map[Key]*candidate{}
-	r.rankings = nil
+	r.rankings, r.readers = nil, nil
 	for _, pool := range pools {
-		var ranking []*candidate
+		r.readers = append(r.readers, pool.Reader)
+		var byRank []*candidate
 		for _, operator := range ranked(pool) {
 			if operator.Key == n.self.Key {
 				continue
@@ -126,10 +138,12 @@ func (n *Node) SetPools(pools []Pool) {
 			c.pools = append(slices.Clip(c.pools), pool.ID)
 			r.candidates[operator.Key] = c
 			if !operator.Retired {
-				ranking = append(ranking, c)
+				byRank = append(byRank, c)
 			}
 		}
-		r.rankings = append(r.rankings, ranking)
+		// Until the next pool's turn, each candidate has its Arrival in this pool.
+		byArrival := slices.SortedStableFunc(slices.Values(byRank), func(a, b *candidate) int { return a.Arrival - b.Arrival })
+		r.rankings = append(r.rankings, ranking{byRank, linesWanted(len(byRank))}, ranking{byArrival, seniorLines})
 	}
 	r.known.Store(len(r.candidates) > 0)
 	for key, c := range before {
@@ -217,9 +231,9 @@ func (n *Node) openLines(next time.Time) time.Time {
 	r.mu.Lock()
 	complete := true
 	for _, ranking := range r.rankings {
-		wanted := linesWanted(len(ranking))
+		wanted := ranking.wanted
 		var live, slow, hopeful, passed int
-		for _, c := range ranking {
+		for _, c := range ranking.candidates {
 			have := live + slow/slowLinesForOne
 			if have >= wanted || have+hopeful >= wanted+passed {
 				break

@@ -4,7 +4,7 @@ import "golang.org/x/time/rate"
 
 // Each relay may bring so many packets of a kind in one key's name at once, and then so many in a second.
 const (
-	// An opening costs us a signature check.
+	// An opening or an acceptance costs us a signature check.
 	openingBurst      = 16
 	openingsPerSecond = 4
 	// A segment costs us an acknowledgement. That many long segments are more than a relay takes from one key.

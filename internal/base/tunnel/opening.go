@@ -127,12 +127,12 @@ func (d *dial) ask(asked map[Key]bool) error {
 	return failure
 }
 
-func (e *Endpoint) completeDial(from Party, tunnel name, acceptance []byte) {
+func (e *Endpoint) completeDial(relay Key, from Party, tunnel name, acceptance []byte) {
 	e.mu.Lock()
 	d := e.dials[tunnel]
 	awaited := d != nil && d.conn == nil
 	e.mu.Unlock()
-	if !awaited || !e.isSigned(from, acceptance, d.opening) {
+	if !awaited || !e.allow(relay, from.Key, kindAcceptance) || !e.isSigned(from, acceptance, d.opening) {
 		return
 	}
 	shared, err := sharedSecret(d.secret, acceptance)

@@ -42,6 +42,7 @@ type State struct {
 	takeovers      []Head                         // the head after each takeover, oldest first
 	chains         []manifest.Digest              // the start of each chain of mandates, oldest first
 	tickets        int                            // how many tickets the log has had
+	latecomers     []cluster.OperatorID           // the operators beside the definition's, by their first admission
 	addedAddresses []duty.Address                 // the withdrawal addresses beside the definition's
 }
 
@@ -143,6 +144,9 @@ func (s *State) Chain() *duty.Chain {
 	}
 	return duty.NewChain(s.Definition.Network, s.Definition.ChainSpec)
 }
+
+// Arrival is zero for an operator of the definition. It counts the others from 1, in the order of their admission.
+func (s *State) Arrival(id cluster.OperatorID) int { return slices.Index(s.latecomers, id) + 1 }
 
 // Admitted reports whether an operator may get new seats, or become a witness.
 func (s *State) Admitted(id cluster.OperatorID) bool {

@@ -21,6 +21,7 @@ type Listing struct {
 	Addresses []string
 	MovedAt   uint64
 	Retired   bool
+	Arrival   int // see poollog.State.Arrival
 }
 
 func newDirectory(state *poollog.State) *Directory {
@@ -28,6 +29,7 @@ func newDirectory(state *poollog.State) *Directory {
 	for id, record := range state.Operators {
 		d.Operators[record.Identity] = Listing{
 			ID: id, Name: record.Name, Addresses: record.Addresses(), MovedAt: record.MovedAt, Retired: !state.Admitted(id),
+			Arrival: state.Arrival(id),
 		}
 	}
 	for _, witness := range state.Witnesses {

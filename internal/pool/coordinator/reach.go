@@ -52,6 +52,7 @@ func (p *Pool) listRelays() {
 		s.listed[record.Identity] = true
 		operator := s.locate(record)
 		operator.Retired = !p.State().Admitted(record.ID)
+		operator.Arrival = p.State().Arrival(record.ID)
 		s.pool.Operators = append(s.pool.Operators, operator)
 	}
 	for _, node := range s.nodes {

@@ -1,0 +1,33 @@
+package relay
+
+import (
+	"context"
+	"slices"
+)
+
+// Anybody who knows a pool's id holds its reader key. A hidden operator cannot tell such packets from votes before they
+// have filled its downlink. So a relay passes one key only so many bytes from all readers together.
+// Twelve relays then bring 6 Mbit/s. A reader sends little but requests and acknowledgements.
+const (
+	readersPerSecond = 64 << 10
+	readersBurst     = 256 << 10
+)
+
+func (r *roster) isReader(key Key) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Contains(r.readers, key)
+}
+
+// holdForReader returns once the receiver of a reader's packet can afford it. Only that reader's line waits.
+func (s *server) holdForReader(ctx context.Context, body []byte) error {
+	receiver, _, ok := splitParty(body)
+	s.mu.Lock()
+	g := s.guests[receiver.Key]
+	s.mu.Unlock()
+	if !ok || g == nil {
+		return nil
+	}
+	const framing = 80 // of TLS, TCP and IP
+	return g.fromReaders.WaitN(ctx, len(body)+framing)
+}
