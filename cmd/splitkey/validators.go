@@ -46,8 +46,9 @@ The list comes from keys.vault, so the operator may be running or stopped.
 
 func seatsIn(c *sharedb.Contents) []seat {
 	names := map[manifest.Key]string{c.Record.Identity: c.Record.Name}
+	all := c.Names()
 	for _, peer := range c.Peers {
-		names[peer.Identity] = peer.Name
+		names[peer.Identity] = all.Of(peer)
 	}
 	seats := []seat{}
 	for key, v := range c.Validators {

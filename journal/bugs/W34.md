@@ -1,12 +1,14 @@
 # W34: With a second pool's help, a peer borrows another's name in an operator's status
 
-**Status.** Open. It is what remains of [W9](W9.md), and is listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed.
 
-**How it showed.** A later record of peer 4, signed by it under the name of peer 2, replaced the record that the first pool had admitted. The status then has two peers of one name. Their ids still differ, and a pool's status and its rule go by ids.
-It was shown on the share database alone, and not with whole operators. Breaks P56 of [the promises](../evidence/promises.md).
+**How it showed.** A later record of peer 4, signed by it under the name of peer 2, replaced the record that the first pool had admitted. The status then had two peers of one name. It is what remained of [W9](W9.md). Breaks P56 of [the promises](../evidence/promises.md).
 
-**Cause.** The vault has one record for each identity, whichever pool brought it, and `AddPeers` keeps the one with the higher sequence number.
+**Cause.** The vault has one record for each identity, whichever pool brought it. Only a pool keeps names apart, and only among its own operators.
 
-**Lead.** To refuse a new name is not enough, since the second pool may bring its record first. Take each name from the log of the pool whose duty it was, or show the identity beside a name that two peers have. No fix was tried.
+**Fix.** The vault takes no later record that gives a peer another operator's name. That is not enough, since a second pool may bring its record first, or borrow from an operator that is no peer of ours.
+So the status and the log show a name with the start of the identity, as `bob@3fa2c1d0e4b5a6f7`, if we, another peer, or another operator of one of our pools has it too. `splitkey validators` reads no log, and compares the names in the vault.
 
-**Tests.** Marked as expected to fail: `TestASecondPoolCannotLendAPeerAnothersName` (`internal/keys/sharedb`).
+**Cost.** Two honest namesakes in different pools both get the longer name. So a second pool can lengthen an honest peer's name.
+
+**Tests.** `TestASecondPoolCannotLendAPeerAnothersName`, `TestPeersThatCameUnderOneNameAreToldApart` (`internal/keys/sharedb`), `TestANameThatTwoOperatorsHaveIsShownWithTheIdentity` (`internal/lab/virtual`).

@@ -12,5 +12,5 @@
 
 **Tests.** `TestAMoveCannotBorrowAnotherOperatorsName`, `TestASecondPoolCannotMakeOurStatusCallHonestOperatorsLiars` (`internal/lab/virtual`; the second passes since [W4](W4.md)), `TestAPoolIsToldOnlyOfLiesInItsOwnDuties` (`internal/node/monitor`), `TestALiarCannotStopAValidatorWhoseMembersWeCannotReach` (`internal/pool/watch`).
 
-**Attacked.** A second pool can still bring a peer's record under another's name: [W34](W34.md). The other callers of `addressbook.Book.Latest` take only the addresses.
+**Attacked.** A second pool could still bring a peer's record under another's name: [W34](W34.md). The other callers of `addressbook.Book.Latest` take only the addresses.
 A dead member is replaced as before: the mender asks `ListSuspects`, which did not change, and never the pool's verdict `down`. The shipped alert fires for `unknown` as for `stopped`. All this but W34 was only read.

@@ -27,6 +27,7 @@ var catalogue = []check{
 	{name: "duties_unknown", severity: halt, find: dutiesUnknown},
 
 	{name: "runs_twice", severity: problem, find: runsTwice, verdict: "RUNS TWICE"},
+	{name: "unheard", severity: problem, find: peersHearNothing},
 	{name: "fenced", severity: problem, find: fenced, verdict: "FENCED"},
 	{name: "validators_stopped", severity: problem, find: validatorsStopped, verdict: "VALIDATORS STOPPED"},
 	{name: "no_agreement", severity: problem, find: noAgreement},

@@ -30,6 +30,18 @@ func alone(r *review) []Concern {
 	return when(!r.unlinked() && lastTwoAre(r.Tracker.Slots(), cutOff), tracker.CutOff.Advice().Fix, text)
 }
 
+// peersHearNothing is the only sign that our frames go nowhere, while the peers' arrive.
+func peersHearNothing(r *review) []Concern {
+	const fix = "Look for a firewall or a proxy that drops what this machine sends, then restart the operator."
+	var reporters []p2p.ID
+	for _, id := range r.UnheardBy {
+		if !slices.Contains(r.Links.Unlinked, p2p.ID(id)) {
+			reporters = append(reporters, p2p.ID(id))
+		}
+	}
+	return when(r.oneIsHonest(reporters), fix, "nothing that it sends arrives at %s", r.nameAll(reporters))
+}
+
 func runsTwice(r *review) []Concern {
 	const fix = "Stop one of the two at once, and see that it cannot start again. " +
 		"Until then this operator counts as Byzantine."
@@ -44,16 +56,17 @@ func twinReported(r *review) []Concern {
 		"this operator may run twice, says %s", r.nameAll(reporters))
 }
 
-// honestPeerReportsTwin reports whether more than f members of some committee say that we run twice.
-// Fewer must not be able to make us unready.
-func (s Snapshot) honestPeerReportsTwin() bool {
-	if s.Cluster == nil || len(s.Links.SelfTwinReporters) == 0 {
+func (s Snapshot) honestPeerReportsTwin() bool { return s.oneIsHonest(s.Links.SelfTwinReporters) }
+
+// oneIsHonest reports whether some peers are more than f members of a committee. Fewer must not be able to make us unready.
+func (s Snapshot) oneIsHonest(peers []p2p.ID) bool {
+	if s.Cluster == nil || len(peers) == 0 {
 		return false
 	}
 	return slices.ContainsFunc(s.Cluster.Validators(), func(v *cluster.Validator) bool {
 		reporters := 0
 		for _, id := range v.Operators {
-			if slices.Contains(s.Links.SelfTwinReporters, p2p.ID(id)) {
+			if slices.Contains(peers, p2p.ID(id)) {
 				reporters++
 			}
 		}

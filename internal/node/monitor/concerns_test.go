@@ -98,6 +98,8 @@ var snapshotFaults = []snapshotFault{
 	{"!duties_unknown", 8, func(f *fixed) { f.DutiesUnknown = true }},
 	{"!fenced", 2, func(f *fixed) { f.Fenced = 2; f.Waiting = []duty.ValidatorIndex{1, 5} }},
 	{"!runs_twice", 0, func(f *fixed) { f.Links.SelfTwinReporters = []p2p.ID{2, 3} }},
+	{"!unheard", 0, func(f *fixed) { f.UnheardBy = []cluster.OperatorID{2, 3} }},
+	{"", 0, func(f *fixed) { f.UnheardBy = []cluster.OperatorID{2, 9} }},                // of two committees
 	{"twin_reported", 0, func(f *fixed) { f.Links.SelfTwinReporters = []p2p.ID{2, 9} }}, // of two committees
 	{"few_relays", 0, func(f *fixed) { f.Reach.Asked = 2; f.Reach.Relays = []string{"bob"} }},
 	{"peer_runs_twice", 0, func(f *fixed) { f.Links.Twins = []p2p.ID{2} }},

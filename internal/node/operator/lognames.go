@@ -60,9 +60,9 @@ func (l *peerList) nameOf(id cluster.OperatorID) string {
 
 // knownName takes no lock, since a line may be logged while l.mu is held.
 func (l *peerList) knownName(id cluster.OperatorID) string {
-	records := l.named.Load()
-	if records == nil {
+	names := l.names.Load()
+	if names == nil {
 		return ""
 	}
-	return (*records)[id].Name
+	return (*names)[id]
 }

@@ -43,7 +43,9 @@ func (o *operator) openRelays() (io.Closer, error) {
 		Log:     o.log.Logger,
 		Admits:  func(key relay.Key) bool { return o.logs.Lists(key) || o.logs.Admits(key) },
 	})
-	o.tellRelays(o.logs.Directories())
+	directories := o.logs.Directories()
+	o.tellRelays(directories)
+	o.noteListed(directories)
 	return o.relays, nil
 }
 
@@ -64,7 +66,7 @@ func (o *operator) tellRelays(directories map[manifest.Digest]*logkeeper.Directo
 	moved := false
 	var pools []relay.Pool
 	for id, directory := range directories {
-		pool := relay.Pool{ID: id}
+		pool := relay.Pool{ID: id, Reader: manifest.KeyOf(manifest.ReaderKey(id))}
 		for identity, listed := range directory.Operators {
 			addresses := listed.Addresses
 			if latest, held := o.addresses.Since(identity, listed.MovedAt); held {
@@ -72,6 +74,7 @@ func (o *operator) tellRelays(directories map[manifest.Digest]*logkeeper.Directo
 				moved = moved || identity == own.Identity
 			}
 			operator := relay.Operator{Key: identity, Name: listed.Name, Addresses: addresses, Retired: listed.Retired}
+			operator.Arrival = listed.Arrival
 			pool.Operators = append(pool.Operators, operator)
 		}
 		pools = append(pools, pool)
@@ -103,6 +106,7 @@ func (o *operator) followAddresses(ctx context.Context) {
 		directories := o.logs.Directories()
 		if moved || !maps.Equal(directories, told) {
 			o.tellRelays(directories)
+			o.noteListed(directories)
 			told = directories
 		}
 		if moved {
