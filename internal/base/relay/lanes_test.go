@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tunnel"
@@ -44,4 +45,51 @@ func TestSeveralKeysThatFillAQueueLeaveRoomForAVote(t *testing.T) {
 	if batch, _ := l.takeBatch(); !bytes.Contains(batch, vote) || l.bytes > queueRoom {
 		t.Errorf("the vote is not in the next write, or %d bytes are too many", l.bytes)
 	}
+}
+
+// One key has twelve operators send it all that they can. The relay then reads each at a third of its own budget.
+func TestAVoteIsNotHeldUpWhileTheRelaysBudgetIsShort(t *testing.T) {
+	const senders = 12
+	inWorld(t, 3+senders, func(w *world) {
+		w.startRelays(0)
+		receiver := w.rawLine(1, 0)
+		var nodes []*Node
+		for i := range senders {
+			nodes = append(nodes, w.start(3+i, true))
+		}
+		time.Sleep(time.Second)
+		go func() {
+			long := make([]byte, tunnel.MaxPacket)
+			for ; w.Context().Err() == nil && nodes[0].ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				for i := range 40 * senders {
+					nodes[i%senders].roster.Send(w.key(0), tunnel.Party{Key: w.key(2), Process: 1}, long)
+				}
+			}
+		}()
+		time.Sleep(12 * time.Second) // so that the burst is spent
+		for _, n := range nodes {
+			began := time.Now()
+			n.roster.Send(w.key(0), tunnel.Party{Key: w.key(1), Process: 1}, make([]byte, 300))
+			if _, _, err := readMessage(w.Context(), receiver); err != nil || time.Since(began) > 500*time.Millisecond {
+				w.Fatalf("a vote took %v: %v", time.Since(began), err)
+			}
+		}
+	})
+}
+
+func TestARelayThatReturnsNoMarksOrLosesThemIsStillWrittenTo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, began := newWindow(), time.Now()
+		first := w.noteWrite(1)
+		w.noteWrite(10 * mostWindow)
+		if w.awaitRoom(); time.Since(began) > 0 {
+			t.Error("we wait for an earlier build's relay")
+		}
+		w.noteEcho(first[headerSize:])
+		w.awaitRoom() // the second mark was lost
+		w.noteEcho(w.noteWrite(1)[headerSize:])
+		if w.awaitRoom(); time.Since(began) != lostMark {
+			t.Errorf("a lost mark cost %v", time.Since(began))
+		}
+	})
 }

@@ -23,6 +23,7 @@ const (
 	kindCallback byte = 6 // the only message of that call: the nonce
 	kindNote     byte = 7 // for Notes
 	kindPresent  byte = 8 // a key that was absent, and now has a line
+	kindMark     byte = 9 // the relay echoes it, with its body: see window
 )
 
 const (
@@ -116,6 +117,7 @@ type line struct {
 	conn   *tls.Conn
 	wanted wantList      // at the relay's end
 	pace   *rate.Limiter // at the caller's end
+	window *window       // at the caller's end
 
 	*queues               // its mutex guards the fields below
 	place   *list.Element // among the waiting lines, while the queue has messages
@@ -210,6 +212,9 @@ func (l *line) write() {
 		if l.pace != nil {
 			_ = l.pace.WaitN(context.Background(), price) // a short wait, which cannot fail
 		}
+		if l.window != nil {
+			batch = append(batch, l.window.noteWrite(price)...)
+		}
 		_ = l.conn.SetWriteDeadline(time.Now().Add(writeTime)) // fails only if the write will too
 		if _, err := l.conn.Write(batch); err != nil {
 			l.hangUp()
@@ -218,6 +223,9 @@ func (l *line) write() {
 			l.dropQueue()
 			l.mu.Unlock()
 			return
+		}
+		if l.window != nil {
+			l.window.awaitRoom()
 		}
 	}
 }

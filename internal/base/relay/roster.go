@@ -289,6 +289,7 @@ func (n *Node) runLine(c *candidate, operator Operator) {
 	if err == nil {
 		l := newLine(conn, new(queues), new(int))
 		l.pace = c.pace
+		l.window = newWindow()
 		keep := context.AfterFunc(n.ctx, l.hangUp)
 		l.send(kindAttach, binary.BigEndian.AppendUint64(nil, n.self.Process))
 		n.setLine(c, l)
@@ -404,6 +405,8 @@ func (n *Node) readLine(relay Key, l *line) error {
 			}
 		case kindPing:
 			l.noteEcho()
+		case kindMark:
+			l.window.noteEcho(body)
 		case kindAbsent:
 			if len(body) == len(Key{}) {
 				l.noteAbsent(Key(body))
