@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/cheat"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/repeater"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -56,6 +57,11 @@ func (b *adversaryBriefing) wrap(seams *operator.Seams, timetable *faults.Timeta
 	}
 	if !b.SpareDKGs {
 		seams.Links = cheat.Links(seams.Links, func() []string { return how(time.Now()) }, log)
+	}
+	repeats := func(f scenario.Fault) bool { return f.How == scenario.LieRepeatPackets }
+	if slices.ContainsFunc(timetable.Faults, repeats) {
+		lies := func() bool { return slices.ContainsFunc(timetable.Active(scenario.Lie), repeats) }
+		seams.Links = repeater.Links(seams.Links, lies, func() { tally.Add(1) })
 	}
 	seams.Machine = func(honest *engine.Engine, cfg engine.Config) engine.Machine {
 		g := shareGatherer{gatherShares: func() { _ = b.readShares(gang) }} // they were readable a moment ago, and the old shares stay

@@ -114,8 +114,9 @@ const (
 
 // The values of `how` that are not among Lies.
 const (
-	LieWrongTarget = "wrong_target"
-	LieTakeFees    = "take_fees"
+	LieRepeatPackets = "repeat_packets"
+	LieWrongTarget   = "wrong_target"
+	LieTakeFees      = "take_fees"
 )
 
 // Lies are the values of `how` that the simulation draws from. Their number and order are a part of what each of its seeds means.
