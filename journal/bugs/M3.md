@@ -14,4 +14,4 @@ So the relay echoes a mark after each 32 KiB, and we write only a window beyond 
 **Cost.** An operator sends 1.75 MiB a second through one relay, where it sent 2, after a burst of 14 MiB, where it had 16. It sends at most 1 MiB in a round trip to the relay.
 A line has the new message `mark`. A relay of an earlier build skips it, and then there is no window. When a flood begins, a vote can still wait behind that first MiB.
 
-**Tests.** `TestOneMemberCannotUseUpAnothersBudgetAtTheRelays` (`internal/lab/virtual`), `TestWhatOtherKeysHaveUsSendDelaysNoVote`, `TestAVoteIsNotHeldUpWhileTheRelaysBudgetIsShort`, `TestSeveralKeysThatFillAQueueLeaveRoomForAVote` (`internal/base/relay`), `TestAFloodOfSegmentsGetsFewAcknowledgementsAndShutsNoOtherRelay` (`internal/base/tunnel`).
+**Tests.** `TestOneMemberCannotUseUpAnothersBudgetAtTheRelays` (`internal/lab/virtual`), `TestALiarThatRepeatsPacketsCostsACommitteeBehindNATNothing` (the same), `TestWhatOtherKeysHaveUsSendDelaysNoVote`, `TestAVoteIsNotHeldUpWhileTheRelaysBudgetIsShort`, `TestSeveralKeysThatFillAQueueLeaveRoomForAVote` (`internal/base/relay`), `TestAFloodOfSegmentsGetsFewAcknowledgementsAndShutsNoOtherRelay` (`internal/base/tunnel`).

@@ -112,13 +112,14 @@ func (n *Node) keepChecking() {
 	if !wait.ForSignal(n.ctx, n.reach.hasPool) {
 		return
 	}
-	pause := n.Timeout
+	pause, whileShut := n.Timeout, n.Timeout
 	for {
 		switch result := n.Check(n.ctx); {
 		case result.open():
-			pause = checkPause
+			pause, whileShut = checkPause, n.Timeout // a test that fails next may only have met an outage
 		case result.Asked > 0:
-			pause = min(2*pause, checkPause)
+			whileShut = min(2*whileShut, checkPause)
+			pause = whileShut
 		}
 		n.server.forgetGuests(n.Admits)
 		due, cancel := context.WithTimeout(n.ctx, jitter(pause))
