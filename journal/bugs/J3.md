@@ -5,7 +5,7 @@
 **How it showed.** The project's judges passed `c99aaf23` while it could slash, because they excuse some bugs or never draw them.
 
 **Cause.** The simulation has `succession.excuses`, which even skips the check for slashing (S1), `failedAfterGoAhead` (M4), `membersFor` (M1) and `mayBeLockedOut` (M8; seed 7000000023 fails without it).
-The histories have `caseTooManyForgot` (S1). The lab's liars also tell none of the lies of C1, C5, M2, M3 and M5.
+The histories have `caseTooManyForgot` (S1). The lab's liars also tell none of the lies of C1, C5 and M5. Those of M2 and M3 are `how: repeat_packets`.
 
 **Narrowed for S1.** The simulation now plays the witnesses, and its members need a clearing. `succession.excuses` covers only a promise that its pool has stretched further than a key manager allows: one for a later epoch than the next, or one under the certificate's epoch.
 The mutant `a-start-clears` shows that it finds S1. `TestHistoriesOfRestores` asks the witnesses with the product's code, and excuses no lost limit. It finds that mutant in 2 of its first 12 histories, and nothing in the product in its first 20.
