@@ -2,13 +2,13 @@
 
 **Status.** Fixed.
 
-**How it showed.** A relay passed on all that eight lines with the reader key sent to one operator, up to a key's whole budget of 2 MiB a second. It was measured at one relay; the lab limits no downlink. Breaks P4 and P66 of [the promises](../evidence/promises.md).
+**How it showed.** A relay passed on all that lines with the reader key sent to one operator, up to a key's whole budget of 2 MiB a second. It was measured at one relay; the lab limits no downlink. Breaks P4 and P66 of [the promises](../evidence/promises.md).
 
 **Cause.** The reader key follows from the pool's id, and a relay gave it the same budget as an operator.
 
-**Fix.** A relay passes one key 64 KiB a second from all readers together, after a burst of 256. Twelve relays then bring 6 Mbit/s. It holds the reader's line meanwhile, and drops nothing.
+**Fix.** A relay passes one key 64 KiB a second from all readers together, after a burst of 256. Twelve relays then bring 6 Mbit/s. It drops the rest, which an honest reader's tunnel sends again.
 
-**Cost.** A command that calls with the reader key sends a hidden operator that little through each relay. While somebody floods with that key, an honest reader's line waits behind the flood's, also for its other calls.
+**Cost.** A command that calls with the reader key sends a hidden operator that little through each relay. While somebody floods with that key, an honest reader's packets to that operator are dropped with the flood's.
 An operator of the pool can still send 2 MiB a second through each relay, and so can a reader through a relay that is not upgraded.
 
 **Tests.** `TestReadersCannotFillAHiddenOperatorsDownlink` (`internal/base/relay`).

@@ -23,10 +23,10 @@ func TestReadersCannotFillAHiddenOperatorsDownlink(t *testing.T) {
 		time.Sleep(time.Second)
 		message := encodeMessage(kindPacket, encodeParty(tunnel.Party{Key: w.key(1)}), make([]byte, tunnel.MaxPacket))
 		mebibyte := bytes.Repeat(message, 1<<20/tunnel.MaxPacket+1)
-		for range 8 {
+		for range 10 {
 			must(w.rawLine(3, 0).Write(mebibyte))
+			time.Sleep(time.Second)
 		}
-		time.Sleep(10 * time.Second)
 		fromReaders := relay.Status().Forwarded
 		if fromReaders > 1<<20 || fromReaders < 1<<19 {
 			w.Errorf("in ten seconds the relay passed on %d KiB", fromReaders>>10)

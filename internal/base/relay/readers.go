@@ -1,8 +1,8 @@
 package relay
 
 import (
-	"context"
 	"slices"
+	"time"
 )
 
 // Anybody who knows a pool's id holds its reader key. A hidden operator cannot tell such packets from votes before they
@@ -19,15 +19,12 @@ func (r *roster) isReader(key Key) bool {
 	return slices.Contains(r.readers, key)
 }
 
-// holdForReader returns once the receiver of a reader's packet can afford it. Only that reader's line waits.
-func (s *server) holdForReader(ctx context.Context, body []byte) error {
+// takesFromReader reports whether the receiver of a reader's packet can afford it. If not, the tunnel sends it again.
+func (s *server) takesFromReader(body []byte) bool {
 	receiver, _, ok := splitParty(body)
 	s.mu.Lock()
 	g := s.guests[receiver.Key]
 	s.mu.Unlock()
-	if !ok || g == nil {
-		return nil
-	}
 	const framing = 80 // of TLS, TCP and IP
-	return g.fromReaders.WaitN(ctx, len(body)+framing)
+	return !ok || g == nil || g.fromReaders.AllowN(time.Now(), len(body)+framing)
 }
