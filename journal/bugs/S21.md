@@ -18,6 +18,7 @@ The beacon nodes' clocks were not used: a node often lies in the same snapshot, 
 **Cost.**
 
 - One more step, `tell-vote`. Each of an entry's two votes waits for a new call to 2f witnesses.
+  With the fix of [S28](S28.md), an entry of `mend-300-seats` took about 1 s in the place of 0.15 s, and its 2,100 keys 77 s in the place of 53 s. That was one run each, on four cores of a busy machine. The time was not traced.
 - Witnesses that the pool reaches, and that cannot call each other, do not vote. A command cannot carry the echoes, since it could keep them for a snapshot.
 - A witness whose clock is over 10 s slow does not vote. One that is so much fast counts as silent for the others.
 
