@@ -60,6 +60,15 @@ rounds   head_proven           -DTWO_HEADS -DLEAVE_WITHOUT_VOTE
 rounds   validity              -DANY_VALUE
 rounds   first_hand            -DF_SUPPORTERS
 rounds   goal_unreached        -DGOAL
+turns    holds                 -DF=1
+turns    holds
+turns    holds                 -DF=4
+turns    never_lost            -DEARLY_GO_AHEAD
+turns    never_lost            -DF_VOTES_CUT_THE_WAIT
+turns    never_lost            -DSLOW_TAKER
+turns    in_time               -DTIMER_FOR_EACH_STEP -DF=4
+turns    in_time               -DEVERY_ROUND_COUNTS
+turns    goal_unreached
 recovery no_double_vote        -DLATE_STARTER -DEPOCHS=1 -DSTARTS=1
 recovery no_double_vote        -DPLAN_EARLY -DLAG=0
 recovery no_double_vote        -DONE_SKEW -DEPOCHS=1

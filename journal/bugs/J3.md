@@ -14,8 +14,10 @@ The other histories have wrong clocks, takeovers and stops, but no clearing. So 
 **Narrowed for [M8](M8.md).** `mayBeLockedOut` now excuses only a validator for which 2f + 1 members, liars included, have planned with the higher source, so that a signature may exist. Seed 7000000023 is such a case: two honest members and the liar of four were misled.
 With M8 planted again, the narrow excuse let seed 7000000185 fail.
 
+**Removed for M4.** `failedAfterGoAhead` is gone. The simulation now also requires the large blocks that the audit excuses beside a liar, and its liars tell M5's lies.
+
 **Lead.** Narrow each excuse to what was shown impossible, with the fix of its bug.
 
 **Done so far.** The audit's exit code follows the scenario format, which exempts first slots (W2). It now lists an old or unknown target of such a slot beside its verdict: `TestATargetThatIsNoBlockIsReportedInAnEpochsFirstSlotToo`.
 
-**Tests.** Marked as expected to fail: `TestTheJudgeExcusesNoBlockThatWasLostWithItsLeader` (`internal/lab/sim`). It shows the excuse for M4. No test shows the others yet.
+**Tests.** Marked as expected to fail: `TestTheJudgeCallsNoHonestMemberFaultyForALostLimit` (`internal/lab/histories`). It shows `caseTooManyForgot`. `TestTheJudgeExcusesNoBlockThatWasLostWithItsLeader` passes.

@@ -1,15 +1,37 @@
 # M4: A leader that dies after its go-ahead loses a block of over 272 KiB
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed wherever a leader can copy its block to f members within its turn. The rest is open, and listed under the README's [known issues](../../README.md#known-issues).
 
-**How it showed.** A leader that dies after its go-ahead loses a block of over 272 KiB. Three blobs are enough. Any member can also forge a go-ahead. The simulation's excuse for this is in no contract. Breaks P4, and P22 of [the promises](../evidence/promises.md).
+**How it showed.** A leader that died after its go-ahead lost a block of over 272 KiB. Three blobs were enough, on any links. Any member could forge a go-ahead, and a lying leader could always give one.
+The simulation's excuse for this was in no contract. Breaks P4, and P22 of [the promises](../evidence/promises.md).
 
-**Cause.** `patienceFor` gives up by 3/8 of the duty's time, and `bulkStore.awaits` heeds anybody.
+**Cause.** A leader gave the go-ahead as soon as its copy would not be whole by 3/8 of the duty's time, and the members heeded anybody's, at any time.
 
-**Lead.** Do not just remove the go-ahead. In the engine's test network that lost 9 of 16 settings with no fault. Heeding it only from the leader and in the last quarter, with the bulk sent to f + 1 members at once, lost none, and 0 of 144 crashes where today loses 18.
-But a large block on thin or far links then lands at up to 3.3 s, and a real chain may orphan it. Measure on real packets, with home.yaml and lossy.yaml unchanged.
-Those crashes came within 2 s. A faulty member that leads at 3 s can still lose the block, and we know no design that closes that for 21 blobs at 20 Mbit/s.
-Four tests expect the early go-ahead, among them `TestALargeBlockDoesNotWaitForASlowBulk`. Record that cost, and replace them with tests as strict of the new rule.
+**Fix.** One design with [M5](M5.md) and [M12](M12.md), in `engine/turns.go` and `model/turns.pml`. A member heeds only the present leader's go-ahead, and only from the *last call*.
+The first f leaders' turns end before it. So if an honest leader's copies fit in a turn, no faulty member leads when a go-ahead counts.
+The last call is at 3 s of 4 on near links, and comes as early as 2.5 s on far ones. No frame has changed. Members of earlier releases heed a go-ahead at once, so a committee has this fix only when under f + 1 of its members are old.
 
-**Tests.** Marked as expected to fail: `TestNoCrashOfTheLeaderLosesALargeBlock`, `TestNoCrashOfTheLeaderLosesALargeBlockOnFarLinks`, `TestALyingLeaderCannotHaveABlockSignedThatNobodyElseHolds` and `TestOnlyTheLeadersGoAheadCounts` (`internal/core/engine`);
-`TestTheBriefsShareOfDutiesLands/go-ahead` and `TestFoundScenariosPassTheAudit/leader-dies-after-go-ahead` (`internal/lab/virtual`); `TestALargeBlockOutlivesItsLeaderInTheSimulation` (`internal/lab/sim`, seed 10804381618).
+**A wrong guess.** We first put the last call at 3 s on all links. On `home.yaml` blocks then landed at about 3.4 s, and 5 of 62 were lost: one to a late round, and four while the machine was overloaded.
+
+**What is left.** Once the members have signed, no other block may be. So a block outlives a faulty leader only if f others hold it by then.
+
+| | Ms, by calculation |
+|---|---|
+| one copy of 21 blobs and 200 KiB, at 20 Mbit/s | 1,190 |
+| a build, as in `home.yaml` | 1,100 |
+| proposal, votes and partials, with round trips of 200 ms | 500 |
+| 4 members: a leader that stalls for as long as a copy takes, a round change, and then an honest leader | 1,100 + 1,190 + 100 + 1,190 + 500 = 4,080 |
+| 7 members: the same, with two copies each | 6,460 |
+
+Neither fits in 4 s, even if an uplink were at its full rate at once. So some leader must be trusted with the only copy, or every such block be lost.
+Our rule trusts a leader in more cases than that arithmetic demands. A turn lasts (last call − build) / f, less a hop: after a build of 1.1 s, 1.3 to 1.85 s for 4 members and 0.6 to 0.9 s for 7.
+And a cold link takes seven round trips for 1 MiB, however wide it is. So far members can miss their turns too, as can any after a build that ends near the last call.
+A faulty member must then be the one that leads at the last call. One that crashes must do so within two round trips of the votes.
+
+**Lead.** Not tried: the first f + 1 leaders all send their bulks as soon as they are built, or a holder passes pieces on.
+
+**Cost.** A large block whose copies fit in no turn lands at about 3 s, where it landed before 2 s. A real chain may orphan such a block, and attesters that wait only 2 s do not see it.
+
+**Tests.** In `internal/core/engine`: `TestNoCrashOfTheLeaderLosesALargeBlock` and `...OnFarLinks`, `TestALyingLeaderCannotHaveABlockSignedThatNobodyElseHolds`, `TestOnlyTheLeadersGoAheadCounts`, and those of `turns_test.go`.
+`TestTheBriefsShareOfDutiesLands/go-ahead` and `TestFoundScenariosPassTheAudit/leader-dies-after-go-ahead` (`internal/lab/virtual`). `TestALargeBlockOutlivesItsLeaderInTheSimulation` (`internal/lab/sim`), whose judge now excuses no large block.
+Three tests expected the early go-ahead, and now hold the new rule. Marked as expected to fail: `TestOnThinUplinksTheLastLeadersCrashLosesNoBlock`.

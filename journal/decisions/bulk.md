@@ -1,6 +1,6 @@
 # Blocks that do not wait for their bulk
 
-**2027-01-05 · commit 965e418 · holds**
+**2027-01-05 · commit 965e418 · holds, except for the go-ahead, the order of sending and the timers: see [M4](../bugs/M4.md), [M5](../bugs/M5.md) and [M12](../bugs/M12.md)**
 
 **Result:** Members agree on a block's outline of 601 bytes, and the block itself follows. They wait for the block where the links can carry it in time, and otherwise they do not.
 `home.yaml` lands all 611 eligible proposals on ten seeds, where it landed none. With f faulty members, the p99 of a proposal fell from 1,675 to 594 ms.

@@ -45,7 +45,8 @@ func largeBidBlock(t *testing.T, q duty.Query, by cluster.OperatorID, spoilt boo
 	return block
 }
 
-// A liar has its outline prepared with a go-ahead. It then shows the spoilt bulk to all but the second leader.
+// The members hear of the duty only at the last call, so a liar can have its outline prepared with a go-ahead.
+// It then shows the spoilt bulk to all but the second leader.
 func TestALeaderIsNotBlamedForABlockThatItHadToProposeAgain(t *testing.T) {
 	g := newGloasNetwork(t, 4, firstSlot, duty.PolicyChange{Policy: duty.Policy{Builder: true}})
 	first := duty.Duty{Kind: duty.KindProposal, Slot: proposalSlot}
@@ -88,8 +89,10 @@ func TestALeaderIsNotBlamedForABlockThatItHadToProposeAgain(t *testing.T) {
 		}
 		g.drain()
 	}
+	const lastCall = 2250 * time.Millisecond
+	g.runTo(first.Slot, lastCall)
 	g.owe(first)
-	g.runTo(first.Slot, step)
+	g.runTo(first.Slot, lastCall+step)
 	outline = spoilt.Outline().Bytes()
 	tell(&wire.GoAhead{Instance: id, Outline: qbft.DigestOf(outline)}, 2, 3, 4)
 	tell(&wire.Consensus{Instance: id, Message: qbft.Message{Type: qbft.Propose, Round: 1, Value: outline}}, 2, 3, 4)

@@ -179,7 +179,7 @@ func TestAWithheldSmallBlockIsNotDecided(t *testing.T) {
 func TestALeaderGainsNoTrustByMakingItsBlockLarge(t *testing.T) {
 	p := newProposal(t, 4, smallBlock)
 	p.sizes[p.leaders[0]] = largeBlock
-	p.build = 1500 * time.Millisecond // so it gives the go-ahead at once
+	p.build = 1500 * time.Millisecond
 	p.withhold()
 	p.expectBlock(2, 2500*time.Millisecond)
 }
@@ -245,12 +245,17 @@ func TestALeaderSendsItsBulkAlthoughAnotherMembersCopyCameFirst(t *testing.T) {
 	p.expectBlock(1, 400*time.Millisecond)
 }
 
-// The bulk would take seven round trips of 200 ms. The first one shows that, and four messages follow.
-func TestALargeBlockDoesNotWaitForASlowBulk(t *testing.T) {
+// The bulk would take seven round trips of 200 ms, which is more than any leader's turn. Nobody signs before the last
+// call. Then the third leader proposes with its go-ahead, and four messages follow.
+func TestALargeBlockWaitsForASlowBulkUntilTheLastCallAndNoLonger(t *testing.T) {
 	p := newProposal(t, 7, largeBlock)
 	p.setLag(100 * time.Millisecond)
 	p.build = 1100 * time.Millisecond
-	p.expectBlock(1, 1750*time.Millisecond)
+	const farLastCall = 2520 * time.Millisecond
+	if p.runTo(proposalSlot, farLastCall); len(p.signers) > 0 {
+		t.Errorf("%v have signed a block that only its leader holds", p.signers)
+	}
+	p.expectBlock(3, farLastCall+420*time.Millisecond)
 }
 
 // The leader dies at each moment from its proposal to its submission.
@@ -280,13 +285,16 @@ func TestADeafLeaderGivesNoGoAhead(t *testing.T) {
 	p.expectBlock(2, 3*time.Second)
 }
 
-// The leader's beacon node has failed since it built the block.
+// The leader's beacon node has failed since it built the block. Two members are nearer than the others.
 func TestALargeBulkFollowsTheDecisionToFMembers(t *testing.T) {
 	p := newProposal(t, 7, largeBlock)
-	p.setLag(2 * step)
-	p.build = 1500 * time.Millisecond
+	p.setLag(4 * step)
+	for _, id := range p.leaders[:3] {
+		p.members[id].lag = 2 * step
+	}
 	p.withhold(p.leaders...)
-	p.expectBlock(1, 2*time.Second)
+	p.beginAt(lastCall)
+	p.expectBlock(1, lastCall+500*time.Millisecond)
 	if len(p.submitted) != 2 {
 		t.Errorf("%v got the bulk, want two members", p.submitted)
 	}

@@ -33,7 +33,7 @@ type Receipt struct {
 	Index    uint32
 }
 
-// GoAhead is a leader's word that its large bulk will not reach the members in time for their votes.
+// GoAhead is a leader's word that its large bulk has not reached the members in time for their votes.
 type GoAhead struct {
 	Instance Instance
 	Outline  qbft.Digest

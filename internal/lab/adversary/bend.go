@@ -38,7 +38,7 @@ func (a *adversary) takePart(p *plot) {
 		if p.lies.has(badPartial) && p.once(move{"bad partials", 0, o.digest}) {
 			a.sendBadPartials(p, o.message)
 		}
-		if o.round > 0 && !p.spurns(o.round) && p.once(move{what: "vote", round: o.round}) {
+		if o.round > 0 && !p.spurns(o.round) && p.once(move{what: "vote", round: o.round}) && !a.depose(p, o) {
 			a.castVotes(p, o)
 		}
 		if o.message == p.decided && p.lies.has(bending) && p.once(move{what: "partials"}) {

@@ -15,6 +15,9 @@ import (
 // manyCopies is the size up to which the adversary's own uplink can carry a bulk to every member in time.
 const manyCopies = 512 << 10
 
+// slowReceipt is how long a liar keeps a receipt back: short enough not to be taken for dead.
+const slowReceipt = 250 * time.Millisecond
+
 // bulkName names the one bulk that a member may send in an instance.
 type bulkName struct {
 	id   wire.Instance
@@ -75,9 +78,24 @@ func (a *adversary) sendBulk(l lies, p *plot, to []qbft.Member, bulk []byte, sta
 	}
 }
 
+// depose attacks an honest leader while its bulk is on the way, in half of the proposals. It reports whether it has.
+// The gang votes towards that leader alone, so that f+1 members seem to hold the bulk. And it asks for the last round,
+// so that the first honest member to leave a round takes all others along.
+func (a *adversary) depose(p *plot, o proposal) bool {
+	leader := p.voters.Leader(o.round)
+	if !p.id.Kind.HasBulk() || !p.lies.has(withhold) || p.keys[leader] != nil || a.gangRandom(p.id, "depose").IntN(2) == 0 {
+		return false
+	}
+	a.say(withhold, p, []qbft.Member{leader}, p.vote(qbft.Prepare, o.round, o.value))
+	if p.once(move{what: "ask for the last round"}) {
+		a.say(withhold, p, p.honest, p.roundChange(qbft.MaxRound, nil))
+	}
+	return true
+}
+
 // onPiece gathers a member's block, so that its signature can be submitted if it is slashable.
 // A liar that votes answers each piece, and so takes the place of a member that would submit the block.
-// A liar that withholds answers the first piece only, and so is chosen as the nearest member.
+// A liar that withholds answers the first piece at once, and the others slowly or not at all.
 func (a *adversary) onPiece(from cluster.OperatorID, piece *wire.Piece) {
 	if a.inGang(from) {
 		return
@@ -97,8 +115,15 @@ func (a *adversary) onPiece(from cluster.OperatorID, piece *wire.Piece) {
 		}
 	}
 	told := a.liesFor(piece.Instance)
-	if told.has(voting&^stall) && (piece.Index == 0 || !told.has(withhold)) {
+	at := a.now
+	if told.has(withhold) && piece.Index > 0 {
+		if a.gangRandom(piece.Instance, "receipts").IntN(2) == 0 {
+			return
+		}
+		at = at.Add(slowReceipt)
+	}
+	if told.has(voting &^ stall) {
 		receipt := &wire.Receipt{Instance: piece.Instance, Index: piece.Index}
-		a.post(told&withhold, a.now, from, wire.Encode(a.now, receipt))
+		a.post(told&withhold, at, from, wire.Encode(at, receipt))
 	}
 }

@@ -6,20 +6,27 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// A leader is killed after its go-ahead. No contract excuses the block, so the judge must not.
+// One member is killed in a slot whose block is large, or it lies. No contract excuses the block, so the judge must not.
 func TestTheJudgeExcusesNoBlockThatWasLostWithItsLeader(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "J3", `the judge excuses the block`)
-	s := &simulation{random: rand.New(scenario.Stream(1, "run"))}
-	s.setUp(1)
-	slot := s.endSlot() - 1
-	s.goAheads = []sentGoAhead{{slot: slot, by: 1, at: s.world.Start(slot)}}
-	s.happened = scenario.Faults{{Operator: 1, Do: scenario.Kill, FromMS: s.world.Start(slot).Milliseconds() + 1, ToMS: math.MaxInt64}}
-	if s.failedAfterGoAhead(duty.Duty{Kind: duty.KindProposal, Slot: slot}) {
-		t.Error("the judge excuses the block")
+	for _, do := range []scenario.Action{scenario.Kill, scenario.Lie} {
+		fault := scenario.Fault{Do: do}
+		fault.How = scenario.LieWithhold
+		s := &simulation{random: rand.New(scenario.Stream(firstBulkSeed, "run"))}
+		s.setUp(firstBulkSeed)
+		s.weather.Timely, s.consensusOff = true, false
+		clear(s.successions)
+		s.plan.Blobs = 6
+		slot := s.endSlot() - 1
+		fault.Operator = s.plan.Committees[0][0]
+		fault.FromMS, fault.ToMS = s.world.Start(slot).Milliseconds()+1, math.MaxInt64
+		s.happened = scenario.Faults{fault}
+		s.judgeDuty(s.timeline(), duty.Duty{Kind: duty.KindProposal, Slot: slot})
+		if s.counts.Required != 1 {
+			t.Errorf("the judge excuses the block after a member's %s", fault.Do)
+		}
 	}
 }

@@ -233,11 +233,8 @@ func (s *simulation) judgeDuty(timeline *audit.Timeline, d duty.Duty) {
 	if class.Excuse == audit.NodesBehind {
 		s.counts.Behind++
 	}
-	if !landed && class.Eligible && s.failedAfterGoAhead(d) {
-		s.counts.Faults.add("block lost with its leader", 1)
-		return
-	}
-	if !s.require(d, func([]uint32, duty.Slot) bool { return class.Eligible }) {
+	// The audit excuses a large block beside a liar, for the sake of thin uplinks. These links have no limit.
+	if !s.require(d, func([]uint32, duty.Slot) bool { return class.Eligible || class.Excuse == audit.Withheld }) {
 		return
 	}
 	s.counts.Required++

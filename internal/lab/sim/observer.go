@@ -24,7 +24,6 @@ import (
 type evidence struct {
 	happened           scenario.Faults
 	decisions          []decision
-	goAheads           []sentGoAhead
 	higherSourceEpochs []duty.Epoch // in which a node named a higher source than the chain's
 	ballots            []*ballot
 	ballotFor          map[statement]*ballot

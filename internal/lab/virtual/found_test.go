@@ -11,15 +11,8 @@ import (
 // markScenario marks the scenarios that show a bug which is still open.
 func markScenario(t *testing.T, name string) {
 	t.Helper()
-	const (
-		fewPossible = `only \d+ of \d+ possible duties landed`
-		fewEligible = `Liveness: Only \d+ of the \d+ .* landed`
-	)
+	const fewPossible = `only \d+ of \d+ possible duties landed`
 	switch name {
-	case "go-ahead", "leader-dies-after-go-ahead":
-		known.Bug(t, "M4", fewEligible)
-	case "stalling-leaders", "stalling-leaders-of-seven", "stalling-leaders-of-ten": // the blocks lost vary from run to run
-		known.BugByChance(t, "M12", fewPossible+"|"+fewEligible)
 	case "all-restart-at-the-edge", "clocks-put-right", "dead-member-and-restart-at-the-edge",
 		"dead-member-returns-without-finality", "pause-without-finality", "silent-member-and-restart-without-finality",
 		"away-two-slots", "restart-as-finality-stops":

@@ -1,0 +1,99 @@
+/*
+ * How the leaders of one proposal share its time: internal/core/engine/turns.go.
+ *
+ * Time is counted in hops, and a hop is one message's way to a quorum. The honest members keep the same time.
+ * README.md has the properties, the abstractions and the switches.
+ */
+
+#ifndef F
+#define F 2
+#endif
+#define DUE 40
+#define LAST_CALL 30
+/* From a proposal to a quorum's Prepares, if the bulk takes no time: the proposal, the holders' votes, the others' votes. */
+#define TO_PREPARE 3
+/* The Commits and the partials. */
+#define TO_SIGN 2
+#define ROUND_CHANGE 1
+
+#define larger(a, b) ((a) > (b) -> (a) : (b))
+#define share(from, leaders) ((LAST_CALL - (from)) / (leaders) - ROUND_CHANGE)
+
+#ifdef EARLY_GO_AHEAD
+#define GO_AHEAD_FROM 15
+#else
+#define GO_AHEAD_FROM LAST_CALL
+#endif
+
+bool never_lost = true, in_time = true, goal_unreached = true;
+
+init {
+	short built, copy; /* when the nodes have built their blocks, and how long an honest leader takes for f copies */
+	short now, end, ready, turns, faultyLeft = F, faulty = F;
+	bool odd, fits, landed, lost, lateLiar, honestFailed;
+
+	/* An odd block is an honest leader's that the others will not vote for in time: the only large one, or an outbid one. */
+	if :: odd = true :: skip fi;
+	/* Each of the turns has room for the votes. */
+	select (built : 0 .. LAST_CALL - (F + odd) * (TO_PREPARE + ROUND_CHANGE));
+	select (copy : 0 .. DUE);
+	fits = !odd && TO_PREPARE + copy <= share(built, F);
+	now = built;
+
+	do
+	:: landed || lost || now >= DUE -> break
+	:: else ->
+		/* A round that begins well before the last call ends before it, however many leaders there have been. */
+		turns = (LAST_CALL - now > TO_PREPARE + ROUND_CHANGE -> larger(faultyLeft, 1) : faultyLeft);
+		end = (turns > 0 -> now + larger(share(now, turns), TO_PREPARE) : DUE);
+#ifdef TIMER_FOR_EACH_STEP
+		end = now + TO_PREPARE + (DUE - now) / larger(2, faultyLeft + 1);
+#endif
+		if
+		/* A faulty leader gives the go-ahead if that counts yet, and then dies. Or it uses up any part of its turn. */
+		:: faulty > 0 ->
+			faulty--;
+			lateLiar = lateLiar || faultyLeft <= 0 && honestFailed;
+			if
+			:: end > GO_AHEAD_FROM -> lost = true
+			:: true -> select (now : now .. end)
+			fi
+		:: odd && faultyLeft > 0 && now == built ->
+			odd = false;
+#ifndef EVERY_ROUND_COUNTS
+			faultyLeft++;
+#endif
+			now = now + larger(share(now, faultyLeft), TO_PREPARE)
+		:: true ->
+			ready = now + copy;
+#ifdef SLOW_TAKER
+			if :: faulty > 0 -> ready = DUE :: skip fi;
+#endif
+#ifdef F_VOTES_CUT_THE_WAIT
+			if :: faulty > 0 -> end = now + TO_PREPARE :: skip fi;
+#endif
+			if
+			:: ready > larger(now, GO_AHEAD_FROM) -> ready = larger(now, GO_AHEAD_FROM)
+			:: else
+			fi;
+			if
+			:: ready + TO_PREPARE <= end -> now = ready + TO_PREPARE + TO_SIGN; landed = now <= DUE
+			:: else -> now = end; honestFailed = true
+			fi
+		fi;
+		faultyLeft--;
+		turns = 0; ready = 0; end = 0;
+		now = now + ROUND_CHANGE
+	od;
+
+	/* Where the copies fit in a turn, no faulty leader gets to lead in the last quarter. */
+	never_lost = !fits || !lost;
+	/* However slow the copies are, the block lands unless they cost an honest leader its turn and a faulty one is last. */
+	in_time = landed || lateLiar && !fits;
+	goal_unreached = !lost;
+#ifdef PROPERTY
+	assert(PROPERTY)
+#else
+	assert(never_lost && in_time)
+#endif
+}
