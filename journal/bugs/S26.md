@@ -1,17 +1,26 @@
 # S26: restored members sign again if over f witnesses have lost the change, and all who know of it are off
 
-**Status.** Open. It is what the fixes of [S1](S1.md), [S3](S3.md) and [S17](S17.md) have left. By reading, c99aaf23 had this too: restored members there asked no witness at all.
+**Status.** Open, but only where no operator that knows of the change is in reach. It is what the fixes of [S1](S1.md), [S3](S3.md) and [S17](S17.md) have left.
 
 **How it showed.** The four members were the pool's witnesses, and nobody lied. One was down during a move, and one was off afterwards. The other two came back from whole folders of before it.
 The three cleared each other, signed beside the new members, and all 8 validators were slashed. After a stop they voted over the exported history.
 After a second import, three restored members voted six epochs before the end of its history. By the model, a lying witness can stand for a restored one.
 
-**Cause.** The clearing believes 2f + 1 witnesses. Here none of those has the entry, and the old logs name nobody else who could tell.
+**Cause.** The clearing believed 2f + 1 witnesses, and asked nobody else. And once a member had planned, a watermark that turned up late no longer stopped it.
 
-**Fix.** None. Those who run see just what they see when one member is dead and three restart, so [no rule can close it](../../model/clearing/README.md#what-no-rule-can-close) and still bear that.
-To wait for all four would let one dead member stop its committee at the next restart. That argument is on paper, and the model's `assumption` cases show only that the present rules break.
-A lead for the move alone: the new members were running, and the old logs had their addresses. To ask every operator would catch that run, but not one in which they are away.
+**Fix.** For all that another operator can show:
 
-**Cost.** None so far.
+- A hearing also calls up to 12 bystanders, drawn from the operators of the log, and gives them the same 300 ms as the last witnesses. An entry proves itself, so one is enough.
+- From then on the operator calls one about four times in an epoch.
+- A watermark from before the start that turns up later takes the clearing back, also on the disk.
 
-**Tests.** Marked as expected to fail: `TestTwoRestoredWitnessesOfFourDoNotSignBesideTheNewMembers`, `TestTwoRestoredWitnessesOfFourSignNothingAfterAStop` and `TestThreeRestoredWitnessesOfFourKeepToASecondImportsHistory` (`internal/lab/virtual`).
+**What is left** [no rule can close](../../model/clearing/README.md#what-no-rule-can-close). The model's `twins.go` finds a world with a certificate in which the three hold, in memory and on disk, just what they hold when one member is dead and three restart.
+To wait for the fourth would let one dead member stop its committee at the next restart. The twin is of a stop or a move. That of a second import is argued in the same way, and was not searched.
+
+The chain was considered, and is not used. After the stop and the second import of the tests, nobody else votes, so it shows nothing.
+Where successors do vote, their votes from before the start look like the committee's own from after the disk was copied. A later vote would tell, but to wait for one costs every restart from cold an epoch, and silence would still prove nothing.
+
+**Cost.** Up to 12 more calls for each start and pool, and four more in each epoch. If one of those bystanders is dead, the clearing takes 300 ms longer.
+
+**Tests.** `TestTwoRestoredWitnessesOfFourDoNotSignBesideTheNewMembers` showed the move, and passes. So do `lab/virtual/bystanders_test.go`, `TestABystanderShowsWhatTheWitnessesHaveLostAndStandsForNoneOfThem` and `TestAnOldWatermarkThatTurnsUpAfterAPlanTakesTheClearingBackForGood`.
+Marked as expected to fail, in pools with no bystander: `TestTwoRestoredWitnessesOfFourSignNothingAfterAStop` and `TestThreeRestoredWitnessesOfFourKeepToASecondImportsHistory`.

@@ -53,11 +53,30 @@ func (m *Machine) HearWitnesses(t Testimony) {
 	if t.Start != m.Clock.Starts() {
 		return
 	}
+	before, heard := m.since.testimonies[t.Pool]
 	m.since.testimonies[t.Pool] = t
 	if m.since.placed {
 		m.Guard.SetDoubts(t.Pool, t.Doubts(m.since.startEpoch))
+		if heard {
+			m.takeBackClearings(before, t.Later)
+		}
 		m.orders.Unblocked = true
 		m.review()
+	}
+}
+
+// takeBackClearings is for each watermark from before the start that turns up only now. Too many witnesses had lost it,
+// so we may have been cleared wrongly, and our plans since show nothing.
+func (m *Machine) takeBackClearings(before Testimony, now Watermarks) {
+	for _, v := range m.cluster.Validators() {
+		id := v.GenerationID()
+		wasLost := func(epoch duty.Epoch) bool {
+			return epoch <= m.since.startEpoch && !slices.Contains(before.Shown[id], epoch) && !slices.Contains(before.Later[id], epoch)
+		}
+		if slices.ContainsFunc(now[id], wasLost) {
+			m.Guard.Unclear(v)
+			m.orderSave()
+		}
 	}
 }
 

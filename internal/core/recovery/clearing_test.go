@@ -202,3 +202,26 @@ func TestFellowsOfAReleaseWithNoClearingCountOnlyOnceWeAreCleared(t *testing.T) 
 	hearsOldFellows(cleared, 55, 4)
 	cleared.allows(55, 4, nil)
 }
+
+func TestAnOldWatermarkThatTurnsUpAfterAPlanTakesTheClearingBackForGood(t *testing.T) {
+	o := restored(t, 53)
+	o.hearsWitnesses(recovery.Testimony{})
+	o.runTo(60, midSlot)
+	o.plans(65, 5)
+	o.hearsWitnesses(recovery.Testimony{Later: o.watermarks(5)})
+	o.allows(65, 5, slashing.ErrFenced)
+
+	o.start(o.image())
+	o.hearsWitnesses(recovery.Testimony{Shown: o.watermarks(5)})
+	o.runTo(70, midSlot)
+	o.refuses(75, 6)
+}
+
+func TestAWatermarkThatTheWitnessesHaveShownTakesNoClearingBack(t *testing.T) {
+	o := restored(t, 53)
+	o.hearsWitnesses(recovery.Testimony{Shown: o.watermarks(2)})
+	o.runTo(60, midSlot)
+	o.plans(65, 5)
+	o.hearsWitnesses(recovery.Testimony{Shown: o.watermarks(2), Later: o.watermarks(2, 7)})
+	o.allows(65, 5, nil)
+}

@@ -31,6 +31,18 @@ func (g *Guard) Clear(v *cluster.Validator) {
 	g.beyondDoubt[v.GenerationID()] = true
 }
 
+// Unclear takes back what a wrong clearing has left behind: the effect of Clear, and the standing of the last plan.
+// That is durable after the next Commit.
+func (g *Guard) Unclear(v *cluster.Validator) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.beyondDoubt, v.GenerationID())
+	if last := g.store.find(v.PublicKey).plan; last.generation == v.Generation && last.cleared {
+		last.cleared = false
+		g.store.stage(entry{validator: v.PublicKey, plan: last})
+	}
+}
+
 // Cleared reports whether a generation may write plans, and sign a block with no plan.
 func (g *Guard) Cleared(v *cluster.Validator) bool {
 	g.mu.Lock()

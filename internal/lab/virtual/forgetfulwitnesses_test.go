@@ -62,7 +62,6 @@ func TestTwoRestoredWitnessesOfFourSignNothingAfterAStop(t *testing.T) {
 // The same after a move, whose new members sign all along.
 func TestTwoRestoredWitnessesOfFourDoNotSignBesideTheNewMembers(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S26", `(Slashable|Overlap|Keys and record): `)
 	virtual.Run(t, apart(""), func(n *virtual.Network) {
 		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
 			return nil, p.SetWitnesses(ctx, []cluster.OperatorID{1, 2, 3, 4})

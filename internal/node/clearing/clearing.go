@@ -2,7 +2,8 @@
 //
 // After each start it asks until enough have answered, and makes a testimony of that. Package core/recovery plans for no
 // validator of the pool meanwhile, unless the other members clear it: see rule 7 there, and model/clearing.
-// From then on it asks one witness now and then, so that an operator whose peers are as far behind still gets each entry.
+// From then on it asks a witness and a bystander now and then, so that an operator whose peers are as far behind still
+// gets each entry.
 package clearing
 
 import (
@@ -112,6 +113,7 @@ func (a *Asker) runUntilNextStart(ctx context.Context, start uint64) {
 				followed[pool] = true
 				working.Go(func() { a.follow(ctx, start, pool) })
 				working.Go(func() { a.keepConsulting(ctx, pool) })
+				working.Go(func() { a.keepConsultingBystanders(ctx, pool) })
 			}
 		}
 		select {
@@ -220,6 +222,17 @@ func (a *Asker) keepConsulting(ctx context.Context, pool manifest.Digest) {
 		})
 		if len(strangers) > 0 {
 			_ = a.logs.Consult(ctx, pool, strangers[turn%len(strangers)]) // the next has its turn soon
+		}
+	}
+}
+
+// keepConsultingBystanders finds what the witnesses have lost, if those who have it were away at our start.
+func (a *Asker) keepConsultingBystanders(ctx context.Context, pool manifest.Digest) {
+	for wait.Sleep(ctx, a.consultPause()) {
+		for _, bystander := range a.logs.DrawBystanders(pool, 1) {
+			if a.shareDB.Contents().LocalIDs()[bystander.Identity] == 0 {
+				_ = a.logs.Consult(ctx, pool, bystander) // another is drawn soon
+			}
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 
 // Directory is who a pool's operators are, and where its log says that they are. It never changes.
 type Directory struct {
-	Operators map[manifest.Key]Listing
-	witnesses []manifest.OperatorRecord
+	Operators             map[manifest.Key]Listing
+	witnesses, bystanders []manifest.OperatorRecord
 }
 
 // Listing is as much of an operator record as it takes to call the operator.
@@ -25,7 +25,7 @@ type Listing struct {
 }
 
 func newDirectory(state *poollog.State) *Directory {
-	d := &Directory{Operators: make(map[manifest.Key]Listing, len(state.Operators))}
+	d := &Directory{Operators: make(map[manifest.Key]Listing, len(state.Operators)), bystanders: bystandersOf(state)}
 	for id, record := range state.Operators {
 		d.Operators[record.Identity] = Listing{
 			ID: id, Name: record.Name, Addresses: record.Addresses(), MovedAt: record.MovedAt, Retired: !state.Admitted(id),

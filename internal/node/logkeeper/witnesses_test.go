@@ -179,3 +179,11 @@ func TestALockCountsAsAnEntry(t *testing.T) {
 		}
 	})
 }
+
+func TestABystanderShowsWhatTheWitnessesHaveLostAndStandsForNoneOfThem(t *testing.T) {
+	inCourt(t, func(c *court) {
+		c.order(creation(1), 7)
+		c.expectHeight(c.hear(1, 2, 3, 4, 7), 1)
+		c.expectWait(c.hear(1, 2, 5, 6, 7, 8), 1, 3, 4)
+	})
+}

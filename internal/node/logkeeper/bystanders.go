@@ -1,0 +1,37 @@
+package logkeeper
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// A bystander is an operator of a pool that is no witness. Its word counts for nothing, but an entry proves itself. So
+// any one of them can show what too many witnesses have lost.
+
+// mostBystanders is how many a hearing calls. A pool offers each entry to all of its operators, so a sample will do.
+const mostBystanders = 12
+
+// DrawBystanders returns some of a pool's bystanders at random, or all if there are no more. We are not among them.
+func (k *Keeper) DrawBystanders(id manifest.Digest, most int) []manifest.OperatorRecord {
+	p := k.pools()[id]
+	if p == nil || p.brief() == nil {
+		return nil
+	}
+	drawn := slices.DeleteFunc(slices.Clone(p.brief().directory.bystanders), func(r manifest.OperatorRecord) bool {
+		return r.Identity == k.Self.Identity
+	})
+	rand.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
+	return drawn[:min(most, len(drawn))]
+}
+
+func bystandersOf(state *poollog.State) (bystanders []manifest.OperatorRecord) {
+	for id, record := range state.Operators {
+		if state.Admitted(id) && !state.Witnesses.Has(id) {
+			bystanders = append(bystanders, record)
+		}
+	}
+	return bystanders
+}

@@ -1,0 +1,41 @@
+package clearing
+
+// toldApart: no world with a certificate looks, to all who are present, like a world of ordinary restarts.
+const toldApart = "told_apart"
+
+// twins searches a committee for the twin of an innocent world, in which nothing was logged, and some members have just
+// restarted with intact disks. A twin has a certificate, and honest members whose memories and disks are those of the
+// innocent ones. The other honest members are off, and a liar acts as the member in whose place it is.
+//
+// A rule can go only by what those present hold, and tell each other. So whatever rule lets them sign on in the innocent
+// world lets them sign beside their successors in its twin. Only the pool's side of the rules is taken as given.
+type twins struct {
+	committee
+	restarted, unbroken int // honest members that are present
+}
+
+// view is all that a member holds.
+func (m member) view() member {
+	return member{start: m.start, cleared: m.cleared, adopted: m.adopted, lastPlan: m.lastPlan, limit: m.limit, log: m.log}
+}
+
+func (t twins) broken(s committeeState) []string {
+	innocent := t.start()
+	unbroken, restarted := innocent.members[0], innocent.members[0]
+	t.restart(innocent, unbroken, func(l label, start func(*member)) {
+		if l.format == restarts {
+			start(&restarted)
+		}
+	})
+	alike := func(m member) (members int) {
+		for i := range t.honest().all {
+			members += count(s.members[i].view() == m.view())
+		}
+		return members
+	}
+	if s.epoch == innocent.epoch && t.certified(s) != 0 && t.shownByBystander(s) == 0 &&
+		alike(restarted) >= t.restarted && alike(unbroken) >= t.unbroken {
+		return []string{toldApart}
+	}
+	return nil
+}
