@@ -139,6 +139,7 @@ var stepSchemas = []stepSchema{
 	schemaOf(keyapi.ShowExits),
 	schemaOf(keyapi.Exit),
 	schemaOf(keyapi.TopUp),
+	schemaOf(keyapi.LastWord),
 	schemaOf(keyapi.ListSuspects),
 	schemaOf(keyapi.Accuse),
 }

@@ -28,7 +28,7 @@ It also showed that an import with a history took any justified epoch that passe
 **Attacked.** By somebody who wrote none of the fix. Three attacks worked, and are fixed. Each test failed first.
 
 - 2f + 1 restored members signed under the history although the clearing held them: [S17](S17.md).
-- A thief's watermark, a member that had missed the check and a dead member left a key that had signed unable to sign, and `pool import` refused to help. It now logs the certificate's own watermark again, which restarts no check: `TestAThiefsWatermarkStrandsNoKeyThatHasSigned`. A thief that fills the list is still open, as [M16](M16.md).
+- A thief's watermark, a member that had missed the check and a dead member left a key that had signed unable to sign, and `pool import` refused to help. It now logs the certificate's own watermark again, which restarts no check: `TestAThiefsWatermarkStrandsNoKeyThatHasSigned`. The owner's last word has since taken the place of that: see [S33](S33.md) and [M16](M16.md).
 - Two copies of the pool certified watermarks of which neither covered the other. The members waited for good, the second copy's status showed no need, and its imports all failed. A survey now fetches the other certificate, and the next import covers both: `TestEitherCopyMendsTwoImportsThatHaveRaced`.
 
 A takeover that drops a second import lost no history, even with the store lost: `TestATakeoverThatDropsASecondImportLosesNoHistory`.

@@ -58,6 +58,7 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, ShowExits)
 	checkStep(t, Exit)
 	checkStep(t, TopUp)
+	checkStep(t, LastWord)
 	checkStep(t, ListSuspects)
 	checkStep(t, Accuse)
 }

@@ -3,7 +3,6 @@ package poollog
 import (
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
@@ -23,13 +22,11 @@ func (s *State) Imports(ticket manifest.Digest) (imports []manifest.ImportName) 
 }
 
 // HasFullerImport reports whether an import is followed in the log by another whose low watermark it does not cover.
+// To log an import again changes nothing about that, since a thief of the hot key could do so: see LastWord.
 func (s *State) HasFullerImport(ticket manifest.Digest, than manifest.ImportName) bool {
-	var later duty.Watermark
-	for _, logged := range slices.Backward(s.Imports(ticket)) {
-		if logged == than {
-			return !than.LowWatermark.Covers(later)
-		}
-		later = later.Max(logged.LowWatermark)
-	}
-	return false
+	imports := s.Imports(ticket)
+	first := slices.Index(imports, than)
+	return first >= 0 && slices.ContainsFunc(imports[first:], func(later manifest.ImportName) bool {
+		return !than.LowWatermark.Covers(later.LowWatermark)
+	})
 }

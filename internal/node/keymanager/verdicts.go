@@ -119,5 +119,6 @@ func (m *Manager) endDoppelgangerCheck(verdicts []verdict) {
 // The log is nil if we have none, or if the witnesses have yet to bring it up to date.
 func mayLackHistory(log *poollog.State, v sharedb.ValidatorShares) bool {
 	ours := v.Latest(0)
-	return log == nil || ours != nil && log.HasFullerImport(ours.Ticket, ours.ImportName())
+	return log == nil || ours != nil && log.HasFullerImport(ours.Ticket, ours.ImportName()) &&
+		v.LastWord != log.LastWordOn(&ours.Certificate)
 }

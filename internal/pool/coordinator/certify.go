@@ -3,7 +3,6 @@ package coordinator
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -199,10 +198,12 @@ func (a *attempt) certifyFirst(jobs []*job) {
 	imports := filter(jobs, func(j *job) bool { return j.secret != nil })
 	a.appendWatermarks(imports, func(j *job, _ *validator) (poollog.Outcome, bool) {
 		_, logged, err := a.State().Find(&j.dealt.Sharing)
-		// Members clear no import that a fuller one follows in the log, so ours may have to be logged again.
-		followed := a.State().HasFullerImport(j.ticket,
-			manifest.ImportName{Sharing: j.dealt.Digest(), LowWatermark: j.watermark})
-		isNew := err == nil && (followed || !slices.Contains(logged.Watermarks, j.watermark))
+		// Members clear no import that a fuller one follows in the log, so ours may need a name of its own.
+		for a.State().HasFullerImport(j.ticket, manifest.ImportName{Sharing: j.dealt.Digest(), LowWatermark: j.watermark}) {
+			j.watermark.Slot++
+		}
+		// It must also follow each lesser one, although a thief may have logged it before those.
+		isNew := err == nil && logged.Watermarks[len(logged.Watermarks)-1] != j.watermark
 		return poollog.OutcomeOf(&j.dealt.Sharing, j.watermark), isNew
 	})
 	state := a.State()

@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -45,7 +45,6 @@ func TestAThiefsWatermarkStrandsNoKeyThatHasSigned(t *testing.T) {
 
 // As above, but the thief has left no room in the log for the owner's watermark.
 func TestAThiefThatFillsTheListOfWatermarksStrandsNoKey(t *testing.T) {
-	known.Bug(t, "M16", `operator 1 still waits, and the key can be stopped: true`)
 	inWorld(t, 4, func(w *world) {
 		keys := oneKey()
 		w.done(w.importKeys(keys, 0))
@@ -85,7 +84,8 @@ func TestSilentMembersAreNoReasonToOverruleAFullerImport(t *testing.T) {
 		w.reopen(old)
 
 		said, err := w.importKeys(keys, 0)
-		if !w.pool.State().HasFullerImport(first.Ticket, first.ImportName()) {
+		overruled := w.nodes[1].stored().Validators[first.PublicKey].LastWord != manifest.Digest{}
+		if overruled || !w.pool.State().HasFullerImport(first.Ticket, first.ImportName()) {
 			w.Errorf("the log now lets the members end their checks, though none has signed: %v, %v", said, err)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -36,38 +37,53 @@ func (p *Pool) claimsOtherImport(v *validator, c *manifest.Certificate) bool {
 	return false
 }
 
-// logImportsAgain gives the owner the last word in the log, for each key that may sign already and so gets no later
-// start. A member whose check is still open would otherwise never take its fellows' verdicts.
-func (p *Pool) logImportsAgain(ctx context.Context, jobs []*job) error {
-	var outcomes []poollog.Outcome
-	for _, j := range jobs {
+// sayLastWords has the owner overrule the fuller imports in the log, for each key that may sign already and so gets no
+// later start. A member whose check is still open would otherwise never take its fellows' verdicts.
+func (p *Pool) sayLastWords(ctx context.Context, jobs []*job) {
+	if jobs = filter(jobs, p.needsLastWord); len(jobs) == 0 {
+		return
+	}
+	p.writer.Spread(ctx)
+	conns := p.connectToAnswering(ctx)
+	defer conns.closeAll()
+	askAll(conns, keyapi.LastWord, jobs, func(j *job, ask asker[poollog.LastWord, keyapi.None]) {
 		v := p.validatorOf(j)
-		if v == nil || v.Open != nil || len(v.Generations) != 1 {
-			continue
+		c := p.certificateOf(lastSharing(v, 0))
+		word, err := p.State().NewLastWord(c, j.secret)
+		if err != nil {
+			j.fail(err)
+			return
 		}
-		last := lastSharing(v, 0)
-		c := p.certificateOf(last)
-		if c == nil || !p.State().HasFullerImport(v.Ticket, c.ImportName()) ||
-			!c.LowWatermark.Covers(j.atLeast.Max(p.importedHistory(v))) {
-			continue
+		j.stands = true
+		for _, id := range p.summariseValidator(v, c).underCheck() {
+			ask(id, word, func(_ keyapi.None, err error) {
+				if err != nil {
+					j.fail(fmt.Errorf("operator %d still waits for a fuller import, so import the key again: %w", id, err))
+				}
+			})
 		}
-		summary := p.summariseValidator(v, c)
-		waiting := slices.Concat(summary.DoppelgangerChecking, summary.DoppelgangerDetected, summary.DoppelgangerBlocked)
-		hasRoom := len(last.Watermarks) < poollog.MaxImportWatermarks
-		// Silent members may all be waiting for a fuller import, so an honest one must say that its check has ended.
-		someHaveEnded := summary.maySign()-len(summary.Silent) > c.Members.F()
-		if len(waiting) > 0 && hasRoom && someHaveEnded && summary.maySign() >= c.Members.Threshold() {
-			outcomes = append(outcomes, poollog.OutcomeOf(&c.Sharing, c.LowWatermark))
-		}
+	})
+}
+
+func (p *Pool) needsLastWord(j *job) bool {
+	v := p.validatorOf(j)
+	if v == nil || v.Open != nil || len(v.Generations) != 1 {
+		return false
 	}
-	for chunk := range slices.Chunk(outcomes, poollog.MaxItems) {
-		change := func(*poollog.State) (*poollog.Change, error) { return &poollog.Change{Watermarks: chunk}, nil }
-		if err := p.writer.Append(ctx, change); err != nil {
-			return err
-		}
-		p.writer.Spread(ctx)
+	c := p.certificateOf(lastSharing(v, 0))
+	if c == nil || !p.State().HasFullerImport(v.Ticket, c.ImportName()) ||
+		!c.LowWatermark.Covers(j.atLeast.Max(p.importedHistory(v))) {
+		return false
 	}
-	return nil
+	summary := p.summariseValidator(v, c)
+	// Silent members may all be waiting for a fuller import, so an honest one must say that its check has ended.
+	someHaveEnded := summary.maySign()-len(summary.Silent) > c.Members.F()
+	return len(summary.underCheck()) > 0 && someHaveEnded && summary.maySign() >= c.Members.Threshold()
+}
+
+// underCheck returns the members that say that they have not ended their doppelganger check.
+func (s ValidatorSummary) underCheck() []cluster.OperatorID {
+	return slices.Concat(s.DoppelgangerChecking, s.DoppelgangerDetected, s.DoppelgangerBlocked)
 }
 
 // maySign counts the members that are not known to wait for their doppelganger check, or to lack their share.
