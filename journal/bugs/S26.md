@@ -1,6 +1,6 @@
 # S26: restored members sign again if over f witnesses have lost the change, and all who know of it are off
 
-**Status.** Open, but only where no operator that knows of the change is in reach. It is what the fixes of [S1](S1.md), [S3](S3.md) and [S17](S17.md) have left.
+**Status.** Open where the restored members reach no operator that knows of the change. It is what the fixes of [S1](S1.md), [S3](S3.md) and [S17](S17.md) have left.
 
 **How it showed.** The four members were the pool's witnesses, and nobody lied. One was down during a move, and one was off afterwards. The other two came back from whole folders of before it.
 The three cleared each other, signed beside the new members, and all 8 validators were slashed. After a stop they voted over the exported history.
@@ -12,6 +12,7 @@ After a second import, three restored members voted six epochs before the end of
 
 - A hearing also calls up to 12 bystanders, drawn from the operators of the log, and gives them the same 300 ms as the last witnesses. An entry proves itself, so one is enough.
 - From then on the operator calls one about four times in an epoch.
+- As often, it calls one of its former fellows, and gives it the entries that it lacks. That is for a log that is too old to name the new members. It is a race with that member's next plan, and with any block before that.
 - A watermark from before the start that turns up later takes the clearing back, also on the disk.
 
 **What is left** [no rule can close](../../model/clearing/README.md#what-no-rule-can-close). The model's `twins.go` finds a world with a certificate in which the three hold, in memory and on disk, just what they hold when one member is dead and three restart.
@@ -20,7 +21,7 @@ To wait for the fourth would let one dead member stop its committee at the next 
 The chain was considered, and is not used. After the stop and the second import of the tests, nobody else votes, so it shows nothing.
 Where successors do vote, their votes from before the start look like the committee's own from after the disk was copied. A later vote would tell, but to wait for one costs every restart from cold an epoch, and silence would still prove nothing.
 
-**Cost.** Up to 12 more calls for each start and pool, and four more in each epoch. If one of those bystanders is dead, the clearing takes 300 ms longer.
+**Cost.** Up to 12 more calls for each start and pool, and up to eight more in each epoch. If one of those bystanders is dead, the clearing takes 300 ms longer.
 
 **Tests.** `TestTwoRestoredWitnessesOfFourDoNotSignBesideTheNewMembers` showed the move, and passes. So do `lab/virtual/bystanders_test.go`, `TestABystanderShowsWhatTheWitnessesHaveLostAndStandsForNoneOfThem` and `TestAnOldWatermarkThatTurnsUpAfterAPlanTakesTheClearingBackForGood`.
 Marked as expected to fail, in pools with no bystander: `TestTwoRestoredWitnessesOfFourSignNothingAfterAStop` and `TestThreeRestoredWitnessesOfFourKeepToASecondImportsHistory`.

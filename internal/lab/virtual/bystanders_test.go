@@ -103,3 +103,33 @@ func TestABystanderKeepsRestoredWitnessesToASecondImportsHistory(t *testing.T) {
 		}
 	})
 }
+
+// The old logs name none of the new members as an operator. Those have an epoch in which to call the former ones.
+func TestNewMembersTellRestoredWitnessesThatCannotAskThem(t *testing.T) {
+	t.Parallel()
+	options := apart("")
+	options.Scenario = "{operators: 8, slots_per_epoch: 8, slots: 40, proposal_share: 0}"
+	virtual.Run(t, options, func(n *virtual.Network) {
+		successors := []cluster.OperatorID{5, 6, 7, 8}
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return nil, p.SetWitnesses(ctx, []cluster.OperatorID{1, 2, 3, 4})
+		})
+		for _, id := range successors {
+			n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+				return p.Replace(ctx, id) // it has no seat, so it is only retired
+			})
+		}
+		n.RunTo(2)
+		restore := takeImages(n, 1, 2, 3, 4)
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return nil, p.Add(ctx, p.Operators()[4:]...)
+		})
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return p.Move(ctx, n.Pool.Keys(), successors)
+		})
+		n.RunTo(24.2)
+		killAll(n, 1, 2, 3, 4)
+		restore()
+		startAll(n, 1, 2, 3, 4)
+	})
+}

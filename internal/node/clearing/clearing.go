@@ -3,7 +3,7 @@
 // After each start it asks until enough have answered, and makes a testimony of that. Package core/recovery plans for no
 // validator of the pool meanwhile, unless the other members clear it: see rule 7 there, and model/clearing.
 // From then on it asks a witness and a bystander now and then, so that an operator whose peers are as far behind still
-// gets each entry.
+// gets each entry. And it brings its former fellows up to date.
 package clearing
 
 import (
@@ -117,6 +117,7 @@ func (a *Asker) runUntilNextStart(ctx context.Context, start uint64) {
 				working.Go(func() { a.follow(ctx, start, pool) })
 				working.Go(func() { a.keepConsulting(ctx, pool) })
 				working.Go(func() { a.keepConsultingBystanders(ctx, pool) })
+				working.Go(func() { a.keepInforming(ctx, pool) })
 			}
 		}
 		select {
@@ -225,6 +226,29 @@ func (a *Asker) keepConsultingBystanders(ctx context.Context, pool manifest.Dige
 			if a.shareDB.Contents().LocalIDs()[bystander.Identity] == 0 {
 				_ = a.logs.Consult(ctx, pool, bystander) // another is drawn soon
 			}
+		}
+	}
+}
+
+// keepInforming calls in turn the peers with which we have no seat in common, and so no link. One may be a former member
+// of our validators that is back from a disk which has never heard of us.
+func (a *Asker) keepInforming(ctx context.Context, pool manifest.Digest) {
+	for turn := rand.IntN(1 << 16); wait.Sleep(ctx, a.consultPause()); turn++ {
+		c, directory := a.shareDB.Contents(), a.logs.Directories()[pool]
+		if directory == nil {
+			continue
+		}
+		seats := c.SharedSeats()
+		var former []manifest.OperatorRecord
+		for _, id := range slices.Sorted(maps.Keys(c.Peers)) {
+			if _, listed := directory.Operators[c.Peers[id].Identity]; listed && seats[id] == 0 && id != c.Record.ID {
+				former = append(former, c.Peers[id])
+			}
+		}
+		if len(former) > 0 {
+			calling, cancel := context.WithTimeout(ctx, 2*logkeeper.CallTime)
+			_ = a.logs.Inform(calling, pool, former[turn%len(former)]) // it has its turn again
+			cancel()
 		}
 	}
 }

@@ -1,9 +1,12 @@
 package logkeeper
 
 import (
+	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
@@ -34,4 +37,34 @@ func bystandersOf(state *poollog.State) (bystanders []manifest.OperatorRecord) {
 		}
 	}
 	return bystanders
+}
+
+// Inform gives one of a pool's operators the entries that it lacks. Its log may be too old to name anybody who has them.
+func (k *Keeper) Inform(ctx context.Context, id manifest.Digest, other manifest.OperatorRecord) error {
+	p := k.pools()[id]
+	if p == nil || p.brief() == nil {
+		return errNotServed
+	}
+	conn, err := k.Call(ctx, id, other)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close() }()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	standing, err := askOne(conn, keyapi.Standing, keyapi.None{})
+	for theirs := standing.Head; err == nil && p.brief().head.AheadOf(theirs); {
+		var entries []poollog.Decided
+		err = p.with(func(log *poollog.Log) error {
+			entries = log.After(theirs, keyapi.OfferBytes)
+			return nil
+		})
+		before := theirs
+		if err == nil {
+			theirs, err = askOne(conn, keyapi.Offer, entries)
+		}
+		if err == nil && theirs == before {
+			return errors.New("it does not take our entries")
+		}
+	}
+	return err
 }
