@@ -4,7 +4,7 @@
 
 **How it showed.** [The fifth check](../evidence/fifth-check.md) restarted a committee after a takeover. All four members then ran, the chain finalised, and the validator signed nothing until a person ran `pool refresh`.
 In virtual time, two of four restarts with intact disks in the takeover's epoch were enough. Two restarts while over f witnesses are down do the same, until the witnesses return.
-With 5 of 13 witnesses dead, `scenarios/bench/witnesses-away.yaml` lands 396 of 1,044 possible duties, where c99aaf23 landed all. Breaks P4, P9, P15, P16 and P50 of [the promises](../evidence/promises.md).
+With 5 of 13 witnesses dead, `scenarios/bench/witnesses-away.yaml` lands 396 of 1,044 possible duties, where c99aaf23 landed all. That was measured with real processes before and after the fix below, and is the same. Breaks P4, P9, P15, P16 and P50 of [the promises](../evidence/promises.md).
 
 **Cause.** A takeover may have dropped a watermark, so it put every earlier share in doubt. Only 2f + 1 other members that plan end a doubt, or stand in for the witnesses, and two uncleared members of four leave only two.
 
