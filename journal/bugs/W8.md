@@ -14,4 +14,4 @@ A member also names the peers that have failed every attestation for a whole epo
 **Tests.** `TestScriptAValidatorWhoseIndexNoMemberKnowsIsNotShownToSign`, `TestOneMissingShareDoesNotHideAnAbsenceFromEverySeat` (`e2e`), `TestAValidatorThatIsNotOnTheChainNeedsNoIndex` (`internal/pool/watch`).
 
 **Attacked**, by reading only. No false alarm was found: `no_index` waits for an epoch after the activation or the move, and one attestation that a member does ends its streak. The mender reads neither.
-That also means that a member which lacks a share and fails only now and then is never `absent`, and its other seats count as safe. The pool warns of its `no_share` meanwhile, so it never says that all is well. No test shows this.
+That also means that a member which lacks a share and fails only now and then is never `absent`, and its other seats count as safe. The pool warns of its `no_share` meanwhile, so it never says that all is well. That became [W36](W36.md).

@@ -18,16 +18,30 @@ type peerHistory struct {
 	now, past map[poolPeer]peerCounts
 	epoch     duty.Epoch // of the last duty
 	streaks   map[poolPeer]streak
+	served    map[peerSeat]duty.Epoch // of the last attestation that the peer did for a validator
+}
+
+type peerSeat struct {
+	peer      cluster.OperatorID
+	validator duty.ValidatorIndex
 }
 
 // streak has the epochs of the first and the last attestation that a peer has failed since it last did one.
-type streak struct{ first, last duty.Epoch }
+type streak struct {
+	first, last duty.Epoch
+	hadShare    bool // it had done the attestation before one of those, for the same validator
+}
 
 // long reports whether the streak spans a whole epoch, in which each of the shared validators has attested.
 func (s streak) long(present duty.Epoch) bool { return s.last > s.first && present > s.first+1 }
 
-func (h *peerHistory) extendStreak(key poolPeer, conduct Conduct) {
+func (h *peerHistory) extendStreak(key poolPeer, validator duty.ValidatorIndex, conduct Conduct) {
+	seat := peerSeat{key.peer, validator}
 	if conduct != Absent && conduct != Late {
+		if h.served == nil {
+			h.served = map[peerSeat]duty.Epoch{}
+		}
+		h.served[seat] = h.epoch
 		delete(h.streaks, key)
 		return
 	}
@@ -36,6 +50,8 @@ func (h *peerHistory) extendStreak(key poolPeer, conduct Conduct) {
 		s.first = h.epoch
 	}
 	s.last = h.epoch
+	last, served := h.served[seat]
+	s.hadShare = s.hadShare || served && last+1 == h.epoch
 	if h.streaks == nil {
 		h.streaks = map[poolPeer]streak{}
 	}
@@ -66,6 +82,7 @@ func (h *peerHistory) turnTo(epoch duty.Epoch) {
 	if period := epoch / periodEpochs; h.now == nil || period != h.period {
 		h.period, h.past, h.now = period, h.now, map[poolPeer]peerCounts{}
 		maps.DeleteFunc(h.streaks, func(key poolPeer, _ streak) bool { return h.past[key].Duties == 0 })
+		maps.DeleteFunc(h.served, func(_ peerSeat, last duty.Epoch) bool { return last+1 < epoch })
 	}
 }
 
@@ -105,7 +122,7 @@ func (h *peerHistory) add(e *entry, epoch duty.Epoch) {
 			counts.latest, counts.slot = conduct, e.Duty.Slot
 		}
 		h.now[key] = counts
-		h.extendStreak(key, counts.latest)
+		h.extendStreak(key, e.Duty.Validator, counts.latest)
 	}
 }
 
@@ -136,9 +153,11 @@ func (t *Tracker) Peers(pool *[32]byte) map[cluster.OperatorID]PeerConduct {
 	return conducts
 }
 
-// LongAbsent reports whether a peer has been absent or late in all of a pool's attestations with us for a whole epoch.
+// LongAbsent reports whether a missing share cannot explain a peer's present absence. It has been absent or late in all of
+// a pool's attestations with us for a whole epoch, or since one of a validator for which it attested an epoch before.
 func (t *Tracker) LongAbsent(pool [32]byte, peer cluster.OperatorID) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.peers.streaks[poolPeer{pool, peer}].long(t.peers.epoch)
+	s := t.peers.streaks[poolPeer{pool, peer}]
+	return s.hadShare || s.long(t.peers.epoch)
 }

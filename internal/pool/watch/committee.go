@@ -28,7 +28,7 @@ type speaker struct {
 	halt  *kind
 	views map[cluster.OperatorID]view // nil unless the operator has told its condition
 	// lacksShare says that the operator has a seat with no share. It is absent whenever that validator attests,
-	// so only an absence from a whole epoch's attestations says anything of its other seats.
+	// so only what its fellows call a long absence says anything of its other seats.
 	lacksShare bool
 }
 
