@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // Each of these tests is a script of testdata/scripts, which types what a person would, and says at its top what must hold.
@@ -113,7 +112,6 @@ func TestScriptAStoreCanBeReadAfterACrashInsideAWrite(t *testing.T) {
 
 func TestScriptDutiesGoOnIfTheStoreFailsAfterTheHandovers(t *testing.T) {
 	s := awaitScript(t, "store-fails-after-handovers.sh", "python3")
-	known.Bug(t, "M1", `FAIL: no member is faulty`)
 	s.run()
 }
 

@@ -14,4 +14,4 @@ SQLite now runs with `synchronous=EXTRA`. With less, the removal of the journal,
 
 **Tests.** `TestNoFlippedBitOfTheStoreIsBelieved` flips a bit in every field of an entry, a certificate and a deposit's note. `TestAFalseBatchNumberHidesNoDeposit`, `TestSQLiteSyncsTheRemovalOfItsJournal`.
 
-**Attacked.** A made-up row in the table of deposits is still believed: [T12](T12.md). For the rest, and the cost, see [S4](S4.md).
+**Attacked.** A made-up row in the table of deposits was still believed: [T12](T12.md). For the rest, and the cost, see [S4](S4.md).

@@ -1,11 +1,14 @@
 # M7: A resharing of 7 leaves out a member that is briefly down, and succeeds
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed, but for the replacement of a faulty member: [M25](M25.md).
 
 **How it showed.** A resharing of 7 leaves out a member that is briefly down, and succeeds. That committee then bears one fault, for good. Breaks P4, and P42 of [the promises](../evidence/promises.md).
 
-**Cause.** `whyAbort` in `coordinator/session.go` lets a resharing go on without a member that does not answer, if the committee is large enough.
+**Cause.** `whyAbort` let a second attempt go on without any member, if more than a threshold still got a share.
 
-**Lead.** Ask for `--without` at every size, and have `resume` and the mender deal again.
+**Fix.** At every size that takes `--without`. The move stays open, so `pool resume` deals it to all once the member is back.
+There are two exceptions, in which the committee loses nothing: the member is a proved cheat, or a faulty member leaves in the same resharing. In the second, the command and the mender name who has got no share.
 
-**Tests.** Marked as expected to fail: `TestACommitteeOfSevenStillBearsTwoFaultsAfterARefresh` (`internal/lab/virtual`).
+**Cost.** One member that is down, or that refuses, holds up a refresh, a resize or a move of a larger committee, until a person names it.
+
+**Tests.** `TestACommitteeOfSevenStillBearsTwoFaultsAfterARefresh`, unchanged, `TestAResharingOfSevenLeavesNobodyOutUnasked` and `TestTheReplacementOfADeadMemberNamesWhomItLeavesOut`.

@@ -1,6 +1,6 @@
 # W6: `pool policy` hides the policy in force, and can succeed without acting
 
-**Status.** Fixed as first found, and open for a change that was cut short: see the fifth attack. Listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed.
 
 **How it showed.** With two changes scheduled, `pool policy` did not show where the fees went. `--fee-recipient X` ordered nothing if X was due in 99,000 epochs, and `--gas-limit` alone brought X forward.
 
@@ -35,5 +35,9 @@ Any other file brings nothing back: the next change fails once, and names what i
 
 **Attacked a fifth time.** The planted drafts no longer come back, but a true series keeps its name for good: a copy that was put back after its schedule had been called off, by a change from the same first epoch, had the called-off fee recipient signed anew with no error (`TestASeriesThatIsPutBackBringsNoCalledOffPolicyBack`), because `OwedPolicies` compared the log's last policy by value, and did not ask which mandate set it.
 Applying a policy that was drafted without the owed schedule forgets that schedule, also with no error (`TestApplyingAPolicyForgetsNoOwedScheduleSilently`).
-The first is fixed: a series counts only while the log's last policy mandate is its own. Nobody has attacked that. The second test is marked as expected to fail, and no fix has been tried.
+The first is fixed: a series counts only while the log's last policy mandate is its own. Nobody has attacked that. For the second, see below.
 By reading, deleting the file loses the schedule silently too, and no command is blocked for good, since a file that cannot be read is named for removal.
+
+**The rest is fixed.** `enact` forgets only a series of which its mandates order every owed epoch. Any other stays: `pool apply` and `pool policy` name what is owed, and the next change in this folder fails once, and names it again.
+That also happens if a draft of this folder has merged or moved an owed policy. Whoever deletes `unfinished-policy/` gives up the only record of what is owed.
+`enact` also dropped the errors of sending the log. A command now warns of each operator that had answered it, and did not take its mandate. `TestACommandNamesWhomItsMandateHasNotReached` came with that.

@@ -271,6 +271,11 @@ func (p openPool) apply(ctx context.Context, mandates []poollog.Mandate) error {
 		return err
 	}
 	cli.Say(p.cmd, "The operators have %s.", cli.Counted(len(mandates), "mandate"))
+	if mandates[0].Policy != nil {
+		if err := p.sayOwedPolicies(); err != nil {
+			return err
+		}
+	}
 	if slices.ContainsFunc(mandates, func(m poollog.Mandate) bool { return m.Import != nil }) {
 		cli.Say(p.cmd, "To deal the imported keys, run `splitkey pool import` again. It needs no guardian now.")
 	}

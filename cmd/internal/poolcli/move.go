@@ -23,7 +23,7 @@ func (o *poolOptions) resharingFlags(cmd *cobra.Command) {
 	o.leaveOutFlag(cmd)
 	o.riskFlag(cmd)
 	cmd.Flags().StringSliceVar(&o.without, "without", nil,
-		"`OPERATORS` that may be left with no share, even if a committee then has none to spare. "+
+		"`OPERATORS` that may be left with no share, though a committee then bears fewer faults. "+
 			"For a witness that is silent, it also gives the guardian's word that it is gone: see \"pool gone --help\"")
 }
 

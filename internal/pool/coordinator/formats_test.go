@@ -11,6 +11,8 @@ import (
 func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.CheckText(t, evidenceFormat, samples.Fill[evidenceFile]())
 	samples.CheckText(t, passFileFormat, samples.Fill[PassFile]())
+	samples.CheckText(t, dealtHereFormat, samples.Fill[dealtHere]())
+	samples.CheckFilled(t, sealFormat)
 	key := ed25519.NewKeyFromSeed(samples.Check(t, signingKeyFormat, samples.Fill[signingKey]()).Seed[:])
 
 	samples.Check(t, hearingFormat, samples.Fill[hearing]())

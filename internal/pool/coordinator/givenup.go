@@ -24,7 +24,8 @@ func (p *Pool) givenUp() (all []*validator) {
 
 // mayBeFunded reports whether a key's deposit was written, or a member signs with it.
 func (p *Pool) mayBeFunded(v *validator) bool {
-	return p.deposits[v.PublicKey] != 0 && !p.borrowsKey(v) || p.current(v) != nil && p.inService(v)
+	noted := p.deposits[v.PublicKey] != 0 || p.sealed.deposits[v.PublicKey]
+	return noted && !p.borrowsKey(v) || p.current(v) != nil && p.inService(v)
 }
 
 // withGivenUp adds to some validators the given-up keys whose members this command has not asked yet.

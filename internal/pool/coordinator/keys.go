@@ -150,7 +150,7 @@ func (p *Pool) promoteNextKey() error {
 	if file == NextKeyFile {
 		p.nextKey = nil
 	}
-	return folder.SyncDir()
+	return errors.Join(folder.SyncDir(), p.saveSeal())
 }
 
 // draftedKeyFile holds a key that was the next one, until another draft was made.

@@ -41,6 +41,9 @@ func (p *Pool) load(definition manifest.PoolDefinition) (err error) {
 	}
 	p.openSwitchboard()
 	p.links = newLinkReport()
+	if err := p.loadSeal(); err != nil {
+		return err
+	}
 	return p.loadDeposits()
 }
 

@@ -20,6 +20,7 @@ type Outcome struct {
 	Done      int
 	Failed    map[string]int // how many validators failed, by reason
 	Blamed    []Blame        // sorted by operator; a resharing can succeed in spite of them
+	LeftOut   map[string]int // in how many of those that are done a member has got no share unasked, by its name
 	Deposits  string         // the path of the new deposit data, if there is any
 	Recovered []string       // the paths of deposit data that an earlier command may have given out already
 	Resumed   bool           // an earlier command made some of the validators in Deposits
@@ -63,6 +64,10 @@ func (o *Outcome) String() string {
 		fmt.Fprintf(&b, "%d validators are reshared, but this folder has no deposit for them. If none was sent, bring "+
 			"all of their members back, and run `splitkey pool refresh` to get it.\n", o.NoDeposit)
 	}
+	for _, name := range slices.Sorted(maps.Keys(o.LeftOut)) {
+		fmt.Fprintf(&b, "%s HAS GOT NO SHARE of %d validators, whose committees now bear one fault less: "+
+			"bring it back and run `splitkey pool refresh`, or replace it.\n", name, o.LeftOut[name])
+	}
 	for _, reason := range slices.Sorted(maps.Keys(o.Failed)) {
 		fmt.Fprintf(&b, "%d validators failed: %s\n", o.Failed[reason], reason)
 	}
@@ -81,7 +86,7 @@ func (o *Outcome) String() string {
 
 // summarise returns the outcome of jobs. It saves one evidence file for each operator that was proved Byzantine.
 func (p *Pool) summarise(jobs []*job) (*Outcome, error) {
-	o := &Outcome{Failed: map[string]int{}}
+	o := &Outcome{Failed: map[string]int{}, LeftOut: map[string]int{}}
 	for _, j := range jobs {
 		if j.err != nil && (j.secret != nil || j.generation == 0) {
 			o.MaySign.note(p.State(), j.ticket)
@@ -95,6 +100,9 @@ func (p *Pool) summarise(jobs []*job) (*Outcome, error) {
 			o.Done++
 			if j.noDeposit {
 				o.NoDeposit++
+			}
+			for _, id := range p.leftOut(j) {
+				o.LeftOut[p.record(id).Name]++
 			}
 			o.Epoch = max(o.Epoch, j.certificate.LowWatermark.Target)
 		}

@@ -147,7 +147,7 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions)
 	if _, err := poollog.Draft(p.State(), poollog.Order{Create: &order}); err != nil {
 		return err
 	}
-	if err := p.store.AddPlannedHere(tickets); err != nil {
+	if err := p.notePlanned(tickets); err != nil {
 		return err
 	}
 	signed := plan{Order: order}

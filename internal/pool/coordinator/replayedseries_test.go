@@ -8,7 +8,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // Somebody without a key copies a true series, and puts it back once its schedule has been called off.
@@ -36,7 +35,6 @@ func TestASeriesThatIsPutBackBringsNoCalledOffPolicyBack(t *testing.T) {
 
 // A folder that does not know what is owed drafts a policy, which is applied in the folder that does.
 func TestApplyingAPolicyForgetsNoOwedScheduleSilently(t *testing.T) {
-	known.Bug(t, "W6", `the scheduled fee recipient is forgotten`)
 	inWorld(t, 4, func(w *world) {
 		const later = 100_000
 		scheduled := duty.Address{3}

@@ -66,7 +66,10 @@ func TestARefreshMendsAKeyThatLostAMemberBeforeItsDeposit(t *testing.T) {
 		})
 		must(w.pool.Create(w.Context()))
 		w.hooks(nil, nil)
+		w.fails("--without op3", w.refresh())
+		w.pool.Without = []id{3}
 		w.refresh()
+		w.pool.Without = nil
 		if c := w.pool.Validators()[0]; c.Generation != 1 || slices.Contains(w.signers(c), 3) ||
 			len(w.deposits()) != 0 {
 			w.Fatalf("%v hold generation %d, and %d deposits are out", w.signers(c), c.Generation, len(w.deposits()))

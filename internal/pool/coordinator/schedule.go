@@ -40,7 +40,28 @@ func (p *Pool) seriesPath(mandates []poollog.Mandate) string {
 	return p.path(unfinishedPolicyDir, fmt.Sprintf("%x.json", code.Sum(nil)))
 }
 
-// forgetSeries comes after the last mandate of a change of policy.
+// seriesCoveredBy returns the files that are of no use once some mandates are in the log: their own, and each series of
+// which they order all that is owed. Mandates that were drafted in another folder know nothing of the rest.
+func (p *Pool) seriesCoveredBy(mandates []poollog.Mandate) (paths []string) {
+	if mandates[0].Policy == nil {
+		return nil
+	}
+	staysOwed := func(owed poollog.Mandate) bool {
+		return owed.Policy != nil && !p.log.HasMandate(owed.Digest()) &&
+			!slices.ContainsFunc(mandates, func(m poollog.Mandate) bool {
+				return m.Policy != nil && m.Policy.From == owed.Policy.From
+			})
+	}
+	for _, path := range manifest.Files(p.path(unfinishedPolicyDir)) {
+		file, err := poollog.LoadMandateFile(path)
+		if err == nil && !slices.ContainsFunc(file.Mandates, staysOwed) {
+			paths = append(paths, path)
+		}
+	}
+	return append(paths, p.seriesPath(mandates))
+}
+
+// forgetSeries comes after a change of policy that was drafted with all that is owed.
 func (p *Pool) forgetSeries() error { return os.RemoveAll(p.path(unfinishedPolicyDir)) }
 
 // OwedPolicies returns the scheduled policies that an unfinished change has ended, and has yet to bring back.

@@ -134,29 +134,6 @@ func errTooSoon(epoch duty.Epoch) error {
 	return fmt.Errorf("its last change takes effect only in epoch %d: run the command again then", epoch)
 }
 
-// whyAbort returns why a session should not go on, or nil. A resharing may leave a member with no share in two cases:
-// the staker allowed that with --without, or this is a retry and more than a threshold of members still get a share.
-// So may an import, once the log has fixed its members.
-func (a *attempt) whyAbort(s *sessionState) error {
-	if err := s.Err(); err != nil || s.MakesKey() {
-		return err
-	}
-	holding := s.Holding()
-	if s.Previous == nil && !s.listFixed && len(holding) < len(s.Members) {
-		return errors.New("a member does not take part: bring it back, or replace it")
-	}
-	lacking := slices.DeleteFunc(s.Members.IDs(), func(id cluster.OperatorID) bool {
-		return slices.Contains(holding, id) || slices.Contains(a.Without, id)
-	})
-	if len(lacking) > 0 && (!a.retry || len(holding) == s.Members.Threshold()) {
-		// With only a threshold of shares, any one holder could block the validator's duties, resharing and exit for
-		// good.
-		return fmt.Errorf("%s would get no share, and the committee would have none to spare; "+
-			"bring it back, replace it, or accept that with --without %[1]s", a.record(lacking[0]).Name)
-	}
-	return nil
-}
-
 // introduce is the Meet step: it sends each operator the records of its fellow parties that are later than the log's.
 // Each also gets its own, so that we learn here who is out of reach.
 func (a *attempt) introduce(sessions []*sessionState) {

@@ -6,16 +6,15 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
 // Operator 4 was replaced while it was down, and still has its share.
 func TestAWriterOfTheStoreCannotMakeASilentFormerMemberLookErased(t *testing.T) {
-	known.Bug(t, "T12", `the status no longer names operator 4`)
 	inWorld(t, 5, func(w *world) {
 		c := w.create(four)[0]
 		w.nodes[4].kill()
@@ -31,7 +30,6 @@ func TestAWriterOfTheStoreCannotMakeASilentFormerMemberLookErased(t *testing.T) 
 }
 
 func TestAWriterOfTheStoreCannotWithholdADeposit(t *testing.T) {
-	known.Bug(t, "T12", `succeeds with no deposit`)
 	inWorld(t, 4, func(w *world) {
 		w.plan(four)
 		w.cutAt(keyapi.Commit.Name, nil, func() { must(w.pool.Create(w.Context())) })
@@ -46,7 +44,6 @@ func TestAWriterOfTheStoreCannotWithholdADeposit(t *testing.T) {
 
 // This folder has none of the files of the one that has written the deposit, as if they shared a database.
 func TestAWriterOfTheStoreCannotHaveADepositWrittenAgain(t *testing.T) {
-	known.Bug(t, "T12", `is written again as a fresh one`)
 	inWorld(t, 4, func(w *world) {
 		before := w.store()
 		c := w.create(four)[0]
@@ -56,6 +53,41 @@ func TestAWriterOfTheStoreCannotHaveADepositWrittenAgain(t *testing.T) {
 		w.done(w.pool.Create(w.Context()))
 		if len(w.deposits()) > 0 {
 			w.Error("another folder's deposit is written again as a fresh one")
+		}
+	})
+}
+
+// Two folders share a store. Its writer puts back the state in which the first had only planned.
+func TestAnEarlierStateOfTheStoreGivesNoSecondFolderAFreshDeposit(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.plan(four)
+		planned := w.store()
+		second := w.open(w.copyFolder("second"))
+		if w.done(second.Create(w.Context())).Deposits == "" {
+			w.Fatal("the second folder has written no deposit")
+		}
+		w.reopen(planned)
+		w.warnsOfDeposit(w.done(w.pool.Create(w.Context())))
+		if len(w.deposits()) > 0 {
+			w.Error("the deposit is written again as a fresh one")
+		}
+	})
+}
+
+func TestTheStoresNotesOutlastAChangeOfTheHotKey(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.create(four)
+		w.done(w.pool.Replace(w.Context(), 4, 5))
+		w.pass(1)
+		w.eraseOldShares()
+		w.status()
+		w.nodes[4].kill()
+		w.ok(os.RemoveAll(w.path("pool", coordinator.DepositsDir)))
+		w.reopen(w.store())
+		must(w.pool.ReplaceHotKey(w.Context(), vault.Light))
+		w.reopen(w.store())
+		if s := w.status().Validators[0]; len(s.Unerased) > 0 || s.Needs == coordinator.NeedsDeposit {
+			w.Errorf("it needs %q, and %v have not erased their shares", s.Needs, s.Unerased)
 		}
 	})
 }

@@ -177,6 +177,9 @@ func Mend(ctx context.Context, pool *coordinator.Pool, report Report, say func(l
 		if outcome != nil && outcome.Done > 0 {
 			say(fmt.Sprintf("The mender has replaced %s in %d committees. The new shares sign from epoch %d.",
 				name, outcome.Done, outcome.Epoch))
+			if len(outcome.LeftOut) > 0 {
+				say(strings.TrimSpace((&coordinator.Outcome{LeftOut: outcome.LeftOut}).String()))
+			}
 		}
 		failures = errors.Join(failures, err, failureOf(outcome))
 	}
