@@ -91,7 +91,7 @@ So a snapshot of over 5 s could still cost an epoch, and in seed 8907400478 thre
 In those last 750 ms the nodes' clocks put any start in the next epoch, so close looks saved nothing there. A clock that is ahead of the nodes, or far off, is still watched closely.
 Only the spacing of the looks has changed, and no rule. A stall in those 750 ms may need up to 200 ms more to be noticed, within [the same promise](../../docs/safety.md#snapshots).
 
-**A snapshot of over 7 s that is put right at such a moment can still cost an epoch.** So can a younger one, if the step comes within 250 ms of the last chance.
+A snapshot of over 7 s that was put right at such a moment could still cost an epoch, until [M36](../bugs/M36.md) was fixed. One of any age still can, if the step comes within 250 ms of the last chance.
 
 At `02dc0fa2`, all 33 searches of `clock.pml` and `snapshot.pml` ended as they should. They check the rules, and not the spacing of the looks.
 11,346 new seeds of wrong clocks and 1,774 of long uptimes passed. Of 2,074 new seeds from every range, [one failed](../evidence/network-review.md#left-open), and fails without this change too.
