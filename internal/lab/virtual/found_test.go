@@ -39,7 +39,10 @@ func TestFoundScenariosPassTheAudit(t *testing.T) {
 // The audit excuses these misses. The brief's count of possible duties does not.
 func TestFoundScenariosLandTheBriefsShare(t *testing.T) {
 	t.Parallel()
-	for _, file := range []string{"costs/away-two-slots", "costs/restart-as-finality-stops", "costs/cut-off-then-restart"} {
+	for _, file := range []string{
+		"costs/away-two-slots", "costs/restart-as-finality-stops", "costs/cut-off-then-restart",
+		"costs/empty-disk-before-the-edge",
+	} {
 		t.Run(path.Base(file), func(t *testing.T) {
 			t.Parallel()
 			markScenario(t, path.Base(file))
