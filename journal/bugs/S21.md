@@ -17,8 +17,8 @@ The beacon nodes' clocks were not used: a node often lies in the same snapshot, 
 
 **Cost.**
 
-- One more step, `tell-vote`. Each of an entry's two votes waits for a new call to 2f witnesses.
-  With the fix of [S28](S28.md), an entry of `mend-300-seats` took about 1 s in the place of 0.15 s, and its 2,100 keys 77 s in the place of 53 s. That was one run each, on four cores of a busy machine. The time was not traced.
+- One more step, `tell-vote`. Each of an entry's two votes waits for a round trip to 2f witnesses, and a command's first vote for a new call to them.
+  In `mend-300-seats`, where a round trip takes up to 60 ms, an entry took 0.07 s before this fix, 0.5 to 1.2 s with a new call for each vote, and 0.2 to 0.5 s now. That was one run each, on four cores of a busy machine.
 - Witnesses that the pool reaches, and that cannot call each other, do not vote. A command cannot carry the echoes, since it could keep them for a snapshot.
 - A witness whose clock is over 10 s slow does not vote. One that is so much fast counts as silent for the others.
 

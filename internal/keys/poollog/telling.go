@@ -3,6 +3,7 @@ package poollog
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"time"
 
@@ -50,8 +51,24 @@ func (t *Telling) Follows(other *Telling) bool {
 
 // Echo answers a Telling.
 type Echo struct {
-	Clock     Moment   `codec:"1,clock"`
-	Forgotten *Telling `codec:"2,forgotten"` // one that the present one does not follow
+	Clock     Moment          `codec:"1,clock"`
+	Forgotten *Telling        `codec:"2,forgotten"` // one that the present one does not follow
+	To        manifest.Digest `codec:"3,telling_digest"`
+}
+
+// IsBy reports whether the witness with this identity has signed the telling.
+func (t *Telling) IsBy(identity manifest.Key) bool { return identity.Signed(t.digest(), t.Signature) }
+
+// Echo returns the answer of a witness that knows of no forgotten vote.
+func (t *Telling) Echo(now time.Time) Echo { return Echo{Clock: MomentOf(now), To: t.digest()} }
+
+// Check fails for the echo of another telling. A snapshot has the keys of its open calls, so whoever has recorded an
+// encrypted echo can play it again.
+func (e *Echo) Check(to *Telling) error {
+	if e.To != to.digest() {
+		return errors.New("its echo is for another telling")
+	}
+	return nil
 }
 
 // tellings is what a Start has told.
@@ -79,5 +96,5 @@ func (s *Start) Confirm() { s.told.confirmed, s.told.since = s.told.number, nil 
 // ShowsLoss reports whether an echo proves that the witness with this identity has forgotten a vote.
 func (e *Echo) ShowsLoss(to *Telling, identity manifest.Key) bool {
 	lost := e.Forgotten
-	return lost != nil && lost.Pool == to.Pool && !to.Follows(lost) && identity.Signed(lost.digest(), lost.Signature)
+	return lost != nil && lost.Pool == to.Pool && !to.Follows(lost) && lost.IsBy(identity)
 }

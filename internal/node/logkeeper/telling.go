@@ -30,10 +30,13 @@ func (c call) echo(telling poollog.Telling) (poollog.Echo, error) {
 	if c.served == nil || c.served.brief() == nil || !slices.ContainsFunc(c.served.brief().witnesses, isCaller) {
 		return poollog.Echo{}, errors.New("our log does not have the caller as a witness")
 	}
+	if !telling.IsBy(c.caller) || telling.Pool != c.pool {
+		return poollog.Echo{}, errors.New("the caller has not signed that telling for this pool")
+	}
 	t := &c.served.told
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	echo := poollog.Echo{Clock: poollog.MomentOf(c.Now())}
+	echo := telling.Echo(c.Now())
 	if last := t.last[c.caller]; last != nil && !telling.Follows(last) {
 		echo.Forgotten = last
 		return echo, nil
@@ -110,15 +113,12 @@ func (p *pool) tell(
 		err  error
 	}
 	replies := make(chan reply, len(others))
-	ctx, cancel := context.WithTimeout(ctx, CallTime)
-	var calls sync.WaitGroup
 	for _, other := range others {
-		calls.Go(func() {
+		go func() {
 			echo, err := p.tellOne(ctx, other, telling)
 			replies <- reply{echo, other.Name, err}
-		})
+		}()
 	}
-	go func() { calls.Wait(); cancel() }()
 
 	var failures []string
 	for range others {
@@ -141,16 +141,4 @@ func (p *pool) tell(
 	}
 	return wentOnTo, fmt.Errorf("we give a vote only once we have told other witnesses of it, and lack %d (%s)",
 		needed, strings.Join(failures, "; "))
-}
-
-func (p *pool) tellOne(
-	ctx context.Context, other manifest.OperatorRecord, telling *poollog.Telling,
-) (poollog.Echo, error) {
-	conn, err := p.keeper.Call(ctx, p.id, other)
-	if err != nil {
-		return poollog.Echo{}, err
-	}
-	defer func() { _ = conn.Close() }()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	return askOne(conn, keyapi.TellVote, *telling)
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +27,7 @@ type court struct {
 	keepers map[cluster.OperatorID]*Keeper
 	id      manifest.Digest
 	up      []cluster.OperatorID
+	dials   atomic.Int64 // how many calls were taken
 	// earlierRelease has the operators take no call under an operator's identity.
 	earlierRelease bool
 }
@@ -60,7 +62,22 @@ func (c *court) dial(ctx context.Context, to manifest.OperatorRecord, key ed2551
 			}
 		}
 	}()
-	return ours, ctx.Err()
+	c.dials.Add(1)
+	return whileUp{ours, c, to.ID}, ctx.Err()
+}
+
+// whileUp is a call that breaks if it is used while the other end is away.
+type whileUp struct {
+	net.Conn
+	court *court
+	to    cluster.OperatorID
+}
+
+func (w whileUp) Write(b []byte) (int, error) {
+	if !slices.Contains(w.court.up, w.to) {
+		return 0, net.ErrClosed
+	}
+	return w.Conn.Write(b)
 }
 
 func (c *court) at(ids []cluster.OperatorID, do func(*poollog.Log) error) {

@@ -248,8 +248,10 @@ func collect[Q any](
 	var mu sync.Mutex
 	var votes []poollog.Vote
 	failures := w.askEach(ctx, witnesses.IDs(), witnesses.Threshold(), func(ctx context.Context, l *link) error {
+		wasSilent := l.err != nil
 		vote, err := ask(ctx, l, step, question)
 		if err != nil {
+			l.missedVote = l.missedVote || !wasSilent && ctx.Err() != nil
 			return err
 		}
 		if vote.Witness != l.record.ID || !vote.Holds(witnesses, b.phase, b.round, b.entry) {
