@@ -8,6 +8,6 @@
 
 **Fix.** It keeps at most 32 MiB of them for a pool, and refuses one that is too long or has too many votes (`poollog/branch.go`). Beyond the bound it keeps the earliest part, follows that, and fetches the rest again.
 
-**Cost.** A copy that is over 32 MiB, or 8,192 entries, behind a takeover fetches entries more than once. If the takeover also drops entries of that copy, it cannot follow, and says to move the copy aside.
+**Cost.** A copy that is over 32 MiB, or 8,192 entries, behind a takeover fetches entries more than once. If that very takeover also drops entries of that copy, it cannot follow, and says to move the copy aside.
 
 **Tests.** `TestAPoolCannotFillTheMemoryWithTheEntriesBeforeATakeover`, `TestAnEntryBeforeATakeoverCannotBePadded`, `TestACopyThatIsFarBehindFollowsATakeoverInParts`, and a mutant.

@@ -1,8 +1,10 @@
 package poollog_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	. "github.com/splitkey/splitkey/internal/keys/poollog"
@@ -70,4 +72,50 @@ func TestTheWitnessesLetOnlySoManyMandatesWait(t *testing.T) {
 	}
 	expect(t, prepare(admission), "too many mandates wait")
 	r.must(prepare(r.mandate(Order{Vouch: &Vouch{}})))
+}
+
+// followInParts has a copy fetch one entry at a time, with a branch that is full after the fourth offer.
+func (r *replica) followInParts(source *replica, meanwhile func(offers int)) {
+	for offers := 0; r.Head() != source.Head() && offers < 60; offers++ {
+		if offers == 4 {
+			r.FillBranch()
+		}
+		meanwhile(offers)
+		r.must(r.Offer(source.After(r.Head(), 1)))
+	}
+	if r.Head() != source.Head() {
+		r.must(fmt.Errorf("it has come to %+v", r.Head()))
+	}
+}
+
+// The copy was away for a takeover that dropped its last entry, for many entries after that, and for another takeover.
+func TestACopyThatIsFarBehindTwoTakeoversFollowsBoth(t *testing.T) {
+	source, r := newReplica(t), newReplica(t)
+	source.order(Order{Vouch: &Vouch{}})
+	r.must(r.Offer(source.Entries()))
+	r.order(Order{Vouch: &Vouch{Epoch: 1}})
+	takeOver := func() {
+		source.now = source.now.Add(time.Second)
+		source.must(source.Offer([]Decided{source.takeoverAfter(&source.Entries()[source.Head().Height-1].Entry)}))
+	}
+	takeOver()
+	for range 10 {
+		source.order(Order{Vouch: &Vouch{}})
+	}
+	takeOver()
+	r.followInParts(source, func(int) {})
+}
+
+// Another operator, which lacks the takeover, brings the entries from the other end.
+func TestACopyThatGrowsWhileItFetchesABranchFollowsIt(t *testing.T) {
+	source, r := newReplica(t), newReplica(t)
+	for range 10 {
+		source.order(Order{Vouch: &Vouch{}})
+	}
+	source.must(source.Offer([]Decided{source.takeoverAfter(&source.Entries()[9].Entry)}))
+	r.followInParts(source, func(offers int) {
+		if offers == 7 {
+			r.must(r.Offer(source.Entries()[:6]))
+		}
+	})
 }

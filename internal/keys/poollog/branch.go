@@ -36,14 +36,30 @@ func (l *Log) restartBranch(takeover Decided) {
 	l.branch, l.branchWeight, l.branchHasGap = []Decided{takeover}, 0, false
 }
 
-// followPart is followBranch for a branch with a gap, which has reached back to our entry at a height.
-func (l *Log) followPart(kept uint64) error {
+// followPart is followBranch for a branch with a gap, which has reached back to our log.
+func (l *Log) followPart() error {
 	last := len(l.branch) - 1
 	part := l.branch[:last]
 	l.restartBranch(l.branch[last])
-	if kept != l.state.Height {
+	for len(part) > 0 && l.Has(part[0].Height, part[0].Digest()) {
+		part = part[1:] // our log has grown meanwhile
+	}
+	if len(part) == 0 {
+		return nil
+	}
+	kept := part[0].Height - 1
+	if kept == l.state.Height {
+		return l.continueFrom(l.state.clone(), part)
+	}
+	// Only a later takeover drops entries, and it is saved with those that replace them.
+	isLater := func(entry Decided) bool { return entry.Takeover() != nil && entry.Takeover().Number > l.state.Takeover }
+	if !slices.ContainsFunc(part, isLater) {
 		return errors.New("a takeover drops entries of our log, and too many entries lie before it: " +
 			"stop this program, and move its copy of the pool's log aside, so that it fetches the log anew")
 	}
-	return l.continueFrom(l.state.clone(), part)
+	state, _, err := l.foldStored(*l.state.Definition, kept)
+	if err != nil {
+		return err
+	}
+	return l.continueFrom(state, part)
 }
