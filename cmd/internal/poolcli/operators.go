@@ -63,6 +63,7 @@ func goneCommand(o *poolOptions) *cobra.Command {
 		Short: "Let witnesses that have restarted vote without hearing from a dead one",
 		Long: `After a start, a witness hears the others before it votes, since its disk may be old. If it waits for a dead one,
 this gives it the guardian's word that that one is gone. It holds until the next start, so replace the dead one soon.
+A witness that answers the pool, and gives the others no answer that counts, can be named too.
 If several witnesses have lost their files of the log, name those, once all operators answer "pool status".
 
 Do not say it of a witness that can come back, if other witnesses have lost their disks: it may have the only copy of

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
@@ -146,7 +147,12 @@ func (w Witness) checkCaughtUp(round Moment) error {
 		return nil
 	}
 	if len(w.Start.Unheard(w.Log.state.Witnesses)) > 0 {
-		return errors.New("we may have lost a vote before our start, and have not heard enough other witnesses since")
+		var names []string
+		for _, id := range w.Start.Unheard(w.Log.state.Witnesses) {
+			names = append(names, w.Log.state.Operators[id].Name)
+		}
+		return fmt.Errorf("we may have lost a vote before our start, and have not heard enough other witnesses since "+
+			"(we lack %s): see `splitkey pool gone --help`", strings.Join(names, ", "))
 	}
 	if round < w.Start.floor {
 		return errors.New("a witness has started since that round began, so we have entered a later round")

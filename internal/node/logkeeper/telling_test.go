@@ -142,3 +142,26 @@ func TestAForgedTellingShowsNoLoss(t *testing.T) {
 		must(f, f.vote(f.wentOn, 1, 3, 4))
 	})
 }
+
+// Witness 4 is dead, so the vote needs both others.
+func TestClocksThatAreALittleApartCostNoVote(t *testing.T) {
+	for _, lead := range []time.Duration{-poollog.MaxLead, poollog.LongestLag - time.Second} {
+		inFork(t, func(f *fork) {
+			f.resume(lead)
+			must(f, f.vote(f.wentOn, 1, 2, 3))
+		})
+	}
+}
+
+// Both copies run side by side, each is asked again and again, and a liar sides with the second.
+func TestTwoCopiesOfAWitnessShowEachOtherUp(t *testing.T) {
+	inFork(t, func(f *fork) {
+		must(f, f.vote(f.wentOn, 1, 2, 3, 4))
+		for range 2 * poollog.MaxLead / (10 * time.Second) {
+			f.expectNoSecondVote(2, 3, 4)
+			time.Sleep(10 * time.Second)
+			f.snapshot.pools()[f.id].askWitnesses(f.Context())
+			_ = f.vote(f.wentOn, 1, 2, 3, 4)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -18,11 +19,13 @@ func (p *Pool) SayGone(ctx context.Context, gone []cluster.OperatorID) error {
 	if err := p.ReadLog(ctx); err != nil {
 		return err
 	}
+	// A liar can answer us, and give the other witnesses nothing that counts.
+	unheard := sync.OnceValue(func() []cluster.OperatorID { return p.writer.BringAllAnswers(ctx) })
 	for _, id := range gone {
 		if !p.State().Witnesses.Has(id) {
 			return fmt.Errorf("%s is no witness, so nobody waits for it", p.record(id).Name)
 		}
-		if p.report.Silent[id] == nil && !slices.Contains(p.report.Awaited, id) {
+		if p.report.Silent[id] == nil && !slices.Contains(p.report.Awaited, id) && !slices.Contains(unheard(), id) {
 			return fmt.Errorf("%s answers, so it is not gone", p.record(id).Name)
 		}
 	}
@@ -41,6 +44,7 @@ func (p *Pool) signGone(gone []cluster.OperatorID) (*poollog.Mandate, error) {
 func (p *Pool) bringGone(ctx context.Context, word *poollog.Mandate) error {
 	p.writer.Gone = func([]cluster.OperatorID) *poollog.Mandate { return word }
 	defer func() { p.writer.Gone = p.impliedGone }()
+	p.writer.BringAllAnswers(ctx) // a liar's claim that it can vote must not keep the word from the others
 	if err := p.writer.GatherWitnesses(ctx); err != nil {
 		return err
 	}

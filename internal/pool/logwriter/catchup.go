@@ -40,6 +40,18 @@ func (w *Writer) GatherWitnesses(ctx context.Context) error {
 	return w.tooFewVoters(failures)
 }
 
+// BringAllAnswers helps each witness to catch up, even if enough others say that they can vote. It returns the witnesses
+// that any of them has still not heard.
+func (w *Writer) BringAllAnswers(ctx context.Context) (unheard []cluster.OperatorID) {
+	_, _ = w.gather(ctx, true) // the standings show what has come of it
+	for _, id := range w.Log.State().Witnesses.IDs() {
+		if l := w.linkTo(id); l.isCatchingUp() {
+			unheard = cluster.Union(unheard, l.standing.Unheard)
+		}
+	}
+	return unheard
+}
+
 // slowestClock is how far a witness's clock may be behind, and not fail a command that comes right after a start.
 const slowestClock = 5 * time.Second
 
