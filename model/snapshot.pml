@@ -54,7 +54,9 @@ bool snapshot_noticed = true, no_needless_start = true, delay_is_bounded = true,
 short size, asked, answered, made, date, checkAt, dueAt, shown;
 bool checked, reached, lagged;
 #ifdef STALE
-bool stale; /* the node's last header was seconds old */
+bool stale;    /* the node's last header was seconds old */
+bool returned; /* it has come back from that in this slot */
+byte awaited;  /* slotAnswers.awaited */
 #endif
 
 /* A start ends the run: clock.pml takes over from there. */
@@ -111,6 +113,7 @@ inline read() {
 /*
  * A busy node may answer a slot's first request with a header that is seconds old. The next answer then leaps ahead.
  * That is no start by itself. The slot's check is made anew, a whole number of seconds after it was due.
+ * The node may be busy again at that check, which therefore lasts until the node names that second.
  */
 inline weighStaleHeader() {
 	if
@@ -124,9 +127,15 @@ inline weighStaleHeader() {
 		checked = asked >= checkAt && date >= 0;
 #else
 		checkAt = max(0, -expected);
-		checkAt = checkAt + (answered < checkAt -> 0 : secondOf(answered - checkAt) + SECOND);
+		awaited = (answered < checkAt -> 0 : secondOf(answered - checkAt) + SECOND);
+		checkAt = checkAt + awaited;
+		returned = true;
 		dueAt = checkAt;
 		checked = false;
+#endif
+#ifdef STALE_AGAIN
+	:: returned && asked == checkAt -> date = awaited - SECOND
+	:: returned && asked == checkAt
 #endif
 	:: else
 	fi
@@ -181,6 +190,9 @@ inline slot() {
 		fi;
 #ifdef CHECK_ONE_ANSWER
 		checked = checked || asked >= checkAt;
+#elif defined(STALE) && !defined(STALE_PASSES_CHECK)
+		checked = checked || asked >= checkAt && date >= awaited;
+		dueAt = (returned && !checked -> max(checkAt, answered) : dueAt);
 #else
 		checked = checked || asked >= checkAt && reached;
 #endif
@@ -198,6 +210,9 @@ inline slot() {
 		fi
 	od;
 	check(snapshot_noticed, !resumed);
+#ifdef STALE
+	returned = false; awaited = 0;
+#endif
 
 	/* nodeClock.settle. The first request was sent as the slot began. */
 	expected = (lagged -> max(shown, -SKEW) : max(shown, 0));

@@ -44,11 +44,18 @@ func (n *nodeClock) onlyReturns(r Reading, now Instant) bool {
 }
 
 // checkAgain has the open slot wait for a request at the node's next second, after the reading with which it returned.
-// That reading came at any moment of a second, and so cannot show a short snapshot.
+// That reading came at any moment of a second, and so cannot show a short snapshot. The check lasts until the node names
+// that second, since it may be busy again.
 func (n *nodeClock) checkAgain(r Reading, slot openSlot) {
 	n.stale.askUntil = r.Answered + staleAsking
 	n.inSlot.checked = false
 	if late := r.Answered - n.checkAt(slot); !slot.start.IsZero() && late >= 0 {
 		n.inSlot.putOff += late.Truncate(time.Second) + time.Second
 	}
+	if slot.measurable {
+		n.inSlot.awaited = slot.start.Add(n.inSlot.putOff)
+	}
 }
+
+// owesCheck reports whether the node has returned in the open slot, and has not passed the slot's check since.
+func (n *nodeClock) owesCheck() bool { return !n.inSlot.awaited.IsZero() && !n.inSlot.checked }

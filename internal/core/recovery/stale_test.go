@@ -74,3 +74,29 @@ func TestASnapshotThatBringsANodeInStepIsAStart(t *testing.T) {
 		})
 	}
 }
+
+// The node is still busy after it has returned, so the slot's second check gets a stale header too.
+func TestASecondStaleDateHeaderHidesNoSnapshot(t *testing.T) {
+	for _, wallAhead := range []time.Duration{-499 * ms, 0, 499 * ms} {
+		for _, age := range []time.Duration{1010 * ms, 1400 * ms, 2100 * ms, time.Minute} {
+			for _, behind := range []time.Duration{600 * ms, 1200 * ms} {
+				o := newOperator(t, 50, midSlot)
+				o.wallAhead, o.roundTrip = wallAhead, 4*ms
+				o.start(o.disk)
+				o.servesStale(4*time.Second, 600*ms)
+				o.run(250 * ms)
+				expect(t, "slot 60 has begun", o.begun(60), false)
+				o.starts = 0
+				o.resume(age)
+				o.nodes[0].ahead = -age - behind
+				what := fmt.Sprintf("clock %v, age %v, then %v behind", wallAhead, age, behind)
+				for range (200*ms + max(wallAhead, 0)) / (20 * ms) { // until just after the check
+					o.run(20 * ms)
+					expect(t, what+": the snapshot may sign", o.begun(60), false)
+				}
+				o.nodes[0].ahead = 0
+				o.expectNoticedBy(60, what)
+			}
+		}
+	}
+}
