@@ -83,3 +83,19 @@ func TestAStopWaitsUntilAnAdoptedPlanIsSaved(t *testing.T) {
 	o.runTo(54, midSlot)
 	expect(t, "whether a stop may go ahead", o.Planned(5), true)
 }
+
+// We have backed source 5 in epoch 6. The disk is current, and shows that every clock is wrong at the start.
+func TestAnAdoptedPlanCountsForNothingBesideALaterPlanOfOurOwn(t *testing.T) {
+	o := fenced(t)
+	o.hears(55, 1, 2, 3, 4)
+	o.runTo(60, midSlot)
+	o.plans(65, 5)
+	o.confirms(65, 5, true)
+	o.wallAhead = -5 * o.chain.SlotLength
+	o.nodes[0].ahead = o.wallAhead
+	o.start(o.image())
+	o.expectStart(55)
+	o.runTo(75, midSlot)
+	expect(t, "the report for epoch 6", o.report().Reports[0].LowestSource, 5)
+	o.refuses(75, 1)
+}

@@ -136,13 +136,18 @@ func (s *Store) find(validator tbls.PublicKey) entry {
 	return s.table.find(validator)
 }
 
-// adoptedIn returns the adopted plans whose slots lie in a range, by generation.
+// adoptedIn returns the adopted plans whose slots lie in a range, by generation. It leaves out a validator with a
+// later plan of our own. Every clock is wrong then, and the adopted plan would take the lowest source under that one's.
 func (s *Store) adoptedIn(from, until duty.Slot) map[cluster.GenerationID]Plan {
 	s.memory.Lock()
 	defer s.memory.Unlock()
 	plans := map[cluster.GenerationID]Plan{}
 	for i := range s.table.entries {
-		if e := &s.table.entries[i]; e.adopted.written && e.adopted.Slot >= from && e.adopted.Slot < until {
+		e := &s.table.entries[i]
+		if e.plan.written && e.plan.Slot >= until {
+			continue
+		}
+		if e.adopted.written && e.adopted.Slot >= from && e.adopted.Slot < until {
 			plans[cluster.GenerationID{PublicKey: e.validator, Generation: e.adopted.generation}] = e.adopted.Plan
 		}
 	}
