@@ -85,9 +85,14 @@ func (p *pool) tellOne(
 			return echo, nil
 		}
 	}
-	conn, err := p.keeper.Call(inTime, p.id, other)
+	conn, welcome, err := p.keeper.greet(inTime, p.id, other)
 	if err != nil {
 		return poollog.Echo{}, err
+	}
+	if !welcome.Echoes {
+		// An earlier release shows nothing, as a liar could. It must say so itself: anybody can make a call fail.
+		_ = conn.Close()
+		return poollog.Echo{}, nil
 	}
 	return tellOn(conn, CallTime)
 }

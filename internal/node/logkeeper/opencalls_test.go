@@ -70,3 +70,13 @@ func TestATellingThatItsWitnessHasNotSignedIsRefused(t *testing.T) {
 		f.expectNoSecondVote(3, 4)
 	})
 }
+
+func TestWitnessesOfAnEarlierReleaseCountAsTold(t *testing.T) {
+	inFork(t, func(f *fork) {
+		f.echoless = testpool.IDs(3, 4)
+		must(f, f.vote(f.wentOn, 1, 2, 3, 4))
+		if f.vote(f.wentOn, 1, 2) == nil {
+			f.Error("it counts witnesses that it has not reached")
+		}
+	})
+}

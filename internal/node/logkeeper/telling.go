@@ -139,6 +139,6 @@ func (p *pool) tell(
 			}
 		}
 	}
-	return wentOnTo, fmt.Errorf("we give a vote only once we have told other witnesses of it, and lack %d: "+
-		"they must be in our reach, and upgraded (%s)", needed, strings.Join(failures, "; "))
+	return wentOnTo, fmt.Errorf("we give a vote only once we have told other witnesses of it, and lack %d (%s)",
+		needed, strings.Join(failures, "; "))
 }

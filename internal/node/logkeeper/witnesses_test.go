@@ -30,6 +30,7 @@ type court struct {
 	dials   atomic.Int64 // how many calls were taken
 	// earlierRelease has the operators take no call under an operator's identity.
 	earlierRelease bool
+	echoless       []cluster.OperatorID // these hang up on a telling
 }
 
 func inCourt(t *testing.T, test func(*court)) {
@@ -52,11 +53,15 @@ func (c *court) dial(ctx context.Context, to manifest.OperatorRecord, key ed2551
 		return nil, errors.New("it takes no call")
 	}
 	ours, theirs := net.Pipe()
+	echoes := !slices.Contains(c.echoless, to.ID)
 	go func() {
 		defer func() { _ = theirs.Close() }()
 		conn := k.Accept(theirs, caller)
-		welcome := func(keyapi.Greeting) (keyapi.Welcome, error) { return keyapi.Welcome{}, nil }
+		welcome := func(keyapi.Greeting) (keyapi.Welcome, error) { return keyapi.Welcome{Echoes: echoes}, nil }
 		for r, err := conn.Next(time.Hour); err == nil; r, err = conn.Next(time.Hour) {
+			if r.Step == keyapi.TellVote.Name && !echoes {
+				return
+			}
 			if handled, _ := k.Serve(context.Background(), conn, r, c.id, caller); !handled {
 				_ = keyapi.Greet.Serve(conn, r, keyapi.InTurn(welcome))
 			}
