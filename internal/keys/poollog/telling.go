@@ -90,6 +90,9 @@ func (s *Start) Tell(vote Vote, identity ed25519.PrivateKey, now time.Time) Tell
 	return t
 }
 
+// IsLatest reports whether one of this start's tellings is its last so far.
+func (s *Start) IsLatest(t *Telling) bool { return t.Number == s.told.number }
+
 // Confirm notes that 2f others have taken the latest telling.
 func (s *Start) Confirm() { s.told.confirmed, s.told.since = s.told.number, nil }
 

@@ -3,6 +3,7 @@ package logkeeper
 import (
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -77,6 +78,24 @@ func TestWitnessesOfAnEarlierReleaseCountAsTold(t *testing.T) {
 		must(f, f.vote(f.wentOn, 1, 2, 3, 4))
 		if f.vote(f.wentOn, 1, 2) == nil {
 			f.Error("it counts witnesses that it has not reached")
+		}
+	})
+}
+
+// The first telling is held up on its way, and so meets the second.
+func TestATellingThatIsOvertakenCostsOnlyItsOwnVote(t *testing.T) {
+	inFork(t, func(f *fork) {
+		f.leaveOpen(f.wentOn, func(*keyapi.Conn, keyapi.Request) {})
+		p := f.wentOn.pools()[f.id]
+		first := make(chan error)
+		go func() {
+			_, err := p.vote(f.Context(), func(*poollog.Log) (poollog.Vote, error) { return poollog.Vote{}, nil })
+			first <- err
+		}()
+		synctest.Wait()
+		must(f, f.vote(f.wentOn, 1, 2, 3, 4))
+		if <-first == nil || f.isCatchingUp(f.wentOn) {
+			f.Error("it has given the first vote, or takes itself for a snapshot")
 		}
 	})
 }

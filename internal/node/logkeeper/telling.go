@@ -52,11 +52,14 @@ func (c call) echo(telling poollog.Telling) (poollog.Echo, error) {
 func answerWithVote[Q any](
 	ctx context.Context, c call, step keyapi.Step[Q, poollog.Vote], do func(*poollog.Log, Q) (poollog.Vote, error),
 ) error {
-	return answerInTurn(c, step, func(question Q) (poollog.Vote, error) {
+	return answerInTurn(c, step, func(question Q, endTurn func()) (poollog.Vote, error) {
 		if c.served == nil {
 			return poollog.Vote{}, errNotServed
 		}
-		return c.served.vote(ctx, func(log *poollog.Log) (poollog.Vote, error) { return do(log, question) })
+		return c.served.vote(ctx, func(log *poollog.Log) (poollog.Vote, error) {
+			defer endTurn() // a witness that reaches no other must still take entries at once
+			return do(log, question)
+		})
 	})
 }
 
@@ -89,6 +92,8 @@ func (p *pool) vote(ctx context.Context, cast func(*poollog.Log) (poollog.Vote, 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
+	case !start.IsLatest(&telling): // the echoes may show our own next telling, whose echoes show any loss
+		err = errors.New("we have been asked for another vote since")
 	case !wentOnTo.IsZero():
 		k.Log.Warn("we may have been resumed from a snapshot, so we hear the other witnesses before we vote again",
 			"pool", p.definition.Name, "reason", err)

@@ -251,7 +251,10 @@ func collect[Q any](
 		wasSilent := l.err != nil
 		vote, err := ask(ctx, l, step, question)
 		if err != nil {
-			l.missedVote = l.missedVote || !wasSilent && ctx.Err() != nil
+			if !wasSilent && ctx.Err() != nil {
+				// It may only be far from the other witnesses. So it still gets the log, but is hardly waited for again.
+				l.late = max(l.late, w.Timeout)
+			}
 			return err
 		}
 		if vote.Witness != l.record.ID || !vote.Holds(witnesses, b.phase, b.round, b.entry) {

@@ -67,7 +67,6 @@ type link struct {
 	isTooSlow  bool                     // its budget has ended a fetch of entries, since its last standing
 	late       time.Duration            // how long it has kept the other witnesses waiting
 	passedOver bool                     // err is only because it is often late
-	missedVote bool                     // err is only because its vote was late, for which it has to call the other witnesses
 	had        uint64                   // the most of our entries that it has said it has
 	given      map[manifest.Digest]bool // the entries and notices that have earned it time
 }
