@@ -25,18 +25,6 @@ recovery holds                 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
 recovery holds                 -DEPOCHS=1 -DSLOTS=3 -DLAG=2
 recovery holds                 -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DVOUCH -DEPOCHS=1
-recovery holds                 -DFORECAST=3 -DEPOCHS=3 -DLAG=0
-recovery holds                 -DFORECAST=2 -DEPOCHS=3 -DLAG=0
-recovery holds                 -DFORECAST=2 -DKEEP_ADOPTED -DVOUCH -DLAG=0
-recovery holds                 -DFORECAST=2 -DHANDOVER -DLIMIT_ROLLED_BACK -DIN_DOUBT -DLAG=0
-recovery no_double_vote        -DFORECAST=2 -DLAG=0 -DSLOTS=3 -DSECOND_FORECAST
-recovery no_double_vote        -DFORECAST=2 -DLAG=0 -DNO_WAIT
-recovery no_double_vote        -DFORECAST=2 -DLAG=0 -DSEALER_IS_FREE
-recovery no_double_vote        -DFORECAST=2 -DLAG=0 -DTAKES_UNSEALED
-recovery no_double_vote        -DFORECAST=2 -DLAG=0 -DSLOTS=3 -DLATE_TAKE
-recovery no_surround_vote      -DFORECAST=3 -DEPOCHS=3 -DLAG=0 -DLOW_FORECAST
-recovery no_overlap            -DFORECAST=2 -DHANDOVER -DLIMIT_ROLLED_BACK -DIN_DOUBT -DLAG=0 -DTAKES_UNCLEARED
-recovery goal_unreached        -DFORECAST=2 -DLAG=0 -DGOAL_TAKE
 recovery holds                 -DKEEP_ADOPTED -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DKEEP_ADOPTED -DVOUCH -DEPOCHS=1
 recovery holds                 -DKEEP_ADOPTED -DHANDOVER -DLIMIT_ROLLED_BACK -DIN_DOUBT -DSLOTS=1 -DLAG=0
