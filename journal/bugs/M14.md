@@ -1,14 +1,58 @@
 # M14: An absence over an epoch's edge costs that epoch, and without finality it costs until a person vouches
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues). No rule cures it in full. A partial cure was built twice, and not kept.
 
-**How it showed.** An absence over an epoch's edge costs that epoch, and without finality it costs until a person vouches. Two pauses of 3 s do it, or one restart beside a dead member. It adds up: churn.yaml landed 97.76% of its possible duties on seed 910020. Breaks P4, and P9 and P25 of [the promises](../evidence/promises.md).
+**How it showed.** Two pauses of 3 s over an epoch's edge do it, or one restart beside a dead member. It adds up: churn.yaml landed 97.76% of its possible duties on seed 910020. Breaks P4, P9 and P25 of [the promises](../evidence/promises.md).
 
 **Cause.** A member that starts in an epoch cannot know what it signed there, since any disk may be old. So it waits for 2f + 1 reports or confirmations, which a committee with one more member away cannot give, or for finality.
 
-**Lead.** No rule cures it in general while any disk may be old, and six obvious cures slash: see [the search of recovery's rules](../evidence/recovery-rules.md). That includes "a pause is no start".
-A *forecast* is safe in the search, and took these six cases from 41 to 71% to all, with each run's first epoch exempted by hand. A trial patch without that exemption loses slot 0. It also loses a slot when finality resumes, and it failed 7 of 81 fault scenarios, which nobody has traced.
-`scenarios/costs/` has the cases by which to price a cure. The lock-out need not end when the silent members return, although the status asks for them.
+**The arguments, checked.** Somebody who did not write [them](../evidence/recovery-rules.md#what-no-rule-can-cure) has gone through both, on paper. Both hold.
 
-**Tests.** Marked as expected to fail: six cases of `TestTheBriefsShareOfDutiesLands`, and `TestFoundScenariosLandTheBriefsShare` (`internal/lab/virtual`).
+- *Fenced without finality.* Run 2 has one liar, one restore, and links and nodes that misbehave, all of which the promise of safety allows. It needs an absence long enough for a risen source to be signed. Under our rules, any absence over an edge and the validator's slot is.
+- *Away across an epoch's edge.* Run 2 needs a process that started after run 1's disks were last written, and before the epoch. So the argument covers every absence but one that begins in an epoch's last second, after which no start owns the next epoch.
+- Both assume that nothing shows a disk to be current. A counter in hardware would end them.
+
+**Fix.** Only of what was said. The status asked the absent members to come back, although one that has been down since an earlier epoch comes back fenced. It and the runbook now say so, and that only finality or a vouch helps then.
+
+**The first forecast** is [described with the search](../evidence/recovery-rules.md#the-forecast-as-tried). It was run again on `c99aaf23`, with each run's first epoch exempted, and failed seven fault scenarios in virtual time:
+
+| Scenarios | Lost | Why |
+|---|---|---|
+| born-early, early-by-part-of-a-slot, slow-clock-and-no-beacon, slow-restart-same-slot | from the second epoch on | An epoch has one slot. The opening is all of it, so no forecast is ever written, and no plan either |
+| everything-at-once | slot 12 | Finality resumes, so the forecast's source is wrong, and nothing else may be planned in the first slot |
+| most-clocks-wrong | slot 8 | Members started in slot 1, too late to write a forecast |
+| rolling-restart | slot 8 | By its events, one member started in slot 5, too late for a forecast, and another in slot 8 |
+
+**The second forecast** mends those causes. It is the commit "Try a forecast of the next epoch's plan (M14)", and the next commit removes it.
+A forecast counts only if it was *sealed* in the epoch's last slot. So only a process that has sealed it, or started in that slot, must keep to it or wait. A validator that is forecast for the first slot goes by the old rules.
+
+| Scenario, in virtual time | Possible duties landed |
+|---|---|
+| all-restart-at-the-edge, dead-member-and-restart-at-the-edge | all 213 |
+| the three of `scenarios/brief/` without finality | 94% |
+| clocks-put-right, away-two-slots, restart-as-finality-stops | 71%, 42% and 41%: no gain |
+| finality-comes-and-goes | all 432, where the first forecast lost 8 |
+| **most-clocks-wrong**, a fault scenario | fails: 169 of 213 eligible |
+| **`scenarios/costs/empty-disk-before-the-edge.yaml`** | fails: 190 of 198 eligible, and all without a forecast |
+
+It failed no other fault scenario. Seven do not run in virtual time, and one failed in its DKG, with or without it.
+
+That commit has its rules in `recovery.pml`, under `FORECAST`. Nothing slashable was found, but the search is not complete:
+
+| Search | Result |
+|---|---|
+| three epochs, with a forecast for the second | holds in all 3,016,681 states |
+| with one for the third; beside a vouch; beside a lost signing limit and the clearing | stopped after 13, 11 and 19 million states |
+| five controls, one of them an uncleared member that takes its forecast | each breaks as it should |
+| the controls `LATE_TAKE` and `LOW_FORECAST` | stopped after 3 and 9 million states, before they broke |
+
+**Why it was not kept.** Both failures are the second argument's price. A member that starts in the last slot with no forecast must sit out the next epoch's first slot, and the scenario format counts that slot's duties as eligible.
+So the forecast breaks a promise that holds today, and still leaves six of this bug's eight cases failing.
+
+**Lead.** Seal some two seconds into the last slot, and hold only a process whose start may lie after that moment. most-clocks-wrong starts as the slot begins, and should then pass. That needs a rule of the clock for a moment within a slot, in `clock.pml` first.
+It would forgive only absences that begin in an epoch's last ten seconds and end in the next eleven. The searches above would have to be finished, and the scenarios run with real processes.
+
+**Cost.** None so far.
+
+**Tests.** Marked as expected to fail: six cases of `TestTheBriefsShareOfDutiesLands`, and two of `TestFoundScenariosLandTheBriefsShare` (`internal/lab/virtual`). `TestTheStatusSaysWhatEndsAFenceBesideADeadMember` passes.
 `scenarios/found/long-spell-without-finality.yaml` is the same at size. No test runs it, since it had not ended after five minutes of one core in virtual time.

@@ -6,7 +6,11 @@
 
 **Cause.** A member keeps to the one plan that it wrote for the epoch: one slot and one source for each validator. That is what makes an old disk safe.
 
-**Lead.** No safe rule lands 99% here: [the search of recovery's rules](../evidence/recovery-rules.md#what-no-rule-can-cure) has the argument.
-`move-later`, by which a plan that was never used moves to a later slot, is safe in that search, and should win back about half of a reshuffle's loss. It was not built.
+**The argument, checked.** Somebody who did not write [it](../evidence/recovery-rules.md#what-no-rule-can-cure) has gone through it, on paper. It holds, as a choice between two promises.
+Run 1 is a short absence, after which every duty is owed at once, with or without finality. Run 2 has no liar, and needs only restored disks and nodes that go back to a branch. The promise of safety allows both.
+So a rule that follows a validator to an earlier slot, or to a higher source, must give up the short absence. [The rival rule](../decisions/epoch-plan.md) did that for the slot.
+The argument does not cover a move to a later slot. But a new draw moves about half of the waiting validators to an earlier one, so no rule that keeps both promises lands 99% after an early reshuffle.
 
-**Tests.** Marked as expected to fail: `TestTheBriefsShareOfDutiesLands/reshuffle-early` (`internal/lab/virtual`), `TestASourceThatRisesInMidEpochCostsFewAttestations` (`internal/lab/virtual`). No safe rule lands 99% here: [the search of recovery's rules](../evidence/recovery-rules.md) has the argument.
+**Lead.** `move-later`, by which a plan that was never used moves to a later slot, is safe in that search, and should win back about half of a reshuffle's loss. It was not built.
+
+**Tests.** Marked as expected to fail: `TestTheBriefsShareOfDutiesLands/reshuffle-early` (`internal/lab/virtual`), `TestASourceThatRisesInMidEpochCostsFewAttestations` (`internal/lab/virtual`).

@@ -43,7 +43,7 @@ Each word below names one change to the rules of `c99aaf23`.
 
 ## What no rule can cure
 
-These arguments are for bugs [M14](../bugs/M14.md) and [M15](../bugs/M15.md). Check them before you rely on them.
+These arguments are for bugs [M14](../bugs/M14.md) and [M15](../bugs/M15.md). Each of those files says what a second reader has found.
 
 **Fenced without finality.**
 In run 1 the source stands at s. Member 4 is dead, and member 2 is off across a validator's slot in epoch E.
