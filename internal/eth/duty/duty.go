@@ -253,7 +253,11 @@ func ParseValue(k Kind, b []byte) (Value, error) {
 	if parse == nil {
 		return nil, fmt.Errorf("%v has no value to agree on", k)
 	}
-	return parse(b)
+	value, err := parse(b)
+	if err != nil {
+		return nil, err // and never a nil pointer of the value's type, which would pass for a value
+	}
+	return value, nil
 }
 
 // differs names a field that is not what it should be.
