@@ -144,7 +144,10 @@ func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 	}
 	// The erasure comes last: other operators can make it take seconds, and so outlast timed.
 	err = errors.Join(f.lookUp(timed, unknown, true), f.checkDoppelgangers(timed))
-	return waiting, errors.Join(err, f.erase(f.Proofs.Proved(ctx, replaced, f.epoch)))
+	// But nobody answers for an epoch that has ended, and to wait in vain would cost us the next epoch's first poll.
+	inEpoch, stop := context.WithTimeout(ctx, f.Chain.Start(f.Chain.FirstSlot(f.epoch+1)).Sub(f.Now()))
+	defer stop()
+	return waiting, errors.Join(err, f.erase(f.Proofs.Proved(inEpoch, replaced, f.epoch)))
 }
 
 func (f *ChainFollower) erase(proved []*sharedb.CertifiedShare) error {
