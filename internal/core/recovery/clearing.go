@@ -75,6 +75,7 @@ func (m *Machine) takeBackClearings(before Testimony, now Watermarks) {
 		}
 		if slices.ContainsFunc(now[id], wasLost) {
 			m.Guard.Unclear(v)
+			m.since.takenBack[id] = m.since.epoch
 			m.orderSave()
 		}
 	}
@@ -88,9 +89,12 @@ func (m *Machine) takeTestimonies() {
 }
 
 // heedsPlans reports whether a member's plans count. One that speaks version 9 plans with no clearing, so also from a disk
-// that has lost its signing limit.
+// that has lost its signing limit. And if our clearing was wrong, so were our fellows'. They have until the end of the
+// next epoch to get the entry that we have.
 func (m *Machine) heedsPlans(v *cluster.Validator, version9 bool) bool {
-	return !version9 || m.Guard.Cleared(v)
+	epoch, takenBack := m.since.takenBack[v.GenerationID()]
+	suspect := version9 || takenBack && m.since.epoch <= epoch+1
+	return !suspect || m.Guard.Cleared(v)
 }
 
 // clearByFellows clears a generation once 2f+1 other members have reported a plan for one epoch after the start's.

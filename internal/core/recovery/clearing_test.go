@@ -225,3 +225,26 @@ func TestAWatermarkThatTheWitnessesHaveShownTakesNoClearingBack(t *testing.T) {
 	o.hearsWitnesses(recovery.Testimony{Shown: o.watermarks(2), Later: o.watermarks(2, 7)})
 	o.allows(65, 5, nil)
 }
+
+// The fellows were cleared as wrongly as we were, and each learns of it at its own time.
+func TestFellowsThatHaveYetToLearnOfAnOldWatermarkGiveNoClearingAndNoPlanBack(t *testing.T) {
+	o := restored(t, 53)
+	o.hearsWitnesses(recovery.Testimony{})
+	o.runTo(60, midSlot)
+	o.plans(65, 5)
+	o.hearsWitnesses(recovery.Testimony{Later: o.watermarks(5)})
+	for _, epoch := range []duty.Epoch{6, 7, 8} {
+		slot := o.chain.FirstSlot(epoch) + 5
+		if epoch > 6 {
+			o.runTo(slot-5, midSlot)
+			o.refuses(slot, epoch-1)
+		}
+		o.hearsPlan(slot, epoch-1, 2, 3, 4)
+		o.receives(&wire.Confirmations{Plans: planOf(o.validator(0), slot, epoch-1)}, 2, 3, 4)
+		if epoch < 8 {
+			o.allows(slot, epoch-1, slashing.ErrFenced)
+		} else {
+			o.allows(slot, epoch-1, nil) // by now they know all that we do, and plan all the same
+		}
+	}
+}

@@ -133,3 +133,35 @@ func TestNewMembersTellRestoredWitnessesThatCannotAskThem(t *testing.T) {
 		startAll(n, 1, 2, 3, 4)
 	})
 }
+
+// Each looks at its log at another moment of the slot, while the others still have their plans.
+func TestRestoredWitnessesThatLearnOfAStopInTurnDoNotClearEachOther(t *testing.T) {
+	t.Parallel()
+	besideABystander(t, func(n *virtual.Network, secret *tbls.SecretKey, importWith func(duty.Watermark)) {
+		importWith(duty.Watermark{})
+		n.RunTo(28.7)
+		restore := takeImages(n, 1, 2, 3, 4)
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			_, outcome, err := p.Stop(ctx, []*tbls.SecretKey{secret})
+			return outcome, err
+		})
+		n.RunTo(34)
+		killAll(n, 1, 2, 3, 4, 5)
+		restore()
+		startAll(n, 1, 2, 3, 4)
+		for id := uint32(1); id <= 4; id++ {
+			n.RunTo(35 + 0.2*float64(id))
+			killAll(n, id)
+			startAll(n, id)
+		}
+		n.RunTo(41)
+		startAll(n, 5)
+		n.RunTo(45)
+		last := n.Epoch()
+		n.RunTo(56)
+		votes := votesOfTheImport(n)
+		if voted := votes[len(votes)-1].Target.Epoch; voted > last {
+			n.T.Errorf("they have voted in epoch %d, and the bystander was back before epoch %d", voted, last)
+		}
+	})
+}
