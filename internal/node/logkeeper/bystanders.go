@@ -39,6 +39,19 @@ func bystandersOf(state *poollog.State) (bystanders []manifest.OperatorRecord) {
 	return bystanders
 }
 
+// briefStanding is all that another operator needs of a bystander's standing. Such calls come several times in an epoch,
+// and would otherwise have each operator read an idle log again and again.
+func (c call) briefStanding() (_ poollog.Standing, isEnough bool) {
+	if c.served == nil {
+		return poollog.Standing{}, false
+	}
+	s := c.served.summary.Load()
+	if s == nil || !s.directory.lists(c.caller) || slices.Contains(s.witnesses, c.Self.Member()) {
+		return poollog.Standing{}, false
+	}
+	return poollog.Standing{Head: s.head, Notices: s.notices}, true
+}
+
 // Inform gives one of a pool's operators the entries that it lacks. Its log may be too old to name anybody who has them.
 func (k *Keeper) Inform(ctx context.Context, id manifest.Digest, other manifest.OperatorRecord) error {
 	p := k.pools()[id]
@@ -52,12 +65,17 @@ func (k *Keeper) Inform(ctx context.Context, id manifest.Digest, other manifest.
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	standing, err := askOne(conn, keyapi.Standing, keyapi.None{})
+	// An honest copy needs each entry once, but for the takeovers that come with each offer. A liar may never catch up.
+	allowance := 2 * int(p.brief().head.Height)
 	for theirs := standing.Head; err == nil && p.brief().head.AheadOf(theirs); {
 		var entries []poollog.Decided
 		err = p.with(func(log *poollog.Log) error {
 			entries = log.After(theirs, keyapi.OfferBytes)
 			return nil
 		})
+		if allowance -= max(1, len(entries)); allowance < 0 {
+			return errors.New("it keeps asking for entries that it has had")
+		}
 		before := theirs
 		if err == nil {
 			theirs, err = askOne(conn, keyapi.Offer, entries)
