@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
@@ -59,5 +60,19 @@ func TestAnImportIsNotHeldUpByAThiefThatHasForeseenIt(t *testing.T) {
 		if c := w.pool.Validators()[0]; w.pool.State().HasFullerImport(c.Ticket, c.ImportName()) {
 			w.Errorf("the members still wait")
 		}
+	})
+}
+
+func TestAnImportFailsIfItsLastWordDoesNotReachAWaitingMember(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := oneKey()
+		w.done(w.importKeys(keys, 0))
+		later := outcomes(w.pool.Validators()[0])
+		later[0].Watermark.Target += 1 << 40
+		w.ok(w.hotKey().append(poollog.Change{Watermarks: later}))
+		w.pass(5)
+		w.clearDoppelgangerChecks()
+		w.setDoppelganger(1, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking})
+		w.cutAt(keyapi.LastWord.Name, nil, func() { w.fails("import the key again", must(w.importKeys(keys, 0))) })
 	})
 }

@@ -261,7 +261,8 @@ func (p *Pool) mayGiveUp(v *validator) bool {
 	// A certificate needs every member's receipt.
 	lacksReceipt := p.certificateOf(last) == nil && holders < len(last.members())
 	enoughAnswer := holders+shareless >= last.threshold()
-	return (lost || lacksReceipt && enoughAnswer) && p.lacksDeposit(v) && !p.inService(v)
+	mayHaveDeposit := !p.lacksDeposit(v) || p.deposits[v.PublicKey] != 0 // here a row counts with no seal
+	return (lost || lacksReceipt && enoughAnswer) && !mayHaveDeposit && !p.inService(v)
 }
 
 // borrowsKey reports whether a ticket with no certificate names the key of one that has. A thief of the hot key can log

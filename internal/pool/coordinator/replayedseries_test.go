@@ -51,3 +51,46 @@ func TestApplyingAPolicyForgetsNoOwedScheduleSilently(t *testing.T) {
 		}
 	})
 }
+
+// The draft from another folder is a series too, and is cut short as well.
+func TestASecondUnfinishedSeriesHidesNothingThatTheFirstOwes(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		const later = 100_000
+		must(w.pool.SetPolicy(w.Context(), later, func(p *manifest.Policy) { p.FeeRecipient = duty.Address{3} }))
+		w.refused("canceled", w.changeGraffitiAround(func(_ *world, interrupt context.CancelFunc) { interrupt() }))
+		w.reopen(w.store())
+		first := poollog.PoolPolicy{From: 50, Policy: w.pool.State().PolicyAt(manifest.Digest{}, 50)}
+		second := poollog.PoolPolicy{From: 60, Policy: first.Policy}
+		second.Policy.GasLimit = 20_000_000
+		ctx, interrupt := context.WithCancel(w.Context())
+		defer interrupt()
+		w.pool.Progress = func(step string, done, _ int) {
+			if step == "appending the mandates" && done == 1 {
+				interrupt()
+			}
+		}
+		drafts := must(poollog.Draft(w.pool.State(), poollog.Order{Policy: &first}, poollog.Order{Policy: &second}))
+		poollog.SignAll(drafts, w.bothKeys().guardians...)
+		w.refused("canceled", w.pool.Apply(ctx, drafts))
+		w.reopen(w.store())
+		_, err := w.pool.SetPolicy(w.Context(), 0, func(p *manifest.Policy) { p.Graffiti = "third" })
+		w.refused("due in epoch 100000,", err)
+		w.refused("due in epoch 60,", err)
+	})
+}
+
+func TestAChangeOfPolicyThatIsCutShortTwiceLosesNoSchedule(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		const later = 100_000
+		scheduled := duty.Address{3}
+		must(w.pool.SetPolicy(w.Context(), later, func(p *manifest.Policy) { p.FeeRecipient = scheduled }))
+		for range 2 {
+			w.refused("canceled", w.changeGraffitiAround(func(_ *world, interrupt context.CancelFunc) { interrupt() }))
+			w.reopen(w.store())
+		}
+		must(w.pool.SetPolicy(w.Context(), 0, newGraffiti))
+		if got := w.pool.State().PolicyAt(manifest.Digest{}, later).FeeRecipient; got != scheduled {
+			w.Errorf("the fees will go to %v", got)
+		}
+	})
+}

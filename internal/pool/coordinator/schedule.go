@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
@@ -47,10 +48,7 @@ func (p *Pool) seriesCoveredBy(mandates []poollog.Mandate) (paths []string) {
 		return nil
 	}
 	staysOwed := func(owed poollog.Mandate) bool {
-		return owed.Policy != nil && !p.log.HasMandate(owed.Digest()) &&
-			!slices.ContainsFunc(mandates, func(m poollog.Mandate) bool {
-				return m.Policy != nil && m.Policy.From == owed.Policy.From
-			})
+		return owed.Policy != nil && !p.log.HasMandate(owed.Digest()) && !orderPolicyFrom(mandates, owed.Policy.From)
 	}
 	for _, path := range manifest.Files(p.path(unfinishedPolicyDir)) {
 		file, err := poollog.LoadMandateFile(path)
@@ -61,14 +59,20 @@ func (p *Pool) seriesCoveredBy(mandates []poollog.Mandate) (paths []string) {
 	return append(paths, p.seriesPath(mandates))
 }
 
+func orderPolicyFrom(mandates []poollog.Mandate, epoch duty.Epoch) bool {
+	return slices.ContainsFunc(mandates, func(m poollog.Mandate) bool { return m.Policy != nil && m.Policy.From == epoch })
+}
+
 // forgetSeries comes after a change of policy that was drafted with all that is owed.
 func (p *Pool) forgetSeries() error { return os.RemoveAll(p.path(unfinishedPolicyDir)) }
 
 // OwedPolicies returns the scheduled policies that an unfinished change has ended, and has yet to bring back.
 // If overtaken is set, somebody else has changed the policy since, so they may no longer be wanted as they are.
-// It is also set for a series that this hot key did not keep.
+// It is also set for a series that this hot key did not keep, and if the last series leaves out what an earlier one owes.
 func (p *Pool) OwedPolicies() (owed []poollog.PoolPolicy, overtaken bool, _ error) {
 	state := p.State()
+	var last []poollog.Mandate     // the series that nothing has overtaken
+	var stale []poollog.PoolPolicy // what the others owe
 	for _, path := range manifest.Files(p.path(unfinishedPolicyDir)) {
 		file, err := poollog.LoadMandateFile(path)
 		if err != nil {
@@ -82,17 +86,20 @@ func (p *Pool) OwedPolicies() (owed []poollog.PoolPolicy, overtaken bool, _ erro
 		if inForce < 1 {
 			continue
 		}
-		owed, overtaken = nil, series[inForce-1].Digest() != p.lastPolicyMandate()
-		overtaken = overtaken || path != p.seriesPath(file.Mandates)
+		isLast := series[inForce-1].Digest() == p.lastPolicyMandate() && path == p.seriesPath(file.Mandates)
+		var rest []poollog.PoolPolicy
 		for _, m := range series[inForce:] {
-			owed = append(owed, *m.Policy)
-			overtaken = overtaken || m.Verify(state.Pool, state.Guardian) != nil
+			rest = append(rest, *m.Policy)
+			isLast = isLast && m.Verify(state.Pool, state.Guardian) == nil
 		}
-		if !overtaken {
-			break
+		if isLast && last == nil {
+			last, owed = series, rest
+		} else {
+			stale = append(stale, rest...)
 		}
 	}
-	return owed, overtaken, nil
+	stale = filter(stale, func(policy poollog.PoolPolicy) bool { return !orderPolicyFrom(last, policy.From) })
+	return append(owed, stale...), len(stale) > 0, nil
 }
 
 // lastPolicyMandate returns the digest of the log's last mandate that sets the pool's policy, or zero.
