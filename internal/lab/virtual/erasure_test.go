@@ -1,11 +1,9 @@
 package virtual_test
 
 import (
-	"context"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/lab/virtual"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 // A member looks at the chain at each deadline, and proofs end with their epoch. Here the last look of an epoch leaves too
@@ -19,7 +17,7 @@ func TestOldSharesAreErasedAlthoughAnEpochsLastLookComesTooLate(t *testing.T) {
 	}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(1)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) { return p.Refresh(ctx, nil) })
+		n.Pool.Do(refreshAll)
 		n.RunTo(15)
 		for i, o := range n.Operators(1, 2, 3, 4) {
 			if len(o.Shares().Replaced()) > 0 {

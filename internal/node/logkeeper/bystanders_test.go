@@ -40,13 +40,13 @@ func TestAFormerFellowThatNeverCatchesUpIsNotOfferedTheLogWithoutEnd(t *testing.
 		c.order(creation(2), 9)
 		offers := 0
 		start := c.keepers[8].Head(c.id)
-		take := func(entries []poollog.Decided) (poollog.Head, error) {
+		take := keyapi.InTurn(func(entries []poollog.Decided) (poollog.Head, error) {
 			time.Sleep(10 * time.Millisecond)
 			if offers++; offers%2 == 0 {
 				return start, nil
 			}
 			return poollog.Head{Height: 1, Entry: entries[0].Digest()}, nil
-		}
+		})
 		c.keepers[9].Dial = func(context.Context, manifest.OperatorRecord, ed25519.PrivateKey) (net.Conn, error) {
 			ours, theirs := net.Pipe()
 			go func() {
@@ -60,7 +60,7 @@ func TestAFormerFellowThatNeverCatchesUpIsNotOfferedTheLogWithoutEnd(t *testing.
 					case keyapi.Standing.Name:
 						_ = keyapi.Standing.Serve(conn, r, keyapi.InTurn(stand))
 					default:
-						_ = keyapi.Offer.Serve(conn, r, keyapi.InTurn(take))
+						_ = keyapi.Offer.Serve(conn, r, take)
 					}
 				}
 			}()
