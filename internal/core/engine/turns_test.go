@@ -179,6 +179,24 @@ func TestEvenAfterTheLastCallOnlyTheLeadersGoAheadCounts(t *testing.T) {
 	p.expectBlock(2, lastCall+500*time.Millisecond)
 }
 
+// One member of 4 is dead, and no bulk fits in a turn. The last call's proposal reaches one member too late, and it
+// leaves the round. It is alone, so nobody has to follow it. But the two others are no quorum.
+func TestBesideADeadMemberNobodyWaitsInARoundThatAnotherHasLeft(t *testing.T) {
+	t.Parallel()
+	p := newProposal(t, 4, largeBlock)
+	p.setLag(100 * time.Millisecond)
+	p.build = 1100 * time.Millisecond
+	p.kill(p.leaders[3])
+	p.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
+		if m, ok := f.(*wire.Consensus); ok && m.Instance == p.id && from == p.leaders[1] && to == p.leaders[0] &&
+			m.Round == 2 && m.Type != qbft.RoundChange {
+			return nil
+		}
+		return f
+	}
+	p.expectBlock(3, 3500*time.Millisecond)
+}
+
 // Each frame takes 10 to 70 ms, on links with no limit. Jitter is no queue, and must not keep the windows small.
 func TestALargeBulkIsNotSlowedByJitter(t *testing.T) {
 	t.Parallel()
