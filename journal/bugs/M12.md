@@ -13,7 +13,7 @@ A member that objects to a block stays for the others' votes, unless over 2f off
 Our first try counted no leader that was passed over. That shortened the honest round after two silent liars, and the slowest duty of `far.yaml` in virtual time went from 1,624 to 2,002 ms.
 
 **Cost.** Where little time is left, an honest leader on a cold link loses its round sooner than before. An outbid block can cost a timer, where it cost only a round change.
-What is left when not even f shortest turns fit is [M27](M27.md).
+In `stalling-leaders-of-seven` the slowest block lands only some 40 ms before its deadline. What is left when not even f shortest turns fit is [M27](M27.md).
 
 **Tests.** `TestFoundScenariosPassTheAudit/stalling-leaders-of-seven` and `-of-ten`, and `TestTheBriefsShareOfDutiesLands/stalling-leaders` (`internal/lab/virtual`).
 `TestFStallingLeadersLeaveTheNextOneItsTime`, `TestALiarThatTellsTwoOffersCannotLoseAGloasBlock`, `TestNoLiarsOffersLoseAGloasBlock` and `TestTwoLiarsCannotUseUpASlotAfterAnHonestLeaderWasPassedOver` (`internal/core/engine`).

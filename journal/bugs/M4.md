@@ -12,6 +12,8 @@ The first f leaders' turns end before it. So if an honest leader's copies fit in
 The last call is at 3 s of 4 on near links, and comes as early as 2.5 s on far ones. No frame has changed. Members of earlier releases heed a go-ahead at once, so a committee has this fix only when under f + 1 of its members are old.
 
 **A wrong guess.** We first put the last call at 3 s on all links. On `home.yaml` blocks then landed at about 3.4 s, and 5 of 62 were lost: one to a late round, and four while the machine was overloaded.
+The next form lost 1 of 62, in a committee of 4 with a dead member. We think that one member had left the last round alone, while the two others waited for it: the logs do not show the rounds, but a test of that case lost its block too.
+So a member now leaves a round once those that have left it and the dead are more than f.
 
 **What is left.** Once the members have signed, no other block may be. So a block outlives a faulty leader only if f others hold it by then.
 
@@ -30,7 +32,16 @@ A faulty member must then be the one that leads at the last call. One that crash
 
 **Lead.** Not tried: the first f + 1 leaders all send their bulks as soon as they are built, or a holder passes pieces on.
 
-**Cost.** A large block whose copies fit in no turn lands at about 3 s, where it landed before 2 s. A real chain may orphan such a block, and attesters that wait only 2 s do not see it.
+**Cost.** A large block whose copies fit in no turn lands at about 3 s, where it landed before 2 s. A real chain may orphan such a block, and attesters that wait only 2 s do not see it: on `home.yaml` no vote names our own block any more.
+One run each, with real processes and seed 7701, on a machine that was busy with other work. The runs after the fix have a dealer's keys, and `lossy.yaml` ran before the rule on members that have left.
+
+| | Possible duties, before | after | Eligible proposals, before and after | Their p99 in ms, before | after |
+|---|---|---|---|---|---|
+| `home.yaml` | all 2,686 | all 2,686 | all 62 | 1,858 | 3,482 |
+| `lossy.yaml` | 7,835 of 7,874 | 7,853 | all 63 | 1,180 | 1,273 |
+| `far.yaml` | all 1,984 | all 1,984 | all 64 | 884 | 898 |
+
+Twelve operators on those home links, of which three ran `c99aaf23` and three `f14934ad`, landed all 32 proposals and all 48 attestations. That too was before the rule on members that have left.
 
 **Tests.** In `internal/core/engine`: `TestNoCrashOfTheLeaderLosesALargeBlock` and `...OnFarLinks`, `TestALyingLeaderCannotHaveABlockSignedThatNobodyElseHolds`, `TestOnlyTheLeadersGoAheadCounts`, and those of `turns_test.go`.
 `TestTheBriefsShareOfDutiesLands/go-ahead` and `TestFoundScenariosPassTheAudit/leader-dies-after-go-ahead` (`internal/lab/virtual`). `TestALargeBlockOutlivesItsLeaderInTheSimulation` (`internal/lab/sim`), whose judge now excuses no large block.
