@@ -69,6 +69,7 @@ turns    never_lost            -DF_VOTES_CUT_THE_WAIT
 turns    never_lost            -DSLOW_TAKER
 turns    in_time               -DTIMER_FOR_EACH_STEP -DF=4
 turns    in_time               -DEVERY_ROUND_COUNTS
+turns    outlasts_mute         -DNO_ROOM_FOR_MUTE_LEADERS
 turns    goal_unreached
 recovery no_double_vote        -DLATE_STARTER -DEPOCHS=1 -DSTARTS=1
 recovery no_double_vote        -DPLAN_EARLY -DLAG=0

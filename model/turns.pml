@@ -9,12 +9,21 @@
 #define F 2
 #endif
 #define DUE 40
-#define LAST_CALL 30
 /* From a proposal to a quorum's Prepares, if the bulk takes no time: the proposal, the holders' votes, the others' votes. */
 #define TO_PREPARE 3
 /* The Commits and the partials. */
 #define TO_SIGN 2
 #define ROUND_CHANGE 1
+/* The wait for a leader that proposes nothing. */
+#define MUTE 2
+
+#define USUAL_CALL 30
+#define ROOM_FOR_MUTE_LEADERS (DUE - F * (MUTE + ROUND_CHANGE) - TO_PREPARE - TO_SIGN - 1)
+#if defined(NO_ROOM_FOR_MUTE_LEADERS) || USUAL_CALL < ROOM_FOR_MUTE_LEADERS
+#define LAST_CALL USUAL_CALL
+#else
+#define LAST_CALL ROOM_FOR_MUTE_LEADERS
+#endif
 
 #define larger(a, b) ((a) > (b) -> (a) : (b))
 #define share(from, leaders) ((LAST_CALL - (from)) / (leaders) - ROUND_CHANGE)
@@ -25,12 +34,12 @@
 #define GO_AHEAD_FROM LAST_CALL
 #endif
 
-bool never_lost = true, in_time = true, goal_unreached = true;
+bool never_lost = true, in_time = true, outlasts_mute = true, goal_unreached = true;
 
 init {
 	short built, copy; /* when the nodes have built their blocks, and how long an honest leader takes for f copies */
 	short now, end, ready, turns, faultyLeft = F, faulty = F;
-	bool odd, fits, landed, lost, lateLiar, honestFailed;
+	bool odd, fits, landed, lost, lateLiar, honestFailed, stalled;
 
 	/* An odd block is an honest leader's that the others will not vote for in time: the only large one, or an outbid one. */
 	if :: odd = true :: skip fi;
@@ -46,6 +55,8 @@ init {
 		/* A round that begins well before the last call ends before it, however many leaders there have been. */
 		turns = (LAST_CALL - now > TO_PREPARE + ROUND_CHANGE -> larger(faultyLeft, 1) : faultyLeft);
 		end = (turns > 0 -> now + larger(share(now, turns), TO_PREPARE) : DUE);
+		/* A turn in which the go-ahead begins to count has room for the votes on it. */
+		end = (turns > 0 && now < LAST_CALL && end > LAST_CALL -> LAST_CALL + TO_PREPARE : end);
 #ifdef TIMER_FOR_EACH_STEP
 		end = now + TO_PREPARE + (DUE - now) / larger(2, faultyLeft + 1);
 #endif
@@ -55,8 +66,9 @@ init {
 			faulty--;
 			lateLiar = lateLiar || faultyLeft <= 0 && honestFailed;
 			if
-			:: end > GO_AHEAD_FROM -> lost = true
-			:: true -> select (now : now .. end)
+			:: end > GO_AHEAD_FROM -> lost = true; stalled = true
+			:: true -> select (now : now .. end); stalled = true
+			:: true -> now = now + MUTE
 			fi
 		:: odd && faultyLeft > 0 && now == built ->
 			odd = false;
@@ -90,10 +102,12 @@ init {
 	never_lost = !fits || !lost;
 	/* However slow the copies are, the block lands unless they cost an honest leader its turn and a faulty one is last. */
 	in_time = landed || lateLiar && !fits;
+	/* Faulty leaders that propose nothing cost no block, whenever they come. */
+	outlasts_mute = landed || stalled;
 	goal_unreached = !lost;
 #ifdef PROPERTY
 	assert(PROPERTY)
 #else
-	assert(never_lost && in_time)
+	assert(never_lost && in_time && outlasts_mute)
 #endif
 }

@@ -9,7 +9,7 @@ The simulation's excuse for this was in no contract. Breaks P4, and P22 of [the 
 
 **Fix.** One design with [M5](M5.md) and [M12](M12.md), in `engine/turns.go` and `model/turns.pml`. A member heeds only the present leader's go-ahead, and only from the *last call*.
 The first f leaders' turns end before it. So if an honest leader's copies fit in a turn, no faulty member leads when a go-ahead counts.
-The last call is at 3 s of 4 on near links, and comes as early as 2.5 s on far ones. No frame has changed. Members of earlier releases heed a go-ahead at once, so a committee has this fix only when under f + 1 of its members are old.
+The last call is at 3 s of 4 on near links, and comes as early as 2.5 s on far ones, or sooner by [M51](M51.md). No frame has changed. Members of earlier releases heed a go-ahead at once, so a committee has this fix only when under f + 1 of its members are old.
 
 **A wrong guess.** We first put the last call at 3 s on all links. On `home.yaml` blocks then landed at about 3.4 s, and 5 of 62 were lost: one to a late round, and four while the machine was overloaded.
 The next form lost 1 of 62, in a committee of 4 with a dead member. We think that one member had left the last round alone, while the two others waited for it: the logs do not show the rounds, but a test of that case lost its block too.
