@@ -1,18 +1,15 @@
 # M20: A committee that restarts can wait for its clearing with no member down
 
-**Status.** Open where over f witnesses are down. Fixed for members that were running at a takeover. It came with the fix of [S1](S1.md), and is listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Open. It came with the fix of [S1](S1.md), and is listed under the README's [known issues](../../README.md#known-issues).
 
 **How it showed.** [The fifth check](../evidence/fifth-check.md) restarted a committee after a takeover. All four members then ran, the chain finalised, and the validator signed nothing until a person ran `pool refresh`.
-In virtual time, two of four restarts with intact disks in the takeover's epoch were enough. Two restarts while over f witnesses are down do the same, until the witnesses return.
-With 5 of 13 witnesses dead, `scenarios/bench/witnesses-away.yaml` lands 396 of 1,044 possible duties, where c99aaf23 landed all. That was measured with real processes before and after the fix below, and is the same. Breaks P4, P9, P15, P16 and P50 of [the promises](../evidence/promises.md).
+In virtual time, two of four restarts with intact disks in the takeover's epoch are enough. Two restarts while over f witnesses are down do the same, until the witnesses return.
+With 5 of 13 witnesses dead, `scenarios/bench/witnesses-away.yaml` lands 396 of 1,044 possible duties, where c99aaf23 landed all. That was measured with real processes with and without the rule below, and is the same. Breaks P4, P9, P15, P16 and P50 of [the promises](../evidence/promises.md).
 
-**Cause.** A takeover may have dropped a watermark, so it put every earlier share in doubt. Only 2f + 1 other members that plan end a doubt, or stand in for the witnesses, and two uncleared members of four leave only two.
+**Cause.** A takeover may have dropped a watermark, so it puts every earlier share in doubt. Only 2f + 1 other members that plan end a doubt, or stand in for the witnesses, and two uncleared members of four leave only two.
 
-**Fix**, for the takeover: rule 7 of [model/clearing](../../model/clearing/README.md). A member that is cleared while its log has a takeover says so in its vault, and that takeover then raises no doubt.
-The model broke this at first: another image, from before the note, handed over at the dropped watermark. So a member that has just started first hears the witnesses.
-
-**Cost.** One more write of the vault for each takeover. In its start epoch and the next, a member that has not heard 2f + 1 witnesses waits up to 3 s for them, and then refuses to deal or hand over.
-If a takeover waits, it also refuses a watermark from before its start. The note rests on rule 2's assumption, that f + 1 old witnesses have heard of the takeover or are silent.
+**What was tried for the takeover.** In 3a9934b6, a member that was cleared while its log had a takeover said so in its vault, and that takeover then raised no doubt.
+That ended the wait, and held in the model, which assumes that f + 1 old witnesses have heard of a takeover or are silent. A takeover needs no word of theirs, and without it the rule got validators slashed: [S48](S48.md). So it was taken out again.
 
 **What was tried without witnesses.** Each of these rules would make something slashable that is not so now.
 
@@ -29,5 +26,6 @@ The twins rule out every other rule that goes by what the members hold, [as long
 The promise must bind images that lack it. So no member could hand over for as long after any start or pause, and a dead member could not be replaced meanwhile.
 It would not help after a longer absence, or in the marked test, where the witnesses die as the members restart. This was neither modelled nor built.
 
-**Tests.** `TestTwoRestartsAfterATakeoverNeedNoPerson` showed the takeover, and passes. Also `TestMembersThatHaveJustStartedHandOverOnlyOnceTheyHaveHeardTheWitnesses` and `TestNoHandoverFollowsAStartWhileATakeoverMayHaveDroppedItsWatermark`.
-Marked as expected to fail: `TestTwoRestartsStopNoCommitteeWhileTheWitnessesAreDown` (`internal/lab/virtual`).
+**Tests.** Marked as expected to fail: `TestTwoRestartsAfterATakeoverNeedNoPerson` and `TestTwoRestartsStopNoCommitteeWhileTheWitnessesAreDown` (`internal/lab/virtual`).
+
+**Attacked.** By running: S48. To note a takeover only once 2f + 1 old witnesses have it would narrow that to a loss of over f of their logs, which the doubt survives for these images. So it was not built.

@@ -9,7 +9,7 @@ import (
 const generations = 4
 
 // lineage is one key through several generations, for any f. That is too much to search, so it is walked at random.
-// It has rules 1 to 4 and 7 as the product keeps them, and the zero value of each switch is the rule.
+// It has rules 1 to 4 as the product keeps them, and the zero value of each switch is the rule.
 //
 // There are 3f+2 operators, of which f lie. Each generation leaves one out. A generation that is dealt again gets one
 // more watermark, and a member may get its share of any certified generation at any time.
@@ -23,7 +23,6 @@ type lineage struct {
 	anyGenerationsPlan  bool // a plan for another generation ends a doubt
 	takeoverIgnored     bool
 	dealingEndsTakeover bool // a share that is dealt again after a takeover is not in doubt
-	notesUncleared      bool // a member notes a takeover for all of its shares
 	fewFellows          bool
 	poolVouchClears     bool
 	vouchForStoreAlone  bool // a person vouches for a current store, whatever the vault
@@ -227,11 +226,6 @@ func (w *walk) act(i uint8, draw, g int, watermark uint8) {
 		}
 		if w.log.takeover != 0 && h.takeoverSeen == 0 {
 			h.takeoverSeen = w.epoch
-		}
-		for g := range generations { // rule 7
-			if h.low[g] != 0 && h.limit[g] == 0 && (w.cleared(h, g) || w.notesUncleared) {
-				h.dealtUnder[g] = w.log.takeover
-			}
 		}
 	case draw < 21:
 		if w.poolVouchClears || !h.oldStore && (!h.oldVault || w.vouchForStoreAlone) {

@@ -20,7 +20,6 @@ func TestLineage(t *testing.T) {
 		"rule 2 takeoverIgnored":     {takeoverIgnored: true},
 		"rule 2 dealingEndsTakeover": {dealingEndsTakeover: true},
 		"rule 3 fewFellows":          {fewFellows: true},
-		"rule 7 notesUncleared":      {notesUncleared: true},
 		"poolVouchClears":            {poolVouchClears: true},
 		"vouchForStoreAlone":         {vouchForStoreAlone: true},
 	} {

@@ -16,8 +16,7 @@ type GenerationBounds struct {
 	// known. Another image of this operator may have had another watermark than LowWatermark.
 	FirstEpoch duty.Epoch
 	// DealtUnder is the number of the pool's last takeover before the generation was first dealt, or zero.
-	// It rises to each later one under which we are cleared, and have no limit. So no takeover up to that one can have
-	// dropped a handover that we have helped with, and forgotten.
+	// No takeover up to that one can have dropped a handover of the generation.
 	DealtUnder uint64
 }
 

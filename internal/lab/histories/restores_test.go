@@ -92,15 +92,6 @@ func (p *process) Testify(t recovery.Testimony) {
 	p.w.locked(p.w.look)
 }
 
-func (p *process) ClearedOf(generations []cluster.Validator) (cleared []cluster.GenerationID) {
-	for i := range generations {
-		if p.fence.guard.Cleared(&generations[i]) {
-			cleared = append(cleared, generations[i].GenerationID())
-		}
-	}
-	return cleared
-}
-
 // passesFence writes this epoch's plan if it may, and reports whether the process could sign with a sharing now.
 func (p *process) passesFence(s *sharing, bounds cluster.GenerationBounds) bool {
 	if p.fence == nil {

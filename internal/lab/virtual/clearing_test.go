@@ -50,21 +50,6 @@ func startAll(n *virtual.Network, ids ...uint32) {
 	}
 }
 
-// takeVaults copies the vaults of some operators. The result puts them back, and leaves the stores and logs as they are.
-func takeVaults(n *virtual.Network, ids ...uint32) (restore func()) {
-	var backups []virtual.Backup
-	for _, o := range n.Operators(ids...) {
-		backups = append(backups, o.BackUp())
-	}
-	return func() {
-		for i, o := range n.Operators(ids...) {
-			present := o.BackUp()
-			o.RestoreAll(backups[i])
-			o.RestoreStore(present)
-		}
-	}
-}
-
 // expectUncleared asks operator 1.
 func expectUncleared(n *virtual.Network, fix string) {
 	n.T.Helper()
@@ -211,7 +196,6 @@ func TestATakeoverLeavesInDoubtOnlyThoseWithNoPlanSince(t *testing.T) {
 			options := virtual.Options{Scenario: "{slots_per_epoch: 8, slots: 48}", Allow: mayMissDuties}
 			virtual.Run(t, options, func(n *virtual.Network) {
 				n.RunTo(2)
-				restoreVaults := takeVaults(n, 1, 2, 3)
 				takeOver(n)
 				next := 8
 				if planned {
@@ -219,9 +203,6 @@ func TestATakeoverLeavesInDoubtOnlyThoseWithNoPlanSince(t *testing.T) {
 				}
 				n.RunTo(float64(next) - 0.5)
 				killAll(n, 1, 2, 3, 4)
-				if !planned {
-					restoreVaults()
-				}
 				startAll(n, 1, 2, 3)
 				if !planned {
 					n.ExpectNoneLanded(next, next+10)

@@ -2,7 +2,6 @@ package virtual_test
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -16,11 +15,10 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
-// restartTwoAfterATakeover leaves four running members on a chain that finalises. The takeover drops nothing.
-// The disks are intact, unless the two get their vaults from before it.
-func restartTwoAfterATakeover(n *virtual.Network, oldVaults bool) {
+// restartTwoAfterATakeover leaves four running members with intact disks, on a chain that finalises.
+// The takeover drops nothing.
+func restartTwoAfterATakeover(n *virtual.Network) {
 	n.RunTo(2)
-	restoreVaults := takeVaults(n, 1, 2)
 	options := coordinator.TakeoverOptions{Cost: vault.Light, Confirm: func([]poollog.Decided) error { return nil }}
 	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
 		_, err := p.TakeOver(ctx, options)
@@ -28,9 +26,6 @@ func restartTwoAfterATakeover(n *virtual.Network, oldVaults bool) {
 	})
 	n.RunTo(5.5)
 	killAll(n, 1, 2)
-	if oldVaults {
-		restoreVaults()
-	}
 	startAll(n, 1, 2)
 }
 
@@ -38,27 +33,10 @@ var sixEpochs = virtual.Options{Scenario: "{slots_per_epoch: 8, slots: 48}", All
 
 func TestTwoRestartsAfterATakeoverNeedNoPerson(t *testing.T) {
 	t.Parallel()
+	known.Bug(t, "M20", `0 of the \d+ duties of slots 32 to`)
 	virtual.Run(t, sixEpochs, func(n *virtual.Network) {
-		restartTwoAfterATakeover(n, false)
+		restartTwoAfterATakeover(n)
 		n.ExpectAllLanded(32, 48)
-	})
-}
-
-// The members may be from before a takeover, under which an earlier image has noted that it had handed nothing over.
-func TestMembersThatHaveJustStartedHandOverOnlyOnceTheyHaveHeardTheWitnesses(t *testing.T) {
-	t.Parallel()
-	virtual.Run(t, apart("{at: 8.5, for: 6, do: partition, who: {ids: [1, 2, 3, 4]}}"), func(n *virtual.Network) {
-		nameWitnesses(n)
-		n.RunTo(9)
-		killAll(n, 1, 2)
-		startAll(n, 1, 2)
-		outcome, err := n.Pool.Try(refreshAll)
-		if said := fmt.Sprint(outcome, err); !strings.Contains(said, "witnesses have answered us") {
-			n.T.Errorf("the refresh says: %s", said)
-		}
-		n.RunTo(17)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) { return p.Resume(ctx) })
-		n.ExpectAllLanded(32, 56)
 	})
 }
 
@@ -77,7 +55,7 @@ func TestTwoRestartsStopNoCommitteeWhileTheWitnessesAreDown(t *testing.T) {
 func TestThePoolsStatusNamesTheCureForMembersInDoubt(t *testing.T) {
 	t.Parallel()
 	virtual.Run(t, sixEpochs, func(n *virtual.Network) {
-		restartTwoAfterATakeover(n, true)
+		restartTwoAfterATakeover(n)
 		n.RunTo(32.5)
 		pool, node := n.Pool.Onlooker()
 		defer func() { _ = pool.Close() }()

@@ -35,8 +35,6 @@ type Host interface {
 	Placed() bool
 	// Testify takes a pool's testimony, and again whenever that has changed. It may wait.
 	Testify(recovery.Testimony)
-	// ClearedOf returns those of some generations that are cleared now. It may wait.
-	ClearedOf([]cluster.Validator) []cluster.GenerationID
 }
 
 // Asker is safe for concurrent use.
@@ -111,7 +109,6 @@ func (a *Asker) runUntilNextStart(ctx context.Context, start uint64) {
 	for {
 		for _, pool := range a.logs.Pools() {
 			a.noteTakeover(pool)
-			a.noteCleared(pool)
 			if !followed[pool] {
 				followed[pool] = true
 				working.Go(func() { a.follow(ctx, start, pool) })
@@ -138,6 +135,17 @@ func (a *Asker) slotLength() time.Duration {
 	return time.Second
 }
 
+// noteTakeover saves in which epoch we first had a takeover. If that fails, the takeover only counts as later.
+func (a *Asker) noteTakeover(pool manifest.Digest) {
+	takeover := a.logs.Authority(pool).Takeover
+	chain := a.host.Chain()
+	if takeover <= a.shareDB.Contents().Pools[pool].Takeover.Number || chain == nil || !a.host.Placed() {
+		return
+	}
+	slot, _ := chain.SlotAt(a.host.Now().Add(2 * recovery.LargestSkew)) // by the fastest healthy clock
+	_ = a.shareDB.Update(func(c *sharedb.Contents) bool { return c.NoteTakeover(pool, takeover, chain.EpochOf(slot)) })
+}
+
 // follow gets a pool's testimony for one start, and keeps it up to date with our log.
 func (a *Asker) follow(ctx context.Context, start uint64, pool manifest.Digest) {
 	var t recovery.Testimony
@@ -156,7 +164,7 @@ func (a *Asker) follow(ctx context.Context, start uint64, pool manifest.Digest) 
 				Takeover: uint64(log.Takeover), Dropped: c.LastDropped(log),
 			}
 			a.host.Testify(t)
-			a.setHeard(t, h)
+			a.setHeard(start, h.States)
 		})
 		if !slices.Contains(a.logs.Pools(), pool) {
 			a.setWait(pool, nil)

@@ -3,10 +3,8 @@ package clearing
 import (
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/node/logkeeper"
 )
 
 // hearing says after which start enough of a pool's witnesses have answered.
@@ -14,14 +12,15 @@ type hearing struct {
 	start uint64
 	// undecided is the last entry of our log then, if a witness had locked an import as the next. That may be decided.
 	undecided *manifest.Digest
-	// mayBeDropped has the watermarks that were shown, if a takeover was waiting then. That may be decided.
-	mayBeDropped recovery.Watermarks
 }
 
 // HeardLog returns a pool's log if it has every import that was decided before the last start. Until the witnesses have
 // shown that, it returns nil, since the log may be from an old disk.
 func (a *Asker) HeardLog(pool manifest.Digest) *poollog.State {
-	heard, isHeard := a.hearingOf(pool)
+	a.mu.Lock()
+	heard, isHeard := a.heard[pool]
+	isHeard = isHeard && heard.start == a.start
+	a.mu.Unlock()
 	if !isHeard {
 		return nil
 	}
@@ -32,21 +31,11 @@ func (a *Asker) HeardLog(pool manifest.Digest) *poollog.State {
 	return log
 }
 
-// hearingOf reports false until enough witnesses have answered since the last start.
-func (a *Asker) hearingOf(pool manifest.Digest) (hearing, bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	heard, isHeard := a.heard[pool]
-	return heard, isHeard && heard.start == a.start
-}
-
-func (a *Asker) setHeard(t recovery.Testimony, h logkeeper.Hearing) {
-	log := h.States[0]
-	heard := hearing{start: t.Start}
-	if h.TakeoverWaits {
-		heard.mayBeDropped = t.Shown
-	}
-	if slices.ContainsFunc(h.States[1:], func(locked *poollog.State) bool { return importsAgain(log, locked) }) {
+// setHeard takes the States of a logkeeper.Hearing.
+func (a *Asker) setHeard(start uint64, states []*poollog.State) {
+	log := states[0]
+	heard := hearing{start: start}
+	if slices.ContainsFunc(states[1:], func(locked *poollog.State) bool { return importsAgain(log, locked) }) {
 		heard.undecided = new(log.Entry)
 	}
 	a.mu.Lock()

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 )
@@ -25,20 +24,6 @@ func (d *Driver) HearWitnesses(t recovery.Testimony) {
 	} else if t.Start == d.clock.Starts() {
 		d.testimonies[t.Pool] = t
 	}
-}
-
-// ClearedOf returns those of some generations that are cleared. It first looks whether the process has stood still.
-func (d *Driver) ClearedOf(generations []cluster.Validator) (cleared []cluster.GenerationID) {
-	if !d.Running() {
-		return nil
-	}
-	d.tick()
-	for i := range generations {
-		if d.guard.Cleared(&generations[i]) {
-			cleared = append(cleared, generations[i].GenerationID())
-		}
-	}
-	return cleared
 }
 
 // passOnTestimonies gives the engine those that came before it ran.

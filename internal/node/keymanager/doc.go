@@ -31,8 +31,7 @@
 //  3. A former member signs exactly that watermark, or refuses. Its own clock and beacon node must agree with the
 //     watermark. If it has stored a limit, the watermark must lie at or over that limit, which never rises. Unless it is
 //     that very limit, it must pass rule 6 of package recovery. A member with no limit stores it before it signs. All this
-//     holds with or without a share. A member that would refuse does not deal. One that has just started first hears
-//     the witnesses, in case a takeover has dropped the watermark.
+//     holds with or without a share. A member that would refuse does not deal.
 //  4. It signs only once 2f+1 new members have proved their shares in the present epoch.
 //  5. It hands a generation over to one list of members, for good.
 //  6. 2f+1 handovers for one watermark are the certificate. A new share goes into service only if the log backs it.

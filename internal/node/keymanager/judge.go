@@ -31,12 +31,12 @@ func (j *judge) prepare() {
 	}
 	j.prepared = true
 	host := j.pc.Host
-	// An operator that has just started needs a second or so to read its beacon nodes' clocks, and to hear the witnesses.
+	// An operator that has just started needs a second or so to read its beacon nodes' clocks.
 	const (
 		longest = 3 * time.Second
 		pause   = 20 * time.Millisecond
 	)
-	for end := time.Now().Add(longest); !j.isReady() && time.Now().Before(end); {
+	for end := time.Now().Add(longest); !host.Placed() && time.Now().Before(end); {
 		time.Sleep(pause)
 	}
 	if !host.Placed() {
@@ -54,30 +54,6 @@ func (j *judge) prepare() {
 	if err := j.pc.checkPresent(j.epoch); err != nil {
 		j.unable = fmt.Errorf("our clock and our beacon node's disagree: %w", err)
 	}
-}
-
-func (j *judge) isReady() bool {
-	present, _, err := j.pc.epoch()
-	return err == nil && j.pc.Host.Placed() && j.checkHeard(cluster.GenerationID{}, present+1) == nil
-}
-
-func (j *judge) checkHeard(id cluster.GenerationID, epoch duty.Epoch) error {
-	if j.pc.CheckHandover == nil {
-		return nil
-	}
-	return j.pc.CheckHandover(j.pc.pool, id, epoch)
-}
-
-// checkNotDropped fails if a takeover may have dropped a watermark. Our vault may say, or an earlier image's may have said,
-// that we have not handed over at any such: see package node/clearing.
-func (j *judge) checkNotDropped(former *cluster.Validator, watermark duty.Watermark) error {
-	if err := j.checkHeard(former.GenerationID(), watermark.Target); err != nil {
-		return err
-	}
-	if j.pc.Logs.Head(j.pc.pool).Takeover != j.pc.log.Takeover {
-		return errors.New("the pool has just had a takeover")
-	}
-	return nil
 }
 
 // handover is what a judge decides on.
@@ -130,14 +106,11 @@ func (j *judge) decide(c *sharedb.Contents, h handover, rule6 func(*cluster.Vali
 
 	limit, stored := c.Limit(sharedb.NameBefore(next))
 	passesRule6 := func() error {
-		if err := j.checkNotDropped(&former, watermark); err != nil {
-			return err
-		}
 		err := rule6(&former, watermark)
 		if errors.Is(err, recovery.ErrUnplaced) {
 			j.unable = err
 		}
-		return cmp.Or(err, j.checkNotDropped(&former, watermark)) // rule 6 may have found that there was a start
+		return err
 	}
 	if !stored {
 		return passesRule6()

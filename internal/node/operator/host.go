@@ -55,23 +55,6 @@ func (o *operator) Testify(t recovery.Testimony) {
 	o.platform.Post(func() { o.driver.HearWitnesses(t) })
 }
 
-// ClearedOf implements clearing.Host.
-func (o *operator) ClearedOf(generations []cluster.Validator) []cluster.GenerationID {
-	answer := make(chan []cluster.GenerationID, 1)
-	o.platform.Post(func() { answer <- o.driver.ClearedOf(generations) })
-	select {
-	case cleared := <-answer:
-		return cleared
-	case <-o.platform.ctx.Done():
-		return nil
-	}
-}
-
-// checkHandover is a keymanager.Config.CheckHandover.
-func (o *operator) checkHandover(pool manifest.Digest, id cluster.GenerationID, epoch duty.Epoch) error {
-	return o.asker.CheckHandover(pool, id, epoch, o.Chain().EpochOf(o.driver.State().StartSlot))
-}
-
 // Fenced implements keymanager.Host.
 func (o *operator) Fenced() []duty.ValidatorIndex { return o.driver.State().Waiting }
 
