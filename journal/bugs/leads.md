@@ -1,15 +1,48 @@
 # Leads
 
-What was read or seen once at c99aaf23, and not reproduced then. Each became a bug with a file of its own, or is shown here to be none.
+What was read or seen once at c99aaf23, and not reproduced then. Each became a bug, or is shown here to be none, but for the first two, which nobody has traced.
 
 | Lead | Verdict | Evidence |
 |---|---|---|
+| 286 partials came over a second late in [a rebalance](../evidence/rebalance.md#the-other-runs) | not traced; one way to it is [W16](W16.md), fixed | That run had 39 operators on each core. A partial then had no deadline in a link's queue, and now it has. But the lateness was timed at the receiver, so a stalled receiver would look the same, and breaks no promise. The run was not repeated |
+| 31 misses in [one slot of churn](../evidence/fourth-check.md#the-misses) | not traced | All 57 living operators had started together on 4 cores, two slots before. The misses are 0.23% of that run, within the brief's 1%. A slow machine is likely and not proved. The run was not repeated with real processes |
+| A member that has decided still signs a target that its node has since dropped | none | By reading. A member decides only a target that its node had validated, and asks for its partial in the same step unless it waits for a plan. A block that orphans the target later meets a plain client's vote just so. No other vote can follow the decision, so to hold back would only lose the source's reward |
+| A leader whose blocks fail only in execution is never passed over | [M42](M42.md), open | `TestALeaderWhoseBlockWasRefusedIsPassedOver`, marked |
+| The lab's chain checks no state root | true, and no bug of the product | It has no state to compute one from. So a scenario counts a block with a false root as landed, and cannot show M42. That bug's test has the nodes refuse such a block |
+| A blinded block's fees are not checked | none that can be fixed | A blinded block shows its builder's address, and the payment is a transaction that it hides. [safety.md](../../docs/safety.md) does not promise it, and builders are off unless the pool asks for them |
+| The proof in a stop's unused draft is good for ever | [L20](L20.md), fixed | `TestTheProofInAStaleDraftStopsNoKey` |
+| A restore to a backup from during the doppelganger check stops an imported key | [fixed](restore-during-check.md) | `TestAKeySignsAgainAfterARestoreToTheTimeOfItsCheck` |
 | After a takeover, a copy of the log can refuse a valid one for good | Settled as [missed-takeover](missed-takeover.md) | What stays there was run once more: copies that had retired a witness of the takeover did not follow it. They count as unheard at the gate, so it refuses. `TestACopyThatHasRetiredATakeoversWitnessFollowsTheNextTakeover` has the way out |
 | The status lists a dropped mandate that was ordered again | None since [the gate](../decisions/takeover-gate.md) | A dropped change of witnesses, a vouch and a delay left the status once each was ordered again. `TestAKeyThatCannotComeBackYetHoldsUpNoOtherKey` holds that for an admission and an import |
-| The help of `--without` does not say that it gives the guardian's word | True, and mended | It now says so |
-| A member that has decided still signs a target that its node has since dropped | none | By reading. A member decides only a target that its node had validated, and asks for its partial in the same step unless it waits for a plan. A block that orphans the target later meets a plain client's vote just so. No other vote can follow the decision, so to hold back would only lose the source's reward |
-| `publishEnvelope` would pass a nil envelope on | none | By reading. It runs only for a decided self-built outline, whose payload pays the pool's fee recipient, and `Policy.Check` refuses a zero one. The outline of a bulk with no envelope has a zero recipient, so `bulkStore.behind` never gives such a bulk for it |
-| A blinded block's fees are not checked | none that can be fixed | A blinded block shows its builder's address, and the payment is a transaction that it hides. [safety.md](../../docs/safety.md) does not promise it, and builders are off unless the pool asks for them |
+| A pool loses its chain spec if its witnesses change before genesis | [C19](C19.md), fixed | `TestAPoolKeepsItsChainSpecWhenItsWitnessesChange` |
+| `init` or `join`, killed before `config.yaml`, leaves a folder that every command refuses | fixed | Both now write the settings first, by the same code. After a kill the same command runs again, or it names `splitkey record` if only the record is missing. `TestAnInitThatWasKilledCanBeFinished` runs `init` only |
+| `pool hot-key` in an empty folder takes the password `x` | fixed with [L6](L6.md) | `TestAFirstHotKeyInAFolderTakesNoShortPassword` |
+| `backup /dev/stdout` hangs | fixed with [L5](L5.md) | `TestABackupGoesOnlyToARegularFile` |
+| A history with two `data` keys imports only the last | [fixed](history-field-twice.md) | `TestAHistoryWithAFieldTwiceIsRefused` |
 | SQLite needs `synchronous=EXTRA` | fixed with [L4](L4.md) | `TestSQLiteSyncsTheRemovalOfItsJournal` |
-| A restore to a backup from during the doppelganger check stops an imported key | [fixed](restore-during-check.md) | `TestAKeySignsAgainAfterARestoreToTheTimeOfItsCheck` |
+| `Log.branch` holds unchecked entries without bound | [C17](C17.md), fixed | `TestAPoolCannotFillTheMemoryWithTheEntriesBeforeATakeover` |
+| Over 65,536 holds make a log's notes unreadable | [C18](C18.md), fixed | `TestTheWitnessesLetOnlySoManyMandatesWait` |
+| No command removes a dropped pool's shares, seats and peers | true, and no promise breaks | By reading. `serve --stop` says that those validators keep running, and to erase their shares unasked could lose a key. They take no more than [the capacity allows](C10.md). To be rid of them, [have the pool replace you first](../../docs/operator.md#leave). If it will not, `splitkey record --capacity` makes room for other pools, or those can move their seats to a new operator. What stays in the vault even then is [C15](C15.md), open |
+| Twelve latecomers can grind their keys to be all of a pool's relays | [M30](M30.md), fixed | `TestLatecomersCannotBeAllOfAPoolsRelays` |
+| Whoever knows a pool's id can fill a hidden operator's downlink | [M31](M31.md), fixed | `TestReadersCannotFillAHiddenOperatorsDownlink` |
+| One peer's false losses triple our datagrams | [C21](C21.md), fixed | `TestOnePeersFalseLossesCostNoOtherPeerACopy` |
+| 2,048 idle connections block an invitation | [M33](M33.md), fixed | `TestIdleConnectionsKeepNoInvitedOperatorOut` |
+| A pool can scan an operator's own network through `Probe` | [T16](T16.md), fixed; by timing it is [T17](T17.md), open | `TestAProbeTellsNothingOfAnAddressWithNoOperator` |
+| `publishEnvelope` would pass a nil envelope on | none | By reading. It runs only for a decided self-built outline, whose payload pays the pool's fee recipient, and `Policy.Check` refuses a zero one. The outline of a bulk with no envelope has a zero recipient, so `bulkStore.behind` never gives such a bulk for it |
+| An imported key's first builder registration is dated up to 16 epochs back | [W41](W41.md), fixed | `TestAnImportedKeysRegistrationIsDatedAfterItsEarlierClient` |
+| Under Gloas, a reshuffle just before a proposal loses it | [M41](M41.md), fixed | `TestAReshuffleJustBeforeAGloasProposalDoesNotLoseIt` |
+| `askAgain` ignores its context, so an immediate stop takes 2 s | [W42](W42.md), fixed | `TestAStopEndsTheWaitForSecondAnswers` |
+| `completeDial` verifies every forged acceptance | [C20](C20.md), fixed | `TestForgedAcceptancesUseUpOnlyTheirRelaysAllowance` |
+| A snapshot of over 7 s sleeps through its clock's correction | [M36](M36.md), fixed | `TestTheAlarmRingsOnTimeOrSoonAfterTheWallClockIsSet` |
+| A link's holder can hand in another operator's older record | [W38](W38.md), fixed | `TestAnInvitationKeepsAnOperatorsLaterRecord` |
+| `backup` fails from a read-only folder | fixed with [L1](L1.md) | `TestABackupIsMadeThoughItCannotBeNoted` |
+| One pool's odd gas limit may spoil every pool's registrations | [M40](M40.md), fixed | `TestOnePoolsGasLimitSpoilsNoOtherPoolsRegistration` |
+| An operator whose outgoing frames are all dropped says "ready" | [W39](W39.md), fixed | `TestEachFaultShowsInEachView` |
+| A port that shuts is noticed only after ten minutes | [M32](M32.md), fixed | `TestAPortThatShutsIsNoticedOnceALinkFails` |
+
+## Later leads
+
+| Lead | Verdict | Evidence |
+|---|---|---|
+| The help of `--without` does not say that it gives the guardian's word | True, and mended | It now says so |
 | A member that lacks a share and is there on and off escapes `absent` | [W36](W36.md), fixed | `TestAMissingShareExplainsNoAbsenceFromAnotherValidator` |
