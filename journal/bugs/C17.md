@@ -11,3 +11,5 @@
 **Cost.** A copy that is over 32 MiB, or 8,192 entries, behind a takeover fetches entries more than once. If that very takeover also drops entries of that copy, it cannot follow, and says to move the copy aside.
 
 **Tests.** `TestAPoolCannotFillTheMemoryWithTheEntriesBeforeATakeover`, `TestAnEntryBeforeATakeoverCannotBePadded`, `TestACopyThatIsFarBehindFollowsATakeoverInParts`, and a mutant.
+
+**Attacked.** Running found [C24](C24.md). By reading, no entry that the log takes is too long for a branch or has too many votes, so v0.1.0's logs are followed as before.

@@ -12,3 +12,5 @@ The test shows only that a witness prepared one more where 4,096 waited.
 **Cost.** After that many cancelled mandates, an admission or a new guardian first takes a takeover, which ends them all. It is the witnesses' rule, so that old logs fold as before: a pool whose witnesses lie can still spoil its own log.
 
 **Tests.** `TestTheWitnessesLetOnlySoManyMandatesWait`, and a mutant.
+
+**Attacked.** By reading only. The bound is not in the fold, so no stored log is refused. Each mandate that waits takes the guardian's quorum, so a thief of the hot key alone can add none. A change of witnesses does not wait, and ends them all.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestAPoolKeepsItsChainSpecWhenItsWitnessesChange`, and a mutant.
+
+**Attacked.** By reading only. One present witness that confirms another time can still make commands fail, while fewer than 2f + 1 of the present ones have confirmed any. It cannot have its time taken.

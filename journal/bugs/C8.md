@@ -17,3 +17,4 @@ A peer's certificate whose log takes over 2 s to read counts as one that the log
 
 **Attacked.** [A fresh reader](../evidence/key-life-review.md) read each caller of `brief`, `StateSoon` and `StateInMemory`. None takes an unread log for an empty one: each refuses, waits or skips.
 The clearing waits for the log itself. The end of a doppelganger check and the erasure of freed keys can still hold the vault's lock for 2 s for each slow pool.
+The goroutines of each pool were read by another, and `logkeeper`'s tests were run under the race detector.

@@ -14,3 +14,5 @@ A witness prepares a stop only with it, or if the stop was carried out before: i
 A draft that is not stale is still the owner's order, and a thief of both keys can apply it. Any later mandate ends that.
 
 **Tests.** `TestTheProofInAStaleDraftStopsNoKey`, `TestTheOwnersSignatureServesOnlyItsOwnMandate`, `TestAnOfflineGuardianSignsTheStopOfTwoKeys`, and a mutant. The tests that order a stop by hand now sign as its owner.
+
+**Attacked.** By reading only: a key stopped twice in one mandate, a stale stop beside one that was carried out, a thief's own key in the sum, and a guardian of 16 keys. Each sum needs the victim's key, and the owner's signature has room.

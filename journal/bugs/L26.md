@@ -13,3 +13,5 @@ A witness that calls another fetches the entries and notices that the answer nee
 **Cost.** One optional field. The answer of a witness with a notice that the others refuse does not count until it has their later entries or notices. An answer names only the latest 256 cancelled mandates that wait.
 
 **Tests.** `TestAnAnswerCountsOnlyWithItsMakersNotices`, `TestAWitnessThatCatchesUpFetchesEntriesAndNotices`, and a mutant for each.
+
+**Attacked.** A liar can name a notice that nobody has. Its answer then counts for nothing, like a silent witness's, but `pool gone` refused its name: see [C25](C25.md). That was run.

@@ -21,10 +21,21 @@ The beacon nodes' clocks were not used: a node often lies in the same snapshot, 
   In `mend-300-seats`, where a round trip takes up to 60 ms, an entry took 0.07 s before this fix, 0.5 to 1.2 s with a new call for each vote, and 0.2 to 0.5 s now. That was one run each, on four cores of a busy machine.
 - Witnesses that the pool reaches, and that cannot call each other, do not vote. A command cannot carry the echoes, since it could keep them for a snapshot.
 - A witness whose clock is over 10 s slow does not vote. One that is so much fast counts as silent for the others.
+- A liar that shows a later clock, while another witness is out of reach, makes a witness catch up. If the liar then answers no challenge, that takes `pool gone`.
+- A witness of an earlier build says in its greeting that it has no such step. It counts as told, so that an upgrade does not stop the log. Beside it, the rule may show nothing.
 
 **What is left.** A votes with B and a liar while C is cut off. Within 10 s it goes back to a snapshot, B is cut off, and C is back. A, C and the liar see just what they would if B had died.
 So a rule with no clock must stop the vote for any dead witness: that is `tellsAll` in the model, which breaks `outlives_one`. It would end the standing rule beside a dead witness.
 A lead, not tried: pause for 10 s whenever a witness has to do without one that it told before, and never swap one for another without a start. A slow liar could then impose that pause on every other vote.
-By reading, two copies of a witness that run side by side are not covered. Nor is a snapshot whose clock is slewed to the true time before its next vote, if no witness in reach was told.
+Two copies of a witness that run side by side show each other up only at an honest witness that both reach. By reading, nothing shows a snapshot whose clock is slewed to the true time before its next vote, if no witness in reach was told.
 
 **Tests.** `logkeeper/telling_test.go`, three mutants, and `TestVote` of the model. No real snapshot was resumed. `TestABriefSnapshotThatWasCutOffCatchesUpAgain` shows what is left, and is marked as expected to fail.
+
+**Attacked.** Running found three faults, which are mended (`logkeeper/opencalls_test.go`, `logwriter/latevote_test.go`).
+
+- Each vote made new calls. They now stay open for the command. A snapshot has the keys of an open call, so an echo now names its telling, and a telling counts only with its signature.
+- A far witness's vote came too late, so it was given no entry, and could not deal (`paused-after-deadline`). It now gets the log, and is hardly waited for again.
+- With two of four witnesses on the build before this fix, no entry was decided.
+
+With real processes, an entry was decided at each step of an upgrade from f14934ad, and beside a dead and a frozen witness. From v0.1.0, changes wait with two upgraded, and take `pool gone` with three, as before.
+In virtual time: clocks 9 s and a minute apart, two copies side by side, and a witness that can call nobody.

@@ -25,3 +25,6 @@ An old vault with no log is the same if the witness has never voted on an entry 
 
 **Tests.** `TestThreeWitnessesThatHaveLostAnImportLetNoSecondCommitteeIn`, `coordinator/lostlogs_test.go`, two mutants, and `TestVote` of the model.
 `TestThreeWitnessesWithWholeOldDisksLetNoSecondCommitteeIn` shows what is left, and is marked as expected to fail. These show the two committees, and run no chain.
+
+**Attacked.** By reading: `weighBlanks` across a change of witnesses and a takeover, and one honest restore of the vault, the logs or both. None stops the log for good.
+A liar that answers the pool did, by running: see [C25](C25.md).

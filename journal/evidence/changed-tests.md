@@ -373,3 +373,15 @@ That reader also went through each line that the test files of `c99aaf23` have l
 | `TestALeaderThatLiedLatelyIsPassedOver`, and its watcher of proposals | Stricter: it also bounds when the next leader proposes |
 | `shiftGenesis` calls `shiftGenesisAndHang` | As strict: the same two requests hang |
 | The comment of `TestADenseAnswerTakesLittleMemory` names 33 MiB, and not 48 | Its body is unchanged |
+
+### The witnesses' tellings, the owner's signature, and slow logs
+
+A reader who had written none of them read the changes to tests in `97811f37`, `f4faab88`, `ee0269e9` and `cb1455fe`. Nothing had to be restored.
+
+| Change | Verdict |
+|---|---|
+| `TestASnapshotWhoseClocksHaveStoodStillCatchesUpAgain` has other witnesses to call | As strict. The old one gave the snapshot nothing to ask, so no fix could pass it. The new one loses no time either, has a liar, and also wants a catching up. The case that is left has its own marked test |
+| `TestATakeoverEndsAForkThatRestoresHaveMade` names two more witnesses as gone | As strict: that only makes the fork, and the assertions are the same |
+| Stops that tests order by hand are signed by their owner | As strict. Without that they would be refused before the case begins. The thieves' stops are still unsigned |
+| `FuzzFrames` waits for the pool's goroutine | Stricter: a panic there now falls on its input |
+| The repros of S28, L20 and C8 | Only their marks were removed |

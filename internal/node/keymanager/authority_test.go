@@ -90,6 +90,19 @@ func (p *pool) readFrom(host byte) *call {
 	return c
 }
 
+// The other witnesses would otherwise take it for an earlier release, and tell it of no vote.
+func TestAnOperatorSaysThatItEchoes(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		ours, theirs := net.Pipe()
+		p.Cleanup(func() { _ = ours.Close() })
+		go func() { _ = p.op[1].manager.ServePool(&keyapi.Conn{Conn: theirs}, manifest.KeyOf(p.hotKey)) }()
+		greeting := keyapi.Greeting{Version: keyapi.Version, Pool: p.state.Pool}
+		if !must(ask(&call{Conn: &keyapi.Conn{Conn: ours}}, keyapi.Greet, greeting)).Echoes {
+			p.Error("it does not")
+		}
+	})
+}
+
 func TestAFloodOfReadersCrowdsOutOnlyItsOwnHosts(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		owner := p.readFrom(1)

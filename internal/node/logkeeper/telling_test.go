@@ -2,6 +2,7 @@ package logkeeper
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -47,6 +48,7 @@ func (f *fork) resume(after time.Duration) {
 // vote asks for a prepare, while only some other witnesses can be reached.
 func (f *fork) vote(k *Keeper, ticket byte, up ...cluster.OperatorID) error {
 	f.up = up
+	defer synctest.Wait()
 	defer time.Sleep(time.Millisecond) // for the calls that go on
 	p := k.pools()[f.id]
 	_, err := p.vote(f.Context(), func(log *poollog.Log) (poollog.Vote, error) {
