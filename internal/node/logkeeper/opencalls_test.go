@@ -87,13 +87,15 @@ func TestATellingThatIsOvertakenCostsOnlyItsOwnVote(t *testing.T) {
 	inFork(t, func(f *fork) {
 		f.leaveOpen(f.wentOn, func(*keyapi.Conn, keyapi.Request) {})
 		p := f.wentOn.pools()[f.id]
+		anyVote := func(*poollog.Log) (poollog.Vote, error) { return poollog.Vote{}, nil }
 		first := make(chan error)
 		go func() {
-			_, err := p.vote(f.Context(), func(*poollog.Log) (poollog.Vote, error) { return poollog.Vote{}, nil })
+			_, err := p.vote(f.Context(), anyVote)
 			first <- err
 		}()
 		synctest.Wait()
-		must(f, f.vote(f.wentOn, 1, 2, 3, 4))
+		_, err := p.vote(f.Context(), anyVote)
+		must(f, err)
 		if <-first == nil || f.isCatchingUp(f.wentOn) {
 			f.Error("it has given the first vote, or takes itself for a snapshot")
 		}
