@@ -12,3 +12,5 @@ The guardian took over, and `pool create` made a second key for the same plan, w
 **Cost.** Such a plan must be discarded and made anew, unless the former witnesses answer.
 
 **Tests.** `TestNoSecondKeyTakesTheTicketOfAKeyThatNobodyInReachKnows`, `TestAPlanFromBeforeATakeoverIsPlannedAnew`, and `unseen.pml`.
+
+**Attacked.** By reading only: a ticket from before the last takeover passes only once the witnesses are heard, so S38 and S39 got round this fix too.

@@ -13,3 +13,5 @@ For a stop, that is the rule of `dropped.pml`, whose control `MOVES_STAY_OPEN` i
 **Cost.** Such a stop must be ordered again, with the keystore. Against a thief of the hot key it holds once f + 1 honest witnesses run this release.
 
 **Tests.** `TestAnEarlierBuildsTakeoverClosesAStopWhoseWithdrawalIsLost`, `TestNoWitnessPreparesAStopFromBeforeAnEarlierBuildsTakeover`, `TestAnEarlierBuildsTakeoverEndsItsOpenMovesWhileEntriesMayBeUnseen`, `TestAFileFromBeforeAnEarlierBuildsTakeoverNeedsEvidence`, and a mutant.
+
+**Attacked.** By running `TestAPoolThatAnEarlierBuildTookOverLongAgoIsNotStuck`: a pool whose former witnesses are gone still creates, refreshes and replaces. Its imports take the flag for good.

@@ -15,3 +15,6 @@ Otherwise it takes `--risk-slashing`, which names the keys.
 **Cost.** After the loss of the witnesses, a committee of which over f members are uncleared, silent or on v0.1.0 moves only after their vouches, or with the flag. A command that would move such a key with others orders nothing. A holding has one more optional field.
 
 **Tests.** `TestAKeyGetsNoSecondListOfSuccessorsAfterATakeover`, `TestARefreshEndsNoDoubtAboutWhatATakeoverHasDropped`, `TestAPoolThatHasLostItsWitnessesGoesOn`, `evidence_test.go` in `internal/pool/coordinator`, two mutants, and `unseen.pml`.
+
+**Attacked.** By running: the loss of the dropped entries after a key had come back got round the fix ([S32](S32.md)). With real processes, a refresh after the loss of two witnesses was refused, and went through with the file of keys.
+By reading: a member that has lost its limit is cleared neither by its note of the takeover ([M20](M20.md)) nor by its fellows. A vouch clears it, also the pool's, and so opens the gate.

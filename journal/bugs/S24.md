@@ -14,3 +14,5 @@ And it knew witnesses by their ids alone, so that other operators with those ids
 **Cost.** A thief of a replaced guardian's keys, with 2f + 1 former witnesses, can make up such a list. Each import then takes `--risk-slashing`.
 
 **Tests.** `TestNoKeyIsImportedWhileWitnessesWhoseAdmissionWasDroppedAreUnheard`, `TestANewGuardianImportsNoKeyWhileDroppedWitnessesAreUnheard`, `TestOperatorsWithTheIDsOfDroppedWitnessesDoNotAnswerForThem`, a mutant, and `unseen.pml`.
+
+**Attacked.** By running: a second takeover from an old folder hid the witnesses of a first ([S31](S31.md)). By reading, nothing was found in how dropped entries name witnesses.

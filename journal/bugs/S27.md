@@ -11,6 +11,8 @@ The second committee's doppelganger check stops it only if the first attests mea
 **Fix.** A retirement no longer stands for an answer: see [the gate](../decisions/takeover-gate.md#unseen-entries). Before it refuses, a command calls the retired witnesses too.
 A command sees just the same if the silent operators are dead and never had the key. So the owner can answer for named keys, with `--risk-slashing`.
 
-**Cost.** A pool whose witnesses are lost for good needs that flag for every import, and such an import waits for the calls to the dead. The store has a new record, so that witnesses which were heard may leave.
+**Cost.** A pool whose witnesses are lost for good needs that flag for every import, and such an import waits for the calls to the dead. The folder has a new file, so that witnesses which were heard may leave.
 
 **Tests.** `TestAKeyOfRetiredWitnessesGetsNoSecondCommittee`, `TestAKeyOfWitnessesThatOnlyUnseenEntriesNameGetsNoSecondCommittee`, `TestRetiredWitnessesThatAreBackShowWhatWasDropped`, `TestWitnessesThatWereHeardMayLeave`, `TestAHearingCountsOnlyWithItsDroppedEntries`, a mutant, and `unseen.pml`.
+
+**Attacked.** By running: a forged hearing ([S38](S38.md)) and witnesses that had lost their logs ([S39](S39.md)) each got round the fix. An offline guardian was not told of the flag ([W48](W48.md)).

@@ -12,3 +12,5 @@ After a takeover from an old folder, all four former witnesses said that nothing
 **Cost.** `pools/ID.dropped` can hold such a lock. A command of v0.1.0 fetches no more from that operator once it meets one.
 
 **Tests.** `TestWitnessesThatOnlyALockNamesAreWaitedFor`, a mutant, and `NAMING_LOCK_NOT_KEPT` in `unseen.pml`.
+
+**Attacked.** By reading only. Nothing was found.

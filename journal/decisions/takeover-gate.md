@@ -43,12 +43,14 @@ The third rule was once two, which had fix after fix: [S18](../bugs/S18.md), [S2
 Both let a key pass unless they saw a sign of danger, and other commands lifted them on the side. Now a key passes only on evidence.
 
 Entries may be unseen until 2f + 1 witnesses have shown what they have dropped: of those before each takeover, and of each list that a dropped entry or lock names. They count by identity.
-A hearing in the store remembers that, under the hot key's signature, so that those witnesses may leave later.
+One that knows that it has lost entries does not count ([S39](../bugs/S39.md)). The witnesses of a takeover that only the guardian's notes have must answer too ([S31](../bugs/S31.md)).
+A hearing in the folder remembers the answers, under the hot key's signature, so that those witnesses may leave later.
 
 | Until then | Needs |
 |---|---|
 | a new key | a ticket from after the takeover. Such a ticket ends in the takeover's number |
 | a move, a stop or a standing rule, for members from before the takeover | 2f + 1 members that say they are cleared, and have no signing limit |
+| the same, for members that the log has only since | 2f + 1 members that have no signing limit, and do not call their shares older ([S32](../bugs/S32.md)) |
 | an import | nothing can show that a key was never imported |
 | a lock that is to come back | the same as its move |
 
@@ -60,11 +62,11 @@ Where evidence lacks, the command writes the keys to a file and orders nothing. 
 | The guardian gives up named witnesses for good | Not built. Dead witnesses may have named others (S27), and one word would cover keys that nobody had thought of |
 | **Evidence, or the word for named keys** | Chosen. [`unseen.pml`](../../model/pool/README.md#unseenpml) breaks a property without any one of its parts |
 
-The price: a pool whose witnesses are lost for good needs the flag for every import. So does one whose heard witnesses have left, once it loses its store or changes its hot key.
+The price: a pool whose witnesses are lost for good needs the flag for every import. So does one whose heard witnesses have left, in each folder that has no hearing, or once it changes its hot key.
 
 ## Left open
 
-- The flag is not in the mandate, so `pool sign` does not show a guardian on another machine that it was given.
-- A takeover that the folder does not know stays unseen, if 2f + 1 of the witnesses before it answer and have never heard of it. See [S31](../bugs/S31.md).
+- The flag is not in the mandate, so the log does not show that it was given. The draft tells `pool sign`, on the drafter's word.
+- A takeover that neither the folder nor the guardian's notes have stays unseen, if 2f + 1 of the witnesses before it answer and have never heard of it. See [S31](../bugs/S31.md).
 - After a takeover the hot key can still log a later watermark for a sharing of the log, as it can at any time.
 - `pool apply --dropped` brings back all that it shows, or nothing. A person cannot leave out one sharing.

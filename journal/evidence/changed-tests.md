@@ -385,3 +385,22 @@ A reader who had written none of them read the changes to tests in `97811f37`, `
 | Stops that tests order by hand are signed by their owner | As strict. Without that they would be refused before the case begins. The thieves' stops are still unsigned |
 | `FuzzFrames` waits for the pool's goroutine | Stricter: a panic there now falls on its input |
 | The repros of S28, L20 and C8 | Only their marks were removed |
+### The gate's rule for unseen entries
+
+A reader who had written none of `26e918c0` went through its changed tests.
+
+| Change | Verdict |
+|---|---|
+| Three tests no longer expect that retiring the lost witnesses opens the gate | Stricter. They had asserted S18 and S27 themselves. Each keeps its refusals, adds one after the retirements, and still demands that the command can go on, with `Risked` |
+| In the coordinator's world a node is cleared only in its first process | As strict. It only fills a new field, and that world has no engine. So those tests say nothing of the real clearing |
+| `takeOverByAnEarlierBuild` has a variant with witnesses | As strict: the old callers get the same takeover |
+| Four mutants follow their lines | As strict: each plants the same bug |
+
+That reader then changed these. **Nobody else has checked them yet.**
+
+| Change | Why |
+|---|---|
+| `TestAHearingCountsOnlyWithItsDroppedEntries` plants its hearings in the folder | The store's no longer counts ([S38](../bugs/S38.md)). The hearings and the assertions are the same |
+| The mutant `command-takes-a-returned-generation-for-new` has a test whose members say nothing of their shares' age | The fix of [S32](../bugs/S32.md) is a second guard |
+| The mutant `command-reshares-past-lost-witnesses` follows its line | The same bug |
+| `TestWitnessesThatHaveMissedATakeoverLetNoSecondCommitteeIn` has its set-up in a helper, and no mark | It passes ([S31](../bugs/S31.md)) |

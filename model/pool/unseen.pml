@@ -4,6 +4,7 @@
  * A branch of the log may name second witnesses, and may import a key, make a planned one, or move a third away from its
  * four members. A takeover then drops all of that, from a folder that knows none of it. Each command hears any of the
  * witnesses, and at worst every member. One of each four lies. Any member may go back to an old disk.
+ * Any witnesses may lose the deed, in a way that they can see.
  * The guardian retires whom it likes, may be replaced, and may admit other operators under the second witnesses' ids.
  */
 #include "common.h"
@@ -24,11 +25,13 @@ bool named;      /* the second witnesses took office, and have decided the deed 
 byte knowNaming; /* the first witnesses that have that entry */
 byte lockNaming; /* those that have committed to it */
 byte knowDeed;   /* the witnesses that have the deed, or a lock on it */
+byte lost;       /* the witnesses of the deed that have lost it, and can see that */
 byte handed;     /* the members that have handed over */
 
 /* The members since. */
 byte limited;    /* those whose disk has the signing limit */
 byte uncleared;
+byte noted;      /* those whose disk says that they were cleared after the takeover */
 
 bool takenOver, retiredFirst, retiredSecond, newGuardian, idsReused;
 bool sawNaming, sawDeed; /* the pool's store has them */
@@ -92,6 +95,21 @@ bool word, unseen, passes;
 #define membersAreSure (size(sure | only(LIAR)) >= 3)
 #endif
 
+/* The key may have come back by dropped entries that are lost since. The log then has it only from after the takeover. */
+#if defined(LOG_DATES_A_GENERATION)
+#define membersCallItNew true
+#elif defined(NOTE_HIDES_THE_LIMIT)
+#define membersCallItNew (size(noted | only(LIAR)) >= 3)
+#else
+#define membersCallItNew (size(noted & ~limited | only(LIAR)) >= 3)
+#endif
+
+#ifdef LOSS_IS_AN_ANSWER
+#define mute 0
+#else
+#define mute lost
+#endif
+
 #ifdef OLD_TICKET_SERVES
 #define ticketServes true
 #else
@@ -127,18 +145,26 @@ inline act() {
 /* ../clearing shows that nothing clears a member which has lost the limit of a certified handover. */
 inline restart() {
 	add(uncleared, m);
-	if :: remove(limited, m) :: skip fi
+	if :: remove(limited, m); remove(noted, m) :: skip fi
 }
 
 inline clear() {
 	require(!has(handed, m) || has(limited, m));
-	remove(uncleared, m)
+	remove(uncleared, m);
+	if :: deed == MOVE && !named -> add(noted, m) :: else fi /* the other cases are alike, or harmless */
+}
+
+inline lose() {
+	require(!takenOver && deed == IMPORT && !named); /* the other cases are alike */
+	add(lost, m);
+	remove(knowDeed, m)
 }
 
 inline command() {
 	require(takenOver);
 	answer(first);
 	answer(second);
+	first = first & ~mute;
 	sawNaming = sawNaming || honest(first & tellNaming) != 0;
 	sawDeed = sawDeed || honest((named -> (sawNaming -> second : 0) : first) & knowDeed) != 0;
 	unseen = size(first) < ENOUGH && !givenUp(retiredFirst) || namingCounts && !secondAreHeard && !givenUp(retiredSecond);
@@ -153,7 +179,7 @@ inline command() {
 #ifndef NO_WORD
 	if :: word = true :: skip fi;
 #endif
-	passes = !unseen || word || order == MOVE && membersAreSure || order == CREATE && ticketServes;
+	passes = !unseen || word || order == MOVE && (membersAreSure || membersCallItNew) || order == CREATE && ticketServes;
 #ifdef NO_WORD
 	check(never_stuck, passes);
 #else
@@ -176,6 +202,7 @@ active proctype steps() {
 		if
 		:: name()
 		:: select (order : IMPORT .. MOVE); act()
+		:: select (m : 1 .. 3); lose()
 		:: takenOver = true
 		:: takenOver -> select (m : 1 .. 3); if :: restart() :: clear() fi
 		:: takenOver -> retiredFirst = true

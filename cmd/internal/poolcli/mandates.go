@@ -1,6 +1,7 @@
 package poolcli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,7 +73,9 @@ func (o *poolOptions) saveIfUnsigned(err error) error {
 		return fmt.Errorf("%w. %s exists already, and was left as it is: "+
 			"go on with that file, or name another with --draft", err, path)
 	}
-	draft := poollog.MandateFile{Mandates: unsigned.Mandates, Log: unsigned.Log}
+	draft := poollog.MandateFile{
+		Mandates: unsigned.Mandates, Log: unsigned.Log, Takeovers: unsigned.Takeovers, Risked: unsigned.Risked,
+	}
 	if saveErr := manifest.Save(path, draft); saveErr != nil {
 		return errors.Join(err, saveErr)
 	}
@@ -132,7 +135,13 @@ A resharing without that proof is refused.`,
 			return errors.New("nothing was signed, since a thief's draft can look like this one: " +
 				"ask for a new draft, made with this release")
 		}
+		for _, path := range o.guardians {
+			if err := cmp.Or(checkGuardianExists(path), coordinator.CheckDraftFollowsTakeovers(path, file)); err != nil {
+				return err
+			}
+		}
 		sayExitsLimit(cmd, file.Mandates)
+		sayRisked(cmd, file.Risked)
 		if !*yes {
 			if err := cli.Confirm(cmd, "sign "+cli.Counted(len(file.Mandates), "mandate"), "yes"); err != nil {
 				return err
@@ -140,6 +149,9 @@ A resharing without that proof is refused.`,
 		}
 		err = o.eachGuardianFile(vault.ReadPassword, func(path string, password vault.Password) error {
 			key, err := coordinator.LoadGuardianKey(path, password)
+			if err == nil {
+				err = coordinator.NoteTakeovers(path, file.Mandates)
+			}
 			if err == nil {
 				poollog.SignAll(file.Mandates, key)
 			}

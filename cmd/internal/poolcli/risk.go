@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -36,6 +37,18 @@ func (o *poolOptions) loadRisked() ([]tbls.PublicKey, error) {
 		return nil, fmt.Errorf("%s must hold nothing but validators' public keys, one on each line", o.riskFile)
 	}
 	return keys, nil
+}
+
+// sayRisked tells a guardian on another machine what the drafter has answered for.
+func sayRisked(cmd *cobra.Command, keys []tbls.PublicKey) {
+	if len(keys) == 0 {
+		return
+	}
+	cli.Say(cmd, "WARNING: This was drafted with --risk-slashing. A takeover leaves open whether these keys have "+
+		"other members, and each that does gets SLASHED:")
+	for _, key := range keys {
+		cli.Say(cmd, "  %v", key)
+	}
 }
 
 // saveIfUnseen writes the keys that the gate has refused after the risked ones, and says how to go on.

@@ -97,6 +97,9 @@ func (p openPool) printLog(log coordinator.LogSummary) {
 		cli.Say(p.cmd, "These operators say that they have OTHER ENTRIES than this folder: %s. "+
 			"If they are over a third of the witnesses, see `splitkey pool takeover --help`.", names.list(log.Forked))
 	}
+	if len(log.Unfollowing) > 0 {
+		cli.Say(p.cmd, "These operators have NOT FOLLOWED THE TAKEOVER: %s.", names.list(log.Unfollowing))
+	}
 	if len(log.Strange) > 0 {
 		cli.Say(p.cmd, "These operators say that A MANDATE WAITS, and cannot show it: %s. "+
 			"They may be lying, or a thief of the guardian's keys may have forked the log.", names.list(log.Strange))

@@ -167,6 +167,7 @@ func (w Witness) Standing() Standing {
 	standing.Round = max(standing.Round, standing.Floor-1) // for a writer that knows of no floor
 	standing.Unheard = w.Start.Unheard(w.Log.state.Witnesses)
 	standing.Lost = w.hasLostVotes() || w.hasLostEntries()
+	standing.LostUntil = w.Log.notes.LostUntil
 	if len(standing.Unheard) > 0 {
 		standing.Challenge = new(w.Start.challenge)
 	}

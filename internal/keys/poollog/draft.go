@@ -19,7 +19,10 @@ var MandateFileFormat = codec.Define[MandateFile]("mandate file", 1)
 type MandateFile struct {
 	Mandates []Mandate `codec:"1,mandates"`
 	Log      *Excerpt  `codec:"100,log"` // in a draft that reshares, withdraws or gives up
-	Unknown  codec.Unknown
+	// These are the drafter's word, in a draft that gives seats. No signature covers them.
+	Takeovers []manifest.Digest `codec:"101,takeovers"` // those of its log
+	Risked    []tbls.PublicKey  `codec:"102,risked"`    // the keys that have passed the gate with no evidence
+	Unknown   codec.Unknown
 }
 
 // LoadMandateFile reads a mandate file, and checks only that each mandate has one order.

@@ -36,6 +36,15 @@ func (w Witness) hasLostVotes() bool {
 	return w.isBlank() && slices.Contains(w.Log.state.deciders, w.Self)
 }
 
+// HasLostBeyond reports whether we may have had entries after a state that a takeover keeps, and lack them now. We then
+// cannot say what that takeover drops.
+func (w Witness) HasLostBeyond(kept *State) bool {
+	isLost := func(had Head) bool {
+		return had.AheadOf(w.Log.Head()) && had.AheadOf(Head{Takeover: kept.Takeover, Height: kept.Height})
+	}
+	return isLost(w.Log.notes.Ballot.Head) || isLost(w.Remembered) || w.isBlank() && slices.Contains(kept.deciders, w.Self)
+}
+
 // weighBlanks finds which of the blank witnesses have lost votes, by our log as it is now. Each answer has brought
 // that as far as the answer's own.
 func (w Witness) weighBlanks() {

@@ -30,6 +30,8 @@ type Notes struct {
 	Voided Moment `codec:"6,voided_hot_key"`
 	// OnlyTaken says that the ballot has only another witness's lock, and that we had no vote on our disk before it.
 	OnlyTaken bool `codec:"100,ballot_only_taken"`
+	// LostUntil is the last takeover that we have followed while we could see that we had lost entries or votes.
+	LostUntil Moment `codec:"110,lost_until_takeover"`
 	Unknown   codec.Unknown
 }
 

@@ -71,8 +71,10 @@ type Standing struct {
 	Challenge *Challenge           `codec:"101,challenge"`
 	Unheard   []cluster.OperatorID `codec:"102,unheard"`
 	// Lost says that it knows that it has lost votes or entries.
-	Lost    bool `codec:"103,lost"`
-	Unknown codec.Unknown
+	Lost bool `codec:"103,lost"`
+	// LostUntil is as in Notes. It cannot say what that takeover has dropped, or any earlier one.
+	LostUntil Moment `codec:"110,lost_until_takeover"`
+	Unknown   codec.Unknown
 }
 
 // maxListed bounds the lists in a Standing, and in a message between operators.

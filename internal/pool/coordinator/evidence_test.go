@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"errors"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -146,11 +147,11 @@ func TestAHearingCountsOnlyWithItsDroppedEntries(t *testing.T) {
 		w.startEach(farFour...)
 		w.refused("apply --dropped", errorOf(w.importTo(keys, four...)))
 		w.killEach(farFour...)
-		var hearing *coordinator.Hearing
-		w.tamper(func(s *store.Store) { hearing = must(store.Document(s, coordinator.HearingFormat)) })
+		path := w.path("pool", coordinator.HearingFile)
+		hearing := must(coordinator.HearingFormat.Decode(must(os.ReadFile(path))))
 		plant := func() {
 			w.reopen(before)
-			w.tamper(func(s *store.Store) { w.ok(store.SaveDocument(s, coordinator.HearingFormat, hearing)) })
+			w.ok(os.WriteFile(path, coordinator.HearingFormat.Encode(hearing), 0o600))
 			w.refused("IMPORTED TWICE", errorOf(w.importTo(keys, four...)))
 		}
 		plant()
@@ -267,5 +268,18 @@ func TestASharingThatComesBackEndsARuleThatWasSetWithoutIt(t *testing.T) {
 		if len(w.pool.State().Validators) != 1 || w.pool.State().Rule != nil {
 			w.Error("the import is not back, or the hot key alone can move it")
 		}
+	})
+}
+
+// A thief of the hot key writes to a store that it shares with the owner's folder.
+func TestAHearingInTheStoreCountsForNothing(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		keys := oneKey()
+		w.importThatNobodyInReachKnows(keys)
+		forged := w.pool.SignHearing(w.pool.State().Entry)
+		w.tamper(func(s *store.Store) { w.ok(store.SaveDocument(s, coordinator.HearingFormat, forged)) })
+		_, err := w.importTo(keys, four...)
+		w.oneCommittee(keys[0].Secret.PublicKey())
+		w.refused("IMPORTED TWICE", err)
 	})
 }

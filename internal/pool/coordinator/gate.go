@@ -27,9 +27,11 @@ func (p *Pool) checkNothingDropped(ctx context.Context) error {
 
 // checkMayOrder is the gate before each draft. A takeover can come in the middle of a command, too.
 func (p *Pool) checkMayOrder(ctx context.Context, orders []poollog.Order) error {
-	givesSeats := func(o poollog.Order) bool { return len(o.Moves()) > 0 || o.Rule != nil && len(o.Rule.Spares) > 0 }
 	if !slices.ContainsFunc(orders, givesSeats) {
 		return nil
+	}
+	if err := p.checkNoLaterTakeover(); err != nil {
+		return err
 	}
 	d, doubted, err := p.judgeOrders(ctx, orders)
 	if len(doubted) > 0 && p.callRetired(ctx, d) {
@@ -39,6 +41,10 @@ func (p *Pool) checkMayOrder(ctx context.Context, orders []poollog.Order) error 
 		return err
 	}
 	return p.checkNothingUnseen(d, doubted)
+}
+
+func givesSeats(o poollog.Order) bool {
+	return len(o.Moves()) > 0 || o.Rule != nil && len(o.Rule.Spares) > 0
 }
 
 // judgeOrders fails by the first two rules, and returns the moves that the third doubts.

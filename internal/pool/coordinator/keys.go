@@ -88,6 +88,7 @@ func (p *Pool) UnlockGuardian(path string, password vault.Password) error {
 	key, err := LoadGuardianKey(path, password)
 	if err == nil {
 		p.guardians = append(p.guardians, key)
+		p.guardianFiles = append(p.guardianFiles, path)
 	}
 	return err
 }

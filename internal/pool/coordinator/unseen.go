@@ -16,7 +16,9 @@ import (
 // This file is the gate's third rule, and model/pool/unseen.pml is its model. While dropped entries may be unseen, any
 // key may have members that we do not know. So a move needs evidence that its key has none:
 //
-//   - the key has got its members, its open move or its ticket since the last takeover;
+//   - the key has got its open move or its ticket since the last takeover;
+//   - or the log has its members only since then, and 2f+1 of them bear that out. A sharing that has come back looks
+//     just as new to a pool that has lost the dropped entries;
 //   - or 2f+1 of its members say that they are cleared, and have not handed it over. 2f+1 hand over for a certificate,
 //     so an honest member would be among both.
 //
@@ -72,19 +74,23 @@ func (p *Pool) checkNothingUnseen(d dropped, doubted []poollog.Move) error {
 		risked[key] = true
 	}
 	refusal := &UnseenError{unheard: p.unheardNames(d)}
+	var taken []tbls.PublicKey
 	for _, move := range doubted {
 		if move.PublicKey == (tbls.PublicKey{}) {
 			return fmt.Errorf("%s were witnesses before a takeover, and do not say what it has dropped. "+
 				"The plan is from before that, and its keys may be made and funded already, so nothing was ordered. "+
 				"Bring them back; or run `splitkey pool discard`, and plan anew what you still lack", p.unheardNames(d))
 		}
-		if !risked[move.PublicKey] {
+		if risked[move.PublicKey] {
+			taken = append(taken, move.PublicKey)
+		} else {
 			v := p.State().Validators[move.Ticket]
 			refusal.imports = refusal.imports || v == nil || v.Newest() == nil
 			refusal.Keys = append(refusal.Keys, move.PublicKey)
 		}
 	}
 	if len(refusal.Keys) == 0 {
+		p.tookRisk = append(p.tookRisk, taken...)
 		return nil
 	}
 	return refusal
@@ -94,6 +100,7 @@ func (p *Pool) checkNothingUnseen(d dropped, doubted []poollog.Move) error {
 func (p *Pool) doubted(ctx context.Context, d dropped, moves []poollog.Move) []poollog.Move {
 	state := p.State()
 	wasDropped, outlived := d.generations()
+	looksNew := map[manifest.Digest]bool{}
 	moves = filter(moves, func(move poollog.Move) bool {
 		v := state.Validators[move.Ticket]
 		switch {
@@ -106,15 +113,18 @@ func (p *Pool) doubted(ctx context.Context, d dropped, moves []poollog.Move) []p
 		}
 		// A generation that was dropped is from before, although the log has it only since it has come back.
 		isFromBefore := v.Newest().Takeover != state.Takeover || wasDropped[generationName{v.Ticket, newest(v)}]
-		return isFromBefore && (len(d.unheard) > 0 || outlived[generationName{v.Ticket, newest(v) + 1}])
+		looksNew[v.Ticket] = !isFromBefore
+		return len(d.unheard) > 0 || isFromBefore && outlived[generationName{v.Ticket, newest(v) + 1}]
 	})
-	kept := p.keptByTheirMembers(ctx, d, moves)
+	kept := p.keptByTheirMembers(ctx, d, moves, looksNew)
 	return filter(moves, func(move poollog.Move) bool { return !kept[move.Ticket] })
 }
 
 // keptByTheirMembers asks the members afresh, and counts only those that have followed the last takeover. The others
 // could yet hand over by a dropped entry.
-func (p *Pool) keptByTheirMembers(ctx context.Context, d dropped, moves []poollog.Move) map[manifest.Digest]bool {
+func (p *Pool) keptByTheirMembers(
+	ctx context.Context, d dropped, moves []poollog.Move, looksNew map[manifest.Digest]bool,
+) map[manifest.Digest]bool {
 	conns := p.connectToAnswering(ctx)
 	defer conns.closeAll()
 	kept := map[manifest.Digest]bool{}
@@ -123,11 +133,13 @@ func (p *Pool) keptByTheirMembers(ctx context.Context, d dropped, moves []poollo
 		if v == nil || v.Newest() == nil {
 			return
 		}
+		isNewest := func(sharing manifest.Digest) bool { return v.Newest().Sharing(sharing) != nil }
 		sure := 0
 		for _, id := range v.Newest().Members {
 			_, follows := d.told[id]
 			ask(id, v.PublicKey, func(h keyapi.Holding, err error) {
-				if err == nil && follows && h.Kept != nil && v.Newest().Sharing(*h.Kept) != nil {
+				isNew := looksNew[v.Ticket] && !slices.ContainsFunc(h.Doubtful, isNewest)
+				if err == nil && follows && (isNew || h.Kept != nil && isNewest(*h.Kept)) {
 					sure++
 				}
 				kept[v.Ticket] = sure >= lastSharing(v, newest(v)).threshold()

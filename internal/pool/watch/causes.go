@@ -251,6 +251,12 @@ var (
 		text: "says that it has other entries than ours, or a mandate that it cannot show",
 		fix:  "So few may be lying. If they are over a third of the witnesses, see `splitkey pool takeover --help`.",
 	})
+	takeoverLacking = define(kind{
+		cause: "takeover_lacking", severity: Warning, title: "Operators have not followed the takeover",
+		text: "still has the log from before it, and takes no later entry",
+		fix: "`splitkey pool resume` offers it the log. If that does not help, its copy has retired a witness of the " +
+			"takeover, or does not know one: take over again, with witnesses that it knows.",
+	})
 	policyLacking = define(kind{
 		cause: "policy_lacking", severity: Warning, title: "Members lack the last change of policy",
 		text: "has yet to fetch it from a peer or a witness",
