@@ -1,6 +1,6 @@
 # W50: `pool replace` says that an operator has no seat left, although a takeover may have dropped its seats
 
-**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed.
 
 **How it showed.** In the sixth check, four keys went to the four witnesses. The pool's folder went back to before that, cut off from them, and the guardian took over.
 `pool replace` then said of each that it "has no seat left", and exited 0, while those four signed for every key. An operator that is told so may destroy its shares.
@@ -8,6 +8,8 @@ Once they were in reach, `pool apply --dropped` failed, since they were retired.
 
 **Cause.** The command counts the seats of the log. [The gate](../decisions/takeover-gate.md#unseen-entries) knows that entries may be unseen, but is asked only about keys that move.
 
-**Lead.** No fix was tried. The retirement must stay possible, for witnesses that are lost. The outcome should say that the operator may have seats, and must keep its vault.
+**Fix.** While entries may be unseen, the command says that the operator may still have seats, and must keep its vault. The retirement stays possible, for witnesses that are lost.
 
-**Tests.** Marked as expected to fail: `TestReplacingAnUnheardWitnessSaysThatItMayStillHaveSeats` (`internal/pool/coordinator`).
+**Cost.** None.
+
+**Tests.** `TestReplacingAnUnheardWitnessSaysThatItMayStillHaveSeats` (`internal/pool/coordinator`).

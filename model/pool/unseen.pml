@@ -4,7 +4,7 @@
  * A branch of the log may name second witnesses, and may import a key, make a planned one, or move a third away from its
  * four members. A takeover then drops all of that, from a folder that knows none of it. Each command hears any of the
  * witnesses, and at worst every member. One of each four lies. Any member may go back to an old disk.
- * Any witnesses may lose the deed, in a way that they can see.
+ * Any of the first witnesses may lose an import, in a way that they can see.
  * The guardian retires whom it likes, may be replaced, and may admit other operators under the second witnesses' ids.
  */
 #include "common.h"

@@ -55,7 +55,11 @@ func replaceCommand(o *poolOptions) *cobra.Command {
 			if p.State().Retired[leaver] {
 				defer cli.Say(cmd, "%s gets no new seats, unless you admit it again.", args[0])
 			}
-			return p.reportResharing(outcome, err, args[0]+" has no seat left.")
+			idle := args[0] + " has no seat left."
+			if outcome != nil && outcome.MayHaveSeats != "" {
+				idle = args[0] + " has no seat that this log knows of."
+			}
+			return p.reportResharing(outcome, err, idle)
 		})
 	}
 	return cmd

@@ -21,7 +21,8 @@ import (
 
 // checkNothingDropped is the gate's first rule.
 func (p *Pool) checkNothingDropped(ctx context.Context) error {
-	_, err := p.passGate(ctx)
+	d, err := p.passGate(ctx)
+	p.mayBeUnseen = len(d.unheard) > 0
 	return err
 }
 

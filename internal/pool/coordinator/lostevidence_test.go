@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -177,5 +178,18 @@ func TestAPoolThatAnEarlierBuildTookOverLongAgoIsNotStuck(t *testing.T) {
 		w.refused("IMPORTED TWICE", errorOf(w.importTo(keys, 1, 2, 3, 9)))
 		w.pool.Risked = publicKeys(keys)
 		w.done(w.importTo(keys, 1, 2, 3, 9))
+	})
+}
+
+// The answers about different keys are read in parallel. Run this with -race, on several cores.
+func TestTheGateWeighsTheEvidenceForManyKeysAtOnce(t *testing.T) {
+	t.Parallel()
+	const keys = 48
+	shape{operators: 8, capacity: keys}.run(t, func(w *world) {
+		w.loseWitnesses(func() { w.create(slices.Repeat([][]id{four}, keys)...) })
+		rule := poollog.StandingRule{Spares: []id{1}, After: time.Hour, Pause: time.Hour}
+		for range 10 { // each asks about all keys
+			w.ok(w.pool.SetRule(w.Context(), rule))
+		}
 	})
 }

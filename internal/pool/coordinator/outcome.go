@@ -17,16 +17,17 @@ import (
 
 // Outcome is the result of a command for many validators. Running the same command again retries those that failed.
 type Outcome struct {
-	Done      int
-	Failed    map[string]int // how many validators failed, by reason
-	Blamed    []Blame        // sorted by operator; a resharing can succeed in spite of them
-	LeftOut   map[string]int // in how many of those that are done a member has got no share unasked, by its name
-	Deposits  string         // the path of the new deposit data, if there is any
-	Recovered []string       // the paths of deposit data that an earlier command may have given out already
-	Resumed   bool           // an earlier command made some of the validators in Deposits
-	NoDeposit int            // how many of those that are done were reshared, and still have no deposit here
-	Epoch     duty.Epoch     // the epoch by which all of the changes are in effect
-	MaySign   MaySign        // of the imports that failed
+	Done         int
+	Failed       map[string]int // how many validators failed, by reason
+	Blamed       []Blame        // sorted by operator; a resharing can succeed in spite of them
+	LeftOut      map[string]int // in how many of those that are done a member has got no share unasked, by its name
+	Deposits     string         // the path of the new deposit data, if there is any
+	Recovered    []string       // the paths of deposit data that an earlier command may have given out already
+	Resumed      bool           // an earlier command made some of the validators in Deposits
+	NoDeposit    int            // how many of those that are done were reshared, and still have no deposit here
+	Epoch        duty.Epoch     // the epoch by which all of the changes are in effect
+	MaySign      MaySign        // of the imports that failed
+	MayHaveSeats string         // the name of a leaver, while entries may be unseen
 }
 
 // Blame is what one operator did wrong during a command.
@@ -70,6 +71,10 @@ func (o *Outcome) String() string {
 	}
 	for _, reason := range slices.Sorted(maps.Keys(o.Failed)) {
 		fmt.Fprintf(&b, "%d validators failed: %s\n", o.Failed[reason], reason)
+	}
+	if o.MayHaveSeats != "" {
+		fmt.Fprintf(&b, "%s MAY STILL HAVE SEATS, by entries that a takeover has dropped and that nobody in reach knows. "+
+			"Tell it to keep its vault.\n", o.MayHaveSeats)
 	}
 	if o.MaySign.Keys > 0 {
 		fmt.Fprintln(&b, o.MaySign)

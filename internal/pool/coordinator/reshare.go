@@ -24,6 +24,7 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 	if err := p.beginWithSurvey(ctx); err != nil {
 		return nil, err
 	}
+	mayBeUnseen := p.mayBeUnseen
 	m := p.newMover(ctx, p.validators())
 	m.eligible = func(id cluster.OperatorID) bool {
 		return id != leaver && (len(with) == 0 || slices.Contains(with, id))
@@ -36,7 +37,11 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 		return m.refit(filter(members, func(id cluster.OperatorID) bool { return id != leaver }), len(members))
 	}
 	m.before = func() ([]poollog.Order, error) { return m.draftLeaving(leaver) }
-	return m.finish(m.move())
+	outcome, err := m.finish(m.move())
+	if outcome != nil && mayBeUnseen {
+		outcome.MayHaveSeats = p.record(leaver).Name
+	}
+	return outcome, err
 }
 
 // draftLeaving takes an operator off the witnesses, takes it out of the keys that are not dealt yet, and retires it.

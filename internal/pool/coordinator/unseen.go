@@ -127,25 +127,29 @@ func (p *Pool) keptByTheirMembers(
 ) map[manifest.Digest]bool {
 	conns := p.connectToAnswering(ctx)
 	defer conns.closeAll()
-	kept := map[manifest.Digest]bool{}
+	lacking := map[manifest.Digest]*int{} // each move has its own count, since askAll hears them in parallel
 	askAll(conns, keyapi.Survey, moves, func(move poollog.Move, ask asker[tbls.PublicKey, keyapi.Holding]) {
 		v := p.State().Validators[move.Ticket]
 		if v == nil || v.Newest() == nil {
 			return
 		}
 		isNewest := func(sharing manifest.Digest) bool { return v.Newest().Sharing(sharing) != nil }
-		sure := 0
+		needed := lastSharing(v, newest(v)).threshold()
+		lacking[v.Ticket] = &needed
 		for _, id := range v.Newest().Members {
 			_, follows := d.told[id]
 			ask(id, v.PublicKey, func(h keyapi.Holding, err error) {
 				isNew := looksNew[v.Ticket] && !slices.ContainsFunc(h.Doubtful, isNewest)
 				if err == nil && follows && (isNew || h.Kept != nil && isNewest(*h.Kept)) {
-					sure++
+					needed--
 				}
-				kept[v.Ticket] = sure >= lastSharing(v, newest(v)).threshold()
 			})
 		}
 	})
+	kept := map[manifest.Digest]bool{}
+	for ticket, needed := range lacking {
+		kept[ticket] = *needed <= 0
+	}
 	return kept
 }
 

@@ -4,14 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // Operator 5 has a seat by an entry that a takeover has dropped, and that nobody in reach knows.
 // For an outcome with nothing in it, the command prints that the operator has no seat left.
 func TestReplacingAnUnheardWitnessSaysThatItMayStillHaveSeats(t *testing.T) {
-	known.Bug(t, "W50", `says nothing of the takeover`)
 	inWorld(t, 8, func(w *world) {
 		w.importThatNobodyInReachKnows(oneKey())
 		outcome, err := w.pool.Replace(w.Context(), 5)

@@ -1,0 +1,13 @@
+# M47: after a takeover, a command that moves several keys can crash
+
+**Status.** Fixed. It came with the fix of [S18](S18.md), and no release had it.
+
+**How it showed.** In the sixth check, `pool move --all` died with "concurrent map writes" while the former witnesses were unheard.
+
+**Cause.** The members' answers about different keys are read in parallel, and the gate wrote each into one map.
+
+**Fix.** Each move has its own count, and the map is filled afterwards.
+
+**Cost.** None.
+
+**Tests.** `TestTheGateWeighsTheEvidenceForManyKeysAtOnce`. Without the fix it fails under `go test -race` on four cores, and otherwise only by chance. `make race` leaves it out: that gives virtual time one processor, on which the answers are read in turn.
