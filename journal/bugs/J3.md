@@ -16,9 +16,6 @@ With M8 planted again, the narrow excuse let seed 7000000185 fail.
 
 **Removed for M4.** `failedAfterGoAhead` is gone. The simulation now also requires the large blocks that the audit excuses beside a liar, and its liars tell M5's lies.
 
-**Narrowed for M1.** `membersFor` excused every duty from a pool's request on. It now wants each duty that lies under all limits that members have set, with or without a certificate.
-What it still excuses are the faults of the simulation's own pool, which asks each member for the lowest limit and tells the new members late. That pool never dies, and the simulation has no key manager: M1 is tested with whole operators.
-
 **Lead.** Narrow each excuse to what was shown impossible, with the fix of its bug.
 
 **Done so far.** The audit's exit code follows the scenario format, which exempts first slots (W2). It now lists an old or unknown target of such a slot beside its verdict: `TestATargetThatIsNoBlockIsReportedInAnEpochsFirstSlotToo`.

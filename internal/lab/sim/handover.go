@@ -72,7 +72,6 @@ type succession struct {
 	releases    map[cluster.OperatorID]duty.Watermark
 	logged      []duty.Epoch                         // of each limit that an honest member has promised
 	farAhead    map[cluster.OperatorID]bool          // the member has promised a limit beyond the next epoch
-	lowest      *duty.Watermark                      // of the limits that any member has set, promised or not
 	watermark   *duty.Watermark                      // of the certificate, once there is one
 	heard       map[cluster.OperatorID]time.Duration // when each operator last took that in
 }
@@ -154,7 +153,6 @@ func (p *process) release() {
 		}
 		p.setLowestLimit(open[i].sharing.PublicKey, func(limit duty.Watermark) {
 			limits[open[i]] = limit
-			open[i].noteLimit(limit)
 			askNext()
 		})
 	}
@@ -197,13 +195,6 @@ func (p *process) setLowestLimit(key tbls.PublicKey, done func(duty.Watermark)) 
 			}
 		})
 	})
-}
-
-func (c *succession) noteLimit(limit duty.Watermark) {
-	if c.lowest != nil {
-		limit = limit.Min(*c.lowest)
-	}
-	c.lowest = &limit
 }
 
 // uncertified returns the handovers that still lack a certificate.
@@ -315,13 +306,11 @@ func (m *machine) rollBack() {
 	}
 }
 
-// membersFor returns whose duty it is. It returns nil for what the simulation's own pool costs: a duty that lies over a
-// member's limit and under no certificate, or whose new members it has not all told yet.
+// membersFor returns whose duty it is, or nil if it falls where a handover may cost it.
 func (s *simulation) membersFor(d duty.Duty) []uint32 {
 	c, epoch := s.successions[d.Validator], s.chain.EpochOf(d.Slot)
 	source := s.world.Source(epoch)
-	if c == nil || s.world.Start(d.Slot+1) <= s.handover.At || c.lowest == nil ||
-		epoch < c.lowest.Target && source <= c.lowest.Source {
+	if c == nil || s.world.Start(d.Slot+1) <= s.handover.At || epoch < s.asked.Target && source <= s.asked.Source {
 		return s.plan.Committees[d.Validator]
 	}
 	if c.watermark == nil || epoch < c.watermark.Target || source < c.watermark.Source {

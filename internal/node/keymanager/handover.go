@@ -43,15 +43,6 @@ func (m *Manager) checkPresent(epoch duty.Epoch) error {
 // handOver serves the Handover step, in which we are a former member. We promise that our old share signs only under
 // the watermark. The limit is enforced and saved before the promise is signed.
 func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifest.Handover, []error) {
-	pc.handing.noteJudging(requests, 1)
-	defer pc.handing.noteJudging(requests, -1)
-	return pc.handOverBeside(requests, make([][]manifest.Handover, len(requests)))
-}
-
-// handOverBeside is handOver for requests that come with the handovers of others, which the caller has verified.
-func (pc *poolConnection) handOverBeside(
-	requests []keyapi.HandoverRequest, others [][]manifest.Handover,
-) ([]manifest.Handover, []error) {
 	handovers, refusals := inParallel(pc.Manager, requests, func(r keyapi.HandoverRequest) (manifest.Handover, error) {
 		return manifest.Handover{}, pc.checkHandoverRequest(&r)
 	})
@@ -64,9 +55,6 @@ func (pc *poolConnection) handOverBeside(
 		if err := pc.checkPresent(r.Epoch); err != nil {
 			return fmt.Errorf("its proofs are stale: %w", err)
 		}
-		if err := pc.checkMargin(c, r, len(others[i])); err != nil {
-			return err
-		}
 		return judge.accept(c, handover{next: &r.Sharing, previous: r.Previous, watermark: r.Watermark})
 	})
 	for i, r := range requests {
@@ -76,7 +64,6 @@ func (pc *poolConnection) handOverBeside(
 		pc.Log.Info("we hand a validator over", "pool", pc.log.Definition.Name, "key", r.Sharing.PublicKey,
 			"generation", r.Sharing.Generation, "members", pc.namesOf(r.Sharing.Members), "epoch", r.Watermark.Target)
 		handovers[i] = r.Sharing.SignHandover(pc.self.ID, pc.identity, r.Watermark)
-		pc.keepOpen(&r, handovers[i], others[i])
 	}
 	return handovers, refusals
 }
