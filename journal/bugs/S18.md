@@ -17,4 +17,4 @@ Otherwise it takes `--risk-slashing`, which names the keys.
 **Tests.** `TestAKeyGetsNoSecondListOfSuccessorsAfterATakeover`, `TestARefreshEndsNoDoubtAboutWhatATakeoverHasDropped`, `TestAPoolThatHasLostItsWitnessesGoesOn`, `evidence_test.go` in `internal/pool/coordinator`, two mutants, and `unseen.pml`.
 
 **Attacked.** By running: the loss of the dropped entries after a key had come back got round the fix ([S32](S32.md)). With real processes, its first case was refused and nothing was slashed; and a refresh after the loss of two witnesses was refused, and went through with the file of keys.
-By reading: a member that has lost its limit is cleared neither by its note of the takeover ([M20](M20.md)) nor by its fellows. A vouch clears it, also the pool's, and so opens the gate.
+By reading: a member that has lost its limit is cleared neither by the new witnesses nor by its fellows. A vouch clears it, also the pool's, and so opens the gate.

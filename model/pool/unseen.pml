@@ -31,7 +31,7 @@ byte handed;     /* the members that have handed over */
 /* The members since. */
 byte limited;    /* those whose disk has the signing limit */
 byte uncleared;
-byte noted;      /* those whose disk says that they were cleared after the takeover */
+byte noted;      /* those that call their share new: at worst, each that was cleared after the takeover */
 
 bool takenOver, retiredFirst, retiredSecond, newGuardian, idsReused;
 bool sawNaming, sawDeed; /* the pool's store has them */

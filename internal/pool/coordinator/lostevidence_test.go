@@ -31,8 +31,8 @@ func TestAGenerationThatHasComeBackStaysInDoubtWithoutItsDroppedEntries(t *testi
 	})
 }
 
-// Member 1 lies, member 2 is back from an old disk, and member 4 was down. Members 3 and 4 are cleared, and have noted
-// that in their vaults. Only the signing limit of member 3 still shows that the key may have moved on.
+// Member 1 lies, member 2 is back from an old disk, and member 4 was down. Members 3 and 4 are cleared, and call their
+// shares new. Only the signing limit of member 3 still shows that the key may have moved on.
 func TestASigningLimitPutsAGenerationThatLooksNewInDoubt(t *testing.T) {
 	inWorld(t, 12, func(w *world) {
 		w.ok(w.pool.SetWitnesses(w.Context(), []id{9, 10, 11, 12}))
