@@ -61,3 +61,29 @@ func TestMuteLeadersAfterTheLastCallCostNoLargeBlock(t *testing.T) {
 		})
 	}
 }
+
+// Uplinks carry 10 Mbit/s, hops take 140 ms, and two members are dead. No leader's bulk fits in an equal share of the time.
+func TestAMiddlingBulkOnThinFarLinksKeepsItsLeaderItsRound(t *testing.T) {
+	t.Parallel()
+	const bytesPerStep, hop = 12_500, 14 * step
+	for _, dead := range [][]int{{1, 2}, {2, 3}, {1, 3}} {
+		t.Run(fmt.Sprint(dead), func(t *testing.T) {
+			p := newProposal(t, 7, 200<<10)
+			p.setLag(hop)
+			p.build = 1100 * time.Millisecond
+			for _, turn := range dead {
+				p.kill(p.leaders[turn])
+			}
+			free := map[cluster.OperatorID]time.Duration{}
+			p.hold = func(m *member, action engine.Action) bool {
+				send, sends := action.(engine.Send)
+				if sends && p.into() >= 0 {
+					free[m.Self] = max(free[m.Self], p.into()) + step*time.Duration(len(send.Frame))/bytesPerStep
+					p.deliverAfter(free[m.Self].Truncate(step)+hop-p.into(), m.Self, send.To, send.Frame)
+				}
+				return sends && p.into() >= 0
+			}
+			p.expectBlock(1, 2500*time.Millisecond)
+		})
+	}
+}
