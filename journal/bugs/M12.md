@@ -17,3 +17,5 @@ In `stalling-leaders-of-seven` the slowest block lands only some 40 ms before it
 
 **Tests.** `TestFoundScenariosPassTheAudit/stalling-leaders-of-seven` and `-of-ten`, and `TestTheBriefsShareOfDutiesLands/stalling-leaders` (`internal/lab/virtual`).
 `TestFStallingLeadersLeaveTheNextOneItsTime`, `TestALiarThatTellsTwoOffersCannotLoseAGloasBlock`, `TestNoLiarsOffersLoseAGloasBlock` and `TestTwoLiarsCannotUseUpASlotAfterAnHonestLeaderWasPassedOver` (`internal/core/engine`).
+
+**Attacked** together with [M4](M4.md).

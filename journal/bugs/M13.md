@@ -13,3 +13,6 @@ Any other proposal is verified: each member asks its node for the committee and 
 A sum passes unchecked if the node refuses them, or takes over half a round. One such honest member is enough for f liars to get a false sum signed. And a liar can still propose a true sum with few votes.
 
 **Tests.** `TestOneMemberCannotSpoilAggregates`, `TestOneMemberCannotHaveAFalseSumSigned` and `TestATrueSumThatOneMemberHasIsSigned` (`internal/lab/virtual`).
+
+**Attacked.** By reading, both requests are as the Beacon API's specification has them. In virtual time, nodes that refuse them cost no aggregate that landed before the fix, on far links beside dead members.
+A slow node was distrusted ([M52](M52.md)), and one that refuses lets a false sum through ([M53](M53.md)). `TestSlowChecksCostNoSum` has every node take all of its time, with hops of up to 200 ms.

@@ -13,3 +13,5 @@ A member that is offered a fallback without those votes leaves the round at once
 **Cost.** See W27.
 
 **Tests.** `TestTwoLiarsOfSevenThatEchoEachFirstVoteCostNoVote` and `TestTheFallbackIsFoundBehindLeadersThatLagOrLie` (`internal/core/engine`).
+
+**Attacked** together with [W27](W27.md). Nothing was found.

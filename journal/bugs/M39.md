@@ -17,3 +17,6 @@ These are the misses in 20 drawn orders of the leaders. Each cell has those at `
 **Lead.** Tried: such a round ends at once, and a leader that is ahead picks the fallback from its reports. Both are in the table. Not tried: the members that know the order pass over a leader that is behind, or a first vote names its head's slot, which is a new frame.
 
 **Tests.** Marked as expected to fail: `TestTheFallbackIsFoundBehindLeadersThatLagOrLieOnFarLinks` (`internal/core/engine`).
+
+**Attacked**, for its reach. In virtual time, 28 scenarios had `far.yaml`'s links, epochs of two slots, late, orphaned or missing blocks, lagging nodes, and f liars of five kinds. Each passed the audit.
+Ten of them were also run before the rule of W27, and none landed more duties there. A node that is two canonical blocks short counts as behind, so beside f faulty members the audit does not ask for that vote. No further fix was tried.

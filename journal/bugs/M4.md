@@ -46,3 +46,6 @@ Twelve operators on those home links, of which three ran `c99aaf23` and three `f
 **Tests.** In `internal/core/engine`: `TestNoCrashOfTheLeaderLosesALargeBlock` and `...OnFarLinks`, `TestALyingLeaderCannotHaveABlockSignedThatNobodyElseHolds`, `TestOnlyTheLeadersGoAheadCounts`, and those of `turns_test.go`.
 `TestTheBriefsShareOfDutiesLands/go-ahead` and `TestFoundScenariosPassTheAudit/leader-dies-after-go-ahead` (`internal/lab/virtual`). `TestALargeBlockOutlivesItsLeaderInTheSimulation` (`internal/lab/sim`), whose judge now excuses no large block.
 Three tests expected the early go-ahead, and now hold the new rule. Marked as expected to fail: `TestOnThinUplinksTheLastLeadersCrashLosesNoBlock`.
+
+**Attacked** with some 60 scenarios in virtual time. Sweeps of sizes, hops, uplinks and faulty leaders in the engine's test network were compared with the build before the fix. That found [M50](M50.md) and [M51](M51.md).
+Committees of mixed releases were only read, and real packets were not run.

@@ -11,3 +11,5 @@
 **Cost.** One request for each such pair among those that are ready together.
 
 **Tests.** `TestOnePoolsGasLimitSpoilsNoOtherPoolsRegistration` (`internal/eth/beacon`).
+
+**Attacked**, by reading only. Nothing was found.

@@ -12,3 +12,5 @@
 The network takes no preferences once their slot has begun. So a reorg that leaves no time to fetch the duties and sign still loses the block: the only block to be had pays somebody else.
 
 **Tests.** `TestAReshuffleJustBeforeAGloasProposalDoesNotLoseIt` (`internal/lab/virtual`).
+
+**Attacked**, by reading only. Nothing was found.

@@ -16,3 +16,5 @@ A member that has voted waits for the rest of the round's share, where f + 1 vot
 
 **Tests.** In `internal/core/engine`: `TestOneLiarCannotDeposeEveryHonestLeaderOfALargeBlock`, `TestALiarThatTakesABulkSlowlyDoesNotCostTheLeaderItsRound`, `TestALargeBlockAmongSmallOnesAndTwoLiarsCostNoProposal`,
 `TestARoundThatIsLostToItsBlocksSizeCountsAsNoFaultyLeaders` and `TestALargeBulkIsNotSlowedByJitter`. The lab's liars tell these lies under `withhold`. `model/turns.pml` has both as weakenings.
+
+**Attacked** together with [M4](M4.md).

@@ -18,3 +18,5 @@ A pause just after the last look at the clock cannot be closed. Nor can bytes be
 `TestAFrameThatFallsDueWhileItWaitsForALinkIsDropped` and `TestAnOverdueFrameGoesNeitherByDatagramNorAsARepair` (`internal/base/p2p`).
 
 **Attacked**, for submissions. By reading only, and nothing found. Each kind is dropped by its own deadline, and only the lab's liar sets `Timeless`.
+
+**Attacked**, for partials. `TestAnOperatorTellsItsLinksWhichFramesAreOverdue` (`internal/lab/virtual`) now holds the operator to giving its links the deadlines, also for frames of version 9.

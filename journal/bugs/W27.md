@@ -20,3 +20,6 @@ By reading, the vote is missed beside f silent members if the three heads are no
 A member cannot tell those cases from the liar's. Members of an earlier release keep their own rule.
 
 **Tests.** `TestALiarGetsNoOldTargetSignedBesideANodeThatIsASecondLate`, `TestNoNodeIsSoLateThatALiarGetsAnOldTargetSigned` and `TestALiarCannotDenyAPayloadThatEveryHonestNodeHas` (`internal/core/engine`).
+
+**Attacked.** The fix had written over two older tests, `TestALiarThatLeavesAReportOutGetsNoOldTargetSigned` and `TestAVoteForTheTargetGivesItsPayloadTheStatusOfMostNodes`. Both are back unchanged, and pass.
+For runs with orphans, lagging nodes and liars, see [M39](M39.md). Skipped heads and restarts were only read: they cost the vote as **Cost** says, and get no old target signed.

@@ -16,3 +16,5 @@ If each fellow of a sound committee is in some disputed one too, the pool doubts
 
 **Tests.** `TestMembersOnAnotherBranchAreNotShownToSign`, `TestOneMemberOnAnotherBranchIsNotCountedOnUntilItIsBack` and a row of `TestEachFaultShowsInEachView` (`internal/lab/virtual`).
 `TestAMemberIsInDoubtOnlyInTheCommitteeThatDoesNotAgree` (`internal/pool/watch`), and three rows of `TestEachConcernShowsAloneAndEverywhere` (`internal/node/monitor`).
+
+**Attacked**, by reading only. Nothing was found.

@@ -11,3 +11,5 @@
 **Cost.** The root is computed for each partial. That was not measured.
 
 **Tests.** `TestAMessageIsSignedUnderThePresentScheduleOfForks` (`internal/core/slashing`).
+
+**Attacked**, by reading only. Nothing was found.

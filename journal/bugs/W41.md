@@ -12,3 +12,5 @@
 A key that is reshared before its first registration, or whose doppelganger check ends late, is not fully covered.
 
 **Tests.** `TestAnImportedKeysRegistrationIsDatedAfterItsEarlierClient` (`internal/core/engine`).
+
+**Attacked**, by reading only. A key from a DKG has no watermark, and is dated as before. Nothing was found beyond what **Cost** names.

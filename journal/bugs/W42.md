@@ -11,3 +11,5 @@
 **Cost.** None: the erasure waits for the next start.
 
 **Tests.** `TestAStopEndsTheWaitForSecondAnswers` (`internal/pool/coordinator`).
+
+**Attacked**, by reading only. Nothing was found.

@@ -404,3 +404,17 @@ That reader then changed these. **Nobody else has checked them yet.**
 | The mutant `command-takes-a-returned-generation-for-new` has a test whose members say nothing of their shares' age | The fix of [S32](../bugs/S32.md) is a second guard |
 | The mutant `command-reshares-past-lost-witnesses` follows its line | The same bug |
 | `TestWitnessesThatHaveMissedATakeoverLetNoSecondCommitteeIn` has its set-up in a helper, and no mark | It passes ([S31](../bugs/S31.md)) |
+### The fallback, the sums and a proposal's turns
+
+Checked by a reader who wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| W27's new `fallback_test.go` took the place of a file with two older tests | **Looser, and not listed.** Both are back unchanged in `oldtargets_test.go`, and pass |
+| `followASkippedLeader` returns its network; the test doubles gain `Behind`, `CheckSum` and a context | As strict |
+| `TestALargeBlockDoesNotWaitForASlowBulk` became `...WaitsForASlowBulkUntilTheLastCallAndNoLonger` | The old test demanded the early go-ahead, which is M4. The new one is stricter on who may sign, and looser on time, by M4's recorded cost. The blocks that this cost lost have their tests with [M51](../bugs/M51.md) |
+| `TestALargeBulkFollowsTheDecisionToFMembers` and `TestALeaderIsNotBlamedForABlockThatItHadToProposeAgain` begin at the last call | As strict: the same assertions, and the same 500 ms from the block to its landing. The first has two near members now, since a bulk goes to all at once. The second still catches its mutant |
+| `TestTheJudgeExcusesNoBlockThatWasLostWithItsLeader`, and the simulation's judge | Stricter: two excuses are gone |
+| `TestALiarThatTellsTwoOffers...` moved its body to a helper | As strict |
+| The mutants `bulk-go-ahead-while-deaf`, `bulk-large-on-the-leaders-word`, `bulk-trusted-without-go-ahead` and `envelope-is-not-waited-for` | Rerun, and caught. The last now plants an early go-ahead for every block, since the rule for envelopes alone is gone |
+| The mutants `bulk-wait-ends-on-any-votes` and `round-outlasts-its-share` | By reading, the same bugs in the new lines |

@@ -16,13 +16,7 @@ func (c *Client) CheckSum(ctx context.Context, sum duty.Sum) error {
 	if err != nil {
 		return err
 	}
-	keys, err := ask(ctx, c, func(ctx context.Context, n *node) ([]tbls.PublicKey, error) {
-		voters, err := n.votersOf(ctx, chain, sum)
-		if err != nil {
-			return nil, err
-		}
-		return n.keysOf(ctx, voters)
-	})
+	keys, err := c.keysOfVoters(ctx, chain, sum)
 	if err != nil {
 		return err
 	}
@@ -31,6 +25,27 @@ func (c *Client) CheckSum(ctx context.Context, sum duty.Sum) error {
 		return duty.ErrFalseSum
 	}
 	return nil
+}
+
+// keysOfVoters asks one node after another. A healthy node may be slow over these requests, and any leader can
+// cause them. So the end of their time is not held against a node, as it would be by ask.
+func (c *Client) keysOfVoters(limit context.Context, chain *duty.Chain, sum duty.Sum) (keys []tbls.PublicKey, err error) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(limit))
+	defer cancel()
+	defer context.AfterFunc(limit, cancel)()
+	for _, n := range c.ranked() {
+		var voters []string
+		if err = c.admit(ctx, n); err == nil {
+			voters, err = n.votersOf(ctx, chain, sum)
+		}
+		if err == nil {
+			keys, err = n.keysOf(ctx, voters)
+		}
+		if err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return keys, err
 }
 
 // votersOf returns the indices of the validators at a sum's positions. A subnet can have a validator twice.

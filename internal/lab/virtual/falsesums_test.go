@@ -3,7 +3,9 @@ package virtual_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
@@ -67,4 +69,32 @@ func TestATrueSumThatOneMemberHasIsSigned(t *testing.T) {
 			})
 		})
 	}
+}
+
+func refuse(w http.ResponseWriter, r *http.Request, _ http.Handler) { http.NotFound(w, r) }
+
+// Only the forger and one other member have sums. One node refuses to name the voters, and the rest take 200 ms.
+func TestANodeThatCannotCheckASumLetsNoFalseOneThrough(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M53", `Liveness: Only \d+ of the \d+ .* (aggregates|contributions) landed`)
+	virtual.Run(t, virtual.Options{Scenario: sumsScenario}, func(n *virtual.Network) {
+		slowly := func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			time.Sleep(200 * time.Millisecond)
+			next.ServeHTTP(w, r)
+		}
+		for _, path := range []string{"/head/committees", "/head/sync_committees"} {
+			n.Operator(2).Nodes[0].Use(virtual.On(path, refuse))
+			for _, o := range n.Operators(3, 4) {
+				o.Nodes[0].Use(virtual.On(path, slowly))
+			}
+		}
+		for _, o := range n.Operators(2, 3) {
+			o.Nodes[0].Use(virtual.On("/validator/aggregate_attestation", refuse))
+			o.Nodes[0].Use(virtual.On("/validator/sync_committee_contribution", refuse))
+		}
+		forgeSums(n.Operator(1).Nodes[0])
+		end := n.Operator(1).CountAsFaulty()
+		n.RunTo(16)
+		end()
+	})
 }
