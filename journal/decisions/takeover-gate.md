@@ -54,6 +54,9 @@ A hearing in the folder remembers the answers, under the hot key's signature, so
 | an import | nothing can show that a key was never imported |
 | a lock that is to come back | the same as its move |
 
+A generation that has come back is from before, and so is any imported key that was never reshared: the log cannot show that its import is new.
+An open move is no evidence, so a command asks again before it deals one ([S45](../bugs/S45.md)).
+
 Where evidence lacks, the command writes the keys to a file and orders nothing. `--risk-slashing` takes such a file, for one command, and the guardian signs the mandate as ever.
 
 | Option | |
@@ -68,5 +71,6 @@ The price: a pool whose witnesses are lost for good needs the flag for every imp
 
 - The flag is not in the mandate, so the log does not show that it was given. The draft tells `pool sign`, on the drafter's word.
 - A takeover that neither the folder nor the guardian's notes have stays unseen, if 2f + 1 of the witnesses before it answer and have never heard of it. See [S31](../bugs/S31.md).
+- The hot key can deal a move that was ordered for a dropped sharing. See [S46](../bugs/S46.md).
 - After a takeover the hot key can still log a later watermark for a sharing of the log, as it can at any time.
 - `pool apply --dropped` brings back all that it shows, or nothing. A person cannot leave out one sharing.

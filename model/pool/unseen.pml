@@ -6,6 +6,7 @@
  * witnesses, and at worst every member. One of each four lies. Any member may go back to an old disk.
  * Any of the first witnesses may lose an import, in a way that they can see.
  * The guardian retires whom it likes, may be replaced, and may admit other operators under the second witnesses' ids.
+ * Another folder may bring back a sharing from before the move, or order its move again, which needs no evidence.
  */
 #include "common.h"
 
@@ -34,6 +35,7 @@ byte uncleared;
 byte noted;      /* those that call their share new: at worst, each that was cleared after the takeover */
 
 bool takenOver, retiredFirst, retiredSecond, newGuardian, idsReused;
+bool cameBack;           /* so the log has the members, or their open move, since the takeover */
 bool sawNaming, sawDeed; /* the pool's store has them */
 bool recorded;           /* the store says that enough witnesses were heard */
 bool recordNeedsNaming, recordNeedsDeed;
@@ -116,6 +118,12 @@ bool word, unseen, passes;
 #define ticketServes false
 #endif
 
+#ifdef RETURN_IS_EVIDENCE
+#define returnServes cameBack
+#else
+#define returnServes false
+#endif
+
 inline quorum(set) {
 	if :: set = 7 :: set = 11 :: set = 13 :: set = 14 :: set = ALL fi
 }
@@ -179,7 +187,7 @@ inline command() {
 #ifndef NO_WORD
 	if :: word = true :: skip fi;
 #endif
-	passes = !unseen || word || order == MOVE && (membersAreSure || membersCallItNew) || order == CREATE && ticketServes;
+	passes = !unseen || word || order == MOVE && (membersAreSure || membersCallItNew || returnServes) || order == CREATE && ticketServes;
 #ifdef NO_WORD
 	check(never_stuck, passes);
 #else
@@ -209,6 +217,7 @@ active proctype steps() {
 		:: takenOver -> retiredSecond = true
 		:: takenOver -> newGuardian = true
 		:: takenOver -> idsReused = true
+		:: takenOver -> cameBack = true
 		:: sawNaming = false; sawDeed = false /* others can write to the store */
 		:: command()
 		fi;

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -16,13 +17,14 @@ import (
 // This file is the gate's third rule, and model/pool/unseen.pml is its model. While dropped entries may be unseen, any
 // key may have members that we do not know. So a move needs evidence that its key has none:
 //
-//   - the key has got its open move or its ticket since the last takeover;
+//   - the key has got its ticket since the last takeover;
 //   - or the log has its members only since then, and 2f+1 of them bear that out. A sharing that has come back looks
 //     just as new to a pool that has lost the dropped entries;
 //   - or 2f+1 of its members say that they are cleared, and have not handed it over. 2f+1 hand over for a certificate,
 //     so an honest member would be among both.
 //
 // Nothing can show that a key was never imported. Where evidence lacks, only Pool.Risked lets a key pass.
+// An open move is no evidence, so it is asked for again before the dealing: see reopened.go.
 
 // UnseenError says that some keys may have other members, by entries that a takeover has dropped.
 type UnseenError struct {
@@ -67,12 +69,18 @@ func anyMoves(validators []*validator) (moves []poollog.Move) {
 	return moves
 }
 
-// checkNothingUnseen fails if some moves lack evidence, and are not risked.
-func (p *Pool) checkNothingUnseen(d dropped, doubted []poollog.Move) error {
+func (p *Pool) riskedKeys() map[tbls.PublicKey]bool {
 	risked := map[tbls.PublicKey]bool{}
 	for _, key := range p.Risked {
 		risked[key] = true
 	}
+	delete(risked, tbls.PublicKey{}) // nobody can answer for a key that is yet to be made
+	return risked
+}
+
+// checkNothingUnseen fails if some moves lack evidence, and are not risked.
+func (p *Pool) checkNothingUnseen(d dropped, doubted []poollog.Move) error {
+	risked := p.riskedKeys()
 	refusal := &UnseenError{unheard: p.unheardNames(d)}
 	var taken []tbls.PublicKey
 	for _, move := range doubted {
@@ -100,14 +108,13 @@ func (p *Pool) checkNothingUnseen(d dropped, doubted []poollog.Move) error {
 func (p *Pool) doubted(ctx context.Context, d dropped, moves []poollog.Move) []poollog.Move {
 	state := p.State()
 	wasDropped, outlived := d.generations()
+	maps.Copy(wasDropped, p.mayHaveComeBack())
 	looksNew := map[manifest.Digest]bool{}
 	moves = filter(moves, func(move poollog.Move) bool {
 		v := state.Validators[move.Ticket]
 		switch {
-		case v == nil:
+		case v == nil || v.Newest() == nil:
 			return len(d.unheard) > 0 && !isTicketSince(state.Takeover, move)
-		case v.Newest() == nil:
-			return len(d.unheard) > 0 && v.Open.Takeover != state.Takeover
 		case v.Stopped():
 			return false
 		}

@@ -1,0 +1,69 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// AppendDropped orders moves and logs sharings with no evidence, since members that hold a dropped sharing stay in doubt.
+// Shares that are dealt anew would not. So neither its moves nor its sharings are evidence for the gate's third rule.
+// This file tells them by the log alone, for a folder that lacks the dropped entries.
+
+var errNoEvidence = errors.New("its move is open, and was not dealt: a takeover may have dropped other members of it")
+
+// mayHaveComeBack returns the generations that the last takeover may have dropped, although the log has them since.
+func (p *Pool) mayHaveComeBack() map[generationName]bool {
+	found := map[generationName]bool{}
+	takeover, chain := p.State().Takeover, p.chainBySpec()
+	for _, entry := range slices.Backward(p.log.Entries()) {
+		if takeover == 0 || entry.Takeover() != nil {
+			break
+		}
+		for _, o := range entry.Sharings {
+			isNew := isTicketSince(takeover, poollog.Move{Ticket: o.Ticket})
+			// A new resharing is logged in the epoch before its watermark. One that comes back as soon has no successor yet.
+			if o.Generation > 0 && chain != nil {
+				slot, _ := chain.SlotAt(entry.Quorum.Round.Time())
+				isNew = isNew || o.Watermark.Target > chain.EpochOf(slot)
+			}
+			if !isNew {
+				found[generationName{o.Ticket, o.Generation}] = true
+			}
+		}
+	}
+	return found
+}
+
+// refuseDoubtedDealings fails each job that would deal a move which lacks evidence, and is not risked.
+// A stop deals nothing.
+func (r *runner) refuseDoubtedDealings(jobs []*job) {
+	jobs = filter(jobs, func(j *job) bool { return j.err == nil && r.hasMove(j) && !j.stops })
+	if len(jobs) == 0 || r.State().Takeover == 0 {
+		return
+	}
+	d, err := r.readDropped(r.ctx)
+	if err != nil {
+		failAll(jobs, err)
+	}
+	if err != nil || len(d.unheard) == 0 {
+		return
+	}
+	byTicket := map[manifest.Digest]*job{}
+	var moves []poollog.Move
+	for _, j := range jobs {
+		if v := r.validatorOf(j); v != nil {
+			byTicket[j.ticket] = j
+			moves = append(moves, poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey})
+		}
+	}
+	risked := r.riskedKeys()
+	doubted := filter(r.doubted(r.ctx, d, moves), func(move poollog.Move) bool { return !risked[move.PublicKey] })
+	r.unseen = cmp.Or(r.unseen, r.checkNothingUnseen(d, doubted))
+	for _, move := range doubted {
+		byTicket[move.Ticket].fail(errNoEvidence)
+	}
+}
