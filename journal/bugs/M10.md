@@ -19,3 +19,5 @@ Either before or after that, no clock is right, so it lies outside [what is assu
 
 **Tests.** `TestOneStaleDateHeaderCostsNoEpoch` (`internal/lab/virtual`), and `internal/core/recovery/stale_test.go`. `TestAStepInAnEpochsLastSlotIsNoticedInThatEpoch` is unchanged.
 `snapshot.pml` with `STALE`, and its two controls. Mutants: `stale-header-hides-a-snapshot`, `any-return-is-no-start`.
+
+**Attacked.** By 30,000 random runs of stale headers and snapshots, before and after the fix. That found [S43](S43.md), which is fixed. "Whatever stale header came before it" held in every run. Headers that are stale after it can still hide a snapshot.

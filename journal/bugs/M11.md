@@ -18,3 +18,5 @@ Two wrong nodes still get a wrong plan from a member that hears nobody. One keep
 Each shows all that a right node shows on a chain without finality, where waiting would risk a lock-out in place of one epoch.
 
 **Tests.** `TestFoundScenariosPassTheAudit/lagging-node-plans-alone` and `TestFoundScenariosLandTheBriefsShare/cut-off-then-restart` (`internal/lab/virtual`), and `internal/core/recovery/lagging_test.go`. Mutant: `lagging-node-plans-alone`.
+
+**Attacked.** By reading, with nothing found: [the review](../evidence/key-life-third-review.md). Its mutants were run, and are caught.

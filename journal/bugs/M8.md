@@ -15,3 +15,5 @@ If f + 1 honest members are misled alike, the liars can still have them bound. T
 
 **Tests.** `TestOneRequestForAConfirmationLocksNoCommitteeOut` (`internal/lab/virtual`), and `internal/core/recovery/confirm_test.go`. `recovery.pml` with `BINDING`, beside a vouch, and its two controls.
 The simulation's excuse for a lock-out is narrowed to the case above: the first 200 seeds from 7,000,000,000 pass. Mutants: `confirms-to-whoever-asks`, `confirms-on-few-reports`.
+
+**Attacked.** By reading, with nothing found: [the review](../evidence/key-life-third-review.md). Its mutants were run, and are caught.

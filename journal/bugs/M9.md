@@ -14,3 +14,5 @@ It also serves a member that is not cleared, and one that had a wrong plan of it
 **Tests.** `TestAnAdoptedPlanOutlastsAnOrdinaryStop` (`internal/lab/virtual`), and `internal/core/recovery/adopted_test.go`.
 `recovery.pml` with `KEEP_ADOPTED`: beside a person's vouch, a pool's vouch and a lost signing limit, with two controls. `model/clearing` keeps an adopted plan over a restart, and has the control `adoptedClears`.
 Mutants: `adopts-again-for-any-epoch`, `adopted-plan-clears`.
+
+**Attacked.** By reading it beside the clearing, limits and vouches, and by a test of a start with every clock wrong. That found [S44](S44.md), which is fixed.

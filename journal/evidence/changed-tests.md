@@ -418,3 +418,20 @@ Checked by a reader who wrote none of these changes.
 | `TestALiarThatTellsTwoOffers...` moved its body to a helper | As strict |
 | The mutants `bulk-go-ahead-while-deaf`, `bulk-large-on-the-leaders-word`, `bulk-trusted-without-go-ahead` and `envelope-is-not-waited-for` | Rerun, and caught. The last now plants an early go-ahead for every block, since the rule for envelopes alone is gone |
 | The mutants `bulk-wait-ends-on-any-votes` and `round-outlasts-its-share` | By reading, the same bugs in the new lines |
+
+### The fixes of M8 to M11
+
+A reader who had written none of them read the changes to tests from `ea2e02f0` to `584805ba`. Nothing had to be restored.
+
+| Change | Verdict |
+|---|---|
+| The repros of M8 to M11 | Only their marks were removed |
+| The rig's `confirm` answers the operator's requests for reports with the asked plan | As strict. Without that, every test of a refusal would pass for want of reports. `confirm_test.go` has the cases with no answer |
+| `confirmation-before-fsync` follows its line | The same bug, and it is caught |
+| The simulation's `mayBeLockedOut` | Stricter: the old condition, and 2f + 1 planners |
+| `TestAStartForgetsWhatWasHeard` | As strict for what still holds. It asserted the bug. It now shows that confirmations from two starts do not add up, twice over |
+| `TestAVouchGivesNoSecondPlanForAnEpochWithAVote` | As strict. The old case wants no plan of our own and no vote, and the old assertion runs on a store with the vote alone |
+| `TestADoubtfulSourceWaitsForASecondSlotAndForTheOthersWord`, last case | As strict: it asserted the bug. One member still dissents, and `lagging_test.go` holds f others from both sides |
+| The store's versions and sizes, in its tests and in the upgrade's | As strict. The sample of version 3 is still read |
+| The clearing's model keeps an adopted plan over a restart | Stricter: members sign more |
+| Two tests want "still run" in place of "come back" | As strict. The first still forbids `splitkey vouch` there |
