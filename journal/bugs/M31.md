@@ -9,6 +9,6 @@
 **Fix.** A relay passes one key 64 KiB a second from all readers together, after a burst of 256. Twelve relays then bring 6 Mbit/s. It drops the rest, which an honest reader's tunnel sends again.
 
 **Cost.** A command that calls with the reader key sends a hidden operator that little through each relay. While somebody floods with that key, an honest reader's packets to that operator are dropped with the flood's.
-An operator of the pool can still send 2 MiB a second through each relay, and so can a reader through a relay that is not upgraded.
+An operator of the pool can still send 2 MiB a second through each relay, and so can a reader through a relay that is not upgraded. The first is [C27](C27.md).
 
 **Tests.** `TestReadersCannotFillAHiddenOperatorsDownlink` (`internal/base/relay`).

@@ -1,0 +1,36 @@
+package relay
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tunnel"
+	"github.com/splitkey/splitkey/internal/lab/known"
+)
+
+// One operator of the pool writes to a hidden one through six relays, at a pace that each of them allows.
+func TestAnOperatorCannotFillAHiddenOperatorsDownlink(t *testing.T) {
+	known.Bug(t, "C27", `the relays passed on \d+ Mbit/s from one operator`)
+	const seconds, homeDownlink = 5, 50 // Mbit/s
+	inWorld(t, 8, func(w *world) {
+		relays := w.startRelays(0, 1, 2, 3, 4, 5)
+		w.start(6, true)
+		time.Sleep(time.Second)
+		message := encodeMessage(kindPacket, encodeParty(tunnel.Party{Key: w.key(6)}), make([]byte, tunnel.MaxPacket))
+		burst := bytes.Repeat(message, 3<<19/tunnel.MaxPacket)
+		for range seconds {
+			for i := range relays {
+				must(w.rawLine(7, i).Write(burst))
+			}
+			time.Sleep(time.Second)
+		}
+		forwarded := 0
+		for _, relay := range relays {
+			forwarded += int(relay.Status().Forwarded)
+		}
+		if mbits := forwarded * 8 / seconds / 1e6; mbits > homeDownlink {
+			w.Errorf("the relays passed on %d Mbit/s from one operator", mbits)
+		}
+	})
+}
