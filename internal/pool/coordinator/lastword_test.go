@@ -76,3 +76,11 @@ func TestAnImportFailsIfItsLastWordDoesNotReachAWaitingMember(t *testing.T) {
 		w.cutAt(keyapi.LastWord.Name, nil, func() { w.fails("import the key again", must(w.importKeys(keys, 0))) })
 	})
 }
+
+func TestTheHotKeyAloneHasNoLastWord(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.done(w.importKeys(oneKey(), 0))
+		word := must(w.pool.State().NewLastWord(w.pool.Validators()[0], oneKey()[0].Secret))
+		w.refused("not the owner's word", ask(w.hotKey().connect(1), keyapi.LastWord, word))
+	})
+}

@@ -44,7 +44,8 @@ func erasureDigest(seat store.Seat, generation uint32) manifest.Digest {
 	return sha256.Sum256(binary.BigEndian.AppendUint32(row, generation))
 }
 
-// loadSeal believes nothing of a seal that is not the hot key's. That key may have been replaced since.
+// loadSeal believes nothing of a seal that is not the hot key's. It goes by the folder's key if there is one, since the
+// store's log may lack the change that has replaced a stolen key.
 func (p *Pool) loadSeal() error {
 	p.sealed = sealed{
 		deposits: map[tbls.PublicKey]bool{}, erasures: map[manifest.Digest]bool{}, plans: map[manifest.Digest]bool{},
@@ -53,18 +54,15 @@ func (p *Pool) loadSeal() error {
 	if stored == nil || stored.Pool != p.State().Pool {
 		return err
 	}
-	keys := []manifest.Key{p.log.HotKey().Key}
+	signer := p.log.HotKey().Key
 	if p.key != nil {
-		keys = append(keys, manifest.KeyOf(p.key)) // a command may have died as it changed the key
+		signer = manifest.KeyOf(p.key)
 	}
 	digest := manifest.SignedDigest(sealFormat, *stored)
-	signer := slices.IndexFunc(keys, func(key manifest.Key) bool {
-		return key != manifest.Key{} && key.Signed(digest, stored.Signature)
-	})
-	if signer < 0 {
+	if signer == (manifest.Key{}) || !signer.Signed(digest, stored.Signature) {
 		return nil
 	}
-	p.sealed.stored, p.sealed.by = digest, keys[signer]
+	p.sealed.stored, p.sealed.by = digest, signer
 	for _, key := range stored.Deposits {
 		p.sealed.deposits[key] = true
 	}

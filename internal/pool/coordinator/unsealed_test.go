@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -59,5 +60,19 @@ func TestADepositIsWrittenAlthoughTheFolderHasLostWhatItDealt(t *testing.T) {
 		w.ok(os.Remove(w.path("pool", "dealt-here.json")))
 		w.reopen(w.store())
 		w.warnsOfDeposit(w.done(w.pool.Create(w.Context())))
+	})
+}
+
+// The hot key is changed because it was stolen. A store whose log lacks that change says that the old key is the hot one.
+func TestTheSealOfAReplacedHotKeyIsNotBelieved(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.create(four)
+		sealedByTheOldKey := w.store()
+		must(w.pool.ReplaceHotKey(w.Context(), vault.Light))
+		w.restoreFolder(sealedByTheOldKey)
+		falsify(w, four, keyapi.Survey, func(_ id, _ tbls.PublicKey, h *keyapi.Holding) { h.Unindexed = true })
+		if needs := w.status().Validators[0].Needs; needs != coordinator.NeedsDeposit {
+			w.Errorf("only the old key says that the deposit was written, and it needs %q", needs)
+		}
 	})
 }
