@@ -13,5 +13,6 @@
 **Tried.** Rule 6 was built in the key manager, with a tick of 1/32 of an epoch, and the marked test passed with it. It is held back for what it did with real processes, on four cores of a busy machine and in epochs of 4 s.
 `TestTwoCopiesOfAPoolReplaceAtOnce` and `TestReplacingRescuesACommitteeWithAByzantineAndADeadMember` missed over 1% of their duties in both runs that they had alone, and passed in one such run of the code before. With the other fixes and no rule 6, the first passed and the second failed once. So the machine may be to blame, but that was not shown. The members' own certificates may slow a commit that is under way.
 It also showed that the pool must ask for the members' certificate before and after it tries a later watermark. Otherwise it publishes a later epoch than they sign from.
+The code and its tests are in 66fa3ea8, which the next commit reverts. It lacks its lines in docs/, such as those of field 100 of the key manager's message.
 
 **Tests.** Marked as expected to fail: `TestDutiesGoOnIfThePoolDiesAfterTheHandovers` (`internal/lab/virtual`). For the store: the script `store-fails-after-handovers.sh`, unchanged, and those of `pooldeath_test.go` in the coordinator.

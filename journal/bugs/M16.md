@@ -12,3 +12,6 @@ The member keeps that in its vault. It counts until the log has another import. 
 **Cost.** A new step, and an optional field in the vault. A member that is away during the command, or is restored later from before its check ended, needs another `pool import`.
 
 **Tests.** `TestAThiefThatFillsTheListOfWatermarksStrandsNoKey` showed it. Also `TestTheOwnersLastWordCountsForNoImportThatFollowsIt`.
+
+**Attacked.** By running: a command whose last word does not reach a waiting member fails (`TestAnImportFailsIfItsLastWordDoesNotReachAWaitingMember`).
+The check of the owner's proof could be taken out with none of this fix's tests failing, so `TestTheHotKeyAloneHasNoLastWord` was added. By reading, a word counts for no other list of imports, also after a takeover. The last word has no model.

@@ -12,3 +12,5 @@ There are two exceptions, in which the committee loses nothing: the member is a 
 **Cost.** One member that is down, or that refuses, holds up a refresh, a resize or a move of a larger committee, until a person names it.
 
 **Tests.** `TestACommitteeOfSevenStillBearsTwoFaultsAfterARefresh`, unchanged, `TestAResharingOfSevenLeavesNobodyOutUnasked` and `TestTheReplacementOfADeadMemberNamesWhomItLeavesOut`.
+
+**Attacked.** By running: without the new refusal, its test fails. By reading, `dropsFaultyMember` also takes a leaver that is only briefly out of reach for a faulty one. The command then names who has got no share: that is M25.

@@ -19,3 +19,6 @@ Otherwise it does not sign, and its fellows on v0.1.0 cannot clear it. That is s
 
 **Tests.** `TestAPlanOfAReleaseWithNoClearingEndsNoDoubt` showed it. Also `TestAPlanOfAReleaseWithNoClearingCountsForItsEpochOnlyOnceWeAreCleared`,
 `TestFellowsOfAReleaseWithNoClearingCountOnlyOnceWeAreCleared`, `TestPlanFramesOfVersion9AreReadAndWrittenAndKnownAsSuch`, and the model's controls `old*`.
+
+**Attacked.** By running: each of the three guards was taken out, and a test failed. By reading: a plan that does not count is still never replaced, still sets the lowest source, and is held to any signing limit once it counts. Nothing was found.
+Builds between v0.1.0 and this fix speak version 10 with the old tags, and cannot read the new ones. None was released.

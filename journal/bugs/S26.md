@@ -25,3 +25,8 @@ Where successors do vote, their votes from before the start look like the commit
 
 **Tests.** `TestTwoRestoredWitnessesOfFourDoNotSignBesideTheNewMembers` showed the move, and passes. So do `lab/virtual/bystanders_test.go`, `TestABystanderShowsWhatTheWitnessesHaveLostAndStandsForNoneOfThem` and `TestAnOldWatermarkThatTurnsUpAfterAPlanTakesTheClearingBackForGood`.
 Marked as expected to fail, in pools with no bystander: `TestTwoRestoredWitnessesOfFourSignNothingAfterAStop` and `TestThreeRestoredWitnessesOfFourKeepToASecondImportsHistory`.
+
+**Attacked.** By running: members that start at different moments gave each other the clearing back ([S47](S47.md)), and the calls kept each operator reading its log ([M49](M49.md)). Each of the three parts was taken out, and a test failed.
+By reading: a bystander can give nothing that a stranger could not offer, and delays a clearing by 300 ms at most. One that answers slowly can put a taking back off for some minutes, as a witness can.
+When 600 operators start at once, they make 7,200 more calls, so each takes about 12. That was not run.
+A thief of the hot key can log an old watermark for an open mandate, and so stop running members until the resharing is finished. It could already leave them stopped at their limit. `pool apply --dropped` can do the same for a resharing that it then finishes. Neither was run.

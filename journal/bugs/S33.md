@@ -13,3 +13,5 @@ An import whose own watermark is followed by a fuller one already takes a waterm
 **Cost.** That of M16, and at most the first few slots of such an import for a proposal.
 
 **Tests.** `TestAThiefThatLogsTheFirstImportAgainEndsNoCheck` failed before the fix. Also `TestAnImportIsNotHeldUpByAThiefThatHasForeseenIt`.
+
+**Attacked.** By running: with the last mention in place of the first, its test fails. By reading, the search for a higher slot ends, since the log bounds the watermarks.

@@ -20,3 +20,7 @@ A deposit that is in no file of this folder, and not on the chain, is then writt
 A copy of a folder has its `dealt-here.json`, and writes the deposit with the warning that it has always had.
 
 **Tests.** The three of `unsignedrows_test.go` that showed it, unchanged, `TestAnEarlierStateOfTheStoreGivesNoSecondFolderAFreshDeposit` and `TestTheStoresNotesOutlastAChangeOfTheHotKey`.
+
+**Attacked.** By running: `pool discard` ignored a row with no seal ([T14](T14.md)), and a replaced hot key's seal was believed ([T15](T15.md)). No test of this fix had held the seal's signature; T15's does.
+A folder that has lost `dealt-here.json` still writes the deposit, with the warning. A row with no seal counts at f + 1 members that find the key, and not at f. That store was made by this build, without a seal.
+By reading: a member that runs v0.1.0 never says that it has not found a key. So while over f members do, any row counts, as it did before.

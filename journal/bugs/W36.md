@@ -11,3 +11,5 @@
 **Cost.** The tracker keeps an epoch for each validator and peer. A member that has just lost a share shows as `absent` once, until its next attestation.
 
 **Tests.** `TestAMissingShareExplainsNoAbsenceFromAnotherValidator`.
+
+**Attacked.** By running: without the fix, its test fails. The change was read, and nothing was found.

@@ -41,3 +41,5 @@ By reading, deleting the file loses the schedule silently too, and no command is
 **The rest is fixed.** `enact` forgets only a series of which its mandates order every owed epoch. Any other stays: `pool apply` and `pool policy` name what is owed, and the next change in this folder fails once, and names it again.
 That also happens if a draft of this folder has merged or moved an owed policy. Whoever deletes `unfinished-policy/` gives up the only record of what is owed.
 `enact` also dropped the errors of sending the log. A command now warns of each operator that had answered it, and did not take its mandate. `TestACommandNamesWhomItsMandateHasNotReached` came with that.
+
+**Attacked a sixth time.** Of two unfinished series, the first was forgotten without a word: [W37](W37.md).

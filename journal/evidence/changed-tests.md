@@ -435,3 +435,18 @@ A reader who had written none of them read the changes to tests from `ea2e02f0` 
 | The store's versions and sizes, in its tests and in the upgrade's | As strict. The sample of version 3 is still read |
 | The clearing's model keeps an adopted plan over a restart | Stricter: members sign more |
 | Two tests want "still run" in place of "come back" | As strict. The first still forbids `splitkey vouch` there |
+
+### The clearing, and the pool's store
+
+A reader who had written none of them read the changes to tests in `0adecd71`, `5f6180a9`, `69b479c8`, `3a9934b6`, `fd94b0f1`, `8272fe65` and `a757b8ac`. Nothing had to be restored.
+
+| Change | Verdict |
+|---|---|
+| The hash of the frames, the samples of version 10, and one more field in two literals | As strict. The old bytes are still read, as version 9's |
+| The model's members adopt no plan at or over their limit | As strict: the product confirms and signs none there |
+| The model does not count the signatures of a member that runs v0.1.0 | Only in the new search of upgrades. S25 states that limit |
+| Two tests of doubt after a takeover restored old vaults | As strict, and undone with [S48](../bugs/S48.md). The demand that the status fails is stricter, and stays |
+| `TestSilentMembersAreNoReasonToOverruleAFullerImport` | Stricter: it also forbids a last word |
+| `TestARefreshMendsAKeyThatLostAMemberBeforeItsDeposit` | Stricter: it wants M7's refusal first, and then all that it wanted |
+| The mutant `command-fresh-deposit-for-any-key` | The same bug, in the new text |
+| The repros of S25, S26, M1, M7, M16, T12 and W6 | Only their marks were removed |
