@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -47,5 +49,25 @@ func TestSetupKeepsAFoundersLaterRecord(t *testing.T) {
 	defer cancel()
 	if _, err := link.Apply(ctx, older.Text()); err == nil || !strings.Contains(err.Error(), "a later record of e") {
 		t.Errorf("the older record got %v", err)
+	}
+}
+
+func TestAnOperatorFromABackupJoinsOnceItHasDoneWhatTheRefusalSays(t *testing.T) {
+	s := newShell(t)
+	s.ok(s.initPool("p"), "")
+	s.newOperator("e")
+	s.must(os.CopyFS("backup", os.DirFS("e")))
+	s.must(os.Chmod("backup/keys.vault", 0o600))
+	s.ok("record --dir e --capacity 700", "")
+	s.ok("record --dir e --capacity 800", "")
+	invite := s.start("pool invite --dir p --operators 2 --address "+s.freeAddresses(1)[0], "")
+	join := invite.joinCommand() + " --no-run"
+	s.ok(join+" --dir e", "e now serves")
+
+	refusal := s.fails(join+" --dir backup", "a later record of e")
+	s.ok(regexp.MustCompile(`record --sequence \d+`).FindString(refusal)+" --dir backup", "")
+	s.ok(join+" --dir backup", "e now serves")
+	if s.read("p/applicants/e.json") != s.read("backup/record.json") {
+		t.Error("the pool does not have the restored operator's record")
 	}
 }

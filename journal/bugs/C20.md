@@ -11,3 +11,5 @@
 **Cost.** None. An honest callee accepts no more than that.
 
 **Tests.** `TestForgedAcceptancesUseUpOnlyTheirRelaysAllowance` (`internal/base/tunnel`).
+
+**Attacked.** By reading only. Nothing was found.

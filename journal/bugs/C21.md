@@ -11,3 +11,5 @@
 **Cost.** On a network that begins to lose, the other links send copies only once two links have lost. Two liars together can still triple the datagrams.
 
 **Tests.** `TestOnePeersFalseLossesCostNoOtherPeerACopy` (`internal/base/datagram`).
+
+**Attacked.** By reading only. Nothing was found.

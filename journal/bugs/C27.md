@@ -9,4 +9,6 @@ Breaks P66 of [the promises](../evidence/promises.md). By reading, the sender ne
 
 **Lead.** Not tried: a hidden operator tells its relays how much it takes from a key. That is a new message.
 
-**Tests.** Marked as expected to fail: `TestAnOperatorCannotFillAHiddenOperatorsDownlink` (`internal/base/relay`).
+**Attacked.** With a reader of 8 Mbit/s in place of a downlink, and 1.6 MiB a second from one key through one relay, another key's vote took 4.2 s. That is how long the lab's buffers take to drain: the keys take turns only in the relay's own queue.
+
+**Tests.** Marked as expected to fail: `TestAnOperatorCannotFillAHiddenOperatorsDownlink` and `TestAnOperatorCannotHoldUpVotesOnAHiddenOnesDownlink` (`internal/base/relay`).

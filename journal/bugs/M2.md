@@ -14,3 +14,5 @@ To refuse every knock in another key's tunnel would have been simpler. But an op
 Earlier builds take the stamp for a nonce, and link as before. Their own knocks have no stamp, and nor has a caller's whose clock is a minute or two off. Those can still be crowded out at an open port by a relay with several addresses.
 
 **Tests.** `TestOneRelayCannotKeepHonestOperatorsFromLinking` (`internal/lab/virtual`), `TestRepeatedKnocksEvictNoRealCaller`, `TestWhichKnocksAreDoubted` (`internal/base/p2p`).
+
+**Attacked.** By running: a caller with no good stamp still links (`TestACallerWithNoGoodStampLinks`), so a wrong clock locks nobody out. Repeats do crowd it out: [C23](C23.md). By reading: a clock that is put back only makes knocks doubtful. `relay`, `tunnel`, `p2p`, `datagram` and `invitation` passed once under the race detector.

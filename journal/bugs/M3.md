@@ -9,9 +9,13 @@
 **Fix.** A line's queue has a lane for each key, at both ends, and the lanes take turns. A full queue drops from its longest lane.
 We write to a relay at 7/8 of the pace at which it reads, so that the waiting happens in our lanes. A tunnel's end takes 1,024 segments a second from one key through one relay, after a burst of 4,096.
 That was not enough. One key that had twelve operators send it all they could made the relay's budget for all keys run short, and a vote then waited 6 s in the network.
-So the relay echoes a mark after each 32 KiB, and we write only a window beyond the last echo. The window shrinks from 1 MiB to 64 KiB while marks come back 200 ms late. That vote now takes under 0.5 s.
+So the relay echoes a mark after each 32 KiB, and we write only a window beyond the last echo. The window shrinks from 1 MiB to 32 KiB while marks come back 200 ms late. That vote now takes under 0.5 s.
 
 **Cost.** An operator sends 1.75 MiB a second through one relay, where it sent 2, after a burst of 14 MiB, where it had 16. It sends at most 1 MiB in a round trip to the relay.
 A line has the new message `mark`. A relay of an earlier build skips it, and then there is no window. When a flood begins, a vote can still wait behind that first MiB.
 
 **Tests.** `TestOneMemberCannotUseUpAnothersBudgetAtTheRelays` (`internal/lab/virtual`), `TestALiarThatRepeatsPacketsCostsACommitteeBehindNATNothing` (the same), `TestWhatOtherKeysHaveUsSendDelaysNoVote`, `TestAVoteIsNotHeldUpWhileTheRelaysBudgetIsShort`, `TestSeveralKeysThatFillAQueueLeaveRoomForAVote` (`internal/base/relay`), `TestAFloodOfSegmentsGetsFewAcknowledgementsAndShutsNoOtherRelay` (`internal/base/tunnel`).
+
+**Attacked.** By running, in virtual time. A longer route left the window at its least: [M34](M34.md). The start of a flood still holds a vote up: [M35](M35.md).
+Committees of 4 and 7 behind NAT, with two relays, landed blocks of 2 to 13 MB, and one of 7 made 200 keys. Later, the wait for the last call lost the largest: [M54](M54.md).
+Three copies of 1 MB through two relays take two round trips, where they took one. By reading: a line's lanes hold 3 MiB together, however many keys there are.

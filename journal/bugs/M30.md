@@ -12,3 +12,5 @@
 If those four relay nothing either, no further ones are tried.
 
 **Tests.** `TestLatecomersCannotBeAllOfAPoolsRelays` (`internal/base/relay`), `TestOperatorsKeepTheOrderOfTheirFirstAdmission` (`internal/keys/poollog`).
+
+**Attacked.** By reading only. Nothing was found.

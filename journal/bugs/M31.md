@@ -12,3 +12,6 @@
 An operator of the pool can still send 2 MiB a second through each relay, and so can a reader through a relay that is not upgraded. The first is [C27](C27.md).
 
 **Tests.** `TestReadersCannotFillAHiddenOperatorsDownlink` (`internal/base/relay`).
+
+**Attacked.** By running. A line that was opened before the relay knew the pool had no limit, since the relay looked only at its start. It now looks at each packet (`TestAReaderIsLimitedThoughItsLineIsOlderThanThePool`).
+A reader's acknowledgements count too. So through two relays it fetches 40 MiB in 9.4 s, where it took 2.2, and sends 2 MiB in 22 s. An operator can still fill a downlink: [C27](C27.md).

@@ -12,3 +12,5 @@ Such a test often meets an outage. So after a port that was open has failed one,
 **Cost.** While a fellow member is silent, an operator tests its port every 30 to 60 s, and opens its lines for that. A port that shuts while all links hold is still noticed only by the clock, and a pool's command cannot call until then.
 
 **Tests.** `TestAPortThatShutsIsNoticedOnceALinkFails` (`internal/lab/virtual`), `TestAPortThatWasShutBrieflyIsSoonFoundOpenAgain` (`internal/base/relay`).
+
+**Attacked.** By reading only. Nothing was found.

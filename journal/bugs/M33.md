@@ -11,3 +11,5 @@
 **Cost.** Of over 1,024 operators that are in their handshakes at the same moment, some must call again.
 
 **Tests.** `TestIdleConnectionsKeepNoInvitedOperatorOut` (`internal/base/invitation`).
+
+**Attacked.** By reading only. Nothing was found.

@@ -12,3 +12,5 @@
 The time of other calls still tells a little: [T17](T17.md).
 
 **Tests.** `TestAProbeTellsNothingOfAnAddressWithNoOperator` (`internal/base/relay`).
+
+**Attacked.** By reading only. Nothing was found.

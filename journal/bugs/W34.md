@@ -12,3 +12,5 @@ So the status and the log show a name with the start of the identity, as `bob@3f
 **Cost.** Two honest namesakes in different pools both get the longer name. So a second pool can lengthen an honest peer's name.
 
 **Tests.** `TestASecondPoolCannotLendAPeerAnothersName`, `TestPeersThatCameUnderOneNameAreToldApart` (`internal/keys/sharedb`), `TestANameThatTwoOperatorsHaveIsShownWithTheIdentity` (`internal/lab/virtual`).
+
+**Attacked.** By reading only. Nothing was found.

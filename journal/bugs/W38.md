@@ -11,3 +11,5 @@
 **Cost.** An operator that is back from a backup must raise its sequence number, as the refusal says. Until an operator has come itself, any record that it has signed is taken: an application proves no key.
 
 **Tests.** `TestAnInvitationKeepsAnOperatorsLaterRecord`, `TestSetupKeepsAFoundersLaterRecord` (`cmd/splitkey`).
+
+**Attacked.** By running: an operator from a backup is refused, does what the refusal says, and joins (`TestAnOperatorFromABackupJoinsOnceItHasDoneWhatTheRefusalSays`).

@@ -12,3 +12,5 @@ An operator that hears that from more than f members of a committee has the prob
 **Cost.** The profile has the optional field `asks`. An absent peer costs one short frame each way every 4 s. Earlier builds ignore the field, and ask nobody.
 
 **Tests.** The rows `nothing gets out` and `nothing got out for a while` of `TestEachFaultShowsInEachView` (`internal/lab/virtual`), and two of the table in `internal/node/monitor`.
+
+**Attacked.** By running: an ask that came late left the problem standing ([W49](W49.md)). By reading: an operator that has stalled for three asks has the problem until its answers have made one round trip.

@@ -450,3 +450,14 @@ A reader who had written none of them read the changes to tests in `0adecd71`, `
 | `TestARefreshMendsAKeyThatLostAMemberBeforeItsDeposit` | Stricter: it wants M7's refusal first, and then all that it wanted |
 | The mutant `command-fresh-deposit-for-any-key` | The same bug, in the new text |
 | The repros of S25, S26, M1, M7, M16, T12 and W6 | Only their marks were removed |
+
+### The network's fixes, `e8bbf87e` and `30d2ffd0` to `e676778f`
+
+Somebody who wrote none of them read each line that their test files and mutants lost.
+
+| Change | Verdict |
+|---|---|
+| The repros of M2, M3 and W34 lose their marks | Stricter. Their bodies are unchanged |
+| The mutant `relay-queue-is-unfair` takes out the lanes, and not a key's half of the queue | As strict: the same test must see that one key crowds out another |
+| The mutant `datagram-no-copies` follows its line | As strict |
+| `TestReadersCannotFillAHiddenOperatorsDownlink` sends a MiB in each of ten seconds, and not eight at once | As strict. The limits are the same and more is sent. A relay that drops needs a lasting flood to reach the lower limit |

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tunnel"
+	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // overheard is a connection whose first bytes somebody else keeps.
@@ -86,5 +87,42 @@ func TestWhichKnocksAreDoubted(t *testing.T) {
 		if got := new(knocks).doubts(&socket{Conn: cameFrom{remote: c.from}}, exchange); got != c.doubted {
 			t.Errorf("%s: doubted is %v", name, got)
 		}
+	}
+}
+
+// callUnstamped calls as an earlier build does, or an operator whose clock is wrong. Meanwhile its last knock is repeated.
+func callUnstamped(t *testing.T, repeats int) error {
+	n, h := hostOfSeven(t), peerTwo(1)
+	must(0, n.SetPeers([]Peer{listed(2, nowhere)}))
+	var last bytes.Buffer
+	_, _ = (&proofs{conn: struct {
+		io.Reader
+		io.Writer
+	}{new(bytes.Buffer), &last}, identity: key(2), own: h}).knock(n.entry().Identity)
+
+	conn := connectFrom(t, localhost, n.address())
+	exchange := &proofs{conn: struct{ io.ReadWriter }{conn}, identity: key(2), own: h} // only a net.Conn gets a stamp
+	must(exchange.knock(n.entry().Identity))
+	must(0, exchange.awaitAnswer())
+	for i := range repeats {
+		repeat := connectFrom(t, net.IPv4(127, 3, 0, byte(i+1)), n.address())
+		must(repeat.Write(last.Bytes()))
+		_, _ = io.ReadFull(repeat, make([]byte, helloSize+1)) // it has its place, or has lost it
+	}
+	return errors.Join(exchange.prove(stepConfirmation), repeatHellos(tls.Client(conn, must(newTLSConfig(key(2)))), h, n.self))
+}
+
+func TestACallerWithNoGoodStampLinks(t *testing.T) {
+	t.Parallel()
+	if err := callUnstamped(t, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRepeatedKnocksEvictNoCallerWithoutAGoodStamp(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "C23", `the real caller fails`)
+	if err := callUnstamped(t, maxClients+1); err != nil {
+		t.Errorf("the real caller fails: %v", err)
 	}
 }

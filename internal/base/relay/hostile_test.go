@@ -128,3 +128,21 @@ func (w *world) startWith(i int, relays func(*Node) p2p.Relays) {
 	}
 	w.stops = append(w.stops, must(p2p.Open(config, quiet{})).Close)
 }
+
+// An operator admits a new pool's reader key before its relay has been told of that pool.
+func TestAReaderIsLimitedThoughItsLineIsOlderThanThePool(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		relay := w.startRelays(0)[0]
+		w.start(1, true)
+		line := w.rawLine(3, 0)
+		time.Sleep(time.Second)
+		w.pool.Reader = w.key(3)
+		relay.SetPools([]Pool{w.pool})
+		message := encodeMessage(kindPacket, encodeParty(tunnel.Party{Key: w.key(1)}), make([]byte, tunnel.MaxPacket))
+		must(line.Write(bytes.Repeat(message, 1<<20/tunnel.MaxPacket)))
+		time.Sleep(100 * time.Millisecond)
+		if got := relay.Status().Forwarded; got == 0 || got > readersBurst+readersPerSecond {
+			w.Errorf("the relay passed on %d KiB at once", got>>10)
+		}
+	})
+}

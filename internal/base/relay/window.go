@@ -11,10 +11,13 @@ import (
 // A relay may read more slowly than our pace: its budget for all keys may be short, or our uplink thin. Only its echoes
 // tell. So we put a mark into the line now and then, and write only a window beyond the last mark that has come back.
 // The window shrinks while marks come back late, and the waiting moves from the network into our lanes.
+//
+// A route can grow longer too. So a mark with no other ahead of it says anew how long the way takes. In the least window
+// every mark goes alone.
 const (
 	markEvery   = 32 << 10 // of work
 	markSize    = 16       // the work so far, and the line's age
-	leastWindow = 2 * markEvery
+	leastWindow = markEvery
 	mostWindow  = 1 << 20
 	// lateMark is how much longer than the quickest a mark may take.
 	lateMark = 200 * time.Millisecond
@@ -29,6 +32,7 @@ type window struct {
 
 	mu                      sync.Mutex
 	written, marked, echoed int64
+	alone                   int64 // the last mark that had no other ahead of it
 	size                    int64 // zero until the first echo, since an earlier build's relay returns no marks
 	quickest                time.Duration
 }
@@ -62,6 +66,9 @@ func (w *window) noteWrite(price int) []byte {
 	if !isFirst && !staysFull && w.written-w.marked < markEvery {
 		return nil
 	}
+	if w.marked == w.echoed {
+		w.alone = w.written
+	}
 	w.marked = w.written
 	mark := binary.BigEndian.AppendUint64(nil, uint64(w.written))
 	return encodeMessage(kindMark, binary.BigEndian.AppendUint64(mark, uint64(time.Since(w.began))))
@@ -80,6 +87,9 @@ func (w *window) noteEcho(mark []byte) {
 		w.size, w.quickest = mostWindow, took
 	}
 	w.quickest = min(w.quickest, took)
+	if w.echoed == w.alone {
+		w.quickest = max(w.quickest, took-lateMark/2) // a busy relay takes a while over one mark's work too
+	}
 	if took > w.quickest+lateMark {
 		w.size = max(w.size-markEvery/2, leastWindow)
 	} else {

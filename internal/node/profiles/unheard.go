@@ -33,6 +33,15 @@ func (e *Exchange) Ask(missed []cluster.OperatorID) {
 	}
 }
 
+// Recheck asks the linked peers that say that they do not hear us. That may be old news, since frames can overtake each other.
+func (e *Exchange) Recheck(isLinked func(cluster.OperatorID) bool) {
+	for _, peer := range e.UnheardBy() {
+		if isLinked(peer) {
+			e.tell(peer, 1)
+		}
+	}
+}
+
 // UnheardBy returns the peers that say that our answers do not arrive, sorted. Any one of them may be lying.
 func (e *Exchange) UnheardBy() (peers []cluster.OperatorID) {
 	e.mu.Lock()
