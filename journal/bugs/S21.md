@@ -18,7 +18,8 @@ The beacon nodes' clocks were not used: a node often lies in the same snapshot, 
 **Cost.**
 
 - One more step, `tell-vote`. Each of an entry's two votes waits for a round trip to 2f witnesses, and a command's first vote for a new call to them.
-  In `mend-300-seats`, where a round trip takes up to 60 ms, an entry took 0.07 s before this fix, 0.5 to 1.2 s with a new call for each vote, and 0.2 to 0.5 s now. That was one run each, on four cores of a busy machine.
+  In `mend-300-seats`, with 13 witnesses and round trips of up to 60 ms, an entry took 0.07 s before this fix, 0.5 to 1.2 s with a new call for each vote, and 0.2 to 0.5 s now. That was one run each, on four cores of a busy machine.
+  There its keys took 52 s in the place of 40 s. Its test then failed before this fix as it did after, since a batch of handovers outlasted its epoch: 99.3% of the eligible duties landed before, and 98.5% after.
 - Witnesses that the pool reaches, and that cannot call each other, do not vote. A command cannot carry the echoes, since it could keep them for a snapshot.
 - A witness whose clock is over 10 s slow does not vote. One that is so much fast counts as silent for the others.
 - A liar that shows a later clock, while another witness is out of reach, makes a witness catch up. If the liar then answers no challenge, that takes `pool gone`.
