@@ -59,6 +59,9 @@ func removeAbandoned(path string) error {
 	if err == nil || errors.Is(err, os.ErrPermission) {
 		err = os.Remove(path)
 	}
+	if errors.Is(err, os.ErrExist) { // which Create would take for another writer
+		return fmt.Errorf("%s is a folder that is not empty, and a save needs its name: move it away", path)
+	}
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
