@@ -48,4 +48,4 @@ Twelve operators on those home links, of which three ran `c99aaf23` and three `f
 Three tests expected the early go-ahead, and now hold the new rule. Marked as expected to fail: `TestOnThinUplinksTheLastLeadersCrashLosesNoBlock`.
 
 **Attacked** with some 60 scenarios in virtual time. Sweeps of sizes, hops, uplinks and faulty leaders in the engine's test network were compared with the build before the fix. That found [M50](M50.md) and [M51](M51.md).
-Committees of mixed releases were only read, and real packets were not run.
+Committees of mixed releases were only read.

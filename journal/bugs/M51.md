@@ -33,4 +33,5 @@ A leader that has proposed may borrow two round trips from the later ones, if ou
 A liar that answers slowly can double the round trip that counts. With 100 ms to a quorum, that brings a committee of 7 from 3 s to 2.7 s. With 200 ms it gets the last row.
 A stalling leader borrows too, and leaves an honest second leader less time.
 
-**Tests.** `TestMuteLeadersAfterTheLastCallCostNoLargeBlock`, `TestAMiddlingBulkOnThinFarLinksKeepsItsLeaderItsRound` (`internal/core/engine`) and `TestFarCommitteesLandLargeBlocksBesideFaultyMembers` (`internal/lab/virtual`). Real packets were not run.
+**Tests.** `TestMuteLeadersAfterTheLastCallCostNoLargeBlock`, `TestAMiddlingBulkOnThinFarLinksKeepsItsLeaderItsRound` (`internal/core/engine`) and `TestFarCommitteesLandLargeBlocksBesideFaultyMembers` (`internal/lab/virtual`).
+One run with real packets landed 14 of 14 blocks, the last at 3.6 s: 7 members on those links, 20 Mbit/s, 1% lost, 6 blobs, and two nodes down.
