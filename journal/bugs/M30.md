@@ -13,4 +13,4 @@ If those four relay nothing either, no further ones are tried.
 
 **Tests.** `TestLatecomersCannotBeAllOfAPoolsRelays` (`internal/base/relay`), `TestOperatorsKeepTheOrderOfTheirFirstAdmission` (`internal/keys/poollog`).
 
-**Attacked.** By reading only. Nothing was found.
+**Attacked.** By reading, which found nothing. With a line of the fix taken out, its test fails.

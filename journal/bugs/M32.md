@@ -13,4 +13,4 @@ Such a test often meets an outage. So after a port that was open has failed one,
 
 **Tests.** `TestAPortThatShutsIsNoticedOnceALinkFails` (`internal/lab/virtual`), `TestAPortThatWasShutBrieflyIsSoonFoundOpenAgain` (`internal/base/relay`).
 
-**Attacked.** By reading only. Nothing was found.
+**Attacked.** By reading, which found nothing. With a line of the fix taken out, its test fails.

@@ -12,4 +12,4 @@
 
 **Tests.** `TestIdleConnectionsKeepNoInvitedOperatorOut` (`internal/base/invitation`).
 
-**Attacked.** By reading only. Nothing was found.
+**Attacked.** By reading, which found nothing. With a line of the fix taken out, its test fails.

@@ -13,4 +13,4 @@ The time of other calls still tells a little: [T17](T17.md).
 
 **Tests.** `TestAProbeTellsNothingOfAnAddressWithNoOperator` (`internal/base/relay`).
 
-**Attacked.** By reading only. Nothing was found.
+**Attacked.** By reading, which found nothing. With a line of the fix taken out, its test fails.

@@ -13,4 +13,4 @@ So the status and the log show a name with the start of the identity, as `bob@3f
 
 **Tests.** `TestASecondPoolCannotLendAPeerAnothersName`, `TestPeersThatCameUnderOneNameAreToldApart` (`internal/keys/sharedb`), `TestANameThatTwoOperatorsHaveIsShownWithTheIdentity` (`internal/lab/virtual`).
 
-**Attacked.** By reading only. Nothing was found.
+**Attacked.** By reading, which found nothing. With a line of the fix taken out, its test fails.
