@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -43,6 +44,8 @@ type stage struct {
 	running      map[string]*machine.Process
 	// onTurn is called for each request of the pool to the watched operator, and each answer, before it arrives.
 	onTurn atomic.Pointer[func()]
+	// identities has the operators' keys. They call each other as the pool does, and those calls are no turns.
+	identities sync.Map
 }
 
 func must[T any](value T, err error) T {
@@ -86,7 +89,8 @@ func newStage(t *testing.T, watched string) *stage {
 		if name == watched {
 			record.Address = s.eavesdrop(listen)
 		}
-		_, identity, _ := ed25519.GenerateKey(nil)
+		public, identity, _ := ed25519.GenerateKey(nil)
+		s.identities.Store(string(public), true)
 		record = must(record.Sign(identity))
 		must(sharedb.Create(must(disk.OS(s.path(name))), password, vault.Light, sharedb.NewContents(identity, record)))
 		s.ok(disk.Save(s.path(name, "password"), []byte(stagePassword)))
@@ -208,13 +212,15 @@ func (s *stage) connect(caller net.Conn, address string) {
 		return
 	}
 	// Each side says hello and proves its key in the clear, and goes on in TLS records.
-	// A pool's hello has no id and no incarnation. The pool is admitted once both sides have repeated their hellos. A farewell has two bytes.
+	// A call's hello has no id and no incarnation. The pool is admitted once both sides have repeated their hellos. A farewell has two bytes.
 	const helloSize, header, repeatedHello, farewell = 86, 5, 17 + 86, 17 + 2
 	inTheClear := map[net.Conn]int64{caller: 80 + 64, called: helloSize + 1 + 80} // that are left after the caller's hello
 	hello := make([]byte, helloSize)
 	_, _ = io.ReadFull(io.TeeReader(caller, called), hello) // after a failure, pass ends at once
-	isPool := [12]byte(hello[42:]) == [12]byte{}
-	if isPool {
+	isCall := [12]byte(hello[42:]) == [12]byte{}
+	_, isOperator := s.identities.Load(string(hello[54:]))
+	isPool := isCall && !isOperator
+	if isCall {
 		var passLength [1]byte
 		_, _ = io.ReadFull(io.TeeReader(caller, called), passLength[:])
 		inTheClear[caller] += int64(passLength[0])
