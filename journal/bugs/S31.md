@@ -23,3 +23,6 @@ Any three operators can endorse a takeover, and one of those may lie. So only an
 
 **Tests.** `TestWitnessesThatHaveMissedATakeoverLetNoSecondCommitteeIn` and the others of `coordinator/unknowntakeover_test.go`, and `TestAnOfflineGuardianRemembersItsTakeoversAndSeesRiskedKeys`.
 `TestAGuardianThatHasForgottenItsTakeoverLetsNoSecondCommitteeIn` shows what is left, and is marked as expected to fail. These show the two committees, and run no chain.
+
+**Attacked.** By running: the note names its witnesses by id alone, so other operators can answer for them. That is [S50](S50.md).
+By reading: an offline guardian also refuses for good after a takeover that was finished and then dropped by a later one. No new draft can list it, although the error asks for one, so a person must remove its note.

@@ -396,7 +396,7 @@ A reader who had written none of `26e918c0` went through its changed tests.
 | `takeOverByAnEarlierBuild` has a variant with witnesses | As strict: the old callers get the same takeover |
 | Four mutants follow their lines | As strict: each plants the same bug |
 
-That reader then changed these. **Nobody else has checked them yet.**
+That reader then changed these. Their check is in the last part.
 
 | Change | Why |
 |---|---|
@@ -461,3 +461,33 @@ Somebody who wrote none of them read each line that their test files and mutants
 | The mutant `relay-queue-is-unfair` takes out the lanes, and not a key's half of the queue | As strict: the same test must see that one key crowds out another |
 | The mutant `datagram-no-copies` follows its line | As strict |
 | `TestReadersCannotFillAHiddenOperatorsDownlink` sends a MiB in each of ten seconds, and not eight at once | As strict. The limits are the same and more is sent. A relay that drops needs a lasting flood to reach the lower limit |
+
+### The changes that came with the attacks on the fixes
+
+A reader who had written none of them read the lines that tests and mutants lost in those commits, up to `373fa8af`. No mutant was rerun.
+
+| Change | Verdict |
+|---|---|
+| The stage's eavesdropper counts no call of an operator as a turn | As strict for what the test claims: each message between the pool and the watched operator still gets its kill, and the least count of turns stands. The few operators' turns that `f14934ad` counted by accident are gone. No kill is aimed at a telling itself |
+| `TestAHearingCountsOnlyWithItsDroppedEntries` plants its hearings in the folder | As strict: the same hearings and refusals. In the store they would be ignored, and the test would pass for nothing. A new test holds that |
+| S31's test has its set-up in a helper, and no mark | Stricter. The steps are the same, and the case that is left has a marked test |
+| The mutant `command-reshares-past-lost-witnesses` | As strict: the same condition is taken out |
+| The mutant `command-takes-a-returned-generation-for-new` takes out two guards, and has another test | The same bug, but **looser for the first guard**. With `all[name] = false` alone, the three tests of a generation that has come back were run, and pass. By reading, that guard alone counts only for a sharing that comes back before its watermark |
+| The court's calls break when the other end is away, and it can play an earlier release | As strict. Now that calls stay open, an absent witness would otherwise still answer |
+| `TestATellingThatIsOvertakenCostsOnlyItsOwnVote` asks for its second vote directly | As strict: the same assertions |
+| The mutants `witness-believes-a-forged-telling` and `erases-without-proofs` | The same bugs, in the new text |
+| The sample of `tell-vote` was written anew | As strict: `f14934ad` had no such step |
+| `ff863ac0` removes two tests and five cases of the model | As strict: they came with the rule that it takes out. The older tests and `refused-limit-ignored` are as at `f14934ad`, but for one stricter demand. M20's mark is back |
+| `db6ff003` removes six tests | As strict: they came with rule 6, which it takes out |
+| The mutants `a-start-clears` and `unjustified-proposal` begin at other seeds | As strict: the same bug and check. A seed there only says where the search begins |
+| The mutants `preparation-names-no-validator` and `confirms-to-whoever-asks` name a unit test, and no seed | The same bugs. **The first is looser as evidence**: nothing shows any more that the simulation finds it. The second is newer than `f14934ad` |
+| The simulation's judge also demands the blocks that the audit excuses as withheld | Stricter |
+
+Every mutant of `f14934ad` is still there, and no scenario file has changed. Four names of tests are gone. The first three have their verdicts above, and the last has only a new name:
+
+| At `f14934ad` | Now |
+|---|---|
+| `TestALargeBlockDoesNotWaitForASlowBulk` | `TestALargeBlockWaitsForASlowBulkUntilTheLastCallAndNoLonger` |
+| `TestAStartForgetsWhatWasAdoptedAndHeard` | `TestAStartForgetsWhatWasHeard` |
+| `TestKeysAreImportedAgainOnceTheLostWitnessesAreRetired` | `TestAfterTheLossOfTheWitnessesOnlyRiskedKeysAreImported` |
+| `TestWrittenPlansOutliveRestartsAndAdoptedOnesDoNot` | `TestWrittenPlansOutliveRestartsAndAdoptedOnesDoNotReplaceThem` |
