@@ -2,6 +2,7 @@ package histories
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -86,7 +87,12 @@ func (w *world) mend(d dice) {
 			appendDropped()
 		}
 		if round > 0 {
-			_ = run(refreshSome(stopped()))
+			// Where former witnesses are gone for good, the refusal names the only way on. The staker takes it late.
+			err := run(refreshSome(stopped()))
+			if round >= mostRounds/2 && errors.As(err, new(*coordinator.UnseenError)) {
+				_ = run(risking(stopped(), resume))
+				_ = run(risking(stopped(), refreshSome(stopped())))
+			}
 		}
 		w.sleepToNextEpoch()
 		w.sleep(slotLength)
@@ -235,6 +241,14 @@ func refreshSome(keys []tbls.PublicKey) task {
 			return nil, nil
 		}
 		return p.Refresh(ctx, keys)
+	}}
+}
+
+// risking is a task with --risk-slashing for those keys.
+func risking(keys []tbls.PublicKey, t task) task {
+	return task{t.name + " --risk-slashing", func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		p.Risked = keys
+		return t.do(ctx, p)
 	}}
 }
 
