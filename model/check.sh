@@ -33,8 +33,6 @@ recovery holds                 -DBLOCKS -DLAG=3
 recovery holds                 -DBLOCKS -DHANDOVER
 snapshot holds                 -DDATE_AGE=9 -DYOUNGEST=31 -DMAY_START_NEEDLESSLY
 snapshot holds
-snapshot holds                 -DSTALE -DOLDEST=22
-snapshot holds                 -DSTALE -DSTALE_AGAIN -DOLDEST=22 -DMAY_START_NEEDLESSLY
 clock    holds                 -DNODES=2 -DCOARSE -DROUND_TRIP=1
 clock    holds
 clock    holds                 -DSYNC_DISTANCE
@@ -152,9 +150,6 @@ snapshot snapshot_noticed      -DYOUNGEST=9 -DROUND_TRIP=0
 snapshot snapshot_noticed      -DDATE_AGE=9 -DYOUNGEST=19 -DMAY_START_NEEDLESSLY
 snapshot no_needless_start     -DSTEP_LIMIT=9
 snapshot no_needless_start     -DDATE_AGE=9 -DYOUNGEST=31
-snapshot no_needless_start     -DSTALE -DSTALE_IS_A_START
-snapshot snapshot_noticed      -DSTALE -DNO_SECOND_CHECK -DOLDEST=22
-snapshot snapshot_noticed      -DSTALE -DSTALE_AGAIN -DSTALE_PASSES_CHECK -DOLDEST=22
 snapshot delay_is_bounded      -DSTEPS_DO_NOT_ADD_UP
 snapshot goal_unreached        -DGOAL
 '

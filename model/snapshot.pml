@@ -25,9 +25,7 @@
 #ifndef YOUNGEST
 #define YOUNGEST (SECOND + ROUND_TRIP + 1)
 #endif
-#ifndef OLDEST
 #define OLDEST (4 * SECOND)
-#endif
 
 #ifndef STEP_LIMIT
 #define STEP_LIMIT (2 * SKEW)
@@ -53,11 +51,6 @@ bool snapshot_noticed = true, no_needless_start = true, delay_is_bounded = true,
 /* Scratch values, which are 0 between steps. Moments count from the slot's start, by the wall clock. */
 short size, asked, answered, made, date, checkAt, dueAt, shown;
 bool checked, reached, lagged;
-#ifdef STALE
-bool stale;    /* the node's last header was seconds old */
-bool returned; /* it has come back from that in this slot */
-byte awaited;  /* slotAnswers.awaited */
-#endif
 
 /* A start ends the run: clock.pml takes over from there. */
 inline start() {
@@ -109,39 +102,6 @@ inline read() {
 	}
 }
 
-#ifdef STALE
-/*
- * A busy node may answer a slot's first request with a header that is seconds old. The next answer then leaps ahead.
- * That is no start by itself. The slot's check is made anew, a whole number of seconds after it was due.
- * The node may be busy again at that check, which therefore lasts until the node names that second.
- */
-inline weighStaleHeader() {
-	if
-	:: measured && asked == 0 && !stale -> date = -3 * SECOND; expected = min(expected, 0); stale = true
-	:: asked == 0 && !stale
-	:: stale ->
-		stale = false;
-#if defined(STALE_IS_A_START)
-		start();
-#elif defined(NO_SECOND_CHECK)
-		checked = asked >= checkAt && date >= 0;
-#else
-		checkAt = max(0, -expected);
-		awaited = (answered < checkAt -> 0 : secondOf(answered - checkAt) + SECOND);
-		checkAt = checkAt + awaited;
-		returned = true;
-		dueAt = checkAt;
-		checked = false;
-#endif
-#ifdef STALE_AGAIN
-	:: returned && asked == checkAt -> date = awaited - SECOND
-	:: returned && asked == checkAt
-#endif
-	:: else
-	fi
-}
-#endif
-
 /* One slot's requests, until Clock.confirm holds. */
 inline slot() {
 	shown = -10 * SECOND;
@@ -164,9 +124,6 @@ inline slot() {
 	asked = 0;
 	do
 	:: read();
-#ifdef STALE
-		weighStaleHeader();
-#endif
 		/* nodeClock.hasJumped, without the test against the last reading, which only adds starts after a snapshot. */
 		if
 		:: measured && date - answered - expected > LEAST_JUMP ->
@@ -190,9 +147,6 @@ inline slot() {
 		fi;
 #ifdef CHECK_ONE_ANSWER
 		checked = checked || asked >= checkAt;
-#elif defined(STALE) && !defined(STALE_PASSES_CHECK)
-		checked = checked || asked >= checkAt && date >= awaited;
-		dueAt = (returned && !checked -> max(checkAt, answered) : dueAt);
 #else
 		checked = checked || asked >= checkAt && reached;
 #endif
@@ -210,9 +164,6 @@ inline slot() {
 		fi
 	od;
 	check(snapshot_noticed, !resumed);
-#ifdef STALE
-	returned = false; awaited = 0;
-#endif
 
 	/* nodeClock.settle. The first request was sent as the slot began. */
 	expected = (lagged -> max(shown, -SKEW) : max(shown, 0));

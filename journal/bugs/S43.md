@@ -1,24 +1,29 @@
 # S43: a second stale `Date` header let a resumed snapshot begin a slot
 
-**Status.** Fixed. It came with the fix of [M10](M10.md), and was never released.
+**Status.** Fixed, by undoing the fix of [M10](M10.md) (`430d0b19`) with which it came. It was never released. M10 is open again.
 
 **How it showed.** A node returned from stale headers, which put the slot's check for a snapshot off to its next second. A snapshot of a minute was then resumed, and the node answered that check with another stale header.
-The slot began. Before M10 the first return had been a start. No signature was made in that test.
+The slot began. Before M10's fix the first return had been a start. No signature was made in that test.
 
 **Cause.** The second check ended with any answer, since the node had reached the slot's first second already.
 
-**Fix.** That check lasts until the node names the second to which it was put off, as the first check lasts until the node names the slot's first.
-
-**What is left.** A header that is stale by just the snapshot's age hides it until the node returns, as it did before M10. So does a node that comes back in steps, none of which is a leap.
-[What is promised](../../docs/safety.md#snapshots) needs a steady node. Before M10, a needless start caught more of these by chance.
+**Tried.** In `adabbc5a`, that check lasted until the node named the second to which it was put off. That mended the first case, but not its class.
 30,000 random runs had one or two spells of stale headers around a slot's start, and a snapshot of 1 to 3.6 s:
 
-| After the snapshot was resumed | Runs | It began a slot, before M10 | With M10 | Now |
+| After the snapshot was resumed | Runs | It began a slot, at `f14934ad` | With M10's fix | With the repair |
 |---|---|---|---|---|
 | no header was stale | 11,678 | 0 | 0 | 0 |
 | headers were over a second older than the snapshot | 6,550 | 47 | 188 | 78 |
 | some were not | 11,772 | 1,444 | 1,713 | 1,632 |
+| all | 30,000 | 1,491 | 1,901 | 1,710 |
 
-**Cost.** A node that has returned in a slot, and falls silent before the second check, holds that slot up.
+**Fix.** Both commits are undone, since no fix may let more snapshots sign. The clock's code is that of `f14934ad`. The random runs were not repeated.
 
-**Tests.** `TestASecondStaleDateHeaderHidesNoSnapshot` (`internal/core/recovery`). `snapshot.pml` with `STALE_AGAIN`, and its control. Mutant: `stale-header-passes-the-check`.
+**What is left.** A header that is stale by just the snapshot's age hides it until the node returns, as at `f14934ad`. So does a node that comes back in steps, none of which is a leap.
+[What is promised](../../docs/safety.md#snapshots) needs a steady node. [M10](M10.md) has a lead.
+
+**Cost.** M10: a stale header at an epoch's edge costs that operator the epoch.
+
+**Tests.** None is left. `TestASecondStaleDateHeaderHidesNoSnapshot` and M10's `TestAStaleDateHeaderHidesNoSnapshot` went with the fix, and are in `adabbc5a`.
+They fail without it, since they want the snapshot noticed within 4 s of the slot's start, and only the fix asked a node with a veto again so soon.
+Their 524 cases were followed into the next slot once, after the undoing. In each, the snapshot was noticed before it began a slot.
