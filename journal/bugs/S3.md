@@ -35,4 +35,4 @@ A takeover that drops a second import lost no history, even with the store lost:
 [A second reader](../evidence/key-life-second-review.md) broke the second of those fixes. It counted silent members as signing, so an import with no history overruled a fuller one that only they had. Over f members must now say that their checks have ended, and the cure waits until they do: `TestSilentMembersAreNoReasonToOverruleAFullerImport`.
 
 **Attacked again.** By reading only. The last fix only makes `logImportsAgain` rarer, and over f members that say so include an honest one whose check has ended.
-It still counts silent members towards 2f + 1. So if two of four have ended their checks, one waits, and only a silent one has the fuller certificate, a later import from an older store overrules that history. The command cannot tell it from a thief's watermark. c99aaf23 held no member back for it at all.
+It still counted silent members towards 2f + 1, so an import from an older store could overrule a history that only a silent member had. That has since been shown and fixed: [S49](S49.md).
