@@ -2,7 +2,7 @@
 
 **Status.** Open. It came with the fix of [S7](S7.md), whose file has it as a cost, and is listed under the README's [known issues](../../README.md#known-issues).
 
-**How it showed.** In the sixth check, one witness of four was killed, and another was restarted with its disk. No entry could be decided until a person ran `pool gone` with the guardian.
+**How it showed.** In [the sixth check](../evidence/sixth-check.md), one witness of four was killed, and another was restarted with its disk. No entry could be decided until a person ran `pool gone` with the guardian.
 So the mender does not replace the dead member, although only one witness is down. It says why, and names that command. Without the restart it replaces the member.
 Breaks P9 and P49 of [the promises](../evidence/promises.md).
 

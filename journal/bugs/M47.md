@@ -2,7 +2,7 @@
 
 **Status.** Fixed. It came with the fix of [S18](S18.md), and no release had it.
 
-**How it showed.** In the sixth check, `pool move --all` died with "concurrent map writes" while the former witnesses were unheard.
+**How it showed.** In [the sixth check](../evidence/sixth-check.md), `pool move --all` died with "concurrent map writes" while the former witnesses were unheard.
 
 **Cause.** The members' answers about different keys are read in parallel, and the gate wrote each into one map.
 

@@ -2,7 +2,7 @@
 
 **Status.** Open. It came with the fixes of [S7](S7.md) and [S25](S25.md), whose files each have a half as a cost. It is listed under the README's [known issues](../../README.md#known-issues).
 
-**How it showed.** In the sixth check, four witnesses were upgraded from `c99aaf23` one by one, and all ran. With two or three upgraded, no entry could be decided. That alone cost no duty.
+**How it showed.** In [the sixth check](../evidence/sixth-check.md), four witnesses were upgraded from `c99aaf23` one by one, and all ran. With two or three upgraded, no entry could be decided. That alone cost no duty.
 But if the pool has had a takeover, an upgraded member waits for `pool refresh`, which the runbook told the pool to run after each. That was refused after the second and the third.
 Both validators then cast no vote for 12 epochs, until the fourth was upgraded and a refresh went through. Breaks P4, P9 and P34 of [the promises](../evidence/promises.md).
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**How it showed.** In the sixth check, four keys went to the four witnesses. The pool's folder went back to before that, cut off from them, and the guardian took over.
+**How it showed.** In [the sixth check](../evidence/sixth-check.md), four keys went to the four witnesses. The pool's folder went back to before that, cut off from them, and the guardian took over.
 `pool replace` then said of each that it "has no seat left", and exited 0, while those four signed for every key. An operator that is told so may destroy its shares.
 Once they were in reach, `pool apply --dropped` failed, since they were retired. It said to admit them again. Breaks P61 of [the promises](../evidence/promises.md).
 
