@@ -102,6 +102,7 @@ In the first, the refresh was refused twice, the driver failed to confirm its vo
 ## Verdicts
 
 They are for H, from runs of all the builds. *Held* says only that these runs did not break it. A bug in brackets was not met here, but has a marked test.
+[S50](../bugs/S50.md), [M35](../bugs/M35.md) and [C23](../bugs/C23.md) were found after H, and [M10](../bugs/M10.md), which breaks P17, was opened again. The table does not count them.
 
 | Promise | Verdict | Behind it |
 |---|---|---|
