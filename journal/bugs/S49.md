@@ -12,6 +12,9 @@ A watermark over 2,000 epochs ahead does not count, since `pool import` never lo
 
 **Cost.** While a member is silent, a thief of the hot key or an interrupted import can put off a key's start by up to 2,000 epochs, some nine days. And [M16](M16.md) is open again for such a watermark. No format changes.
 
-**What it does not cover.** By reading: if every member answers and none shows the certificate, because all have lost it or its one holder lies, the owner's next import still overrules that history. So give every import the key's whole history.
+**What it does not cover.** [S52](S52.md): if every member answers and none shows the certificate, because all have lost it or its one holder lies, the owner's next import still overrules that history. So give every import the key's whole history.
 
-**Tests.** `TestAnImportKeepsAHistoryThatOnlyASilentMemberHas`: both cases failed before the fix. Nobody else has attacked the fix yet.
+**Tests.** `TestAnImportKeepsAHistoryThatOnlyASilentMemberHas`: both cases failed before the fix.
+
+**Attacked.** By running, one case: all four members and the store go back to before the second import, and all answer. The fix does not apply then, and the history is overruled: that is [S52](S52.md).
+Not tried: a member that lies, a committee of 7, a member that falls silent during the command, and the edge of the 2,000 epochs.
