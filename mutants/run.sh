@@ -78,7 +78,10 @@ catch_in_histories() {
 	[ -z "${leaving:-}" ] || kind=TestHistoriesOfLeaving
 	expect 1 "$name survived $seeds histories" go test -vet=off -overlay "$work/overlay.json" -timeout 0 \
 		./internal/lab/histories -run "^$kind\$" -seed "$history" -histories "$seeds" -leaving "$seeds"
-	finding=$(grep -m 1 -o "seed [0-9]*: $broken: .*" "$work/log") || fail "$name fails a history, but not by '$broken'"
+	finding=$(grep -m 1 -o "seed [0-9]*: $broken: .*" "$work/log") || {
+		tail -n 30 "$work/log" >&2
+		fail "$name fails a history, but not by '$broken'"
+	}
 	echo "  caught: history with $finding"
 	seed=${finding#seed }
 	expect 0 "the unmutated build fails that history" go test ./internal/lab/histories -run "^$kind\$" -seed "${seed%%:*}" -histories 1

@@ -28,5 +28,7 @@ events:
 func TestALargeFarCommitteeLandsASplitVoteInASecond(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "M55", `Only \d+ of the \d+ eligible duties landed`)
-	virtual.Run(t, virtual.Options{Scenario: largeAndLate}, nil)
+	for run := 0; run < 8 && !t.Failed(); run++ { // a run does not replay exactly, and now and then one lands
+		virtual.Run(t, virtual.Options{Scenario: largeAndLate}, nil)
+	}
 }
