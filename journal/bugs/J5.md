@@ -29,7 +29,12 @@ Its other failure, "kept its old shares", was the product's: [L28](L28.md). The 
 The new scripts ran beside it, and the load average reached 150 on 32 cores soon after. The scripts and the flood of calls now run after the other tests. No test has changed.
 
 The next run, at `eb2858e4`, failed three others: the mending beside liars, the rolling upgrade, and the replacement above. Duties were slow, and a signature check took 1.8 ms; shortly before, the host had withheld 15% of the processor.
-The first two had passed at `dda54b49` with the room of 13 cores. So the tests now fill at most 12 cores of any machine. `make scenarios` has not been run whole since.
+The first two had passed at `dda54b49` with the room of 13 cores. So the tests now fill at most 12 cores of any machine. CI then passed.
+
+At `497fee72`, with a load average of up to 235 on 32 cores, `make scenarios` failed six tests. `TestKillsAtEveryStepOfADKG` took the witnesses' calls to each other for the pool's turns, and is mended.
+The others passed one run each, unchanged, under a lighter load: the mending beside liars, the rolling upgrade, `TestADKGOnSeveralMachines`, the pool's walk-through and far-and-late.yaml.
+
+At `24c0c96c` the mutant `leave-history-from-the-log` once failed a history in another way than it should, and the output was not kept. Over 1,500 further histories with it did not repeat that. `mutants/run.sh` now prints such a failure.
 
 `make race` crashed inside Go's race detector in two runs of two, once the key manager had more tests in virtual time. Go 1.26 runs the due timers of one bubble in a single context of the detector, from several processors at once.
 Those packages now get one processor there.

@@ -8,7 +8,8 @@ The guardian had the note of its first takeover, and nobody lied. Without the th
 
 **Cause.** A takeover names its witnesses by id. `witnessesOfUnknownTakeovers` looks those ids up in our own log, which has lost their admission, and has given them to others. [S24](S24.md) was the same mistake for dropped entries.
 
-**Tried.** In that function, count every witness as unheard unless our log has the entry that the noted takeover keeps. The test then passes, and so did four of S31's. No other test was run with it.
+**Tried.** In that function, count every witness as unheard unless our log has the entry that the noted takeover keeps. The test then passes, and so did four of S31's.
 It would cost this: a noted takeover that was never finished, and whose kept entry is dropped, holds the gate shut until a person removes its note.
+Of 350 drawn histories, one then stopped a key with every operator present, and the error's advice was false (`TestHistories -seed 32 -takeovers`). So it was not kept. A lead: have the note name the witnesses' identities.
 
 **Tests.** `TestOperatorsWithTheIDsOfANotedTakeoversWitnessesDoNotAnswerForThem`, marked as expected to fail. It shows the two committees, and runs no chain.

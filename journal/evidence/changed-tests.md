@@ -497,4 +497,11 @@ The same reader then read the later changes, up to `d581e506`, and ran none of t
 | Change | Verdict |
 |---|---|
 | `fb109018` removes three tests and three mutants of stale headers | As strict as `f14934ad`, which had none of them. The clock's code and M10's marked test are as they were there. The fourth test of that file is kept in `instep_test.go` |
-| The histories' staker uses `--risk-slashing` after the gate's refusal, from its fourth round (`24c0c96c`) | As strict on slashing: the judges and the rounds are the same. **Looser on duties**, and by more than the gate's recorded cost: it does so after any such refusal, without checking that former witnesses are gone for good. A gate that refuses for no reason would no longer fail a history. That is not mended |
+| The histories' staker uses `--risk-slashing` after the gate's refusal, from its fourth round (`24c0c96c`) | As strict on slashing: the judges and the rounds are the same. **Looser on duties**, and by more than the gate's recorded cost: it does so after any such refusal, without checking that former witnesses are gone for good. A gate that refuses for no reason would no longer fail a history. Since that verdict, it does so only if at least two operators are gone for good, which is stricter |
+
+### Not yet checked by a second reader
+
+| Change | Why |
+|---|---|
+| The mutant `erases-without-proofs` also drops the name `inEpoch` | It no longer compiled. It plants the same bug, and is caught by a history and by its test |
+| `TestALargeFarCommitteeLandsASplitVoteInASecond` (M55, marked) tries up to eight runs, and any that fails fails it | One run had passed by chance |

@@ -75,5 +75,5 @@
 //  4. The proof in a stop names its chain. A witness prepares one for an earlier chain only if it has kept that stop's
 //     decided sharing. It prepares the sharing of no stop that was opened before the last takeover.
 //  5. A witness that follows a takeover while it can see that it has lost entries says so from then on.
-//  5. A stop that was never carried out needs its owner's signature on that very mandate.
+//  6. A stop that was never carried out needs its owner's signature on that very mandate.
 package poollog

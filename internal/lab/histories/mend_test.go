@@ -87,9 +87,9 @@ func (w *world) mend(d dice) {
 			appendDropped()
 		}
 		if round > 0 {
-			// Where former witnesses are gone for good, the refusal names the only way on. The staker takes it late.
+			// Where over f former witnesses may be gone for good, the refusal names the only way on.
 			err := run(refreshSome(stopped()))
-			if round >= mostRounds/2 && errors.As(err, new(*coordinator.UnseenError)) {
+			if round >= mostRounds/2 && len(gone) > 1 && errors.As(err, new(*coordinator.UnseenError)) {
 				_ = run(risking(stopped(), resume))
 				_ = run(risking(stopped(), refreshSome(stopped())))
 			}
