@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields soak model mutants fuzz release release-test clean
+.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model mutants fuzz release release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -130,6 +130,9 @@ seeds: build ## the deterministic simulation, on the first SEEDS seeds of every 
 
 wrong-fields: ## every field of every beacon node's answer, wrong in every way: 15 CPU-hours, so PART=3/64 runs one part
 	go test ./internal/lab/virtual -run '^TestWrongFields$$' -timeout 0 -wrong-fields $(PART)
+
+hostile-fields: ## signed requests and frames with hostile fields, to key managers and log keepers, on new seeds for SOAK
+	go test -count=1 -timeout 0 -v ./internal/pool/coordinator -run HostileFields -hostile-for $(SOAK)
 
 soak: build ## the deterministic simulation, on new seeds of every range, for SOAK
 	bin/devnet soak --for $(SOAK)
