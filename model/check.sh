@@ -171,6 +171,7 @@ pool/first_epoch holds
 pool/takeover    holds
 pool/dropped     holds
 pool/unseen      holds
+pool/noted       holds
 pool/delay       holds
 pool/delay       holds                  -DTAKEOVER
 pool/delay       holds                  -DTHIEVES=1 -DQUORUM_CANCELS
@@ -286,6 +287,11 @@ pool/unseen      one_committee          -DRETURN_IS_EVIDENCE
 pool/unseen      never_stuck            -DNO_WORD
 pool/unseen      goal_unreached         -DGOAL_MOVE_WITH_NO_WITNESS
 pool/unseen      goal_unreached         -DGOAL_IMPORT_BY_THE_RECORD
+pool/noted       one_committee          -DNOTE_BY_ID
+pool/noted       one_committee          -DOLD_NOTE_BY_ID
+pool/noted       one_committee          -DFEW_WITNESSES
+pool/noted       one_committee          -DSECOND_TAKEOVER_ENDS_IT
+pool/noted       never_stuck            -DONLY_BY_THE_KEPT_ENTRY
 pool/handover    no_overlap             -DNO_RULE_6
 pool/handover    no_overlap             -DUNDER_STORED_LIMIT
 pool/handover    no_overlap             -DLIMIT_RISES

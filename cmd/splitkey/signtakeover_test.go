@@ -26,6 +26,9 @@ func TestAnOfflineGuardianRemembersItsTakeoversAndSeesRiskedKeys(t *testing.T) {
 	if len(notes) != 1 {
 		t.Fatalf("the guardian has the notes %v", notes)
 	}
+	if note, err := poollog.LoadMandateFile(notes[0]); err != nil || len(note.Witnesses) != 4 {
+		t.Fatalf("the note must say who the witnesses are: %+v, %v", note, err)
+	}
 	s.fails("pool apply --dir p "+notes[0], "nothing was changed")
 	s.must(os.Remove(notes[0]))
 

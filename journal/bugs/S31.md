@@ -19,10 +19,10 @@ After a takeover, `pool sign` refuses a draft of an earlier release that gives s
 **What is left.** The guardian's key is from a backup too, or is a later key, or signed its takeover with an earlier release; or the keys that sign now are others than those that signed then.
 The command, its files and all who answer then see just the same as if there was no takeover, and the other operators were only down.
 Any three operators can endorse a takeover, and one of those may lie. So only an import that waits for all operators but one would close it, which a large pool could never run.
-`pool apply --dropped` with the guardian at hand, and the mender, do not ask for a later takeover. The rule has no model.
+`pool apply --dropped` with the guardian at hand, and the mender, do not ask for a later takeover.
 
 **Tests.** `TestWitnessesThatHaveMissedATakeoverLetNoSecondCommitteeIn` and the others of `coordinator/unknowntakeover_test.go`, and `TestAnOfflineGuardianRemembersItsTakeoversAndSeesRiskedKeys`.
 `TestAGuardianThatHasForgottenItsTakeoverLetsNoSecondCommitteeIn` shows what is left, and is marked as expected to fail. These show the two committees, and run no chain.
 
-**Attacked.** By running: the note names its witnesses by id alone, so other operators can answer for them. That is [S50](S50.md).
+**Attacked.** By running: the note named its witnesses by id alone, so other operators could answer for them. That was [S50](S50.md).
 By reading: an offline guardian also refuses for good after a takeover that was finished and then dropped by a later one. No new draft can list it, although the error asks for one, so a person must remove its note.

@@ -1,15 +1,25 @@
 # S50: other operators with the ids of a noted takeover's witnesses answer for them, and a key is imported twice
 
-**Status.** Open. It is a way round the fix of [S31](S31.md). By reading, nothing is slashable that was not before that fix.
+**Status.** Fixed. It was a way round the fix of [S31](S31.md).
 
 **How it showed.** Operators 13 to 16 were admitted, became the witnesses by a takeover, and took a key. They went away, and the pool's folder went back to before their admission.
 The guardian took over again, and the pool admitted three other operators as 13 to 15. The first witnesses came back. `pool import` then gave the key a second committee, with no warning.
-The guardian had the note of its first takeover, and nobody lied. Without the three new operators, the import is refused.
+The guardian had the note of its first takeover, and nobody lied. The same held with no second takeover, where the first witnesses admitted the three.
 
-**Cause.** A takeover names its witnesses by id. `witnessesOfUnknownTakeovers` looks those ids up in our own log, which has lost their admission, and has given them to others. [S24](S24.md) was the same mistake for dropped entries.
+**Cause.** A takeover names its witnesses by id. The gate looked those ids up in our own log, which had lost their admission, and had given them to others. [S24](S24.md) was the same mistake for dropped entries.
 
-**Tried.** In that function, count every witness as unheard unless our log has the entry that the noted takeover keeps. The test then passes, and so did four of S31's.
-It would cost this: a noted takeover that was never finished, and whose kept entry is dropped, holds the gate shut until a person removes its note.
-Of 350 drawn histories, one then stopped a key with every operator present, and the error's advice was false (`TestHistories -seed 32 -takeovers`). So it was not kept. A lead: have the note name the witnesses' identities.
+**Fix.** A takeover's ids mean what they meant at its kept entry. `witnessesOf` finds that out, for both of the gate's uses of a note:
 
-**Tests.** `TestOperatorsWithTheIDsOfANotedTakeoversWitnessesDoNotAnswerForThem`, marked as expected to fail. It shows the two committees, and runs no chain.
+1. from our log, if that has the kept entry;
+2. or else from the note, which now lists the identities. A draft carries them to an offline guardian;
+3. or else, for the note of an earlier build, from the dropped entries, if those have the kept entry and gave that id to nobody else.
+
+Nobody answers for a witness that none of these identifies.
+
+An earlier trial had only the first. A takeover that was never finished, and whose kept entry was dropped, then held the gate shut with every operator present (`TestHistories -seed 32 -takeovers`). That history passes now.
+
+**Cost.** The mandate file has a new optional field. In a draft the identities are the drafter's word, as its list of takeovers is.
+With an earlier build's note whose kept entry nobody shows, an import needs `--risk-slashing`, or a new takeover if the note is the later one.
+
+**Tests.** `TestOperatorsWithTheIDsOfANotedTakeoversWitnessesDoNotAnswerForThem`, and those of `coordinator/notedwitnesses_test.go`, with both kinds of note. These run no chain.
+[`noted.pml`](../../model/pool/README.md#notedpml) is the note's model.

@@ -43,7 +43,7 @@ The third rule was once two, which had fix after fix: [S18](../bugs/S18.md), [S2
 Both let a key pass unless they saw a sign of danger, and other commands lifted them on the side. Now a key passes only on evidence.
 
 Entries may be unseen until 2f + 1 witnesses have shown what they have dropped: of those before each takeover, and of each list that a dropped entry or lock names. They count by identity.
-One that knows that it has lost entries does not count ([S39](../bugs/S39.md)). The witnesses of a takeover that only the guardian's notes have must answer too ([S31](../bugs/S31.md)).
+One that knows that it has lost entries does not count ([S39](../bugs/S39.md)). The witnesses of a takeover that only the guardian's notes have must answer too ([S31](../bugs/S31.md), [S50](../bugs/S50.md)).
 A hearing in the folder remembers the answers, under the hot key's signature, so that those witnesses may leave later.
 
 | Until then | Needs |

@@ -75,6 +75,7 @@ func (o *poolOptions) saveIfUnsigned(err error) error {
 	}
 	draft := poollog.MandateFile{
 		Mandates: unsigned.Mandates, Log: unsigned.Log, Takeovers: unsigned.Takeovers, Risked: unsigned.Risked,
+		Witnesses: unsigned.Witnesses,
 	}
 	if saveErr := manifest.Save(path, draft); saveErr != nil {
 		return errors.Join(err, saveErr)
@@ -150,7 +151,7 @@ A resharing without that proof is refused.`,
 		err = o.eachGuardianFile(vault.ReadPassword, func(path string, password vault.Password) error {
 			key, err := coordinator.LoadGuardianKey(path, password)
 			if err == nil {
-				err = coordinator.NoteTakeovers(path, file.Mandates)
+				err = coordinator.NoteTakeovers(path, file)
 			}
 			if err == nil {
 				poollog.SignAll(file.Mandates, key)

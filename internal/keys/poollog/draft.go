@@ -22,6 +22,8 @@ type MandateFile struct {
 	// These are the drafter's word, in a draft that gives seats. No signature covers them.
 	Takeovers []manifest.Digest `codec:"101,takeovers"` // those of its log
 	Risked    []tbls.PublicKey  `codec:"102,risked"`    // the keys that have passed the gate with no evidence
+	// Witnesses are those of a takeover, in its draft and in its note. Another branch may give their ids to others.
+	Witnesses manifest.Committee `codec:"103,witnesses"`
 	Unknown   codec.Unknown
 }
 

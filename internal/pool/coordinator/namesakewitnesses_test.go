@@ -3,7 +3,6 @@ package coordinator_test
 import (
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -11,7 +10,6 @@ import (
 // The folder is from before their admission, and gives three of those ids to other operators.
 func TestOperatorsWithTheIDsOfANotedTakeoversWitnessesDoNotAnswerForThem(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S50", importedTwice)
 	shape{operators: 12, strangers: 4, capacity: 10}.run(t, func(w *world) {
 		keys, near, far := oneKey(), []id{9, 10, 11, 12}, []id{13, 14, 15, 16}
 		w.ok(w.pool.SetWitnesses(w.Context(), four))

@@ -19,7 +19,8 @@ import (
 // signedTakeover is such a note. It has no signature, so nobody can put it in force.
 type signedTakeover struct {
 	poollog.Mandate
-	path string
+	witnesses manifest.Committee // empty if an earlier build has drafted or noted it
+	path      string
 }
 
 // notePrefix begins the paths of the notes of one guardian key.
@@ -28,14 +29,14 @@ func notePrefix(guardianFile string) (string, error) {
 	return path + ".takeover-", err
 }
 
-// NoteTakeovers must succeed before a guardian key signs some mandates.
-func NoteTakeovers(guardianFile string, mandates []poollog.Mandate) error {
-	for _, mandate := range filter(mandates, func(m poollog.Mandate) bool { return m.Takeover != nil }) {
+// NoteTakeovers must succeed before a guardian key signs a draft.
+func NoteTakeovers(guardianFile string, draft *poollog.MandateFile) error {
+	for _, mandate := range filter(draft.Mandates, func(m poollog.Mandate) bool { return m.Takeover != nil }) {
 		mandate.Signatures = nil
 		digest := mandate.Digest()
 		prefix, err := notePrefix(guardianFile)
 		if err == nil {
-			note := poollog.MandateFile{Mandates: []poollog.Mandate{mandate}}
+			note := poollog.MandateFile{Mandates: []poollog.Mandate{mandate}, Witnesses: draft.Witnesses}
 			err = manifest.Save(fmt.Sprintf("%s%x.json", prefix, digest[:6]), note)
 		}
 		if err != nil {
@@ -70,7 +71,7 @@ func signedTakeovers(pool manifest.Digest, guardianFiles ...string) (signed []si
 			}
 			for _, mandate := range note.Mandates {
 				if mandate.Pool == pool && mandate.Takeover != nil {
-					signed = append(signed, signedTakeover{mandate, path})
+					signed = append(signed, signedTakeover{mandate, note.Witnesses, path})
 				}
 			}
 		}
@@ -114,9 +115,9 @@ func (p *Pool) loggedTakeovers() (digests []manifest.Digest) {
 func (p *Pool) checkNoLaterTakeover() error {
 	signed, err := signedTakeovers(p.State().Pool, p.guardianFiles...)
 	for _, t := range signed {
-		unheard := filter(t.Takeover.Witnesses, func(id cluster.OperatorID) bool {
-			_, answers := p.report.Heads[id]
-			return !answers || slices.Contains(p.report.Forked, id)
+		unheard := filter(p.witnessesOf(t, nil), func(m manifest.Member) bool {
+			_, answers := p.report.Heads[m.ID]
+			return !answers || slices.Contains(p.report.Forked, m.ID) || p.State().Operators[m.ID].Member() != m
 		})
 		if t.Takeover.Number > p.State().Takeover && len(unheard) > cluster.Tolerated(len(t.Takeover.Witnesses)) {
 			return t.errLacking("Bring them back, or if they are lost for good, run `splitkey pool takeover`")
@@ -133,13 +134,46 @@ func (p *Pool) witnessesOfUnknownTakeovers(d dropped) (lists []formerWitnesses, 
 		if t.Takeover.Number > state.Takeover || d.known[t.Digest()] != nil {
 			continue
 		}
-		list := formerWitnesses{until: state.Takeover}
-		for _, id := range t.Takeover.Witnesses {
-			member := state.Operators[id].Member()
-			member.ID = id // which our log may not know
-			list.Committee = append(list.Committee, member)
-		}
-		lists = append(lists, list)
+		lists = append(lists, formerWitnesses{p.witnessesOf(t, d.known), state.Takeover})
 	}
 	return lists, err
+}
+
+// witnessesOf returns a takeover's witnesses. Its ids mean what they meant at its kept entry, which our log may lack.
+// A witness that neither the note nor the known entries identify has no identity, so nobody answers for it.
+func (p *Pool) witnessesOf(t signedTakeover, known map[manifest.Digest]*poollog.Entry) (witnesses manifest.Committee) {
+	for _, id := range t.Takeover.Witnesses {
+		witness, ours := manifest.Member{ID: id}, p.State().Operators[id].Member()
+		switch place := t.witnesses.Place(id); {
+		case p.log.Has(t.Takeover.KeptHeight, t.Takeover.Kept):
+			witness.Identity = ours.Identity
+		case place >= 0:
+			witness = t.witnesses[place]
+		case known[t.Takeover.Kept] != nil && !admitsNamesake(known, t.Takeover.Kept, ours):
+			witness.Identity = ours.Identity
+		}
+		witnesses = append(witnesses, witness)
+	}
+	return witnesses
+}
+
+// admitsNamesake reports whether the branch that ends in an entry gives an operator's id to another.
+func admitsNamesake(known map[manifest.Digest]*poollog.Entry, last manifest.Digest, operator manifest.Member) bool {
+	isNamesake := func(r manifest.OperatorRecord) bool { return r.ID == operator.ID && r.Member() != operator }
+	for at := known[last]; at != nil; at = known[at.Previous] {
+		if at.Mandate != nil && slices.ContainsFunc(at.Mandate.Admit, isNamesake) {
+			return true
+		}
+	}
+	return false
+}
+
+// takeoverWitnesses returns the witnesses of the takeover among some drafts, or nil.
+func (p *Pool) takeoverWitnesses(drafts []poollog.Mandate) (witnesses manifest.Committee) {
+	for _, draft := range drafts {
+		if draft.Takeover != nil {
+			witnesses, _ = p.State().Operators.Committee(draft.Takeover.Witnesses) // Draft has checked them
+		}
+	}
+	return witnesses
 }

@@ -1,0 +1,110 @@
+/*
+ * A takeover that the folder does not know: internal/pool/coordinator/signedtakeovers.go.
+ *
+ * The guardian signs a takeover, and notes it. It may never be finished, or else a key may be imported after it.
+ * The pool's store goes back to before it, and perhaps to before the admission of its witnesses. The first witnesses
+ * have never heard of it, and decide whatever they are asked. The guardian may take over a second time, and may admit
+ * other operators under the ids of the noted witnesses. Each command hears any of those witnesses, of which one lies.
+ */
+#include "common.h"
+
+#define ALL 15
+#define LIAR 0
+#define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3))
+#define honest(set) ((set) & ~only(LIAR))
+
+/* The noted takeover. */
+bool isSigned, imported;
+byte know;      /* its witnesses that have it, and the import */
+bool oldNote;   /* an earlier build has noted it, by ids alone */
+bool guardianNote;
+
+/* The log that the folder has since. */
+bool restored, takenOverAgain;
+bool lacksKept; /* the entry that the noted takeover keeps */
+bool namesakes; /* it gives the witnesses' ids to others, who always answer */
+
+bool one_committee = true; /* No command imports the key again. */
+bool never_stuck = true;   /* A takeover that was never finished holds nothing up while all its witnesses answer. */
+
+/* Scratch values, which are 0 between steps. */
+byte answering, heard;
+bool passes;
+
+#ifdef FEW_WITNESSES
+#define ENOUGH 2
+#else
+#define ENOUGH 3
+#endif
+
+#if defined(NOTE_BY_ID)
+#define byID (!oldNote)
+#elif defined(OLD_NOTE_BY_ID)
+#define byID oldNote
+#else
+#define byID false
+#endif
+
+#ifdef ONLY_BY_THE_KEPT_ENTRY
+#define identified (!lacksKept)
+#else
+#define identified (!lacksKept || !oldNote)
+#endif
+
+#ifdef SECOND_TAKEOVER_ENDS_IT
+#define noted (guardianNote && !takenOverAgain)
+#else
+#define noted guardianNote
+#endif
+
+inline quorum(set) {
+	if :: set = 7 :: set = 11 :: set = 13 :: set = 14 :: set = ALL fi
+}
+
+inline sign() {
+	require(!isSigned && !restored);
+	isSigned = true;
+	guardianNote = true;
+	if :: oldNote = true :: skip fi
+}
+
+/* An entry follows a takeover only once 2f + 1 of its witnesses have that takeover. */
+inline finishAndImport() {
+	require(isSigned && !restored && !imported);
+	imported = true;
+	quorum(know)
+}
+
+inline restore() {
+	require(!restored);
+	restored = true;
+	if :: lacksKept = true :: skip fi
+}
+
+/* An import. The liar always answers, and shows nothing. */
+inline command() {
+	require(restored);
+	select (answering : 0 .. ALL);
+	answering = (namesakes -> 0 : answering | only(LIAR)); /* the log does not list them, so nobody calls them */
+	require(honest(answering & know) == 0); /* otherwise the folder learns of the import: dropped.pml */
+	heard = (byID -> (namesakes -> ALL : answering) : (identified -> answering : 0));
+	passes = !noted || size(heard) >= ENOUGH;
+	check(never_stuck, passes || answering != ALL || oldNote && lacksKept);
+	check(one_committee, !passes || !imported)
+}
+
+active proctype steps() {
+	do
+	:: atomic {
+		if
+		:: sign()
+		:: finishAndImport()
+		:: restore()
+		:: restored -> takenOverAgain = true
+		:: lacksKept -> namesakes = true
+		:: command()
+		fi;
+done:		answering = 0; heard = 0; passes = false
+	}
+	od
+}
