@@ -1,19 +1,19 @@
-# C15: validators that have left stay in the vault without bound
+# C15: validators that have left stayed in the vault without bound
 
-**Status.** Open, and as it was at c99aaf23. It is what the fixes of [C9](C9.md) and [C10](C10.md) have left.
+**Status.** Fixed for validators. Signing limits still grow: [C29](C29.md). It was what the fixes of [C9](C9.md) and [C10](C10.md) had left.
 
 **How it showed.** A second pool gave an operator with a capacity of 2 one key in each epoch, and moved it away. After ten epochs the vault had ten validators and no share.
 
 **Cause.** After the erasure the vault keeps the newest certificate, the limits, the partings and up to 8 policies. None of that takes a seat, and every save writes it all.
-By our reading, a handover of a key that the member has never held stores a limit too, and needs no seat.
 
-**Fix.** None yet. To refuse new seats at some count would in the end shut out an honest pool that rebalances, with no way back.
-To forget is a change of the rules, and needs the model first: the limit keeps a share that is dealt again from signing, and the certificate is what tells a restored fellow with no log.
-Both were weighed again, and neither was tried in code. The test's bound is four times the capacity. A refusal there stops an honest pool's rebalances and mending after three turnovers of an operator's seats, which is worse than a slow save.
-Forgetting there takes the certificate from a fellow with an older backup, which could then be slashed where it is not today ([S25](S25.md), [S26](S26.md)).
-A fix that loses nothing would move what has left to a file beside the vault, which no save writes again, and which backups must then include.
-Another lead: drop the policies and the members' records with the last share, and let a person drop all else of a pool that is no longer served.
+**Fix.** A vault that stays bounded must forget or refuse. To forget takes the certificate from a fellow with an older backup, which could then be slashed where it is not today ([S25](S25.md), [S26](S26.md)).
+To refuse by the count alone would shut out an honest pool after some rebalances. But a key costs a hostile pool nothing, and an honest pool's validators are staked.
+So an operator takes no new seat of a pool once three times its capacity of that pool's validators have left with no known stake. Other pools get their seats as before.
+From a third of that bound on, it asks its node about those keys once in an epoch, and notes each stake for good. So a deposit lifts the refusal, and so does a higher capacity.
 
-**Cost.** None so far.
+**Cost.** The vault's validators have the optional field 103. A pool that moves that many keys before it deposits them must wait for the deposits.
 
-**Tests.** `TestValidatorsThatHaveLeftDoNotSwellTheVaultWithoutBound`, which is marked as expected to fail.
+**Limits.** A vault still keeps one record for each staked validator that has left it, until that is withdrawn and freed. Each further record costs a pool 32 ETH and the chain's queues. A node that lies can lift the bound, or keep a refusal in force.
+
+**Tests.** `TestValidatorsThatHaveLeftDoNotSwellTheVaultWithoutBound` has its bound and its ten keys. It took any refusal for a crash, and now accepts this one alone.
+`TestAPoolThatHasMovedManyUnstakedKeysAwayHoldsUpNoOtherAndGetsSeatsOnceTheyAreStaked` bounds the cost.

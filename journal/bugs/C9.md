@@ -15,5 +15,5 @@ A vault that is swollen already shrinks once it has followed that pool's log aga
 
 **Attacked.** The fix had brought a new bug. With over 8 policies, a member that followed the log before it had reached its beacon node could keep an earlier fee recipient until the log's next entry. A new share got the first 8 policies, and a wrong clock chose the wrong 8.
 Now only a clock that the nodes confirm chooses, the member follows the log within half a second of that, and until then a new share has the last 8 (`keymanager/policies_test.go`; each test failed before).
-Choosing also took time by the square of the policies, for each seat and under the vault's lock. It now looks at a few (`TestChoosingASeatsPoliciesGoesThroughFewOfThem`). Validators that have left still swell the vault: [C15](C15.md).
+Choosing also took time by the square of the policies, for each seat and under the vault's lock. It now looks at a few (`TestChoosingASeatsPoliciesGoesThroughFewOfThem`). Validators that have left swelled the vault too: [C15](C15.md).
 [A second reader](../evidence/key-life-second-review.md) read that second fix, and found nothing.

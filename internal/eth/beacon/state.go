@@ -28,6 +28,9 @@ func (s ValidatorStatus) Leaving() bool {
 // Active reports whether the validator has duties. One that is exiting or slashed still does.
 func (s ValidatorStatus) Active() bool { return strings.HasPrefix(string(s), "active") }
 
+// Staked reports whether the validator has, or has had, a full stake.
+func (s ValidatorStatus) Staked() bool { return s != "" && s != "pending_initialized" }
+
 // ValidatorState is what the chain's registry says of a validator.
 type ValidatorState struct {
 	Index       duty.ValidatorIndex

@@ -54,6 +54,7 @@ type ChainFollower struct {
 	asked        map[tbls.PublicKey]bool // the validators that were looked up in that epoch
 	askedAgain   map[tbls.PublicKey]bool // those of them whose index then turned out wrong
 	unindexed    map[tbls.PublicKey]bool // the validators that had no index at the last poll
+	stakeSought  map[tbls.PublicKey]bool // the validators whose stake was sought in that epoch
 	observations map[tbls.PublicKey]observation
 }
 
@@ -91,13 +92,14 @@ func (f *ChainFollower) untilAttestationsDue() time.Duration {
 }
 
 // Poll does all the work that is possible now. It reports whether any validator still waits: for its index, for the end
-// of its doppelganger check, or for the erasure of an old share.
+// of its doppelganger check, for the erasure of an old share, or for its stake.
 func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 	slot, _ := f.Chain.SlotAt(f.Now())
 	if epoch := f.Chain.EpochOf(slot); f.asked == nil || epoch != f.epoch {
 		f.epoch = epoch
 		f.asked = map[tbls.PublicKey]bool{}
 		f.askedAgain = map[tbls.PublicKey]bool{}
+		f.stakeSought = map[tbls.PublicKey]bool{}
 	}
 	var unknown []tbls.PublicKey
 	wasUnindexed := f.unindexed
@@ -142,8 +144,10 @@ func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 			return true, errors.Join(err, f.lookUp(timed, unknown, false))
 		}
 	}
+	unstaked := stakesToSeek(f.ShareDB.Contents())
+	waiting = waiting || len(unstaked) > 0
 	// The erasure comes last: other operators can make it take seconds, and so outlast timed.
-	err = errors.Join(f.lookUp(timed, unknown, true), f.checkDoppelgangers(timed))
+	err = errors.Join(f.lookUp(timed, unknown, true), f.checkDoppelgangers(timed), f.seekStakes(timed, unstaked))
 	// But nobody answers for an epoch that has ended, and to wait in vain would cost us the next epoch's first poll.
 	inEpoch, stop := context.WithTimeout(ctx, f.Chain.Start(f.Chain.FirstSlot(f.epoch+1)).Sub(f.Now()))
 	defer stop()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,23 +121,84 @@ func TestThreePoolsThatWithholdProofsInTurnHoldUpAnErasureOnlyOnce(t *testing.T)
 }
 
 func TestValidatorsThatHaveLeftDoNotSwellTheVaultWithoutBound(t *testing.T) {
-	known.Bug(t, "C15", `the vault keeps \d+ validators, and has shares of 0`)
 	inWorld(t, func(first *pool) {
 		victim := first.op[1]
 		first.ok(victim.db.Update(func(c *sharedb.Contents) bool { c.Record.Capacity = 2; return true }))
 		second := first.secondPoolOf(victim)
 		for range 10 {
-			moved := []movedKey{second.moveAway(second.importAlone(1, duty.Watermark{}))}
-			first.nextEpoch()
-			must(victim.follower.Poll(first.Context()))
-			go second.answerProofs(first.Context(), victim, moved, false)
-			time.Sleep(1500 * time.Millisecond)
-			go second.answerProofs(first.Context(), victim, moved, false)
-			must(victim.follower.Poll(first.Context()))
-			time.Sleep(10 * time.Second)
+			second.passThrough(victim)
 		}
 		if c := victim.stored(); len(c.Validators) > 4*c.Record.Capacity {
 			first.Errorf("the vault keeps %d validators, and has shares of %d", len(c.Validators), c.Count().Validators)
 		}
 	})
+}
+
+func TestAPoolThatHasMovedManyUnstakedKeysAwayHoldsUpNoOtherAndGetsSeatsOnceTheyAreStaked(t *testing.T) {
+	inWorld(t, func(first *pool) {
+		victim := first.op[1]
+		first.ok(victim.db.Update(func(c *sharedb.Contents) bool { c.Record.Capacity = 2; return true }))
+		second := first.secondPoolOf(victim)
+		for range 6 {
+			if !second.passThrough(victim) {
+				first.Fatal("it refused within three times its capacity")
+			}
+		}
+		victim.status = "pending_initialized"
+		first.nextEpoch()
+		must(victim.follower.Poll(first.Context()))
+		if second.passThrough(victim) {
+			first.Fatal("it took a seventh")
+		}
+		if ours := first.create(1, 2, 3, 4); !victim.holds(&ours.Sharing) {
+			first.Error("the first pool got no seat")
+		}
+		victim.status = "active_ongoing"
+		first.nextEpoch()
+		must(victim.follower.Poll(first.Context()))
+		for range 8 {
+			if !second.passThrough(victim) {
+				first.Fatal("it refused a pool whose validators are staked")
+			}
+		}
+		if kept := len(victim.stored().Validators); kept != 15 {
+			first.Errorf("it keeps %d validators, want all 15", kept)
+		}
+	})
+}
+
+// The pool's own three members certify each generation, and list a fourth that has no share.
+func TestRefreshesOfOneKeyDoNotSwellTheVaultWithoutBound(t *testing.T) {
+	known.Bug(t, "C29", `the vault keeps \d+ limits of one validator`)
+	inWorld(t, func(first *pool) {
+		victim := first.op[1]
+		second := first.secondPoolOf(victim)
+		cert := second.importAlone(1, duty.Watermark{})
+		for range 20 {
+			cert = second.moveTo(cert, 1, 11, 12, 13).cert
+			first.nextEpoch()
+		}
+		if limits := len(victim.stored().Limits); limits > 16 {
+			first.Errorf("the vault keeps %d limits of one validator", limits)
+		}
+	})
+}
+
+// passThrough gives a member a new key, moves it away, and has the share erased. It reports false if the member refuses
+// the seat for the validators that have left it. Any other failure panics.
+func (p *pool) passThrough(victim *member) (seated bool) {
+	defer func() {
+		if failure := recover(); failure != nil && !strings.Contains(fmt.Sprint(failure), "the chain shows no stake for") {
+			panic(failure)
+		}
+	}()
+	moved := []movedKey{p.moveAway(p.importAlone(victim.record.ID, duty.Watermark{}))}
+	p.nextEpoch()
+	must(victim.follower.Poll(p.Context()))
+	go p.answerProofs(p.Context(), victim, moved, false)
+	time.Sleep(1500 * time.Millisecond)
+	go p.answerProofs(p.Context(), victim, moved, false)
+	must(victim.follower.Poll(p.Context()))
+	time.Sleep(10 * time.Second)
+	return true
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -117,10 +118,11 @@ type seatCounter struct {
 	capacity int
 	taken    map[sharedb.Ticket]bool
 	outgoing int
+	unstaked map[manifest.Digest][]tbls.PublicKey // see Contents.LeftUnstaked
 }
 
 func newSeatCounter(c *sharedb.Contents) *seatCounter {
-	return &seatCounter{c.Record.Capacity, c.Taken(), c.Outgoing()}
+	return &seatCounter{c.Record.Capacity, c.Taken(), c.Outgoing(), c.LeftUnstaked()}
 }
 
 // reserve takes a seat for a validator, unless that validator has one already.
@@ -132,6 +134,10 @@ func (seats *seatCounter) reserve(ticket sharedb.Ticket) error {
 	if !seats.taken[ticket] && (len(seats.taken)+seats.outgoing)/2 >= seats.capacity {
 		return fmt.Errorf("our capacity of %d validators is used up, since we still hold the shares of %d that have "+
 			"moved on: have their new members run, or replace those", seats.capacity, seats.outgoing)
+	}
+	if left := len(seats.unstaked[ticket.Pool]); !seats.taken[ticket] && left/mostLeftUnstaked >= seats.capacity {
+		return fmt.Errorf("our capacity of %d validators is used up for this pool, which has moved %d away from us that "+
+			"the chain shows no stake for: deposit those, or have us raise the capacity", seats.capacity, left)
 	}
 	seats.taken[ticket] = true
 	return nil

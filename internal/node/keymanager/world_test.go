@@ -122,6 +122,7 @@ type member struct {
 
 	db       *sharedb.DB
 	follower *keymanager.ChainFollower
+	status   beacon.ValidatorStatus // of every key, by its node
 
 	mu           sync.Mutex
 	manager      *keymanager.Manager // nil while it is down
@@ -302,10 +303,10 @@ func (m *member) CurrentSlot(context.Context) (beacon.Slots, error) {
 	return beacon.Slots{Earliest: slot, Latest: slot}, nil
 }
 
-func (*member) Validators(_ context.Context, keys []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error) {
+func (m *member) Validators(_ context.Context, keys []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error) {
 	states := map[tbls.PublicKey]beacon.ValidatorState{}
 	for _, key := range keys {
-		states[key] = beacon.ValidatorState{Index: duty.ValidatorIndex(binary.BigEndian.Uint32(key[9:]))}
+		states[key] = beacon.ValidatorState{Index: duty.ValidatorIndex(binary.BigEndian.Uint32(key[9:])), Status: m.status}
 	}
 	return states, nil
 }
