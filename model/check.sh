@@ -168,6 +168,7 @@ pool/shares      holds
 pool/shares      holds                  -DMANY_LOSSES
 pool/shares      holds                  -DLIAR
 pool/first_epoch holds
+pool/imports     holds
 pool/takeover    holds
 pool/dropped     holds
 pool/unseen      holds
@@ -362,6 +363,15 @@ pool/first_epoch nothing_planned_before -DZERO_AFTER_ONE_RESHARING
 pool/first_epoch nothing_planned_before -DZERO_FOR_IMPORTS
 pool/first_epoch nothing_planned_before -DFORK
 pool/first_epoch goal_unreached         -DGOAL_ZERO
+pool/imports     history_kept           -DONLY_WHAT_IS_SHOWN
+pool/imports     history_kept           -DUNPROVED_NEVER_COUNTS
+pool/imports     history_kept           -DPROOFS_AFTER_TAKEOVER
+pool/imports     history_kept           -DPROVE_ONLY_IF_ALL_ANSWER
+pool/imports     history_kept           -DEARLIER_BUILDS_READ_PROOFS
+pool/imports     history_kept           -DTHIEFS_COPY_WILL_DO
+pool/imports     thief_overruled        -DEVERY_ONE_COUNTS
+pool/imports     all_can_read           -DPROVE_AT_ONCE
+pool/imports     goal_unreached         -DGOAL_LAST_WORD
 '
 
 deep_searches='

@@ -1,7 +1,6 @@
 # M16: a thief of the hot key could keep a member of an imported key out for as long as another member was dead
 
-**Status.** Open in part, and listed under the README's [known issues](../../README.md#known-issues). It came with the fix of [S3](S3.md), which closed a way to be slashed.
-The fix below now holds only for a watermark that no owner could have chosen, or if all members answer: see the last part.
+**Status.** Fixed where the log has the owner's proofs. [M56](M56.md) is what remains. It came with the fix of [S3](S3.md), which closed a way to be slashed.
 
 **How it showed.** One member had missed the key's doppelganger check, and another was dead. A thief had filled the log's list of that import's watermarks. The key could neither sign nor be reshared. `pool stop` still took it back.
 
@@ -15,9 +14,7 @@ The member keeps that in its vault. It counts until the log has another import. 
 **Tests.** `TestAThiefThatFillsTheListOfWatermarksStrandsNoKey` showed it. Also `TestTheOwnersLastWordCountsForNoImportThatFollowsIt`.
 
 **Attacked.** By running: a command whose last word does not reach a waiting member fails (`TestAnImportFailsIfItsLastWordDoesNotReachAWaitingMember`).
-The check of the owner's proof could be taken out with none of this fix's tests failing, so `TestTheHotKeyAloneHasNoLastWord` was added. By reading, a word counts for no other list of imports, also after a takeover. The last word has no model.
+The check of the owner's proof could be taken out with none of this fix's tests failing, so `TestTheHotKeyAloneHasNoLastWord` was added. By reading, a word counts for no other list of imports, also after a takeover.
 
-**What is open.** The last word also overruled an owner's history that only the dead member had, which is [S49](S49.md). So while a member is silent, a thief's watermark within 2,000 epochs holds the waiting member again.
-The command sees the same in both cases. `TestAThiefsLikelyWatermarkStrandsNoKeyThatHasSigned` is marked as expected to fail.
-
-**Lead.** Log the owner's proof with each watermark, so that a thief's can be told apart. That changes the log's format and rules, and was not tried.
+**The second fix.** The last word also overruled an owner's history that only the dead member had, which is [S49](S49.md). Its fix let a thief's watermark within 2,000 epochs hold the waiting member again.
+The owner's watermarks now carry a proof, so the last word overrules just the thief's: see [S52](S52.md). `TestAThiefsLikelyWatermarkStrandsNoKeyThatHasSigned` showed it, and `model/pool/imports.pml` has the last word.

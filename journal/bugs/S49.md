@@ -1,6 +1,6 @@
 # S49: an import from an older store overruled a fuller history that only a silent member had
 
-**Status.** Fixed. It was a gap in the fix of [S3](S3.md).
+**Status.** Fixed. It was a gap in the fix of [S3](S3.md). The rule of [S52](S52.md) has since taken the place of the fix below.
 
 **How it showed.** A key was imported twice, the second time with a history up to epoch 50. Three members and the store went back to before that, and the fourth member was off. The owner imported again, with no history.
 If two members had ended their checks, the last word let the third end its own, so that 2f + 1 could sign from epoch 13. If all three waited, they took a new certificate that lay under the history. No signature was made in that test, and it ends those two checks by hand.
@@ -12,7 +12,7 @@ A watermark over 2,000 epochs ahead does not count, since `pool import` never lo
 
 **Cost.** While a member is silent, a thief of the hot key or an interrupted import can put off a key's start by up to 2,000 epochs, some nine days. And [M16](M16.md) is open again for such a watermark. No format changes.
 
-**What it does not cover.** [S52](S52.md): if every member answers and none shows the certificate, because all have lost it or its one holder lies, the owner's next import still overrules that history. So give every import the key's whole history.
+**What it did not cover.** [S52](S52.md): if every member answered and none showed the certificate, the owner's next import still overruled that history.
 
 **Tests.** `TestAnImportKeepsAHistoryThatOnlyASilentMemberHas`: both cases failed before the fix.
 

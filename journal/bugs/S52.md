@@ -1,16 +1,22 @@
-# S52: an import overrules a fuller history that only the log still has
+# S52: an import overruled a fuller history that only the log still had
 
-**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). It is what the fix of [S49](S49.md) leaves. No fix was tried.
+**Status.** Fixed, by one design for this, [S49](S49.md) and [M16](M16.md).
 
-**How it showed.** A key was imported twice, the second time with a history up to epoch 50. All four members and the store went back to before that, while the witnesses, who held no seats, kept the log.
-The members waited, as they should. The owner imported again, with no history, and all four answered. The command reported no failure, and each member took a certificate with a watermark of target 19, which no fuller import follows in the log.
-The test stops there: it ends no check and makes no signature. By reading, the members may sign once their doppelganger checks end, and so conflict with the history.
-Also by reading, one member that keeps the certificate and hides it looks the same as one that has lost it.
+**How it showed.** A key was imported twice, the second time with a history. All four members and the store went back to before that, while the log kept it. The owner imported again, with no history, and the committee voted under the history.
 
-**Cause.** The log cannot tell the owner's watermark from one that a thief of the hot key has logged. The command counts a logged watermark only if it has seen its certificate, or while a member is silent (`keepSilentHistory`).
-Here neither holds, so it takes the owner's for a thief's, and `certifyFirst` logs a lesser one after it.
+**Cause.** The log could not tell the owner's watermark from one that a thief of the hot key had logged. So the command guessed, by who showed a certificate and who was silent.
 
-**Lead.** Count the logged watermarks also when all members answer: drop the condition on `Silent` in `keepSilentHistory`. A thief could then always put off a key's start by up to 2,000 epochs, and [M16](M16.md) would widen, so expect the tests of a thief's watermarks to fail.
-The full cure is M16's lead: log the owner's proof with each watermark, and count each proved one. That changes the log's format and rules, so it goes into the model first, and watermarks that were logged without a proof still need the first rule.
+**Fix.** An import's history now comes from the log alone (`State.OwnersHistory`), when the command begins and again when it appends. `model/pool/imports.pml` has the rules, and the last word.
 
-**Tests.** `TestAnImportKeepsAHistoryThatOnlyTheLogHas` is marked as expected to fail.
+- The owner logs a proof by the whole key with each watermark, and the witnesses check it. Each proved watermark counts.
+- A proof needs version 3 of the entry, which earlier builds cannot read. So a pool's first is logged only when all of its operators say that they can. Every other entry stays in version 2.
+- From then on no earlier command can append, and this one always proves. So a later watermark without a proof is a thief's. After a takeover an older one may still come back, so there only a sharing that began with a proof has this rule.
+- Every other watermark counts, unless it lies over 2,000 epochs ahead.
+
+Members are as they were: they wait for any fuller watermark. So the last word stays, for those that do not count.
+
+**Cost.** Once a pool has a proof, no earlier build reads its log: not an operator that joins or is downgraded later, nor a copy of the command. A proof is 80 bytes, so an entry holds 192 imports and not 256.
+An interrupted import's first epoch can no longer be taken back. A pool without proofs is more open to a thief than it was: [M56](M56.md).
+
+**Tests.** `TestAnImportKeepsAHistoryThatOnlyTheLogHas` showed it. `TestNothingIsSignedUnderAHistoryThatOnlyTheLogHas` goes on to the votes. The tests in `loggedhistory_test.go` and `proofs_test.go` have the other cases.
+An earlier build is played there by an operator that does not say that it reads proofs, and by the stored sample of version 2.

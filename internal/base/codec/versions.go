@@ -7,7 +7,8 @@ import (
 )
 
 // Original holds the bytes of a record that was read in an earlier version than this build writes, with their kind and
-// version. It is empty in any other record, whose fields encode to the very bytes that were read.
+// version. It is empty in any other record, and in a version that is StillWritten. Their fields encode to the very
+// bytes that were read.
 //
 // A struct with a field of this type is a lasting record: its signatures must hold in every later build.
 //   - It is hashed, stored and passed on as its Original, for as long as its fields say what the Original says.
@@ -25,6 +26,7 @@ type earlierVersion struct {
 	layout  reflect.Type
 	number  uint64
 	convert func(old reflect.Value) reflect.Value
+	back    func(v reflect.Value) (old reflect.Value, fits bool) // nil unless the version is still written
 }
 
 // Earlier lets Define read an earlier version. Old is the struct as that version had it, and never changes again.
@@ -36,7 +38,31 @@ func Earlier[Old, T any](version uint64, convert func(Old) T) EarlierVersion[T] 
 		converted := convert(old.Interface().(Old))
 		return reflect.ValueOf(&converted).Elem()
 	}
-	return EarlierVersion[T]{earlierVersion{layout, version, convertValue}}
+	return EarlierVersion[T]{earlierVersion{layout, version, convertValue, nil}}
+}
+
+// StillWritten is Earlier for a version in which this build writes each lasting record that fits it, so that earlier
+// builds can read those. The function back must undo convert.
+func StillWritten[Old, T any](version uint64, convert func(Old) T, back func(T) (_ Old, fits bool)) EarlierVersion[T] {
+	earlier := Earlier(version, convert)
+	earlier.back = func(v reflect.Value) (reflect.Value, bool) {
+		old, fits := back(v.Interface().(T))
+		return reflect.ValueOf(&old).Elem(), fits
+	}
+	return earlier
+}
+
+// asNew returns the header and the value with which this build writes a record that it has made.
+func (s Schema) asNew(v reflect.Value) (header, reflect.Value) {
+	for _, version := range s.earlier {
+		if version.back == nil {
+			continue
+		}
+		if old, fits := version.back(v); fits {
+			return header{s.Kind, version.number}, old
+		}
+	}
+	return header{s.Kind, s.Version}, v
 }
 
 // EarlierVersions returns the versions that this build reads besides the one that it writes.
@@ -75,7 +101,13 @@ func (e headerError) Error() string {
 func (s Schema) read(h header, v reflect.Value, fill func(reflect.Value) error) error {
 	current := header{s.Kind, s.Version}
 	if h == current {
-		return fill(v)
+		if err := fill(v); err != nil {
+			return err
+		}
+		if written, _ := s.asNew(v); written != h {
+			return errNotCanonical
+		}
+		return nil
 	}
 	version, known := s.earlierVersion(h.Version)
 	if !known || h.Kind != s.Kind {
@@ -101,7 +133,7 @@ func (s Schema) earlierVersion(number uint64) (_ earlierVersion, known bool) {
 // upgrade converts a value of an earlier version. A lasting record keeps the value's bytes.
 func (s Schema) upgrade(version earlierVersion, old reflect.Value) reflect.Value {
 	v := version.convert(old)
-	if l := LayoutOf(v.Type()); l.Lasting() {
+	if l := LayoutOf(v.Type()); l.Lasting() && version.back == nil {
 		v.Field(l.original).SetString(string(appendRecord(nil, header{s.Kind, version.number}, old)))
 	}
 	return v
@@ -110,10 +142,9 @@ func (s Schema) upgrade(version earlierVersion, old reflect.Value) reflect.Value
 // asWritten returns the header and the value that stand for v in a record.
 // Those are the Original's, if v has one and has not changed since it was read.
 func (s Schema) asWritten(v reflect.Value) (header, reflect.Value) {
-	current := header{s.Kind, s.Version}
 	l := LayoutOf(v.Type())
 	if !l.Lasting() || v.Field(l.original).Len() == 0 {
-		return current, v
+		return s.asNew(v)
 	}
 	h, data, _, err := splitRecord([]byte(v.Field(l.original).String()))
 	version, known := s.earlierVersion(h.Version)
@@ -125,7 +156,7 @@ func (s Schema) asWritten(v reflect.Value) (header, reflect.Value) {
 		panic(err) // upgrade wrote it
 	}
 	if !bytes.Equal(appendStruct(nil, version.convert(old)), appendStruct(nil, v)) {
-		return current, v
+		return s.asNew(v)
 	}
 	return h, old
 }

@@ -50,6 +50,17 @@
 //  5. A mandate's move takes the place of the rule's, and never the reverse.
 //  6. A later rule, a new guardian and a takeover each end the rule, and close its open moves.
 //
+// # Imports
+//
+// The hot key can log any watermark for an imported key. Members wait while one is fuller than their own, until the
+// owner certifies a later one or gives its [LastWord]. Either must cover [State.OwnersHistory].
+//
+//  1. The owner logs a proof by the whole key with each watermark, and the witnesses check it. Each proved one counts.
+//  2. Earlier builds cannot read a proof. So the first is logged only when all operators say that they can, and from
+//     then on one is always logged.
+//  3. A watermark without a proof counts too, unless no import could have chosen it, or it follows the log's first
+//     proof. If that proof came after a takeover, only a sharing whose first watermark is proved has this exception.
+//
 // # Placement
 //
 // The log has the pool's hard labels, its corrections of labels, and its bars: see [Placement]. A bar and its lifting

@@ -16,7 +16,8 @@ import (
 const MaxEntry = 52 << 10
 
 var (
-	entryFormat = codec.Define[Entry]("log entry", 2, codec.Earlier(1, entryFromV1))
+	entryFormat = codec.Define[Entry]("log entry", 3,
+		codec.Earlier(1, entryFromV1), codec.StillWritten(2, entryFromV2, entryToV2))
 	// DecidedFormat is how an entry is stored.
 	DecidedFormat = codec.Define[Decided]("decided entry", 1)
 	// A vote is built again from its quorum to check it, so its version can never rise.
@@ -50,11 +51,12 @@ type Outcome struct {
 	Generation uint32          `codec:"3,generation"`
 	Sharing    manifest.Digest `codec:"4,sharing_digest"`
 	Watermark  duty.Watermark  `codec:"5,watermark"`
+	Owner      tbls.Proof      `codec:"6,owner_proof"` // zero, or an import's: see State.Prove
 }
 
 // OutcomeOf returns a sharing as an entry names it.
 func OutcomeOf(s *manifest.Sharing, watermark duty.Watermark) Outcome {
-	return Outcome{s.Ticket, s.PublicKey, s.Generation, s.Digest(), watermark}
+	return Outcome{s.Ticket, s.PublicKey, s.Generation, s.Digest(), watermark, tbls.Proof{}}
 }
 
 // Takeover returns the takeover that the entry carries out, or nil.

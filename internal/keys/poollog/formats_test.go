@@ -17,6 +17,7 @@ func TestSampleRecords(t *testing.T) {
 	samples.CheckFilled(t, blankAnswerFormat)
 	samples.CheckFilled(t, tellingFormat)
 	samples.CheckFilled(t, stopFormat)
+	samples.CheckFilled(t, loggedImportFormat)
 	samples.CheckFilled(t, lastWordFormat)
 	samples.CheckFilled(t, accusationFormat)
 	samples.CheckFilled(t, NotesFormat)

@@ -8,8 +8,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// The log cannot tell the owner's import from one that a thief of the hot key has logged. So only the owner can overrule
-// a fuller import, and tells the members that itself.
+// Members wait for any fuller import in the log, whoever has logged it. Only the owner can overrule one, and tells the
+// members that itself. It does so only for those that State.OwnersHistory leaves out.
 
 // The statement is built again to check its proof, so its version can never rise.
 var lastWordFormat = codec.Define[lastWordStatement]("last word", 1)

@@ -310,6 +310,8 @@ func (s *State) noteWatermark(v *Validator, outcome Outcome) error {
 	}
 	if outcome.Generation > 0 {
 		v.lastEpoch = max(v.lastEpoch, watermark.Target)
+	} else if v.Imported() {
+		s.noteAuthor(logged, outcome)
 	}
 	logged.Watermarks = append(slices.Clip(logged.Watermarks), watermark)
 	return nil

@@ -92,7 +92,7 @@ func reshare(generation uint32, members ids) Order {
 }
 
 func outcome(generation uint32, sharing byte, epoch duty.Epoch) []Outcome {
-	return []Outcome{{theTicket, theKey, generation, manifest.Digest{sharing}, testpool.Watermark(epoch)}}
+	return []Outcome{{theTicket, theKey, generation, manifest.Digest{sharing}, testpool.Watermark(epoch), tbls.Proof{}}}
 }
 
 // withKey returns a replica in which theKey has generation 0, with the first four operators.
@@ -173,7 +173,7 @@ func (r *replica) logSharing(change func(*manifest.Sharing)) *manifest.Certifica
 	}
 	change(&sharing)
 	r.order(reshare(1, otherFour))
-	logged := Outcome{theTicket, theKey, 1, sharing.Digest(), testpool.Watermark(5)}
+	logged := Outcome{theTicket, theKey, 1, sharing.Digest(), testpool.Watermark(5), tbls.Proof{}}
 	r.change(Change{Sharings: []Outcome{logged}})
 	logged.Watermark = testpool.Watermark(6)
 	r.change(Change{Watermarks: []Outcome{logged}})

@@ -34,6 +34,10 @@ type State struct {
 	Waiting   []Waiting    // oldest first; a cancelled one stays here, since a cancellation has no entry
 	Rule      *RuleInForce // nil unless a standing rule is in force
 
+	// HasProofs says that an entry has an owner's proof. No build that is without those can read on from there.
+	HasProofs   bool
+	ownersProve bool // so each import that is logged from now on has one, unless it is a thief's
+
 	Policies       []PoolPolicy                   // by epoch; the first is from epoch 0
 	Vouched        duty.Epoch                     // the latest epoch that a vouch has named
 	Validators     map[manifest.Digest]*Validator // by ticket
@@ -94,6 +98,7 @@ type LoggedSharing struct {
 	Digest     manifest.Digest
 	Entry      manifest.Digest  // the entry that named it, which a proof of a share signs
 	Watermarks []duty.Watermark // oldest first
+	authors    []author         // of each watermark, for an import
 }
 
 type ownPolicyChange struct {
@@ -238,10 +243,18 @@ func (s *State) SharingOf(o Outcome) *LoggedSharing {
 	return v.Generations[o.Generation].Sharing(o.Sharing)
 }
 
-// Has reports whether the log has an outcome's sharing, with its watermark.
+// Has reports whether the log has an outcome's sharing, with its watermark. A thief's copy does not stand for a proved one.
 func (s *State) Has(o Outcome) bool {
 	logged := s.SharingOf(o)
-	return logged != nil && slices.Contains(logged.Watermarks, o.Watermark)
+	if logged == nil {
+		return false
+	}
+	for i, watermark := range logged.Watermarks {
+		if watermark == o.Watermark && (!o.Proved() || i >= len(logged.authors) || logged.authors[i] != byThief) {
+			return true
+		}
+	}
+	return false
 }
 
 // ErrNotLogged says that the log does not have a sharing, or not with a certain watermark. The log may be behind.

@@ -74,7 +74,9 @@ type Standing struct {
 	Lost bool `codec:"103,lost"`
 	// LostUntil is as in Notes. It cannot say what that takeover has dropped, or any earlier one.
 	LostUntil Moment `codec:"110,lost_until_takeover"`
-	Unknown   codec.Unknown
+	// ReadsProofs says that its build can read an entry with an owner's proof.
+	ReadsProofs bool `codec:"130,reads_proofs"`
+	Unknown     codec.Unknown
 }
 
 // maxListed bounds the lists in a Standing, and in a message between operators.
@@ -98,6 +100,7 @@ func (l *Log) Standing() Standing {
 		waits = slices.DeleteFunc(waits, func(w Wait) bool { return w.Cancelled })
 	}
 	standing := Standing{Head: l.Head(), Notices: l.NoticeDigests(), Waits: waits[max(0, len(waits)-maxListed):]}
+	standing.ReadsProofs = true
 	if l.notes.Ballot.Head.Entry == l.state.Entry {
 		standing.Round = l.notes.Ballot.Round
 		standing.Lock = l.notes.Ballot.Lock
@@ -277,6 +280,9 @@ func (w Witness) judge(entry *Entry) error {
 		return err
 	}
 	if err := w.checkOwnerAgrees(entry.Mandate); err != nil {
+		return err
+	}
+	if err := l.state.checkProofs(&entry.Change); err != nil {
 		return err
 	}
 	return CheckTimely(&entry.Change, cmp.Or(l.state.Chain(), w.Chain), l.now())

@@ -125,6 +125,9 @@ func Check[T any](t *testing.T, format codec.Format[T], want T) *T {
 		layout := codec.LayoutOf(of)
 		for _, f := range layout.Fields {
 			value, present := fields[f.Number]
+			if !present && !f.Optional() {
+				continue // the struct lies in a record of an earlier version that is still written
+			}
 			delete(fields, f.Number)
 			if _, err := format.Decode(encode()); !f.Optional() && (err == nil || !strings.Contains(err.Error(), "("+f.Name+"): it is missing")) {
 				t.Errorf("%s without %s: got the error %v", path, f.Name, err)

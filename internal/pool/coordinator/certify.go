@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -17,8 +18,12 @@ type outcomeOf func(*job, *validator) (poollog.Outcome, bool)
 
 // logOutcomes appends the outcomes of some jobs, in as many entries as they need.
 func (a *attempt) logOutcomes(jobs []*job, outcome outcomeOf, change func([]poollog.Outcome) *poollog.Change) {
-	for first := 0; first < len(jobs); first += poollog.MaxItems {
-		chunk := jobs[first:min(first+poollog.MaxItems, len(jobs))]
+	most := poollog.MaxItems
+	if slices.ContainsFunc(jobs, func(j *job) bool { return j.secret != nil }) {
+		most = poollog.MaxProved
+	}
+	for first := 0; first < len(jobs); first += most {
+		chunk := jobs[first:min(first+most, len(jobs))]
 		err := a.writer.Append(a.ctx, func(state *poollog.State) (*poollog.Change, error) {
 			var outcomes []poollog.Outcome
 			for _, j := range chunk {
@@ -26,9 +31,15 @@ func (a *attempt) logOutcomes(jobs []*job, outcome outcomeOf, change func([]pool
 				if v == nil {
 					continue
 				}
-				if one, wanted := outcome(j, v); wanted {
-					outcomes = append(outcomes, one)
+				one, wanted := outcome(j, v)
+				if !wanted {
+					continue
 				}
+				one, err := a.proveImport(state, j, one)
+				if err != nil {
+					return nil, err
+				}
+				outcomes = append(outcomes, one)
 			}
 			if len(outcomes) == 0 {
 				return nil, nil
@@ -193,17 +204,20 @@ func isReceiptOf(state *poollog.State, sharing manifest.Digest, place int, recei
 }
 
 // certifyFirst issues the certificates of generation 0. A new key needs only its receipts.
-// An import gets the watermark that this command has computed, and never one that somebody else has logged.
+// An import gets the watermark that this command has computed, and never one that is known to be a thief's.
 func (a *attempt) certifyFirst(jobs []*job) {
 	imports := filter(jobs, func(j *job) bool { return j.secret != nil })
 	a.appendWatermarks(imports, func(j *job, _ *validator) (poollog.Outcome, bool) {
 		_, logged, err := a.State().Find(&j.dealt.Sharing)
+		j.keepLoggedHistory(a.State()) // another copy may have imported the key meanwhile
 		// Members clear no import that a fuller one follows in the log, so ours may need a name of its own.
 		for a.State().HasFullerImport(j.ticket, manifest.ImportName{Sharing: j.dealt.Digest(), LowWatermark: j.watermark}) {
 			j.watermark.Slot++
 		}
 		// It must also follow each lesser one, although a thief may have logged it before those.
-		isNew := err == nil && logged.Watermarks[len(logged.Watermarks)-1] != j.watermark
+		// And a thief's copy would not count as history.
+		counts := a.State().OwnersHistory(j.ticket, j.furthest).Covers(j.watermark)
+		isNew := err == nil && (logged.Watermarks[len(logged.Watermarks)-1] != j.watermark || !counts)
 		return poollog.OutcomeOf(&j.dealt.Sharing, j.watermark), isNew
 	})
 	state := a.State()

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -93,19 +94,24 @@ func TestSilentMembersAreNoReasonToOverruleAFullerImport(t *testing.T) {
 
 // Two copies of the pool import a key again, one with its history and one without, and neither watermark covers the
 // other. The members take the first and wait, since the second follows it in the log.
+// An import covers the owner's watermarks in the log, so the first is made by hand here, and logged with no proof.
 func TestEitherCopyMendsTwoImportsThatHaveRaced(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		keys := oneKey()
 		w.done(w.importKeys(keys, 0))
 		other := w.open(w.copyFolder("other"))
 		history := duty.Watermark{Source: w.epoch() - 3, Target: 50}
-		w.uncommitted(wholeKeys{{Secret: keys[0].Secret, History: history}})
+		rival := *w.pool.Validators()[0]
+		w.ok(rival.SetLowWatermark(rival.LowWatermark.Max(history), keys[0].Secret))
+		w.ok(w.hotKey().append(poollog.Change{Watermarks: outcomes(&rival)}))
 		w.pass(1)
 		raced := false
 		other.Progress = func(step string, _, _ int) {
 			if step == "confirming" && !raced {
 				raced = true
-				w.done(w.pool.Resume(w.Context()))
+				for _, m := range four {
+					w.ok(ask(w.hotKey().connect(m), keyapi.Commit, rival))
+				}
 			}
 		}
 		importAt := func(first duty.Epoch) (*coordinator.Outcome, error) {

@@ -5,12 +5,10 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // All four members and the store are back from before the second import. Only the witnesses' log still has it.
 func TestAnImportKeepsAHistoryThatOnlyTheLogHas(t *testing.T) {
-	known.Bug(t, "S52", `no longer holds back members \[1 2 3 4\]`)
 	inWorld(t, 8, func(w *world) {
 		keys, history := oneKey(), duty.Watermark{Source: 9, Target: 50}
 		key := keys[0].Secret.PublicKey()

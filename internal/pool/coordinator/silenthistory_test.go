@@ -6,7 +6,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -63,9 +62,8 @@ func TestAnImportKeepsAHistoryThatOnlyASilentMemberHas(t *testing.T) {
 	})
 }
 
-// The command cannot tell this from the first case above.
+// Only the owner's proof tells this from the first case above.
 func TestAThiefsLikelyWatermarkStrandsNoKeyThatHasSigned(t *testing.T) {
-	known.Bug(t, "M16", "operator 1 still waits")
 	inWorld(t, 4, func(w *world) {
 		keys := oneKey()
 		w.done(w.importKeys(keys, 0))

@@ -1,0 +1,93 @@
+package poollog
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// This file tells the owner's watermarks of an imported key from those of a thief of the hot key. The rules are in
+// doc.go, under "Imports".
+
+// MaxProved is how many outcomes fit an entry that has proofs.
+const MaxProved = 192
+
+// The statement is built again to check its proof, so its version can never rise.
+var loggedImportFormat = codec.Define[loggedImport]("logged import", 1)
+
+type loggedImport struct {
+	Pool   manifest.Digest     `codec:"1,pool_id"`
+	Import manifest.ImportName `codec:"2,import"`
+}
+
+func (s *State) ownerStatement(o Outcome) []byte {
+	name := manifest.ImportName{Sharing: o.Sharing, LowWatermark: o.Watermark}
+	digest := manifest.Hash(loggedImportFormat, loggedImport{s.Pool, name})
+	return digest[:]
+}
+
+// Prove returns an import's outcome with its owner's proof.
+func (s *State) Prove(o Outcome, whole *tbls.SecretKey) (_ Outcome, err error) {
+	o.Owner, err = whole.Prove(s.ownerStatement(o), rand.Reader)
+	return o, err
+}
+
+// Proved reports whether the outcome comes with a proof. In a decided entry, the witnesses have checked that.
+func (o Outcome) Proved() bool { return o.Owner != tbls.Proof{} }
+
+// checkProofs is a rule for witnesses only, so that no start has to verify a proof for each imported key.
+func (s *State) checkProofs(change *Change) error {
+	for _, o := range slices.Concat(change.Sharings, change.Watermarks) {
+		isImport := o.Generation == 0 && o.Ticket == manifest.ImportTicket(o.PublicKey)
+		if o.Proved() && (!isImport || !o.Owner.Holds(o.PublicKey, s.ownerStatement(o))) {
+			return fmt.Errorf("validator %v: its watermark has a proof that is not its owner's", o.PublicKey)
+		}
+	}
+	return nil
+}
+
+// author is what the log can tell of who has chosen an import's watermark.
+type author uint8
+
+const (
+	byAnybody author = iota
+	byOwner
+	byThief
+)
+
+// noteAuthor is for an import's watermark that is about to be added to a sharing.
+func (s *State) noteAuthor(logged *LoggedSharing, o Outcome) {
+	by := byAnybody
+	switch {
+	case o.Proved():
+		by = byOwner
+		s.HasProofs = true
+		// After a takeover, a watermark from before the first proof may still come back from the dropped entries.
+		s.ownersProve = s.ownersProve || s.Takeover == 0
+	case s.ownersProve, len(logged.authors) > 0 && logged.authors[0] == byOwner:
+		by = byThief
+	}
+	logged.authors = append(slices.Clip(logged.authors), by)
+}
+
+// OwnersHistory returns a watermark over each in the log that an imported key's owner may have chosen.
+// Without a proof, one counts only if it lies under furthest.
+func (s *State) OwnersHistory(ticket manifest.Digest, furthest duty.Watermark) (history duty.Watermark) {
+	v := s.Validators[ticket]
+	if v == nil || len(v.Generations) == 0 {
+		return history
+	}
+	for _, logged := range v.Generations[0].Sharings {
+		for i, by := range logged.authors {
+			if watermark := logged.Watermarks[i]; by == byOwner || by == byAnybody && furthest.Covers(watermark) {
+				history = history.Max(watermark)
+			}
+		}
+	}
+	return history
+}

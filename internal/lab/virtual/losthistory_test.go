@@ -1,0 +1,50 @@
+package virtual_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// The set-up is in secondimport_test.go.
+
+// All members and the pool's store go back to before the import that had the history. The next one has none.
+func TestNothingIsSignedUnderAHistoryThatOnlyTheLogHas(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, oneImport(), func(n *virtual.Network) {
+		n.RunTo(0.7)
+		secret := keyOnTheChain(n)
+		history := duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 8}
+		n.Pool.Do(importWith(secret, duty.Watermark{}))
+		n.RunTo(1.7)
+		store := filepath.Join(n.Pool.Dir, coordinator.StoreFile)
+		older := testpool.Must(os.ReadFile(store))
+		var backups []virtual.Backup
+		for _, o := range n.Operators() {
+			backups = append(backups, o.BackUp())
+		}
+		n.Pool.Do(importWith(secret, history))
+		killAll(n, 1, 2, 3, 4)
+		for i, o := range n.Operators() {
+			o.RestoreAll(backups[i])
+		}
+		startAll(n, 1, 2, 3, 4)
+		overwrite(n, store, string(older))
+		n.RunTo(4.7)
+		n.Pool.Do(importWith(secret, duty.Watermark{}))
+
+		n.RunTo(56)
+		votes := votesOfTheImport(n)
+		if len(votes) == 0 {
+			n.T.Fatal("the key never signs")
+		}
+		if first := votes[0].Target.Epoch; first < history.Target {
+			n.T.Errorf("the committee votes in epoch %d, and the history ends in %d", first, history.Target-1)
+		}
+	})
+}

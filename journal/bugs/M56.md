@@ -1,0 +1,13 @@
+# M56: in a pool that logs no proofs, a thief's watermark counts as the owner's
+
+**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). It is what remains of [M16](M16.md), and the fix of [S52](S52.md) has widened it to the case in which all members answer.
+
+**How it showed.** One operator did not say that it reads proofs, so the pool logged none. A thief of the hot key logged a watermark for epoch 50. One member had missed the key's doppelganger check, and another was dead. The owner's next import failed, and the key could not sign.
+By the same rule, a key that does not sign yet starts up to 2,000 epochs later. The same holds for a sharing without a proof in a pool whose first proof came after a takeover.
+
+**Cause.** An earlier build refuses every entry with a further field, so such a log can carry no proof.
+
+**Why no rule mends it.** The log is the same as in a world where the owner logged that watermark, and its certificate is lost or hidden. To overrule it there gets the key slashed: `UNPROVED_NEVER_COUNTS` and `ONLY_WHAT_IS_SHOWN` in `model/pool/imports.pml`.
+To prove at once would shut the earlier builds out of the log (`PROVE_AT_ONCE`). It ends for later watermarks with the pool's first import at which all operators are upgraded and answer.
+
+**Tests.** `TestAThiefStrandsNoMemberOfAPoolThatLogsNoProofs` is marked as expected to fail.
