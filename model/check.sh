@@ -285,6 +285,7 @@ pool/unseen      one_committee          -DLOG_DATES_A_GENERATION
 pool/unseen      one_committee          -DNOTE_HIDES_THE_LIMIT
 pool/unseen      one_committee          -DLOSS_IS_AN_ANSWER
 pool/unseen      one_committee          -DRETURN_IS_EVIDENCE
+pool/unseen      one_committee          -DANY_SHARING_CLOSES_IT
 pool/unseen      never_stuck            -DNO_WORD
 pool/unseen      goal_unreached         -DGOAL_MOVE_WITH_NO_WITNESS
 pool/unseen      goal_unreached         -DGOAL_IMPORT_BY_THE_RECORD

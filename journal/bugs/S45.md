@@ -1,6 +1,6 @@
 # S45: a folder that lacked a dropped sharing dealt it anew, beside successors that nobody in reach knew
 
-**Status.** Fixed for commands. What a thief of the hot key can still do is [S46](S46.md). `f14934ad` had this too.
+**Status.** Fixed. What a thief of the hot key could still do was [S46](S46.md). `f14934ad` had this too.
 
 **How it showed.** Eight validators were refreshed, and then moved to the four witnesses. Those went away, the former members went back to before the refresh, and the guardian took over.
 One folder of the pool had the refresh, and its `pool apply --dropped` ordered that move again. Another folder dealt it: by `pool resume` while the move was open, or by `pool refresh` once the sharing was back.

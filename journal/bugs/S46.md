@@ -1,20 +1,29 @@
 # S46: a thief of the hot key can deal anew a move that was ordered for a dropped sharing
 
-**Status.** Open. It is what the fix of [S45](S45.md) has left, and is listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed. It was what the fix of [S45](S45.md) had left.
 
 **How it showed.** As in S45, `pool apply --dropped` ordered a dropped refresh again while a later move was unseen. Before the dropped sharing was logged, the hot key dealt that move from the restored members' old shares.
 They then signed in the successors' epochs. With a guardian on another machine, the move is open from `pool apply` until the next `pool apply --dropped`.
 
-**Cause.** The mandate is an ordinary resharing. Only commands know why it was ordered, and a thief passes no gate.
+**Cause.** The mandate was an ordinary resharing. Only commands knew why it was ordered, and a thief passes no gate.
 
-**What was considered.** None of these was built.
+**Fix.** Version 3 of the mandate names, for each move, the one sharing that may close it. Every reader of the log holds to that, and no member deals for such a move.
+`pool apply --dropped` orders each creation, import and resharing so. A stop deals nothing, and stays as it was. Every mandate that names no sharing is still written in version 2, byte for byte.
 
 | Rule | Why not |
 |---|---|
-| The move names the one sharing that may close it | This would close it. No struct in a mandate can gain an optional field, so it takes a new version of the mandate |
 | `pool apply --dropped` needs evidence too | Members that are in doubt or away can give none, so the usual way back would need the flag, and the thief would pass with it |
 | Members that are not cleared do not deal | That ends `--risk-slashing`, which is the only way out after the witnesses are lost |
+| An ordinary mandate beside operators of an earlier release | A liar could claim such a release |
 
-**Lead.** The first rule. A new version could also carry `--risk-slashing`, so that members could hold to the gate themselves.
+**Cost.** An earlier release cannot read that mandate, at a guardian or at an operator.
 
-**Tests.** `TestAThiefOfTheHotKeyDoesNotDealADroppedSharingAnew` (`internal/lab/virtual`) is marked as expected to fail.
+- Unless 2f + 1 witnesses may read it, the command names those that must upgrade, and does not order it.
+- Any other such operator follows the log no further until it upgrades. The command names it.
+- If the dropped sharing is lost while its move is open, only `pool discard` or another mandate ends that move.
+- Such a mandate has at most 128 moves. One that an earlier build has drafted stays an ordinary one.
+
+**Tests.** `TestAThiefOfTheHotKeyDoesNotDealADroppedSharingAnew` (`internal/lab/virtual`), `returns_test.go` in `poollog` and in `coordinator`, and `unseen.pml` with `ANY_SHARING_CLOSES_IT`. Mutant: `log-takes-any-sharing-for-a-dropped-one`.
+One run by hand had real processes of c06a5065. With two witnesses of four on it the command refused, with one it brought a key back, and the others followed once they were upgraded.
+
+That run also showed a false warning, which is fixed: a command said that its mandate was in the log after too few witnesses had voted.

@@ -32,6 +32,7 @@ A takeover that names none folds as it always did. For those logs `overruled.go`
 The second holds single keys, because a sharing may never be able to come back, and must not stop the pool for good.
 
 `pool apply --dropped` orders only what members may have acted on, what that needs, the evictions and the labels. Signing all dropped mandates again would bring L15 back: the hot key could stop between a move and its withdrawal.
+Each such move names the one sharing that may close it ([S46](../bugs/S46.md)).
 
 The status lists a dropped mandate until the log has a later one on the same keys, operators or setting.
 
@@ -71,6 +72,5 @@ The price: a pool whose witnesses are lost for good needs the flag for every imp
 
 - The flag is not in the mandate, so the log does not show that it was given. The draft tells `pool sign`, on the drafter's word.
 - A takeover that neither the folder nor the guardian's notes have stays unseen, if 2f + 1 of the witnesses before it answer and have never heard of it. See [S31](../bugs/S31.md).
-- The hot key can deal a move that was ordered for a dropped sharing. See [S46](../bugs/S46.md).
 - After a takeover the hot key can still log a later watermark for a sharing of the log, as it can at any time.
 - `pool apply --dropped` brings back all that it shows, or nothing. A person cannot leave out one sharing.

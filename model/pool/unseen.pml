@@ -7,6 +7,7 @@
  * Any of the first witnesses may lose an import, in a way that they can see.
  * The guardian retires whom it likes, may be replaced, and may admit other operators under the second witnesses' ids.
  * Another folder may bring back a sharing from before the move, or order its move again, which needs no evidence.
+ * A thief of the hot key passes no gate, and logs whatever sharing the log takes for that move.
  */
 #include "common.h"
 
@@ -45,7 +46,7 @@ bool never_stuck = true;   /* With it, each command goes on, unless it has seen 
 
 /* Scratch values, which are 0 between steps. */
 byte first, second, order, m;
-bool word, unseen, passes;
+bool word, unseen, passes, dealtAnew;
 
 #ifdef FEW_WITNESSES
 #define ENOUGH 2
@@ -204,6 +205,16 @@ inline command() {
 	check(one_committee, order != deed || order == MOVE && size(honest(limited)) > 1)
 }
 
+/* Members stay in doubt of a dropped sharing. Of shares that are dealt anew, they do not. */
+inline closeAsAThief() {
+	require(cameBack);
+	if :: dealtAnew = true :: skip fi;
+#ifndef ANY_SHARING_CLOSES_IT
+	require(!dealtAnew); /* the mandate names the dropped sharing */
+#endif
+	check(one_committee, !dealtAnew || deed != MOVE || size(honest(limited)) > 1)
+}
+
 active proctype steps() {
 	do
 	:: atomic {
@@ -220,8 +231,9 @@ active proctype steps() {
 		:: takenOver -> cameBack = true
 		:: sawNaming = false; sawDeed = false /* others can write to the store */
 		:: command()
+		:: closeAsAThief()
 		fi;
-done:		first = 0; second = 0; order = 0; m = 0; word = false; unseen = false; passes = false
+done:		first = 0; second = 0; order = 0; m = 0; word = false; unseen = false; passes = false; dealtAnew = false
 	}
 	od
 }

@@ -31,7 +31,11 @@ A build converts the files of the release before it, and refuses any version of 
 			for _, format := range codec.Schemas() {
 				Say(cmd, "  %s %d", format.Kind, format.Version)
 				for _, earlier := range format.EarlierVersions() {
-					Say(cmd, "  %s %d (read only)", format.Kind, earlier)
+					if format.StillWrites(earlier) {
+						Say(cmd, "  %s %d", format.Kind, earlier)
+					} else {
+						Say(cmd, "  %s %d (read only)", format.Kind, earlier)
+					}
 				}
 			}
 		},

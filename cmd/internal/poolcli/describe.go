@@ -26,6 +26,9 @@ func describeMandates(cmd *cobra.Command, mandates []poollog.Mandate, log *pooll
 			summary = fmt.Sprintf("say that witnesses %v are gone, to each witness that has started before %s, "+
 				"which must not be in the future", order.Retire, at.UTC().Format(time.RFC3339))
 		}
+		if len(mandates[i].Dropped) > 0 {
+			summary += ", only by sharings that a takeover has dropped: nothing can be dealt for it"
+		}
 		cli.Say(cmd, "%d. %s", i+1, cli.Printable(summary))
 		for _, line := range slices.Concat(details(order), keysOf(order.Withdraw, log), keysOf(order.GiveUp, log)) {
 			cli.Say(cmd, "     %s", cli.Printable(line))

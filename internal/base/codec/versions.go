@@ -65,12 +65,18 @@ func (s Schema) asNew(v reflect.Value) (header, reflect.Value) {
 	return header{s.Kind, s.Version}, v
 }
 
-// EarlierVersions returns the versions that this build reads besides the one that it writes.
+// EarlierVersions returns the versions that this build reads besides its latest.
 func (s Schema) EarlierVersions() (numbers []uint64) {
 	for _, version := range s.earlier {
 		numbers = append(numbers, version.number)
 	}
 	return numbers
+}
+
+// StillWrites reports whether this build writes some records in an earlier version.
+func (s Schema) StillWrites(number uint64) bool {
+	version, _ := s.earlierVersion(number)
+	return version.back != nil
 }
 
 // header is what opens a record.

@@ -93,6 +93,9 @@ func (s *Session) Check(log *poollog.State) error {
 		return errors.New("the pool's log has no open mandate for it")
 	}
 	move := validator.Open
+	if move.Dropped != nil {
+		return poollog.ErrOnlyForDropped
+	}
 	sameMove := s.Generation() == move.Generation && log.Lists(s.Members, move.Members)
 	if !sameMove || s.ValidatorParameters != validator.ValidatorParameters {
 		return errors.New("the session is not what the guardian has mandated")

@@ -82,7 +82,7 @@
 //  1. A takeover closes every open move, and ends the standing rule and all that waits for the delay.
 //  2. It begins a new chain of mandates, so that none which was signed before it fits the log.
 //  3. Members may have acted on dropped entries. So operators keep them, and a new mandate lets the log take a dropped
-//     sharing again, with its old watermark.
+//     sharing again, with its old watermark. That mandate names the sharing, and no other can close its move.
 //  4. The proof in a stop names its chain. A witness prepares one for an earlier chain only if it has kept that stop's
 //     decided sharing. It prepares the sharing of no stop that was opened before the last takeover.
 //  5. A witness that follows a takeover while it can see that it has lost entries says so from then on.

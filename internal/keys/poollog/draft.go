@@ -56,21 +56,33 @@ func SignAll(mandates []Mandate, guardianKeys ...ed25519.PrivateKey) {
 // Draft returns the unsigned mandates for some orders. It splits a long order, skips an empty one, and chains the
 // mandates to the log's last. It fails if the log would refuse one of them, so that the guardian never signs in vain.
 func Draft(state *State, orders ...Order) ([]Mandate, error) {
-	trial := state.clone()
-	var mandates []Mandate
-	for _, whole := range orders {
-		for _, order := range whole.split() {
-			mandate := Mandate{Pool: state.Pool, Order: order}
-			if err := order.checkShape(); err != nil {
-				return nil, err
-			}
-			if err := trial.try(&mandate); err != nil {
-				return nil, err
-			}
-			mandates = append(mandates, mandate)
+	var drafts []Mandate
+	for _, order := range orders {
+		drafts = append(drafts, order.drafts()...)
+	}
+	return state.chain(drafts)
+}
+
+func (o Order) drafts() (drafts []Mandate) {
+	for _, part := range o.split() {
+		drafts = append(drafts, Mandate{Order: part})
+	}
+	return drafts
+}
+
+// chain completes some drafts, and tries them in turn on a copy of the state.
+func (s *State) chain(drafts []Mandate) ([]Mandate, error) {
+	trial := s.clone()
+	for i := range drafts {
+		drafts[i].Pool = s.Pool
+		if err := drafts[i].checkShape(); err != nil {
+			return nil, err
+		}
+		if err := trial.try(&drafts[i]); err != nil {
+			return nil, err
 		}
 	}
-	return mandates, nil
+	return drafts, nil
 }
 
 // try chains a draft to the state's last mandate, and carries it out.

@@ -24,7 +24,8 @@ const (
 	maxSignatures = 2 * manifest.MaxGuardianKeys
 )
 
-var mandateFormat = codec.Define("mandate", 2, codec.Earlier(1, mandateFromV1))
+var mandateFormat = codec.Define("mandate", 3,
+	codec.Earlier(1, mandateFromV1), codec.StillWritten(2, mandateFromV2, mandateToV2))
 
 // Mandate is an order that the guardian has signed. No struct in it can gain an optional field, because a build that
 // ignored the field would carry out another order than the guardian gave.
@@ -36,7 +37,9 @@ type Mandate struct {
 	Previous   manifest.Digest `codec:"2,previous_mandate"`
 	Order      `codec:"3,order"`
 	Signatures []GuardianSignature `codec:"4,signatures,unsigned"`
-	Original   codec.Original
+	// Dropped is empty, or has for each move the one sharing that may close it: see DraftReturns.
+	Dropped  []manifest.Digest `codec:"5,dropped_sharings"`
+	Original codec.Original
 }
 
 // GuardianSignature is one guardian key's signature on a mandate.

@@ -249,6 +249,9 @@ func (s *State) addSharing(outcome Outcome) error {
 	if old == nil || old.Open == nil || old.Open.Generation != outcome.Generation {
 		return fmt.Errorf("validator %v: %w", outcome.PublicKey, errNoOpenMove)
 	}
+	if !old.Open.Takes(outcome.Sharing) {
+		return fmt.Errorf("validator %v: %w", outcome.PublicKey, ErrOnlyForDropped)
+	}
 	hasKey := old.Imported() || len(old.Generations) > 0
 	if outcome.PublicKey == (tbls.PublicKey{}) || hasKey && outcome.PublicKey != old.PublicKey {
 		return fmt.Errorf("the sharing is not of validator %v", old.PublicKey)

@@ -83,6 +83,7 @@ type OpenMove struct {
 	Members    []cluster.OperatorID // none for a stop
 	Leaver     cluster.OperatorID   // zero unless the standing rule has opened the move
 	Takeover   Moment               // the log's last before the move was opened, or zero
+	Dropped    *manifest.Digest     // nil, or the one sharing that may close it
 }
 
 // Generation is one generation of a key. Several sharings may have been dealt to its members.

@@ -74,6 +74,8 @@ type Standing struct {
 	Lost bool `codec:"103,lost"`
 	// LostUntil is as in Notes. It cannot say what that takeover has dropped, or any earlier one.
 	LostUntil Moment `codec:"110,lost_until_takeover"`
+	// ReadsReturns says that its release reads a mandate that names dropped sharings.
+	ReadsReturns bool `codec:"120,reads_returns"`
 	// ReadsProofs says that its build can read an entry with an owner's proof.
 	ReadsProofs bool `codec:"130,reads_proofs"`
 	Unknown     codec.Unknown
@@ -100,6 +102,7 @@ func (l *Log) Standing() Standing {
 		waits = slices.DeleteFunc(waits, func(w Wait) bool { return w.Cancelled })
 	}
 	standing := Standing{Head: l.Head(), Notices: l.NoticeDigests(), Waits: waits[max(0, len(waits)-maxListed):]}
+	standing.ReadsReturns = true
 	standing.ReadsProofs = true
 	if l.notes.Ballot.Head.Entry == l.state.Entry {
 		standing.Round = l.notes.Ballot.Round

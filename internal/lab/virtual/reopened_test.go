@@ -10,7 +10,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -108,7 +107,6 @@ func TestAFolderThatLacksADroppedSharingDoesNotDealItAnew(t *testing.T) {
 // A thief passes no gate, which is as if it had risked every key. It needs no mandate.
 func TestAThiefOfTheHotKeyDoesNotDealADroppedSharingAnew(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S46", `(Overlap|Slashable|Keys and record): `)
 	virtual.Run(t, apart(""), func(n *virtual.Network) {
 		thief, refreshed := dropARefreshAndAMove(n)
 		refreshed.Do(orderDroppedMoves)

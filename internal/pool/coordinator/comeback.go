@@ -34,11 +34,11 @@ func (p *Pool) AppendDropped(ctx context.Context) error {
 	}
 	doubtedLock := p.leaveOutDoubtedLocks(ctx, d)
 	takeover := p.State().Takeover
-	order := func(orders []poollog.Order) error {
+	order := func(orders []poollog.Order, returning ...droppedOutcome) error {
 		if p.State().Takeover != takeover {
 			return errors.New("another takeover has come meanwhile: run this again")
 		}
-		mandates, err := p.draft(slices.Concat(d.endChain(p.State()), orders)...)
+		mandates, err := p.draftReturns(slices.Concat(d.endChain(p.State()), orders), returning)
 		if err != nil {
 			return err
 		}
@@ -66,7 +66,7 @@ func (p *Pool) AppendDropped(ctx context.Context) error {
 		}
 		next, refusal := d.nextMoves(p.State())
 		if dealt := filter(next, func(o droppedOutcome) bool { return !o.isStop() }); len(dealt) > 0 {
-			if err := order(ordersFor(dealt)); err != nil {
+			if err := order(nil, dealt...); err != nil {
 				return err
 			}
 			continue
@@ -211,26 +211,7 @@ func ordersFor(outcomes []droppedOutcome) (orders []poollog.Order) {
 		}
 	}
 	for _, mandate := range mandates {
-		orders = append(orders, withMoves(mandate.Order, moves[mandate]))
+		orders = append(orders, mandate.WithMoves(moves[mandate]))
 	}
 	return orders
-}
-
-// withMoves returns an order of the same kind and terms as another, for some of its moves.
-func withMoves(order poollog.Order, moves []poollog.Move) poollog.Order {
-	switch {
-	case order.Create != nil:
-		create := *order.Create
-		create.Moves = moves
-		return poollog.Order{Create: &create}
-	case order.Import != nil:
-		imports := *order.Import
-		imports.Moves = moves
-		return poollog.Order{Import: &imports}
-	case len(order.Stop) > 0:
-		return poollog.Order{Stop: filter(order.Stop, func(stop poollog.Stop) bool {
-			return slices.ContainsFunc(moves, func(move poollog.Move) bool { return move.Ticket == stop.Ticket })
-		})}
-	}
-	return poollog.Order{Reshare: moves}
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -65,5 +66,15 @@ func (r *runner) refuseDoubtedDealings(jobs []*job) {
 	r.unseen = cmp.Or(r.unseen, r.checkNothingUnseen(d, doubted))
 	for _, move := range doubted {
 		byTicket[move.Ticket].fail(errNoEvidence)
+	}
+}
+
+// refuseReturningMoves fails each job whose move AppendDropped has ordered. The log would take no new sharing for it.
+func (r *runner) refuseReturningMoves(jobs []*job) {
+	for _, j := range jobs {
+		if j.err == nil && r.hasMove(j) && r.validatorOf(j).Open.Dropped != nil {
+			j.fail(fmt.Errorf("%w: run `splitkey pool apply --dropped` in the folder that has ordered it; "+
+				"or if that is lost, withdraw the move with `splitkey pool discard`", poollog.ErrOnlyForDropped))
+		}
 	}
 }
