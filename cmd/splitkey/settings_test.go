@@ -38,6 +38,7 @@ func TestEverySettingMeansTheSameInAllThreePlaces(t *testing.T) {
 	}{
 		operator.Address:  {`":7"`, []string{":7"}},
 		operator.Duration: {"450ms", []string{"450ms"}},
+		operator.Number:   {"7", []string{"7"}},
 		operator.URLList:  {"[http://a, http://b]", []string{"http://a", "http://b"}},
 		operator.NameList: {"[a, b]", []string{"a", "b"}},
 		operator.Pairs:    {fmt.Sprintf("{%v: a=b}", key), []string{fmt.Sprint(key, "=a=b")}},

@@ -26,6 +26,7 @@ type files struct {
 	notesName   string
 	droppedName string
 	log         *slog.Logger
+	checkRoom   func() error // nil if the log is only read
 
 	ends    []int // by height: where that entry ends in the file; ends[0] is zero
 	canGrow bool  // the file of entries exists, and holds nothing after the last entry
@@ -33,15 +34,17 @@ type files struct {
 	dropped *droppedEntries // nil until it is needed
 }
 
+const entriesSuffix, droppedSuffix = ".log", ".dropped"
+
 func openFiles(dir string, pool manifest.Digest, log *slog.Logger) (*files, error) {
 	folder, err := disk.OS(dir)
 	name := fmt.Sprintf("%x", pool[:])
 	return &files{
 		folder:      folder,
-		entriesPath: filepath.Join(dir, name+".log"),
-		entriesName: name + ".log",
+		entriesPath: filepath.Join(dir, name+entriesSuffix),
+		entriesName: name + entriesSuffix,
 		notesName:   name + ".notes",
-		droppedName: name + ".dropped",
+		droppedName: name + droppedSuffix,
 		log:         log,
 		ends:        []int{0},
 	}, err
@@ -178,6 +181,11 @@ func (f *files) SaveNotes(notes *poollog.Notes) error {
 
 // SaveEntries implements poollog.Storage.
 func (f *files) SaveEntries(entries []poollog.Decided) error {
+	if f.checkRoom != nil {
+		if err := f.checkRoom(); err != nil {
+			return err
+		}
+	}
 	if slices.ContainsFunc(entries, func(entry poollog.Decided) bool { return entry.Takeover() != nil }) {
 		if err := f.keepLock(); err != nil {
 			return err

@@ -67,6 +67,13 @@ func storeSetAside(r *review) []Concern {
 		"the slashing store was corrupt at this start, and was set aside as %s", r.SetAside)
 }
 
+func poolLogLarge(r *review) []Concern {
+	const fix = "Raise the setting pool_log_mib and restart, if the pool can explain its log. " +
+		"A full log takes no more of that pool's changes."
+	return when(len(r.ShortOfRoom) > 0, fix, "the log of %s is near the end of its room, or at it",
+		strings.Join(r.ShortOfRoom, ", "))
+}
+
 func lackingShares(r *review) []Concern {
 	const fix = "Restore a later backup of keys.vault, or ask the pool to refresh: `splitkey pool status` names them."
 	return when(r.Lacking > 0, fix, "it has no share of %d validators that their pool counts on it for", r.Lacking)

@@ -36,6 +36,8 @@ type Status struct {
 
 	Profile profiles.Profile `json:"profile"` // our release and settings, as the peers learn them
 
+	// ShortOfRoom names the pools whose logs have filled their room, or nearly.
+	ShortOfRoom []string `json:"pools_short_of_room,omitempty"`
 	// Lacking counts the validators that a pool's log gives it a seat for, and of which it has no share.
 	Lacking     int  `json:"validators_lacking_share"`
 	NeedsBackup bool `json:"needs_backup"` // its shares or limits have changed since its last backup

@@ -41,6 +41,7 @@ type Config struct {
 	AttestationWait time.Duration `yaml:"attestation_wait,omitempty"`
 	MaxClockSkew    time.Duration `yaml:"max_clock_skew,omitempty"`
 	SigningTable    string        `yaml:"signing_table,omitempty"`
+	PoolLogMiB      uint32        `yaml:"pool_log_mib,omitempty"`
 	LogLevel        slog.Level    `yaml:"log_level,omitempty"`
 	LogFormat       string        `yaml:"log_format,omitempty"`
 

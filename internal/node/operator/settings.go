@@ -23,6 +23,7 @@ const (
 	Text     Form = "TEXT"
 	Address  Form = "HOST:PORT"
 	Duration Form = "DURATION"
+	Number   Form = "NUMBER"
 	URLList  Form = "URL"
 	NameList Form = "NAME"
 	Pairs    Form = "KEY=TEXT"
@@ -44,6 +45,7 @@ var Settings = []Setting{
 	{"graffiti_of", Pairs, "the same for single validators, by public key"},
 	{"max_clock_skew", Duration, "how far a clock may be from true time (default and most: 500ms)"},
 	{"signing_table", Text, "off: sign with blst's own code, however many shares sign one message (default: auto)"},
+	{"pool_log_mib", Number, "if it serves several pools, how many MiB each pool's log may take (default: 128)"},
 	{"deadline", Duration, "when attestations and blocks are due (default: as the chain says)"},
 	{"attestation_wait", Duration,
 		"how long to wait for the slot's block, if the pool has not said " +
@@ -78,6 +80,8 @@ func (o Override) node() *yaml.Node {
 			list.Content = append(list.Content, textNode(value))
 		}
 		return list
+	case Number:
+		return &yaml.Node{Kind: yaml.ScalarNode, Value: o.Values[0]}
 	case Pairs:
 		pairs := &yaml.Node{Kind: yaml.MappingNode}
 		for _, pair := range o.Values {
