@@ -98,7 +98,7 @@ func (pc *poolConnection) join(o *keyapi.Opening, secret *tbls.SecretKey, answer
 	name := o.Digest()
 	pc.mu.Lock()
 	defer pc.mu.Unlock()
-	if pc.open[name] != nil || pc.dealt[name] || len(pc.open) >= keyapi.MaxQuestions {
+	if pc.open[name] != nil || pc.dealt[name] || len(pc.open) >= sessionRoom || !pc.takeSessionRoom() {
 		return errors.New("it was opened before, or too many others are open")
 	}
 	if len(pc.dealt) >= 4*keyapi.MaxQuestions {

@@ -20,6 +20,10 @@ func (pc *poolConnection) topUp(requests []keyapi.TopUpRequest) ([][]byte, []err
 		if held == nil || held.Share == nil || held.Ticket != r.Ticket {
 			return nil, sharedb.ErrUnknown
 		}
+		// After a takeover or a fork the log can have this very ticket with another address, so our certificate decides.
+		if !held.Imported() && held.Credentials.Address() != r.Credentials.Address() {
+			return nil, errors.New("the key was made for another withdrawal address")
+		}
 		// The first deposit that reaches the chain chooses the address, and we do not know an imported key's.
 		if held.Imported() && !validator.Indexed {
 			return nil, errors.New("our node does not know this imported key, so this could be its first deposit")
