@@ -21,6 +21,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -313,6 +314,7 @@ func (a *attack) commands(key []tbls.PublicKey) []func() {
 	p, ctx, whole := a.pool, a.Context(), oneKey()
 	agree := func([]poollog.Decided) error { return nil }
 	takeover := coordinator.TakeoverOptions{Witnesses: four, Cost: vault.Light, Confirm: agree, Keep: new(uint64(4))}
+	again := coordinator.TakeoverOptions{Cost: vault.Light, Confirm: agree}
 	return []func(){
 		func() { _, _ = p.Refresh(ctx, key) },
 		func() { _, _ = a.importKeys(whole, 0) },
@@ -327,7 +329,7 @@ func (a *attack) commands(key []tbls.PublicKey) []func() {
 		func() { a.pass(1); a.eraseOldShares() },
 		a.mend,
 		func() { _, _ = p.TakeOver(ctx, takeover) },
-		func() { time.Sleep(poolDelay); _, _ = p.TakeOver(ctx, coordinator.TakeoverOptions{}) },
+		func() { time.Sleep(poolDelay); _, _ = p.TakeOver(ctx, again) },
 		func() { _, _ = p.Resume(ctx); _, _ = p.Summary(ctx) },
 	}
 }
@@ -340,7 +342,8 @@ func (c activeChain) Validators(
 ) (map[tbls.PublicKey]beacon.ValidatorState, error) {
 	states, err := c.world.Validators(ctx, keys)
 	for key, state := range states {
-		state.Status, state.Credentials = "active_ongoing", c.certificateOf(key).Credentials
+		state.Status = "active_ongoing"
+		state.Credentials = must(deposit.NewCredentials(deposit.Compounding, c.pool.Definition().Withdrawal))
 		states[key] = state
 	}
 	return states, err
