@@ -266,6 +266,8 @@ var viewedFaults = []viewedFault{
 		},
 		at: 5.8, concerns: "pool_file_damaged", says: "torn.json",
 	}, {
+		name: "a full log", before: serveAPoolWithAFullLog, concerns: "pool_log_large", says: "pool_log_mib",
+	}, {
 		name: "no backup",
 		harm: func(n *virtual.Network, o *virtual.Operator) {
 			overwrite(n, filepath.Join(o.Dir, operator.BackupNoteFile), "")
