@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Tests.** `TestAPeersGenerationCountEndsNoOperator`.
+**Tests.** `TestAPeersGenerationCountEndsNoOperator`. [The fuzzer](../evidence/cannots.md#the-fuzzer) finds it too.
 
-**Attacked.** The key manager's other handlers of frames were read for unknown keys and far counts. Nothing was found, and nothing more was run.
+**Attacked.** The key manager's other handlers of frames were read for unknown keys and far counts. Nothing was found, and the fuzzer has since found nothing.

@@ -1,6 +1,6 @@
 # C8: every start waited for every pool's log
 
-**Status.** Fixed. A pool's log still has no bound on its length, so it can take one core, and delay that pool's own work.
+**Status.** Fixed. A pool's log can still take one core, and delay that pool's own work. Its length was [C34](C34.md).
 
 **How it showed.** 78 KiB of a second pool's valid entries kept the links shut for 20 s.
 
