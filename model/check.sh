@@ -47,6 +47,11 @@ fallback named                 -DCHOICE=1
 fallback named                 -DCHOICE=2
 fallback named                 -DCHOICE=3
 fallback goal_unreached        -DGOAL
+sums     holds
+sums     holds                 -DF=2
+sums     no_false_sum          -DFOLLOW_ANY_VOTES
+sums     no_false_sum          -DBLIND=2
+sums     goal_unreached        -DGOAL
 rounds   agreement             -DSMALL_QUORUM
 rounds   agreement             -DUNJUSTIFIED
 rounds   agreement             -DF_VOTERS

@@ -11,9 +11,10 @@ import (
 
 // This file keeps a member from having a false aggregate or contribution signed, which the network would drop.
 //
-// A member has its own node's sum at first hand, and follows f+1 members as for any value. So as a rule nothing is
-// checked. Only if a leader proposes a sum with fewer votes does each member verify it, by the keys that its node names.
+// A member has its own node's sum at first hand, and follows f+1 first votes. So as a rule nothing is checked.
+// Only if a leader proposes a sum with fewer does each member verify it, by the keys that its node names.
 // A sum that the node cannot help to check in time passes: an unchecked sum is better than none.
+// So a later vote shows nothing, and no member follows one. A false sum then needs f+1 honest members that cannot check.
 
 // CheckSum asks for a leader's sum to be verified, within Limit.
 type CheckSum struct {
@@ -33,6 +34,16 @@ type SumChecked struct {
 func (CheckSum) isAction()  {}
 func (SumChecked) isEvent() {}
 
+// sumCheck is how far the check of a sum has got.
+type sumCheck uint8
+
+const (
+	sumAsked sumCheck = iota + 1
+	sumTrue
+	sumFalse
+	sumUnchecked // our node could not help in time
+)
+
 // sums reports whether the agreement is on an aggregate or a contribution.
 func (a *agreement) sums() bool {
 	_, sums := a.id.Kind.SumsUp()
@@ -44,14 +55,14 @@ func (a *agreement) judgeSum(value duty.Value) qbft.Verdict {
 	if value == a.view.Own {
 		return qbft.FirstHand
 	}
-	verdict, asked := a.sumVerdicts[value]
-	if !asked {
-		return qbft.Hearsay
-	}
-	if verdict == qbft.Invalid {
+	switch a.sumChecks[value] {
+	case sumTrue, sumUnchecked:
+		return qbft.FirstHand
+	case sumFalse:
 		a.misfit = duty.ErrFalseSum
+		return qbft.Invalid
 	}
-	return verdict
+	return qbft.Checking
 }
 
 // checkProposedSum has the present leader's sum verified, unless we could vote for it without that.
@@ -62,13 +73,13 @@ func (a *agreement) checkProposedSum() {
 	}
 	value, _ := a.parse(proposal)
 	sum, parsed := duty.SumOf(value)
-	if _, asked := a.sumVerdicts[value]; asked || !parsed {
+	if _, asked := a.sumChecks[value]; asked || !parsed {
 		return
 	}
-	if a.sumVerdicts == nil {
-		a.sumVerdicts = map[duty.Value]qbft.Verdict{}
+	if a.sumChecks == nil {
+		a.sumChecks = map[duty.Value]sumCheck{}
 	}
-	a.sumVerdicts[value] = qbft.Hearsay
+	a.sumChecks[value] = sumAsked
 	a.do(CheckSum{Sum: sum, Limit: a.timer.budget().shortestRound() / 2, id: a.id, value: value})
 }
 
@@ -77,13 +88,16 @@ func (e *Engine) onSumChecked(answer SumChecked) {
 		return
 	}
 	t := e.slot.taskByID[answer.id]
-	if t == nil || t.agreement == nil || t.agreement.sumVerdicts == nil {
+	if t == nil || t.agreement == nil || t.agreement.sumChecks == nil {
 		return
 	}
-	t.agreement.sumVerdicts[answer.value] = qbft.FirstHand
-	if errors.Is(answer.Err, duty.ErrFalseSum) {
-		t.agreement.sumVerdicts[answer.value] = qbft.Invalid
-	} else if answer.Err != nil {
+	switch {
+	case answer.Err == nil:
+		t.agreement.sumChecks[answer.value] = sumTrue
+	case errors.Is(answer.Err, duty.ErrFalseSum):
+		t.agreement.sumChecks[answer.value] = sumFalse
+	default:
+		t.agreement.sumChecks[answer.value] = sumUnchecked
 		e.counters.BeaconErrors++
 	}
 	t.agreement.relay(t.agreement.consensus.Rejudge())
@@ -91,9 +105,11 @@ func (e *Engine) onSumChecked(answer SumChecked) {
 }
 
 // chooseSum is Choose for a sum. One that f+1 members have needs no check.
-func chooseSum(own []byte, candidates []qbft.Candidate) []byte {
+// But if we have passed a sum unchecked, the votes that prove it may be only ours and the liars'.
+func (a *agreement) chooseSum(own []byte, candidates []qbft.Candidate) []byte {
 	for _, c := range candidates {
-		if c.Proven {
+		value, _ := a.parse(c.Value)
+		if c.Proven && (own == nil || a.sumChecks[value] != sumUnchecked) {
 			return c.Value
 		}
 	}

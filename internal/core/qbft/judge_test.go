@@ -53,3 +53,18 @@ func TestALeaderSeesWhichValuesItsReportsProve(t *testing.T) {
 		t.Errorf("the candidates are %+v, want %+v", leader.judge.candidates, want)
 	}
 }
+
+func TestOnlyFirstVotesStandInForACheck(t *testing.T) {
+	c := newCast(t, 4).leaderless()
+	checker := func() *actor { return c.actor(3).judges("a", qbft.Checking).timesOut().says("ROUND-CHANGE(2)") }
+	proposal := func(secondVote string) letter {
+		return c.proposal(2, "a", c.unprepared(0, 2, "a"), c.unprepared(1, 2, secondVote), c.unprepared(2, 2, "b"))
+	}
+	checker().hears(proposal("a")).says("PREPARE(2, a)")
+
+	a := checker().hears(proposal("b")).hears(c.prepares(2, "a", 0, 1)...).says()
+	a.judges("a", qbft.FirstHand).says("PREPARE(2, a)", "COMMIT(2, a)")
+
+	// A member that has decided checks nothing more, and the others may need its vote.
+	checker().hears(c.decided("a", 0, 1)...).says().hears(proposal("b")).says("PREPARE(2, a)")
+}

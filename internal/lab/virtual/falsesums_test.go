@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
@@ -76,7 +75,6 @@ func refuse(w http.ResponseWriter, r *http.Request, _ http.Handler) { http.NotFo
 // Only the forger and one other member have sums. One node refuses to name the voters, and the rest take 200 ms.
 func TestANodeThatCannotCheckASumLetsNoFalseOneThrough(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "M53", `Liveness: Only \d+ of the \d+ .* (aggregates|contributions) landed`)
 	virtual.Run(t, virtual.Options{Scenario: sumsScenario}, func(n *virtual.Network) {
 		slowly := func(w http.ResponseWriter, r *http.Request, next http.Handler) {
 			time.Sleep(200 * time.Millisecond)
