@@ -132,7 +132,7 @@ type (
 	Sign struct{ Requests []slashing.SignRequest }
 	// Submit hands a signature to the beacon node.
 	Submit struct{ duty.Signed }
-	// Subscribe tells the beacon node that a validator will aggregate, so that it gathers that committee's votes.
+	// Subscribe tells the beacon node that a validator may aggregate, so that it gathers that committee's votes.
 	Subscribe struct{ Duty duty.Duty }
 	// Settled has the traces of duties that are over, in the order of their slots. The driver may keep the slice.
 	Settled struct{ Traces []DutyTrace }

@@ -45,6 +45,7 @@ func (e *Engine) schedule() {
 	for _, t := range s.tasks {
 		e.setWait(t)
 	}
+	e.subscribeLate()
 	e.wakeAt(s.nextMilestone)
 	e.advanceAll()
 }
@@ -74,16 +75,6 @@ func (e *Engine) passedOver(d duty.Duty) bool {
 	}
 	proof, known := e.proofs[turn{d.Slot, d.Validator}]
 	return known && !e.Chain.Selects(d.As(duty.KindAggregate), proof)
-}
-
-// onEarlySelection keeps the proof, and has the beacon node gather the votes that an aggregator will need.
-func (e *Engine) onEarlySelection(d duty.Duty, proof tbls.Signature) {
-	d.Kind = duty.KindAggregate
-	d.Slot += duty.SelectionLead
-	e.proofs[turn{d.Slot, d.Validator}] = proof
-	if e.Chain.Selects(d, proof) {
-		e.do(Subscribe{d})
-	}
 }
 
 // needed returns the signature that a duty needs, if it needs one, and whether the duty can go ahead with it.

@@ -151,6 +151,9 @@ func (e *Engine) doPeriodicJobs() {
 	maps.DeleteFunc(e.proofs, func(t turn, _ tbls.Signature) bool {
 		return t.slot < number || t.slot > number+duty.SelectionLead
 	})
+	maps.DeleteFunc(e.subscribed, func(d duty.Duty, _ bool) bool {
+		return d.Slot < number || d.Slot > number+duty.SelectionLead
+	})
 	maps.DeleteFunc(e.auths, func(t builderTurn, _ tbls.Signature) bool { return t.slot <= number })
 	e.compareClocks()
 }

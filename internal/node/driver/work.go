@@ -48,7 +48,7 @@ func (d *Driver) makeQueues() {
 		bulks:         newQueue(d.platform, 1, d.parseBulk),
 		reseats:       newQueue(d.platform, wholeQueue, d.reseat),
 		submits:       outbox[duty.Signed]{driver: d, due: d.lastDue, send: d.submit},
-		subscriptions: outbox[duty.Duty]{driver: d, due: d.firstSlotBegins, send: d.cfg.Beacon.Subscribe},
+		subscriptions: outbox[duty.Duty]{driver: d, due: d.firstVotesDue, send: d.cfg.Beacon.Subscribe},
 	}
 	d.combines.yields = func() bool { return d.writes.backlog() >= signingBacklog }
 }
