@@ -1,11 +1,18 @@
 # M42: A leader whose blocks fail only in execution is never passed over
 
-**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). It was a lead at `c99aaf23`.
+**Status.** Fixed. It was a lead at `c99aaf23`.
 
-**How it showed.** One member's blocks had a false state root, and every node refused them once they were signed. The committee lost each block that this member led. Breaks P4 of [the promises](../evidence/promises.md). Nothing is slashable.
+**How it showed.** One member's blocks had a false state root, and every node refused them once they were signed. The committee lost each block that this member led. Broke P4 of [the promises](../evidence/promises.md). Nothing is slashable.
 
-**Cause.** The Beacon API cannot have an unsigned block executed, so the first such block is lost whatever the members do. But nothing tells the engine of a node's refusal, so the leader keeps its turns.
+**Cause.** Nothing told the engine of a node's refusal, so the leader kept its turns.
 
-**Lead.** Note the block's first proposer in `badBlockIn` when our node refuses it. No fix was tried. A real node may answer 202 for such a block, or refuse a sound one that it has already, so the sign must first be seen on real nodes.
+**Fix.** If the preferred node answers a block or an envelope with 400 or 202, the member passes its first proposer over, as it does a leader whose block was invalid: in the first f rounds, for 18 days.
+A node may answer so for a block that it has already. So the mark goes once the node names that block as its head, or that payload as present. A leader that had to propose another's block again gets none.
+The rounds' rules are unchanged: a member may leave a round at any time. No real node's refusal was seen.
 
-**Tests.** Marked as expected to fail: `TestALeaderWhoseBlockWasRefusedIsPassedOver` (`internal/lab/virtual`).
+**What no fix can do.** The Beacon API cannot have an unsigned block executed, so a leader's first such block is lost. Only a member that held the block learns of the refusal.
+A liar that shows each block to one honest member can so lose up to f + 1, until f + 1 members pass it over. A restart forgets the mark.
+
+**Cost.** A sound block that a node refuses and never takes for its head, such as one whose relay withholds the payload, costs its leader's later turns a round change each.
+
+**Tests.** `TestALeaderWhoseBlockWasRefusedIsPassedOver` (`internal/lab/virtual`), `TestARefusalCountsOnlyIfTheNodeDoesNotImportAfterAll` (`internal/core/engine`), `TestALeaderThatHadNoChoiceIsNotTheAuthor` (`internal/core/qbft`), `TestABlockThatIsNotImportedCountsAsRefused` (`internal/eth/beacon`).

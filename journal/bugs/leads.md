@@ -7,7 +7,7 @@ What was read or seen once at c99aaf23, and not reproduced then. Each became a b
 | 286 partials came over a second late in [a rebalance](../evidence/rebalance.md#the-other-runs) | not traced; one way to it is [W16](W16.md), fixed | That run had 39 operators on each core. A partial then had no deadline in a link's queue, and now it has. But the lateness was timed at the receiver, so a stalled receiver would look the same, and breaks no promise. The run was not repeated |
 | 31 misses in [one slot of churn](../evidence/fourth-check.md#the-misses) | not traced | All 57 living operators had started together on 4 cores, two slots before. The misses are 0.23% of that run, within the brief's 1%. A slow machine is likely and not proved. The run was not repeated: a try in virtual time had not ended after six minutes |
 | A member that has decided still signs a target that its node has since dropped | none | By reading. A member decides only a target that its node had validated, and asks for its partial in the same step unless it waits for a plan. A block that orphans the target later meets a plain client's vote just so. No other vote can follow the decision, so to hold back would only lose the source's reward |
-| A leader whose blocks fail only in execution is never passed over | [M42](M42.md), open | `TestALeaderWhoseBlockWasRefusedIsPassedOver`, marked |
+| A leader whose blocks fail only in execution is never passed over | [M42](M42.md), fixed | `TestALeaderWhoseBlockWasRefusedIsPassedOver` |
 | The lab's chain checks no state root | true, and no bug of the product | It has no state to compute one from. So a scenario counts a block with a false root as landed, and cannot show M42. That bug's test has the nodes refuse such a block |
 | A blinded block's fees are not checked | none that can be fixed | A blinded block shows its builder's address, and the payment is a transaction that it hides. [safety.md](../../docs/safety.md) does not promise it, and builders are off unless the pool asks for them |
 | The proof in a stop's unused draft is good for ever | [L20](L20.md), fixed | `TestTheProofInAStaleDraftStopsNoKey` |

@@ -18,6 +18,7 @@ func (e *Engine) onPayloadStatus(status PayloadStatus) {
 	e.payloads = slices.DeleteFunc(e.payloads, func(s PayloadStatus) bool { return s.Block == status.Block })
 	kept := int(e.Chain.SlotsPerEpoch) + keptHeads // back to the epoch's target
 	e.payloads = append(e.payloads[max(0, len(e.payloads)-kept):], status)
+	e.judgeLastBlock()
 	if e.slot == nil {
 		return
 	}

@@ -270,3 +270,5 @@ func (p *process) Update(func(*sharedb.Contents) bool) error {
 	p.network.t.Error("the driver changed its share database")
 	return nil
 }
+
+func (p *process) Refused(duty.Duty) bool { return false }

@@ -22,6 +22,7 @@ type stepper struct {
 	liedIn   map[cluster.OperatorID]duty.Slot // when each peer was last caught in a lie
 
 	badBlockIn map[cluster.OperatorID]duty.Slot // when each peer last proposed a Gloas block that no honest one would
+	refusedIn  map[cluster.OperatorID]duty.Slot // when our node last refused a peer's block, once it was signed
 
 	doubtUntil duty.Slot // before this slot, a peer may not have heard of the shares that we have just taken up
 }

@@ -26,6 +26,8 @@ type Client struct {
 	validators atomic.Pointer[validatorSet]
 	changed    chan struct{} // tells Follow of new validators
 
+	refused sync.Map // for each kind, the last duty for which Refused holds
+
 	chain      atomic.Pointer[duty.Chain]
 	mu         sync.Mutex
 	nextNodeID int

@@ -158,6 +158,9 @@ func (c *client) Submit(_ context.Context, done []duty.Signed) error {
 	return c.answer()
 }
 
+// Refused is never so: the simulation's nodes execute no block.
+func (c *client) Refused(duty.Duty) bool { return false }
+
 // CheckSum passes every sum, in the time of any answer. The tests of lab/virtual verify them.
 func (c *client) CheckSum(context.Context, duty.Sum) error { return c.answer() }
 

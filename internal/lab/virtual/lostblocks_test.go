@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
@@ -29,7 +28,6 @@ events: [{at: %v, do: reshuffle}]}`
 // One member's blocks have a false state root, which only a node can tell, and only once the block is signed.
 func TestALeaderWhoseBlockWasRefusedIsPassedOver(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "M42", `blocks were lost to one leader`)
 	const stateRootAt = 60 // in the SSZ of a block's contents
 	falseRoot := bytes.Repeat([]byte{0xbd}, 32)
 	options := virtual.Options{Scenario: "{slots: 12, validators: 1, proposal_share: 1}", Allow: mayMissDuties}
