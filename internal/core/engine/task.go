@@ -210,6 +210,7 @@ func (e *Engine) agree(t *task) {
 		if t.query.Builder && e.Chain.RulesAt(t.id.Slot).SeparatePayload {
 			config := e.proposerConfigOf(t.duties[0])
 			t.agreement.appraiser = newAppraiser(&t.instance, config.Builders, config.MinBidGwei)
+			t.agreement.appraiser.gasTarget = config.GasLimit
 		}
 	}
 	t.agreement.see(view)

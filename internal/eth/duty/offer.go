@@ -86,6 +86,16 @@ func (o *BidOutline) CheckBid(c *Chain, own *BidBlock, trusted BuilderList) erro
 	return nil
 }
 
+// StraysFrom reports whether a builder's bid has a gas limit that is further from a target than our own block's, on the
+// same payload. Gossip drops such a bid, but the chain takes it.
+func (o *BidOutline) StraysFrom(target uint64, own *BidBlock) bool {
+	if o.SelfBuilt() || o.bid.ParentBlockHash != own.Bid().ParentBlockHash {
+		return false
+	}
+	distance := func(limit uint64) uint64 { return max(limit, target) - min(limit, target) }
+	return distance(o.bid.GasLimit) > distance(own.Bid().GasLimit)
+}
+
 // checkBuilder cannot see what a builder still owes for its earlier bids: the Beacon API does not say.
 func (o *BidOutline) checkBuilder(c *Chain, staked StakedBuilders, trusted BuilderList) error {
 	if o.SelfBuilt() {
