@@ -1,6 +1,6 @@
 # M10: One stale `Date` header counts as a start
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues). A fix was tried, and undone.
+**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues). A fix was tried, and undone. None can keep every snapshot noticed that is noticed today.
 
 **How it showed.** Two members' nodes were busy for 2.4 s as an epoch began, and answered with the `Date` header from before. Both members took the next header for a jump, and the committee lost the epoch. Breaks P4 and P17 of [the promises](../evidence/promises.md).
 
@@ -14,9 +14,10 @@ A second stale header could pass that check. That was [S43](S43.md), and `adabbc
 Each miss had a stale header after the resumption, so none broke [what is promised](../../docs/safety.md#snapshots). But such a member can sign a conflict, and this bug only costs an epoch.
 The clock's code and `snapshot.pml` are again those of `f14934ad`.
 
-**Lead.** Every snapshot that is noticed today must still be, so compare a fix with today's code run by run. The model did not show the loss: its stale headers were of two fixed ages.
-Not tried: keep the start, and make it cheaper. Or forgive a return, but begin no slot until the node has been steady through a whole slot's start, which would cost a slot and not the epoch.
-To forgive every reading that is as we expected would be wrong. If our clock is a minute ahead, a snapshot of a minute brings the node just there.
+**Why no fix is possible.** Take a node whose headers fall 2.4 s behind. In one case it then returns. In the other it stays behind, and the operator is resumed from a snapshot of 2.4 s.
+The operator's own clocks and every reading are the same in both, for good. Today both are a start. A rule that spares the first spares the second, whose twin may have planned and signed in the new epoch.
+The same holds for a cheaper start, or for sitting out one slot: no later reading tells the two apart, and the twin's plan binds the whole epoch. The other members' clocks do not help if they were resumed too.
 
 **Tests.** Marked as expected to fail: `TestOneStaleDateHeaderCostsNoEpoch` (`internal/lab/virtual`).
 `TestASnapshotThatBringsANodeInStepIsAStart` (`internal/core/recovery`) passes, and holds two cases that a fix must keep.
+`TestAReturnFromStaleHeadersLooksJustLikeASnapshot` passes too, and compares the two cases reading by reading.

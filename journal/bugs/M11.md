@@ -15,7 +15,7 @@ When a plan is written does not bear on safety: `recovery.pml` lets an owner wri
 **Cost.** A member that hears fewer than f + 1 others in the first epoch without finality, and whose node has no block after that epoch's first, has no plans yet. If it restarts then, it is fenced as in [M14](M14.md).
 
 Two wrong nodes still get a wrong plan from a member that hears nobody. One keeps up with the blocks and yet names the last epoch's source. The other lags just as finality resumes after epochs without it.
-Each shows all that a right node shows on a chain without finality, where waiting would risk a lock-out in place of one epoch.
+Each shows all that a right node shows on a chain without finality, where waiting would risk a lock-out in place of one epoch. That is [M69](M69.md).
 
 **Tests.** `TestFoundScenariosPassTheAudit/lagging-node-plans-alone` and `TestFoundScenariosLandTheBriefsShare/cut-off-then-restart` (`internal/lab/virtual`), and `internal/core/recovery/lagging_test.go`. Mutant: `lagging-node-plans-alone`.
 

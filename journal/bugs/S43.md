@@ -20,10 +20,8 @@ The slot began. Before M10's fix the first return had been a start. No signature
 **Fix.** Both commits are undone, since no fix may let more snapshots sign. The clock's code is that of `f14934ad`. The random runs were not repeated.
 
 **What is left.** A header that is stale by just the snapshot's age hides it until the node returns, as at `f14934ad`. So does a node that comes back in steps, none of which is a leap.
-[What is promised](../../docs/safety.md#snapshots) needs a steady node. [M10](M10.md) has a lead.
+[What is promised](../../docs/safety.md#snapshots) needs a steady node.
 
 **Cost.** M10: a stale header at an epoch's edge costs that operator the epoch.
 
-**Tests.** None is left. `TestASecondStaleDateHeaderHidesNoSnapshot` and M10's `TestAStaleDateHeaderHidesNoSnapshot` went with the fix, and are in `adabbc5a`.
-They fail without it, since they want the snapshot noticed within 4 s of the slot's start, and only the fix asked a node with a veto again so soon.
-Their 524 cases were followed into the next slot once, after the undoing. In each, the snapshot was noticed before it began a slot.
+**Tests.** `TestASecondStaleDateHeaderHidesNoSnapshot` and `TestAReturnFromStaleHeadersLooksJustLikeASnapshot` (`internal/core/recovery`). Both fail at `430d0b19`, and the second also with the repair.

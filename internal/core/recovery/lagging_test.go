@@ -7,6 +7,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // namesUntil has the node name a source in each slot of epoch 5, up to the last. With a head of its own, it has a block
@@ -65,4 +66,14 @@ func TestAMemberThatHearsNobodyPlansAsFinalityStops(t *testing.T) {
 	o.namesUntil(51, 3, duty.Root{1})
 	o.start(o.image())
 	o.allows(58, 3, nil)
+}
+
+// Until slot 51 this member sees just what the one above does. But its node is wrong, and is put right in time.
+func TestANodeThatKeepsUpButNamesTheOldSourceCostsNoEpoch(t *testing.T) {
+	known.Bug(t, "M69", `not the one that was planned`)
+	o := signedSource3(t)
+	o.namesUntil(51, 3, duty.Root{1})
+	o.runTo(57, time.Second)
+	o.do(func() { o.HearSource(o.vote(57, 4)) })
+	o.allows(58, 4, nil)
 }

@@ -1,0 +1,15 @@
+# M68: A spare's wrong clock stops its operator
+
+**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). It was there at `c99aaf23`. No fix is possible while [one right clock](../../docs/safety.md#what-is-assumed-of-a-beacon-node) is to be enough.
+
+**How it showed.** The operator's clock and its first node's were right, and its spare's was an hour behind. Nothing was signed. Breaks P4 of [the promises](../evidence/promises.md). Nothing is slashable.
+
+**Cause.** Each node's clock has a veto, and its jump counts as a start.
+
+**Why no fix is possible.** The first node often runs on the operator's machine. If that machine is an hour ahead and the spare is right, the operator reads the very same on every clock.
+To sign there is to sign an hour early, and a restored disk would sign those slots again once the clock is put right. The veto prevents that today, so any rule that signs in the first case makes the second slashable.
+The other members' clocks cannot decide it: they may share the wrong time service, and safety holds today however many of them are wrong.
+
+Only a person knows which clock to give up. The status names the node, [a reload refuses such a spare](W11.md), and `#clock=off` ends its veto.
+
+**Tests.** Marked as expected to fail: `TestASparesWrongClockCostsNoSlot` (`internal/core/recovery`). `TestASparesClockMayBeTheOnlyRightOne` passes, and shows that the readings are the same.

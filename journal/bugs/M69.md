@@ -1,0 +1,16 @@
+# M69: A node that keeps up but names the old source costs a cut-off member the epoch
+
+**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). It is what the fix of [M11](M11.md) leaves.
+
+**How it showed.** A member heard nobody in an epoch's first two slots. Its node had that epoch's blocks, and yet named the last epoch's source. The member planned with it, and refused the right vote seven slots later.
+Breaks P4 of [the promises](../evidence/promises.md) if f others are faulty too. Nothing is slashable. A node that lags just as finality resumes does the same.
+
+**Cause.** That is all that a member sees when finality stops, and there it must plan.
+
+**Why no fix is possible.** The two cases are the same until the node changes its answer, so the member plans in both or in neither.
+
+- *In neither.* A restart then finds no plan, and without finality the member is fenced until a person vouches ([M14](M14.md)). That trades one epoch beside a wrong node for a lock-out beside a right one.
+  It was tried for M11: `cut-off-then-restart.yaml` fell from 387 to 235 of 387 duties.
+- *In both, and replace the plan.* Say that source 3 is replaced by 4, and (4, 5) is signed. A disk from before the replacement shows a plan with source 3 for epoch 5, which is what lets its member sign (3, 6). That vote surrounds the first.
+
+**Tests.** Marked as expected to fail: `TestANodeThatKeepsUpButNamesTheOldSourceCostsNoEpoch` (`internal/core/recovery`). `TestAMemberThatHearsNobodyPlansAsFinalityStops` passes, and begins with the same steps.
