@@ -31,7 +31,7 @@ FIRST_E2E       := ^TestScenarios$$/^($(FIRST_SCENARIOS))$$|^TestFsync|^TestOper
 
 # These try many seeds, or every step of a command, or are slow for another reason. `make sweeps` runs them, so that `make test` fits two cores.
 sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSecondImport WrongFields$$ \
-	ATrueSumThatOneMemberHas ANodeThatCannotCheckASum NoLiarsOffers \
+	ATrueSumThatOneMemberHas ANodeThatCannotCheckASum NoLiarsOffers ALargeFarCommitteeLands \
 	ACommitteeNamesMoreRightHeads ACommitteeThatIsStoppedAndStarted EachFaultShowsInEachView AddingAndRemovingNodes \
 	ASnapshotOfAProcessThatCarriedOn FarCommittees TheTableTakesConstantTime NoLeaderTakesTheFees SeedsThat \
 	TheBriefsShare FoundScenarios OneMemberCannotUseUpAnothers ASecondPoolCannotKeepANewValidator AStartDoesNotWaitFor \

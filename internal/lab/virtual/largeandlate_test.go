@@ -3,7 +3,6 @@ package virtual_test
 import (
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
@@ -27,7 +26,6 @@ events:
 
 func TestALargeFarCommitteeLandsASplitVoteInASecond(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "M55", `Only \d+ of the \d+ eligible duties landed`)
 	for run := 0; run < 8 && !t.Failed(); run++ { // a run does not replay exactly, and now and then one lands
 		virtual.Run(t, virtual.Options{Scenario: largeAndLate}, nil)
 	}
