@@ -17,9 +17,9 @@ byte own[HONEST]; /* the honest first votes, in rising order. A node has the pay
 byte proposal;
 bool voted[HONEST];
 byte votes;
-byte m, k, behind, same, varied;
+byte m, k, advised, behind, same, varied;
 
-bool not_older = true, median_lands = true, named = true;
+bool not_older = true, median_lands = true, median_advised = true, named = true;
 
 #define parent(member) (own[member] == NEWEST -> 2 : block(own[member]))
 #define lately_had(member, vote) (block(vote) <= parent(member) && block(vote) + 1 >= parent(member))
@@ -109,6 +109,22 @@ init {
 			for (m : 0 .. HONEST - 1) { try_to_vote(0) }
 		};
 		check(median_lands, votes == HONEST)
+	:: /* Each member advises the oldest honest vote that it would vote for. The leader's own node does not matter. */
+		block(own[HONEST - 1]) <= block(own[F]) + 1 ->
+		atomic {
+			for (m : 0 .. HONEST - 1) {
+				for (advised : 0 .. HONEST - 1) {
+					proposal = own[advised];
+					count();
+					if
+					:: (own[m] == proposal || fallback(m, proposal)) && behind >= ENOUGH -> break
+					:: else
+					fi
+				};
+				votes = votes + (advised < HONEST && proposal == own[F])
+			}
+		};
+		check(median_advised, votes > F)
 	fi
 #endif
 }

@@ -15,7 +15,7 @@ The rule has no timer and counts no turns, which also mends [M21](M21.md). The f
 **What no rule can do.** Three members name three blocks, and the fourth is silent. If it is dead, the committee must choose one. If it is late, any of the three may be the liar.
 So a liar can get a block signed that lies between two honest heads, and is no honest node's head. That takes honest nodes that are two blocks apart.
 
-**Cost.** The members that are behind the middle block follow the others, which takes a hop. A leader that is two blocks behind cannot find that block, and loses its round in about three hops: see [M39](M39.md).
+**Cost.** The members that are behind the middle block follow the others, which takes a hop. A leader that is two blocks behind cannot find that block by itself: see [M39](M39.md).
 By reading, the vote is missed beside f silent members if the three heads are not on one branch, or if the nodes ahead never had the older heads or differ on the middle block's payload.
 A member cannot tell those cases from the liar's. Members of an earlier release keep their own rule.
 

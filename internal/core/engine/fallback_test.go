@@ -73,8 +73,22 @@ func TestTheFallbackIsFoundBehindLeadersThatLagOrLie(t *testing.T) {
 }
 
 func TestTheFallbackIsFoundBehindLeadersThatLagOrLieOnFarLinks(t *testing.T) {
-	known.Bug(t, "M39", "the duty was missed")
 	leadInTurn(t, []int{2, lies, 1, 0}, farHop)
+}
+
+func TestEveryHonestLeaderLandsTheFallbackOnFarLinks(t *testing.T) {
+	for why, behind := range map[string][]int{
+		"the leader is advised":                    {2, lies, 1, 2, 0, 0, lies},
+		"a member waits to follow the others":      {1, lies, 0, 2},
+		"the last leader leaves time for that hop": {lies, lies, 0, 2, 0, 1, 2},
+	} {
+		t.Run(why, func(t *testing.T) { leadInTurn(t, behind, farHop) })
+	}
+}
+
+func TestTheFallbackIsFoundBehindTwoLiarsWithRoundTripsOf400ms(t *testing.T) {
+	known.Bug(t, "M39", "the duty was missed")
+	leadInTurn(t, []int{lies, lies, 0, 2, 0, 1, 2}, 200*time.Millisecond)
 }
 
 // leadInTurn runs an epoch's first slot, with the members in the order in which they lead.

@@ -119,7 +119,7 @@ func (a *agreement) choosePayloadAttestation(candidates []qbft.Candidate) []byte
 			bestClaims = claims
 		}
 	}
-	if mostClaims > bestClaims && a.putChoiceOff() {
+	if mostClaims > bestClaims && a.putChoiceOff(candidates) {
 		return nil
 	}
 	if best != nil {

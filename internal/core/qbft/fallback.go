@@ -17,6 +17,23 @@ func (i *Instance) needsFallback(value []byte) bool {
 	return i.behind(value, reported, &i.log(1).prepares).size() > f
 }
 
+// advice returns the oldest value that we would vote for as the fallback, going by the first votes, or zero.
+// It goes to the leader, whose node may be too far behind to tell which of the others' values is the older.
+func (i *Instance) advice() (oldest Digest) {
+	first := i.log(1)
+	least := len(i.committee.Keys) + 1
+	for _, c := range first.prepares.counts {
+		value := i.values[c.digest]
+		if value.verdict != Fallback && c.digest != first.voted {
+			continue
+		}
+		if members := i.behind(value.bytes, &first.prepares).size(); members > i.committee.F() && members < least {
+			oldest, least = c.digest, members
+		}
+	}
+	return oldest
+}
+
 // behind returns the members that some first votes show to be no further than a Fallback.
 func (i *Instance) behind(value []byte, firstVotes ...*tally) (members memberSet) {
 	for _, d := range i.judge.Behind(value) {

@@ -43,7 +43,7 @@ func DigestOf(value []byte) Digest { return sha256.Sum256(value) }
 type Message struct {
 	Type   Type
 	Round  Round
-	Digest Digest // what a Prepare or Commit votes for
+	Digest Digest // what a Prepare or Commit votes for, or the Fallback that a RoundChange advises
 	// Value comes with a Propose and a Decided, with a Prepare in a round that has no
 	// leader, and with a RoundChange whose report names a prepared value.
 	Value []byte
