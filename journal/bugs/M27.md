@@ -14,6 +14,10 @@ By calculation, with round trips of 200 ms the block must be built by:
 
 No timer gains more than 0.1 s for each leader, since proposal, Prepares and round change take three hops. A shorter turn would depose honest leaders too.
 
-**Lead.** Not tried: remember a leader whose turn ran out, and pass it over next time, as one that was caught lying is. An honest leader on a cold link must not get that mark for long.
+**Why no fix is possible.** Each member builds another block, so the members can only agree through a leader, and any f leaders in a row may be faulty. With no margin at all, that takes 3f + 4 hops after the build.
+For 13 members and round trips of 200 ms that is 1.6 s, so a block that is built after 2.4 s of 4 can be lost whatever the timers are. Ours lose it from 2.0 s.
+The 0.4 s between, in which the marked test lies, are the margins for a member's work and a link's jitter. Without them, an honest leader that is a millisecond late would be deposed in every proposal.
+
+**Lead.** Not tried: remember a leader whose turn ran out, and pass it over next time, as one that was caught lying is. An honest leader on a cold link must not get that mark for long. It would not save the first block, which is the marked test's.
 
 **Tests.** Marked as expected to fail: `TestFourStallingLeadersLeaveTheFifthItsTimeAfterALongBuild` (`internal/core/engine`).

@@ -31,6 +31,8 @@ And a cold link takes seven round trips for 1 MiB, however wide it is. So far me
 A faulty member must then be the one that leads at the last call. One that crashes must do so within two round trips of the votes.
 
 **Lead.** Not tried: the first f + 1 leaders all send their bulks as soon as they are built, or a holder passes pieces on.
+By calculation the first would give the marked test's blocks two copies at 3,480 ms, which leaves one round on far links and no round change. It would take f + 1 uplinks' whole rate in every such proposal.
+No design saves a block of which one copy does not fit: 4,000 − 1,100 − 500 leaves 2,400 ms, which for 21 blobs takes an uplink of 10 Mbit/s.
 
 **Cost.** A large block whose copies fit in no turn lands at about 3 s, where it landed before 2 s. A real chain may orphan such a block, and attesters that wait only 2 s do not see it: on `home.yaml` no vote names our own block any more.
 One run each, with real processes and seed 7701, on a machine that was busy with other work. The runs after the fix have a dealer's keys, and `lossy.yaml` ran before the rule on members that have left.

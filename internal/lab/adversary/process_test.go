@@ -172,3 +172,5 @@ func (p *process) Update(func(*sharedb.Contents) bool) error {
 	p.network.t.Error("the driver changed its share database")
 	return nil
 }
+
+func (p *process) Refused(duty.Duty) bool { return false }
