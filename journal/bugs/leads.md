@@ -46,3 +46,4 @@ What was read or seen once at c99aaf23, and not reproduced then. Each became a b
 |---|---|---|
 | The help of `--without` does not say that it gives the guardian's word | True, and mended | It now says so |
 | A member that lacks a share and is there on and off escapes `absent` | [W36](W36.md), fixed | `TestAMissingShareExplainsNoAbsenceFromAnotherValidator` |
+| Two pools importing one key | [S53](S53.md), fixed, and [S54](S54.md), open | `TestAnOperatorRefusesAKeyThatAnotherOfItsPoolsHas` |

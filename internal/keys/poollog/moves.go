@@ -315,6 +315,9 @@ func (s *State) noteWatermark(v *Validator, outcome Outcome) error {
 		v.lastEpoch = max(v.lastEpoch, watermark.Target)
 	} else if v.Imported() {
 		s.noteAuthor(logged, outcome)
+		if v.proved == nil && outcome.Proved() {
+			v.proved = new(outcome)
+		}
 	}
 	logged.Watermarks = append(slices.Clip(logged.Watermarks), watermark)
 	return nil

@@ -91,3 +91,13 @@ func (s *State) OwnersHistory(ticket manifest.Digest, furthest duty.Watermark) (
 	}
 	return history
 }
+
+// ProvesImportOf reports whether a key's owner has logged an import of it, and it has not left since.
+// It verifies the proof, so it holds whoever the pool's witnesses are.
+func (s *State) ProvesImportOf(key tbls.PublicKey) bool {
+	v := s.Validators[manifest.ImportTicket(key)]
+	if v == nil || v.HasLeft() || v.proved == nil {
+		return false
+	}
+	return v.proved.Owner.Holds(key, s.ownerStatement(*v.proved))
+}

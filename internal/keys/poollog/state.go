@@ -73,6 +73,7 @@ type Validator struct {
 	spent     []tbls.Proof      // the owner's proofs in the mandates to stop it
 	own       []ownPolicyChange // by epoch
 	lastEpoch duty.Epoch        // of the latest watermark of any resharing
+	proved    *Outcome          // the first import that came with a proof
 	mendedTo  Moment            // each mending moves this an epoch further: see MendingsAtOnce
 }
 

@@ -12,6 +12,7 @@
 //   - commit.go: Commit, which saves the certificate.
 //   - queries.go: Survey, Show, ShowExits and Exit, which change nothing.
 //   - lastword.go: LastWord, by which the owner of an imported key overrules the fuller imports in the log.
+//   - otherpools.go: why Store refuses, and no doppelganger check ends, for a key that another of our pools has.
 //   - topup.go: TopUp, which signs a further deposit.
 //   - accuse.go: ListSuspects and Accuse, for a pool's standing rule. watch.go says who is dead or a cheat.
 //   - peers.go: the messages between operators, by which a member gets a certificate that it missed.

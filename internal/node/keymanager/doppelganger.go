@@ -97,7 +97,7 @@ func (f *ChainFollower) checkDoppelgangers(ctx context.Context) error {
 		}
 		seen := f.observations[key].quietIn(last)
 		f.observations[key] = seen
-		if seen.until-seen.from >= sharedb.DoppelgangerEpochs && !f.awaitsLaterImport(key) {
+		if seen.until-seen.from >= sharedb.DoppelgangerEpochs && !f.isInOtherPool(key) && !f.awaitsLaterImport(key) {
 			verdicts[key] = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerCleared}
 		}
 	}

@@ -42,11 +42,13 @@ type ChainFollower struct {
 	ShareDB ShareDB
 	Node    BeaconNode
 	Proofs  Proofs
-	LogOf   func(pool manifest.Digest) *poollog.State // as Config.HeardLog; nil only where no key is imported twice
-	Chain   *duty.Chain
-	Now     func() time.Time
-	Log     *slog.Logger
-	Trouble func(error) // is told of each failed poll, which Run then repeats
+	// CheckNoOtherPoolHas is the Manager's. It may be nil for an operator with one pool.
+	CheckNoOtherPoolHas func(pool manifest.Digest, key tbls.PublicKey) error
+	LogOf               func(pool manifest.Digest) *poollog.State // as Config.HeardLog; nil only where no key is imported twice
+	Chain               *duty.Chain
+	Now                 func() time.Time
+	Log                 *slog.Logger
+	Trouble             func(error) // is told of each failed poll, which Run then repeats
 	// LookedUp is told whether each look-up of indices has worked. It may be nil.
 	LookedUp func(worked bool)
 

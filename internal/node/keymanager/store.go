@@ -1,6 +1,7 @@
 package keymanager
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -27,15 +28,21 @@ func (pc *poolConnection) store(choices []keyapi.Choice) ([]keyapi.Receipt, []er
 		if err != nil {
 			return p, err
 		}
-		return p, manifest.CheckTicket(p.Ticket, p.PublicKey, p.Imported())
+		err = manifest.CheckTicket(p.Ticket, p.PublicKey, p.Imported())
+		if err == nil && p.Imported() && p.Generation == 0 {
+			err = pc.CheckNoOtherPoolHas(pc.pool, p.PublicKey)
+		}
+		return p, err
 	})
 	var seats *seatCounter // made inside the update, so that no other update can make it stale
 	var attempts attempts
+	var imports pendingImports
 	var log *poollog.State
 	pc.updateEach(refusals, func(c *sharedb.Contents, i int) error {
 		if seats == nil {
 			seats = newSeatCounter(c)
 			attempts = attemptsOf(c)
+			imports = pendingImportsOf(c)
 			log = pc.Logs.State(pc.pool) // it may have named one of our pending shares since this request came
 		}
 		if log == nil {
@@ -46,7 +53,7 @@ func (pc *poolConnection) store(choices []keyapi.Choice) ([]keyapi.Receipt, []er
 		if !pc.log.Lists(p.Members, p.Members.IDs()) || !pc.log.Lists(p.Former, p.Former.IDs()) {
 			return errors.New("the pool's log no longer has all of its members")
 		}
-		if err := c.CheckFits(&p.Sharing); err != nil {
+		if err := cmp.Or(c.CheckFits(&p.Sharing), imports.checkOnly(&p.Sharing)); err != nil {
 			return err
 		}
 		if err := seats.reserve(sharedb.TicketOf(&p.Sharing)); err != nil {

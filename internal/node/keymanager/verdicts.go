@@ -1,6 +1,8 @@
 package keymanager
 
 import (
+	"slices"
+
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -91,6 +93,10 @@ func (m *Manager) countCleared(c *sharedb.Contents, from cluster.OperatorID, ver
 }
 
 func (m *Manager) endDoppelgangerCheck(verdicts []verdict) {
+	before := m.ShareDB.Contents()
+	verdicts = slices.DeleteFunc(verdicts, func(w verdict) bool {
+		return !w.isAwaited(before) || m.CheckNoOtherPoolHas(before.Validators[w.key].Newest().Pool, w.key) != nil
+	})
 	if len(verdicts) == 0 {
 		return
 	}

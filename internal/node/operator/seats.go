@@ -37,6 +37,8 @@ func (o *operator) onChain(chain *duty.Chain) error {
 		Log:      o.log.Logger,
 		Trouble:  o.driver.Trouble,
 		LookedUp: func(worked bool) { o.lookUpFails.Store(!worked) },
+
+		CheckNoOtherPoolHas: o.keyManager.CheckNoOtherPoolHas,
 	}
 	o.platform.Go(driver.Forever, func(ctx context.Context) { follower.Run(ctx, o.upkeep) }, nil)
 	withdrawals := &keymanager.WithdrawalFollower{

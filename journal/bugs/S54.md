@@ -1,0 +1,15 @@
+# S54: two pools whose members cannot see each other can both import one key
+
+**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). [The safety argument](../../docs/safety.md#what-the-pools-side-assumes) assumes that the key's owner does not do this.
+
+**How it showed.** Two pools imported one key in the same epoch, to committees with no member in common. Neither log had a proof. Three members of each ended their doppelganger checks. The test stops there.
+
+**Cause.** The two checks run side by side, and the chain shows no vote during either.
+
+**What was tried.** [S53](S53.md) stops the second import wherever one of its members sees the first: by a share, or by a proof in a log that it has. If both pools deal before either logs, f + 1 members of one committee must see it.
+
+**Why no rule mends the rest.** A member that does not serve the other pool gets just the same messages, and the same chain, as if that pool did not exist. There it must sign.
+A member that has the other log with no proof in it, or cannot read it in time, sees what any pool without the key could show it. If it waited then, any pool could stop every other pool's imports.
+Only the owner knows of both, having opened the keystore for each.
+
+**Tests.** `TestTwoPoolsThatCannotSeeEachOtherDoNotBothClearAKey` is marked as expected to fail.
