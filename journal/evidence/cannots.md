@@ -1,7 +1,7 @@
 # Each "cannot", attacked again
 
 Somebody who wrote none of the fixes went through the tables of [SECURITY.md](../../SECURITY.md#threat-model) and of [the thief](../../docs/safety.md#what-a-thief-can-do), starting from `c06a5065`.
-Three attacks worked, and are fixed: [T22](../bugs/T22.md), [C34](../bugs/C34.md) and [C35](../bugs/C35.md). Their fixes were written by the attacker, so they still need another's attack.
+Four attacks worked, and are fixed: [T22](../bugs/T22.md), [C34](../bugs/C34.md), [C35](../bugs/C35.md) and [C36](../bugs/C36.md). Their fixes were written by the attacker, so they still need another's attack.
 
 *New* is an attack that was written for this check, and run. *Rerun* is an earlier test, which shows only that its own attack still fails. *Read* was not run. All ran in one process, or on loopback.
 
@@ -14,7 +14,7 @@ The attacker is in turn a thief of the hot key, a second pool, and the holder of
 - With [C1](../bugs/C1.md)'s two lines put back as they were at c99aaf23, the first fixed seed ended in C1's panic in 8 runs of 8. The fuzzer was not ported to that commit.
 - On new seeds it found nothing: some 400 seeds, of a few thousand requests and frames each. One more run ended by a mistake in the fuzzer itself, which is mended.
 - It cannot sign a witness's answer, an accusation, a dealing or an owner's proof anew, so those reach no further than their signature's check once they are bent. It sends no hostile *answer*, and no frame of the engine.
-- It looks for no bound on memory, and its draws are too shallow for a chain of orders. It would have found none of the three bugs above.
+- It looks for no bound on memory, and its draws are too shallow for a chain of orders. It would have found none of the four bugs above.
 
 ## SECURITY.md
 
@@ -51,5 +51,5 @@ The attacker is in turn a thief of the hot key, a second pool, and the holder of
 | the guardian | stop a key without its keystore, or erase an active one | Rerun: `TestAStopNeedsTheWholeKeyAndIsForGood`, `TestTheProofInAStaleDraftStopsNoKey`. Read: T22's way changes a key's parameters, so its members refuse to hand over, and an erasure still needs their nodes' word | held |
 | the same, with two operators | learn a key before the delay | Rerun: `TestTwoLyingWitnessesDoNotHideThatTheDelayIsEnding`. Read: a second entry needs one honest witness that has waited | held |
 | the same, with three | change the address of a validator that the chain has | Read: that is the chain's rule | held |
-| another pool | stop the first pool's validators | New: a log without end, and sessions without end | **broken** twice: [C34](../bugs/C34.md), [C35](../bugs/C35.md) |
+| another pool | stop the first pool's validators | New: a log, sessions and cancellations without end | **broken**: [C34](../bugs/C34.md), [C35](../bugs/C35.md), [C36](../bugs/C36.md) |
 | another pool | take an operator's id | Rerun: `TestAnotherPoolCannotTakeAnOperatorsID`, `TestAnOperatorOfAnotherPoolCannotSquatAnID` | held |

@@ -8,6 +8,7 @@ A limit that links to one of the README's [known issues](../../README.md#known-i
 | Limit | Now |
 |---|---|
 | Whoever reads the owner's traffic can repeat its knock, and crowd out its pass | Fixed by [M2](../bugs/M2.md), but for [C23](../bugs/C23.md) |
+| A thief of the hot key holds up an imported key's check | Fixed as [M16](../bugs/M16.md), but for [M56](../bugs/M56.md) |
 | A pool's log has no bound ([C8](../bugs/C8.md)) | It was in no document, and is fixed as [C34](../bugs/C34.md) |
 
 ## Outside the assumptions

@@ -12,8 +12,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// spareCancellations is how many cancellations we keep although nothing that they name waits here. Their mandates may
-// not have reached us yet.
+// spareCancellations is how many cancellations we keep although no mandate that waits here needs them. Their mandates
+// may not have reached us yet.
 const spareCancellations = 32
 
 // NotesFormat is how notes are stored.
@@ -101,10 +101,21 @@ func (l *Log) tidied(notes Notes) Notes {
 	}
 	notes.Holds = holds
 
+	// Each mandate that waits needs only its first cancellation.
+	uncancelled := map[manifest.Digest]bool{}
+	for _, w := range waiting {
+		uncancelled[w.Digest] = true
+	}
+	needed := make([]bool, len(notes.Cancellations))
+	for i, cancellation := range notes.Cancellations {
+		for _, target := range cancellation.Cancel {
+			needed[i] = needed[i] || uncancelled[target]
+			delete(uncancelled, target)
+		}
+	}
 	spare := 0
-	for i, cancellation := range slices.Backward(notes.Cancellations) {
-		waits := func(target manifest.Digest) bool { return notes.holdOf(target) >= 0 }
-		if slices.ContainsFunc(cancellation.Cancel, waits) {
+	for i := range slices.Backward(needed) {
+		if needed[i] {
 			continue
 		}
 		spare++

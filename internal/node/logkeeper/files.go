@@ -26,7 +26,7 @@ type files struct {
 	notesName   string
 	droppedName string
 	log         *slog.Logger
-	checkRoom   func() error // nil if the log is only read
+	checkRoom   func(forTakeover bool) error // nil if the log is only read
 
 	ends    []int // by height: where that entry ends in the file; ends[0] is zero
 	canGrow bool  // the file of entries exists, and holds nothing after the last entry
@@ -181,12 +181,13 @@ func (f *files) SaveNotes(notes *poollog.Notes) error {
 
 // SaveEntries implements poollog.Storage.
 func (f *files) SaveEntries(entries []poollog.Decided) error {
+	hasTakeover := slices.ContainsFunc(entries, func(entry poollog.Decided) bool { return entry.Takeover() != nil })
 	if f.checkRoom != nil {
-		if err := f.checkRoom(); err != nil {
+		if err := f.checkRoom(hasTakeover); err != nil {
 			return err
 		}
 	}
-	if slices.ContainsFunc(entries, func(entry poollog.Decided) bool { return entry.Takeover() != nil }) {
+	if hasTakeover {
 		if err := f.keepLock(); err != nil {
 			return err
 		}

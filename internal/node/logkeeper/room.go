@@ -10,7 +10,8 @@ import (
 
 // A pool chooses its own witnesses, so it can make its log as long as it likes, and a log takes disk and memory.
 // An operator that serves several pools therefore gives each a room. A log that has filled it takes no more entries.
-// So it cannot hear of a takeover, and must not go on clearing members: it shows no standing, and counts as silent.
+// It still shows its standing, so that no thief can hide a waiting mandate by filling the log. And it still follows
+// takeovers, since a witness that misses those would go on clearing members. Once they too have no room, it is silent.
 
 // DefaultRoomMiB is the room of each pool's log, with the entries that takeovers have dropped from it.
 const DefaultRoomMiB = 128
@@ -31,13 +32,24 @@ func (p *pool) stored() (bytes int64) {
 	return bytes
 }
 
-// checkRoom fails if the log may not grow. The last entries that it has taken may have gone over the room.
-func (p *pool) checkRoom() error {
-	if room, bounded := p.keeper.room(); bounded && p.stored() >= room {
+// takeoversRoom is beside the room. It is more than one offer of other entries can go over the room.
+const takeoversRoom = 4 << 20
+
+// checkRoom fails if the log may not grow, by a takeover or else by other entries.
+func (p *pool) checkRoom(forTakeover bool) error {
+	room, bounded := p.keeper.room()
+	most := room
+	if forTakeover {
+		most += takeoversRoom
+	}
+	if bounded && p.stored() >= most {
 		return fmt.Errorf("our log of the pool has filled its %d MiB, until we raise our setting pool_log_mib", room>>20)
 	}
 	return nil
 }
+
+// checkMayAnswer fails if the log could follow no takeover.
+func (p *pool) checkMayAnswer() error { return p.checkRoom(true) }
 
 // ShortOfRoom returns, in order, the names of the pools whose logs take three quarters of their room or more.
 func (k *Keeper) ShortOfRoom() (names []string) {

@@ -2,6 +2,7 @@ package logkeeper
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -71,9 +72,9 @@ func TestAPoolCannotFillAnOperatorsDiskAndMemoryWithItsLog(t *testing.T) {
 	}
 }
 
-func TestTakeoversMakeNoRoomForALog(t *testing.T) {
+func TestAFullLogFollowsATakeoverWhichMakesNoRoom(t *testing.T) {
 	k := withRoom(t)
-	must(t, k.offerKeys(poolID, 30))
+	wantNoRoom(t, k, k.offerKeys(poolID, 50))
 	must(t, k.with(poolID, func(log *poollog.Log) error {
 		takeover := &poollog.Takeover{
 			Number: 1, Kept: poolID, HotKey: manifest.KeyOf(testpool.HotKey), Witnesses: testpool.IDs(1, 4),
@@ -84,7 +85,7 @@ func TestTakeoversMakeNoRoomForALog(t *testing.T) {
 	if height := k.State(poolID).Height; height != 1 {
 		t.Fatalf("after the takeover the log has %d entries", height)
 	}
-	wantNoRoom(t, k, k.offerKeys(poolID, 30))
+	wantNoRoom(t, k, k.offerKeys(poolID, 1))
 }
 
 func TestTheLogOfAnOperatorsOnlyPoolHasNoBound(t *testing.T) {
@@ -96,24 +97,24 @@ func TestTheLogOfAnOperatorsOnlyPoolHasNoBound(t *testing.T) {
 	}
 }
 
-// Witness 1 has a full log, so it would follow no takeover. Witness 4 is dead.
-func TestAWitnessWithAFullLogClearsNobody(t *testing.T) {
+// Witness 1 has 6 MiB of entries, and witness 4 is dead. With a room of 1 MiB it would follow no takeover.
+// With 5 MiB its log is only full, and must hide nothing.
+func TestAWitnessWithAFullLogIsSilentOnlyIfItCanFollowNoTakeover(t *testing.T) {
 	inCourt(t, func(c *court) {
 		c.up = testpool.IDs(1, 3)
-		for _, id := range []cluster.OperatorID{1, 2, 3, 9} {
-			must(c, c.keepers[id].offerKeys(c.id, 45))
-		}
 		full := c.keepers[1]
+		dropped := filepath.Join(full.Folder, fmt.Sprintf("%x", c.id[:])+droppedSuffix)
+		must(c, os.WriteFile(dropped, make([]byte, 6<<20), 0o600))
 		must(c, os.WriteFile(filepath.Join(full.Folder, "other.json"), otherPool.Text(), 0o600))
 		time.Sleep(2 * scanLife)
-		for _, room := range []uint32{1, 2} {
+		for _, room := range []uint32{1, 5, 7} {
 			full.RoomMiB = room
 			for _, asker := range []cluster.OperatorID{1, 9} {
 				ctx, cancel := context.WithTimeout(c.Context(), 10*time.Second)
 				heard := false
 				c.keepers[asker].HearWitnesses(ctx, c.id, func(h Hearing) { heard = h.States != nil })
 				cancel()
-				if heard != (room == 2) {
+				if heard != (room > 1) {
 					c.Errorf("with a room of %d MiB, operator %d has heard enough: %v", room, asker, heard)
 				}
 			}
