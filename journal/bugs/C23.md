@@ -1,11 +1,17 @@
 # C23: Repeated knocks still crowd out a caller whose knock has no good stamp
 
-**Status.** Open. It is what remains of [M2](M2.md), and is listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed. It was what remained of [M2](M2.md).
 
-**How it showed.** One overheard knock was repeated at an open port from many addresses, within a round trip of the real caller's. The real caller had no stamp, and lost its place. That holds for an earlier build, and for a clock that is a minute or two off. With no repeats it links. Breaks P64 of [the promises](../evidence/promises.md).
+**How it showed.** One overheard knock was repeated at an open port from many addresses, within a round trip of the real caller's. The real caller had no stamp, and lost its place. That held for an earlier build, and for a clock that is a minute or two off. Breaks P64 of [the promises](../evidence/promises.md).
 
-**Cause.** Such a knock is as doubtful as its repeats.
+**Cause.** Such a knock was as doubtful as its repeats.
 
-**Lead.** Remember unstamped knocks too, and doubt only their repeats. But an attacker can keep more of them than we remember, since they never expire. No fix was tried.
+**Fix.** Each doubtful knock sets one of 65,536 bits of its key, which is never cleared. Of the doubtful callers in a full room, those whose bit was set already go first.
+So an overheard knock serves once. To push out one call takes four knocks that the port has never seen, or 64 for a pool's call, and the caller makes only one with each call.
 
-**Tests.** Marked as expected to fail: `TestRepeatedKnocksEvictNoCallerWithoutAGoodStamp` (`internal/base/p2p`).
+**Cost.** 8 KiB for each key that has made a doubtful knock. As the bits fill, a new knock is more often taken for a repeat: one in seven after 10,000 doubtful knocks.
+
+**Limits.** Whoever has saved up knocks that never reached the port can spend them, and once more after each start of the callee. No callee can prevent that: an earlier build's knock holds nothing that tells its age, so the saved one and the real one differ only a round trip later.
+A wrong clock's knock is in the same case until the clock is set. A callee of an earlier build doubts no knock at all.
+
+**Tests.** `TestRepeatedKnocksEvictNoCallerWithoutAGoodStamp`, `TestOverheardKnocksServeOnceHoweverManyThereAre` (`internal/base/p2p`).

@@ -11,7 +11,7 @@ Doubtful callers and the others are each sure of half a room. A room is fair to 
 To refuse every knock in another key's tunnel would have been simpler. But an operator visits a witness with the reader key, through a tunnel of its own.
 
 **Cost.** A knock's nonce has 64 random bits, where it had 128. It only guards the answer, and TLS authenticates the link. Up to 4 KiB of stamps are kept for each key.
-Earlier builds take the stamp for a nonce, and link as before. Their own knocks have no stamp, and nor has a caller's whose clock is a minute or two off. Those can still be crowded out at an open port by a relay with several addresses.
+Earlier builds take the stamp for a nonce, and link as before. Their own knocks have no stamp, and nor has a caller's whose clock is a minute or two off. Those could still be crowded out at an open port by a relay with several addresses, until [C23](C23.md).
 
 **Tests.** `TestOneRelayCannotKeepHonestOperatorsFromLinking` (`internal/lab/virtual`), `TestRepeatedKnocksEvictNoRealCaller`, `TestWhichKnocksAreDoubted` (`internal/base/p2p`).
 

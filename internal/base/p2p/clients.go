@@ -100,7 +100,7 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 	}
 	rooms := n.roomsOf(key)
 	callingOfPools, servedOfPools := n.poolRoomsOf(key)
-	s.doubtful = rooms.knocks.doubts(s, exchange)
+	rooms.knocks.judge(s, exchange)
 	defer rooms.calling.leave(s)
 	callingOfPools.enter(s, string(key))
 	defer callingOfPools.leave(s)

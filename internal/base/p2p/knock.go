@@ -18,13 +18,16 @@ import (
 // was made and for which way. A knock is doubtful unless it has the right stamp and comes for the first time, or comes
 // through a tunnel that its own key has opened. Doubtful knocks cannot push the others out of their half of a room.
 //
-// They are not refused: earlier builds stamp nothing, and a caller's clock may be wrong.
+// They are not refused: earlier builds stamp nothing, and a caller's clock may be wrong. And among the doubtful, those
+// that have come before go first. So an overheard knock can push such a caller out only once.
 const (
 	stampSize = nonceSize / 2
 	// A stamp holds in its own period, and in the ones before and after it.
 	stampPeriod = time.Minute
 	// knocksRemembered is for one key. That is more than a peer makes while a stamp holds.
 	knocksRemembered = 512
+	// doubtedBits is for one key too. A knock with no good stamp never expires, so each leaves one bit, for good.
+	doubtedBits = 1 << 16
 )
 
 // wayOf returns the key that holds the caller's end of a tunnel, or nil for a direct connection.
@@ -54,10 +57,32 @@ func (p *proofs) drawNonce(s step) []byte {
 	return nonce
 }
 
-// knocks remembers the latest well-stamped knocks of one key.
+// knocks remembers the latest well-stamped knocks of one key, and its doubtful ones.
 type knocks struct {
 	mu     sync.Mutex
 	stamps [][stampSize]byte // oldest first
+
+	doubted *[doubtedBits / 8]byte // nil until the first
+}
+
+// judge notes on s what to think of the knock that has just been checked there.
+func (k *knocks) judge(s *socket, exchange *proofs) {
+	s.doubtful = k.doubts(s, exchange)
+	s.repeated = s.doubtful && k.doubtedBefore(exchange.nonces)
+}
+
+// doubtedBefore remembers a doubtful knock. It may take a new one for an old one, but never the other way round.
+func (k *knocks) doubtedBefore(nonce []byte) bool {
+	bit := binary.BigEndian.Uint32(nonce) % doubtedBits // only the key's holder can choose a nonce
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.doubted == nil {
+		k.doubted = new([doubtedBits / 8]byte)
+	}
+	at, mask := &k.doubted[bit/8], byte(1)<<(bit%8)
+	before := *at&mask != 0
+	*at |= mask
+	return before
 }
 
 // doubts reports whether the knock that has just been checked on s may be a repeat.

@@ -3,6 +3,7 @@ package p2p
 import (
 	"bytes"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -11,7 +12,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tunnel"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // overheard is a connection whose first bytes somebody else keeps.
@@ -121,8 +121,32 @@ func TestACallerWithNoGoodStampLinks(t *testing.T) {
 
 func TestRepeatedKnocksEvictNoCallerWithoutAGoodStamp(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "C23", `the real caller fails`)
 	if err := callUnstamped(t, maxClients+1); err != nil {
 		t.Errorf("the real caller fails: %v", err)
+	}
+}
+
+// The attacker goes round more knocks than we keep stamps, in the hope that we forget the first ones.
+func TestOverheardKnocksServeOnceHoweverManyThereAre(t *testing.T) {
+	var seen knocks
+	callers := room{capacity: maxLinks}
+	knock := func(number uint16) (evicted *bool) {
+		nonce := make([]byte, nonceSize)
+		binary.BigEndian.PutUint16(nonce[2:], number)
+		s, evicted := &socket{Conn: cameFrom{remote: &net.TCPAddr{}}}, new(bool)
+		seen.judge(s, &proofs{other: peerTwo(1), nonces: nonce})
+		callers.enterAs(s, number, func() { *evicted = true })
+		return evicted
+	}
+	const overheard = 10 * knocksRemembered
+	goRound := func() {
+		for number := range uint16(overheard) {
+			knock(number)
+		}
+	}
+	goRound()
+	evicted := knock(overheard)
+	if goRound(); *evicted {
+		t.Error("the real caller has lost its place")
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 // room bounds a set of inbound connections: those of strangers, of one peer, or of the clients of one key or pool.
 // A connection can be evicted only by another in the same room.
-// The doubtful connections and the others are each sure of half the room.
+// The doubtful connections and the others are each sure of half the room. Of the doubtful, the repeated go first.
 type room struct {
 	mu        sync.Mutex
 	capacity  int
@@ -27,6 +27,8 @@ type occupant struct {
 	group   group
 	ofGroup *int // how many occupants are of that group
 	evict   func()
+
+	repeated bool
 }
 
 func (r *room) resize(capacity int) {
@@ -53,12 +55,15 @@ func (r *room) enterAs(s *socket, name any, evict func()) {
 		r.byGroup[group] = new(int)
 	}
 	*r.byGroup[group]++
-	r.occupants = append(r.occupants, occupant{s, group, r.byGroup[group], evict})
+	r.occupants = append(r.occupants, occupant{s, group, r.byGroup[group], evict, s.repeated})
 	if len(r.occupants) > r.capacity {
 		mostAreDoubtful := 2*r.doubtful > len(r.occupants)
 		weight := func(o occupant) int {
 			if o.group.doubtful != mostAreDoubtful {
 				return 0
+			}
+			if o.repeated {
+				return len(r.occupants) + *o.ofGroup
 			}
 			return *o.ofGroup
 		}

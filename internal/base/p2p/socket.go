@@ -16,6 +16,7 @@ type socket struct {
 	relayed       bool
 	trusted       bool
 	doubtful      bool // its knock may be a repeat, and its caller has not confirmed it yet
+	repeated      bool // it is doubtful, and its knock seems to have come before
 	readUntrusted int  // bytes read before it was trusted
 
 	closed atomic.Bool
