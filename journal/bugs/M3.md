@@ -12,7 +12,7 @@ That was not enough. One key that had twelve operators send it all they could ma
 So the relay echoes a mark after each 32 KiB, and we write only a window beyond the last echo. The window shrinks from 1 MiB to 32 KiB while marks come back 200 ms late. That vote now takes under 0.5 s.
 
 **Cost.** An operator sends 1.75 MiB a second through one relay, where it sent 2, after a burst of 14 MiB, where it had 16. It sends at most 1 MiB in a round trip to the relay.
-A line has the new message `mark`. A relay of an earlier build skips it, and then there is no window. When a flood begins, a vote can still wait behind that first MiB.
+A line has the new message `mark`. A relay of an earlier build skips it, and then there is no window. When a flood began, a vote could still wait behind that first MiB, until [M35](M35.md).
 
 **Tests.** `TestOneMemberCannotUseUpAnothersBudgetAtTheRelays` (`internal/lab/virtual`), `TestALiarThatRepeatsPacketsCostsACommitteeBehindNATNothing` (the same), `TestWhatOtherKeysHaveUsSendDelaysNoVote`, `TestAVoteIsNotHeldUpWhileTheRelaysBudgetIsShort`, `TestSeveralKeysThatFillAQueueLeaveRoomForAVote` (`internal/base/relay`), `TestAFloodOfSegmentsGetsFewAcknowledgementsAndShutsNoOtherRelay` (`internal/base/tunnel`).
 

@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tunnel"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // One operator of the pool writes to a hidden one through six relays, at a pace that each of them allows.
 func TestAnOperatorCannotFillAHiddenOperatorsDownlink(t *testing.T) {
-	known.Bug(t, "C27", `the relays passed on \d+ Mbit/s from one operator`)
 	const seconds, homeDownlink = 5, 50 // Mbit/s
 	inWorld(t, 8, func(w *world) {
 		relays := w.startRelays(0, 1, 2, 3, 4, 5)

@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tunnel"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // One key has forty operators send it all that they can. The vote comes before their windows have shrunk.
 func TestAVoteIsNotHeldUpWhenAFloodBegins(t *testing.T) {
-	known.Bug(t, "M35", `a vote took [1-9][0-9.]*s: <nil>`)
 	const senders = 40
 	inWorld(t, 3+senders, func(w *world) {
 		w.startRelays(0)
@@ -38,7 +36,6 @@ func TestAVoteIsNotHeldUpWhenAFloodBegins(t *testing.T) {
 
 // A hidden operator's downlink takes 8 Mbit/s. An operator of its pool sends it 1.6 MiB a second, which is within its budget.
 func TestAnOperatorCannotHoldUpVotesOnAHiddenOnesDownlink(t *testing.T) {
-	known.Bug(t, "C27", `a vote took [1-9][0-9.]*s`)
 	inWorld(t, 4, func(w *world) {
 		w.startRelays(0)
 		receiver, flooder, voter := w.rawLine(1, 0), w.rawLine(2, 0), w.rawLine(3, 0)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/splitkey/splitkey/internal/base/tunnel"
+	"github.com/splitkey/splitkey/internal/base/wait"
 )
 
 // A message on a line is its kind (1), its length (2) and its body. A reader skips a kind that it does not know.
@@ -24,6 +25,12 @@ const (
 	kindNote     byte = 7 // for Notes
 	kindPresent  byte = 8 // a key that was absent, and now has a line
 	kindMark     byte = 9 // the relay echoes it, with its body: see window
+
+	// A relay sends these only to a caller that has sent an empty kindRelayMark. An earlier build's sends none.
+	kindRelayMark byte = 10 // the caller echoes it, with its body
+	kindRoom      byte = 11 // how much the caller may have under way (4): see room.go
+
+	kindHold byte = 12 // a key, and of how many parts the relay is to pass on one (2): see downlink.go
 )
 
 const (
@@ -37,6 +44,8 @@ const (
 	queueRoom = 3 << 20
 	// batchSize is the most work that goes into one write, unless one message is more.
 	batchSize = 16 << 10
+	// urgentRoom is for the messages that wait for no window: the echoes of several full ones.
+	urgentRoom = 4 << 10
 	// writeTime is how long the other end may read nothing.
 	writeTime = 10 * time.Second
 	// A relay says when an absent key arrives, so the search for a dead peer costs next to nothing.
@@ -117,7 +126,7 @@ type line struct {
 	conn   *tls.Conn
 	wanted wantList      // at the relay's end
 	pace   *rate.Limiter // at the caller's end
-	window *window       // at the caller's end
+	window *window
 
 	*queues               // its mutex guards the fields below
 	place   *list.Element // among the waiting lines, while the queue has messages
@@ -125,6 +134,8 @@ type line struct {
 	lanes   []*lane       // the queue; the first has its turn
 	laneOf  map[Key]*lane
 	bytes   int
+	urgent  []byte // messages that go ahead of the queue
+	held    debts  // at the relay's end
 	writing bool
 	broken  bool
 	absent  map[Key]time.Time // at the caller's end: the keys that the relay has called absent, and when
@@ -134,7 +145,7 @@ type line struct {
 }
 
 func newLine(conn *tls.Conn, all *queues, ofKey *int) *line {
-	return &line{conn: conn, queues: all, ofKey: ofKey, absent: map[Key]time.Time{}}
+	return &line{conn: conn, window: newWindow(), queues: all, ofKey: ofKey, held: debts{}, absent: map[Key]time.Time{}}
 }
 
 func (l *line) ping() {
@@ -201,6 +212,23 @@ func (l *line) sendFor(cause Key, kind byte, parts ...[]byte) {
 		return
 	}
 	l.push(cause, message)
+	l.startWriter()
+}
+
+// sendAtOnce is send for a short message that must not wait for the window. If an echo did, each end could wait for the other.
+func (l *line) sendAtOnce(kind byte, parts ...[]byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.broken && len(l.urgent) < urgentRoom {
+		l.urgent = append(l.urgent, encodeMessage(kind, parts...)...)
+		l.window.hurried.Store(true)
+		wait.Signal(l.window.opened)
+		l.startWriter()
+	}
+}
+
+// startWriter needs l.mu held.
+func (l *line) startWriter() {
 	if !l.writing {
 		l.writing = true
 		go l.write()
@@ -212,7 +240,7 @@ func (l *line) write() {
 		if l.pace != nil {
 			_ = l.pace.WaitN(context.Background(), price) // a short wait, which cannot fail
 		}
-		if l.window != nil {
+		if price > 0 {
 			batch = append(batch, l.window.noteWrite(price)...)
 		}
 		_ = l.conn.SetWriteDeadline(time.Now().Add(writeTime)) // fails only if the write will too
@@ -224,16 +252,19 @@ func (l *line) write() {
 			l.mu.Unlock()
 			return
 		}
-		if l.window != nil {
-			l.window.awaitRoom()
-		}
+		l.window.awaitRoom()
 	}
 }
 
-// takeBatch returns nil if the queue is empty. The writer must then end.
+// takeBatch returns nil if the queue is empty. The writer must then end. Urgent messages go alone, and have no price.
 func (l *line) takeBatch() (batch []byte, price int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.urgent != nil {
+		batch, l.urgent = l.urgent, nil
+		l.window.hurried.Store(false)
+		return batch, 0
+	}
 	for len(l.lanes) > 0 {
 		next := l.lanes[0].messages[0]
 		more := priceOf(next[0], len(next)-headerSize)

@@ -25,6 +25,5 @@ func (s *server) takesFromReader(body []byte) bool {
 	s.mu.Lock()
 	g := s.guests[receiver.Key]
 	s.mu.Unlock()
-	const framing = 80 // of TLS, TCP and IP
 	return !ok || g == nil || g.fromReaders.AllowN(time.Now(), len(body)+framing)
 }

@@ -65,12 +65,13 @@ type Config struct {
 // Node is one process's part in relaying. It is safe for concurrent use.
 type Node struct {
 	Config
-	self    tunnel.Party
-	tunnels *tunnel.Endpoint
-	server  *server
-	roster  roster
-	reach   reach
-	changed chan struct{} // tells run to look at the roster again
+	self     tunnel.Party
+	tunnels  *tunnel.Endpoint
+	server   *server
+	roster   roster
+	reach    reach
+	downlink downlink
+	changed  chan struct{} // tells run to look at the roster again
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
@@ -84,6 +85,7 @@ func Start(cfg Config) *Node {
 	n.self = tunnel.Party{Key: Key(cfg.Caller.Key.Public().(ed25519.PublicKey)), Process: max(1, rand.Uint64())}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.server = newServer()
+	n.downlink.all = debts{}
 	n.roster.init()
 	n.reach.init()
 	n.tunnels = tunnel.NewEndpoint(tunnel.Config{

@@ -289,9 +289,9 @@ func (n *Node) runLine(c *candidate, operator Operator) {
 	if err == nil {
 		l := newLine(conn, new(queues), new(int))
 		l.pace = c.pace
-		l.window = newWindow()
 		keep := context.AfterFunc(n.ctx, l.hangUp)
 		l.send(kindAttach, binary.BigEndian.AppendUint64(nil, n.self.Process))
+		l.send(kindRelayMark)
 		n.setLine(c, l)
 		n.greet(l)
 		err = n.readLine(operator.Key, l)
@@ -391,6 +391,7 @@ func (r *roster) publish() {
 
 func (n *Node) readLine(relay Key, l *line) error {
 	work := rate.NewLimiter(allKeysFactor*workPerSecond, allKeysFactor*workBurst)
+	in := intake{brought: debts{}, held: debts{}}
 	for {
 		_ = l.conn.SetReadDeadline(time.Now().Add(n.silenceTime())) // fails only if the read will too
 		kind, body, err := readMessage(n.ctx, l.conn, work)
@@ -401,12 +402,19 @@ func (n *Node) readLine(relay Key, l *line) error {
 		case kindPacket:
 			sender, packet, ok := splitParty(body)
 			if ok {
+				n.count(l, in, sender.Key, packet)
 				n.tunnels.Receive(relay, sender, packet)
 			}
 		case kindPing:
 			l.noteEcho()
 		case kindMark:
 			l.window.noteEcho(body)
+		case kindRelayMark:
+			if len(body) == markSize {
+				l.sendAtOnce(kindRelayMark, body)
+			}
+		case kindRoom:
+			l.window.noteRoom(body)
 		case kindAbsent:
 			if len(body) == len(Key{}) {
 				l.noteAbsent(Key(body))

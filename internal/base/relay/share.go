@@ -82,11 +82,8 @@ func (s *share) WaitN(ctx context.Context, price int) error {
 }
 
 // budgetOf returns the shortest of some pools' queues for the budget of all keys. One key of each pool waits at a
-// time, so the pools get equal parts, however many keys one has made up. Keys that are no operators' are of pool zero.
+// time, so the pools get equal parts, however many keys one has made up.
 func (s *server) budgetOf(pools [][32]byte) budget {
-	if len(pools) == 0 {
-		pools = [][32]byte{{}}
-	}
 	var budgets []*inTurn
 	for _, pool := range pools {
 		b, _ := s.byPool.LoadOrStore(pool, newInTurn(s.work))
