@@ -11,7 +11,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/tunnel"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // Whoever holds the reader key sends on several lines. An operator's block must still go through at full speed.
@@ -70,7 +69,6 @@ func TestAProbeTellsNothingOfAnAddressWithNoOperator(t *testing.T) {
 
 // A pool lists an address in our own network first, and its own second. It notes when our call comes.
 func TestTheTimeOfACallTellsNothingOfTheAddressBeforeIt(t *testing.T) {
-	known.Bug(t, "T17", `the pool's address was called after`)
 	timeWith := func(isThere bool) (took time.Duration) {
 		inWorld(t, 2, func(w *world) {
 			w.wires.Shut(netip.MustParseAddr("192.168.0.1"), !isThere)

@@ -95,6 +95,7 @@ func (n *Node) SetAddresses(addresses []string, moved bool) {
 	if !slices.Equal(addresses, r.addresses) {
 		r.last = Reach{}
 	}
+	n.scouting.isLocal.Store(isLoopback(addresses))
 	r.addresses = addresses
 	r.moved = moved
 	n.reviewHidden()

@@ -67,6 +67,7 @@ type Node struct {
 	Config
 	self     tunnel.Party
 	tunnels  *tunnel.Endpoint
+	scouting *scouting
 	server   *server
 	roster   roster
 	reach    reach
@@ -78,12 +79,16 @@ type Node struct {
 	workers sync.WaitGroup
 }
 
-// Start returns a Node that knows no pool yet.
+// Start returns a Node that knows no pool yet. An operator's links must dial through the Node's Sockets: see scouting.
 func Start(cfg Config) *Node {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	n := &Node{Config: cfg, changed: make(chan struct{}, 1)}
 	n.self = tunnel.Party{Key: Key(cfg.Caller.Key.Public().(ed25519.PublicKey)), Process: max(1, rand.Uint64())}
 	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.scouting = newScouting(n.ctx, cfg.Sockets)
+	if n.isOperator() {
+		n.Sockets = n.scouting
+	}
 	n.server = newServer()
 	n.downlink.all = debts{}
 	n.roster.init()
