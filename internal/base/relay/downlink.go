@@ -16,9 +16,10 @@ const (
 	downlinkBurst = workBurst / downlinkPerSecond * time.Second
 	// unspokenParts is what a relay assumes of an earlier build, which holds no key itself.
 	unspokenParts = 3
-	// maxDebtors is how many keys one line keeps count of.
-	maxDebtors = 64
-	holdSize   = len(Key{}) + 2
+	// One line keeps count of so many keys, and all lines together of so many.
+	maxDebtors      = 64
+	maxDebtorsOfAll = 1024
+	holdSize        = len(Key{}) + 2
 	// framing is what TLS, TCP and IP add to a packet.
 	framing = 80
 )
@@ -57,10 +58,24 @@ func (d debts) take(key Key, packet []byte, parts, most int) bool {
 	return true
 }
 
-// downlink is the count of what all our lines bring.
-type downlink struct {
+// ledger is the count of what all our lines bring from each key, or take to it.
+type ledger struct {
 	mu  sync.Mutex
 	all debts
+}
+
+func (l *ledger) take(key Key, packet []byte) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.all.take(key, packet, 1, maxDebtorsOfAll)
+}
+
+// pause returns how long our next long segment to a key should wait. So we stay a little short of being held, which
+// loses packets.
+func (l *ledger) pause(key Key) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(time.Until(l.all[key].paid), downlinkBurst*7/8) - downlinkBurst*7/8
 }
 
 // intake is the count of what one of our lines brings. It belongs to the line's reader.
@@ -72,9 +87,7 @@ type intake struct {
 // count notes a packet that a line has brought, and tells the relay if the sender has had enough.
 func (n *Node) count(l *line, in intake, sender Key, packet []byte) {
 	parts := max(len(n.roster.Relays()), 1)
-	n.downlink.mu.Lock()
-	withinAll := n.downlink.all.take(sender, packet, 1, parts*maxDebtors)
-	n.downlink.mu.Unlock()
+	withinAll := n.roster.received.take(sender, packet)
 	if in.brought.take(sender, packet, parts, maxDebtors) || withinAll || in.held.owes(sender) {
 		return
 	}

@@ -71,7 +71,6 @@ type Node struct {
 	server   *server
 	roster   roster
 	reach    reach
-	downlink downlink
 	changed  chan struct{} // tells run to look at the roster again
 
 	ctx     context.Context // ends at Close
@@ -90,7 +89,6 @@ func Start(cfg Config) *Node {
 		n.Sockets = n.scouting
 	}
 	n.server = newServer()
-	n.downlink.all = debts{}
 	n.roster.init()
 	n.reach.init()
 	n.tunnels = tunnel.NewEndpoint(tunnel.Config{
@@ -98,6 +96,7 @@ func Start(cfg Config) *Node {
 		Process:  n.self.Process,
 		Carrier:  &n.roster,
 		Timeout:  cfg.Timeout,
+		Pause:    n.roster.sent.pause,
 		Knows:    cfg.Admits,
 	})
 	n.workers.Go(n.keepLines)

@@ -200,7 +200,6 @@ func TestARelayNamesTheSenderAndBoundsItsWork(t *testing.T) {
 		flooder := w.rawLine(2, 0)
 		bystander := w.rawLine(3, 0)
 		to := encodeParty(tunnel.Party{Key: w.key(1), Process: 1})
-		must(victim.Write(encodeMessage(kindRelayMark))) // or the relay would hold the flooder back for the victim's sake
 		go func() {
 			message := encodeMessage(kindPacket, to, make([]byte, tunnel.MaxPacket))
 			for err := error(nil); err == nil; {

@@ -48,7 +48,8 @@ func (n *Node) roomFor(key Key, g *guest) []byte {
 	if g.isBusy() {
 		rivals = c.busy
 	}
-	all := int(max(n.server.work.Tokens(), 0) + roomTime.Seconds()*allKeysFactor*workPerSecond)
+	// Only half of what is saved: the callers that had their echoes earlier have been promised more.
+	all := int(max(n.server.work.Tokens(), 0)/2 + roomTime.Seconds()*allKeysFactor*workPerSecond)
 	room := 0
 	for _, pool := range n.poolsOrZero(key) {
 		room = max(room, all/max(len(rivals), 1)/max(rivals[pool], 1))

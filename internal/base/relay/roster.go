@@ -53,6 +53,8 @@ type roster struct {
 	known    atomic.Bool               // there are candidates
 	complete atomic.Bool               // every candidate that we need has been tried
 
+	sent, received ledger
+
 	mu         sync.Mutex
 	rankings   []ranking // two for each pool
 	candidates map[Key]*candidate
@@ -80,7 +82,10 @@ type candidate struct {
 	neededAt  time.Time
 }
 
-func (r *roster) init() { r.live.Store(&liveLines{}) }
+func (r *roster) init() {
+	r.live.Store(&liveLines{})
+	r.sent.all, r.received.all = debts{}, debts{}
+}
 
 // Relays implements tunnel.Carrier.
 func (r *roster) Relays() []Key { return r.live.Load().relays }
@@ -95,6 +100,7 @@ func (r *roster) Lacks(relay, key Key) bool {
 func (r *roster) Send(relay Key, to tunnel.Party, packet []byte) {
 	l := r.live.Load().byRelay[relay]
 	if l != nil {
+		r.sent.take(to.Key, packet)
 		l.sendFor(to.Key, kindPacket, encodeParty(to), packet)
 	}
 }

@@ -169,3 +169,19 @@ func TestVotesOfFarSendersAreNotHeldUpWhenAFloodBegins(t *testing.T) {
 		}
 	})
 }
+
+// The flood goes to nobody, so only the budget of its key bounds it. The ping behind it shows when it has been read.
+func TestARelayReadsOneKeyNoFasterThanItsBudget(t *testing.T) {
+	const seconds = 5
+	inWorld(t, 3, func(w *world) {
+		w.startRelays(0)
+		flooder := w.rawLine(1, 0)
+		message := encodeMessage(kindPacket, encodeParty(tunnel.Party{Key: w.key(2), Process: 1}), make([]byte, tunnel.MaxPacket))
+		began := time.Now()
+		must(flooder.Write(bytes.Repeat(message, (workBurst+seconds*workPerSecond)/(len(message)-headerSize)+1)))
+		must(flooder.Write(encodeMessage(kindPing)))
+		if _, _, err := readMessage(w.Context(), flooder); err != nil || time.Since(began) < seconds*time.Second {
+			w.Errorf("it was read within %v: %v", time.Since(began), err)
+		}
+	})
+}
