@@ -1,14 +1,22 @@
 # C27: One operator of a pool can fill a hidden operator's downlink
 
-**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). It is what the fix of [M31](M31.md) leaves.
+**Status.** Fixed. It was what the fix of [M31](M31.md) left.
 
-**How it showed.** Six relays together passed on 75 Mbit/s from one operator to a hidden one, which was all that it sent. By calculation, twelve allow 200 Mbit/s. The lab limits no downlink, so no miss was measured.
-Breaks P66 of [the promises](../evidence/promises.md). By reading, the sender need not share a committee with its victim, and may be retired.
+**How it showed.** Six relays together passed on 75 Mbit/s from one operator to a hidden one, which was all that it sent. With a reader of 8 Mbit/s, and 1.6 MiB a second from one key through one relay, another key's vote took 4.2 s.
+Breaks P66 of [the promises](../evidence/promises.md).
 
-**Cause.** Each relay allows a key 2 MiB a second, since a fellow's block needs that. No relay knows what the others pass on, or what the hidden operator wants.
+**Cause.** Each relay allowed a key 2 MiB a second, and none knew what the others passed on. And the keys took turns only in the relay's own queue, while the waiting happened in the network.
 
-**Lead.** Not tried: a hidden operator tells its relays how much it takes from a key. That is a new message.
+**Fix.** The hidden operator counts: a key may send it 1 MiB a second through all relays together, after a burst of 16. Beyond that, it has each relay that brought more than an equal part *hold* the key to that part. An honest sender stays a little below, and loses no packet.
+A relay now has a window towards the caller, as [M3](M3.md) gave the caller. It begins at 64 KiB after each pause, and doubles in a round trip. So the waiting happens in its lanes.
+With two keys that flood 8 Mbit/s through six relays, a vote took 0.64 s at most. Through twelve it took 1.02 s at most, over 100 s.
 
-**Attacked.** With a reader of 8 Mbit/s in place of a downlink, and 1.6 MiB a second from one key through one relay, another key's vote took 4.2 s. That is how long the lab's buffers take to drain: the keys take turns only in the relay's own queue.
+**Cost.** Two new messages on a line. With two relays and a round trip of 100 ms to each end, 200 KiB take 0.2 s and 2 MiB 0.6 s, which is twice what they took. 12 MiB take 2.8 s, where they took 2.3.
+32 MiB take 19 s, where they took 2 to 6. A sender of an earlier build does not stay below the bound, and loses packets: with no such pause, 32 MiB took 20 to 47 s.
+A relay that floods in an honest key's name can bring that key down to the other relays' parts.
 
-**Tests.** Marked as expected to fail: `TestAnOperatorCannotFillAHiddenOperatorsDownlink` and `TestAnOperatorCannotHoldUpVotesOnAHiddenOnesDownlink` (`internal/base/relay`).
+**Limits.** A burst is as large as a fellow's blocks, and each further hostile key has a count of its own. So they can still keep a thin downlink busy, though votes cross it. A relay knows the operator's address, and can flood that with no help from us.
+A hidden operator of an earlier build says nothing. A relay holds each key to a third for it, which is 341 KiB a second after a burst of 5.3 MiB, and has no window: its votes can wait behind that burst. A relay of an earlier build holds nobody.
+
+**Tests.** `TestAnOperatorCannotFillAHiddenOperatorsDownlink`, `TestAnOperatorCannotHoldUpVotesOnAHiddenOnesDownlink` (whose receiver is as an earlier build's), `TestVotesCrossAThinDownlinkThroughoutAFlood`.
+`TestALyingRelayCannotHaveAKeysBlockHeldUp`, `TestAKeyThatIsHeldStillSendsAtItsRate` and `TestBlocksCrossInBothDirectionsAtOnce` bound the cost. All are in `internal/base/relay`, in virtual time.

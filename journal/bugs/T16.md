@@ -9,7 +9,7 @@
 **Fix.** An address at which no operator of our network says hello fails with the same words, after the time that a silent one takes.
 
 **Cost.** `pool plan` no longer says that a connection was refused, or that another program answers. The operator's own status still does. A failed check takes 2 s by default. A hello must come within that time, as on a link's first dial.
-The time of other calls still tells a little: [T17](T17.md).
+The time of other calls told a little too: [T17](T17.md).
 
 **Tests.** `TestAProbeTellsNothingOfAnAddressWithNoOperator` (`internal/base/relay`).
 

@@ -1,11 +1,17 @@
 # T17: A pool can time an operator's calls to learn which machines are in its network
 
-**Status.** Open. It is what remains of [T16](T16.md), and is listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed. It was what remained of [T16](T16.md).
 
-**How it showed.** A pool lists a made-up operator with an address in our own network first, and its own second. Our call for a line reaches the second at once if the first refuses, and 2 s later if the first is silent. The pool reads nothing that the machine says.
+**How it showed.** A pool lists a made-up operator with an address in our own network first, and its own second. Our call for a line reached the second at once if the first refused, and 2 s later if the first was silent.
 
-**Cause.** The lines and the links try a record's addresses in turn, and go on as soon as one has failed.
+**Cause.** Lines, links and calls all go on as soon as a dial has failed, and choose their next pause by how it failed.
 
-**Lead.** Fixed times between the addresses are not enough, since the next try also follows the end of the last. To call no private address would end it, but pools inside one network need those, so it takes a setting. No fix was tried.
+**Fix.** It lies below all of them, in the dial. An address is *near* if it is private, or on the subnet of one of our interfaces. A near address is silent to every caller until an operator has said hello there to a *scout*, a connection that sends nothing.
+We look a name up ourselves, and treat each of its IP addresses so. The operator's own status still says what the scout met.
 
-**Tests.** Marked as expected to fail: `TestTheTimeOfACallTellsNothingOfTheAddressBeforeIt` (`internal/base/relay`).
+**Cost.** One more connection to each near operator after a start. A near address with no operator is scouted four times a second while somebody dials it. Until its first hello, a refusal there costs a dial's whole time.
+
+**Limits.** A pool can still tell where in our network a Splitkey operator runs. A public address on another subnet is not near, even if only we can reach it.
+An operator whose own addresses are all loopback ones has its pools on its own machine, and does not scout there.
+
+**Tests.** `TestTheTimeOfACallTellsNothingOfTheAddressBeforeIt`, `TestANearAddressIsSilentUntilAnOperatorHasAnsweredThere`, `TestTheTimeOfACallTellsNothingOfANamesOtherAddress` (`internal/base/relay`).
