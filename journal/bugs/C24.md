@@ -12,3 +12,6 @@ A copy that only grew while it fetched such a branch gave the same advice, once.
 **Cost.** None. A copy on the losing side of a real fork, whose other side has grown by over 32 MiB before its takeover, must still be moved aside. Nothing but a takeover may drop entries.
 
 **Tests.** `TestACopyThatIsFarBehindTwoTakeoversFollowsBoth`, `TestACopyThatGrowsWhileItFetchesABranchFollowsIt`.
+
+**Attacked.** By running, and nothing was found. A copy follows three takeovers from four heights, with and without an entry to drop, wherever its branch fills (`TestACopyFollowsThreeTakeoversWhereverItsBranchFills`).
+By reading: a part hangs by its digests on a takeover that was verified, and each entry is checked before any is saved.

@@ -12,3 +12,5 @@
 `pool status` does not show such a liar: the next change does.
 
 **Tests.** `TestALiarThatAnswersCanBeSaidToBeGone`, and a mutant.
+
+**Attacked.** By running, and nothing was found. The liar also claimed to lack an honest witness, and one that does not exist. `pool gone` with the honest name failed, and let nobody vote. With the liar's name the log went on (`TestALiarThatBlamesAnHonestWitnessIsNotExcusedByIt`).

@@ -11,3 +11,6 @@
 **Cost.** With forty operators that flood one relay, a vote takes up to 0.7 s, where it took up to 0.5. With twelve it takes what it did.
 
 **Tests.** `TestALineWhoseRouteGrowsLongerKeepsItsWindow` (`internal/base/relay`), and the mutant `window-keeps-the-old-route`.
+
+**Attacked.** By running, and nothing was found. A lone mark can raise the quickest time again and again, so a lasting flood might pass for a longer route.
+With forty senders the worst vote of each 10 s stayed at 0.6 s for 50 s. With twelve relays' windows on one thin downlink it stayed at about a second for 100 s. Both runs had the fixes of [M35](M35.md) and [C27](C27.md).

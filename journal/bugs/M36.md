@@ -12,3 +12,5 @@ The simulation has an alarm of its own, which still sleeps on.
 **Cost.** An idle operator reads its clocks four times a second.
 
 **Tests.** `TestTheAlarmRingsOnTimeOrSoonAfterTheWallClockIsSet` (`internal/node/operator`). No test resumes a real snapshot.
+
+**Attacked.** By running. The alarm missed a step that came while the loop was at work: [M73](M73.md).

@@ -14,3 +14,5 @@ So a thief of the old key that can write the store could withhold a deposit, or 
 **Limits.** `--read-only`, and a folder with no hot key, still go by the store's log. And what a thief has sealed before the change is signed anew with the rest.
 
 **Tests.** `TestTheSealOfAReplacedHotKeyIsNotBelieved` failed before the fix.
+
+**Attacked.** By running, and nothing was found. With the old key's seal put back, a command caught up with the log, and the key was changed once more. Neither signed the old notes anew (`TestTheSealOfAReplacedHotKeyIsNotSignedAnew`).

@@ -11,6 +11,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/tunnel"
+	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // Whoever holds the reader key sends on several lines. An operator's block must still go through at full speed.
@@ -142,5 +143,22 @@ func TestAReaderIsLimitedThoughItsLineIsOlderThanThePool(t *testing.T) {
 		if got := relay.Status().Forwarded; got == 0 || got > readersBurst+readersPerSecond {
 			w.Errorf("the relay passed on %d KiB at once", got>>10)
 		}
+	})
+}
+
+// Every relay that a hidden operator chooses answers pings, and relays nothing. Two honest ones come after them.
+func TestRelaysThatRelayNothingMakeRoomForOthers(t *testing.T) {
+	known.Bug(t, "M72", `it does not answer through our relays`)
+	inWorld(t, 20, func(w *world) {
+		for i := range linesWanted(20) {
+			w.pool.Operators[i].Arrival = 1 + i
+		}
+		for i := range linesWanted(20) + seniorLines {
+			w.startWith(i, func(n *Node) p2p.Relays { return onlyEchoes{n} })
+		}
+		w.startRelays(16, 17)
+		a, b := w.start(18, true), w.start(19, true)
+		go func() { _, _ = b.Dial(b.ctx, a.self.Key[:]) }() // as two members do, each calls the other
+		w.meet(a, b)
 	})
 }

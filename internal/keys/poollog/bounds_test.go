@@ -119,3 +119,33 @@ func TestACopyThatGrowsWhileItFetchesABranchFollowsIt(t *testing.T) {
 		}
 	})
 }
+
+// The branch fills at every offer in turn, wherever the copy has left off, and with or without entries that are dropped.
+func TestACopyFollowsThreeTakeoversWhereverItsBranchFills(t *testing.T) {
+	source := newReplica(t)
+	for range 3 {
+		for range 3 {
+			source.order(Order{Vouch: &Vouch{}})
+		}
+		source.now = source.now.Add(time.Second)
+		source.must(source.Offer([]Decided{source.takeoverAfter(&source.Entries()[source.Head().Height-1].Entry)}))
+	}
+	for _, has := range []int{1, 3, 5, 7} {
+		for fullAt := range 10 {
+			r := newReplica(t)
+			r.must(r.Offer(source.Entries()[:has]))
+			if has%4 == 3 { // the next entry is a takeover
+				r.order(Order{Vouch: &Vouch{Epoch: 1}})
+			}
+			for offers := 0; r.Head() != source.Head() && offers < 100; offers++ {
+				if offers == fullAt {
+					r.FillBranch()
+				}
+				r.must(r.Offer(source.After(r.Head(), 1)))
+			}
+			if r.Head() != source.Head() {
+				t.Errorf("from entry %d, and full at offer %d, it has come to %+v", has, fullAt, r.Head())
+			}
+		}
+	}
+}

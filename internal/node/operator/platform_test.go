@@ -34,3 +34,22 @@ func TestTheAlarmRingsOnTimeOrSoonAfterTheWallClockIsSet(t *testing.T) {
 		})
 	}
 }
+
+// The loop has read the clocks, and is at work, when the wall clock is set. Its alarm goes by what it has read.
+func TestTheAlarmRingsSoonIfTheWallClockWasSetJustBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ahead time.Duration
+		began := time.Now()
+		p := newPlatform(t.Context(), Seams{
+			Now:       func() time.Time { return time.Now().Add(ahead) },
+			Monotonic: func() time.Duration { return time.Since(began) },
+		})
+		err := p.run(func() {
+			ahead = 8 * time.Second
+			p.SetAlarm(9*time.Second, p.stop)
+		})
+		if took := time.Since(began); err != nil || took > longestNap {
+			t.Errorf("the alarm rang after %v: %v", took, err)
+		}
+	})
+}

@@ -76,3 +76,37 @@ func TestTheSealOfAReplacedHotKeyIsNotBelieved(t *testing.T) {
 		}
 	})
 }
+
+// A command that catches up with the log must not sign the old key's notes anew.
+func TestTheSealOfAReplacedHotKeyIsNotSignedAnew(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.create(four)
+		sealedByTheOldKey := w.store()
+		must(w.pool.ReplaceHotKey(w.Context(), vault.Light))
+		w.restoreFolder(sealedByTheOldKey)
+		falsify(w, four, keyapi.Survey, func(_ id, _ tbls.PublicKey, h *keyapi.Holding) { h.Unindexed = true })
+		w.ok(w.pool.SetDelay(w.Context(), 2*poolDelay))
+		must(w.pool.ReplaceHotKey(w.Context(), vault.Light))
+		w.reopen(w.store())
+		if needs := w.status().Validators[0].Needs; needs != coordinator.NeedsDeposit {
+			w.Errorf("it needs %q", needs)
+		}
+	})
+}
+
+// The new hot key believes no seal, and some members have lost their shares, or all.
+func TestAChangeOfTheHotKeyLetsNoKeyWithADepositBeDiscarded(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.create(four)
+		sealedByTheOldKey := w.store()
+		must(w.pool.ReplaceHotKey(w.Context(), vault.Light))
+		w.restoreFolder(sealedByTheOldKey)
+		for _, m := range four {
+			w.nodes[m].change(func(c *sharedb.Contents) { clear(c.Validators) })
+			if count := must(w.pool.Discard(w.Context())); count > 0 {
+				w.Errorf("%d members have lost it, and it is given up", m)
+			}
+			w.reopen(w.store())
+		}
+	})
+}
