@@ -15,3 +15,4 @@ A copy that only grew while it fetched such a branch gave the same advice, once.
 
 **Attacked.** By running, and nothing was found. A copy follows three takeovers from four heights, with and without an entry to drop, wherever its branch fills (`TestACopyFollowsThreeTakeoversWhereverItsBranchFills`).
 By reading: a part hangs by its digests on a takeover that was verified, and each entry is checked before any is saved.
+With the fix taken out, its tests fail.

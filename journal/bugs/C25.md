@@ -14,3 +14,4 @@
 **Tests.** `TestALiarThatAnswersCanBeSaidToBeGone`, and a mutant.
 
 **Attacked.** By running, and nothing was found. The liar also claimed to lack an honest witness, and one that does not exist. `pool gone` with the honest name failed, and let nobody vote. With the liar's name the log went on (`TestALiarThatBlamesAnHonestWitnessIsNotExcusedByIt`).
+With the fix taken out, its tests fail.

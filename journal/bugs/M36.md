@@ -14,3 +14,4 @@ The simulation has an alarm of its own, which still sleeps on.
 **Tests.** `TestTheAlarmRingsOnTimeOrSoonAfterTheWallClockIsSet` (`internal/node/operator`). No test resumes a real snapshot.
 
 **Attacked.** By running. The alarm missed a step that came while the loop was at work: [M73](M73.md).
+With the fix taken out, its tests fail.

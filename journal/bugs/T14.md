@@ -14,3 +14,4 @@
 
 **Attacked.** By running, and nothing was found. The hot key was changed, the store was put back, and one member after another lost its share: no key was given up (`TestAChangeOfTheHotKeyLetsNoKeyWithADepositBeDiscarded`).
 A store from before the deposit, which has no row, was not tried.
+With the fix taken out, its tests fail.

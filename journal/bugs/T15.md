@@ -16,3 +16,4 @@ So a thief of the old key that can write the store could withhold a deposit, or 
 **Tests.** `TestTheSealOfAReplacedHotKeyIsNotBelieved` failed before the fix.
 
 **Attacked.** By running, and nothing was found. With the old key's seal put back, a command caught up with the log, and the key was changed once more. Neither signed the old notes anew (`TestTheSealOfAReplacedHotKeyIsNotSignedAnew`).
+With the fix taken out, its tests fail.

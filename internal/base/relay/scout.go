@@ -69,6 +69,15 @@ func (s *scouting) Dial(ctx context.Context, address string) (net.Conn, error) {
 	return s.dialFirst(ctx, targets[:min(len(targets), maxIPs)])
 }
 
+// ListenUDP implements sockets.UDPNetwork. Datagrams go only to a peer that has a link.
+func (s *scouting) ListenUDP(address string) (sockets.UDP, error) {
+	network, carriesUDP := s.Network.(sockets.UDPNetwork)
+	if !carriesUDP {
+		return nil, errors.ErrUnsupported
+	}
+	return network.ListenUDP(address)
+}
+
 // dialFirst returns the first connection that any target takes.
 func (s *scouting) dialFirst(ctx context.Context, targets []netip.AddrPort) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
