@@ -14,3 +14,4 @@
 
 **Attacked.** By running, and nothing was found. A lone mark can raise the quickest time again and again, so a lasting flood might pass for a longer route.
 With forty senders the worst vote of each 10 s stayed at 0.6 s for 50 s. With twelve relays' windows on one thin downlink it stayed at about a second for 100 s. Both runs had the fixes of [M35](M35.md) and [C27](C27.md).
+With the fix taken out its test fails, and a tunnel on the slow line can give up.

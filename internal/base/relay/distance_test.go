@@ -69,7 +69,10 @@ func (w *world) connect(from, to *Node) (send func(size int) time.Duration) {
 	return func(size int) time.Duration {
 		began := time.Now()
 		go func() { _, _ = out.Write(make([]byte, size)) }()
-		must(io.CopyN(io.Discard, in, int64(size)))
+		_ = in.SetReadDeadline(began.Add(10 * time.Minute)) // a sender that gives up tells us nothing
+		if _, err := io.CopyN(io.Discard, in, int64(size)); err != nil {
+			w.Fatal(err)
+		}
 		return time.Since(began)
 	}
 }
