@@ -43,6 +43,13 @@ type scout struct {
 	failure error // set before ended is closed
 }
 
+// silence is what a scout has met. Those words are for our own status, and have no cause that a caller could act on.
+type silence string
+
+const noAnswer silence = "no answer"
+
+func (s silence) Error() string { return string(s) }
+
 func newScouting(ctx context.Context, network sockets.Network) *scouting {
 	return &scouting{Network: network, ctx: ctx, scouts: map[netip.AddrPort]*scout{}}
 }
@@ -120,9 +127,9 @@ func (s *scouting) dialIP(ctx context.Context, at netip.AddrPort) (net.Conn, err
 	return s.Network.Dial(ctx, at.String())
 }
 
-// awaitOperator fails only when ctx ends. The error has words for our own status, and no cause that a caller could act on.
+// awaitOperator fails only when ctx ends.
 func (s *scouting) awaitOperator(ctx context.Context, at netip.AddrPort) error {
-	failure := errors.New("no answer")
+	failure := noAnswer
 	for {
 		sent := s.send(at)
 		select {
@@ -135,9 +142,9 @@ func (s *scouting) awaitOperator(ctx context.Context, at netip.AddrPort) error {
 		}
 		var ofSocket *net.OpError
 		if errors.As(sent.failure, &ofSocket) {
-			failure = errors.New(ofSocket.Err.Error())
+			failure = silence(ofSocket.Err.Error())
 		} else if !errors.Is(sent.failure, context.DeadlineExceeded) {
-			failure = errors.New(sent.failure.Error())
+			failure = silence(sent.failure.Error())
 		}
 		if !wait.Sleep(ctx, scoutPause) {
 			return failure

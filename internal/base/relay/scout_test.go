@@ -91,3 +91,20 @@ func TestAnOperatorOnThisMachineIsFoundByName(t *testing.T) {
 	s := newScouting(t.Context(), sockets.TCP)
 	_ = must(s.Dial(t.Context(), "localhost:"+port)).Close()
 }
+
+// A witness that cannot reach the others tells the pool why.
+func TestTheWordsOfAFailedVisitTellNothingOfANearAddress(t *testing.T) {
+	words := map[string]bool{}
+	for _, isThere := range []bool{true, false} {
+		inWorld(t, 2, func(w *world) {
+			w.wires.Shut(ipOf(1), !isThere)
+			ctx, cancel := context.WithTimeout(w.Context(), testTimeout/2)
+			defer cancel()
+			_, err := w.start(0, true).Visit(ctx, w.pool.Operators[1], nil)
+			words[err.Error()] = true
+		})
+	}
+	if len(words) > 1 {
+		t.Errorf("it says %v", words)
+	}
+}
