@@ -1,6 +1,7 @@
 # S21: a witness's snapshot voted again until its own clocks showed that it was one
 
-**Status.** Open in part. It is fixed for every snapshot that has lost over 10 s, and for a shorter one whose lost vote has reached a sound witness that it now hears.
+**Status.** Open in part. It is fixed for a snapshot of any age, if its clock stays behind by what it has lost, and the honest witnesses' clocks were within 2 s of each other.
+That leaves out the one entry with which the guardian takes a silent witness off.
 
 **How it showed.** A snapshot was resumed with both clocks standing where they stood, and prepared a second entry in one round. With a liar, that can fork the log, and a fork can let a key be imported twice.
 By reading, a restart with a clock that is behind did the same.
@@ -13,6 +14,13 @@ A witness saves a vote, calls the other witnesses with a signed telling of it, a
 - A telling that the witness has forgotten proves that it is a snapshot. That takes no clock, and a liar cannot forge it.
 - A clock that is over 10 s ahead of its own does not count towards the 2f. If it then has too few, it catches up as after a start.
 
+No clock shows a snapshot of under 10 s, so its lost vote must have reached a witness that it tells again (`excuses.go`, and `pause.go` of the model).
+
+- A vote waits for the echoes of all others. A second after 2f have answered, the witness excuses the rest, and does without them once 12 s have passed. A snapshot from before the excuse is then old enough for the clocks.
+- A later snapshot knows of the excuse. So f + 1 of the echoes must be from witnesses that it has not excused. If only that fails, it catches up as after a start.
+- An echo ends an excuse. That witness counts again once a later telling is confirmed, for which a witness tells of no vote about once a minute meanwhile.
+- Each witness saves what it is told ([S59](S59.md)).
+
 The beacon nodes' clocks were not used: a node often lies in the same snapshot, and a pool must vote before genesis.
 
 **Cost.**
@@ -20,17 +28,22 @@ The beacon nodes' clocks were not used: a node often lies in the same snapshot, 
 - One more step, `tell-vote`. Each of an entry's two votes waits for a round trip to 2f witnesses, and a command's first vote for a new call to them.
   In `mend-300-seats`, with 13 witnesses and round trips of up to 60 ms, an entry took 0.07 s before this fix, 0.5 to 1.2 s with a new call for each vote, and 0.2 to 0.5 s now. That was one run each, on four cores of a busy machine.
   There its keys took 52 s in the place of 40 s. Its test then failed before this fix as it did after, since a batch of handovers outlasted its epoch: 99.3% of the eligible duties landed before, and 98.5% after.
+- The first vote after a witness has died takes 13 s longer, and so does the first after each start beside it, unless the guardian has called it gone, or takes it off the witnesses with that very entry. Later votes take no longer.
+- Each vote waits for the slowest witness, for up to a second. A liar can take that second each time, and impose three pauses, and then one in two minutes.
+- If one witness has missed a vote, and another dies before the first is seen to be back, changes wait for the second or for `pool gone`. As a rule that is seen within a second of a restart, and within a minute of a cut.
 - Witnesses that the pool reaches, and that cannot call each other, do not vote. A command cannot carry the echoes, since it could keep them for a snapshot.
 - A witness whose clock is over 10 s slow does not vote. One that is so much fast counts as silent for the others.
 - A liar that shows a later clock, while another witness is out of reach, makes a witness catch up. If the liar then answers no challenge, that takes `pool gone`.
 - A witness of an earlier build says in its greeting that it has no such step. It counts as told, so that an upgrade does not stop the log. Beside it, the rule may show nothing.
 
-**What is left.** A votes with B and a liar while C is cut off. Within 10 s it goes back to a snapshot, B is cut off, and C is back. A, C and the liar see just what they would if B had died.
-So a rule with no clock must stop the vote for any dead witness: that is `tellsAll` in the model, which breaks `outlives_one`. It would end the standing rule beside a dead witness.
-A lead, not tried: pause for 10 s whenever a witness has to do without one that it told before, and never swap one for another without a start. A slow liar could then impose that pause on every other vote.
-Two copies of a witness that run side by side show each other up only at an honest witness that both reach. By reading, nothing shows a snapshot whose clock is slewed to the true time before its next vote, if no witness in reach was told.
+**What is left.** A votes with B and a liar while C is cut off, and so pauses. It goes back to a snapshot from before that, B is cut off, and C is back.
+If A's clock is then no more than 10 s behind C's, A, C and the liar see just what they would if B had died. That takes a clock at C that is over 2 s slow, or one at A that has made up for the lost time with no step and no stall, as by slewing.
+A rule with no clock must stop the vote for any dead witness: that is `tellsAll` in the model, which breaks `outlives_one`. A longer pause would bear more skew, and no slewing. It would also outlast a command's timeout of 15 s.
+The entry that takes a silent witness off has no pause, so for that entry a snapshot of under 10 s is enough, if that witness is back at once. With the pause, two tests of `pool replace` with real processes did not end within their runs.
+Two copies of a witness that run side by side show each other up only at an honest witness that both reach.
 
-**Tests.** `logkeeper/telling_test.go`, three mutants, and `TestVote` of the model. No real snapshot was resumed. `TestABriefSnapshotThatWasCutOffCatchesUpAgain` shows what is left, and is marked as expected to fail.
+**Tests.** `logkeeper/telling_test.go` and `excuses_test.go`, five mutants, and `TestVote` and `TestPause` of the model, at f = 1. No real snapshot was resumed.
+`TestABriefSnapshotThatWasCutOffCatchesUpAgain` shows what is left, and is marked as expected to fail: its snapshot's clock runs on during the pause.
 
 **Attacked.** Running found three faults, which are mended (`logkeeper/opencalls_test.go`, `logwriter/latevote_test.go`).
 

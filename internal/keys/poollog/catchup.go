@@ -81,6 +81,8 @@ type Start struct {
 	gone      map[manifest.Member]bool
 	raised    map[cluster.OperatorID]time.Time // until when each witness has used up its raises of our floor
 	told      tellings
+	excuses   map[manifest.Member]excuse
+	staying   []cluster.OperatorID // the witnesses that the entry of our last vote names, if it names any
 
 	caughtUp bool
 	blank    map[manifest.Member]bool // ourselves and those that have answered: see lostvotes.go
@@ -93,7 +95,7 @@ func NewStart(pool manifest.Digest, self manifest.Member, identity ed25519.Priva
 	_, _ = rand.Read(c.Nonce[:]) // never fails
 	c.Signature = manifest.Sign(identity, c.digest())
 	return &Start{
-		self: self, challenge: c, floor: c.Round, blank: map[manifest.Member]bool{},
+		self: self, challenge: c, floor: c.Round, blank: map[manifest.Member]bool{}, excuses: map[manifest.Member]excuse{},
 		answered: map[manifest.Member]bool{}, gone: map[manifest.Member]bool{}, raised: map[cluster.OperatorID]time.Time{},
 	}
 }

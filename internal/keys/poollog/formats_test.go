@@ -18,7 +18,7 @@ func TestSampleRecords(t *testing.T) {
 	samples.CheckFilled(t, challengeFormat)
 	samples.CheckFilled(t, answerFormat)
 	samples.CheckFilled(t, blankAnswerFormat)
-	samples.CheckFilled(t, tellingFormat)
+	samples.CheckFilled(t, TellingFormat)
 	samples.CheckFilled(t, stopFormat)
 	samples.CheckFilled(t, loggedImportFormat)
 	samples.CheckFilled(t, lastWordFormat)

@@ -14,7 +14,8 @@ import (
 // A witness that is resumed from a snapshot has lost votes, and nothing on its own machine need show that. This file has
 // rule 9, by which the other witnesses show it: they remember its last vote, and their clocks have gone on.
 
-var tellingFormat = codec.Define[Telling]("witness telling", 1)
+// TellingFormat is what a witness signs, and what the others save.
+var TellingFormat = codec.Define[Telling]("witness telling", 1)
 
 const (
 	// LongestLag is how far a witness's clock may be behind those of the others that it tells.
@@ -38,7 +39,7 @@ type Telling struct {
 
 func (t Telling) digest() manifest.Digest {
 	t.Signature = manifest.Signature{}
-	return manifest.Hash(tellingFormat, t)
+	return manifest.Hash(TellingFormat, t)
 }
 
 // Follows reports whether the witness knew of another of its tellings when it made this one.

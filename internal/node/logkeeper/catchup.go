@@ -89,8 +89,10 @@ func (p *pool) witness(log *poollog.Log) poollog.Witness {
 
 func (c call) answerChallenge(log *poollog.Log, challenge poollog.Challenge) (poollog.Answer, error) {
 	answer, err := c.witness(log).Answer(challenge)
-	if err == nil && slices.Contains(c.witness(log).Standing().Unheard, challenge.Witness) {
-		wait.Signal(c.catchUpDue) // that witness is back, and we lack its answer
+	w := c.witness(log)
+	isDoubted := w.Start.Doubted(log.State().Witnesses).Has(challenge.Witness)
+	if err == nil && (isDoubted || slices.Contains(w.Standing().Unheard, challenge.Witness)) {
+		wait.Signal(c.catchUpDue) // that witness is back, and we lack its answer or its echo
 	}
 	return answer, err
 }
@@ -128,6 +130,7 @@ func (p *pool) askWhenDue(ctx context.Context) {
 		select {
 		case <-p.askDue:
 			p.askWitnesses(ctx)
+			p.endDoubts(ctx)
 		case <-ctx.Done():
 			return
 		}

@@ -6,47 +6,20 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
-// A witness saves a vote, tells 2f other witnesses of it, and only then gives it: see poollog.Telling. A snapshot from
+// A witness saves a vote, tells the other witnesses of it, and only then gives it: see poollog.Telling. A snapshot from
 // before the saving must tell them anew, and a later one has the vote. We call them ourselves, since whoever carried
 // their echoes could keep those for a snapshot.
 
-// told has the last telling of each other witness. It is never saved, since after a start we catch up.
-type told struct {
-	mu   sync.Mutex
-	last map[manifest.Key]*poollog.Telling
-}
-
-// echo serves TellVote. It reads no log and takes no turn, so no vote waits for another.
-func (c call) echo(telling poollog.Telling) (poollog.Echo, error) {
-	isCaller := func(m manifest.Member) bool { return m.Identity == c.caller }
-	if c.served == nil || c.served.brief() == nil || !slices.ContainsFunc(c.served.brief().witnesses, isCaller) {
-		return poollog.Echo{}, errors.New("our log does not have the caller as a witness")
-	}
-	if !telling.IsBy(c.caller) || telling.Pool != c.pool {
-		return poollog.Echo{}, errors.New("the caller has not signed that telling for this pool")
-	}
-	t := &c.served.told
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	echo := telling.Echo(c.Now())
-	if last := t.last[c.caller]; last != nil && !telling.Follows(last) {
-		echo.Forgotten = last
-		return echo, nil
-	}
-	if t.last == nil {
-		t.last = map[manifest.Key]*poollog.Telling{}
-	}
-	t.last[c.caller] = &telling
-	return echo, nil
-}
+// lastEchoWait is how long the last witnesses get once enough have echoed, before we excuse them.
+const lastEchoWait = time.Second
 
 // answerWithVote is answer for the two steps of the vote.
 func answerWithVote[Q any](
@@ -63,87 +36,176 @@ func answerWithVote[Q any](
 	})
 }
 
+// telling is one on its way to the other witnesses.
+type telling struct {
+	poollog.Telling
+	start     *poollog.Start
+	witnesses manifest.Committee
+	others    []manifest.OperatorRecord
+	ofVote    bool
+}
+
+// newTelling is for a caller that holds the pool's lock, and has read the log once.
+func (p *pool) newTelling(vote poollog.Vote) *telling {
+	k, ours := p.keeper, p.summary.Load()
+	isSelf := func(witness manifest.OperatorRecord) bool { return witness.Member() == k.Self.Member() }
+	return &telling{
+		Telling: p.heard.Tell(vote, k.Identity, k.Now()), start: p.heard, witnesses: ours.witnesses,
+		others: slices.DeleteFunc(slices.Clone(ours.directory.witnesses), isSelf),
+	}
+}
+
 // vote returns the vote that cast has saved, once the others are told.
 func (p *pool) vote(ctx context.Context, cast func(*poollog.Log) (poollog.Vote, error)) (vote poollog.Vote, _ error) {
 	k := p.keeper
-	var start *poollog.Start
-	var telling poollog.Telling
-	var others []manifest.OperatorRecord
-	var needed int
+	p.voting.Add(1)
+	defer p.voting.Add(-1)
+	var t *telling
 	err := p.with(func(log *poollog.Log) (err error) {
 		if vote, err = cast(log); err != nil {
 			return err
 		}
-		state := log.State()
-		for _, m := range state.Witnesses {
-			if m != k.Self.Member() {
-				others = append(others, state.Operators[m.ID])
-			}
-		}
-		start, needed = p.heard, state.Witnesses.Threshold()-1
-		telling = start.Tell(vote, k.Identity, k.Now())
+		t = p.newTelling(vote)
+		t.ofVote = true
 		return nil
 	})
 	if err != nil || k.Dial == nil {
 		return vote, err
 	}
-	wentOnTo, err := p.tell(ctx, &telling, others, needed)
+	wentOnTo, err := p.tell(ctx, t)
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
-	case !start.IsLatest(&telling): // the echoes may show our own next telling, whose echoes show any loss
+	case !t.start.IsLatest(&t.Telling): // the echoes may show our own next telling, whose echoes show any loss
 		err = errors.New("we have been asked for another vote since")
 	case !wentOnTo.IsZero():
 		k.Log.Warn("we may have been resumed from a snapshot, so we hear the other witnesses before we vote again",
 			"pool", p.definition.Name, "reason", err)
 		p.startAfter(wentOnTo)
-	case err == nil && p.start() != start:
+	case err == nil && p.start() != t.start:
 		err = errors.New("we have stood still since we saved our vote, so we hear the other witnesses first")
 	case err == nil:
-		start.Confirm()
+		t.start.Confirm()
 		return vote, nil
 	}
 	return poollog.Vote{}, err
 }
 
+// endDoubts tells the others of no vote, if we have done without any of them. So we find those that are back, and can
+// then do without another. If it fails, the next vote finds out why.
+func (p *pool) endDoubts(ctx context.Context) {
+	ours := p.brief()
+	p.mu.Lock()
+	if ours == nil || len(p.start().Doubted(ours.witnesses)) == 0 || p.voting.Load() > 0 {
+		p.mu.Unlock()
+		return
+	}
+	t := p.newTelling(poollog.Vote{})
+	p.mu.Unlock()
+	_, err := p.tell(ctx, t)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err == nil && t.start.IsLatest(&t.Telling) {
+		t.start.Confirm()
+	}
+}
+
+// reply is what has come of telling one witness.
+type reply struct {
+	poollog.Echo
+	from manifest.OperatorRecord
+	err  error
+}
+
 // tell returns once enough others have taken a telling, and lets the calls to the rest go on. If the echoes show that
 // we may be a snapshot, it also returns the latest time at which we are known to have voted.
-func (p *pool) tell(
-	ctx context.Context, telling *poollog.Telling, others []manifest.OperatorRecord, needed int,
-) (wentOnTo time.Time, _ error) {
-	type reply struct {
-		poollog.Echo
-		from string
-		err  error
-	}
-	replies := make(chan reply, len(others))
-	for _, other := range others {
+func (p *pool) tell(ctx context.Context, t *telling) (wentOnTo time.Time, _ error) {
+	replies := make(chan reply, len(t.others))
+	for _, other := range t.others {
 		go func() {
-			echo, err := p.tellOne(ctx, other, telling)
-			replies <- reply{echo, other.Name, err}
+			echo, err := p.tellOne(ctx, other, &t.Telling)
+			replies <- reply{echo, other, err}
+			if err == nil && !t.isLagging(echo) {
+				p.endExcuse(t.start, other)
+			}
 		}()
 	}
 
+	var echoed manifest.Committee
 	var failures []string
-	for range others {
-		switch r := <-replies; {
-		case r.ShowsLoss(telling, p.keeper.Self.Identity):
-			return r.Forgotten.At.Time(), fmt.Errorf("%s knows of a vote of ours that we have lost", r.from)
-		case r.err != nil:
-			failures = append(failures, fmt.Sprintf("%s: %v", r.from, r.err))
-		case r.Clock > poollog.MomentOf(telling.At.Time().Add(poollog.LongestLag)):
-			// A liar could say so, and so this counts only if too few others say otherwise.
-			failures = append(failures, fmt.Sprintf("%s: its clock is ahead of ours, so check the clocks", r.from))
-			if r.Clock > poollog.MomentOf(p.keeper.Now().Add(poollog.LongestLag)) {
-				wentOnTo = telling.At.Time()
-			}
-		default:
-			if needed--; needed == 0 {
-				return time.Time{}, nil
+	var enoughAt time.Time
+	var due <-chan time.Time
+	for open := len(t.others); open > 0 || due != nil; {
+		select {
+		case <-ctx.Done():
+			return time.Time{}, ctx.Err()
+		case <-due:
+		case r := <-replies:
+			open--
+			switch {
+			case r.ShowsLoss(&t.Telling, p.keeper.Self.Identity):
+				return r.Forgotten.At.Time(), fmt.Errorf("%s knows of a vote of ours that we have lost", r.from.Name)
+			case r.err != nil:
+				failures = append(failures, fmt.Sprintf("%s: %v", r.from.Name, r.err))
+			case t.isLagging(r.Echo):
+				// A liar could say so, and so this counts only if too few others say otherwise.
+				failures = append(failures, fmt.Sprintf("%s: its clock is ahead of ours, so check the clocks", r.from.Name))
+				if r.Clock > poollog.MomentOf(p.keeper.Now().Add(poollog.LongestLag)) {
+					wentOnTo = t.At.Time()
+				}
+			default:
+				echoed = append(echoed, r.from.Member())
 			}
 		}
+		left, isEnough := p.leftToWait(t, echoed, &enoughAt)
+		switch {
+		case !isEnough:
+			due = nil
+		case left > 0:
+			due = time.After(left)
+		default:
+			return time.Time{}, nil
+		}
 	}
-	return wentOnTo, fmt.Errorf("we give a vote only once we have told other witnesses of it, and lack %d (%s)",
-		needed, strings.Join(failures, "; "))
+	if lack := t.witnesses.Threshold() - 1 - len(echoed); lack > 0 {
+		return wentOnTo, fmt.Errorf("we give a vote only once we have told other witnesses of it, and lack %d (%s)",
+			lack, strings.Join(failures, "; "))
+	}
+	return t.At.Time(), fmt.Errorf("we have done without some witnesses, and now lack those that we told in their place (%s)",
+		strings.Join(failures, "; "))
+}
+
+func (t *telling) isLagging(echo poollog.Echo) bool {
+	return echo.Clock > poollog.MomentOf(t.At.Time().Add(poollog.LongestLag))
+}
+
+// leftToWait reports whether the echoes are enough, and how long to wait for the rest before it is asked again.
+// It sets enoughAt when they first are.
+func (p *pool) leftToWait(t *telling, echoed manifest.Committee, enoughAt *time.Time) (_ time.Duration, isEnough bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if isEnough := t.start.WouldShowLoss(t.witnesses, echoed); !isEnough || !t.ofVote {
+		return 0, isEnough
+	}
+	now, silent := time.Now(), t.start.Silent(t.witnesses, echoed)
+	if enoughAt.IsZero() {
+		*enoughAt = now
+	}
+	patience := lastEchoWait - now.Sub(*enoughAt)
+	if patience <= 0 {
+		t.start.Excuse(t.witnesses, silent, now)
+	}
+	if left, areExcused := t.start.PauseLeft(t.witnesses, silent, now); areExcused {
+		return left, true
+	}
+	return patience, true
+}
+
+func (p *pool) endExcuse(start *poollog.Start, other manifest.OperatorRecord) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if start.EndExcuse(other.Member(), time.Now()) {
+		wait.Signal(p.keeper.catchUpDue) // see endDoubts
+	}
 }

@@ -61,7 +61,7 @@ func (f *fork) vote(k *Keeper, ticket byte, up ...cluster.OperatorID) error {
 
 // lie has witness 4 forget what it was told, and show the snapshot's own time.
 func (f *fork) lie() {
-	clear(f.keepers[4].pools()[f.id].told.last)
+	f.keepers[4].pools()[f.id].told.last[f.wentOn.Self.Identity] = nil
 	f.keepers[4].Now = time.Now
 }
 
@@ -112,7 +112,8 @@ func TestTheOthersClocksShowASnapshot(t *testing.T) {
 	})
 }
 
-// The same, within ten seconds of the snapshot. It sees just what it would if witness 2 had died.
+// The same, where the snapshot's clock has made up for the pause, and is only five seconds behind. It sees just what it
+// would if witness 2 had died.
 func TestABriefSnapshotThatWasCutOffCatchesUpAgain(t *testing.T) {
 	known.Bug(t, "S21", votedTwice)
 	inFork(t, func(f *fork) {
