@@ -121,6 +121,7 @@ var stepSchemas = []stepSchema{
 	schemaOf(keyapi.FetchDropped),
 	schemaOf(keyapi.PrepareEntry),
 	schemaOf(keyapi.CommitEntry),
+	schemaOf(keyapi.PrepareAfter),
 	schemaOf(keyapi.Open),
 	schemaOf(keyapi.Deal),
 	schemaOf(keyapi.Receive),

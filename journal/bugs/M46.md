@@ -1,6 +1,6 @@
 # M46: A standing rule cannot replace a dead witness once another witness has restarted
 
-**Status.** Open. It came with the fix of [S7](S7.md), whose file has it as a cost, and is listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Open, and no rule can close it without a new way to fork the log. It came with the fix of [S7](S7.md), whose file has it as a cost, and is listed under the README's [known issues](../../README.md#known-issues).
 
 **How it showed.** In [the sixth check](../evidence/sixth-check.md), one witness of four was killed, and another was restarted with its disk. No entry could be decided until a person ran `pool gone` with the guardian.
 So the mender does not replace the dead member, although only one witness is down. It says why, and names that command. Without the restart it replaces the member.
@@ -8,6 +8,16 @@ Breaks P9 and P49 of [the promises](../evidence/promises.md).
 
 **Cause.** A witness that has started may have lost a vote, so it hears 2f + 1 others first. With f dead it cannot. Only the guardian's word stands in for an answer, and the mender has no guardian.
 
-**Lead.** No fix was tried. The rule could carry that word for a member that its committee has found dead. That lowers the faults that the log bears with no person's consent, so it needs the model first.
+**Why it stays.** `TestVoteTwins` of [the model](../../model/clearing/README.md#what-no-rule-can-close) finds the twin of "B is dead, and A restarts".
+A, B and a lying D decide an entry while C is cut off. B is then cut off, and A starts from an image of before. A and C hold just what they hold after the restart, and D acts as it would then.
+There is no twin if nobody lies, or if B answers. So a rule that votes after the restart forks the log with one liar and one restored disk, which it bears today. What was tried against that twin:
+
+- The rule gives the word for a member that its committee accuses. B is cut off in the twin too, so A, C and D accuse it alike. The model then breaks `agreement` ("on the word of a rule").
+- A prepare stands for an answer ([M48](M48.md)). B gives neither.
+- The tellings that the others have saved ([S59](S59.md)). C was told nothing, and D hides what it was told.
+- A vote without C takes a pause of 12 s ([S21](S21.md)). So a disk that A has provably written less than that before its start lacks no such vote. That would free only restarts of a few seconds, needs a write every second or so, and lets a slow clock fork the log. It was not built.
+- A notes on its disk that it has stopped cleanly. An image of a stopped operator has that note too.
+
+A pool with 7 or more witnesses is not stopped by one death and any restarts.
 
 **Tests.** Marked as expected to fail: `TestAMenderReplacesADeadWitnessAfterAnotherHasRestarted` (`internal/pool/coordinator`).

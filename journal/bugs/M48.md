@@ -1,13 +1,21 @@
-# M48: The pool's log stands still while only some witnesses have left v0.1.0, and after a takeover that stops validators
+# M48: the pool's log stood still while only some witnesses had left v0.1.0, and after a takeover that stopped validators
 
-**Status.** Open. It came with the fixes of [S7](S7.md) and [S25](S25.md), whose files each have a half as a cost. It is listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed. It came with the fixes of [S7](S7.md) and [S25](S25.md), and was in no release.
 
-**How it showed.** In [the sixth check](../evidence/sixth-check.md), four witnesses were upgraded from `c99aaf23` one by one, and all ran. With two or three upgraded, no entry could be decided. That alone cost no duty.
-But if the pool has had a takeover, an upgraded member waits for `pool refresh`, which the runbook told the pool to run after each. That was refused after the second and the third.
-Both validators then cast no vote for 12 epochs, until the fourth was upgraded and a refresh went through. Breaks P4, P9 and P34 of [the promises](../evidence/promises.md).
+**How it showed.** In [the sixth check](../evidence/sixth-check.md), four witnesses were upgraded from `c99aaf23` one by one, and all ran. With two or three upgraded, no entry could be decided.
+If the pool has had a takeover, an upgraded member waits for `pool refresh`. That was refused after the second and the third, and both validators cast no vote for 12 epochs.
 
-**Cause.** An upgraded witness hears 2f + 1 others before it votes, and v0.1.0 cannot answer its challenge. And no plan or share of v0.1.0 shows that it is from after the takeover.
+**Cause.** An upgraded witness hears 2f + 1 others before it votes, and v0.1.0 cannot answer its challenge.
 
-**Lead.** No fix was tried. A witness of v0.1.0 still shows its standing, but not in answer to a challenge, so a stale one could be replayed. Counting that needs the model first.
+**Fix.** Rule 5 of [the model](../../model/clearing/README.md), and rule 8 of `keys/poollog` (`precedent.go`, there and in `logwriter`).
+A witness's prepare, in a round after our start, stands for its answer for that entry and round. It shows that the witness has left the earlier rounds, and has no lock against the entry.
+So a command first collects the prepares of those that can vote, and shows them to the rest. These then commit what they have prepared.
 
-**Tests.** Marked as expected to fail: `TestARefreshGoesThroughWhileHalfOfTheWitnessesAreUpgraded` (`internal/pool/coordinator`).
+- Nobody is asked for its release, so neither a liar nor a cut call can pass an upgraded witness off as an old one.
+- Such a vote does not catch the witness up, and one that knows that it has lost its votes goes on saying so.
+- The standing of v0.1.0 is not used. It closes no round, which is the model's control `ownRoundOnly`.
+
+**Cost.** One more step, `prepare-after`, and a few more round trips for each entry during the upgrade. A witness of v0.1.0 that loses its vote does not catch up, and so counts as a liar, as it did in that release.
+Beside a dead witness, an upgrade is a restart, and changes wait for `pool gone` ([M46](M46.md)). An upgraded member still waits for `pool refresh` or `splitkey vouch` after a takeover.
+
+**Tests.** `TestARefreshGoesThroughWhileHalfOfTheWitnessesAreUpgraded`, `logwriter/precedent_test.go`, the mutant `witness-follows-any-prepare`, and `TestVote` of the model.

@@ -21,7 +21,7 @@ The model's `assumption` cases show the forks beyond that: three lost votes of f
 **Cost.**
 
 - With f witnesses dead, a restart of another blocks changes and the standing rule until the guardian gives its word. The word is not saved, so each further restart needs it again until the dead one is replaced. A lying witness can play dead to the same effect.
-- A witness of v0.1.0 cannot answer. So changes wait in the middle of an upgrade of the witnesses, as if it were dead.
+- A witness of v0.1.0 cannot answer. So changes waited in the middle of an upgrade of the witnesses, until [M48](M48.md) was fixed.
 - New witnesses must hear each other. If f of them are dead from the beginning, they need the word.
 - For as long after a start as two witnesses' clocks differ, one may refuse the other's round. A command waits up to 5 s for that to pass. Without that wait, a pool with one clock 3 s slow could not create its keys right after the start (`TestEachFaultShowsInEachView`).
 - Two new steps, and three optional fields of a standing.

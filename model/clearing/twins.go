@@ -39,3 +39,26 @@ func (t twins) broken(s committeeState) []string {
 	}
 	return nil
 }
+
+// voteTwins is twins for the vote. In the innocent world nothing was proposed, and those that may be restored have just
+// restarted with intact disks. In its twin an entry is decided.
+type voteTwins struct {
+	vote
+	present set // honest witnesses
+}
+
+func (t voteTwins) broken(s voteState) []string {
+	for i := range t.present.all {
+		innocent := witness{}
+		if t.restored.has(i) {
+			innocent = witness{round: s.clock + 1, catchingUp: true, lost: true}
+		}
+		if s.witnesses[i] != innocent {
+			return nil
+		}
+	}
+	if t.decided(s) == 0 {
+		return nil
+	}
+	return []string{toldApart}
+}

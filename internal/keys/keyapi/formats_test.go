@@ -40,6 +40,7 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, FetchDropped)
 	checkStep(t, PrepareEntry)
 	checkStep(t, CommitEntry)
+	checkStep(t, PrepareAfter)
 	checkStep(t, Open)
 	checkStep(t, Deal)
 	checkStep(t, Receive)

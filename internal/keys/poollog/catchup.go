@@ -143,12 +143,16 @@ func (s *Start) Unheard(witnesses manifest.Committee) (unheard []cluster.Operato
 	return unheard
 }
 
+func (w Witness) isCatchingUp() bool {
+	return w.Start != nil && len(w.Start.Unheard(w.Log.state.Witnesses)) > 0
+}
+
 // checkCaughtUp is the last check before a vote.
-func (w Witness) checkCaughtUp(round Moment) error {
+func (w Witness) checkCaughtUp(phase Phase, b ballot) error {
 	if w.Start == nil {
 		return nil
 	}
-	if len(w.Start.Unheard(w.Log.state.Witnesses)) > 0 {
+	if w.isCatchingUp() && !w.mayVoteEarly(phase, b) {
 		var names []string
 		for _, id := range w.Start.Unheard(w.Log.state.Witnesses) {
 			names = append(names, w.Log.state.Operators[id].Name)
@@ -156,7 +160,7 @@ func (w Witness) checkCaughtUp(round Moment) error {
 		return fmt.Errorf("we may have lost a vote before our start, and have not heard enough other witnesses since "+
 			"(we lack %s): see `splitkey pool gone --help`", strings.Join(names, ", "))
 	}
-	if round < w.Start.floor {
+	if b.Round < w.Start.floor {
 		return errors.New("a witness has started since that round began, so we have entered a later round")
 	}
 	return nil

@@ -123,6 +123,8 @@ type Witness struct {
 	Dropped iter.Seq[*Decided]
 	// Remembered says how far the operator's vault has seen this copy come. It names no entry.
 	Remembered Head
+
+	preceded map[manifest.Member]bool // see PrepareAfter
 }
 
 // ballotFor returns the witness's ballot on the next entry, if it may act in this round.
@@ -223,11 +225,12 @@ func (w Witness) checkFollows(entry *Entry, digest manifest.Digest) error {
 
 // vote saves a ballot, and only then signs.
 func (w Witness) vote(phase Phase, b ballot, entry *Entry) (Vote, error) {
-	if err := w.checkCaughtUp(b.Round); err != nil {
+	if err := w.checkCaughtUp(phase, b); err != nil {
 		return Vote{}, err
 	}
 	notes := w.Log.notes.clone()
-	notes.Ballot, notes.OnlyTaken = b, false
+	// A vote after the others makes no lost one good.
+	notes.Ballot, notes.OnlyTaken = b, w.isCatchingUp() && w.hasLostVotes()
 	if entry.Confirm != nil {
 		notes.markVoted(*entry.Confirm)
 	}

@@ -4,12 +4,10 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // Witnesses 3 and 4 stand for v0.1.0: they vote, and hang up on a challenge. The other two have just been upgraded.
 func TestARefreshGoesThroughWhileHalfOfTheWitnessesAreUpgraded(t *testing.T) {
-	known.Bug(t, "M48", `too few of the pool's witnesses agree`)
 	inWorld(t, 4, func(w *world) {
 		w.create(four)
 		w.nodes[1].restart()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -108,9 +109,17 @@ func (a *appending) round(ctx context.Context) (finished bool, _ error) {
 	if a.isDecided() || absent != nil && !errors.Is(absent, ErrTooFewWitnesses) {
 		return true, absent
 	}
+	canVote := absent == nil || a.canVoteInTurn()
+	decide := func(proposal poollog.Proposal) error {
+		err := a.decide(ctx, proposal)
+		if errors.Is(err, ErrTooFewWitnesses) && absent != nil {
+			return fmt.Errorf("%w. Nor did they vote after the others: %w", absent, err)
+		}
+		return err
+	}
 	lock := a.latestLock()
-	if lock != nil && absent == nil && a.checkCanWrite() == nil {
-		return false, a.decide(ctx, poollog.Proposal{Entry: lock.Entry, Prepares: &lock.Prepares})
+	if lock != nil && canVote && a.checkCanWrite() == nil {
+		return false, decide(poollog.Proposal{Entry: lock.Entry, Prepares: &lock.Prepares})
 	}
 	state := a.Log.State()
 	change, err := a.build(state)
@@ -120,7 +129,7 @@ func (a *appending) round(ctx context.Context) (finished bool, _ error) {
 	if err := a.checkCanWrite(); err != nil {
 		return true, err
 	}
-	if absent != nil {
+	if !canVote {
 		// One more try dials the silent witnesses again. Waiting any longer for them is for a person to decide.
 		return a.vainRounds > 0, absent
 	}
@@ -135,7 +144,7 @@ func (a *appending) round(ctx context.Context) (finished bool, _ error) {
 		}
 	}
 	a.proposed = append(a.proposed, poollog.Head{Height: entry.Height, Entry: entry.Digest()})
-	return false, a.decide(ctx, poollog.Proposal{Entry: entry})
+	return false, decide(poollog.Proposal{Entry: entry})
 }
 
 func (w *Writer) checkCanWrite() error {
@@ -203,7 +212,7 @@ func (a *appending) decide(ctx context.Context, proposal poollog.Proposal) error
 	entry := proposal.Entry
 	digest := entry.Digest()
 	prepare := ballot{witnesses, poollog.Prepare, proposal.Round, digest}
-	prepares, err := collect(ctx, a.Writer, keyapi.PrepareEntry, proposal, prepare)
+	prepares, err := a.collectPrepares(ctx, proposal, prepare)
 	if err != nil {
 		return err
 	}
@@ -244,10 +253,19 @@ type ballot struct {
 func collect[Q any](
 	ctx context.Context, w *Writer, step keyapi.Step[Q, poollog.Vote], question Q, b ballot,
 ) (poollog.Quorum, error) {
+	votes, failures := askVotes(ctx, w, b.witnesses.IDs(), b.witnesses.Threshold(), step, question, b)
+	return w.quorumOf(b, votes, failures)
+}
+
+// askVotes returns the votes of some witnesses, and why not the rest.
+func askVotes[Q any](
+	ctx context.Context, w *Writer, ids []cluster.OperatorID, enough int,
+	step keyapi.Step[Q, poollog.Vote], question Q, b ballot,
+) ([]poollog.Vote, map[cluster.OperatorID]error) {
 	witnesses := b.witnesses
 	var mu sync.Mutex
 	var votes []poollog.Vote
-	failures := w.askEach(ctx, witnesses.IDs(), witnesses.Threshold(), func(ctx context.Context, l *link) error {
+	failures := w.askEach(ctx, ids, enough, func(ctx context.Context, l *link) error {
 		wasSilent := l.err != nil
 		vote, err := ask(ctx, l, step, question)
 		if err != nil {
@@ -265,6 +283,11 @@ func collect[Q any](
 		votes = append(votes, vote)
 		return nil
 	})
+	return votes, failures
+}
+
+func (w *Writer) quorumOf(b ballot, votes []poollog.Vote, failures map[cluster.OperatorID]error) (poollog.Quorum, error) {
+	witnesses := b.witnesses
 	if err := w.tooFew(witnesses, failures); err != nil {
 		return poollog.Quorum{}, err
 	}

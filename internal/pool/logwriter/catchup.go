@@ -108,6 +108,7 @@ func (w *Writer) bringAnswers(ctx context.Context, witnesses manifest.Committee,
 		return
 	}
 	answers := map[cluster.OperatorID][]poollog.Answer{}
+	asked := slices.DeleteFunc(slices.Clone(ids), func(id cluster.OperatorID) bool { return w.linkTo(id).err != nil })
 	failures := w.askEach(ctx, ids, enough, func(ctx context.Context, l *link) error {
 		if l.standing == nil || l.standing.Floor == 0 { // an earlier release does not know the step
 			return errors.New("it cannot answer")
@@ -126,6 +127,9 @@ func (w *Writer) bringAnswers(ctx context.Context, witnesses manifest.Committee,
 		}
 		return l.err
 	})
+	if needed {
+		w.forgive(asked) // one that has hung up on a challenge may still prepare
+	}
 	var gone *poollog.Mandate
 	if needed && w.Gone != nil {
 		gone = w.Gone(slices.DeleteFunc(slices.Clone(ids), func(id cluster.OperatorID) bool { return failures[id] == nil }))
@@ -211,7 +215,7 @@ func (w *Writer) awaited(able []cluster.OperatorID) (absent []cluster.OperatorID
 			continue
 		}
 		lacking := slices.DeleteFunc(witnesses.IDs(), func(other cluster.OperatorID) bool {
-			answers := slices.Contains(able, other) && w.linkTo(other).standing != nil && w.linkTo(other).standing.Floor > 0
+			answers := slices.Contains(able, other) && w.linkTo(other).standing != nil // or prepares first
 			answers = answers && (len(lost) < 2 || !slices.Contains(lost, other))
 			return answers || !slices.Contains(l.standing.Unheard, other)
 		})

@@ -203,7 +203,7 @@ func ask[Q, A any](ctx context.Context, l *link, step keyapi.Step[Q, A], questio
 }
 
 func exchange[Q, A any](ctx context.Context, l *link, step keyapi.Step[Q, A], question Q) (keyapi.Result[A], error) {
-	needsHot := step.Name == keyapi.PrepareEntry.Name || step.Name == keyapi.CommitEntry.Name
+	needsHot := slices.Contains([]string{keyapi.PrepareEntry.Name, keyapi.PrepareAfter.Name, keyapi.CommitEntry.Name}, step.Name)
 	if err := cmp.Or(ctx.Err(), l.connect(ctx, needsHot)); err != nil {
 		return keyapi.Result[A]{}, err
 	}
