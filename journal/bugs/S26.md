@@ -16,10 +16,17 @@ After a second import, three restored members voted six epochs before the end of
 - A watermark from before the start that turns up later takes the clearing back, also on the disk. [The model](../../model/clearing/README.md#taking-a-clearing-back) says when that stops the committee.
 
 **What is left** [no rule can close](../../model/clearing/README.md#what-no-rule-can-close). The model's `twins.go` finds a world with a certificate in which the three hold, in memory and on disk, just what they hold when one member is dead and three restart.
-To wait for the fourth would let one dead member stop its committee at the next restart. The twin is of a stop or a move. That of a second import is argued in the same way, and was not searched.
+To wait for the fourth would let one dead member stop its committee at the next restart. The twin is of a stop or a move. `TestTwinsOfASecondImport` finds that of a second import: with two restored, with one beside a liar, or with three if all four had stored it. It finds none with one restore fewer, or if the fourth answers.
 
 The chain was considered, and is not used. After the stop and the second import of the tests, nobody else votes, so it shows nothing.
 Where successors do vote, their votes from before the start look like the committee's own from after the disk was copied. A later vote would tell, but to wait for one costs every restart from cold an epoch, and silence would still prove nothing.
+
+**A second reader's verdict.** The twins hold, for rules that let three members sign on when the fourth is dead. These rules were looked for, and none closes it:
+
+- The pool or the guardian as one more voice. Unlike in [S28](S28.md), neither takes part in the second act: members start by themselves, and both may be off.
+- The tellings and echoes of the witnesses. Whoever was told of the change is restored, off or lying, as for the entry itself.
+- A lead between a watermark's entry and its handover. The twins take as given that a handover is faster than a restart. With a lead of some epochs, a member whose last plan is younger than the lead could go on as today, and an older one could wait for all witnesses.
+  That would close the stop and the move, by reading. But a member that was away for longer than the lead then waits for a dead fourth, and its committee with it, although only one member is down. That longer absence has the same twin, so this is the same choice, made less often. It also delays every replacement by the lead, and a second import's history binds at once. It was not modelled.
 
 **Cost.** Up to 12 more calls for each start and pool, and up to eight more in each epoch. If one of those bystanders is dead, the clearing takes 300 ms longer.
 

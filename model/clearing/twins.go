@@ -20,6 +20,13 @@ func (m member) view() member {
 }
 
 func (t twins) broken(s committeeState) []string {
+	if t.certified(s) != 0 && t.looksInnocent(s) {
+		return []string{toldApart}
+	}
+	return nil
+}
+
+func (t twins) looksInnocent(s committeeState) bool {
 	innocent := t.start()
 	unbroken, restarted := innocent.members[0], innocent.members[0]
 	t.restart(innocent, unbroken, func(l label, start func(*member)) {
@@ -33,11 +40,35 @@ func (t twins) broken(s committeeState) []string {
 		}
 		return members
 	}
-	if s.epoch == innocent.epoch && t.certified(s) != 0 && t.shownByBystander(s) == 0 &&
-		alike(restarted) >= t.restarted && alike(unbroken) >= t.unbroken {
-		return []string{toldApart}
+	return s.epoch == innocent.epoch && t.shownByBystander(s) == 0 &&
+		alike(restarted) >= t.restarted && alike(unbroken) >= t.unbroken
+}
+
+// importTwins is twins for a second import, whose history is a watermark that needs no certificate. It binds once the
+// log has it, and a member that hands it over stands for one that has put it in its vault.
+type importTwins struct {
+	twins
+	stored int // honest members whose vaults have had it
+}
+
+// steps stays in the first epoch, as the innocent world does.
+func (t importTwins) steps(s committeeState, take func(committeeState, label)) {
+	t.twins.steps(s, func(next committeeState, l label) {
+		if next.epoch == s.epoch {
+			take(next, l)
+		}
+	})
+}
+
+func (t importTwins) broken(s committeeState) []string {
+	stored := 0
+	for _, m := range s.members {
+		stored += count(m.handed != 0)
 	}
-	return nil
+	if s.logged == 0 || stored < t.stored || !t.looksInnocent(s) {
+		return nil
+	}
+	return []string{toldApart}
 }
 
 // voteTwins is twins for the vote. In the innocent world nothing was proposed, and those that may be restored have just

@@ -19,7 +19,7 @@ import (
 // riskFlag is for a command that the gate may refuse for want of evidence.
 func (o *poolOptions) riskFlag(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&o.riskFile, "risk-slashing", "",
-		"a `FILE` of validators' keys that you know to have no other members, although a takeover leaves that open; "+
+		"a `FILE` of validators' keys that you know to have no other members, although the log leaves that open; "+
 			"each of which that is wrong gets SLASHED")
 }
 

@@ -12,6 +12,7 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.CheckText(t, evidenceFormat, samples.Fill[evidenceFile]())
 	samples.CheckText(t, passFileFormat, samples.Fill[PassFile]())
 	samples.CheckText(t, dealtHereFormat, samples.Fill[dealtHere]())
+	samples.CheckText(t, dealtImportsFormat, samples.Fill[dealtImports]())
 	samples.CheckFilled(t, sealFormat)
 	key := ed25519.NewKeyFromSeed(samples.Check(t, signingKeyFormat, samples.Fill[signingKey]()).Seed[:])
 

@@ -41,7 +41,10 @@ func (p *Pool) checkMayOrder(ctx context.Context, orders []poollog.Order) error 
 	if err != nil {
 		return err
 	}
-	return p.checkNothingUnseen(d, doubted)
+	if err := p.checkNothingUnseen(d, doubted); err != nil {
+		return err
+	}
+	return p.checkNotDealtElsewhere(orders)
 }
 
 func givesSeats(o poollog.Order) bool {

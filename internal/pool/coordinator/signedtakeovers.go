@@ -115,10 +115,7 @@ func (p *Pool) loggedTakeovers() (digests []manifest.Digest) {
 func (p *Pool) checkNoLaterTakeover() error {
 	signed, err := signedTakeovers(p.State().Pool, p.guardianFiles...)
 	for _, t := range signed {
-		unheard := filter(p.witnessesOf(t, nil), func(m manifest.Member) bool {
-			_, answers := p.report.Heads[m.ID]
-			return !answers || slices.Contains(p.report.Forked, m.ID) || p.State().Operators[m.ID].Member() != m
-		})
+		unheard := filter(p.witnessesOf(t, nil), p.isUnheard)
 		if t.Takeover.Number > p.State().Takeover && len(unheard) > cluster.Tolerated(len(t.Takeover.Witnesses)) {
 			return t.errLacking("Bring them back, or if they are lost for good, run `splitkey pool takeover`")
 		}

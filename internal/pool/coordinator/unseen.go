@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -31,12 +32,17 @@ type UnseenError struct {
 	Keys    []tbls.PublicKey
 	unheard string // empty if a replaced guardian's dropped entry is the only reason
 	imports bool
+	dealtTo []cluster.OperatorID // set if the reason is no takeover, but a note: see dealtimports.go
 }
 
 func (e *UnseenError) Error() string {
 	keys := fmt.Sprint("validator ", e.Keys[0])
 	if len(e.Keys) > 1 {
 		keys += fmt.Sprintf(" and %d more", len(e.Keys)-1)
+	}
+	if e.dealtTo != nil {
+		return fmt.Sprintf("the log lacks an earlier import of %s. It was dealt to the operators %v, of which too few "+
+			"answer, so nothing was ordered: A KEY THAT IS IMPORTED TWICE GETS SLASHED. Bring them back", keys, e.dealtTo)
 	}
 	why := fmt.Sprintf("%s were witnesses before a takeover, and do not say what it has dropped", e.unheard)
 	remedy := "Bring them back (one that the pool does not list needs `splitkey pool add`)"

@@ -64,6 +64,8 @@ type world struct {
 	pool  *coordinator.Pool
 	nodes map[id]*node // fixed before any starts
 
+	keptNote string // see forgetDealtImports
+
 	mu      sync.Mutex
 	onFrame func(from, to id, frame []byte) []byte // nil drops it
 	onBytes func(of id, toPool bool, b []byte) error
@@ -259,6 +261,7 @@ func (w *world) reopen(store []byte) {
 
 func (w *world) reopenWithClusterFile(store []byte) {
 	w.ok(w.pool.Close())
+	w.forgetDealtImports()
 	w.ok(os.WriteFile(w.path("pool", coordinator.StoreFile), store, 0o600))
 	w.pool = w.open("pool")
 }

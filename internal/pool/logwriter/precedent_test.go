@@ -41,10 +41,11 @@ func (c *command) proposal(order poollog.Order) poollog.Proposal {
 	return poollog.Proposal{Round: round, Entry: testpool.Next(c.Log.State(), c.mandated(order))}
 }
 
-func (c *command) prepareAfter(witness id, p poollog.Proposal, prepares poollog.Quorum) error {
+// prepareAfter asks witness 1.
+func (c *command) prepareAfter(p poollog.Proposal, prepares poollog.Quorum) error {
 	c.Close()
 	precedent := poollog.Precedent{Proposal: p, Prepares: prepares.Votes}
-	_, err := ask(c.world.Context(), c.linkTo(witness), keyapi.PrepareAfter, precedent)
+	_, err := ask(c.world.Context(), c.linkTo(1), keyapi.PrepareAfter, precedent)
 	return err
 }
 
@@ -58,14 +59,14 @@ func TestAPrepareStandsForAnAnswerOnlyForItsEntryAndRound(t *testing.T) {
 			return testpool.Votes(poollog.Prepare, p.Round, p.Entry, witnesses...)
 		}
 		early := poollog.Proposal{Round: p.Round - 1, Entry: p.Entry}
-		w.expect(c.prepareAfter(1, p, by(other, 2, 3, 4)), "for this entry and round")
-		w.expect(c.prepareAfter(1, p, by(early, 2, 3, 4)), "for this entry and round")
-		w.expect(c.prepareAfter(1, early, by(early, 2, 3, 4)), "a later round")
-		w.expect(c.prepareAfter(1, p, by(p, 1, 2, 3, 3)), notCaughtUp)
+		w.expect(c.prepareAfter(p, by(other, 2, 3, 4)), "for this entry and round")
+		w.expect(c.prepareAfter(p, by(early, 2, 3, 4)), "for this entry and round")
+		w.expect(c.prepareAfter(early, by(early, 2, 3, 4)), "a later round")
+		w.expect(c.prepareAfter(p, by(p, 1, 2, 3, 3)), notCaughtUp)
 		_, err := ask(w.Context(), c.linkTo(1), keyapi.CommitEntry, poollog.Lock{Entry: p.Entry, Prepares: by(p, 2, 3, 4)})
 		w.expect(err, notCaughtUp)
 
-		w.must(c.prepareAfter(1, p, by(p, 2, 3, 4)))
+		w.must(c.prepareAfter(p, by(p, 2, 3, 4)))
 		time.Sleep(time.Second)
 		w.expect(c.prepareAt(1, create(2)), notCaughtUp)
 	})
@@ -79,7 +80,7 @@ func TestAVoteAfterTheOthersHidesNoLoss(t *testing.T) {
 		w.emptyDisk(1)
 		_ = c.GatherWitnesses(w.Context()) // which gives it the log
 		p := c.proposal(create(2))
-		w.must(c.prepareAfter(1, p, testpool.Votes(poollog.Prepare, p.Round, p.Entry, 2, 3, 4)))
+		w.must(c.prepareAfter(p, testpool.Votes(poollog.Prepare, p.Round, p.Entry, 2, 3, 4)))
 		time.Sleep(time.Second)
 		w.emptyDisk(2)
 		w.expect(w.command(testpool.HotKey).order(create(3)), "have lost their files")
