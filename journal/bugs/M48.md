@@ -19,3 +19,4 @@ So a command first collects the prepares of those that can vote, and shows them 
 Beside a dead witness, an upgrade is a restart, and changes wait for `pool gone` ([M46](M46.md)). An upgraded member still waits for `pool refresh` or `splitkey vouch` after a takeover.
 
 **Tests.** `TestARefreshGoesThroughWhileHalfOfTheWitnessesAreUpgraded`, `logwriter/precedent_test.go`, the mutant `witness-follows-any-prepare`, and `TestVote` of the model.
+With real processes, four witnesses were upgraded from `c99aaf23` one by one, and `pool refresh` went through after each, in 1 to 3 s. That was one run, in a pool with no takeover.
