@@ -298,7 +298,12 @@ pool/noted       one_committee          -DNOTE_BY_ID
 pool/noted       one_committee          -DOLD_NOTE_BY_ID
 pool/noted       one_committee          -DFEW_WITNESSES
 pool/noted       one_committee          -DSECOND_TAKEOVER_ENDS_IT
+pool/noted       one_committee          -DFOLDER_NOTES_NOTHING
+pool/noted       one_committee          -DSHOWN_IS_IGNORED
+pool/noted       one_committee          -DNOTHING_REMAINS
 pool/noted       never_stuck            -DONLY_BY_THE_KEPT_ENTRY
+pool/noted       goal_unreached         -DGOAL_TWIN_WITH_AN_IMPORT
+pool/noted       goal_unreached         -DGOAL_TWIN_WITH_NO_TAKEOVER
 pool/handover    no_overlap             -DNO_RULE_6
 pool/handover    no_overlap             -DUNDER_STORED_LIMIT
 pool/handover    no_overlap             -DLIMIT_RISES

@@ -1,28 +1,33 @@
 # S31: witnesses that have missed a takeover go on with a folder from before it, and a key is imported twice
 
-**Status.** Open in part. It is fixed where a guardian key that signs has the note of its takeover. By reading, c99aaf23 had this too.
+**Status.** Open in part. It is fixed wherever anything in reach is from after the takeover. No rule closes the rest. By reading, c99aaf23 had this too.
 
 **How it showed.** The witnesses were away, the guardian took over, and a key was imported. Then all who knew of the takeover were away, the first witnesses came back, and the pool's folder went back to before the takeover.
 `pool import` gave the key a second committee, with no warning. Nobody lied, and no operator had lost a file.
 
 **Cause.** A takeover needs no word of the old witnesses, so the two sets need share no operator. [The gate](../decisions/takeover-gate.md#unseen-entries) knows only the takeovers of the log that it reads.
 
-**Fix.** Only the guardian takes part in both branches. So a takeover is noted in a file beside each key that signs it, before the signature. The key's own file is never rewritten.
+**Fix.** A takeover is noted in a file beside each key that signs it, before the signature, since only the guardian takes part in both branches. The key's own file is never rewritten.
+A folder also notes each takeover that it follows, in `takeovers/`. So it does with a later one that any operator shows with the guardian's signature, even if the log cannot follow that.
 
-- If the note is later than the log's last takeover, a command drafts no mandate that gives seats until 2f + 1 of that takeover's witnesses answer with the same log.
+- If a note is later than the log's last takeover, nothing gives seats until 2f + 1 of that takeover's witnesses answer with the same log. That holds for drafts, for `pool apply --dropped`, for the dealing of an open move, and for the mender.
 - If the log's takeover is the later one, those witnesses count among the gate's unheard. Without that, a second takeover from the old folder hid the first.
-- `pool sign` has no network. It refuses such a draft unless that lists each noted takeover.
+- Every command asks each operator that is admitted or has a seat. An import asks the retired ones too: the old folder may have retired all who know, for being away.
+- `pool sign` has no network. It refuses such a draft unless the drafter's gate knew each takeover that its key has noted. A person can copy a note into the folder for that.
 
-**Cost.** A takeover needs a writable folder at the guardian's key. The note of one that was never finished stays, and a person must remove it: at a guardian that is offline, or once over f of its witnesses have left.
-After a takeover, `pool sign` refuses a draft of an earlier release that gives seats.
+**Cost.** A takeover needs a writable folder at the guardian's key. Once over f witnesses of one that was never finished have left, a person must remove its note.
+After a takeover, `pool sign` refuses a draft of an earlier release that gives seats. An import waits one timeout if a retired operator is dead.
 
-**What is left.** The guardian's key is from a backup too, or is a later key, or signed its takeover with an earlier release; or the keys that sign now are others than those that signed then.
-The command, its files and all who answer then see just the same as if there was no takeover, and the other operators were only down.
-Any three operators can endorse a takeover, and one of those may lie. So only an import that waits for all operators but one would close it, which a large pool could never run.
-`pool apply --dropped` with the guardian at hand, and the mender, do not ask for a later takeover.
+**What is left.** The whole folder is from before the takeover, and every operator that knows of it is silent or lies. And no guardian key with the note is at hand:
+it is from a backup too, or is a later key, or signed with an earlier release; or the command takes no guardian, as the mender and `pool resume` do not.
 
-**Tests.** `TestWitnessesThatHaveMissedATakeoverLetNoSecondCommitteeIn` and the others of `coordinator/unknowntakeover_test.go`, and `TestAnOfflineGuardianRemembersItsTakeoversAndSeesRiskedKeys`.
-`TestAGuardianThatHasForgottenItsTakeoverLetsNoSecondCommitteeIn` shows what is left, and is marked as expected to fail. These show the two committees, and run no chain.
+[`noted.pml`](../../model/pool/README.md#notedpml) has the twins. A command sees just the same if two operators are silent and the key was imported, as if two are silent and there was never a takeover.
+Any three operators can endorse a takeover, and one may lie. So a rule that closes this refuses every import while any two operators are silent, retired ones included. A large pool could never import.
+Nor does it reach witnesses whose admission the log lacks. The chain tells nothing either: a key that is imported has attested before, under its owner. Only the doppelganger check helps, while the first committee signs.
 
-**Attacked.** By running: the note named its witnesses by id alone, so other operators could answer for them. That was [S50](S50.md).
-By reading: an offline guardian also refuses for good after a takeover that was finished and then dropped by a later one. No new draft can list it, although the error asks for one, so a person must remove its note.
+**Tests.** `coordinator/unknowntakeover_test.go` and `takeovernotes_test.go`, and `TestAnOfflineGuardianRemembersItsTakeoversAndSeesRiskedKeys`.
+`TestAGuardianThatHasForgottenItsTakeoverLetsNoSecondCommitteeIn` shows what is left, and is marked as expected to fail. These run no chain.
+
+**Attacked.** The note named its witnesses by id alone ([S50](S50.md)). An offline guardian refused for good after a takeover that a later one had dropped, and its advice was false.
+`pool apply --dropped`, `pool resume` and the mender asked for no later takeover. All of these are fixed.
+By reading, a takeover that an operator shows counts for nothing if a guardian that our log does not know has signed it.

@@ -44,7 +44,7 @@ The third rule was once two, which had fix after fix: [S18](../bugs/S18.md), [S2
 Both let a key pass unless they saw a sign of danger, and other commands lifted them on the side. Now a key passes only on evidence.
 
 Entries may be unseen until 2f + 1 witnesses have shown what they have dropped: of those before each takeover, and of each list that a dropped entry or lock names. They count by identity.
-One that knows that it has lost entries does not count ([S39](../bugs/S39.md)). The witnesses of a takeover that only the guardian's notes have must answer too ([S31](../bugs/S31.md), [S50](../bugs/S50.md)).
+One that knows that it has lost entries does not count ([S39](../bugs/S39.md)). The witnesses of a takeover that only a note has must answer too ([S31](../bugs/S31.md), [S50](../bugs/S50.md)).
 A hearing in the folder remembers the answers, under the hot key's signature, so that those witnesses may leave later.
 
 | Until then | Needs |
@@ -71,6 +71,6 @@ The price: a pool whose witnesses are lost for good needs the flag for every imp
 ## Left open
 
 - The flag is not in the mandate, so the log does not show that it was given. The draft tells `pool sign`, on the drafter's word.
-- A takeover that neither the folder nor the guardian's notes have stays unseen, if 2f + 1 of the witnesses before it answer and have never heard of it. See [S31](../bugs/S31.md).
+- A takeover that no note has and no operator shows stays unseen, if 2f + 1 of the witnesses before it answer and have never heard of it. See [S31](../bugs/S31.md).
 - After a takeover the hot key can still log a later watermark for a sharing of the log, as it can at any time.
 - `pool apply --dropped` brings back all that it shows, or nothing. A person cannot leave out one sharing.

@@ -5,6 +5,7 @@
  * The pool's store goes back to before it, and perhaps to before the admission of its witnesses. The first witnesses
  * have never heard of it, and decide whatever they are asked. The guardian may take over a second time, and may admit
  * other operators under the ids of the noted witnesses. Each command hears any of those witnesses, of which one lies.
+ * The guardian's key may go back too, and so may the folder with its own note. Another operator may show the takeover.
  */
 #include "common.h"
 
@@ -17,14 +18,15 @@
 bool isSigned, imported;
 byte know;      /* its witnesses that have it, and the import */
 bool oldNote;   /* an earlier build has noted it, by ids alone */
-bool guardianNote;
+bool guardianNote, folderNote;
+bool remains;   /* the folder has outlasted its store, or has been shown the takeover since */
 
 /* The log that the folder has since. */
 bool restored, takenOverAgain;
 bool lacksKept; /* the entry that the noted takeover keeps */
 bool namesakes; /* it gives the witnesses' ids to others, who always answer */
 
-bool one_committee = true; /* No command imports the key again. */
+bool one_committee = true; /* No command imports the key again, unless nothing in reach is from after the takeover. */
 bool never_stuck = true;   /* A takeover that was never finished holds nothing up while all its witnesses answer. */
 
 /* Scratch values, which are 0 between steps. */
@@ -52,10 +54,19 @@ bool passes;
 #endif
 
 #ifdef SECOND_TAKEOVER_ENDS_IT
-#define noted (guardianNote && !takenOverAgain)
+#define noted ((guardianNote || folderNote) && !takenOverAgain)
 #else
-#define noted guardianNote
+#define noted (guardianNote || folderNote)
 #endif
+
+#ifdef NOTHING_REMAINS
+#define excused false
+#else
+#define excused (!guardianNote && !remains)
+#endif
+
+/* All that a command can see, in two worlds: no note, and every operator but two answers that it knows of no takeover. */
+#define twinView (!guardianNote && !folderNote && !takenOverAgain && !lacksKept && answering == (only(LIAR) | only(3)))
 
 inline quorum(set) {
 	if :: set = 7 :: set = 11 :: set = 13 :: set = 14 :: set = ALL fi
@@ -72,13 +83,27 @@ inline sign() {
 inline finishAndImport() {
 	require(isSigned && !restored && !imported);
 	imported = true;
+#ifndef FOLDER_NOTES_NOTHING
+	folderNote = true;
+#endif
 	quorum(know)
 }
 
 inline restore() {
 	require(!restored);
 	restored = true;
+	if :: folderNote = false :: remains = imported fi;
 	if :: lacksKept = true :: skip fi
+}
+
+/* The folder cannot check the endorsements of witnesses that it does not know. It can check the guardian's signature. */
+inline showIt() {
+	require(restored && imported && lacksKept);
+#ifndef SHOWN_IS_IGNORED
+	folderNote = true;
+#endif
+	oldNote = oldNote || !guardianNote; /* nor can it tell who they are */
+	remains = true
 }
 
 /* An import. The liar always answers, and shows nothing. */
@@ -90,7 +115,13 @@ inline command() {
 	heard = (byID -> (namesakes -> ALL : answering) : (identified -> answering : 0));
 	passes = !noted || size(heard) >= ENOUGH;
 	check(never_stuck, passes || answering != ALL || oldNote && lacksKept);
-	check(one_committee, !passes || !imported)
+#ifdef GOAL_TWIN_WITH_AN_IMPORT
+	goal(twinView && imported);
+#endif
+#ifdef GOAL_TWIN_WITH_NO_TAKEOVER
+	goal(twinView && !isSigned);
+#endif
+	check(one_committee, !passes || !imported || excused)
 }
 
 active proctype steps() {
@@ -100,6 +131,8 @@ active proctype steps() {
 		:: sign()
 		:: finishAndImport()
 		:: restore()
+		:: showIt()
+		:: guardianNote = false
 		:: restored -> takenOverAgain = true
 		:: lacksKept -> namesakes = true
 		:: command()

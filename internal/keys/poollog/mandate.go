@@ -222,6 +222,9 @@ func countTrue(conditions ...bool) (count int) {
 // Digest names the mandate, whoever has signed it so far.
 func (m *Mandate) Digest() manifest.Digest { return manifest.SignedDigest(mandateFormat, *m) }
 
+// Unsigned returns the mandate with no signatures, and with the same digest in any version.
+func (m *Mandate) Unsigned() Mandate { return mandateFormat.Unsigned(*m) }
+
 // Sign adds one guardian key's signature.
 func (m *Mandate) Sign(guardian ed25519.PrivateKey) {
 	key := manifest.KeyOf(guardian)

@@ -102,3 +102,14 @@ func (w Witness) hasDroppedStop(v *Validator) bool {
 		return slices.ContainsFunc(entry.Sharings, stops) && slices.ContainsFunc(entry.Quorum.Votes, commits)
 	})
 }
+
+// HasMissed reports whether a mandate is a takeover by our guardian that would overrule this copy, and that the copy has
+// neither followed nor holds. It may have been finished, with witnesses whose admission the copy lacks.
+func (l *Log) HasMissed(m *Mandate) bool {
+	if m.Takeover == nil || m.Takeover.Number <= l.state.Takeover || l.notes.cancels(m.Digest()) {
+		return false
+	}
+	isHeld := l.notes.Takeover != nil && l.notes.Takeover.Digest() == m.Digest()
+	return !isHeld && m.Takeover.Number.checkNotAhead("a takeover", l.now()) == nil &&
+		m.Verify(l.state.Pool, l.state.Guardian) == nil
+}

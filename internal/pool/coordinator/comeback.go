@@ -32,6 +32,11 @@ func (p *Pool) AppendDropped(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if slices.ContainsFunc(d.entries, func(entry droppedEntry) bool { return len(entry.outcomes) > 0 }) {
+		if err := p.checkNoLaterTakeover(); err != nil {
+			return err
+		}
+	}
 	doubtedLock := p.leaveOutDoubtedLocks(ctx, d)
 	takeover := p.State().Takeover
 	order := func(orders []poollog.Order, returning ...droppedOutcome) error {

@@ -132,6 +132,9 @@ func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID, suspects ...
 	if p.State().Rule == nil {
 		return nil, poollog.ErrNoRule
 	}
+	if err := p.checkNoLaterTakeover(); err != nil {
+		return nil, err
+	}
 	p.writer.Spread(ctx) // a member accuses only by its own log
 	seats, doubted, err := p.withoutDoubted(ctx, seats)
 	if err != nil {

@@ -43,7 +43,14 @@ func (p *Pool) mayHaveComeBack() map[generationName]bool {
 // A stop deals nothing.
 func (r *runner) refuseDoubtedDealings(jobs []*job) {
 	jobs = filter(jobs, func(j *job) bool { return j.err == nil && r.hasMove(j) && !j.stops })
-	if len(jobs) == 0 || r.State().Takeover == 0 {
+	if len(jobs) == 0 {
+		return
+	}
+	if err := r.checkNoLaterTakeover(); err != nil {
+		r.unseen = cmp.Or(r.unseen, err)
+		for _, j := range jobs {
+			j.fail(errNoEvidence)
+		}
 		return
 	}
 	d, err := r.readDropped(r.ctx)

@@ -1,11 +1,10 @@
 package coordinator
 
 import (
+	"cmp"
+	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -13,125 +12,69 @@ import (
 )
 
 // A takeover needs no word of the witnesses before it. Those can go on with a folder from before it, and none of them
-// can tell. Only the guardian takes part in both branches. So each takeover that it signs is noted beside its key's file,
-// and the gate asks for the witnesses of each that the log lacks.
-
-// signedTakeover is such a note. It has no signature, so nobody can put it in force.
-type signedTakeover struct {
-	poollog.Mandate
-	witnesses manifest.Committee // empty if an earlier build has drafted or noted it
-	path      string
-}
-
-// notePrefix begins the paths of the notes of one guardian key.
-func notePrefix(guardianFile string) (string, error) {
-	path, err := filepath.EvalSymlinks(guardianFile)
-	return path + ".takeover-", err
-}
-
-// NoteTakeovers must succeed before a guardian key signs a draft.
-func NoteTakeovers(guardianFile string, draft *poollog.MandateFile) error {
-	for _, mandate := range filter(draft.Mandates, func(m poollog.Mandate) bool { return m.Takeover != nil }) {
-		mandate.Signatures = nil
-		digest := mandate.Digest()
-		prefix, err := notePrefix(guardianFile)
-		if err == nil {
-			note := poollog.MandateFile{Mandates: []poollog.Mandate{mandate}, Witnesses: draft.Witnesses}
-			err = manifest.Save(fmt.Sprintf("%s%x.json", prefix, digest[:6]), note)
-		}
-		if err != nil {
-			return fmt.Errorf("nothing was signed, since a takeover must be noted beside the guardian's key: %w; "+
-				"make that folder writable", err)
-		}
-	}
-	return nil
-}
-
-// signedTakeovers returns the takeovers of one pool that are noted beside some guardian keys.
-func signedTakeovers(pool manifest.Digest, guardianFiles ...string) (signed []signedTakeover, _ error) {
-	for _, guardianFile := range guardianFiles {
-		prefix, err := notePrefix(guardianFile)
-		if err != nil {
-			return nil, err
-		}
-		dir, start := filepath.Dir(prefix), filepath.Base(prefix)
-		files, err := os.ReadDir(dir)
-		if err != nil {
-			return nil, fmt.Errorf("cannot look for the takeovers that the guardian has signed: %w", err)
-		}
-		for _, file := range files {
-			if !strings.HasPrefix(file.Name(), start) || filepath.Ext(file.Name()) != ".json" {
-				continue
-			}
-			path := filepath.Join(dir, file.Name())
-			note, err := poollog.LoadMandateFile(path)
-			if err != nil {
-				return nil, fmt.Errorf("%w; it notes a takeover: remove it only if `splitkey pool status` "+
-					"names the witnesses that you chose last", err)
-			}
-			for _, mandate := range note.Mandates {
-				if mandate.Pool == pool && mandate.Takeover != nil {
-					signed = append(signed, signedTakeover{mandate, note.Witnesses, path})
-				}
-			}
-		}
-	}
-	return signed, nil
-}
+// can tell. So the gate asks for the witnesses of each takeover that the log lacks, and that is noted: see takeovernotes.go.
 
 func (t signedTakeover) errLacking(remedy string) error {
 	return fmt.Errorf("the guardian has signed a takeover on %s that this log lacks. Its witnesses, the operators %v, "+
-		"may have gone on without this folder, so nothing was signed: A KEY THAT GETS TWO COMMITTEES GETS SLASHED. %s. "+
+		"may have gone on without this folder, so nothing was signed or dealt: A KEY THAT GETS TWO COMMITTEES GETS SLASHED. %s. "+
 		"Only if you are sure that that takeover was never finished, remove %s",
 		t.Takeover.Number.Time().UTC().Format("2006-01-02 15:04 MST"), t.Takeover.Witnesses, remedy, t.path)
 }
 
-// CheckDraftFollowsTakeovers is the gate for a guardian with no network. The draft says which takeovers its log has.
+// CheckDraftFollowsTakeovers is the gate for a guardian with no network. The draft says which takeovers the drafter's
+// gate knew of.
 func CheckDraftFollowsTakeovers(guardianFile string, draft *poollog.MandateFile) error {
 	if !slices.ContainsFunc(draft.Mandates, func(m poollog.Mandate) bool { return givesSeats(m.Order) }) {
 		return nil
 	}
-	signed, err := signedTakeovers(draft.Mandates[0].Pool, guardianFile)
+	signed, err := guardiansNotes(draft.Mandates[0].Pool, guardianFile)
 	for _, t := range signed {
 		if !slices.Contains(draft.Takeovers, t.Digest()) {
-			return t.errLacking("Ask for a new draft, made with this release while they answer")
+			return t.errLacking(fmt.Sprintf("Copy %s into %s/ in the pool's folder, and have this release make a new draft there: "+
+				"it then asks them", t.path, TakeoversDir))
 		}
 	}
 	return err
 }
 
-// loggedTakeovers returns the digests of the log's takeovers.
-func (p *Pool) loggedTakeovers() (digests []manifest.Digest) {
+// knownTakeovers returns the digests of the log's takeovers, and of the noted ones that have passed the gate.
+func (p *Pool) knownTakeovers() (digests []manifest.Digest) {
 	for _, entry := range p.log.Entries() {
 		if entry.Takeover() != nil {
 			digests = append(digests, entry.Digest())
 		}
 	}
+	for _, t := range p.passedNotes {
+		if !slices.Contains(digests, t.Digest()) {
+			digests = append(digests, t.Digest())
+		}
+	}
 	return digests
 }
 
-// checkNoLaterTakeover fails if the guardian has signed a later takeover than the log's, unless 2f+1 of its witnesses
-// answer with our log. No entry can follow that takeover before f+1 honest ones have it.
+// checkNoLaterTakeover fails if a later takeover than the log's is noted, unless 2f+1 of its witnesses answer with our
+// log. No entry can follow that takeover before f+1 honest ones have it.
 func (p *Pool) checkNoLaterTakeover() error {
-	signed, err := signedTakeovers(p.State().Pool, p.guardianFiles...)
+	signed, err := p.notedTakeovers()
 	for _, t := range signed {
 		unheard := filter(p.witnessesOf(t, nil), p.isUnheard)
 		if t.Takeover.Number > p.State().Takeover && len(unheard) > cluster.Tolerated(len(t.Takeover.Witnesses)) {
-			return t.errLacking("Bring them back, or if they are lost for good, run `splitkey pool takeover`")
+			return t.errLacking("Bring them back (one that the pool does not list needs `splitkey pool add`), " +
+				"or if they are lost for good, run `splitkey pool takeover`")
 		}
 	}
-	return err
+	p.passedNotes = signed
+	return cmp.Or(err, p.unnoted)
 }
 
-// witnessesOfUnknownTakeovers returns those of each signed takeover that the log's last one has overruled unseen.
+// witnessesOfUnknownTakeovers returns those of each noted takeover that the log's last one has overruled unseen.
 func (p *Pool) witnessesOfUnknownTakeovers(d dropped) (lists []formerWitnesses, _ error) {
 	state := p.State()
-	signed, err := signedTakeovers(state.Pool, p.guardianFiles...)
+	signed, err := p.notedTakeovers()
 	for _, t := range signed {
-		if t.Takeover.Number > state.Takeover || d.known[t.Digest()] != nil {
-			continue
+		if t.Takeover.Number <= state.Takeover && d.known[t.Digest()] == nil {
+			lists = append(lists, formerWitnesses{p.witnessesOf(t, d.known), state.Takeover})
 		}
-		lists = append(lists, formerWitnesses{p.witnessesOf(t, d.known), state.Takeover})
 	}
 	return lists, err
 }
@@ -173,4 +116,25 @@ func (p *Pool) takeoverWitnesses(drafts []poollog.Mandate) (witnesses manifest.C
 		}
 	}
 	return witnesses
+}
+
+// beginImport is beginWithSurvey, and also asks the operators that have left. A log that lacks a takeover may have retired
+// all who know of it, for being away. Only an import waits for those, since no member can speak for its key.
+func (p *Pool) beginImport(ctx context.Context) error {
+	if err := p.begin(ctx); err != nil {
+		return err
+	}
+	before := p.State()
+	left := filter(p.Operators(), func(r manifest.OperatorRecord) bool { return !before.Serving(r.ID) })
+	if err := p.writer.FetchFrom(ctx, left); err != nil {
+		return err
+	}
+	p.noteTakeovers()
+	if p.State() != before {
+		return p.beginWithSurvey(ctx)
+	}
+	if err := p.checkNothingDropped(ctx); err != nil {
+		return err
+	}
+	return p.survey(ctx, p.validators())
 }

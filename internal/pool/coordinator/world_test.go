@@ -250,8 +250,14 @@ func (w *world) copyFolder(name string) string {
 func (w *world) store() []byte { return must(os.ReadFile(w.path("pool", coordinator.StoreFile))) }
 
 // reopen starts the pool afresh from a backup of its store. With no backup, the store is lost.
-// The cluster file is out of sight meanwhile, so the pool knows no more than that store.
+// The folder's notes of takeovers are lost, and the cluster file is out of sight meanwhile, so the pool knows no more
+// than that store.
 func (w *world) reopen(store []byte) {
+	w.ok(os.RemoveAll(w.path("pool", coordinator.TakeoversDir)))
+	w.reopenWithNotes(store)
+}
+
+func (w *world) reopenWithNotes(store []byte) {
 	published, aside := w.path("pool", coordinator.ClusterFile), w.path("aside.json")
 	if os.Rename(published, aside) == nil {
 		defer func() { w.ok(os.Rename(aside, published)) }()

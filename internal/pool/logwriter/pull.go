@@ -59,6 +59,9 @@ func (w *Writer) pullEntries(ctx context.Context, l *link, log *poollog.Log) err
 		w.withLog(func() {
 			began := time.Now()
 			own := log.Head()
+			if len(entries) > 0 { // a takeover that we lack comes first
+				w.keepShown(l, entries[0].Mandate)
+			}
 			err = log.Offer(entries)
 			if head = log.Head(); head == own {
 				l.spendSince(began)
@@ -110,6 +113,7 @@ func (w *Writer) pullNotices(ctx context.Context, l *link) error {
 		if err == nil && notice.Digest() == digest {
 			w.withLog(func() {
 				defer l.spendSince(time.Now())
+				w.keepShown(l, &notice)
 				err = w.Log.Hear(notice)
 			})
 		}

@@ -45,6 +45,7 @@ type Writer struct {
 	Gone func(silent []cluster.OperatorID) *poollog.Mandate
 
 	links    map[cluster.OperatorID]*link
+	shown    map[manifest.Key]poollog.Mandate // by the identity that has shown it
 	logInUse sync.Mutex
 	pushing  atomic.Int64 // how many operators are being given entries
 }

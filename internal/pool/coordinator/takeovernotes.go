@@ -1,0 +1,129 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// A takeover is noted beside each guardian key that signs it, since only the guardian takes part in both branches.
+// A folder notes those that it follows or is shown, for when its store goes back or no guardian is at hand.
+
+// signedTakeover is such a note. It has no signature, so nobody can put it in force.
+type signedTakeover struct {
+	poollog.Mandate
+	witnesses manifest.Committee // empty if whoever drafted or noted it has not said who they are
+	path      string
+}
+
+// notePrefix begins the paths of the notes of one guardian key.
+func notePrefix(guardianFile string) (string, error) {
+	path, err := filepath.EvalSymlinks(guardianFile)
+	return path + ".takeover-", err
+}
+
+func notePath(prefix string, takeover *poollog.Mandate) string {
+	digest := takeover.Digest()
+	return fmt.Sprintf("%s%x.json", prefix, digest[:6])
+}
+
+func saveNote(prefix string, takeover poollog.Mandate, witnesses manifest.Committee) error {
+	note := poollog.MandateFile{Mandates: []poollog.Mandate{takeover.Unsigned()}, Witnesses: witnesses}
+	return manifest.Save(notePath(prefix, &takeover), note)
+}
+
+// NoteTakeovers must succeed before a guardian key signs a draft.
+func NoteTakeovers(guardianFile string, draft *poollog.MandateFile) error {
+	for _, mandate := range filter(draft.Mandates, func(m poollog.Mandate) bool { return m.Takeover != nil }) {
+		prefix, err := notePrefix(guardianFile)
+		if err == nil {
+			err = saveNote(prefix, mandate, draft.Witnesses)
+		}
+		if err != nil {
+			return fmt.Errorf("nothing was signed, since a takeover must be noted beside the guardian's key: %w; "+
+				"make that folder writable", err)
+		}
+	}
+	return nil
+}
+
+// noteTakeovers notes in the folder the log's takeovers, and the later ones that operators have shown.
+// A failure only shuts the gate: a cancellation or a new hot key must not wait for our disk.
+func (p *Pool) noteTakeovers() {
+	if p.readOnly {
+		return
+	}
+	p.unnoted = nil
+	prefix := p.path(TakeoversDir, "takeover-")
+	note := func(takeover poollog.Mandate, witnesses manifest.Committee) {
+		if exists(notePath(prefix, &takeover)) {
+			return
+		}
+		if err := saveNote(prefix, takeover, witnesses); err != nil {
+			p.unnoted = fmt.Errorf("a takeover must be noted in the pool's folder: %w; make that writable", err)
+		}
+	}
+	for _, entry := range p.log.Entries() {
+		if entry.Takeover() != nil {
+			note(*entry.Mandate, p.takeoverWitnesses([]poollog.Mandate{*entry.Mandate}))
+		}
+	}
+	for _, takeover := range p.writer.MissedTakeovers() {
+		note(takeover, nil)
+	}
+}
+
+// notedTakeovers returns the notes of the guardian's keys that are at hand, and the folder's.
+func (p *Pool) notedTakeovers() ([]signedTakeover, error) {
+	signed, err := guardiansNotes(p.State().Pool, p.guardianFiles...)
+	own, ownErr := readNotes(p.State().Pool, p.path(TakeoversDir), "")
+	return append(signed, own...), cmp.Or(err, ownErr)
+}
+
+// guardiansNotes returns the takeovers of one pool that are noted beside some guardian keys.
+func guardiansNotes(pool manifest.Digest, guardianFiles ...string) (signed []signedTakeover, _ error) {
+	for _, guardianFile := range guardianFiles {
+		prefix, err := notePrefix(guardianFile)
+		if err != nil {
+			return nil, err
+		}
+		notes, err := readNotes(pool, filepath.Dir(prefix), filepath.Base(prefix))
+		if err != nil {
+			return nil, err
+		}
+		signed = append(signed, notes...)
+	}
+	return signed, nil
+}
+
+// readNotes returns the takeovers of one pool that are noted in those files of a directory whose names begin so.
+func readNotes(pool manifest.Digest, dir, start string) (signed []signedTakeover, _ error) {
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("cannot look for the takeovers that the guardian has signed: %w", err)
+	}
+	for _, file := range files {
+		if !strings.HasPrefix(file.Name(), start) || filepath.Ext(file.Name()) != ".json" {
+			continue
+		}
+		path := filepath.Join(dir, file.Name())
+		note, err := poollog.LoadMandateFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("%w; it notes a takeover: remove it only if `splitkey pool status` "+
+				"names the witnesses that you chose last", err)
+		}
+		for _, mandate := range note.Mandates {
+			if mandate.Pool == pool && mandate.Takeover != nil {
+				signed = append(signed, signedTakeover{mandate, note.Witnesses, path})
+			}
+		}
+	}
+	return signed, nil
+}
