@@ -24,6 +24,7 @@ The bounds are for each pool, so two hostile pools take more than one. The kerne
 **Tests.** `TestOneKeysLinesTogetherHoldLittleMemory`, the tests of `relay/crowd_test.go`, and `TestRequestsThatNeverEndHoldLittleMemoryTogether`.
 `TestAnOperatorStaysSmallAndSignsThroughAFloodOfLines` aims two minutes of [C2](C2.md)'s calls, and of 280 made-up keys, at a real operator whose committee has no member to spare.
 On three cores that made 93,426 calls. The operator had 239 MiB and 1,120 open files at most, and 62 of 62 attestations and 123 of 123 blocks landed.
+With the fix of [C27](C27.md), on four cores, it made 107,667. The operator had 241 MiB and 1,129 open files at most, and as many duties landed.
 
 **Attacked.** A hostile pool that listed another's operators could end half of their lines, and again after each redial. A line went into the emptiest room of its key's pools, and the hostile pool then filled its own.
 A connection now has a place in each. Test: `TestAPoolThatListsAnothersOperatorsCannotEndTheirLines`.
