@@ -118,7 +118,8 @@ func (s *Start) Challenge() Challenge { return s.challenge }
 // And of those and ourselves, 2f+1 must not have lost their votes.
 func (s *Start) Unheard(witnesses manifest.Committee) (unheard []cluster.OperatorID) {
 	needed := witnesses.Threshold()
-	excused, lost := false, 0
+	var excused cluster.OperatorID
+	lost := 0
 	for _, m := range witnesses {
 		switch {
 		case m == s.self && s.lost[m]:
@@ -130,9 +131,11 @@ func (s *Start) Unheard(witnesses manifest.Committee) (unheard []cluster.Operato
 			unheard = append(unheard, m.ID) // it may catch up, and answer again
 		case s.answered[m]:
 			needed--
-		case s.gone[m] && !excused:
-			excused = true
+		case s.gone[m] && excused == 0:
+			excused = m.ID
 			needed--
+		case s.gone[m]: // we do without only one, and it may be the first that is back
+			unheard = cluster.Union(unheard, []cluster.OperatorID{excused, m.ID})
 		default:
 			unheard = append(unheard, m.ID)
 		}

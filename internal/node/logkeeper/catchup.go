@@ -91,7 +91,8 @@ func (c call) answerChallenge(log *poollog.Log, challenge poollog.Challenge) (po
 	answer, err := c.witness(log).Answer(challenge)
 	w := c.witness(log)
 	isDoubted := w.Start.Doubted(log.State().Witnesses).Has(challenge.Witness)
-	if err == nil && (isDoubted || slices.Contains(w.Standing().Unheard, challenge.Witness)) {
+	// A challenge that comes again is no news. Two witnesses that cannot help each other would call without end.
+	if err == nil && (isDoubted || slices.Contains(w.Standing().Unheard, challenge.Witness)) && c.served.isNews(challenge) {
 		wait.Signal(c.catchUpDue) // that witness is back, and we lack its answer or its echo
 	}
 	return answer, err
@@ -99,6 +100,15 @@ func (c call) answerChallenge(log *poollog.Log, challenge poollog.Challenge) (po
 
 func (c call) catchUp(log *poollog.Log, answers poollog.Answers) (keyapi.None, error) {
 	return keyapi.None{}, c.witness(log).CatchUp(answers)
+}
+
+// isNews reports whether a challenge differs from its witness's last. The caller holds the pool's lock.
+func (p *pool) isNews(challenge poollog.Challenge) bool {
+	if p.challenges[challenge.Witness] == challenge.Nonce {
+		return false
+	}
+	p.challenges[challenge.Witness] = challenge.Nonce
+	return true
 }
 
 // keepCaughtUp asks the other witnesses whenever we need their answers, until ctx ends.
