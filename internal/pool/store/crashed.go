@@ -40,6 +40,13 @@ func openToRead(path string) (database, error) {
 	}
 }
 
+// isMalformed reports whether SQLite has found its file damaged.
+func isMalformed(err error) bool {
+	const primary = 0xff // the rest of a code says where
+	failure, ok := errors.AsType[*driver.Error](err)
+	return ok && failure.Code()&primary == codes.SQLITE_CORRUPT
+}
+
 // mendedCopy is a database in a temporary folder.
 type mendedCopy struct {
 	database

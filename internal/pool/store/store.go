@@ -175,6 +175,9 @@ func (s *Store) change(statements ...statement) error {
 		return nil
 	}
 	s.failed = true
+	if isMalformed(err) {
+		return s.Damaged(err)
+	}
 	suspect := "disk"
 	if s.remote {
 		suspect = "server"

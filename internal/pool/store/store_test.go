@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
@@ -103,4 +104,24 @@ func BenchmarkALargePool(b *testing.B) {
 		info, _ := os.Stat(path)
 		b.ReportMetric(float64(info.Size())/(1<<20), "MiB")
 	})
+}
+
+// The tables' pages are damaged while the store is open, so that a write is the first to meet that.
+func TestAWriteToADamagedStoreSaysToMoveItAway(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pool.db")
+	s := open(t, path)
+	pages, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const pageSize, changeCounter = 4096, 27
+	clear(pages[pageSize:])
+	pages[changeCounter]++
+	if err := os.WriteFile(path, pages, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	err = s.SaveCertificates([]*manifest.Certificate{certificate(1, 0)})
+	if err == nil || !strings.Contains(err.Error(), "move it away") {
+		t.Errorf("the write says: %v", err)
+	}
 }
