@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestTheGateWeighsTheEvidenceForManyKeysAtOnce`. Without the fix it fails under `go test -race` on four cores, and otherwise only by chance. `make race` leaves it out: that gives virtual time one processor, on which the answers are read in turn.
+**Tests.** `TestTheGateWeighsTheEvidenceForManyKeysAtOnce`. It gives each key a goroutine, with nothing to order them. So without the fix `make race` fails, although it has one processor.

@@ -176,12 +176,15 @@ func askAll[S, Q, A any](conns *connections, step keyapi.Step[Q, A], subjects []
 	took := stepTime(times)
 	conns.slowestStep = max(conns.slowestStep, took)
 	conns.allSteps += took
-	fanout.Cores(len(subjects), func(i int) {
+	overSubjects(len(subjects), func(i int) {
 		for _, hear := range callbacks[i] {
 			hear()
 		}
 	})
 }
+
+// overSubjects is a variable so that a test can show the race detector every pair of subjects.
+var overSubjects = fanout.Cores
 
 // errSilent is for an operator that took too long.
 var errSilent = errors.New("it did not answer in time; if it is only slow, raise --timeout")

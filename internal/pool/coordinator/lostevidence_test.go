@@ -181,9 +181,10 @@ func TestAPoolThatAnEarlierBuildTookOverLongAgoIsNotStuck(t *testing.T) {
 	})
 }
 
-// The answers about different keys are read in parallel. Run this with -race, on several cores.
+// The answers about different keys are read in parallel. With nothing to order them, `make race` sees any write that two
+// of them share, also on one processor.
 func TestTheGateWeighsTheEvidenceForManyKeysAtOnce(t *testing.T) {
-	t.Parallel()
+	coordinator.HearEachSubjectApart(t)
 	const keys = 48
 	shape{operators: 8, capacity: keys}.run(t, func(w *world) {
 		w.loseWitnesses(func() { w.create(slices.Repeat([][]id{four}, keys)...) })
