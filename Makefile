@@ -37,7 +37,7 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSeco
 	TheBriefsShare FoundScenarios OneMemberCannotUseUpAnothers ASecondPoolCannotKeepANewValidator AStartDoesNotWaitFor \
 	ARefreshDoesNotBringAnEnded AMemberThatHasStoppedServing OneMemberDoesNotBlockItsOwn OldSharesStopOnce \
 	AKeyWhoseImportWasDropped AMemberWhoseNodeIsUpgradedLate OneRelayCannotKeep ASecondPoolCannotSwell MembersWithOldLogs \
-	ALiarThatRepeatsPackets DrawnOldDisks
+	ALiarThatRepeatsPackets DrawnOldDisks DrawnVerdicts OneHistoryOfEachKind
 SWEEPS := ^Test($(subst $() ,|,$(strip $(sweep-names))))
 
 # go-test NAME,ARGUMENTS shows each package's result as it comes, and keeps the events for the summary.
@@ -85,7 +85,8 @@ day: ## seven whole operators for a day of chain in virtual time, with restarts,
 race: ## the beacon client, the share database, the status port and the key manager, under the race detector
 	go test -race ./internal/keys/sharedb ./internal/node/monitor
 	go test -race -exec 'env GOMAXPROCS=1' -skip '$(SWEEPS)' ./internal/eth/beacon ./internal/node/keymanager
-	go test -race -exec 'env GOMAXPROCS=1' ./internal/base/relay ./cmd/splitkey -run '^Test(TheSearchForAnAbsentPeer|EverybodyIsToldThatANodeRefuses|EveryCommandReachesAHostedNode)'
+	go test -race -exec 'env GOMAXPROCS=1' ./internal/base/relay ./cmd/splitkey ./internal/pool/coordinator \
+		-run '^Test(TheGateWeighsTheEvidence|TheSearchForAnAbsentPeer|EverybodyIsToldThatANodeRefuses|EveryCommandReachesAHostedNode)'
 
 endurance: ## a rolling restart under load, and 2,048 slots of faults that must leak nothing: half an hour
 	go test -count=1 -timeout 1h -v ./e2e/ -run Endurance -endurance $(CURDIR)/runs
@@ -116,13 +117,13 @@ key-faults: ## kills at every step of a DKG; then replace a dead operator in 316
 rebalance: build ## plan 40,000 validators in three regions, and rebalance them under load after 30 operators join; wants 32 cores and jq
 	bench/rebalance.sh run scenarios/rebalance.yaml runs/rebalance
 
-histories: ## the pool and the key managers in HISTORIES drawn histories: two CPU-hours, so PART=3/20 runs one part
-	internal/lab/histories/sweep.sh 1 $(HISTORIES) $(PART)
+histories: ## the pool and the key managers in HISTORIES drawn histories of all kinds: four CPU-hours, so PART=3/20 runs one part
+	internal/lab/histories/sweep.sh 2000001 $(HISTORIES) $(PART)
 
-leaving-histories: ## as many histories again, with validators that are stopped and freed
+leaving-histories: ## as many of one kind, with no clearing: validators are stopped and freed
 	LEAVING=true OUT=runs/leaving-histories internal/lab/histories/sweep.sh 1 $(HISTORIES) $(PART)
 
-rule-histories: ## as many histories again, with a standing rule, a mender and a thief of the hot key
+rule-histories: ## as many of one kind, with no clearing: a standing rule, a mender and a thief of the hot key
 	OUT=runs/rule-histories internal/lab/histories/sweep.sh 1000001 $(HISTORIES) $(PART)
 
 seeds: build ## the deterministic simulation, on the first SEEDS seeds of every range

@@ -499,9 +499,16 @@ The same reader then read the later changes, up to `d581e506`, and ran none of t
 | `fb109018` removes three tests and three mutants of stale headers | As strict as `f14934ad`, which had none of them. The clock's code and M10's marked test are as they were there. The fourth test of that file is kept in `instep_test.go` |
 | The histories' staker uses `--risk-slashing` after the gate's refusal, from its fourth round (`24c0c96c`) | As strict on slashing: the judges and the rounds are the same. **Looser on duties**, and by more than the gate's recorded cost: it does so after any such refusal, without checking that former witnesses are gone for good. A gate that refuses for no reason would no longer fail a history. Since that verdict, it does so only if at least two operators are gone for good, which is stricter |
 
+A third reader, who wrote none of them, read three changes up to `c06a5065`.
+
+| Change | Verdict |
+|---|---|
+| The mutant `erases-without-proofs` also drops the name `inEpoch` (`7432c607`) | As strict. The name served only the call that the mutant takes out, so the bug is the same. Its test, its first history and the promise that must break are unchanged |
+| `TestALargeFarCommitteeLandsASplitVoteInASecond` (M55) tries up to eight runs (`7432c607`) | Stricter. The scenario and its limits are the same, and it stops at the first run that fails, never at one that passes. With its mark off, all eight must pass |
+| The histories' staker uses `--risk-slashing` only if `len(gone) > 1` (`c06a5065`) | As strict on slashing, and stricter on duties than `24c0c96c`. **Still looser on duties than before that**: the two need not be witnesses, and seven witnesses bear two. From seed 2,000,001 it now takes over f of one list of witnesses that are gone or have lost votes |
+
 ### Not yet checked by a second reader
 
 | Change | Why |
 |---|---|
-| The mutant `erases-without-proofs` also drops the name `inEpoch` | It no longer compiled. It plants the same bug, and is caught by a history and by its test |
-| `TestALargeFarCommitteeLandsASplitVoteInASecond` (M55, marked) tries up to eight runs, and any that fails fails it | One run had passed by chance |
+| `TestTheGateWeighsTheEvidenceForManyKeysAtOnce` (M47) gives each key a goroutine, and `make race` runs it | It showed its bug only on several cores, which `make race` does not give it. The steps are the same |

@@ -159,8 +159,12 @@ func TestTally(t *testing.T) {
 		t.Errorf("these seeds failed: %v", slices.Sorted(slices.Values(failed)))
 	}
 	required := requiredCases()
-	if slices.Max(slices.Collect(maps.Keys(seeds))) >= firstRuledSeed {
+	last := slices.Max(slices.Collect(maps.Keys(seeds)))
+	if last >= firstRuledSeed {
 		required = append(required, ruleCases...)
+	}
+	if last >= firstFullSeed {
+		required = append(required, caseCommitteeRestored, caseStoreDamaged, caseHistoryExported)
 	}
 	for _, name := range required {
 		if counts[name] == 0 {

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/vault"
@@ -47,6 +50,8 @@ func (w *world) drawTask(kind string, d dice) task {
 	case "replace":
 		chosen := some(d, 1+d.IntN(2), w.ids())
 		return replace(chosen[0], chosen[1:]...)
+	case "move":
+		return moveAll(some(d, size, w.ids()))
 	case "refresh":
 		return refresh
 	case "resize":
@@ -252,8 +257,14 @@ func (c *command) run() error {
 		}
 	})
 	p, err := coordinator.Open(folder, password)
+	if c.movesStoreAway(folder, err) {
+		p, err = coordinator.Open(folder, password)
+	}
 	if err != nil {
-		w.locked(func() { w.fail("a copy of the pool cannot be opened: %v", err) })
+		w.locked(func() {
+			c.copy.busy = false
+			w.fail("a copy of the pool cannot be opened: %v", err)
+		})
 		return err
 	}
 	check(p.UnlockGuardian(w.guardianFile(), password))
@@ -275,6 +286,7 @@ func (c *command) run() error {
 	outcome, err := c.do(ctx, p)
 	state := p.State()
 	check(p.Close())
+	c.movesStoreAway(folder, err)
 	var details string
 	if outcome != nil {
 		err = errors.Join(err, outcome.Err())
@@ -293,6 +305,17 @@ func (c *command) run() error {
 		}
 	})
 	return err
+}
+
+// movesStoreAway does so if an error says that the store is damaged, and it can be.
+func (c *command) movesStoreAway(folder string, err error) bool {
+	var damaged bool
+	c.w.locked(func() { damaged = c.w.cases[caseStoreDamaged] })
+	if err == nil || !damaged || !strings.Contains(err.Error(), "move it away") {
+		return false
+	}
+	check(os.Remove(filepath.Join(folder, coordinator.StoreFile)))
+	return true
 }
 
 func (c *command) noteRivals() {

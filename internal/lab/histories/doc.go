@@ -18,10 +18,13 @@
 // -import-histories says how many to run. There nothing signs under the history of an import that was done, unless over
 // f members cheat or are restored. And a member gets each later import, from `pool resume` or from its fellows.
 //
-// TestHistoriesOfRestores gives the operators the clearing of package recovery, and excuses no lost signing limit.
-// The other histories have no clearing, and so excuse a generation of which over f members have lost theirs.
+// From seed 2,000,001, where `make histories` begins, TestHistories gives all kinds their turns (kinds_test.go).
+// The operators then have the clearing of package recovery, and the witnesses catch up. Any number of whole disks go
+// back, and the pool's store is damaged. Only twins_test.go excuses a second committee there.
+// The lower seeds stay as they were, since mutants name them. But for those of TestHistoriesOfRestores they have no
+// clearing, and so excuse a generation of which over f members have lost their signing limits.
 //
-// From seed 1,000,001 the pool also has a standing rule, a mender and a thief of the hot key.
+// From seed 1,000,001 to 2,000,000 the pool also has a standing rule, a mender and a thief of the hot key.
 // `make rule-histories` runs those. They add a promise:
 //
 //  4. The rule takes a seat only from an operator that over f honest members have missed for the rule's time.

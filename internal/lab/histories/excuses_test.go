@@ -5,13 +5,11 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // An honest member is back from an old disk. The product must keep it from signing, so the judge must not call it faulty.
 func TestTheJudgeCallsNoHonestMemberFaultyForALostLimit(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "J3", `the judge calls the member faulty`)
 	var name sharedb.GenerationName
 	w := &world{operators: []*operator{{}}}
 	w.keys.forgot = map[sharedb.GenerationName][]id{name: {1}}

@@ -36,7 +36,7 @@ func TestHistories(t *testing.T) {
 func runSeed(t *testing.T, seed uint64) (passed bool) {
 	return t.Run(fmt.Sprint(seed), func(t *testing.T) {
 		cryptotest.SetGlobalRandom(t, seed)
-		synctest.Test(t, func(t *testing.T) { runHistory(t, seed) })
+		synctest.Test(t, func(t *testing.T) { kindOf(seed).run(t, seed) })
 	})
 }
 
@@ -204,6 +204,10 @@ func (w *world) changeCopies(d dice) {
 			delete(left, coordinator.StoreFile)
 			delete(left, coordinator.ClusterFile) // which has the log too
 			on.folder = w.newFolder(left)
+		case 2:
+			if w.isFull() {
+				w.damageStore(on, d)
+			}
 		}
 	}
 }

@@ -71,7 +71,8 @@ func (w *world) findMoreHistory(d dice) {
 type doneImport struct {
 	coordinator.WholeKey
 	epoch    duty.Epoch
-	restores []int // of each operator, before the command began
+	logged   duty.Watermark // its certificate's
+	restores []int          // of each operator, before the command began
 }
 
 // importAgain notes the keys if it succeeds. The caller holds the world's lock.
@@ -87,7 +88,11 @@ func (w *world) importAgain(size int) task {
 		if err == nil && outcome.Err() == nil {
 			w.locked(func() {
 				for _, key := range keys {
-					w.doneImports = append(w.doneImports, doneImport{key, w.epoch(), restores})
+					done := doneImport{WholeKey: key, epoch: w.epoch(), restores: restores}
+					if imports := p.State().Imports(manifest.ImportTicket(key.Secret.PublicKey())); len(imports) > 0 {
+						done.logged = imports[len(imports)-1].LowWatermark
+					}
+					w.doneImports = append(w.doneImports, done)
 				}
 			})
 		}
@@ -96,20 +101,22 @@ func (w *world) importAgain(size int) task {
 }
 
 // checkHistoriesHold fails if a committee could sign under the history of an import that was done, unless over f of
-// its members cheat or have been restored since.
+// its members cheat, or have been restored since and need no clearing.
 func (w *world) checkHistoriesHold() {
 	for _, done := range w.doneImports {
 		key := done.Secret.PublicKey()
 		faulty := 0
 		first := w.keys.byKey[key][0].Members
 		for _, member := range first.IDs() {
-			if o := w.operator(member); o.cheat || o.restores > done.restores[member-1] {
+			if o := w.operator(member); o.cheat || w.lacksClearing && o.restores > done.restores[member-1] {
 				faulty++
 			}
 		}
 		for epoch := done.epoch + 1; epoch < done.History.Target && faulty <= first.F(); epoch++ {
 			for _, s := range w.signingIn(key, epoch) {
-				w.fail("history lost: %v could sign in epoch %d, under the history %+v", s, epoch, done.History)
+				if !w.signsBlindly(s, epoch, done.logged) {
+					w.fail("history lost: %v could sign in epoch %d, under the history %+v", s, epoch, done.History)
+				}
 			}
 		}
 	}

@@ -23,6 +23,12 @@ type keyWatch struct {
 	forgot map[sharedb.GenerationName][]id
 }
 
+// promise is a handover that a member was asked for.
+type promise struct {
+	of    sharedb.GenerationName
+	limit duty.Watermark
+}
+
 func newKeyWatch() keyWatch {
 	return keyWatch{
 		sharings: map[manifest.Digest]*sharing{},
@@ -37,8 +43,9 @@ type sharing struct {
 	digest        manifest.Digest
 	everHeld      map[id]bool
 	everCertified map[id]bool
-	lowWatermarks map[duty.Watermark]bool    // with which honest members have had it in service
-	signers       map[duty.Epoch]map[id]bool // the honest members that could sign an epoch's vote at any time in it
+	lowWatermarks map[duty.Watermark]bool        // with which honest members have had it in service
+	signers       map[duty.Epoch]map[id][]*fence // the honest members that could sign an epoch's vote at any time in it
+	told          map[duty.Epoch]*operator       // a member whose limit from a certificate has let it sign an epoch's vote
 }
 
 func (s *sharing) threshold() int { return 2*f(len(s.Members)) + 1 }
@@ -62,7 +69,8 @@ func (k *keyWatch) sharingOf(s *manifest.Sharing) *sharing {
 	if k.sharings[digest] == nil {
 		k.sharings[digest] = &sharing{
 			Sharing: *s, digest: digest, everHeld: map[id]bool{}, everCertified: map[id]bool{},
-			lowWatermarks: map[duty.Watermark]bool{}, signers: map[duty.Epoch]map[id]bool{},
+			lowWatermarks: map[duty.Watermark]bool{}, signers: map[duty.Epoch]map[id][]*fence{},
+			told: map[duty.Epoch]*operator{},
 		}
 		k.byKey[s.PublicKey] = append(k.byKey[s.PublicKey], k.sharings[digest])
 	}
@@ -211,28 +219,58 @@ func (w *world) noteSigners() {
 		}
 		for s, bounds := range o.holding.inService {
 			s.lowWatermarks[bounds.LowWatermark] = true
+			by := o.process.fence
+			if w.allows(bounds) && o.wasTold(s, bounds) {
+				s.told[epoch] = o
+			}
 			if !w.allows(bounds) || !o.process.passesFence(s, bounds) {
 				continue
 			}
 			if s.signers[epoch] == nil {
-				s.signers[epoch] = map[id]bool{}
+				s.signers[epoch] = map[id][]*fence{}
 			}
-			s.signers[epoch][o.record.ID] = true
+			if fences := s.signers[epoch][o.record.ID]; !slices.Contains(fences, by) {
+				s.signers[epoch][o.record.ID] = append(fences, by)
+			}
 		}
 	}
+}
+
+// wasTold reports whether a member has its limit from a certificate, and not from a handover of its own. That limit must
+// hold without the clearing, which a member's fellows or a vouch can give it too.
+func (o *operator) wasTold(s *sharing, bounds cluster.GenerationBounds) bool {
+	own := promise{sharedb.NameOf(&s.Sharing), bounds.SigningLimit}
+	return o.w.isFull() && bounds.HasSigningLimit() && !slices.Contains(o.promises, own)
+}
+
+// checkTold holds each such member to every successor's watermark, even if its fellows have stopped.
+func (w *world) checkTold(old *sharing) {
+	for epoch, o := range old.told {
+		for _, next := range w.keys.byKey[old.PublicKey] {
+			for low := range next.lowWatermarks {
+				if next.Generation > old.Generation && epoch >= low.Target {
+					w.fail("two committees: %v was told of a successor of %v, and could sign in epoch %d, over %+v of %v",
+						o, old, epoch, low, next)
+				}
+			}
+		}
+	}
+}
+
+func (w *world) cheatsWith(s *sharing) (cheats int) {
+	for member := range s.everHeld {
+		if w.operator(member).cheat {
+			cheats++
+		}
+	}
+	return cheats
 }
 
 // signingIn returns the sharings that could sign a key's vote of an epoch. A cheat signs with any share that it has
 // ever held, at any time.
 func (w *world) signingIn(key tbls.PublicKey, epoch duty.Epoch) (signing []*sharing) {
 	for _, s := range w.keys.byKey[key] {
-		signers := len(s.signers[epoch])
-		for member := range s.everHeld {
-			if w.operator(member).cheat {
-				signers++
-			}
-		}
-		if signers >= s.threshold() {
+		if len(s.signers[epoch])+w.cheatsWith(s) >= s.threshold() {
 			signing = append(signing, s)
 		}
 	}
@@ -251,7 +289,7 @@ func (w *world) checkOneCommittee() {
 		certified := slices.DeleteFunc(slices.Clone(sharings), neverCertified)
 		imports := slices.DeleteFunc(slices.Clone(certified), func(s *sharing) bool { return s.Generation > 0 })
 		importDropped := slices.ContainsFunc(dropped, func(o poollog.Outcome) bool { return o.Generation == 0 })
-		if len(imports) > 1 && importDropped && !w.droppedAtHand {
+		if len(imports) > 1 && importDropped && !w.droppedAtHand && !w.isFull() {
 			w.cameUp(caseImportedTwice)
 			continue
 		}
@@ -261,6 +299,9 @@ func (w *world) checkOneCommittee() {
 					w.failTwoLists(a, b, len(dropped) > 0)
 				}
 			}
+		}
+		for _, old := range sharings {
+			w.checkTold(old)
 		}
 		for epoch := range w.sources {
 			for _, old := range w.signingIn(key, epoch) {
@@ -275,6 +316,9 @@ func (w *world) checkOneCommittee() {
 func (w *world) failTwoLists(a, b *sharing, afterTakeover bool) {
 	if afterTakeover && w.faultyMembers(a.Former, sharedb.NameBefore(&a.Sharing)) > f(len(a.Former)) {
 		w.cameUp(caseTooManyForgot)
+		return
+	}
+	if afterTakeover && w.isFull() && w.excusesSecondList(a.PublicKey) {
 		return
 	}
 	w.fail("two committees: both %v and %v are certified", a, b)
@@ -293,6 +337,9 @@ func (w *world) checkUnderSuccessors(old *sharing, epoch duty.Epoch) {
 				w.cameUp(caseTooManyForgot)
 				continue
 			}
+			if w.signsBlindly(old, epoch, low) {
+				continue
+			}
 			w.fail("two committees: %v could sign in epoch %d with source %d, and %v signs over %+v",
 				old, epoch, w.sources[epoch], next, low)
 		}
@@ -303,7 +350,7 @@ func (w *world) checkUnderSuccessors(old *sharing, epoch duty.Epoch) {
 // need no clearing.
 func (w *world) faultyMembers(members manifest.Committee, name sharedb.GenerationName) (faulty int) {
 	for _, member := range members.IDs() {
-		if w.operator(member).cheat || !w.clears && slices.Contains(w.keys.forgot[name], member) {
+		if w.operator(member).cheat || w.lacksClearing && slices.Contains(w.keys.forgot[name], member) {
 			faulty++
 		}
 	}

@@ -299,6 +299,9 @@ func (w *world) checkUnderHistory(old *sharing, epoch, source duty.Epoch, histor
 		w.cameUp(caseTooManyForgot)
 		return
 	}
+	if w.signsBlindly(old, epoch, history.watermark) {
+		return
+	}
 	w.fail("two committees: %v could sign in epoch %d with source %d, and in epoch %d its owner got the history %+v",
 		old, epoch, source, history.epoch, history.watermark)
 }

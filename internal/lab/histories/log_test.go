@@ -7,6 +7,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
 // logWatch is the pool's log as the witnesses' answers show it. An entry is decided once 2f+1 commits of one round
@@ -21,8 +22,9 @@ type logWatch struct {
 	commits  map[proposal]map[id]bool
 	sharings map[tbls.PublicKey][]manifest.Digest // those that decided entries name
 
-	asked  []askedVote
-	faulty map[manifest.Digest][]id // by place: the witnesses that have lied there, or lost a vote
+	asked    []askedVote
+	faulty   map[manifest.Digest][]id // by place: the witnesses that have lied there, or lost a vote
+	saidGone bool                     // a witness has been given the guardian's word that another is gone
 }
 
 type proposal struct {
@@ -71,6 +73,15 @@ func ballotOf(request *keyapi.Request) (_ ballot, isVote bool) {
 func (w *world) noteRequest(o *operator, request *keyapi.Request) {
 	if request.Step == keyapi.Offer.Name {
 		w.noteTakeovers(decode[[]poollog.Decided](request.Questions[0]))
+	}
+	if request.Step == keyapi.CatchUp.Name && decode[poollog.Answers](request.Questions[0]).Gone != nil {
+		w.log.saidGone = true
+	}
+	if request.Step == keyapi.Handover.Name {
+		for _, question := range request.Questions {
+			r := decode[keyapi.HandoverRequest](question)
+			o.promises = append(o.promises, promise{sharedb.NameBefore(&r.Sharing), r.Watermark})
+		}
 	}
 	b, isVote := ballotOf(request)
 	if !isVote {
@@ -125,7 +136,7 @@ func (w *world) noteDecided(state *poollog.State, entry *poollog.Entry) {
 		return
 	}
 	w.tell("entry %d: %s", entry.Height, entry.Summary())
-	if w.log.decided[entry.Previous] {
+	if w.log.decided[entry.Previous] && !w.excusesFork(entry.Previous) {
 		w.fail("two entries: the witnesses have decided entry %d twice", entry.Height)
 	}
 	next, err := state.Next(entry)
@@ -186,13 +197,9 @@ func (w *world) noteCopy(state *poollog.State) {
 
 // dropped returns the sharings and watermarks of a key that takeovers have dropped from the log.
 func (l *logWatch) dropped(key tbls.PublicKey) (outcomes []poollog.Outcome) {
-	kept := map[manifest.Digest]bool{}
-	for at := l.latest.Entry; l.entries[at] != nil; at = l.entries[at].Previous {
-		kept[at] = true
-	}
-	for digest, entry := range l.entries {
+	for _, entry := range l.droppedEntries() {
 		for _, outcome := range slices.Concat(entry.Sharings, entry.Watermarks) {
-			if !kept[digest] && outcome.PublicKey == key {
+			if outcome.PublicKey == key {
 				outcomes = append(outcomes, outcome)
 			}
 		}
@@ -200,32 +207,53 @@ func (l *logWatch) dropped(key tbls.PublicKey) (outcomes []poollog.Outcome) {
 	return outcomes
 }
 
+func (l *logWatch) droppedEntries() (entries []*poollog.Entry) {
+	kept := map[manifest.Digest]bool{}
+	for at := l.latest.Entry; l.entries[at] != nil; at = l.entries[at].Previous {
+		kept[at] = true
+	}
+	for digest, entry := range l.entries {
+		if !kept[digest] {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
 // mayFail counts a witness as faulty in some places of the log, unless one of those has f others already.
 func (w *world) mayFail(o *operator, places ...manifest.Digest) bool {
-	isNew := func(place manifest.Digest) bool {
-		state := w.log.states[place]
-		return state != nil && state.Witnesses.Has(o.record.ID) && !slices.Contains(w.log.faulty[place], o.record.ID)
-	}
 	for _, place := range places {
-		if isNew(place) && len(w.log.faulty[place]) == f(len(w.log.states[place].Witnesses)) {
+		if w.log.isSound(o, place) && len(w.log.faulty[place]) >= f(len(w.log.states[place].Witnesses)) {
 			return false
 		}
 	}
-	for _, place := range places {
-		if isNew(place) {
-			w.log.faulty[place] = append(w.log.faulty[place], o.record.ID)
-		}
-	}
+	w.log.countFaulty(o, places)
 	return true
 }
 
+func (l *logWatch) isSound(witness *operator, place manifest.Digest) bool {
+	state := l.states[place]
+	return state != nil && state.Witnesses.Has(witness.record.ID) && !slices.Contains(l.faulty[place], witness.record.ID)
+}
+
+func (l *logWatch) countFaulty(witness *operator, places []manifest.Digest) {
+	for _, place := range places {
+		if l.isSound(witness, place) {
+			l.faulty[place] = append(l.faulty[place], witness.record.ID)
+		}
+	}
+}
+
 // forgetVotes reports whether an operator may lose the votes that it has cast since a backup.
-func (w *world) forgetVotes(o *operator, since int) bool {
+func (w *world) forgetVotes(o *operator, since int, atAnyCost bool) bool {
 	var places []manifest.Digest
 	for _, vote := range w.log.asked[since:] {
 		if vote.witness == o {
 			places = append(places, vote.place)
 		}
+	}
+	if atAnyCost {
+		w.log.countFaulty(o, places)
 	}
 	allowed := w.mayFail(o, places...)
 	if allowed && len(places) > 0 {

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -73,12 +76,15 @@ func (w *world) mend(d dice) {
 	}
 	appendDropped()
 	// The status tells the staker to import a key again if members have seen a doppelganger.
-	for _, whole := range w.wholeKeys {
-		if slices.Contains(stopped(), whole.Secret.PublicKey()) {
-			_ = run(importKeys(w.sizes[0], []coordinator.WholeKey{whole}))
-			w.sleep(4 * epochLength)
+	importAgain := func(run func(task) error) {
+		for _, whole := range w.wholeKeys {
+			if slices.Contains(stopped(), whole.Secret.PublicKey()) {
+				_ = run(importKeys(w.sizes[0], []coordinator.WholeKey{whole}))
+				w.sleep(4 * epochLength)
+			}
 		}
 	}
+	importAgain(run)
 	for round := 0; round < mostRounds && len(stopped()) > 0; round++ {
 		// Whether a command fails does not matter: it may fail for other validators.
 		_ = run(resume)
@@ -89,7 +95,11 @@ func (w *world) mend(d dice) {
 		if round > 0 {
 			// Where over f former witnesses may be gone for good, the refusal names the only way on.
 			err := run(refreshSome(stopped()))
-			if round >= mostRounds/2 && len(gone) > 1 && errors.As(err, new(*coordinator.UnseenError)) {
+			if round >= mostRounds/2 && w.mayRisk(gone) && errors.As(err, new(*coordinator.UnseenError)) {
+				w.risked = append(w.risked, stopped()...)
+				if w.isFull() {
+					importAgain(func(t task) error { return run(risking(stopped(), t)) })
+				}
 				_ = run(risking(stopped(), resume))
 				_ = run(risking(stopped(), refreshSome(stopped())))
 			}
@@ -110,6 +120,21 @@ func (w *world) mend(d dice) {
 
 func (w *world) failStopped(key tbls.PublicKey, why string) {
 	w.fail("stopped: %s: %s\n%s", short(key), why, w.describe(key))
+}
+
+// mayRisk reports whether a refusal for unheard witnesses can be right: over f of one list are gone, or have lost votes.
+func (w *world) mayRisk(gone []id) (may bool) {
+	if !w.isFull() {
+		return len(gone) > 1
+	}
+	w.locked(func() {
+		lost := slices.Concat(append(slices.Collect(maps.Values(w.log.faulty)), gone)...)
+		for _, state := range w.log.states {
+			left := slices.DeleteFunc(state.Witnesses.IDs(), func(witness id) bool { return slices.Contains(lost, witness) })
+			may = may || len(left) < state.Witnesses.Threshold()
+		}
+	})
+	return may
 }
 
 var applyDropped = plain("apply --dropped", func(ctx context.Context, p *coordinator.Pool) error {
@@ -221,6 +246,9 @@ func (w *world) mendLog(run func(task) error, stuck bool) {
 	if err == nil {
 		err = run(vouch)
 	}
+	if err != nil && w.isFull() {
+		err = w.followAdvice(run, err)
+	}
 	if err == nil {
 		return
 	}
@@ -233,6 +261,29 @@ func (w *world) mendLog(run func(task) error, stuck bool) {
 		return
 	}
 	w.locked(func() { w.fail("stopped: the log decides nothing: %v", err) })
+}
+
+var lostTheirFiles = regexp.MustCompile(`op(\d+): it has lost its files`)
+
+// followAdvice does what a command says after witnesses have lost entries: `pool gone`, and then a takeover.
+func (w *world) followAdvice(run func(task) error, err error) error {
+	var lost []id
+	for _, match := range lostTheirFiles.FindAllStringSubmatch(err.Error(), -1) {
+		lost = append(lost, id(must(strconv.Atoi(match[1]))))
+	}
+	advisesTakeover := strings.Contains(err.Error(), "pool takeover")
+	if len(lost) > 0 {
+		_ = run(plain(fmt.Sprint("gone ", lost), func(ctx context.Context, p *coordinator.Pool) error {
+			return p.SayGone(ctx, lost)
+		}))
+		err = run(vouch)
+	}
+	if err != nil && advisesTakeover {
+		if err = run(takeOver(0)); err == nil {
+			err = run(vouch)
+		}
+	}
+	return err
 }
 
 func refreshSome(keys []tbls.PublicKey) task {

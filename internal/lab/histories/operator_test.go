@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,19 +37,21 @@ type operator struct {
 	disk     *memdisk.Disk // has the vault
 	folder   string        // has the pool's definition and log
 	backups  []backup
-	restores int      // how often it has been restored
-	process  *process // nil while it is down
-	gone     bool     // for good
+	promises []promise // those that its present vault may have
+	restores int       // how often it has been restored
+	process  *process  // nil while it is down
+	gone     bool      // for good
 
 	contents *sharedb.Contents // the vault, when the world last looked
 	holding  holding
 }
 
 type backup struct {
-	disk    *memdisk.Disk
-	files   files
-	votes   int // how many votes all witnesses had been asked for
-	takenIn duty.Epoch
+	disk     *memdisk.Disk
+	files    files
+	votes    int // how many votes all witnesses had been asked for
+	takenIn  duty.Epoch
+	promises []promise
 }
 
 func (w *world) newOperator(number id, spec duty.ChainSpec, d dice) *operator {
@@ -79,18 +82,18 @@ func (o *operator) start() {
 	})
 	db := must(sharedb.Open(o.disk, password))
 	p.manager = keymanager.New(keymanager.Config{ShareDB: db, Logs: logs, Host: p})
+	o.process = p
+	if !w.lacksClearing {
+		p.startClearing()
+	}
 	follower := &keymanager.ChainFollower{
 		ShareDB: db, Node: o.node, Proofs: p.manager, Chain: w.chain, Now: p.Now, Log: noLog, Trouble: func(error) {},
-		LogOf: logs.State,
+		LogOf: p.manager.HeardLog,
 	}
 	withdrawals := &keymanager.WithdrawalFollower{
 		ShareDB: db, Withdrawn: o.node.Withdrawn, LogOf: logs.State, Chain: w.chain, Now: p.Now, Log: noLog,
 	}
 	w.running.Go(func() { withdrawals.Run(p.ctx) })
-	o.process = p
-	if w.clears {
-		p.startClearing()
-	}
 	changed := make(chan struct{}, 1)
 	w.running.Go(func() { p.manager.Run(p.ctx) })
 	w.running.Go(func() { logs.Run(p.ctx) })
@@ -140,30 +143,35 @@ func (o *operator) startAfter(down time.Duration) {
 }
 
 func (o *operator) backUp() {
-	o.backups = append(o.backups, backup{o.disk.Durable(), readFiles(o.folder), len(o.w.log.asked), o.w.epoch()})
+	o.backups = append(o.backups, backup{o.disk.Durable(), readFiles(o.folder), len(o.w.log.asked), o.w.epoch(), slices.Clip(o.promises)})
 }
 
-// restore puts back an old vault, or an old log, or both. The log stays as it is if over f witnesses would then have
-// lost their votes on one entry.
+// restore puts back an old vault, or an old log, or both.
 func (o *operator) restore() {
 	if o.gone {
 		return
 	}
+	o.crash()
+	b := o.backups[max(o.dice.IntN(len(o.backups)), o.dice.IntN(len(o.backups)))]
+	o.restoreFrom(b, pick(o.dice, "vault", "log", "both", "both"))
+	o.startLater()
+}
+
+// restoreFrom leaves the log as it is if over f witnesses would then have lost their votes on one entry.
+// From firstFullSeed on, a whole disk goes back whatever that costs.
+func (o *operator) restoreFrom(b backup, what string) {
 	w := o.w
 	o.crash()
 	o.restores++
-	b := o.backups[max(o.dice.IntN(len(o.backups)), o.dice.IntN(len(o.backups)))]
-	what := pick(o.dice, "vault", "log", "both", "both")
-	if what != "vault" && w.forgetVotes(o, b.votes) {
+	if what != "vault" && w.forgetVotes(o, b.votes, what == "both" && w.isFull()) {
 		w.tell("%v gets back its log of epoch %d", o, b.takenIn)
 		o.folder = w.newFolder(b.files)
 	}
 	if what != "log" {
 		w.tell("%v gets back its vault of epoch %d", o, b.takenIn)
-		o.disk = b.disk.Clone()
+		o.disk, o.promises = b.disk.Clone(), b.promises
 		w.harm(o, func() { o.see(must(sharedb.Open(o.disk, password)).Contents()) })
 	}
-	o.startLater()
 }
 
 // leave ends an operator for good, unless fewer than the four would be left that a pool needs.
@@ -193,7 +201,7 @@ type process struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	links   map[*operator]*process
-	fence   *fence // nil unless the world clears
+	fence   *fence // nil if the world lacks the clearing
 }
 
 // relink brings links up and down. A link needs both ends to run, and to have each other's records.

@@ -5,8 +5,10 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
@@ -17,6 +19,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/node/clearing"
 )
 
@@ -38,7 +41,7 @@ func runRestoreHistory(t *testing.T, seed uint64) {
 	ctx, stop := context.WithCancel(context.Background())
 	w := newWorld(ctx, t, seed, d.split())
 	w.locked(func() {
-		w.clears = true
+		w.lacksClearing = false
 		for _, o := range w.operators {
 			o.crash()
 			o.start()
@@ -77,19 +80,50 @@ func runRestoreHistory(t *testing.T, seed uint64) {
 type fence struct {
 	guard *slashing.Guard
 	start duty.Epoch
+
+	decided []manifest.Digest // the entries from before the start
+	inReach []*poollog.State  // the logs at the start, of the honest operators that ran until the first testimony
 }
 
 func (p *process) startClearing() {
 	p.manager.Logs.Dial = p.dial
-	p.fence = &fence{slashing.NewGuard(must(slashing.Open(p.disk, slashing.Owner{})), p.w.chain), p.w.epoch()}
-	asker := clearing.New(p.manager.Logs, p.manager.ShareDB, p)
+	p.fence = &fence{guard: slashing.NewGuard(must(slashing.Open(p.disk, slashing.Owner{})), p.w.chain), start: p.w.epoch()}
+	p.fence.decided = slices.Collect(maps.Keys(p.w.log.entries))
+	host := &askersHost{process: p, heads: map[*process]manifest.Digest{}}
+	asker := clearing.New(p.manager.Logs, p.manager.ShareDB, host)
+	if p.w.isFull() {
+		p.manager.HeardLog = asker.HeardLog
+		p.manager.Cleared = p.fence.guard.Cleared
+	}
 	asker.Ask(1)
-	p.w.running.Go(func() { asker.Run(p.ctx) })
+	others, pool := p.w.honestProcesses(), p.w.log.latest.Pool
+	p.w.running.Go(func() {
+		for _, other := range others {
+			host.heads[other] = other.manager.Logs.Head(pool).Entry
+		}
+		asker.Run(p.ctx)
+	})
 }
 
-func (p *process) Testify(t recovery.Testimony) {
-	p.fence.guard.SetDoubts(t.Pool, t.Doubts(p.fence.start))
-	p.w.locked(p.w.look)
+// askersHost notes what a hearing could have found.
+type askersHost struct {
+	*process
+	heads map[*process]manifest.Digest // at the start
+}
+
+func (h *askersHost) Placed() bool { return h.clock.Load() == 0 }
+
+func (h *askersHost) Testify(t recovery.Testimony) {
+	h.w.locked(func() {
+		for other, head := range h.heads {
+			if state := h.w.log.states[head]; state != nil && other.ctx.Err() == nil {
+				h.fence.inReach = append(h.fence.inReach, state)
+			}
+		}
+		h.heads = nil
+	})
+	h.fence.guard.SetDoubts(t.Pool, t.Doubts(h.fence.start))
+	h.w.locked(h.w.look)
 }
 
 // passesFence writes this epoch's plan if it may, and reports whether the process could sign with a sharing now.
@@ -100,6 +134,8 @@ func (p *process) passesFence(s *sharing, bounds cluster.GenerationBounds) bool 
 	guard, epoch := p.fence.guard, p.w.epoch()
 	v := &cluster.Validator{Pool: s.Pool, PublicKey: s.PublicKey, GenerationBounds: bounds}
 	plan := slashing.Plan{Slot: p.w.chain.FirstSlot(epoch), Source: p.w.source()}
+	p.w.planning.Store(true)
+	defer p.w.planning.Store(false)
 	if epoch > p.fence.start && guard.WritePlan(v, plan) && guard.Commit() != nil {
 		p.w.fail("%v cannot save a plan", p)
 	}

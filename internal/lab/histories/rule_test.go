@@ -39,7 +39,7 @@ var ruleCases = []string{
 
 func TestAHistoryUnderAStandingRule(t *testing.T) { runSeed(t, firstRuledSeed) }
 
-func (w *world) isRuled() bool { return w.seed >= firstRuledSeed }
+func (w *world) isRuled() bool { return kindOf(w.seed).ruled }
 
 // pair is an operator, and a peer to which it may lack a link.
 type pair struct{ by, of id }

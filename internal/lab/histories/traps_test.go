@@ -128,6 +128,9 @@ func (x *wire) crashWhileWriting(t *trap) {
 	o := x.process.operator
 	left := x.dice.IntN(6)
 	o.disk.SetHook(func(memdisk.Op) error {
+		if x.w.planning.Load() {
+			return nil
+		}
 		x.w.locked(func() {
 			if left == 0 && o.process == x.process && !x.w.calm {
 				x.note(t)
