@@ -47,3 +47,4 @@ What was read or seen once at c99aaf23, and not reproduced then. Each became a b
 | The help of `--without` does not say that it gives the guardian's word | True, and mended | It now says so |
 | A member that lacks a share and is there on and off escapes `absent` | [W36](W36.md), fixed | `TestAMissingShareExplainsNoAbsenceFromAnotherValidator` |
 | Two pools importing one key | [S53](S53.md), fixed, and [S54](S54.md), open | `TestAnOperatorRefusesAKeyThatAnotherOfItsPoolsHas` |
+| `no_agreement` shows during ordinary handovers of a mending | Not seen in one, nor in [the drawn runs](../evidence/drawn-verdicts.md). By reading it takes undecided attestations in two epochs with none decided between, first slots apart. It could outlast its committee by an epoch, which [W63](W63.md) ends | `TestNoMemberClaimsASetbackWhileADeadOneIsReplaced`, and a row of `TestEachConcernShowsAloneAndEverywhere` |

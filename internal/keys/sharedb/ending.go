@@ -125,3 +125,15 @@ func (c *Contents) NewsFor(key tbls.PublicKey, generations uint32) []*manifest.C
 	}
 	return slices.Compact([]*manifest.Certificate{first, newest})
 }
+
+// OpenHandovers counts the validators whose signing limit has come by an epoch, and of whose next generation we have no
+// certificate.
+func (c *Contents) OpenHandovers(epoch duty.Epoch) (open int) {
+	for _, v := range c.Validators {
+		newest := v.Newest()
+		if limit, stored := c.Limit(NameOf(&newest.Sharing)); stored && newest.Share != nil && limit.Watermark.Target <= epoch {
+			open++
+		}
+	}
+	return open
+}

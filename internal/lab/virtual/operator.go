@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -260,6 +261,17 @@ func (o *Operator) Status() monitor.Status {
 	status, err := o.Monitor().Status(o.network.ctx)
 	o.network.must(err)
 	return status
+}
+
+// Overview asks for all that the operator's page shows. It fails if the operator is down, or takes longer than patience.
+func (o *Operator) Overview(patience time.Duration) (monitor.Overview, error) {
+	ctx, cancel := context.WithTimeout(o.network.ctx, patience)
+	defer cancel()
+	client, err := monitor.FindOver(o.network.outside, filepath.Join(o.Dir, operator.StatusFile))
+	if err != nil {
+		return monitor.Overview{}, err
+	}
+	return client.Overview(ctx)
 }
 
 // Metrics returns what Prometheus would read from the operator.

@@ -41,12 +41,13 @@ type viewedFault struct {
 
 // notInVirtualTime are the concerns that only monitor's own table brings about, and why.
 var notInVirtualTime = map[monitor.ConcernName]string{
-	"few_files":     "all operators share this process's limit",
-	"twin_reported": "it takes a peer that lies in the links' own signals",
-	"doppelganger":  "it takes an imported keystore",
-	"no_liveness":   "it takes an imported keystore",
-	"upgrade_due":   "it takes a build of the next release",
-	"index_unknown": "it takes a new key; status-of-unindexed-validators.sh has it with real processes",
+	"few_files":      "all operators share this process's limit",
+	"twin_reported":  "it takes a peer that lies in the links' own signals",
+	"doppelganger":   "it takes an imported keystore",
+	"no_liveness":    "it takes an imported keystore",
+	"nothing_signed": "each single fault has a problem of its own; TestDrawnVerdictsAgreeWithTheChain mixes them",
+	"upgrade_due":    "it takes a build of the next release",
+	"index_unknown":  "it takes a new key; status-of-unindexed-validators.sh has it with real processes",
 }
 
 func event(text string) string { return "events: [{" + text + "}]" }
@@ -232,6 +233,7 @@ var viewedFaults = []viewedFault{
 			}
 		},
 	},
+	{name: "a handover with no certificate", harm: handOverInVain, at: 5.8, concerns: "handover_open needs_backup", says: "pool resume"},
 	{
 		name: "nothing gets out", keys: event("at: 1, for: 9, who: {ids: [1]}, do: isolate, direction: out"), at: 4.8,
 		concerns: "!unheard", says: "operator-2, operator-3, operator-4",

@@ -34,7 +34,9 @@ var catalogue = []check{
 	{name: "unknown_fork", severity: problem, find: unknownForkNext, verdict: "ABOUT TO STOP"},
 	{name: "no_liveness", severity: problem, find: noLiveness},
 	{name: "few_files", severity: problem, find: fewFiles, beforeChain: true},
+	{name: "nothing_signed", severity: problem, find: nothingSigned},
 
+	{name: "handover_open", severity: warning, find: handoverOpen},
 	{name: "uncleared", severity: warning, find: uncleared},
 	{name: "index_unknown", severity: warning, find: indexUnknown},
 	{name: "duty_missed", severity: warning, find: dutyMissed},

@@ -52,15 +52,6 @@ func (s Snapshot) nodesStuck() bool {
 
 func (s Snapshot) judgesHeads() bool { return s.Running && s.Placed && !s.ClockWrong }
 
-// noAgreement stays silent beside a halt, whose fix is the better one.
-func noAgreement(r *review) []Concern {
-	const fix = "Compare our beacon node's head, target and source with the other members', and with another source. " +
-		"Mend only the nodes that are on the wrong branch."
-	peers := r.Tracker.Disputed(r.Pool, r.epoch())
-	return when(len(peers) > 0 && !r.halted(), fix,
-		"for a whole epoch it has agreed on no attestation in its committees with operators %v", peers)
-}
-
 // indexUnknown stays silent beside a halt, whose fix is the better one.
 func indexUnknown(r *review) []Concern {
 	const fix = "See in the log why. The node must serve /eth/v1/beacon/states/head/validators, also through any proxy."

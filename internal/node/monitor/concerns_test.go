@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/profiles"
@@ -39,6 +40,19 @@ func disagreeIn(slots ...duty.Slot) func(*fixed) {
 	return func(f *fixed) {
 		for _, s := range slots {
 			f.Tracker.Settle([]engine.DutyTrace{{Duty: duty.Duty{Kind: duty.KindAttestation, Slot: s}, Trace: &trace, Failure: new(engine.Failure)}})
+		}
+	}
+}
+
+// missIn has attestations fail in one way, in a committee with these peers.
+func missIn(failure engine.Failure, peers []cluster.OperatorID, slots ...duty.Slot) func(*fixed) {
+	trace := engine.TaskTrace{Round: 1, Members: []engine.MemberTrace{{ID: 1}}}
+	for _, id := range peers {
+		trace.Members = append(trace.Members, engine.MemberTrace{ID: id, Heard: 1})
+	}
+	return func(f *fixed) {
+		for _, s := range slots {
+			f.Tracker.Settle([]engine.DutyTrace{{Duty: duty.Duty{Kind: duty.KindAttestation, Slot: s}, Trace: &trace, Failure: &failure}})
 		}
 	}
 }
@@ -110,6 +124,9 @@ var snapshotFaults = []snapshotFault{
 	{"!no_agreement", 0, disagreeIn(5, 40)},
 	{"", 0, disagreeIn(40, 65)}, // not yet for a whole epoch
 	{"", 0, disagreeIn(5, 65)},
+	{"", 0, missIn(engine.Failure{}, []cluster.OperatorID{2, 3, 9}, 5, 40)}, // that committee is no more
+	{"!nothing_signed", 0, missIn(engine.Failure{Refusal: slashing.ErrOffPlan}, []cluster.OperatorID{2, 3, 4}, 5, 40)},
+	{"handover_open", 0, func(f *fixed) { f.OpenHandovers = 2 }},
 	{"stopping", 0, func(f *fixed) { f.Stopping = "we wait" }},
 	{"stale_settings", 0, func(f *fixed) { f.LastReload = &Reloaded{Refused: "line 3 is bad"} }},
 	{"stale_settings", 0, func(f *fixed) { f.LastReload = &Reloaded{NeedRestart: []string{"listen"}} }},

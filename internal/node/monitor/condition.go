@@ -3,6 +3,7 @@ package monitor
 import (
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
@@ -22,7 +23,7 @@ func (s Snapshot) Condition() (c keyapi.Condition) {
 		c.Halts = []string{"no_beacon_node"}
 	}
 	if s.Running {
-		c.Disputed = s.Tracker.Disputed(s.Pool, s.epoch())
+		c.Disputed = cluster.Union(s.setbacks())
 	}
 	for _, peer := range r.peers {
 		if !peer.Linked {

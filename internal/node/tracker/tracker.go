@@ -30,7 +30,8 @@ type Tracker struct {
 	misses     []*entry
 	totals     Totals
 	peers      peerHistory
-	disputes   map[string]dispute // by pool and members
+	disputes   setbacks
+	droughts   setbacks
 	pending    pending
 }
 
@@ -40,7 +41,8 @@ func New(self cluster.OperatorID, chain *duty.Chain) *Tracker {
 		self:       self,
 		chain:      chain,
 		deliveries: map[duty.Duty]delivery{},
-		disputes:   map[string]dispute{},
+		disputes:   setbacks{},
+		droughts:   setbacks{},
 		totals:     Totals{Endings: map[Ending]int{}, Conducts: map[Conduct]int{}},
 		pending:    pending{votes: map[duty.Attestation]int{}},
 	}
@@ -101,7 +103,7 @@ func (t *Tracker) Settle(traces []engine.DutyTrace) (missed int, example Duty) {
 			t.slot(latest).Unsynced++
 		}
 		t.peers.add(e, t.chain.EpochOf(latest))
-		t.noteAgreement(e)
+		t.noteSetbacks(e)
 		if a.Duty.Kind == duty.KindProposal {
 			t.pending.proposals = append(t.pending.proposals, a.Duty)
 		}

@@ -173,8 +173,8 @@ var (
 	})
 	noAgreement = define(kind{
 		cause: "no_agreement", severity: Warning, effect: doubtful, title: "Members do not agree on their votes",
-		text: "has agreed on no attestation with its fellow members for a whole epoch",
-		fix: "Their beacon nodes may follow different branches. " +
+		text: "has got no attestation through with its fellow members for a whole epoch",
+		fix: "Their beacon nodes may follow different branches, or their links be too slow. " +
 			"Ask the owners to compare their heads, targets and sources with your node's.",
 	})
 	tooOld = define(kind{

@@ -102,13 +102,18 @@ func (c committee) judge(epoch *duty.Epoch) {
 			}
 		}
 		c[i].trouble = c[i].findTrouble(said, c.f(), epoch)
+	}
+	if !c.signs(c.with(harmless)) {
+		return // that is why the others get nothing through
+	}
+	for i := range c {
 		if c[i].trouble == nil && c.disputedBy(i) {
 			c[i].trouble = noAgreement
 		}
 	}
 }
 
-// disputedBy reports whether a member says that it agrees on nothing in a committee with each of the others.
+// disputedBy reports whether a member says that it gets no attestation through in a committee with each of the others.
 // That is as a rule this committee. Its other committees may be well.
 func (c committee) disputedBy(member int) bool {
 	for i := range c {

@@ -11,3 +11,13 @@ func TestAMemberIsInDoubtOnlyInTheCommitteeThatDoesNotAgree(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersThatLackAQuorumAreNotBlamedForIt(t *testing.T) {
+	facts := oneCommittee(4)
+	delete(facts.Words, 3)
+	delete(facts.Words, 4)
+	facts.Words[1].Condition.Disputed = []id{2, 3, 4}
+	if trouble := Judge(facts).Validators[0].Members[0].Trouble; trouble != "" {
+		t.Errorf("its trouble is %s", trouble)
+	}
+}
