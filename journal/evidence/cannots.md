@@ -12,7 +12,7 @@ The values come from the formats' layouts, and are signed again with the keys th
 The attacker is in turn a thief of the hot key, a second pool, and the holder of every key. The first two must get no exit, no handover and no share of a validator that no mandate names.
 
 - With [C1](../bugs/C1.md)'s two lines put back as they were at c99aaf23, the first fixed seed ended in C1's panic in 8 runs of 8. The fuzzer was not ported to that commit.
-- On new seeds it found nothing: some 400 seeds, of a few thousand requests and frames each. One more run ended by a mistake in the fuzzer itself, which is mended.
+- On new seeds it found nothing: some 700 seeds, of one to several thousand requests and frames each. One more run ended by a mistake in the fuzzer itself, which is mended.
 - It cannot sign a witness's answer, an accusation, a dealing or an owner's proof anew, so those reach no further than their signature's check once they are bent. It sends no hostile *answer*, and no frame of the engine.
 - It looks for no bound on memory, and its draws are too shallow for a chain of orders. It would have found none of the four bugs above.
 
@@ -22,7 +22,7 @@ The attacker is in turn a thief of the hot key, a second pool, and the holder of
 |---|---|---|---|
 | the network | read or forge frames | Rerun: `TestAnEavesdropperReadsNothingAndChangesNothing`, `TestAlteredHelloIsRefused`, `TestRecordedHandshakeCannotBeRepeated`, `TestStolenCertificateIsRefused` | held |
 | a relay | read or forge | Rerun: `TestARelayCannotStandInTheMiddle`, `TestReplayedOpeningsAreBoundedAndNeverAccepted` | held |
-| a way to the port | make a request, begin TLS, or use up handshakes | Rerun: `TestStrangerGetsOnlyAHello`, `TestIdleCallersFromManyAddressesEvictNobodyWhoHasKnocked`, `TestRepeatedKnocksEvictNoRealCaller` | held, but for [C23](../bugs/C23.md) |
+| a way to the port | make a request, begin TLS, or use up handshakes | Rerun: `TestStrangerGetsOnlyAHello`, `TestIdleCallersFromManyAddressesEvictNobodyWhoHasKnocked`, `TestRepeatedKnocksEvictNoRealCaller` | held; [C23](../bugs/C23.md) was fixed meanwhile |
 | a pool's id | change the log, or ask for a step of a DKG | New: the fuzzer asks for every step with a reader's access. Read: every step outside `onlyReads` takes the hot key, and the log's open steps bring their own signatures | held |
 | up to f members | get a validator slashed, or learn its key | New: the fuzzer's hostile member. Rerun: `TestThePoolAndAnyFOperatorsKnowTooLittle`. Read: a deal's key is disclosed only for a bad deal that its dealer has signed. The engine was not attacked anew | held, but for the known issues that begin with S |
 | more than f members | learn the key with fewer than 2f + 1 | Rerun: `TestEverySetOfShares`. Read: each attempt deals a new polynomial, a deal is sealed only to its member's signed request, and no operator has two seats | held |

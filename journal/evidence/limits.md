@@ -7,7 +7,7 @@ A limit that links to one of the README's [known issues](../../README.md#known-i
 
 | Limit | Now |
 |---|---|
-| Whoever reads the owner's traffic can repeat its knock, and crowd out its pass | Fixed by [M2](../bugs/M2.md), but for [C23](../bugs/C23.md) |
+| Whoever reads the owner's traffic can repeat its knock, and crowd out its pass | Fixed by [M2](../bugs/M2.md) and [C23](../bugs/C23.md) |
 | A thief of the hot key holds up an imported key's check | Fixed as [M16](../bugs/M16.md), but for [M56](../bugs/M56.md) |
 | A pool's log has no bound ([C8](../bugs/C8.md)) | It was in no document, and is fixed as [C34](../bugs/C34.md) |
 
@@ -37,6 +37,7 @@ The assumptions are at most f faulty members, the rest connected, and a key that
 | A leader takes a blinded block's fees, or builds an empty payload | Neither shows what it pays: [leads](../bugs/leads.md) |
 | A writer of the store puts an earlier state back | It is a true state, as after a restore: [T12](../bugs/T12.md) |
 | An operator that has not heard obeys the old guardian or hot key | It sees what it would see if nothing had changed |
+| Knocks with no good stamp, saved up, each serve once | Nothing in them tells their age: [C23](../bugs/C23.md) |
 | A reader crowds out other readers | They share one key. A pass is the way round |
 | A thief of the hot key stops halfway what the guardian has mandated | A command that dies does the same: [M1](../bugs/M1.md) |
 
@@ -45,7 +46,7 @@ The assumptions are at most f faulty members, the rest connected, and a key that
 These could be narrowed, and nobody has tried. Each costs at most some reward, or a bounded resource.
 
 - A Byzantine leader chooses a poorer head, block or aggregate, keeps up to 3% of a bid (25% when time is short), or takes a bid whose gas limit moves away from the target.
-- An aggregate in the two slots after a start has only the votes that the node happens to have.
+- The node gets only a slot's notice of an aggregate in the two slots after a start.
 - A Byzantine peer has us hold one bulk of 16 MiB. Another pool uses up the capacity that the operator has offered, and the room for its log.
 - A bad leader is forgotten at a restart. A stopped key cannot come back to the same pool or operators.
 - What has not been checked: Gloas on a real node, side channels, and all that an outside audit would find.
