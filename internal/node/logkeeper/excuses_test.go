@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -69,11 +70,11 @@ func TestADeadWitnessCostsOnePause(t *testing.T) {
 func TestAWitnessThatIsBackLetsAnotherDie(t *testing.T) {
 	inFork(t, func(f *fork) {
 		f.timed(2, 4)
-		ctx, stop := context.WithCancel(f.Context())
-		defer stop()
-		go f.wentOn.keepCaughtUp(ctx)
 		f.up = testpool.IDs(2, 4)
-		time.Sleep(longestCatchUpPause)
+		ctx, stop := context.WithTimeout(f.Context(), longestCatchUpPause)
+		defer stop()
+		f.wentOn.keepCaughtUp(ctx)
+		synctest.Wait()
 		f.timed(3, 4)
 	})
 }
