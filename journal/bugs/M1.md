@@ -1,19 +1,25 @@
-# M1: If a command dies or its store fails after the handovers, the whole batch stops until a person acts
+# M1: If a command died or its store failed after the handovers, the whole batch stopped until a person acted
 
-**Status.** Fixed for a store that fails, and open for a command that dies. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed where 2f + 1 former members can hand over at some time in the epoch before the watermark. The rest is [M63](M63.md).
 
-**How it showed.** If a command dies or its store fails after the handovers, the whole batch stops until a person acts. With a failed store it prints "Reshared". Breaks P4, and P50 of [the promises](../evidence/promises.md).
-The same follows if the command ends while some members have handed over and over f have not, although those are sound again a moment later. One liar beside a dead leaver [can bring that about](../evidence/mending-review.md#the-six-missed-duties).
+**How it showed.** A command died, or its store failed, after the handovers. With a failed store it printed "Reshared". The same followed if it ended while over f members had not handed over, although those were sound a moment later.
+Broke P4 and P50 of [the promises](../evidence/promises.md).
 
-**Cause.** Only the pool builds the certificate, and `attempt.run` returns when `keepNewCertificates` fails.
+**Cause.** Only the pool built the certificate, and `attempt.run` returned when `keepNewCertificates` failed.
 
-**Lead.** Rule 6 of [the model of clearing](../../model/clearing/README.md). A member that signs the watermark late can slash, so keep to that rule's margin.
+**Fix.** Rule 6 of [the model of clearing](../../model/clearing/README.md), in `keymanager/passon.go`. A member that has handed over sends the request and its handovers to the other former members, until it has the certificate.
+They judge it with the code that judges the pool's request, and only in the epoch before the watermark. Whoever has 2f + 1 handovers makes the certificate, which spreads like any other.
+A tick is 1/32 of an epoch. A member with no limit refuses the pool in the last f + 1 ticks, and a fellow with k handovers in the last f + 1 - k. The pool leaves that time, and takes the next epoch if all have refused.
+Before and after it tries a later watermark, the pool asks the former members for a certificate, and takes the earliest. Otherwise it would publish a later epoch than they sign from.
+A command whose store fails still commits its resharings, and then fails. It counts no new key or import as done.
 
-**Fixed so far.** A command whose store fails still commits its resharings, and then fails. It counts no new key or import as done.
+**Why it was held back.** With this rule, `TestTwoCopiesOfAPoolReplaceAtOnce` and `TestReplacingRescuesACommitteeWithAByzantineAndADeadMember` had missed over 1% of their duties on a busy machine.
+RESULTS
 
-**Tried.** Rule 6 was built in the key manager, with a tick of 1/32 of an epoch, and the first marked test passed with it. The second came later. It is held back for what it did with real processes, on four cores of a busy machine and in epochs of 4 s.
-`TestTwoCopiesOfAPoolReplaceAtOnce` and `TestReplacingRescuesACommitteeWithAByzantineAndADeadMember` missed over 1% of their duties in both runs that they had alone, and passed in one such run of the code before. With the other fixes and no rule 6, the first passed and the second failed once. So the machine may be to blame, but that was not shown. The members' own certificates may slow a commit that is under way.
-It also showed that the pool must ask for the members' certificate before and after it tries a later watermark. Otherwise it publishes a later epoch than they sign from.
-The code and its tests are in 66fa3ea8, which the next commit reverts. It lacks its lines in docs/, such as those of field 100 of the key manager's message.
+**Cost.** The key manager's message has the optional field 100. A resharing waits for the next epoch up to f + 2 ticks sooner: 36 s at f = 1 on Ethereum.
+If the pool takes over two slots to commit, each former member sends up to 128 KiB to each fellow in a quarter of a tick. A resharing that one honest member has handed over now takes effect, even if its command has failed.
 
-**Tests.** Marked as expected to fail: `TestDutiesGoOnIfThePoolDiesAfterTheHandovers` and `TestDutiesGoOnIfTooFewMembersHandOver` (`internal/lab/virtual`). For the store: the script `store-fails-after-handovers.sh`, unchanged, and those of `pooldeath_test.go` in the coordinator.
+**Limits.** Members of earlier releases pass nothing on, and follow nobody. A stop is not passed on. A member forgets the request when it restarts, and then [makes it anew](M45.md).
+
+**Tests.** `TestDutiesGoOnIfThePoolDiesAfterTheHandovers`, `TestDutiesGoOnIfTooFewMembersHandOver` and the script `store-fails-after-handovers.sh`, unchanged. `TestDutiesGoOnIfThePoolDiesAfterOneHandover`.
+In the key manager, those of `passon_test.go`, and in the coordinator those of `pooldeath_test.go`. The tests of what the pool does with half a handover now lose the frames that would complete it.

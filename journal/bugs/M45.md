@@ -1,14 +1,22 @@
-# M45: While a resharing is left open, restarts stop the committee until a person acts
+# M45: While a resharing was left open, restarts stopped the committee until a person acted
 
-**Status.** Open. It came with the fix of [S1](S1.md), whose file has it as a cost, and is listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed where 2f + 1 former members run at some time in the epoch before the watermark. The rest is [M63](M63.md). It came with the fix of [S1](S1.md).
 
-**How it showed.** In [the sixth check](../evidence/sixth-check.md), a member of four restarted during a refresh, beside a liar. Every witness answered it, and it stayed uncleared until the refresh had finished. That cost an eligible attestation.
-If the command has died, the wait has no end. In virtual time the pool is cut off before any handover, and two members of four restart with their disks. None of the 18 duties of the last two epochs lands. With one restart, all do.
-Breaks P4, P9, P15, P16 and P50 of [the promises](../evidence/promises.md).
+**How it showed.** In [the sixth check](../evidence/sixth-check.md), a member of four restarted during a refresh, beside a liar. Every witness answered it, and it stayed uncleared until the refresh had finished.
+If the command had died, the wait had no end. In virtual time the pool is cut off before any handover, and two members of four restart with their disks. None of the 18 duties of the last two epochs landed.
+Broke P4, P9, P15, P16 and P50 of [the promises](../evidence/promises.md).
 
-**Cause.** The log has a sharing and its watermark from after the member's last plan. An earlier image of the member may have handed over at that watermark, so the witnesses' answer does not clear it.
-Only the certificate or 2f + 1 fellows that plan end that doubt, and only the pool makes the certificate ([M1](M1.md)).
+**Cause.** The log has a watermark from after the member's last plan. An earlier image of the member may have handed over at it, so the witnesses' answer does not clear it.
+No rule may let the old shares sign on: the witnesses show the same in [the model's twin](../../model/clearing/README.md#what-no-rule-can-close) of two restarts. So only the certificate ends the doubt, and only the pool made it.
 
-**Lead.** No fix was tried. Members that finish a handover without the pool would have to begin one too, since here nobody has handed over.
+**Fix.** Rule 11 of the key manager, in `begin.go`. A member that is not cleared, and whose log has a watermark for the next epoch, asks the new members for their receipts and proofs, and judges that as the pool's request.
+Its fellows follow it by the fix of [M1](M1.md). It begins only while it has links to 2f of them, since a limit that too few follow would only stop the validator.
+Nothing is signed that the hot key could not have asked for at that moment.
 
-**Tests.** Marked as expected to fail: `TestTwoRestartsStopNoCommitteeWhoseResharingWasLeftOpen` (`internal/lab/virtual`).
+**Cost.** A resharing that is in the log takes effect after one restart or stall of a former member, although its command has failed. A former member may ask the `prove` step.
+While it cannot finish, it calls each new member twice in a slot. A restart still costs the duties that need that member until it has the certificate, if it has no plan.
+
+**Limits.** A stop is not begun, since it is of use only to its command. New members of an earlier release give no proof.
+
+**Tests.** `TestTwoRestartsStopNoCommitteeWhoseResharingWasLeftOpen`, unchanged. `TestOneRestartBesideADeadMemberFinishesItsReplacement` and `TestAMemberBeginsNoHandoverThatTooFewCouldFollow`.
+The audit of a run in virtual time now also knows the sharings that only the members have certified.

@@ -56,6 +56,30 @@ func RecordPoolChanges(recordDir, poolDir string, founders int) (err error) {
 	return errors.Join(addSuccessors(recordDir, successors), record.Policies.Save(recordDir, policies))
 }
 
+// RecordMembersCertificates adds to a record the sharings that members have certified, and that it has from no pool.
+func RecordMembersCertificates(recordDir string, certificates []*manifest.Certificate) error {
+	public, err := record.ClusterFile.Load(recordDir)
+	if err != nil {
+		return err
+	}
+	known, err := record.Successors.Load(recordDir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var more []record.Successor
+	for _, c := range certificates {
+		index := slices.IndexFunc(public.Validators, func(v record.Validator) bool { return v.PublicKey == c.PublicKey })
+		isKnown := slices.ContainsFunc(known, func(s record.Successor) bool { return slices.Equal(s.Shares, c.Shares) })
+		if index >= 0 && !isKnown && c.Verify() == nil {
+			more = append(more, successorOf(index, c))
+		}
+	}
+	if len(more) == 0 {
+		return nil
+	}
+	return addSuccessors(recordDir, more)
+}
+
 func successorOf(index int, c *manifest.Certificate) record.Successor {
 	keys := record.Validator{Index: duty.ValidatorIndex(index), PublicKey: c.PublicKey, Shares: c.Shares}
 	for _, m := range c.Members {

@@ -92,7 +92,7 @@ func TestNoMemberHandsOverAtASourceUnderWhatItHasSigned(t *testing.T) {
 
 func TestAMemberWhoseEngineRefusesALimitDoesNotHandOver(t *testing.T) {
 	t.Parallel()
-	virtual.Run(t, virtual.Options{}, func(n *virtual.Network) {
+	virtual.Run(t, virtual.Options{Before: passNothingOn}, func(n *virtual.Network) {
 		n.RunTo(16)
 		handOverByTwoOfFour(n)
 		for _, o := range n.Operators() {
@@ -119,7 +119,7 @@ func TestAMemberWhoseEngineRefusesALimitDoesNotHandOver(t *testing.T) {
 
 func TestASigningLimitHoldsAfterARestartUntilACommandFinishesTheJob(t *testing.T) {
 	t.Parallel()
-	options := virtual.Options{Scenario: "slots: 128", Allow: []audit.Rule{audit.Liveness}}
+	options := virtual.Options{Scenario: "slots: 128", Allow: []audit.Rule{audit.Liveness}, Before: passNothingOn}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(10)
 		handOverByTwoOfFour(n)

@@ -254,6 +254,7 @@ func (n *Network) finish() {
 	n.shutDown()
 	run := record.Run{Crashes: n.crashes, BaitsServed: uint64(stats.BaitsServed)}
 	n.must(n.stage.Complete(n.carriedOut(), n.stores, run))
+	n.recordMembersCertificates()
 }
 
 // shutDown ends every goroutine of the run. It may be called twice.

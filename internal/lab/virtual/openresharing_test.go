@@ -14,7 +14,6 @@ import (
 // Two members then restart with their disks. No member is faulty afterwards, and every witness answers.
 func TestTwoRestartsStopNoCommitteeWhoseResharingWasLeftOpen(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "M45", `0 of the \d+ duties of slots 32 to`)
 	virtual.Run(t, virtual.Options{Scenario: shortEpochs}, func(n *virtual.Network) {
 		n.RunTo(10)
 		dead := func(cluster.OperatorID) error { return errors.New("the pool's machine is gone") }
@@ -22,6 +21,60 @@ func TestTwoRestartsStopNoCommitteeWhoseResharingWasLeftOpen(t *testing.T) {
 			n.T.Fatal("the command was to fail")
 		}
 		killAll(n, 1, 2)
+		startAll(n, 1, 2)
+		n.ExpectAllLanded(32, 48)
+	})
+}
+
+// leaveOpen runs a command whose machine is gone once its sharings are in the log.
+func leaveOpen(n *virtual.Network, command virtual.Command) {
+	n.T.Helper()
+	if try(n, n.Pool, virtual.Before(keyapi.Handover.Name, hangUp, command)) {
+		n.T.Fatal("the command was to fail")
+	}
+}
+
+// The member needs the newcomer's proof. After the death of another, every duty needs the newcomer.
+func TestOneRestartBesideADeadMemberFinishesItsReplacement(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{operators: 5, slots_per_epoch: 8, slots: 32}", Committee: firstFour}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.Operator(4).Kill()
+		n.RunTo(1)
+		leaveOpen(n, replaceFour(5))
+		killAll(n, 1)
+		startAll(n, 1)
+		n.ExpectAllLanded(8, 16)
+		n.Operator(2).Kill()
+		n.ExpectAllLanded(17, 32)
+	})
+}
+
+func TestAMemberBeginsNoHandoverThatTooFewCouldFollow(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{operators: 7, slots_per_epoch: 8, slots: 16}", Committee: firstFour, Allow: mayMissDuties}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.Operator(4).Kill()
+		n.RunTo(1)
+		leaveOpen(n, replaceFour(5))
+		killAll(n, 1, 2)
+		startAll(n, 1)
+		n.RunTo(12)
+		if limits := n.Operator(1).Shares().Limits; len(limits) > 0 {
+			n.T.Errorf("it has stopped %d validators", len(limits))
+		}
+	})
+}
+
+// Two members are away until the watermark's epoch has begun. No member is faulty afterwards.
+func TestTwoMembersThatAreAwayOverAnOpenWatermarkStopNoCommittee(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M63", `0 of the \d+ duties of slots 32 to`)
+	virtual.Run(t, virtual.Options{Scenario: shortEpochs, Allow: mayMissDuties}, func(n *virtual.Network) {
+		n.RunTo(10)
+		leaveOpen(n, refreshAll)
+		killAll(n, 1, 2)
+		n.RunTo(17)
 		startAll(n, 1, 2)
 		n.ExpectAllLanded(32, 48)
 	})

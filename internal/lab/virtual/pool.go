@@ -162,3 +162,22 @@ func (pool *Pool) recordChanges() {
 	defer n.mu.Unlock()
 	n.must(devnet.RecordPoolChanges(n.Dir, pool.Dir, n.Plan.Validators))
 }
+
+// recordMembersCertificates comes last, for the resharings that members have finished without the pool.
+func (n *Network) recordMembersCertificates() {
+	var certificates []*manifest.Certificate
+	for _, o := range n.operators {
+		contents, err := n.stage.Shares(o.ID)
+		if err != nil {
+			continue // the test has taken its vault
+		}
+		for _, v := range contents.Validators {
+			if newest := v.Newest(); newest.Generation > 0 && newest.Share != nil {
+				certificates = append(certificates, &newest.Certificate)
+			}
+		}
+	}
+	if len(certificates) > 0 {
+		n.must(devnet.RecordMembersCertificates(n.Dir, certificates))
+	}
+}

@@ -189,6 +189,7 @@ func TestAThiefOfTheHotKeyGetsNothingAndANewKeyMendsWhatItLeaves(t *testing.T) {
 		Scenario:  "{operators: 5, validators: 8, slots_per_epoch: 8, slots: 48}",
 		Committee: firstFour,
 		Allow:     mayMissDuties,
+		Before:    passNothingOn,
 	}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(1)

@@ -9,6 +9,7 @@
 //   - dealing.go: Open, Deal and Receive, in which the members get their deals.
 //   - store.go: Store, which saves the new share as a pending share.
 //   - handover.go: Prove, RehearseStop, and Handover, in which a former member accepts a signing limit.
+//     passon.go: how the former members finish a handover without the pool. begin.go: how they begin one.
 //   - commit.go: Commit, which saves the certificate.
 //   - queries.go: Survey, Show, ShowExits and Exit, which change nothing.
 //   - lastword.go: LastWord, by which the owner of an imported key overrules the fuller imports in the log.
@@ -42,9 +43,13 @@
 //  9. An old share stops at the earliest watermark that any successor can have, or at once if that is not known.
 //     That holds for a member that is told of a later generation, and for a share that is certified after its
 //     successors were logged. Without a log, a member believes only what its own committee has signed.
+//  10. A member that has handed over passes the request and the handovers on to the other former members, which judge it
+//     by the rules above. Whoever has 2f+1 makes the certificate. A member with no limit refuses a request that comes
+//     too late for that: see keyapi.HandoverMargin.
+//  11. A former member that is not cleared, and whose log has a watermark for the next epoch, makes the request itself.
 //
 // A stop is a resharing to no members. Nothing is dealt, and the owner's proof of the whole key, which the log has
-// checked, takes the place of the proofs in rules 4 and 8. The other rules hold as they are.
+// checked, takes the place of the proofs in rules 4 and 8. It is not passed on. The other rules hold as they are.
 //
 // # The doppelganger check
 //

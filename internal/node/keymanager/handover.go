@@ -10,15 +10,20 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
 )
 
 // prove serves the Prove step, in which we are a new member.
 func (pc *poolConnection) prove(requests []keyapi.ProofRequest) ([]tbls.Signature, []error) {
 	c := pc.ShareDB.Contents()
+	isPool := pc.Logs.Access(pc.pool, pc.key) == logkeeper.Hot
 	return inParallel(pc.Manager, requests, func(r keyapi.ProofRequest) (tbls.Signature, error) {
 		sharing, share, err := pc.shareOf(c, r.SharingName)
 		if err != nil {
 			return tbls.Signature{}, err
+		}
+		if !isPool && placeOf(sharing.Former, pc.key) < 0 {
+			return tbls.Signature{}, errors.New("we prove a share only to the pool, and to its former members")
 		}
 		_, logged, err := pc.log.Find(sharing)
 		if err != nil {
@@ -43,6 +48,15 @@ func (m *Manager) checkPresent(epoch duty.Epoch) error {
 // handOver serves the Handover step, in which we are a former member. We promise that our old share signs only under
 // the watermark. The limit is enforced and saved before the promise is signed.
 func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifest.Handover, []error) {
+	pc.handing.noteJudging(requests, 1)
+	defer pc.handing.noteJudging(requests, -1)
+	return pc.handOverBeside(requests, make([][]manifest.Handover, len(requests)))
+}
+
+// handOverBeside is handOver for requests that come with the handovers of others, which the caller has verified.
+func (pc *poolConnection) handOverBeside(
+	requests []keyapi.HandoverRequest, others [][]manifest.Handover,
+) ([]manifest.Handover, []error) {
 	handovers, refusals := inParallel(pc.Manager, requests, func(r keyapi.HandoverRequest) (manifest.Handover, error) {
 		return manifest.Handover{}, pc.checkHandoverRequest(&r)
 	})
@@ -55,6 +69,9 @@ func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifes
 		if err := pc.checkPresent(r.Epoch); err != nil {
 			return fmt.Errorf("its proofs are stale: %w", err)
 		}
+		if err := pc.checkMargin(c, r, len(others[i])); err != nil {
+			return err
+		}
 		return judge.accept(c, handover{next: &r.Sharing, previous: r.Previous, watermark: r.Watermark})
 	})
 	for i, r := range requests {
@@ -64,6 +81,7 @@ func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifes
 		pc.Log.Info("we hand a validator over", "pool", pc.log.Definition.Name, "key", r.Sharing.PublicKey,
 			"generation", r.Sharing.Generation, "members", pc.namesOf(r.Sharing.Members), "epoch", r.Watermark.Target)
 		handovers[i] = r.Sharing.SignHandover(pc.self.ID, pc.identity, r.Watermark)
+		pc.keepOpen(&r, handovers[i], others[i])
 	}
 	return handovers, refusals
 }

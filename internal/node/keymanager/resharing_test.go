@@ -236,8 +236,15 @@ func TestAShareThatIsDealtAgainKeepsItsGenerationsLimit(t *testing.T) {
 		second := p.handOver(p.begin(first, 1, 2, 3, 5), 1, 2, 3)
 		p.commit(second, 1, 2, 3, 5)
 		p.nextEpoch()
+		others := []*member{p.op[2], p.op[3], p.op[5]}
+		for _, m := range others {
+			m.set(func() { m.deaf = true }) // or they would follow member 1, and certify the third generation
+		}
 		third := p.handOver(p.begin(second, 1, 2, 3, 6), 1)
 		p.nextEpoch()
+		for _, m := range others {
+			m.set(func() { m.deaf = false })
+		}
 		again := p.handOver(p.begin(first, 1, 2, 3, 5), 1, 2, 3)
 		p.commit(again, 1)
 		v := p.op[1].inService(&again.Sharing)

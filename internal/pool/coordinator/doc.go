@@ -58,8 +58,9 @@
 // attempt appends a later one (renewWatermarks). If the new shares are lost, a new mandate deals the same generation to
 // the same members (generationToDealAgain). An open move to the next generation waits for that.
 //
-// If the pool stops between steps 4 and 5, the validator misses duties from the watermark on, until a command finishes
-// the job. It is never slashed for that, and [Pool.Summary] shows it.
+// If the pool stops during step 4 or after it, the former members finish among themselves: rule 10 of node/keymanager.
+// If over f of them cannot, the validator misses duties from the watermark on, until a command finishes the job.
+// It is never slashed for that, and [Pool.Summary] shows it.
 //
 // # Leaving
 //

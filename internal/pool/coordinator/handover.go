@@ -32,8 +32,10 @@ func (a *attempt) chooseWatermark(jobs []*job) (_ duty.Watermark, err error) {
 		return duty.Watermark{}, err
 	}
 	settling := min(chain.SlotLength*3/2, epochLength(chain)/4)
-	// The steps that are left take about as long as those of the session took. We allow twice that.
-	needed := min(max(a.timeFor(a.busiest(jobs)), 2*a.conns.allSteps), epochLength(chain)*2/5)
+	// The steps that are left take about as long as those of the session took. We allow twice that, before the members'
+	// margin begins.
+	needed := max(a.timeFor(a.busiest(jobs)), 2*a.conns.allSteps+a.marginOf(chain, jobs...))
+	needed = min(needed, epochLength(chain)*2/5)
 	slot, begun := chain.SlotAt(time.Now())
 	start := chain.Start(chain.FirstSlot(chain.EpochOf(slot)))
 	if time.Since(start) > epochLength(chain)-needed {
@@ -72,6 +74,26 @@ func (a *attempt) epochEnded() bool {
 	return a.chain.EpochOf(slot) > a.chain.epoch()
 }
 
+// marginOf returns how long before its watermark's epoch the former members of some job refuse a request of ours.
+// It adds a tick for their clocks.
+func (a *attempt) marginOf(chain *duty.Chain, jobs ...*job) (margin time.Duration) {
+	for _, j := range jobs {
+		if v := a.validatorOf(j); v != nil && j.isResharing() && int(j.generation) <= len(v.Generations) {
+			f := cluster.Tolerated(len(v.Generations[j.generation-1].Members))
+			margin = max(margin, keyapi.HandoverMargin(chain, f, 0)+keyapi.HandoverTick(chain))
+		}
+	}
+	return margin
+}
+
+// isTooLate reports whether nobody has handed a job over, and nobody may any more in the attempt's epoch.
+func (a *attempt) isTooLate(j *job) bool {
+	if a.chain.Chain == nil || j.stopping || !j.isResharing() {
+		return false
+	}
+	return time.Until(a.chain.Start(a.chain.FirstSlot(a.chain.epoch()+1))) < a.marginOf(a.chain.Chain, j)
+}
+
 // handing is one resharing on its way from a logged sharing to a certificate.
 type handing struct {
 	*job
@@ -85,6 +107,10 @@ func (a *attempt) handOver(jobs []*job) {
 		return
 	}
 	a.step("handing over")
+	a.adoptMembersCertificates(filter(jobs, func(j *job) bool { return j.stopping }))
+	if jobs = filter(jobs, func(j *job) bool { return j.certificate == nil }); len(jobs) == 0 {
+		return
+	}
 	a.renewWatermarks(jobs)
 	var all []*handing
 	for _, j := range filter(jobs, func(j *job) bool { return j.err == nil }) {
@@ -115,10 +141,34 @@ func (a *attempt) handOver(jobs []*job) {
 	for _, h := range all {
 		h.certify()
 	}
+	a.adoptMembersCertificates(filter(jobs, func(j *job) bool {
+		_, logged, err := a.State().Find(&j.dealt.Sharing)
+		return err == nil && len(logged.Watermarks) > 1
+	}))
+}
+
+// adoptMembersCertificates takes the certificate that the members have made themselves, if it has an earlier watermark
+// than a job's own. They sign from that watermark on, so it is the one to publish.
+func (a *attempt) adoptMembersCertificates(jobs []*job) {
+	state := a.State()
+	jobs = filter(jobs, func(j *job) bool { return !j.dealt.IsStop() })
+	askAll(a.conns, keyapi.Show, jobs, func(j *job, ask asker[keyapi.SharingName, keyapi.Shown]) {
+		name := keyapi.SharingName{PublicKey: j.dealt.PublicKey, Digest: j.dealt.Digest()}
+		for _, m := range j.dealt.Former {
+			ask(m.ID, name, func(shown keyapi.Shown, _ error) {
+				c := shown.Certificate
+				isEarlier := c != nil && (j.certificate == nil || c.LowWatermark.Target < j.certificate.LowWatermark.Target)
+				if isEarlier && isCertificateOf(state, name.Digest, c) {
+					j.certificate, j.err = c, nil
+				}
+			})
+		}
+	})
 }
 
 // renewWatermarks appends a watermark for each sharing whose last one is for an epoch that has begun.
 // It waits for no epoch if all watermarks still lie ahead, because former members may have stopped for them.
+// But it does once the members have all refused for lack of time.
 func (a *attempt) renewWatermarks(jobs []*job) {
 	isStale := func(j *job, next duty.Epoch) bool {
 		_, logged, err := a.State().Find(&j.dealt.Sharing)
@@ -132,7 +182,8 @@ func (a *attempt) renewWatermarks(jobs []*job) {
 		}
 		a.chain = now
 	}
-	if !slices.ContainsFunc(jobs, func(j *job) bool { return isStale(j, a.chain.epoch()+1) }) {
+	refusedForGood := a.retry && !slices.ContainsFunc(jobs, func(j *job) bool { return !a.isTooLate(j) })
+	if !refusedForGood && !slices.ContainsFunc(jobs, func(j *job) bool { return isStale(j, a.chain.epoch()+1) }) {
 		return
 	}
 	next, err := a.chooseWatermark(jobs)

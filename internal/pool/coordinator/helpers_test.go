@@ -128,8 +128,9 @@ func asksFor(message []byte, step string) bool {
 	return err == nil && r.Step == step
 }
 
-// failHandover runs a replacement in which the Handover step reaches only these members.
+// failHandover runs a replacement in which the Handover step reaches only these members, and they reach no other.
 func (w *world) failHandover(reached ...id) {
+	w.losesPassedOn.Store(true)
 	others := slices.DeleteFunc(w.everyone(), func(m id) bool { return slices.Contains(reached, m) })
 	w.cutAt(keyapi.Handover.Name, others, func() { must(w.pool.Replace(w.Context(), 4, 5)) })
 }

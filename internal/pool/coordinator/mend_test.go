@@ -285,6 +285,7 @@ func TestAMenderFinishesWhatItHasHandedOver(t *testing.T) {
 	underRule(t, lastFour, func(w *world) {
 		w.nodes[8].kill()
 		w.pass(3)
+		w.losesPassedOn.Store(true)
 		w.cutAt(keyapi.Handover.Name, []id{7}, func() { w.fails("handed it over", w.mendEight()) })
 		spare := w.theValidator().Newest().Members[3]
 		w.nodes[8].start()
@@ -417,6 +418,7 @@ func TestAMendingThatALiarHoldsUpStopsTheValidatorUntilItIsFinished(t *testing.T
 		old := w.pool.Validators()[0]
 		w.nodes[8].kill()
 		w.pass(3)
+		w.losesPassedOn.Store(true)
 		w.cutAt(keyapi.Handover.Name, []id{7}, func() { w.fails("handed it over", w.mendEight()) })
 		members := w.theValidator().Newest().Members
 		w.nodes[8].start()

@@ -2,8 +2,12 @@ package coordinator_test
 
 import (
 	"database/sql"
+	"errors"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -17,6 +21,7 @@ func (w *world) refuseCertificates() {
 func TestAResharingIsCommittedThoughItsCertificateCannotBeStored(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		w.create(four)
+		w.losesPassedOn.Store(true)
 		w.refuseCertificates()
 		o, err := w.pool.Refresh(w.Context(), nil)
 		w.refused("disk is full", err)
@@ -36,5 +41,46 @@ func TestANewKeyWhoseCertificateCannotBeStoredIsNotDone(t *testing.T) {
 		o, err := w.pool.Create(w.Context())
 		w.refused("disk is full", err)
 		w.fails("cannot be written", o)
+	})
+}
+
+func TestAResharingThatComesTooLateInItsEpochTakesTheNext(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.create(four)
+		w.pool.Timeout = 2 * epochLength
+		begun := w.epoch()
+		late := w.chain.Start(w.chain.FirstSlot(begun + 1)).Add(-keyapi.HandoverTick(w.chain))
+		var slow sync.Map
+		w.hooks(nil, func(of id, toPool bool, b []byte) error {
+			if !toPool && asksFor(b, keyapi.Handover.Name) {
+				if _, before := slow.LoadOrStore(of, true); !before {
+					time.Sleep(time.Until(late))
+				}
+			}
+			return nil
+		})
+		if o := w.done(w.refresh(), nil); o.Epoch != begun+2 {
+			w.Errorf("the new shares sign from epoch %d, want %d", o.Epoch, begun+2)
+		}
+	})
+}
+
+// The pool hears of no handover until the watermark's epoch has begun. Meanwhile the members have finished.
+func TestThePoolPublishesTheCertificateThatTheMembersHaveMade(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.create(four)
+		w.pool.Timeout = 2 * epochLength
+		next := w.epoch() + 1
+		w.hooks(nil, func(of id, toPool bool, b []byte) error {
+			if toPool || of == 1 || w.epoch() >= next || !asksFor(b, keyapi.Handover.Name) {
+				return nil
+			}
+			time.Sleep(time.Until(w.chain.Start(w.chain.FirstSlot(next))))
+			return errors.New("connection reset")
+		})
+		o := w.done(w.refresh(), nil)
+		if published := w.clusterFile().Validators[0].LowWatermark.Target; o.Epoch != next || published != next {
+			w.Errorf("the members sign from epoch %d; the pool says %d, and publishes %d", next, o.Epoch, published)
+		}
 	})
 }

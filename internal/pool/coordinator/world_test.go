@@ -66,6 +66,8 @@ type world struct {
 
 	keptNote string // see forgetDealtImports
 
+	losesPassedOn atomic.Bool // the frames in which members pass a handover on, so that only the pool can finish it
+
 	mu      sync.Mutex
 	onFrame func(from, to id, frame []byte) []byte // nil drops it
 	onBytes func(of id, toPool bool, b []byte) error
@@ -501,6 +503,11 @@ func (n *node) receive(sender *node, frame []byte) {
 	n.w.mu.Unlock()
 	if hook != nil {
 		frame = hook(sender.record.ID, n.record.ID, frame)
+	}
+	if n.w.losesPassedOn.Load() && len(frame) > 0 && frame[0] == keymanager.Tag {
+		if msg, err := keymanager.MessageFormat.Decode(frame[1:]); err == nil && len(msg.PassedOn) > 0 {
+			return
+		}
 	}
 	p := n.current()
 	switch {

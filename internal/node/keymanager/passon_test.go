@@ -1,0 +1,109 @@
+package keymanager_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/keymanager"
+)
+
+// ticksBefore waits until so many ticks are left before a resharing's watermark.
+func (p *pool) ticksBefore(next *manifest.Certificate, ticks float64) {
+	left := time.Duration(ticks * float64(keyapi.HandoverTick(p.chain)))
+	time.Sleep(time.Until(p.chain.Start(next.LowWatermark.Slot).Add(-left)))
+	synctest.Wait()
+}
+
+// expectAllOrNone looks at the members 1 to 3, as the watermark's epoch has begun.
+func (p *pool) expectAllOrNone(next *manifest.Certificate, all bool) {
+	p.Helper()
+	p.ticksBefore(next, -0.5)
+	for _, number := range []id{1, 2, 3} {
+		stored := p.op[number].stored()
+		_, stops := stored.Limit(sharedb.NameBefore(&next.Sharing))
+		certified := stored.Validators[next.PublicKey].Find(next.Digest()) != nil
+		if stops != all || certified != all {
+			p.Errorf("member %d: has a limit %v, has the certificate %v; want %v", number, stops, certified, all)
+		}
+	}
+}
+
+func TestOneHandoverInTimeIsFinishedWithoutThePoolAndALateOneIsRefused(t *testing.T) {
+	for name, ticks := range map[string]float64{"early": 25, "just in time": 2.01, "too late": 1.99} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(p *pool) {
+				next := p.begin(p.create(1, 2, 3, 4), 1, 2, 3, 5)
+				request := p.handoverRequest(next)
+				p.op[4].stop()
+				p.ticksBefore(next, ticks)
+				err := p.askHandover(1, request)
+				if inTime := ticks > 2; inTime != (err == nil) {
+					p.Fatalf("the member says %v", err)
+				}
+				p.expectAllOrNone(next, err == nil)
+				if err == nil && p.op[5].inService(&next.Sharing) == nil {
+					p.Error("the new member does not sign")
+				}
+			})
+		})
+	}
+}
+
+func TestAMemberThatWasAwayHandsOverOnceItIsBack(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		next := p.begin(p.create(1, 2, 3, 4), 1, 2, 3, 5)
+		request := p.handoverRequest(next)
+		p.op[4].stop()
+		p.op[3].stop()
+		p.ok(p.askHandover(1, request))
+		p.ticksBefore(next, 10)
+		p.op[2].restore(p.op[2].disk) // it forgets all but its limit
+		p.ticksBefore(next, 2)
+		p.op[3].start(p.op[3].disk)
+		p.expectAllOrNone(next, true)
+	})
+}
+
+// Member 4 is Byzantine. It alone has the pool's request, and shows it to member 1.
+func TestALiarThatPassesARequestOnStopsAllOrNone(t *testing.T) {
+	type lie struct {
+		ticks  float64
+		change func(*pool, *keyapi.HandoverRequest)
+		signer id
+		counts bool
+	}
+	asItIs := func(*pool, *keyapi.HandoverRequest) {}
+	for name, l := range map[string]lie{
+		"in time":                   {1.1, asItIs, 4, true},
+		"in the last tick":          {0.9, asItIs, 4, false},
+		"once the epoch has begun":  {-0.1, asItIs, 4, false},
+		"with a forged handover":    {10, asItIs, 2, false},
+		"with no proofs":            {10, func(_ *pool, r *keyapi.HandoverRequest) { r.Proofs = make([]tbls.Signature, 4) }, 4, false},
+		"with no receipts":          {10, func(_ *pool, r *keyapi.HandoverRequest) { r.Receipts = nil }, 4, false},
+		"with another watermark":    {10, func(_ *pool, r *keyapi.HandoverRequest) { r.Watermark.Source-- }, 4, false},
+		"with other former members": {10, func(_ *pool, r *keyapi.HandoverRequest) { r.Sharing.Former = r.Sharing.Former[3:] }, 4, false},
+		"which the judge refuses": {10, func(p *pool, _ *keyapi.HandoverRequest) {
+			p.op[1].set(func() { p.op[1].lowestSource = 10 })
+		}, 4, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(p *pool) {
+				next := p.begin(p.create(1, 2, 3, 4), 1, 2, 3, 5)
+				request := p.handoverRequest(next)
+				request.Sharing.Former = slices.Clone(request.Sharing.Former)
+				l.change(p, &request)
+				p.op[4].stop()
+				p.ticksBefore(next, l.ticks)
+				own := request.Sharing.SignHandover(l.signer, p.op[4].identity, request.Watermark)
+				p.op[4].Send(1, keymanager.FramePassingOn(request, own, own))
+				p.expectAllOrNone(next, l.counts)
+			})
+		})
+	}
+}
