@@ -8,5 +8,14 @@
 To deal the same generation again takes the guardian.
 
 **Lead.** Let the log take a dealing to the same members with no mandate, while the last sharing lacks a receipt. Then `pool resume` and the mender can do it. That changes the log's rules, and was not tried.
+The log holds no receipts, so only the dealers could check the condition. One liar that withholds its receipt would then let a thief of the hot key reshare at will, and so [stop validators](M63.md).
+
+Three other ways were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| `pool resume` refreshes if it has the guardian | It still takes a person and the guardian, as `pool refresh` does. And that mandate would make the standing rule's spares the guardian's, unasked |
+| `pool replace` leaves a refresh open | An open mandate keeps the standing rule from replacing that member, if it stays away. And the mender has no guardian |
+| 2f + 1 holders compute the missing share for its member | It needs no mandate and no watermark, so it is the best lead. But it is a new protocol on the shares, and needs a model and a review |
 
 **Tests.** Marked as expected to fail: `TestAMemberThatIsAwayWhileADeadOneIsReplacedGetsAShare` (`internal/pool/coordinator`).
