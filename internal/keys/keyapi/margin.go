@@ -6,7 +6,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// HandoverTick is the time that a former member is given to pass a handover on to its fellows.
+// HandoverTick is the time that a former member is given to judge a request, and to pass its handover on to its fellows.
 func HandoverTick(chain *duty.Chain) time.Duration {
 	const ticksInEpoch = 32
 	return time.Duration(chain.SlotsPerEpoch) * chain.SlotLength / ticksInEpoch

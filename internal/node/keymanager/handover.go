@@ -57,9 +57,19 @@ func (pc *poolConnection) handOver(requests []keyapi.HandoverRequest) ([]manifes
 func (pc *poolConnection) handOverBeside(
 	requests []keyapi.HandoverRequest, others [][]manifest.Handover,
 ) ([]manifest.Handover, []error) {
-	handovers, refusals := inParallel(pc.Manager, requests, func(r keyapi.HandoverRequest) (manifest.Handover, error) {
-		return manifest.Handover{}, pc.checkHandoverRequest(&r)
+	// The margin goes by when a request came. Or slow members would refuse what a quick one has accepted at the same time.
+	refusals := make([]error, len(requests))
+	var inTime []int
+	for i := range requests {
+		if refusals[i] = pc.checkMargin(&requests[i], len(others[i])); refusals[i] == nil {
+			inTime = append(inTime, i)
+		}
+	}
+	inParallel(pc.Manager, inTime, func(i int) (none keyapi.None, _ error) {
+		refusals[i] = pc.checkHandoverRequest(&requests[i])
+		return none, nil
 	})
+	handovers := make([]manifest.Handover, len(requests))
 	judge := pc.newJudge()
 	if slices.Contains(refusals, nil) {
 		judge.prepare() // before the share database is locked
@@ -68,9 +78,6 @@ func (pc *poolConnection) handOverBeside(
 		r := &requests[i]
 		if err := pc.checkPresent(r.Epoch); err != nil {
 			return fmt.Errorf("its proofs are stale: %w", err)
-		}
-		if err := pc.checkMargin(c, r, len(others[i])); err != nil {
-			return err
 		}
 		return judge.accept(c, handover{next: &r.Sharing, previous: r.Previous, watermark: r.Watermark})
 	})

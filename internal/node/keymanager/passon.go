@@ -95,11 +95,14 @@ func (h *openHandovers) noteJudging(requests []keyapi.HandoverRequest, change in
 
 // checkMargin refuses a first limit so late that our fellows could no longer follow. That would stop the validator.
 // It is no rule of safety: the judge refuses a watermark whose epoch has begun.
-func (m *Manager) checkMargin(c *sharedb.Contents, r *keyapi.HandoverRequest, handovers int) error {
-	if _, stored := c.Limit(sharedb.NameBefore(&r.Sharing)); stored || r.Sharing.IsStop() {
+func (m *Manager) checkMargin(r *keyapi.HandoverRequest, handovers int) error {
+	chain := m.Host.Chain()
+	if chain == nil {
+		return errNoChain
+	}
+	if _, stored := m.ShareDB.Contents().Limit(sharedb.NameBefore(&r.Sharing)); stored || r.Sharing.IsStop() {
 		return nil
 	}
-	chain := m.Host.Chain()
 	left := chain.Start(r.Watermark.Slot).Sub(m.Host.Now())
 	if left > 0 && left < keyapi.HandoverMargin(chain, r.Sharing.Former.F(), handovers) {
 		return errors.New("the watermark's epoch is about to begin, so the other members could not follow us in time")

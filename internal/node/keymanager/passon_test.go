@@ -2,6 +2,7 @@ package keymanager_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -106,4 +107,31 @@ func TestALiarThatPassesARequestOnStopsAllOrNone(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The pool asks all in time. One member is quick, and the others are still judging when the margin begins.
+func TestARequestThatCameInTimeCountsThoughItsJudgingIsSlow(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		next := p.begin(p.create(1, 2, 3, 4), 1, 2, 3, 5)
+		request := p.handoverRequest(next)
+		p.op[4].stop()
+		p.ticksBefore(next, 2.5)
+		for _, slow := range []id{2, 3} {
+			go p.op[slow].db.Update(func(*sharedb.Contents) bool { //nolint:errcheck // it saves nothing
+				time.Sleep(keyapi.HandoverTick(p.chain) * 2)
+				return false
+			})
+		}
+		synctest.Wait()
+		var asking sync.WaitGroup
+		for _, number := range []id{1, 2, 3} {
+			asking.Go(func() {
+				if err := p.askHandover(number, request); err != nil {
+					p.Errorf("member %d says %v", number, err)
+				}
+			})
+		}
+		asking.Wait()
+		p.expectAllOrNone(next, true)
+	})
 }
