@@ -36,6 +36,7 @@ func (a *attempt) chooseWatermark(jobs []*job) (_ duty.Watermark, err error) {
 	// margin begins.
 	needed := max(a.timeFor(a.busiest(jobs)), 2*a.conns.allSteps+a.marginOf(chain, jobs...))
 	needed = min(needed, epochLength(chain)*2/5)
+	a.reserved = needed
 	slot, begun := chain.SlotAt(time.Now())
 	start := chain.Start(chain.FirstSlot(chain.EpochOf(slot)))
 	if time.Since(start) > epochLength(chain)-needed {
@@ -107,7 +108,7 @@ func (a *attempt) handOver(jobs []*job) {
 		return
 	}
 	a.step("handing over")
-	a.adoptMembersCertificates(filter(jobs, func(j *job) bool { return j.stopping }))
+	a.adoptMembersCertificates(filter(jobs, func(j *job) bool { return j.stopping || a.putOff }))
 	if jobs = filter(jobs, func(j *job) bool { return j.certificate == nil }); len(jobs) == 0 {
 		return
 	}
@@ -137,6 +138,10 @@ func (a *attempt) handOver(jobs []*job) {
 		a.checkQuorumIsLeft(h)
 	}
 	all = filter(all, func(h *handing) bool { return h.err == nil })
+	if len(all) > 0 && a.putOffHandovers(jobs) {
+		a.handOver(filter(jobs, func(j *job) bool { return j.err == nil }))
+		return
+	}
 	askAll(a.conns, keyapi.Handover, all, (*handing).askFormerMembers)
 	for _, h := range all {
 		h.certify()
@@ -145,6 +150,19 @@ func (a *attempt) handOver(jobs []*job) {
 		_, logged, err := a.State().Find(&j.dealt.Sharing)
 		return err == nil && len(logged.Watermarks) > 1
 	}))
+}
+
+// putOffHandovers waits for the next epoch if the steps so far have used up over half of the time that we had reserved.
+// The certificates would come after the watermark, and cost duties. To ask nobody costs none. It waits once at most.
+func (a *attempt) putOffHandovers(jobs []*job) bool {
+	isUrgent := func(j *job) bool { return j.stopping || j.dealt.IsStop() }
+	left := time.Until(a.chain.Start(a.chain.FirstSlot(a.chain.epoch() + 1)))
+	if a.putOff || a.retry || left <= 0 || left >= a.reserved/2 || slices.ContainsFunc(jobs, isUrgent) {
+		return false
+	}
+	a.putOff = true
+	a.step("waiting for an epoch to begin")
+	return wait.Sleep(a.ctx, left+keyapi.HandoverTick(a.chain.Chain)) // our node must have entered that epoch too
 }
 
 // adoptMembersCertificates takes the certificate that the members have made themselves, if it has an earlier watermark
