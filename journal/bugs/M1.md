@@ -14,9 +14,14 @@ Before and after it tries a later watermark, the pool asks the former members fo
 A command whose store fails still commits its resharings, and then fails. It counts no new key or import as done.
 
 **Why it was held back.** With this rule, `TestTwoCopiesOfAPoolReplaceAtOnce` and `TestReplacingRescuesACommitteeWithAByzantineAndADeadMember` had missed over 1% of their duties on a busy machine.
-RESULTS
+Both passed twice with and without it on four quiet cores. With other tests on those cores, the first passed every run. The second failed one run of two in each of three builds, and the members' logs show two causes:
 
-**Cost.** The key manager's message has the optional field 100. A resharing waits for the next epoch up to f + 2 ticks sooner: 36 s at f = 1 on Ethereum.
+| Build | What the failed run shows | Fix |
+|---|---|---|
+| With the rule | One member handed over 550 ms before the watermark. The others were still verifying when the margin began, and refused. Meanwhile they ignored its handover. The command took three more epochs, and 28 duties were lost | The margin counts from when a request came: `TestARequestThatCameInTimeCountsThoughItsJudgingIsSlow`, which failed before |
+| Without the rule, and with the rule so mended | The first handover came under 700 ms before the watermark, and the last certificates after it. 8 and 9 duties were lost | The pool asks nobody once over half of the time that it had reserved is gone, and takes the next epoch: `TestHandoversThatWouldBeCertifiedAfterTheirWatermarkWaitForTheNextEpoch` |
+
+**Cost.** The key manager's message has the optional field 100. A resharing waits for the next epoch up to f + 2 ticks sooner: 36 s at f = 1 on Ethereum. One that is slow after its dealing may take an epoch more.
 If the pool takes over two slots to commit, each former member sends up to 128 KiB to each fellow in a quarter of a tick. A resharing that one honest member has handed over now takes effect, even if its command has failed.
 
 **Limits.** Members of earlier releases pass nothing on, and follow nobody. A stop is not passed on. A member forgets the request when it restarts, and then [makes it anew](M45.md).
