@@ -90,6 +90,7 @@ func TestACertificateIsOfferedUntilItsMembersAnswerAgain(t *testing.T) {
 func TestHandoversThatWereTooManyAtOnceAreFinishedInSmallerBatches(t *testing.T) {
 	t.Parallel()
 	shape{operators: 4, capacity: 20}.run(t, func(w *world) {
+		w.losesPassedOn.Store(true) // or the members would finish for the pool
 		w.create(slices.Repeat([][]id{four}, 20)...)
 		w.pool.FirstBatch = 32
 		w.hooks(nil, func(of id, toPool bool, b []byte) error {
