@@ -3,6 +3,7 @@
 **2027-01-05 · holds**
 
 **Result:** The first 40 runs found [W63](../bugs/W63.md) and [W64](../bugs/W64.md). In no run was an honest member called a liar.
+After their fixes some 110 runs were made. Seed 50 showed a mistake of the judge, which now looks at all three epochs of a silence of three. Seed 109 fails, by reading [on a true verdict](../bugs/leads.md).
 
     go test ./internal/lab/virtual -run DrawnVerdicts -verdict-seed 1 -verdicts 100 -timeout 0
 
