@@ -1,6 +1,6 @@
 # M46: A standing rule cannot replace a dead witness once another witness has restarted
 
-**Status.** Open, and no rule can close it without a new way to fork the log. It came with the fix of [S7](S7.md), whose file has it as a cost, and is listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Open. No rule can close all of it without a new way to fork the log, and one for a part is untried. It came with the fix of [S7](S7.md), whose file has it as a cost, and is listed under the README's [known issues](../../README.md#known-issues).
 
 **How it showed.** In [the sixth check](../evidence/sixth-check.md), one witness of four was killed, and another was restarted with its disk. No entry could be decided until a person ran `pool gone` with the guardian.
 So the mender does not replace the dead member, although only one witness is down. It says why, and names that command. Without the restart it replaces the member.
@@ -21,3 +21,8 @@ There is no twin if nobody lies, or if B answers. So a rule that votes after the
 A pool with 7 or more witnesses is not stopped by one death and any restarts.
 
 **Tests.** Marked as expected to fail: `TestAMenderReplacesADeadWitnessAfterAnotherHasRestarted` (`internal/pool/coordinator`).
+
+**Attacked.** By reading. The twin holds where A restarts before it has told anybody that B is silent, as in the marked test. It does not cover the usual case, in which B has been dead for hours.
+Once A has excused B ([S21](S21.md)), it gives no vote without the echoes of both C and D, until both have confirmed a later telling or answered a new challenge.
+So if A excused a dead witness unasked, and its tellings named the excused, then C and D would have A's last vote on their disks. One of the two is honest and intact, and could show a restarted A whether it has lost any.
+That is a lead, and was neither modelled nor built. The answers to challenges would have to be saved, and the notices told like votes, since a restore loses those too.

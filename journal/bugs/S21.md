@@ -29,8 +29,8 @@ The beacon nodes' clocks were not used: a node often lies in the same snapshot, 
   In `mend-300-seats`, with 13 witnesses and round trips of up to 60 ms, an entry took 0.07 s before this fix, 0.5 to 1.2 s with a new call for each vote, and 0.2 to 0.5 s now. That was one run each, on four cores of a busy machine.
   There its keys took 52 s in the place of 40 s. Its test then failed before this fix as it did after, since a batch of handovers outlasted its epoch: 99.3% of the eligible duties landed before, and 98.5% after.
 - The first vote after a witness has died takes 13 s longer, and so does the first after each start beside it, unless the guardian has called it gone, or takes it off the witnesses with that very entry. Later votes take no longer.
-- Each vote waits for the slowest witness, for up to a second. A liar can take that second each time, and impose three pauses, and then one in two minutes.
-- If one witness has missed a vote, and another dies before the first is seen to be back, changes wait for the second or for `pool gone`. As a rule that is seen within a second of a restart, and within a minute of a cut.
+- Each vote waits for the slowest witness, for up to a second. A liar can take that second each time, and impose three pauses, and then one in two minutes, on each other witness. Liars that take those in turn can make most votes pause, and from f = 2 on, all.
+- If one witness has missed a vote, and another dies before the first is seen to be back, changes wait for the second or for `pool gone`. As a rule that is seen within a second of a restart, and within a minute of a cut, but not while a vote pauses. A liar can make use of that ([M88](M88.md)).
 - Witnesses that the pool reaches, and that cannot call each other, do not vote. A command cannot carry the echoes, since it could keep them for a snapshot.
 - A witness whose clock is over 10 s slow does not vote. One that is so much fast counts as silent for the others.
 - A liar that shows a later clock, while another witness is out of reach, makes a witness catch up. If the liar then answers no challenge, that takes `pool gone`.

@@ -127,7 +127,7 @@ func (p *pool) tell(ctx context.Context, t *telling) (wentOnTo time.Time, _ erro
 			echo, err := p.tellOne(ctx, other, &t.Telling)
 			replies <- reply{echo, other, err}
 			if err == nil && !t.isLagging(echo) {
-				p.endExcuse(t.start, other)
+				p.endExcuse(t, other)
 			}
 		}()
 	}
@@ -202,10 +202,15 @@ func (p *pool) leftToWait(t *telling, echoed manifest.Committee, enoughAt *time.
 	return patience, true
 }
 
-func (p *pool) endExcuse(start *poollog.Start, other manifest.OperatorRecord) {
+// endExcuse is for a witness that has echoed t. While a vote is under way, only an echo of that vote's telling counts.
+// Otherwise a liar could begin the vote's pause anew, with an echo that it has kept back.
+func (p *pool) endExcuse(t *telling, other manifest.OperatorRecord) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if start.EndExcuse(other.Member(), time.Now()) {
+	if p.voting.Load() > 0 && !t.start.IsLatest(&t.Telling) {
+		return
+	}
+	if t.start.EndExcuse(other.Member(), time.Now()) {
 		wait.Signal(p.keeper.catchUpDue) // see endDoubts
 	}
 }

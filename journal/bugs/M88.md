@@ -1,0 +1,17 @@
+# M88: one witness that is late once lets a liar stop the log until `pool gone`
+
+**Status.** Open. It came with the pause of [S21](S21.md), and is listed under the README's [known issues](../../README.md#known-issues).
+
+**How it showed.** In virtual time, an honest witness of four echoed one vote 2 s late, and was waited for. A lying one was silent from then on.
+The voter then refused its next vote and began to catch up, for which it lacks the liar's answer. Breaks P9 of [the promises](../evidence/promises.md).
+Before the pause, a liar needed an honest witness to restart ([M46](M46.md)), or to be out of reach for a whole call.
+
+**Cause.** A witness that is over a second late is excused. Its echoes then show nothing until f + 1 others have confirmed a later telling, and the liar is one of those.
+
+**Why it stays.** The voter may be a snapshot from within that excuse, whose other copy has paused to the end and voted with the two others. It cannot tell which of those two lies.
+To count the late one's echo at once is the model's control `swaps`, and to end the doubt with the excuse is `clearsAtOnce`. Each gives a second vote.
+
+One rule was weighed, and neither modelled nor built. A snapshot from the first few seconds of an excuse has lost the rest of the pause.
+So after an excuse that has ended early, a later echo could count if its clock is within 10 s of ours, less the length of that excuse. That would bear a delay of some 5 s, and no longer one.
+
+**Tests.** Marked as expected to fail: `TestAWitnessThatWasLateOnceStopsNoVoteBesideALiar` (`internal/node/logkeeper`).
