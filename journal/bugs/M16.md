@@ -18,3 +18,5 @@ The check of the owner's proof could be taken out with none of this fix's tests 
 
 **The second fix.** The last word also overruled an owner's history that only the dead member had, which is [S49](S49.md). Its fix let a thief's watermark within 2,000 epochs hold the waiting member again.
 The owner's watermarks now carry a proof, so the last word overrules just the thief's: see [S52](S52.md). `TestAThiefsLikelyWatermarkStrandsNoKeyThatHasSigned` showed it, and `model/pool/imports.pml` has the last word.
+
+By running again: a pool with other operators than members and witnesses had no proofs, and so not this fix, until [M77](M77.md).

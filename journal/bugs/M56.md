@@ -11,3 +11,6 @@ By the same rule, a key that does not sign yet starts up to 2,000 epochs later. 
 To prove at once would shut the earlier builds out of the log (`PROVE_AT_ONCE`). It ends for later watermarks with the pool's first import at which all operators are upgraded and answer.
 
 **Tests.** `TestAThiefStrandsNoMemberOfAPoolThatLogsNoProofs` is marked as expected to fail.
+
+**A second reader's verdict.** The twin holds for as long as an earlier command can append, and only a first proof ends that. By reading, the thief's late start also puts off `pool stop`, which waits for the key's first epoch.
+The twin does not show that all operators must answer one command. A pool could remember who has said that it reads proofs, which was not tried. As it is, a pool of 600 may wait long, and one liar keeps it waiting until it is retired.

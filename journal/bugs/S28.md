@@ -16,7 +16,8 @@ All four witnesses answered, and `pool import` gave the key a second committee. 
 And outside the log (`coordinator/dealtimports.go`):
 
 - Before an import's sharing is logged, the pool notes the key and its members in its folder, and beside each guardian key at hand where it can write.
-- If the log lacks that import, the key goes to other members only once 2f + 1 of the noted ones answer with the same log, or with `--risk-slashing`. An honest one of those would bring the entry.
+- Each later list of its members is noted too ([S73](S73.md)).
+- If the log lacks that import, the key goes to other members only once 2f + 1 of each noted list answer with the same log, or with `--risk-slashing`. An honest one of those would bring the entry.
 
 **Cost.**
 
@@ -38,3 +39,6 @@ With those old too, only the key's first members know, and they are out of reach
 
 **Attacked.** By reading: `weighBlanks` across a change of witnesses and a takeover, and one honest restore of the vault, the logs or both. None stops the log for good.
 A liar that answers the pool did, by running: see [C25](C25.md).
+
+The note, by running: two ways round it are [S73](S73.md). By reading, it strands no key: it is asked only while the log has no sharing of the key, so never after a stop or a replacement, and `pool apply --dropped` does not ask it.
+Noted members that the pool has retired count as silent although they run, and the refusal now says to admit them again.

@@ -13,3 +13,5 @@ After that takeover all four answered, and `pool import` gave the key a second c
 A witness that loses only its `.dropped` file does not notice, and counts among the f that may have lost an entry.
 
 **Tests.** `TestWitnessesThatKnowOfTheirLossDoNotSayThatATakeoverHasDroppedNothing`, and `LOSS_IS_AN_ANSWER` in `unseen.pml`.
+
+**Attacked.** By running: a witness that the command had just brought up to date counted as heard. See [S74](S74.md).

@@ -20,3 +20,8 @@ An interrupted import's first epoch can no longer be taken back. A pool without 
 
 **Tests.** `TestAnImportKeepsAHistoryThatOnlyTheLogHas` showed it. `TestNothingIsSignedUnderAHistoryThatOnlyTheLogHas` goes on to the votes. The tests in `loggedhistory_test.go` and `proofs_test.go` have the other cases.
 An earlier build is played there by an operator that does not say that it reads proofs, and by the stored sample of version 2.
+
+**Attacked.** By running: a dropped proof that a thief leaves no room for is [S75](S75.md). A pool of eight logged no proof at all: [M77](M77.md).
+With real processes of `c99aaf23`: an import beside two such witnesses went through, and that build's command still read the log. Such operators that joined after a proof were chosen as witnesses: [M83](M83.md).
+By reading: nobody can log a first proof without the whole key of an imported validator, since the witnesses check it. A liar that denies reading proofs keeps the pool in [M56](M56.md).
+A renewal for a logged history, while up to 2f members may sign, only raises the same members' watermark. If one of them is silent and another lies, the command does not learn that the committee has signed.

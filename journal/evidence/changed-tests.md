@@ -512,3 +512,14 @@ A third reader, who wrote none of them, read three changes up to `c06a5065`.
 | Change | Why |
 |---|---|
 | `TestTheGateWeighsTheEvidenceForManyKeysAtOnce` (M47) gives each key a goroutine, and `make race` runs it | It showed its bug only on several cores, which `make race` does not give it. The steps are the same |
+
+### The tests that the owner's proofs and the notes of imports changed
+
+Read by somebody who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `TestEitherCopyMendsTwoImportsThatHaveRaced` makes the first of its two certificates by hand (`7d3d4600`) | As strict. The watermarks, the moment of the commit and every assertion are the same. Two commands can no longer make that pair, and `TestAnImportCoversARivalsThatIsLoggedMeanwhile` has their race |
+| `samples.Check` skips a required field that a sample lacks (`7d3d4600`) | As strict. The sample has been decoded just before, so it can lack one only inside a record of an earlier version. The filled samples of version 3 have the field |
+| Two literals in `poollog/rules_test.go` have a zero proof (`7d3d4600`) | As strict: the values are the same |
+| The coordinator's `reopen` also removes the notes of imports (`748d30a1`) | As strict. Each test knows no more than it did, so the new guard hides nothing from it |

@@ -1,7 +1,7 @@
 /*
  * Which watermarks of an imported key count as its history.
  *
- * The log has the owner's watermarks and a thief's. A command knows only the log: the store and all members may be back
+ * The log has the owner's watermarks and a thief's. A command knows only the log and what it has dropped: the store and all members may be back
  * from any earlier time, or silent, or lying. So it may have any one certificate that was ever made, and no other.
  * A watermark is one number here, and the key has one sharing.
  */
@@ -25,7 +25,7 @@ bool allProved;  /* and had it before any takeover */
 bool upgraded;   /* every operator runs a build that reads proofs */
 byte certified;  /* the set of watermarks that have a certificate */
 
-bool history_kept = true;    /* No import frees a member to sign under an owner's watermark that the log has. */
+bool history_kept = true;    /* No import frees a member to sign under an owner's watermark, logged or dropped. */
 bool thief_overruled = true; /* In a pool that has proved from the start, no thief's watermark counts. */
 bool all_can_read = true;    /* The log has no proof while an operator runs an earlier build. */
 
@@ -65,6 +65,14 @@ inline readLog() {
 		fi;
 		truth = (list[i].owners -> max(truth, list[i].watermark) : truth)
 	}
+	/* The log may never have room for it again. */
+#ifndef DROPPED_IS_FORGOTTEN
+	if
+	:: dropped.proved || !allProved && !list[0].proved && dropped.watermark < FAR -> counted = max(counted, dropped.watermark)
+	:: else
+	fi;
+#endif
+	truth = (dropped.owners -> max(truth, dropped.watermark) : truth);
 	check(thief_overruled, !list[0].proved || counted <= truth)
 }
 

@@ -97,6 +97,9 @@ func (p openPool) printLog(log coordinator.LogSummary) {
 		cli.Say(p.cmd, "These operators say that they have OTHER ENTRIES than this folder: %s. "+
 			"If they are over a third of the witnesses, see `splitkey pool takeover --help`.", names.list(log.Forked))
 	}
+	if len(log.Outdated) > 0 {
+		cli.Say(p.cmd, "These operators MUST UPGRADE, since their release cannot read the log: %s.", names.list(log.Outdated))
+	}
 	if len(log.Unfollowing) > 0 {
 		cli.Say(p.cmd, "These operators have NOT FOLLOWED THE TAKEOVER: %s.", names.list(log.Unfollowing))
 	}

@@ -62,6 +62,7 @@
 //     then on one is always logged.
 //  3. A watermark without a proof counts too, unless no import could have chosen it, or it follows the log's first
 //     proof. If that proof came after a takeover, only a sharing whose first watermark is proved has this exception.
+//  4. A dropped watermark counts as if it had come back, since a thief can leave it no room.
 //
 // # Placement
 //

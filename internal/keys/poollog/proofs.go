@@ -62,17 +62,32 @@ const (
 
 // noteAuthor is for an import's watermark that is about to be added to a sharing.
 func (s *State) noteAuthor(logged *LoggedSharing, o Outcome) {
-	by := byAnybody
-	switch {
-	case o.Proved():
-		by = byOwner
+	logged.authors = append(slices.Clip(logged.authors), s.authorOf(logged, o))
+	if o.Proved() {
 		s.HasProofs = true
 		// After a takeover, a watermark from before the first proof may still come back from the dropped entries.
 		s.ownersProve = s.ownersProve || s.Takeover == 0
-	case s.ownersProve, len(logged.authors) > 0 && logged.authors[0] == byOwner:
-		by = byThief
 	}
-	logged.authors = append(slices.Clip(logged.authors), by)
+}
+
+// authorOf is for a watermark that would come next in a sharing, which is nil if the log lacks it.
+func (s *State) authorOf(logged *LoggedSharing, o Outcome) author {
+	switch {
+	case o.Proved():
+		return byOwner
+	case s.ownersProve, logged != nil && len(logged.authors) > 0 && logged.authors[0] == byOwner:
+		return byThief
+	}
+	return byAnybody
+}
+
+func (by author) counts(watermark, furthest duty.Watermark) bool {
+	return by == byOwner || by == byAnybody && furthest.Covers(watermark)
+}
+
+// WouldCount reports whether an import's dropped watermark would be part of OwnersHistory, if it came back.
+func (s *State) WouldCount(o Outcome, furthest duty.Watermark) bool {
+	return s.authorOf(s.SharingOf(o), o).counts(o.Watermark, furthest) && s.checkProofs(&Change{Watermarks: []Outcome{o}}) == nil
 }
 
 // OwnersHistory returns a watermark over each in the log that an imported key's owner may have chosen.
@@ -84,7 +99,7 @@ func (s *State) OwnersHistory(ticket manifest.Digest, furthest duty.Watermark) (
 	}
 	for _, logged := range v.Generations[0].Sharings {
 		for i, by := range logged.authors {
-			if watermark := logged.Watermarks[i]; by == byOwner || by == byAnybody && furthest.Covers(watermark) {
+			if watermark := logged.Watermarks[i]; by.counts(watermark, furthest) {
 				history = history.Max(watermark)
 			}
 		}

@@ -46,7 +46,7 @@ func (pools pendingImports) checkOnly(s *manifest.Sharing) error {
 	for pool := range pools[s.PublicKey] {
 		if s.Generation == 0 && pool != s.Pool {
 			return errors.New("another pool has dealt us a share of this key: finish that import and stop it, " +
-				"or withdraw it with `splitkey pool discard`")
+				"or withdraw it with `splitkey pool discard`; if that is done, discard this import and name other members")
 		}
 	}
 	return nil

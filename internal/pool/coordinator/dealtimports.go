@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -55,12 +56,16 @@ func loadDealtImports(path string) (*dealtImports, error) {
 	return noted, nil
 }
 
-// noteDealtImports comes before the sharings of some jobs are logged. A guardian's key may lie where we cannot write.
+// noteDealtImports comes before the sharings of some jobs are logged. It also notes each later list of members of an
+// imported key, since its first members may go back with the witnesses.
+// A guardian's key may lie where we cannot write. And no key's rescue waits for a note.
 func (p *Pool) noteDealtImports(jobs []*job) error {
 	var fresh []dealtImport
+	imports := false
 	for _, j := range jobs {
-		if j.generation == 0 && j.secret != nil && j.dealt != nil && j.err == nil {
-			fresh = append(fresh, dealtImport{p.State().Pool, j.dealt.PublicKey, j.dealt.Members})
+		if c := j.dealt; c != nil && j.err == nil && c.Imported() && !c.IsStop() && !c.Members.Equal(c.Former) {
+			fresh = append(fresh, dealtImport{p.State().Pool, c.PublicKey, c.Members})
+			imports = imports || !j.isResharing()
 		}
 	}
 	if len(fresh) == 0 {
@@ -72,23 +77,49 @@ func (p *Pool) noteDealtImports(jobs []*job) error {
 			noted.Imports = append(noted.Imports, fresh...)
 			err = disk.Save(path, dealtImportsFormat.EncodeText(noted))
 		}
-		if err != nil && i == 0 {
+		if err != nil && i == 0 && imports {
 			return err
 		}
 	}
 	return nil
 }
 
+// importsOf returns the moves of some orders that import keys.
+func importsOf(orders []poollog.Order) (moves []poollog.Move) {
+	for _, order := range filter(orders, func(o poollog.Order) bool { return o.Import != nil }) {
+		moves = append(moves, order.Import.Moves...)
+	}
+	return moves
+}
+
+var errDealtElsewhere = errors.New("its import is open, and was not dealt: the log may have lost other members of it")
+
+// refuseKeysDealtElsewhere asks the notes again before an import is dealt. Its mandate may be older than they are.
+func (r *runner) refuseKeysDealtElsewhere(jobs []*job) {
+	jobs = filter(jobs, func(j *job) bool { return j.err == nil && j.secret != nil && r.hasMove(j) })
+	var moves []poollog.Move
+	for _, j := range jobs {
+		v := r.validatorOf(j)
+		moves = append(moves, poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey, Members: v.Open.Members})
+	}
+	err := r.checkNotDealtElsewhere(moves)
+	r.unseen = cmp.Or(r.unseen, err)
+	if refusal, is := errors.AsType[*UnseenError](err); is {
+		jobs = filter(jobs, func(j *job) bool { return slices.Contains(refusal.Keys, r.validatorOf(j).PublicKey) })
+	}
+	if err != nil {
+		failAll(jobs, errDealtElsewhere)
+	}
+}
+
 // checkNotDealtElsewhere fails for the import of a key that was dealt to other members, if the log lacks that, unless
 // 2f+1 of those answer with our log. It takes 2f+1 to sign, so an honest one of them would have shown us the entry.
-func (p *Pool) checkNotDealtElsewhere(orders []poollog.Order) error {
+func (p *Pool) checkNotDealtElsewhere(imports []poollog.Move) error {
 	state, risked := p.State(), p.riskedKeys()
 	moves := map[tbls.PublicKey]poollog.Move{}
-	for _, order := range filter(orders, func(o poollog.Order) bool { return o.Import != nil }) {
-		for _, move := range order.Import.Moves {
-			if v := state.Validators[move.Ticket]; v == nil || v.Newest() == nil {
-				moves[move.PublicKey] = move
-			}
+	for _, move := range imports {
+		if v := state.Validators[move.Ticket]; v == nil || v.Newest() == nil {
+			moves[move.PublicKey] = move
 		}
 	}
 	if len(moves) == 0 {

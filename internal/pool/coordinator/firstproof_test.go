@@ -2,13 +2,10 @@ package coordinator_test
 
 import (
 	"testing"
-
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // Operator 5 is no witness and no member, so the command has only given it entries since it last asked it anything.
 func TestProofsBeginBesideAnOperatorThatHasNoPartInTheImport(t *testing.T) {
-	known.Bug(t, "M77", `the log has no proof`)
 	inWorld(t, 5, func(w *world) {
 		w.ok(w.pool.SetWitnesses(w.Context(), four))
 		w.done(w.importTo(oneKey(), four...))

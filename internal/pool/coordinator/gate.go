@@ -44,7 +44,7 @@ func (p *Pool) checkMayOrder(ctx context.Context, orders []poollog.Order) error 
 	if err := p.checkNothingUnseen(d, doubted); err != nil {
 		return err
 	}
-	return p.checkNotDealtElsewhere(orders)
+	return p.checkNotDealtElsewhere(importsOf(orders))
 }
 
 func givesSeats(o poollog.Order) bool {
@@ -75,15 +75,14 @@ func (p *Pool) judgeOrders(ctx context.Context, orders []poollog.Order) (d dropp
 }
 
 // checkNotHeld is the gate's second rule for jobs that may need no new mandate.
-func (p *Pool) checkNotHeld(ctx context.Context, jobs []*job) error {
-	d, err := p.readDropped(ctx)
-	held := d.held(p.State())
+func (d dropped) checkNotHeld(state *poollog.State, jobs []*job) error {
+	held := d.held(state)
 	for _, j := range jobs {
 		if o, isHeld := held[j.ticket]; isHeld {
 			return o.errHeld()
 		}
 	}
-	return err
+	return nil
 }
 
 func (o droppedOutcome) errHeld() error {

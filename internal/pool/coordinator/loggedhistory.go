@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
@@ -19,7 +20,26 @@ func (j *job) keepLoggedHistory(log *poollog.State) {
 	if v := log.Validators[j.ticket]; v == nil || len(v.Generations) != 1 {
 		return
 	}
-	history := log.OwnersHistory(j.ticket, j.furthest)
+	j.cover(log.OwnersHistory(j.ticket, j.furthest))
+}
+
+// keepDroppedHistories is keepLoggedHistory for the watermarks that a takeover has dropped, and that cannot come back.
+func (d dropped) keepDroppedHistories(log *poollog.State, jobs []*job) {
+	byTicket := map[manifest.Digest]*job{}
+	for _, j := range jobs {
+		byTicket[j.ticket] = j
+	}
+	for _, entry := range d.entries {
+		for _, o := range entry.outcomes {
+			j, v := byTicket[o.Ticket], log.Validators[o.Ticket]
+			if j != nil && v != nil && len(v.Generations) == 1 && o.Generation == 0 && log.WouldCount(o.Outcome, j.furthest) {
+				j.cover(o.Watermark)
+			}
+		}
+	}
+}
+
+func (j *job) cover(history duty.Watermark) {
 	j.atLeast = j.atLeast.Max(history)
 	j.watermark = j.watermark.Max(history)
 }
@@ -27,7 +47,7 @@ func (j *job) keepLoggedHistory(log *poollog.State) {
 // proveImport adds the owner's proof to an import's outcome, unless that would shut an earlier build out of the log.
 // Once the log has a proof it must be added, since a watermark without one then passes for a thief's.
 func (p *Pool) proveImport(log *poollog.State, j *job, outcome poollog.Outcome) (poollog.Outcome, error) {
-	if j.secret == nil || !log.HasProofs && !p.writer.AllReadProofs(log) {
+	if j.secret == nil || !log.HasProofs && !p.report.AllReadProofs(log) {
 		return outcome, nil
 	}
 	return log.Prove(outcome, j.secret)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
@@ -175,6 +176,11 @@ func (p *Pool) answering() []manifest.OperatorRecord {
 	})
 }
 
+// ableToWitness returns those that are answering, and can read the log.
+func (p *Pool) ableToWitness() []manifest.OperatorRecord {
+	return filter(p.answering(), func(r manifest.OperatorRecord) bool { return !slices.Contains(p.report.Outdated, r.ID) })
+}
+
 // AwaitOperators returns once every admitted operator answers.
 func (p *Pool) AwaitOperators(ctx context.Context) error {
 	for {
@@ -234,7 +240,7 @@ func (p *Pool) SetWitnesses(ctx context.Context, witnesses []cluster.OperatorID)
 	}
 	present := p.State().Witnesses.IDs()
 	if len(witnesses) == 0 {
-		witnesses, err = chooseWitnesses(p.answering(), present, p.State().Placement)
+		witnesses, err = chooseWitnesses(p.ableToWitness(), present, p.State().Placement)
 		if err != nil {
 			return err
 		}
@@ -249,13 +255,23 @@ func (p *Pool) SetWitnesses(ctx context.Context, witnesses []cluster.OperatorID)
 	return p.order(ctx, poollog.Order{Witnesses: witnesses})
 }
 
-// checkCouldVote refuses witnesses of which too few answer. Only a takeover could replace those.
+// checkCouldVote refuses witnesses of which too few answer, and can read the log. Only a takeover could replace those.
 func (p *Pool) checkCouldVote(witnesses []cluster.OperatorID) error {
 	silent := filter(witnesses, func(id cluster.OperatorID) bool { return p.report.Silent[id] != nil })
 	if len(silent) > cluster.Tolerated(len(witnesses)) {
 		return fmt.Errorf("%d of the %d new witnesses do not answer, so they could decide nothing; "+
 			"nothing was changed",
 			len(silent), len(witnesses))
+	}
+	var outdated []string
+	for _, id := range witnesses {
+		if slices.Contains(p.report.Outdated, id) {
+			outdated = append(outdated, p.record(id).Name)
+		}
+	}
+	if len(silent)+len(outdated) > cluster.Tolerated(len(witnesses)) {
+		return fmt.Errorf("%s cannot read the pool's log, so the new witnesses could decide nothing; nothing was "+
+			"changed: have those upgrade, or name others", strings.Join(outdated, ", "))
 	}
 	return nil
 }

@@ -48,7 +48,7 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 func (m *mover) draftLeaving(leaver cluster.OperatorID) (orders []poollog.Order, _ error) {
 	state := m.State()
 	if state.Witnesses.Has(leaver) {
-		others := filter(m.answering(), func(r manifest.OperatorRecord) bool { return r.ID != leaver })
+		others := filter(m.ableToWitness(), func(r manifest.OperatorRecord) bool { return r.ID != leaver })
 		witnesses, err := chooseWitnesses(others, state.Witnesses.IDs(), state.Placement)
 		if err != nil {
 			return nil, fmt.Errorf("%s is a witness: %w. Admit another operator with `splitkey pool add`, "+

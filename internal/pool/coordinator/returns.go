@@ -48,5 +48,6 @@ func (p *Pool) checkWitnessesRead(mandates []poollog.Mandate) error {
 // mustUpgrade reports whether an operator's release cannot read our log.
 func (p *Pool) mustUpgrade(id cluster.OperatorID) bool {
 	isReturn := func(entry poollog.Decided) bool { return entry.Mandate != nil && len(entry.Mandate.Dropped) > 0 }
-	return slices.Contains(p.report.Earlier, id) && slices.ContainsFunc(p.log.Entries(), isReturn)
+	return slices.Contains(p.report.Outdated, id) ||
+		slices.Contains(p.report.Earlier, id) && slices.ContainsFunc(p.log.Entries(), isReturn)
 }

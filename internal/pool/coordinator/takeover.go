@@ -112,7 +112,7 @@ func (p *Pool) candidatesAfter(kept *poollog.State) []manifest.OperatorRecord {
 	for _, record := range p.Operators() {
 		_, answers := p.report.Heads[record.ID]
 		switch {
-		case !kept.Serving(record.ID):
+		case !kept.Serving(record.ID), slices.Contains(p.report.Outdated, record.ID):
 		case !answers:
 			silent = append(silent, record)
 		case kept.Admitted(record.ID) && !slices.Contains(retiredSince, record.ID):

@@ -257,6 +257,11 @@ var (
 		fix: "`splitkey pool resume` offers it the log. If that does not help, its copy has retired a witness of the " +
 			"takeover, or does not know one: take over again, with witnesses that it knows.",
 	})
+	logUnreadable = define(kind{
+		cause: "log_unreadable", severity: Warning, title: "Operators cannot read the pool's log",
+		text: "runs an earlier release, so it takes no later entry, and cannot vote on one",
+		fix:  "Ask it to upgrade. Changes wait while that holds for over a third of the witnesses.",
+	})
 	policyLacking = define(kind{
 		cause: "policy_lacking", severity: Warning, title: "Members lack the last change of policy",
 		text: "has yet to fetch it from a peer or a witness",
