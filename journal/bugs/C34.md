@@ -8,17 +8,21 @@ The operator took them all: 6.2 MB of disk and 34 MB of memory, with no seat. No
 **Cause.** A log had no bound, and nor had the file of its dropped entries. [C8](C8.md) had bounded only the wait.
 
 **Fix.** An operator that serves several pools gives each a room, `pool_log_mib`, of 128 MiB by default (`logkeeper/room.go`). It counts the log and the dropped entries. Once they fill it, no entry is saved. Notices still are.
-A full copy is a witness that is behind, which is safe as long as it hears of takeovers. So those have 4 MiB more. Beyond that it shows no standing and does not count itself as heard: it is a silent witness.
+Takeovers have 4 MiB more. A full copy shows no standing, endorses no takeover and ends no hearing: it is a silent witness ([S72](S72.md)). A witness stops voting at seven eighths, so those that have voted are not silent.
 The status warns of `pool_log_large` from three quarters on.
 
 An operator's only pool has no room: it can harm only its own validators, and a bound would cost what follows.
 
 **Cost.** A log never shrinks. By [a run of 100,000 validators](../../docs/performance.md), we estimate 10 MB for each generation of 40,000. So after a dozen of those, an operator of several pools must raise the setting and restart.
-If over f witnesses ignore the warning, the pool can change nothing. If their logs are over 4 MiB too long, as when they add a second pool, restarts cost duties as in [M20](M20.md). A thief of the hot key can fill the room: by arithmetic, in some 24 epochs if 40,000 validators have been reshared.
+If over f witnesses ignore the warning, the pool can change nothing. If their logs are full, as when they add a second pool, restarts cost duties as in [M20](M20.md). A member with a full log is cleared only by its fellows. A thief of the hot key can bring that about: [M80](M80.md).
 A hostile pool can still take some 700 MB of memory with the default room, by arithmetic, and 200 MB more through a takeover.
 
-**Tests.** `TestAPoolCannotFillAnOperatorsDiskAndMemoryWithItsLog`, `TestAFullLogFollowsATakeoverWhichMakesNoRoom` and `TestAWitnessWithAFullLogIsSilentOnlyIfItCanFollowNoTakeover`, each seen to fail without the fix. `TestTheLogOfAnOperatorsOnlyPoolHasNoBound`.
+**Tests.** `TestAPoolCannotFillAnOperatorsDiskAndMemoryWithItsLog`, `TestAFullLogFollowsATakeoverWhichMakesNoRoom` and `TestAWitnessWithAFullLogIsSilent`, each seen to fail without the fix. `TestTheLogOfAnOperatorsOnlyPoolHasNoBound`.
 No run has filled the default room.
 
-**Attacked**, by its writer, by reading. In the first version every full copy was silent. So a thief of the guardian could fill the log with an admission as its last entry, and hide that for the whole delay. Now only takeovers lead to silence, and each ends all that waits.
-The notes had no bound either: [C36](C36.md). A full copy, like any that is behind, follows no takeover whose guardian or witnesses it does not know. If over f witnesses are full, the log has at most one entry beyond theirs. The models have no room.
+**Attacked**, by its writer, by reading. In the first version every full copy was silent. So a thief of the guardian could fill the log with an admission as its last entry, and hide that for the whole delay. The second version let a full copy answer.
+The notes had no bound either: [C36](C36.md).
+
+**Attacked** by another, by running. That second version was unsafe: [S72](S72.md). The room is now in `model/clearing/room.go`. [M80](M80.md) is open.
+By reading: a full member hands nothing over for a move that it lacks, so it is one that is cut off. Like that one, it goes on obeying a guardian that was replaced, and open moves that were withdrawn.
+A thief of the hot key cannot keep the guardian out. A new hot key takes no room, and a takeover can name witnesses that have some.

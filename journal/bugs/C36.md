@@ -11,3 +11,5 @@
 **Cost.** A cancellation of several mandates can become a spare one, if those that wait here were cancelled before. Like any spare one, it is then dropped after 32 more.
 
 **Tests.** `TestCancellingOneMandateAgainAndAgainDoesNotSwellTheNotes`, which failed first.
+
+**Attacked** by another, by reading. A mandate that waits always keeps one cancellation, also a takeover, and only the guardian can sign those that push a spare one out. No way round was found.

@@ -50,11 +50,12 @@ type Asker struct {
 	heard map[manifest.Digest]hearing // the last of each pool
 }
 
-// Wait says why a pool has no testimony yet. With no Lacking, the witnesses have less of the log than our vault has seen.
+// Wait says why a pool has no testimony yet. If no field does, the witnesses have less of the log than our vault has seen.
 type Wait struct {
 	Pool    string   `json:"pool"`
 	Silent  []string `json:"silent_witnesses,omitempty"`
 	Lacking int      `json:"answers_lacking"`
+	Full    bool     `json:"log_full,omitempty"` // our log has no room for what they may show
 }
 
 // New returns an Asker, which asks nobody until Run and Ask have been called.
@@ -154,7 +155,7 @@ func (a *Asker) follow(ctx context.Context, start uint64, pool manifest.Digest) 
 		a.logs.HearWitnesses(ctx, pool, func(h logkeeper.Hearing) {
 			c := a.shareDB.Contents()
 			if h.States == nil || c.IsAheadOf(h.States[0]) {
-				a.setWait(pool, &Wait{Pool: h.Pool, Silent: h.Silent, Lacking: h.Lacking})
+				a.setWait(pool, &Wait{Pool: h.Pool, Silent: h.Silent, Lacking: h.Lacking, Full: h.Full})
 				return
 			}
 			log := h.States[0]

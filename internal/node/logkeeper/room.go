@@ -10,8 +10,9 @@ import (
 
 // A pool chooses its own witnesses, so it can make its log as long as it likes, and a log takes disk and memory.
 // An operator that serves several pools therefore gives each a room. A log that has filled it takes no more entries.
-// It still shows its standing, so that no thief can hide a waiting mandate by filling the log. And it still follows
-// takeovers, since a witness that misses those would go on clearing members. Once they too have no room, it is silent.
+// It may thus lack the entry without which it can take no takeover's notice. So it is a silent witness, and ends no hearing.
+// A witness stops voting well before that, so that filling the log silences none of those who have voted, and hides
+// nothing that waits. model/clearing/room.go has these rules. A full log still takes notices, and a few takeovers.
 
 // DefaultRoomMiB is the room of each pool's log, with the entries that takeovers have dropped from it.
 const DefaultRoomMiB = 128
@@ -48,8 +49,16 @@ func (p *pool) checkRoom(forTakeover bool) error {
 	return nil
 }
 
-// checkMayAnswer fails if the log could follow no takeover.
-func (p *pool) checkMayAnswer() error { return p.checkRoom(true) }
+// checkNotFull fails if the log could not save the next entry.
+func (p *pool) checkNotFull() error { return p.checkRoom(false) }
+
+// checkMayVote keeps the last eighth of the room free, which is more than any entry takes.
+func (p *pool) checkMayVote() error {
+	if room, bounded := p.keeper.room(); bounded && p.stored() >= room/8*7 {
+		return fmt.Errorf("our log of the pool has nearly filled its %d MiB, until we raise our setting pool_log_mib", room>>20)
+	}
+	return nil
+}
 
 // ShortOfRoom returns, in order, the names of the pools whose logs take three quarters of their room or more.
 func (k *Keeper) ShortOfRoom() (names []string) {

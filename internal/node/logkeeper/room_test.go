@@ -97,9 +97,9 @@ func TestTheLogOfAnOperatorsOnlyPoolHasNoBound(t *testing.T) {
 	}
 }
 
-// Witness 1 has 6 MiB of entries, and witness 4 is dead. With a room of 1 MiB it would follow no takeover.
-// With 5 MiB its log is only full, and must hide nothing.
-func TestAWitnessWithAFullLogIsSilentOnlyIfItCanFollowNoTakeover(t *testing.T) {
+// Witness 1 has 6 MiB of entries, and witness 4 is dead. With a room of 1 MiB it would follow no takeover,
+// and with 5 MiB none by a new guardian.
+func TestAWitnessWithAFullLogIsSilent(t *testing.T) {
 	inCourt(t, func(c *court) {
 		c.up = testpool.IDs(1, 3)
 		full := c.keepers[1]
@@ -114,7 +114,7 @@ func TestAWitnessWithAFullLogIsSilentOnlyIfItCanFollowNoTakeover(t *testing.T) {
 				heard := false
 				c.keepers[asker].HearWitnesses(ctx, c.id, func(h Hearing) { heard = h.States != nil })
 				cancel()
-				if heard != (room > 1) {
+				if heard != (room > 6) {
 					c.Errorf("with a room of %d MiB, operator %d has heard enough: %v", room, asker, heard)
 				}
 			}

@@ -62,6 +62,9 @@ func (p *pool) vote(ctx context.Context, cast func(*poollog.Log) (poollog.Vote, 
 	defer p.voting.Add(-1)
 	var t *telling
 	err := p.with(func(log *poollog.Log) (err error) {
+		if err := p.checkMayVote(); err != nil {
+			return err
+		}
 		if vote, err = cast(log); err != nil {
 			return err
 		}

@@ -18,7 +18,9 @@ func (r *review) clearingFix() string {
 		"If no part of this folder was ever restored, emptied, copied or run twice, `splitkey vouch` ends it too."
 	var fixes []string
 	for _, w := range r.AwaitsWitnesses {
-		if w.Lacking > 0 {
+		if w.Full {
+			fixes = append(fixes, fmt.Sprintf("Its log of pool %s is full: raise the setting pool_log_mib, and restart.", w.Pool))
+		} else if w.Lacking > 0 {
 			fixes = append(fixes, fmt.Sprintf("Pool %s must have %d more of these witnesses answer: %s. Ask them to come back.",
 				w.Pool, w.Lacking, strings.Join(w.Silent, ", ")))
 		} else if len(w.Silent) == 0 {

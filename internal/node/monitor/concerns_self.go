@@ -69,7 +69,7 @@ func storeSetAside(r *review) []Concern {
 
 func poolLogLarge(r *review) []Concern {
 	const fix = "Raise the setting pool_log_mib and restart, if the pool can explain its log. " +
-		"A full log takes no more of that pool's changes."
+		"A full log takes no more of that pool's changes, and is not cleared by its witnesses after a start."
 	return when(len(r.ShortOfRoom) > 0, fix, "the log of %s is near the end of its room, or at it",
 		strings.Join(r.ShortOfRoom, ", "))
 }

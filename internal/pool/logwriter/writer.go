@@ -60,6 +60,7 @@ type link struct {
 	err    error // why the operator counts as silent; it is not dialled again until Writer.forgive
 
 	standing     *poollog.Standing
+	refusal      error             // why it did not show one when last asked
 	challenged   poollog.Challenge // its last that we have taken to the other witnesses
 	refusedRound poollog.Moment    // the latest of another's challenge that it would not answer
 
