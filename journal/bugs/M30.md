@@ -9,7 +9,7 @@
 **Fix.** A hidden operator, and a pool's command, also keep lines to the first four that answer in the order of arrival: the founders by their rank, and then the others as the log admitted them. No key moves an operator up in that order.
 
 **Cost.** Up to four more lines for each hidden operator, all to the same operators. A pool with no latecomers has none. Earlier builds keep only the twelve, which the new ones still have in common with them.
-If those four relay nothing either, no further ones are tried: [M72](M72.md).
+If those four relay nothing either, see [M72](M72.md).
 
 **Tests.** `TestLatecomersCannotBeAllOfAPoolsRelays` (`internal/base/relay`), `TestOperatorsKeepTheOrderOfTheirFirstAdmission` (`internal/keys/poollog`).
 

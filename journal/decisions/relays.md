@@ -62,7 +62,7 @@ Of two records, the later *move* holds, and not the higher sequence number. An o
 
 ## What is left
 
-- If a pool's first twelve reachable operators all answer pings and relay nothing, no further ones are tried, but for [the four that came first](../bugs/M30.md).
+- If a pool's first twelve reachable operators all answer pings and relay nothing, all that is left are [the four that came first](../bugs/M30.md), and [two that each minute draws](../bugs/M72.md).
 - A relayed link uses no [datagrams](datagrams.md), and no hole is ever punched.
 - A relay does not know its own uplink, and sees who speaks to whom.
 

@@ -182,6 +182,7 @@ func (c *call) tryRelays(ctx context.Context) attempt {
 		return attempt{err: ctx.Err()}
 	}
 	defer n.demandLines()()
+	n.rotateNow()
 	opening, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() { // a relay that never answers must not hold us up

@@ -11,7 +11,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/tunnel"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // Whoever holds the reader key sends on several lines. An operator's block must still go through at full speed.
@@ -148,7 +147,6 @@ func TestAReaderIsLimitedThoughItsLineIsOlderThanThePool(t *testing.T) {
 
 // Every relay that a hidden operator chooses answers pings, and relays nothing. Two honest ones come after them.
 func TestRelaysThatRelayNothingMakeRoomForOthers(t *testing.T) {
-	known.Bug(t, "M72", `it does not answer through our relays`)
 	inWorld(t, 20, func(w *world) {
 		for i := range linesWanted(20) {
 			w.pool.Operators[i].Arrival = 1 + i

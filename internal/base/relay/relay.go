@@ -124,6 +124,7 @@ func (n *Node) Dial(ctx context.Context, identity ed25519.PublicKey) (net.Conn, 
 	const lingerTimeouts = 4
 	release := n.demandLines()
 	defer func() { time.AfterFunc(lingerTimeouts*n.Timeout, release) }()
+	defer time.AfterFunc(n.Timeout/2, n.rotateNow).Stop()
 	return n.tunnels.Dial(ctx, Key(identity), func() bool { return false })
 }
 

@@ -44,6 +44,7 @@ const seniorLines = 4
 type ranking struct {
 	candidates []*candidate
 	wanted     int
+	further    bool // those that an earlier ranking needs do not count
 }
 
 // roster is the operators that we could use as relays, and our lines to some of them.
@@ -52,11 +53,14 @@ type roster struct {
 	demands  atomic.Int64              // dials and checks that need lines now
 	known    atomic.Bool               // there are candidates
 	complete atomic.Bool               // every candidate that we need has been tried
+	rotates  atomic.Bool               // see rotateNow
 
 	sent, received ledger
 
 	mu         sync.Mutex
 	rankings   []ranking // two for each pool
+	rotations  []*rotation
+	needSince  time.Time // zero while we have no need of lines
 	candidates map[Key]*candidate
 	readers    []Key
 }
@@ -119,7 +123,7 @@ func (n *Node) SetPools(pools []Pool) {
 	r.mu.Lock()
 	before := r.candidates
 	r.candidates = map[Key]*candidate{}
-	r.rankings, r.readers = nil, nil
+	r.rankings, r.rotations, r.readers = nil, nil, nil
 	for _, pool := range pools {
 		r.readers = append(r.readers, pool.Reader)
 		var byRank []*candidate
@@ -149,7 +153,9 @@ func (n *Node) SetPools(pools []Pool) {
 		}
 		// Until the next pool's turn, each candidate has its Arrival in this pool.
 		byArrival := slices.SortedStableFunc(slices.Values(byRank), func(a, b *candidate) int { return a.Arrival - b.Arrival })
-		r.rankings = append(r.rankings, ranking{byRank, linesWanted(len(byRank))}, ranking{byArrival, seniorLines})
+		r.rankings = append(r.rankings,
+			ranking{candidates: byRank, wanted: linesWanted(len(byRank))}, ranking{candidates: byArrival, wanted: seniorLines})
+		r.rotations = append(r.rotations, newRotation(pool.ID, byRank))
 	}
 	r.known.Store(len(r.candidates) > 0)
 	for key, c := range before {
@@ -212,6 +218,8 @@ func (r *roster) closeLines() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.complete.Store(false)
+	r.rotates.Store(false)
+	r.needSince = time.Time{}
 	for _, c := range r.candidates {
 		c.tried = false
 		c.retryAt = time.Time{}
@@ -236,13 +244,16 @@ func (n *Node) openLines(next time.Time) time.Time {
 	}
 	r.mu.Lock()
 	complete := true
-	for _, ranking := range r.rankings {
+	for _, ranking := range r.rankingsAt(now) {
 		wanted := ranking.wanted
 		var live, slow, hopeful, passed int
 		for _, c := range ranking.candidates {
 			have := live + slow/slowLinesForOne
 			if have >= wanted || have+hopeful >= wanted+passed {
 				break
+			}
+			if ranking.further && c.neededAt.Equal(now) {
+				continue
 			}
 			c.neededAt = now
 			if c.line == nil && !c.dialling && !now.Before(c.retryAt) {
