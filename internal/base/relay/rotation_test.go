@@ -46,6 +46,7 @@ func TestATunnelOutlivesTheRotatingLinesThatItBeganOn(t *testing.T) {
 	behindLiars(t, func(w *world) {
 		a, b := w.start(24, true), w.start(25, true)
 		time.Sleep(rotationTime + testTimeout)
+		w.meet(a, b)
 		send := w.connect(a, b)
 		most := linesWanted(26) + seniorLines + rotatingLines*int(1+surplusLife/rotationTime+1)
 		var worst time.Duration

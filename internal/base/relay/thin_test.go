@@ -18,6 +18,8 @@ type thin struct {
 	sockets.Network
 	mu   sync.Mutex
 	free time.Time
+
+	slower time.Duration // for each byte
 }
 
 type thinConn struct {
@@ -33,7 +35,7 @@ func (h *thin) Dial(ctx context.Context, address string) (net.Conn, error) {
 func (c thinConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b[:min(len(b), 1500)])
 	c.host.mu.Lock()
-	wait := max(time.Until(c.host.free), 0) + time.Duration(n)*time.Microsecond
+	wait := max(time.Until(c.host.free), 0) + time.Duration(n)*(time.Microsecond+c.host.slower)
 	c.host.free = time.Now().Add(wait)
 	c.host.mu.Unlock()
 	time.Sleep(wait)

@@ -109,6 +109,12 @@ func (c *Conn) dueTime(s *segment) time.Time {
 	if !s.isShort() {
 		// A long segment may wait behind many others. It is not lost while those arrive.
 		due = later(s.sentAt, s.via.answeredAt).Add(2 * patience)
+		if s.resent > 0 && s.via.answeredAt.After(s.sentAt) {
+			// On a thin line it now waits behind its own first copy too, and each further copy would make that worse.
+			// A path that falls silent still gets only one timeout, or we would give the tunnel up meanwhile.
+			longest := c.endpoint.Timeout << min(2*s.resent, 4)
+			latest = s.sentAt.Add(min(longest, s.via.answeredAt.Sub(s.sentAt)+c.endpoint.Timeout))
+		}
 	}
 	if due.After(latest) {
 		return latest
