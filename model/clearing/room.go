@@ -22,8 +22,8 @@ type roomState struct {
 	full       set // these cannot save the entry
 	memberFull bool
 	voted      set
-	answered   set // the member counts these
-	ahead      set // it has heard these too, and could not save what they have
+	answered   set  // the member counts these
+	ahead      set  // it has heard these too, and could not save what they have
 	shown      bool // the member has the watermark, its lock, or the takeover's notice
 }
 
