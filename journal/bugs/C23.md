@@ -15,3 +15,5 @@ So an overheard knock serves once. To push out one call takes four knocks that t
 A wrong clock's knock is in the same case until the clock is set. A callee of an earlier build doubts no knock at all.
 
 **Tests.** `TestRepeatedKnocksEvictNoCallerWithoutAGoodStamp`, `TestOverheardKnocksServeOnceHoweverManyThereAre` (`internal/base/p2p`).
+
+**Attacked** by another, by reading. Only a knock that its key has signed sets a bit, so a stranger cannot fill them. Nothing was found beyond the limits above. Both tests fail without the fix.

@@ -20,3 +20,9 @@ A hidden operator of an earlier build says nothing. A relay holds each key to a 
 
 **Tests.** `TestAnOperatorCannotFillAHiddenOperatorsDownlink`, `TestAnOperatorCannotHoldUpVotesOnAHiddenOnesDownlink` (whose receiver is as an earlier build's), `TestVotesCrossAThinDownlinkThroughoutAFlood`.
 `TestALyingRelayCannotHaveAKeysBlockHeldUp`, `TestAKeyThatIsHeldStillSendsAtItsRate` and `TestBlocksCrossInBothDirectionsAtOnce` bound the cost. All are in `internal/base/relay`, in virtual time.
+
+**Attacked** by another, in virtual time. Without the hold, two of its tests fail.
+The costs are higher than the above for some blocks, since a window begins small after each pause. With two relays, 1 MiB took 0.4 s at round trips of 100 ms, where c06a5065 took 0.1 s. At 280 ms it took 1.1 s and not 0.3, and 3 MiB took 3.6 s and not 1.4.
+Beside 48 MiB from the same key, 5 KB took 0.13 s at most, but a block of 2 MiB right afterwards took 2 s. Short frames of 500 KB a second cost a later block nothing. At 760 KB a second it took 4.9 s, since each goes twice.
+On 2 Mbit/s a long transfer drowned in resends, as it had before: [M81](M81.md).
+By reading: a full table of 64 keys holds no further key, but whoever keeps 64 keys in debt may send that much anyway. A request has 4 MiB at most, and a command reckons with 128 KiB a second for entries, so the rate fits its timeouts. No earlier build was run against this one.

@@ -13,3 +13,5 @@ The sessions of an ended connection count until its last request is over, and wi
 **Cost.** A batch has at most 2,048 validators at one operator. So if over four commands race with full batches, one loses that operator, and must be run again.
 
 **Tests.** `TestAHotKeysConnectionsTogetherHoldBoundedSessions`, which failed first.
+
+**Attacked** by another, by reading. A command opens new connections for each batch, so its sessions do not add up. A connection that ends is counted off once. No way round was found. The test fails without the fix.

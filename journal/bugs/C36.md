@@ -12,4 +12,4 @@
 
 **Tests.** `TestCancellingOneMandateAgainAndAgainDoesNotSwellTheNotes`, which failed first.
 
-**Attacked** by another, by reading. A mandate that waits always keeps one cancellation, also a takeover, and only the guardian can sign those that push a spare one out. No way round was found.
+**Attacked** by another, by reading. A mandate that waits always keeps one cancellation, also a takeover, and only the guardian can sign those that push a spare one out. No way round was found. The test fails without the fix.

@@ -15,3 +15,5 @@ With forty senders 100 ms away, the worst vote of a flood's first 5 s takes 0.55
 **Limits.** A relay of an earlier build returns no marks and says nothing of its budget, so there the wait is as it was. Its only echo is that of a ping, which has no body and may be dropped; we do not build a window on it. A sender of an earlier build holds up only its own votes.
 
 **Tests.** `TestAVoteIsNotHeldUpWhenAFloodBegins`, `TestVotesOfFarSendersAreNotHeldUpWhenAFloodBegins` (`internal/base/relay`).
+
+**Attacked** by another, by reading. A relay that lies about the room can shrink only its own line. Both tests fail if the caller ignores the room.

@@ -11,3 +11,5 @@
 **Cost.** It may ring once for a step that the engine has seen already.
 
 **Tests.** `TestTheAlarmRingsSoonIfTheWallClockWasSetJustBeforeIt` (`internal/node/operator`) failed before the fix.
+
+**Attacked** by another, by reading. The time is noted before the alarm rings, so no step falls between two looks, and one step rings once. The test fails if the time is noted when the alarm is set.

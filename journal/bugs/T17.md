@@ -16,3 +16,6 @@ An operator whose own addresses are all loopback ones has its pools on its own m
 
 **Tests.** `TestTheTimeOfACallTellsNothingOfTheAddressBeforeIt`,
 `TestANearAddressIsSilentUntilAnOperatorHasAnsweredThere`, `TestTheTimeOfACallTellsNothingOfANamesOtherAddress`, `TestTheWordsOfAFailedVisitTellNothingOfANearAddress` (`internal/base/relay`).
+
+**Attacked** by another, with real sockets in a network namespace. An operator was reached at a private address, at a public one on our subnet, by IPv6 and by a name. One that came up during the dial was reached within 0.2 s.
+A closed port took the whole time of the dial in all those forms, and as `0.0.0.0`, `[::]`, with a zone or with the name of a service. So did a network with no route. Three tests fail without the scouts.

@@ -13,3 +13,5 @@ By reading, the other steps that sign with a share or deal it already go by the 
 **Cost.** None.
 
 **Tests.** `TestATakeoverGivesNoKeyAnotherWithdrawalAddress`, which failed first.
+
+**Attacked** by another, by reading. The address is among the parameters that every generation of a key keeps, and a ticket cannot be both a made key and an imported one. No way round was found. The test fails without the fix.

@@ -523,3 +523,21 @@ Read by somebody who wrote none of them.
 | `samples.Check` skips a required field that a sample lacks (`7d3d4600`) | As strict. The sample has been decoded just before, so it can lack one only inside a record of an earlier version. The filled samples of version 3 have the field |
 | Two literals in `poollog/rules_test.go` have a zero proof (`7d3d4600`) | As strict: the values are the same |
 | The coordinator's `reopen` also removes the notes of imports (`748d30a1`) | As strict. Each test knows no more than it did, so the new guard hides nothing from it |
+
+### The relays and the room of a log
+
+Read by somebody who wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| The mutant `relay-has-no-budget` names `TestARelayReadsOneKeyNoFasterThanItsBudget` | As strict. The planted bug is the same, and the old test is unchanged. The new one fails when the key's budget is taken out |
+| The relay tests' `connect` fails after ten virtual minutes | As strict. It hung before, and every test's own limit is far shorter |
+| The mutant `log-cancellation-flooded-out` follows C36's line | As strict. No cancellation counts as needed, as before |
+| `TestEverySettingMeansTheSameInAllThreePlaces` has a sample of a number | Stricter: only a row is added |
+| The marks of C23, C27 and M35 are gone | The bodies are unchanged, and each fails without its fix |
+
+That reader made one change, which nobody else has checked yet:
+
+| Change | Why |
+|---|---|
+| `TestAWitnessWithAFullLogIsSilentOnlyIfItCanFollowNoTakeover` is now `TestAWitnessWithAFullLogIsSilent`, and wants silence of any full log | It demanded the answer that [S72](../bugs/S72.md) shows to be unsafe. That filling a log hides nothing is now `TestWitnessesStopVotingWhileTheyStillAnswer` |
