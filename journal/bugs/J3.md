@@ -45,3 +45,6 @@ The audit's exit code follows the scenario format, which exempts first slots (W2
 **Cost.** A history takes about twice the CPU.
 
 **Tests.** `TestOneHistoryOfEachKind`, `TestTheJudgeCallsNoHonestMemberFaultyForALostLimit`, `TestTheJudgeExcusesNoBlockThatWasLostWithItsLeader` and `TestATargetThatIsNoBlockIsReportedInAnEpochsFirstSlotToo`.
+
+**Attacked.** By reading, two excuses are somewhat wider than their rows, and were left so. One word that a witness is gone lowers the margin of every later place in that history, also the word that `pool replace` implies.
+And "S28, a takeover" takes any dropped entry with a sharing of the key, not only the one that gave it those members. Each still needs over f faulty witnesses in one place.

@@ -11,3 +11,5 @@
 **Cost.** None that was seen. A witness that has started has a new challenge.
 
 **Tests.** `TestWitnessesThatCannotHelpEachOtherCallAboutOnceAMinute`.
+
+**Attacked.** Its test fails with the fix taken out. By reading, a witness that comes back from a partition without a start has no new challenge, so it may be asked up to a minute later. A command brings its answer sooner. A liar can still cause ten rounds a second, with new challenges.

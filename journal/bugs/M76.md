@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestAWitnessThatWasCalledGoneAndIsBackIsHeardAgain`.
+
+**Attacked.** Its test fails with the fix taken out. By reading, every check before a vote asks only whether the list is empty, and that has not changed.

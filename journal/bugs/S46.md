@@ -27,3 +27,5 @@ They then signed in the successors' epochs. With a guardian on another machine, 
 One run by hand had real processes of c06a5065. With two witnesses of four on it the command refused, with one it brought a key back, and the others followed once they were upgraded.
 
 That run also showed a false warning, which is fixed: a command said that its mandate was in the log after too few witnesses had voted.
+
+**Attacked.** By running, a thief logged the named sharing under a watermark of its own, which opened the gate: see [S77](S77.md). By reading, a mandate's sharings cannot be stripped or changed without the guardian. A draft of an earlier build stays open to S46, as the cost says.

@@ -11,3 +11,5 @@
 **Cost.** That also happens after two cuts in one folder, if the second draft has merged or moved an owed policy.
 
 **Tests.** `TestASecondUnfinishedSeriesHidesNothingThatTheFirstOwes` failed before the fix. `TestAChangeOfPolicyThatIsCutShortTwiceLosesNoSchedule` bounds the cost.
+
+**Attacked.** Its test fails with the fix taken out. By reading, each file is judged alone, so a third series hides nothing either.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestTheSummaryListsOperatorsThatRefuseATakeover`.
+
+**Attacked.** Its test fails with the fix taken out. By running, operators that refused a takeover could hide an earlier one from the gate: see [S76](S76.md).

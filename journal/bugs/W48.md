@@ -11,3 +11,5 @@
 **Cost.** One optional field.
 
 **Tests.** `TestADraftSaysWhichTakeoversItFollowsAndWhichKeysItRisks`, `TestAnOfflineGuardianRemembersItsTakeoversAndSeesRiskedKeys`.
+
+**Attacked.** Its tests fail with the list taken out of the draft, and out of `pool sign`. None failed with it taken out of the draft's file, so `TestADraftsFileHasTheTakeoversAndTheRiskedKeys` is new.

@@ -11,3 +11,5 @@
 **Cost.** One short frame for each such ask.
 
 **Tests.** `TestAnAskThatComesLateLeavesNobodyUnheard` (`internal/node/profiles`).
+
+**Attacked.** Its test fails with the fix taken out. It calls `Recheck` itself: that the operator calls it was only read.

@@ -13,3 +13,5 @@ Once they were in reach, `pool apply --dropped` failed, since they were retired.
 **Cost.** None.
 
 **Tests.** `TestReplacingAnUnheardWitnessSaysThatItMayStillHaveSeats` (`internal/pool/coordinator`).
+
+**Attacked.** Its test fails with the fix taken out. By running, a log that lacked a noted takeover got no warning: see [W71](W71.md).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestASaveNamesAFolderThatIsInItsWay` (`internal/base/disk`), which failed before.
+
+**Attacked.** Its test fails with the fix taken out. By running, an empty folder or a link to a folder under the temporary name does not stop a save, and a folder under the file's own name is refused at once.

@@ -14,3 +14,5 @@ Neither problem now outlasts a committee that has handed all of its validators o
 **Cost.** As for W33, it ends only with the committee's next attestation. A member that does not collect a vote cannot know that too few partials came, so it may stay ready while the collectors are not.
 
 **Tests.** `TestACommitteeThatSignsNothingIsNotShownToSign`, two rows of `TestEachConcernShowsAloneAndEverywhere`, and `TestDrawnVerdictsAgreeWithTheChain`.
+
+**Attacked.** Its row fails with the fix taken out. By reading, a key in the doppelganger check has no duties and so raises nothing, and a liar's word counts only against itself.

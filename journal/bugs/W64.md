@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** A row of `TestEachFaultShowsInEachView`, and one of `TestEachConcernShowsAloneAndEverywhere`.
+
+**Attacked.** Its row fails with the fix taken out. Nothing else was tried.

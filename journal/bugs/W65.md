@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestAWriteToADamagedStoreSaysToMoveItAway`.
+
+**Attacked.** Its test fails with the fix taken out. Nothing else was tried.

@@ -96,10 +96,15 @@ inline restore() {
 	if :: lacksKept = true :: skip fi
 }
 
-/* The folder cannot check the endorsements of witnesses that it does not know. It can check the guardian's signature. */
+/*
+ * The folder cannot follow it: it lacks its witnesses, has retired them, has cancelled it, or has taken over since.
+ * It can check the guardian's signature, and the operator's whole log.
+ */
 inline showIt() {
-	require(restored && imported && lacksKept);
-#ifndef SHOWN_IS_IGNORED
+	require(restored && imported);
+#if defined(ONLY_A_LATER_ONE_IS_SHOWN)
+	folderNote = folderNote || !takenOverAgain;
+#elif !defined(SHOWN_IS_IGNORED)
 	folderNote = true;
 #endif
 	oldNote = oldNote || !guardianNote; /* nor can it tell who they are */

@@ -103,6 +103,11 @@ func (w Witness) hasDroppedStop(v *Validator) bool {
 	})
 }
 
+// HasTakeover reports whether the log has followed the takeover with this number.
+func (s *State) HasTakeover(number Moment) bool {
+	return slices.ContainsFunc(s.takeovers, func(h Head) bool { return h.Takeover == number })
+}
+
 // HasMissed reports whether a mandate is a takeover by our guardian that would overrule this copy, and that the copy has
 // neither followed nor holds. It may have been finished, with witnesses whose admission the copy lacks.
 func (l *Log) HasMissed(m *Mandate) bool {

@@ -1,6 +1,7 @@
 package virtual_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -116,5 +119,69 @@ func TestAThiefOfTheHotKeyDoesNotDealADroppedSharingAnew(t *testing.T) {
 		})
 		n.RunTo(n.Now() + 10)
 		startAll(n, 5, 6, 7, 8)
+	})
+}
+
+// closeOpenMoves logs for each open move the sharing that it names, if any, under a watermark so many epochs ahead.
+func (th *thief) closeOpenMoves(ahead duty.Epoch) error {
+	defer th.Close()
+	defer th.Spread(th.n.T.Context())
+	th.Sync(th.n.T.Context())
+	return th.Append(th.n.T.Context(), func(state *poollog.State) (*poollog.Change, error) {
+		change, target := &poollog.Change{}, th.n.Epoch()+ahead
+		for _, v := range state.InOrder() {
+			change.Sharings = append(change.Sharings, poollog.Outcome{
+				Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: v.Open.Generation, Sharing: *cmp.Or(v.Open.Dropped, &v.Ticket),
+				Watermark: duty.Watermark{Source: target - 2, Target: target, Slot: th.n.Chain.FirstSlot(target)},
+			})
+		}
+		return change, nil
+	})
+}
+
+func refusesARefreshForWantOfEvidence(n *virtual.Network, folder *virtual.Pool) {
+	_, err := folder.Try(refreshAll)
+	if unseen, is := errors.AsType[*coordinator.UnseenError](err); !is || len(unseen.Keys) != len(n.Pool.Keys()) {
+		n.T.Errorf("want each key refused for want of evidence, got %v", err)
+	}
+	n.RunTo(n.Now() + 10)
+	startAll(n, 5, 6, 7, 8)
+}
+
+// The members have lost that sharing, so none of them calls it doubtful.
+func TestAThiefsWatermarkDoesNotMakeADroppedSharingLookNew(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, apart(""), func(n *virtual.Network) {
+		th := steal(n)
+		oldest, refreshed := dropARefreshAndAMove(n)
+		refreshed.Do(orderDroppedMoves)
+		if err := th.closeOpenMoves(1); err != nil {
+			n.T.Fatal(err)
+		}
+		refusesARefreshForWantOfEvidence(n, oldest)
+	})
+}
+
+// An earlier build's mandate names no sharing, so only the watermark tells.
+func TestASharingThatAnEarlierBuildHasBroughtBackDoesNotLookNew(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, apart(""), func(n *virtual.Network) {
+		th := steal(n)
+		oldest, _ := dropARefreshAndAMove(n)
+		oldest.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			var order poollog.Order
+			err := p.ReadLog(ctx)
+			for _, v := range p.State().InOrder() {
+				move := poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: 1, Members: v.Newest().Members}
+				order.Reshare = append(order.Reshare, move)
+			}
+			mandates := testpool.Must(poollog.Draft(p.State(), order))
+			poollog.SignAll(mandates, th.guardian)
+			return nil, errors.Join(err, p.Apply(ctx, mandates))
+		})
+		if err := th.closeOpenMoves(0); err != nil {
+			n.T.Fatal(err)
+		}
+		refusesARefreshForWantOfEvidence(n, oldest)
 	})
 }

@@ -33,7 +33,7 @@ func (p *Pool) AppendDropped(ctx context.Context) error {
 		return err
 	}
 	if slices.ContainsFunc(d.entries, func(entry droppedEntry) bool { return len(entry.outcomes) > 0 }) {
-		if err := p.checkNoLaterTakeover(); err != nil {
+		if err := p.checkNoLaterTakeover(ctx); err != nil {
 			return err
 		}
 	}

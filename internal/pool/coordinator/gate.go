@@ -31,7 +31,7 @@ func (p *Pool) checkMayOrder(ctx context.Context, orders []poollog.Order) error 
 	if !slices.ContainsFunc(orders, givesSeats) {
 		return nil
 	}
-	if err := p.checkNoLaterTakeover(); err != nil {
+	if err := p.checkNoLaterTakeover(ctx); err != nil {
 		return err
 	}
 	d, doubted, err := p.judgeOrders(ctx, orders)
@@ -42,6 +42,9 @@ func (p *Pool) checkMayOrder(ctx context.Context, orders []poollog.Order) error 
 		return err
 	}
 	if err := p.checkNothingUnseen(d, doubted); err != nil {
+		return err
+	}
+	if err := p.checkNotOnOtherBranch(orders); err != nil {
 		return err
 	}
 	return p.checkNotDealtElsewhere(importsOf(orders))

@@ -132,7 +132,7 @@ func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID, suspects ...
 	if p.State().Rule == nil {
 		return nil, poollog.ErrNoRule
 	}
-	if err := p.checkNoLaterTakeover(); err != nil {
+	if err := p.checkNoLaterTakeover(ctx); err != nil {
 		return nil, err
 	}
 	p.writer.Spread(ctx) // a member accuses only by its own log

@@ -73,7 +73,7 @@ func (o *Outcome) String() string {
 		fmt.Fprintf(&b, "%d validators failed: %s\n", o.Failed[reason], reason)
 	}
 	if o.MayHaveSeats != "" {
-		fmt.Fprintf(&b, "%s MAY STILL HAVE SEATS, by entries that a takeover has dropped and that nobody in reach knows. "+
+		fmt.Fprintf(&b, "%s MAY STILL HAVE SEATS, by entries that this log lacks because of a takeover. "+
 			"Tell it to keep its vault.\n", o.MayHaveSeats)
 	}
 	if o.MaySign.Keys > 0 {

@@ -24,6 +24,12 @@ func (p *Pool) mayHaveComeBack() map[generationName]bool {
 		if takeover == 0 || entry.Takeover() != nil {
 			break
 		}
+		// The hot key chooses the watermark, so that tells only where an earlier build's mandate names no sharing.
+		if entry.Mandate != nil && len(entry.Mandate.Dropped) > 0 {
+			for _, move := range entry.Mandate.Moves() {
+				found[generationName{move.Ticket, move.Generation}] = true
+			}
+		}
 		for _, o := range entry.Sharings {
 			isNew := isTicketSince(takeover, poollog.Move{Ticket: o.Ticket})
 			// A new resharing is logged in the epoch before its watermark. One that comes back as soon has no successor yet.
@@ -46,7 +52,7 @@ func (r *runner) refuseDoubtedDealings(jobs []*job) {
 	if len(jobs) == 0 {
 		return
 	}
-	if err := r.checkNoLaterTakeover(); err != nil {
+	if err := r.checkNoLaterTakeover(r.ctx); err != nil {
 		r.unseen = cmp.Or(r.unseen, err)
 		for _, j := range jobs {
 			j.fail(errNoEvidence)

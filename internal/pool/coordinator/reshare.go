@@ -24,7 +24,7 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 	if err := p.beginWithSurvey(ctx); err != nil {
 		return nil, err
 	}
-	mayBeUnseen := p.mayBeUnseen
+	mayBeUnseen := p.mayBeUnseen || p.checkNoLaterTakeover(ctx) != nil
 	m := p.newMover(ctx, p.validators())
 	m.eligible = func(id cluster.OperatorID) bool {
 		return id != leaver && (len(with) == 0 || slices.Contains(with, id))

@@ -17,8 +17,8 @@ import (
 func (t signedTakeover) errLacking(remedy string) error {
 	return fmt.Errorf("the guardian has signed a takeover on %s that this log lacks. Its witnesses, the operators %v, "+
 		"may have gone on without this folder, so nothing was signed or dealt: A KEY THAT GETS TWO COMMITTEES GETS SLASHED. %s. "+
-		"Only if you are sure that that takeover was never finished, remove %s",
-		t.Takeover.Number.Time().UTC().Format("2006-01-02 15:04 MST"), t.Takeover.Witnesses, remedy, t.path)
+		"Only if you are sure that that takeover was never finished, add %s to the name of %s",
+		t.Takeover.Number.Time().UTC().Format("2006-01-02 15:04 MST"), t.Takeover.Witnesses, remedy, neverFinished, t.path)
 }
 
 // CheckDraftFollowsTakeovers is the gate for a guardian with no network. The draft says which takeovers the drafter's
@@ -54,13 +54,16 @@ func (p *Pool) knownTakeovers() (digests []manifest.Digest) {
 
 // checkNoLaterTakeover fails if a later takeover than the log's is noted, unless 2f+1 of its witnesses answer with our
 // log. No entry can follow that takeover before f+1 honest ones have it.
-func (p *Pool) checkNoLaterTakeover() error {
+func (p *Pool) checkNoLaterTakeover(ctx context.Context) error {
+	if err := p.readUnknownBranches(ctx); err != nil {
+		return err
+	}
 	signed, err := p.notedTakeovers()
 	for _, t := range signed {
 		unheard := filter(p.witnessesOf(t, nil), p.isUnheard)
 		if t.Takeover.Number > p.State().Takeover && len(unheard) > cluster.Tolerated(len(t.Takeover.Witnesses)) {
 			return t.errLacking("Bring them back (one that the pool does not list needs `splitkey pool add`), " +
-				"or if they are lost for good, run `splitkey pool takeover`")
+				"or if they are lost for good or have another log, run `splitkey pool takeover`")
 		}
 	}
 	p.passedNotes = signed
@@ -125,8 +128,7 @@ func (p *Pool) beginImport(ctx context.Context) error {
 		return err
 	}
 	before := p.State()
-	left := filter(p.Operators(), func(r manifest.OperatorRecord) bool { return !before.Serving(r.ID) })
-	if err := p.writer.FetchFrom(ctx, left); err != nil {
+	if err := p.writer.FetchFromRetired(ctx); err != nil {
 		return err
 	}
 	p.noteTakeovers()

@@ -23,6 +23,9 @@ type signedTakeover struct {
 	path      string
 }
 
+// neverFinished ends the name of a note that a person has set aside.
+const neverFinished = ".unfinished"
+
 // notePrefix begins the paths of the notes of one guardian key.
 func notePrefix(guardianFile string) (string, error) {
 	path, err := filepath.EvalSymlinks(guardianFile)
@@ -61,23 +64,30 @@ func (p *Pool) noteTakeovers() {
 		return
 	}
 	p.unnoted = nil
-	prefix := p.path(TakeoversDir, "takeover-")
-	note := func(takeover poollog.Mandate, witnesses manifest.Committee) {
-		if exists(notePath(prefix, &takeover)) {
-			return
-		}
-		if err := saveNote(prefix, takeover, witnesses); err != nil {
-			p.unnoted = fmt.Errorf("a takeover must be noted in the pool's folder: %w; make that writable", err)
-		}
-	}
 	for _, entry := range p.log.Entries() {
 		if entry.Takeover() != nil {
-			note(*entry.Mandate, p.takeoverWitnesses([]poollog.Mandate{*entry.Mandate}))
+			witnesses := p.takeoverWitnesses([]poollog.Mandate{*entry.Mandate})
+			p.unnoted = cmp.Or(p.unnoted, p.noteInFolder(*entry.Mandate, witnesses))
 		}
 	}
 	for _, takeover := range p.writer.MissedTakeovers() {
-		note(takeover, nil)
+		// Nothing shows that it was finished, and a liar could show it again after each removal of its note.
+		if !exists(notePath(p.folderNotePrefix(), &takeover) + neverFinished) {
+			p.unnoted = cmp.Or(p.unnoted, p.noteInFolder(takeover, nil))
+		}
 	}
+}
+
+func (p *Pool) folderNotePrefix() string { return p.path(TakeoversDir, "takeover-") }
+
+func (p *Pool) noteInFolder(takeover poollog.Mandate, witnesses manifest.Committee) error {
+	if exists(notePath(p.folderNotePrefix(), &takeover)) {
+		return nil
+	}
+	if err := saveNote(p.folderNotePrefix(), takeover, witnesses); err != nil {
+		return fmt.Errorf("a takeover must be noted in the pool's folder: %w; make that writable", err)
+	}
+	return nil
 }
 
 // notedTakeovers returns the notes of the guardian's keys that are at hand, and the folder's.

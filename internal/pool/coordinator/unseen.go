@@ -33,12 +33,19 @@ type UnseenError struct {
 	unheard string // empty if a replaced guardian's dropped entry is the only reason
 	imports bool
 	dealtTo []cluster.OperatorID // set if the reason is no takeover, but a note: see dealtimports.go
+
+	otherBranch bool // see unknownbranches.go
 }
 
 func (e *UnseenError) Error() string {
 	keys := fmt.Sprint("validator ", e.Keys[0])
 	if len(e.Keys) > 1 {
 		keys += fmt.Sprintf(" and %d more", len(e.Keys)-1)
+	}
+	if e.otherBranch {
+		return fmt.Sprintf("an operator has followed a takeover by an earlier guardian that this log lacks, and has other "+
+			"members for %s. So nothing was ordered: A KEY THAT GETS TWO COMMITTEES GETS SLASHED. "+
+			"Run `splitkey pool takeover`, and then `splitkey pool apply --dropped`", keys)
 	}
 	if e.dealtTo != nil {
 		return fmt.Sprintf("the log lacks an earlier import of %s. It was dealt to the operators %v, of which too few "+

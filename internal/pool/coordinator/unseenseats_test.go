@@ -17,3 +17,13 @@ func TestReplacingAnUnheardWitnessSaysThatItMayStillHaveSeats(t *testing.T) {
 		}
 	})
 }
+
+func TestReplacingAWitnessOfATakeoverThatTheLogLacksSaysThatItMayStillHaveSeats(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		w.importUnderAnUnknownTakeover(oneKey())
+		outcome, err := w.pool.Replace(w.Context(), 1)
+		if said := fmt.Sprint(outcome, err); !strings.Contains(said, "takeover") {
+			w.Errorf("operator 1 still holds a share, and the command says nothing of the takeover: %q", said)
+		}
+	})
+}

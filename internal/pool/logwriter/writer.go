@@ -67,6 +67,7 @@ type link struct {
 	budget
 	outOfTime  bool                     // its budget ended its last request
 	isTooSlow  bool                     // its budget has ended a fetch of entries, since its last standing
+	isCompared bool                     // UnknownBranches has asked for its log
 	late       time.Duration            // how long it has kept the other witnesses waiting
 	passedOver bool                     // err is only because it is often late
 	had        uint64                   // the most of our entries that it has said it has

@@ -1,0 +1,67 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
+
+// An operator may have followed a takeover that our log cannot follow, and may refuse ours. It has then dropped nothing,
+// and so lists nothing. The gate reads its whole log.
+
+// readUnknownBranches notes each finished takeover that an operator has, and that our log lacks. Their branches go to
+// the dropped entries.
+//
+// A guardian that we have replaced can make up a branch from before that at any time, with operators that have left.
+// So such a branch gets no note, and holds only its own keys.
+func (p *Pool) readUnknownBranches(ctx context.Context) error {
+	entries := p.writer.UnknownBranches(ctx)
+	if len(entries) == 0 {
+		return ctx.Err()
+	}
+	isLater := slices.ContainsFunc(entries, func(entry poollog.Decided) bool {
+		return entry.Takeover() != nil && entry.Takeover().Number > p.State().Takeover
+	})
+	underOurGuardian := map[manifest.Digest]bool{}
+	for _, entry := range entries {
+		forksSince := entry.Height > p.log.Authority().GuardianHeight && p.log.Has(entry.Height-1, entry.Previous)
+		if !forksSince && !underOurGuardian[entry.Previous] {
+			if isLater { // otherwise it is a dropped entry like any other
+				p.dealtOnOtherBranch = append(p.dealtOnOtherBranch, entry.Sharings...)
+			}
+			continue
+		}
+		underOurGuardian[entry.Digest()] = true
+		if entry.Takeover() != nil {
+			if err := p.noteInFolder(*entry.Mandate, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return cmp.Or(p.store.AddDropped(entries), ctx.Err())
+}
+
+// checkNotOnOtherBranch fails if an earlier guardian's branch has dealt a key of some orders, and that is not risked.
+func (p *Pool) checkNotOnOtherBranch(orders []poollog.Order) error {
+	dealt, risked := map[manifest.Digest]bool{}, p.riskedKeys()
+	for _, o := range p.dealtOnOtherBranch {
+		dealt[o.Ticket] = dealt[o.Ticket] || !p.State().Has(o)
+	}
+	refusal := &UnseenError{otherBranch: true}
+	for _, order := range orders {
+		for _, move := range slices.Concat(order.Moves(), p.movesOfRule(order.Rule)) {
+			if dealt[move.Ticket] && risked[move.PublicKey] {
+				p.tookRisk = append(p.tookRisk, move.PublicKey)
+			} else if dealt[move.Ticket] {
+				refusal.Keys = append(refusal.Keys, move.PublicKey)
+			}
+		}
+	}
+	if len(refusal.Keys) == 0 {
+		return nil
+	}
+	return refusal
+}
