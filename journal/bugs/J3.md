@@ -30,7 +30,7 @@ With a fix taken out, these histories failed:
 | [S9](S9.md): the gate's second rule | 3 of 30 histories of takeovers |
 
 Those of S1, S3 and S9 were run before the draws had their last form. In the product the histories found [M75](M75.md), [M76](M76.md) and [W65](W65.md).
-After those fixes 2 of some 2,100 histories failed. By reading both are mistakes of the judge, which has not been changed for them: see [the leads](leads.md). 10,000 were not run.
+After those fixes 2 of some 2,100 histories failed. Both were mistakes of the judge: [J9](J9.md). 10,000 were not run.
 
 They leave out the clearing by fellows and by a vouch, which `TestDrawnOldDisksSignBesideNobody` has. They never restore the guardian's notes, so they need no excuse for [S31](S31.md). Nor do they resume snapshots.
 

@@ -48,6 +48,6 @@ What was read or seen once at c99aaf23, and not reproduced then. Each became a b
 | A member that lacks a share and is there on and off escapes `absent` | [W36](W36.md), fixed | `TestAMissingShareExplainsNoAbsenceFromAnotherValidator` |
 | Two pools importing one key | [S53](S53.md), fixed, and [S54](S54.md), open | `TestAnOperatorRefusesAKeyThatAnotherOfItsPoolsHas` |
 | `no_agreement` shows during ordinary handovers of a mending | Not seen in one, nor in [the drawn runs](../evidence/drawn-verdicts.md). By reading it takes undecided attestations in two epochs with none decided between, first slots apart. It could outlast its committee by an epoch, which [W63](W63.md) ends | `TestNoMemberClaimsASetbackWhileADeadOneIsReplaced`, and a row of `TestEachConcernShowsAloneAndEverywhere` |
-| History 2,001,551 fails with two committees | By reading, [S26](S26.md), which the judge fails to excuse. Not run again | All four witnesses were restored while the fifth operator was off, and were cleared. Three then started again in epoch 14, and found that epoch's plans. `isBlind` looks only at the new processes' hearings |
-| History 2,005,253 fails with a member that "was told" | By reading, the judge's mistake. Not run again | The pool crashed during the handovers, and the members finished them. `wasTold` sees only the handovers that a pool asks for, so it takes that limit for one from a certificate, and leaves out the member's doubt |
-| Seed 109 of [the drawn verdicts](../evidence/drawn-verdicts.md) fails with "can sign" | By reading, the verdict is true | Two nodes of four were 30 s late, so only some slots' votes landed. One validator drew other slots in three epochs in a row |
+| History 2,001,551 fails with two committees | [S26](S26.md), which the judge failed to excuse: [J9](J9.md), fixed | Traced by running |
+| History 2,005,253 fails with a member that "was told" | The judge's mistake: [J9](J9.md), fixed | Traced by running |
+| Seed 109 of [the drawn verdicts](../evidence/drawn-verdicts.md) fails with "can sign" | The verdict is true: [J10](J10.md), fixed | The same members landed other votes in each of those epochs |

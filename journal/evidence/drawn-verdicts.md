@@ -3,7 +3,7 @@
 **2027-01-05 · holds**
 
 **Result:** The first 40 runs found [W63](../bugs/W63.md) and [W64](../bugs/W64.md). In no run was an honest member called a liar.
-After their fixes some 110 runs were made. Seed 50 showed a mistake of the judge, which now looks at all three epochs of a silence of three. Seed 109 fails, by reading [on a true verdict](../bugs/leads.md).
+After their fixes some 110 runs were made. Seed 50 showed a mistake of the judge, which now looks at all three epochs of a silence of three. Seed 109 showed [another](../bugs/J10.md).
 
     go test ./internal/lab/virtual -run DrawnVerdicts -verdict-seed 1 -verdicts 100 -timeout 0
 
@@ -12,7 +12,7 @@ Up to f + 2 operators at a time have each of 21 faults. The pool moves, refreshe
 
 A validator is *silent* if no vote of its has reached the chain for two epochs, or for three if the same members have voted for others. A run fails if, through those epochs and just after them:
 
-- the pool says that it can sign;
+- the pool says that it can sign, unless the same members have voted for others in each of those epochs, and the pool names its missed votes;
 - an honest member is ready, although all of its validators are silent, and it does not say that it has handed them over;
 - or such a member warns of nothing.
 

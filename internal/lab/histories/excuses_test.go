@@ -17,3 +17,9 @@ func TestTheJudgeCallsNoHonestMemberFaultyForALostLimit(t *testing.T) {
 		t.Error("the judge calls the member faulty")
 	}
 }
+
+// The judge once failed these two: see journal/bugs/J9.md.
+func TestTheJudgeFollowsAFoundPlanAndAHandoverThatWasPassedOn(t *testing.T) {
+	runSeed(t, 2_001_551)
+	runSeed(t, 2_005_253)
+}

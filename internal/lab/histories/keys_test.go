@@ -21,9 +21,11 @@ type keyWatch struct {
 	live map[tbls.PublicKey]*sharing
 	// forgot has the members that a restore has robbed of a generation's signing limit.
 	forgot map[sharedb.GenerationName][]id
+	// planners has the processes that have written each plan.
+	planners map[planName][]*fence
 }
 
-// promise is a handover that a member was asked for.
+// promise is a handover that the pool has asked a member for, or that it has made at a fellow's request.
 type promise struct {
 	of    sharedb.GenerationName
 	limit duty.Watermark
@@ -35,6 +37,7 @@ func newKeyWatch() keyWatch {
 		byKey:    map[tbls.PublicKey][]*sharing{},
 		live:     map[tbls.PublicKey]*sharing{},
 		forgot:   map[sharedb.GenerationName][]id{},
+		planners: map[planName][]*fence{},
 	}
 }
 
@@ -219,7 +222,6 @@ func (w *world) noteSigners() {
 		}
 		for s, bounds := range o.holding.inService {
 			s.lowWatermarks[bounds.LowWatermark] = true
-			by := o.process.fence
 			if w.allows(bounds) && o.wasTold(s, bounds) {
 				s.told[epoch] = o
 			}
@@ -229,8 +231,10 @@ func (w *world) noteSigners() {
 			if s.signers[epoch] == nil {
 				s.signers[epoch] = map[id][]*fence{}
 			}
-			if fences := s.signers[epoch][o.record.ID]; !slices.Contains(fences, by) {
-				s.signers[epoch][o.record.ID] = append(fences, by)
+			for _, by := range o.process.clearedBy(s, bounds) {
+				if fences := s.signers[epoch][o.record.ID]; !slices.Contains(fences, by) {
+					s.signers[epoch][o.record.ID] = append(fences, by)
+				}
 			}
 		}
 	}

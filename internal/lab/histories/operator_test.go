@@ -286,6 +286,16 @@ func (p *process) CheckSigningLimit(_ *cluster.Validator, limit duty.Watermark) 
 	return nil
 }
 
+// SetSigningLimit is called only for a handover of the operator's own, and also for one that a fellow has passed on.
 func (p *process) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
-	return p.CheckSigningLimit(v, limit)
+	if err := p.CheckSigningLimit(v, limit); err != nil {
+		return err
+	}
+	p.w.mu.Lock()
+	defer p.w.mu.Unlock()
+	if p.ctx.Err() == nil {
+		name := sharedb.GenerationName{Pool: v.Pool, PublicKey: v.PublicKey, Generation: v.Generation}
+		p.promises = append(p.promises, promise{name, limit})
+	}
+	return nil
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/clearing"
 )
 
@@ -132,15 +133,41 @@ func (p *process) passesFence(s *sharing, bounds cluster.GenerationBounds) bool 
 		return true
 	}
 	guard, epoch := p.fence.guard, p.w.epoch()
-	v := &cluster.Validator{Pool: s.Pool, PublicKey: s.PublicKey, GenerationBounds: bounds}
+	v := s.within(bounds)
 	plan := slashing.Plan{Slot: p.w.chain.FirstSlot(epoch), Source: p.w.source()}
 	p.w.planning.Store(true)
 	defer p.w.planning.Store(false)
-	if epoch > p.fence.start && guard.WritePlan(v, plan) && guard.Commit() != nil {
-		p.w.fail("%v cannot save a plan", p)
+	if epoch > p.fence.start && guard.WritePlan(v, plan) {
+		p.w.keys.planners[p.planOf(s)] = append(p.w.keys.planners[p.planOf(s)], p.fence)
+		if guard.Commit() != nil {
+			p.w.fail("%v cannot save a plan", p)
+		}
 	}
 	_, planned := guard.Plan(v, epoch)
 	return planned || guard.Cleared(v)
+}
+
+func (s *sharing) within(bounds cluster.GenerationBounds) *cluster.Validator {
+	return &cluster.Validator{Pool: s.Pool, PublicKey: s.PublicKey, GenerationBounds: bounds}
+}
+
+type planName struct {
+	by    id
+	of    sharedb.GenerationName
+	epoch duty.Epoch
+}
+
+func (p *process) planOf(s *sharing) planName {
+	return planName{p.record.ID, sharedb.NameOf(&s.Sharing), p.w.epoch()}
+}
+
+// clearedBy returns the clearings by which a process passes its fence. One that has only found this epoch's plan on its
+// disk signs by the clearing of whichever earlier process wrote that plan.
+func (p *process) clearedBy(s *sharing, bounds cluster.GenerationBounds) []*fence {
+	if planners := p.w.keys.planners[p.planOf(s)]; len(planners) > 0 && !p.fence.guard.Cleared(s.within(bounds)) {
+		return planners
+	}
+	return []*fence{p.fence}
 }
 
 func (p *process) dial(_ context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (net.Conn, error) {

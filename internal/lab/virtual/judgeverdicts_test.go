@@ -37,7 +37,7 @@ func (d *drawnRun) judge(t *testing.T, n *virtual.Network, result *audit.Result)
 }
 
 // judgeEpochs looks for validators that have been silent through some epochs. Two misses in a row may be bad luck, if the
-// same members have signed for others meanwhile. Three are not.
+// same members have signed for others meanwhile. Three must show.
 func (d *drawnRun) judgeEpochs(t *testing.T, votes votesOnChain, first, count int) {
 	end := first + count
 	if end*verdictEpoch >= verdictSlots {
@@ -55,19 +55,20 @@ func (d *drawnRun) judgeEpochs(t *testing.T, votes votesOnChain, first, count in
 	}
 	for _, index := range silent {
 		if count > 2 || !span[0].fellowHasVoted(index, silent) {
-			d.judgeSilence(t, index, silent, span)
+			d.judgeSilence(t, votes, index, silent, span)
 		}
 	}
 }
 
 // judgeSilence takes the glances of some epochs in which a validator has not voted.
-func (d *drawnRun) judgeSilence(t *testing.T, index duty.ValidatorIndex, silent []duty.ValidatorIndex, span []glance) {
+func (d *drawnRun) judgeSilence(t *testing.T, votes votesOnChain, index duty.ValidatorIndex, silent []duty.ValidatorIndex, span []glance) {
 	always := func(holds func(glance) bool) bool {
 		return !slices.ContainsFunc(span, func(g glance) bool { return !holds(g) })
 	}
 	during := fmt.Sprintf("from slot %.1f to %.1f, while validator %d has not voted", span[0].at, span[len(span)-1].at, index)
 	last := span[len(span)-1]
-	if always(func(g glance) bool { return g.signing(index) == watch.Safe || g.signing(index) == watch.Brink }) {
+	canSign := always(func(g glance) bool { return g.signing(index) == watch.Safe || g.signing(index) == watch.Brink })
+	if canSign && !onlyMissesVotes(votes, index, span) {
 		t.Errorf("false verdict: the pool says that it can sign %s: %+v\n%s", during, *last.validator(index), last)
 	}
 	for id := range last.operators {
@@ -75,6 +76,24 @@ func (d *drawnRun) judgeSilence(t *testing.T, index duty.ValidatorIndex, silent 
 			d.judgeReady(t, id, span, silent, during)
 		}
 	}
+}
+
+// onlyMissesVotes reports whether the chain proves "can sign" true of a silent validator, and the pool tells the rest:
+// the same members have landed another's vote in every one of those epochs, and the pool warns of this one's misses.
+func onlyMissesVotes(votes votesOnChain, index duty.ValidatorIndex, span []glance) bool {
+	for _, g := range span[:len(span)-1] {
+		var missed []duty.ValidatorIndex
+		for other, voted := range votes {
+			if !voted[int(g.at)/verdictEpoch] {
+				missed = append(missed, other)
+			}
+		}
+		if !g.fellowHasVoted(index, missed) {
+			return false
+		}
+	}
+	last := span[len(span)-1]
+	return last.pool.Verdict != watch.VerdictWell && slices.Contains(last.validator(index).Causes, "votes_missed")
 }
 
 // judgeReady is for a member of a silent validator that has been ready throughout. That is false if none of its validators
