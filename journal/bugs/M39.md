@@ -27,3 +27,6 @@ Tried: a hop more for those votes. Committees of 7 then missed 6 of 48 at 200 ms
 **Tests.** `TestTheFallbackIsFoundBehindLeadersThatLagOrLieOnFarLinks` and `TestEveryHonestLeaderLandsTheFallbackOnFarLinks` (`internal/core/engine`). Marked as expected to fail: `TestTheFallbackIsFoundBehindTwoLiarsWithRoundTripsOf400ms`.
 
 **Attacked**, for its reach, before the fix. In virtual time, 28 scenarios had `far.yaml`'s links, epochs of two slots, late, orphaned or missing blocks, lagging nodes, and f liars of five kinds. Each passed the audit.
+
+**Attacked** again after the fix, by running. A liar's false advice lost votes that had landed before: [M93](M93.md). The engine of `c99aaf23` was given a digest in each round change to a leader, and passed its tests of splits, leaders and heads.
+By reading, the advice is in the model, and the timers and the shorter wait for reports are not: they cannot change what may be voted for.
