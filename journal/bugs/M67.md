@@ -9,9 +9,11 @@
 **Fix.** A member is not the first to vote for a builder's bid whose gas limit is further from the target than that of its own node's block, on the same payload.
 A bid that keeps to the target goes as near to it as the parent allows, so it passes whatever the member's own node has built.
 
-**What is left.** The objection ends when the other rules loosen, from round 2f + 2 or halfway to the deadline, since it could otherwise bar the only block that the offers allow. One step of 0.1% is not worth a block.
+**What is left.** The objection holds only in the first round, and only while the member's own block would pass: see [M94](M94.md). One step of 0.1% is not worth a block.
 A self-built payload's gas limit is its builder's own, as before Gloas.
 
-**Cost.** An honest leader whose node took such a bid from a builder loses its round.
+**Cost.** An honest leader whose node took such a bid from a builder loses the first round.
 
 **Tests.** `TestAMemberObjectsToABidThatStraysFromTheGasTarget` (`internal/core/engine`).
+
+**Attacked**, by running. Honest nodes with different gas limits, beside dead members and liars, lost blocks: [M94](M94.md). By reading, all members have the same target, since it is the pool's.

@@ -1,0 +1,16 @@
+# M95: On far links, large blocks beside bids and a faulty member can lose a Gloas proposal
+
+**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). It was there at `c06a5065`.
+
+**How it showed.** One honest node of four took a bid, and two built blocks of 1 MiB. The first leader died as the slot began. With round trips of 280 ms the block was lost.
+That happened in 14 of [228 runs](M94.md), none of them with round trips of 100 ms. With no bidder, none of 66 lost it. Breaks P4 of [the promises](../evidence/promises.md). Nothing is slashable.
+
+**Cause.** A member shares out the turns by the size of its own block. Those with large ones gave the third leader all that was left. The bidder left that round at 2 s, to make room for a small block.
+So neither round had a quorum. The dead member had signed the early reveal, so `tooFewRemain` did not take the others along.
+
+**Tried.** A member with a small block stays with the last leader, if over f members report self-built blocks. That saved both runs with 4 members, but only 1 of 12 with 7.
+It was left out: liars can make such reports, and `model/turns.pml` has no blocks of mixed sizes.
+
+**Lead.** Model those first. All members must end a turn at about the same time, or a member must be able to vote in a round that it has left.
+
+**Tests.** Marked as expected to fail: `TestMixedBlocksBesideADeadMemberLandOnFarLinks` (`internal/core/engine`).
