@@ -152,12 +152,14 @@ func (a *attempt) handOver(jobs []*job) {
 	}))
 }
 
-// putOffHandovers waits for the next epoch if the steps so far have used up over half of the time that we had reserved.
-// The certificates would come after the watermark, and cost duties. To ask nobody costs none. It waits once at most.
+// putOffHandovers waits for the next epoch if the steps so far have used up over half of the time that we had reserved,
+// or some of it and more than is left. The certificates would come after the watermark, and cost duties. To ask nobody
+// costs none. It waits once at most.
 func (a *attempt) putOffHandovers(jobs []*job) bool {
 	isUrgent := func(j *job) bool { return j.stopping || j.dealt.IsStop() }
 	left := time.Until(a.chain.Start(a.chain.FirstSlot(a.chain.epoch() + 1)))
-	if a.putOff || a.retry || left <= 0 || left >= a.reserved/2 || slices.ContainsFunc(jobs, isUrgent) {
+	needed := min(max(a.reserved/2, a.conns.allSteps), a.reserved)
+	if a.putOff || a.retry || left <= 0 || left >= needed || slices.ContainsFunc(jobs, isUrgent) {
 		return false
 	}
 	a.putOff = true

@@ -108,3 +108,27 @@ func TestHandoversThatWouldBeCertifiedAfterTheirWatermarkWaitForTheNextEpoch(t *
 		}
 	})
 }
+
+// Over half of the reserved time is left, but the members are so busy that the steps so far have taken longer than that.
+func TestHandoversThatWouldTakeAsLongAsTheSlowStepsBeforeWaitForTheNextEpoch(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.create(four)
+		w.pool.Timeout = 2 * epochLength
+		begun, tick := w.epoch(), keyapi.HandoverTick(w.chain)
+		w.hooks(nil, func(_ id, toPool bool, b []byte) error {
+			switch {
+			case toPool:
+			case asksFor(b, keyapi.Open.Name):
+				time.Sleep(4 * tick)
+			case asksFor(b, keyapi.Prove.Name):
+				time.Sleep(time.Until(w.chain.Start(w.chain.FirstSlot(begun + 1)).Add(-9 * tick)))
+			case asksFor(b, keyapi.Handover.Name) && w.epoch() == begun:
+				t.Error("the pool has asked for a handover with less time left than its steps have taken")
+			}
+			return nil
+		})
+		if o := w.done(w.refresh(), nil); o.Epoch != begun+2 {
+			w.Errorf("the new shares sign from epoch %d, want %d", o.Epoch, begun+2)
+		}
+	})
+}
