@@ -24,7 +24,7 @@ Both passed twice with and without it on four quiet cores. With other tests on t
 **Cost.** The key manager's message has the optional field 100. A resharing waits for the next epoch up to f + 2 ticks sooner: 36 s at f = 1 on Ethereum. One that is slow after its dealing may take an epoch more.
 If the pool takes over two slots to commit, each former member sends up to 128 KiB to each fellow in a quarter of a tick. A resharing that one honest member has handed over now takes effect, even if its command has failed.
 
-**Limits.** Members of earlier releases pass nothing on, and follow nobody. A stop is not passed on. A member forgets the request when it restarts, and then [makes it anew](M45.md).
+**Limits.** A member follows nobody until the witnesses have answered it ([S87](S87.md)). Members of earlier releases pass nothing on, and follow nobody. A stop is not passed on. A member forgets the request when it restarts, and then [makes it anew](M45.md).
 
 **Tests.** `TestDutiesGoOnIfThePoolDiesAfterTheHandovers`, `TestDutiesGoOnIfTooFewMembersHandOver` and the script `store-fails-after-handovers.sh`, unchanged. `TestDutiesGoOnIfThePoolDiesAfterOneHandover`.
 In the key manager, those of `passon_test.go`, and in the coordinator those of `pooldeath_test.go`. The tests of what the pool does with half a handover now lose the frames that would complete it.

@@ -125,8 +125,8 @@ func nextEpochsResharing(log *poollog.State, ours *sharedb.CertifiedShare, prese
 // begin collects the requests, and judges them as the pool's own. If one is refused, the next round tries again.
 func (m *Manager) begin(ctx context.Context, pool manifest.Digest, open []*unbegun) {
 	const callsAtOnce = 16
-	pc := &poolConnection{Manager: m, pool: pool, key: m.self.Identity}
-	if pc.takeLog() != nil {
+	pc := m.withoutPool(pool)
+	if pc == nil {
 		return
 	}
 	var members []cluster.OperatorID
@@ -145,7 +145,9 @@ func (m *Manager) begin(ctx context.Context, pool manifest.Digest, open []*unbeg
 			requests = append(requests, r)
 		}
 	}
-	pc.handOver(requests)
+	if pc = m.withoutPool(pool); pc != nil { // the log may have changed meanwhile
+		pc.handOver(requests)
+	}
 }
 
 // collectFrom asks one new member for its receipts and proofs, and writes only to that member's places.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -32,6 +33,9 @@ func (pc *poolConnection) prove(requests []keyapi.ProofRequest) ([]tbls.Signatur
 		// A proof for a later epoch would outlive the share.
 		if err := pc.checkPresent(r.Epoch); err != nil {
 			return tbls.Signature{}, err
+		}
+		if !isPool {
+			return pc.proofs.proveOnce(sharing, share, logged.Entry, r.Epoch), nil
 		}
 		return sharing.ProveShare(share, logged.Entry, r.Epoch), nil
 	})
@@ -73,6 +77,7 @@ func (pc *poolConnection) handOverBeside(
 	judge := pc.newJudge()
 	if slices.Contains(refusals, nil) {
 		judge.prepare() // before the share database is locked
+		refuseAll(refusals, pc.awaitWitnesses())
 	}
 	pc.updateEach(refusals, func(c *sharedb.Contents, i int) error {
 		r := &requests[i]
@@ -91,6 +96,21 @@ func (pc *poolConnection) handOverBeside(
 		pc.keepOpen(&r, handovers[i], others[i])
 	}
 	return handovers, refusals
+}
+
+// awaitWitnesses is rule 12. An old disk may have an entry that a takeover has dropped, and lack the limit by which we
+// have handed over to other members since.
+func (pc *poolConnection) awaitWitnesses() error {
+	for end := time.Now().Add(longestStart); ; time.Sleep(startPause) {
+		switch heard := pc.HeardLog(pc.pool); {
+		case heard != nil && heard.Takeover != pc.log.Takeover:
+			return errors.New("a takeover has come since the request")
+		case heard != nil:
+			return nil
+		case time.Now().After(end):
+			return errors.New("too few of the pool's witnesses have answered us since our start: check that we can reach them")
+		}
+	}
 }
 
 // rehearseStops serves the RehearseStop step. A stop has no dealing, in which we would have refused its watermark.

@@ -13,6 +13,12 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
+// An operator that has just started needs a second or so to read its beacon nodes' clocks, and to hear the witnesses.
+const (
+	longestStart = 3 * time.Second
+	startPause   = 20 * time.Millisecond
+)
+
 // judge decides, for the validators of one request, whether we may hand over at a watermark: rules 3 and 5.
 type judge struct {
 	pc       *poolConnection
@@ -31,13 +37,8 @@ func (j *judge) prepare() {
 	}
 	j.prepared = true
 	host := j.pc.Host
-	// An operator that has just started needs a second or so to read its beacon nodes' clocks.
-	const (
-		longest = 3 * time.Second
-		pause   = 20 * time.Millisecond
-	)
-	for end := time.Now().Add(longest); !host.Placed() && time.Now().Before(end); {
-		time.Sleep(pause)
+	for end := time.Now().Add(longestStart); !host.Placed() && time.Now().Before(end); {
+		time.Sleep(startPause)
 	}
 	if !host.Placed() {
 		j.unable = recovery.ErrUnplaced

@@ -180,11 +180,20 @@ func (h *openHandovers) byDue() []*openHandover {
 	return slices.SortedFunc(maps.Values(h.byEnding), func(a, b *openHandover) int { return a.due.Compare(b.due) })
 }
 
+// withoutPool returns what serves a request that no command has brought, or nil if we would refuse every such request.
+func (m *Manager) withoutPool(pool manifest.Digest) *poolConnection {
+	pc := &poolConnection{Manager: m, pool: pool, key: m.self.Identity}
+	if m.HeardLog(pool) == nil || pc.takeLog() != nil {
+		return nil
+	}
+	return pc
+}
+
 // followFellows takes in what was passed on to us. A request that is new to us is judged as the pool's own would be.
 func (m *Manager) followFellows(events []peerEvent) {
 	for pool, asked := range m.newRequests(events) {
-		pc := &poolConnection{Manager: m, pool: pool}
-		if pc.takeLog() != nil {
+		pc := m.withoutPool(pool)
+		if pc == nil {
 			continue
 		}
 		requests := make([]keyapi.HandoverRequest, len(asked))

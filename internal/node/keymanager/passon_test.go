@@ -1,6 +1,7 @@
 package keymanager_test
 
 import (
+	"crypto/rand"
 	"slices"
 	"sync"
 	"testing"
@@ -133,5 +134,62 @@ func TestARequestThatCameInTimeCountsThoughItsJudgingIsSlow(t *testing.T) {
 		}
 		asking.Wait()
 		p.expectAllOrNone(next, true)
+	})
+}
+
+// Members 6 and 7 of seven are Byzantine, and show the request to member 1 alone.
+func TestTwoLiarsThatPassARequestOnStopAllOrNone(t *testing.T) {
+	for name, l := range map[string]struct {
+		ticks   float64
+		signers []id
+		counts  bool
+	}{
+		"one handover in time":   {2.05, []id{7}, true},
+		"one handover too late":  {1.95, []id{7}, false},
+		"the same one twice":     {1.95, []id{7, 7}, false},
+		"two handovers in time":  {1.05, []id{6, 7}, true},
+		"two handovers too late": {0.95, []id{6, 7}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(first *pool) {
+				var operators []*member
+				for number := range id(7) {
+					operators = append(operators, first.newMember(number+1))
+				}
+				p := first.newPool("second", operators...)
+				next := p.begin(p.create(1, 2, 3, 4, 5, 6, 7), 1, 2, 3, 4, 5, 6, 7)
+				request := p.handoverRequest(next)
+				p.op[6].stop()
+				p.op[7].stop()
+				p.ticksBefore(next, l.ticks)
+				var handovers []manifest.Handover
+				for _, liar := range l.signers {
+					handovers = append(handovers, next.SignHandover(liar, p.op[liar].identity, request.Watermark))
+				}
+				p.op[7].Send(1, keymanager.FramePassingOn(request, handovers...))
+				p.expectAllOrNone(next, l.counts)
+			})
+		})
+	}
+}
+
+// All who lack the hot key share one place at a member, and a request may ask for thousands of proofs.
+// A proof takes curve arithmetic, so the former member gets the one that was made first.
+func TestAFormerMemberCannotHaveAProofMadeTwice(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		next := p.begin(p.create(1, 2, 3, 4), 1, 2, 3, 5)
+		request := keyapi.ProofRequest{Epoch: p.epoch()}
+		request.PublicKey, request.Digest = next.PublicKey, next.Digest()
+		liar := p.callAs(p.op[4].identity, 5)
+		first := must(ask(liar, keyapi.Prove, request))
+		p.ok(p.op[5].db.Update(func(c *sharedb.Contents) bool {
+			pending := c.Pending[request.Digest]
+			pending.Share = must(tbls.GenerateKey(rand.Reader))
+			c.Pending[request.Digest] = pending
+			return true
+		}))
+		if must(ask(liar, keyapi.Prove, request)) != first {
+			p.Error("the member has signed anew")
+		}
 	})
 }
