@@ -20,3 +20,8 @@ Beside a dead witness, an upgrade is a restart, and changes wait for `pool gone`
 
 **Tests.** `TestARefreshGoesThroughWhileHalfOfTheWitnessesAreUpgraded`, `logwriter/precedent_test.go`, the mutant `witness-follows-any-prepare`, and `TestVote` of the model.
 With real processes, four witnesses were upgraded from `c99aaf23` one by one, and `pool refresh` went through after each, in 1 to 3 s. That was one run, in a pool with no takeover.
+
+**Attacked.** No second vote was found. By reading, a prepare counts only for this entry, in a round after the start, and once for each witness. So an old one counts for nothing, and a liar's for no more than its answer.
+A test fails if the check of the entry and round, the check before an early commit, or the note of lost votes is taken out.
+With real processes, four witnesses were upgraded from `c99aaf23` one by one after a takeover, and `pool refresh` went through after each, with no vouch. Nothing was slashed.
+Each validator missed 3 of 40 votes, all during the third step, in which other work had overloaded the cores. That was one run.

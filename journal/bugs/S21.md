@@ -30,7 +30,7 @@ The beacon nodes' clocks were not used: a node often lies in the same snapshot, 
   There its keys took 52 s in the place of 40 s. Its test then failed before this fix as it did after, since a batch of handovers outlasted its epoch: 99.3% of the eligible duties landed before, and 98.5% after.
 - The first vote after a witness has died takes 13 s longer, and so does the first after each start beside it, unless the guardian has called it gone, or takes it off the witnesses with that very entry. Later votes take no longer.
 - Each vote waits for the slowest witness, for up to a second. A liar can take that second each time, and impose three pauses, and then one in two minutes, on each other witness. Liars that take those in turn can make most votes pause, and from f = 2 on, all.
-- If one witness has missed a vote, and another dies before the first is seen to be back, changes wait for the second or for `pool gone`. As a rule that is seen within a second of a restart, and within a minute of a cut, but not while a vote pauses. A liar can make use of that ([M88](M88.md)).
+- If one witness has missed a vote, and another dies before the first is seen to be back, changes wait for the second or for `pool gone`. As a rule that is seen within a second of a restart, and within a minute of a cut. A pause under way can put that off until its end. A liar can make use of that ([M88](M88.md)).
 - Witnesses that the pool reaches, and that cannot call each other, do not vote. A command cannot carry the echoes, since it could keep them for a snapshot.
 - A witness whose clock is over 10 s slow does not vote. One that is so much fast counts as silent for the others.
 - A liar that shows a later clock, while another witness is out of reach, makes a witness catch up. If the liar then answers no challenge, that takes `pool gone`.
@@ -42,7 +42,7 @@ A rule with no clock must stop the vote for any dead witness: that is `tellsAll`
 The entry that takes a silent witness off has no pause, so for that entry a snapshot of under 10 s is enough, if that witness is back at once. With the pause, two tests of `pool replace` with real processes did not end within their runs.
 Two copies of a witness that run side by side show each other up only at an honest witness that both reach.
 
-**Tests.** `logkeeper/telling_test.go` and `excuses_test.go`, five mutants, and `TestVote` and `TestPause` of the model, at f = 1. No real snapshot was resumed.
+**Tests.** `logkeeper/telling_test.go` and `excuses_test.go`, five mutants, and `TestVote` and `TestPause` of the model, at f = 1. With `-deep`, `TestPause` also has f = 2. No real snapshot was resumed.
 `TestABriefSnapshotThatWasCutOffCatchesUpAgain` shows what is left, and is marked as expected to fail: its snapshot's clock runs on during the pause.
 
 **Attacked.** Running found three faults, which are mended (`logkeeper/opencalls_test.go`, `logwriter/latevote_test.go`).
@@ -53,3 +53,16 @@ Two copies of a witness that run side by side show each other up only at an hone
 
 With real processes and 27 of 30 operators behind NAT, an entry took 0.34 s, and 0.18 s before this fix. An entry was decided at each step of an upgrade from f14934ad, and beside a dead and a frozen witness. From v0.1.0, changes wait with two upgraded, and take `pool gone` with three, as before.
 In virtual time: clocks 9 s and a minute apart, two copies side by side, and a witness that can call nobody.
+
+The pause was then attacked by somebody who had not written it.
+
+- No new fork was found. A vote still needs the 2f echoes that it needed before, so by reading neither the guardian's exemption nor a telling of no vote gives away anything that was held.
+- The model holds at f = 2. With the pause, the doubt or the saved tellings taken out of the code, a test fails for each.
+- Running found [M87](M87.md), which is mended, and [M88](M88.md), which is open.
+- With real processes on a busy machine, four witnesses restarted in turn, three times over, while `pool policy` ran again and again. None of that took `pool gone`.
+  Two of 22 commands failed, as their policies came too late for epochs of 4 s, and the later ones went through.
+- In `TestMendingReplacesADeadOperatorBesideLiars` the pause cost no eligible duty, and 358 seats moved. The test failed all the same, with 98.98% of the eligible duties, and most misses fell in the slots of the handovers.
+  At `c06a5065` it failed too, with 96.18%, on a busier machine. That was one run each.
+
+Is the pause worth it? It closes only a snapshot of under 10 s, beside a liar, where each of two votes misses another witness. It costs 13 s after each death, and gives a liar M88, which can come far more often.
+It is kept since a fork can slash, and a stall ends with one command. The gain is narrow, and no further rule should be built on it without weighing that again.

@@ -12,3 +12,5 @@ The two honest others restarted with their disks, and the snapshot prepared a se
 **Cost.** One small file for each other witness, which is replaced and synced for each of that witness's votes. That time was not measured. A witness whose disk is full echoes nothing, and counts as silent.
 
 **Tests.** `TestWitnessesThatHaveRestartedStillShowASnapshot`, and `TestASavedTellingThatIsDamagedOrFromTheFutureCostsNoVote`.
+
+**Attacked.** With the saved telling not read, the first test fails. By reading, a telling is saved before its echo, and one that shows a loss never replaces the saved one. A witness that is restored loses these files, and counts towards the bound as before.

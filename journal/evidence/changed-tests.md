@@ -554,3 +554,12 @@ A reader who wrote none of them checked these.
 | `TestTheGateWeighsTheEvidenceForManyKeysAtOnce` gives each key a goroutine | Stricter, by reading. The steps are the same, and `make race` now runs it |
 | `clears` became `lacksClearing`, and J3's test lost its mark | As strict for the lower seeds, and stricter from 2,000,001. That test builds a bare world, so it would not notice a wrong value in `newWorld`. The value there is right |
 | `nothing_signed` is in `notInVirtualTime` | As strict. It exempts only the new concern, whose own row fails without its fix |
+
+### The witnesses' pause and prepares, checked by a second reader
+
+| Change | Verdict |
+|---|---|
+| `fork.lie` sets the liar's memory of a telling to nil, and no longer clears the map (`f0b0e7dc`) | As strict. With a cleared map the liar would read its saved telling, and stop lying |
+| The mutants `witness-ignores-the-others-clocks` and `witness-votes-at-once` follow their lines | As strict: the same bugs and tests. Both were run, and caught |
+| The mutant `log-writer-ignores-locks` follows a renamed condition (`748d30a1`), and was not listed | As strict. No lock is ever finished, as before. It was run, and caught by its test and by the history of seed 47, from which it now starts |
+| `reopenWithClusterFile` also removes the notes of dealt imports (`748d30a1`) | As strict, by reading. Each restored store knows no more than it did, so the new guard hides no other |

@@ -1,5 +1,7 @@
 package clearing
 
+import "slices"
+
 // forgetsNoVote: a snapshot that lacks a vote which its witness has given gives no new one.
 const forgetsNoVote = "forgets_no_vote"
 
@@ -121,4 +123,45 @@ func (p pause) broken(s pauseState) []string {
 		return []string{forgetsNoVote}
 	}
 	return nil
+}
+
+// widePause is pause with few enough states for f = 2. The liars echo at once, since their silence can only hold a vote
+// back, and the honest witnesses are not told apart. The snapshot is resumed as soon as a vote is lost, and before it has
+// aged, since whatever comes later can only show it to more witnesses.
+type widePause struct{ pause }
+
+func (p widePause) steps(s pauseState, take func(pauseState, label)) {
+	p.pause.steps(s, func(next pauseState, l label) {
+		if next.now.telling {
+			next.now.echoed |= p.others() &^ p.honest()
+		}
+		if !next.aged && (!s.lost || next.resumed) {
+			take(next, l)
+		}
+	})
+}
+
+func (p widePause) canonical(s pauseState) pauseState {
+	s = p.pause.canonical(s)
+	if s.lost && !s.resumed {
+		s.now, s.young = teller{}, 0
+	}
+	sets := []*set{&s.young, &s.told}
+	for _, t := range []*teller{&s.now, &s.image} {
+		sets = append(sets, &t.echoed, &t.excused, &t.ripe, &t.doubted, &t.back)
+	}
+	places := make([]int, p.honest().size()) // for each honest witness, the sets that have it
+	for bit, members := range sets {
+		for i := range (*members & p.honest()).all {
+			places[i] |= 1 << bit
+		}
+		*members &^= p.honest()
+	}
+	slices.Sort(places)
+	for bit, members := range sets {
+		for i, in := range places {
+			*members |= set(in>>bit&1) << i
+		}
+	}
+	return s
 }
