@@ -13,3 +13,5 @@ It then waited 2 s in vain, and so missed the next epoch's first deadline too.
 **Cost.** While a new member is silent, two polls in each epoch take 500 ms longer.
 
 **Tests.** `TestOldSharesAreErasedAlthoughAnEpochsLastLookComesTooLate` failed before the fix. The test above is unchanged, and passed in three runs of three under the same busy loops.
+
+**Attacked.** Only by reading, which found nothing. With the fix taken out, its test fails.

@@ -13,3 +13,5 @@ And a former fellow that named two heads in turn was offered a log of two entrie
 **Cost.** None. A lying former fellow can still draw that much in each of its turns, as any reader can fetch it.
 
 **Tests.** `TestACallThatFindsNothingNewLeavesABystandersLogOnTheDisk` and `TestAFormerFellowThatNeverCatchesUpIsNotOfferedTheLogWithoutEnd`. Both failed before the fix.
+
+**Attacked.** Only by reading, which found nothing. With either half of the fix taken out, its test fails.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestAnOutlineThatIsCutShortCostsOnlyItsRound` (`internal/core/engine`).
+
+**Attacked.** Only by reading, which found nothing. With the fix taken out, its test fails.

@@ -11,3 +11,5 @@
 **Cost.** A spare is asked only if the first node fails. So a slow first node lets the sum pass unchecked: see [M53](M53.md).
 
 **Tests.** `TestASlowCheckOfASumIsNotHeldAgainstTheNode` (`internal/eth/beacon`).
+
+**Attacked.** Only by reading, which found nothing. With the fix taken out, its test fails.

@@ -13,3 +13,4 @@ The status names them, warns of `log_unreadable`, and does not count them among 
 **Cost.** A takeover cannot name over f of them either, even if it keeps no entry that they cannot read.
 
 **Tests.** `TestOperatorsThatCannotReadTheLogAreNoWitnesses` and `TestTheStatusCountsNoWitnessThatCannotReadTheLog`.
+The run with real processes was repeated after the fix: the four stayed the witnesses, `pool refresh` went through, and the status warned.

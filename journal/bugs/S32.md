@@ -12,3 +12,6 @@ The pool then lost its store, and the operators their `.dropped` files. `pool re
 **Cost.** While entries may be unseen, every move asks the members first. A holding has one more optional field. A member of v0.1.0 names nothing, so there only the dropped entries help.
 
 **Tests.** `TestAGenerationThatHasComeBackStaysInDoubtWithoutItsDroppedEntries`, `TestASigningLimitPutsAGenerationThatLooksNewInDoubt`, and two controls of `unseen.pml`.
+
+**Attacked.** With the members' word taken out, both tests above still passed: the fix of [S45](S45.md) refuses those cases by the log alone.
+`TestAGenerationIsNewOnlyIfItsMembersSaySoToo` was added, and fails without it. No test needs the word of a signing limit alone any more.

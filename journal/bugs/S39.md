@@ -15,3 +15,4 @@ A witness that loses only its `.dropped` file does not notice, and counts among 
 **Tests.** `TestWitnessesThatKnowOfTheirLossDoNotSayThatATakeoverHasDroppedNothing`, and `LOSS_IS_AN_ANSWER` in `unseen.pml`.
 
 **Attacked.** By running: a witness that the command had just brought up to date counted as heard. See [S74](S74.md).
+With the fix taken out, its test fails.

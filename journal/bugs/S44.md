@@ -12,3 +12,5 @@ It reported source 1 for epoch 6, of whose plan it was a backer. Before M9 it re
 **Cost.** None.
 
 **Tests.** `TestAnAdoptedPlanCountsForNothingBesideALaterPlanOfOurOwn` (`internal/core/recovery`). It passes before M9 too.
+
+**Attacked.** Only by reading, which found nothing. With the fix taken out, its test fails.

@@ -14,3 +14,5 @@ They had started a fifth of a slot apart. The test that came with the fix starts
 **Limits.** A plan that a member had adopted before still counts for its epoch. And a member that starts again before it has looked at the new entry takes nothing back: that is S26.
 
 **Tests.** `TestRestoredWitnessesThatLearnOfAStopInTurnDoNotClearEachOther` and `TestFellowsThatHaveYetToLearnOfAnOldWatermarkGiveNoClearingAndNoPlanBack`. Both failed before the fix.
+
+**Attacked.** Only by reading, which found nothing. With the fix taken out, its second test fails.

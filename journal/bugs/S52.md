@@ -25,3 +25,4 @@ An earlier build is played there by an operator that does not say that it reads 
 With real processes of `c99aaf23`: an import beside two such witnesses went through, and that build's command still read the log. Such operators that joined after a proof were chosen as witnesses: [M83](M83.md).
 By reading: nobody can log a first proof without the whole key of an imported validator, since the witnesses check it. A liar that denies reading proofs keeps the pool in [M56](M56.md).
 A renewal for a logged history, while up to 2f members may sign, only raises the same members' watermark. If one of them is silent and another lies, the command does not learn that the committee has signed.
+A test fails for each of these, taken out: the log's history, the thief's exception, the witnesses' check, and the wider renewal.

@@ -19,3 +19,4 @@
 **Attacked.** By running: `pool discard` frees the members of a failed import, but not after a takeover ([W70](W70.md)). Until [M77](M77.md), most pools logged no proof that another's members could see.
 By reading: a pool without the key cannot plant a pending share, since a dealing has a proof of knowledge. A former pool can show a log without its stop, and hold the key up at the operators that serve it.
 That gives it nothing new, since its machine has had the whole key.
+A test fails with either the pending share or the other log left out.
