@@ -563,3 +563,4 @@ A reader who wrote none of them checked these.
 | The mutants `witness-ignores-the-others-clocks` and `witness-votes-at-once` follow their lines | As strict: the same bugs and tests. Both were run, and caught |
 | The mutant `log-writer-ignores-locks` follows a renamed condition (`748d30a1`), and was not listed | As strict. No lock is ever finished, as before. It was run, and caught by its test and by the history of seed 47, from which it now starts |
 | `reopenWithClusterFile` also removes the notes of dealt imports (`748d30a1`) | As strict, by reading. Each restored store knows no more than it did, so the new guard hides no other |
+**Not yet checked by a second reader:** the case "a handover with no certificate" of `TestEachFaultShowsInEachView` now loses the frames that pass a handover on. Since M1's fix the members finish that handover, and the case failed. Its timing and its assertions are the same.
