@@ -17,7 +17,7 @@ And outside the log (`coordinator/dealtimports.go`):
 
 - Before an import's sharing is logged, the pool notes the key and its members in its folder, and beside each guardian key at hand where it can write.
 - Each later list of its members is noted too ([S73](S73.md)).
-- If the log lacks that import, the key goes to other members only once 2f + 1 of each noted list answer with the same log, or with `--risk-slashing`. An honest one of those would bring the entry.
+- If the log lacks that import, the key goes to other members only once 2f + 1 of each noted list answer with the same log and have no certificate ([S80](S80.md)), or with `--risk-slashing`. An honest one of those would bring the entry.
 
 **Cost.**
 

@@ -10,7 +10,7 @@
 **Fix.** A takeover is noted in a file beside each key that signs it, before the signature, since only the guardian takes part in both branches. The key's own file is never rewritten.
 A folder also notes each takeover that it follows, in `takeovers/`. So it does with a later one that any operator shows with the guardian's signature, even if the log cannot follow that.
 
-- If a note is later than the log's last takeover, nothing gives seats until 2f + 1 of that takeover's witnesses answer with the same log. That holds for drafts, for `pool apply --dropped`, for the dealing of an open move, and for the mender.
+- If a note is later than the log's last takeover, nothing gives seats until 2f + 1 of that takeover's witnesses answer with the same log. That holds for drafts, for `pool apply --dropped`, for the dealing of an open move, for an open stop ([L47](L47.md)), and for the mender.
 - If the log's takeover is the later one, those witnesses count among the gate's unheard. Without that, a second takeover from the old folder hid the first.
 - Every command asks each operator that is admitted or has a seat. An import asks the retired ones too: the old folder may have retired all who know, for being away.
 - `pool sign` has no network. It refuses such a draft unless the drafter's gate knew each takeover that its key has noted. A person can copy a note into the folder for that.

@@ -26,6 +26,7 @@ bool upgraded;   /* every operator runs a build that reads proofs */
 byte certified;  /* the set of watermarks that have a certificate */
 
 bool history_kept = true;    /* No import frees a member to sign under an owner's watermark, logged or dropped. */
+bool moves_keep_it = true;   /* In a pool that has proved from the start, nor does a resharing or a stop. */
 bool thief_overruled = true; /* In a pool that has proved from the start, no thief's watermark counts. */
 bool all_can_read = true;    /* The log has no proof while an operator runs an earlier build. */
 
@@ -112,6 +113,14 @@ active proctype steps() {
 #ifdef GOAL_LAST_WORD
 			goal(list[1].disowned && list[1].watermark > w && list[1].watermark < FAR);
 #endif
+		/* A member hands over at the watermark w. Its own certificate may be the first. */
+		:: require(has(certified, 1) || has(certified, w));
+			readLog();
+#ifndef HANDOVER_BY_CERTIFICATE
+			for (i : 0 .. ROOM - 1) { w = (list[i].proved && list[i].watermark > w -> 0 : w) } /* 0 is a refusal */
+			w = (dropped.proved && dropped.watermark > w -> 0 : w); /* the gate has ordered no move */
+#endif
+			check(moves_keep_it, w == 0 || !list[0].proved || w >= truth)
 		/* A command of an earlier build. What it overrules is not this model's matter, but its watermark must count. */
 		::
 #ifndef EARLIER_BUILDS_READ_PROOFS

@@ -44,7 +44,7 @@ func (o Outcome) Proved() bool { return o.Owner != tbls.Proof{} }
 func (s *State) checkProofs(change *Change) error {
 	for _, o := range slices.Concat(change.Sharings, change.Watermarks) {
 		isImport := o.Generation == 0 && o.Ticket == manifest.ImportTicket(o.PublicKey)
-		if o.Proved() && (!isImport || !o.Owner.Holds(o.PublicKey, s.ownerStatement(o))) {
+		if o.Proved() && (!isImport || !s.IsOwners(o)) {
 			return fmt.Errorf("validator %v: its watermark has a proof that is not its owner's", o.PublicKey)
 		}
 	}
@@ -107,6 +107,16 @@ func (s *State) OwnersHistory(ticket manifest.Digest, furthest duty.Watermark) (
 	return history
 }
 
+// ProvedHistory is OwnersHistory with only the watermarks that have a proof, so no thief has a say in it.
+func (s *State) ProvedHistory(ticket manifest.Digest) duty.Watermark {
+	return s.OwnersHistory(ticket, duty.Watermark{})
+}
+
+// IsOwners reports whether an import's outcome has a proof that holds.
+func (s *State) IsOwners(o Outcome) bool {
+	return o.Proved() && o.Owner.Holds(o.PublicKey, s.ownerStatement(o))
+}
+
 // ProvesImportOf reports whether a key's owner has logged an import of it, and it has not left since.
 // It verifies the proof, so it holds whoever the pool's witnesses are.
 func (s *State) ProvesImportOf(key tbls.PublicKey) bool {
@@ -114,5 +124,5 @@ func (s *State) ProvesImportOf(key tbls.PublicKey) bool {
 	if v == nil || v.HasLeft() || v.proved == nil {
 		return false
 	}
-	return v.proved.Owner.Holds(key, s.ownerStatement(*v.proved))
+	return s.IsOwners(*v.proved)
 }

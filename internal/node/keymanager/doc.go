@@ -34,6 +34,7 @@
 //     watermark. If it has stored a limit, the watermark must lie at or over that limit, which never rises. Unless it is
 //     that very limit, it must pass rule 6 of package recovery. A member with no limit stores it before it signs. All this
 //     holds with or without a share. A member that would refuse does not deal.
+//     The watermark of an imported key must also cover each that its owner has proved in the log.
 //  4. It signs only once 2f+1 new members have proved their shares in the present epoch.
 //  5. It hands a generation over to one list of members, for good.
 //  6. 2f+1 handovers for one watermark are the certificate. A new share goes into service only if the log backs it.

@@ -104,6 +104,11 @@ func (j *judge) decide(c *sharedb.Contents, h handover, rule6 func(*cluster.Vali
 	if !watermark.Covers(former.LowWatermark) {
 		return fmt.Errorf("the watermark lies under that of the present generation, %+v", former.LowWatermark)
 	}
+	// Our certificate may be from before a second import, and nobody would wait for that one's after the handover.
+	if history := j.pc.log.ProvedHistory(next.Ticket); !watermark.Covers(history) {
+		return fmt.Errorf("its owner has imported a history that the watermark lies under, %+v: "+
+			"run the command again once the chain has passed that", history)
+	}
 
 	limit, stored := c.Limit(sharedb.NameBefore(next))
 	passesRule6 := func() error {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
@@ -102,7 +104,7 @@ func (r *runner) refuseKeysDealtElsewhere(jobs []*job) {
 		v := r.validatorOf(j)
 		moves = append(moves, poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey, Members: v.Open.Members})
 	}
-	err := r.checkNotDealtElsewhere(moves)
+	err := r.checkNotDealtElsewhere(r.ctx, moves)
 	r.unseen = cmp.Or(r.unseen, err)
 	if refusal, is := errors.AsType[*UnseenError](err); is {
 		jobs = filter(jobs, func(j *job) bool { return slices.Contains(refusal.Keys, r.validatorOf(j).PublicKey) })
@@ -112,10 +114,51 @@ func (r *runner) refuseKeysDealtElsewhere(jobs []*job) {
 	}
 }
 
+// doubtedImport is a note of a key's import, beside a move that would give the key to other members.
+type doubtedImport struct {
+	dealtImport
+	lacking int // how many more of the noted members must say that the import came to nothing
+}
+
 // checkNotDealtElsewhere fails for the import of a key that was dealt to other members, if the log lacks that, unless
-// 2f+1 of those answer with our log. It takes 2f+1 to sign, so an honest one of them would have shown us the entry.
-func (p *Pool) checkNotDealtElsewhere(imports []poollog.Move) error {
-	state, risked := p.State(), p.riskedKeys()
+// 2f+1 of those answer with our log and have no certificate. It takes 2f+1 to sign, so an honest one would have either.
+func (p *Pool) checkNotDealtElsewhere(ctx context.Context, imports []poollog.Move) error {
+	doubted, err := p.dealtElsewhere(imports)
+	if err != nil || len(doubted) == 0 {
+		return err
+	}
+	conns := p.connectToAnswering(ctx)
+	defer conns.closeAll()
+	askAll(conns, keyapi.Survey, doubted, func(d *doubtedImport, ask asker[tbls.PublicKey, keyapi.Holding]) {
+		for _, m := range slices.DeleteFunc(slices.Clone(d.Members), p.isUnheard) {
+			ask(m.ID, d.PublicKey, func(h keyapi.Holding, err error) {
+				if err == nil && len(h.Certified) == 0 {
+					d.lacking--
+				}
+			})
+		}
+	})
+	refusal, risked, judged := &UnseenError{}, p.riskedKeys(), map[tbls.PublicKey]bool{}
+	for _, d := range doubted {
+		if d.lacking <= 0 || judged[d.PublicKey] {
+			continue
+		}
+		judged[d.PublicKey] = true
+		if risked[d.PublicKey] {
+			p.tookRisk = append(p.tookRisk, d.PublicKey)
+		} else if refusal.Keys = append(refusal.Keys, d.PublicKey); len(refusal.Keys) == 1 {
+			refusal.dealtTo = d.Members.IDs()
+		}
+	}
+	if len(refusal.Keys) > 0 {
+		return refusal
+	}
+	return nil
+}
+
+// dealtElsewhere returns the notes by which some first imports have gone to other members.
+func (p *Pool) dealtElsewhere(imports []poollog.Move) (doubted []*doubtedImport, _ error) {
+	state := p.State()
 	moves := map[tbls.PublicKey]poollog.Move{}
 	for _, move := range imports {
 		if v := state.Validators[move.Ticket]; v == nil || v.Newest() == nil {
@@ -123,13 +166,12 @@ func (p *Pool) checkNotDealtElsewhere(imports []poollog.Move) error {
 		}
 	}
 	if len(moves) == 0 {
-		return nil
+		return nil, nil
 	}
-	refusal := &UnseenError{}
 	for _, path := range p.dealtImportsPaths() {
 		noted, err := loadDealtImports(path)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, dealt := range noted.Imports {
 			move, isMoved := moves[dealt.PublicKey]
@@ -137,21 +179,12 @@ func (p *Pool) checkNotDealtElsewhere(imports []poollog.Move) error {
 				continue
 			}
 			members, _ := state.Operators.Committee(move.Members) // the draft will refuse unknown ones
-			if members.Equal(dealt.Members) || len(filter(dealt.Members, p.isUnheard)) <= dealt.Members.F() {
-				continue
-			}
-			delete(moves, dealt.PublicKey)
-			if risked[dealt.PublicKey] {
-				p.tookRisk = append(p.tookRisk, dealt.PublicKey)
-			} else if refusal.Keys = append(refusal.Keys, dealt.PublicKey); len(refusal.Keys) == 1 {
-				refusal.dealtTo = dealt.Members.IDs()
+			if !members.Equal(dealt.Members) {
+				doubted = append(doubted, &doubtedImport{dealt, dealt.Members.Threshold()})
 			}
 		}
 	}
-	if len(refusal.Keys) > 0 {
-		return refusal
-	}
-	return nil
+	return doubted, nil
 }
 
 // isUnheard reports whether an operator has not answered this command with our log.

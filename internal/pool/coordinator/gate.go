@@ -47,7 +47,7 @@ func (p *Pool) checkMayOrder(ctx context.Context, orders []poollog.Order) error 
 	if err := p.checkNotOnOtherBranch(orders); err != nil {
 		return err
 	}
-	return p.checkNotDealtElsewhere(importsOf(orders))
+	return p.checkNotDealtElsewhere(ctx, importsOf(orders))
 }
 
 func givesSeats(o poollog.Order) bool {
@@ -73,6 +73,9 @@ func (p *Pool) judgeOrders(ctx context.Context, orders []poollog.Order) (d dropp
 				return d, nil, o.errHeld()
 			}
 		}
+	}
+	if err := p.checkOverDroppedHistories(ctx, d, moves); err != nil {
+		return d, nil, err
 	}
 	return d, p.doubted(ctx, d, moves), ctx.Err()
 }

@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"context"
+	"fmt"
+
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -42,6 +45,45 @@ func (d dropped) keepDroppedHistories(log *poollog.State, jobs []*job) {
 func (j *job) cover(history duty.Watermark) {
 	j.atLeast = j.atLeast.Max(history)
 	j.watermark = j.watermark.Max(history)
+}
+
+// histories returns, for each key of the log, what its owner has proved in dropped entries and the log still lacks.
+// Those may never come back: a thief of the hot key can leave them no room.
+func (d dropped) histories(log *poollog.State) map[manifest.Digest]duty.Watermark {
+	histories := map[manifest.Digest]duty.Watermark{}
+	for _, entry := range d.entries {
+		for _, o := range entry.outcomes {
+			v := log.Validators[o.Ticket]
+			if v != nil && v.PublicKey == o.PublicKey && !log.ProvedHistory(o.Ticket).Covers(o.Watermark) && log.IsOwners(o.Outcome) {
+				histories[o.Ticket] = histories[o.Ticket].Max(o.Watermark)
+			}
+		}
+	}
+	return histories
+}
+
+// checkOverDroppedHistories fails for a resharing or a stop that could start under such a history. No member would refuse.
+func (p *Pool) checkOverDroppedHistories(ctx context.Context, d dropped, moves []poollog.Move) error {
+	histories := d.histories(p.State())
+	moves = filter(moves, func(m poollog.Move) bool {
+		isImport := m.Generation == 0 && len(m.Members) > 0 // a standing rule's moves name only their keys
+		return !isImport && histories[m.Ticket] != duty.Watermark{}
+	})
+	if len(moves) == 0 {
+		return nil
+	}
+	now, err := p.now(ctx)
+	if err != nil {
+		return err
+	}
+	next := duty.Watermark{Source: now.justified, Target: now.epoch() + 1, Slot: now.FirstSlot(now.epoch() + 1)}
+	for _, move := range moves {
+		if history := histories[move.Ticket]; !next.Covers(history) {
+			return fmt.Errorf("validator %v: its owner has imported a history, %+v, which a takeover has dropped. "+
+				"So nothing was ordered: import the key again, or wait until the chain has passed that", move.PublicKey, history)
+		}
+	}
+	return nil
 }
 
 // proveImport adds the owner's proof to an import's outcome, unless that would shut an earlier build out of the log.

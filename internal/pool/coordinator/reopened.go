@@ -46,9 +46,9 @@ func (p *Pool) mayHaveComeBack() map[generationName]bool {
 }
 
 // refuseDoubtedDealings fails each job that would deal a move which lacks evidence, and is not risked.
-// A stop deals nothing.
+// A stop needs no evidence, since it deals nothing. But a takeover that the log lacks has closed it too.
 func (r *runner) refuseDoubtedDealings(jobs []*job) {
-	jobs = filter(jobs, func(j *job) bool { return j.err == nil && r.hasMove(j) && !j.stops })
+	jobs = filter(jobs, func(j *job) bool { return j.err == nil && r.hasMove(j) })
 	if len(jobs) == 0 {
 		return
 	}
@@ -57,6 +57,9 @@ func (r *runner) refuseDoubtedDealings(jobs []*job) {
 		for _, j := range jobs {
 			j.fail(errNoEvidence)
 		}
+		return
+	}
+	if jobs = filter(jobs, func(j *job) bool { return !j.stops }); len(jobs) == 0 {
 		return
 	}
 	d, err := r.readDropped(r.ctx)

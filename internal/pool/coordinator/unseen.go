@@ -49,8 +49,8 @@ func (e *UnseenError) Error() string {
 	}
 	if e.dealtTo != nil {
 		return fmt.Sprintf("the log lacks an earlier import of %s. It was dealt to the operators %v, of which too few "+
-			"answer, so nothing was ordered: A KEY THAT IS IMPORTED TWICE GETS SLASHED. "+
-			"Bring them back (one that the pool has retired needs `splitkey pool add`)", keys, e.dealtTo)
+			"answer and hold no such key, so nothing was ordered: A KEY THAT IS IMPORTED TWICE GETS SLASHED. "+
+			"Bring them back (one that the pool has retired needs `splitkey pool add`), or a log that has the import", keys, e.dealtTo)
 	}
 	why := fmt.Sprintf("%s were witnesses before a takeover, and do not say what it has dropped", e.unheard)
 	remedy := "Bring them back (one that the pool does not list needs `splitkey pool add`)"

@@ -1,0 +1,38 @@
+package coordinator_test
+
+import (
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// A takeover has closed an open stop, so the owner may have destroyed the keystore. The witnesses and the members were
+// away, and are back while all who know of the takeover are not. The store is old, and the folder has its note.
+func TestAStopThatANotedTakeoverHasClosedIsNotCarriedOut(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		w.ok(w.pool.SetWitnesses(w.Context(), four))
+		keys := oneKey()
+		w.done(w.importTo(keys, four...))
+		w.pass(3)
+		w.clearDoppelgangerChecks()
+		c := w.certificateOf(keys[0].Secret.PublicKey())
+		w.orderStop(keys[0].Secret)
+		old := w.store()
+		w.killEach(four...)
+		w.takeOver(coordinator.TakeoverOptions{Witnesses: farFour})
+		if w.theValidator().Stopping() {
+			w.Fatal("the takeover has left the stop open")
+		}
+
+		w.swapOperators(farFour, four)
+		w.reopenWithNotes(old)
+		_, err := w.pool.Resume(w.Context())
+		w.pass(2)
+		w.eraseOldShares()
+		if !w.nodes[1].stored().Validators[c.PublicKey].Held() {
+			w.Fatal("the shares are erased")
+		}
+		w.stillSigns(c)
+		w.refused("the guardian has signed a takeover", err)
+	})
+}
