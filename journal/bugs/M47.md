@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestTheGateWeighsTheEvidenceForManyKeysAtOnce`. It gives each key a goroutine, with nothing to order them. So without the fix `make race` fails, although it has one processor.
+
+**Attacked.** With a write to that map planted again, the test fails under the race detector on one processor. Nothing else was tried.

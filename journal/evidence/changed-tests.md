@@ -551,7 +551,7 @@ A reader who wrote none of them checked these.
 | `w.reopen` also removes the folder's `takeovers/` (`d9a9f527`) | As strict. A test with a restored store still knows no more than that store. With the notes left in place, they would pass the tests of the guardian's note |
 | `TestATakeoverThatAnOperatorShowsCountsThoughTheFolderCannotFollowIt` calls `loseLog` before its restore | As strict. That only removes files from after the backup, so the witnesses know less. Both refusals are still required |
 | One more assertion for the note's witnesses, and the marks of S46 and S50 removed | Stricter |
-| `TestTheGateWeighsTheEvidenceForManyKeysAtOnce` gives each key a goroutine | Stricter, by reading. The steps are the same, and `make race` now runs it |
+| `TestTheGateWeighsTheEvidenceForManyKeysAtOnce` gives each key a goroutine | Stricter. The steps are the same, `make race` now runs it, and it was seen to fail there with a write to the map planted again |
 | `clears` became `lacksClearing`, and J3's test lost its mark | As strict for the lower seeds, and stricter from 2,000,001. That test builds a bare world, so it would not notice a wrong value in `newWorld`. The value there is right |
 | `nothing_signed` is in `notInVirtualTime` | As strict. It exempts only the new concern, whose own row fails without its fix |
 
