@@ -18,10 +18,13 @@ import (
 // A guardian that we have replaced can make up a branch from before that at any time, with operators that have left.
 // So such a branch gets no note, and holds only its own keys.
 func (p *Pool) readUnknownBranches(ctx context.Context) error {
-	entries := p.writer.UnknownBranches(ctx)
-	if len(entries) == 0 {
-		return ctx.Err()
+	if entries := p.writer.UnknownBranches(ctx); len(entries) > 0 {
+		p.unkeptBranch = cmp.Or(p.unkeptBranch, p.keepUnknownBranches(entries)) // each log is fetched only once
 	}
+	return cmp.Or(p.unkeptBranch, ctx.Err())
+}
+
+func (p *Pool) keepUnknownBranches(entries []poollog.Decided) error {
 	isLater := slices.ContainsFunc(entries, func(entry poollog.Decided) bool {
 		return entry.Takeover() != nil && entry.Takeover().Number > p.State().Takeover
 	})
@@ -41,7 +44,7 @@ func (p *Pool) readUnknownBranches(ctx context.Context) error {
 			}
 		}
 	}
-	return cmp.Or(p.store.AddDropped(entries), ctx.Err())
+	return p.store.AddDropped(entries)
 }
 
 // checkNotOnOtherBranch fails if an earlier guardian's branch has dealt a key of some orders, and that is not risked.
