@@ -13,3 +13,5 @@ They came back while all who knew of the takeover were away, and the store went 
 **Cost.** It waits, as those do, while over f witnesses of a noted and later takeover are away.
 
 **Tests.** `TestAStopThatANotedTakeoverHasClosedIsNotCarriedOut`, which failed first.
+
+**Attacked**, by reading only. A stop that some members have begun now waits too, with its shares kept. A takeover, or setting the note aside, ends that.

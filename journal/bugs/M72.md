@@ -14,4 +14,7 @@ That begins after a minute of needing lines, or once a link's dial is slow, or w
 **Limits.** If a part p of the other relays lies too, all six of a link's do so with a chance of p to the sixth, and both of a command's with p squared. The next minute draws again.
 A hidden operator that misses nobody is not reached in this way in its first minute. An earlier build draws none.
 
-**Tests.** `TestRelaysThatRelayNothingMakeRoomForOthers`, unchanged, `TestATunnelOutlivesTheRotatingLinesThatItBeganOn` and `TestAPoolReachesAHiddenOperatorBehindRelaysThatDenyIt` (`internal/base/relay`, in virtual time). Each fails without the fix. Nobody else has attacked it yet.
+**Tests.** `TestRelaysThatRelayNothingMakeRoomForOthers`, unchanged, `TestATunnelOutlivesTheRotatingLinesThatItBeganOn` and `TestAPoolReachesAHiddenOperatorBehindRelaysThatDenyIt` (`internal/base/relay`, in virtual time). Each fails without the fix.
+
+**Attacked**, by reading, and by running the tunnel's test without its first call. A relay carries only sealed segments, so a drawn one can cost duties at most.
+All hidden operators of a pool call the same two relays as each minute begins. That burst was not measured in a large pool.

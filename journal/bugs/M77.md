@@ -12,3 +12,5 @@ So in most pools [M56](M56.md) has no end. Nothing is slashable: without proofs,
 **Cost.** Such a pool now has the cost of [S52](S52.md).
 
 **Tests.** `TestProofsBeginBesideAnOperatorThatHasNoPartInTheImport`.
+
+**Attacked**, by reading only. The answers are those of the command's last reading of the log. An operator that was admitted since counts as unable to read a proof.

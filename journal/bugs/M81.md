@@ -13,4 +13,6 @@ A first try also waited so long on a path that had fallen silent, and one tunnel
 
 **Limits.** Each segment can still go twice. In 140 runs, 6 MiB took 11 to 14 MiB, where they took over 30.
 
-**Tests.** `TestALongTransferDoesNotDrownInItsOwnResends` (`internal/base/relay`), which failed first. Nobody else has attacked the fix yet.
+**Tests.** `TestALongTransferDoesNotDrownInItsOwnResends` (`internal/base/relay`), which failed first.
+
+**Attacked**, by reading only. The longer wait needs an answer on that path since the segment went, and ends one timeout after the last. Short segments, and so votes, are as they were.

@@ -14,3 +14,5 @@ The status names them, warns of `log_unreadable`, and does not count them among 
 
 **Tests.** `TestOperatorsThatCannotReadTheLogAreNoWitnesses` and `TestTheStatusCountsNoWitnessThatCannotReadTheLog`.
 The run with real processes was repeated after the fix: the four stayed the witnesses, `pool refresh` went through, and the status warned.
+
+**Attacked**, by reading only. A liar that claims an earlier release gains no more than by silence.

@@ -13,3 +13,5 @@ The model lets an excuse end at any time or never, so it covers this as it is.
 **Cost.** A witness whose echoes each come after the next vote has begun stays excused until the votes rest, and for up to a minute more.
 
 **Tests.** `TestALateEchoMakesNoVotePauseTwice`, which failed before.
+
+**Attacked**, by reading only. An excuse can only end later than before, which the model allows. The vote itself is unchanged.

@@ -14,3 +14,5 @@ In the logs of one, the pool asked with about 0.9 s left. The last member handed
 **Limits.** It is an estimate. Members that slow down only in the handover itself can still cost the duties of a slot.
 
 **Tests.** `TestHandoversThatWouldTakeAsLongAsTheSlowStepsBeforeWaitForTheNextEpoch` (`internal/pool/coordinator`).
+
+**Attacked**, by reading only. It waits once at most, before any member is asked, and never for a stop.

@@ -13,3 +13,5 @@ The leader with the middle head took those f + 1, and proposed a value that it w
 **Cost.** None was seen. A leader whose node cannot judge the advised value still takes it.
 
 **Tests.** `TestFalseAdviceCostsNoVote` (`internal/core/engine`) has those four orders. All 24 were run once, with hops of 20 and 140 ms.
+
+**Attacked**, by reading only. It changes what a leader proposes, and not what a member may vote for.

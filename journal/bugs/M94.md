@@ -14,3 +14,5 @@ Two runs still lose a block that they would land without the objection: 7 member
 The members cannot tell that leader from a liar.
 
 **Tests.** `TestHonestNodesWithDifferentGasLimitsLoseNoBlock` (`internal/core/engine`) fails without either condition.
+
+**Attacked**, by reading only. It only drops an objection that was not there at `c06a5065`. A member with no block of its own never reaches the new condition.

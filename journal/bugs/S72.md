@@ -19,3 +19,6 @@ The pool gives its notices to an operator that refuses its standing, and says wh
 **Limits.** A member whose log fills after its hearing takes no clearing back for an entry that it cannot save. That matters only where over f witnesses have lost the entry, which is [S26](S26.md).
 
 **Tests.** `TestRoom` in `model/clearing`. The first five of `logkeeper/full_test.go`, and `TestAnOperatorWithAFullLogHearsOfANewHotKey`: each failed first. None goes as far as a signature.
+
+**Attacked**, by reading only. Each change refuses more, so nothing new is signed. A full copy no longer shows the pool its notices or dropped entries either: the gate counts it as silent.
+Since [S87](S87.md), a member that starts with a full log also hands nothing over, and its refusal blames the witnesses. Raising `pool_log_mib` ends both.

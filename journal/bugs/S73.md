@@ -15,3 +15,5 @@
 If it cannot, the move goes on with no note, since a rescue must not wait for one. A move by another folder is noted only there, and beside the guardian's keys that it had.
 
 **Tests.** `TestANoteKeepsOutAnImportThatIsOrderedAlready` and `TestANoteKeepsASecondCommitteeOutAfterTheKeyHasMoved`. Both failed first. They run no chain.
+
+**Attacked**, by reading only. It only refuses more, and `--risk-slashing` still ends a refusal. A note that cannot be written holds up no resharing, and that list is then not noted.

@@ -13,3 +13,5 @@ And a witness has that word only once it has followed the takeover.
 **Cost.** One more round trip each time that the dropped entries are read, in a pool that has had a takeover.
 
 **Tests.** `TestAWitnessThatIsBroughtUpToDateStillTellsOfItsLoss`. Both of its cases failed first. It shows the two committees, and runs no chain.
+
+**Attacked**, by reading only. An operator that now refuses its standing, as a [full log](S72.md) does, counts as unheard, which is the safe side.

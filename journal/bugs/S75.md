@@ -17,3 +17,5 @@ A full list is dealt anew whenever the key is to get a later start. `model/pool/
 **Limits.** Members do not wait for a dropped watermark that has no room. They have the history only once the owner has imported again.
 
 **Tests.** `TestAnImportCoversAHistoryThatATakeoverHasDropped` and `TestAThiefsCopiesOfAWatermarkKeepNoFullerHistoryOut` failed first. `TestAThiefsDroppedWatermarkPutsOffNoStart` has the other side.
+
+**Attacked**, by reading only. A dropped watermark counts by the same rule as a logged one, so a thief gains no longer a wait than in [M56](M56.md). An import that is dealt anew keeps its members.

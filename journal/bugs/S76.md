@@ -23,3 +23,5 @@ The mender and `pool resume` draft nothing, so such a branch does not hold them.
 An import now also sends the log to the retired operators that answer.
 
 **Tests.** `coordinator/rivaltakeovers_test.go`. These run no chain. `noted.pml` has the first case as `ONLY_A_LATER_ONE_IS_SHOWN`.
+
+**Attacked**, by running. `pool replace` passed a branch that it could not note: [S90](S90.md), fixed. By reading, an operator whose log cannot be fetched in time counts as silent, which is part of [S31](S31.md).

@@ -12,3 +12,5 @@
 **Cost.** None that was seen. If that move is withdrawn and its generation is dealt anew, the next move still needs cleared members.
 
 **Tests.** `TestAThiefsWatermarkDoesNotMakeADroppedSharingLookNew` (`internal/lab/virtual`). `TestASharingThatAnEarlierBuildHasBroughtBackDoesNotLookNew` keeps the watermark's part tested. The rule is that of `unseen.pml`'s `RETURN_IS_EVIDENCE`.
+
+**Attacked**, by reading only. It only doubts more generations, and evidence or `--risk-slashing` ends that.

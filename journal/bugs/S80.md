@@ -12,3 +12,5 @@ The folder had its note, and every operator answered. `pool import` gave the key
 **Cost.** One more question to those members.
 
 **Tests.** `TestMembersThatHoldAnImportAndHaveLostItsEntryDoNotAnswerForIt`, which failed first. It shows the two committees, and runs no chain.
+
+**Attacked**, by reading only. A member that does not answer the survey counts against the import. `--risk-slashing` still ends a refusal.

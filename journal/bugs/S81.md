@@ -17,3 +17,5 @@ A thief of the hot key could also fill the sharing's 32 watermarks, so that the 
 **Cost.** Such a key is not reshared until it is imported again, or the chain has passed the history. That can be 2,000 epochs, if its owner has logged so late a start. In the second case the whole order is refused.
 
 **Tests.** `TestNothingIsSignedUnderAHistoryThatATakeoverHasDropped` (`internal/lab/virtual`), and `coordinator/ownershistory_test.go`. Each failed first.
+
+**Attacked**, by reading only. Only the owner can prove a watermark, so no thief can hold a key up by this. A history that comes back halfway through a handover stops the key until the chain has passed it, which is the safe side.

@@ -13,3 +13,5 @@ The export is not raised in its place: it lists the slots of the pool's last epo
 **Cost.** After an interrupted import, a stop waits for that import's first epoch, as it does after a finished one.
 
 **Tests.** `TestAStopExportsNothingUnderAHistoryThatOnlyTheLogHas`, which failed first.
+
+**Attacked**, by reading only. The wait is for a proved watermark alone, so a thief cannot keep an owner from a stop.

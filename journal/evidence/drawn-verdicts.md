@@ -12,7 +12,7 @@ Up to f + 2 operators at a time have each of 21 faults. The pool moves, refreshe
 
 A validator is *silent* if no vote of its has reached the chain for two epochs, or for three if the same members have voted for others. A run fails if, through those epochs and just after them:
 
-- the pool says that it can sign, unless the same members have voted for others in each of those epochs, and the pool names its missed votes;
+- the pool says that it can sign, unless some nodes get their blocks late, the same members have voted for others in each of those epochs, and the pool names its missed votes;
 - an honest member is ready, although all of its validators are silent, and it does not say that it has handed them over;
 - or such a member warns of nothing.
 

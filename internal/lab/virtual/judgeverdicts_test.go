@@ -68,7 +68,7 @@ func (d *drawnRun) judgeSilence(t *testing.T, votes votesOnChain, index duty.Val
 	during := fmt.Sprintf("from slot %.1f to %.1f, while validator %d has not voted", span[0].at, span[len(span)-1].at, index)
 	last := span[len(span)-1]
 	canSign := always(func(g glance) bool { return g.signing(index) == watch.Safe || g.signing(index) == watch.Brink })
-	if canSign && !onlyMissesVotes(votes, index, span) {
+	if canSign && !d.onlyMissesVotes(votes, index, span) {
 		t.Errorf("false verdict: the pool says that it can sign %s: %+v\n%s", during, *last.validator(index), last)
 	}
 	for id := range last.operators {
@@ -80,7 +80,12 @@ func (d *drawnRun) judgeSilence(t *testing.T, votes votesOnChain, index duty.Val
 
 // onlyMissesVotes reports whether the chain proves "can sign" true of a silent validator, and the pool tells the rest:
 // the same members have landed another's vote in every one of those epochs, and the pool warns of this one's misses.
-func onlyMissesVotes(votes votesOnChain, index duty.ValidatorIndex, span []glance) bool {
+// It takes late nodes, which cost only some slots' votes. Otherwise one key that is stopped would pass too.
+func (d *drawnRun) onlyMissesVotes(votes votesOnChain, index duty.ValidatorIndex, span []glance) bool {
+	last := span[len(span)-1]
+	if !slices.ContainsFunc(d.late, func(e episode) bool { return e.from < last.at && e.until > span[0].at }) {
+		return false
+	}
 	for _, g := range span[:len(span)-1] {
 		var missed []duty.ValidatorIndex
 		for other, voted := range votes {
@@ -92,7 +97,6 @@ func onlyMissesVotes(votes votesOnChain, index duty.ValidatorIndex, span []glanc
 			return false
 		}
 	}
-	last := span[len(span)-1]
 	return last.pool.Verdict != watch.VerdictWell && slices.Contains(last.validator(index).Causes, "votes_missed")
 }
 

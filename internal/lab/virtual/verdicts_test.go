@@ -51,10 +51,14 @@ func TestDrawnVerdictsAgreeWithTheChain(t *testing.T) {
 
 type drawnRun struct {
 	*rand.Rand
-	size    int      // of the committees; there are two more operators
-	liars   []uint32 // at most f
+	size    int       // of the committees; there are two more operators
+	liars   []uint32  // at most f
+	late    []episode // in which some nodes get their blocks late
 	glances []glance
 }
+
+// episode is in slots.
+type episode struct{ from, until float64 }
 
 // glance is what all have said at one moment.
 type glance struct {
@@ -97,7 +101,11 @@ func (d *drawnRun) drawOptions(seed uint64) virtual.Options {
 		lasts = 2 + 16*d.Float64()
 		for range 1 + d.IntN(2) {
 			who := strings.ReplaceAll(fmt.Sprint(d.some(1+d.IntN(f+2), d.size+d.IntN(3))), " ", ", ")
-			text += fmt.Sprintf("- {at: %.2f, for: %.2f, who: {ids: %s}, do: %s}\n", at, lasts, who, drawnFaults[d.IntN(len(drawnFaults))])
+			fault := drawnFaults[d.IntN(len(drawnFaults))]
+			text += fmt.Sprintf("- {at: %.2f, for: %.2f, who: {ids: %s}, do: %s}\n", at, lasts, who, fault)
+			if strings.HasPrefix(fault, "late_block") {
+				d.late = append(d.late, episode{at, at + lasts})
+			}
 		}
 		if d.IntN(6) == 0 {
 			text += fmt.Sprintf("- {at: %.2f, for: %.2f, do: no_finality}\n", at, 2*lasts)
