@@ -10,3 +10,4 @@
 **Cost.** None. No excuse is new.
 
 **Tests.** `TestTheJudgeFollowsAFoundPlanAndAHandoverThatWasPassedOn` (`internal/lab/histories`) runs both.
+With the mended judge, 7 of 24 histories of old disks fail if the doubts of [S1](S1.md) are taken out, and 3 without the stop of [S8](S8.md).

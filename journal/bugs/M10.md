@@ -21,3 +21,6 @@ The same holds for a cheaper start, or for sitting out one slot: no later readin
 **Tests.** Marked as expected to fail: `TestOneStaleDateHeaderCostsNoEpoch` (`internal/lab/virtual`).
 `TestASnapshotThatBringsANodeInStepIsAStart` (`internal/core/recovery`) passes, and holds two cases that a fix must keep.
 `TestAReturnFromStaleHeadersLooksJustLikeASnapshot` passes too, and compares the two cases reading by reading.
+
+**Attacked**, by reading. The argument holds. The twin's node is not steady, so it lies outside what is promised: what bars a fix is that such a snapshot is noticed today.
+A second node does not tell the cases apart, since it may have been resumed with the operator.

@@ -1,6 +1,6 @@
 # M39: On far links, three heads and faulty leaders cost an epoch's first vote
 
-**Status.** Fixed for round trips of up to 280 ms, which is the longest between continents. Open for 400 ms, and listed under the README's [known issues](../../README.md#known-issues). It was there at `c99aaf23`, and the rule of [W27](W27.md) made it likelier.
+**Status.** Fixed for 4 members with round trips of up to 280 ms, which is the longest between continents. Open for 400 ms, and for some orders of 7 leaders at 280 ms. It is listed under the README's [known issues](../../README.md#known-issues). It was there at `c99aaf23`, and the rule of [W27](W27.md) made it likelier.
 
 **How it showed.** In an epoch's first slot the honest nodes had three heads, and f members were dead, or echoed each first vote and fell silent. Breaks P4 of [the promises](../evidence/promises.md). Nothing is slashable.
 These are the misses in 12 drawn orders of the leaders, before the fix and after, by the length of a hop.
@@ -24,9 +24,11 @@ The advice is in the frame's digest, which was zero there and which earlier buil
 So no timer lands those orders. The others are lost because a round's timer is shorter than the fallback's three hops of votes.
 Tried: a hop more for those votes. Committees of 7 then missed 6 of 48 at 200 ms, against 23, but committees of 4 missed 16, against 8, so it was left out. Shorter turns for silent leaders gained nothing.
 
-**Tests.** `TestTheFallbackIsFoundBehindLeadersThatLagOrLieOnFarLinks` and `TestEveryHonestLeaderLandsTheFallbackOnFarLinks` (`internal/core/engine`). Marked as expected to fail: `TestTheFallbackIsFoundBehindTwoLiarsWithRoundTripsOf400ms`.
+**Tests.** `TestTheFallbackIsFoundBehindLeadersThatLagOrLieOnFarLinks` and `TestEveryHonestLeaderLandsTheFallbackOnFarLinks` (`internal/core/engine`). Marked as expected to fail: `TestTheFallbackIsFoundBehindTwoLiarsWithRoundTripsOf400ms` and `TestTheFallbackIsFoundBeforeTwoLiarsOnFarLinks`.
 
 **Attacked**, for its reach, before the fix. In virtual time, 28 scenarios had `far.yaml`'s links, epochs of two slots, late, orphaned or missing blocks, lagging nodes, and f liars of five kinds. Each passed the audit.
 
 **Attacked** again after the fix, by running. A liar's false advice lost votes that had landed before: [M93](M93.md). The engine of `c99aaf23` was given a digest in each round change to a leader, and passed its tests of splits, leaders and heads.
 By reading, the advice is in the model, and the timers and the shorter wait for reports are not: they cannot change what may be voted for.
+Of 105 further orders at 280 ms, 5 missed the vote. Each had 7 members, and both liars right after an honest first leader, whose round ended 70 ms before the third hop of its votes.
+The advice and the shorter wait each have a test that fails without them. The follower's timer had none, and now has `TestAMemberThatWaitsToFollowTheFallbackGetsTheTimerOfTheVotes`.

@@ -20,3 +20,4 @@ A liar that shows each block to one honest member can so lose up to f + 1, until
 **Attacked**, by running. Every node imported each block and envelope, and answered 202 or 400. No leader was passed over, before Gloas or under it.
 With the payloads' status withheld as well, as from a node that lacks `head_v2` or is polled, every honest leader was. All blocks still landed, a round change later. That is a further cost.
 By reading, a refusal is never counted as a lie, and a liar cannot make an honest member the author of its block.
+`TestALeaderWhoseBlockWasRefusedIsPassedOver` fails with the fix taken out.

@@ -18,3 +18,5 @@ So they can only sign one unchecked, or none. Every node drops a false sum, so t
 **Cost.** Where fewer than f + 1 nodes have the same sum, a round now waits for the quorum's slowest check, which is cut off after half a round. Before, it waited for f + 1 votes.
 
 **Tests.** `TestANodeThatCannotCheckASumLetsNoFalseOneThrough` (`internal/lab/virtual`), `TestOnlyFirstVotesStandInForACheck` (`internal/core/qbft`).
+
+**Attacked.** `TestOnlyFirstVotesStandInForACheck` fails with the fix taken out. By reading, the first votes in a proposal's reports are signed, so f + 1 of them include an honest one. A member that missed a round checks the sum when it is proposed again.

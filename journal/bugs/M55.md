@@ -14,3 +14,5 @@ They thus took different members for absent, and asked for different rounds. It 
 Votes that come further apart than that, just as the timer expires, can still send members to different rounds. That costs one round's timer.
 
 **Tests.** `TestALargeFarCommitteeLandsASplitVoteInASecond` (`internal/lab/virtual`), which makes eight runs.
+
+**Attacked.** Its test fails with the fix taken out. By reading, the grace counts from the first moment only, so liars cannot renew it.

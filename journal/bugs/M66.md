@@ -12,3 +12,5 @@
 The node gets at most one slot's notice, where it usually gets over one. Whether a real node finds its peers in that time was not measured.
 
 **Tests.** `TestAMemberThatHasJustStartedSubscribesAhead` and `TestAnAggregatorThatIsReshuffledIsSubscribedForAgain` (`internal/core/engine`).
+
+**Attacked.** Both tests fail with the fix taken out. By reading, no peer's frame can add a subscription beyond our own attesters of two slots, and the set is pruned in each slot.

@@ -13,3 +13,6 @@ The other members' clocks cannot decide it: they may share the wrong time servic
 Only a person knows which clock to give up. The status names the node, [a reload refuses such a spare](W11.md), and `#clock=off` ends its veto.
 
 **Tests.** Marked as expected to fail: `TestASparesWrongClockCostsNoSlot` (`internal/core/recovery`). `TestASparesClockMayBeTheOnlyRightOne` passes, and shows that the readings are the same.
+
+**Attacked**, by reading. The test compares only clocks, and the heads differ: a node that is an hour ahead has as a rule no block of its present slot. So a fresh head might seem to overrule the spare.
+But a node that lies can name any head, and no answer of a node may make anything slashable. With that, the argument holds.

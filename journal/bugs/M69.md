@@ -14,3 +14,5 @@ Breaks P4 of [the promises](../evidence/promises.md) if f others are faulty too.
 - *In both, and replace the plan.* Say that source 3 is replaced by 4, and (4, 5) is signed. A disk from before the replacement shows a plan with source 3 for epoch 5, which is what lets its member sign (3, 6). That vote surrounds the first.
 
 **Tests.** Marked as expected to fail: `TestANodeThatKeepsUpButNamesTheOldSourceCostsNoEpoch` (`internal/core/recovery`). `TestAMemberThatHearsNobodyPlansAsFinalityStops` passes, and begins with the same steps.
+
+**Attacked**, by reading. To plan later only moves the choice: a crash before the plan is the lock-out, and a node that is put right after it is this bug. The argument holds.

@@ -564,3 +564,17 @@ A reader who wrote none of them checked these.
 | The mutant `log-writer-ignores-locks` follows a renamed condition (`748d30a1`), and was not listed | As strict. No lock is ever finished, as before. It was run, and caught by its test and by the history of seed 47, from which it now starts |
 | `reopenWithClusterFile` also removes the notes of dealt imports (`748d30a1`) | As strict, by reading. Each restored store knows no more than it did, so the new guard hides no other |
 **Not yet checked by a second reader:** the case "a handover with no certificate" of `TestEachFaultShowsInEachView` now loses the frames that pass a handover on. Since M1's fix the members finish that handover, and the case failed. Its timing and its assertions are the same.
+
+### The tests of the duties' fixes, and the verdicts' judge
+
+Checked by a reader who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `TestASecondStaleDateHeaderHidesNoSnapshot` (S43) is back in a new form | As strict on signing: the same 24 cases, looked at four times as often and for longer. It allows two slots for the start, where it allowed 4 s, and nothing may begin meanwhile. It fails at `430d0b19`. It had lost its check of the state before the snapshot, which is back |
+| `TestALargeFarCommitteeLandsASplitVoteInASecond` (M55) is unmarked, and among the sweeps | As strict. It fails with the fix taken out |
+| The mutant `leader-takes-the-first-head` follows a new argument | By reading, the same bug |
+| J3's test, and `TestTheGateWeighsTheEvidenceForManyKeysAtOnce` (M47) | By reading, as strict, and stricter. J3's test covers one function. The histories themselves fail without S1's or S8's fix: see [J9](../bugs/J9.md) |
+| `TestDrawnVerdictsAgreeWithTheChain` was reshaped after failures, before it landed | Looser than its first form. With the droughts of W63 taken out, 3 of 59 runs fail (seeds 30, 37 and 54), so its usual two seeds would not notice. With only the problem `nothing_signed` taken out, none of 30 does. It passes a member that says `handover_open`, whatever else is wrong, and any warning at one glance counts. One failed status excuses the pool for that span. It never draws two episodes of faults at once |
+
+The same reader then changed two judges, for [J9](../bugs/J9.md) and [J10](../bugs/J10.md). Those changes need another reader.

@@ -86,6 +86,16 @@ func TestEveryHonestLeaderLandsTheFallbackOnFarLinks(t *testing.T) {
 	}
 }
 
+func TestAMemberThatWaitsToFollowTheFallbackGetsTheTimerOfTheVotes(t *testing.T) {
+	leadInTurn(t, []int{1, lies, 0, 2}, 160*time.Millisecond)
+}
+
+// The first leader is honest, but its share is shorter than the fallback's three hops.
+func TestTheFallbackIsFoundBeforeTwoLiarsOnFarLinks(t *testing.T) {
+	known.Bug(t, "M39", "the duty was missed")
+	leadInTurn(t, []int{0, lies, lies, 0, 1, 2, 2}, farHop)
+}
+
 func TestTheFallbackIsFoundBehindTwoLiarsWithRoundTripsOf400ms(t *testing.T) {
 	known.Bug(t, "M39", "the duty was missed")
 	leadInTurn(t, []int{lies, lies, 0, 2, 0, 1, 2}, 200*time.Millisecond)

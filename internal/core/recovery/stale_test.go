@@ -26,6 +26,7 @@ func TestASecondStaleDateHeaderHidesNoSnapshot(t *testing.T) {
 				o := fallsBehind(t, wallAhead, 4*time.Second, 600*ms)
 				o.nodes[0].ahead = 0
 				o.run(250 * ms)
+				expect(t, "a start or slot 60 before the snapshot", o.starts > 0 || o.begun(60), false)
 				o.resume(age)
 				o.nodes[0].ahead = -age - behind
 				what := fmt.Sprintf("clock %v, age %v, then %v behind", wallAhead, age, behind)
