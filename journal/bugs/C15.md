@@ -17,3 +17,6 @@ From a third of that bound on, it asks its node about those keys once in an epoc
 
 **Tests.** `TestValidatorsThatHaveLeftDoNotSwellTheVaultWithoutBound` has its bound and its ten keys. It took any refusal for a crash, and now accepts this one alone.
 `TestAPoolThatHasMovedManyUnstakedKeysAwayHoldsUpNoOtherAndGetsSeatsOnceTheyAreStaked` bounds the cost.
+
+**Attacked.** By running: without the refusal both tests fail. By reading: each key that counts took the guardian's mandate to create or import, and one to move, but for the standing rule's few seats. So a thief of the hot key adds none of its own, and cannot stop a mending.
+An honest pool meets the refusal only after moving three times an operator's capacity of keys that its node shows no stake for. Keys in the chain's queue of deposits count as such until they have left it.

@@ -10,3 +10,5 @@ Each takes some 150 bytes, and a move in the pool's log.
 **Lead.** No fix was tried. To refuse does not help, since a certificate stores a limit without our word. A limit keeps a share that is dealt again from signing, so to fold old ones into one is a change of the rules, and needs the model first.
 
 **Tests.** Marked as expected to fail: `TestRefreshesOfOneKeyDoNotSwellTheVaultWithoutBound` (`internal/node/keymanager`).
+
+**Attacked.** By reading. A certificate does store a limit without our word (`endBefore`), so to refuse would not help. Nothing shows that no fix is possible.

@@ -28,3 +28,9 @@ If the pool takes over two slots to commit, each former member sends up to 128 K
 
 **Tests.** `TestDutiesGoOnIfThePoolDiesAfterTheHandovers`, `TestDutiesGoOnIfTooFewMembersHandOver` and the script `store-fails-after-handovers.sh`, unchanged. `TestDutiesGoOnIfThePoolDiesAfterOneHandover`.
 In the key manager, those of `passon_test.go`, and in the coordinator those of `pooldeath_test.go`. The tests of what the pool does with half a handover now lose the frames that would complete it.
+
+**Attacked.** By running: the three tests of replacing with real processes on busy cores, which found [M90](M90.md). Two liars of seven at each edge of the margin, which held: `TestTwoLiarsThatPassARequestOnStopAllOrNone`.
+With nothing passed on, the fix's tests fail. A restart across the watermark found [M92](M92.md).
+By reading: a liar can bring about only a handover that the hot key could have asked for, with this epoch's proofs of 2f + 1 new members. So a pending share that was dropped counts for nothing.
+`pool discard` and a cancellation never took a logged sharing back. A mandate of version 3 only narrows which sharing is logged. A pool that puts its handovers off takes a certificate that another copy has had made meanwhile.
+A liar that begins a handover may leave up to f receipts out of the certificate.

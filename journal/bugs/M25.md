@@ -19,3 +19,5 @@ Three other ways were weighed, and none was built:
 | 2f + 1 holders compute the missing share for its member | It needs no mandate and no watermark, so it is the best lead. But it is a new protocol on the shares, and needs a model and a review |
 
 **Tests.** Marked as expected to fail: `TestAMemberThatIsAwayWhileADeadOneIsReplacedGetsAShare` (`internal/pool/coordinator`).
+
+**Attacked.** By reading. The reasons against each of the weighed ways hold. They do not show that no fix is possible: the last way is untried.

@@ -20,3 +20,5 @@ While it cannot finish, it calls each new member twice in a slot. A restart stil
 
 **Tests.** `TestTwoRestartsStopNoCommitteeWhoseResharingWasLeftOpen`, unchanged. `TestOneRestartBesideADeadMemberFinishesItsReplacement` and `TestAMemberBeginsNoHandoverThatTooFewCouldFollow`.
 The audit of a run in virtual time now also knows the sharings that only the members have certified.
+
+**Attacked.** By running: restored disks beside a takeover gave one key two committees, which is [S87](S87.md), and fixed. By reading: the `prove` step that it opened had no bound, which is [M91](M91.md). See also [M1](M1.md).

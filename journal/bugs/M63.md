@@ -12,3 +12,5 @@ So the resharing needs a later watermark, and only the hot key can log one.
 **Lead.** Let the witnesses log a later watermark on the word of f + 1 former members. That changes who may write to the log, and was neither modelled nor tried.
 
 **Tests.** Marked as expected to fail: `TestTwoMembersThatAreAwayOverAnOpenWatermarkStopNoCommittee` (`internal/lab/virtual`).
+
+**Attacked.** The argument holds only where fewer than 2f + 1 members have stored the limit. The other case needed no later watermark, and is fixed as [M92](M92.md).

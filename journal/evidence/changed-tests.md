@@ -578,3 +578,14 @@ Checked by a reader who wrote none of them.
 | `TestDrawnVerdictsAgreeWithTheChain` was reshaped after failures, before it landed | Looser than its first form. With the droughts of W63 taken out, 3 of 59 runs fail (seeds 30, 37 and 54), so its usual two seeds would not notice. With only the problem `nothing_signed` taken out, none of 30 does. It passes a member that says `handover_open`, whatever else is wrong, and any warning at one glance counts. One failed status excuses the pool for that span. It never draws two episodes of faults at once |
 
 The same reader then changed two judges, for [J9](../bugs/J9.md) and [J10](../bugs/J10.md). Those changes need another reader.
+### The tests that the passing on of handovers and C15 changed
+
+Read by somebody who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| Three tests in virtual time, four of the coordinator and `failHandover` lose the passed-on frames (`f0896f9f`, `e6be52cb`) | As strict. No assertion, limit or timing has changed, and no other frame is lost. Each needs half a handover, which still arises beside members of earlier releases. Without the loss, the members would do what the test asks of the pool |
+| `TestAShareThatIsDealtAgainKeepsItsGenerationsLimit` makes three members deaf for an epoch (`f0896f9f`) | As strict. They hear again before the dealing that it judges |
+| The audit in virtual time takes sharings from the members' vaults (`f0896f9f`) | Looser: in every run, it no longer found a resharing that a successful command had failed to record. Now it takes them only after a command has failed. It holds them to the same rules as the pool's |
+| `TestValidatorsThatHaveLeftDoNotSwellTheVaultWithoutBound` accepts one refusal (`a162f419`) | As strict. The keys, the timing and the bound are the same, and it fails without the refusal. Alone it would pass if every seat were refused, which the test after it rules out |
+| The mutants `no-later-watermark` and `stored-limit-rises` begin at later seeds | As strict: the planted bug and the judge are the same |

@@ -62,6 +62,8 @@ type Network struct {
 	faults  []*scenario.Fault
 	stores  []record.Store
 	crashes []string
+
+	commandFailed bool
 }
 
 // Operator returns the operator with an id.

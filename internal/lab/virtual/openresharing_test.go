@@ -2,6 +2,7 @@ package virtual_test
 
 import (
 	"errors"
+	"sync"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -63,6 +64,21 @@ func TestAMemberBeginsNoHandoverThatTooFewCouldFollow(t *testing.T) {
 		if limits := n.Operator(1).Shares().Limits; len(limits) > 0 {
 			n.T.Errorf("it has stopped %d validators", len(limits))
 		}
+	})
+}
+
+// All have handed over, and are down from then until the watermark's epoch has begun. The pool is gone.
+func TestMembersThatHaveHandedOverFinishAfterARestartAcrossTheWatermark(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: "{slots_per_epoch: 8, slots: 24}", Allow: mayMissDuties}, func(n *virtual.Network) {
+		n.RunTo(2)
+		goDown := sync.OnceFunc(func() { killAll(n, firstFour...) })
+		if try(n, n.Pool, virtual.Before(keyapi.Commit.Name, func(cluster.OperatorID) error { goDown(); return nil }, refreshAll)) {
+			n.T.Fatal("the command was to fail")
+		}
+		n.RunTo(9)
+		startAll(n, firstFour...)
+		n.ExpectAllLanded(16, 24)
 	})
 }
 

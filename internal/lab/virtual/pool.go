@@ -108,7 +108,11 @@ func (pool *Pool) Try(command Command) (*coordinator.Outcome, error) {
 	pool.connect(p)
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
-	return command(ctx, p)
+	outcome, err := command(ctx, p)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.commandFailed = n.commandFailed || err != nil || outcome != nil && outcome.Err() != nil
+	return outcome, err
 }
 
 // Onlooker opens the pool for reading only, with no key and no lock. The caller must close the pool.
@@ -164,7 +168,11 @@ func (pool *Pool) recordChanges() {
 }
 
 // recordMembersCertificates comes last, for the resharings that members have finished without the pool.
+// If no command has failed, the pool must know them all, and the audit finds any that it does not.
 func (n *Network) recordMembersCertificates() {
+	if !n.commandFailed {
+		return
+	}
 	var certificates []*manifest.Certificate
 	for _, o := range n.operators {
 		contents, err := n.stage.Shares(o.ID)

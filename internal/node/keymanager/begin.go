@@ -19,12 +19,14 @@ import (
 // This file has rule 11. A member that starts while the log has a watermark for the next epoch may have promised it, and
 // cannot be cleared. If the pool has died, nobody would end that doubt. So the member asks the new members for what the
 // pool would have brought, and hands over. Rule 10 does the rest.
+// A member that has stored a limit may do that in any later epoch too, since it then only repeats its promise.
 
 // unbegun is a logged resharing for which we collect a request.
 type unbegun struct {
 	name    keyapi.SharingName
 	members []cluster.OperatorID // the new ones, by the pool's ids
 	at      duty.Watermark
+	present duty.Epoch
 
 	// By the new members' places.
 	receipts []*keyapi.Receipt
@@ -61,7 +63,7 @@ func (m *Manager) beginHandovers(ctx context.Context) {
 	}
 }
 
-// inDoubt returns, by pool, the resharings of the next epoch that end a generation for which we are not cleared.
+// inDoubt returns, by pool, the resharings that we could hand over, and that end a generation for which we are not cleared.
 func (m *Manager) inDoubt(behind []tbls.PublicKey) map[manifest.Digest][]*unbegun {
 	now := m.present()
 	if !now.Known {
@@ -82,8 +84,13 @@ func (m *Manager) inDoubt(behind []tbls.PublicKey) map[manifest.Digest][]*unbegu
 				away++
 			}
 		}
+		limit, _ := c.Limit(sharedb.NameOf(&ours.Sharing))
+		u := loggedResharing(m.Logs.StateSoon(ours.Pool), ours, func(w duty.Watermark) bool {
+			return w.Target == now.Epoch+1 || w == limit.Watermark && limit.Successors != manifest.Digest{}
+		})
 		// With too few to follow us, a limit would only stop the validator.
-		if u := nextEpochsResharing(m.Logs.StateSoon(ours.Pool), ours, now.Epoch); u != nil && away <= ours.Members.F() {
+		if u != nil && away <= ours.Members.F() {
+			u.present = now.Epoch
 			byPool[ours.Pool] = append(byPool[ours.Pool], u)
 		}
 	}
@@ -97,8 +104,8 @@ func (h *openHandovers) has(name sharedb.GenerationName) bool {
 	return h.byEnding[name] != nil || h.judging[name] > 0
 }
 
-// nextEpochsResharing returns nil unless a log's newest sharing follows ours, with a watermark for the next epoch.
-func nextEpochsResharing(log *poollog.State, ours *sharedb.CertifiedShare, present duty.Epoch) *unbegun {
+// loggedResharing returns nil unless a log's newest sharing follows ours, with a watermark that fits. It takes the last.
+func loggedResharing(log *poollog.State, ours *sharedb.CertifiedShare, fits func(duty.Watermark) bool) *unbegun {
 	if log == nil {
 		return nil
 	}
@@ -111,7 +118,10 @@ func nextEpochsResharing(log *poollog.State, ours *sharedb.CertifiedShare, prese
 		return nil // a stop, or not dealt yet
 	}
 	sharing := next.Sharings[len(next.Sharings)-1]
-	at := slices.IndexFunc(sharing.Watermarks, func(w duty.Watermark) bool { return w.Target == present+1 })
+	at := len(sharing.Watermarks) - 1
+	for at >= 0 && !fits(sharing.Watermarks[at]) {
+		at--
+	}
 	if at < 0 {
 		return nil
 	}
@@ -157,7 +167,7 @@ func (pc *poolConnection) collectFrom(ctx context.Context, member cluster.Operat
 	var wanted []keyapi.ProofRequest
 	for _, u := range open {
 		names = append(names, u.name)
-		wanted = append(wanted, keyapi.ProofRequest{SharingName: u.name, Epoch: u.at.Target - 1})
+		wanted = append(wanted, keyapi.ProofRequest{SharingName: u.name, Epoch: u.present})
 	}
 	shown, proofs := pc.showAndProve(ctx, member, names, wanted)
 	for i := range proofs {
@@ -195,7 +205,7 @@ func (pc *poolConnection) showAndProve(
 // request leaves out a liar's receipt, which would spoil the others.
 func (u *unbegun) request() (r keyapi.HandoverRequest, found bool) {
 	r = keyapi.HandoverRequest{
-		Watermark: u.at, Epoch: u.at.Target - 1, Proofs: u.proofs, Receipts: make([]manifest.Signature, len(u.members)),
+		Watermark: u.at, Epoch: u.present, Proofs: u.proofs, Receipts: make([]manifest.Signature, len(u.members)),
 	}
 	for place, receipt := range u.receipts {
 		if receipt != nil && receipt.Sharing.Digest() == u.name.Digest && len(receipt.Sharing.Members) == len(u.members) &&

@@ -48,6 +48,7 @@
 //     by the rules above. Whoever has 2f+1 makes the certificate. A member with no limit refuses a request that comes
 //     too late for that: see keyapi.HandoverMargin.
 //  11. A former member that is not cleared, and whose log has a watermark for the next epoch, makes the request itself.
+//     So it does for a watermark that it has stored as its limit.
 //  12. A member hands over only once the witnesses have answered since its last start. It need not be cleared.
 //
 // A stop is a resharing to no members. Nothing is dealt, and the owner's proof of the whole key, which the log has
