@@ -507,12 +507,6 @@ A third reader, who wrote none of them, read three changes up to `c06a5065`.
 | `TestALargeFarCommitteeLandsASplitVoteInASecond` (M55) tries up to eight runs (`7432c607`) | Stricter. The scenario and its limits are the same, and it stops at the first run that fails, never at one that passes. With its mark off, all eight must pass |
 | The histories' staker uses `--risk-slashing` only if `len(gone) > 1` (`c06a5065`) | As strict on slashing, and stricter on duties than `24c0c96c`. **Still looser on duties than before that**: the two need not be witnesses, and seven witnesses bear two. From seed 2,000,001 it now takes over f of one list of witnesses that are gone or have lost votes |
 
-### Not yet checked by a second reader
-
-| Change | Why |
-|---|---|
-| `TestTheGateWeighsTheEvidenceForManyKeysAtOnce` (M47) gives each key a goroutine, and `make race` runs it | It showed its bug only on several cores, which `make race` does not give it. The steps are the same |
-
 ### The tests that the owner's proofs and the notes of imports changed
 
 Read by somebody who wrote none of them.
@@ -536,7 +530,7 @@ Read by somebody who wrote none of these changes.
 | `TestEverySettingMeansTheSameInAllThreePlaces` has a sample of a number | Stricter: only a row is added |
 | The marks of C23, C27 and M35 are gone | The bodies are unchanged, and each fails without its fix |
 
-That reader made one change, which nobody else has checked yet:
+That reader made one change, which [another has checked](#the-changes-that-came-of-the-attacks):
 
 | Change | Why |
 |---|---|
@@ -563,7 +557,6 @@ A reader who wrote none of them checked these.
 | The mutants `witness-ignores-the-others-clocks` and `witness-votes-at-once` follow their lines | As strict: the same bugs and tests. Both were run, and caught |
 | The mutant `log-writer-ignores-locks` follows a renamed condition (`748d30a1`), and was not listed | As strict. No lock is ever finished, as before. It was run, and caught by its test and by the history of seed 47, from which it now starts |
 | `reopenWithClusterFile` also removes the notes of dealt imports (`748d30a1`) | As strict, by reading. Each restored store knows no more than it did, so the new guard hides no other |
-**Not yet checked by a second reader:** the case "a handover with no certificate" of `TestEachFaultShowsInEachView` now loses the frames that pass a handover on. Since M1's fix the members finish that handover, and the case failed. Its timing and its assertions are the same.
 
 ### The tests of the duties' fixes, and the verdicts' judge
 
@@ -589,3 +582,22 @@ Read by somebody who wrote none of them.
 | The audit in virtual time takes sharings from the members' vaults (`f0896f9f`) | Looser: in every run, it no longer found a resharing that a successful command had failed to record. Now it takes them only after a command has failed. It holds them to the same rules as the pool's |
 | `TestValidatorsThatHaveLeftDoNotSwellTheVaultWithoutBound` accepts one refusal (`a162f419`) | As strict. The keys, the timing and the bound are the same, and it fails without the refusal. Alone it would pass if every seat were refused, which the test after it rules out |
 | The mutants `no-later-watermark` and `stored-limit-rises` begin at later seeds | As strict: the planted bug and the judge are the same |
+The same reader then changed two judges, for [J9](../bugs/J9.md) and [J10](../bugs/J10.md). [Another has checked those](#the-changes-that-came-of-the-attacks).
+
+### The changes that came of the attacks
+
+Checked by a reader who wrote none of them, by reading unless a run is named. Every test function of `c06a5065` is still there under its name, and no scenario file has changed.
+
+| Change | Verdict |
+|---|---|
+| `TestAWitnessWithAFullLogIsSilent`, renamed, wants silence at a room of 5 MiB too (`5edcc36f`) | The rule has changed, and the test is as exact: both answers are still required. **Looser on duties** than its first form, which is [S72](../bugs/S72.md)'s cost, and [M80](../bugs/M80.md). `c06a5065` had neither the test nor the room |
+| The relay tests' `thin` has a field `slower`, and `offeredBlock` a variant with a gas limit | As strict. Both are zero in the old tests |
+| `TestATunnelOutlivesTheRotatingLinesThatItBeganOn` makes a first call (`5bfe92c7`), and was not listed | As strict: the same votes and bounds. That call hides no failure that was seen: 62 runs passed without it |
+| The mutants `command-ignores-a-takeover-that-it-is-shown` and `command-takes-a-return-for-new` name new tests (`8d0b07de`) | As strict. The same bugs, and the old tests are unchanged. Both were run, and caught |
+| The histories judge a process that has only found its plan by the clearing of the plan's writers ([J9](../bugs/J9.md)) | As strict. It still counts as a signer, and is excused only if every writer was blind. A plan that no process wrote gives no excuse |
+| The histories take a limit from `SetSigningLimit` for the member's own (J9) | As strict. Only the judge of a handover calls that, and a certificate's limit comes another way. The two histories are kept as a test |
+| The verdicts' judge passes "can sign" of a silent validator whose members have voted for others ([J10](../bugs/J10.md)) | **Looser.** One key that was stopped, and called able to sign, passed in any run if the pool named its missed votes. It now takes late nodes during that silence, as seed 109 had, so it is looser only there. Seeds 1, 2 and 109 pass. Nobody else has checked that narrowing |
+| The views' "handover with no certificate", and the other tests of half a handover, lose the frames that pass one on | As strict. That is one more fault, and the timing and the assertions are the same. `TestAThiefOfTheHotKeyGetsNothing...` so says nothing of a thief beside members that pass handovers on |
+| The audit of a virtual run also takes certificates from the members' vaults (`f0896f9f`) | **Looser**: a generation that the pool has not recorded no longer fails the audit. Each certificate is verified, and the rules on slashing are the same |
+| `TestValidatorsThatHaveLeftDoNotSwellTheVaultWithoutBound` accepts one refusal by its text | As strict on the bound. A member that refused at once would pass it, but not the new test beside it, which requires six seats |
+| The mutants `no-later-watermark` and `stored-limit-rises` start at later seeds | As strict: the same bugs and broken promises |
