@@ -14,3 +14,5 @@ A fellow with no such limit still follows nobody once that epoch has begun.
 **Limits.** It takes 2f + 1 members with that limit. The rest is [M63](M63.md).
 
 **Tests.** `TestMembersThatHaveHandedOverFinishAfterARestartAcrossTheWatermark` (`internal/lab/virtual`).
+
+**Attacked**, by reading only. The request meets the same judge as the pool's, with rule 12 and the present epoch's proofs. The stored limit and its list of members do not change.

@@ -243,6 +243,7 @@ The fix of [L16](../bugs/L16.md) made these changes. [Another reader has checked
 - The helper `orderStop` makes its proof for the present chain of mandates, as the command does.
 - Witnesses now refuse a dropped mandate, so `TestNothingResumesBetweenADroppedStopAndItsWithdrawal` decides that entry by hand. Its assertions are unchanged.
 - Mutant `command-imports-a-held-key` plants its bug in `held`, and `log-takeover-keeps-the-chain` names a test of the log alone. Each had got a second guard. Three more mutants follow changed lines.
+
 ### The marks, the scripts and the lab's judges
 
 A reader who had written none of them read these changes. Three were looser than they had to be, and are restored.
@@ -292,6 +293,7 @@ Read by somebody who wrote none of these changes. Two had lost something, and ar
 | The helper of `TestAnImportedHistoryOutlivesTheStore` calls the command's own function | As strict, and no longer a copy. Its faults, timing and assertion are the same. |
 | The mutants `command-believes-a-misnamed-sharing`, `leave-history-from-the-store`, `log-backs-any-digest` and `command-takes-a-logged-import-watermark` | The same bugs in moved lines, with the same tests. Each was run, and is caught. |
 | The mutant `leave-stop-by-made-up-members` | It now takes out the check for every certificate, and not only for a stop's. The same test must still catch it by a stop, and does. |
+
 ### The witnesses
 
 A reader who had written none of them read the tests and mutants that the fixes of S7, C5, C7, C8 and W10 have changed. One test had lost its force, and is restored.
@@ -346,6 +348,7 @@ A reader who had written none of them read the diffs of what the checkers of the
 | `TestASecondPoolCannotMakeOurStatusCallHonestOperatorsLiars` and `TestARefreshEndsNoDoubtAboutWhatATakeoverHasDropped` | Only their marks were removed. The second takes any refusal of the refresh, and a test of the coordinator names the right one |
 | `TestAnAdmissionOnARivalBranchIsShownAndCancelled` | Stricter: it takes fewer refusals |
 | Two tests of `logwriter` make the guardian's word by `DraftGone` | As strict. The stale word is still refused for the log's last mandate, before its time is looked at. One gained a refusal |
+
 ### The statuses, and the race detector
 
 A reader who had written none of them read the changes to tests in `dadced36`, `7eb34dd1` and `0214fd06`, and to `make race` in `158c5c8c` and `f11706c5`. Nothing had to be restored.
@@ -385,6 +388,7 @@ A reader who had written none of them read the changes to tests in `97811f37`, `
 | Stops that tests order by hand are signed by their owner | As strict. Without that they would be refused before the case begins. The thieves' stops are still unsigned |
 | `FuzzFrames` waits for the pool's goroutine | Stricter: a panic there now falls on its input |
 | The repros of S28, L20 and C8 | Only their marks were removed |
+
 ### The gate's rule for unseen entries
 
 A reader who had written none of `26e918c0` went through its changed tests.
@@ -404,6 +408,7 @@ That reader then changed these. Their check is in the last part.
 | The mutant `command-takes-a-returned-generation-for-new` has a test whose members say nothing of their shares' age | The fix of [S32](../bugs/S32.md) is a second guard |
 | The mutant `command-reshares-past-lost-witnesses` follows its line | The same bug |
 | `TestWitnessesThatHaveMissedATakeoverLetNoSecondCommitteeIn` has its set-up in a helper, and no mark | It passes ([S31](../bugs/S31.md)) |
+
 ### The fallback, the sums and a proposal's turns
 
 Checked by a reader who wrote none of these changes.
@@ -571,6 +576,7 @@ Checked by a reader who wrote none of them.
 | `TestDrawnVerdictsAgreeWithTheChain` was reshaped after failures, before it landed | Looser than its first form. With the droughts of W63 taken out, 3 of 59 runs fail (seeds 30, 37 and 54), so its usual two seeds would not notice. With only the problem `nothing_signed` taken out, none of 30 does. It passes a member that says `handover_open`, whatever else is wrong, and any warning at one glance counts. One failed status excuses the pool for that span. It never draws two episodes of faults at once |
 
 The same reader then changed two judges, for [J9](../bugs/J9.md) and [J10](../bugs/J10.md). Those changes need another reader.
+
 ### The tests that the passing on of handovers and C15 changed
 
 Read by somebody who wrote none of them.
@@ -598,6 +604,6 @@ Checked by a reader who wrote none of them, by reading unless a run is named. Ev
 | The histories take a limit from `SetSigningLimit` for the member's own (J9) | As strict. Only the judge of a handover calls that, and a certificate's limit comes another way. The two histories are kept as a test |
 | The verdicts' judge passes "can sign" of a silent validator whose members have voted for others ([J10](../bugs/J10.md)) | **Looser.** One key that was stopped, and called able to sign, passed in any run if the pool named its missed votes. It now takes late nodes during that silence, as seed 109 had, so it is looser only there. Seeds 1, 2 and 109 pass. Nobody else has checked that narrowing |
 | The views' "handover with no certificate", and the other tests of half a handover, lose the frames that pass one on | As strict. That is one more fault, and the timing and the assertions are the same. `TestAThiefOfTheHotKeyGetsNothing...` so says nothing of a thief beside members that pass handovers on |
-| The audit of a virtual run also takes certificates from the members' vaults (`f0896f9f`) | **Looser**: a generation that the pool has not recorded no longer fails the audit. Each certificate is verified, and the rules on slashing are the same |
+| The audit of a virtual run takes certificates from the members' vaults only after a command has failed (`1df8fc5c`) | Stricter than `f0896f9f`. **Still looser than `c06a5065`** in such a run: one failed command excuses every generation that the pool has not recorded. Each certificate is verified, and the rules on slashing are the same |
 | `TestValidatorsThatHaveLeftDoNotSwellTheVaultWithoutBound` accepts one refusal by its text | As strict on the bound. A member that refused at once would pass it, but not the new test beside it, which requires six seats |
 | The mutants `no-later-watermark` and `stored-limit-rises` start at later seeds | As strict: the same bugs and broken promises |
