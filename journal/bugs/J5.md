@@ -34,6 +34,9 @@ The first two had passed at `dda54b49` with the room of 13 cores. So the tests n
 At `497fee72`, with a load average of up to 235 on 32 cores, `make scenarios` failed six tests. `TestKillsAtEveryStepOfADKG` took the witnesses' calls to each other for the pool's turns, and is mended.
 The others passed one run each, unchanged, under a lighter load: the mending beside liars, the rolling upgrade, `TestADKGOnSeveralMachines`, the pool's walk-through and far-and-late.yaml.
 
+At `f5f5700a`, with a load average of up to 218, `make scenarios` failed six tests again: the mending beside liars, the rolling upgrade, both replacements, the pool's walk-through, which ran out of its 8 minutes, and the kills of the pool in a DKG.
+In the last, a resharing's steps outlasted its epochs of 2 s in each attempt. [M90](M90.md) was a cause in one replacement, and is fixed. With that fix and a load of some 20, the mending, the upgrade and both replacements passed one run each, unchanged.
+
 At `24c0c96c` the mutant `leave-history-from-the-log` once failed a history in another way than it should, and the output was not kept. Over 1,500 further histories with it did not repeat that. `mutants/run.sh` now prints such a failure.
 
 `make race` crashed inside Go's race detector in two runs of two, once the key manager had more tests in virtual time. Go 1.26 runs the due timers of one bubble in a single context of the detector, from several processors at once.
