@@ -575,7 +575,7 @@ Checked by a reader who wrote none of them.
 | J3's test, and `TestTheGateWeighsTheEvidenceForManyKeysAtOnce` (M47) | By reading, as strict, and stricter. J3's test covers one function. The histories themselves fail without S1's or S8's fix: see [J9](../bugs/J9.md) |
 | `TestDrawnVerdictsAgreeWithTheChain` was reshaped after failures, before it landed | Looser than its first form. With the droughts of W63 taken out, 3 of 59 runs fail (seeds 30, 37 and 54), so its usual two seeds would not notice. With only the problem `nothing_signed` taken out, none of 30 does. It passes a member that says `handover_open`, whatever else is wrong, and any warning at one glance counts. One failed status excuses the pool for that span. It never draws two episodes of faults at once |
 
-The same reader then changed two judges, for [J9](../bugs/J9.md) and [J10](../bugs/J10.md). Those changes need another reader.
+The same reader then changed two judges, for [J9](../bugs/J9.md) and [J10](../bugs/J10.md). [Another has checked those](#the-changes-that-came-of-the-attacks).
 
 ### The tests that the passing on of handovers and C15 changed
 
@@ -588,8 +588,6 @@ Read by somebody who wrote none of them.
 | The audit in virtual time takes sharings from the members' vaults (`f0896f9f`) | Looser: in every run, it no longer found a resharing that a successful command had failed to record. Now it takes them only after a command has failed. It holds them to the same rules as the pool's |
 | `TestValidatorsThatHaveLeftDoNotSwellTheVaultWithoutBound` accepts one refusal (`a162f419`) | As strict. The keys, the timing and the bound are the same, and it fails without the refusal. Alone it would pass if every seat were refused, which the test after it rules out |
 | The mutants `no-later-watermark` and `stored-limit-rises` begin at later seeds | As strict: the planted bug and the judge are the same |
-The same reader then changed two judges, for [J9](../bugs/J9.md) and [J10](../bugs/J10.md). [Another has checked those](#the-changes-that-came-of-the-attacks).
-
 ### The changes that came of the attacks
 
 Checked by a reader who wrote none of them, by reading unless a run is named. Every test function of `c06a5065` is still there under its name, and no scenario file has changed.
