@@ -588,6 +588,7 @@ Read by somebody who wrote none of them.
 | The audit in virtual time takes sharings from the members' vaults (`f0896f9f`) | Looser: in every run, it no longer found a resharing that a successful command had failed to record. Now it takes them only after a command has failed. It holds them to the same rules as the pool's |
 | `TestValidatorsThatHaveLeftDoNotSwellTheVaultWithoutBound` accepts one refusal (`a162f419`) | As strict. The keys, the timing and the bound are the same, and it fails without the refusal. Alone it would pass if every seat were refused, which the test after it rules out |
 | The mutants `no-later-watermark` and `stored-limit-rises` begin at later seeds | As strict: the planted bug and the judge are the same |
+
 ### The changes that came of the attacks
 
 Checked by a reader who wrote none of them, by reading unless a run is named. Every test function of `c06a5065` is still there under its name, and no scenario file has changed.
