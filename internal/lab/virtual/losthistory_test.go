@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -85,6 +86,44 @@ func TestNothingIsSignedUnderAHistoryThatATakeoverHasDropped(t *testing.T) {
 		older.Do(applyDropped)
 		_, _ = older.Try(refreshAll) // a refusal would do
 		n.RunTo(n.Now() + 12)
+		if votes := votesOfTheImport(n); len(votes) > 0 && votes[0].Target.Epoch < history.Target {
+			n.T.Errorf("the committee votes in epoch %d, and the history ends in %d", votes[0].Target.Epoch, history.Target-1)
+		}
+	})
+}
+
+// The same, but the members go back first, and are waiting for that import when the takeover drops it.
+func TestRunningMembersKeepAHistoryThatATakeoverDrops(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "S91", `the committee votes in epoch \d+, and the history ends in`)
+	virtual.Run(t, oneImport(), func(n *virtual.Network) {
+		n.RunTo(0.7)
+		secret := keyOnTheChain(n)
+		history := duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 40}
+		var kept uint64
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			defer func() { kept = p.State().Height }()
+			return importWith(secret, duty.Watermark{})(ctx, p)
+		})
+		n.RunTo(1.7)
+		older := n.Pool.Copy()
+		var backups []virtual.Backup
+		for _, o := range n.Operators() {
+			backups = append(backups, o.BackUp())
+		}
+		n.Pool.Do(importWith(secret, history))
+		killAll(n, 1, 2, 3, 4)
+		for i, o := range n.Operators() {
+			o.RestoreAll(backups[i])
+		}
+		startAll(n, 1, 2, 3, 4)
+		n.RunTo(n.Now() + 4)
+		older.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			confirm := func([]poollog.Decided) error { return nil }
+			_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{Keep: &kept, Cost: vault.Light, Confirm: confirm})
+			return nil, err
+		})
+		n.RunTo(n.Now() + 24)
 		if votes := votesOfTheImport(n); len(votes) > 0 && votes[0].Target.Epoch < history.Target {
 			n.T.Errorf("the committee votes in epoch %d, and the history ends in %d", votes[0].Target.Epoch, history.Target-1)
 		}

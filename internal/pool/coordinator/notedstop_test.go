@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -33,6 +34,43 @@ func TestAStopThatANotedTakeoverHasClosedIsNotCarriedOut(t *testing.T) {
 			w.Fatal("the shares are erased")
 		}
 		w.stillSigns(c)
+		w.refused("the guardian has signed a takeover", err)
+	})
+}
+
+// The same, but the witnesses had logged the stop's sharing, and nobody had handed over.
+func TestALoggedStopThatANotedTakeoverHasDroppedIsNotCarriedOut(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		w.ok(w.pool.SetWitnesses(w.Context(), four))
+		keys := oneKey()
+		w.done(w.importTo(keys, four...))
+		w.pass(3)
+		w.clearDoppelgangerChecks()
+		c := w.certificateOf(keys[0].Secret.PublicKey())
+		w.orderStop(keys[0].Secret)
+		old := w.store()
+		w.killEach(farFour...)
+		w.cutAt(keyapi.Handover.Name, nil, func() { must(w.pool.Resume(w.Context())) })
+		if !w.theValidator().Stopped() {
+			w.Fatal("the stop's sharing is not in the log")
+		}
+		w.swapOperators(four, farFour)
+		w.reopenWithNotes(old)
+		w.takeOver(coordinator.TakeoverOptions{Witnesses: farFour})
+		if w.theValidator().Stopping() || w.theValidator().Stopped() {
+			w.Fatal("the takeover has left the stop open")
+		}
+
+		w.swapOperators(farFour, four)
+		w.reopenWithNotes(old)
+		_, err := w.pool.Resume(w.Context())
+		w.pass(2)
+		w.eraseOldShares()
+		for _, m := range four {
+			if !w.nodes[m].stored().Validators[c.PublicKey].Held() {
+				w.Fatalf("operator %d has erased its share", m)
+			}
+		}
 		w.refused("the guardian has signed a takeover", err)
 	})
 }

@@ -46,9 +46,9 @@ func (p *Pool) mayHaveComeBack() map[generationName]bool {
 }
 
 // refuseDoubtedDealings fails each job that would deal a move which lacks evidence, and is not risked.
-// A stop needs no evidence, since it deals nothing. But a takeover that the log lacks has closed it too.
+// A stop needs no evidence, since it deals nothing. But a takeover that the log lacks has ended it, logged or not.
 func (r *runner) refuseDoubtedDealings(jobs []*job) {
-	jobs = filter(jobs, func(j *job) bool { return j.err == nil && r.hasMove(j) })
+	jobs = filter(jobs, func(j *job) bool { return j.err == nil && (r.hasMove(j) || j.stops) })
 	if len(jobs) == 0 {
 		return
 	}
