@@ -16,6 +16,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
+// Tries every length and phase. Off, since that takes eight minutes of a large machine. Turn it on, by `make absences`,
+// after changing recovery. The figures are in journal/evidence/short-absences.md.
 var everyAbsence = flag.Bool("every-absence", false, "sweep the lengths and phases of short absences")
 
 // The signals that take an operator away, as the keys of a scenario's event.

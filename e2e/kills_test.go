@@ -23,6 +23,8 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
+// Kills every kind of party: 172 kills in journal/evidence/key-faults.md. Off, since that takes minutes. Turn it on, by
+// `make key-faults`, after changing a DKG or a resharing.
 var everyVictim = flag.Bool("every-victim", false,
 	"also kill the operator that leaves, the one that joins, and all at once")
 

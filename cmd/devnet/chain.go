@@ -37,6 +37,8 @@ func chainCommand() *cobra.Command {
 	cmd.Flags().IntVar(&open.ActivationEpochs, "activation-epochs", chain.Lookahead, "without DIR: how long a new validator is pending")
 	cmd.Flags().IntVar(&open.WithdrawalEpochs, "withdrawal-epochs", chain.WithdrawalEpochs,
 		"without DIR: how long a validator that has exited waits for its stake; a slashed one waits 32 times as long")
+	// Exercises every kind of duty. Off, since a first trial needs only attestations and blocks. Turn it on to try the
+	// others. Its gain was not measured: journal/decisions/judging-every-duty.md.
 	cmd.Flags().BoolVar(&open.AllDuties, "all-duties", false, "without DIR: also aggregation, a sync committee, a builder and blobs")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 1 {
@@ -63,6 +65,8 @@ func depositCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	client := chainFlag(cmd)
+	// Saves a script from polling. Off, since activation takes epochs. Turn it on if the next step needs active
+	// validators. Its gain was not measured, and it has no journal entry.
 	wait := cmd.Flags().Bool("wait", false, "return only when they are active")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var made []duty.ValidatorIndex
@@ -120,6 +124,8 @@ func elsewhereCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	client := chainFlag(cmd)
+	// Ends the other client's signing. Off, since the command is otherwise there to start it. Turn it on to rehearse an
+	// import. Its gain was not measured, and it has no journal entry.
 	stop := cmd.Flags().Bool("stop", false, "that client stops: this epoch is its last")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var key tbls.PublicKey
@@ -141,6 +147,8 @@ func departCommand() *cobra.Command {
 	var departure chain.Departure
 	cmd.Flags().TextVar(&departure.Caller, "from", duty.Address{}, "the `ADDRESS` that sends the request")
 	cmd.Flags().TextVar(&departure.Target, "into", tbls.PublicKey{}, "consolidate it into the validator with this `KEY`")
+	// Shows how operators treat a slashed validator. Off, since most validators leave by an exit. Turn it on to
+	// rehearse that case. Its gain was not measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&departure.Slashed, "slashed", false, "a block proves an offence by some other client")
 	cmd.MarkFlagsOneRequired("from", "slashed")
 	cmd.MarkFlagsMutuallyExclusive("from", "slashed")
@@ -160,6 +168,8 @@ func validatorsCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	client := chainFlag(cmd)
+	// Gives a program the result. Off, since a person reads text more easily. Turn it on in scripts. Its gain was not
+	// measured, and it has no journal entry.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	wait := cmd.Flags().Duration("wait", 0, "first wait up to this long for each active validator to land a new attestation; exit 1 if one does not")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -90,6 +90,8 @@ func runCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	readJob := jobFlags(cmd, "dkg")
+	// Shows the run as a pool sees it. Off, since the watching takes CPU from the run. Turn it on for a demonstration.
+	// Its gain was not measured: journal/decisions/pool-watch.md.
 	serve := cmd.Flags().Bool("serve", false, "also serve the pool's live page, and print its address and its verdicts")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		job, err := readJob(args[0])
@@ -118,6 +120,9 @@ func jobFlags(cmd *cobra.Command, defaultKeys string) func(scenarioFile string) 
 	seed := cmd.Flags().Uint64("seed", 0, "draw committees and faults from this seed, not the scenario's")
 	keys := cmd.Flags().String("keys", defaultKeys,
 		"who makes the keys: dkg (the operators together), or dealer (one program, which is quicker)")
+	// Keeps the recording out of a run's CPU and times. Off, since the audit then cannot see an unsafe partial that
+	// made no signature. Turn it on only for timed runs, as in journal/evidence/cost-of-the-fixes.md. Its gain was not
+	// measured.
 	noPartials := cmd.Flags().Bool("no-partials", false, "do not record partials, for a timed run")
 	dialects := cmd.Flags().StringSlice("dialects", nil,
 		"the beacon nodes speak these dialects, not the scenario's: "+

@@ -44,6 +44,8 @@ func soakCommand() *cobra.Command {
 	flags.IntVar(&s.cores, "cores", runtime.GOMAXPROCS(0), "how many cores to use")
 	flags.IntVar(&s.failures, "failures", 1, "stop after this many seeds have failed")
 	flags.StringVar(&s.check, "check", "", fmt.Sprint("heed only one of ", sim.Checks))
+	// Shows how a seed fails. Off, since it prints much, and runs only one. Turn it on for a seed that has failed. Its
+	// gain was not measured: journal/evidence/simulation.md.
 	flags.BoolVar(&s.trace, "trace", false, "run only the first seed, and print all that happens in it")
 	for _, other := range []string{"from", "seeds", "for", "trace"} {
 		cmd.MarkFlagsMutuallyExclusive("first", other)

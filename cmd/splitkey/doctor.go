@@ -22,6 +22,8 @@ func doctorCommand(o *options) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	asJSON := cli.JSONFlag(cmd)
+	// Saves the wait for a block. Off, since only that check finds a proxy that holds events back. Turn it on for a
+	// repeat, if nothing has changed in front of the node. Its gain was not measured: journal/decisions/late-events.md.
 	quick := cmd.Flags().Bool("quick", false, "do not wait for a block, which the check of the event streams needs")
 	settingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -35,6 +35,8 @@ If join is interrupted, run it again.`,
 	}
 	var wanted manifest.OperatorRecord
 	newOperatorFlags(cmd, &wanted)
+	// Leaves the running to a service. Off, so that one command brings a newcomer's operator up. Turn it on under
+	// systemd or in a container. Its gain was not measured: journal/decisions/invitations.md.
 	noRun := cmd.Flags().Bool("no-run", false, "end after joining, so that a service can run the operator")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		link, err := invitation.ParseLink(args[0])

@@ -38,6 +38,9 @@ So the command asks first if the history reaches into the future, or if no beaco
 is.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 	}
+	// Lets a script run this. Off, since a history from the future stops its validators until then, and cannot be
+	// undone. Turn it on once you have checked the file's slots and epochs. Its gain was not measured, and it has no
+	// journal entry.
 	yes := cmd.Flags().Bool("yes", false, "do not compare the history with the present, and do not ask")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		record, err := o.operatorsRecord()
@@ -116,6 +119,9 @@ each validator is taken to have signed all that it could up to this moment, or w
 It covers nothing later: stop the committee, not only this operator, before another client takes over.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 	}
+	// Exports with no beacon node. Off, since the disk lacks what the committee signed without this member, so the next
+	// client could be slashed. Turn it on only if no node answers. Its gain was not measured:
+	// journal/decisions/exporting-history.md.
 	diskOnly := cmd.Flags().Bool("disk-only", false,
 		"write only what the disk says, with no beacon node; that can be too little")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -34,9 +34,13 @@ func statusCommand(o *options) *cobra.Command {
 The exit code is 1 if the operator does not answer, or if any of its validators cannot sign.`,
 		Args: cobra.NoArgs,
 	}
+	// Says whether an absence would cost a duty. Off, since its exit code then means that, and not health. Turn it on
+	// before planned work. Its gain was not measured: journal/decisions/own-faults.md.
 	canStop := cmd.Flags().Bool("can-stop", false,
 		"say whether the operator can be stopped now; exit 1 if it should wait")
 	absence := cmd.Flags().Duration("for", time.Minute, "with --can-stop, how long the operator would be away")
+	// Spares the restarts that a check of readiness would cause while a beacon node is down. Off, since it hides every
+	// other fault. Turn it on in a container's health check. Its gain was not measured: journal/decisions/release.md.
 	alive := cmd.Flags().Bool("alive", false, "print nothing, and exit 1 only if the operator needs a restart")
 	asJSON := cli.JSONFlag(cmd)
 	slot := cmd.Flags().String("slot", "", "show the timelines of this slot's duties")

@@ -87,6 +87,8 @@ func InParallel(cmd *cobra.Command, step string, workers, count int, do func(i i
 }
 
 // JSONFlag adds --json to a command.
+// It gives a program the result. Off, since a person reads text more easily. Turn it on in scripts. Its gain was not
+// measured, and it has no journal entry.
 func JSONFlag(cmd *cobra.Command) *bool { return cmd.Flags().Bool("json", false, "print JSON") }
 
 // Show prints a result for a program or for a person.

@@ -17,6 +17,8 @@ import (
 // validatorArgs adds --all to a command whose arguments are validators' public keys.
 // The returned list is filled when the arguments are parsed, and is empty with --all.
 func validatorArgs(cmd *cobra.Command) *[]tbls.PublicKey {
+	// Saves listing every key. Off, so that a forgotten argument does not act on the whole pool. Turn it on when you
+	// mean every validator. Its gain was not measured, and it has no journal entry.
 	all, keys := cmd.Flags().Bool("all", false, "all of the pool's validators"), new([]tbls.PublicKey)
 	cmd.Args = func(_ *cobra.Command, args []string) error {
 		if *all == (len(args) > 0) {

@@ -38,6 +38,9 @@ The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 	counts := cmd.Flags().IntSlice("validators", nil, "how many validators; or a number for each size")
 	sizes := cmd.Flags().IntSlice("size", []int{4}, "the size of their committees: 4, 7, 10 or 13")
 	ether := cmd.Flags().Uint16("amount", deposit.EtherToActivate, "each deposit, in ETH")
+	// Lets one validator stake up to 2048 ETH, and so needs fewer seats. Off, since the chain has no way back to type
+	// 0x01, and pays nothing out by itself below 2048 ETH. Turn it on for stakes of over 32 ETH. Its gain was not
+	// measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&options.Compounding, "compounding", false,
 		"withdrawal credentials of type 0x02, which stake up to 2048 ETH, and not 0x01")
 	cmd.Flags().Var(addressFlag{&options.Withdrawal}, "withdrawal-address",

@@ -91,6 +91,8 @@ func cancelCommand(o *poolOptions) *cobra.Command {
 "pool status" lists them with their ids.
 This takes the guardian, but no vote and no hot key. It succeeds once enough witnesses hold the cancellation.`,
 	}
+	// Cancels without ids. Off, since it cancels your own mandates too. Turn it on if a thief has the guardian. Its
+	// gain was not measured: journal/decisions/pool-log.md.
 	all := cmd.Flags().Bool("all", false, "every mandate that waits")
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, ids []string) error {
@@ -136,6 +138,8 @@ Until the epoch after the takeover, a member that restarts needs 2f+1 other memb
 	keep := cmd.Flags().Uint64("keep", 0, "the `NUMBER` of the last entry to keep (default: all that this folder has)")
 	names := cmd.Flags().StringSlice("witnesses", nil,
 		"the new witnesses (default: as many as possible of the `OPERATORS` that answer)")
+	// Lets a script run this. Off, since a takeover drops entries, and a person should see which. Turn it on once you
+	// have seen what it would drop. Its gain was not measured: journal/decisions/dropped-entries.md.
 	yes := cmd.Flags().Bool("yes", false, "do not ask")
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

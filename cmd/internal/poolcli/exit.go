@@ -57,6 +57,8 @@ func exitFlags(cmd *cobra.Command) *exitOptions {
 	options := new(exitOptions)
 	cmd.Flags().StringVar(&options.save, "save", "",
 		"send no exit, and write them to this new `FILE` for pool broadcast")
+	// Lets a script run this. Off, since an exit cannot be undone. Turn it on once somebody has checked the list of
+	// validators. Its gain was not measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&options.yes, "yes", false, "do not ask before sending exits")
 	return options
 }
@@ -168,6 +170,8 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 		Short: "Send saved exits; it needs a beacon node, and no key or operator",
 		Args:  cli.WithUsage(cobra.ExactArgs(1)),
 	}
+	// Lets a script run this. Off, since an exit cannot be undone. Turn it on once somebody has checked the file. Its
+	// gain was not measured, and it has no journal entry.
 	yes := cmd.Flags().Bool("yes", false, "do not ask before sending")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		data, err := os.ReadFile(args[0])

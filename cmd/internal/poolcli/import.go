@@ -36,6 +36,9 @@ client runs the key.`,
 		"a private `FILE` with the keystores' password (default: ask)")
 	history := cmd.Flags().String("history", "",
 		"the `FILE` with all that the keys have signed, in the format of EIP-3076")
+	// Imports keys that have no EIP-3076 file. Off, since nothing then keeps them from conflicting with an earlier
+	// signature that is ahead of the chain. Turn it on only if they never signed, or the file is lost. Its gain was not
+	// measured, and it has no journal entry.
 	noHistory := cmd.Flags().Bool("no-history", false, "the keys have never signed, or their history is lost")
 	first := cmd.Flags().Uint64("first-epoch", 0,
 		"the first epoch in which they may sign (default: as soon as the doppelganger check has passed)")

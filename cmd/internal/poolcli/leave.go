@@ -42,6 +42,8 @@ This pool cannot take a stopped key back.`,
 	passwordFile := cmd.Flags().String("keystore-password-file", "",
 		"a private `FILE` with the keystores' password (default: ask)")
 	export := cmd.Flags().String("export", "", "the `FILE` for the history; an earlier stop's is added to")
+	// Lets a script run this. Off, since the validators sign nothing until another client takes them. Turn it on once
+	// that client is ready. Its gain was not measured: journal/decisions/leaving.md.
 	yes := cmd.Flags().Bool("yes", false, "do not ask")
 	cli.RequireFlags(cmd, "export")
 	o.mandateFlags(cmd)
@@ -164,6 +166,9 @@ All of the pool's beacon nodes must agree, and so must those of f+1 members. Nam
 		Example: "  splitkey pool free --all --beacon http://localhost:5052 --beacon https://spare.example",
 	}
 	keys := validatorArgs(cmd)
+	// Frees validators with only one beacon node. Off, since one wrong node that the members share could have live
+	// shares erased. Turn it on if they use other nodes, or you have looked the keys up elsewhere. Its gain was not
+	// measured: journal/decisions/leaving.md.
 	oneNode := cmd.Flags().Bool("one-node", false,
 		"go by one beacon node, since the members do not use that node, or you have looked the keys up elsewhere")
 	o.mandateFlags(cmd)

@@ -117,7 +117,13 @@ A resharing without that proof is refused.`,
 	}
 	o.guardianFlags(cmd)
 	cli.RequireFlags(cmd, "guardian")
+	// Lets a script run this. Off, since the guardian must read what it signs: a thief of the hot key can write the
+	// draft. Turn it on only for a draft that you have read. Its gain was not measured:
+	// journal/decisions/pool-commands.md.
 	yes := cmd.Flags().Bool("yes", false, "do not ask before signing")
+	// Signs a resharing that v0.1.0 drafted. Off, since a thief could hide in such a file that a key moves to its
+	// operators. Turn it on only after comparing every committee with your own notes. Its gain was not measured:
+	// journal/bugs/T2.md.
 	trusts := cmd.Flags().Bool("unproved", false,
 		"sign a resharing whose file hides who is new; first compare every committee with your own notes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -202,6 +208,9 @@ With --dropped, the guardian signs again the moves of the dropped sharings, and 
 Run that until it succeeds: a dropped admission waits for the delay again.`,
 		Args: cli.WithUsage(cobra.MaximumNArgs(1)),
 	}
+	// Brings back validators that a takeover has stopped. Off, since a takeover may have been meant to drop those
+	// entries. Turn it on when a command asks for it, after a takeover. Its gain was not measured:
+	// journal/decisions/dropped-entries.md.
 	dropped := cmd.Flags().Bool("dropped", false, "bring back the sharings, retirements, bars and labels that a takeover has dropped")
 	exits := exitFlags(cmd)
 	o.resharingFlags(cmd)

@@ -15,6 +15,9 @@ import (
 )
 
 func mendFlag(cmd *cobra.Command) *bool {
+	// Replaces dead members and cheats with no guardian: in one run, a dead operator in 357 committees. Off, since it
+	// keeps the hot key in a process that runs unattended. Turn it on once the guardian has signed a standing rule,
+	// with spares that you trust. See journal/decisions/standing-rule.md.
 	return cmd.Flags().Bool("mend", false,
 		"carry out the standing rule (see pool rule). This takes the folder's password, and uses the pool's hot key")
 }

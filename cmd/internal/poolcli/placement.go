@@ -192,6 +192,8 @@ A bar, and lifting it, each take a mandate and no delay. A proved cheat is barre
 		Example: "  splitkey pool bar dave --guardian /media/usb/guardian.vault",
 		Args:    cli.WithUsage(cobra.MinimumNArgs(1)),
 	}
+	// Lets barred operators gain seats again. Off, since it also sets aside the evidence against them. Turn it on once
+	// their fault is mended. Its gain was not measured: journal/decisions/placement-by-the-pool.md.
 	lift := cmd.Flags().Bool("lift", false, "let them gain seats again, and set aside any evidence against them")
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
@@ -244,6 +246,8 @@ A validator with a silent member, or with a change under way, is passed over.` +
 		Example: "  splitkey pool rebalance --dry-run\n  splitkey pool rebalance --guardian /media/usb/guardian.vault",
 		Args:    cobra.NoArgs,
 	}
+	// Shows the result before any share moves. Off, since it then rebalances nothing. Turn it on before a large
+	// rebalancing. Its gain was not measured: journal/decisions/placement-by-the-pool.md.
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the loads that would result, and change nothing")
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -22,12 +22,22 @@ func policyFlags(cmd *cobra.Command, policy *manifest.Policy) {
 	flags.Var(addressFlag{&policy.FeeRecipient}, "fee-recipient", "the account that gets the fees of blocks")
 	flags.StringVar(&policy.Graffiti, "graffiti", "",
 		"the graffiti of blocks; if it is empty, each operator's own counts")
+	// Earns builders' bids. Off, since the members cannot see whom a builder's block pays, and depend on its relay.
+	// Turn it on if their nodes have relays that you trust. No real builder was run, so its gain was not measured:
+	// journal/decisions/duties.md and journal/decisions/fees.md.
 	flags.BoolVar(&policy.Builder, "builder", false, "take builders' blocks, and from Gloas on their bids")
+	// Brings bids that the nodes do not hear by themselves. Off, since which builders to trust is the pool's choice.
+	// Set it from Gloas on, if you have such builders. Its gain was not measured: journal/decisions/fees.md.
 	flags.StringVar((*string)(&policy.Builders), "builder-urls", "",
 		"with --builder, the builders to ask for bids from Gloas on, with spaces between them; "+
 			"write https://0xKEY@host to count a builder's payments that the chain does not enforce")
+	// Keeps cheap slots for self-built blocks. Off, since it gives up the bids below it. Set it if building your own
+	// blocks is worth that much to you. Its gain was not measured: journal/decisions/fees.md.
 	flags.Uint64Var(&policy.MinBidGwei, "min-bid-gwei", 0,
 		"with --builder, the least bid to take from Gloas on; if no bid reaches it, the block is self-built")
+	// Lets bids rise; by how much was not measured. Off, since blocks come as much later, and some are lost: with f
+	// members dead and round trips of 200 ms, none of 528 at 1 s, and 3 at 1.5 s. Set it for near committees, if bids
+	// rise by more than the missed blocks cost. See journal/decisions/fees.md.
 	flags.DurationVar(&policy.BlockDelay, "block-delay", 0,
 		"how long into its slot the members wait before they ask for a block; bids rise, and more blocks are missed")
 	flags.Uint64Var(&policy.GasLimit, "gas-limit", 0, "the gas limit to ask builders for; 0 for the usual one")
@@ -79,6 +89,8 @@ What is not given then follows the pool again. With no flag, show the policy.`,
 	from := cmd.Flags().Uint64("from-epoch", 0,
 		"the first epoch of the new policy (default: two or three epochs ahead; "+
 			"a day ahead if the guardian is offline)")
+	// Has one policy govern these validators again. Off, since it drops their own, with its fee recipient. Turn it on
+	// when they no longer need one. Its gain was not measured, and it has no journal entry.
 	followPool := cmd.Flags().Bool("follow-pool", false,
 		"have these validators follow the pool's policy in everything")
 	o.mandateFlags(cmd)
@@ -175,6 +187,8 @@ present epoch, and the validators attest from the next. A member whose store is 
 ` + aboutVouching,
 		Args: cobra.NoArgs,
 	}
+	// Lets a script run this. Off, since a vouch for an old disk can get validators slashed. Turn it on only once every
+	// operator has said that it restored nothing. Its gain was not measured: journal/decisions/lowest-source.md.
 	yes := cmd.Flags().Bool("yes", false, "do not ask")
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

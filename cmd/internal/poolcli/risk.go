@@ -18,6 +18,9 @@ import (
 
 // riskFlag is for a command that the gate may refuse for want of evidence.
 func (o *poolOptions) riskFlag(cmd *cobra.Command) {
+	// Goes on where the evidence about a key is lost for good. Off, since a wrong key in the file gets slashed. Set it
+	// only for keys whose other members you know to be gone. Its gain was not measured:
+	// journal/decisions/takeover-gate.md.
 	cmd.Flags().StringVar(&o.riskFile, "risk-slashing", "",
 		"a `FILE` of validators' keys that you know to have no other members, although the log leaves that open; "+
 			"each of which that is wrong gets SLASHED")

@@ -43,6 +43,8 @@ func serveCommand(o *poolOptions) *cobra.Command {
 	var s serveOptions
 	cmd.Flags().StringVar(&s.listen, "listen", "127.0.0.1:9190",
 		"the `ADDRESS` to serve on; any but a loopback address needs --token-file")
+	// Keeps strangers from the page. Off, since the page is served on loopback by default. Set it for any other
+	// address. Its gain was not measured, and it has no journal entry.
 	cmd.Flags().StringVar(&s.tokenFile, "token-file", "", "a `FILE` with a secret that every request must give")
 	cmd.Flags().StringVar(&s.history, "history", "",
 		"the `FILE` that keeps the last 30 days (default: "+historyFile+" in the pool's folder)")

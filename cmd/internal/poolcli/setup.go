@@ -47,6 +47,8 @@ If setup is interrupted, run it again. It goes on where it stopped.`,
 	o.guardianFlags(cmd)
 	s.desk.flags(cmd, setupCommittee)
 	cmd.Flags().IntVar(&s.validators, "validators", 0, "how many validators to create")
+	// Lets a script run this. Off, since whoever has the link can come, and only a person can compare their codes. Turn
+	// it on only if nobody else can have seen the link. Its gain was not measured: journal/decisions/invitations.md.
 	cmd.Flags().BoolVar(&s.yes, "yes", false, "do not ask whether the operators that came are the right ones")
 	cmd.RunE = func(*cobra.Command, []string) error { return s.run() }
 	return cmd

@@ -26,7 +26,11 @@ func statusCommand(o *poolOptions) *cobra.Command {
 			"It fails if any validator cannot sign, or cannot be shown to.",
 		Args: cobra.NoArgs,
 	}
+	// Gives a program every validator. Off, since a person wants the summary. Turn it on in scripts. Its gain was not
+	// measured, and it has no journal entry.
 	asJSON := cmd.Flags().Bool("json", false, "print every validator, as JSON")
+	// Shows loads and the worst correlated failure with no network. Off, since it asks nobody, and so says nothing of
+	// health. Turn it on to judge a placement. Its gain was not measured: journal/decisions/placement-by-the-pool.md.
 	load := cmd.Flags().Bool("load", false,
 		"ask nobody, and print the load on each operator and the worst correlated failure")
 	cmd.MarkFlagsMutuallyExclusive("json", "load")

@@ -18,6 +18,9 @@ var errNoStoreURL = errors.New("a store must be a URL such as postgres://USER@HO
 	"leave it out to use the folder's pool.db")
 
 func (o *poolOptions) readOnlyFlag(cmd *cobra.Command) {
+	// Reads with no password, and beside a command that holds the lock. Off, since it saves nothing that it learns.
+	// Turn it on for monitoring, and for people who hold no key. Its gain was not measured:
+	// journal/decisions/shared-store.md.
 	cmd.Flags().BoolVar(&o.readOnly, "read-only", false,
 		"use no password, no key and no lock, and save nothing; the folder needs only definition.json")
 }

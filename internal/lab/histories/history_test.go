@@ -20,6 +20,9 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the seed of the first history")
 	histories = flag.Uint64("histories", 3, "how many histories to run")
+	// The next three are off so that a seed draws its usual history, and prints little. Turn on -story to read a
+	// history that passes, and the other two to try takeovers more often and harder, after changing them. Their gain
+	// was not measured: journal/evidence/pool-histories.md.
 	tellAll   = flag.Bool("story", false, "print the story of a history that passes, too")
 	takeovers = flag.Bool("takeovers", false, "give every history a takeover, and not one in eight")
 	earlyMend = flag.Bool("mend-early", false, "run apply --dropped after the takeover, while there are faults")

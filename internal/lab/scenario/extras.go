@@ -6,6 +6,9 @@ import (
 )
 
 // Extras are the keys that ask for more than attestations and plain blocks. All are off by default.
+// Each makes a run check one more kind of duty, or a fork. They are off so that a scenario that does not name them
+// keeps its meaning and its cost; turn on those that yours is about. What they gain was not measured.
+// journal/decisions/duties.md has their cost, and journal/decisions/gloas-in-the-lab.md those of Gloas.
 type Extras struct {
 	Aggregation      bool    `yaml:"aggregation,omitempty"`
 	CommitteeLength  int     `yaml:"committee_length,omitempty"`   // others' validators fill beacon committees up to this

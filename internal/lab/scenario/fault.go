@@ -126,6 +126,9 @@ var Lies = []string{
 }
 
 // Details are the keys that only some actions have. Parse fills in their defaults.
+//
+// Graceful and Move are off, since a plain kill is a crash in place. Turn them on to test a planned stop
+// (journal/decisions/planned-work.md) or a new address (journal/decisions/relays.md). What they gain was not measured.
 type Details struct {
 	Disk       string  `yaml:"disk,omitempty" json:"disk,omitempty"`
 	StaleSlots float64 `yaml:"stale_slots,omitempty" json:"stale_slots,omitempty"`

@@ -12,6 +12,10 @@ import (
 const blobKB = 128
 
 // Scenario is the shape of a run. Its YAML keys are a contract with outside checkers.
+//
+// Its three switches are off, so that a scenario that does not name them keeps its meaning. Turn on EthereumTimes and
+// OwnBlocks to judge votes and blocks as mainnet would (journal/decisions/third-edition.md). Turn on SpareDKGs, which
+// has no journal entry, if liars are to keep their seats until duties begin. What they gain was not measured.
 type Scenario struct {
 	Name           string          `yaml:"name"`
 	Seed           uint64          `yaml:"seed"`

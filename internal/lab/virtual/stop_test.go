@@ -12,6 +12,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
+// Makes all 896 runs of journal/decisions/planned-work.md. Off, since they take nine minutes on five cores. Turn it on,
+// by `make stops`, after changing how a stop picks its moment.
 var everyPhase = flag.Bool("every-phase", false, "stop the committee at every phase of an epoch, as `make stops` does")
 
 // busyChain has an attestation in every slot, and a proposal in every fourth.
