@@ -15,8 +15,8 @@ import (
 )
 
 var (
-	tallyFile    = flag.String("tally", "", "a file with a line for each history; TestHistories adds to it")
-	expected     = flag.Int("expect", 0, "how many histories the tally must have")
+	tallyFile = flag.String("tally", "", "a file with a line for each history; TestHistories adds to it")
+	expected  = flag.Int("expect", 0, "how many histories the tally must have")
 	// Reads the tally of the histories in which validators leave. Off, since the others have other cases. Turn it on
 	// after `make leaving-histories`. Its gain was not measured: journal/evidence/leaving.md.
 	leavingTally = flag.Bool("of-leaving", false, "the tally is that of TestHistoriesOfLeaving")
