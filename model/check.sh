@@ -301,6 +301,7 @@ pool/noted       one_committee          -DSECOND_TAKEOVER_ENDS_IT
 pool/noted       one_committee          -DFOLDER_NOTES_NOTHING
 pool/noted       one_committee          -DSHOWN_IS_IGNORED
 pool/noted       one_committee          -DONLY_A_LATER_ONE_IS_SHOWN
+pool/noted       one_committee          -DONLY_A_DRAFT_IS_HELD
 pool/noted       one_committee          -DNOTHING_REMAINS
 pool/noted       never_stuck            -DONLY_BY_THE_KEPT_ENTRY
 pool/noted       goal_unreached         -DGOAL_TWIN_WITH_AN_IMPORT

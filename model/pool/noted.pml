@@ -6,6 +6,7 @@
  * have never heard of it, and decide whatever they are asked. The guardian may take over a second time, and may admit
  * other operators under the ids of the noted witnesses. Each command hears any of those witnesses, of which one lies.
  * The guardian's key may go back too, and so may the folder with its own note. Another operator may show the takeover.
+ * The folder may have named a new guardian by then. A command may draft a mandate, or carry out one that is open.
  */
 #include "common.h"
 
@@ -24,6 +25,8 @@ bool remains;   /* the folder has outlasted its store, or has been shown the tak
 /* The log that the folder has since. */
 bool restored, takenOverAgain;
 bool lacksKept; /* the entry that the noted takeover keeps */
+bool newGuardian;
+bool keyHeld;   /* a former guardian's branch gets no note, and holds only the keys that it has dealt */
 bool namesakes; /* it gives the witnesses' ids to others, who always answer */
 
 bool one_committee = true; /* No command imports the key again, unless nothing in reach is from after the takeover. */
@@ -31,7 +34,7 @@ bool never_stuck = true;   /* A takeover that was never finished holds nothing u
 
 /* Scratch values, which are 0 between steps. */
 byte answering, heard;
-bool passes;
+bool passes, drafts;
 
 #ifdef FEW_WITNESSES
 #define ENOUGH 2
@@ -59,6 +62,12 @@ bool passes;
 #define noted (guardianNote || folderNote)
 #endif
 
+#ifdef ONLY_A_DRAFT_IS_HELD
+#define held (keyHeld && drafts)
+#else
+#define held keyHeld
+#endif
+
 #ifdef NOTHING_REMAINS
 #define excused false
 #else
@@ -66,7 +75,7 @@ bool passes;
 #endif
 
 /* All that a command can see, in two worlds: no note, and every operator but two answers that it knows of no takeover. */
-#define twinView (!guardianNote && !folderNote && !takenOverAgain && !lacksKept && answering == (only(LIAR) | only(3)))
+#define twinView (!guardianNote && !folderNote && !keyHeld && !takenOverAgain && !lacksKept && answering == (only(LIAR) | only(3)))
 
 inline quorum(set) {
 	if :: set = 7 :: set = 11 :: set = 13 :: set = 14 :: set = ALL fi
@@ -101,13 +110,19 @@ inline restore() {
  * It can check the guardian's signature, and the operator's whole log.
  */
 inline showIt() {
-	require(restored && imported);
+	require(restored && imported && !newGuardian);
 #if defined(ONLY_A_LATER_ONE_IS_SHOWN)
 	folderNote = folderNote || !takenOverAgain;
 #elif !defined(SHOWN_IS_IGNORED)
 	folderNote = true;
 #endif
 	oldNote = oldNote || !guardianNote; /* nor can it tell who they are */
+	remains = true
+}
+
+inline showFormerGuardians() {
+	require(imported && newGuardian);
+	keyHeld = true;
 	remains = true
 }
 
@@ -118,8 +133,9 @@ inline command() {
 	answering = (namesakes -> 0 : answering | only(LIAR)); /* the log does not list them, so nobody calls them */
 	require(honest(answering & know) == 0); /* otherwise the folder learns of the import: dropped.pml */
 	heard = (byID -> (namesakes -> ALL : answering) : (identified -> answering : 0));
-	passes = !noted || size(heard) >= ENOUGH;
-	check(never_stuck, passes || answering != ALL || oldNote && lacksKept);
+	if :: drafts = true :: skip fi;
+	passes = !held && (!noted || size(heard) >= ENOUGH);
+	check(never_stuck, passes || imported || answering != ALL || oldNote && lacksKept);
 #ifdef GOAL_TWIN_WITH_AN_IMPORT
 	goal(twinView && imported);
 #endif
@@ -137,12 +153,14 @@ active proctype steps() {
 		:: finishAndImport()
 		:: restore()
 		:: showIt()
+		:: showFormerGuardians()
+		:: restored -> newGuardian = true
 		:: guardianNote = false
 		:: restored -> takenOverAgain = true
 		:: lacksKept -> namesakes = true
 		:: command()
 		fi;
-done:		answering = 0; heard = 0; passes = false
+done:		answering = 0; heard = 0; passes = false; drafts = false
 	}
 	od
 }

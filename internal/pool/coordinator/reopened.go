@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
@@ -14,7 +13,7 @@ import (
 // Shares that are dealt anew would not. So neither its moves nor its sharings are evidence for the gate's third rule.
 // This file tells them by the log alone, for a folder that lacks the dropped entries.
 
-var errNoEvidence = errors.New("its move is open, and was not dealt: a takeover may have dropped other members of it")
+var errNoEvidence = errors.New("its move was not carried out: a takeover may have dropped other members of it")
 
 // mayHaveComeBack returns the generations that the last takeover may have dropped, although the log has them since.
 func (p *Pool) mayHaveComeBack() map[generationName]bool {
@@ -45,43 +44,55 @@ func (p *Pool) mayHaveComeBack() map[generationName]bool {
 	return found
 }
 
-// refuseDoubtedDealings fails each job that would deal a move which lacks evidence, and is not risked.
+// refuseDoubtedDealings fails each job that would deal a move which lacks evidence, and is not risked. Its mandate may
+// be from before anybody showed the reason.
 // A stop needs no evidence, since it deals nothing. But a takeover that the log lacks has ended it, logged or not.
+// And it may have given a key to others since our sharing of it was logged, so that sharing gets no certificate.
 func (r *runner) refuseDoubtedDealings(jobs []*job) {
-	jobs = filter(jobs, func(j *job) bool { return j.err == nil && (r.hasMove(j) || j.stops) })
+	jobs = filter(jobs, func(j *job) bool {
+		v := r.validatorOf(j)
+		return j.err == nil && v != nil && (r.hasMove(j) || j.stops || r.lacksCertificate(v))
+	})
 	if len(jobs) == 0 {
 		return
 	}
 	if err := r.checkNoLaterTakeover(r.ctx); err != nil {
 		r.unseen = cmp.Or(r.unseen, err)
-		for _, j := range jobs {
-			j.fail(errNoEvidence)
-		}
+		failAll(jobs, errNoEvidence)
 		return
 	}
-	if jobs = filter(jobs, func(j *job) bool { return !j.stops }); len(jobs) == 0 {
+	held := r.onOtherBranch(r.anyMovesOf(jobs))
+	r.refuseMoves(held, errOtherBranch(held))
+
+	if jobs = filter(jobs, func(j *job) bool { return j.err == nil && r.hasMove(j) && !j.stops }); len(jobs) == 0 {
 		return
 	}
 	d, err := r.readDropped(r.ctx)
 	if err != nil {
 		failAll(jobs, err)
-	}
-	if err != nil || len(d.unheard) == 0 {
 		return
 	}
-	byTicket := map[manifest.Digest]*job{}
-	var moves []poollog.Move
+	risked := r.riskedKeys()
+	doubted := filter(r.doubted(r.ctx, d, r.anyMovesOf(jobs)), func(move poollog.Move) bool { return !risked[move.PublicKey] })
+	r.refuseMoves(doubted, r.checkNothingUnseen(d, doubted))
+}
+
+// anyMovesOf is anyMoves for the validators of some jobs, as far as the log has them.
+func (r *runner) anyMovesOf(jobs []*job) []poollog.Move {
+	var validators []*validator
 	for _, j := range jobs {
 		if v := r.validatorOf(j); v != nil {
-			byTicket[j.ticket] = j
-			moves = append(moves, poollog.Move{Ticket: v.Ticket, PublicKey: v.PublicKey})
+			validators = append(validators, v)
 		}
 	}
-	risked := r.riskedKeys()
-	doubted := filter(r.doubted(r.ctx, d, moves), func(move poollog.Move) bool { return !risked[move.PublicKey] })
-	r.unseen = cmp.Or(r.unseen, r.checkNothingUnseen(d, doubted))
-	for _, move := range doubted {
-		byTicket[move.Ticket].fail(errNoEvidence)
+	return anyMoves(validators)
+}
+
+// refuseMoves fails the jobs of some moves, and keeps the reason for the command's end.
+func (r *runner) refuseMoves(moves []poollog.Move, why error) {
+	r.unseen = cmp.Or(r.unseen, why)
+	for _, move := range moves {
+		r.lastJob(move.Ticket).fail(errNoEvidence)
 	}
 }
 

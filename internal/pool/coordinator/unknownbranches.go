@@ -47,24 +47,40 @@ func (p *Pool) keepUnknownBranches(entries []poollog.Decided) error {
 	return p.store.AddDropped(entries)
 }
 
-// checkNotOnOtherBranch fails if an earlier guardian's branch has dealt a key of some orders, and that is not risked.
-func (p *Pool) checkNotOnOtherBranch(orders []poollog.Order) error {
+// onOtherBranch returns those of some moves whose keys an earlier guardian's branch has dealt, and that are not risked.
+// It goes by what readUnknownBranches has found.
+func (p *Pool) onOtherBranch(moves []poollog.Move) (held []poollog.Move) {
 	dealt, risked := map[manifest.Digest]bool{}, p.riskedKeys()
 	for _, o := range p.dealtOnOtherBranch {
 		dealt[o.Ticket] = dealt[o.Ticket] || !p.State().Has(o)
 	}
-	refusal := &UnseenError{otherBranch: true}
-	for _, order := range orders {
-		for _, move := range slices.Concat(order.Moves(), p.movesOfRule(order.Rule)) {
-			if dealt[move.Ticket] && risked[move.PublicKey] {
-				p.tookRisk = append(p.tookRisk, move.PublicKey)
-			} else if dealt[move.Ticket] {
-				refusal.Keys = append(refusal.Keys, move.PublicKey)
-			}
+	for _, move := range moves {
+		if dealt[move.Ticket] && risked[move.PublicKey] {
+			p.tookRisk = append(p.tookRisk, move.PublicKey)
+		} else if dealt[move.Ticket] {
+			held = append(held, move)
 		}
 	}
-	if len(refusal.Keys) == 0 {
+	return held
+}
+
+// checkNotOnOtherBranch fails if some orders give seats for such a key.
+func (p *Pool) checkNotOnOtherBranch(orders []poollog.Order) error {
+	var moves []poollog.Move
+	for _, order := range orders {
+		moves = slices.Concat(moves, order.Moves(), p.movesOfRule(order.Rule))
+	}
+	return errOtherBranch(p.onOtherBranch(moves))
+}
+
+// errOtherBranch returns nil if no move is held.
+func errOtherBranch(held []poollog.Move) error {
+	if len(held) == 0 {
 		return nil
+	}
+	refusal := &UnseenError{otherBranch: true}
+	for _, move := range held {
+		refusal.Keys = append(refusal.Keys, move.PublicKey)
 	}
 	return refusal
 }

@@ -209,10 +209,15 @@ func (p *Pool) withoutDoubted(ctx context.Context, seats []*validator) (_ []*val
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, move := range p.doubted(ctx, d, anyMoves(seats)) {
+	refuse := func(move poollog.Move, refusal error) {
 		seats = slices.DeleteFunc(seats, func(v *validator) bool { return v.Ticket == move.Ticket })
-		refusal := &UnseenError{Keys: []tbls.PublicKey{move.PublicKey}, unheard: p.unheardNames(d)}
 		refused = append(refused, &job{ticket: move.Ticket, err: refusal})
+	}
+	for _, move := range p.onOtherBranch(anyMoves(seats)) {
+		refuse(move, errOtherBranch([]poollog.Move{move}))
+	}
+	for _, move := range p.doubted(ctx, d, anyMoves(seats)) {
+		refuse(move, &UnseenError{Keys: []tbls.PublicKey{move.PublicKey}, unheard: p.unheardNames(d)})
 	}
 	return seats, refused, nil
 }
