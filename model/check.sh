@@ -174,6 +174,7 @@ pool/shares      holds                  -DMANY_LOSSES
 pool/shares      holds                  -DLIAR
 pool/first_epoch holds
 pool/imports     holds
+pool/waiting     holds
 pool/takeover    holds
 pool/dropped     holds
 pool/unseen      holds
@@ -387,6 +388,11 @@ pool/imports     moves_keep_it          -DHANDOVER_BY_CERTIFICATE
 pool/imports     thief_overruled        -DEVERY_ONE_COUNTS
 pool/imports     all_can_read           -DPROVE_AT_ONCE
 pool/imports     goal_unreached         -DGOAL_LAST_WORD
+pool/waiting     history_kept           -DTAKEOVER_IS_IGNORED
+pool/waiting     history_kept           -DONLY_THE_LOG
+pool/waiting     history_kept           -DONLY_PROVED
+pool/waiting     history_kept           -DLOSES_DROPPED
+pool/waiting     goal_unreached         -DGOAL_ENDS
 '
 
 deep_searches='

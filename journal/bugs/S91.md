@@ -1,13 +1,23 @@
-# S91: running members forget a second import that a takeover drops, and vote under its history
+# S91: running members forgot a second import that a takeover dropped, and voted under its history
 
-**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). It is [S81](S81.md) with the restore before the takeover. By reading, `c06a5065` had it too. No fix was tried.
+**Status.** Fixed. It is [S81](S81.md) with the restore before the takeover. By reading, `c06a5065` had it too.
+
+**Found by** [a reviewer of a key's life](../evidence/key-life-fifth-review.md), by reading and then by a test in virtual time.
 
 **How it showed.** A key was imported again, with a history up to epoch 1039. All members and the store went back to between the two imports. The members started, and waited for the fuller import, as they should.
-A takeover then dropped that entry, and they voted in epoch 1004. Nobody lied.
+A takeover then dropped that entry, and they voted in epoch 1004. Nobody lied. The same happened with no proofs in the log, and if the takeover dropped both imports.
 
-**Cause.** By reading: `mayLackHistory` sees only the present log, so the doppelganger check ends. And `Asker.follow` does not note a takeover that comes after the start, so the members stay cleared.
+**Cause.** `mayLackHistory` saw only the present log, so the doppelganger check ended. Members that run through a takeover stay cleared.
 
-**Lead.** Have `mayLackHistory` also wait for a watermark with the owner's proof in the member's own dropped entries. A further import, which covers dropped watermarks since [S75](S75.md), would end that wait.
-That is a rule of signing, so it goes into `model/pool/imports.pml` first.
+**Fix.** Two rules, both in [`waiting.pml`](../../model/pool/README.md#waitingpml).
 
-**Tests.** `TestRunningMembersKeepAHistoryThatATakeoverDrops` (`internal/lab/virtual`) is marked as expected to fail.
+- A member does not end its check by itself if a takeover has followed its import, or has dropped it. That needs neither a proof nor the dropped entry. `pool status` asks for another import, which covers the dropped watermarks ([S75](S75.md)).
+- A member ends no check while its own dropped entries have a fuller import. Without this, the check ended once the first of two dropped imports was back, and the second not yet.
+
+**Cost.** A key whose check a takeover interrupts needs its keystore and another `pool import`, even if nothing was dropped. So does a key whose members go back to a backup from during a check that a takeover has followed, if fewer than f + 1 are left to give their verdicts.
+No format changes. Members of an earlier build do not wait.
+
+**Limits.** By reading: an import that has come back looks new to a member that never had the dropped entries. If that member was restored since the takeover, it is not cleared, and the gate of S81 holds up the resharing that would clear it.
+
+**Tests.** In `internal/lab/virtual`: `TestRunningMembersKeepAHistoryThatATakeoverDrops` showed it. A case of `TestRunningMembersKeepADroppedHistory` fails for each rule taken out.
+`TestAKeyWhoseCheckATakeoverInterruptsSignsOnceItIsImportedAgain` has the cost, and the way on.

@@ -30,3 +30,25 @@ func (s *State) HasFullerImport(ticket manifest.Digest, than manifest.ImportName
 		return !than.LowWatermark.Covers(later.LowWatermark)
 	})
 }
+
+// HasTakeoverAfter reports whether a takeover has come since an import was first logged, or has dropped it.
+// That takeover may have dropped a fuller import too, of which the log then says nothing.
+func (s *State) HasTakeoverAfter(ticket manifest.Digest, name manifest.ImportName) bool {
+	if logged := s.SharingOf(Outcome{Ticket: ticket, Sharing: name.Sharing}); logged != nil {
+		if first := slices.Index(logged.Watermarks, name.LowWatermark); first >= 0 && first < len(logged.takeovers) {
+			return logged.takeovers[first] != s.Takeover
+		}
+	}
+	return s.Takeover != 0
+}
+
+// HasDroppedFuller reports whether a key's dropped imports have one that its member must wait for. A proved one counts
+// for good. Any other counts only for an import that was dropped too, and until it is back in the log.
+func (s *State) HasDroppedFuller(dropped []Outcome, than manifest.ImportName) bool {
+	wasDropped := slices.ContainsFunc(dropped, func(o Outcome) bool {
+		return o.Sharing == than.Sharing && o.Watermark == than.LowWatermark
+	})
+	return slices.ContainsFunc(dropped, func(o Outcome) bool {
+		return !than.LowWatermark.Covers(o.Watermark) && (o.Proved() || wasDropped && !s.Has(o))
+	})
+}

@@ -315,6 +315,7 @@ func (s *State) noteWatermark(v *Validator, outcome Outcome) error {
 		v.lastEpoch = max(v.lastEpoch, watermark.Target)
 	} else if v.Imported() {
 		s.noteAuthor(logged, outcome)
+		logged.takeovers = append(slices.Clip(logged.takeovers), s.Takeover)
 		if v.proved == nil && outcome.Proved() {
 			v.proved = new(outcome)
 		}

@@ -101,6 +101,7 @@ type LoggedSharing struct {
 	Entry      manifest.Digest  // the entry that named it, which a proof of a share signs
 	Watermarks []duty.Watermark // oldest first
 	authors    []author         // of each watermark, for an import
+	takeovers  []Moment         // the log's last before each watermark, for an import
 }
 
 type ownPolicyChange struct {

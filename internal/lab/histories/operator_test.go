@@ -88,7 +88,7 @@ func (o *operator) start() {
 	}
 	follower := &keymanager.ChainFollower{
 		ShareDB: db, Node: o.node, Proofs: p.manager, Chain: w.chain, Now: p.Now, Log: noLog, Trouble: func(error) {},
-		LogOf: p.manager.HeardLog,
+		LogOf: p.manager.HeardLog, DroppedImports: logs.DroppedImports,
 	}
 	withdrawals := &keymanager.WithdrawalFollower{
 		ShareDB: db, Withdrawn: o.node.Withdrawn, LogOf: logs.State, Chain: w.chain, Now: p.Now, Log: noLog,

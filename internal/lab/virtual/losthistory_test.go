@@ -9,7 +9,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -95,7 +94,6 @@ func TestNothingIsSignedUnderAHistoryThatATakeoverHasDropped(t *testing.T) {
 // The same, but the members go back first, and are waiting for that import when the takeover drops it.
 func TestRunningMembersKeepAHistoryThatATakeoverDrops(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S91", `the committee votes in epoch \d+, and the history ends in`)
 	virtual.Run(t, oneImport(), func(n *virtual.Network) {
 		n.RunTo(0.7)
 		secret := keyOnTheChain(n)

@@ -125,14 +125,19 @@ func (f *ChainFollower) whyUntold() error {
 // awaitsLaterImport reports whether a key that has been quiet must still not be cleared, and says so once.
 func (f *ChainFollower) awaitsLaterImport(key tbls.PublicKey) bool {
 	v, known := f.ShareDB.Contents().Validators[key]
-	if !known || f.LogOf == nil || !mayLackHistory(f.LogOf(v.Newest().Pool), v) {
+	if !known || f.LogOf == nil {
+		return false
+	}
+	log, ours := f.LogOf(v.Newest().Pool), v.Latest(0)
+	// We may never have had what a takeover has dropped. Only the verdicts of f+1 members end the check then.
+	if !mayLackHistory(log, f.DroppedImports, v) && (ours == nil || !log.HasTakeoverAfter(ours.Ticket, ours.ImportName())) {
 		return false
 	}
 	if seen := f.observations[key]; !seen.warned {
 		seen.warned = true
 		f.observations[key] = seen
-		f.Log.Warn("an imported key waits, since its pool's log has a later import than ours, or too few witnesses "+
-			"have shown us that log: have the pool run `splitkey pool status`", "key", key)
+		f.Log.Warn("an imported key waits, since its pool's log has a later import than ours, or a takeover may "+
+			"have dropped one, or too few witnesses have shown us that log: have the pool run `splitkey pool status`", "key", key)
 	}
 	return true
 }

@@ -45,6 +45,7 @@ type ChainFollower struct {
 	// CheckNoOtherPoolHas is the Manager's. It may be nil for an operator with one pool.
 	CheckNoOtherPoolHas func(pool manifest.Digest, key tbls.PublicKey) error
 	LogOf               func(pool manifest.Digest) *poollog.State // as Config.HeardLog; nil only where no key is imported twice
+	DroppedImports      DroppedImports                            // nil only where no takeover drops an import
 	Chain               *duty.Chain
 	Now                 func() time.Time
 	Log                 *slog.Logger

@@ -108,7 +108,7 @@ func (m *Manager) endDoppelgangerCheck(verdicts []verdict) {
 			v := c.Validators[w.key]
 			// A vote that we saw before the committee's first epoch came from a real doppelganger, so no peer can overrule it.
 			seenLive := v.Doppelganger.State == sharedb.DoppelgangerDetected && v.Doppelganger.Epoch < w.on.LowWatermark.Target
-			if !seenLive && !mayLackHistory(m.HeardLog(v.Newest().Pool), v) {
+			if !seenLive && !mayLackHistory(m.HeardLog(v.Newest().Pool), m.Logs.DroppedImports, v) {
 				c.Change(w.key, func(v *sharedb.ValidatorShares) { v.Doppelganger = sharedb.DoppelgangerCheck{} })
 				changed = true
 			}
@@ -123,8 +123,16 @@ func (m *Manager) endDoppelgangerCheck(verdicts []verdict) {
 // mayLackHistory reports whether a key's owner may have imported it again, with more of its history than we have.
 // Its check must not end then. We may be back from a backup, or the second import may have reached no member.
 // The log is nil if we have none, or if the witnesses have yet to bring it up to date.
-func mayLackHistory(log *poollog.State, v sharedb.ValidatorShares) bool {
+func mayLackHistory(log *poollog.State, dropped DroppedImports, v sharedb.ValidatorShares) bool {
 	ours := v.Latest(0)
-	return log == nil || ours != nil && log.HasFullerImport(ours.Ticket, ours.ImportName()) &&
-		v.LastWord != log.LastWordOn(&ours.Certificate)
+	if log == nil || ours == nil {
+		return log == nil
+	}
+	if dropped != nil && log.HasDroppedFuller(dropped(ours.Pool, ours.Ticket), ours.ImportName()) {
+		return true
+	}
+	return log.HasFullerImport(ours.Ticket, ours.ImportName()) && v.LastWord != log.LastWordOn(&ours.Certificate)
 }
+
+// DroppedImports is [logkeeper.Keeper.DroppedImports].
+type DroppedImports func(pool, ticket manifest.Digest) []poollog.Outcome

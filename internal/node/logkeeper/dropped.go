@@ -122,3 +122,25 @@ func fetchDropped(dropped *droppedEntries, digest manifest.Digest) (poollog.Deci
 	}
 	return *entry, nil
 }
+
+// droppedImports returns the imports of the dropped entries, by ticket.
+func (f *files) droppedImports() map[manifest.Digest][]poollog.Outcome {
+	imports := map[manifest.Digest][]poollog.Outcome{}
+	for entry := range f.eachDropped {
+		for _, o := range slices.Concat(entry.Sharings, entry.Watermarks) {
+			if o.Generation == 0 && o.Ticket == manifest.ImportTicket(o.PublicKey) {
+				imports[o.Ticket] = append(imports[o.Ticket], o)
+			}
+		}
+	}
+	return imports
+}
+
+// DroppedImports returns the imports of a key that takeovers have dropped from our log.
+// It never waits, and is as new as any state that the Keeper has returned.
+func (k *Keeper) DroppedImports(id, ticket manifest.Digest) []poollog.Outcome {
+	if p := k.pools()[id]; p != nil && p.summary.Load() != nil {
+		return p.summary.Load().droppedImports[ticket]
+	}
+	return nil
+}

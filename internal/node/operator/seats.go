@@ -39,6 +39,7 @@ func (o *operator) onChain(chain *duty.Chain) error {
 		LookedUp: func(worked bool) { o.lookUpFails.Store(!worked) },
 
 		CheckNoOtherPoolHas: o.keyManager.CheckNoOtherPoolHas,
+		DroppedImports:      o.keyManager.Logs.DroppedImports,
 	}
 	o.platform.Go(driver.Forever, func(ctx context.Context) { follower.Run(ctx, o.upkeep) }, nil)
 	withdrawals := &keymanager.WithdrawalFollower{

@@ -93,7 +93,7 @@ func (s ValidatorSummary) maySign() int {
 
 // awaitsLaterImport reports whether a key cannot sign because the log has a fuller import than its certificate's.
 // Members end no doppelganger check then. That import was interrupted, or a thief of the hot key has logged it.
-// Or the certificate is the fuller import, and the members refuse it for a rival's.
+// Or the certificate is the fuller import, and the members refuse it for a rival's. Or a takeover may have dropped one.
 func (p *Pool) awaitsLaterImport(v *validator) bool {
 	if !v.Imported() || len(v.Generations) != 1 {
 		return false
@@ -102,7 +102,7 @@ func (p *Pool) awaitsLaterImport(v *validator) bool {
 	if c == nil {
 		return false
 	}
-	if !p.State().HasFullerImport(v.Ticket, c.ImportName()) && c.LowWatermark.Covers(p.shownImports[c.Digest()]) {
+	if !mayBeFollowed(p.State(), v.Ticket, c.ImportName()) && c.LowWatermark.Covers(p.shownImports[c.Digest()]) {
 		return false
 	}
 	waiting, cleared := 0, 0
@@ -114,6 +114,11 @@ func (p *Pool) awaitsLaterImport(v *validator) bool {
 		}
 	}
 	return waiting > 0 && cleared < c.Members.Threshold()
+}
+
+// mayBeFollowed reports whether a member that holds an import waits for a later one, although the chain is quiet.
+func mayBeFollowed(log *poollog.State, ticket manifest.Digest, name manifest.ImportName) bool {
+	return log.HasFullerImport(ticket, name) || slices.Contains(log.Imports(ticket), name) && log.HasTakeoverAfter(ticket, name)
 }
 
 // awaitsLaterSharing reports whether that import has a sharing of its own. Only a new dealing comes after it in the log.

@@ -1,0 +1,65 @@
+/*
+ * When a member of an imported key may end its doppelganger check by itself.
+ *
+ * The owner imports one key up to three times, each time with more history, and import n has the watermark n.
+ * The member may hold the certificate of any of them, since it may be back from a backup. Its log is up to date.
+ * A takeover drops any number of imports, and those come back one at a time, in any order.
+ */
+#include "common.h"
+
+#define LAST 3
+
+byte made;    /* how many imports the owner has logged */
+byte logged;  /* the set of those that the log has */
+byte since;   /* those of them that were logged after the last takeover */
+byte dropped; /* those that a takeover has dropped */
+byte kept;    /* those of them that the member has among its dropped entries */
+byte proved;
+
+bool history_kept = true; /* No check ends for an import that a fuller one has followed. */
+
+byte w; /* 0 between steps */
+
+#define fuller(set) ((set) >> (w + 1) != 0)
+
+active proctype steps() {
+	do
+	:: atomic {
+		select (w : 1 .. LAST);
+		if
+		:: require(w == made + 1);
+			made++;
+			add(logged, w);
+			add(since, w);
+			if :: add(proved, w) :: skip fi
+		/* A takeover keeps the imports under w, or all. */
+		:: if :: skip :: w = LAST + 1 fi;
+			dropped = dropped | (logged >> w << w);
+#ifndef LOSES_DROPPED
+			kept = dropped;
+#endif
+			logged = logged & (only(w) - 1);
+			since = 0
+		:: require(has(dropped, w) && !has(logged, w));
+			add(logged, w);
+			add(since, w)
+		/* The member holds the certificate w, and the chain has been quiet. */
+		:: require(w <= made && !fuller(logged));
+#ifndef TAKEOVER_IS_IGNORED
+			require(has(since, w));
+#endif
+#ifndef ONLY_THE_LOG
+			require(!fuller(kept & proved));
+#ifndef ONLY_PROVED
+			require(!has(kept, w) || !fuller(kept & ~logged));
+#endif
+#endif
+			check(history_kept, w == made);
+#ifdef GOAL_ENDS
+			goal(dropped != 0);
+#endif
+		fi;
+done:		w = 0
+	}
+	od
+}
