@@ -186,6 +186,7 @@ pool/delay       holds                  -DRIVAL
 pool/delay       holds                  -DRIVAL -DTAKEOVER
 pool/mandates    holds                  -DMANDATES=4
 pool/handover    holds                  -DDEALT_AGAIN -DEPOCHS=2
+pool/handover    holds                  -DCLOSING -DEPOCHS=2
 pool/seats       holds
 pool/hot_key     holds
 pool/vote        agreement              -DPREPARE_TWICE
@@ -320,6 +321,8 @@ pool/handover    no_overlap             -DNO_FORMER_CERTIFICATE
 pool/handover    no_overlap             -DUNDER_FORMER_WATERMARK
 pool/handover    no_overlap             -DSUPERSEDED_SIGNS -DDEALT_AGAIN -DEPOCHS=2
 pool/handover    no_overlap             -DSUPERSEDED_BY_A_LIMIT -DDEALT_AGAIN -DEPOCHS=2
+pool/handover    one_successor          -DCLOSED_HANDS_OVER -DCLOSING -DEPOCHS=2
+pool/handover    no_overlap             -DCLOSED_SIGNS -DCLOSING -DEPOCHS=2
 pool/handover    goal_unreached         -DGOAL_LATER_WATERMARK
 pool/handover    goal_unreached         -DGOAL_CERTIFICATE
 pool/ending      no_overlap             -DLATER_WATERMARK_IS_THE_LIMIT

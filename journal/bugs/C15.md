@@ -1,6 +1,6 @@
 # C15: validators that have left stayed in the vault without bound
 
-**Status.** Fixed for validators. Signing limits still grow: [C29](C29.md). It was what the fixes of [C9](C9.md) and [C10](C10.md) had left.
+**Status.** Fixed for validators. Signing limits are [C29](C29.md). It was what the fixes of [C9](C9.md) and [C10](C10.md) had left.
 
 **How it showed.** A second pool gave an operator with a capacity of 2 one key in each epoch, and moved it away. After ten epochs the vault had ten validators and no share.
 

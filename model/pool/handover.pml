@@ -51,6 +51,9 @@ typedef Member {
 #ifdef DEALT_AGAIN
 	; bool superseded
 #endif
+#ifdef CLOSING
+	; bool closed
+#endif
 }
 
 Member members[HONEST];
@@ -107,6 +110,9 @@ inline sign() {
 #if defined(DEALT_AGAIN) && !defined(SUPERSEDED_SIGNS)
 	for (m : 0 .. HONEST - 1) { require(!has(chosen, m) || !me.superseded) }
 #endif
+#if defined(CLOSING) && !defined(CLOSED_SIGNS)
+	for (m : 0 .. HONEST - 1) { require(!has(chosen, m) || !me.closed) }
+#endif
 	for (m : 0 .. HONEST - 1) {
 		if
 		:: has(chosen, m) -> raise(me.partials, mark)
@@ -118,6 +124,9 @@ inline sign() {
 
 /* Rules 3 and 5. The checks are the same with a share and without one. */
 inline handOver() {
+#if defined(CLOSING) && !defined(CLOSED_HANDS_OVER)
+	require(!me.closed);
+#endif
 #ifndef SECOND_LIST
 	require(me.list == NO_LIST || me.list == successor);
 #endif
@@ -247,6 +256,10 @@ active proctype steps() {
 		:: learnCertificate()
 #ifdef DEALT_AGAIN
 		:: getSupersededShare()
+#endif
+#ifdef CLOSING
+		/* Rule 13. The later generations that close this one may be made up, so that can come at any time. */
+		:: select (m : 0 .. HONEST - 1); me.closed = true; clear(me.limit); me.list = NO_LIST
 #endif
 #ifdef LIMIT_FORGOTTEN
 		/* The limit went with a sharing, an erased share or a dropped entry, or it was not synced. */

@@ -45,6 +45,7 @@ func NewContents(identity ed25519.PrivateKey, record manifest.OperatorRecord) *C
 		Limits:     map[GenerationName]Limit{},
 		Pools:      map[manifest.Digest]PoolMark{},
 		Histories:  map[tbls.PublicKey]duty.Watermark{},
+		lastEnded:  map[keyName]uint32{},
 	}
 }
 
@@ -127,6 +128,7 @@ func (db *DB) Update(change func(*Contents) bool) error {
 	if !change(c) {
 		return nil
 	}
+	c.dropClosedLimits()
 	if err := c.checkUsable(); err != nil {
 		return err
 	}

@@ -136,6 +136,7 @@ func decode(data []byte) (*Contents, error) {
 		map[manifest.Digest]PoolMark{},
 		map[tbls.PublicKey]duty.Watermark{},
 		h.Unknown,
+		map[keyName]uint32{},
 	}
 	maps.Copy(c.Peers, h.Peers)
 	for _, pool := range h.Pools {
@@ -165,7 +166,7 @@ func decode(data []byte) (*Contents, error) {
 		if l, data, err = limitFormat.DecodeFirst(data); err != nil {
 			return nil, fmt.Errorf("signing limit %d of %d: %w", i+1, h.Limits, err)
 		}
-		c.Limits[l.Name] = l.Limit
+		c.setLimit(l.Name, l.Limit)
 	}
 	if len(data) > 0 || len(c.Limits) != h.Limits || len(c.Validators) != h.Validators || len(c.Pending) != h.Pending {
 		return nil, errors.New("the share database does not hold the records that its head counts: " +

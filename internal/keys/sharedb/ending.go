@@ -75,6 +75,9 @@ func (c *Contents) mayHaveEnded(ours *manifest.Sharing, later *manifest.Certific
 
 // comesTooLate reports whether a share that is certified only now may be of a generation that has ended.
 func (c *Contents) comesTooLate(cert Backed) bool {
+	if c.Closed(NameOf(&cert.Sharing)) {
+		return true
+	}
 	limit, stored := c.Limit(NameOf(&cert.Sharing))
 	if stored {
 		return cert.Later > 1 || cert.NextEpoch < limit.Watermark.Target

@@ -46,6 +46,7 @@ func digestOf(members manifest.Committee) manifest.Digest {
 }
 
 // Limit returns a generation's limit, if we have handed it over or have seen a later generation's certificate.
+// A generation that is Closed may have none.
 func (c *Contents) Limit(name GenerationName) (_ Limit, stored bool) {
 	limit, stored := c.Limits[name]
 	return limit, stored
@@ -60,6 +61,9 @@ func (c *Contents) End(name GenerationName, watermark duty.Watermark, successors
 
 // end takes the digest of the successors, or zero if they are unknown.
 func (c *Contents) end(name GenerationName, watermark duty.Watermark, successors manifest.Digest) (changed bool) {
+	if c.needsNoLimit(name) {
+		return false
+	}
 	old, stored := c.Limits[name]
 	limit := old
 	limit.Watermark = watermark
@@ -69,6 +73,6 @@ func (c *Contents) end(name GenerationName, watermark duty.Watermark, successors
 	if old.Successors == (manifest.Digest{}) {
 		limit.Successors = successors
 	}
-	c.Limits[name] = limit
+	c.setLimit(name, limit)
 	return !stored || limit != old
 }

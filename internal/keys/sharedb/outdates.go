@@ -11,7 +11,7 @@ import (
 func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]*poollog.State) bool {
 	for name, theirs := range other.Limits {
 		ours, stored := c.Limits[name]
-		if !stored || !theirs.Watermark.Covers(ours.Watermark) {
+		if !c.needsNoLimit(name) && (!stored || !theirs.Watermark.Covers(ours.Watermark)) {
 			return false
 		}
 	}

@@ -110,6 +110,9 @@ func (j *judge) decide(c *sharedb.Contents, h handover, rule6 func(*cluster.Vali
 			"run the command again once the chain has passed that", history)
 	}
 
+	if err := j.checkRoomForLimit(c, next); err != nil {
+		return err
+	}
 	limit, stored := c.Limit(sharedb.NameBefore(next))
 	passesRule6 := func() error {
 		err := rule6(&former, watermark)
@@ -131,6 +134,24 @@ func (j *judge) decide(c *sharedb.Contents, h handover, rule6 func(*cluster.Vali
 	// Another image of this operator may have lacked the limit, been cleared, and signed on.
 	if watermark != limit.Watermark {
 		return passesRule6()
+	}
+	return nil
+}
+
+// mostBareLimits, times our capacity, is of how many of a pool's keys we store limits with no certificate.
+const mostBareLimits = 3
+
+// checkRoomForLimit is rule 13.
+func (j *judge) checkRoomForLimit(c *sharedb.Contents, next *manifest.Sharing) error {
+	if c.Closed(sharedb.NameBefore(next)) {
+		return errors.New("we have seen many later generations of it, and so hand this one over to nobody")
+	}
+	if _, known := j.pc.validator(c, next.PublicKey); known || c.HasLimitOf(next.Pool, next.PublicKey) {
+		return nil
+	}
+	if bare := c.BareLimits(next.Pool); bare/mostBareLimits >= c.Record.Capacity {
+		return fmt.Errorf("we have never held it, and keep the limits of %d of this pool's keys that we do not hold: "+
+			"let its other members hand it over, or have us raise the capacity", bare)
 	}
 	return nil
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 func TestAFullOperatorGetsANewSeatBeforeTheOldShareIsErased(t *testing.T) {
@@ -169,7 +168,6 @@ func TestAPoolThatHasMovedManyUnstakedKeysAwayHoldsUpNoOtherAndGetsSeatsOnceThey
 
 // The pool's own three members certify each generation, and list a fourth that has no share.
 func TestRefreshesOfOneKeyDoNotSwellTheVaultWithoutBound(t *testing.T) {
-	known.Bug(t, "C29", `the vault keeps \d+ limits of one validator`)
 	inWorld(t, func(first *pool) {
 		victim := first.op[1]
 		second := first.secondPoolOf(victim)

@@ -35,12 +35,14 @@ func (pc *poolConnection) store(choices []keyapi.Choice) ([]keyapi.Receipt, []er
 		return p, err
 	})
 	var seats *seatCounter // made inside the update, so that no other update can make it stale
+	var old *oldShares
 	var attempts attempts
 	var imports pendingImports
 	var log *poollog.State
 	pc.updateEach(refusals, func(c *sharedb.Contents, i int) error {
 		if seats == nil {
 			seats = newSeatCounter(c)
+			old = oldSharesOf(c, pc.pool)
 			attempts = attemptsOf(c)
 			imports = pendingImportsOf(c)
 			log = pc.Logs.State(pc.pool) // it may have named one of our pending shares since this request came
@@ -57,6 +59,9 @@ func (pc *poolConnection) store(choices []keyapi.Choice) ([]keyapi.Receipt, []er
 			return err
 		}
 		if err := seats.reserve(sharedb.TicketOf(&p.Sharing)); err != nil {
+			return err
+		}
+		if err := old.reserve(&p.Sharing); err != nil {
 			return err
 		}
 		attempts.add(c, log, p)
