@@ -26,7 +26,7 @@ And outside the log (`coordinator/dealtimports.go`):
 - If the witnesses' vaults know of an entry that nobody has, only a takeover gets the pool going again.
 - A witness saves its vault once more for each new entry. Three optional fields, and one more signed kind.
 
-**What is left.** Three witnesses come back with old copies of both the vault and the log, and both notes are lost or old, or v0.1.0 has made the import. No disk in reach has anything from after those copies, so all see just what they would after a plain restart, in which they must vote.
+**What is left.** Three witnesses come back with old copies of both the vault and the log, and both notes are lost or old, or v0.1.0 has made the import and no command of a later release has read it ([S98](S98.md)). No disk in reach has anything from after those copies, so all see just what they would after a plain restart, in which they must vote.
 The model's `assumption` cases have that, and the same for two such witnesses beside a liar or a wrong `pool gone`.
 An old vault with no log is the same if the witness has never voted on an entry that anybody in reach still has.
 

@@ -19,7 +19,7 @@ A folder also notes each takeover that it follows, in `takeovers/`. So it does w
 After a takeover, `pool sign` refuses a draft of an earlier release that gives seats. An import waits one timeout if a retired operator is dead.
 
 **What is left.** The whole folder is from before the takeover, and every operator that knows of it is silent or lies. And no guardian key with the note is at hand:
-it is from a backup too, or is a later key, or signed with an earlier release; or the command takes no guardian, as the mender and `pool resume` do not.
+it is from a backup too, or has no note of its own and was never at hand for a command that knew of the takeover ([S98](S98.md)); or the command takes no guardian, as the mender and `pool resume` do not.
 
 [`noted.pml`](../../model/pool/README.md#notedpml) has the twins. A command sees just the same if two operators are silent and the key was imported, as if two are silent and there was never a takeover.
 Any three operators can endorse a takeover, and one may lie. So a rule that closes this refuses every import while any two operators are silent, retired ones included. A large pool could never import.
@@ -30,6 +30,6 @@ Nor does it reach witnesses whose admission the log lacks. The chain tells nothi
 
 **Attacked.** The note named its witnesses by id alone ([S50](S50.md)). An offline guardian refused for good after a takeover that a later one had dropped, and its advice was false.
 `pool apply --dropped`, `pool resume` and the mender asked for no later takeover. All of these are fixed.
-A second attack ran four ways round with the takeover's witnesses in reach ([S76](S76.md)), and a liar that planted a note again and again ([M85](M85.md)). Those are fixed too, and so is [S96](S96.md). A mender works from its own folder after an ordinary takeover.
+A second attack ran four ways round with the takeover's witnesses in reach ([S76](S76.md)), and a liar that planted a note again and again ([M85](M85.md)). Those are fixed too, and so are [S96](S96.md) and [S97](S97.md). A mender works from its own folder after an ordinary takeover.
 By reading: the hot key and the store cannot make a note, since that takes the guardian's signature or a file in the folder. A thief of the guardian, with one operator, adds one note for each reading of the log, until that guardian is replaced.
 The twins hold only while those who know are silent, which is why S76 could be closed.

@@ -16,7 +16,7 @@ The takeover's four witnesses ran and answered, and nobody lied. Yet `pool impor
 A liar can show only what was really finished. An import does so for the retired operators too.
 
 A branch gets no note if our log has replaced its guardian since the fork: that key may be stolen, and with three operators that have left it could shut the gate for ever.
-While an operator shows it, no mandate is drafted for a key that it has dealt, unless that key is risked. Its entries count like other dropped ones once a takeover of ours has overruled them.
+Once an operator has shown it ([S97](S97.md)), no mandate is drafted for a key that it has dealt, unless that key is risked. Its entries count like other dropped ones once a takeover of ours has overruled them.
 The mender and `pool resume` draft nothing, so such a branch did not hold them: see [S96](S96.md).
 
 **Cost.** Each command that gives seats reads such a log again. A liar that claims one can hold the command for two timeouts, and for the time that the log takes at 128 KiB a second, up to twenty more.

@@ -86,6 +86,38 @@ func (p *Pool) noteDealtImports(jobs []*job) error {
 	return nil
 }
 
+// noteLoggedImports adds the log's lists that an earlier release, or another copy of the pool, has dealt.
+// No command waits for that, or fails by it.
+func (p *Pool) noteLoggedImports() {
+	state := p.State()
+	imported := filter(state.InOrder(), func(v *validator) bool { return v.Imported() && v.Newest() != nil })
+	if p.readOnly || len(imported) == 0 {
+		return
+	}
+	for _, path := range p.dealtImportsPaths() {
+		noted, err := loadDealtImports(path)
+		if err != nil {
+			continue
+		}
+		lists, before := map[tbls.PublicKey][]manifest.Committee{}, len(noted.Imports)
+		for _, dealt := range filter(noted.Imports, func(d dealtImport) bool { return d.Pool == state.Pool }) {
+			lists[dealt.PublicKey] = append(lists[dealt.PublicKey], dealt.Members)
+		}
+		for _, v := range imported {
+			for _, generation := range v.Generations {
+				members, _ := state.Operators.Committee(generation.Members) // a stop has none
+				if len(members) > 0 && !slices.ContainsFunc(lists[v.PublicKey], members.Equal) {
+					lists[v.PublicKey] = append(lists[v.PublicKey], members)
+					noted.Imports = append(noted.Imports, dealtImport{state.Pool, v.PublicKey, members})
+				}
+			}
+		}
+		if len(noted.Imports) > before {
+			_ = disk.Save(path, dealtImportsFormat.EncodeText(noted))
+		}
+	}
+}
+
 // importsOf returns the moves of some orders that import keys.
 func importsOf(orders []poollog.Order) (moves []poollog.Move) {
 	for _, order := range filter(orders, func(o poollog.Order) bool { return o.Import != nil }) {

@@ -29,6 +29,10 @@ func (n *node) backUp() backup {
 // importAfterALoss has witnesses 1 to 3 decide an import while witness 4 is down. Each then loses its log, and gets back
 // what restore gives it. The key's members are out of reach, and the pool's store is from a backup.
 func importAfterALoss(t *testing.T, restore func(*node, backup)) {
+	importAfterALossAnd(t, func(*world) {}, restore)
+}
+
+func importAfterALossAnd(t *testing.T, afterImport func(*world), restore func(*node, backup)) {
 	shape{operators: 12, capacity: 10}.run(t, func(w *world) {
 		keys, first, second := oneKey(), []id{5, 6, 7, 8}, []id{9, 10, 11, 12}
 		w.ok(w.pool.SetWitnesses(w.Context(), four))
@@ -40,6 +44,7 @@ func importAfterALoss(t *testing.T, restore func(*node, backup)) {
 		}
 		w.swapOperators(append([]id{4}, second...), nil)
 		w.done(w.importTo(keys, first...))
+		afterImport(w)
 		w.pass(1)
 		w.swapOperators(append([]id{1, 2, 3}, first...), nil)
 		for m, b := range backups {

@@ -176,3 +176,16 @@ func TestTheMenderMovesNoKeyOfAFormerGuardiansTakeover(t *testing.T) {
 		w.oneCommittee(key)
 	})
 }
+
+// The store has kept what they have shown.
+func TestAFormerGuardiansTakeoverStillCountsOnceItsWitnessesAreAwayAgain(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		keys := w.importAndForgetTheTakeover()
+		w.replaceTheGuardian()
+		w.startEach(four...)
+		w.importsNoSecondTime(keys)
+		w.killEach(four...)
+		w.importsNoSecondTime(keys)
+		w.done(w.importTo(oneKey(), farFour...))
+	})
+}

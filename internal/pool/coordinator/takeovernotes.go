@@ -68,12 +68,23 @@ func (p *Pool) noteTakeovers() {
 		if entry.Takeover() != nil {
 			witnesses := p.takeoverWitnesses([]poollog.Mandate{*entry.Mandate})
 			p.unnoted = cmp.Or(p.unnoted, p.noteInFolder(*entry.Mandate, witnesses))
+			p.noteBesideGuardians(*entry.Mandate, witnesses)
 		}
 	}
 	for _, takeover := range p.writer.MissedTakeovers() {
 		// Nothing shows that it was finished, and a liar could show it again after each removal of its note.
 		if !exists(notePath(p.folderNotePrefix(), &takeover) + neverFinished) {
 			p.unnoted = cmp.Or(p.unnoted, p.noteInFolder(takeover, nil))
+		}
+	}
+}
+
+// noteBesideGuardians is for a key that has not signed the takeover, or did so with an earlier release. It may lie where
+// we cannot write.
+func (p *Pool) noteBesideGuardians(takeover poollog.Mandate, witnesses manifest.Committee) {
+	for _, file := range p.guardianFiles {
+		if prefix, err := notePrefix(file); err == nil && !exists(notePath(prefix, &takeover)) {
+			_ = saveNote(prefix, takeover, witnesses)
 		}
 	}
 }

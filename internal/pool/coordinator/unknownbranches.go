@@ -21,13 +21,39 @@ func (p *Pool) readUnknownBranches(ctx context.Context) error {
 	if entries := p.writer.UnknownBranches(ctx); len(entries) > 0 {
 		p.unkeptBranch = cmp.Or(p.unkeptBranch, p.keepUnknownBranches(entries)) // each log is fetched only once
 	}
-	return cmp.Or(p.unkeptBranch, ctx.Err())
+	return cmp.Or(p.unkeptBranch, p.recallOtherBranches(), ctx.Err())
+}
+
+// recallOtherBranches adds what the store has of such branches, since those who have shown them may be away by now.
+func (p *Pool) recallOtherBranches() error {
+	if p.hasRecalled {
+		return nil
+	}
+	stored, err := p.store.Dropped()
+	p.hasRecalled = err == nil
+	if !slices.ContainsFunc(stored, p.isLaterTakeover) {
+		return err
+	}
+	entries, forks := p.writer.Proved(stored), map[uint64]bool{}
+	for _, entry := range entries {
+		if p.isLaterTakeover(entry.Decided) && entry.Fork < p.log.Authority().GuardianHeight {
+			forks[entry.Fork] = true
+		}
+	}
+	for _, entry := range entries {
+		if forks[entry.Fork] {
+			p.dealtOnOtherBranch = append(p.dealtOnOtherBranch, entry.Sharings...)
+		}
+	}
+	return nil
+}
+
+func (p *Pool) isLaterTakeover(entry poollog.Decided) bool {
+	return entry.Takeover() != nil && entry.Takeover().Number > p.State().Takeover
 }
 
 func (p *Pool) keepUnknownBranches(entries []poollog.Decided) error {
-	isLater := slices.ContainsFunc(entries, func(entry poollog.Decided) bool {
-		return entry.Takeover() != nil && entry.Takeover().Number > p.State().Takeover
-	})
+	isLater := slices.ContainsFunc(entries, p.isLaterTakeover)
 	underOurGuardian := map[manifest.Digest]bool{}
 	for _, entry := range entries {
 		forksSince := entry.Height > p.log.Authority().GuardianHeight && p.log.Has(entry.Height-1, entry.Previous)
