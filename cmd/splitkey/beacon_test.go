@@ -3,6 +3,7 @@ package main
 import (
 	"net/http/httptest"
 	"net/url"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -42,7 +43,7 @@ func (s *shell) awaitLog(operator, text string) {
 }
 
 func TestEverybodyIsToldThatANodeRefusesLiveness(t *testing.T) {
-	keystore, err := filepath.Abs(filepath.Join(vectors.Dir(t, "eip2335"), "test0.json"))
+	keystore, err := os.ReadFile(filepath.Join(vectors.Dir(t, "eip2335"), "test0.json"))
 	s := newShell(t)
 	s.must(err)
 	direct, teku := s.beacon, s.startTeku(tekuproxy.Options{})
@@ -57,8 +58,9 @@ func TestEverybodyIsToldThatANodeRefusesLiveness(t *testing.T) {
 	s.ok("doctor --quick --dir a", tekusFlag)
 	s.ok("status --dir a", tekusFlag)
 
+	s.write("keystore.json", string(keystore)) // an import leaves a note beside it
 	s.write("keystore-password", "testpassword🔑")
-	s.ok("pool import --dir p --no-history --keystore-password-file keystore-password "+keystore+guardianOf("p"),
+	s.ok("pool import --dir p --no-history --keystore-password-file keystore-password keystore.json"+guardianOf("p"),
 		"These members cannot run the doppelganger check: a, b. ")
 	s.fails("pool status --dir p", "1 validator: a cannot run the doppelganger check")
 	s.fails("pool status --dir p", tekusFlag)

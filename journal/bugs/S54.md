@@ -16,4 +16,4 @@ Only the owner knows of both, having opened the keystore for each.
 
 **A second reader's verdict.** The argument holds for the operators. No promise covers the case: each pool's check sees no vote for two epochs, as P43 has it, and P68 is about a pool without the key.
 It is the owner that runs its key twice, as with two ordinary clients that start together. So it lies outside the assumptions, and stays listed because it costs stake.
-A note beside the keystore would catch the owner that imports one file twice, and not a copy. That was not tried.
+A note beside the keystore now catches the owner that imports from one folder twice: [S99](S99.md). A copy elsewhere shares nothing with the first import, so no rule catches that.

@@ -63,6 +63,9 @@ client runs the key.`,
 			if err != nil {
 				return err
 			}
+			if err := p.noteKeystores(paths, keys); err != nil {
+				return err
+			}
 			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), options)
 			return p.report(outcome, err, func(validators string) {
 				cli.Say(cmd, "Imported %s, to sign from epoch %d unless the doppelganger check finds the key live "+

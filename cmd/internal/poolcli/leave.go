@@ -65,7 +65,7 @@ This pool cannot take a stopped key back.`,
 					return err
 				}
 			}
-			return p.stop(ctx, secrets, history, *export)
+			return p.stop(ctx, paths, secrets, history, *export)
 		})
 	}
 	return cmd
@@ -123,7 +123,8 @@ func (p openPool) readSecrets(ctx context.Context, paths []string, passwordFile 
 
 // stop writes the history of every key that has stopped, even if others have not.
 func (p openPool) stop(
-	ctx context.Context, secrets []*tbls.SecretKey, history map[tbls.PublicKey]duty.Watermark, path string,
+	ctx context.Context, keystores []string, secrets []*tbls.SecretKey, history map[tbls.PublicKey]duty.Watermark,
+	path string,
 ) error {
 	stopped, outcome, err := p.Stop(ctx, secrets)
 	for key, watermark := range stopped {
@@ -144,8 +145,10 @@ func (p openPool) stop(
 		cli.Say(p.cmd, "Stopped %s. The pool signs nothing from epoch %d on.", validators, outcome.Epoch)
 		cli.Say(p.cmd, "Import %s into the new client, and only then start that client.", path)
 	}, "")
-	for _, secret := range secrets {
-		if _, isStopped := stopped[secret.PublicKey()]; !isStopped && outcome != nil {
+	for i, secret := range secrets {
+		if _, isStopped := stopped[secret.PublicKey()]; isStopped {
+			_ = os.Remove(p.keystoreNote(keystores[i], secret.PublicKey())) // one that stays only refuses more
+		} else if outcome != nil {
 			p.cmd.PrintErrf("DO NOT RUN %v ELSEWHERE: the pool may still sign for it.\n", secret.PublicKey())
 		}
 	}

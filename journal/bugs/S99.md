@@ -1,0 +1,18 @@
+# S99: one keystore could be imported into two pools
+
+**Status.** Fixed. It was the part of [S54](S54.md) that a rule can close.
+
+**Found by** the second reader of S54, by reading.
+
+**How it showed.** Two pools had no operator in common. `pool import` gave the same file to one, and then to the other. Both said "Imported", and their doppelganger checks would have run side by side.
+
+**Cause.** Only the keystore takes part in both imports, and nothing was kept with it.
+
+**Fix.** Before it orders anything, `pool import` writes a hidden file into the keystore's folder. Its name has the key and the pool. The command then fails if that folder has another pool's file for the key.
+`pool stop` removes the file of each key that it has stopped.
+
+**Cost.** After an import that dealt nothing, or a stop from another copy of the keystore, a person must remove the file before another pool takes the key. The error names it. Two commands at the same moment may both refuse.
+
+**Limits.** A folder that cannot be written gets no note, and a copy of the keystore elsewhere has none. Those remain S54.
+
+**Tests.** `TestOneKeystoreIsNotImportedIntoTwoPools`, which failed first. No test covers the removal by `pool stop`.
