@@ -21,4 +21,4 @@ The pool gives its notices to an operator that refuses its standing, and says wh
 **Tests.** `TestRoom` in `model/clearing`. The first five of `logkeeper/full_test.go`, and `TestAnOperatorWithAFullLogHearsOfANewHotKey`: each failed first. None goes as far as a signature.
 
 **Attacked**, by reading only. Each change refuses more, so nothing new is signed. A full copy no longer shows the pool its notices or dropped entries either: the gate counts it as silent.
-Since [S87](S87.md), a member that starts with a full log also hands nothing over, and its refusal blames the witnesses. Raising `pool_log_mib` ends both.
+Since [S87](S87.md), a member that starts with a full log also hands nothing over, and says why ([W76](W76.md)). Raising `pool_log_mib` ends that.

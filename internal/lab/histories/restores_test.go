@@ -93,7 +93,7 @@ func (p *process) startClearing() {
 	host := &askersHost{process: p, heads: map[*process]manifest.Digest{}}
 	asker := clearing.New(p.manager.Logs, p.manager.ShareDB, host)
 	if p.w.isFull() {
-		p.manager.HeardLog = asker.HeardLog
+		p.manager.HeardLog, p.manager.WhyUnheard = asker.HeardLog, asker.WhyUnheard
 		p.manager.Cleared = p.fence.guard.Cleared
 	}
 	asker.Ask(1)

@@ -77,8 +77,8 @@ func TestRestoredMembersHandNothingOverByAnEntryThatATakeoverHasDropped(t *testi
 	})
 }
 
-// askForHandovers brings 1 to 4 the request for the first validator's logged move.
-func (th *thief) askForHandovers(members []cluster.OperatorID) {
+// handoverRequest is for the first validator's logged move, to these members.
+func (th *thief) handoverRequest(members []cluster.OperatorID) keyapi.HandoverRequest {
 	logged := th.Log.State().InOrder()[0]
 	sharing := logged.Newest().Sharings[0]
 	name := keyapi.SharingName{PublicKey: logged.PublicKey, Digest: sharing.Digest}
@@ -90,6 +90,12 @@ func (th *thief) askForHandovers(members []cluster.OperatorID) {
 		r.Proofs = append(r.Proofs, must(thiefAsks(conn, keyapi.Prove, keyapi.ProofRequest{SharingName: name, Epoch: r.Epoch})))
 		_ = conn.Close()
 	}
+	return r
+}
+
+// askForHandovers brings 1 to 4 that request.
+func (th *thief) askForHandovers(members []cluster.OperatorID) {
+	r := th.handoverRequest(members)
 	for _, id := range firstFour[:3] {
 		conn := th.connect(cluster.OperatorID(id))
 		if _, err := thiefAsks(conn, keyapi.Handover, r); err == nil || !strings.Contains(err.Error(), "witnesses") {

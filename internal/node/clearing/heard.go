@@ -1,7 +1,10 @@
 package clearing
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -29,6 +32,29 @@ func (a *Asker) HeardLog(pool manifest.Digest) *poollog.State {
 		return nil
 	}
 	return log
+}
+
+// WhyUnheard says why HeardLog has returned nil, and what ends that.
+func (a *Asker) WhyUnheard(pool manifest.Digest) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	heard, isHeard := a.heard[pool]
+	isHeard = isHeard && heard.start == a.start
+	w, waits := a.waits[pool]
+	switch {
+	case isHeard && heard.undecided != nil:
+		return errors.New("the pool's witnesses had locked a second import at our start, and we have had no entry since: " +
+			"run `splitkey pool resume`")
+	case isHeard || !waits:
+		return errors.New("we have yet to read the pool's log and hear its witnesses: try again, and if that lasts, see our status")
+	case w.Full:
+		return errors.New("our log of the pool is full, so we cannot tell what it lacks: " +
+			"we must raise our setting pool_log_mib, and restart")
+	case w.Lacking == 0 && len(w.Silent) == 0:
+		return errors.New("the pool's witnesses have shown us less of its log than we have had: run `splitkey pool resume`")
+	}
+	return fmt.Errorf("too few of the pool's witnesses have answered us since our start: check that we can reach %s",
+		strings.Join(w.Silent, ", "))
 }
 
 // setHeard takes the States of a logkeeper.Hearing.

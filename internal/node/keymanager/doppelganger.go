@@ -137,7 +137,8 @@ func (f *ChainFollower) awaitsLaterImport(key tbls.PublicKey) bool {
 		seen.warned = true
 		f.observations[key] = seen
 		f.Log.Warn("an imported key waits, since its pool's log has a later import than ours, or a takeover may "+
-			"have dropped one, or too few witnesses have shown us that log: have the pool run `splitkey pool status`", "key", key)
+			"have dropped one, or too few witnesses have shown us that log, or our copy is full: "+
+			"see our status, and have the pool run `splitkey pool status`", "key", key)
 	}
 	return true
 }

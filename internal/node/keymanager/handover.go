@@ -108,7 +108,7 @@ func (pc *poolConnection) awaitWitnesses() error {
 		case heard != nil:
 			return nil
 		case time.Now().After(end):
-			return errors.New("too few of the pool's witnesses have answered us since our start: check that we can reach them")
+			return pc.WhyUnheard(pc.pool)
 		}
 	}
 }
