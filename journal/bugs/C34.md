@@ -14,7 +14,7 @@ The status warns of `pool_log_large` from three quarters on.
 An operator's only pool has no room: it can harm only its own validators, and a bound would cost what follows.
 
 **Cost.** A log never shrinks. By [a run of 100,000 validators](../../docs/performance.md), we estimate 10 MB for each generation of 40,000. So after a dozen of those, an operator of several pools must raise the setting and restart.
-If over f witnesses ignore the warning, the pool can change nothing. If their logs are full, as when they add a second pool, restarts cost duties as in [M20](M20.md). A member with a full log is cleared only by its fellows. A thief of the hot key can bring that about: [M80](M80.md).
+If over f witnesses ignore the warning, the pool can change nothing. If their logs are full, as when they add a second pool, restarts cost duties as in [M20](M20.md). A member with a full log is cleared only by its fellows. A thief of the hot key could bring that about: [M80](M80.md).
 A hostile pool can still take some 700 MB of memory with the default room, by arithmetic, and 200 MB more through a takeover.
 
 **Tests.** `TestAPoolCannotFillAnOperatorsDiskAndMemoryWithItsLog`, `TestAFullLogFollowsATakeoverWhichMakesNoRoom` and `TestAWitnessWithAFullLogIsSilent`, each seen to fail without the fix. `TestTheLogOfAnOperatorsOnlyPoolHasNoBound`.
@@ -23,6 +23,6 @@ No run has filled the default room.
 **Attacked**, by its writer, by reading. In the first version every full copy was silent. So a thief of the guardian could fill the log with an admission as its last entry, and hide that for the whole delay. The second version let a full copy answer.
 The notes had no bound either: [C36](C36.md).
 
-**Attacked** by another, by running. That second version was unsafe: [S72](S72.md). The room is now in `model/clearing/room.go`. [M80](M80.md) is open.
+**Attacked** by another, by running. That second version was unsafe: [S72](S72.md). The room is now in `model/clearing/room.go`. It also found [M80](M80.md).
 By reading: a full member hands nothing over for a move that it lacks, so it is one that is cut off. Like that one, it goes on obeying a guardian that was replaced, and open moves that were withdrawn.
 A thief of the hot key cannot keep the guardian out. A new hot key takes no room, and a takeover can name witnesses that have some.

@@ -1,17 +1,26 @@
-# M80: a thief of the hot key can fill the log of a member that serves several pools
+# M80: a thief of the hot key could fill the log of a member that serves several pools
 
-**Status.** Open. The fix of [C34](C34.md) has brought it, and it is listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed. The fix of [C34](C34.md) had brought it, and no release had it.
+
+**Found by** an attacker of that fix, with real log keepers in virtual time.
 
 **How it showed.** The witnesses served one pool, and so had no room. The hot key logged a watermark for each reshared validator in each epoch, until a member with two pools was full. That member's hearing then never ended.
 Such a member signs on. After a start only 2f + 1 fellows can clear it, and it takes no change of the pool. That lasts until it raises `pool_log_mib`: a new hot key or a takeover gives no room back. Nothing is slashable.
-By arithmetic it takes some 24 epochs if 40,000 validators have been reshared, and the member's status warns after 18.
+By arithmetic it took some 24 epochs if 40,000 validators had been reshared.
 
-**Cause.** Nothing bounds the watermarks of a hot key, and a witness does not know the members' rooms.
+**Cause.** Nothing bounded the watermarks of a hot key, and a witness does not know the members' rooms.
 
-**Tried.** Witnesses that serve several pools now stop voting at seven eighths ([S72](S72.md)). That ends it where over f of them do, with a room no larger than the member's.
-The rest was weighed, and not built. To stop every witness there would halt a large honest pool that shares no operator, perhaps in the middle of a handover. So would a bound on later watermarks alone, since `pool resume` needs those.
-We have not undone C34's fix. Without it the same thief, or any other pool, fills the disk and the memory, which stops all of the operator's pools.
+**Fix.** Each hot key has an allowance of later watermarks: an eighth of the witness's `pool_log_mib`, with their entries and votes (`logkeeper/room.go`). A new hot key or a takeover renews it.
+A witness prepares none beyond that once its log takes three quarters of that setting, even if it serves one pool. So a thief brings the log to where the members warn, or an eighth further, and a smaller log has no bound.
+It is a witness's judgement, like those by its clock: no format changes, every reader takes what is decided, and a lock is finished all the same.
 
-**Lead.** Give each hot key an allowance of later watermarks, which a new hot key renews. It must be less than the last quarter of the room, and more than a mender needs. That changes the rules of the log, so it begins in `model/pool`.
+The models needed no change. In each of them a witness may withhold any prepare, so their searches have every history that is left. To the pool, the refusal is a jammed vote, which the same thief can bring about anyway.
 
-**Tests.** Marked as expected to fail: `TestAThiefOfTheHotKeyKeepsNoMemberFromItsClearing` (`internal/node/logkeeper`).
+**Cost.** An honest pool whose log takes 96 MiB, and whose hot key has logged 16 MiB of later watermarks, cannot resume a handover or log a further history of an import. By arithmetic that is two or three resumes of 40,000 validators.
+Validators that wait at their limit then wait for `pool hot-key`, which the refusal names, and which a standing rule cannot run. Nothing warns of that beforehand, unless a member serves several pools.
+To stop all votes at seven eighths, as witnesses of several pools do ([S72](S72.md)), would have halted such a pool altogether.
+
+**Limits.** A member can still be filled if its room is smaller than the witnesses', or if the guardian's own entries have taken seven eighths of it. Its status has then warned of `pool_log_large`.
+2f + 1 witnesses of an earlier build, or that lie, keep no allowance.
+
+**Tests.** `TestAThiefOfTheHotKeyKeepsNoMemberFromItsClearing` and `TestAHotKeysAllowanceBindsOnlyALargeLogAndANewKeyRenewsIt` (`internal/node/logkeeper`), with a room of 1 MiB. No run has filled the default room.

@@ -46,6 +46,7 @@ type State struct {
 	takeovers      []Head                         // the head after each takeover, oldest first
 	chains         []manifest.Digest              // the start of each chain of mandates, oldest first
 	tickets        int                            // how many tickets the log has had
+	watermarkBytes int64                          // about what the entries of later watermarks take, since HotKey was named
 	latecomers     []cluster.OperatorID           // the operators beside the definition's, by their first admission
 	addedAddresses []duty.Address                 // the withdrawal addresses beside the definition's
 }

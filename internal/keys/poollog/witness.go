@@ -123,6 +123,8 @@ type Witness struct {
 	Dropped iter.Seq[*Decided]
 	// Remembered says how far the operator's vault has seen this copy come. It names no entry.
 	Remembered Head
+	// CheckAllowance fails if a hot key whose later watermarks take so many bytes may log no more. It may be nil.
+	CheckAllowance func(spent int64) error
 
 	preceded map[manifest.Member]bool // see PrepareAfter
 }
@@ -283,6 +285,11 @@ func (w Witness) judge(entry *Entry) error {
 	if entry.Mandate != nil && len(l.state.Waiting) >= MostWaiting {
 		if next, err := l.state.Next(entry); err != nil || len(next.Waiting) > len(l.state.Waiting) {
 			return errors.New("too many mandates wait for the delay, or were cancelled: a takeover ends them all")
+		}
+	}
+	if len(entry.Watermarks) > 0 && entry.HotKey == nil && w.CheckAllowance != nil {
+		if err := w.CheckAllowance(l.state.watermarkBytes); err != nil {
+			return err
 		}
 	}
 	if err := cmp.Or(w.checkNotRevived(entry.Mandate), l.state.checkNoOldStop(entry.Sharings)); err != nil {

@@ -79,7 +79,7 @@ func (p *pool) witness(log *poollog.Log) poollog.Witness {
 	k := p.keeper
 	w := poollog.Witness{
 		Log: log, Self: k.Self.Member(), Identity: k.Identity, Chain: k.Chain(), Start: p.start(),
-		Dropped: log.Storage().(*files).eachDropped,
+		Dropped: log.Storage().(*files).eachDropped, CheckAllowance: p.checkAllowance,
 	}
 	if vault := k.remembered.Load(); vault != nil {
 		w.Remembered = (*vault)(p.id)

@@ -15,7 +15,6 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
@@ -125,7 +124,6 @@ func TestAFullLogEndorsesNoTakeover(t *testing.T) {
 
 // The witnesses serve only this pool, and operator 9 another too. All have the same setting.
 func TestAThiefOfTheHotKeyKeepsNoMemberFromItsClearing(t *testing.T) {
-	known.Bug(t, "M80", `the thief has filled its log`)
 	inFork(t, func(f *fork) {
 		f.fill(3<<18, 9)
 		f.wentOn.RoomMiB = 1

@@ -60,6 +60,16 @@ func (p *pool) checkMayVote() error {
 	return nil
 }
 
+// checkAllowance bounds later watermarks, of which a hot key could log any number on its own. It holds also if we serve
+// only this pool, since a member may serve several. Until those warn of the log's size, there is no bound.
+func (p *pool) checkAllowance(spent int64) error {
+	if room, _ := p.keeper.room(); spent >= room/8 && p.stored() >= room/4*3 {
+		return fmt.Errorf("this hot key's later watermarks take over an eighth of our pool_log_mib of %d, and the log three "+
+			"quarters. If the pool has not logged them all, the key is stolen. To go on, run `splitkey pool hot-key`", room>>20)
+	}
+	return nil
+}
+
 // ShortOfRoom returns, in order, the names of the pools whose logs take three quarters of their room or more.
 func (k *Keeper) ShortOfRoom() (names []string) {
 	room, bounded := k.room()
