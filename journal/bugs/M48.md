@@ -13,7 +13,7 @@ So a command first collects the prepares of those that can vote, and shows them 
 
 - Nobody is asked for its release, so neither a liar nor a cut call can pass an upgraded witness off as an old one.
 - Such a vote does not catch the witness up, and one that knows that it has lost its votes goes on saying so.
-- The standing of v0.1.0 is not used. It closes no round, which is the model's control `ownRoundOnly`.
+- The standing of v0.1.0 closes no round, which is the model's control `ownRoundOnly`. So it counts only once it shows the round: see [M78](M78.md).
 
 **Cost.** One more step, `prepare-after`, and a few more round trips for each entry during the upgrade. A witness of v0.1.0 that loses its vote does not catch up, and so counts as a liar, as it did in that release.
 Beside a dead witness, an upgrade is a restart, and changes wait for `pool gone` ([M46](M46.md)). An upgraded member still waits for `pool refresh` or `splitkey vouch` after a takeover.

@@ -150,6 +150,9 @@ func (w Witness) isCatchingUp() bool {
 	return w.Start != nil && len(w.Start.Unheard(w.Log.state.Witnesses)) > 0
 }
 
+// ErrCatchingUp refuses a vote against which there is nothing else.
+var ErrCatchingUp = errors.New("we may have lost a vote before our start, and have not heard enough other witnesses since")
+
 // checkCaughtUp is the last check before a vote.
 func (w Witness) checkCaughtUp(phase Phase, b ballot) error {
 	if w.Start == nil {
@@ -160,8 +163,8 @@ func (w Witness) checkCaughtUp(phase Phase, b ballot) error {
 		for _, id := range w.Start.Unheard(w.Log.state.Witnesses) {
 			names = append(names, w.Log.state.Operators[id].Name)
 		}
-		return fmt.Errorf("we may have lost a vote before our start, and have not heard enough other witnesses since "+
-			"(we lack %s): see `splitkey pool gone --help`", strings.Join(names, ", "))
+		return fmt.Errorf("%w (we lack %s): see `splitkey pool gone --help`, and upgrade the pool's command if it has none",
+			ErrCatchingUp, strings.Join(names, ", "))
 	}
 	if b.Round < w.Start.floor {
 		return errors.New("a witness has started since that round began, so we have entered a later round")

@@ -26,7 +26,7 @@
 //  8. After its start a witness catches up before it votes. It leaves every round in which it can have voted. 2f+1
 //     other witnesses must leave those too, and it takes their longest log, notices and latest lock. New witnesses
 //     must be heard in the same way. The guardian's word that a witness is gone stands for one answer.
-//     So does a witness's prepare, for that entry and round alone.
+//     So does a witness's prepare, for that entry and round alone, and its standing once it has come to that round.
 //  9. A witness saves a vote, tells the others of it, and only then gives it. If they know of a vote that it has
 //     forgotten, or their clocks have gone on without its own, it is a snapshot, and catches up as after a start.
 //     It does without up to f of them, but only after a pause. And f+1 that echo must have been told of every vote.

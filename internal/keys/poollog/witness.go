@@ -126,7 +126,7 @@ type Witness struct {
 	// CheckAllowance fails if a hot key whose later watermarks take so many bytes may log no more. It may be nil.
 	CheckAllowance func(spent int64) error
 
-	preceded map[manifest.Member]bool // see PrepareAfter
+	preceded map[manifest.Member]bool // see PrepareAfter and PrepareBeside
 }
 
 // ballotFor returns the witness's ballot on the next entry, if it may act in this round.

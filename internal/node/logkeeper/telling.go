@@ -26,13 +26,17 @@ func answerWithVote[Q any](
 	ctx context.Context, c call, step keyapi.Step[Q, poollog.Vote], do func(*poollog.Log, Q) (poollog.Vote, error),
 ) error {
 	return answerInTurn(c, step, func(question Q, endTurn func()) (poollog.Vote, error) {
-		if c.served == nil {
-			return poollog.Vote{}, errNotServed
-		}
-		return c.served.vote(ctx, func(log *poollog.Log) (poollog.Vote, error) {
-			defer endTurn() // a witness that reaches no other must still take entries at once
-			return do(log, question)
-		})
+		return c.vote(ctx, endTurn, func(log *poollog.Log) (poollog.Vote, error) { return do(log, question) })
+	})
+}
+
+func (c call) vote(ctx context.Context, endTurn func(), cast func(*poollog.Log) (poollog.Vote, error)) (poollog.Vote, error) {
+	if c.served == nil {
+		return poollog.Vote{}, errNotServed
+	}
+	return c.served.vote(ctx, func(log *poollog.Log) (poollog.Vote, error) {
+		defer endTurn() // a witness that reaches no other must still take entries at once
+		return cast(log)
 	})
 }
 

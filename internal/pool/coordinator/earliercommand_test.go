@@ -1,27 +1,44 @@
 package coordinator_test
 
 import (
+	"context"
+	"crypto/ed25519"
 	"errors"
+	"net"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
-	"github.com/splitkey/splitkey/internal/lab/known"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
+
+// restartCalling lets a log keeper call the others, as a real one does.
+func (n *node) restartCalling() {
+	n.kill()
+	n.last.running.Wait()
+	logs := n.newKeeper()
+	logs.Dial = func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (net.Conn, error) {
+		conn, err := n.w.dial(ctx, to, key)
+		if err != nil {
+			return nil, err
+		}
+		return conn.Conn, nil
+	}
+	n.startWith(logs)
+}
 
 // Witnesses 3 and 4 stand for v0.1.0, and so does the command: it shows no witness the others' prepares.
 func TestAnEarlierCommandRefreshesWhileHalfOfTheWitnessesAreUpgraded(t *testing.T) {
-	known.Bug(t, "M78", `the refresh is refused: .*too few of the pool's witnesses agree`)
 	inWorld(t, 4, func(w *world) {
 		w.create(four)
-		w.nodes[1].restart()
-		w.nodes[2].restart()
-		w.pass(1)
 		w.hooks(nil, func(of id, toPool bool, b []byte) error {
 			if !toPool && (asksFor(b, keyapi.PrepareAfter.Name) || of >= 3 && asksFor(b, keyapi.AnswerChallenge.Name)) {
 				return errors.New("connection reset")
 			}
 			return nil
 		})
+		w.nodes[1].restartCalling()
+		w.nodes[2].restartCalling()
+		w.pass(1)
 		if err := errorOf(w.pool.Refresh(w.Context(), nil)); err != nil {
 			w.Errorf("the refresh is refused: %v", err)
 		}
