@@ -29,6 +29,10 @@ It is [in the model](../../model/clearing/README.md#a-promise-to-hand-nothing-ov
 So it was not built. A member that restarts or stalls once in two epochs could never hand over. A member that restarts during a resharing could not finish it, which is what [M45](M45.md) needs.
 And an earlier release keeps no such wait, so a folder that is started with one for a moment breaks the promise.
 
+**It is not safe either.** The walks had no snapshots. With one that no clock shows (`resumes`), the search breaks `no_overlap` in seven steps, beside one liar:
+A hands over. B promises, goes back to a snapshot from a moment before, and hands over too. In the next epoch B starts from the image that has the promise, and signs with C and the liar beside the successors.
+Today that snapshot changes nothing, and the witnesses show B the watermark. To be safe, a member would have to wait two epochs before every handover, and not only after a start.
+
 **Tests.** Marked as expected to fail: `TestTwoRestartsAfterATakeoverNeedNoPerson` and `TestTwoRestartsStopNoCommitteeWhileTheWitnessesAreDown` (`internal/lab/virtual`).
 
 **Attacked.** By running: S48. To note a takeover only once 2f + 1 old witnesses have it would narrow that to a loss of over f of their logs, which the doubt survives for these images. So it was not built.

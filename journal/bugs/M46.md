@@ -1,6 +1,6 @@
 # M46: A standing rule cannot replace a dead witness once another witness has restarted
 
-**Status.** Open. No rule can close all of it without a new way to fork the log, and one for a part is untried. It came with the fix of [S7](S7.md), whose file has it as a cost, and is listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Open. No rule can close all of it without a new way to fork the log, and the one for a part that was modelled has such a way too. It came with the fix of [S7](S7.md), whose file has it as a cost, and is listed under the README's [known issues](../../README.md#known-issues).
 
 **How it showed.** In [the sixth check](../evidence/sixth-check.md), one witness of four was killed, and another was restarted with its disk. No entry could be decided until a person ran `pool gone` with the guardian.
 So the mender does not replace the dead member, although only one witness is down. It says why, and names that command. Without the restart it replaces the member.
@@ -25,4 +25,14 @@ A pool with 7 or more witnesses is not stopped by one death and any restarts.
 **Attacked.** By reading. The twin holds where A restarts before it has told anybody that B is silent, as in the marked test. It does not cover the usual case, in which B has been dead for hours.
 Once A has excused B ([S21](S21.md)), it gives no vote without the echoes of both C and D, until both have confirmed a later telling or answered a new challenge.
 So if A excused a dead witness unasked, and its tellings named the excused, then C and D would have A's last vote on their disks. One of the two is honest and intact, and could show a restarted A whether it has lost any.
-That is a lead, and was neither modelled nor built. The answers to challenges would have to be saved, and the notices told like votes, since a restore loses those too.
+
+**That lead was modelled, and not built.** It is `excused.go` of [the model](../../model/clearing/README.md#a-start-that-does-without-an-excused-witness). It holds beside a liar and any restores, if the answers to challenges are saved and the end of an excuse is told.
+But it forks the log beside `pool gone`, with sound clocks and no snapshot, where today's rules hold:
+
+1. A excuses B, and tells C so. B comes back, and C is cut off.
+2. A restarts with an intact disk, and the guardian says that C is gone. A votes with B and a lying D. C hears nothing of it.
+3. A starts from an image of step 1. B is cut off, and C is back. C and D say that A has lost nothing, and A votes again.
+
+Today the word counts for no later start, so A waits for B in step 3. C cannot know that it was called gone, so only a limit on the age of its telling could help.
+That would hold `pool gone` up for as long, and rest the log on C's clock after a plain restore, where today it rests on none.
+The model also leaves out the early votes of [M48](M48.md), and the notices, which a restore loses too. Nor would the rule pass the marked test.

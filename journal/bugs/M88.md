@@ -11,7 +11,16 @@ Before the pause, a liar needed an honest witness to restart ([M46](M46.md)), or
 **Why it stays.** The voter may be a snapshot from within that excuse, whose other copy has paused to the end and voted with the two others. It cannot tell which of those two lies.
 To count the late one's echo at once is the model's control `swaps`, and to end the doubt with the excuse is `clearsAtOnce`. Each gives a second vote.
 
-One rule was weighed, and neither modelled nor built. A snapshot from the first few seconds of an excuse has lost the rest of the pause.
+**What was tried.** One rule was modelled, and not built. A snapshot from the first few seconds of an excuse has lost the rest of the pause.
 So after an excuse that has ended early, a later echo could count if its clock is within 10 s of ours, less the length of that excuse. That would bear a delay of some 5 s, and no longer one.
+It is `shortExcuses` in `pause.go` of [the model](../../model/clearing/README.md#an-excuse-that-leaves-no-doubt). With sound clocks it holds, in 6,852,185 states.
+But today a snapshot from within an excuse needs no clock to be refused the late one's echo. With the rule it gives a second vote, if its clock has made up for 2 s of the pause or the late one's is that slow:
+
+1. The voter excuses B, and a snapshot is taken. The pause ends, and it votes with the other honest witness and the liar.
+2. The snapshot is resumed. B echoes, with a clock that shows nothing, and the other honest witness is cut off.
+3. The snapshot pauses for that one, and votes again with B and the liar.
+
+In steps 2 and 3 it sees just what it sees in the marked test, where the silent one is the liar. So by reasoning, any rule that votes there has this fork. A longer wait before the excuse only moves the moment.
+The same faults fork the log today with a snapshot from before the excuse, which is what is left of S21. The rule would widen that, to spare one command.
 
 **Tests.** Marked as expected to fail: `TestAWitnessThatWasLateOnceStopsNoVoteBesideALiar` (`internal/node/logkeeper`).

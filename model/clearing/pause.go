@@ -14,6 +14,11 @@ type pause struct {
 	swaps        bool // the echo of one that is in doubt counts like any other
 	clearsAtOnce bool // an excuse ends together with the doubt, and not before the telling that ends the doubt
 	echoesForget bool // a witness that restarts forgets what it was told
+
+	// shortExcuses is a rule that the product does not have. After an excuse that has ended before its pause, an echo
+	// counts if its clock is too close to ours for the rest of that pause to have passed.
+	shortExcuses bool
+	clockMakesUp bool // the snapshot's clock makes up for the rest of a pause that had begun before it was taken
 }
 
 // teller is the memory of the witness.
@@ -23,6 +28,7 @@ type teller struct {
 	excused, ripe   set // ripe ones have been excused for the whole pause
 	doubted         set // excused now, or at any time since the last confirmed telling began
 	back            set // doubted, and not excused since the present telling began
+	long, timely    set // with shortExcuses: the doubted ones whose pauses have ended, and those whose echoes count
 }
 
 type pauseState struct {
@@ -31,6 +37,7 @@ type pauseState struct {
 	fresh             bool // the present telling began after the image, and after the resuming if that was
 	young             set  // excused since the image
 	aged              bool // a whole pause has passed since the image, so each honest clock shows the snapshot
+	ranOut            set  // with shortExcuses: the image is from within their pauses, which have ended since
 	told              set  // these have a telling that the image lacks
 	lost, again       bool // a vote that the image lacks was given before the resuming, and one after it
 }
@@ -49,7 +56,7 @@ func (p pause) canonical(s pauseState) pauseState {
 
 // shows reports whether these echoes would show a lost vote: f+1 of them are from witnesses that it must have reached.
 func (p pause) shows(t teller) bool {
-	return t.echoed.size() >= 2*p.f && (p.swaps || (t.echoed&^t.doubted).size() > p.f)
+	return t.echoed.size() >= 2*p.f && (p.swaps || (t.echoed&^t.doubted|t.timely).size() > p.f)
 }
 
 func (p pause) steps(s pauseState, take func(pauseState, label)) {
@@ -67,6 +74,7 @@ func (p pause) steps(s pauseState, take func(pauseState, label)) {
 	for i, format := range []string{"it saves a vote, and tells of it", "it tells of no vote"} {
 		step(format, 0, func(s *pauseState, t *teller) {
 			t.telling, t.ofVote, t.echoed, t.back, s.fresh = true, i == 0, 0, t.doubted&^t.excused, s.hasImage
+			t.timely = 0
 		})
 	}
 	t := s.now
@@ -75,6 +83,10 @@ func (p pause) steps(s pauseState, take func(pauseState, label)) {
 		if shown := s.resumed && s.fresh && p.honest().has(i) && (s.aged || s.told.has(i)); t.telling && !shown {
 			step("%s echoes", j, func(s *pauseState, t *teller) {
 				t.echoed |= j
+				clockShows := s.resumed && s.fresh && (s.ranOut & p.honest()).has(i) && !p.clockMakesUp
+				if p.shortExcuses && !clockShows {
+					t.timely |= j & t.back &^ t.long
+				}
 				if s.fresh && !s.resumed {
 					s.told |= j & p.honest()
 				}
@@ -92,6 +104,12 @@ func (p pause) steps(s pauseState, take func(pauseState, label)) {
 			})
 			step("the pause for %s ends", j, func(s *pauseState, t *teller) {
 				t.ripe |= j
+				if p.shortExcuses {
+					t.long |= j
+				}
+				if p.shortExcuses && !s.resumed {
+					s.ranOut |= j & s.image.excused &^ s.image.ripe
+				}
 				s.aged = s.aged || s.young.has(i) && !p.noPause
 			})
 		}
@@ -113,7 +131,7 @@ func (p pause) steps(s pauseState, take func(pauseState, label)) {
 			if t.ofVote && s.fresh {
 				s.lost, s.again = true, s.resumed
 			}
-			*t, s.fresh = teller{excused: t.excused, ripe: t.ripe, doubted: t.doubted &^ t.back}, false
+			*t, s.fresh = teller{excused: t.excused, ripe: t.ripe, doubted: t.doubted &^ t.back, long: t.long &^ t.back}, false
 		})
 	}
 }

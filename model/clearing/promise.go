@@ -6,6 +6,7 @@ package clearing
 type promising struct {
 	promiseLength uint8 // in epochs, with the present one. Zero leaves the rule out
 	startIsFree   bool  // a start holds no handover up
+	resumes       bool  // a member may go back to a snapshot of a moment before its promise, which no clock shows
 }
 
 type promises struct {
@@ -25,6 +26,9 @@ func (c committee) promise(s committeeState, m member, change func(label, func(*
 			m.promised = last
 			m.everMade |= one(last)
 		})
+	}
+	if c.resumes && m.cleared && m.start == 0 && m.promised == last {
+		change(label{format: "%s goes back to a snapshot from just before that promise"}, func(m *member) { m.promised = 0 })
 	}
 }
 
