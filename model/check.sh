@@ -179,6 +179,7 @@ pool/takeover    holds
 pool/dropped     holds
 pool/unseen      holds
 pool/noted       holds
+pool/unfinished  holds
 pool/delay       holds
 pool/delay       holds                  -DTAKEOVER
 pool/delay       holds                  -DTHIEVES=1 -DQUORUM_CANCELS
@@ -308,6 +309,10 @@ pool/noted       one_committee          -DNOTHING_REMAINS
 pool/noted       never_stuck            -DONLY_BY_THE_KEPT_ENTRY
 pool/noted       goal_unreached         -DGOAL_TWIN_WITH_AN_IMPORT
 pool/noted       goal_unreached         -DGOAL_TWIN_WITH_NO_TAKEOVER
+pool/unfinished  one_committee          -DSECOND_TAKEOVER_ENDS_IT
+pool/unfinished  one_committee          -DSEEN_RIVAL_IS_IGNORED
+pool/unfinished  one_committee          -DSILENCE_IS_CLEARED
+pool/unfinished  one_committee          -DLOSS_IS_AN_ANSWER
 pool/handover    no_overlap             -DNO_RULE_6
 pool/handover    no_overlap             -DUNDER_STORED_LIMIT
 pool/handover    no_overlap             -DLIMIT_RISES

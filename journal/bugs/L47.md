@@ -15,3 +15,4 @@ They came back while all who knew of the takeover were away, and the store went 
 **Tests.** `TestAStopThatANotedTakeoverHasClosedIsNotCarriedOut`, which failed first.
 
 **Attacked**, by reading only. A stop that some members have begun now waits too, with its shares kept. A takeover, or setting the note aside, ends that.
+By running, witnesses that had lost their logs got round it ([L54](L54.md)).

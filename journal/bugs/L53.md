@@ -12,4 +12,5 @@
 
 **Tests.** `TestALoggedStopThatANotedTakeoverHasDroppedIsNotCarriedOut`, which failed first.
 It shows that all four keep their shares. Unlike L47's test, it does not ask the pool for a signature: that pool's log has the stop, so it refuses.
-Nobody has attacked the fix.
+
+**Attacked**, by running. A second takeover got round it ([L55](L55.md), [S100](S100.md)).

@@ -11,3 +11,5 @@
 **Cost.** Each folder must hear the former witnesses by itself.
 
 **Tests.** `TestAHearingInTheStoreCountsForNothing`.
+
+**Attacked**, by running. A folder kept its true hearing of one takeover, and took over again from an old store. Its import was refused.

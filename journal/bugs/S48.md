@@ -14,3 +14,5 @@ They then started from the backups, and signed beside the new members. 5 validat
 **Limits.** By reading, an image from a later epoch signs in that history, with the note or without. That is outside [rule 2's assumption](../../model/clearing/README.md#what-is-assumed).
 
 **Tests.** `TestImagesFromATakeoversEpochSignNothingBesideTheSuccessorsOnAnotherBranch` failed with the note.
+
+**Attacked**, by reading only, and only on the vault's side: what it keeps of a takeover can only add doubt.

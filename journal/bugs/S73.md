@@ -17,3 +17,4 @@ If it cannot, the move goes on with no note, since a rescue must not wait for on
 **Tests.** `TestANoteKeepsOutAnImportThatIsOrderedAlready` and `TestANoteKeepsASecondCommitteeOutAfterTheKeyHasMoved`. Both failed first. They run no chain.
 
 **Attacked**, by reading only. It only refuses more, and `--risk-slashing` still ends a refusal. A note that cannot be written holds up no resharing, and that list is then not noted.
+A second reader found nothing in the notes, but an import that is logged already asks none of them ([S100](S100.md)). That was run.

@@ -15,3 +15,4 @@ And a witness has that word only once it has followed the takeover.
 **Tests.** `TestAWitnessThatIsBroughtUpToDateStillTellsOfItsLoss`. Both of its cases failed first. It shows the two committees, and runs no chain.
 
 **Attacked**, by reading only. An operator that now refuses its standing, as a [full log](S72.md) does, counts as unheard, which is the safe side.
+A second reader looked for the same mistake elsewhere, and showed it at the notes by running ([L54](L54.md)).

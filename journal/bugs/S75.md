@@ -19,3 +19,4 @@ A full list is dealt anew whenever the key is to get a later start. `model/pool/
 **Tests.** `TestAnImportCoversAHistoryThatATakeoverHasDropped` and `TestAThiefsCopiesOfAWatermarkKeepNoFullerHistoryOut` failed first. `TestAThiefsDroppedWatermarkPutsOffNoStart` has the other side.
 
 **Attacked**, by reading only. A dropped watermark counts by the same rule as a logged one, so a thief gains no longer a wait than in [M56](M56.md). An import that is dealt anew keeps its members.
+By running: an import with no history, after a second takeover and with the store lost, for members that had ended their check. It failed, and said why.

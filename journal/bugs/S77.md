@@ -14,3 +14,4 @@
 **Tests.** `TestAThiefsWatermarkDoesNotMakeADroppedSharingLookNew` (`internal/lab/virtual`). `TestASharingThatAnEarlierBuildHasBroughtBackDoesNotLookNew` keeps the watermark's part tested. The rule is that of `unseen.pml`'s `RETURN_IS_EVIDENCE`.
 
 **Attacked**, by reading only. It only doubts more generations, and evidence or `--risk-slashing` ends that.
+A second reader found, by reading, that a stop comes back by a mandate that names no sharing. So [S100](S100.md) takes no stop for new.

@@ -14,3 +14,4 @@ The folder had its note, and every operator answered. `pool import` gave the key
 **Tests.** `TestMembersThatHoldAnImportAndHaveLostItsEntryDoNotAnswerForIt`, which failed first. It shows the two committees, and runs no chain.
 
 **Attacked**, by reading only. A member that does not answer the survey counts against the import. `--risk-slashing` still ends a refusal.
+By running: three members had only pending shares and had lost their logs, and the fourth was away with the certificate. The second import went through, and the three dropped their shares, so the first list cannot sign.

@@ -19,3 +19,4 @@ A thief of the hot key could also fill the sharing's 32 watermarks, so that the 
 **Tests.** `TestNothingIsSignedUnderAHistoryThatATakeoverHasDropped` (`internal/lab/virtual`), and `coordinator/ownershistory_test.go`. Each failed first.
 
 **Attacked**, by reading only. Only the owner can prove a watermark, so no thief can hold a key up by this. A history that comes back halfway through a handover stops the key until the chain has passed it, which is the safe side.
+By running: a stop beside such a history, with the store lost, and again after a second takeover. Each was refused.

@@ -15,3 +15,4 @@ The export is not raised in its place: it lists the slots of the pool's last epo
 **Tests.** `TestAStopExportsNothingUnderAHistoryThatOnlyTheLogHas`, which failed first.
 
 **Attacked**, by reading only. The wait is for a proved watermark alone, so a thief cannot keep an owner from a stop.
+By running: a stop under a history that had come back, or had no room, with the store lost, and again after a second takeover. Nothing was exported.

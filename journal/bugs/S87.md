@@ -19,3 +19,4 @@ A member that makes the request itself also reads its log anew after it has coll
 
 **Attacked**, by reading only. It only refuses. No key is stranded for good: a takeover gives new witnesses to hear.
 It shares the doppelganger check's test, so a member also waits while a second import of any key was locked at its start, until the next entry. An open resharing then needs `pool resume` again.
+A second reader ran its history with the old witnesses back, and a command in the thief's place. The validators were slashed ([S100](S100.md)).

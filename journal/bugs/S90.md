@@ -11,4 +11,6 @@ That key's members had not heard of the takeover. The test runs no chain, and th
 
 **Cost.** None.
 
-**Tests.** `TestAnUnknownTakeoverThatCannotBeNotedHoldsAReplacementBack`, which failed first. Nobody else has attacked the fix.
+**Tests.** `TestAnUnknownTakeoverThatCannotBeNotedHoldsAReplacementBack`, which failed first.
+
+**Attacked**, by reading only. Each reading of the log makes a new writer, which fetches the unknown log again, so no command loses the error.

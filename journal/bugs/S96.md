@@ -20,7 +20,7 @@ And before a dealing the members were asked for evidence only while some witness
 **Cost.** A thief of a former guardian, with three operators of that time, can make such a branch up. It then also holds the mender, for the keys that it names, until `pool takeover`.
 A resharing that was cut short is not finished while a noted takeover's witnesses are silent, or such a branch names its key. If its former members have stopped, the validator misses duties until a person acts on the error.
 
-**Limits.** Members that [finish a handover by themselves](M1.md) ask no folder. By reading, a logged sharing is also finished beside a dropped one with other members, once a takeover of the folder's own has overruled the branch.
-Either takes over f former members that have lost their handover, and that reach no log with it: see [S26](S26.md).
+**Limits.** Members that [finish a handover by themselves](M1.md) ask no folder. A logged sharing was also finished once a takeover of the folder's own had overruled the branch, which [S100](S100.md) ends.
+The first takes over f former members that have lost their handover, and that reach no log with it: see [S26](S26.md).
 
 **Tests.** `coordinator/otherbranch_test.go`, in which each case failed first, and one mutant. These show the two committees, and run no chain. `noted.pml` has the second case as `ONLY_A_DRAFT_IS_HELD`.

@@ -54,6 +54,7 @@ A hearing in the folder remembers the answers, under the hot key's signature, so
 | the same, for members that the log has only since | 2f + 1 members that have no signing limit, and do not call their shares older ([S32](../bugs/S32.md)) |
 | an import | nothing can show that a key was never imported |
 | a lock that is to come back | the same as its move |
+| after two takeovers, a logged change with no certificate | the same as its move, from its former members ([S100](../bugs/S100.md)) |
 
 A generation that has come back is from before, and so is any imported key that was never reshared: the log cannot show that its import is new.
 An open move is no evidence, so a command asks again before it deals one ([S45](../bugs/S45.md)).

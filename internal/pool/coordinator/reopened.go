@@ -46,8 +46,9 @@ func (p *Pool) mayHaveComeBack() map[generationName]bool {
 
 // refuseDoubtedDealings fails each job that would deal a move which lacks evidence, and is not risked. Its mandate may
 // be from before anybody showed the reason.
-// A stop needs no evidence, since it deals nothing. But a takeover that the log lacks has ended it, logged or not.
+// A takeover that the log lacks has ended each stop, logged or not.
 // And it may have given a key to others since our sharing of it was logged, so that sharing gets no certificate.
+// unfinished.go goes on from there, for when the log has overruled that takeover.
 func (r *runner) refuseDoubtedDealings(jobs []*job) {
 	jobs = filter(jobs, func(j *job) bool {
 		v := r.validatorOf(j)
@@ -64,14 +65,18 @@ func (r *runner) refuseDoubtedDealings(jobs []*job) {
 	held := r.onOtherBranch(r.anyMovesOf(jobs))
 	r.refuseMoves(held, errOtherBranch(held))
 
-	if jobs = filter(jobs, func(j *job) bool { return j.err == nil && r.hasMove(j) && !j.stops }); len(jobs) == 0 {
+	if jobs = filter(jobs, func(j *job) bool { return j.err == nil }); len(jobs) == 0 {
 		return
 	}
 	d, err := r.readDropped(r.ctx)
+	if err == nil {
+		err = r.refuseRivalledChanges(d, jobs)
+	}
 	if err != nil {
 		failAll(jobs, err)
 		return
 	}
+	jobs = filter(jobs, func(j *job) bool { return j.err == nil && r.hasMove(j) && !j.stops })
 	risked := r.riskedKeys()
 	doubted := filter(r.doubted(r.ctx, d, r.anyMovesOf(jobs)), func(move poollog.Move) bool { return !risked[move.PublicKey] })
 	r.refuseMoves(doubted, r.checkNothingUnseen(d, doubted))

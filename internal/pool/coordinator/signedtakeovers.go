@@ -53,14 +53,17 @@ func (p *Pool) knownTakeovers() (digests []manifest.Digest) {
 }
 
 // checkNoLaterTakeover fails if a later takeover than the log's is noted, unless 2f+1 of its witnesses answer with our
-// log. No entry can follow that takeover before f+1 honest ones have it.
+// log. No entry can follow that takeover before f+1 honest ones have it. One that knows that it has lost entries does
+// not count.
 func (p *Pool) checkNoLaterTakeover(ctx context.Context) error {
 	if err := p.readUnknownBranches(ctx); err != nil {
 		return err
 	}
 	signed, err := p.notedTakeovers()
 	for _, t := range signed {
-		unheard := filter(p.witnessesOf(t, nil), p.isUnheard)
+		unheard := filter(p.witnessesOf(t, nil), func(m manifest.Member) bool {
+			return p.isUnheard(m) || slices.Contains(p.report.Lost, m.ID)
+		})
 		if t.Takeover.Number > p.State().Takeover && len(unheard) > cluster.Tolerated(len(t.Takeover.Witnesses)) {
 			return t.errLacking("Bring them back (one that the pool does not list needs `splitkey pool add`), " +
 				"or if they are lost for good or have another log, run `splitkey pool takeover`")

@@ -35,6 +35,7 @@ type UnseenError struct {
 	dealtTo []cluster.OperatorID // set if the reason is no takeover, but a note: see dealtimports.go
 
 	otherBranch bool // see unknownbranches.go
+	unfinished  bool // see unfinished.go
 }
 
 func (e *UnseenError) Error() string {
@@ -46,6 +47,12 @@ func (e *UnseenError) Error() string {
 		return fmt.Sprintf("an operator has followed a takeover by an earlier guardian that this log lacks, and has other "+
 			"members for %s. So nothing was ordered: A KEY THAT GETS TWO COMMITTEES GETS SLASHED. "+
 			"Run `splitkey pool takeover`, and then `splitkey pool apply --dropped`", keys)
+	}
+	if e.unfinished {
+		return fmt.Sprintf("the log has an unfinished change of %s, which may have gone to other members after an earlier "+
+			"takeover. Its members cannot rule that out, so it was not finished: A KEY THAT GETS TWO COMMITTEES GETS "+
+			"SLASHED. Bring back the witnesses of each takeover, and see what `splitkey pool status` lists as dropped; "+
+			"or, but for an import, have each member that waits, and whose folder was never restored, run `splitkey vouch`", keys)
 	}
 	if e.dealtTo != nil {
 		return fmt.Sprintf("the log lacks an earlier import of %s. It was dealt to the operators %v, of which too few "+

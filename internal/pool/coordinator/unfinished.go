@@ -1,0 +1,116 @@
+package coordinator
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// A logged change needs no mandate to be finished. But one takeover may have dropped it and moved the key, and a second
+// may have kept it, or brought it back. Former members that are back from old disks would then hand over twice.
+// An import has no former members, so nothing else keeps it from a second list.
+// So this file holds such a change to the gate's third rule. model/pool/unfinished.pml is its model.
+
+var errOldStop = errors.New("its stop is unfinished, and another branch of the log may have kept it in service. " +
+	"A stop erases the shares, so run `splitkey pool stop` with the keystore")
+
+// finishes reports whether a job is a stop, or a logged resharing or import, and has no certificate.
+// A new key needs no care, since no branch can make it twice.
+func (p *Pool) finishes(j *job) bool {
+	v := p.validatorOf(j)
+	if v == nil || !j.isResharing() && j.secret == nil {
+		return false
+	}
+	if int(j.generation) < len(v.Generations) {
+		return p.certificate(v, j.generation) == nil
+	}
+	return j.stops
+}
+
+// refuseRivalledChanges fails each such job for which another branch may have a certificate, unless that is risked.
+// On that branch a stop's owner may have destroyed the keystore.
+func (r *runner) refuseRivalledChanges(d dropped, jobs []*job) error {
+	if second, err := r.hasSecondTakeover(d); err != nil || !second {
+		return err
+	}
+	cameBack, _ := d.generations()
+	mayHaveComeBack := r.mayHaveComeBack()
+	var doubted []*job
+	for _, j := range filter(jobs, r.finishes) {
+		name := generationName{j.ticket, j.generation}
+		// A stop comes back by a mandate like any other, so the log cannot tell that it is new.
+		isNew := !j.stops && !cameBack[name] && !mayHaveComeBack[name] &&
+			r.validatorOf(j).Generations[j.generation].Takeover == r.State().Takeover
+		switch {
+		case j.stops && r.owned[j.ticket] == nil:
+			j.fail(errOldStop)
+		case !isNew && (len(d.unheard) > 0 || d.hasOtherMembers(r.validatorOf(j), name)):
+			doubted = append(doubted, j)
+		}
+	}
+
+	refusal, risked := &UnseenError{unfinished: true}, r.riskedKeys()
+	for _, j := range r.notKeptByFormerMembers(d, doubted) {
+		if key := r.validatorOf(j).PublicKey; !risked[key] {
+			refusal.Keys = append(refusal.Keys, key)
+			j.fail(errNoEvidence)
+		}
+	}
+	if len(refusal.Keys) > 0 && r.unseen == nil {
+		r.unseen = refusal
+	}
+	return nil
+}
+
+// hasSecondTakeover reports whether the log, the dropped entries or the notes have one before the log's last.
+func (p *Pool) hasSecondTakeover(d dropped) (bool, error) {
+	last := p.State().Takeover
+	for _, entry := range d.known {
+		if entry.Takeover() != nil && entry.Takeover().Number != last {
+			return true, nil
+		}
+	}
+	noted, err := p.notedTakeovers()
+	return slices.ContainsFunc(noted, func(t signedTakeover) bool { return t.Takeover.Number < last }), err
+}
+
+// hasOtherMembers reports whether a dropped sharing gives a generation to other members than the log does.
+func (d dropped) hasOtherMembers(v *validator, name generationName) bool {
+	var members []cluster.OperatorID // an open stop has none
+	if int(name.generation) < len(v.Generations) {
+		members = v.Generations[name.generation].Members
+	}
+	isRival := func(o droppedOutcome) bool {
+		return o.generationName() == name && !slices.Equal(o.move.Members, members)
+	}
+	return slices.ContainsFunc(d.entries, func(entry droppedEntry) bool { return slices.ContainsFunc(entry.outcomes, isRival) })
+}
+
+// notKeptByFormerMembers leaves out each job of which 2f+1 former members are cleared, and have handed nothing over.
+func (r *runner) notKeptByFormerMembers(d dropped, jobs []*job) []*job {
+	conns := r.connectToAnswering(r.ctx)
+	defer conns.closeAll()
+	lacking := map[manifest.Digest]*int{} // each job has its own count, since askAll hears them in parallel
+	askAll(conns, keyapi.Survey, jobs, func(j *job, ask asker[tbls.PublicKey, keyapi.Holding]) {
+		if !j.isResharing() {
+			return
+		}
+		v := r.validatorOf(j)
+		former := &v.Generations[j.generation-1]
+		needed := lastSharing(v, j.generation-1).threshold()
+		lacking[j.ticket] = &needed
+		for _, id := range former.Members {
+			_, follows := d.told[id]
+			ask(id, v.PublicKey, func(h keyapi.Holding, err error) {
+				if err == nil && follows && h.Kept != nil && former.Sharing(*h.Kept) != nil {
+					needed--
+				}
+			})
+		}
+	})
+	return filter(jobs, func(j *job) bool { return !j.isResharing() || *lacking[j.ticket] > 0 })
+}

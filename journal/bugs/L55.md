@@ -1,0 +1,18 @@
+# L55: after a second takeover, `pool resume` carried out a stop that the first had dropped, and the shares were erased
+
+**Status.** Fixed. It was a way round the fix of [L53](L53.md).
+
+**Found by** [a reader of the key's life](../evidence/key-life-sixth-review.md), with a test.
+
+**How it showed.** As in L53, but the folder then took over again, as that refusal advises. This kept the logged stop, and `pool resume` finished it with no keystore.
+Its owner had seen the key in service since the first takeover, and may have destroyed the keystore. No operator had lost a file, and nobody lied.
+
+**Cause.** A stop was held only to takeovers later than the log's last.
+
+**Fix.** Once a pool knows of two takeovers, only `pool stop` finishes a stop that has no certificate. That command has the keystore.
+
+**Cost.** `pool resume` and `pool apply` fail for such a key until then. With no keystore the log keeps it as stopped, and its members keep their shares. By reading, a takeover that keeps an earlier entry ends that.
+
+**Limits.** The members do not ask for the keystore again. So a thief of the hot key can still finish any stop that their log has.
+
+**Tests.** `TestAStopThatASecondTakeoverKeepsIsFinishedOnlyWithTheKeystore`, which failed first. Nobody else has attacked the fix.
