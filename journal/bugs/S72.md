@@ -22,5 +22,4 @@ The pool gives its notices to an operator that refuses its standing, and says wh
 
 **Attacked**, by reading only. Each change refuses more, so nothing new is signed. A full copy no longer shows the pool its notices or dropped entries either: the gate counts it as silent.
 Since [S87](S87.md), a member that starts with a full log also hands nothing over, and says why ([W76](W76.md)). Raising `pool_log_mib` ends that.
-Since [S87](S87.md), a member that starts with a full log also hands nothing over, and its refusal blames the witnesses. Raising `pool_log_mib` ends both.
 A second reader found nothing in the change or in the gate, and ran nothing either.
