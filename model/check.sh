@@ -393,6 +393,7 @@ pool/imports     history_kept           -DEARLIER_BUILDS_READ_PROOFS
 pool/imports     history_kept           -DTHIEFS_COPY_WILL_DO
 pool/imports     history_kept           -DDROPPED_IS_FORGOTTEN
 pool/imports     moves_keep_it          -DHANDOVER_BY_CERTIFICATE
+pool/imports     orders_keep_it         -DORDERS_NEED_A_PROOF
 pool/imports     thief_overruled        -DEVERY_ONE_COUNTS
 pool/imports     all_can_read           -DPROVE_AT_ONCE
 pool/imports     goal_unreached         -DGOAL_LAST_WORD

@@ -1,6 +1,6 @@
 # S81: a resharing started under an imported history that a takeover had dropped
 
-**Status.** Fixed for a history with [its owner's proof](S52.md). The rest is [S83](S83.md).
+**Status.** Fixed for a history with [its owner's proof](S52.md). The rest was [S83](S83.md).
 
 **How it showed.** A key was imported twice, the second time with a history. A takeover dropped that entry, and the members and the store went back to before it. Nobody lied, and the witnesses kept the entry.
 The members ended their check, since the log had no fuller import. `pool apply --dropped` brought the watermark back, and `pool refresh`, which follows each takeover, went through.

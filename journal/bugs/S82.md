@@ -1,6 +1,6 @@
 # S82: a stop exported a history that lay under the one that its owner had imported
 
-**Status.** Fixed for a history with [its owner's proof](S52.md). The rest is [S83](S83.md).
+**Status.** Fixed for a history with [its owner's proof](S52.md). The rest was [S83](S83.md).
 
 **How it showed.** A second import had a history up to epoch 50. It was logged, and its certificate was lost. The failed command advises the owner to finish it, or to take the key back.
 `pool stop` then exported a history from epoch 15 on. A client with only that export can conflict with what the key had signed before the import.

@@ -1,13 +1,24 @@
-# S83: in a pool that logs no proofs, a resharing or a stop can start under a history that only the log has
+# S83: in a pool that logs no proofs, a resharing or a stop could start under a history that only the log had
 
-**Status.** Open. It is what the fixes of [S81](S81.md) and [S82](S82.md) have left.
+**Status.** Fixed. It is what the fixes of [S81](S81.md) and [S82](S82.md) had left.
 
-**How it showed.** As in S82, with one operator on an earlier build, so that the second import had no proof. By reading, S81's cases are the same.
-It takes a history that is still ahead of the chain at the resharing or the stop, and no certificate of it at the members or in the store.
+**Found by** [a reviewer of a key's life](../evidence/key-life-fourth-review.md).
 
-**Cause.** Without a proof, the log cannot tell that watermark from one that a thief of the hot key has logged ([M56](M56.md)).
+**How it showed.** As in S81 and S82, with one operator on an earlier build, so that the second import had no proof.
+It took a history that was still ahead of the chain at the resharing or the stop, and no certificate of it at the members or in the store.
 
-**Lead.** Let each such watermark count, as `pool import` does. A thief could then hold up every resharing and stop of an imported key for nine days, and those are the two ways out of M56. So that was not tried.
-`pool stop` could refuse unless its owner overrules the watermark with a flag.
+**Cause.** Without a proof, the log cannot tell that watermark from one that a thief of the hot key has logged ([M56](M56.md)). So no move was held to it.
 
-**Tests.** Marked as expected to fail: `TestAStopExportsNothingUnderAHistoryThatHasNoProof`.
+**Fix.** `orders_keep_it` of [`imports.pml`](../../model/pool/README.md#importspml). Each watermark that `pool import` would cover now counts, logged or dropped.
+
+- The gate orders no first resharing, stop or standing rule under it.
+- `pool stop` neither carries out nor exports such a stop, also if it was ordered before.
+- The refusal writes the keys to a file, and `--overrule-history FILE` lifts it for those. It lifts nothing for a watermark that has a proof, or whose certificate is in reach.
+
+The members are as they were: if they refused too, a thief could keep a key from its owner. By reading, a resharing that was ordered before the watermark was logged adds no risk.
+Only members that have ended their check hand over, and those could sign under the history with their old shares. A takeover ends each such order.
+
+**Cost.** In a pool that logs no proofs, a thief of the hot key can hold up those commands until a person overrules the log. One such key refuses a whole order, such as that of `pool replace`. A person who overrules a true history can get the key slashed.
+No format changes. A command of an earlier build does not refuse.
+
+**Tests.** `TestAStopExportsNothingUnderAHistoryThatHasNoProof` showed it. `coordinator/unprovedhistory_test.go` has the resharing, the rule, a stop that was carried out, and the ways on.

@@ -27,6 +27,7 @@ byte certified;  /* the set of watermarks that have a certificate */
 
 bool history_kept = true;    /* No import frees a member to sign under an owner's watermark, logged or dropped. */
 bool moves_keep_it = true;   /* In a pool that has proved from the start, nor does a resharing or a stop. */
+bool orders_keep_it = true;  /* In any pool, nor does one that a command orders, unless a person overrules the log. */
 bool thief_overruled = true; /* In a pool that has proved from the start, no thief's watermark counts. */
 bool all_can_read = true;    /* The log has no proof while an operator runs an earlier build. */
 
@@ -121,6 +122,15 @@ active proctype steps() {
 			w = (dropped.proved && dropped.watermark > w -> 0 : w); /* the gate has ordered no move */
 #endif
 			check(moves_keep_it, w == 0 || !list[0].proved || w >= truth)
+		/* A command orders a resharing or a stop that would start at the watermark w. */
+		:: readLog();
+#ifndef ORDERS_NEED_A_PROOF
+			require(w >= counted);
+#else
+			for (i : 0 .. ROOM - 1) { w = (list[i].proved && list[i].watermark > w -> 0 : w) }
+			require(w > 0 && !(dropped.proved && dropped.watermark > w));
+#endif
+			check(orders_keep_it, w >= truth)
 		/* A command of an earlier build. What it overrules is not this model's matter, but its watermark must count. */
 		::
 #ifndef EARLIER_BUILDS_READ_PROOFS

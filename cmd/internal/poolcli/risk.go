@@ -24,22 +24,36 @@ func (o *poolOptions) riskFlag(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&o.riskFile, "risk-slashing", "",
 		"a `FILE` of validators' keys that you know to have no other members, although the log leaves that open; "+
 			"each of which that is wrong gets SLASHED")
+	cmd.Flags().StringVar(&o.overruledFile, "overrule-history", "",
+		"a `FILE` of imported validators' keys, for which you know that a thief has logged the history that holds them up; "+
+			"each of which that is wrong can get SLASHED")
 }
 
-// loadRisked reads the keys that --risk-slashing names.
-func (o *poolOptions) loadRisked() ([]tbls.PublicKey, error) {
-	if o.riskFile == "" {
+// loadKeys reads the keys in the file that a flag names, if it names one.
+func loadKeys(flag, path string) ([]tbls.PublicKey, error) {
+	if path == "" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(o.riskFile)
+	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("--risk-slashing: %w", err)
+		return nil, fmt.Errorf("--%s: %w", flag, err)
 	}
 	keys, err := parseKeys(strings.Fields(string(text)))
 	if err != nil {
-		return nil, fmt.Errorf("%s must hold nothing but validators' public keys, one on each line", o.riskFile)
+		return nil, fmt.Errorf("%s must hold nothing but validators' public keys, one on each line", path)
 	}
 	return keys, nil
+}
+
+func (o *poolOptions) saveKeys(keys []tbls.PublicKey) (path string, _ error) {
+	var text []byte
+	for _, key := range keys {
+		text = fmt.Appendln(text, key)
+	}
+	// The name follows from the keys, so that a line from the shell's history never risks other keys.
+	digest := sha256.Sum256(text)
+	path = filepath.Join(o.path("mandates"), fmt.Sprintf("keys-%x.txt", digest[:6]))
+	return path, disk.Save(path, text)
 }
 
 // sayRisked tells a guardian on another machine what the drafter has answered for.
@@ -61,14 +75,8 @@ func (o *poolOptions) saveIfUnseen(err error, risked []tbls.PublicKey) error {
 	if !isUnseen {
 		return err
 	}
-	var text []byte
-	for _, key := range append(risked, unseen.Keys...) {
-		text = fmt.Appendln(text, key)
-	}
-	// The name follows from the keys, so that a line from the shell's history never risks other keys.
-	digest := sha256.Sum256(text)
-	path := filepath.Join(o.path("mandates"), fmt.Sprintf("keys-%x.txt", digest[:6]))
-	if saveErr := disk.Save(path, text); saveErr != nil {
+	path, saveErr := o.saveKeys(append(risked, unseen.Keys...))
+	if saveErr != nil {
 		return errors.Join(err, saveErr)
 	}
 	return fmt.Errorf("%w.\nIf that cannot be done, only you and the guardian can answer for the keys in %s.\n"+
@@ -76,4 +84,20 @@ func (o *poolOptions) saveIfUnseen(err error, risked []tbls.PublicKey) error {
 		"operators, and look on the chain whether somebody else signs for it. A committee that is only switched off "+
 		"signs again once it is back. If you are wrong, the validator gets SLASHED.\n"+
 		"Then run this again with --risk-slashing %[2]s", err, path)
+}
+
+// saveIfUnproved is saveIfUnseen for the keys that a history with no proof holds up.
+func (o *poolOptions) saveIfUnproved(err error, overruled []tbls.PublicKey) error {
+	unproved, isUnproved := errors.AsType[*coordinator.UnprovedHistoryError](err)
+	if !isUnproved {
+		return err
+	}
+	path, saveErr := o.saveKeys(append(overruled, unproved.Keys...))
+	if saveErr != nil {
+		return errors.Join(err, saveErr)
+	}
+	return fmt.Errorf("%w.\nOr a thief of the hot key has logged it: this pool's log cannot tell. Make sure of each key in %s "+
+		"that no import of it, from any copy of this pool and finished or not, had such a history. "+
+		"If you are wrong, the validator can get SLASHED.\n"+
+		"Then run `splitkey pool hot-key`, and this again with --overrule-history %[2]s", err, path)
 }

@@ -77,6 +77,9 @@ func (p *Pool) judgeOrders(ctx context.Context, orders []poollog.Order) (d dropp
 	if err := p.checkOverDroppedHistories(ctx, d, moves); err != nil {
 		return d, nil, err
 	}
+	if err := p.checkOverUnprovedHistories(ctx, d, moves); err != nil {
+		return d, nil, err
+	}
 	return d, p.doubted(ctx, d, moves), ctx.Err()
 }
 

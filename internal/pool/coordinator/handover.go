@@ -50,8 +50,7 @@ func (a *attempt) chooseWatermark(jobs []*job) (_ duty.Watermark, err error) {
 	if err != nil {
 		return duty.Watermark{}, err
 	}
-	next := a.chain.epoch() + 1
-	return duty.Watermark{Source: a.chain.justified, Target: next, Slot: chain.FirstSlot(next)}, nil
+	return a.chain.nextWatermark(), nil
 }
 
 // busiest returns the most of these jobs in which one operator takes part.

@@ -66,8 +66,7 @@ func (d dropped) histories(log *poollog.State) map[manifest.Digest]duty.Watermar
 func (p *Pool) checkOverDroppedHistories(ctx context.Context, d dropped, moves []poollog.Move) error {
 	histories := d.histories(p.State())
 	moves = filter(moves, func(m poollog.Move) bool {
-		isImport := m.Generation == 0 && len(m.Members) > 0 // a standing rule's moves name only their keys
-		return !isImport && histories[m.Ticket] != duty.Watermark{}
+		return !isImport(m) && histories[m.Ticket] != duty.Watermark{}
 	})
 	if len(moves) == 0 {
 		return nil
@@ -76,14 +75,21 @@ func (p *Pool) checkOverDroppedHistories(ctx context.Context, d dropped, moves [
 	if err != nil {
 		return err
 	}
-	next := duty.Watermark{Source: now.justified, Target: now.epoch() + 1, Slot: now.FirstSlot(now.epoch() + 1)}
 	for _, move := range moves {
-		if history := histories[move.Ticket]; !next.Covers(history) {
+		if history := histories[move.Ticket]; !now.nextWatermark().Covers(history) {
 			return fmt.Errorf("validator %v: its owner has imported a history, %+v, which a takeover has dropped. "+
 				"So nothing was ordered: import the key again, or wait until the chain has passed that", move.PublicKey, history)
 		}
 	}
 	return nil
+}
+
+// isImport is false for a standing rule's moves, which name only their keys.
+func isImport(m poollog.Move) bool { return m.Generation == 0 && len(m.Members) > 0 }
+
+// nextWatermark returns the watermark that a resharing or a stop would get now.
+func (now chainState) nextWatermark() duty.Watermark {
+	return duty.Watermark{Source: now.justified, Target: now.epoch() + 1, Slot: now.FirstSlot(now.epoch() + 1)}
 }
 
 // proveImport adds the owner's proof to an import's outcome, unless that would shut an earlier build out of the log.

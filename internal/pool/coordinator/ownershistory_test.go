@@ -7,7 +7,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -88,7 +87,6 @@ func TestAStopExportsNothingUnderAHistoryThatOnlyTheLogHas(t *testing.T) {
 }
 
 func TestAStopExportsNothingUnderAHistoryThatHasNoProof(t *testing.T) {
-	known.Bug(t, "S83", "under the history")
 	inWorld(t, 4, func(w *world) {
 		w.runsAnEarlierBuild(3)
 		keys := oneKey()
