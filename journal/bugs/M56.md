@@ -13,4 +13,10 @@ To prove at once would shut the earlier builds out of the log (`PROVE_AT_ONCE`).
 **Tests.** `TestAThiefStrandsNoMemberOfAPoolThatLogsNoProofs` is marked as expected to fail.
 
 **A second reader's verdict.** The twin holds for as long as an earlier command can append, and only a first proof ends that. By reading, the thief's late start also puts off `pool stop`, which waits for the key's first epoch.
-The twin does not show that all operators must answer one command. A pool could remember who has said that it reads proofs, which was not tried. As it is, a pool of 600 may wait long, and one liar keeps it waiting until it is retired.
+The twin does not show that all operators must answer one command. As it is, a pool of 600 may wait long, and one liar keeps it waiting until it is retired.
+
+**A way on.** Since [S83](S83.md), such a watermark also holds up the key's first resharing and its stop. An owner who knows it to be a thief's can overrule it with `--overrule-history`, in those commands and in `pool import`.
+That frees the waiting member while another is dead: `TestAnOwnerCanOverruleAThiefsWatermarkInAPoolThatLogsNoProofs`. The bug stays open, since it takes a person's word, and a wrong word can slash.
+
+**Tried, and not kept.** The command remembered who had said that it reads proofs, so that not all had to answer at once. The marked test failed as before, since its operator does run an earlier build.
+And a proof was logged while a remembered operator was away, which `TestNoProofIsLoggedWhileAnOperatorMayRunAnEarlierBuild` forbids: that operator may be back on an earlier build, and is then shut out of the log for good.

@@ -68,8 +68,10 @@ client runs the key.`,
 			}
 			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), options)
 			return p.report(outcome, err, func(validators string) {
-				cli.Say(cmd, "Imported %s, to sign from epoch %d unless the doppelganger check finds the key live "+
-					"elsewhere; see `splitkey pool status`.", validators, outcome.Epoch)
+				cli.Say(cmd, "Imported %s, to sign from epoch %d at the earliest, unless the doppelganger check finds the key "+
+					"live elsewhere; see `splitkey pool status`.", validators, outcome.Epoch)
+				cli.Say(cmd, "The check ends only after that epoch has begun, so the first vote may come in the next. "+
+					"It takes longer if members restart, and begins only once the validator is active.")
 				p.sayMembers(keys)
 				cli.Say(cmd, "%s", aboutKeystores)
 				blocked, err := p.BlockedMembers(ctx, keys)
