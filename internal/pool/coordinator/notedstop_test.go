@@ -60,6 +60,7 @@ func TestALoggedStopThatANotedTakeoverHasDroppedIsNotCarriedOut(t *testing.T) {
 		if w.theValidator().Stopping() || w.theValidator().Stopped() {
 			w.Fatal("the takeover has left the stop open")
 		}
+		current := w.store()
 
 		w.swapOperators(farFour, four)
 		w.reopenWithNotes(old)
@@ -72,6 +73,12 @@ func TestALoggedStopThatANotedTakeoverHasDroppedIsNotCarriedOut(t *testing.T) {
 			}
 		}
 		w.refused("the guardian has signed a takeover", err)
+
+		// The old log has the stop, so only the takeover's can show that the key signs.
+		w.swapOperators(nil, farFour)
+		w.reopenWithNotes(current)
+		w.stillSigns(c)
+		w.signsWith(c.Generation)
 	})
 }
 
