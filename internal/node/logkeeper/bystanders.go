@@ -14,25 +14,31 @@ import (
 // A bystander is an operator of a pool that is no witness. Its word counts for nothing, but an entry proves itself. So
 // any one of them can show what too many witnesses have lost.
 
-// mostBystanders is how many a hearing calls. A pool offers each entry to all of its operators, so a sample will do.
+// mostBystanders is how many a hearing calls, and as many again that are retired. A pool offers each entry to all of its
+// operators, so a sample will do.
 const mostBystanders = 12
 
-// DrawBystanders returns some of a pool's bystanders at random, or all if there are no more. We are not among them.
+// DrawBystanders returns up to so many of a pool's admitted bystanders at random, and then as many retired ones. Those
+// follow the log while they run, but are often dead, so they have a draw of their own. We are in neither.
 func (k *Keeper) DrawBystanders(id manifest.Digest, most int) []manifest.OperatorRecord {
 	p := k.pools()[id]
 	if p == nil || p.brief() == nil {
 		return nil
 	}
-	drawn := slices.DeleteFunc(slices.Clone(p.brief().directory.bystanders), func(r manifest.OperatorRecord) bool {
-		return r.Identity == k.Self.Identity
-	})
-	rand.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
-	return drawn[:min(most, len(drawn))]
+	directory := p.brief().directory
+	draw := func(retired bool) []manifest.OperatorRecord {
+		drawn := slices.DeleteFunc(slices.Clone(directory.bystanders), func(r manifest.OperatorRecord) bool {
+			return r.Identity == k.Self.Identity || directory.Operators[r.Identity].Retired != retired
+		})
+		rand.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
+		return drawn[:min(most, len(drawn))]
+	}
+	return append(draw(false), draw(true)...)
 }
 
 func bystandersOf(state *poollog.State) (bystanders []manifest.OperatorRecord) {
 	for id, record := range state.Operators {
-		if state.Admitted(id) && !state.Witnesses.Has(id) {
+		if !state.Witnesses.Has(id) {
 			bystanders = append(bystanders, record)
 		}
 	}

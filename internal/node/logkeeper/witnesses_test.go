@@ -209,3 +209,23 @@ func TestABystanderShowsWhatTheWitnessesHaveLostAndStandsForNoneOfThem(t *testin
 		c.expectWait(c.hear(1, 2, 5, 6, 7, 8), 1, 3, 4)
 	})
 }
+
+func TestARetiredOperatorShowsWhatTheWitnessesHaveLost(t *testing.T) {
+	inCourt(t, func(c *court) {
+		c.order(poollog.Order{Retire: testpool.IDs(7, 7)}, 1, 2, 3, 4, 7, 9)
+		c.order(creation(1), 7)
+		c.expectHeight(c.hear(1, 2, 3, 4, 7), 2)
+	})
+}
+
+// Retired operators are often dead, and a pool may have many.
+func TestRetiredOperatorsCrowdNoBystanderOut(t *testing.T) {
+	inCourt(t, func(c *court) {
+		c.order(poollog.Order{Retire: testpool.IDs(5, 7)}, 9)
+		for range 20 {
+			if drawn := c.keepers[9].DrawBystanders(c.id, 1); len(drawn) != 2 || drawn[0].ID != 8 {
+				c.Fatalf("%d are drawn, and the first is operator %d", len(drawn), drawn[0].ID)
+			}
+		}
+	})
+}
