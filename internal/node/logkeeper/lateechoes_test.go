@@ -1,6 +1,7 @@
 package logkeeper
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -43,5 +44,31 @@ func TestAWitnessThatWasLateOnceStopsNoVoteBesideALiar(t *testing.T) {
 		f.timed(2, 3, 4)
 		f.endDoubts(f.wentOn, 2, 3)
 		f.timed(2, 3)
+	})
+}
+
+// A vote still pauses for witness 4 when the witnesses change, and the next vote does so among the new ones.
+func TestTwoVotesAmongOtherWitnessesDoNotBeginEachOthersPauseForEver(t *testing.T) {
+	inFork(t, func(f *fork) {
+		f.up = testpool.IDs(2, 3)
+		p := f.wentOn.pools()[f.id]
+		p.mu.Lock()
+		earlier := p.newTelling(poollog.Vote{})
+		p.mu.Unlock()
+		earlier.ofVote = true
+		earlier.witnesses = append(slices.Clone(earlier.witnesses), testpool.Record(5).Member())
+		go func() { _, _ = p.tell(f.Context(), earlier) }()
+		time.Sleep(2 * lastEchoWait)
+
+		took := make(chan time.Duration, 1)
+		go func() { took <- f.timed(2, 3) }()
+		select {
+		case d := <-took:
+			if d > lastEchoWait+poollog.Pause {
+				f.Errorf("the vote took %v", d)
+			}
+		case <-time.After(time.Hour):
+			f.Error("the vote has not ended in an hour")
+		}
 	})
 }

@@ -21,6 +21,8 @@ import (
 // lastEchoWait is how long the last witnesses get once enough have echoed, before we excuse them.
 const lastEchoWait = time.Second
 
+var errAskedAgain = errors.New("we have been asked for another vote since")
+
 // answerWithVote is answer for the two steps of the vote.
 func answerWithVote[Q any](
 	ctx context.Context, c call, step keyapi.Step[Q, poollog.Vote], do func(*poollog.Log, Q) (poollog.Vote, error),
@@ -47,6 +49,7 @@ type telling struct {
 	witnesses manifest.Committee
 	others    []manifest.OperatorRecord
 	ofVote    bool
+	hasPaused bool
 }
 
 // newTelling is for a caller that holds the pool's lock, and has read the log once.
@@ -85,7 +88,7 @@ func (p *pool) vote(ctx context.Context, cast func(*poollog.Log) (poollog.Vote, 
 	defer p.mu.Unlock()
 	switch {
 	case !t.start.IsLatest(&t.Telling): // the echoes may show our own next telling, whose echoes show any loss
-		err = errors.New("we have been asked for another vote since")
+		err = errAskedAgain
 	case !wentOnTo.IsZero():
 		k.Log.Warn("we may have been resumed from a snapshot, so we hear the other witnesses before we vote again",
 			"pool", p.definition.Name, "reason", err)
@@ -148,6 +151,9 @@ func (p *pool) tell(ctx context.Context, t *telling) (wentOnTo time.Time, _ erro
 		case <-ctx.Done():
 			return time.Time{}, ctx.Err()
 		case <-due:
+			if p.hasLostItsPause(t, echoed) {
+				return time.Time{}, errAskedAgain
+			}
 		case r := <-replies:
 			open--
 			switch {
@@ -202,11 +208,21 @@ func (p *pool) leftToWait(t *telling, echoed manifest.Committee, enoughAt *time.
 	patience := lastEchoWait - now.Sub(*enoughAt)
 	if patience <= 0 {
 		t.start.Excuse(t.witnesses, silent, now)
+		t.hasPaused = true
 	}
 	if left, areExcused := t.start.PauseLeft(t.witnesses, silent, now); areExcused {
 		return left, true
 	}
 	return patience, true
+}
+
+// hasLostItsPause reports whether a later telling has followed t, and t would now have to begin its pause anew. It must
+// not, since the later one may be among other witnesses, and each would undo the other's pause for ever.
+func (p *pool) hasLostItsPause(t *telling, echoed manifest.Committee) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, areExcused := t.start.PauseLeft(t.witnesses, t.start.Silent(t.witnesses, echoed), time.Now())
+	return t.hasPaused && !areExcused && !t.start.IsLatest(&t.Telling)
 }
 
 // endExcuse is for a witness that has echoed t. While a vote is under way, only an echo of that vote's telling counts.
