@@ -195,6 +195,8 @@ type command struct {
 	cancel  context.CancelFunc
 	crashed bool
 	ended   bool
+
+	movedStore bool // it has failed on a damaged store, which is now gone
 }
 
 func (w *world) newCommand(on *poolCopy, t task, d dice) *command {
@@ -286,7 +288,7 @@ func (c *command) run() error {
 	outcome, err := c.do(ctx, p)
 	state := p.State()
 	check(p.Close())
-	c.movesStoreAway(folder, err)
+	c.movedStore = c.movesStoreAway(folder, err)
 	var details string
 	if outcome != nil {
 		err = errors.Join(err, outcome.Err())

@@ -49,7 +49,13 @@ func (w *world) mend(d dice) {
 	run := func(t task) error {
 		c := w.newCommand(on, t, d)
 		c.without = gone
-		return c.run()
+		err := c.run()
+		if c.movedStore { // as the error has said to, which also promises that the next command works
+			c = w.newCommand(on, t, d)
+			c.without = gone
+			return c.run()
+		}
+		return err
 	}
 	stopped := func() (keys []tbls.PublicKey) {
 		w.locked(func() {

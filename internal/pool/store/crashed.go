@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	driver "modernc.org/sqlite"
 	codes "modernc.org/sqlite/lib"
@@ -40,11 +41,12 @@ func openToRead(path string) (database, error) {
 	}
 }
 
-// isMalformed reports whether SQLite has found its file damaged.
+// isMalformed reports whether SQLite has found its file damaged. Our statements are fixed, so one that no longer fits
+// the tables shows that too.
 func isMalformed(err error) bool {
 	const primary = 0xff // the rest of a code says where
 	failure, ok := errors.AsType[*driver.Error](err)
-	return ok && failure.Code()&primary == codes.SQLITE_CORRUPT
+	return ok && slices.Contains([]int{codes.SQLITE_CORRUPT, codes.SQLITE_ERROR}, failure.Code()&primary)
 }
 
 // mendedCopy is a database in a temporary folder.

@@ -125,3 +125,23 @@ func TestAWriteToADamagedStoreSaysToMoveItAway(t *testing.T) {
 		t.Errorf("the write says: %v", err)
 	}
 }
+
+// One flipped bit can rename a column, and SQLite finds nothing malformed in that.
+func TestAWriteToAStoreWithARenamedColumnSaysToMoveItAway(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pool.db")
+	if err := open(t, path).Close(); err != nil {
+		t.Fatal(err)
+	}
+	pages, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	damaged := strings.Replace(string(pages), "generation BIGINT, record", "generatioo BIGINT, recore", 1)
+	if err := os.WriteFile(path, []byte(damaged), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	err = open(t, path).SaveCertificates([]*manifest.Certificate{certificate(1, 0)})
+	if err == nil || !strings.Contains(err.Error(), "move it away") {
+		t.Errorf("the write says: %v", err)
+	}
+}
