@@ -11,6 +11,6 @@
 **Cost.** A logged stop waits, with its shares kept, while over f witnesses of a noted and later takeover are away.
 
 **Tests.** `TestALoggedStopThatANotedTakeoverHasDroppedIsNotCarriedOut`, which failed first.
-It shows that all four keep their shares. Unlike L47's test, it does not ask the pool for a signature: that pool's log has the stop, so it refuses.
+It shows that all four keep their shares. A second reader has added that none has a limit, and that the key signs an exit once the takeover's log is back.
 
 **Attacked**, by running. A second takeover got round it ([L55](L55.md), [S100](S100.md)).

@@ -167,6 +167,7 @@ func (a *attempt) askForSharing(j *job, ask asker[keyapi.SharingName, keyapi.Sho
 	name := keyapi.SharingName{PublicKey: v.PublicKey, Digest: lastSharing(v, j.generation).Digest}
 	j.dealt = nil
 	j.mandate = manifest.Digest{}
+	receipts := make([]manifest.Signature, len(v.Generations[j.generation].Members))
 	for place, id := range v.Generations[j.generation].Members {
 		ask(id, name, func(shown keyapi.Shown, err error) {
 			c := shown.Certificate
@@ -178,10 +179,12 @@ func (a *attempt) askForSharing(j *job, ask asker[keyapi.SharingName, keyapi.Sho
 			case shown.Receipt != nil && j.isFor(&shown.Receipt.Sharing) &&
 				isReceiptOf(state, name.Digest, place, shown.Receipt):
 				if j.dealt == nil {
-					j.dealt = &manifest.Certificate{Sharing: shown.Receipt.Sharing}
-					j.dealt.Receipts = make([]manifest.Signature, len(j.dealt.Members))
+					j.dealt = &manifest.Certificate{Sharing: shown.Receipt.Sharing, Receipts: receipts}
 				}
-				j.dealt.Receipts[place] = shown.Receipt.Signature
+				receipts[place] = shown.Receipt.Signature
+			case shown.Receipt != nil && j.generation == 0 && len(v.Generations) > 1 &&
+				state.Operators[id].Identity.Signed(name.Digest, shown.Receipt.Signature):
+				receipts[place] = shown.Receipt.Signature // of a member that has erased its share, and the sharing too
 			default:
 				j.blame(id, errors.New("it holds no share"))
 			}

@@ -67,7 +67,7 @@ func (p *Pool) sayLastWords(ctx context.Context, jobs []*job) {
 
 func (p *Pool) needsLastWord(j *job) bool {
 	v := p.validatorOf(j)
-	if v == nil || v.Open != nil || len(v.Generations) != 1 {
+	if v == nil || !restsOnFirstShares(v) {
 		return false
 	}
 	c := p.certificateOf(lastSharing(v, 0))
@@ -123,18 +123,21 @@ func mayBeFollowed(log *poollog.State, ticket manifest.Digest, name manifest.Imp
 
 // awaitsLaterSharing reports whether that import has a sharing of its own. Only a new dealing comes after it in the log.
 func (p *Pool) awaitsLaterSharing(v *validator) bool {
-	return v.Open == nil && p.awaitsLaterImport(v) && p.current(v).Digest() != lastSharing(v, 0).Digest
+	return restsOnFirstShares(v) && p.awaitsLaterImport(v) && p.current(v).Digest() != lastSharing(v, 0).Digest
 }
 
 // cameTooLate fails if over f members had cleared an earlier import, with less history than the job has. They have
 // taken the new one and stopped. But the committee may have signed, which the owner must hear.
 func (j *job) cameTooLate(answers []keyapi.Committed) error {
 	late := filter(answers, func(a keyapi.Committed) bool { return a.Cleared != nil && !a.Cleared.Covers(j.atLeast) })
-	if len(late) <= j.certificate.Members.F() {
-		return nil
+	const stopped = "those that answered have now stopped, but what they have signed was not held against this history"
+	switch {
+	case len(late) > j.certificate.Members.F():
+		return fmt.Errorf(`its members said "we sign with it from epoch %d already"; %s`, late[0].Cleared.Target, stopped)
+	case j.signedFrom != nil:
+		return fmt.Errorf("its members may have signed with it from epoch %d on; %s", j.signedFrom.Target, stopped)
 	}
-	return fmt.Errorf(`its members said "we sign with it from epoch %d already"; those that answered have now stopped, `+
-		"but what they have signed was not held against this history", late[0].Cleared.Target)
+	return nil
 }
 
 // MaySign counts the keys whose committees may sign although their import has failed.

@@ -445,16 +445,18 @@ func (p *Pool) generationToDealAgain(v *validator) (generation uint32, found boo
 }
 
 // earlierGenerationToFinish finds a generation that was dealt again because all later shares are lost, and whose new
-// shares have no certificate yet.
+// shares have no certificate yet. Or a generated key's first shares are all that is left, and their certificate is lost.
 func (p *Pool) earlierGenerationToFinish(v *validator) (generation uint32, found bool) {
-	for number := len(v.Generations) - 1; number > 0; number-- {
+	for number := range slices.Backward(v.Generations) {
 		generation = uint32(number)
 		if p.heldCertificate(v, generation) != nil {
 			break
 		}
 		last := lastSharing(v, generation)
-		if holders, _ := p.countHolders(last); holders >= last.threshold() {
-			return generation, generation < newest(v)
+		if holders, shareless := p.countHolders(last); holders >= last.threshold() {
+			// A first certificate takes every member's receipt, and an import's takes the whole key too.
+			canCertify := generation > 0 || !v.Imported() && holders+shareless == len(last.members())
+			return generation, generation < newest(v) && canCertify
 		}
 	}
 	return 0, false

@@ -1,0 +1,19 @@
+# M105: a key stays stopped if only its first shares are left, and their certificate is lost
+
+**Status.** Open if a first member can no longer sign its receipt, or if the key was imported. **Found by** the sweep of 10,000 drawn histories, in 2,004,763, 2,006,157 and 2,007,891.
+
+**How it showed.** Three or four members of four went back to backups that were made after a key's first shares were stored, and before their certificate came. That lost the later shares. The pool's store lacked that certificate too.
+A threshold of the first shares was there, but every command failed.
+
+**Cause.** A member deals only a certified share. The pool made a certificate anew for every generation but the first, once there was a later one.
+
+**Fix.** It does so for a generated key's first generation too. That takes every member's receipt. So a member that has erased its share signs its receipt again, if it has a later certificate, which proves that it had signed.
+
+**What is left.** The first try wanted a share at every member, and 2,004,763 still failed. The second needs every first member to answer, with its share or a later certificate.
+A first certificate with fewer receipts would close that. But no release accepts one, and the rule that all have signed is what keeps a deposit from a key that some member lacks. That was not tried.
+An imported key's certificate needs the whole key, and `pool import` does not certify an earlier generation. That was neither run nor tried. Its owner may still have the keystore.
+
+**Cost.** The step `show` can answer with a receipt whose sharing is blank. An earlier command takes that for "no share", as before.
+
+**Tests.** `TestFirstSharesAreCertifiedAgainIfAllLaterOnesAreLost` failed first. `TestAMemberRepeatsNoReceiptThatItMayNeverHaveSigned` bounds the new answer. The three histories pass.
+`TestFirstSharesAreCertifiedAgainBesideADeadMember` is marked as expected to fail. Nobody has attacked the fix.
