@@ -1,13 +1,17 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -206,4 +210,46 @@ func TestAResharingSurvivesTheLossOfItsStoreAtEveryWrite(t *testing.T) {
 		}
 	}
 	s.held()
+}
+
+// cutAfter returns the URL of the server behind a proxy, which ends one session once its client has written so often.
+func (p *postgres) cutAfter(writes int) (url string, wasCut func() bool) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	p.Cleanup(func() { _ = listener.Close() })
+	var cut atomic.Bool
+	go func() {
+		client, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		server := must(net.Dial("tcp", "127.0.0.1:"+p.port))
+		defer func() { _, _ = client.Close(), server.Close() }()
+		go func() { _, _ = io.Copy(client, server) }()
+		data := make([]byte, 1<<16)
+		for range writes {
+			n, err := client.Read(data)
+			if err != nil {
+				return
+			}
+			_, _ = server.Write(data[:n])
+		}
+		_, err = client.Read(data)
+		cut.Store(err == nil)
+	}()
+	return "postgres://tidewell@" + listener.Addr().String() + "/postgres?sslmode=disable", cut.Load
+}
+
+func TestALostConnectionIsNotTakenForADamagedStore(t *testing.T) {
+	server := startPostgres(t)
+	for writes := 1; ; writes++ {
+		url, wasCut := server.cutAfter(writes)
+		opened, err := store.Open(t.Context(), url, manifest.Digest{byte(writes)}, func() {})
+		if err == nil {
+			check(opened.Close())
+			return
+		}
+		if !wasCut() || !errors.Is(err, store.ErrDisconnected) && !strings.Contains(err.Error(), "nothing was changed") {
+			t.Fatalf("after %d writes: %v", writes, err)
+		}
+	}
 }

@@ -198,7 +198,10 @@ func TestAMandateTravelsToTheGuardiansAndBack(t *testing.T) {
 	})
 	s.ok(s.initPool("q"), "")
 	s.fails("pool apply --dir q m.json", "for another pool")
-	s.ok("pool apply --dir p m.json", "Finished 1 validator.\nThe new deposits are in")
+	finished := s.run("pool apply --dir p m.json", "Finished 1 validator.\nThe new deposits are in", false)
+	if !strings.Contains(finished, "it may have written them too") {
+		t.Errorf("nothing warns of another copy of the folder:\n%s", finished)
+	}
 	s.write("m.json", once)
 	s.ok("pool apply --dir p m.json", "No validator is left")
 

@@ -44,3 +44,19 @@ func TestAnInitThatWasKilledCanBeFinished(t *testing.T) {
 	s.ok("record --dir alice", record.Name)
 	s.ok("validators --dir alice", "")
 }
+
+func TestAPoolsInitThatWasInterruptedCanBeFinished(t *testing.T) {
+	s := newShell(t)
+	for dir, file := range map[string]string{"p": "pool.vault", "q": "pool.yaml", "r": "definition.json"} {
+		s.must(os.MkdirAll(dir+"/"+file+".tmp/in-the-way", 0o700))
+		s.fails(s.initPool(dir), file)
+		s.must(os.RemoveAll(dir + "/" + file + ".tmp"))
+		s.guardianKey("other")
+		s.fails(initPoolOf(dir, s.founders()...)+guardianOf("other"), "may be another pool's")
+		guardian := s.read(dir + ".guardian")
+		s.ok(s.initPool(dir), "Back up this folder")
+		if s.read(dir+".guardian") != guardian || s.read(dir+"/pool.yaml") == "" {
+			t.Errorf("after a failure at %s, the guardian has changed, or the settings are lost", file)
+		}
+	}
+}

@@ -179,10 +179,9 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 	for key := range history {
 		history[key] = history[key].Max(fence)
 	}
-	data, err := migrate.MarshalInterchange(history, network.GenesisValidatorsRoot)
-	if err == nil {
-		err = disk.Save(path, data)
-	}
+	err = cli.ExportHistory(history, path, network, func() ([]byte, error) {
+		return migrate.MarshalInterchange(history, network.GenesisValidatorsRoot)
+	})
 	if err == nil {
 		cli.Say(cmd, "Wrote the history of %s to %s. It does not cover what is signed from now on.",
 			cli.Counted(len(history), "validator"), path)

@@ -29,7 +29,7 @@ you know.`,
 		Example: "  splitkey verify cluster.json --deposits deposit_data.json",
 		Args:    cli.WithUsage(cobra.ExactArgs(1)),
 	}
-	deposits := cmd.Flags().String("deposits", "",
+	deposits := cmd.Flags().StringArray("deposits", nil,
 		"also check that each deposit in this `FILE` is of one of these validators, and pays its address")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := clusterfile.Load(args[0])
@@ -52,11 +52,10 @@ you know.`,
 			cli.Say(cmd, "WARNING: its log has %s more, with no certificate in this file. "+
 				"Either they are not finished, or somebody has removed them.", cli.Counted(lacking, "validator"))
 		}
-		if *deposits == "" {
-			return nil
-		}
-		if err := verifyDeposits(cmd, file, state, *deposits); err != nil {
-			return fmt.Errorf("%s: %w", *deposits, err)
+		for _, path := range *deposits {
+			if err := verifyDeposits(cmd, file, state, path); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
 		}
 		return nil
 	}

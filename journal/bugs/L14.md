@@ -8,7 +8,7 @@
 
 **Fix.** Before anything is ordered, the command reads the other files in `top-ups/`, and refuses if one has the same amount for one of the validators. The guide sends only the file that the command names.
 
-**Cost.** To stake the same amount again with another list, the earlier file must be moved away. A folder does not know another folder's files.
+**Cost.** To stake the same amount again with another list, the earlier file must be moved away. A folder does not know another folder's files, but [the log warns of them](W81.md).
 
 **Tests.** `TestTheSameTopUpCommandWritesNoSecondDeposit`.
 

@@ -9,7 +9,7 @@
 **Fix.** `beacon.ErrorFor` gives each duty the error of its own request, and a later try never undoes an acceptance.
 After a leap of the clock that no node has confirmed, duties are settled only as the monotonic clock passes them (`engine/overdue.go`).
 
-A node that refuses some items of one list still fails that whole request.
+A node that refused some items of one list still failed that whole request, until [W83](W83.md).
 
 **Cost.** After a suspension, the misses are reported only once a node has shown the time.
 

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -23,6 +26,28 @@ func ReadHistory(path string, network duty.Network) (map[tbls.PublicKey]duty.Wat
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return history, nil
+}
+
+// RaiseHistory raises a history to what a file says.
+func RaiseHistory(history map[tbls.PublicKey]duty.Watermark, path string, network duty.Network) error {
+	more, err := ReadHistory(path, network)
+	for key, watermark := range more {
+		history[key] = history[key].Max(watermark)
+	}
+	return err
+}
+
+// ExportHistory raises a history to what a file says, if there is one, and then writes it there by marshal.
+// So it loses nothing that another command has exported meanwhile.
+func ExportHistory(
+	history map[tbls.PublicKey]duty.Watermark, path string, network duty.Network, marshal func() ([]byte, error),
+) error {
+	return disk.Update(path, func() ([]byte, error) {
+		if err := RaiseHistory(history, path, network); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		return marshal()
+	})
 }
 
 // DescribeDefinition prints what a person should compare of a pool definition.

@@ -120,10 +120,7 @@ func (p openPool) staying(ctx context.Context, keys []tbls.PublicKey) ([]tbls.Pu
 			return nil, err
 		}
 	}
-	if _, err := p.Chain(ctx); err != nil {
-		return nil, err
-	}
-	onChain, err := p.node.Validators(ctx, keys)
+	onChain, err := p.OnChain(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -152,10 +149,7 @@ func (p openPool) allKeys(ctx context.Context) (keys []tbls.PublicKey, _ error) 
 	if len(givenUp) == 0 {
 		return keys, nil
 	}
-	if _, err := p.Chain(ctx); err != nil {
-		return nil, err
-	}
-	onChain, err := p.node.Validators(ctx, slices.Collect(maps.Keys(givenUp)))
+	onChain, err := p.OnChain(ctx, slices.Collect(maps.Keys(givenUp)))
 	for key, state := range onChain {
 		if address, asked := givenUp[key]; asked && state.Credentials.Address() == address && !slices.Contains(keys, key) {
 			keys = append(keys, key)
@@ -190,6 +184,9 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 		}
 		// The exits are signed already, and only their own network takes them. So the node's word is enough.
 		err = node.TakeNodesWord(cmd.Context())
+		if err == nil {
+			_, err = node.CurrentSlot(cmd.Context()) // so that the refusal of a node that is syncing does not count
+		}
 		if err == nil && !*yes {
 			err = confirmExits(cmd, cli.Counted(len(exits), "validator"))
 		}

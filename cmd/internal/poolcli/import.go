@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -34,8 +36,8 @@ client runs the key.`,
 	var options coordinator.ValidatorOptions
 	passwordFile := cmd.Flags().String("keystore-password-file", "",
 		"a private `FILE` with the keystores' password (default: ask)")
-	history := cmd.Flags().String("history", "",
-		"the `FILE` with all that the keys have signed, in the format of EIP-3076")
+	history := cmd.Flags().StringArray("history", nil,
+		"a `FILE` with what the keys have signed, in the format of EIP-3076; repeat it for each client that ran them")
 	// Imports keys that have no EIP-3076 file. Off, since nothing then keeps them from conflicting with an earlier
 	// signature that is ahead of the chain. Turn it on only if they never signed, or the file is lost. Its gain was not
 	// measured, and it has no journal entry.
@@ -49,7 +51,7 @@ client runs the key.`,
 	cmd.MarkFlagsMutuallyExclusive("history", "no-history")
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		if *history == "" && !*noHistory {
+		if len(*history) == 0 && !*noHistory || slices.Contains(*history, "") {
 			return errors.New("name the keys' history with --history")
 		}
 		return o.withOperators(cmd, *names, func(ctx context.Context, p openPool, members []cluster.OperatorID) error {
@@ -106,13 +108,13 @@ func (p openPool) sayMembers(keys []coordinator.WholeKey) {
 	}
 }
 
-// decrypt opens keystores. If a history file is named, each key gets its watermark from that file.
+// decrypt opens keystores. If history files are named, each key gets a watermark over all of them.
 func (p openPool) decrypt(
-	ctx context.Context, paths []string, password vault.Password, historyFile string,
-) (_ []coordinator.WholeKey, err error) {
-	var history map[tbls.PublicKey]duty.Watermark
-	if historyFile != "" {
-		if history, err = cli.ReadHistory(historyFile, p.Definition().Network); err != nil {
+	ctx context.Context, paths []string, password vault.Password, historyFiles []string,
+) ([]coordinator.WholeKey, error) {
+	history := map[tbls.PublicKey]duty.Watermark{}
+	for _, path := range historyFiles {
+		if err := cli.RaiseHistory(history, path, p.Definition().Network); err != nil {
 			return nil, err
 		}
 	}
@@ -128,9 +130,9 @@ func (p openPool) decrypt(
 			return fmt.Errorf("%s: %w", paths[i], err)
 		}
 		watermark, listed := history[secret.PublicKey()]
-		if historyFile != "" && !listed {
+		if len(historyFiles) > 0 && !listed {
 			return fmt.Errorf("%s says nothing of the key in %s: export it from the client that ran that key, "+
-				"or import the key apart with --no-history", historyFile, paths[i])
+				"or import the key apart with --no-history", strings.Join(historyFiles, " with "), paths[i])
 		}
 		keys[i] = coordinator.WholeKey{Secret: secret, History: watermark}
 		return nil

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
-	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -148,14 +147,18 @@ func (o *poolOptions) choosePasswords(cmd *cobra.Command, options *coordinator.I
 }
 
 func (o *poolOptions) makePool(cmd *cobra.Command, options coordinator.InitOptions) (manifest.PoolDefinition, error) {
+	config, err := yaml.Marshal(poolConfig{Beacon: o.beacons, Store: o.storeURL})
+	if err != nil {
+		return manifest.PoolDefinition{}, err
+	}
+	options.Files = map[string][]byte{poolConfigFile: config}
 	definition, err := coordinator.Init(o.dir, options)
 	if err != nil {
 		return definition, err
 	}
 	cli.DescribeDefinition(cmd, definition)
 	cmd.PrintErrln(aboutWithdrawalAddresses)
-	config, err := yaml.Marshal(poolConfig{Beacon: o.beacons, Store: o.storeURL})
-	return definition, errors.Join(err, disk.Save(o.path(poolConfigFile), config))
+	return definition, nil
 }
 
 // checkNewGuardian makes sure that the guardian key will be this pool's alone, and in no backup of its folder.
@@ -170,7 +173,7 @@ func (o *poolOptions) checkNewGuardian(path string) error {
 	case strings.HasSuffix(path, "/") || err == nil && info.IsDir():
 		return fmt.Errorf("--guardian takes a file, such as %s, and not a folder",
 			filepath.Join(path, "guardian.vault"))
-	case err == nil:
+	case err == nil && !coordinator.BeganGuardian(o.dir): // otherwise Init looks whether it is ours
 		return fmt.Errorf("%s exists already and may be another pool's, so nothing was changed: "+
 			"name a new file with --guardian", path)
 	}

@@ -110,7 +110,7 @@ func (p openPool) readSecrets(ctx context.Context, paths []string, passwordFile 
 	if err != nil {
 		return nil, err
 	}
-	keys, err := p.decrypt(ctx, paths, password, "")
+	keys, err := p.decrypt(ctx, paths, password, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -133,10 +133,10 @@ func (p openPool) stop(
 	if len(stopped) > 0 {
 		// The pool signs until the epoch ends, and the owner's client may start at once.
 		lastEpoch := duty.Slot(p.Definition().ChainSpec.SlotsPerEpoch)
-		data, saveErr := migrate.MarshalLastSlots(history, p.Definition().Network.GenesisValidatorsRoot, lastEpoch)
-		if saveErr == nil {
-			saveErr = disk.Save(path, data)
-		}
+		network := p.Definition().Network
+		saveErr := cli.ExportHistory(history, path, network, func() ([]byte, error) {
+			return migrate.MarshalLastSlots(history, network.GenesisValidatorsRoot, lastEpoch)
+		})
 		if saveErr != nil {
 			return fmt.Errorf("the history is not saved; run this again with another --export: %w", saveErr)
 		}

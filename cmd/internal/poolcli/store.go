@@ -57,6 +57,14 @@ func (o *poolOptions) sharedStore() (string, error) {
 	return url, nil
 }
 
+// sayNothingIsLogged is for an error of opening the pool.
+func sayNothingIsLogged(err error) error {
+	if errors.Is(err, store.ErrDisconnected) {
+		return fmt.Errorf("%w.\nThis command added NO MANDATE to the log. Run it again once the store is back", err)
+	}
+	return err
+}
+
 // sayWhatIsLogged tells whether a command whose store has failed got its mandates into the log.
 func (p openPool) sayWhatIsLogged(failure error) {
 	if failure == nil || !p.StoreFailed() {

@@ -39,13 +39,18 @@ func Replace(fs FS, name string, data []byte) error {
 
 // ReplaceIf is Replace, unless check fails. No other Replace of that file comes between the check and the change.
 func ReplaceIf(fs FS, name string, data []byte, check func() error) error {
+	return replaceWith(fs, name, func() ([]byte, error) { return data, check() })
+}
+
+func replaceWith(fs FS, name string, contents func() ([]byte, error)) error {
 	// With one name for all writers, a crash leaves at most one stale copy, and the next Replace removes it.
 	temp := name + ".tmp"
 	f, err := fs.Create(temp)
 	if err != nil {
 		return err
 	}
-	if err = check(); err == nil {
+	data, err := contents()
+	if err == nil {
 		err = WriteSynced(f, data)
 	}
 	if err == nil {
@@ -71,9 +76,15 @@ func WriteSynced(f File, data []byte) error {
 
 // Save is Replace for a path of the real file system, whose folder it makes if need be.
 func Save(path string, data []byte) error {
+	return Update(path, func() ([]byte, error) { return data, nil })
+}
+
+// Update is Save for contents that depend on the file's old ones. No other Replace of that file comes between the call
+// of contents and the change.
+func Update(path string, contents func() ([]byte, error)) error {
 	fs, err := OS(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
-	return Replace(fs, filepath.Base(path), data)
+	return replaceWith(fs, filepath.Base(path), contents)
 }

@@ -20,6 +20,7 @@ type Client struct {
 	seams        Seams
 	nodeList     atomic.Pointer[[]*node] // see nodes
 	nodesChanged chan struct{}           // tells Follow of a new list
+	backInSync   chan struct{}           // tells Follow of a node that has caught up
 
 	wall atomic.Pointer[func() time.Time] // Follow's clock, once Follow runs
 
@@ -49,7 +50,7 @@ type Seams struct {
 // NewWith is New on another network and clock.
 func NewWith(seams Seams, addresses ...string) (*Client, error) {
 	c := &Client{changed: make(chan struct{}, 1), nodesChanged: make(chan struct{}, 1)}
-	c.seams = seams
+	c.seams, c.backInSync = seams, make(chan struct{}, 1)
 	c.wall.Store(new(time.Now))
 	c.nodeList.Store(new([]*node))
 	if err := c.listNodes(addresses); err != nil {

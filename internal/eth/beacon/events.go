@@ -178,13 +178,18 @@ func (f *follower) watchQuiet(ctx context.Context, n *node, heard <-chan duty.Sl
 	}
 }
 
-// hear passes a head on, unless the node has not verified that block, or has lost our trust since the stream opened.
+// hear passes a head on, unless the node has not verified that block, is not in sync, or has lost our trust since the stream opened.
 func (f *follower) hear(ctx context.Context, n *node, h head) {
 	bounded, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	err := f.client.admit(bounded, n)
-	if err == nil && h.Optimistic {
+	switch seen := n.snapshot(); {
+	case err != nil:
+	case h.Optimistic:
 		err = fmt.Errorf("beacon node %s: %w", n.name, errOptimistic)
+	case h.Slot+1 < seen.syncingTo: // an old block, on whose word nothing is signed
+	case seen.outOfSync: // a block does not take that back
+		err = n.checkSync(bounded)
 	}
 	n.update(func(seen *health) { seen.note(h.Slot, h.Slot, err) })
 	if err != nil {

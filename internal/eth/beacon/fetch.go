@@ -53,6 +53,10 @@ func (c *Client) fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 		if err := n.checkSyncIn(ctx, q.Slot); err != nil {
 			return nil, err
 		}
+		q := q
+		if q.Builder && !chain.RulesIn(epoch).SeparatePayload {
+			q.Builder = n.buildersKnow(q, epoch)
+		}
 		r, parse := questionFor(q, chain.RulesIn(epoch))
 		body, header, err := n.call(ctx, r)
 		if q.Kind == duty.KindPayloadAttestation && refusedWith(err, http.StatusNoContent) {

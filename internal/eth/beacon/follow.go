@@ -72,6 +72,9 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 			f.validatorSet = set
 			f.lists.Forget()
 			wait.Signal(f.prepareAgain)
+		case <-c.backInSync: // while it was syncing, it may have refused the subscriptions and the fee recipients
+			f.lists.Forget()
+			wait.Signal(f.prepareAgain)
 		case <-alarm.C:
 		}
 		f.passOnHead()

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -27,6 +28,7 @@ type health struct {
 	head         duty.Slot // the node's head when it was last in sync
 	inSyncBefore duty.Slot // the node was seen in sync in the slot before this one, and nothing has shown otherwise
 	syncingTo    duty.Slot // where the node was bound when it last said that it was syncing; 0 if it has said otherwise since
+	outOfSync    bool      // its last sync status said that it is syncing or optimistic
 	dissents     bool      // since it got that head, it has named other checkpoints than a later node with a newer head
 	clock        ClockReading
 	clockOverdue bool // the node did not show its clock in time, and has not since
@@ -105,8 +107,11 @@ func (n *node) checkSync(ctx context.Context) error {
 		err = n.failed(r, errOptimistic)
 	}
 	n.update(func(h *health) {
+		if h.outOfSync && err == nil {
+			wait.Signal(n.backInSync)
+		}
 		h.note(slot, s.Head, err)
-		h.clockOverdue, h.syncingTo = false, 0
+		h.clockOverdue, h.syncingTo, h.outOfSync = false, 0, err != nil
 		if s.Syncing {
 			h.syncingTo = max(slot, s.Head+1)
 		}

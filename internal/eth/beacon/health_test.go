@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 func (r *rig) expectProblem(want string) {
@@ -37,5 +39,44 @@ func TestOldBlocksDoNotMakeASyncingNodeHealthy(t *testing.T) {
 		r.locked(func() { r.syncing = false })
 		ok(r.client.ReadClocks(r.t.Context()))
 		r.expectProblem("")
+	})
+}
+
+func TestAFreshBlockDoesNotOverruleANodesWordThatItIsSyncing(t *testing.T) {
+	several(t, 1, func(r *rig) {
+		r.syncing = true
+		time.Sleep(20 * testSlot)
+		r.follow()
+		_, _ = r.client.ReadClocks(r.t.Context())
+		r.at(21.5, func() {
+			if r.head >= 21 {
+				t.Errorf("the head of slot %d was passed on", r.head)
+			}
+		})
+		if _, err := r.client.Fetch(r.t.Context(), duty.Query{Kind: duty.KindAttestation, Slot: 21}); err == nil {
+			t.Error("a node that says it is syncing gave a vote")
+		}
+		r.locked(func() { r.syncing = false })
+		r.at(22.5, func() {
+			if r.head != 22 {
+				t.Errorf("the node is in sync again, and the head is %d", r.head)
+			}
+		})
+	})
+}
+
+func TestASpareThatHasCaughtUpIsToldItsFeeRecipientsAgain(t *testing.T) {
+	several(t, 2, func(r *rig) {
+		spare := r.nodes[1]
+		spare.syncing = true
+		r.follow()
+		var before int
+		r.at(1.6, func() { before, spare.syncing = spare.calls["prepare_beacon_proposer"], false })
+		ok(r.client.ReadClocks(r.t.Context()))
+		r.at(1.7, func() {
+			if spare.calls["prepare_beacon_proposer"] == before {
+				t.Error("the spare was last told while it was syncing")
+			}
+		})
 	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/sparsejson"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 const (
@@ -37,20 +38,23 @@ var (
 // node is one beacon node, and what we have seen of it.
 type node struct {
 	address
-	id        int // counts from 0 in the order in which the client got its nodes, and is never reused
-	http      *http.Client
-	monotonic func() time.Duration
+	id         int // counts from 0 in the order in which the client got its nodes, and is never reused
+	http       *http.Client
+	monotonic  func() time.Duration
+	backInSync chan struct{} // its client's
 
 	mu sync.Mutex
 	health
-	software software
+	software      software
+	registrations map[duty.ValidatorIndex]registration
 }
 
-func newNode(id int, at address, seams Seams) *node {
+func newNode(id int, at address, seams Seams, backInSync chan struct{}) *node {
 	// Under HTTP/1, to give up a request closes its connection. Under HTTP/2, every retry would share a connection that has died.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	n := &node{address: at, id: id, monotonic: seams.Monotonic}
+	n := &node{address: at, id: id, monotonic: seams.Monotonic, backInSync: backInSync}
+	n.registrations = map[duty.ValidatorIndex]registration{}
 	n.http = &http.Client{
 		Transport: &http.Transport{
 			DialContext:            n.watchDials(sockets.Transport(seams.Sockets).DialContext),

@@ -1,7 +1,9 @@
 package beacon
 
 import (
+	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/attestantio/go-eth2-client/spec/gloas"
@@ -40,6 +42,41 @@ func TestABlockThatIsNotImportedCountsAsRefused(t *testing.T) {
 			}
 			if d.Slot++; r.client.Refused(d) {
 				r.t.Errorf("status %d: the next block counts as refused", status)
+			}
+		})
+	}
+}
+
+// listJudge is a node that refuses each list of attestations with one text.
+type listJudge struct {
+	http.RoundTripper
+	text string
+}
+
+func (j listJudge) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path != "/eth/v2/beacon/pool/attestations" {
+		return j.RoundTripper.RoundTrip(r)
+	}
+	return &http.Response{StatusCode: http.StatusBadRequest, Body: io.NopCloser(strings.NewReader(j.text))}, nil
+}
+
+func TestOnlyTheItemsThatANodeNamesCountAsRefused(t *testing.T) {
+	for text, want := range map[string][3]bool{
+		`{"code":400,"failures":[{"index":1,"message":"no"}]}`: {false, true, false},
+		`{"failures":[{"index":"0"},{"index":"2"}]}`:           {true, false, true},
+		`{"failures":[{"index":1},{"index":3}]}`:               {true, true, true},
+		`{"failures":[{"message":"no"}]}`:                      {true, true, true},
+		`{"failures":[]}`:                                      {true, true, true},
+		`{"failures":[{"index":1},{"ind`:                       {true, true, true},
+	} {
+		several(t, 1, func(r *rig) {
+			r.client.nodes()[0].http.Transport = listJudge{r.fakeNode, text}
+			vote := duty.Signed{Duty: duty.Duty{Kind: duty.KindAttestation}, Value: duty.Attestation{}}
+			err := r.client.Submit(r.t.Context(), []duty.Signed{vote, vote, vote})
+			for i, refused := range want {
+				if got := ErrorFor(err, i); (got != nil) != refused {
+					r.t.Errorf("%s: item %d has the error %v", text, i, got)
+				}
 			}
 		})
 	}

@@ -47,9 +47,9 @@ type ProposerConfig struct {
 	Since        Epoch // from which the pool has wanted this
 }
 
-// builderPause is for how many epochs after a change of policy a validator takes no builder's block. We cannot see whom
+// BuilderPause is for how many epochs after a change of policy a validator takes no builder's block. We cannot see whom
 // a builder pays. A relay hears of the change during the first of these epochs, and tells its builders during the next.
-const builderPause = 2
+const BuilderPause = 2
 
 // For returns a validator's proposer configuration for an epoch, given the policy that holds in that epoch.
 func (p Preferences) For(key tbls.PublicKey, inForce PolicyChange, epoch Epoch) ProposerConfig {
@@ -62,7 +62,7 @@ func (p Preferences) For(key tbls.PublicKey, inForce PolicyChange, epoch Epoch) 
 		graffiti = Graffiti{}
 		copy(graffiti[:], policy.Graffiti)
 	}
-	buildersKnow := inForce.From == 0 || epoch >= inForce.From+builderPause
+	buildersKnow := inForce.From == 0 || epoch >= inForce.From+BuilderPause
 	return ProposerConfig{
 		Key:          key,
 		FeeRecipient: policy.FeeRecipient,

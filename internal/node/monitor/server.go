@@ -132,9 +132,13 @@ func (s *Server) listen(address string) error {
 		return errors.Join(err, listener.Close())
 	}
 	s.address = address
+	s.accept(listener)
+	return nil
+}
+
+func (s *Server) accept(listener net.Listener) {
 	s.listener = listener
 	go func() { _ = s.http.Serve(listener) }() // ends only when the listener is closed
-	return nil
 }
 
 // Move has the service listen on another address, and answer to other names. Requests that are under way go on.
@@ -142,11 +146,16 @@ func (s *Server) listen(address string) error {
 func (s *Server) Move(address string, hosts []string) error {
 	if address != s.address {
 		// The old listener goes first, since the new one may want the same port on more interfaces.
-		former, formerPort := s.address, s.listener.Addr().String()
+		formerPort := s.listener.Addr().String()
 		_ = s.listener.Close() // it is of no more use either way
 		if err := s.listen(address); err != nil {
-			err = errors.Join(err, s.listen(formerPort))
-			s.address = former
+			// The way back saves nothing, since the disk may be full. The contact file still has that port.
+			listener, lost := s.over.Listen(formerPort)
+			if lost != nil {
+				s.address = "" // so that any later Move listens again
+				return errors.Join(err, fmt.Errorf("the status is no longer served: %w; reload by SIGHUP", lost))
+			}
+			s.accept(listener)
 			return err
 		}
 	}

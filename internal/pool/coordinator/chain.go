@@ -103,6 +103,21 @@ func (p *Pool) Chain(ctx context.Context) (*duty.Chain, error) {
 	return chain, nil
 }
 
+// OnChain returns the states of those keys that the chain knows, from a node that is in sync.
+func (p *Pool) OnChain(ctx context.Context, keys []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error) {
+	if _, err := p.Chain(ctx); err != nil {
+		return nil, err
+	}
+	if _, err := p.Beacon.CurrentSlot(ctx); err != nil { // from now on, a node that is syncing is asked last
+		return nil, fmt.Errorf("the beacon node: %w", err)
+	}
+	states, err := p.Beacon.Validators(ctx, keys)
+	if err != nil {
+		return nil, fmt.Errorf("the beacon node: %w", err)
+	}
+	return states, nil
+}
+
 func (p *Pool) now(ctx context.Context) (state chainState, err error) {
 	ctx, cancel := context.WithTimeout(ctx, max(p.Timeout, DefaultTimeout))
 	defer cancel()

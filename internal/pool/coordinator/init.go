@@ -3,7 +3,9 @@ package coordinator
 import (
 	"crypto/ed25519"
 	"fmt"
+	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
@@ -19,6 +21,44 @@ type InitOptions struct {
 	GuardianFile               string
 	Password, GuardianPassword vault.Password
 	Cost                       vault.Cost
+	// Files are further files for the folder, by name. The pool exists only once they do.
+	Files map[string][]byte
+}
+
+// newGuardianPrefix begins the name of an empty file, which Init keeps in the folder while it works.
+// The name ends with the key of the guardian that Init makes, so that a second Init can tell it from another pool's.
+const newGuardianPrefix = "new-guardian-"
+
+// BeganGuardian reports whether an Init in this folder was interrupted, and may have made a guardian.
+func BeganGuardian(dir string) bool { return len(newGuardianNotes(dir)) > 0 }
+
+func newGuardianNotes(dir string) (paths []string) {
+	entries, _ := os.ReadDir(dir) // a new pool may have no folder yet
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), newGuardianPrefix) {
+			paths = append(paths, filepath.Join(dir, entry.Name()))
+		}
+	}
+	return paths
+}
+
+// keepGuardian makes a new pool's guardian, or returns the one that an interrupted Init has made.
+func keepGuardian(dir string, options InitOptions) (ed25519.PrivateKey, error) {
+	noteOf := func(key ed25519.PrivateKey) string {
+		return filepath.Join(dir, fmt.Sprintf("%s%x", newGuardianPrefix, key.Public()))
+	}
+	key := newKey()
+	if !exists(options.GuardianFile) {
+		if err := disk.Save(noteOf(key), nil); err != nil {
+			return nil, err
+		}
+	}
+	key, err := keepKey(key, options.GuardianFile, guardianKind, options.GuardianPassword, options.Cost)
+	if err == nil && BeganGuardian(dir) && !exists(noteOf(key)) {
+		return nil, fmt.Errorf("%s exists already and may be another pool's, so no pool was made: "+
+			"name a new file with --guardian", options.GuardianFile)
+	}
+	return key, err
 }
 
 // Init makes the hot key and the pool definition. After an interruption, Init keeps the keys that it had written.
@@ -61,12 +101,12 @@ func Init(dir string, options InitOptions) (manifest.PoolDefinition, error) {
 
 	var guardian ed25519.PrivateKey
 	if options.GuardianFile != "" {
-		guardian, err = keepKey(options.GuardianFile, guardianKind, options.GuardianPassword, options.Cost)
+		guardian, err = keepGuardian(dir, options)
 		if err != nil {
 			return none, err
 		}
 	}
-	hotKey, err := keepKey(filepath.Join(dir, KeyFile), hotKind, options.Password, options.Cost)
+	hotKey, err := keepKey(newKey(), filepath.Join(dir, KeyFile), hotKind, options.Password, options.Cost)
 	if err != nil {
 		return none, err
 	}
@@ -74,5 +114,16 @@ func Init(dir string, options InitOptions) (manifest.PoolDefinition, error) {
 	if err != nil {
 		return none, err
 	}
-	return definition, manifest.Save(filepath.Join(dir, DefinitionFile), definition)
+	for name, data := range options.Files {
+		if err := disk.Save(filepath.Join(dir, name), data); err != nil {
+			return none, err
+		}
+	}
+	if err := manifest.Save(filepath.Join(dir, DefinitionFile), definition); err != nil {
+		return none, err
+	}
+	for _, path := range newGuardianNotes(dir) {
+		_ = os.Remove(path) // beside a definition, it means nothing
+	}
+	return definition, nil
 }

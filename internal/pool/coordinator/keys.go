@@ -34,13 +34,14 @@ func newKey() ed25519.PrivateKey {
 	return key
 }
 
-// keepKey makes a key and stores it. If the file exists, keepKey returns the key in that file instead.
-func keepKey(path, kind string, password vault.Password, cost vault.Cost) (ed25519.PrivateKey, error) {
+// keepKey stores a new key. If the file exists, keepKey returns the key in that file instead.
+func keepKey(
+	key ed25519.PrivateKey, path, kind string, password vault.Password, cost vault.Cost,
+) (ed25519.PrivateKey, error) {
 	folder, err := disk.OS(filepath.Dir(path))
 	if err != nil {
 		return nil, err
 	}
-	key := newKey()
 	contents := signingKeyFormat.Encode(&signingKey{Seed: [ed25519.SeedSize]byte(key.Seed())})
 	_, err = vault.Create(folder, filepath.Base(path), kind, password, cost, contents)
 	if errors.Is(err, vault.ErrExists) {
@@ -71,7 +72,7 @@ func loadKey(path, kind string, password vault.Password) (ed25519.PrivateKey, er
 // MakeGuardianKey makes a guardian key in a file, and returns its public half.
 // It keeps a key that the file has already.
 func MakeGuardianKey(path string, password vault.Password, cost vault.Cost) (manifest.Key, error) {
-	key, err := keepKey(path, guardianKind, password, cost)
+	key, err := keepKey(newKey(), path, guardianKind, password, cost)
 	if err != nil {
 		return manifest.Key{}, err
 	}
@@ -175,7 +176,7 @@ func (p *Pool) makeNextKey(cost vault.Cost) (manifest.Key, error) {
 	if err := disk.CheckReplaceable(p.path(KeyFile)); err != nil { // or the key could not be promoted
 		return manifest.Key{}, err
 	}
-	key, err := keepKey(p.path(NextKeyFile), hotKind, p.password, cost)
+	key, err := keepKey(newKey(), p.path(NextKeyFile), hotKind, p.password, cost)
 	if err != nil {
 		return manifest.Key{}, err
 	}

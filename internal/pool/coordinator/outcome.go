@@ -24,6 +24,7 @@ type Outcome struct {
 	Deposits     string         // the path of the new deposit data, if there is any
 	Recovered    []string       // the paths of deposit data that an earlier command may have given out already
 	Resumed      bool           // an earlier command made some of the validators in Deposits
+	Repeated     bool           // the log allowed some of the top-ups in Deposits before this command
 	NoDeposit    int            // how many of those that are done were reshared, and still have no deposit here
 	Epoch        duty.Epoch     // the epoch by which all of the changes are in effect
 	MaySign      MaySign        // of the imports that failed
@@ -57,9 +58,14 @@ func (o *Outcome) String() string {
 		b.WriteString("An earlier command began some of these. If this folder was copied, " +
 			"or restored from a backup, their deposits may have been sent already.\n")
 	}
+	if o.Repeated {
+		b.WriteString("WARNING: This top-up was ordered before, so these deposits may have been sent already, from this " +
+			"folder or another. Look at the balances, and at the queue of deposits, first: each sending costs again.\n")
+	}
 	for _, path := range o.Recovered {
 		fmt.Fprintf(&b, "The deposits in %s may have been sent already: "+
-			"look each key up on the chain, and in its queue of deposits, first.\n", path)
+			"look each key up on the chain, and in its queue of deposits, first.\n"+
+			"If the command that began them still runs, it will write them too: send only one of the files.\n", path)
 	}
 	if o.NoDeposit > 0 {
 		fmt.Fprintf(&b, "%d validators are reshared, but this folder has no deposit for them. If none was sent, bring "+

@@ -55,6 +55,7 @@ func (p *Pool) TopUp(ctx context.Context, keys []tbls.PublicKey, gwei uint64) ([
 	if err := p.checkInNoOtherFile(all); err != nil {
 		return nil, nil, err
 	}
+	var repeated bool
 	err = p.orderAfresh(ctx, func() ([]poollog.Order, error) {
 		var order poollog.Order
 		for _, t := range all {
@@ -62,6 +63,7 @@ func (p *Pool) TopUp(ctx context.Context, keys []tbls.PublicKey, gwei uint64) ([
 				order.TopUp = append(order.TopUp, t.topUp)
 			}
 		}
+		repeated = repeated || len(order.TopUp) < len(all)
 		return []poollog.Order{order}, nil
 	})
 	if err != nil {
@@ -95,7 +97,7 @@ func (p *Pool) TopUp(ctx context.Context, keys []tbls.PublicKey, gwei uint64) ([
 	if err := manifest.Save(path, deposits); err != nil {
 		return nil, nil, err
 	}
-	outcome.Deposits = path
+	outcome.Deposits, outcome.Repeated = path, repeated
 	return deposits, outcome, nil
 }
 
@@ -144,12 +146,9 @@ func (p *Pool) chooseTopUps(ctx context.Context, keys []tbls.PublicKey, gwei uin
 	if err != nil {
 		return nil, err
 	}
-	if _, err := p.Chain(ctx); err != nil {
-		return nil, err
-	}
-	onChain, err := p.Beacon.Validators(ctx, keysOf(validators))
+	onChain, err := p.OnChain(ctx, keysOf(validators))
 	if err != nil {
-		return nil, fmt.Errorf("the beacon node: %w", err)
+		return nil, err
 	}
 	for _, v := range validators {
 		state := onChain[v.PublicKey]

@@ -59,7 +59,7 @@ func connect(ctx context.Context, url string, pool manifest.Digest) (_ *postgres
 		return nil, "", fmt.Errorf("cannot reach %s, so nothing was changed: %w", name, err)
 	}
 	if _, err := conn.Exec(ctx, sessionSettings+"SET search_path = "+schema); err != nil {
-		return nil, "", errors.Join(fmt.Errorf("%s: %w", name, err), conn.Close(ctx))
+		return nil, "", errors.Join(fmt.Errorf("cannot open %s, so nothing was changed: %w", name, err), conn.Close(ctx))
 	}
 	return &postgres{conn: conn, pool: pool, schema: schema}, name, nil
 }
@@ -93,7 +93,7 @@ func (p *postgres) commit(statements []statement) error {
 	for _, one := range statements {
 		batch.Queue(one.text, one.arguments...)
 	}
-	return p.conn.SendBatch(ctx, &batch).Close()
+	return p.markIfLost(p.conn.SendBatch(ctx, &batch).Close())
 }
 
 func (p *postgres) eachRow(query statement, columns []any, take func() error) error {
@@ -104,8 +104,12 @@ func (p *postgres) eachRow(query statement, columns []any, take func() error) er
 		err = scanAll(rows, columns, take)
 		rows.Close()
 	}
+	return p.markIfLost(err)
+}
+
+func (p *postgres) markIfLost(err error) error {
 	if err != nil && p.conn.IsClosed() {
-		return fmt.Errorf("%w: %w", errDisconnected, err)
+		return fmt.Errorf("%w: %w", ErrDisconnected, err)
 	}
 	return err
 }
@@ -114,7 +118,7 @@ func (p *postgres) freeze() error {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	_, err := p.conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY`)
-	return err
+	return p.markIfLost(err)
 }
 
 func (p *postgres) isEmpty() (empty bool, _ error) {

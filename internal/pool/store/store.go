@@ -57,8 +57,8 @@ type database interface {
 	close() error
 }
 
-// errDisconnected marks a query that failed because the server is gone. The store's contents are whole.
-var errDisconnected = errors.New("the connection is lost")
+// ErrDisconnected marks a query that failed because the server is gone. The store's contents are whole.
+var ErrDisconnected = errors.New("the connection is lost")
 
 // Store is an open database. Each method that changes it is one transaction, which is durable when the method returns.
 type Store struct {
@@ -145,7 +145,7 @@ func (s *Store) Warning() string {
 
 // Damaged returns the error for a store whose contents cannot be used.
 func (s *Store) Damaged(why error) error {
-	if errors.Is(why, errDisconnected) {
+	if errors.Is(why, ErrDisconnected) {
 		s.failed = true
 		return fmt.Errorf("cannot read %s; check the server: %w", s.name, why)
 	}

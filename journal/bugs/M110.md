@@ -1,0 +1,13 @@
+# M110: a node that had restarted and synced was not told its fee recipients
+
+**Status.** Fixed. **Found by** a tester of the clients and connectors, with real processes.
+
+**How it showed.** A spare restarted, and then the first node stopped. The spare built for its default address, and 21 of 21 blocks were refused and lost. Breaks P26 and P4.
+
+**Cause.** The recipients are sent when a node's stream opens. A node that is syncing refuses them, and the yes of another node hid that until the next epoch.
+
+**Fix.** When a node is back in sync, the recipients and the subscriptions are sent again, as after a reconnection.
+
+**Cost.** The duties are fetched once more each time that any node catches up.
+
+**Tests.** `TestASpareThatHasCaughtUpIsToldItsFeeRecipientsAgain` (`internal/eth/beacon`).

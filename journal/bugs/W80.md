@@ -1,0 +1,14 @@
+# W80: builders' blocks paid the old fee recipient if no registration had got through
+
+**Status.** Fixed. **Found by** a tester of the clients and connectors, with real processes.
+
+**How it showed.** The relays refused, or the members were down, in the first two epochs of a new policy. The committee then signed blinded blocks that paid the old address. Breaks P48.
+
+**Cause.** The pause after a change of policy went by the calendar alone.
+
+**Fix.** Once a validator's policy has changed, or it was imported, a node is asked for a builder's block only from the second epoch after it took a registration for the present recipient (`beacon/registrations.go`). That also covers an import whose check ends late ([W41](W41.md)).
+Only the request changes. A member still accepts its leader's blinded block, so a restart splits no committee.
+
+**Cost.** The note is in memory. After a restart, such a validator's blocks are built locally for two or three epochs when that member leads; the lost bids were not measured. A node that says yes for a relay that did not take the registration is not seen through.
+
+**Tests.** `TestNoBuilderIsAskedUntilItCanKnowTheNewFeeRecipient` (`internal/eth/beacon`).

@@ -1,0 +1,13 @@
+# W81: `pool top-up` called the same deposits new a second time
+
+**Status.** Fixed. **Found by** a tester of the clients and connectors, with real processes.
+
+**How it showed.** Run again, in the same folder or another, it wrote "The new deposits" with no warning. Sending each file staked the amount three times. Breaks P36.
+
+**Cause.** Only this folder's other files were looked at ([L14](L14.md)).
+
+**Fix.** If the log allowed any of the top-ups before the command ordered them, it warns that they may have been sent, and does not call them new.
+
+**Cost.** The warning also comes on a first writing after `pool apply`, or after a failed try.
+
+**Tests.** `TestATopUpThatWasOrderedBeforeSaysSo` (`internal/pool/coordinator`).
