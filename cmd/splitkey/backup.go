@@ -31,7 +31,9 @@ To restore, stop the operator, and put FILE in the place of keys.vault.`,
 			if err != nil {
 				return err
 			}
-			advice := "Move it off this machine, and destroy older backups."
+			// Lacking goes by this folder's logs, which are as old as its vault.
+			advice := "Move it off this machine. Destroy older backups only once the running operator has caught up, " +
+				"and its status warns of neither uncleared nor lacking_shares: a restored folder cannot tell what it lacks."
 			if copied.Lacking > 0 {
 				advice = fmt.Sprintf("It lacks the shares of %s, so KEEP YOUR OTHER BACKUPS: one may have them.",
 					cli.Counted(copied.Lacking, "validator"))

@@ -31,12 +31,10 @@ func (s *shell) proxy(intercept func(http.ResponseWriter, *http.Request) (answer
 	return server.URL
 }
 
-func TestAnImportHeedsEveryHistoryThatItIsGiven(t *testing.T) {
-	s := newShell(t)
+// importCommand makes a running pool and a keystore, and returns the command that imports that, less its history.
+func (s *shell) importCommand() (string, *tbls.SecretKey) {
 	s.runOperators("a", "b", "c", "d")
 	s.formPool("p", "a", "b", "c", "d")
-	record, err := manifest.LoadOperatorRecord("a/record.json")
-	s.must(err)
 	key, err := tbls.SecretKeyFromBytes(append(make([]byte, 31), 7))
 	s.must(err)
 	keystore, err := interop.KeystoreOf(key, "second"+secret)
@@ -44,11 +42,28 @@ func TestAnImportHeedsEveryHistoryThatItIsGiven(t *testing.T) {
 	text, err := json.Marshal(keystore)
 	s.must(err)
 	s.write("keystore.json", string(text))
+	return "pool import --dir p keystore.json --keystore-password-file second" + guardianOf("p"), key
+}
+
+func TestASecondImportSaysThatItChangesNoFeeRecipient(t *testing.T) {
+	s := newShell(t)
+	command, _ := s.importCommand()
+	command += " --no-history --fee-recipient 0x"
+	if said := s.run(command+strings.Repeat("22", 20), "Imported", false); strings.Contains(said, "NOT APPLIED") {
+		t.Error(said)
+	}
+	s.ok(command+strings.Repeat("77", 20), "NOT APPLIED to 1 validator")
+}
+
+func TestAnImportHeedsEveryHistoryThatItIsGiven(t *testing.T) {
+	s := newShell(t)
+	command, key := s.importCommand()
+	record, err := manifest.LoadOperatorRecord("a/record.json")
+	s.must(err)
 	// The chain began in epoch 1000.
 	s.writeHistory("fuller.json", watermarks{key.PublicKey(): {Source: 999, Target: 1030}}, record.Network)
 	s.writeHistory("older.json", watermarks{key.PublicKey(): {Source: 1, Target: 2}}, record.Network)
-	s.ok("pool import --dir p keystore.json --keystore-password-file second --history fuller.json --history older.json"+
-		guardianOf("p"), "to sign from epoch 103")
+	s.ok(command+" --history fuller.json --history older.json", "to sign from epoch 103")
 }
 
 func TestAnExportKeepsWhatAnotherHasWrittenMeanwhile(t *testing.T) {

@@ -60,3 +60,9 @@ func TestAPoolsInitThatWasInterruptedCanBeFinished(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupOfAFolderThatMayBeOldDoesNotSayToDestroyTheOthers(t *testing.T) {
+	s := newShell(t)
+	s.newOperator("alice")
+	s.ok("backup --dir alice copy", "older backups only once the running operator has caught up")
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/watch"
@@ -75,6 +76,7 @@ client runs the key.`,
 				cli.Say(cmd, "The check ends only after that epoch has begun, so the first vote may come in the next. "+
 					"It takes longer if members restart, and begins only once the validator is active.")
 				p.sayMembers(keys)
+				p.sayIfPolicyStays(keys, options.OwnPolicy)
 				cli.Say(cmd, "%s", aboutKeystores)
 				blocked, err := p.BlockedMembers(ctx, keys)
 				if err != nil {
@@ -96,16 +98,40 @@ func (p openPool) sayMembers(keys []coordinator.WholeKey) {
 			"and `--json` each key's members.")
 		return
 	}
-	given := map[tbls.PublicKey]bool{}
-	for _, key := range keys {
-		given[key.Secret.PublicKey()] = true
-	}
+	given := publicKeysOf(keys)
 	names := p.names()
 	for _, v := range p.Validators() {
 		if given[v.PublicKey] {
 			cli.Say(p.cmd, "%v\n  its shares are with %s", v.PublicKey, names.list(v.Members.IDs()))
 		}
 	}
+}
+
+// sayIfPolicyStays tells of keys that the log had already. A further import changes no policy.
+func (p openPool) sayIfPolicyStays(keys []coordinator.WholeKey, asked manifest.OwnPolicy) {
+	given := publicKeysOf(keys)
+	differing := 0
+	for _, v := range p.State().InOrder() {
+		if !given[v.PublicKey] {
+			continue
+		}
+		changes := p.State().PolicyChanges(v.Ticket)
+		if last := changes[len(changes)-1].Policy; last.With(asked) != last {
+			differing++
+		}
+	}
+	if differing > 0 {
+		cli.Say(p.cmd, "WARNING: --fee-recipient and --graffiti were NOT APPLIED to %s that the pool had already. "+
+			"Set them with `splitkey pool policy 0xKEY...`.", cli.Counted(differing, "validator"))
+	}
+}
+
+func publicKeysOf(keys []coordinator.WholeKey) map[tbls.PublicKey]bool {
+	public := map[tbls.PublicKey]bool{}
+	for _, key := range keys {
+		public[key.Secret.PublicKey()] = true
+	}
+	return public
 }
 
 // decrypt opens keystores. If history files are named, each key gets a watermark over all of them.

@@ -158,8 +158,12 @@ func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
 		a.Response, err = n.http.Do(out) //nolint:bodyclose // closed with the answer
 	}
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
-		err = withURL.Err // the URL may hold an access token
-		if !errors.Is(context.Cause(ctx), context.Canceled) {
+		err = withURL.Err                                                         // the URL may hold an access token
+		if masked := string(n.mask([]byte(err.Error()))); masked != err.Error() { // as may one that a redirect names
+			err = errors.New(masked)
+		}
+		relayIsSlow := r.path == registrationsPath && ctx.Err() != nil // the node answers only once its relays have
+		if !errors.Is(context.Cause(ctx), context.Canceled) && !relayIsSlow {
 			n.distrust(n.failed(r, err))
 		}
 	}

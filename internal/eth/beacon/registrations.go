@@ -5,6 +5,8 @@ import "github.com/splitkey/splitkey/internal/eth/duty"
 // A builder pays whom the last registration that reached it names, and a blinded block does not show whom it pays.
 // So after a change of policy, a node is asked for a builder's block only once it has passed the new recipient on.
 
+const registrationsPath = "/eth/v1/validator/register_validator"
+
 // registration says since which epoch a node has taken a validator's registrations for one fee recipient.
 type registration struct {
 	validator duty.ValidatorIndex

@@ -86,3 +86,16 @@ func TestNoBuilderIsAskedUntilItCanKnowTheNewFeeRecipient(t *testing.T) {
 		expect(6, 2, true)
 	})
 }
+
+func TestASilentRelayDoesNotMakeItsNodeUnusable(t *testing.T) {
+	several(t, 1, func(r *rig) {
+		ok(r.client.Chain(r.t.Context()))
+		ok(r.client.ReadClocks(r.t.Context()))
+		r.hung = func(path string) bool { return strings.Contains(path, "register_validator") }
+		done := []duty.Signed{{Duty: duty.Duty{Kind: duty.KindRegistration}, Message: duty.Registration{}}}
+		if r.client.Submit(r.t.Context(), done) == nil {
+			t.Error("the registration was taken")
+		}
+		r.expectProblem("")
+	})
+}

@@ -92,7 +92,7 @@ func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) e
 	}
 	logger := config.OpenLog(log)
 	defer logger.Close()
-	seams, err := b.seams(operator.Seams{FS: disk.OS}, logger.Logger, fail)
+	seams, err := b.seams(operator.Seams{FS: disk.Kept}, logger.Logger, fail)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,21 @@
+package beacon
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+)
+
+func TestAMalformedRedirectShowsNoSecret(t *testing.T) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Location", "https://${host}"+r.URL.Path)
+		w.WriteHeader(http.StatusMovedPermanently)
+	}))
+	defer proxy.Close()
+	const secret = "a-secret-access-token"
+	err := ok(New(proxy.URL + "/" + secret)).TakeNodesWord(t.Context())
+	if err == nil || strings.Contains(err.Error(), secret) {
+		t.Errorf("the error is %v", err)
+	}
+}
