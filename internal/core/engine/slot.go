@@ -148,6 +148,7 @@ func (e *Engine) doPeriodicJobs() {
 	maps.DeleteFunc(e.duties, func(s duty.Slot, _ []duty.Duty) bool { return s < number && s <= e.head.Slot })
 	sureEpoch := e.Chain.EpochOf(min(number, e.head.Slot))
 	maps.DeleteFunc(e.listed, func(l dutyList, _ bool) bool { return l.epoch < sureEpoch })
+	maps.DeleteFunc(e.attesters, func(epoch duty.Epoch, _ []duty.ValidatorIndex) bool { return epoch < sureEpoch })
 	maps.DeleteFunc(e.proofs, func(t turn, _ tbls.Signature) bool {
 		return t.slot < number || t.slot > number+duty.SelectionLead
 	})

@@ -83,4 +83,11 @@ func (e *Engine) noteList(update Duties) {
 		}
 	}
 	e.listed[dutyList{update.Kind, update.Epoch}] = !withdrawn
+	if update.Kind == duty.KindAttestation {
+		attesters := make([]duty.ValidatorIndex, len(update.Duties))
+		for i, d := range update.Duties {
+			attesters[i] = d.Validator
+		}
+		e.attesters[update.Epoch] = attesters
+	}
 }

@@ -13,6 +13,8 @@ type Upcoming struct {
 	SyncMessages map[duty.Slot]int
 	// ProposalsKnownUntil is the first slot whose proposer no beacon node has named yet.
 	ProposalsKnownUntil duty.Slot
+	// Inactive has the validators that attest neither in this epoch nor in the next, as far as the lists have come.
+	Inactive map[duty.ValidatorIndex]bool
 }
 
 // Upcoming looks at every known duty, so it is for a person's question and not for each step.
@@ -34,9 +36,25 @@ func (e *Engine) Upcoming() Upcoming {
 	}
 	slices.SortFunc(u.Proposals, func(a, b duty.Duty) int { return cmp.Compare(a.Slot, b.Slot) })
 	epoch := e.Chain.EpochOf(e.slot.number)
+	u.Inactive = e.inactive(epoch)
 	for e.listed[dutyList{duty.KindProposal, epoch}] {
 		epoch++
 	}
 	u.ProposalsKnownUntil = max(e.slot.number, e.Chain.FirstSlot(epoch))
 	return u
+}
+
+// inactive finds none while this epoch's attesters are unknown.
+func (e *Engine) inactive(epoch duty.Epoch) map[duty.ValidatorIndex]bool {
+	if !e.listed[dutyList{duty.KindAttestation, epoch}] {
+		return nil
+	}
+	inactive := map[duty.ValidatorIndex]bool{}
+	for _, v := range e.Cluster.Validators() {
+		inactive[v.Index] = true
+	}
+	for _, index := range slices.Concat(e.attesters[epoch], e.attesters[epoch+1]) {
+		delete(inactive, index)
+	}
+	return inactive
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func TestAnOperatorKnowsWhenItCanStop(t *testing.T) {
-	const epochs = "slots: 32\nslots_per_epoch: 16\nvalidators: 16\n"
+	const epochs = "slots: 48\nslots_per_epoch: 16\nvalidators: 16\n"
 	for name, c := range map[string]struct {
 		keys    string
 		at      float64
@@ -20,11 +20,12 @@ func TestAnOperatorKnowsWhenItCanStop(t *testing.T) {
 		canStop bool
 		says    string
 	}{
-		"nothing is near": {"proposal_share: 0", 4.5, time.Minute, true, ""},
-		"a proposal":      {"proposal_share: 1", 4.5, 20 * time.Second, false, "one member less. Wait 30s"},
-		"an edge":         {"proposal_share: 0", 12.5, time.Minute, false, "its plans. Wait 1m6s"},
-		"a long absence":  {"proposal_share: 0", 4.5, time.Hour, true, "no other member stops"},
-		"sync duties":     {"proposal_share: 0\nsync_committee: 1", 4.5, time.Minute, true, "1 validator is in the sync"},
+		"too little seen": {"proposal_share: 0", 4.5, time.Minute, false, "not known whether 12 validators would go on"},
+		"nothing is near": {"proposal_share: 0", 20.5, time.Minute, true, ""},
+		"a proposal":      {"proposal_share: 1", 20.5, 20 * time.Second, false, "one member less. Wait 30s"},
+		"an edge":         {"proposal_share: 0", 28.5, time.Minute, false, "its plans. Wait 1m6s"},
+		"a long absence":  {"proposal_share: 0", 20.5, time.Hour, true, "no other member stops"},
+		"sync duties":     {"proposal_share: 0\nsync_committee: 1", 20.5, time.Minute, true, "1 validator is in the sync"},
 		"a dead peer": {
 			"proposal_share: 0\n" + event("at: 1, who: {ids: [2]}, do: kill"), 4.5, time.Minute,
 			false, "16 validators would stop without us. Wait for these peers: operator-2",

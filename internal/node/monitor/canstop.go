@@ -28,7 +28,7 @@ func (r *review) adviseOnStop(upcoming engine.Upcoming, absence time.Duration) S
 		return *a
 	}
 	r.weighPassingHalt(a)
-	r.weighPeers(a)
+	r.weighPeers(a, upcoming, absence)
 	if r.Running {
 		last, _ := r.Chain.SlotAt(r.Now.Add(absence))
 		r.weighProposals(a, upcoming, last)
@@ -61,24 +61,6 @@ func (a *StopAdvice) against(format string, args ...any) {
 
 func (a *StopAdvice) note(format string, args ...any) {
 	a.Notes = append(a.Notes, fmt.Sprintf(format, args...))
-}
-
-func (r *review) weighPeers(a *StopAdvice) {
-	failing := r.peersWhere(Peer.Failing)
-	unfenced := r.Snapshot // a fence of ours may fall at any moment, as a halt may
-	unfenced.Waiting = nil
-	risk := unfenced.assessRisk(false, r.peers)
-	needUs := risk.Brink
-	if r.halted() {
-		needUs += risk.Stopped // the peers may seem to fail only for our halt
-	}
-	switch {
-	case needUs > 0 && len(failing) > 0:
-		a.against("%s stop without us. Wait for these peers: %s.",
-			counted(needUs, "validator would", "validators would"), r.nameAll(failing))
-	case len(failing) > 0:
-		a.note("These peers are failing, but no validator that signs now needs us for that: %s.", r.nameAll(failing))
-	}
 }
 
 func (r *review) weighProposals(a *StopAdvice, upcoming engine.Upcoming, last duty.Slot) {

@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
 // Peer 2 is dead, so validator 0 needs us as soon as we can sign.
@@ -40,6 +41,17 @@ func TestAPoolIsToldOnlyOfLiesInItsOwnDuties(t *testing.T) {
 		f.Pool = &pool
 		if lying := f.Condition().Lying; !slices.Equal(lying, want) {
 			t.Errorf("pool %d is told that %v lie", pool[0], lying)
+		}
+	}
+}
+
+func TestAValidatorThatIsNotActiveHoldsUpNoStop(t *testing.T) {
+	f := seated(t, 1)
+	f.Tracker = tracker.New(1, f.Chain)
+	for _, inactive := range []bool{false, true} {
+		upcoming := engine.Upcoming{Inactive: map[duty.ValidatorIndex]bool{0: inactive}}
+		if advice := f.review().adviseOnStop(upcoming, time.Hour); advice.CanStop != inactive {
+			t.Errorf("inactive is %v: %+v", inactive, advice)
 		}
 	}
 }

@@ -19,6 +19,8 @@ type peerHistory struct {
 	epoch     duty.Epoch // of the last duty
 	streaks   map[poolPeer]streak
 	served    map[peerSeat]duty.Epoch // of the last attestation that the peer did for a validator
+	sightings map[duty.ValidatorIndex]Sighting
+	done      map[cluster.OperatorID]int // attestations with us, since the start
 }
 
 type peerSeat struct {
@@ -83,6 +85,7 @@ func (h *peerHistory) turnTo(epoch duty.Epoch) {
 		h.period, h.past, h.now = period, h.now, map[poolPeer]peerCounts{}
 		maps.DeleteFunc(h.streaks, func(key poolPeer, _ streak) bool { return h.past[key].Duties == 0 })
 		maps.DeleteFunc(h.served, func(_ peerSeat, last duty.Epoch) bool { return last+1 < epoch })
+		maps.DeleteFunc(h.sightings, func(_ duty.ValidatorIndex, s Sighting) bool { return s.Epoch+1 < epoch })
 	}
 }
 
@@ -101,9 +104,14 @@ func (t *Tracker) Caught(lie engine.Caught) {
 func (h *peerHistory) add(e *entry, epoch duty.Epoch) {
 	h.turnTo(epoch)
 	h.epoch = epoch
-	if !e.attests() || !e.tookPart() || e.alone() { // if we heard nobody, the fault is more likely ours than theirs
+	if !e.attests() || !e.tookPart() {
 		return
 	}
+	if e.alone() { // the fault is more likely ours than theirs, so we know nothing of them
+		delete(h.sightings, e.Duty.Validator)
+		return
+	}
+	h.sight(e)
 	for _, member := range e.Trace.Members {
 		conduct, key := e.conduct(member), poolPeer{e.Pool, member.ID}
 		if member.ID == e.self {

@@ -1,0 +1,24 @@
+# W91: `status --can-stop` says yes, although a validator stops without the operator
+
+**Status.** Fixed.
+
+**Found by** a tester of the core and a tester of the operator's tools, each with real processes.
+
+**How it showed.** The command exited 0, the operator stopped, and a validator lost its votes. That happened beside a member that lacked this one share, after a restore or a `pool refresh --without`;
+after a restart beside a member whose beacon node was dead; and after a move to a member that died before its first vote. In the first case the status had no `brink` either.
+Breaks P55, P57 of [the promises](../evidence/promises.md). Nothing is slashable.
+
+**Cause.** A peer had one conduct, that of its last attestation for any validator. A peer that had not been seen yet counted as well. Only the present epoch's committee was judged.
+
+**Fix.** The tracker keeps each validator's last attestation. The advice counts on a member only if it was there, with the shares that sign during the absence, in this epoch or the last.
+If too few are left, it says no, and says that it does not know. A validator that is on no list of attesters needs no such evidence.
+One vote serves all of a committee's validators in a slot, and so can hide a missing share. So an operator also says in its profile that it lacks shares, and the advice then does not count on it.
+`brink` counts a member that misses one validator twice, and attests for another in between.
+
+**Cost.** The answer is no for up to two epochs after a start, ours or a fellow's, and after a resharing, so a rolling restart that obeys it is slower. It is no at all the fellows of a member that lacks any share, in whichever pool, if they have no other member to spare.
+The profile has a new optional field, which tells that one fact to peers of every pool.
+
+**Limits.** A member says that it lacks a share only once it has the pool's log, and v0.1.0 never does. Until then only a slot that the validator has to itself shows it. The same holds for `brink`.
+
+**Tests.** `TestNoStopIsFreeBesideAMemberThatLacksOneShare`, `TestARestartedOperatorDoesNotTakeAnUnseenPeerForWell`, `TestAStopIsJudgedByTheCommitteeThatComesNext` and `TestAValidatorThatIsNotActiveHoldsUpNoStop`.
+`TestAnOperatorKnowsWhenItCanStop` wanted a yes when 12 of 16 validators had never attested. It now wants a no there, and asks its other questions an epoch later.
