@@ -100,6 +100,23 @@ func TestASyncingNodeDoesNotDenyAnExitThatTheSpareTook(t *testing.T) {
 		return false
 	})
 	spare := s.proxy(func(_ http.ResponseWriter, r *http.Request) bool { return r.Method == http.MethodPost })
-	s.write("exits.json", `[{"message":{"epoch":"1","validator_index":"1"},"signature":"0x`+strings.Repeat("ab", 96)+`"}]`)
+	s.writeAnExit()
 	s.ok("pool broadcast exits.json --yes --beacon "+syncing+" --beacon "+spare, "took 1 exit")
+}
+
+func TestSavedExitsGoThroughANodeThatHasNoSyncStatus(t *testing.T) {
+	s := newShell(t)
+	node := s.proxy(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/eth/v1/node/syncing" {
+			w.WriteHeader(http.StatusForbidden)
+			return true
+		}
+		return r.Method == http.MethodPost
+	})
+	s.writeAnExit()
+	s.ok("pool broadcast exits.json --yes --beacon "+node, "took 1 exit")
+}
+
+func (s *shell) writeAnExit() {
+	s.write("exits.json", `[{"message":{"epoch":"1","validator_index":"1"},"signature":"0x`+strings.Repeat("ab", 96)+`"}]`)
 }

@@ -202,6 +202,8 @@ func TestAMandateTravelsToTheGuardiansAndBack(t *testing.T) {
 	if !strings.Contains(finished, "it may have written them too") {
 		t.Errorf("nothing warns of another copy of the folder:\n%s", finished)
 	}
+	const deposits = " --deposits p/deposits/1/deposit_data.json"
+	s.fails("verify p/cluster.json"+deposits+deposits, "an earlier file has the same deposit")
 	s.write("m.json", once)
 	s.ok("pool apply --dir p m.json", "No validator is left")
 

@@ -52,8 +52,9 @@ you know.`,
 			cli.Say(cmd, "WARNING: its log has %s more, with no certificate in this file. "+
 				"Either they are not finished, or somebody has removed them.", cli.Counted(lacking, "validator"))
 		}
+		seen := map[deposit.Message]bool{}
 		for _, path := range *deposits {
-			if err := verifyDeposits(cmd, file, state, path); err != nil {
+			if err := verifyDeposits(cmd, file, state, path, seen); err != nil {
 				return fmt.Errorf("%s: %w", path, err)
 			}
 		}
@@ -62,7 +63,10 @@ you know.`,
 	return cmd
 }
 
-func verifyDeposits(cmd *cobra.Command, file *clusterfile.File, state *poollog.State, path string) error {
+// verifyDeposits adds to seen, which has the deposits of the earlier files.
+func verifyDeposits(
+	cmd *cobra.Command, file *clusterfile.File, state *poollog.State, path string, seen map[deposit.Message]bool,
+) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -90,6 +94,10 @@ func verifyDeposits(cmd *cobra.Command, file *clusterfile.File, state *poollog.S
 			return fmt.Errorf("the deposit of %v has other credentials, "+
 				"another amount or another network than its members signed for", d.PublicKey)
 		}
+		if seen[d.Message] {
+			return fmt.Errorf("an earlier file has the same deposit of %v: sending both costs it twice", d.PublicKey)
+		}
+		seen[d.Message] = true
 		delete(unused, d.PublicKey)
 		addresses = append(addresses, d.Credentials.Address().String())
 	}

@@ -7,6 +7,7 @@
 **Cause.** Only this folder's other files were looked at ([L14](L14.md)).
 
 **Fix.** If the log allowed any of the top-ups before the command ordered them, it warns that they may have been sent, and does not call them new.
+Two copies that order it at the same moment draft one mandate, and cannot tell whose entry it is. Each then gives [W89](W89.md)'s warning alone. `splitkey verify` refuses two files with the same deposit.
 
 **Cost.** The warning also comes on a first writing after `pool apply`, or after a failed try.
 

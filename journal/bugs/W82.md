@@ -7,7 +7,8 @@
 **Cause.** Neither asked for the sync status, and a node that has not been asked counts as healthy.
 
 **Fix.** Both ask first. So does `pool exit`, before it chooses its validators (`Pool.OnChain`).
+A tester then found two faults in this fix. A node that was known to be syncing still answered if the other was slow; now it is passed over. And `pool broadcast` sent nothing through a node with no sync status; now it asks only to rank the nodes.
 
-**Cost.** One more request. With no node in sync, these commands now fail, and say so.
+**Cost.** One more request. With no node that shows itself in sync, `pool top-up` now fails, and says so.
 
-**Tests.** `TestASyncingNodeDoesNotDenyAnExitThatTheSpareTook` (`cmd/splitkey`) and `TestATopUpDoesNotGoByANodeThatIsSyncing` (`internal/pool/coordinator`).
+**Tests.** `TestASyncingNodeDoesNotDenyAnExitThatTheSpareTook` (`cmd/splitkey`) and `TestATopUpDoesNotGoByANodeThatIsSyncing` (`internal/pool/coordinator`). For those two: `TestASyncingNodeDoesNotStandInForASlowOneOnValidatorsStates` and `TestSavedExitsGoThroughANodeThatHasNoSyncStatus`.

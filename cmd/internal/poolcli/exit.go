@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/sparsejson"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -65,8 +65,8 @@ func exitFlags(cmd *cobra.Command) *exitOptions {
 
 // check asks before exits are sent. No keys stands for all validators.
 func (options *exitOptions) check(cmd *cobra.Command, keys []tbls.PublicKey) error {
-	if _, err := os.Lstat(options.save); err == nil {
-		return fmt.Errorf("%s exists already, and was left as it is: name another file", options.save)
+	if err := checkIsNew(options.save); err != nil {
+		return err
 	}
 	switch {
 	case options.save != "" || options.yes:
@@ -75,6 +75,21 @@ func (options *exitOptions) check(cmd *cobra.Command, keys []tbls.PublicKey) err
 		return confirmExits(cmd, "ALL of the pool's validators")
 	}
 	return confirmExits(cmd, cli.Counted(len(keys), "validator"))
+}
+
+func checkIsNew(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists already, and was left as it is: name another file", path)
+	}
+	return nil
+}
+
+// saveExits looks once more, since another command may have made the file while the members signed.
+func saveExits(path string, exits []coordinator.Exit) error {
+	return disk.Update(path, func() ([]byte, error) {
+		text, err := json.MarshalIndent(exits, "", "\t")
+		return append(text, '\n'), errors.Join(err, checkIsNew(path))
+	})
 }
 
 // sayExitsLimit tells the guardian until when the last of some exits' mandates counts.
@@ -98,7 +113,7 @@ func (p openPool) exit(ctx context.Context, keys []tbls.PublicKey, options *exit
 	if len(exits) > 0 && options.save == "" {
 		err = errors.Join(err, broadcast(ctx, p.cmd, p.node, exits))
 	} else if len(exits) > 0 {
-		if err := manifest.Save(options.save, exits); err != nil {
+		if err := saveExits(options.save, exits); err != nil {
 			return err
 		}
 		cli.Say(p.cmd, "Saved %s in %s. Keep it private: whoever has it can send them.",
@@ -185,7 +200,8 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 		// The exits are signed already, and only their own network takes them. So the node's word is enough.
 		err = node.TakeNodesWord(cmd.Context())
 		if err == nil {
-			_, err = node.CurrentSlot(cmd.Context()) // so that the refusal of a node that is syncing does not count
+			// Only so that the refusal of a node that is syncing does not count. An exit needs no time.
+			_, _ = node.CurrentSlot(cmd.Context())
 		}
 		if err == nil && !*yes {
 			err = confirmExits(cmd, cli.Counted(len(exits), "validator"))

@@ -60,6 +60,8 @@ func (n *node) update(change func(*health)) {
 	change(&n.health)
 }
 
+func (n *node) mayBeInSync() bool { return !n.snapshot().outOfSync }
+
 // distrust forgets what a node has proved.
 func (n *node) distrust(why error) {
 	n.update(func(h *health) { h.problem, h.inSyncBefore, h.admitted, h.losses = why, 0, false, h.losses+1 })

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -78,5 +79,17 @@ func TestASpareThatHasCaughtUpIsToldItsFeeRecipientsAgain(t *testing.T) {
 				t.Error("the spare was last told while it was syncing")
 			}
 		})
+	})
+}
+
+func TestASyncingNodeDoesNotStandInForASlowOneOnValidatorsStates(t *testing.T) {
+	several(t, 2, func(r *rig) {
+		r.nodes[1].syncing = true
+		ok(r.client.Chain(r.t.Context()))
+		ok(r.client.CurrentSlot(r.t.Context()))
+		r.locked(func() { r.hung = func(path string) bool { return strings.HasSuffix(path, "validators") } })
+		if _, err := r.client.Validators(r.t.Context(), []tbls.PublicKey{testValidators[0].PublicKey}); err == nil {
+			t.Error("the node that is syncing has answered")
+		}
 	})
 }

@@ -2,12 +2,14 @@ package beacon
 
 import (
 	"errors"
+	"io"
 	"maps"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 var tekusRefusal = &refusal{http.StatusBadRequest, []byte("Validator liveness tracking is not enabled on this beacon node, cannot service request")}
@@ -90,4 +92,28 @@ func TestOnlyANodeWithALaterBlockCallsAValidatorQuiet(t *testing.T) {
 			}
 		})
 	}
+}
+
+// quietNode sees nobody at work.
+type quietNode struct{ http.RoundTripper }
+
+func (q quietNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !strings.Contains(r.URL.Path, "liveness") {
+		return q.RoundTripper.RoundTrip(r)
+	}
+	body := strings.NewReader(`{"data":[{"index":"1","is_live":false}]}`)
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(body)}, nil
+}
+
+func TestASpareCannotCallAKeyLiveWhileTheFirstNodeIsHealthy(t *testing.T) {
+	known.Bug(t, "M111", `the spare's word has made the key live`)
+	several(t, 2, func(r *rig) {
+		r.client.nodes()[0].http.Transport = quietNode{r.nodes[0]}
+		next := uint64(ok(r.client.Chain(r.t.Context())).FirstSlot(1))
+		r.nodes[0].empty = map[uint64]bool{next: true}
+		r.at(float64(next)+0.5, func() {})
+		if ok(r.client.Liveness(r.t.Context(), 0, []duty.ValidatorIndex{1}))[1] {
+			t.Error("the spare's word has made the key live")
+		}
+	})
 }

@@ -59,6 +59,9 @@ func (c *Client) lookUp(
 		filter["ids"] = chunk
 		r := request{path: "/eth/v1/beacon/states/head/validators", body: encode(filter)}
 		entries, err := askPatiently(ctx, c, func(ctx context.Context, n *node) ([]entry, error) {
+			if n.snapshot().outOfSync && slices.ContainsFunc(c.nodes(), (*node).mayBeInSync) {
+				return nil, n.failed(r, errSyncing) // its states are old, however slow the others are
+			}
 			entries, err := callForData[[]entry](ctx, n, r)
 			if slices.ContainsFunc(entries, func(e entry) bool { return !slices.Contains(chunk, e.Validator.Pubkey) }) {
 				err = n.failed(r, errors.New("the answer has a validator that was not asked for"))

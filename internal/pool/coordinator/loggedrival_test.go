@@ -130,6 +130,41 @@ func TestNoLoggedImportIsFinishedBesideAnotherBranch(t *testing.T) {
 	}
 }
 
+// Only the store has the certificate. It is the members' copies that put an import in service.
+func TestNoStoredCertificateIsGivenOutBesideAnotherBranch(t *testing.T) {
+	for name, takesOver := range secondTakeover {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 8, func(w *world) {
+				keys := oneKey()
+				key := keys[0].Secret.PublicKey()
+				w.ok(w.pool.SetWitnesses(w.Context(), four))
+				before := w.store()
+				w.killEach(farFour...)
+				w.cutAt(keyapi.Commit.Name, nil, func() { must(w.importTo(keys, four...)) })
+				withCertificate := w.store()
+				w.swapOperators(four, farFour)
+				w.reopenWithNotes(before)
+				w.takeOver(coordinator.TakeoverOptions{Witnesses: farFour})
+				w.pool.Risked = []tbls.PublicKey{key}
+				w.done(w.importTo(keys, farFour...))
+
+				w.swapOperators(farFour, four)
+				w.reopenWithNotes(withCertificate)
+				if takesOver {
+					w.takeOver(coordinator.TakeoverOptions{Witnesses: four})
+				}
+				_, resumed := w.pool.Resume(w.Context())
+				_, imported := w.importTo(keys, four...)
+				if _, certified := w.nodes[1].stored().Validators[key]; certified {
+					w.Fatal("the first list has a certificate too")
+				}
+				w.refused("GETS SLASHED", resumed)
+				w.refused("GETS SLASHED", imported)
+			})
+		})
+	}
+}
+
 // The other branch has shown its move, which the log cannot take.
 func TestNoLoggedMoveIsFinishedBesideADroppedOne(t *testing.T) {
 	inWorld(t, 16, func(w *world) {

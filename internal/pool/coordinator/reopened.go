@@ -47,12 +47,13 @@ func (p *Pool) mayHaveComeBack() map[generationName]bool {
 // refuseDoubtedDealings fails each job that would deal a move which lacks evidence, and is not risked. Its mandate may
 // be from before anybody showed the reason.
 // A takeover that the log lacks has ended each stop, logged or not.
-// And it may have given a key to others since our sharing of it was logged, so that sharing gets no certificate.
+// And it may have given a key to others since our sharing of it was logged, so that sharing gets no certificate,
+// and its members get none that the store has.
 // unfinished.go goes on from there, for when the log has overruled that takeover.
 func (r *runner) refuseDoubtedDealings(jobs []*job) {
 	jobs = filter(jobs, func(j *job) bool {
 		v := r.validatorOf(j)
-		return j.err == nil && v != nil && (r.hasMove(j) || j.stops || r.lacksCertificate(v))
+		return j.err == nil && v != nil && (r.hasMove(j) || j.stops || r.lacksCertificate(v) || r.lacksCommit(v))
 	})
 	if len(jobs) == 0 {
 		return

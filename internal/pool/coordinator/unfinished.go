@@ -18,15 +18,15 @@ import (
 var errOldStop = errors.New("its stop is unfinished, and another branch of the log may have kept it in service. " +
 	"A stop erases the shares, so run `splitkey pool stop` with the keystore")
 
-// finishes reports whether a job is a stop, or a logged resharing or import, and has no certificate.
+// finishes reports whether a job is a stop, or a logged resharing or import, and has no certificate that its members hold.
 // A new key needs no care, since no branch can make it twice.
 func (p *Pool) finishes(j *job) bool {
 	v := p.validatorOf(j)
-	if v == nil || !j.isResharing() && j.secret == nil {
+	if v == nil || !j.isResharing() && !v.Imported() {
 		return false
 	}
 	if int(j.generation) < len(v.Generations) {
-		return p.certificate(v, j.generation) == nil
+		return p.certificate(v, j.generation) == nil || p.lacksCommit(v)
 	}
 	return j.stops
 }

@@ -1,0 +1,21 @@
+package poolcli
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+func TestSavedExitsReplaceNoFileThatHasAppearedMeanwhile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "exits.json")
+	if err := saveExits(path, make([]coordinator.Exit, 1)); err != nil {
+		t.Fatal(err)
+	}
+	first, _ := os.ReadFile(path)
+	err := saveExits(path, make([]coordinator.Exit, 2))
+	if now, _ := os.ReadFile(path); err == nil || string(now) != string(first) {
+		t.Errorf("the first exits are lost, and the error is %v", err)
+	}
+}

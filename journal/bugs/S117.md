@@ -1,0 +1,13 @@
+# S117: a certificate that only the store had was given out beside another branch
+
+**Status.** Fixed. **Found by** a tester who attacked [S96](S96.md) and [S100](S100.md), with real processes.
+
+**How it showed.** An import's members died just before they got its certificate. Another copy of the pool took over, and imported the key to others. While those were away, `pool resume` said "Finished 1 validator", and the key had two committees. Both the folder and the guardian had the takeover's note. Breaks P1.
+
+**Cause.** Both fixes looked only at jobs with no certificate. But it is the members' copies that put a sharing in service.
+
+**Fix.** A job is held in the same way if a member that answers has the share and lacks the certificate (`lacksCommit`). It only refuses more.
+
+**Cost.** Beside such a takeover, a member that missed a certificate gets it from a command only with the same evidence as a new sharing.
+
+**Tests.** `TestNoStoredCertificateIsGivenOutBesideAnotherBranch` (`internal/pool/coordinator`).
