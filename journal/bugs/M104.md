@@ -11,4 +11,7 @@ After such a renewal the command fails if the old certificate did not cover the 
 
 **Cost.** If the silent members do sign, that import stops the key for the three epochs of a check. While a history that only the log has is still ahead of the chain, the import refuses as before, since that one may be [a thief's](M56.md).
 
-**Tests.** `TestAnOpenResharingDoesNotKeepAnImportFromDealingLostSharesAgain` and `TestAnInterruptedImportAndADeadMemberStrandNoKey` failed first. Both histories pass. Nobody has attacked the fix.
+**Tests.** `TestAnOpenResharingDoesNotKeepAnImportFromDealingLostSharesAgain` and `TestAnInterruptedImportAndADeadMemberStrandNoKey` failed first. Both histories pass.
+
+**Attacked.** Nothing was found. With real processes, two members lost their first shares, and a refresh, a move or a replacement was left open. Each time the import mended the key, and `pool resume` then finished the move.
+The second case was run with the fourth member dead, and paused. Both imports were renewed, said that the members had signed, and the key voted again. No run had a double vote. A member that lies was only read.

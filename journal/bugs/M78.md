@@ -23,3 +23,6 @@ That is rule 5 of [the model](../../model/clearing/README.md), in `prepareBeside
 **Tests.** `TestAnEarlierCommandRefreshesWhileHalfOfTheWitnessesAreUpgraded` (`internal/pool/coordinator`), `TestAStandingStandsForAnAnswerOnlyWithAllThatAnAnswerShows` (`internal/node/logkeeper`), and the model's controls `anyStanding` and `lockNotShown`.
 In the first of these, no witness could call another, so no fix could have passed it. The two that restart now can, and their own challenges are cut as the command's are. It still fails without the fix.
 With real processes, four witnesses were upgraded from `c99aaf23` one by one, and that release's `pool refresh` went through after each, in 5 to 7 s. Without the fix it failed after the second and the third. That was one run each, and no import was tried.
+
+**Attacked.** No second vote was found. With real processes and the command of v0.1.0, 16 rival entries were tried, with one to three of four witnesses upgraded. Two had gone back to disks from before the entry, and in 12 rounds those of v0.1.0 that had it kept only its lock. The log never forked, and it did once all four went back.
+That command's import and refresh went through after each upgrade, with four witnesses and with seven. Snapshots and a witness that forges its standing were only read: no way was found in which a standing counts for more than an answer.

@@ -24,3 +24,6 @@ To stop all votes at seven eighths, as witnesses of several pools do ([S72](S72.
 2f + 1 witnesses of an earlier build, or that lie, keep no allowance.
 
 **Tests.** `TestAThiefOfTheHotKeyKeepsNoMemberFromItsClearing` and `TestAHotKeysAllowanceBindsOnlyALargeLogAndANewKeyRenewsIt` (`internal/node/logkeeper`), with a room of 1 MiB. No run has filled the default room.
+
+**Attacked.** No way round was found for watermarks. With real processes and a room of 1 MiB, repeated imports were refused at 770 KiB, also after two witnesses had restarted. A refresh and a policy still went through, and `pool hot-key` ended the refusal.
+Only read: a notice cannot renew the allowance twice, and no entry can be padded. A standing rule's mendings are not counted. They have their own bound of one in an epoch for each seat of a dead member.

@@ -11,4 +11,7 @@ The four cleared each other, and could sign over their successors' watermark for
 
 **Cost.** Up to 12 more calls for each start and pool, and four more in an epoch. A clearing takes 300 ms longer if a retired operator that was drawn neither answers nor refuses the call.
 
-**Tests.** `TestARetiredOperatorShowsWhatTheWitnessesHaveLost` failed first. `TestRetiredOperatorsCrowdNoBystanderOut` is for the draw. The history passes. Nobody has attacked the fix.
+**Tests.** `TestARetiredOperatorShowsWhatTheWitnessesHaveLost` failed first. `TestRetiredOperatorsCrowdNoBystanderOut` is for the draw. The history passes.
+
+**Attacked.** With real processes, all four members went back to disks from before a refresh. With one retired operator running they cast no vote, and signed again after `pool resume`. With that one dead they signed, which is [S26](S26.md).
+A second retired operator dropped every packet, and after a plain restart of all four the key voted within 4 s. A retired operator that lies was only read: only its entries and notices count, and those are checked.

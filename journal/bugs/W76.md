@@ -14,3 +14,6 @@ The warning of an imported key that waits now names a full log too, and points t
 **Cost.** None. The same requests are refused.
 
 **Tests.** `TestAMemberWithAFullLogSaysSoWhenItRefusesAHandover` (`internal/lab/virtual`). The test of S87 has the silent witnesses. No test has the other three reasons.
+
+**Attacked.** With real processes, four restarted members that were cut off from the witnesses refused the handover and named all four, and finished it once the links were back.
+The other reasons were only read. Witnesses that have lost entries are asked anew in each slot, and a refusal during that asking still calls them silent. That was not run.

@@ -10,4 +10,7 @@
 
 **Cost.** None. No pause is shorter.
 
-**Tests.** `TestTwoVotesAmongOtherWitnessesDoNotBeginEachOthersPauseForEver` failed first. The three histories pass. Nobody has attacked the fix.
+**Tests.** `TestTwoVotesAmongOtherWitnessesDoNotBeginEachOthersPauseForEver` failed first. The three histories pass.
+
+**Attacked.** With real processes, the witnesses were changed three times while a vote waited for a dead or paused one, and the newcomer was paused during the next vote. All commands succeeded, the slowest in 42 s. It is not known that any reached the new check.
+By reading, that check ends only a vote that would be refused.

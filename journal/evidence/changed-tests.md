@@ -606,3 +606,19 @@ Checked by a reader who wrote none of them, by reading unless a run is named. Ev
 | The audit of a virtual run takes certificates from the members' vaults only after a command has failed (`1df8fc5c`) | Stricter than `f0896f9f`. **Still looser than `c06a5065`** in such a run: one failed command excuses every generation that the pool has not recorded. Each certificate is verified, and the rules on slashing are the same |
 | `TestValidatorsThatHaveLeftDoNotSwellTheVaultWithoutBound` accepts one refusal by its text | As strict on the bound. A member that refused at once would pass it, but not the new test beside it, which requires six seats |
 | The mutants `no-later-watermark` and `stored-limit-rises` start at later seeds | As strict: the same bugs and broken promises |
+
+### The tests that M78, W76, J11, L53 and the notes of imports changed
+
+Read by somebody who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `TestAnEarlierCommandRefreshesWhileHalfOfTheWitnessesAreUpgraded` lets two witnesses call, and cuts before their restart (`91751a78`) | As strict. The cuts and the assertion are the same, and the cuts now also stop those witnesses' own challenges. It was run with the call for standings taken out, and failed |
+| The mutant `log-reader-gets-votes` follows a new signature | As strict: the same bug and test. It was run, and caught |
+| `askForHandovers` is split in two (`f695ca0a`) | As strict: the same steps and checks |
+| The histories' `mend` runs a command once more after "move it away" ([J11](../bugs/J11.md)) | **A little looser.** The second run is judged in full, and there is no third. But the excuse holds once any copy's store has been damaged in that history, not only this one. So a false "move it away" about a sound store now passes there, and the same commit gives that advice for every plain SQL error. A history with no damage still fails on it |
+| `TestALoggedStopThatANotedTakeoverHasDroppedIsNotCarriedOut` (`282aa157`) | Stricter. It only gains checks, after the old ones |
+| `TestNoKeyIsImportedAgainWhileItsImportCannotComeBackYet` gains a third import (`f6af1371`) | Stricter. Its mutant was run, and caught |
+| `moveTo` and `importAfterALoss` are split, and the test of C29 loses its mark (`3f627e19`, `fb71e6be`) | As strict: the same steps, in the same order |
+| `TestEverybodyIsToldThatANodeRefusesLiveness` copies its keystore (`8e4298a1`) | As strict: the same keystore and checks |
+| `never_stuck` in `noted.pml` excuses `imported` (`9ed84128`) | As strict. After an import, no command was ever heard by all four witnesses, so that case was excused already |
