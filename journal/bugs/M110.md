@@ -11,3 +11,5 @@
 **Cost.** The duties are fetched once more each time that any node catches up.
 
 **Tests.** `TestASpareThatHasCaughtUpIsToldItsFeeRecipientsAgain` (`internal/eth/beacon`).
+
+**Attacked**, with real processes. The first case now loses no block. A spare that flapped between optimistic and in sync, beside a slow first node, cost no duty in 24 slots. But with the fix as first made, a spare that also refused its sync status while it started was not told, and 21 blocks of 21 were lost, twice.

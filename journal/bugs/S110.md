@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestAnImportHeedsEveryHistoryThatItIsGiven` (`cmd/splitkey`).
+
+**Attacked**, with real processes. With two histories, the committee signed only over the fuller one. `splitkey verify` passed two files that held one deposit; it [now refuses them](W81.md).

@@ -11,3 +11,5 @@
 **Cost.** None. On a file system with no locks, writers are still not kept apart.
 
 **Tests.** `TestAnExportKeepsWhatAnotherHasWrittenMeanwhile` (`cmd/splitkey`).
+
+**Attacked**, with real processes. Two stops at once kept both keys, 3 times in 3. `splitkey slashing export` was only read. Two `pool exit --save` at once had the same race, and lost one's exits 3 times in 3; after the mending, the second was refused each time.

@@ -12,3 +12,5 @@ Only the request changes. A member still accepts its leader's blinded block, so 
 **Cost.** The note is in memory. After a restart, such a validator's blocks are built locally for two or three epochs when that member leads; the lost bids were not measured. A node that says yes for a relay that did not take the registration is not seen through.
 
 **Tests.** `TestNoBuilderIsAskedUntilItCanKnowTheNewFeeRecipient` (`internal/eth/beacon`).
+
+**Attacked**, with real processes. The first case now pays the new recipient in 40 blocks of 40. Two ways round the fix as first made were found, each twice. An imported key that was reshared before any registration got through paid its earlier client in 13 of 17 blinded blocks. And after a change from A to B and back, members whose node had taken no registration for B led blocks that paid B. The wait after a restart was only read.

@@ -12,3 +12,5 @@ Two copies that order it at the same moment draft one mandate, and cannot tell w
 **Cost.** The warning also comes on a first writing after `pool apply`, or after a failed try.
 
 **Tests.** `TestATopUpThatWasOrderedBeforeSaysSo` (`internal/pool/coordinator`).
+
+**Attacked**, with real processes. Run again, in the same folder or another, the command warns. Of two copies run at once, both called the deposits new in 27 of 30 tries, with [W89](W89.md)'s warning alone. Only read: the log keeps a validator's last 16 top-ups, so an older one is called new again.

@@ -12,3 +12,5 @@ A tester then found two faults in this fix. A node that was known to be syncing 
 **Cost.** One more request. With no node that shows itself in sync, `pool top-up` now fails, and says so.
 
 **Tests.** `TestASyncingNodeDoesNotDenyAnExitThatTheSpareTook` (`cmd/splitkey`) and `TestATopUpDoesNotGoByANodeThatIsSyncing` (`internal/pool/coordinator`). For those two: `TestASyncingNodeDoesNotStandInForASlowOneOnValidatorsStates` and `TestSavedExitsGoThroughANodeThatHasNoSyncStatus`.
+
+**Attacked**, with real processes: a syncing node first, second and alone, beside one that was slow or failing, and a node whose sync status is cached or refused. That found the two faults above, and neither showed after the mending.

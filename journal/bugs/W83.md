@@ -11,3 +11,5 @@
 **Cost.** None. A refusal of over 16 KiB is not read to its end, and still fails the whole list.
 
 **Tests.** `TestOnlyTheItemsThatANodeNamesCountAsRefused` (`internal/eth/beacon`).
+
+**Attacked**, with real processes. With one item of each list refused by its index, no operator called another `not_accepted`. Malformed lists of failures, and several nodes, were only read. Nothing was found.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestALostConnectionIsNotTakenForADamagedStore` (`e2e`).
+
+**Attacked**, with real processes. The connection to PostgreSQL was cut at each of the 24 requests of a `pool policy`. No message called the store damaged, and each verdict matched the log. Other commands were not run.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestAPoolsInitThatWasInterruptedCanBeFinished` (`cmd/splitkey`).
+
+**Attacked**, with real processes. `pool init` was killed as each of its first four files appeared, and finished each time when run again. Another pool's guardian was refused, and so was this one in another folder. `pool setup` was not run. Nothing was found.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestAMoveThatCannotBeSavedLeavesTheStatusWhereItWas` (`internal/node/monitor`).
+
+**Attacked**, with real processes. The status still answered after a reload that a full disk had refused, 3 times in 3. The loss of the old port was only read. Nothing was found.

@@ -11,3 +11,5 @@
 **Cost.** One request before the first head after a sync. A node that says it is syncing while it has the head, as Grandine does with `--back-sync`, now gives no duties, as the documents always said.
 
 **Tests.** `TestAFreshBlockDoesNotOverruleANodesWordThatItIsSyncing` (`internal/eth/beacon`).
+
+**Attacked**, with real processes, twice. Signing stopped within two slots of a node's saying that it was syncing or optimistic, and came back at once. But with the fix as first made, a node that gave a `sync_distance` of 40 beside current heads had every vote signed, and one that gave 2 had one slot in ten.

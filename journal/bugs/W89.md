@@ -11,3 +11,5 @@
 **Cost.** One more line after each file of deposits. A shared store never had the bug: its lock ends with the paused command's session.
 
 **Tests.** `TestAMandateTravelsToTheGuardiansAndBack` (`cmd/splitkey`) wants that line.
+
+**Attacked**, by reading, and by seeing the new line after real top-ups. The paused `pool create` was not run again. Nothing was found.
