@@ -29,6 +29,8 @@ type Client struct {
 
 	refused sync.Map // for each kind, the last duty for which Refused holds
 
+	omissions omissions
+
 	chain      atomic.Pointer[duty.Chain]
 	mu         sync.Mutex
 	nextNodeID int

@@ -217,6 +217,9 @@ func (f *follower) beginFetch(ctx context.Context, r ListRequest) {
 			return
 		}
 		if r.Kind == duty.KindAttestation {
+			if err == nil {
+				f.client.omissions.hear(r.Epoch, source.validatorSet, list)
+			}
 			f.doubts.hear(source.validatorSet, list, err)
 		}
 		f.onLoop(ctx, func() { f.onFetched(r, list, err) })

@@ -34,11 +34,7 @@ func (d *doubts) hear(set *validatorSet, list dutyList, err error) {
 	if err != nil && (!answered || refused.status == http.StatusServiceUnavailable) {
 		return // the node is down or syncing, which says nothing of our indices
 	}
-	listed := make(map[duty.ValidatorIndex]bool, len(list.duties))
-	for _, owed := range list.duties {
-		listed[owed.Validator] = true
-	}
-	unlisted := slices.DeleteFunc(slices.Clone(set.indices), func(i duty.ValidatorIndex) bool { return listed[i] })
+	unlisted := set.unlistedIn(list)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	isNew := func(index duty.ValidatorIndex) bool {
@@ -51,6 +47,15 @@ func (d *doubts) hear(set *validatorSet, list dutyList, err error) {
 	d.set = set
 	d.indices = unlisted
 	d.refused = err != nil
+}
+
+// unlistedIn returns, in order, the indices that have no duty in a list.
+func (s *validatorSet) unlistedIn(list dutyList) []duty.ValidatorIndex {
+	listed := make(map[duty.ValidatorIndex]bool, len(list.duties))
+	for _, owed := range list.duties {
+		listed[owed.Validator] = true
+	}
+	return slices.DeleteFunc(slices.Clone(s.indices), func(i duty.ValidatorIndex) bool { return listed[i] })
 }
 
 // inTurn returns the doubted indices, from the one whose turn it is. The next call begins a request's worth later.
@@ -99,8 +104,10 @@ func (f *follower) misnamedAmong(
 		return nil, err
 	}
 	followed := f.client.validators.Load()
+	slot, _ := f.chain.SlotAt(f.now())
 	for i, index := range indices {
 		state, known := found[keys[i]]
+		f.client.omissions.lookedUp(index, state.Status, f.chain.EpochOf(slot))
 		if followed.find(index).PublicKey == keys[i] && (!known || state.Index != index) {
 			misnamed = append(misnamed, keys[i])
 		}

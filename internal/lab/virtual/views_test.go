@@ -45,7 +45,7 @@ var notInVirtualTime = map[monitor.ConcernName]string{
 	"twin_reported":  "it takes a peer that lies in the links' own signals",
 	"doppelganger":   "it takes an imported keystore",
 	"no_liveness":    "it takes an imported keystore",
-	"nothing_signed": "each single fault has a problem of its own; TestDrawnVerdictsAgreeWithTheChain mixes them",
+	"nothing_signed": "it takes epochs, and other concerns come and go beside it; see TestAnOperatorThatLandsNothingIsNotReady",
 	"upgrade_due":    "it takes a build of the next release",
 	"index_unknown":  "it takes a new key; status-of-unindexed-validators.sh has it with real processes",
 }

@@ -69,7 +69,7 @@ func (r *review) findReliance(upcoming engine.Upcoming, absence time.Duration) r
 			for _, id := range failing {
 				found.failing[p2p.ID(id)] = true
 			}
-		case len(failing)+unproven >= f && !upcoming.Inactive[v.Index]:
+		case len(failing)+unproven >= f && (!upcoming.Inactive[v.Index] || r.Omitted > 0):
 			found.unproven[v.Index] = true
 		}
 	}

@@ -29,6 +29,7 @@ var catalogue = []check{
 	{name: "runs_twice", severity: problem, find: runsTwice, verdict: "RUNS TWICE"},
 	{name: "unheard", severity: problem, find: peersHearNothing},
 	{name: "fenced", severity: problem, find: fenced, verdict: "FENCED"},
+	{name: "duties_unknown", severity: problem, find: someDutiesUnknown},
 	{name: "validators_stopped", severity: problem, find: validatorsStopped, verdict: "VALIDATORS STOPPED"},
 	{name: "no_agreement", severity: problem, find: noAgreement},
 	{name: "unknown_fork", severity: problem, find: unknownForkNext, verdict: "ABOUT TO STOP"},

@@ -61,8 +61,25 @@ func indexUnknown(r *review) []Concern {
 }
 
 func dutiesUnknown(r *review) []Concern {
+	if r.Omitted > 0 && r.NoAttesters && !r.DutiesUnknown {
+		return r.omission()
+	}
 	unknown := r.DutiesUnknown && r.Chain.CheckFork(r.epoch()) == nil // at an unknown fork, no node is to blame
 	return when(unknown, mendNode, "no beacon node has named the duties and the source of epoch %d", r.epoch())
+}
+
+// someDutiesUnknown stays silent beside a halt, which an empty list is.
+func someDutiesUnknown(r *review) []Concern {
+	if r.Omitted == 0 || r.halted() {
+		return nil
+	}
+	return r.omission()
+}
+
+func (s Snapshot) omission() []Concern {
+	const fix = "Compare the node's answer to /eth/v1/validator/duties/attester with another node's, and look at any proxy."
+	return one(fix, "the beacon node names no attestation in epoch %d, nor in the one before, for %s",
+		s.epoch(), counted(s.Omitted, "active validator", "active validators"))
 }
 
 func (s Snapshot) epoch() duty.Epoch { return s.Chain.EpochOf(s.Slot) }

@@ -23,7 +23,8 @@ func nothingSigned(r *review) []Concern {
 	const fix = "The status page gives the reason for each miss, and the members that were absent or late."
 	_, peers := r.setbacks()
 	return when(len(peers) > 0 && len(r.Problems) == 0, fix,
-		"for a whole epoch it has missed every attestation in its committees with operators %v", peers)
+		"for a whole epoch it has missed every attestation, or every one that it was to submit, "+
+			"in its committees with operators %v", peers)
 }
 
 // setbacks returns the peers in the committees that have a dispute, and in those that have a drought. It leaves out a

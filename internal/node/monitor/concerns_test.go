@@ -126,6 +126,9 @@ var snapshotFaults = []snapshotFault{
 	{"", 0, disagreeIn(5, 65)},
 	{"", 0, missIn(engine.Failure{}, []cluster.OperatorID{2, 3, 9}, 5, 40)}, // that committee is no more
 	{"!nothing_signed", 0, missIn(engine.Failure{Refusal: slashing.ErrOffPlan}, []cluster.OperatorID{2, 3, 4}, 5, 40)},
+	{"!duties_unknown", 8, func(f *fixed) { f.Omitted, f.NoAttesters = 8, true }},
+	{"!duties_unknown", 0, func(f *fixed) { f.Omitted = 1 }},
+	{"", 0, func(f *fixed) { f.NoAttesters = true }}, // none is active
 	{"handover_open", 0, func(f *fixed) { f.OpenHandovers = 2 }},
 	{"stopping", 0, func(f *fixed) { f.Stopping = "we wait" }},
 	{"stale_settings", 0, func(f *fixed) { f.LastReload = &Reloaded{Refused: "line 3 is bad"} }},

@@ -9,13 +9,15 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// A setback is a committee's run of missed attestations. There are two kinds:
+// A setback is a committee's run of missed attestations. There are three kinds:
 //
 //   - In a dispute the members took part, and we agreed on nothing. If it lasts, our node follows another branch than
 //     some of theirs. Nobody can tell from here which branch is right.
 //   - In a drought we have signed nothing, for any mix of reasons.
+//   - In a rebuff our beacon node has accepted none of those that we collected. To others it counts as a drought.
 type setback struct {
 	streak
+	seen  duty.Epoch // of the committee's last attestation, which in a rebuff need not be one that we collected
 	pool  [32]byte
 	peers []cluster.OperatorID
 }
@@ -24,11 +26,16 @@ type setback struct {
 type setbacks map[string]setback
 
 // shownApart are the reasons that end a drought: each has a problem of its own for just as long as it lasts.
-var shownApart = []Reason{UnknownFork, ClockWrong, Starting, Fenced, BeaconNode, DiskFailed}
+var shownApart = []Reason{UnknownFork, ClockWrong, Starting, Fenced, DiskFailed}
+
+// isShownApart adds a beacon node that is down or syncing. One that is in sync, and gives us no vote, has no problem of its own.
+func (e *entry) isShownApart() bool {
+	return slices.Contains(shownApart, e.reason) || e.reason == BeaconNode && e.Failure.NotBegun
+}
 
 // noteSetbacks begins, extends or ends those of an attestation's committee.
 func (t *Tracker) noteSetbacks(e *entry) {
-	if !e.attests() || !e.missed() && len(t.disputes)+len(t.droughts) == 0 {
+	if !e.attests() || !e.missed() && len(t.disputes)+len(t.droughts)+len(t.rebuffs) == 0 {
 		return
 	}
 	var peers []cluster.OperatorID
@@ -38,17 +45,26 @@ func (t *Tracker) noteSetbacks(e *entry) {
 		}
 	}
 	key, epoch := fmt.Sprint(e.Pool, peers), t.chain.EpochOf(e.Duty.Slot)
-	miss := setback{streak{first: epoch, last: epoch}, e.Pool, peers}
+	miss := setback{streak{first: epoch, last: epoch}, epoch, e.Pool, peers}
 	switch {
 	case e.reason == NoAgreement:
 		t.disputes.extend(key, miss)
 	case e.Trace.Decided != 0 && e.Duty.Slot != t.chain.FirstSlot(epoch): // there we may follow the others' target
 		delete(t.disputes, key)
 	}
-	if e.Done || slices.Contains(shownApart, e.reason) {
+	if e.Done || e.isShownApart() {
 		delete(t.droughts, key)
 	} else {
 		t.droughts.extend(key, miss)
+	}
+	switch rebuff, begun := t.rebuffs[key]; {
+	case e.reason == NotAccepted:
+		t.rebuffs.extend(key, miss)
+	case e.accepted != 0:
+		clear(t.rebuffs) // all committees have the same nodes
+	case begun && rebuff.lastsInto(epoch):
+		rebuff.seen = epoch
+		t.rebuffs[key] = rebuff
 	}
 }
 
@@ -63,14 +79,15 @@ func (all setbacks) extend(key string, miss setback) {
 }
 
 // lastsInto goes by the rule that each committee attests in each epoch. One that has not is no more, or fails otherwise.
-func (s setback) lastsInto(epoch duty.Epoch) bool { return s.last+1 >= epoch && s.last <= epoch }
+func (s setback) lastsInto(epoch duty.Epoch) bool { return s.seen+1 >= epoch && s.seen <= epoch }
 
 // Setbacks returns our peers in each committee in which, for a whole epoch, we have agreed on no attestation, and in each
-// in which we have signed none. It looks at the committees of one pool, or with nil, of all.
+// in which we have signed none, or had none accepted. It looks at the committees of one pool, or with nil, of all.
 func (t *Tracker) Setbacks(pool *[32]byte, present duty.Epoch) (disputes, droughts [][]cluster.OperatorID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.disputes.lasting(pool, present), t.droughts.lasting(pool, present)
+	droughts = append(t.droughts.lasting(pool, present), t.rebuffs.lasting(pool, present)...)
+	return t.disputes.lasting(pool, present), droughts
 }
 
 func (all setbacks) lasting(pool *[32]byte, present duty.Epoch) (committees [][]cluster.OperatorID) {

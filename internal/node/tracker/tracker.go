@@ -32,6 +32,7 @@ type Tracker struct {
 	peers      peerHistory
 	disputes   setbacks
 	droughts   setbacks
+	rebuffs    setbacks
 	pending    pending
 }
 
@@ -43,6 +44,7 @@ func New(self cluster.OperatorID, chain *duty.Chain) *Tracker {
 		deliveries: map[duty.Duty]delivery{},
 		disputes:   setbacks{},
 		droughts:   setbacks{},
+		rebuffs:    setbacks{},
 		totals:     Totals{Endings: map[Ending]int{}, Conducts: map[Conduct]int{}},
 		pending:    pending{votes: map[duty.Attestation]int{}},
 	}
