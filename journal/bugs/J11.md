@@ -6,6 +6,6 @@
 
 **Cause.** The history moved the store away, but judged the first command, and ran no other.
 
-**Fix.** Once the faults have ended, a command that fails so is run once more, and that run is judged. It takes an error that names this remedy, in a history that has damaged a store.
+**Fix.** Once the faults have ended, a command that fails so is run once more, and that run is judged. It takes an error that names this remedy, about the very store that the history has damaged. At first any damaged store would do, which a second reader found too loose.
 
 **Tests.** `go test ./internal/lab/histories -run '^TestHistories$' -histories 1 -seed 2004931`.

@@ -601,7 +601,7 @@ Checked by a reader who wrote none of them, by reading unless a run is named. Ev
 | The mutants `command-ignores-a-takeover-that-it-is-shown` and `command-takes-a-return-for-new` name new tests (`8d0b07de`) | As strict. The same bugs, and the old tests are unchanged. Both were run, and caught |
 | The histories judge a process that has only found its plan by the clearing of the plan's writers ([J9](../bugs/J9.md)) | As strict. It still counts as a signer, and is excused only if every writer was blind. A plan that no process wrote gives no excuse |
 | The histories take a limit from `SetSigningLimit` for the member's own (J9) | As strict. Only the judge of a handover calls that, and a certificate's limit comes another way. The two histories are kept as a test |
-| The verdicts' judge passes "can sign" of a silent validator whose members have voted for others ([J10](../bugs/J10.md)) | **Looser.** One key that was stopped, and called able to sign, passed in any run if the pool named its missed votes. It now takes late nodes during that silence, as seed 109 had, so it is looser only there. Seeds 1, 2 and 109 pass. Nobody else has checked that narrowing |
+| The verdicts' judge passes "can sign" of a silent validator whose members have voted for others ([J10](../bugs/J10.md)) | **Looser.** One key that was stopped, and called able to sign, passed in any run if the pool named its missed votes. It now takes late nodes during that silence, as seed 109 had, so it is looser only there. Seeds 1, 2 and 109 pass. [Another has checked that narrowing](#j10s-narrowing-and-l53s-test) |
 | The views' "handover with no certificate", and the other tests of half a handover, lose the frames that pass one on | As strict. That is one more fault, and the timing and the assertions are the same. `TestAThiefOfTheHotKeyGetsNothing...` so says nothing of a thief beside members that pass handovers on |
 | The audit of a virtual run takes certificates from the members' vaults only after a command has failed (`1df8fc5c`) | Stricter than `f0896f9f`. **Still looser than `c06a5065`** in such a run: one failed command excuses every generation that the pool has not recorded. Each certificate is verified, and the rules on slashing are the same |
 | `TestValidatorsThatHaveLeftDoNotSwellTheVaultWithoutBound` accepts one refusal by its text | As strict on the bound. A member that refused at once would pass it, but not the new test beside it, which requires six seats |
@@ -616,9 +616,18 @@ Read by somebody who wrote none of them.
 | `TestAnEarlierCommandRefreshesWhileHalfOfTheWitnessesAreUpgraded` lets two witnesses call, and cuts before their restart (`91751a78`) | As strict. The cuts and the assertion are the same, and the cuts now also stop those witnesses' own challenges. It was run with the call for standings taken out, and failed |
 | The mutant `log-reader-gets-votes` follows a new signature | As strict: the same bug and test. It was run, and caught |
 | `askForHandovers` is split in two (`f695ca0a`) | As strict: the same steps and checks |
-| The histories' `mend` runs a command once more after "move it away" ([J11](../bugs/J11.md)) | **A little looser.** The second run is judged in full, and there is no third. But the excuse holds once any copy's store has been damaged in that history, not only this one. So a false "move it away" about a sound store now passes there, and the same commit gives that advice for every plain SQL error. A history with no damage still fails on it |
+| The histories' `mend` runs a command once more after "move it away" ([J11](../bugs/J11.md)) | **A little looser.** The second run is judged in full, and there is no third. But the excuse holds once any copy's store has been damaged in that history, not only this one. So a false "move it away" about a sound store now passes there, and the same commit gives that advice for every plain SQL error. A history with no damage still fails on it. Its author has since tied the excuse to the damaged store itself, which nobody else has read |
 | `TestALoggedStopThatANotedTakeoverHasDroppedIsNotCarriedOut` (`282aa157`) | Stricter. It only gains checks, after the old ones |
 | `TestNoKeyIsImportedAgainWhileItsImportCannotComeBackYet` gains a third import (`f6af1371`) | Stricter. Its mutant was run, and caught |
 | `moveTo` and `importAfterALoss` are split, and the test of C29 loses its mark (`3f627e19`, `fb71e6be`) | As strict: the same steps, in the same order |
 | `TestEverybodyIsToldThatANodeRefusesLiveness` copies its keystore (`8e4298a1`) | As strict: the same keystore and checks |
 | `never_stuck` in `noted.pml` excuses `imported` (`9ed84128`) | As strict. After an import, no command was ever heard by all four witnesses, so that case was excused already |
+
+### J10's narrowing, and L53's test
+
+Read by somebody who wrote neither.
+
+| Change | Verdict |
+|---|---|
+| The verdicts' judge excuses "can sign" only beside late nodes (`5433726d`) | Sound. It only adds a condition, and the seeds draw what they drew. Of seeds 80 to 119, all pass, and the excuse is used once, where late nodes cover most of the silence. **Still looser than before J10** in one way: any overlap with late nodes will do, however short and whoever's they are. A stopped key is still caught by any three epochs of its silence that have none |
+| `TestALoggedStopThatANotedTakeoverHasDroppedIsNotCarriedOut` ([L53](../bugs/L53.md)) | **Not strict enough**, by reading. It passed if members had handed over and so stopped signing, as long as they had not yet erased their shares. It now also requires that none has a limit, and that the key signs an exit under the takeover's log (`282aa157`). The fix passes that |

@@ -309,11 +309,9 @@ func (c *command) run() error {
 	return err
 }
 
-// movesStoreAway does so if an error says that the store is damaged, and it can be.
+// movesStoreAway does so if an error says that the store is damaged, and this very store is.
 func (c *command) movesStoreAway(folder string, err error) bool {
-	var damaged bool
-	c.w.locked(func() { damaged = c.w.cases[caseStoreDamaged] })
-	if err == nil || !damaged || !strings.Contains(err.Error(), "move it away") {
+	if err == nil || !strings.Contains(err.Error(), "move it away") || os.Remove(filepath.Join(folder, damageMark)) != nil {
 		return false
 	}
 	check(os.Remove(filepath.Join(folder, coordinator.StoreFile)))

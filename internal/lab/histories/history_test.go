@@ -205,6 +205,7 @@ func (w *world) changeCopies(d dice) {
 			w.cameUp(caseStoreLost)
 			left := readFiles(on.folder)
 			delete(left, coordinator.StoreFile)
+			delete(left, damageMark)
 			delete(left, coordinator.ClusterFile) // which has the log too
 			on.folder = w.newFolder(left)
 		case 2:

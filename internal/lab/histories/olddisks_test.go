@@ -174,6 +174,9 @@ func (w *world) restoreCommittee(generations, commands int, d dice) {
 	})
 }
 
+// damageMark is a file beside a damaged store. It goes into the same backups.
+const damageMark = "store-is-damaged"
+
 // damageStore flips some bytes of a copy's store, or cuts its end off.
 func (w *world) damageStore(on *poolCopy, d dice) {
 	contents := readFiles(on.folder)
@@ -193,5 +196,6 @@ func (w *world) damageStore(on *poolCopy, d dice) {
 	}
 	w.tell("%s's store is damaged", on.name)
 	w.cameUp(caseStoreDamaged)
+	contents[damageMark] = nil
 	on.folder = w.newFolder(contents)
 }

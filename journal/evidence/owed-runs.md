@@ -1,0 +1,35 @@
+# The long runs, after the fixes
+
+**2027-01-06 · commits 3e54f4f5 to f83c962b · the histories and the simulation hold; `make interop` did not pass**
+
+**Result:** The first 10,000 histories failed 12 times, for six causes, one of which could slash. With the fixes, none of the 10,000 fails. [`make interop`](interop.md#on-an-overloaded-machine) failed twice on an overloaded machine, as the release before the fixes did there.
+
+The machine had 32 cores and other work, at a load average of 100 to 180. These are all the runs that were made.
+
+| Run | Commit | Result |
+|---|---|---|
+| The cases that first showed the bugs of `c99aaf23` | `3e54f4f5` | 115 cases pass. Four skip, as the known issues [M10](../bugs/M10.md), [M14](../bugs/M14.md) and [M15](../bugs/M15.md). W16 and J2 to J5 have no such case |
+| `make histories` | `3e54f4f5` | **9 failed, and 3 never ended**: see below |
+| `make histories`, with the fixes not yet final | not kept | none of 3,751 failed. It was stopped, to start on the final ones |
+| `make histories` | `fe1d0e12` | none of 10,000 failed, in 2.7 CPU-hours. The judge excused 140 for [S26](../bugs/S26.md), and 93 and 22 for the two cases of [S28](../bugs/S28.md) |
+| Histories 2,004,901 to 2,006,000 | `f83c962b`, with J11's excuse narrowed | none failed. The sweep exits 1, since two of its cases never came up in so few |
+| `devnet soak --from 10804381618 --seeds 1` | `3aceb9b4`, `f83c962b` | passed |
+| `make soak SOAK=20m`, from seed 50727749 of each range | `3aceb9b4` | none of 2,253 seeds failed |
+| `make heads` | `3aceb9b4` | all 15,271 eligible duties landed, with 1.020 times a plain client's right heads. Seeds 1 to 5: 1.025, 1.025, 1.023, 1.031, 1.022 |
+| `mainnet.yaml` itself, seeds 1 to 5, in virtual time | `fe1d0e12` | all 95,822 eligible duties landed. 93,350 right heads against 91,191, or 1.024 times. By seed: 1.024, 1.039, 1.017, 1.026, 1.013 |
+| `TestDrawnVerdictsAgreeWithTheChain`, seeds 80 to 119 | `3aceb9b4`, with early forms of S107, M104 and M105 | all pass |
+
+`mainnet.yaml` was not run with real processes, for want of quiet cores.
+
+## What the histories found
+
+| Histories | Bug |
+|---|---|
+| 2,002,091 | [S107](../bugs/S107.md): restored members signed, although a retired operator had the lost entry |
+| 2,000,282, 2,001,852, 2,005,386 | [endless-pause](../bugs/endless-pause.md) |
+| 2,002,227, 2,003,664 | [M104](../bugs/M104.md) |
+| 2,004,763, 2,006,157, 2,007,891 | [M105](../bugs/M105.md), which is still open in part |
+| 2,005,913, 2,008,625 | [damaged-column-name](../bugs/damaged-column-name.md) |
+| 2,004,931 | [J11](../bugs/J11.md), the judge's own |
+
+The second sweep has the same seeds as the first. So it shows that these are fixed, and not that other seeds would find nothing.
