@@ -1,6 +1,6 @@
 # M105: a key stays stopped if only its first shares are left, and their certificate is lost
 
-**Status.** Open if a first member can no longer sign its receipt, or if the key was imported. **Found by** the sweep of 10,000 drawn histories, in 2,004,763, 2,006,157 and 2,007,891.
+**Status.** Open if a first member can no longer sign its receipt, as after any takeover ([T31](T31.md)), or if the key was imported. **Found by** the sweep of 10,000 drawn histories, in 2,004,763, 2,006,157 and 2,007,891.
 
 **How it showed.** Three or four members of four went back to backups that were made after a key's first shares were stored, and before their certificate came. That lost the later shares. The pool's store lacked that certificate too.
 A threshold of the first shares was there, but every command failed.

@@ -9,7 +9,7 @@
 **Fix.** For a key's first generation, the epoch of its low watermark counts as a change of policy. That dates the registration, and no builder's block is taken in that epoch or the next.
 
 **Cost.** Those two epochs' blocks are built locally. Until the span ends, members of an earlier release sign another timestamp.
-A key that is reshared before its first registration, or whose doppelganger check ends late, is not fully covered.
+A key that is reshared before its first registration, or whose doppelganger check ends late, was not fully covered, until [W80](W80.md).
 
 **Tests.** `TestAnImportedKeysRegistrationIsDatedAfterItsEarlierClient` (`internal/core/engine`).
 

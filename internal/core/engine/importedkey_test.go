@@ -10,6 +10,15 @@ import (
 
 // The key's earlier client may have registered until it stopped, and a relay ignores an older registration.
 func TestAnImportedKeysRegistrationIsDatedAfterItsEarlierClient(t *testing.T) {
+	expectRegistrationAfterWatermark(t, 0)
+}
+
+// The import's own registration may never have got through.
+func TestAResharedKeysRegistrationIsDatedAfterItsEarlierClient(t *testing.T) {
+	expectRegistrationAfterWatermark(t, 1)
+}
+
+func expectRegistrationAfterWatermark(t *testing.T, generation uint32) {
 	b := newBusyNetwork(t, 0)
 	imported := chain.EpochOf(firstSlot)
 	for id, m := range b.members {
@@ -17,7 +26,7 @@ func TestAnImportedKeysRegistrationIsDatedAfterItsEarlierClient(t *testing.T) {
 		var validators []cluster.Validator
 		for _, v := range served.Validators() {
 			seat := *v
-			seat.LowWatermark.Target = imported
+			seat.Generation, seat.LowWatermark.Target = generation, imported
 			validators = append(validators, seat)
 		}
 		reseated, err := cluster.Sift(served.Network, served.Operators(), validators)

@@ -170,10 +170,9 @@ func (e *Engine) proposerConfigOf(d duty.Duty) duty.ProposerConfig {
 	v := e.validatorOf(d)
 	epoch := e.Chain.EpochOf(d.PolicySlot())
 	inForce := v.PolicyAt(epoch)
-	if v.Generation == 0 {
-		// To a relay, an import is a change of policy: it holds the earlier client's registration until it gets a newer one.
-		inForce.From = max(inForce.From, v.LowWatermark.Target)
-	}
+	// To a relay, an import is a change of policy: it holds the earlier client's registration until it gets a newer one.
+	// So is a resharing, since the generation before may have been an import whose registration never got through.
+	inForce.From = max(inForce.From, v.LowWatermark.Target)
 	config := e.Preferences.For(v.PublicKey, inForce, epoch)
 	if e.Chain.RulesIn(epoch).SeparatePayload {
 		config.Builder = inForce.Policy.Builder // a bid names whom it pays, so a new policy needs no pause

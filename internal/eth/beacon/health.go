@@ -42,6 +42,9 @@ type health struct {
 	forks    []duty.Fork // the schedule that it gave when it was last examined
 	losses   uint64      // how often contact was lost. After each loss, another node may be behind the address
 
+	unprepared bool // it has failed on the fee recipients since it was last seen in sync
+	repeats    int  // how often they were sent again for its sake, since it last took them all
+
 	noLiveness bool // its last clear answer to a liveness request was a refusal
 
 	events Events
@@ -109,9 +112,11 @@ func (n *node) checkSync(ctx context.Context) error {
 		err = n.failed(r, errOptimistic)
 	}
 	n.update(func(h *health) {
-		if h.outOfSync && err == nil {
+		if err == nil && (h.outOfSync || h.unprepared && h.repeats < mostRepeats) {
+			h.repeats++
 			wait.Signal(n.backInSync)
 		}
+		h.unprepared = h.unprepared && err != nil
 		h.note(slot, s.Head, err)
 		h.clockOverdue, h.syncingTo, h.outOfSync = false, 0, err != nil
 		if s.Syncing {

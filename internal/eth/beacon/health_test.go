@@ -1,8 +1,11 @@
 package beacon
 
 import (
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -90,6 +93,37 @@ func TestASyncingNodeDoesNotStandInForASlowOneOnValidatorsStates(t *testing.T) {
 		r.locked(func() { r.hung = func(path string) bool { return strings.HasSuffix(path, "validators") } })
 		if _, err := r.client.Validators(r.t.Context(), []tbls.PublicKey{testValidators[0].PublicKey}); err == nil {
 			t.Error("the node that is syncing has answered")
+		}
+	})
+}
+
+// unpreparedNode fails on the fee recipients, and counts them.
+type unpreparedNode struct {
+	http.RoundTripper
+	told *atomic.Int32
+}
+
+func (u unpreparedNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !strings.HasSuffix(r.URL.Path, "prepare_beacon_proposer") {
+		return u.RoundTripper.RoundTrip(r)
+	}
+	u.told.Add(1)
+	return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
+}
+
+func TestASpareThatFailsOnItsFeeRecipientsIsToldAgainAFewTimes(t *testing.T) {
+	several(t, 2, func(r *rig) {
+		var told atomic.Int32
+		r.client.nodes()[1].http.Transport = unpreparedNode{r.nodes[1], &told}
+		r.follow()
+		r.at(0.5, func() {})
+		before := told.Load()
+		for range 10 {
+			ok(r.client.ReadClocks(r.t.Context()))
+			synctest.Wait()
+		}
+		if again := told.Load() - before; again < 1 || again > mostRepeats {
+			t.Errorf("it was told %d more times", again)
 		}
 	})
 }

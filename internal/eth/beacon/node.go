@@ -46,7 +46,7 @@ type node struct {
 	mu sync.Mutex
 	health
 	software      software
-	registrations map[duty.ValidatorIndex]registration
+	registrations map[duty.ValidatorIndex][]registration
 }
 
 func newNode(id int, at address, seams Seams, backInSync chan struct{}) *node {
@@ -54,7 +54,7 @@ func newNode(id int, at address, seams Seams, backInSync chan struct{}) *node {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	n := &node{address: at, id: id, monotonic: seams.Monotonic, backInSync: backInSync}
-	n.registrations = map[duty.ValidatorIndex]registration{}
+	n.registrations = map[duty.ValidatorIndex][]registration{}
 	n.http = &http.Client{
 		Transport: &http.Transport{
 			DialContext:            n.watchDials(sockets.Transport(seams.Sockets).DialContext),

@@ -3,8 +3,10 @@ package beacon
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -32,9 +34,25 @@ func (f *follower) prepare(ctx context.Context) error {
 	var failure error
 	for indices := range slices.Chunk(set.indices, indicesAtOnce) {
 		r := request{path: "/eth/v1/validator/prepare_beacon_proposer", body: set.preparation(epoch, indices)}
-		failure = cmp.Or(failure, f.client.post(ctx, r))
+		failure = cmp.Or(failure, f.client.tell(ctx, func(ctx context.Context, n *node) error {
+			err := n.post(ctx, r)
+			n.update(func(h *health) { h.notePreparation(err) })
+			return err
+		}))
 	}
 	return failure
+}
+
+// mostRepeats is how often in a row a node's refusal has the fee recipients sent again. It may refuse them for good.
+const mostRepeats = 3
+
+// notePreparation takes a node's answer to the fee recipients. Another node's yes would hide its refusal.
+func (h *health) notePreparation(err error) {
+	if refused, answered := errors.AsType[*refusal](err); answered && refused.status >= http.StatusInternalServerError {
+		h.unprepared = true
+	} else if err == nil && !h.unprepared {
+		h.repeats = 0
+	}
 }
 
 // nextBlocksEpoch returns the epoch of the first block that is not yet past its deadline.

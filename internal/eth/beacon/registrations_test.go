@@ -84,6 +84,11 @@ func TestNoBuilderIsAskedUntilItCanKnowTheNewFeeRecipient(t *testing.T) {
 		expect(5, 2, false)
 		register(5, present, 60_000_000)
 		expect(6, 2, true)
+		for epoch := duty.Epoch(6); epoch < 12; epoch++ {
+			register(epoch, present, 60_000_000)
+			expect(epoch, 2, true)
+		}
+		expect(16, 14, false) // the recipient was another in between, and other nodes have told the relay so
 	})
 }
 

@@ -191,15 +191,15 @@ type Query struct {
 	SeparatePayload bool // as in the fork's Rules
 
 	// For a proposal only.
-	Proposer      ValidatorIndex
-	FeeRecipient  Address
-	RandaoReveal  tbls.Signature
-	Graffiti      Graffiti
-	Builder       bool            // a builder's block or bid will do
-	Builders      *[]AskedBuilder // nil if the node is to ask none. It is a pointer so that queries can be compared
-	MinBidGwei    uint64
-	PolicyChanged bool   // builders may have heard of another fee recipient
-	Fork          string // its name, which says what a block holds
+	Proposer     ValidatorIndex
+	FeeRecipient Address
+	RandaoReveal tbls.Signature
+	Graffiti     Graffiti
+	Builder      bool            // a builder's block or bid will do
+	Builders     *[]AskedBuilder // nil if the node is to ask none. It is a pointer so that queries can be compared
+	MinBidGwei   uint64
+	PolicySince  Epoch  // 0 if builders cannot have heard of another fee recipient
+	Fork         string // its name, which says what a block holds
 
 	// For an aggregate or a contribution only.
 	Aggregator     ValidatorIndex
@@ -222,7 +222,7 @@ func (c *Chain) NewQuery(d Duty, config ProposerConfig, needed tbls.Signature, a
 		q.Graffiti = config.Graffiti
 		q.Builder = config.Builder
 		q.MinBidGwei = config.MinBidGwei
-		q.PolicyChanged = config.Since != 0
+		q.PolicySince = config.Since
 		q.Fork = c.ForkAt(c.EpochOf(d.Slot)).Name
 	case KindAggregate, KindContribution:
 		q.Aggregator, q.Proof, q.CommitteeIndex, q.About = d.Validator, needed, d.CommitteeIndex, about
