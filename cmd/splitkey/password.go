@@ -40,7 +40,7 @@ Backups keep the old password. If somebody else may know it, destroy them, and a
 		}
 		cli.Say(cmd, "The vault has the new password.")
 		cli.Say(cmd, "Before you start the operator, put the new password where the operator reads it.")
-		cli.Say(cmd, "Then run `splitkey backup` to a new file, and destroy the older backups.")
+		cli.Say(cmd, "Then run `splitkey backup` to a new file. It says when the older backups can be destroyed.")
 		return nil
 	}
 	return cmd

@@ -7,7 +7,8 @@
 **Cause.** An fsync succeeds on a file that has lost its name, and a rewrite did not make the folder.
 
 **Fix.** After each fsync the store's file must still have its name (`disk.Kept`). Otherwise that commit fails, and the next writes the whole store from memory, in a new folder if need be.
+A tester found that this missed a file that is emptied in place, and made a second store if the operator's whole folder was renamed. So the size must be right too, and `data/` is made only in the folder that it was in. After such a rename the operator does not sign until the folder is back, or it is restarted.
 
-**Cost.** Two `stat` calls for each commit, which were not timed. The duties of the commit that finds the loss can be missed.
+**Cost.** A `stat` for each commit, which was not timed. The duties of the commit that finds the loss can be missed.
 
-**Tests.** `TestAStoreWhoseFolderIsRemovedConfirmsNothingUntilItIsWrittenAgain` (`internal/core/slashing`).
+**Tests.** `TestAStoreWhoseFolderIsRemovedConfirmsNothingUntilItIsWrittenAgain` (`internal/core/slashing`) and `TestAKeptFolderNoticesWhatIsDoneBehindItsBack` (`internal/base/disk`).

@@ -20,3 +20,4 @@ An imported key's certificate needs the whole key, and `pool import` does not ce
 
 **Attacked.** With real processes, three members and the store went back, or the store was lost. After a refresh, `pool resume` brought the key back. After a move, the first members did not get the key back, also while its successors were cut off. No run had a double vote.
 One hole was shown in the coordinator's tests, and not with real processes: a member signed the logged first digest unseen. After a takeover of v0.1.0 that dropped it, a thief of the hot key could log any digest there, and so have each member's identity key sign it.
+That is [T31](T31.md), which is fixed.

@@ -6,8 +6,8 @@
 
 **Cause.** Only the body of a refusal was masked. The HTTP client's error quotes the header.
 
-**Fix.** Its errors are masked too.
+**Fix.** The text of every failed request is masked. A tester had got round a first fix, which masked only that client's errors. A secret of which an error quotes only a part is not recognised.
 
 **Cost.** None.
 
-**Tests.** `TestAMalformedRedirectShowsNoSecret` (`internal/eth/beacon`).
+**Tests.** `TestAMalformedRedirectShowsNoSecret` and `TestAMalformedAnswerShowsNoSecret` (`internal/eth/beacon`).

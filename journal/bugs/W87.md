@@ -13,3 +13,4 @@
 **Tests.** `TestAFreshBlockDoesNotOverruleANodesWordThatItIsSyncing` (`internal/eth/beacon`).
 
 **Attacked**, with real processes, twice. Signing stopped within two slots of a node's saying that it was syncing or optimistic, and came back at once. But with the fix as first made, a node that gave a `sync_distance` of 40 beside current heads had every vote signed, and one that gave 2 had one slot in ten.
+So a block now counts as old only if it is old by our clock too: `TestAFreshBlockIsNoOldOneHoweverFarANodeSaysItIsBehind`.

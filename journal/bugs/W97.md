@@ -6,7 +6,7 @@
 
 **Cause.** What a vault lacks is counted by the folder's own logs, which are as old as that vault.
 
-**Fix.** The command cannot know, and no longer says that it does. It names the condition: the running operator has caught up, and lacks nothing.
+**Fix.** The command cannot know, and no longer says that it does. It names the condition: the running operator has caught up, and lacks nothing. `splitkey password` gave the same advice, and now leaves it to `backup`.
 
 **Cost.** A person must look at the status before destroying backups.
 

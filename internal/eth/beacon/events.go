@@ -183,11 +183,12 @@ func (f *follower) hear(ctx context.Context, n *node, h head) {
 	bounded, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	err := f.client.admit(bounded, n)
+	present, _ := f.chain.SlotAt(f.now())
 	switch seen := n.snapshot(); {
 	case err != nil:
 	case h.Optimistic:
 		err = fmt.Errorf("beacon node %s: %w", n.name, errOptimistic)
-	case h.Slot+1 < seen.syncingTo: // an old block, on whose word nothing is signed
+	case h.Slot+1 < min(seen.syncingTo, present): // an old block, on whose word nothing is signed
 	case seen.outOfSync: // a block does not take that back
 		err = n.checkSync(bounded)
 	}

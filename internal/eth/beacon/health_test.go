@@ -127,3 +127,18 @@ func TestASpareThatFailsOnItsFeeRecipientsIsToldAgainAFewTimes(t *testing.T) {
 		}
 	})
 }
+
+func TestAFreshBlockIsNoOldOneHoweverFarANodeSaysItIsBehind(t *testing.T) {
+	several(t, 1, func(r *rig) {
+		r.syncing = true
+		time.Sleep(20 * testSlot)
+		r.follow()
+		r.at(20.5, func() {})
+		r.client.nodes()[0].update(func(h *health) { h.syncingTo = 60 })
+		r.at(21.5, func() {
+			if r.head >= 21 {
+				t.Errorf("the head of slot %d was passed on", r.head)
+			}
+		})
+	})
+}

@@ -84,8 +84,20 @@ type request struct {
 // failed says which call an error belongs to.
 func (n *node) failed(r request, err error) error {
 	endpoint, _, _ := strings.Cut(r.path, "?")
+	if masked := string(n.mask([]byte(err.Error()))); masked != err.Error() { // it quotes the answer
+		err = maskedError{masked, err}
+	}
 	return fmt.Errorf("beacon node %s: %s: %w", n.name, endpoint, err)
 }
+
+// maskedError is an error whose own text has a secret.
+type maskedError struct {
+	text  string
+	cause error
+}
+
+func (e maskedError) Error() string { return e.text }
+func (e maskedError) Unwrap() error { return e.cause }
 
 // refusal is an answer with a status other than success.
 type refusal struct {
@@ -158,10 +170,7 @@ func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
 		a.Response, err = n.http.Do(out) //nolint:bodyclose // closed with the answer
 	}
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
-		err = withURL.Err                                                         // the URL may hold an access token
-		if masked := string(n.mask([]byte(err.Error()))); masked != err.Error() { // as may one that a redirect names
-			err = errors.New(masked)
-		}
+		err = withURL.Err                                              // the URL may hold an access token
 		relayIsSlow := r.path == registrationsPath && ctx.Err() != nil // the node answers only once its relays have
 		if !errors.Is(context.Cause(ctx), context.Canceled) && !relayIsSlow {
 			n.distrust(n.failed(r, err))
