@@ -22,3 +22,6 @@ Only members that have ended their check hand over, and those could sign under t
 No format changes. A command of an earlier build does not refuse.
 
 **Tests.** `TestAStopExportsNothingUnderAHistoryThatHasNoProof` showed it. `coordinator/unprovedhistory_test.go` has the resharing, the rule, a stop that was carried out, and the ways on.
+
+**Attacked**, with real processes (`f6af1371`, `6ed68d93`), with and without a takeover. A stop and a refresh were refused, and so was a stop beside an open refresh. A file of overruled keys lifted the refusal for its own key only. A further import covered the history.
+A refresh that was signed before the second import went into force by `pool apply`, but the members refused to deal. The standing rule and a thief's watermark were only read.

@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Tests.** `TestAMalformedRedirectShowsNoSecret` and `TestAMalformedAnswerShowsNoSecret` (`internal/eth/beacon`).
+
+**Tests.** `TestAMalformedRedirectShowsNoSecret` (`internal/eth/beacon`).
+
+**Attacked**, with real processes (`6ed68d93`), by eight kinds of echo. Two malformed redirects and three others showed nothing. The secret path still showed if it was echoed in a field of a successful answer, in `Content-Encoding`, or in a malformed trailer.

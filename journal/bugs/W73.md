@@ -14,3 +14,5 @@ And the check of a validator that is still pending begins only with its activati
 **Cost.** None.
 
 **Tests.** `cmd/splitkey/beacon_test.go` has the words, and failed first. `TestAnImportedKeyFirstVotesInItsFirstEpochOrTheNext` (`internal/lab/virtual`) holds twelve keys to them, active and pending.
+
+**Attacked**, with real processes, in passing: the command has the new words, and keys that were imported again voted. The epochs of first votes were not compared with N; that was only read.

@@ -11,3 +11,5 @@
 **Cost.** None: a node that hangs altogether fails its other requests.
 
 **Tests.** `TestASilentRelayDoesNotMakeItsNodeUnusable` (`internal/eth/beacon`).
+
+**Attacked**, by running the first case again (`6ed68d93`): 190 of 190 polls were ready and `safe`, and 45 of 45 votes were signed. A node that hangs altogether was only read.

@@ -11,3 +11,5 @@
 **Cost.** A person must look at the status before destroying backups.
 
 **Tests.** `TestABackupOfAFolderThatMayBeOldDoesNotSayToDestroyTheOthers` (`cmd/splitkey`).
+
+**Attacked**, with real processes (`6ed68d93`). The backup of a restored folder names the condition. But `splitkey password` still said to destroy the older backups of that folder, with none.

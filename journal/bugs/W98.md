@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestASecondImportSaysThatItChangesNoFeeRecipient` (`cmd/splitkey`).
+
+**Attacked**, with real processes (`6ed68d93`), by eight imports. Another fee recipient or graffiti drew the warning. A first import, the same flags and no flags drew none. By reading, `--size` and `--committee` still draw none, but the members are printed.

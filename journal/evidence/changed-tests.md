@@ -631,3 +631,14 @@ Read by somebody who wrote neither.
 |---|---|
 | The verdicts' judge excuses "can sign" only beside late nodes (`5433726d`) | Sound. It only adds a condition, and the seeds draw what they drew. Of seeds 80 to 119, all pass, and the excuse is used once, where late nodes cover most of the silence. **Still looser than before J10** in one way: any overlap with late nodes will do, however short and whoever's they are. A stopped key is still caught by any three epochs of its silence that have none |
 | `TestALoggedStopThatANotedTakeoverHasDroppedIsNotCarriedOut` ([L53](../bugs/L53.md)) | **Not strict enough**, by reading. It passed if members had handed over and so stopped signing, as long as they had not yet erased their shares. It now also requires that none has a limit, and that the key signs an exit under the takeover's log (`282aa157`). The fix passes that |
+
+### The tests that S83, S91 and W73 changed
+
+Read by somebody who wrote none of them, and not run.
+
+| Change | Verdict |
+|---|---|
+| The tests of S83 and S91 lose their marks as known bugs (`ee17d138`, `d71fdb31`) | Stricter: they must now pass, and nothing else in them has changed |
+| `TestEverybodyIsToldThatANodeRefusesLiveness` imports once more (`8ce82525`) | As strict. One more assertion, and the others are the same |
+| `TestAnImportedKeyFirstVotesInItsFirstEpochOrTheNext` is new, and was changed after its first draft had failed (`8ce82525`) | As strict as that draft is said to have been, for active keys: N or N + 1, and all twelve must vote. Pending keys get a later window, no wider, and the command's words were changed to say so. The draft was never committed. It holds the system to the words, and would pass without them: the test above is the one that fails |
+| `d71fdb31` wrote its tests over `TestAKeyWhoseImportWasDroppedGetsNoSecondCommittee`, of [S9](../bugs/S9.md), and did not list that | **Looser**: the test was gone. `32aabb20` has put it back unchanged |
