@@ -400,6 +400,7 @@ pool/imports     goal_unreached         -DGOAL_LAST_WORD
 pool/waiting     history_kept           -DTAKEOVER_IS_IGNORED
 pool/waiting     history_kept           -DONLY_THE_LOG
 pool/waiting     history_kept           -DONLY_PROVED
+pool/waiting     history_kept           -DRETURN_LOOKS_NEW
 pool/waiting     history_kept           -DLOSES_DROPPED
 pool/waiting     goal_unreached         -DGOAL_ENDS
 '

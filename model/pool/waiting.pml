@@ -4,6 +4,7 @@
  * The owner imports one key up to three times, each time with more history, and import n has the watermark n.
  * The member may hold the certificate of any of them, since it may be back from a backup. Its log is up to date.
  * A takeover drops any number of imports, and those come back one at a time, in any order.
+ * The member may never have had the later ones among those, but it has had the entry of the certificate that it holds.
  */
 #include "common.h"
 
@@ -35,16 +36,20 @@ active proctype steps() {
 		/* A takeover keeps the imports under w, or all. */
 		:: if :: skip :: w = LAST + 1 fi;
 			dropped = dropped | (logged >> w << w);
-#ifndef LOSES_DROPPED
-			kept = dropped;
-#endif
 			logged = logged & (only(w) - 1);
-			since = 0
+			since = 0;
+#ifndef LOSES_DROPPED
+			select (w : 1 .. LAST);
+			kept = kept | dropped & (only(w + 1) - 1)
+#endif
 		:: require(has(dropped, w) && !has(logged, w));
 			add(logged, w);
 			add(since, w)
 		/* The member holds the certificate w, and the chain has been quiet. */
 		:: require(w <= made && !fuller(logged));
+#ifndef LOSES_DROPPED
+			require(has(kept, w) || !has(dropped, w));
+#endif
 #ifndef TAKEOVER_IS_IGNORED
 			require(has(since, w));
 #endif
@@ -52,6 +57,9 @@ active proctype steps() {
 			require(!fuller(kept & proved));
 #ifndef ONLY_PROVED
 			require(!has(kept, w) || !fuller(kept & ~logged));
+#ifndef RETURN_LOOKS_NEW
+			require(!has(kept, w));
+#endif
 #endif
 #endif
 			check(history_kept, w == made);

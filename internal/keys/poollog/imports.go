@@ -42,12 +42,18 @@ func (s *State) HasTakeoverAfter(ticket manifest.Digest, name manifest.ImportNam
 	return s.Takeover != 0
 }
 
+// IsAmong reports whether some outcomes have an import. One that a takeover has dropped looks new to HasTakeoverAfter
+// once it is back, so only the dropped entries tell that.
+func IsAmong(outcomes []Outcome, name manifest.ImportName) bool {
+	return slices.ContainsFunc(outcomes, func(o Outcome) bool {
+		return o.Sharing == name.Sharing && o.Watermark == name.LowWatermark
+	})
+}
+
 // HasDroppedFuller reports whether a key's dropped imports have one that its member must wait for. A proved one counts
 // for good. Any other counts only for an import that was dropped too, and until it is back in the log.
 func (s *State) HasDroppedFuller(dropped []Outcome, than manifest.ImportName) bool {
-	wasDropped := slices.ContainsFunc(dropped, func(o Outcome) bool {
-		return o.Sharing == than.Sharing && o.Watermark == than.LowWatermark
-	})
+	wasDropped := IsAmong(dropped, than)
 	return slices.ContainsFunc(dropped, func(o Outcome) bool {
 		return !than.LowWatermark.Covers(o.Watermark) && (o.Proved() || wasDropped && !s.Has(o))
 	})

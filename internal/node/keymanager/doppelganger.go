@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
@@ -130,7 +131,7 @@ func (f *ChainFollower) awaitsLaterImport(key tbls.PublicKey) bool {
 	}
 	log, ours := f.LogOf(v.Newest().Pool), v.Latest(0)
 	// We may never have had what a takeover has dropped. Only the verdicts of f+1 members end the check then.
-	if !mayLackHistory(log, f.DroppedImports, v) && (ours == nil || !log.HasTakeoverAfter(ours.Ticket, ours.ImportName())) {
+	if !mayLackHistory(log, f.DroppedImports, v) && (ours == nil || !f.isFromBeforeTakeover(log, ours)) {
 		return false
 	}
 	if seen := f.observations[key]; !seen.warned {
@@ -141,6 +142,12 @@ func (f *ChainFollower) awaitsLaterImport(key tbls.PublicKey) bool {
 			"see our status, and have the pool run `splitkey pool status`", "key", key)
 	}
 	return true
+}
+
+// isFromBeforeTakeover holds for a dropped import too, since that may come back without the fuller ones after it.
+func (f *ChainFollower) isFromBeforeTakeover(log *poollog.State, ours *sharedb.CertifiedShare) bool {
+	return log.HasTakeoverAfter(ours.Ticket, ours.ImportName()) ||
+		f.DroppedImports != nil && poollog.IsAmong(f.DroppedImports(ours.Pool, ours.Ticket), ours.ImportName())
 }
 
 // restartMisnamed looks up keys that are under observation. If a key's index is not the observed one, we have observed

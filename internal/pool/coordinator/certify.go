@@ -214,7 +214,7 @@ func (a *attempt) certifyFirst(jobs []*job) {
 		_, logged, err := a.State().Find(&j.dealt.Sharing)
 		j.keepLoggedHistory(a.State()) // another copy may have imported the key meanwhile
 		// Members clear no import that a fuller one or a takeover follows in the log, so ours may need a name of its own.
-		for mayBeFollowed(a.State(), j.ticket, manifest.ImportName{Sharing: j.dealt.Digest(), LowWatermark: j.watermark}) {
+		for a.mayBeFollowed(j.ticket, manifest.ImportName{Sharing: j.dealt.Digest(), LowWatermark: j.watermark}) {
 			j.watermark.Slot++
 		}
 		// It must also follow each lesser one, although a thief may have logged it before those.

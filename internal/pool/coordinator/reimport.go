@@ -102,7 +102,7 @@ func (p *Pool) awaitsLaterImport(v *validator) bool {
 	if c == nil {
 		return false
 	}
-	if !mayBeFollowed(p.State(), v.Ticket, c.ImportName()) && c.LowWatermark.Covers(p.shownImports[c.Digest()]) {
+	if !p.mayBeFollowed(v.Ticket, c.ImportName()) && c.LowWatermark.Covers(p.shownImports[c.Digest()]) {
 		return false
 	}
 	waiting, cleared := 0, 0
@@ -117,8 +117,10 @@ func (p *Pool) awaitsLaterImport(v *validator) bool {
 }
 
 // mayBeFollowed reports whether a member that holds an import waits for a later one, although the chain is quiet.
-func mayBeFollowed(log *poollog.State, ticket manifest.Digest, name manifest.ImportName) bool {
-	return log.HasFullerImport(ticket, name) || slices.Contains(log.Imports(ticket), name) && log.HasTakeoverAfter(ticket, name)
+func (p *Pool) mayBeFollowed(ticket manifest.Digest, name manifest.ImportName) bool {
+	log := p.State()
+	return log.HasFullerImport(ticket, name) || p.droppedImports[name] ||
+		slices.Contains(log.Imports(ticket), name) && log.HasTakeoverAfter(ticket, name)
 }
 
 // awaitsLaterSharing reports whether that import has a sharing of its own. Only a new dealing comes after it in the log.

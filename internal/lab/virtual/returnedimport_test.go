@@ -1,0 +1,100 @@
+package virtual_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// Only the witnesses have the second import when they die. A takeover drops both, and the first comes back.
+func TestAnImportThatHasComeBackEndsNoCheckBesideAnUnseenHistory(t *testing.T) {
+	t.Parallel()
+	for name, restored := range map[string]bool{"the second import was interrupted": false, "the members were restored": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := oneImport()
+			options.Scenario = "{operators: 8, validators: 1, slots_per_epoch: 4, slots: 56, proposal_share: 0}"
+			options.Committee = firstFour
+			virtual.Run(t, options, func(n *virtual.Network) {
+				nameWitnesses(n)
+				n.RunTo(0.7)
+				k := &twoImports{Network: n, secret: keyOnTheChain(n)}
+				k.history = duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 40}
+				members := []cluster.OperatorID{1, 2, 3, 4}
+				n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+					k.before = p.State().Height
+					return p.Import(ctx, []coordinator.WholeKey{{Secret: k.secret}}, 4, 0, coordinator.ValidatorOptions{Committee: members})
+				})
+				n.RunTo(n.Now() + 1)
+				k.older = n.Pool.Copy()
+				if restored {
+					restore := takeImages(n, 1, 2, 3, 4)
+					n.Pool.Do(importWith(k.secret, k.history))
+					killAll(n, 1, 2, 3, 4, 5, 6, 7, 8)
+					restore()
+					startAll(n, 1, 2, 3, 4)
+				} else {
+					var voting atomic.Bool
+					begin := func(cluster.OperatorID) error { voting.Store(true); return nil }
+					cut := func(id cluster.OperatorID) error {
+						if voting.Load() && id <= 4 {
+							return errors.New("the pool's link is down")
+						}
+						return nil
+					}
+					second := virtual.Before(keyapi.PrepareEntry.Name, begin, importWith(k.secret, k.history))
+					try(n, n.Pool, virtual.Before(keyapi.Offer.Name, cut, virtual.Before(keyapi.Commit.Name, cut, second)))
+					killAll(n, 5, 6, 7, 8)
+				}
+				n.RunTo(n.Now() + 1)
+				k.older.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+					confirm := func([]poollog.Decided) error { return nil }
+					_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{Keep: &k.before, Witnesses: members, Cost: vault.Light, Confirm: confirm})
+					return nil, err
+				})
+				k.older.Do(applyDropped)
+				n.RunTo(n.Now() + 24)
+				k.keepsHistory()
+				_, _ = k.older.Try(refreshAll) // a refusal would do
+				n.RunTo(n.Now() + 12)
+				k.keepsHistory()
+			})
+		})
+	}
+}
+
+// Nothing tells the members that no fuller import was dropped with theirs.
+func TestAnImportThatHasComeBackSignsOnceItIsImportedAgain(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, oneImport(), func(n *virtual.Network) {
+		n.RunTo(0.7)
+		k := &twoImports{Network: n, secret: keyOnTheChain(n), older: n.Pool}
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			k.before = p.State().Height
+			return importWith(k.secret, duty.Watermark{})(ctx, p)
+		})
+		k.takeOver(k.before)
+		n.Pool.Do(applyDropped)
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			summary, err := p.Summary(ctx)
+			if err == nil && summary.Validators[1].Needs != coordinator.NeedsImport {
+				n.T.Errorf("the key needs %q", summary.Validators[1].Needs)
+			}
+			return nil, err
+		})
+		n.Pool.Do(importWith(k.secret, duty.Watermark{})) // in the same epoch, so it would choose the same watermark
+		n.RunTo(n.Now() + 24)
+		if len(votesOfTheImport(n)) == 0 {
+			n.T.Error("the key never signs")
+		}
+	})
+}
