@@ -313,6 +313,7 @@ pool/unfinished  one_committee          -DSECOND_TAKEOVER_ENDS_IT
 pool/unfinished  one_committee          -DSEEN_RIVAL_IS_IGNORED
 pool/unfinished  one_committee          -DSILENCE_IS_CLEARED
 pool/unfinished  one_committee          -DLOSS_IS_AN_ANSWER
+pool/unfinished  one_committee          -DDOUBT_IS_IGNORED
 pool/handover    no_overlap             -DNO_RULE_6
 pool/handover    no_overlap             -DUNDER_STORED_LIMIT
 pool/handover    no_overlap             -DLIMIT_RISES

@@ -23,7 +23,7 @@ byte limited, uncleared;
 
 bool restored, takenOverAgain, sawRival;
 
-bool one_committee = true; /* No command has the members hand over a second time. */
+bool one_committee = true; /* The members do not hand over a second time. */
 bool never_stuck = true;   /* With nothing on the other branch, all witnesses or all cleared members are enough. */
 
 /* Scratch values, which are 0 between steps. */
@@ -85,6 +85,17 @@ inline command() {
 	check(one_committee, !passes || handed == 0 || size(honest(limited)) > 1)
 }
 
+/* Rules 10, 11 and 14 of the key manager: the members finish the logged change with no command. */
+inline finishAlone() {
+	require(takenOverAgain);
+#ifdef DOUBT_IS_IGNORED
+	passes = size(~limited | only(LIAR)) >= 3;
+#else
+	passes = kept;
+#endif
+	check(one_committee, !passes || handed == 0)
+}
+
 active proctype steps() {
 	do
 	:: atomic {
@@ -94,6 +105,7 @@ active proctype steps() {
 		:: restored -> takenOverAgain = true
 		:: restored -> select (m : 1 .. 3); if :: restart() :: clear() :: add(lost, m); remove(know, m) fi
 		:: command()
+		:: finishAlone()
 		fi;
 done:		answering = 0; m = 0; heard = false; passes = false
 	}

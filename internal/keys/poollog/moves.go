@@ -261,7 +261,9 @@ func (s *State) addSharing(outcome Outcome) error {
 	v.PublicKey = outcome.PublicKey
 	v.Generations = slices.Clone(v.Generations)
 	if int(outcome.Generation) == len(v.Generations) {
-		v.Generations = append(v.Generations, Generation{Members: v.Open.Members, Leaver: v.Open.Leaver, Takeover: s.Takeover})
+		v.Generations = append(v.Generations, Generation{
+			Members: v.Open.Members, Leaver: v.Open.Leaver, Takeover: s.Takeover, Returned: v.Open.Dropped != nil,
+		})
 	}
 	v.closeOpen()
 	mayBeDropped := s.Takeover != 0

@@ -94,6 +94,7 @@ type Generation struct {
 	Sharings []LoggedSharing    // oldest first
 	Leaver   cluster.OperatorID // zero unless the standing rule has chosen the members
 	Takeover Moment             // the log's last before the generation's first sharing, or zero
+	Returned bool               // a takeover had dropped that sharing
 }
 
 // LoggedSharing is a sharing that an entry has named.

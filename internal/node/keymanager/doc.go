@@ -52,6 +52,8 @@
 //  12. A member hands over only once the witnesses have answered since its last start. It need not be cleared.
 //  13. A generation is closed once the member has the limit of one that is 12 later. It then goes to nobody, and a share
 //     that comes of it never signs, so its limit is dropped. A member hands over only so many keys that it has never held.
+//  14. Rules 10 and 11 pass no gate. So for a sharing from before the last takeover, also one that has come back, they
+//     hold only for a member that is cleared, or has handed over already.
 //
 // A stop is a resharing to no members. Nothing is dealt, and the owner's proof of the whole key, which the log has
 // checked, takes the place of the proofs in rules 4 and 8. It is not passed on. The other rules hold as they are.

@@ -141,14 +141,27 @@ func (pc *poolConnection) checkOpenStop(sharing *manifest.Sharing) error {
 	return err
 }
 
-// checkHandoverRequest checks all that needs neither our disk nor our clock.
+// knowsItsSuccessors is rule 14. It is false if we may have handed over on another branch, and lost that limit.
+func (pc *poolConnection) knowsItsSuccessors(next *manifest.Sharing) bool {
+	c := pc.ShareDB.Contents()
+	if limit, _ := c.Limit(sharedb.NameBefore(next)); limit.Successors != (manifest.Digest{}) {
+		return true
+	}
+	v, known := pc.validator(c, next.PublicKey)
+	return known && v.Latest(next.Generation-1) != nil && pc.Cleared != nil && pc.Cleared(new(c.Describe(v, next.Generation-1)))
+}
+
+// checkHandoverRequest checks all that needs neither our beacon node nor our clock.
 func (pc *poolConnection) checkHandoverRequest(r *keyapi.HandoverRequest) error {
-	_, logged, err := pc.log.Find(&r.Sharing)
+	generation, logged, err := pc.log.Find(&r.Sharing)
 	if err != nil {
 		return err
 	}
 	if !slices.Contains(r.Sharing.Former, pc.self.Member()) {
 		return errors.New("we are none of its former members")
+	}
+	if pc.noCommand && (generation.Returned || generation.Takeover != pc.log.Takeover) && !pc.knowsItsSuccessors(&r.Sharing) {
+		return errors.New("it is from before a takeover, and we are not cleared, so only a command can finish it")
 	}
 	// Rule 2: an entry names the watermark.
 	if !slices.Contains(logged.Watermarks, r.Watermark) {

@@ -182,7 +182,7 @@ func (h *openHandovers) byDue() []*openHandover {
 
 // withoutPool returns what serves a request that no command has brought, or nil if we would refuse every such request.
 func (m *Manager) withoutPool(pool manifest.Digest) *poolConnection {
-	pc := &poolConnection{Manager: m, pool: pool, key: m.self.Identity}
+	pc := &poolConnection{Manager: m, pool: pool, key: m.self.Identity, noCommand: true}
 	if m.HeardLog(pool) == nil || pc.takeLog() != nil {
 		return nil
 	}
