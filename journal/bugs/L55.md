@@ -13,6 +13,6 @@ Its owner had seen the key in service since the first takeover, and may have des
 
 **Cost.** `pool resume` and `pool apply` fail for such a key until then. With no keystore the log keeps it as stopped, and its members keep their shares. By reading, a takeover that keeps an earlier entry ends that.
 
-**Limits.** The members do not ask for the keystore again. So a thief of the hot key can still finish any stop that their log has.
+**Limits.** The members do not ask for the keystore again. So a thief of the hot key can still finish any stop that their log has: [L60](L60.md).
 
 **Tests.** `TestAStopThatASecondTakeoverKeepsIsFinishedOnlyWithTheKeystore`, which failed first. Nobody else has attacked the fix.

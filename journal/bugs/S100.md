@@ -22,6 +22,6 @@ The evidence is that of a move: 2f + 1 former members are cleared, and have no s
 A stop or a logged change now also reads the dropped entries once more.
 
 **Limits.** A thief of the hot key passes no gate, and nor does a folder that knows nothing of the first takeover: that is S31.
-Members that [begin a handover by themselves](M45.md) ask no folder. They do so only in the epoch before a logged watermark, so both takeovers must fall into that epoch, or a thief must log a later one. That was not run.
+Members that [begin a handover by themselves](M45.md) ask no folder. They do so only in the epoch before a logged watermark, so both takeovers must fall into that epoch. That was run, and is fixed ([S113](S113.md)). The thief's way is [S114](S114.md).
 
 **Tests.** `coordinator/loggedrival_test.go`, and one mutant. They show the two certificates or the export, and run no chain. Nobody else has attacked the fix.

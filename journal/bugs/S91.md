@@ -18,6 +18,7 @@ A takeover then dropped that entry, and they voted in epoch 1004. Nobody lied. T
 No format changes. Members of an earlier build do not wait.
 
 **Limits.** By reading: an import that has come back looks new to a member that never had the dropped entries. If that member was restored since the takeover, it is not cleared, and the gate of S81 holds up the resharing that would clear it.
+It also looked new to a running member that had missed only the fuller import ([S112](S112.md)).
 
 **Tests.** In `internal/lab/virtual`: `TestRunningMembersKeepAHistoryThatATakeoverDrops` showed it. A case of `TestRunningMembersKeepADroppedHistory` fails for each rule taken out.
 `TestAKeyWhoseCheckATakeoverInterruptsSignsOnceItIsImportedAgain` has the cost, and the way on.

@@ -11,61 +11,92 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-// Only the witnesses have the second import when they die. A takeover drops both, and the first comes back.
+// withFarWitnesses imports a key once to 1 to 4, under the witnesses 5 to 8.
+func withFarWitnesses(t *testing.T, test func(*twoImports)) {
+	options := oneImport()
+	options.Scenario = "{operators: 8, validators: 1, slots_per_epoch: 4, slots: 56, proposal_share: 0}"
+	options.Committee = firstFour
+	virtual.Run(t, options, func(n *virtual.Network) {
+		nameWitnesses(n)
+		n.RunTo(0.7)
+		k := &twoImports{Network: n, secret: keyOnTheChain(n)}
+		k.history = duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 40}
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			k.before = p.State().Height
+			members := coordinator.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
+			return p.Import(ctx, []coordinator.WholeKey{{Secret: k.secret}}, 4, 0, members)
+		})
+		n.RunTo(n.Now() + 1)
+		k.older = n.Pool.Copy()
+		test(k)
+	})
+}
+
+// interruptSecondImport has the command lose the members as it logs the history. The witnesses then die.
+func (k *twoImports) interruptSecondImport() {
+	var voting atomic.Bool
+	begin := func(cluster.OperatorID) error { voting.Store(true); return nil }
+	cut := func(id cluster.OperatorID) error {
+		if voting.Load() && id <= 4 {
+			return errors.New("the pool's link is down")
+		}
+		return nil
+	}
+	second := virtual.Before(keyapi.PrepareEntry.Name, begin, importWith(k.secret, k.history))
+	if try(k.Network, k.Pool, virtual.Before(keyapi.Offer.Name, cut, virtual.Before(keyapi.Commit.Name, cut, second))) {
+		k.T.Fatal("the import was not interrupted")
+	}
+	killAll(k.Network, 5, 6, 7, 8)
+}
+
+// forgetSecondImport has the members go back to before it, once the witnesses have died.
+func (k *twoImports) forgetSecondImport() {
+	restore := takeImages(k.Network, 1, 2, 3, 4)
+	k.Pool.Do(importWith(k.secret, k.history))
+	killAll(k.Network, 1, 2, 3, 4, 5, 6, 7, 8)
+	restore()
+	startAll(k.Network, 1, 2, 3, 4)
+}
+
+func TestRunningMembersEndNoCheckWhileOnlyDeadWitnessesHaveAFullerImport(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "S115", `the committee votes in epoch \d+, and the history ends in`)
+	withFarWitnesses(t, func(k *twoImports) {
+		k.interruptSecondImport()
+		k.RunTo(k.Now() + 24)
+		k.keepsHistory()
+	})
+}
+
+// Only the dead witnesses have the second import. A takeover drops both, and the first comes back.
 func TestAnImportThatHasComeBackEndsNoCheckBesideAnUnseenHistory(t *testing.T) {
 	t.Parallel()
-	for name, restored := range map[string]bool{"the second import was interrupted": false, "the members were restored": true} {
+	for name, importAgain := range map[string]func(*twoImports){
+		"the second import was interrupted": (*twoImports).interruptSecondImport,
+		"the members were restored":         (*twoImports).forgetSecondImport,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			options := oneImport()
-			options.Scenario = "{operators: 8, validators: 1, slots_per_epoch: 4, slots: 56, proposal_share: 0}"
-			options.Committee = firstFour
-			virtual.Run(t, options, func(n *virtual.Network) {
-				nameWitnesses(n)
-				n.RunTo(0.7)
-				k := &twoImports{Network: n, secret: keyOnTheChain(n)}
-				k.history = duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 40}
-				members := []cluster.OperatorID{1, 2, 3, 4}
-				n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-					k.before = p.State().Height
-					return p.Import(ctx, []coordinator.WholeKey{{Secret: k.secret}}, 4, 0, coordinator.ValidatorOptions{Committee: members})
-				})
-				n.RunTo(n.Now() + 1)
-				k.older = n.Pool.Copy()
-				if restored {
-					restore := takeImages(n, 1, 2, 3, 4)
-					n.Pool.Do(importWith(k.secret, k.history))
-					killAll(n, 1, 2, 3, 4, 5, 6, 7, 8)
-					restore()
-					startAll(n, 1, 2, 3, 4)
-				} else {
-					var voting atomic.Bool
-					begin := func(cluster.OperatorID) error { voting.Store(true); return nil }
-					cut := func(id cluster.OperatorID) error {
-						if voting.Load() && id <= 4 {
-							return errors.New("the pool's link is down")
-						}
-						return nil
-					}
-					second := virtual.Before(keyapi.PrepareEntry.Name, begin, importWith(k.secret, k.history))
-					try(n, n.Pool, virtual.Before(keyapi.Offer.Name, cut, virtual.Before(keyapi.Commit.Name, cut, second)))
-					killAll(n, 5, 6, 7, 8)
-				}
-				n.RunTo(n.Now() + 1)
+			withFarWitnesses(t, func(k *twoImports) {
+				importAgain(k)
+				k.RunTo(k.Now() + 1)
 				k.older.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-					confirm := func([]poollog.Decided) error { return nil }
-					_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{Keep: &k.before, Witnesses: members, Cost: vault.Light, Confirm: confirm})
+					_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{
+						Keep: &k.before, Witnesses: []cluster.OperatorID{1, 2, 3, 4},
+						Cost: vault.Light, Confirm: func([]poollog.Decided) error { return nil },
+					})
 					return nil, err
 				})
 				k.older.Do(applyDropped)
-				n.RunTo(n.Now() + 24)
+				k.RunTo(k.Now() + 24)
 				k.keepsHistory()
 				_, _ = k.older.Try(refreshAll) // a refusal would do
-				n.RunTo(n.Now() + 12)
+				k.RunTo(k.Now() + 12)
 				k.keepsHistory()
 			})
 		})

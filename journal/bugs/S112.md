@@ -1,0 +1,20 @@
+# S112: an import that had come back ended its check, although a fuller one was dropped unseen
+
+**Status.** Fixed. It was a way round the fix of [S91](S91.md).
+
+**Found by** [a reviewer of the key's life](../evidence/key-life-seventh-review.md), by reading and then by a test in virtual time.
+
+**How it showed.** A second import logged a history up to epoch 1039. Its command then lost the members, and failed with a warning. The witnesses died, and a takeover dropped both imports.
+`pool apply --dropped` brought back the first, which was all that the members had. They voted in epoch 1004. Nobody lied, and nobody was restored.
+
+**Cause.** The log has an import that has come back only since the takeover, so it looked new. The model gave the member all dropped entries or none.
+
+**Fix.** A member does not end its check by itself for an import that is among its own dropped entries. The commands go by the same rule: the status asks for an import, and that gets a watermark of its own.
+`RETURN_LOOKS_NEW` of [`waiting.pml`](../../model/pool/README.md#waitingpml) finds the bug.
+
+**Cost.** A key whose import is dropped during its check needs its keystore and another `pool import`, also after `pool apply --dropped`. No format changes. A command of an earlier build does not see that the members wait.
+
+**Limits.** If the check ends before the takeover, this is [S115](S115.md).
+
+**Tests.** `TestAnImportThatHasComeBackEndsNoCheckBesideAnUnseenHistory`, whose first case failed first. Its second has restored members, which signed nothing even before the fix.
+`TestAnImportThatHasComeBackSignsOnceItIsImportedAgain` has the way on. Nobody else has attacked the fix.
