@@ -22,6 +22,8 @@ The tests show two certificates, a vote under a history, or an erased share. Non
 [S91](../bugs/S91.md)'s limit was run with members that were restored while the witnesses were dead, and had never had the second import since. They signed nothing, and the refresh was refused.
 It was not run with members that have lost their dropped entries too.
 
+With both fixes, none of the first 240 drawn histories of `make histories` failed. So few do not reach each case that its tally asks for.
+
 ## Read, with nothing found
 
 The changes of S83, S96, S97, S117, C29, C47, M104 and M105, beside the gate, imports, stops and handovers.
