@@ -13,7 +13,6 @@ A tester found that this missed a file that is emptied in place, and made a seco
 
 **Tests.** `TestAStoreWhoseFolderIsRemovedConfirmsNothingUntilItIsWrittenAgain` (`internal/core/slashing`) and `TestAKeptFolderNoticesWhatIsDoneBehindItsBack` (`internal/base/disk`).
 
-**Tests.** `TestAStoreWhoseFolderIsRemovedConfirmsNothingUntilItIsWrittenAgain` (`internal/core/slashing`).
-
 **Attacked**, with real processes (`6ed68d93`). With the folder or the file removed, or the folder replaced, the store came back and votes went on. With a file in the folder's place, signing stopped, and resumed by itself.
 Two faults were found. A store that was emptied in place was not noticed. And if the operator's whole folder was renamed, it made a store under the old name, and the real one went stale, which it had not before the fix.
+Run again on `095341ca`, these cases passed.

@@ -12,6 +12,5 @@
 
 **Tests.** `TestAMalformedRedirectShowsNoSecret` and `TestAMalformedAnswerShowsNoSecret` (`internal/eth/beacon`).
 
-**Tests.** `TestAMalformedRedirectShowsNoSecret` (`internal/eth/beacon`).
-
 **Attacked**, with real processes (`6ed68d93`), by eight kinds of echo. Two malformed redirects and three others showed nothing. The secret path still showed if it was echoed in a field of a successful answer, in `Content-Encoding`, or in a malformed trailer.
+Run again on `095341ca`, these cases passed.

@@ -13,3 +13,4 @@
 **Tests.** `TestABackupOfAFolderThatMayBeOldDoesNotSayToDestroyTheOthers` (`cmd/splitkey`).
 
 **Attacked**, with real processes (`6ed68d93`). The backup of a restored folder names the condition. But `splitkey password` still said to destroy the older backups of that folder, with none.
+Run again on `095341ca`, these cases passed.
