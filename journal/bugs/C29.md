@@ -23,3 +23,6 @@ Freed validators leave bare limits too. After three times its capacity of those,
 **Limits.** Up to 12 limits stay for good for each key that has left, or was freed. By reading, a validator's list of former members, and their records, still grow with the operators that its pool admits, for which [its log has only so much room](C34.md).
 
 **Tests.** `TestRefreshesOfOneKeyDoNotSwellTheVaultWithoutBound`, which showed it, and `closed_test.go` in `node/keymanager` and in `keys/sharedb`.
+
+**Attacked**, with real processes, and nothing was found. Three keys went through 14 refreshes, a member came back from a disk from before them, and a takeover dropped them all. `pool apply --dropped` and further refreshes worked. The keys attested at each check, and nothing was slashable.
+Only read: the bound on bare limits, and a late share of a closed generation.

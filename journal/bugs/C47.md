@@ -13,3 +13,5 @@
 **Cost.** After that many resharings with no erasure, the operator gets no share of the next one, until all members prove theirs or it raises its capacity. If over f members refuse, the resharing fails, and the old shares sign on. It still deals and hands over.
 
 **Tests.** `TestUnerasedSharesOfOneKeyDoNotSwellTheVaultWithoutBound`.
+
+**Attacked**, with real processes. With a capacity of 1 and a dead member, the 25th refresh was refused, and the key signed on. A higher capacity ended that. The member's return did not, although the refusal advised it: it had no share to prove.

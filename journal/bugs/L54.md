@@ -12,4 +12,6 @@
 
 **Cost.** Beside a noted takeover that was never finished, a witness that has lost other entries counts only once it has them again.
 
-**Tests.** `TestWitnessesThatHaveLostANotedTakeoverDoNotAnswerForIt`, which failed first. Nobody else has attacked the fix.
+**Tests.** `TestWitnessesThatHaveLostANotedTakeoverDoNotAnswerForIt`, which failed first.
+
+**Attacked**, with real processes, and nothing was found. Three witnesses died right after their takeover, and lost `pools/`. `pool resume` refused the stop, and the key signed on. By reading, a witness that dies before its vault has noted the takeover still counts.

@@ -15,4 +15,6 @@ Its owner had seen the key in service since the first takeover, and may have des
 
 **Limits.** The members do not ask for the keystore again. So a thief of the hot key can still finish any stop that their log has: [L60](L60.md).
 
-**Tests.** `TestAStopThatASecondTakeoverKeepsIsFinishedOnlyWithTheKeystore`, which failed first. Nobody else has attacked the fix.
+**Tests.** `TestAStopThatASecondTakeoverKeepsIsFinishedOnlyWithTheKeystore`, which failed first.
+
+**Attacked**, with real processes. It held in a folder that had its notes. In a whole old folder it held only with `--guardian`: `pool takeover` had kept no copy of the guardian's note, so a plain `pool resume` had the shares erased.

@@ -24,4 +24,6 @@ A stop or a logged change now also reads the dropped entries once more.
 **Limits.** A thief of the hot key passes no gate, and nor does a folder that knows nothing of the first takeover: that is S31.
 Members that [begin a handover by themselves](M45.md) ask no folder. They do so only in the epoch before a logged watermark, so both takeovers must fall into that epoch. That was run, and is fixed ([S113](S113.md)). The thief's way is [S114](S114.md).
 
-**Tests.** `coordinator/loggedrival_test.go`, and one mutant. They show the two certificates or the export, and run no chain. Nobody else has attacked the fix.
+**Tests.** `coordinator/loggedrival_test.go`, and one mutant. They show the two certificates or the export, and run no chain.
+
+**Attacked**, with real processes. A logged import was held, with one takeover and with two. The validator was slashed in two other ways: by a certificate in the store ([S117](S117.md)), and by `pool import` with no guardian, in a whole old folder that had kept no copy of the guardian's note. Only read: logged moves and stops.

@@ -11,3 +11,5 @@
 **Cost.** Beside such a takeover, a member that missed a certificate gets it from a command only with the same evidence as a new sharing.
 
 **Tests.** `TestNoStoredCertificateIsGivenOutBesideAnotherBranch` (`internal/pool/coordinator`).
+
+**Attacked**, with real processes. The first case was refused, with one takeover and with two. But members that were paused as `pool import` began, and went on after its timeout, got the certificate and attested: a silent member counted as having it.

@@ -24,3 +24,5 @@ A resharing that was cut short is not finished while a noted takeover's witnesse
 The first takes over f former members that have lost their handover, and that reach no log with it: see [S26](S26.md).
 
 **Tests.** `coordinator/otherbranch_test.go`, in which each case failed first, and one mutant. These show the two committees, and run no chain. `noted.pml` has the second case as `ONLY_A_DRAFT_IS_HELD`.
+
+**Attacked**, with real processes. An open import was held beside a former guardian's takeover. A certificate that only the store had got round the fix, and the validator was slashed: [S117](S117.md). Only read: the mender, and moves.

@@ -15,3 +15,5 @@
 **Limits.** The store can go back, and a thief of the hot key may be able to write to it. Then the branch counts again only once an operator shows it.
 
 **Tests.** `TestAFormerGuardiansTakeoverStillCountsOnceItsWitnessesAreAwayAgain`, which failed first. It runs no chain.
+
+**Attacked**, with real processes. The import stayed refused once those witnesses were away again, and after a takeover of the folder's own. But the advice of those refusals did not bring the key back, and its last step named witnesses that take no entry of this log.

@@ -16,3 +16,5 @@ That covers what another copy of the pool has dealt too, and a guardian key that
 **Limits.** A guardian key that is only ever used offline gets no note in this way.
 
 **Tests.** `coordinator/latenotes_test.go`. Both failed first. They run no chain.
+
+**Attacked**, with real processes, and nothing was found. v0.1.0 took over and imported a key. `pool status` then wrote the folder's notes, and `pool resume --guardian` the guardian's. Each of the guardian's two notes refused a second import from an old folder. Only read: two commands that write one note at once.

@@ -16,3 +16,6 @@
 **Limits.** A folder that cannot be written gets no note, and a copy of the keystore elsewhere has none. Those remain S54.
 
 **Tests.** `TestOneKeystoreIsNotImportedIntoTwoPools`, which failed first. No test covers the removal by `pool stop`.
+
+**Attacked**, with real processes, and nothing new was found. Links, other spellings of the path and a renamed copy in that folder were refused. In each of 25 races exactly one pool got the key. `pool stop` removed the note, and the other pool then took the key.
+On a full disk no note was written, nothing said so, and both pools took the key. An import that is refused leaves its note too, and another `pool stop` removed that.

@@ -642,3 +642,14 @@ Read by somebody who wrote none of them, and not run.
 | `TestEverybodyIsToldThatANodeRefusesLiveness` imports once more (`8ce82525`) | As strict. One more assertion, and the others are the same |
 | `TestAnImportedKeyFirstVotesInItsFirstEpochOrTheNext` is new, and was changed after its first draft had failed (`8ce82525`) | As strict as that draft is said to have been, for active keys: N or N + 1, and all twelve must vote. Pending keys get a later window, no wider, and the command's words were changed to say so. The draft was never committed. It holds the system to the words, and would pass without them: the test above is the one that fails |
 | `d71fdb31` wrote its tests over `TestAKeyWhoseImportWasDroppedGetsNoSecondCommittee`, of [S9](../bugs/S9.md), and did not list that | **Looser**: the test was gone. `32aabb20` has put it back unchanged |
+
+### The tests that C29, S96, S98 and S99 changed, read once more
+
+By a tester who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `TestRefreshesOfOneKeyDoNotSwellTheVaultWithoutBound` loses its mark, and `moveTo` is split (`3f627e19`) | Stricter: it must now pass, and did. The 20 refreshes, the bound of 16 and the helper's steps are the same |
+| `importAfterALoss` gets a hook (`fb71e6be`) | As strict. The hook is empty for the old callers |
+| `TestEverybodyIsToldThatANodeRefusesLiveness` copies its keystore (`8e4298a1`) | As strict: the same bytes, commands and checks |
+| `never_stuck` in `noted.pml` excuses `imported` (`9ed84128`) | As strict. The excuse is never needed: a full search without it found no error. The new guard of `showIt` removes no run of the old model |
