@@ -9,7 +9,7 @@ private Fulu chain of Prysm v7.1.6 and geth v1.17.5, and lets those judge. Prysm
 
 ## On an overloaded machine
 
-**2027-01-06, after the fixes: `make interop` did not pass.** Its seven cores were shared with builds and tests, and the machine's load average was 100 to 180, on 32 cores. Nobody was slashed in any run, and no message was invalid.
+**2027-01-06, after the fixes: `make interop` did not pass.** Its seven cores were shared with builds and tests, and the machine's load average was 80 to 180, on 32 cores. Nobody was slashed in any run, and no message was invalid.
 
 | Commit | Run | Attestations | Blocks | The worst operator's duties | Exit |
 |---|---|---|---|---|---|
@@ -18,6 +18,7 @@ private Fulu chain of Prysm v7.1.6 and geth v1.17.5, and lets those judge. Prysm
 | `f0be84dc` | the second part | 336 of 336 | 113 of 114 | **86.6%** | 1; the pool's page also said that 8 validators cannot sign |
 | `c99aaf23`, before the fixes | the same, at the same time and on the same cores | 336 of 336 | **110 of 114** | **87.9%** | 1 |
 | `6ed68d93` | the third part: rewards | 192 of 192, at 1.0000 of a plain client's reward | 22 of 22 | 100% | 0 |
+| `6ed68d93` | the second part with `--slot 6s`, which is an easier test, and stands for no pass at 3 s | 336 of 336 | 112 of 112 | 100% | 0 |
 
 The misses that the operators logged were mostly sync contributions. For one lost block, Prysm took 1.07 s to build, of the 1 s that a slot of 3 s allows. The other lost blocks were not traced.
 The old release fails alike, so the load is the likely cause. **A pass of `make interop` on a quiet machine is still owed.**

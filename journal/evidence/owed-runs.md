@@ -4,7 +4,7 @@
 
 **Result:** The first 10,000 histories failed 12 times, for six causes, one of which could slash. With the fixes, none of the 10,000 fails. [`make interop`](interop.md#on-an-overloaded-machine) failed twice on an overloaded machine, as the release before the fixes did there.
 
-The machine had 32 cores and other work, at a load average of 100 to 180. These are all the runs that were made.
+The machine had 32 cores and other work, at a load average of 80 to 180. These are all the runs that were made.
 
 | Run | Commit | Result |
 |---|---|---|
@@ -15,6 +15,7 @@ The machine had 32 cores and other work, at a load average of 100 to 180. These 
 | Histories 2,004,901 to 2,006,000 | `f83c962b`, with J11's excuse narrowed | none failed. The sweep exits 1, since two of its cases never came up in so few |
 | `devnet soak --from 10804381618 --seeds 1` | `3aceb9b4`, `f83c962b` | passed |
 | `make soak SOAK=20m`, from seed 50727749 of each range | `3aceb9b4` | none of 2,253 seeds failed |
+| `make soak SOAK=8m`, from seed 370267305 of each range | `f83c962b` | none of 2,508 seeds failed |
 | `make heads` | `3aceb9b4` | all 15,271 eligible duties landed, with 1.020 times a plain client's right heads. Seeds 1 to 5: 1.025, 1.025, 1.023, 1.031, 1.022 |
 | `mainnet.yaml` itself, seeds 1 to 5, in virtual time | `fe1d0e12` | all 95,822 eligible duties landed. 93,350 right heads against 91,191, or 1.024 times. By seed: 1.024, 1.039, 1.017, 1.026, 1.013 |
 | `TestDrawnVerdictsAgreeWithTheChain`, seeds 80 to 119 | `3aceb9b4`, with early forms of S107, M104 and M105 | all pass |
