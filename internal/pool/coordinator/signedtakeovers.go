@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -14,11 +15,17 @@ import (
 // A takeover needs no word of the witnesses before it. Those can go on with a folder from before it, and none of them
 // can tell. So the gate asks for the witnesses of each takeover that the log lacks, and that is noted: see takeovernotes.go.
 
-func (t signedTakeover) errLacking(remedy string) error {
+// errLacking names each of some notes that is of this takeover, since one is enough to shut the gate.
+func (t signedTakeover) errLacking(notes []signedTakeover, remedy string) error {
+	var paths []string
+	for _, note := range filter(notes, func(note signedTakeover) bool { return note.Digest() == t.Digest() }) {
+		paths = append(paths, note.path)
+	}
 	return fmt.Errorf("the guardian has signed a takeover on %s that this log lacks. Its witnesses, the operators %v, "+
 		"may have gone on without this folder, so nothing was signed or dealt: A KEY THAT GETS TWO COMMITTEES GETS SLASHED. %s. "+
 		"Only if you are sure that that takeover was never finished, add %s to the name of %s",
-		t.Takeover.Number.Time().UTC().Format("2006-01-02 15:04 MST"), t.Takeover.Witnesses, remedy, neverFinished, t.path)
+		t.Takeover.Number.Time().UTC().Format("2006-01-02 15:04 MST"), t.Takeover.Witnesses, remedy, neverFinished,
+		strings.Join(paths, " and of "))
 }
 
 // CheckDraftFollowsTakeovers is the gate for a guardian with no network. The draft says which takeovers the drafter's
@@ -30,7 +37,7 @@ func CheckDraftFollowsTakeovers(guardianFile string, draft *poollog.MandateFile)
 	signed, err := guardiansNotes(draft.Mandates[0].Pool, guardianFile)
 	for _, t := range signed {
 		if !slices.Contains(draft.Takeovers, t.Digest()) {
-			return t.errLacking(fmt.Sprintf("Copy %s into %s/ in the pool's folder, and have this release make a new draft there: "+
+			return t.errLacking(signed, fmt.Sprintf("Copy %s into %s/ in the pool's folder, and have this release make a new draft there: "+
 				"it then asks them", t.path, TakeoversDir))
 		}
 	}
@@ -65,7 +72,7 @@ func (p *Pool) checkNoLaterTakeover(ctx context.Context) error {
 			return p.isUnheard(m) || slices.Contains(p.report.Lost, m.ID)
 		})
 		if t.Takeover.Number > p.State().Takeover && len(unheard) > cluster.Tolerated(len(t.Takeover.Witnesses)) {
-			return t.errLacking("Bring them back (one that the pool does not list needs `splitkey pool add`), " +
+			return t.errLacking(signed, "Bring them back (one that the pool does not list needs `splitkey pool add`), "+
 				"or if they are lost for good or have another log, run `splitkey pool takeover`")
 		}
 	}

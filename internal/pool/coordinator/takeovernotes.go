@@ -14,7 +14,8 @@ import (
 )
 
 // A takeover is noted beside each guardian key that signs it, since only the guardian takes part in both branches.
-// A folder notes those that it follows or is shown, for when its store goes back or no guardian is at hand.
+// A folder notes those that it follows, is shown or reads beside a guardian key, for when its store goes back or no
+// guardian is at hand.
 
 // signedTakeover is such a note. It has no signature, so nobody can put it in force.
 type signedTakeover struct {
@@ -57,7 +58,7 @@ func NoteTakeovers(guardianFile string, draft *poollog.MandateFile) error {
 	return nil
 }
 
-// noteTakeovers notes in the folder the log's takeovers, and the later ones that operators have shown.
+// noteTakeovers notes in the folder the log's takeovers, the guardian's, and the later ones that operators have shown.
 // A failure only shuts the gate: a cancellation or a new hot key must not wait for our disk.
 func (p *Pool) noteTakeovers() {
 	if p.readOnly {
@@ -71,12 +72,23 @@ func (p *Pool) noteTakeovers() {
 			p.noteBesideGuardians(*entry.Mandate, witnesses)
 		}
 	}
+	signed, err := guardiansNotes(p.State().Pool, p.guardianFiles...)
+	p.unnoted = cmp.Or(p.unnoted, err)
+	for _, t := range signed {
+		if !p.isSetAside(&t.Mandate) {
+			p.unnoted = cmp.Or(p.unnoted, p.noteInFolder(t.Mandate, t.witnesses))
+		}
+	}
 	for _, takeover := range p.writer.MissedTakeovers() {
 		// Nothing shows that it was finished, and a liar could show it again after each removal of its note.
-		if !exists(notePath(p.folderNotePrefix(), &takeover) + neverFinished) {
+		if !p.isSetAside(&takeover) {
 			p.unnoted = cmp.Or(p.unnoted, p.noteInFolder(takeover, nil))
 		}
 	}
+}
+
+func (p *Pool) isSetAside(takeover *poollog.Mandate) bool {
+	return exists(notePath(p.folderNotePrefix(), takeover) + neverFinished)
 }
 
 // noteBesideGuardians is for a key that has not signed the takeover, or did so with an earlier release. It may lie where

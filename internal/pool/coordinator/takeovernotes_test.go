@@ -181,6 +181,7 @@ func TestAnOfflineGuardiansAdviceOnAnUnknownTakeoverHolds(t *testing.T) {
 	inWorld(t, 8, func(w *world) {
 		w.ok(w.pool.SetWitnesses(w.Context(), four))
 		w.signUnfinishedTakeover(farFour)
+		w.ok(os.RemoveAll(w.path("pool", coordinator.TakeoversDir))) // as if the guardian had signed on another machine
 		note := w.guardiansNotes()[0]
 		w.refused("Copy "+must(filepath.EvalSymlinks(note))+" into takeovers/", w.offlineImport())
 		w.ok(disk.Save(w.path("pool", coordinator.TakeoversDir, filepath.Base(note)), must(os.ReadFile(note))))
