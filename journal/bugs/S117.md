@@ -6,10 +6,11 @@
 
 **Cause.** Both fixes looked only at jobs with no certificate. But it is the members' copies that put a sharing in service.
 
-**Fix.** A job is held in the same way if a member that answers has the share and lacks the certificate (`lacksCommit`). It only refuses more.
+**Fix.** A job is held in the same way unless a threshold of the members show the certificate, and none shows that it lacks it (`mayLackCommit`). It only refuses more.
 
 **Cost.** Beside such a takeover, a member that missed a certificate gets it from a command only with the same evidence as a new sharing.
 
 **Tests.** `TestNoStoredCertificateIsGivenOutBesideAnotherBranch` (`internal/pool/coordinator`).
 
 **Attacked**, with real processes. The first case was refused, with one takeover and with two. But members that were paused as `pool import` began, and went on after its timeout, got the certificate and attested: a silent member counted as having it.
+Two testers got a validator slashed that way. A silent member now counts as lacking it; both of their cases are refused, and the test has that step.

@@ -155,6 +155,7 @@ func TestNoStoredCertificateIsGivenOutBesideAnotherBranch(t *testing.T) {
 				}
 				_, resumed := w.pool.Resume(w.Context())
 				_, imported := w.importTo(keys, four...)
+				w.cutAt(keyapi.Survey.Name, four, func() { _, _ = w.importTo(keys, four...) }) // and answer again in time
 				if _, certified := w.nodes[1].stored().Validators[key]; certified {
 					w.Fatal("the first list has a certificate too")
 				}

@@ -53,7 +53,7 @@ func (p *Pool) mayHaveComeBack() map[generationName]bool {
 func (r *runner) refuseDoubtedDealings(jobs []*job) {
 	jobs = filter(jobs, func(j *job) bool {
 		v := r.validatorOf(j)
-		return j.err == nil && v != nil && (r.hasMove(j) || j.stops || r.lacksCertificate(v) || r.lacksCommit(v))
+		return j.err == nil && v != nil && (r.hasMove(j) || j.stops || r.lacksCertificate(v) || r.mayLackCommit(v))
 	})
 	if len(jobs) == 0 {
 		return

@@ -26,7 +26,7 @@ func (p *Pool) finishes(j *job) bool {
 		return false
 	}
 	if int(j.generation) < len(v.Generations) {
-		return p.certificate(v, j.generation) == nil || p.lacksCommit(v)
+		return p.certificate(v, j.generation) == nil || p.mayLackCommit(v)
 	}
 	return j.stops
 }
