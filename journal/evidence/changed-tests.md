@@ -653,3 +653,18 @@ By a tester who wrote none of them.
 | `importAfterALoss` gets a hook (`fb71e6be`) | As strict. The hook is empty for the old callers |
 | `TestEverybodyIsToldThatANodeRefusesLiveness` copies its keystore (`8e4298a1`) | As strict: the same bytes, commands and checks |
 | `never_stuck` in `noted.pml` excuses `imported` (`9ed84128`) | As strict. The excuse is never needed: a full search without it found no error. The new guard of `showIt` removes no run of the old model |
+
+### The tests that W91, J11, L64 and the late fixes of the tools changed
+
+Read by a tester who wrote none of them. Runs are named.
+
+| Change | Verdict |
+|---|---|
+| `TestAnOperatorKnowsWhenItCanStop` asks five rows an epoch later (`63628ca1`) | As strict. The old moment is still asked, and now wants the no that [W91](../bugs/W91.md) demands. The five rows keep their place in the epoch, their absence, their answer and their words. The later yes is that fix's recorded cost |
+| `TestAKeyWhoseImportWasDroppedGetsNoSecondCommittee` is back (`32aabb20`) | The same text, but **it no longer guards [S9](../bugs/S9.md)**. It was run with the gate taken out, and passed. With the notes of imports out too, the second import succeeded, and it still passed: since S91 the first committee waits, and the test looks only for a slashing. It should require the gate's refusal. The gate's mutants name other tests |
+| The histories excuse "move it away" only beside a mark of damage (`71998847`) | Sound, and stricter than J11's first form. The mark follows its store into backups, goes when that is lost, and is used up by one excuse. A sound store that gets this advice fails the history again |
+| The mutant `builders-through-a-change` names another test (`1c3de399`) | The same bug. It was run, and caught. `TestAFeeRecipientHoldsFromItsEpochAndNoDutyIsLost` is unchanged, but no longer shows that the pause is needed |
+| `TestAMandateTravelsToTheGuardiansAndBack` and `TestNoBuilderIsAskedUntilItCanKnowTheNewFeeRecipient` gain cases | Stricter. No old assertion has gone |
+| `TestVerifyRefusesWhatWasNotSigned` passes an empty set; the tests of an import's registration, of its histories and of a syncing node's exit get helpers | As strict: the same inputs and checks |
+| `notInVirtualTime` rewords one reason (`aefdccc4`) | As strict. No check has changed |
+| `TestAnOfflineGuardiansAdviceOnAnUnknownTakeoverHolds` removes the folder's notes after the signing (`c14f668c`) | As strict. That restores the state which it had tested, that of a guardian on another machine. Its assertions are the same |
