@@ -1,8 +1,10 @@
 package main
 
 import (
+	"os"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
@@ -33,4 +35,23 @@ func TestAnOperatorChangesItsPassword(t *testing.T) {
 	s.fails("backup --dir a new.vault", "wrong password")
 	s.fails("backup --dir a --password-file second old.vault", "another password")
 	s.ok("backup --dir a --password-file second new.vault", "Wrote")
+}
+
+func TestABackupBesideAChangeOfThePasswordDoesNotCount(t *testing.T) {
+	s := newShell(t)
+	s.newOperator("a")
+	old, err := vault.ReadPassword("password", "password")
+	s.must(err)
+	changed := make(chan error, 1)
+	go func() {
+		slow := vault.Cost{KiB: 64 << 10, Passes: 3, Lanes: 1}
+		changed <- operator.ChangePassword("a", old, vault.PasswordOf("third"+secret), slow)
+	}()
+	for len(changed) == 0 {
+		_, _ = operator.BackUp("a", "old.vault", old) // the last ones find the password changed
+	}
+	s.must(<-changed)
+	if _, err := os.Stat("a/" + operator.BackupNoteFile); err == nil {
+		t.Error("the status will ask for no backup, though none has the new password")
+	}
 }

@@ -221,6 +221,9 @@ func TestAPoolIsToldWhatItsCommandsLeave(t *testing.T) {
 	s.ok("pool plan --dir p --validators 2", "")
 	s.ok("pool create --dir p"+guardian, "Made 2 validators")
 	s.ok("pool create --dir p", "No planned validator")
+	for _, again := range []string{"create", "resume"} { // as after a kill just before the first one's output
+		s.ok("pool "+again+" --dir p", "an earlier command are in p/deposits/1/deposit_data.json")
+	}
 	if said := s.run("verify p/cluster.json", "is valid", false); strings.Contains(said, "WARNING") {
 		t.Errorf("a whole file gets a warning:\n%s", said)
 	}

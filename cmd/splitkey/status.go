@@ -31,7 +31,8 @@ func statusCommand(o *options) *cobra.Command {
 		Use:   "status",
 		Short: "Show how the running operator is doing, or what became of a duty",
 		Long: `Show how the running operator is doing, or what became of a duty.
-The exit code is 1 if the operator does not answer, or if any of its validators cannot sign.`,
+The exit code is 1 if the operator does not answer, if any of its validators cannot sign, or if it has validators
+and a problem that does not pass by itself.`,
 		Args: cobra.NoArgs,
 	}
 	// Says whether an absence would cost a duty. Off, since its exit code then means that, and not health. Turn it on
@@ -75,12 +76,22 @@ The exit code is 1 if the operator does not answer, or if any of its validators 
 		err = cli.Show(cmd, *asJSON, overview, func(cmd *cobra.Command, v monitor.Overview) {
 			printOverview(cmd, v, client.URL())
 		})
-		if err == nil && overview.Risk.Stopped > 0 {
-			return fmt.Errorf("we cannot sign for %s", cli.Counted(overview.Risk.Stopped, "validator"))
-		}
-		return err
+		return cmp.Or(err, checkHealth(overview))
 	})
 	return cmd
+}
+
+// checkHealth goes by the problems too, since a committee can sign nothing while none of its members fails.
+func checkHealth(v monitor.Overview) error {
+	if v.Risk.Stopped > 0 {
+		return fmt.Errorf("we cannot sign for %s", cli.Counted(v.Risk.Stopped, "validator"))
+	}
+	for _, problem := range v.Problems {
+		if v.Validators > 0 && !problem.Passes {
+			return fmt.Errorf("the operator is not ready: %s", cli.Printable(string(problem.Name)))
+		}
+	}
+	return nil
 }
 
 func showStopAdvice(cmd *cobra.Command, asJSON bool, advice monitor.StopAdvice, absence time.Duration) error {

@@ -20,7 +20,7 @@ The drivers and the second judge are not in the repository. Left out below are t
 |---|---|---|
 | [W87](../bugs/W87.md): an operator signed while its only node said that it was syncing | A | no vote at C |
 | [W91](../bugs/W91.md): `status --can-stop` said yes beside a member that lacked the share, or whose node had died before our restart. All six stops lost the vote | A | fixed after D, and not checked |
-| A node refused one vote of a list, and the others were counted as missed | A, B | true outcomes at D |
+| [W83](../bugs/W83.md): a node refused one vote of a list, and the others were counted as missed | A, B | true outcomes at D |
 | [L59](../bugs/L59.md): an operator signed on after its `data/` was deleted, and stopped until a restart at the next failed fsync | A, B | at D it writes the store anew |
 
 ## Duties
@@ -36,7 +36,7 @@ The second judge had the audit's exit code on each record. It was not given `lia
 | `storm-small` | 30, 2,000 | B | all 1,814 |
 | `go-ahead` | 4, 8 | A | all 96 |
 | `liars-and-commands`, beside a policy, a killed refresh, a replacement and a takeover | 10, 32 | A, C | all 871 |
-| A twin and then a liar, beside old and full disks, bait, forks, wrong clocks, a reshuffle and no finality | 7, 96 | A | **736 of 887 (82.97%)**, and all eligible ones. The misses were not traced |
+| A twin and then a liar, beside old and full disks, bait, forks, wrong clocks, a reshuffle and no finality | 7, 96 | A | **736 of 887 (82.97%)**, and all eligible ones. The misses were [traced later](../bugs/leads.md#later-leads), to M14 and M15 |
 | Committees of 10 and 13 with two liars and every duty, from Electra through Fulu and Gloas to an unknown fork | 14, 24 | A, C | all 146 |
 | 3% loss, uplinks of 8 Mbit/s, NAT, moves, cuts, and the busiest operator slow | 10, 160 | A | all 916 |
 | The busiest operator floods, spams rounds, replays and lies about targets, without finality | 7, 96 | A | all 800, within 43 MiB |
@@ -74,7 +74,7 @@ Beside a dead witness and with epochs of 4 s, `pool policy` once failed as too l
 | P2, P27 | held at D | L59 broke them before. Also failed, slow and full disks, and simulated power cuts |
 | P3, P7, P12, P13, P28 | held | both judges; lost disks under bait |
 | P4, P9, P15, P16, P25 | **broken** | M14, M15, M20; (M25, M27, M39, M69, M88, M95, M105) |
-| P5 | **broken** | the one late repeat. No late partial, and no overload |
+| P5 | **broken** | the one late repeat, which led to [W100](../bugs/W100.md). No late partial, and no overload |
 | P6, P14, P19, P20, P63, P66 | held in part | small runs, with nodes that were in step |
 | P8, P38 | held in part | the vaults and files. No traffic or memory was searched |
 | P11, P36 | held in part | kills. No real power cut |

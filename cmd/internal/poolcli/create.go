@@ -95,6 +95,7 @@ After any failure, run it again: it goes on where it stopped, and needs no guard
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			defer p.recallDeposits(p.EarlierDeposits())
 			outcome, err := p.Create(ctx)
 			return p.report(outcome, err, func(validators string) { cli.Say(cmd, "Made %s.", validators) },
 				"No planned validator is left to make. `splitkey pool plan` plans more.")

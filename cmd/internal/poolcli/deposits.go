@@ -16,6 +16,14 @@ const aboutWithdrawalAddresses = `WARNING: A withdrawal address must be able to 
 That is the last way out if a validator's shares are lost, and a validator's address can never be changed.
 A wallet can call it. An exchange's deposit address cannot, nor can a contract that was not written to.`
 
+// recallDeposits names a file that an earlier command wrote, in case that command was killed before it could.
+func (p openPool) recallDeposits(path string) {
+	if path != "" {
+		p.cmd.PrintErrf("The latest deposits of an earlier command are in %s. If it was cut short before it named "+
+			"them, look each key up on the chain, and in its queue of deposits, before you send any.\n", path)
+	}
+}
+
 func withdrawalAddressCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "withdrawal-address [ADDRESS]",

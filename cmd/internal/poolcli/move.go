@@ -118,6 +118,7 @@ An import is finished by "pool import", which has the whole keys.`,
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
+			defer p.recallDeposits(p.EarlierDeposits())
 			return p.reportResumed(p.Resume(ctx))
 		})
 	}

@@ -232,6 +232,7 @@ func (s *setup) createValidators(ctx context.Context, p openPool) error {
 	if err := p.AwaitOperators(ctx); err != nil {
 		return err
 	}
+	defer p.recallDeposits(p.EarlierDeposits())
 	outcome, err := p.Create(ctx)
 	if err == nil && len(p.State().Validators) == 0 && s.validators > 0 {
 		outcome, err = p.planAndCreate(ctx, s.validators)

@@ -73,6 +73,7 @@ func newNode(id int, at address, seams Seams, backInSync chan struct{}) *node {
 type request struct {
 	path        string
 	body        []byte
+	done        []duty.Signed // what the body publishes
 	contentType string
 	accept      string
 	fork        string            // whose types the body has
@@ -152,6 +153,7 @@ func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
 	a := &timedResponse{timeout: cmp.Or(r.timeout, requestTimeout), cancel: cancel}
 	a.watchdog = time.AfterFunc(a.timeout, func() { cancel(errSilent) })
 
+	ctx = holdBackIfLate(ctx, r.done, cancel)
 	out, err := http.NewRequestWithContext(ctx, method, n.base+r.path, bytes.NewReader(r.body))
 	if err == nil {
 		out.Header, out.Host = n.headers.Clone(), cmp.Or(n.headers.Get("Host"), out.Host)
@@ -168,6 +170,9 @@ func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
 			out.Header.Set(name, value)
 		}
 		a.Response, err = n.http.Do(out) //nolint:bodyclose // closed with the answer
+	}
+	if err != nil && errors.Is(context.Cause(ctx), ErrTooLate) {
+		err = ErrTooLate // which need not be the node's fault
 	}
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
 		err = withURL.Err                                              // the URL may hold an access token

@@ -101,6 +101,26 @@ func TestAnEntryReadsTheSameToEveryReader(t *testing.T) {
 	}
 }
 
+func TestAnEntryNamesNoOtherChainThanItsOwn(t *testing.T) {
+	for _, c := range []struct {
+		version  duty.Version
+		from, to string
+		good     bool
+	}{
+		{duty.Version{1}, "devnet", "mainnet", false}, {duty.Version{1}, "devnet", "ours", true},
+		{duty.Version{}, "mainnet", "hoodi", false}, {duty.Version{}, "mainnet", "devnet", false},
+		{duty.Version{}, "mainnet", "mainnet", true},
+	} {
+		d := signed(Execution, 32e9)
+		d.GenesisForkVersion = c.version
+		text, _ := json.Marshal(d)
+		err := json.Unmarshal(bytes.Replace(text, []byte(c.from), []byte(c.to), 1), new(Data))
+		if (err == nil) != c.good {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
 func FuzzData(f *testing.F) {
 	text, _ := json.Marshal(signed(Compounding, 64e9))
 	f.Add(text)

@@ -72,7 +72,19 @@ func checkNames(text []byte) error {
 	return err
 }
 
-// UnmarshalJSON reads the launchpad's format, and checks the two roots. The signature is left to Verify.
+// checkNetwork refuses a name that would lead a person to the wrong launchpad. Nobody has signed the name.
+// A chain that we do not know may have any name but those that we know.
+func checkNetwork(name string, version duty.Version) error {
+	for known, itsName := range networks {
+		if (known == version) != (itsName == name) {
+			return fmt.Errorf("its network_name %.40q is not the chain that it is signed for: do not send it", name)
+		}
+	}
+	return nil
+}
+
+// UnmarshalJSON reads the launchpad's format, and checks the two roots and the chain's name.
+// The signature is left to Verify.
 func (d *Data) UnmarshalJSON(text []byte) error {
 	var e entry
 	if err := cmp.Or(json.Unmarshal(text, &e), checkNames(text)); err != nil {
@@ -89,7 +101,7 @@ func (d *Data) UnmarshalJSON(text []byte) error {
 	if err == nil && (messageRoot != d.Message.root() || dataRoot != d.root()) {
 		err = errors.New("its roots are not those of its other fields")
 	}
-	if err != nil {
+	if err := cmp.Or(err, checkNetwork(e.Network, d.GenesisForkVersion)); err != nil {
 		return fmt.Errorf("the deposit of %.98q: %w", e.PublicKey, err)
 	}
 	return nil

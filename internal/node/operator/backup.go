@@ -53,10 +53,23 @@ func BackUp(dir, path string, password vault.Password) (Backup, error) {
 		return Backup{}, fmt.Errorf("the copy cannot be read back: %w", err)
 	}
 	backup := Backup{Contents: copied, Unnoted: NoteBackup(dir, copied)}
+	// This look comes after the note, since ChangePassword removes the note after its change.
+	if hasAnotherPassword(original, sealed, password) {
+		backup.Unnoted = errors.Join(errors.New("the vault has got another password meanwhile"), forgetBackup(dir))
+	}
 	for _, log := range logs {
 		backup.Lacking += copied.Lacking(log)
 	}
 	return backup, nil
+}
+
+// hasAnotherPassword reports whether a vault, which held sealed, no longer opens with the password.
+func hasAnotherPassword(path string, sealed []byte, password vault.Password) bool {
+	if present, _ := os.ReadFile(path); bytes.Equal(present, sealed) {
+		return false
+	}
+	_, err := readBackup(path, password)
+	return errors.Is(err, vault.ErrPassword)
 }
 
 func checkReplaceable(
@@ -102,6 +115,8 @@ func readBackup(path string, password vault.Password) (*sharedb.Contents, error)
 func NoteBackup(dir string, contents *sharedb.Contents) error {
 	return disk.Save(filepath.Join(dir, BackupNoteFile), noteOf(contents.Fingerprint()))
 }
+
+func forgetBackup(dir string) error { return os.RemoveAll(filepath.Join(dir, BackupNoteFile)) }
 
 // needsBackup reports whether the shares or the limits have changed since the last backup.
 func needsBackup(dir string, contents *sharedb.Contents) bool {

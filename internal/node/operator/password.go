@@ -3,8 +3,6 @@ package operator
 import (
 	"bytes"
 	"errors"
-	"os"
-	"path/filepath"
 
 	"github.com/splitkey/splitkey/internal/base/vault"
 )
@@ -25,8 +23,11 @@ func ChangePassword(dir string, old, next vault.Password, cost vault.Cost) error
 		return err
 	}
 	// No backup has the next password. Without the note, the status asks for one.
-	if err := os.RemoveAll(filepath.Join(dir, BackupNoteFile)); err != nil {
+	if err := forgetBackup(dir); err != nil {
 		return err
 	}
-	return db.ChangePassword(next, cost)
+	if err := db.ChangePassword(next, cost); err != nil {
+		return err
+	}
+	return forgetBackup(dir) // a backup takes no lock, so one may have ended meanwhile
 }

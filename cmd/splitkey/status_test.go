@@ -1,0 +1,35 @@
+package main
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/operator"
+)
+
+func TestTheStatusFailsWhileNothingIsSignedThoughNoMemberFails(t *testing.T) {
+	s := newShell(t)
+	s.newOperator("a")
+	running, err := operator.Lock("a")
+	s.must(err)
+	defer func() { s.must(running.Close()) }()
+	answers := func(problems ...monitor.Concern) {
+		var v monitor.Overview
+		v.Validators, v.Problems = 2, problems
+		port := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(v)
+		}))
+		t.Cleanup(port.Close)
+		s.write(filepath.Join("a", operator.StatusFile), `{"url":"`+port.URL+`"}`)
+	}
+	for _, command := range []string{"status --dir a", "status --dir a --json"} {
+		answers()
+		s.ok(command, "")
+		answers(monitor.Concern{Name: "nothing_signed"})
+		s.fails(command, "not ready: nothing_signed")
+	}
+}

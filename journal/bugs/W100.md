@@ -1,0 +1,18 @@
+# W100: a signature could be sent to a beacon node after its deadline
+
+**Status.** Fixed, but for a pause after the last look at the clock. **Found by** a tester of the promises, with real processes.
+
+**How it showed.** Under stalls of up to 850 ms, one repeat of a block reached the node 174 ms late ([the eighth check](../evidence/eighth-check.md)). Breaks P5.
+That run's record was not kept, so its own way is not known. But no stall is needed: beside a node that held each slot's first request past the deadline and then hung up, an operator sent its votes again, late, in 8 slots of 8.
+
+**Cause.** The driver's look at the clock, from [W16](W16.md), was the last one. After it came the encoding, the examination of a node that had been lost, a dial, an envelope's wait for its block, a block's repeat as JSON, and the repeat that `net/http` makes when a kept connection dies.
+All those were bounded only by a deadline's length from the start of the try.
+
+**Fix.** Each request of a submission looks at the clock once it has its connection, and so does each repeat. If one of its duties is late, nothing is written, and the node is not blamed. Beside the same node, no vote was late in 7 slots.
+
+**What cannot be closed.** A look and a write are two steps, and no write on a stream can be made to depend on the time. So a process that is stopped between them writes when it goes on, and any further look has the same gap after it.
+Nor can bytes be called back from the kernel, or from the network. The gap is now the handing of one request to its connection. What is sent then was decided, stored and signed in time, so it cannot slash.
+
+**Cost.** A signature whose node is reached only after the deadline is lost, unless another collector submits it. One connection is closed.
+
+**Tests.** `TestARequestIsRepeatedOnlyUntilTheDeadline` (`internal/node/driver`).

@@ -1,0 +1,13 @@
+# W102: `verify` passed a deposit that named another chain
+
+**Status.** Fixed. **Found by** a tester of the promises, with real processes.
+
+**How it showed.** A test chain's deposit with the `network_name` `mainnet` was called valid. A person who goes by that name could send real money to a deposit whose signature does not hold there. Breaks P53.
+
+**Cause.** Nobody signs the name, and nothing read it.
+
+**Fix.** The name must be that of the deposit's fork version. A chain that we do not know may have any name but those that we know.
+
+**Cost.** None: each file that we have written passes.
+
+**Tests.** `TestAnEntryNamesNoOtherChainThanItsOwn` (`internal/eth/deposit`).
