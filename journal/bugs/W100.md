@@ -8,11 +8,12 @@ That run's record was not kept, so its own way is not known. But no stall is nee
 **Cause.** The driver's look at the clock, from [W16](W16.md), was the last one. After it came the encoding, the examination of a node that had been lost, a dial, an envelope's wait for its block, a block's repeat as JSON, and the repeat that `net/http` makes when a kept connection dies.
 All those were bounded only by a deadline's length from the start of the try.
 
-**Fix.** Each request of a submission looks at the clock once it has its connection, and so does each repeat. If one of its duties is late, nothing is written, and the node is not blamed. Beside the same node, no vote was late in 7 slots.
+**Fix.** The connection looks at the clock before each write of a submission. If one of its duties is late, nothing more is written, and the node is not blamed.
+A first fix looked only once, when a request had got its connection. Beside the same node, no vote was then late in 7 slots. But under the stalls, on a busy machine, three repeats of blocks still came 49, 82 and 170 ms late: a block takes many writes, and another goroutine makes them.
 
 **What cannot be closed.** A look and a write are two steps, and no write on a stream can be made to depend on the time. So a process that is stopped between them writes when it goes on, and any further look has the same gap after it.
-Nor can bytes be called back from the kernel, or from the network. The gap is now the handing of one request to its connection. What is sent then was decided, stored and signed in time, so it cannot slash.
+Nor can bytes be called back from the kernel, or from the network. The gap is now that before a request's last write. What is sent then was decided, stored and signed in time, so it cannot slash.
 
-**Cost.** A signature whose node is reached only after the deadline is lost, unless another collector submits it. One connection is closed.
+**Cost.** A signature that is not written in full by the deadline, such as a large block on a slow link to the node, is lost, unless another collector submits it. One connection is closed.
 
-**Tests.** `TestARequestIsRepeatedOnlyUntilTheDeadline` (`internal/node/driver`).
+**Tests.** `TestARequestIsRepeatedOnlyUntilTheDeadline` and `TestALongRequestIsNotFinishedAfterTheDeadline` (`internal/node/driver`).

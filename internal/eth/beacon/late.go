@@ -2,9 +2,12 @@ package beacon
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"net"
 	"net/http/httptrace"
 	"slices"
+	"sync/atomic"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -14,23 +17,56 @@ var ErrTooLate = errors.New("its deadline passed before it could be submitted")
 
 type latenessKey struct{}
 
-// UnlessLate returns a context under which Submit begins no request that has a late duty. A context's deadline would
+// UnlessLate returns a context under which Submit writes no more of a request with a late duty. A context's deadline would
 // not do: it would also end the wait for the answer to a timely request, and it knows neither the duty nor our clock.
 func UnlessLate(ctx context.Context, isLate func(duty.Signed) bool) context.Context {
 	return context.WithValue(ctx, latenessKey{}, isLate)
 }
 
-// holdBackIfLate looks at the clock whenever a request has got a connection, just before it is written. So the look
-// comes after a node's examination and a dial, and before each repeat that net/http makes by itself.
+// holdBackIfLate has the connection of a request look at the clock before each write. So the look comes after a node's
+// examination and a dial, within a long body, and in each repeat that net/http makes by itself.
+// Every request must come here, since a kept connection still has the check of the one before.
 func holdBackIfLate(ctx context.Context, done []duty.Signed, cancel context.CancelCauseFunc) context.Context {
 	isLate, isSet := ctx.Value(latenessKey{}).(func(duty.Signed) bool)
-	if !isSet || len(done) == 0 {
-		return ctx
+	check := func() error {
+		if isSet && slices.ContainsFunc(done, isLate) {
+			cancel(ErrTooLate)
+			return ErrTooLate
+		}
+		return nil
 	}
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-		if slices.ContainsFunc(done, isLate) {
-			cancel(ErrTooLate)
-			_ = got.Conn.Close() // net/http would write before it looks at the context
+		conn := got.Conn
+		if secure, isTLS := conn.(*tls.Conn); isTLS {
+			conn = secure.NetConn()
+		}
+		if checked, isOurs := conn.(*checkedConn); isOurs {
+			checked.check.Store(&check)
 		}
 	}})
+}
+
+// checkedConn writes only what its present request's check allows.
+type checkedConn struct {
+	net.Conn
+	check atomic.Pointer[func() error]
+}
+
+func (c *checkedConn) Write(p []byte) (int, error) {
+	if check := c.check.Load(); check != nil {
+		if err := (*check)(); err != nil {
+			return 0, err
+		}
+	}
+	return c.Conn.Write(p)
+}
+
+func checkWrites(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &checkedConn{Conn: conn}, nil
+	}
 }

@@ -57,7 +57,7 @@ func newNode(id int, at address, seams Seams, backInSync chan struct{}) *node {
 	n.registrations = map[duty.ValidatorIndex][]registration{}
 	n.http = &http.Client{
 		Transport: &http.Transport{
-			DialContext:            n.watchDials(sockets.Transport(seams.Sockets).DialContext),
+			DialContext:            checkWrites(n.watchDials(sockets.Transport(seams.Sockets).DialContext)),
 			Protocols:              &protocols,
 			MaxIdleConnsPerHost:    4,
 			IdleConnTimeout:        time.Minute,

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -36,7 +37,6 @@ func recordedNode(t *testing.T, take http.HandlerFunc) *beacon.Client {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.Method == http.MethodPost:
-			_, _ = io.Copy(io.Discard, r.Body)
 			take(w, r)
 		case r.URL.Path == "/eth/v1/config/spec":
 			_, _ = w.Write(read("spec.json"))
@@ -72,7 +72,8 @@ func TestARequestIsRepeatedOnlyUntilTheDeadline(t *testing.T) {
 	} {
 		for failsAt, want := range map[time.Duration]error{-time.Millisecond: nil, 0: beacon.ErrTooLate} {
 			platform, requests := new(setClock), new(atomic.Int32)
-			node := recordedNode(t, func(w http.ResponseWriter, _ *http.Request) {
+			node := recordedNode(t, func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.Copy(io.Discard, r.Body)
 				if requests.Add(1) == 1 {
 					platform.wall.Store(new(platform.Wall().Add(time.Second + failsAt)))
 					c.fail(w)
@@ -88,5 +89,23 @@ func TestARequestIsRepeatedOnlyUntilTheDeadline(t *testing.T) {
 				t.Errorf("%s, %v before the deadline: %d requests, and the error %v", name, -failsAt, requests.Load(), err)
 			}
 		}
+	}
+}
+
+func TestALongRequestIsNotFinishedAfterTheDeadline(t *testing.T) {
+	vote := duty.Signed{Duty: duty.Duty{Kind: duty.KindAttestation, Slot: 1}, Value: duty.Attestation{}}
+	platform, read := new(setClock), make(chan error, 1)
+	node := recordedNode(t, func(_ http.ResponseWriter, r *http.Request) {
+		platform.wall.Store(new(platform.Wall().Add(time.Second)))
+		_, err := io.Copy(io.Discard, r.Body)
+		read <- err
+	})
+	chain := testpool.Must(node.Chain(t.Context()))
+	platform.wall.Store(new(chain.DueAt(vote.Duty).Add(-time.Second)))
+	d := &Driver{cfg: Config{Beacon: node}, platform: platform, chain: chain, duties: tracker.New(1, chain)}
+
+	err := d.submit(t.Context(), slices.Repeat([]duty.Signed{vote}, 50_000)) // more than the kernel's buffers hold
+	if !errors.Is(err, beacon.ErrTooLate) || <-read == nil {
+		t.Errorf("the node got all of the request, or the error is another: %v", err)
 	}
 }
