@@ -9,7 +9,8 @@ That run's record was not kept, so its own way is not known. But no stall is nee
 All those were bounded only by a deadline's length from the start of the try.
 
 **Fix.** The connection looks at the clock before each write of a submission. If one of its duties is late, nothing more is written, and the node is not blamed.
-A first fix looked only once, when a request had got its connection. Beside the same node, no vote was then late in 7 slots. But under the stalls, on a busy machine, three repeats of blocks still came 49, 82 and 170 ms late: a block takes many writes, and another goroutine makes them.
+A first fix looked only once, when a request had got its connection. Beside the same node, no vote was then late in 7 slots. But under the stalls, on a busy machine, three repeats of blocks still came 49, 82 and 170 ms late, probably since a block takes many writes, and another goroutine makes them.
+With the look before each write, one run of the same stalls had none of 1,346 submissions over 50 ms late. Two earlier runs with no fix had none either, so that is weak evidence.
 
 **What cannot be closed.** A look and a write are two steps, and no write on a stream can be made to depend on the time. So a process that is stopped between them writes when it goes on, and any further look has the same gap after it.
 Nor can bytes be called back from the kernel, or from the network. The gap is now that before a request's last write. What is sent then was decided, stored and signed in time, so it cannot slash.
