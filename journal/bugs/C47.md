@@ -10,7 +10,7 @@
 
 **Fix.** A seat pays for 24 shares of its validator, certified or pending. Beyond those, a pool's validators may together have as many shares as the operator's capacity. Then it refuses a further share of such a validator, and says why. Nothing is erased any sooner.
 
-**Cost.** After that many resharings with no erasure, the operator gets no share of the next one, until all members prove theirs or it raises its capacity. If over f members refuse, the resharing fails, and the old shares sign on. It still deals and hands over.
+**Cost.** After that many resharings with no erasure, the operator gets no share of the next one, until it raises its capacity, or all members prove theirs. One that has missed the last dealing cannot ([W107](W107.md)). If over f members refuse, the resharing fails, and the old shares sign on. It still deals and hands over.
 
 **Tests.** `TestUnerasedSharesOfOneKeyDoNotSwellTheVaultWithoutBound`.
 

@@ -96,6 +96,22 @@ func TestUnerasedSharesOfOneKeyDoNotSwellTheVaultWithoutBound(t *testing.T) {
 	})
 }
 
+// A member that has missed the last dealing has no share to prove, however long it runs.
+func TestAFullVaultAdvisesWhatHelps(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		cert := p.create(1, 2, 3, 4)
+		p.ok(p.op[4].setCapacity(1))
+		defer func() {
+			if refusal := fmt.Sprint(recover()); !strings.Contains(refusal, "`splitkey record --capacity`") {
+				p.Errorf("the refusal is: %s", refusal)
+			}
+		}()
+		for range 30 {
+			cert = p.reshare(cert, 1, 2, 3, 4)
+		}
+	})
+}
+
 // refreshUnlessFull returns nil if a member refuses the share for its old ones. Any other failure panics.
 func (p *pool) refreshUnlessFull(of *manifest.Certificate) *manifest.Certificate {
 	defer func() {

@@ -44,8 +44,8 @@ func (old *oldShares) count(ticket manifest.Digest) {
 // reserve takes the room for one more share of a validator.
 func (old *oldShares) reserve(s *manifest.Sharing) error {
 	if held := old.held[s.Ticket]; held >= sharesInASeat && old.beyond >= old.capacity {
-		return fmt.Errorf("we still hold %d shares of it, since some member never proves its own: have all of its members "+
-			"run, or have us raise our capacity of %d and replace that member", held, old.capacity)
+		return fmt.Errorf("we still hold %d shares of it, since some member never proves its own: have us raise our "+
+			"capacity of %d (`splitkey record --capacity`), and then reshare it among members that all run", held, old.capacity)
 	}
 	old.count(s.Ticket)
 	return nil
