@@ -141,6 +141,11 @@ var (
 		cause: "doppelganger_check", severity: Note, effect: blocking, title: "Imported keys are being checked",
 		text: "is still running the doppelganger check", fix: "Wait: the check takes a few epochs.",
 	})
+	checkHeld = define(kind{
+		cause: "doppelganger_check_held", severity: Warning, effect: blocking, title: "Imported keys need another import",
+		text: "is in a doppelganger check that waits for another import",
+		fix:  "Run `splitkey pool import` again, with the keystore and its fullest history. Waiting does not help.",
+	})
 	fenced = define(kind{
 		cause: "fenced", severity: Warning, effect: blocking, title: "Members wait behind their fences",
 		text: "waits behind its fence, and does not attest",
@@ -255,7 +260,8 @@ var (
 		cause: "takeover_lacking", severity: Warning, title: "Operators have not followed the takeover",
 		text: "still has the log from before it, and takes no later entry",
 		fix: "`splitkey pool resume` offers it the log. If that does not help, its copy has retired a witness of the " +
-			"takeover, or does not know one: take over again, with witnesses that it knows.",
+			"takeover, or does not know one: take over again, with witnesses that it knows. " +
+			"No takeover reaches one that has gone on under another guardian.",
 	})
 	logUnreadable = define(kind{
 		cause: "log_unreadable", severity: Warning, title: "Operators cannot read the pool's log",
@@ -306,11 +312,14 @@ var seatKinds = map[coordinator.SeatState]*kind{
 }
 
 // seatKind returns what keeps a member from using its share.
-func seatKind(seat coordinator.Seat) *kind {
-	if seat.Uncleared {
+func (p *place) seatKind() *kind {
+	switch {
+	case p.seat.Uncleared:
 		return uncleared
+	case p.needsImport && p.seat.State == coordinator.SeatDoppelgangerChecking:
+		return checkHeld
 	}
-	return seatKinds[seat.State]
+	return seatKinds[p.seat.State]
 }
 
 // needTexts says what to do about each need of a validator.

@@ -69,11 +69,12 @@ func (p places) count() int         { return bits.OnesCount64(uint64(p)) }
 type place struct {
 	id cluster.OperatorID
 	*speaker
-	seat      coordinator.Seat
-	owesIndex bool   // the member has had an epoch in which to learn the validator's index
-	trouble   *kind  // nil if the member can be counted on
-	unlinked  places // the members to which it says that it has no link
-	broken    places // the members with which either end says that there is no link
+	seat        coordinator.Seat
+	owesIndex   bool   // the member has had an epoch in which to learn the validator's index
+	needsImport bool   // of the validator
+	trouble     *kind  // nil if the member can be counted on
+	unlinked    places // the members to which it says that it has no link
+	broken      places // the members with which either end says that there is no link
 }
 
 // committee is the members of one validator.
@@ -155,7 +156,7 @@ func (p *place) findTrouble(said testimony, f int, epoch *duty.Epoch) *kind {
 	case p.halt != nil:
 		return p.halt
 	case p.seat.State != coordinator.SeatSigning && !p.stopsAfter(epoch):
-		return seatKind(p.seat)
+		return p.seatKind()
 	case p.seat.Unindexed && p.owesIndex:
 		return unindexed
 	case said.unlinked > f:
