@@ -163,8 +163,7 @@ func (d dropped) nextMoves(state *poollog.State) (next []droppedOutcome, firstRe
 		outcomes := filter(entry.outcomes, func(o droppedOutcome) bool { return !taken[o.Ticket] })
 		reopening, refusal := reopenable(state, outcomes)
 		if entry.outlived && len(reopening) > 0 {
-			reopening, refusal = nil, errors.New("its guardian had been replaced before the takeover; "+
-				"or since, and the witnesses never had the entry: if it is yours, name witnesses that had it")
+			reopening, refusal = nil, entry.errOutlived()
 		}
 		if refusal != nil && firstRefusal == nil {
 			firstRefusal = fmt.Errorf("%w: entry %d: %w", ErrStillDropped, entry.Height, refusal)
@@ -177,6 +176,14 @@ func (d dropped) nextMoves(state *poollog.State) (next []droppedOutcome, firstRe
 		}
 	}
 	return next, firstRefusal
+}
+
+func (entry droppedEntry) errOutlived() error {
+	if entry.isBarred {
+		return errors.New("its guardian had been replaced before the takeover. " + aboutFormerGuardiansBranch)
+	}
+	return errors.New("its guardian has been replaced since the takeover, and the witnesses never had the entry: " +
+		"if it is yours, name witnesses that had it, and that have followed the takeover")
 }
 
 // reopenable returns those of some outcomes that need their move ordered again, and for which the log would take that

@@ -99,6 +99,10 @@ func (o droppedOutcome) errHeld() error {
 	if o.isStop() {
 		what = fmt.Sprintf("the stop of validator %v", o.PublicKey)
 	}
+	if o.isBarred {
+		return fmt.Errorf("a takeover has dropped %s, so nothing was ordered. An earlier guardian had ordered that. %s",
+			what, aboutFormerGuardiansBranch)
+	}
 	return fmt.Errorf("a takeover has dropped %s, so nothing was ordered: "+
 		"run `splitkey pool apply --dropped` until it succeeds", what)
 }
@@ -161,6 +165,7 @@ func (d dropped) held(state *poollog.State) map[manifest.Digest]droppedOutcome {
 			isNext := o.follows(state) && (v == nil || len(v.Generations) == int(o.Generation))
 			// Former members hand over to one list only. But nothing else keeps a first generation from a second list.
 			if isNext && (!entry.outlived || o.Generation == 0) {
+				o.isBarred = entry.isBarred && o.needsMandate(state)
 				held[o.Ticket] = o
 			}
 		}

@@ -239,8 +239,9 @@ func (p *Pool) SetWitnesses(ctx context.Context, witnesses []cluster.OperatorID)
 		return err
 	}
 	present := p.State().Witnesses.IDs()
+	strays := p.refusingTheLog(ctx)
 	if len(witnesses) == 0 {
-		witnesses, err = chooseWitnesses(p.ableToWitness(), present, p.State().Placement)
+		witnesses, err = chooseWitnesses(withoutStrays(p.ableToWitness(), strays), present, p.State().Placement)
 		if err != nil {
 			return err
 		}
@@ -250,6 +251,9 @@ func (p *Pool) SetWitnesses(ctx context.Context, witnesses []cluster.OperatorID)
 		return nil
 	}
 	if err := p.checkCouldVote(witnesses); err != nil {
+		return err
+	}
+	if err := p.checkFewStray(witnesses, strays, "do not take this log (see `splitkey pool status`)"); err != nil {
 		return err
 	}
 	return p.order(ctx, poollog.Order{Witnesses: witnesses})

@@ -49,7 +49,7 @@ func (m *mover) draftLeaving(leaver cluster.OperatorID) (orders []poollog.Order,
 	state := m.State()
 	if state.Witnesses.Has(leaver) {
 		others := filter(m.ableToWitness(), func(r manifest.OperatorRecord) bool { return r.ID != leaver })
-		witnesses, err := chooseWitnesses(others, state.Witnesses.IDs(), state.Placement)
+		witnesses, err := chooseWitnesses(withoutStrays(others, m.refusingTheLog(m.ctx)), state.Witnesses.IDs(), state.Placement)
 		if err != nil {
 			return nil, fmt.Errorf("%s is a witness: %w. Admit another operator with `splitkey pool add`, "+
 				"and see that it runs. It counts once the pool's delay has passed; "+

@@ -28,7 +28,7 @@ func (p *Pool) TakeOver(ctx context.Context, options TakeoverOptions) (finished 
 		return false, err
 	}
 	if p.ownTakeover() == nil || options.Keep != nil || options.Witnesses != nil {
-		takeover, err := p.draftTakeover(options)
+		takeover, err := p.draftTakeover(options, p.underOtherGuardians(ctx))
 		if err != nil {
 			return false, err
 		}
@@ -55,7 +55,7 @@ func (p *Pool) ownTakeover() *poollog.Mandate {
 	return notice
 }
 
-func (p *Pool) draftTakeover(options TakeoverOptions) (_ *poollog.Takeover, err error) {
+func (p *Pool) draftTakeover(options TakeoverOptions, strays []cluster.OperatorID) (_ *poollog.Takeover, err error) {
 	state := p.State()
 	takeover := &poollog.Takeover{
 		Number:     p.writer.NextNumber(),
@@ -75,7 +75,7 @@ func (p *Pool) draftTakeover(options TakeoverOptions) (_ *poollog.Takeover, err 
 	}
 	takeover.Kept = kept.Entry
 	if len(takeover.Witnesses) == 0 {
-		takeover.Witnesses, err = chooseWitnesses(p.candidatesAfter(kept), nil, p.State().Placement)
+		takeover.Witnesses, err = chooseWitnesses(p.candidatesAfter(kept, strays), nil, p.State().Placement)
 		if err != nil {
 			return nil, err
 		}
@@ -89,6 +89,9 @@ func (p *Pool) draftTakeover(options TakeoverOptions) (_ *poollog.Takeover, err 
 	if err := p.checkCouldVote(takeover.Witnesses); err != nil {
 		return nil, err
 	}
+	if err := p.checkFewStray(takeover.Witnesses, strays, "follow another branch, under another guardian"); err != nil {
+		return nil, err
+	}
 	takeover.HotKey = p.log.HotKey().Key
 	if p.CheckHotKey() != nil {
 		takeover.HotKey, err = p.makeNextKey(options.Cost)
@@ -97,9 +100,9 @@ func (p *Pool) draftTakeover(options TakeoverOptions) (_ *poollog.Takeover, err 
 }
 
 // candidatesAfter returns the operators from which to choose the witnesses of a takeover that keeps a state. As a rule
-// those are the admitted ones that answer. Three of four witnesses decide, so the fourth may be silent. A retired
+// those are the admitted ones that answer. Three of four witnesses decide, so the fourth may be silent or stray. A retired
 // operator that still has a seat is the last resort, since the takeover admits it again.
-func (p *Pool) candidatesAfter(kept *poollog.State) []manifest.OperatorRecord {
+func (p *Pool) candidatesAfter(kept *poollog.State, strays []cluster.OperatorID) []manifest.OperatorRecord {
 	const fewest = 4
 	// A copy of the log that ends among the dropped entries refuses a witness that one of those has retired.
 	var retiredSince []cluster.OperatorID
@@ -113,7 +116,7 @@ func (p *Pool) candidatesAfter(kept *poollog.State) []manifest.OperatorRecord {
 		_, answers := p.report.Heads[record.ID]
 		switch {
 		case !kept.Serving(record.ID), slices.Contains(p.report.Outdated, record.ID):
-		case !answers:
+		case !answers, slices.Contains(strays, record.ID):
 			silent = append(silent, record)
 		case kept.Admitted(record.ID) && !slices.Contains(retiredSince, record.ID):
 			candidates = append(candidates, record)

@@ -45,8 +45,8 @@ func (e *UnseenError) Error() string {
 	}
 	if e.otherBranch {
 		return fmt.Sprintf("an operator has followed a takeover by an earlier guardian that this log lacks, and has other "+
-			"members for %s. So nothing was ordered: A KEY THAT GETS TWO COMMITTEES GETS SLASHED. "+
-			"Run `splitkey pool takeover`, and then `splitkey pool apply --dropped`", keys)
+			"members for %s. So nothing was ordered: A KEY THAT GETS TWO COMMITTEES GETS SLASHED. %s",
+			keys, aboutFormerGuardiansBranch)
 	}
 	if e.unfinished {
 		return fmt.Sprintf("the log has an unfinished change of %s, which may have gone to other members after an earlier "+
@@ -63,7 +63,7 @@ func (e *UnseenError) Error() string {
 	remedy := "Bring them back (one that the pool does not list needs `splitkey pool add`)"
 	if e.unheard == "" {
 		why = "a takeover has dropped a move that an earlier guardian had ordered"
-		remedy = "Run `splitkey pool apply --dropped` until it succeeds"
+		remedy = "Run `splitkey pool apply --dropped`, which says whether that can come back"
 	}
 	if e.imports {
 		return fmt.Sprintf("%s. That may include an import of %s, so nothing was ordered: "+
