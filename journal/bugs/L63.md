@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestSavedExitsReplaceNoFileThatHasAppearedMeanwhile` (`cmd/internal/poolcli`).
+
+**Attacked**, with real processes, and held. Four copies of the pool saved to one file at once, six times. Each time one said "Saved", the file had its exit, and the other three failed.

@@ -16,3 +16,5 @@ With no guardian it finished the stop, and all members erased their shares. Thei
 **Limits.** An old folder that no command has yet used with the guardian knows nothing: see [S31](S31.md). `pool status` writes no note, and nor does `pool sign` on another machine reach the folder.
 
 **Tests.** `coordinator/copiednotes_test.go`. Both failed first.
+
+**Attacked**, with real processes: the first case was run again. The folder got both notes, `pool resume` refused with the guardian and without, and all four members kept their shares. The rest was only read.

@@ -17,4 +17,7 @@
 **Limits.** If the check ends before the takeover, this is [S115](S115.md).
 
 **Tests.** `TestAnImportThatHasComeBackEndsNoCheckBesideAnUnseenHistory`, whose first case failed first. Its second has restored members, which signed nothing even before the fix.
-`TestAnImportThatHasComeBackSignsOnceItIsImportedAgain` has the way on. Nobody else has attacked the fix.
+`TestAnImportThatHasComeBackSignsOnceItIsImportedAgain` has the way on.
+
+**Attacked**, with real processes, and **got round** at `c14f668c`. Members that were restored from their vaults' backups had no dropped entries, and ended the check. The fence held them, and a plain refresh was refused. But with `--risk-slashing`, whose stated condition was true, the key voted 46 epochs under the logged history, 3 times of 3.
+Members that had kept their folders refused that refresh, and signed nothing. The way on works: the status asks for an import, and the key then signs. Members that have restarted since the takeover still wait behind the fence.

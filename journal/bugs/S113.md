@@ -17,4 +17,6 @@ So 2f + 1 such handovers are the evidence that a command would ask for. `DOUBT_I
 **Limits.** A thief of the hot key can ask as a command does: [S114](S114.md).
 
 **Tests.** `TestRestoredMembersBeginNoHandoverThatASecondTakeoverHasKept` (`internal/lab/virtual`), which failed first. It ends before either list signs.
-No test has a fellow's request, or a sharing that has come back. Nobody else has attacked the fix.
+No test has a fellow's request, or a sharing that has come back.
+
+**Attacked** by reading, which found no way round. Only its cost was tried with real processes: a move's command was killed and a takeover followed, four times, twice with a restart of the former members. After `pool resume` each key attested, with one committee. The case of two takeovers was not run.

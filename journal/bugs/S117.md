@@ -14,3 +14,4 @@
 
 **Attacked**, with real processes. The first case was refused, with one takeover and with two. But members that were paused as `pool import` began, and went on after its timeout, got the certificate and attested: a silent member counted as having it.
 Two testers got a validator slashed that way. A silent member now counts as lacking it; both of their cases are refused, and the test has that step.
+**Attacked** again after that, with real processes: pauses of 3.5, 6.5 and 9.5 s, with one takeover and with two. Each import was refused, and nothing was slashable.

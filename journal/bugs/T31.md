@@ -11,3 +11,5 @@
 **Cost.** M105's fix does not help in a pool that has had a takeover.
 
 **Tests.** `TestAMemberSignsNoDigestOfAThiefsChoice` (`internal/pool/coordinator`).
+
+**Attacked** by reading only, since it takes a thief's client. No way round was found in the Show step: its only other receipt is for a sharing that the member holds.

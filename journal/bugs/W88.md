@@ -20,3 +20,5 @@ Validators that a list leaves out were looked up already, for their indices. One
 A node that also denies that the validator is active is believed. `splitkey status` prints `nothing_signed`, but its exit code goes by the stopped validators alone.
 
 **Tests.** `TestAnOperatorThatLandsNothingIsNotReady`, and three rows of `TestEachConcernShowsAloneAndEverywhere`.
+
+**Attacked**, with real processes behind a proxy, and held. In 17 cases, with one validator or six, the node hung, reset, refused, was slow, sent HTML, or left out one attester or all. The operator was not ready in each, and was ready again within two epochs of the mending. Validators that were pending, had no deposit or had exited raised no problem.

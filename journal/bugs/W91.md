@@ -22,3 +22,6 @@ The profile has a new optional field, which tells that one fact to peers of ever
 
 **Tests.** `TestNoStopIsFreeBesideAMemberThatLacksOneShare`, `TestARestartedOperatorDoesNotTakeAnUnseenPeerForWell`, `TestAStopIsJudgedByTheCommitteeThatComesNext` and `TestAValidatorThatIsNotActiveHoldsUpNoStop`.
 `TestAnOperatorKnowsWhenItCanStop` wanted a yes when 12 of 16 validators had never attested. It now wants a no there, and asks its other questions an epoch later.
+
+**Attacked**, with real processes, and **got round** at `9ffb00ba`. A fellow restarted with a wrong address for its node, between two attestations. Its older attestation still counted, so the answer was yes, and the stop lost the vote, 4 times of 4. With a sound node, or with no stop, it landed.
+A fellow's plain restart, also over an epoch's edge or from a backup, cost no vote. The answer was yes again after a creation, an import, an exit and a move. A lost share of an exited key kept it at no, until that key was refreshed.
