@@ -175,6 +175,7 @@ pool/shares      holds                  -DLIAR
 pool/first_epoch holds
 pool/imports     holds
 pool/waiting     holds
+pool/quiet       holds
 pool/takeover    holds
 pool/dropped     holds
 pool/unseen      holds
@@ -404,6 +405,10 @@ pool/waiting     history_kept           -DONLY_PROVED
 pool/waiting     history_kept           -DRETURN_LOOKS_NEW
 pool/waiting     history_kept           -DLOSES_DROPPED
 pool/waiting     goal_unreached         -DGOAL_ENDS
+pool/quiet       history_kept           -DHEARD_ONCE
+pool/quiet       history_kept           -DFEW_ANSWERS
+pool/quiet       history_kept           -DLOCK_IS_IGNORED
+pool/quiet       goal_unreached         -DGOAL_ENDS
 '
 
 deep_searches='

@@ -11,7 +11,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -65,11 +64,26 @@ func (k *twoImports) forgetSecondImport() {
 
 func TestRunningMembersEndNoCheckWhileOnlyDeadWitnessesHaveAFullerImport(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S115", `the committee votes in epoch \d+, and the history ends in`)
 	withFarWitnesses(t, func(k *twoImports) {
 		k.interruptSecondImport()
 		k.RunTo(k.Now() + 24)
 		k.keepsHistory()
+	})
+}
+
+func TestACheckEndsOnceEnoughWitnessesAreBack(t *testing.T) {
+	t.Parallel()
+	withFarWitnesses(t, func(k *twoImports) {
+		killAll(k.Network, 5, 6)
+		k.RunTo(k.Now() + 24)
+		if len(votesOfTheImport(k.Network)) > 0 {
+			k.T.Fatal("the key signs, although only two witnesses can have answered")
+		}
+		startAll(k.Network, 5)
+		k.RunTo(k.Now() + 16)
+		if len(votesOfTheImport(k.Network)) == 0 {
+			k.T.Error("the key never signs")
+		}
 	})
 }
 

@@ -48,6 +48,8 @@ type Asker struct {
 	start uint64                      // zero until Ask is called
 	waits map[manifest.Digest]Wait    // of the pools that have no testimony for that start
 	heard map[manifest.Digest]hearing // the last of each pool
+
+	rehearings map[manifest.Digest]*rehearing
 }
 
 // Wait says why a pool has no testimony yet. If no field does, the witnesses have less of the log than our vault has seen.
@@ -62,7 +64,7 @@ type Wait struct {
 func New(logs *logkeeper.Keeper, shareDB *sharedb.DB, host Host) *Asker {
 	return &Asker{
 		logs: logs, shareDB: shareDB, host: host, started: make(chan struct{}, 1), waits: map[manifest.Digest]Wait{},
-		heard: map[manifest.Digest]hearing{},
+		heard: map[manifest.Digest]hearing{}, rehearings: map[manifest.Digest]*rehearing{},
 	}
 }
 
@@ -113,6 +115,7 @@ func (a *Asker) runUntilNextStart(ctx context.Context, start uint64) {
 			if !followed[pool] {
 				followed[pool] = true
 				working.Go(func() { a.follow(ctx, start, pool) })
+				working.Go(func() { a.rehearWhenAsked(ctx, start, pool) })
 				working.Go(func() { a.keepConsulting(ctx, pool) })
 				working.Go(func() { a.keepConsultingBystanders(ctx, pool) })
 				working.Go(func() { a.keepInforming(ctx, pool) })
@@ -165,7 +168,7 @@ func (a *Asker) follow(ctx context.Context, start uint64, pool manifest.Digest) 
 				Takeover: uint64(log.Takeover), Dropped: c.LastDropped(log),
 			}
 			a.host.Testify(t)
-			a.setHeard(start, h.States)
+			a.setHeard(pool, hearingOf(start, h.States))
 		})
 		if !slices.Contains(a.logs.Pools(), pool) {
 			a.setWait(pool, nil)

@@ -27,6 +27,11 @@ func (a *Asker) HeardLog(pool manifest.Digest) *poollog.State {
 	if !isHeard {
 		return nil
 	}
+	return a.logAfter(pool, heard)
+}
+
+// logAfter returns nil while an import that the hearing has found locked may be decided.
+func (a *Asker) logAfter(pool manifest.Digest, heard hearing) *poollog.State {
 	log := a.logs.StateSoon(pool)
 	if log != nil && heard.undecided != nil && *heard.undecided == log.Entry {
 		return nil
@@ -57,17 +62,21 @@ func (a *Asker) WhyUnheard(pool manifest.Digest) error {
 		strings.Join(w.Silent, ", "))
 }
 
-// setHeard takes the States of a logkeeper.Hearing.
-func (a *Asker) setHeard(start uint64, states []*poollog.State) {
+// hearingOf takes the States of a logkeeper.Hearing.
+func hearingOf(start uint64, states []*poollog.State) hearing {
 	log := states[0]
 	heard := hearing{start: start}
 	if slices.ContainsFunc(states[1:], func(locked *poollog.State) bool { return importsAgain(log, locked) }) {
 		heard.undecided = new(log.Entry)
 	}
+	return heard
+}
+
+func (a *Asker) setHeard(pool manifest.Digest, heard hearing) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.heard[log.Pool] = heard
-	delete(a.waits, log.Pool)
+	a.heard[pool] = heard
+	delete(a.waits, pool)
 }
 
 // importsAgain reports whether the next state has a further import of a key that was imported before.

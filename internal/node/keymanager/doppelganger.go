@@ -129,10 +129,15 @@ func (f *ChainFollower) awaitsLaterImport(key tbls.PublicKey) bool {
 	if !known || f.LogOf == nil {
 		return false
 	}
+	// An import that was interrupted may have reached only the witnesses. Their answers must come before we read the log.
+	heard := f.HeardIn == nil || f.HeardIn(v.Newest().Pool, f.epoch)
 	log, ours := f.LogOf(v.Newest().Pool), v.Latest(0)
 	// We may never have had what a takeover has dropped. Only the verdicts of f+1 members end the check then.
 	if !mayLackHistory(log, f.DroppedImports, v) && (ours == nil || !f.isFromBeforeTakeover(log, ours)) {
-		return false
+		// The answers take a moment, which is worth no warning.
+		if seen := f.observations[key]; heard || seen.until-seen.from == sharedb.DoppelgangerEpochs {
+			return !heard
+		}
 	}
 	if seen := f.observations[key]; !seen.warned {
 		seen.warned = true

@@ -52,6 +52,9 @@ type ChainFollower struct {
 	Trouble             func(error) // is told of each failed poll, which Run then repeats
 	// LookedUp is told whether each look-up of indices has worked. It may be nil.
 	LookedUp func(worked bool)
+	// HeardIn reports whether a pool's witnesses have answered in this epoch, and has them asked if not. It must not wait.
+	// It is nil only where each entry reaches the members.
+	HeardIn func(pool manifest.Digest, now duty.Epoch) bool
 
 	epoch        duty.Epoch              // of the last poll
 	asked        map[tbls.PublicKey]bool // the validators that were looked up in that epoch

@@ -5,6 +5,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/node/driver"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 )
@@ -40,6 +41,8 @@ func (o *operator) onChain(chain *duty.Chain) error {
 
 		CheckNoOtherPoolHas: o.keyManager.CheckNoOtherPoolHas,
 		DroppedImports:      o.keyManager.Logs.DroppedImports,
+
+		HeardIn: func(pool manifest.Digest, epoch duty.Epoch) bool { return o.asker.HeardIn(pool, epoch, o.upkeep) },
 	}
 	o.platform.Go(driver.Forever, func(ctx context.Context) { follower.Run(ctx, o.upkeep) }, nil)
 	withdrawals := &keymanager.WithdrawalFollower{
