@@ -9,7 +9,7 @@
 | [S112](../bugs/S112.md): an import that had come back ended its check beside an unseen history | a second import that fails, dead witnesses, and a takeover that drops both imports | Fixed |
 | [S113](../bugs/S113.md): restored members finished a logged move beside another branch | an interrupted move, two takeovers and old disks, all in one epoch | Fixed |
 | [S114](../bugs/S114.md): a thief does so | the same at any time, and the hot key | Open |
-| [S115](../bugs/S115.md): running members end their check on an old copy of the log | a second import that fails, and dead witnesses | Open |
+| [S115](../bugs/S115.md): running members end their check on an old copy of the log | a second import that fails, and dead witnesses | Fixed since |
 | [L60](../bugs/L60.md): a thief finishes a stop that a takeover had dropped | an interrupted stop, two takeovers, the hot key, and a destroyed keystore | Open |
 
 S113, S114 and L60 are the limits that [S100](../bugs/S100.md) and [L55](../bugs/L55.md) had named. [L54](../bugs/L54.md) names none.
