@@ -2,7 +2,7 @@
 
 **Status.** Fixed. It was a way round the fix of [S91](S91.md).
 
-**Found by** [a reviewer of the key's life](../evidence/key-life-seventh-review.md), by reading and then by a test in virtual time.
+**Found by** [a reviewer of the key's life](../evidence/key-life-seventh-review.md), by reading and then by a test in virtual time. A tester who attacked S91 with real processes found it too, on their own.
 
 **How it showed.** A second import logged a history up to epoch 1039. Its command then lost the members, and failed with a warning. The witnesses died, and a takeover dropped both imports.
 `pool apply --dropped` brought back the first, which was all that the members had. They voted in epoch 1004. Nobody lied, and nobody was restored.
@@ -18,6 +18,9 @@
 
 **Tests.** `TestAnImportThatHasComeBackEndsNoCheckBesideAnUnseenHistory`, whose first case failed first. Its second has restored members, which signed nothing even before the fix.
 `TestAnImportThatHasComeBackSignsOnceItIsImportedAgain` has the way on.
+
+**Rerun**, with real processes (`9ffb00ba`, one run). In that tester's case the members never get the second entry, a takeover drops both imports, and `pool apply --dropped` is killed between the two. Before the fix they voted under the history, in 3 of 3 runs.
+Now no check ended and nobody voted, in the four epochs after the kill or in the four after the command was run again. On that commit `pool status` still said "Wait" of that check, and asked for the import only in a note. The tester's case with restored members was not rerun.
 
 **Attacked**, with real processes, and **got round** at `c14f668c`. Members that were restored from their vaults' backups had no dropped entries, and ended the check. The fence held them, and a plain refresh was refused. But with `--risk-slashing`, whose stated condition was true, the key voted 46 epochs under the logged history, 3 times of 3.
 Members that had kept their folders refused that refresh, and signed nothing. The way on works: the status asks for an import, and the key then signs. Members that have restarted since the takeover still wait behind the fence.

@@ -24,5 +24,6 @@ It also looked new to a running member that had missed only the fuller import ([
 `TestAKeyWhoseCheckATakeoverInterruptsSignsOnceItIsImportedAgain` has the cost, and the way on.
 
 **Attacked**, with real processes (`f6af1371`, `6ed68d93`). Keys whose check a takeover had interrupted signed once imported again, also beside a dead member or an open refresh. Members that had the dropped entries kept the history, also when `pool apply --dropped` was killed.
-**There was a way round.** Running members never got the second import's entry, a takeover dropped both imports, and that command was killed between the two. They voted under the history, in 3 of 3 runs. Restored members ended their check too, but were not cleared.
+**There was a way round**, which a tester of imports found. Running members never got the second import's entry, a takeover dropped both imports, and that command was killed between the two. They voted under the history, in 3 of 3 runs. Restored members ended their check too, but were not cleared.
+The fix of [S112](S112.md) has closed it: in one run of the same script on `9ffb00ba`, no check ended and nobody voted.
 Also, `pool status` said "Wait" of a check that would never end, and asked for the import only in a note. Committees of 7 and mixed builds were not tried.
