@@ -12,15 +12,16 @@ Breaks P55, P57 of [the promises](../evidence/promises.md). Nothing is slashable
 
 **Fix.** The tracker keeps each validator's last attestation. The advice counts on a member only if it was there, with the shares that sign during the absence, in this epoch or the last.
 If too few are left, it says no, and says that it does not know. A validator that is on no list of attesters needs no such evidence.
+A tester got round that: a fellow that had restarted with a dead node still counted by its last attestation. So a new link ends what was seen of that member.
 One vote serves all of a committee's validators in a slot, and so can hide a missing share. So an operator also says in its profile that it lacks shares, and the advice then does not count on it.
 `brink` counts a member that misses one validator twice, and attests for another in between.
 
 **Cost.** The answer is no for up to two epochs after a start, ours or a fellow's, and after a resharing, so a rolling restart that obeys it is slower. It is no at all the fellows of a member that lacks any share, in whichever pool, if they have no other member to spare.
 The profile has a new optional field, which tells that one fact to peers of every pool.
 
-**Limits.** A member says that it lacks a share only once it has the pool's log, and v0.1.0 never does. Until then only a slot that the validator has to itself shows it. The same holds for `brink`.
+**Limits.** A fellow's restart is missed if it lies between its vote and the moment at which we settle that duty. A member says that it lacks a share only once it has the pool's log, and v0.1.0 never does. Until then only a slot that the validator has to itself shows it. The same holds for `brink`.
 
-**Tests.** `TestNoStopIsFreeBesideAMemberThatLacksOneShare`, `TestARestartedOperatorDoesNotTakeAnUnseenPeerForWell`, `TestAStopIsJudgedByTheCommitteeThatComesNext` and `TestAValidatorThatIsNotActiveHoldsUpNoStop`.
+**Tests.** `TestNoStopIsFreeBesideAMemberThatLacksOneShare`, `TestARestartedOperatorDoesNotTakeAnUnseenPeerForWell`, `TestAFellowThatHasRestartedCountsOnlyOnceItIsSeenAgain`, `TestAStopIsJudgedByTheCommitteeThatComesNext` and `TestAValidatorThatIsNotActiveHoldsUpNoStop`.
 `TestAnOperatorKnowsWhenItCanStop` wanted a yes when 12 of 16 validators had never attested. It now wants a no there, and asks its other questions an epoch later.
 
 **Attacked**, with real processes, and **got round** at `9ffb00ba`. A fellow restarted with a wrong address for its node, between two attestations. Its older attestation still counted, so the answer was yes, and the stop lost the vote, 4 times of 4. With a sound node, or with no stop, it landed.

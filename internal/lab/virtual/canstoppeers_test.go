@@ -88,3 +88,14 @@ func TestAStopIsJudgedByTheCommitteeThatComesNext(t *testing.T) {
 		expectStopAdvice(n, 6.8, 19, false)
 	})
 }
+
+func TestAFellowThatHasRestartedCountsOnlyOnceItIsSeenAgain(t *testing.T) {
+	t.Parallel()
+	const scenario = "{slots: 34, slots_per_epoch: 16, validators: 1, proposal_share: 0}"
+	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
+		expectStopAdvice(n, 19.9, 20, true)
+		n.Operator(4).Nodes[0].Stop()
+		n.Operator(4).Restart(100 * time.Millisecond)
+		expectStopAdvice(n, 20.8, 32, false)
+	})
+}

@@ -90,7 +90,7 @@ func (r *review) weighMembers(
 			failing = append(failing, id)
 		case peer.Failing(), seen.Shuns(id):
 			failing = append(failing, id)
-		case !sighted, seen.Missed(id), peer.lacksShares():
+		case !sighted, seen.Missed(id), peer.lacksShares(), r.Tracker.LinkedSince(seen, id):
 			unproven++
 		}
 	}

@@ -21,6 +21,8 @@ type peerHistory struct {
 	served    map[peerSeat]duty.Epoch // of the last attestation that the peer did for a validator
 	sightings map[duty.ValidatorIndex]Sighting
 	done      map[cluster.OperatorID]int // attestations with us, since the start
+	sighted   int                        // how many sightings there have been
+	linkedAt  map[cluster.OperatorID]int // how many there had been when a peer's last link came up
 }
 
 type peerSeat struct {

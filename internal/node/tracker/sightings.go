@@ -11,6 +11,7 @@ import (
 // A peer's conduct cannot stand for that: a peer that lacks one share attests well for all its other validators.
 type Sighting struct {
 	Epoch  duty.Epoch
+	number int     // counts from 1
 	lapses []lapse // not changed once it is kept
 }
 
@@ -45,7 +46,8 @@ func (h *peerHistory) sight(e *entry) {
 	if h.sightings == nil {
 		h.sightings, h.done = map[duty.ValidatorIndex]Sighting{}, map[cluster.OperatorID]int{}
 	}
-	before, now := h.sightings[e.Duty.Validator], Sighting{Epoch: h.epoch}
+	h.sighted++
+	before, now := h.sightings[e.Duty.Validator], Sighting{Epoch: h.epoch, number: h.sighted}
 	for _, member := range e.Trace.Members {
 		switch e.conduct(member) {
 		case Absent, Late:
@@ -67,4 +69,21 @@ func (t *Tracker) Sighting(validator duty.ValidatorIndex, present duty.Epoch) (_
 		return s, true
 	}
 	return Sighting{}, false
+}
+
+// Linked notes a peer's new link. The peer may have restarted, so no earlier sighting speaks for it.
+func (t *Tracker) Linked(peer cluster.OperatorID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.peers.linkedAt == nil {
+		t.peers.linkedAt = map[cluster.OperatorID]int{}
+	}
+	t.peers.linkedAt[peer] = t.peers.sighted
+}
+
+// LinkedSince reports whether a peer has had a new link since a sighting.
+func (t *Tracker) LinkedSince(s Sighting, peer cluster.OperatorID) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.peers.linkedAt[peer] >= s.number
 }
