@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A generation count of 92 bytes, for an unknown key and with the rank -1, made each receiver panic.
 
 **Cause.** `compareGenerations` took the sender to be behind, and looked for the newest certificate of a validator that it did not have.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** The first pool's new validator had no index for minutes. An operator with a capacity of 9 held 36 shares.
 
 **Cause.** `Manager.Proved` waited again for as long as one more proof was withheld, before the follower looked anything up. And a share that had moved on took no seat, though its pool chooses when it is erased.

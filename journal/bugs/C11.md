@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** One key held 89 MiB in queues. 280 keys that a pool had made up held all 16,384 descriptors of a real operator.
 
 **Cause.** Each bound was for one line or one key, and a pool can list any number of keys.

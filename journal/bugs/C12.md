@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A spare answered with 70 KB of gzip: a block in JSON with ten million empty transactions.
 
 **Cause.** The number of transactions, and the block's size, were checked only after the block was decoded.

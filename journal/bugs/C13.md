@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A peer accepted each tunnel, and answered every segment with "no room". Twenty minutes after their close, those tunnels still sent through every relay.
 
 **Cause.** A closed tunnel lasted until its bytes had arrived, or the other side fell silent. Any answer counted.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** With a pipe that nobody wrote to, three signals did not end `splitkey run`, and it held the folder's lock.
 
 **Cause.** The operator catches its signals, and the read of the pipe did not look at them.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A stranger called again and again with the pool's reader key, and sent one long note each time. A real operator grew from 46 to 1,806 MB in 16 s.
 
 **Cause.** The links hung up on a key's oldest line. But the relay went on waiting for the key's budget, with the message in memory.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A takeover between Open and Store dropped a member's admission. Every later start failed, also without that pool.
 
 **Cause.** The log gave a blank record for that member, the vault saved it, and the links refused the whole list of peers.

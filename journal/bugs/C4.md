@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** The frame was handled while the validator's erasure was being saved.
 
 **Cause.** `Contents.Change` made an empty validator for an unknown key. A late verdict of our own check could do the same.

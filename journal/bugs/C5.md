@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** An operator answered each request just within the timeout, and chose how many there were: by saying that its log was empty, or by listing notices and waiting mandates.
 So it stopped a whole batch at its limit, vetoed its own replacement, and outlasted the delay for a thief of the guardian.
 

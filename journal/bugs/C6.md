@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A past thief of the hot key had many entries prepared, and one liar listed one more of them at each question. Every command refused, and a withdrawn move was dealt.
 
 **Cause.** 2f+1 prepares were taken for a lock that might have been decided.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A new hot key waited behind a thief's 16 unread answers, and one stranger's connection blinded all readers.
 
 **Cause.** `serve` in `keymanager/connection.go` held a place of work while it wrote the answer, and the caller chooses how long that takes.

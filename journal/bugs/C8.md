@@ -2,6 +2,8 @@
 
 **Status.** Fixed. A pool's log can still take one core, and delay that pool's own work. Its length was [C34](C34.md).
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** 78 KiB of a second pool's valid entries kept the links shut for 20 s.
 
 **Cause.** `openRelays` folded all logs before the links opened, and `followLogs` folded under the vault's lock. `closeMovesTo` went over all validators for each retired id.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** 8 seats and 400 policies made a vault of 24 MiB, which `serve --stop` did not shrink.
 
 **Cause.** Every past and future policy was copied into every validator, with any number of spaces in its list of builders.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Such a run panicked, or said that a promise broke. The lab also reported a false overlap when a generation was dealt again,
 a false unsafe release beside a key with no index yet, and a false miss when `fulu_epoch` equalled `gloas_epoch`. Breaks P62 of [the promises](../evidence/promises.md).
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** With `scenarios/brief/pause-without-finality.yaml`, 165 of 405 possible duties landed, and the last line was "Verdict: the promises held." Breaks P62 of [the promises](../evidence/promises.md).
 
 **Cause.** The verdict went by the audit's findings alone. The audit judges only eligible duties, which leave out every recovery and reshuffle.

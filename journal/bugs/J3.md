@@ -2,6 +2,8 @@
 
 **Status.** Fixed for `make histories`, which now begins at seed 2,000,001. Lower seeds keep their meaning, since mutants name them: they have no clearing, and still excuse lost signing limits.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** The project's judges passed `c99aaf23` while it could slash, because they excused some bugs or never drew them.
 
 **Cause.** The simulation had `succession.excuses`, which even skipped the check for slashing (S1), `failedAfterGoAhead` (M4), `membersFor` (M1) and `mayBeLockedOut` (M8).

@@ -2,6 +2,8 @@
 
 **Status.** Fixed: the old forms are back, and the costs are recorded here.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A reading of the tests' history found a fault test whose limit had been tripled, and three that had changed although their old forms still pass.
 
 **Cause.** Each was changed together with the code, and not beside its old form.

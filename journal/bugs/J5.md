@@ -2,6 +2,8 @@
 
 **Status.** Partly fixed. `TestMendingReplacesADeadOperatorBesideLiars` still fails on two cores, and the tests that allow no miss in real time stay as they are.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** `TestMendingReplacesADeadOperatorBesideLiars` waited 60 s for a DKG that takes 63 s on two cores.
 Under `-race`, tests of `cmd/splitkey` and one of `base/relay` failed. A fault in `TestACommitteeBehindHomeRoutersFromCreationToExit` was found by reading.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** An operator came back from an old disk, and its status asked for a backup. The file went from the shares of four validators to those of one.
 
 **Cause.** `operator.checkReplaceable` compared only the identity.

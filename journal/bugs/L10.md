@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** While the draft was with the guardian, a member came back, and `pool resume` finished the key. `pool apply` then gave it up, and the pool could neither see nor exit it.
 
 **Cause.** Finishing a new key takes no entry, so the draft never went stale.

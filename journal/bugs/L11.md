@@ -2,6 +2,8 @@
 
 **Status.** Fixed. A takeover of v0.1.0 whose dropped entries are lost was [L22](L22.md).
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A takeover kept a stop and dropped its withdrawal. `pool resume` carried the stop out with no guardian, and all shares were erased.
 
 **Cause.** The log left open each move that a takeover kept. Commands refused only a move that had itself been dropped and appended again.

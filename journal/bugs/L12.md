@@ -2,6 +2,8 @@
 
 **Status.** Fixed. One more case was [L21](L21.md).
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A takeover kept a mandate to create a key, and dropped the key's sharing with a member's admission. `pool resume` made another key, and wrote a second deposit.
 
 **Cause.** The kept move was open again, and a sharing that could not come back yet blocked nothing.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** The owner changed the guardian before `pool apply --dropped`. The key's sharing never came back, and the key could not exit.
 
 **Cause.** A move was ordered again only if the present guardian had signed its dropped mandate.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** One validator began to exit between two runs of `pool top-up --all`. The others' deposits were then in two files, with no warning, and the guide's example sent every file.
 
 **Cause.** A file is named after its whole list, with the credentials that the chain shows at the time.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A takeover dropped a stop and its withdrawal. A thief of the hot key appended the stop alone, and all shares were erased.
 
 **Cause.** A takeover rolled the chain of mandates back, so the log took any beginning of the dropped ones.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A link `mandates.json.tmp` on the stick led to `guardian.vault`, and `pool sign` wrote the mandates there. A planted file left saved exits with mode 666.
 
 **Cause.** Every save opened `FILE.tmp` as it found it.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** All four founders were replaced, and `pool.db` was removed. The status said "0 of 0 validators", and `pool exit --all` exited 0 and signed nothing.
 
 **Cause.** An empty store knows only the definition's operators, and asked nobody else.

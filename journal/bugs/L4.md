@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** After a flip in the last entry's public key, the status blamed sound operators, `cluster.json` was overwritten with an invalid file, and `pool discard` gave up an active validator.
 After a flip in the table of deposits, a deposit was written a second time.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Backups, exported histories and `keys.vault` were read through a link. The save then took the link's place, and reported success. `backup /dev/stdout` hung.
 
 **Cause.** A rename replaces whatever has the name.

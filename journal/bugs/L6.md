@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** The second run failed, and said to go on with the first file. The operators then obeyed a key that existed nowhere.
 
 **Cause.** `ReplaceHotKey` removed `pool.next.vault`, although a draft that names it can be signed at any time. That held for a takeover's draft too.

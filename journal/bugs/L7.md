@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** New members came back with their newest vaults and an earlier log. 26 blocks paid the old address.
 
 **Cause.** `Contents.Learn` copied the policies from the log, and did not note how far that log had come.

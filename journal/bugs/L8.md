@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Another copy of the pool applied a stop during a refresh's first attempt. The second attempt carried the stop out, said "1 done", and exported no history.
 
 **Cause.** A job took any open move of its generation for its own, and any sharing of that generation for its result.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Both commands succeeded, and one of the printed keys existed nowhere.
 
 **Cause.** `vault.Create` looked for the file, derived its key for a second, and then renamed over whatever had come meanwhile.

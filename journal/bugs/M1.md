@@ -2,6 +2,8 @@
 
 **Status.** Fixed where 2f + 1 former members can hand over at some time in the epoch before the watermark. The rest is [M63](M63.md).
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A command died, or its store failed, after the handovers. With a failed store it printed "Reshared". The same followed if it ended while over f members had not handed over, although those were sound a moment later.
 Broke P4 and P50 of [the promises](../evidence/promises.md).
 

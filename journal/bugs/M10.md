@@ -2,6 +2,8 @@
 
 **Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues). A fix was tried, and undone. None can keep every snapshot noticed that is noticed today.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Two members' nodes were busy for 2.4 s as an epoch began, and answered with the `Date` header from before. Both members took the next header for a jump, and the committee lost the epoch. Breaks P4 and P17 of [the promises](../evidence/promises.md).
 
 **Cause.** `nodeClock.hasJumped` compares each reading with the last one, also if that one was stale.

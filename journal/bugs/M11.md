@@ -2,6 +2,8 @@
 
 **Status.** Fixed. Found at `c99aaf23`.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A member was cut off in an epoch's first two slots, while its node named an old source. It planned with that source, and when another member died the committee lost the rest of the epoch. Broke P4 of [the promises](../evidence/promises.md).
 
 **Cause.** `shouldDelayPlan` wrote a doubtful source once the node had named it in two slots, with nobody heard.

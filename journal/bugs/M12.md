@@ -2,6 +2,8 @@
 
 **Status.** Fixed, by one design with [M4](M4.md) and [M5](M5.md).
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Stalling leaders in a row lost up to a tenth of the blocks in committees of 7 to 13. One liar with two offers lost a Gloas block. Two liars of 7 lost an empty slot's votes. Breaks P4 of [the promises](../evidence/promises.md).
 
 **Cause.** Each step of a proposal's round had a timer of its own, so a leader that was late at each got their sum. A member left a round at once if it objected to the block, and with f liars that ended the round.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed. Found at `c99aaf23`.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** One member's node offered aggregates with a false summed signature, and the committee signed them whenever that member led. Contributions had the same flaw. Breaks P4 and P23 of [the promises](../evidence/promises.md).
 
 **Cause.** `View.FirstHand` accepted any leader's aggregate.

@@ -2,6 +2,8 @@
 
 **Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues). No rule cures it in full. A partial cure was built twice, and not kept.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Two pauses of 3 s over an epoch's edge do it, or one restart beside a dead member. It adds up: churn.yaml landed 97.76% of its possible duties on seed 910020. Breaks P4, P9 and P25 of [the promises](../evidence/promises.md).
 
 **Cause.** A member that starts in an epoch cannot know what it signed there, since any disk may be old. So it waits for 2f + 1 reports or confirmations, which a committee with one more member away cannot give, or for finality.

@@ -2,6 +2,8 @@
 
 **Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A reshuffle, or a source that rises in mid-epoch, costs the rest of the epoch. Breaks P4 of [the promises](../evidence/promises.md).
 
 **Cause.** A member keeps to the one plan that it wrote for the epoch: one slot and one source for each validator. That is what makes an old disk safe.

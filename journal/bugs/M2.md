@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** 0 of 27 duties landed, with three honest relays up. Breaks P4, and P64 of [the promises](../evidence/promises.md).
 
 **Cause.** The relay repeated the caller's knock in tunnels of its own. The repeats waited in the same room as the real caller, and evicted it. All tunnels counted as one host there. The same worked at an open port from a few addresses, and against a pool's call.

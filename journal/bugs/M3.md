@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** With real processes, 7 of 12 proposals landed. Breaks P4, and P64 of [the promises](../evidence/promises.md).
 
 **Cause.** A line had one queue, and was written faster than the relay reads. So whatever another key had us send held up our votes: here an acknowledgement for each copy of a segment, but long replies do the same. At the relay too, two keys could fill the queue of a line.

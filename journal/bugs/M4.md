@@ -2,6 +2,8 @@
 
 **Status.** Fixed wherever a leader can copy its block to f members within its turn. The rest is open, and listed under the README's [known issues](../../README.md#known-issues).
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A leader that died after its go-ahead lost a block of over 272 KiB. Three blobs were enough, on any links. Any member could forge a go-ahead, and a lying leader could always give one.
 The simulation's excuse for this was in no contract. Breaks P4, and P22 of [the promises](../evidence/promises.md).
 

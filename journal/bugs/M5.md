@@ -2,6 +2,8 @@
 
 **Status.** Fixed, by one design with [M4](M4.md) and [M12](M12.md).
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** One liar deposed every honest leader of a large block. A slow taker, or small blocks at the other members, cost an honest leader its round too. Breaks P4 of [the promises](../evidence/promises.md).
 
 **Cause.** Any f + 1 votes shortened a member's wait for the bulk, though f of them could be liars' and shown to that member alone. Its round change and theirs then took everybody along.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed. Found at `c99aaf23`.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A spare answered "200" to an envelope that it dropped, or listed no builders. Breaks P4 and P26 of [the promises](../evidence/promises.md).
 
 **Cause.** `Client.each` returned on any node's success, so the first node's refusal led to no second try. `fetchWithBuilders` took the quickest list.

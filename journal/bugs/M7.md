@@ -2,6 +2,8 @@
 
 **Status.** Fixed, but for the replacement of a faulty member: [M25](M25.md).
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A resharing of 7 leaves out a member that is briefly down, and succeeds. That committee then bears one fault, for good. Breaks P4, and P42 of [the promises](../evidence/promises.md).
 
 **Cause.** `whyAbort` let a second attempt go on without any member, if more than a threshold still got a share.

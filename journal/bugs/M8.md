@@ -2,6 +2,8 @@
 
 **Status.** Fixed. Found at `c99aaf23`.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Without finality, one member's node named too high a source for an epoch. A liar asked that member to confirm its plan, and fell silent. The committee then signed nothing, and no vouch cured it. Broke P4 and P25 of [the promises](../evidence/promises.md).
 
 **Cause.** `answerWithConfirmations` confirmed to whoever asked, and a confirmation binds.

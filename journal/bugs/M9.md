@@ -2,6 +2,8 @@
 
 **Status.** Fixed. Found at `c99aaf23`.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A member was away over an epoch's edge, adopted the others' plans, and was stopped and started in that epoch. It was fenced again, and with one more member dead the committee stopped. Broke P4 and P18 of [the promises](../evidence/promises.md).
 
 **Cause.** `recovery.adopt` wrote the plan only in an epoch that it owned, and only if it had none of its own.

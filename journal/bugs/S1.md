@@ -2,6 +2,8 @@
 
 **Status.** Fixed, but for the case that [no rule can close](../../model/clearing/README.md#what-no-rule-can-close): over f witnesses have lost the entry or lie, and all who know better are off. That is open, as [S26](S26.md).
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** One member was down during a move or a stop, and one was off afterwards. The other two were restored from before it. The three signed beside the new members, or beside the owner, and 7 validators were slashed. Nobody lied.
 
 **Cause.** The signing limit is in the vault, and goes with a restore. A restored member heard of a resharing only from its old fellows. It ignored its own log, and asked no witness.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** After `serve --stop`, restored former members signed beside their successors. Eight validators were slashed.
 
 **Cause.** With no log, a certificate counted only for the very next generation, and peers kept and sent only their newest.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A node that had lost its peers still called itself in sync, and saw no vote. The committee then voted beside the live key. A stuck spare did it too, where the first node refuses liveness requests.
 
 **Cause.** `Client.Liveness` did not look at the node's head.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Two members cleared a key and two saw it live. One of the latter was away during the second check, and the first two then cleared it, while the key was still live.
 
 **Cause.** "Cleared" named no check, and a member that had cleared a key never checked again.

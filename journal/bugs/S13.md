@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Every member imported a history that reached into the future. Three stores were then lost in turn, and the committee signed under that history.
 
 **Cause.** The command wrote only to the slashing store. A lost store is replaced by a fence, which covers only the past.

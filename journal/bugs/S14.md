@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** With two present members away, the command dealt the generation before again, to members that had lost their limits. Six validators were slashed.
 
 **Cause.** `generationToDealAgain` passed over a silent generation as if it were lost. And a fresh share signed while the log had only one later generation.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Restored former members learned of generation 2, and signed beside generation 1 until that watermark. Five validators were slashed.
 
 **Cause.** The newest certificate's watermark became the limit, and it may lie ahead.

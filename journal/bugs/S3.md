@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** The second import was interrupted and `pool resume` followed, or three members came back from backups that the status called current. The committee then signed under the history.
 
 **Cause.** A second import keeps the sharing and raises only the low watermark, and everything went by the sharing's digest. A member that had cleared the key also ignored the new certificate.

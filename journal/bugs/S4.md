@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A forged certificate in the store named a deposit of 1 gwei, so it did not call itself a stop. `pool stop` exported its watermark, and the members signed on.
 Its digest was logged by a thief of the hot key, or stood in a stored entry with no vote.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** One member dropped out before Commit, or the command was interrupted. An owner who then went back to the old client ran the key twice.
 
 **Cause.** An import is done only once every member holds a share, but a threshold signs. The failure said nothing of that.

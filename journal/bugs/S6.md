@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A member had heard one honest verdict during the first check. One frame from a liar then cleared the second import, while the key was live elsewhere.
 
 **Cause.** Verdicts were counted by key, and the count outlived its check.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed, up to the bound below, and but for [S21](S21.md). What lies beyond the bound is open, as [S28](S28.md).
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Three of four witnesses decided an import. Two of them came back with empty `pools/` folders while the third was away, and decided a second import of the key with the fourth. Nobody lied.
 
 **Cause.** A witness took its disk for current. No disk can show that.

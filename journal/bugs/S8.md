@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Restored former members got the second dealing's certificate, and signed up to its watermark beside the first dealing's shares. Five validators were slashed.
 
 **Cause.** Peers send the latest certificate, and its watermark became the limit. A later watermark of the same sharing, or one after a takeover, did the same.

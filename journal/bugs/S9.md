@@ -2,6 +2,8 @@
 
 **Status.** Fixed. What this fix had left is [S27](S27.md), which has replaced the rule that is described below.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A takeover dropped an import, and the admission of one of its members. `pool import` then gave the key to other members, and the chain slashed it.
 
 **Cause.** Commands refused only while a dropped sharing could come back at once. They also looked only when they began, and drafted again after a takeover that came meanwhile.

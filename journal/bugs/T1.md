@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Two made-up rows among the store's dropped entries had `pool apply --dropped` give a key to four accomplices.
 
 **Cause.** The operators' dropped entries were verified, and the store's were not. The command did not print the members.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A draft that gave a key to three accomplices read the same as an honest one.
 
 **Cause.** `describeMoves` printed only each operator's count of seats. Nor could it know who holds a key now, since the guardian's machine has no log.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** With every operator paused, `pool cancel --all` said "No mandate waits" while a thief's did. `policy`, `rule --withdraw` and `exit --all` succeeded too, and did nothing.
 
 **Cause.** Reading the log succeeds with nobody heard, since exits and takeovers must go on then. A command that found nothing to do in its old log never needed a witness.

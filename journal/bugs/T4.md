@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** After one order to give a funded key up, the status showed no validator, and `pool exit` signed nothing, even for the named key.
 
 **Cause.** Every command passed over a key that the log had given up. The log cannot know whether a key has a deposit.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** The owner saved exits. Three days and a new hot key later, a thief of that key had them signed again, with the mandate that one member had been shown.
 
 **Cause.** An exit takes no entry, so nothing uses its mandate up, and a member checked only the signatures.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Two later newcomers joined before the first four had erased. Those four kept the whole key.
 
 **Cause.** A newcomer knew only the members that its certificates name, so it had no link to earlier ones, and gave them no proof.

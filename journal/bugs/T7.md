@@ -2,6 +2,8 @@
 
 **Status.** Fixed. Found at `c99aaf23`.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** The honest nodes built their own payloads, and sent no `Eth-Execution-Payload-Value`. A leader's bid of 1 Gwei was signed. Breaks P24 of [the promises](../evidence/promises.md).
 
 **Cause.** `gweiOf` read a missing or malformed value as 0, which outbids nothing.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** `pool refresh` printed the host of an operator's beacon node, and what that node had said.
 
 **Cause.** The judge of a watermark wrapped the node's error into its answer.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A takeover dropped the eviction of three operators, and the next command gave them a threshold of a key.
 
 **Cause.** Commands looked only at dropped sharings, moves and the standing rule.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed. Found at `c99aaf23`.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** With a shorter wait in another pool, our validator voted before the block. With a longer one, it missed its vote. Nobody was hostile. Breaks P19, P20 and P68 of [the promises](../evidence/promises.md).
 
 **Cause.** A slot had one wait and one answer of the node. `poolsWait` took the longest wait that any pool had set, and overlooked the pools that had set none.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A copy of the pool that had not written a validator's deposit reshared it with one member down, and said "not done" though the new shares signed.
 And one operator could make any old mandate show as `WAITING`, which is the alarm for a theft.
 

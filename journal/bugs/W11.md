@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** `status --can-stop` says yes during a passing halt, and a reload accepts a spare whose clock then stops all signing. Breaks P33, P57 of [the promises](../evidence/promises.md).
 
 **Cause.** `adviseOnStop` takes any halt for lasting; `tryNode` takes one reading.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** After `chmod 600` on a definition, the operator said "ready" and still refused the pool. After a crash inside a write, `pool status --read-only` advised moving `pool.db` away.
 
 **Cause.** `Keeper.readDefinition` remembered a failed read until the file's time or size changed. SQLite cannot roll a journal back in a file that is open only for reading.

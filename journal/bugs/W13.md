@@ -2,6 +2,8 @@
 
 **Status.** Fixed. Found at `c99aaf23`.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** All duties of a batch were missed if the node refused one kind. After a clock was briefly ahead, so were those of slots still to come. Breaks P56 of [the promises](../evidence/promises.md).
 
 **Cause.** `Driver.submit` had one error for a batch. `Engine.settle` went by the wall clock alone.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** The filter by operator refused an id of 2^31 or more. The lab's ids are small, and real ones are drawn from the identity key.
 
 **Cause.** `matcher` stopped at 2^31 - 1, and an id has 32 bits.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** The key was imported, and never signed.
 
 **Cause.** `importWatermark` added the length of the doppelganger check before it compared, and the sum overflowed.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed. Found at `c99aaf23`.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** An overloaded operator signs and submits after the deadline. With 30 operators on one core and a build that logged each case, 956 timely signatures were submitted late, by up to 2.9 s.
 Of 137,391 partials, 11 were computed late and 3 sent late, by 74 ms at most. Breaks P5 of [the promises](../evidence/promises.md).
 

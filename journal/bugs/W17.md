@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A member that had missed an import's Commit exported nothing for that key. After a restore it also omitted the keys that came later.
 
 **Cause.** The export went over the vault's certified validators only.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed. The rule below left [W27](W27.md) and brought [M21](M21.md), and has been replaced: W27 has the present one. Found at `c99aaf23`.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** In an epoch's first slot, a lying leader proposed the last block but one as the target, and it landed. Breaks P19 of [the promises](../evidence/promises.md).
 
 **Cause.** `duty.View.FirstHand` took the node's last two heads as targets, even against the proposal's own reports.

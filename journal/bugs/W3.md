@@ -2,6 +2,8 @@
 
 **Status.** Fixed. Found at `c99aaf23`.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** With one silent member and a late block, no head had f + 1 votes. The committee signed its target with the index 0. Breaks P19 of [the promises](../evidence/promises.md).
 
 **Cause.** `View.CommonVote` always set the index 0.

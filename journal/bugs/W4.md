@@ -2,6 +2,8 @@
 
 **Status.** Fixed. Found at `c99aaf23`.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A member's node was upgraded three slots after a fork. Its partials failed their checks, and the standing rule replaced it as a cheat. Outdated shares did the same. Breaks P49 and P56 of [the promises](../evidence/promises.md).
 
 **Cause.** `wire.Partials` named neither the fork version nor the sharing, so a failed pairing could not tell a lie from a difference.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** A committee with no witness among its members was down while the fee recipient changed. Seven epochs later its blocks still paid the old address, and `pool status` said "All is well".
 An operator that was restored from its first backup said "ready", with seats that it could not serve.
 

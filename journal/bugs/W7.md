@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** With a stuck node an operator is "ready", and `doctor` says "in sync". Nothing lands for eight epochs, and the pool says "16 of 16 can sign". A real Prysm with no peers does it. Breaks P55, P59 of [the promises](../evidence/promises.md).
 
 **Cause.** `noBeaconNode` ignores the head's age, and `judgeNode` prints our own slot as the node's.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** The pool says "can sign" or "safe" where that is false: for a validator whose index no member knows, and for all seats of an absent member that lacks one share (since 4a250fb8). Breaks P59 of [the promises](../evidence/promises.md).
 
 **Cause.** `SeatOf` has no such state; `lacksShare` in `watch.findTrouble`.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**Found by** the independent reviews and fault tests of `c99aaf23`.
+
 **How it showed.** Honest operators are blamed on a liar's word. A second pool has all four called liars in the first pool's status. A peer's move borrows another's name. One accuser has two members called down. Breaks P56, P60 of [the promises](../evidence/promises.md).
 
 **Cause.** `Tracker.Peers(nil)` sums all pools; `peerList.load` takes a whole self-signed record; `findTrouble` believes one accuser.
