@@ -18,3 +18,7 @@ Nor can bytes be called back from the kernel, or from the network. The gap is no
 **Cost.** A signature that is not written in full by the deadline, such as a large block on a slow link to the node, is lost, unless another collector submits it. One connection is closed.
 
 **Tests.** `TestARequestIsRepeatedOnlyUntilTheDeadline` and `TestALongRequestIsNotFinishedAfterTheDeadline` (`internal/node/driver`).
+
+**Attacked** at `222388e6`, on real processes, in plain and over TLS, with kept connections. A node or a spare hung up just after the deadline 8 times, and got no late repeat. After 6 hang-ups just before it, two with a slow handshake, the repeat came in time.
+**One way round was found, with nobody paused.** The link to the node lost its large packets for 2 s. The operators closed their sockets, and the kernel sent on: 72 of 288 votes came late, by up to 2 s, in each of two runs. With no loss, none of 96 did.
+Such bytes can be called back: on bare sockets, a close with `SO_LINGER` 0 discarded them. By reading, a write that blocks also goes on with no new look, and the gap between a look and a write is real. Blocks were not attacked.

@@ -11,3 +11,5 @@
 **Cost.** A script now also sees 1 for a problem that has stopped nothing yet, such as `few_files`. `--alive` is as it was.
 
 **Tests.** `TestTheStatusFailsWhileNothingIsSignedThoughNoMemberFails` (`cmd/splitkey`).
+
+**Attacked** at `222388e6`, on real processes, with and without `--json`. It exited 0 when healthy, beside one dead member and after a recovery, and 1 beside two absent members or a node that gave no votes. `nothing_signed` and `no_agreement` were only read.

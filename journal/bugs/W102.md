@@ -11,3 +11,5 @@
 **Cost.** None: each file that we have written passes.
 
 **Tests.** `TestAnEntryNamesNoOtherChainThanItsOwn` (`internal/eth/deposit`).
+
+**Attacked** at `222388e6`, with the real command. `mainnet`, `hoodi` and a second name in one entry were refused. **`Mainnet`, `MAINNET` and `mainnet` with a space after it passed** on a test chain's deposit.

@@ -12,3 +12,5 @@ The same kills, at every step, then left no file unnamed.
 **Cost.** One more line on standard error. Only the latest file is named: `deposits/` has all.
 
 **Tests.** `TestAPoolIsToldWhatItsCommandsLeave` (`cmd/splitkey`).
+
+**Attacked** at `222388e6`, on real processes. `pool create` was killed at each of its 37 steps on the disk, and run again. Each file was named, and passed `verify`. `pool setup` was only read.

@@ -12,3 +12,5 @@ If that command is killed just then, the note can stay until `password` is run a
 **Cost.** A backup opens the vault once more, if that has changed meanwhile.
 
 **Tests.** `TestABackupBesideAChangeOfThePasswordDoesNotCount` (`cmd/splitkey`).
+
+**Attacked** at `222388e6`, on real processes. 403 backups ended beside 6 changes of the password, and no note stayed. No backup had to take its own note back, so that part was only read.

@@ -21,3 +21,6 @@ After one with the folder's own witnesses, `pool apply --dropped` always failed,
 An operator that has another guardian, and has followed no unknown takeover, can still be named in a takeover.
 
 **Tests.** `coordinator/strayadvice_test.go`. All three failed first. None covers `pool replace`.
+
+**Attacked** at `222388e6`, on real processes, with chosen and with named witnesses. Both takeovers finished, `pool witnesses` refused the strays, and a later policy was logged. `pool replace` was only read.
+One fault of wording: after "leave the key with those members", the refusal of `pool import` still offers `--risk-slashing` "if that cannot be done".

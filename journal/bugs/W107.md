@@ -15,3 +15,5 @@
 **Limits.** No status names such a vault. The resharing that `pool status` advises fails with the refusal above.
 
 **Tests.** `TestAFullVaultAdvisesWhatHelps`, which failed first. C47's test shows that a higher capacity helps.
+
+**Attacked** at `222388e6`, on real processes. The 25th refresh was refused with the new words. Once the capacity was raised, two refreshes succeeded, and the key went on voting.

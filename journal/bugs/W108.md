@@ -15,3 +15,5 @@
 **Limits.** An operator's own `splitkey status` still has no concern for it. Only the pool can import the key.
 
 **Tests.** `TestNobodyIsToldToWaitForACheckThatNeedsAnotherImport`, which failed first.
+
+**Attacked** at `222388e6`, on real processes. After a takeover in the check of four keys, the status advised another import, and never to wait. The three that were imported again then voted. The JSON and the metrics were not looked at.

@@ -52,10 +52,10 @@ What was read or seen once at c99aaf23, and not reproduced then. Each became a b
 | History 2,005,253 fails with a member that "was told" | The judge's mistake: [J9](J9.md), fixed | Traced by running |
 | Seed 109 of [the drawn verdicts](../evidence/drawn-verdicts.md) fails with "can sign" | The verdict is true: [J10](J10.md), fixed | The same members landed other votes in each of those epochs |
 | A repeat of a block came 174 ms late in [the eighth check](../evidence/eighth-check.md) | [W100](W100.md), fixed as far as it can be | `TestARequestIsRepeatedOnlyUntilTheDeadline` |
-| `splitkey run` exits on a full disk | True, and no promise breaks | Run on a full tmpfs. It exits 1 and names the file and the cause, and `doctor` fails too (P58). It could sign nothing from that disk (P2), and without `run/status.json` no command could reach it. Once there was room, it started, and signed beside a dead member. The unit in `deploy/` tries again every 5 s without end, which was read and not run. An operator that runs already stays up |
+| `splitkey run` exits on a full disk | True, and no promise breaks | Run on a full tmpfs. It exits 1 and names the file and the cause, and `doctor` fails too (P58). It could sign nothing from that disk (P2), and without `run/status.json` no command could reach it. Once there was room, it started, and signed beside a dead member. The unit in `deploy/` tries again every 5 s without end, which was read and not run. An operator that runs already stays up. A second tester repeated the start, `doctor` and the recovery, and agrees |
 | `status --json` exits 0 while `NOT READY` | [W101](W101.md), fixed. Plain `status` did so too | `TestTheStatusFailsWhileNothingIsSignedThoughNoMemberFails` |
 | `verify` passes a changed `network_name` | [W102](W102.md), fixed | `TestAnEntryNamesNoOtherChainThanItsOwn` |
-| `verify` passes a changed `owner_proof` of a generated key | True, and no bug | By reading. Only an import's first certificate has such a proof, and there it is checked. Elsewhere nothing reads the field, `verify` prints nothing from it, and the pool blanks it when it reads its store. No signature covers it, so to refuse it would let whoever passes a certificate on spoil an honest file |
+| `verify` passes a changed `owner_proof` of a generated key | True, and no bug | By reading. Only an import's first certificate has such a proof, and there it is checked. Elsewhere nothing reads the field, `verify` prints nothing from it, and the pool blanks it when it reads its store. No signature covers it, so to refuse it would let whoever passes a certificate on spoil an honest file. A second tester ran it on both keys of a file: the output was the same, and the verdict stands |
 | A late kill of `pool create` leaves deposits that no output names | [W103](W103.md), fixed | `TestAPoolIsToldWhatItsCommandsLeave` |
 | `backup` beside `password` silences `needs_backup` | [W104](W104.md), fixed | `TestABackupBesideAChangeOfThePasswordDoesNotCount` |
 | The eighth check's twin and old disks landed 82.97% of the possible duties | [M14](M14.md), and once [M15](M15.md) | The same build and seed, run again, landed 737 of 887. By the audit, 149 misses had over f members faulty or recovering, and one followed the reshuffle. 102 came after restarts and a pause without finality, 17 after a pause over an epoch's edge, 16 after all clocks were wrong over one, and 14 after four restarts from old disks at one. In each of those slots honest members logged `fenced`, but for one after the reshuffle, where they refused. All were attestations |

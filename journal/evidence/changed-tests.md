@@ -668,3 +668,14 @@ Read by a tester who wrote none of them. Runs are named.
 | `TestVerifyRefusesWhatWasNotSigned` passes an empty set; the tests of an import's registration, of its histories and of a syncing node's exit get helpers | As strict: the same inputs and checks |
 | `notInVirtualTime` rewords one reason (`aefdccc4`) | As strict. No check has changed |
 | `TestAnOfflineGuardiansAdviceOnAnUnknownTakeoverHolds` removes the folder's notes after the signing (`c14f668c`) | As strict. That restores the state which it had tested, that of a guardian on another machine. Its assertions are the same |
+
+### The tests that W100, W103, S115 and S9's guard changed
+
+Read by a tester who wrote none of them. Runs are named.
+
+| Change | Verdict |
+|---|---|
+| `TestAPoolIsToldWhatItsCommandsLeave` runs two more commands (`87ae972d`) | Stricter. No old assertion has gone |
+| `TestARequestIsRepeatedOnlyUntilTheDeadline` reads the body in its own handler (`824ee96e`), and was not listed | As strict: the same steps, in the same order |
+| `TestRunningMembersEndNoCheckWhileOnlyDeadWitnessesHaveAFullerImport` loses its mark (`ff45d398`) | Stricter: it must now pass, and did. Nothing else in it has changed |
+| `TestAKeyWhoseImportWasDroppedGetsNoSecondCommittee` requires the gate's refusal (`9b554f45`) | Stricter, and it guards [S9](../bugs/S9.md) again. It passed, and failed with the gate's second rule taken out |
