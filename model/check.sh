@@ -404,6 +404,8 @@ pool/waiting     history_kept           -DONLY_THE_LOG
 pool/waiting     history_kept           -DONLY_PROVED
 pool/waiting     history_kept           -DRETURN_LOOKS_NEW
 pool/waiting     history_kept           -DLOSES_DROPPED
+pool/waiting     holds                  -DLOSES_DROPPED -DHOLDS_FIRST
+pool/waiting     history_kept           -DLOSES_DROPPED -DHOLDS_FIRST -DRETURN_IS_UNMARKED
 pool/waiting     goal_unreached         -DGOAL_ENDS
 pool/quiet       history_kept           -DHEARD_ONCE
 pool/quiet       history_kept           -DFEW_ANSWERS

@@ -14,7 +14,7 @@
 
 **Cost.** A key whose import is dropped during its check needs its keystore and another `pool import`, also after `pool apply --dropped`. No format changes. A command of an earlier build does not see that the members wait.
 
-**Limits.** A check that ended before the takeover was [S115](S115.md).
+**Limits.** A check that ended before the takeover was [S115](S115.md). Members that have lost their dropped entries are in [S118](S118.md).
 
 **Tests.** `TestAnImportThatHasComeBackEndsNoCheckBesideAnUnseenHistory`, whose first case failed first. Its second has restored members, which signed nothing even before the fix.
 `TestAnImportThatHasComeBackSignsOnceItIsImportedAgain` has the way on.

@@ -44,9 +44,17 @@ active proctype steps() {
 #endif
 		:: require(has(dropped, w) && !has(logged, w));
 			add(logged, w);
+			/* The first import brings the sharing back, by a mandate that says so. A later one needs none. */
+#ifdef RETURN_IS_UNMARKED
 			add(since, w)
+#else
+			if :: w > 1 -> add(since, w) :: else fi
+#endif
 		/* The member holds the certificate w, and the chain has been quiet. */
 		:: require(w <= made && !fuller(logged));
+#ifdef HOLDS_FIRST
+			require(w == 1);
+#endif
 #ifndef LOSES_DROPPED
 			require(has(kept, w) || !has(dropped, w));
 #endif

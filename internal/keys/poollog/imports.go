@@ -36,14 +36,14 @@ func (s *State) HasFullerImport(ticket manifest.Digest, than manifest.ImportName
 func (s *State) HasTakeoverAfter(ticket manifest.Digest, name manifest.ImportName) bool {
 	if logged := s.SharingOf(Outcome{Ticket: ticket, Sharing: name.Sharing}); logged != nil {
 		if first := slices.Index(logged.Watermarks, name.LowWatermark); first >= 0 && first < len(logged.takeovers) {
-			return logged.takeovers[first] != s.Takeover
+			return logged.takeovers[first] != s.Takeover || first == 0 && logged.returned
 		}
 	}
 	return s.Takeover != 0
 }
 
-// IsAmong reports whether some outcomes have an import. One that a takeover has dropped looks new to HasTakeoverAfter
-// once it is back, so only the dropped entries tell that.
+// IsAmong reports whether some outcomes have an import. A sharing's later watermark comes back with no mandate, and
+// then looks new to HasTakeoverAfter. Only the dropped entries tell that a takeover had dropped it.
 func IsAmong(outcomes []Outcome, name manifest.ImportName) bool {
 	return slices.ContainsFunc(outcomes, func(o Outcome) bool {
 		return o.Sharing == name.Sharing && o.Watermark == name.LowWatermark

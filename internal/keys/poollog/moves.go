@@ -265,12 +265,15 @@ func (s *State) addSharing(outcome Outcome) error {
 			Members: v.Open.Members, Leaver: v.Open.Leaver, Takeover: s.Takeover, Returned: v.Open.Dropped != nil,
 		})
 	}
+	returned := v.Open.Dropped != nil
 	v.closeOpen()
 	mayBeDropped := s.Takeover != 0
 	generation := &v.Generations[outcome.Generation]
 	generation.Sharings = slices.Clone(generation.Sharings)
 	if generation.Sharing(outcome.Sharing) == nil {
-		generation.Sharings = append(generation.Sharings, LoggedSharing{Digest: outcome.Sharing, Entry: s.Entry})
+		generation.Sharings = append(generation.Sharings, LoggedSharing{
+			Digest: outcome.Sharing, Entry: s.Entry, returned: returned,
+		})
 	} else if !mayBeDropped {
 		return fmt.Errorf("the log has this sharing of validator %v already", v.PublicKey)
 	}

@@ -104,6 +104,7 @@ type LoggedSharing struct {
 	Watermarks []duty.Watermark // oldest first
 	authors    []author         // of each watermark, for an import
 	takeovers  []Moment         // the log's last before each watermark, for an import
+	returned   bool             // its mandate says that a takeover had dropped it
 }
 
 type ownPolicyChange struct {
