@@ -13,3 +13,4 @@
 **Tests.** `TestAnEntryNamesNoOtherChainThanItsOwn` (`internal/eth/deposit`).
 
 **Attacked** at `222388e6`, with the real command. `mainnet`, `hoodi` and a second name in one entry were refused. **`Mainnet`, `MAINNET` and `mainnet` with a space after it passed** on a test chain's deposit.
+Case and spaces around the name no longer count, and the test has that row.

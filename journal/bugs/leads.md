@@ -59,3 +59,5 @@ What was read or seen once at c99aaf23, and not reproduced then. Each became a b
 | A late kill of `pool create` leaves deposits that no output names | [W103](W103.md), fixed | `TestAPoolIsToldWhatItsCommandsLeave` |
 | `backup` beside `password` silences `needs_backup` | [W104](W104.md), fixed | `TestABackupBesideAChangeOfThePasswordDoesNotCount` |
 | The eighth check's twin and old disks landed 82.97% of the possible duties | [M14](M14.md), and once [M15](M15.md) | The same build and seed, run again, landed 737 of 887. By the audit, 149 misses had over f members faulty or recovering, and one followed the reshuffle. 102 came after restarts and a pause without finality, 17 after a pause over an epoch's edge, 16 after all clocks were wrong over one, and 14 after four restarts from old disks at one. In each of those slots honest members logged `fenced`, but for one after the reshuffle, where they refused. All were attestations |
+
+Not settled yet: on an overloaded machine the pool's page said for a second at a time that most validators cannot sign, while every attestation landed. A member that answers one look late probably counts as unable. Nobody has traced it.

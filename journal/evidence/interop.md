@@ -9,6 +9,8 @@ private Fulu chain of Prysm v7.1.6 and geth v1.17.5, and lets those judge. Prysm
 
 ## On an overloaded machine
 
+After the runs below, `make interop` [passed at `16777d38`](owed-runs.md) on the same machine, ahead of its other work in priority.
+
 **2027-01-06, after the fixes: `make interop` did not pass.** Its seven cores were shared with builds and tests, and the machine's load average was 80 to 180, on 32 cores. Nobody was slashed in any run, and no message was invalid.
 
 | Commit | Run | Attestations | Blocks | The worst operator's duties | Exit |

@@ -28,13 +28,7 @@ func UnlessLate(ctx context.Context, isLate func(duty.Signed) bool) context.Cont
 // Every request must come here, since a kept connection still has the check of the one before.
 func holdBackIfLate(ctx context.Context, done []duty.Signed, cancel context.CancelCauseFunc) context.Context {
 	isLate, isSet := ctx.Value(latenessKey{}).(func(duty.Signed) bool)
-	check := func() error {
-		if isSet && slices.ContainsFunc(done, isLate) {
-			cancel(ErrTooLate)
-			return ErrTooLate
-		}
-		return nil
-	}
+	check := lateCheck{func() bool { return isSet && slices.ContainsFunc(done, isLate) }, cancel}
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		conn := got.Conn
 		if secure, isTLS := conn.(*tls.Conn); isTLS {
@@ -46,19 +40,38 @@ func holdBackIfLate(ctx context.Context, done []duty.Signed, cancel context.Canc
 	}})
 }
 
+// lateCheck is one request's.
+type lateCheck struct {
+	isLate func() bool
+	cancel context.CancelCauseFunc
+}
+
 // checkedConn writes only what its present request's check allows.
 type checkedConn struct {
 	net.Conn
-	check atomic.Pointer[func() error]
+	check atomic.Pointer[lateCheck]
 }
 
 func (c *checkedConn) Write(p []byte) (int, error) {
-	if check := c.check.Load(); check != nil {
-		if err := (*check)(); err != nil {
-			return 0, err
-		}
+	if check := c.check.Load(); check != nil && check.isLate() {
+		check.cancel(ErrTooLate)
+		return 0, ErrTooLate
 	}
 	return c.Conn.Write(p)
+}
+
+// Close discards what the kernel still holds of a late request. After a plain close it would go on sending that.
+func (c *checkedConn) Close() error {
+	raw := c.Conn
+	if local, isWrapped := raw.(*localConn); isWrapped {
+		raw = local.Conn
+	}
+	if tcp, isTCP := raw.(*net.TCPConn); isTCP {
+		if check := c.check.Load(); check != nil && check.isLate() {
+			_ = tcp.SetLinger(0) // it is closed either way
+		}
+	}
+	return c.Conn.Close()
 }
 
 func checkWrites(dial dialFunc) dialFunc {

@@ -109,7 +109,7 @@ func TestAnEntryNamesNoOtherChainThanItsOwn(t *testing.T) {
 	}{
 		{duty.Version{1}, "devnet", "mainnet", false}, {duty.Version{1}, "devnet", "ours", true},
 		{duty.Version{}, "mainnet", "hoodi", false}, {duty.Version{}, "mainnet", "devnet", false},
-		{duty.Version{}, "mainnet", "mainnet", true},
+		{duty.Version{}, "mainnet", "mainnet", true}, {duty.Version{1}, "devnet", "MAINNET ", false},
 	} {
 		d := signed(Execution, 32e9)
 		d.GenesisForkVersion = c.version

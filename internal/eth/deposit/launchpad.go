@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/hextext"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -76,7 +77,7 @@ func checkNames(text []byte) error {
 // A chain that we do not know may have any name but those that we know.
 func checkNetwork(name string, version duty.Version) error {
 	for known, itsName := range networks {
-		if (known == version) != (itsName == name) {
+		if (known == version) != strings.EqualFold(itsName, strings.TrimSpace(name)) {
 			return fmt.Errorf("its network_name %.40q is not the chain that it is signed for: do not send it", name)
 		}
 	}
