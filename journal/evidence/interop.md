@@ -11,7 +11,7 @@ private Fulu chain of Prysm v7.1.6 and geth v1.17.5, and lets those judge. Prysm
 
 After the runs below, `make interop` [passed at `16777d38`](owed-runs.md) on the same machine, ahead of its other work in priority.
 
-**2027-01-06, after the fixes: `make interop` did not pass.** Its seven cores were shared with builds and tests, and the machine's load average was 80 to 180, on 32 cores. Nobody was slashed in any run, and no message was invalid.
+**2027-01-06, after the fixes: `make interop` failed twice.** Its seven cores were shared with builds and tests, and the machine's load average was 80 to 180, on 32 cores. Nobody was slashed in any run, and no message was invalid.
 
 | Commit | Run | Attestations | Blocks | The worst operator's duties | Exit |
 |---|---|---|---|---|---|
@@ -23,7 +23,7 @@ After the runs below, `make interop` [passed at `16777d38`](owed-runs.md) on the
 | `6ed68d93` | the second part with `--slot 6s`, which is an easier test, and stands for no pass at 3 s | 336 of 336 | 112 of 112 | 100% | 0 |
 
 The misses that the operators logged were mostly sync contributions. For one lost block, Prysm took 1.07 s to build, of the 1 s that a slot of 3 s allows. The other lost blocks were not traced.
-The old release fails alike, so the load is the likely cause. **A pass of `make interop` on a quiet machine is still owed.**
+The old release fails alike, so the load is the likely cause.
 In the third row, the page went to "cannot sign" 22 times, mostly for a second, while every attestation landed. That was not traced.
 
 ## Through a proxy that answers as Teku does
