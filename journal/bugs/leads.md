@@ -60,4 +60,6 @@ What was read or seen once at c99aaf23, and not reproduced then. Each became a b
 | `backup` beside `password` silences `needs_backup` | [W104](W104.md), fixed | `TestABackupBesideAChangeOfThePasswordDoesNotCount` |
 | The eighth check's twin and old disks landed 82.97% of the possible duties | [M14](M14.md), and once [M15](M15.md) | The same build and seed, run again, landed 737 of 887. By the audit, 149 misses had over f members faulty or recovering, and one followed the reshuffle. 102 came after restarts and a pause without finality, 17 after a pause over an epoch's edge, 16 after all clocks were wrong over one, and 14 after four restarts from old disks at one. In each of those slots honest members logged `fenced`, but for one after the reshuffle, where they refused. All were attestations |
 
-Not settled yet: on an overloaded machine the pool's page said for a second at a time that most validators cannot sign, while every attestation landed. A member that answers one look late probably counts as unable. Nobody has traced it.
+One more was only read. On an overloaded machine the pool's page said for a second at a time that most validators cannot sign, while every attestation landed, and most sync contributions of those slots were lost.
+A member that answers the pool late cannot cause that, since it counts as unknown. Members must say themselves that they cannot sign. The flashes came once in each slot of 3 s, which fits `nodesHang`: no node had told the time 2 s into the slot.
+Nothing is signed until one has, so that word would have been true when it was given. The page's findings were not recorded, so this is not shown.

@@ -55,7 +55,7 @@ func (p *Pool) TopUp(ctx context.Context, keys []tbls.PublicKey, gwei uint64) ([
 	if err := p.checkInNoOtherFile(all); err != nil {
 		return nil, nil, err
 	}
-	var repeated bool
+	repeated := p.wasOrdered(all)
 	err = p.orderAfresh(ctx, func() ([]poollog.Order, error) {
 		var order poollog.Order
 		for _, t := range all {
@@ -99,6 +99,19 @@ func (p *Pool) TopUp(ctx context.Context, keys []tbls.PublicKey, gwei uint64) ([
 	}
 	outcome.Deposits, outcome.Repeated = path, repeated
 	return deposits, outcome, nil
+}
+
+// wasOrdered reports whether any of these top-ups may have been written before. The log's state would not do, since it
+// keeps only the last few. Our own file may be from an entry that a takeover has dropped.
+func (p *Pool) wasOrdered(all []*toppingUp) bool {
+	wanted := map[poollog.TopUp]bool{}
+	for _, t := range all {
+		wanted[t.topUp] = true
+	}
+	isWanted := func(topUp poollog.TopUp) bool { return wanted[topUp] }
+	return exists(p.topUpPath(all)) || slices.ContainsFunc(p.log.Entries(), func(entry poollog.Decided) bool {
+		return entry.Mandate != nil && slices.ContainsFunc(entry.Mandate.TopUp, isWanted)
+	})
 }
 
 func (p *Pool) topUpPath(all []*toppingUp) string {

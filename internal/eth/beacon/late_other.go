@@ -1,0 +1,8 @@
+//go:build !linux
+
+package beacon
+
+import "net"
+
+// hasUnacknowledged needs Linux. Elsewhere we must assume so, and wait for no answer after a deadline.
+func hasUnacknowledged(*net.TCPConn) bool { return true }
