@@ -19,9 +19,12 @@ One vote serves all of a committee's validators in a slot, and so can hide a mis
 **Cost.** The answer is no for up to two epochs after a start, ours or a fellow's, and after a resharing, so a rolling restart that obeys it is slower. It is no at all the fellows of a member that lacks any share, in whichever pool, if they have no other member to spare.
 The profile has a new optional field, which tells that one fact to peers of every pool.
 
-**Limits.** A fellow's restart is missed if it lies between its vote and the moment at which we settle that duty. A member says that it lacks a share only once it has the pool's log, and v0.1.0 never does. Until then only a slot that the validator has to itself shows it. The same holds for `brink`.
+**Two more ways**, which were first only named here. A fellow's restart was missed if it lay between its vote and the slot's end, when we settle that duty. A new link now ends the sightings of its own slot too.
+And v0.1.0 never says that it lacks a share. So a fellow now counts only if its profile says that it has all, in a second new field. An upgraded operator whose committees need fellows on v0.1.0 is told no until they are upgraded.
 
-**Tests.** `TestNoStopIsFreeBesideAMemberThatLacksOneShare`, `TestARestartedOperatorDoesNotTakeAnUnseenPeerForWell`, `TestAFellowThatHasRestartedCountsOnlyOnceItIsSeenAgain`, `TestAStopIsJudgedByTheCommitteeThatComesNext` and `TestAValidatorThatIsNotActiveHoldsUpNoStop`.
+**Limits.** A member that has lost an entry of the pool's log, and the share that came with it, knows of neither until it has the entry again. `brink` sees a missing share only in a slot that the validator has to itself.
+
+**Tests.** `TestNoStopIsFreeBesideAMemberThatLacksOneShare`, `TestARestartedOperatorDoesNotTakeAnUnseenPeerForWell`, `TestAFellowThatHasRestartedCountsOnlyOnceItIsSeenAgain`, `TestAFellowThatRestartsInTheSlotOfItsVoteCountsOnlyOnceItIsSeenAgain`, `TestAStopCountsOnlyOnFellowsThatSayTheyHaveTheirShares`, `TestAStopIsJudgedByTheCommitteeThatComesNext` and `TestAValidatorThatIsNotActiveHoldsUpNoStop`.
 `TestAnOperatorKnowsWhenItCanStop` wanted a yes when 12 of 16 validators had never attested. It now wants a no there, and asks its other questions an epoch later.
 
 **Attacked**, with real processes, and **got round** at `9ffb00ba`. A fellow restarted with a wrong address for its node, between two attestations. Its older attestation still counted, so the answer was yes, and the stop lost the vote, 4 times of 4. With a sound node, or with no stop, it landed.

@@ -99,3 +99,17 @@ func TestAFellowThatHasRestartedCountsOnlyOnceItIsSeenAgain(t *testing.T) {
 		expectStopAdvice(n, 20.8, 32, false)
 	})
 }
+
+// The fellow's new link comes up after its vote, and before we settle that duty at the slot's end.
+func TestAFellowThatRestartsInTheSlotOfItsVoteCountsOnlyOnceItIsSeenAgain(t *testing.T) {
+	t.Parallel()
+	const scenario = "{slots: 34, slots_per_epoch: 16, validators: 1, proposal_share: 0}"
+	for _, slot := range []float64{16, 17, 18, 19} { // the vote is in one of these
+		virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
+			n.RunTo(slot + 0.6)
+			n.Operator(4).Nodes[0].Stop()
+			n.Operator(4).Restart(100 * time.Millisecond)
+			expectStopAdvice(n, 20.8, 32, false)
+		})
+	}
+}

@@ -41,10 +41,16 @@ func (r *review) weighPeers(a *StopAdvice, upcoming engine.Upcoming, absence tim
 			a.note("These peers say that they lack some shares, and count for no validator until the pool has "+
 				"refreshed those: %s.", r.nameAll(lacking))
 		}
+		if mute := r.peersWhere(Peer.hidesShares); len(mute) > 0 {
+			a.note("These peers do not say whether they have all their shares, and count for no validator until "+
+				"they are upgraded: %s.", r.nameAll(mute))
+		}
 	}
 }
 
 func (p Peer) lacksShares() bool { return p.Profile != nil && p.Profile.LacksShares }
+func (p Peer) hasShares() bool   { return p.Profile != nil && p.Profile.HasShares }
+func (p Peer) hidesShares() bool { return p.Profile != nil && !p.lacksShares() && !p.hasShares() }
 
 func (r *review) findReliance(upcoming engine.Upcoming, absence time.Duration) reliance {
 	found := reliance{map[duty.ValidatorIndex]bool{}, map[duty.ValidatorIndex]bool{}, map[p2p.ID]bool{}}
@@ -90,7 +96,7 @@ func (r *review) weighMembers(
 			failing = append(failing, id)
 		case peer.Failing(), seen.Shuns(id):
 			failing = append(failing, id)
-		case !sighted, seen.Missed(id), peer.lacksShares(), r.Tracker.LinkedSince(seen, id):
+		case !sighted, seen.Missed(id), !peer.hasShares(), r.Tracker.LinkedSince(seen, id):
 			unproven++
 		}
 	}

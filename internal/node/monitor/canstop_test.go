@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/profiles"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -52,6 +53,17 @@ func TestAValidatorThatIsNotActiveHoldsUpNoStop(t *testing.T) {
 		upcoming := engine.Upcoming{Inactive: map[duty.ValidatorIndex]bool{0: inactive}}
 		if advice := f.review().adviseOnStop(upcoming, time.Hour); advice.CanStop != inactive {
 			t.Errorf("inactive is %v: %+v", inactive, advice)
+		}
+	}
+}
+
+// A fellow that runs v0.1.0 says nothing of its shares, and its votes can hide that it lacks one.
+func TestAStopCountsOnlyOnFellowsThatSayTheyHaveTheirShares(t *testing.T) {
+	for _, says := range []bool{false, true} {
+		f := seated(t, 1)
+		f.Profiles = map[id]profiles.Profile{2: {HasShares: says}, 3: {HasShares: true}, 4: {HasShares: true}}
+		if advice := f.review().adviseOnStop(engine.Upcoming{}, time.Hour); advice.CanStop != says {
+			t.Errorf("says is %v: %+v", says, advice)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"maps"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
@@ -20,9 +21,8 @@ type peerHistory struct {
 	streaks   map[poolPeer]streak
 	served    map[peerSeat]duty.Epoch // of the last attestation that the peer did for a validator
 	sightings map[duty.ValidatorIndex]Sighting
-	done      map[cluster.OperatorID]int // attestations with us, since the start
-	sighted   int                        // how many sightings there have been
-	linkedAt  map[cluster.OperatorID]int // how many there had been when a peer's last link came up
+	done      map[cluster.OperatorID]int       // attestations with us, since the start
+	linkedAt  map[cluster.OperatorID]time.Time // when a peer's last link came up
 }
 
 type peerSeat struct {

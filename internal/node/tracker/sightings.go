@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -11,7 +12,7 @@ import (
 // A peer's conduct cannot stand for that: a peer that lacks one share attests well for all its other validators.
 type Sighting struct {
 	Epoch  duty.Epoch
-	number int     // counts from 1
+	slot   duty.Slot
 	lapses []lapse // not changed once it is kept
 }
 
@@ -46,8 +47,7 @@ func (h *peerHistory) sight(e *entry) {
 	if h.sightings == nil {
 		h.sightings, h.done = map[duty.ValidatorIndex]Sighting{}, map[cluster.OperatorID]int{}
 	}
-	h.sighted++
-	before, now := h.sightings[e.Duty.Validator], Sighting{Epoch: h.epoch, number: h.sighted}
+	before, now := h.sightings[e.Duty.Validator], Sighting{Epoch: h.epoch, slot: e.Duty.Slot}
 	for _, member := range e.Trace.Members {
 		switch e.conduct(member) {
 		case Absent, Late:
@@ -72,18 +72,19 @@ func (t *Tracker) Sighting(validator duty.ValidatorIndex, present duty.Epoch) (_
 }
 
 // Linked notes a peer's new link. The peer may have restarted, so no earlier sighting speaks for it.
-func (t *Tracker) Linked(peer cluster.OperatorID) {
+func (t *Tracker) Linked(peer cluster.OperatorID, at time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.peers.linkedAt == nil {
-		t.peers.linkedAt = map[cluster.OperatorID]int{}
+		t.peers.linkedAt = map[cluster.OperatorID]time.Time{}
 	}
-	t.peers.linkedAt[peer] = t.peers.sighted
+	t.peers.linkedAt[peer] = at
 }
 
-// LinkedSince reports whether a peer has had a new link since a sighting.
+// LinkedSince reports whether a peer has had a new link since a sighting's slot began.
+// The moment of the sighting would not do: that is when the duty is settled, long after the peer's vote.
 func (t *Tracker) LinkedSince(s Sighting, peer cluster.OperatorID) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.peers.linkedAt[peer] >= s.number
+	return t.peers.linkedAt[peer].After(t.chain.Start(s.slot))
 }
