@@ -175,6 +175,7 @@ pool/shares      holds                  -DLIAR
 pool/first_epoch holds
 pool/imports     holds
 pool/waiting     holds
+pool/waiting     holds                  -DLOSES_DROPPED
 pool/quiet       holds
 pool/takeover    holds
 pool/dropped     holds
@@ -399,14 +400,15 @@ pool/imports     orders_keep_it         -DORDERS_NEED_A_PROOF
 pool/imports     thief_overruled        -DEVERY_ONE_COUNTS
 pool/imports     all_can_read           -DPROVE_AT_ONCE
 pool/imports     goal_unreached         -DGOAL_LAST_WORD
-pool/waiting     history_kept           -DTAKEOVER_IS_IGNORED
-pool/waiting     history_kept           -DONLY_THE_LOG
-pool/waiting     history_kept           -DONLY_PROVED
-pool/waiting     history_kept           -DRETURN_LOOKS_NEW
-pool/waiting     history_kept           -DLOSES_DROPPED
-pool/waiting     holds                  -DLOSES_DROPPED -DHOLDS_FIRST
-pool/waiting     history_kept           -DLOSES_DROPPED -DHOLDS_FIRST -DRETURN_IS_UNMARKED
-pool/waiting     goal_unreached         -DGOAL_ENDS
+pool/waiting     history_kept           -DEARLIER_RULES -DTAKEOVER_IS_IGNORED
+pool/waiting     history_kept           -DEARLIER_RULES -DONLY_THE_LOG
+pool/waiting     history_kept           -DEARLIER_RULES -DONLY_PROVED
+pool/waiting     history_kept           -DEARLIER_RULES -DRETURN_LOOKS_NEW
+pool/waiting     holds                  -DEARLIER_RULES
+pool/waiting     history_kept           -DEARLIER_RULES -DLOSES_DROPPED
+pool/waiting     holds                  -DEARLIER_RULES -DLOSES_DROPPED -DRETURN_IS_MARKED
+pool/waiting     history_kept           -DEARLIER_RULES -DLOSES_DROPPED -DRETURN_IS_MARKED -DEACH_WATERMARK
+pool/waiting     goal_unreached         -DGOAL_ENDS -DLOSES_DROPPED
 pool/quiet       history_kept           -DHEARD_ONCE
 pool/quiet       history_kept           -DFEW_ANSWERS
 pool/quiet       history_kept           -DLOCK_IS_IGNORED

@@ -1,6 +1,6 @@
 # S118: members that are restored after an import has come back end their check beside an unseen history
 
-**Status.** Open for a later watermark of a sharing. Fixed for its first, which is the case that was found. It is a way round the fix of [S112](S112.md).
+**Status.** Fixed. It was a way round the fix of [S112](S112.md).
 
 **Found by** a tester of that fix, with real processes.
 
@@ -9,16 +9,21 @@ They end their check, and wait only behind the fence. After `pool refresh --risk
 
 **Cause.** Only a member's own dropped entries told it that its import had come back, and no backup has those.
 
-**Fix.** A sharing comes back by a mandate that says so. The log's state now keeps that mark, and `HasTakeoverAfter` holds for that sharing's first watermark, for members and commands alike.
-`RETURN_IS_UNMARKED` of [`waiting.pml`](../../model/pool/README.md#waitingpml) finds the bug.
+**The first fix** had the log mark a sharing that comes back by a mandate that says so, and held that sharing's first watermark. That left three ways, and in each the committee voted in epoch 1007, under the history:
 
-**Cost.** Restored members wait for another import, as the others do since S112. No format changes.
+- The members hold a later watermark. That comes back with no mandate, so the log cannot tell it from a new import.
+- The same, if the takeover has kept the sharing, and dropped only its later watermarks.
+- The dropped sharing closes an ordinary move, whose mandate does not name it.
 
-**What is open.** A later watermark comes back with no mandate, so the log cannot tell it from a new import. If the members hold such a one, they vote in epoch 1007, under a history up to 1039. `LOSES_DROPPED` finds that in the model.
-By reading, the mark is also missing if a dropped sharing closes a move whose mandate does not name it.
+**Fix.** A member ends its check by itself only if its share was dealt since the last takeover. The share itself says so, in the vault and in each backup, so the rule needs neither the log's mark nor the dropped entries.
+[`waiting.pml`](../../model/pool/README.md#waitingpml) now has sharings, and holds with `LOSES_DROPPED`.
 
-**Lead.** End no check for any watermark of a sharing that has come back, or is from before the last takeover, and have `pool import` deal a new sharing then. That was considered, and not tried:
-it does more than refuse, since each such import would need a mandate and a dealing while the former witnesses may be unheard. Without the dealing, the search for an unused watermark in `certifyFirst` would never end.
+No later watermark can start such a sharing. So wherever `pool import` would have given it one, it deals a new sharing to the same members. It knows such a sharing by the log, by the dropped entries, or by the word of f + 1 members.
+It still refuses a later start to a committee that may sign, and still says so if a history came too late. If a takeover overtakes the command, it gives the members the history, and fails.
 
-**Tests.** In `internal/lab/virtual`, `TestRestoredMembersEndNoCheckForASharingThatHasComeBack` fails without the fix. `TestRestoredMembersEndNoCheckForALaterWatermarkThatHasComeBack` is marked as expected to fail. Nobody else has attacked the fix.
-The tester's case was run once more with real processes: the members refused the risked refresh, and signed nothing.
+**Cost.** An import after a takeover that has interrupted its check now takes a mandate, and so the guardian. A member that is left out with `--without` gets no new share, and needs a refresh.
+The gate holds that mandate like any other. While the former witnesses are unheard, members that have restarted must be vouched for, or the key must be named in `--risk-slashing`.
+A command of an earlier build says "Imported", and the members go on waiting. Three optional fields are new: `imported_under_takeover` in the vault, and `old_imports` and `cleared_other_watermark` in the members' answers.
+
+**Tests.** In `internal/lab/virtual/returnedrestored_test.go`, the last three fail without this fix, one for each way. One of them goes on until the key signs. `coordinator/oldimports_test.go` has the command's side.
+The tester's case was run with real processes after the first fix: the members refused the risked refresh, and signed nothing.

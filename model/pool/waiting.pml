@@ -2,9 +2,14 @@
  * When a member of an imported key may end its doppelganger check by itself.
  *
  * The owner imports one key up to three times, each time with more history, and import n has the watermark n.
+ * Each import deals a sharing, or gives a later watermark to any sharing of the log.
  * The member may hold the certificate of any of them, since it may be back from a backup. Its log is up to date.
- * A takeover drops any number of imports, and those come back one at a time, in any order.
- * The member may never have had the later ones among those, but it has had the entry of the certificate that it holds.
+ * A takeover drops any number of imports, and those come back one at a time, each after its sharing.
+ * The member may never have had the later ones among those, and may have lost its dropped entries.
+ *
+ * The rule: the member's share was dealt since the last takeover. Its vault says so, and so does each backup of that.
+ * EARLIER_RULES leaves only the rules that go by the log and the dropped entries. Those hold for a member that has had
+ * the entry of the certificate that it holds, and has lost nothing.
  */
 #include "common.h"
 
@@ -16,10 +21,12 @@ byte since;   /* those of them that were logged after the last takeover */
 byte dropped; /* those that a takeover has dropped */
 byte kept;    /* those of them that the member has among its dropped entries */
 byte proved;
+byte fresh;   /* those that were made after the last takeover */
+byte first[LAST + 1]; /* of each import, the one that has dealt its sharing */
 
 bool history_kept = true; /* No check ends for an import that a fuller one has followed. */
 
-byte w; /* 0 between steps */
+byte w, dealer; /* 0 between steps */
 
 #define fuller(set) ((set) >> (w + 1) != 0)
 
@@ -29,7 +36,11 @@ active proctype steps() {
 		select (w : 1 .. LAST);
 		if
 		:: require(w == made + 1);
+			select (dealer : 1 .. LAST);
+			require(dealer == w || has(logged, dealer) && first[dealer] == dealer);
+			first[w] = dealer;
 			made++;
+			add(fresh, w);
 			add(logged, w);
 			add(since, w);
 			if :: add(proved, w) :: skip fi
@@ -38,28 +49,32 @@ active proctype steps() {
 			dropped = dropped | (logged >> w << w);
 			logged = logged & (only(w) - 1);
 			since = 0;
+			fresh = 0;
 #ifndef LOSES_DROPPED
 			select (w : 1 .. LAST);
 			kept = kept | dropped & (only(w + 1) - 1)
 #endif
-		:: require(has(dropped, w) && !has(logged, w));
+		:: require(has(dropped, w) && !has(logged, w) && (first[w] == w || has(logged, first[w])));
 			add(logged, w);
-			/* The first import brings the sharing back, by a mandate that says so. A later one needs none. */
-#ifdef RETURN_IS_UNMARKED
-			add(since, w)
+			/* A later watermark needs no mandate. A sharing does, but that may be any mandate to deal the key. */
+#ifdef RETURN_IS_MARKED
+			if :: first[w] != w -> add(since, w) :: else fi
 #else
-			if :: w > 1 -> add(since, w) :: else fi
+			if :: add(since, w) :: first[w] == w fi
 #endif
 		/* The member holds the certificate w, and the chain has been quiet. */
 		:: require(w <= made && !fuller(logged));
-#ifdef HOLDS_FIRST
-			require(w == 1);
+#ifndef EARLIER_RULES
+			require(has(fresh, first[w]));
 #endif
 #ifndef LOSES_DROPPED
 			require(has(kept, w) || !has(dropped, w));
 #endif
 #ifndef TAKEOVER_IS_IGNORED
 			require(has(since, w));
+#ifndef EACH_WATERMARK
+			require(has(since, first[w]));
+#endif
 #endif
 #ifndef ONLY_THE_LOG
 			require(!fuller(kept & proved));
@@ -75,7 +90,8 @@ active proctype steps() {
 			goal(dropped != 0);
 #endif
 		fi;
-done:		w = 0
+done:		w = 0;
+		dealer = 0
 	}
 	od
 }

@@ -63,8 +63,8 @@
 //  3. A watermark without a proof counts too, unless no import could have chosen it, or it follows the log's first
 //     proof. If that proof came after a takeover, only a sharing whose first watermark is proved has this exception.
 //  4. A dropped watermark counts as if it had come back, since a thief can leave it no room.
-//  5. Members also wait if a takeover has followed their import, unless f+1 of them have ended their check. And they
-//     wait for a fuller import among their own dropped entries: see [State.HasDroppedFuller].
+//  5. Members also wait if a takeover has followed the dealing of their shares, unless f+1 of them have ended their
+//     check. And they wait for a fuller import among their own dropped entries: see [State.HasDroppedFuller].
 //
 // # Placement
 //

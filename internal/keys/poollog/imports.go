@@ -31,19 +31,17 @@ func (s *State) HasFullerImport(ticket manifest.Digest, than manifest.ImportName
 	})
 }
 
-// HasTakeoverAfter reports whether a takeover has come since an import was first logged, or has dropped it.
-// That takeover may have dropped a fuller import too, of which the log then says nothing.
-func (s *State) HasTakeoverAfter(ticket manifest.Digest, name manifest.ImportName) bool {
-	if logged := s.SharingOf(Outcome{Ticket: ticket, Sharing: name.Sharing}); logged != nil {
-		if first := slices.Index(logged.Watermarks, name.LowWatermark); first >= 0 && first < len(logged.takeovers) {
-			return logged.takeovers[first] != s.Takeover || first == 0 && logged.returned
-		}
+// HasTakeoverAfter reports whether a takeover has come since an imported sharing was first logged, or is known to have
+// dropped it. That takeover may have dropped a fuller import too, of which the log then says nothing.
+// This holds for all of the sharing's watermarks, since one that comes back needs no mandate, and looks new.
+func (s *State) HasTakeoverAfter(ticket, sharing manifest.Digest) bool {
+	if logged := s.SharingOf(Outcome{Ticket: ticket, Sharing: sharing}); logged != nil {
+		return logged.takeover != s.Takeover || logged.returned
 	}
 	return s.Takeover != 0
 }
 
-// IsAmong reports whether some outcomes have an import. A sharing's later watermark comes back with no mandate, and
-// then looks new to HasTakeoverAfter. Only the dropped entries tell that a takeover had dropped it.
+// IsAmong reports whether some outcomes have an import.
 func IsAmong(outcomes []Outcome, name manifest.ImportName) bool {
 	return slices.ContainsFunc(outcomes, func(o Outcome) bool {
 		return o.Sharing == name.Sharing && o.Watermark == name.LowWatermark

@@ -272,7 +272,7 @@ func (s *State) addSharing(outcome Outcome) error {
 	generation.Sharings = slices.Clone(generation.Sharings)
 	if generation.Sharing(outcome.Sharing) == nil {
 		generation.Sharings = append(generation.Sharings, LoggedSharing{
-			Digest: outcome.Sharing, Entry: s.Entry, returned: returned,
+			Digest: outcome.Sharing, Entry: s.Entry, takeover: s.Takeover, returned: returned,
 		})
 	} else if !mayBeDropped {
 		return fmt.Errorf("the log has this sharing of validator %v already", v.PublicKey)
@@ -320,7 +320,6 @@ func (s *State) noteWatermark(v *Validator, outcome Outcome) error {
 		v.lastEpoch = max(v.lastEpoch, watermark.Target)
 	} else if v.Imported() {
 		s.noteAuthor(logged, outcome)
-		logged.takeovers = append(slices.Clip(logged.takeovers), s.Takeover)
 		if v.proved == nil && outcome.Proved() {
 			v.proved = new(outcome)
 		}

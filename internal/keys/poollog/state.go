@@ -103,7 +103,7 @@ type LoggedSharing struct {
 	Entry      manifest.Digest  // the entry that named it, which a proof of a share signs
 	Watermarks []duty.Watermark // oldest first
 	authors    []author         // of each watermark, for an import
-	takeovers  []Moment         // the log's last before each watermark, for an import
+	takeover   Moment           // the log's last before that entry
 	returned   bool             // its mandate says that a takeover had dropped it
 }
 

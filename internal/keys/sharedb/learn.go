@@ -147,7 +147,7 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 	}
 	digest := cert.Digest()
 	share := c.Pending[digest].Share
-	dealtUnder := min(c.Pending[digest].DealtAt.Takeover, cert.Logged.Takeover)
+	dealtUnder := c.Pending[digest].DealtAt.Takeover
 	delete(c.Pending, digest)
 	c.AddPeers(cert.Records...)
 	c.noteCopied(cert.Pool, cert.At)
@@ -159,7 +159,10 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 		v.add(cert, share, share != nil && c.comesTooLate(cert))
 		v.keepPartings(c.Record.Member(), known)
 		if share != nil {
-			v.Find(digest).DealtUnder = dealtUnder
+			v.Find(digest).DealtUnder = min(dealtUnder, cert.Logged.Takeover)
+			if cert.Imported() && cert.Generation == 0 {
+				v.Find(digest).ImportedUnder = dealtUnder
+			}
 		}
 		fromGenesis := beforeGenesis && cert.LowWatermark.Target == 0 // the key cannot have run anywhere yet
 		if cert.Imported() && cert.Generation == 0 && v.Newest().Digest() == digest && !fromGenesis {

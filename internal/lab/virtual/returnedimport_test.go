@@ -3,6 +3,7 @@ package virtual_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
@@ -16,9 +17,11 @@ import (
 )
 
 // withFarWitnesses imports a key once to 1 to 4, under the witnesses 5 to 8.
-func withFarWitnesses(t *testing.T, test func(*twoImports)) {
+func withFarWitnesses(t *testing.T, test func(*twoImports)) { withFarWitnessesFor(t, 56, test) }
+
+func withFarWitnessesFor(t *testing.T, slots int, test func(*twoImports)) {
 	options := oneImport()
-	options.Scenario = "{operators: 8, validators: 1, slots_per_epoch: 4, slots: 56, proposal_share: 0}"
+	options.Scenario = fmt.Sprintf("{operators: 8, validators: 1, slots_per_epoch: 4, slots: %d, proposal_share: 0}", slots)
 	options.Committee = firstFour
 	virtual.Run(t, options, func(n *virtual.Network) {
 		nameWitnesses(n)

@@ -41,6 +41,7 @@ func (pc *poolConnection) commit(certificates []manifest.Certificate) ([]keyapi.
 	inParallel(pc.Manager, accepted, func(i int) (none keyapi.None, _ error) {
 		answers[i], refusals[i] = pc.confirm(c, &certificates[i])
 		answers[i].Cleared = clearedBefore(before, &certificates[i])
+		answers[i].ClearedOther = clearedOtherSharing(before, c, &certificates[i])
 		return none, nil
 	})
 	return answers, refusals
@@ -51,6 +52,19 @@ func clearedBefore(c *sharedb.Contents, cert *manifest.Certificate) *duty.Waterm
 	v, known := c.Validators[cert.PublicKey]
 	if !known || v.Doppelganger.State != sharedb.DoppelgangerCleared ||
 		!cert.ImportName().Renews(v.Newest().ImportName()) {
+		return nil
+	}
+	return &v.Newest().LowWatermark
+}
+
+// clearedOtherSharing is clearedBefore for an import that was dealt anew.
+func clearedOtherSharing(before, after *sharedb.Contents, cert *manifest.Certificate) *duty.Watermark {
+	v, known := before.Validators[cert.PublicKey]
+	now, stays := after.Validators[cert.PublicKey]
+	if !known || !stays || v.Doppelganger.State != sharedb.DoppelgangerCleared || !cert.Imported() || cert.Generation > 0 {
+		return nil
+	}
+	if digest := cert.Digest(); v.Newest().Digest() == digest || now.Newest().Digest() != digest {
 		return nil
 	}
 	return &v.Newest().LowWatermark

@@ -150,8 +150,9 @@ func (f *ChainFollower) awaitsLaterImport(key tbls.PublicKey) bool {
 }
 
 // isFromBeforeTakeover holds for a dropped import too, since that may come back without the fuller ones after it.
+// A backup has no dropped entries, and the log cannot always tell what has come back. But our share says when it was dealt.
 func (f *ChainFollower) isFromBeforeTakeover(log *poollog.State, ours *sharedb.CertifiedShare) bool {
-	return log.HasTakeoverAfter(ours.Ticket, ours.ImportName()) ||
+	return ours.PredatesTakeover(log) || log.HasTakeoverAfter(ours.Ticket, ours.Digest()) ||
 		f.DroppedImports != nil && poollog.IsAmong(f.DroppedImports(ours.Pool, ours.Ticket), ours.ImportName())
 }
 

@@ -213,8 +213,8 @@ func (a *attempt) certifyFirst(jobs []*job) {
 	a.appendWatermarks(imports, func(j *job, _ *validator) (poollog.Outcome, bool) {
 		_, logged, err := a.State().Find(&j.dealt.Sharing)
 		j.keepLoggedHistory(a.State()) // another copy may have imported the key meanwhile
-		// Members clear no import that a fuller one or a takeover follows in the log, so ours may need a name of its own.
-		for a.mayBeFollowed(j.ticket, manifest.ImportName{Sharing: j.dealt.Digest(), LowWatermark: j.watermark}) {
+		// Members clear no import that a fuller one follows in the log, so ours may need a name of its own.
+		for a.State().HasFullerImport(j.ticket, manifest.ImportName{Sharing: j.dealt.Digest(), LowWatermark: j.watermark}) {
 			j.watermark.Slot++
 		}
 		// It must also follow each lesser one, although a thief may have logged it before those.
@@ -239,6 +239,7 @@ func (a *attempt) certifyFirst(jobs []*job) {
 		if j.err == nil {
 			j.certificate = &c
 			j.renews = false
+			j.hasOldShares = j.secret != nil && a.predatesTakeover(state.Validators[j.ticket], c.Digest())
 		}
 	})
 }

@@ -59,6 +59,10 @@ func (conns *connections) confirm(j *job, answers []keyapi.Committed) (err error
 		j.noRetry = true // the members would not say it twice
 		return err
 	}
+	if j.hasOldShares {
+		j.noRetry = true // new shares take a mandate
+		return errOldShares
+	}
 	holders := 0
 	lacksMember := false
 	partials := make([][]byte, len(answers))

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -102,7 +103,8 @@ func (p *Pool) awaitsLaterImport(v *validator) bool {
 	if c == nil {
 		return false
 	}
-	if !p.mayBeFollowed(v.Ticket, c.ImportName()) && c.LowWatermark.Covers(p.shownImports[c.Digest()]) {
+	mayBeFollowed := p.State().HasFullerImport(v.Ticket, c.ImportName()) || p.predatesTakeover(v, c.Digest())
+	if !mayBeFollowed && c.LowWatermark.Covers(p.shownImports[c.Digest()]) {
 		return false
 	}
 	waiting, cleared := 0, 0
@@ -116,12 +118,43 @@ func (p *Pool) awaitsLaterImport(v *validator) bool {
 	return waiting > 0 && cleared < c.Members.Threshold()
 }
 
-// mayBeFollowed reports whether a member that holds an import waits for a later one, although the chain is quiet.
-func (p *Pool) mayBeFollowed(ticket manifest.Digest, name manifest.ImportName) bool {
-	log := p.State()
-	return log.HasFullerImport(ticket, name) || p.droppedImports[name] ||
-		slices.Contains(log.Imports(ticket), name) && log.HasTakeoverAfter(ticket, name)
+// predatesTakeover reports whether an imported sharing was dealt before the last takeover. Its members then end no
+// doppelganger check, whatever watermark it gets. If only f of them think so, they take the verdicts of the rest.
+func (p *Pool) predatesTakeover(v *validator, sharing manifest.Digest) bool {
+	waiting := 0
+	for _, h := range p.holdings[v.Ticket] {
+		if slices.Contains(h.OldImports, sharing) {
+			waiting++
+		}
+	}
+	return p.State().HasTakeoverAfter(v.Ticket, sharing) || p.droppedImports[sharing] ||
+		waiting > cluster.Tolerated(len(v.Generations[0].Members))
 }
+
+// renewsByDealing reports whether a job would begin a check for such a sharing, and so needs a new one.
+func (p *Pool) renewsByDealing(j *job, v *validator) bool {
+	j.signedFrom = nil
+	if !restsOnFirstShares(v) {
+		return false
+	}
+	c := p.current(v)
+	if c == nil {
+		return p.predatesTakeover(v, lastSharing(v, 0).Digest)
+	}
+	if !p.predatesTakeover(v, c.Digest()) {
+		return false
+	}
+	trial := *j
+	trial.watermark = j.watermark.Max(c.LowWatermark).Max(p.importedHistory(v))
+	p.considerRenewal(&trial)
+	if trial.renews && !c.LowWatermark.Covers(j.atLeast) && p.summariseValidator(v, c).maySign() > c.Members.F() {
+		j.signedFrom = &c.LowWatermark
+	}
+	return trial.renews
+}
+
+var errOldShares = errors.New("a takeover has come since its shares were dealt, so its members end no " +
+	"doppelganger check: import the key again")
 
 // awaitsLaterSharing reports whether that import has a sharing of its own. Only a new dealing comes after it in the log.
 func (p *Pool) awaitsLaterSharing(v *validator) bool {
@@ -131,11 +164,18 @@ func (p *Pool) awaitsLaterSharing(v *validator) bool {
 // cameTooLate fails if over f members had cleared an earlier import, with less history than the job has. They have
 // taken the new one and stopped. But the committee may have signed, which the owner must hear.
 func (j *job) cameTooLate(answers []keyapi.Committed) error {
-	late := filter(answers, func(a keyapi.Committed) bool { return a.Cleared != nil && !a.Cleared.Covers(j.atLeast) })
+	var late []*duty.Watermark
+	for _, a := range answers {
+		if a.Cleared != nil && !a.Cleared.Covers(j.atLeast) {
+			late = append(late, a.Cleared)
+		} else if a.ClearedOther != nil && !a.ClearedOther.Covers(j.given) { // atLeast has the dealing's own watermark by now
+			late = append(late, a.ClearedOther)
+		}
+	}
 	const stopped = "those that answered have now stopped, but what they have signed was not held against this history"
 	switch {
 	case len(late) > j.certificate.Members.F():
-		return fmt.Errorf(`its members said "we sign with it from epoch %d already"; %s`, late[0].Cleared.Target, stopped)
+		return fmt.Errorf(`its members said "we sign with it from epoch %d already"; %s`, late[0].Target, stopped)
 	case j.signedFrom != nil:
 		return fmt.Errorf("its members may have signed with it from epoch %d on; %s", j.signedFrom.Target, stopped)
 	}
