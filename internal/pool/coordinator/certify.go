@@ -239,7 +239,7 @@ func (a *attempt) certifyFirst(jobs []*job) {
 		if j.err == nil {
 			j.certificate = &c
 			j.renews = false
-			j.hasOldShares = j.secret != nil && a.predatesTakeover(state.Validators[j.ticket], c.Digest())
+			j.hasOldShares = j.secret != nil && !j.recertifies && a.predatesTakeover(state.Validators[j.ticket], c.Digest())
 		}
 	})
 }

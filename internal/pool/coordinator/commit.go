@@ -74,7 +74,7 @@ func (conns *connections) confirm(j *job, answers []keyapi.Committed) (err error
 			lacksMember = true
 		}
 	}
-	if holders < c.Members.Threshold() || lacksMember && c.Generation == 0 {
+	if holders < c.Members.Threshold() || lacksMember && c.Generation == 0 && !j.recertifies {
 		return errors.New("too few of its members have confirmed that they hold a share")
 	}
 	if !conns.lacksDeposit(conns.validatorOf(j)) {

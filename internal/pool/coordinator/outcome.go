@@ -26,6 +26,7 @@ type Outcome struct {
 	Resumed      bool           // an earlier command made some of the validators in Deposits
 	Repeated     bool           // the log allowed some of the top-ups in Deposits before this command
 	NoDeposit    int            // how many of those that are done were reshared, and still have no deposit here
+	Recertified  int            // how many of those that are done have got their first certificate again, after a resharing
 	Epoch        duty.Epoch     // the epoch by which all of the changes are in effect
 	MaySign      MaySign        // of the imports that failed
 	MayHaveSeats string         // the name of a leaver, while entries may be unseen
@@ -71,6 +72,10 @@ func (o *Outcome) String() string {
 		fmt.Fprintf(&b, "%d validators are reshared, but this folder has no deposit for them. If none was sent, bring "+
 			"all of their members back, and run `splitkey pool refresh` to get it.\n", o.NoDeposit)
 	}
+	if o.Recertified > 0 {
+		fmt.Fprintf(&b, "%d validators NEED ANOTHER STEP: their first shares have a certificate again, but sign nothing, "+
+			"since the keys have been reshared. Run `splitkey pool resume` with the guardian, once epoch %d has passed.\n", o.Recertified, o.Epoch)
+	}
 	for _, name := range slices.Sorted(maps.Keys(o.LeftOut)) {
 		fmt.Fprintf(&b, "%s HAS GOT NO SHARE of %d validators, whose committees now bear one fault less: "+
 			"bring it back and run `splitkey pool refresh`, or replace it.\n", name, o.LeftOut[name])
@@ -111,6 +116,9 @@ func (p *Pool) summarise(jobs []*job) (*Outcome, error) {
 			o.Done++
 			if j.noDeposit {
 				o.NoDeposit++
+			}
+			if j.recertifies {
+				o.Recertified++
 			}
 			for _, id := range p.leftOut(j) {
 				o.LeftOut[p.record(id).Name]++
