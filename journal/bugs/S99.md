@@ -9,13 +9,15 @@
 **Cause.** Only the keystore takes part in both imports, and nothing was kept with it.
 
 **Fix.** Before it orders anything, `pool import` writes a hidden file into the keystore's folder. Its name has the key and the pool. The command then fails if that folder has another pool's file for the key.
+If that folder is full, read-only or cannot be listed, the file goes among the user's settings, where each import looks too. If that fails as well, nothing is imported. The first fix went on in silence there.
 `pool stop` removes the file of each key that it has stopped.
 
 **Cost.** After an import that dealt nothing, or a stop from another copy of the keystore, a person must remove the file before another pool takes the key. The error names it. Two commands at the same moment may both refuse.
+An import needs one of the two folders to be writable, as in a container.
 
-**Limits.** A folder that cannot be written gets no note, and a copy of the keystore elsewhere has none. Those remain S54.
+**Limits.** A copy of the keystore elsewhere has no note. Nor does another user or machine see one that lies among the settings. Nothing is then common to the two imports, which is S54.
 
-**Tests.** `TestOneKeystoreIsNotImportedIntoTwoPools`, which failed first. No test covers the removal by `pool stop`.
+**Tests.** `TestOneKeystoreIsNotImportedIntoTwoPools` and `TestAKeystoreInAFolderThatTakesNoNoteIsNotImportedIntoTwoPools`, which both failed first. No test covers the removal by `pool stop`.
 
 **Attacked**, with real processes, and nothing new was found. Links, other spellings of the path and a renamed copy in that folder were refused. In each of 25 races exactly one pool got the key. `pool stop` removed the note, and the other pool then took the key.
-On a full disk no note was written, nothing said so, and both pools took the key. An import that is refused leaves its note too, and another `pool stop` removed that.
+On a full disk no note was written, nothing said so, and both pools took the key. That is fixed since, as above. An import that is refused leaves its note too, and another `pool stop` removed that.

@@ -147,7 +147,7 @@ func (p openPool) stop(
 	}, "")
 	for i, secret := range secrets {
 		if _, isStopped := stopped[secret.PublicKey()]; isStopped {
-			_ = os.Remove(p.keystoreNote(keystores[i], secret.PublicKey())) // one that stays only refuses more
+			removeNotes(p.keystoreNotes(keystores[i], secret.PublicKey()))
 		} else if outcome != nil {
 			p.cmd.PrintErrf("DO NOT RUN %v ELSEWHERE: the pool may still sign for it.\n", secret.PublicKey())
 		}
