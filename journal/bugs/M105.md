@@ -1,6 +1,6 @@
 # M105: a key stays stopped if only its first shares are left, and their certificate is lost
 
-**Status.** Open if a first member can no longer sign its receipt, as after any takeover ([T31](T31.md)), or if the key was imported. **Found by** the sweep of 10,000 drawn histories, in 2,004,763, 2,006,157 and 2,007,891.
+**Status.** Open if a first member can no longer sign its receipt, as after any takeover ([T31](T31.md)). For an imported key it is open only after a takeover, if no certificate of any generation is left. **Found by** the sweep of 10,000 drawn histories, in 2,004,763, 2,006,157 and 2,007,891.
 
 **How it showed.** Three or four members of four went back to backups that were made after a key's first shares were stored, and before their certificate came. That lost the later shares. The pool's store lacked that certificate too.
 A threshold of the first shares was there, but every command failed.
@@ -11,7 +11,11 @@ A threshold of the first shares was there, but every command failed.
 
 **What is left.** The first try wanted a share at every member, and 2,004,763 still failed. The second needs every first member to answer, with its share or a later certificate.
 A first certificate with fewer receipts would close that. But no release accepts one, and the rule that all have signed is what keeps a deposit from a key that some member lacks. That was not tried.
-An imported key's certificate needs the whole key, and `pool import` does not certify an earlier generation. That was neither run nor tried. Its owner may still have the keystore.
+
+**An imported key** needs only a threshold of receipts, but also the whole key. The status now asks for `pool import`, which certifies the first shares again, under a new watermark over each logged or dropped one. They sign nothing, and `pool resume` deals the next generation from them.
+That import refuses a history that the pool lacks, since a liar may have denied its later share. It costs a doppelganger check, unless some member has a later certificate.
+After a takeover that check never ends ([S118](S118.md)), and the log takes no new first sharing of a reshared key. To end it on the strength of a logged generation was rejected by reading: the hot key can log one for any open mandate, while the check still runs.
+The command says so, and the owner still has the keystore. `coordinator/firstshares_test.go` has four cases that failed first, and that last one as a marked test. `TestAnImportedKeySignsAgainFromItsFirstShares` runs whole operators in virtual time.
 
 **Cost.** The step `show` can answer with a receipt whose sharing is blank. An earlier command takes that for "no share", as before.
 
