@@ -13,7 +13,7 @@ Its owner had seen the key in service since the first takeover, and may have des
 
 **Cost.** `pool resume` and `pool apply` fail for such a key until then. With no keystore the log keeps it as stopped, and its members keep their shares. By reading, a takeover that keeps an earlier entry ends that.
 
-**Limits.** The members do not ask for the keystore again. So a thief of the hot key can still finish any stop that their log has: [L60](L60.md).
+**Limits.** The members did not ask for the keystore again, so a thief of the hot key could still finish any stop that their log had. That is fixed too: [L60](L60.md).
 
 **Tests.** `TestAStopThatASecondTakeoverKeepsIsFinishedOnlyWithTheKeystore`, which failed first.
 

@@ -21,8 +21,8 @@ The evidence is that of a move: 2f + 1 former members are cleared, and have no s
 **Cost.** In such a pool, an interrupted import takes `--risk-slashing` again. So does a stop, or a resharing from before the last takeover, of which over f members have handed over or are not cleared.
 A stop or a logged change now also reads the dropped entries once more.
 
-**Limits.** A thief of the hot key passes no gate, and nor does a folder that knows nothing of the first takeover: that is S31.
-Members that [begin a handover by themselves](M45.md) ask no folder. They do so only in the epoch before a logged watermark, so both takeovers must fall into that epoch. That was run, and is fixed ([S113](S113.md)). The thief's way is [S114](S114.md).
+**Limits.** A folder that knows nothing of the first takeover passes no gate: that is S31.
+Members that [begin a handover by themselves](M45.md) ask no folder. They do so only in the epoch before a logged watermark, so both takeovers must fall into that epoch. That was run, and is fixed ([S113](S113.md)). So is the way of a thief of the hot key ([S114](S114.md)).
 
 **Tests.** `coordinator/loggedrival_test.go`, and one mutant. They show the two certificates or the export, and run no chain.
 

@@ -14,7 +14,7 @@ So 2f + 1 such handovers are the evidence that a command would ask for. `DOUBT_I
 
 **Cost.** If a takeover comes while a resharing is open, former members that are not cleared wait for `pool resume`, as before the fixes of [M1](M1.md) and M45. So they do when that generation is dealt again. No format changes.
 
-**Limits.** A thief of the hot key can ask as a command does: [S114](S114.md).
+**Limits.** A thief of the hot key could ask as a command does. That is fixed too: [S114](S114.md).
 
 **Tests.** `TestRestoredMembersBeginNoHandoverThatASecondTakeoverHasKept` (`internal/lab/virtual`), which failed first. It ends before either list signs.
 No test has a fellow's request, or a sharing that has come back.

@@ -5,6 +5,7 @@
  * members may hand over to another list. The pool's store goes back to the logged change, and may take over again.
  * Each command hears any of the first takeover's witnesses. One of those lies, and so does one member.
  * Any witness may lose its log, and can see that. Any member may go back to an old disk.
+ * A thief has the hot key. The owner of a stopped key may destroy its keystore once the first takeover has dropped the stop.
  */
 #include "common.h"
 
@@ -23,8 +24,13 @@ byte limited, uncleared;
 
 bool restored, takenOverAgain, sawRival;
 
+bool isStop;
+bool ordered;   /* since the second takeover, a mandate has named the change again; for a stop, with a new proof */
+bool destroyed; /* the keystore, while no such mandate was in the log */
+
 bool one_committee = true; /* The members do not hand over a second time. */
 bool never_stuck = true;   /* With nothing on the other branch, all witnesses or all cleared members are enough. */
+bool key_is_kept = true;   /* No stop erases the shares of a key whose owner has gone back on it. */
 
 /* Scratch values, which are 0 between steps. */
 byte answering, m;
@@ -82,12 +88,34 @@ inline command() {
 	passes = (takenOverAgain -> afterSecond : heard);
 	check(never_stuck, passes || handed != 0 || answering != ALL && (!takenOverAgain || uncleared != 0));
 	/* A member that has the limit hands over to nobody else. */
-	check(one_committee, !passes || handed == 0 || size(honest(limited)) > 1)
+	check(one_committee, !passes || handed == 0 || size(honest(limited)) > 1);
+#ifdef ORDER_BEFORE_GATE
+	passes = true;
+#endif
+	if
+	:: takenOverAgain && passes && !destroyed -> ordered = true
+	:: skip
+	fi
+}
+
+/* Rule 15 of the key manager: what the members do for whoever has the hot key. */
+inline finishByHotKey() {
+	require(takenOverAgain);
+#if defined(THIEF_IS_A_COMMAND)
+	passes = size(~limited | only(LIAR)) >= 3 && (ordered || !isStop);
+#elif defined(OLD_PROOF_COUNTS)
+	passes = (ordered -> size(~limited | only(LIAR)) >= 3 : kept);
+#else
+	passes = (ordered -> size(~limited | only(LIAR)) >= 3 : !isStop && kept);
+#endif
+	check(one_committee, !passes || handed == 0);
+	check(key_is_kept, !passes || !destroyed);
+	check(never_stuck, passes || !ordered)
 }
 
 /* Rules 10, 11 and 14 of the key manager: the members finish the logged change with no command. */
 inline finishAlone() {
-	require(takenOverAgain);
+	require(takenOverAgain && !isStop);
 #ifdef DOUBT_IS_IGNORED
 	passes = size(~limited | only(LIAR)) >= 3;
 #else
@@ -106,6 +134,9 @@ active proctype steps() {
 		:: restored -> select (m : 1 .. 3); if :: restart() :: clear() :: add(lost, m); remove(know, m) fi
 		:: command()
 		:: finishAlone()
+		:: finishByHotKey()
+		:: !restored -> isStop = true
+		:: isStop && !ordered -> destroyed = true
 		fi;
 done:		answering = 0; m = 0; heard = false; passes = false
 	}

@@ -111,7 +111,7 @@ func resumeCommand(o *poolOptions) *cobra.Command {
 		Long: `Carry out each mandate to create, reshare or stop that is in the log.
 Finish what an interrupted command began.
 Confirm each admission, new guardian, shorter delay and takeover whose delay has passed.
-That takes no guardian, unless a resharing must be dealt again or needs other members.
+That takes no guardian, unless a resharing must be dealt again, needs other members, or is from before a takeover.
 An import is finished by "pool import", which has the whole keys.`,
 		Args: cobra.NoArgs,
 	}

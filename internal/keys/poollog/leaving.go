@@ -75,7 +75,8 @@ func (s *State) openStop(stop Stop) error {
 			v.PublicKey, v.GenerationToStop(), stop.Generation)
 	}
 	// The witnesses judge a proof for an earlier chain: see checkNotRevived.
-	if !slices.ContainsFunc(s.chains, stop.isProvedFor) {
+	oldProof := !stop.isProvedFor(s.ChainStart())
+	if oldProof && !slices.ContainsFunc(s.chains[:len(s.chains)-1], stop.isProvedFor) {
 		return fmt.Errorf("the stop of validator %v lacks the proof that its owner has the whole key: "+
 			"run `splitkey pool stop` with the keystore", v.PublicKey)
 	}
@@ -85,8 +86,9 @@ func (s *State) openStop(stop Stop) error {
 			"run `splitkey pool stop` with the keystore", v.PublicKey)
 	}
 	v.spent = append(slices.Clip(v.spent), stop.Owner)
-	v.Open = &OpenMove{Mandate: s.LastMandate, Generation: stop.Generation, Takeover: s.Takeover}
+	v.Open = &OpenMove{Mandate: s.LastMandate, Generation: stop.Generation, Takeover: s.Takeover, oldProof: oldProof}
 	v.Postponed = nil
+	v.noteOrder()
 	return nil
 }
 

@@ -263,6 +263,7 @@ func (s *State) addSharing(outcome Outcome) error {
 	if int(outcome.Generation) == len(v.Generations) {
 		v.Generations = append(v.Generations, Generation{
 			Members: v.Open.Members, Leaver: v.Open.Leaver, Takeover: s.Takeover, Returned: v.Open.Dropped != nil,
+			ordered: v.Open.ordered(),
 		})
 	}
 	returned := v.Open.Dropped != nil

@@ -90,5 +90,8 @@ func (s *State) openMoves(mandate *Mandate) (err error) {
 	for i, sharing := range mandate.Dropped {
 		s.Validators[mandate.Moves()[i].Ticket].Open.Dropped = &sharing // no other state has this move
 	}
+	for _, move := range mandate.Reshare {
+		s.Validators[move.Ticket].noteOrder()
+	}
 	return nil
 }

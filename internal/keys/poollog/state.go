@@ -86,6 +86,7 @@ type OpenMove struct {
 	Leaver     cluster.OperatorID   // zero unless the standing rule has opened the move
 	Takeover   Moment               // the log's last before the move was opened, or zero
 	Dropped    *manifest.Digest     // nil, or the one sharing that may close it
+	oldProof   bool                 // it is a stop, whose owner's proof is for an earlier chain of mandates
 }
 
 // Generation is one generation of a key. Several sharings may have been dealt to its members.
@@ -95,6 +96,7 @@ type Generation struct {
 	Leaver   cluster.OperatorID // zero unless the standing rule has chosen the members
 	Takeover Moment             // the log's last before the generation's first sharing, or zero
 	Returned bool               // a takeover had dropped that sharing
+	ordered  Moment             // the log's last takeover before the generation was last ordered: see State.IsOrdered
 }
 
 // LoggedSharing is a sharing that an entry has named.

@@ -54,6 +54,8 @@
 //     that comes of it never signs, so its limit is dropped. A member hands over only so many keys that it has never held.
 //  14. Rules 10 and 11 pass no gate. So for a sharing from before the last takeover, also one that has come back, they
 //     hold only for a member that is cleared, or has handed over already.
+//  15. Nor does a thief of the hot key. So any other member hands over only for a generation that the guardian has ordered
+//     since the last takeover. For a stop that holds for all members, and the owner's proof must be as new.
 //
 // A stop is a resharing to no members. Nothing is dealt, and the owner's proof of the whole key, which the log has
 // checked, takes the place of the proofs in rules 4 and 8. It is not passed on. The other rules hold as they are.

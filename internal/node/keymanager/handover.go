@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 )
@@ -151,6 +152,19 @@ func (pc *poolConnection) knowsItsSuccessors(next *manifest.Sharing) bool {
 	return known && v.Latest(next.Generation-1) != nil && pc.Cleared != nil && pc.Cleared(new(c.Describe(v, next.Generation-1)))
 }
 
+// checkOrdered is rule 15, for a sharing that our log has.
+func (pc *poolConnection) checkOrdered(next *manifest.Sharing) error {
+	switch {
+	case pc.log.IsOrdered(pc.log.Validators[next.Ticket], next.Generation):
+		return nil
+	case next.IsStop():
+		return errors.New("its owner's proof is from before a takeover: run `splitkey pool stop` with the keystore")
+	case !pc.knowsItsSuccessors(next):
+		return poollog.ErrNotOrdered
+	}
+	return nil
+}
+
 // checkHandoverRequest checks all that needs neither our beacon node nor our clock.
 func (pc *poolConnection) checkHandoverRequest(r *keyapi.HandoverRequest) error {
 	generation, logged, err := pc.log.Find(&r.Sharing)
@@ -162,6 +176,9 @@ func (pc *poolConnection) checkHandoverRequest(r *keyapi.HandoverRequest) error 
 	}
 	if pc.noCommand && (generation.Returned || generation.Takeover != pc.log.Takeover) && !pc.knowsItsSuccessors(&r.Sharing) {
 		return errors.New("it is from before a takeover, and we are not cleared, so only a command can finish it")
+	}
+	if err := pc.checkOrdered(&r.Sharing); err != nil {
+		return err
 	}
 	// Rule 2: an entry names the watermark.
 	if !slices.Contains(logged.Watermarks, r.Watermark) {

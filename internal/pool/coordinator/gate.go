@@ -44,6 +44,9 @@ func (p *Pool) checkMayOrder(ctx context.Context, orders []poollog.Order) error 
 	if err := p.checkNothingUnseen(d, doubted); err != nil {
 		return err
 	}
+	if err := p.checkOrdersNothingRivalled(ctx, d, orders); err != nil {
+		return err
+	}
 	if err := p.checkNotOnOtherBranch(orders); err != nil {
 		return err
 	}

@@ -317,6 +317,9 @@ func (h *handing) certify() {
 		h.err = fmt.Errorf("too few of its former members handed it over, "+
 			"and those that did stop signing in epoch %d or before: run this again soon",
 			h.request.Watermark.Target)
+		if h.askingForOrder() > h.dealt.Former.F() {
+			h.fail(errNeedsOrder)
+		}
 		return
 	}
 	h.certificate = &manifest.Certificate{

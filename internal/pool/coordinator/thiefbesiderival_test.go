@@ -5,14 +5,14 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-// After two takeovers only the commands hold a logged change back. In the tests of this file a thief has the hot key.
+// After two takeovers the gate holds a logged change back, but only for commands. In the tests of this file a thief has the hot key.
 
 // finish does for a logged change of 1 to 4 what a command would, as far as the operators let it.
 func (c *caller) finish(next manifest.Certificate, proofs []tbls.Signature) {
@@ -31,31 +31,77 @@ func (c *caller) finish(next manifest.Certificate, proofs []tbls.Signature) {
 	}
 }
 
+// finishLoggedMove is finish for the move to loggedList.
+func (c *caller) finishLoggedMove() {
+	v := c.w.theValidator()
+	next := manifest.Certificate{}
+	name := keyapi.SharingName{PublicKey: v.PublicKey, Digest: v.Newest().Sharings[0].Digest}
+	var proofs []tbls.Signature
+	for _, m := range loggedList {
+		receipt := must(put(c.connect(m), keyapi.Show, name)).Receipt
+		next.Sharing, next.Receipts = receipt.Sharing, append(next.Receipts, receipt.Signature)
+		proofs = append(proofs, must(put(c.connect(m), keyapi.Prove, keyapi.ProofRequest{SharingName: name, Epoch: c.w.epoch()})))
+	}
+	c.finish(next, proofs)
+	c.w.pass(2)
+}
+
+// failToFinishStop is finish for a logged stop, after which every member must still have its share.
+func (c *caller) failToFinishStop() {
+	w := c.w
+	stop := must(c.state().StopSharing(w.theValidator()))
+	c.finish(manifest.Certificate{Sharing: stop}, nil)
+	w.pass(2)
+	w.eraseOldShares()
+	for _, m := range four {
+		if !w.nodes[m].stored().Validators[stop.PublicKey].Held() {
+			w.Fatalf("operator %d has erased its share", m)
+		}
+	}
+}
+
 func TestAThiefFinishesNoLoggedMoveBesideAnotherBranch(t *testing.T) {
-	known.Bug(t, "S114", `generation 1 is with \[.*\], and with `)
 	inWorld(t, 16, func(w *world) {
 		keys := oneKey()
 		key := keys[0].Secret.PublicKey()
 		w.rivalTheLoggedChange(keys, func() { must(w.pool.Move(w.Context(), []tbls.PublicKey{key}, loggedList)) })
 		w.takeOver(coordinator.TakeoverOptions{Witnesses: firstWitnesses})
-		thief := w.hotKey()
-		next := manifest.Certificate{}
-		name := keyapi.SharingName{PublicKey: key, Digest: w.theValidator().Newest().Sharings[0].Digest}
-		var proofs []tbls.Signature
-		for _, m := range loggedList {
-			receipt := must(put(thief.connect(m), keyapi.Show, name)).Receipt
-			next.Sharing, next.Receipts = receipt.Sharing, append(next.Receipts, receipt.Signature)
-			proofs = append(proofs, must(put(thief.connect(m), keyapi.Prove, keyapi.ProofRequest{SharingName: name, Epoch: w.epoch()})))
-		}
-		thief.finish(next, proofs)
-		w.pass(2)
+		w.hotKey().finishLoggedMove()
 		w.oneCommittee(key)
+	})
+}
+
+// The second takeover drops the move too, and the guardian brings it back. That takes no evidence.
+func TestAThiefFinishesNoMoveThatHasComeBackBesideAnotherBranch(t *testing.T) {
+	inWorld(t, 16, func(w *world) {
+		keys := oneKey()
+		key := keys[0].Secret.PublicKey()
+		var before uint64
+		w.rivalTheLoggedChange(keys, func() {
+			before = w.pool.State().Height
+			must(w.pool.Move(w.Context(), []tbls.PublicKey{key}, loggedList))
+		})
+		w.takeOver(coordinator.TakeoverOptions{Keep: &before, Witnesses: firstWitnesses})
+		w.ok(w.pool.AppendDropped(w.Context()))
+		w.refused("GETS SLASHED", errorOf(w.pool.Resume(w.Context())))
+		w.hotKey().finishLoggedMove()
+		w.oneCommittee(key)
+	})
+}
+
+// With the stop's certificate, the next `pool stop` would export a history while the other branch signs.
+func TestARefusedStopOrdersNothingForAThiefToFinish(t *testing.T) {
+	inWorld(t, 16, func(w *world) {
+		keys := oneKey()
+		w.rivalTheLoggedChange(keys, func() { _, _ = w.stop(keys[0].Secret) })
+		w.takeOver(coordinator.TakeoverOptions{Witnesses: firstWitnesses})
+		w.refused("GETS SLASHED", errorOf(w.stop(keys[0].Secret)))
+		w.hotKey().failToFinishStop()
 	})
 }
 
 // The first takeover has left the key in service, so its owner may have destroyed the keystore.
 func TestAThiefFinishesNoStopThatASecondTakeoverKeeps(t *testing.T) {
-	known.Bug(t, "L60", `has erased its share`)
 	inWorld(t, 8, func(w *world) {
 		w.ok(w.pool.SetWitnesses(w.Context(), four))
 		keys := oneKey()
@@ -73,15 +119,15 @@ func TestAThiefFinishesNoStopThatASecondTakeoverKeeps(t *testing.T) {
 		w.swapOperators(farFour, four)
 		w.reopenWithNotes(logged)
 		w.takeOver(coordinator.TakeoverOptions{Witnesses: four})
-		thief := w.hotKey()
-		stop := must(thief.state().StopSharing(w.theValidator()))
-		thief.finish(manifest.Certificate{Sharing: stop}, nil)
-		w.pass(2)
-		w.eraseOldShares()
+		w.hotKey().failToFinishStop()
+
 		for _, m := range four {
-			if !w.nodes[m].stored().Validators[stop.PublicKey].Held() {
-				w.Fatalf("operator %d has erased its share", m)
-			}
+			w.nodes[m].isCleared = true
+			w.nodes[m].restart()
+		}
+		w.hotKey().failToFinishStop()
+		if exported, err := w.stop(keys[0].Secret); err != nil || exported == (duty.Watermark{}) {
+			w.Errorf("the owner's own stop has exported %+v: %v", exported, err)
 		}
 	})
 }

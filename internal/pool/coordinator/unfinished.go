@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -8,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
 // A logged change needs no mandate to be finished. But one takeover may have dropped it and moved the key, and a second
@@ -34,36 +37,67 @@ func (p *Pool) finishes(j *job) bool {
 // refuseRivalledChanges fails each such job for which another branch may have a certificate, unless that is risked.
 // On that branch a stop's owner may have destroyed the keystore.
 func (r *runner) refuseRivalledChanges(d dropped, jobs []*job) error {
-	if second, err := r.hasSecondTakeover(d); err != nil || !second {
+	second, err := r.hasSecondTakeover(d)
+	if err != nil {
 		return err
 	}
+	jobs = filter(jobs, r.finishes)
+	for _, j := range jobs {
+		if j.stops && r.owned[j.ticket] == nil && (second || !r.State().IsOrdered(r.validatorOf(j), j.generation)) {
+			j.fail(errOldStop)
+		}
+	}
+	if second {
+		refused, why := r.rivalled(r.ctx, d, filter(jobs, func(j *job) bool { return j.err == nil }))
+		failAll(refused, errNoEvidence)
+		r.unseen = cmp.Or(r.unseen, why)
+	}
+	return nil
+}
+
+// checkOrdersNothingRivalled is the same rule before a mandate, with which a thief could finish the change.
+func (p *Pool) checkOrdersNothingRivalled(ctx context.Context, d dropped, orders []poollog.Order) error {
+	var jobs []*job
+	for _, order := range orders {
+		for _, move := range order.Moves() {
+			jobs = append(jobs, &job{ticket: move.Ticket, generation: move.Generation, stops: len(order.Stop) > 0})
+		}
+	}
+	if jobs = filter(jobs, func(j *job) bool { return j.isResharing() && p.finishes(j) }); len(jobs) == 0 {
+		return nil
+	}
+	if second, err := p.hasSecondTakeover(d); err != nil || !second {
+		return err
+	}
+	_, why := p.rivalled(ctx, d, jobs)
+	return why
+}
+
+// rivalled returns those of some finishing jobs that lack evidence after a second takeover, and are not risked.
+func (p *Pool) rivalled(ctx context.Context, d dropped, jobs []*job) (refused []*job, why error) {
 	cameBack, _ := d.generations()
-	mayHaveComeBack := r.mayHaveComeBack()
-	var doubted []*job
-	for _, j := range filter(jobs, r.finishes) {
+	mayHaveComeBack := p.mayHaveComeBack()
+	doubted := filter(jobs, func(j *job) bool {
 		name := generationName{j.ticket, j.generation}
 		// A stop comes back by a mandate like any other, so the log cannot tell that it is new.
 		isNew := !j.stops && !cameBack[name] && !mayHaveComeBack[name] &&
-			r.validatorOf(j).Generations[j.generation].Takeover == r.State().Takeover
-		switch {
-		case j.stops && r.owned[j.ticket] == nil:
-			j.fail(errOldStop)
-		case !isNew && (len(d.unheard) > 0 || d.hasOtherMembers(r.validatorOf(j), name)):
-			doubted = append(doubted, j)
-		}
-	}
-
-	refusal, risked := &UnseenError{unfinished: true}, r.riskedKeys()
-	for _, j := range r.notKeptByFormerMembers(d, doubted) {
-		if key := r.validatorOf(j).PublicKey; !risked[key] {
+			p.validatorOf(j).Generations[j.generation].Takeover == p.State().Takeover
+		return !isNew && (len(d.unheard) > 0 || d.hasOtherMembers(p.validatorOf(j), name))
+	})
+	refusal, risked := &UnseenError{unfinished: true}, p.riskedKeys()
+	for _, j := range p.notKeptByFormerMembers(ctx, d, doubted) {
+		switch key := p.validatorOf(j).PublicKey; {
+		case !risked[key]:
 			refusal.Keys = append(refusal.Keys, key)
-			j.fail(errNoEvidence)
+			refused = append(refused, j)
+		case !slices.Contains(p.tookRisk, key):
+			p.tookRisk = append(p.tookRisk, key)
 		}
 	}
-	if len(refusal.Keys) > 0 && r.unseen == nil {
-		r.unseen = refusal
+	if len(refused) == 0 {
+		return nil, nil
 	}
-	return nil
+	return refused, refusal
 }
 
 // hasSecondTakeover reports whether the log, the dropped entries or the notes have one before the log's last.
@@ -91,15 +125,15 @@ func (d dropped) hasOtherMembers(v *validator, name generationName) bool {
 }
 
 // notKeptByFormerMembers leaves out each job of which 2f+1 former members are cleared, and have handed nothing over.
-func (r *runner) notKeptByFormerMembers(d dropped, jobs []*job) []*job {
-	conns := r.connectToAnswering(r.ctx)
+func (p *Pool) notKeptByFormerMembers(ctx context.Context, d dropped, jobs []*job) []*job {
+	conns := p.connectToAnswering(ctx)
 	defer conns.closeAll()
 	lacking := map[manifest.Digest]*int{} // each job has its own count, since askAll hears them in parallel
 	askAll(conns, keyapi.Survey, jobs, func(j *job, ask asker[tbls.PublicKey, keyapi.Holding]) {
 		if !j.isResharing() {
 			return
 		}
-		v := r.validatorOf(j)
+		v := p.validatorOf(j)
 		former := &v.Generations[j.generation-1]
 		needed := lastSharing(v, j.generation-1).threshold()
 		lacking[j.ticket] = &needed
