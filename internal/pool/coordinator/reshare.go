@@ -129,6 +129,9 @@ func (p *Pool) Refresh(ctx context.Context, keys []tbls.PublicKey) (*Outcome, er
 		return nil, err
 	}
 	m.choose = func(v *validator) ([]cluster.OperatorID, error) {
+		if v.Stopping() {
+			return v.Newest().Members, nil // see refuseOpenStops
+		}
 		if hasMandate(v) || m.dealtNow[v.Ticket] {
 			return nil, nil
 		}
@@ -388,6 +391,7 @@ func (m *mover) draftMoves() (orders []poollog.Order, refused []*job, err error)
 			moves = append(moves, move)
 		}
 	}
+	refused = append(refused, m.refuseOpenStops()...)
 	return slices.Concat([]poollog.Order{{Reshare: takenBack}}, orders, []poollog.Order{{Reshare: moves}}), refused, nil
 }
 

@@ -330,6 +330,8 @@ var needTexts = map[string]string{
 	coordinator.NeedsCommit:      "a member lacks its certificate: run `splitkey pool resume`",
 	coordinator.NeedsDeposit: "this folder has written no deposit for it; if it needs one, " +
 		"run `splitkey pool create`",
+	coordinator.NeedsStop: "its STOP is open, and it cannot be reshared meanwhile: finish that with `splitkey pool stop`, " +
+		"or withdraw it with `splitkey pool discard`",
 	coordinator.NeedsImport: "its import is unfinished: run `splitkey pool import` again",
 	coordinator.NeedsTakingBack: "the log has GIVEN IT UP, though it may be funded: `splitkey pool refresh` takes it " +
 		"back; if nobody of yours gave it up, the guardian is stolen, so exit it",
