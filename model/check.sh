@@ -398,6 +398,7 @@ pool/imports     history_kept           -DPROVE_ONLY_IF_ALL_ANSWER
 pool/imports     history_kept           -DEARLIER_BUILDS_READ_PROOFS
 pool/imports     history_kept           -DTHIEFS_COPY_WILL_DO
 pool/imports     history_kept           -DDROPPED_IS_FORGOTTEN
+pool/imports     history_kept           -DUNSEEN_IS_IGNORED
 pool/imports     moves_keep_it          -DHANDOVER_BY_CERTIFICATE
 pool/imports     orders_keep_it         -DORDERS_NEED_A_PROOF
 pool/imports     thief_overruled        -DEVERY_ONE_COUNTS

@@ -22,7 +22,7 @@ No later watermark can start such a sharing. So wherever `pool import` would hav
 It still refuses a later start to a committee that may sign, and still says so if a history came too late. If a takeover overtakes the command, it gives the members the history, and fails.
 
 **Cost.** An import after a takeover that has interrupted its check now takes a mandate, and so the guardian. A member that is left out with `--without` gets no new share, and needs a refresh.
-The gate holds that mandate like any other. While the former witnesses are unheard, members that have restarted must be vouched for, or the key must be named in `--risk-slashing`.
+While the former witnesses are unheard, the key must also be named in `--risk-slashing` ([S131](S131.md)).
 A command of an earlier build says "Imported", and the members go on waiting. Three optional fields are new: `imported_under_takeover` in the vault, and `old_imports` and `cleared_other_watermark` in the members' answers.
 
 **Tests.** In `internal/lab/virtual/returnedrestored_test.go`, the last three fail without this fix, one for each way. One of them goes on until the key signs. `coordinator/oldimports_test.go` has the command's side.

@@ -20,6 +20,7 @@ typedef Logged {
 Logged list[ROOM], dropped;
 byte length;
 bool hasDropped, takenOver;
+bool unheard;    /* the witnesses from before the takeover are away, so an import may not see what it has dropped */
 bool hasProofs;  /* the log has an entry that earlier builds cannot read, for any key */
 bool allProved;  /* and had it before any takeover */
 bool upgraded;   /* every operator runs a build that reads proofs */
@@ -33,6 +34,7 @@ bool all_can_read = true;    /* The log has no proof while an operator runs an e
 
 /* Scratch values, which are 0 between steps. */
 byte w, i, counted, truth;
+bool blind;
 
 inline append(mark, isProved, isOwners) {
 	require(length < ROOM);
@@ -70,7 +72,8 @@ inline readLog() {
 	/* The log may never have room for it again. */
 #ifndef DROPPED_IS_FORGOTTEN
 	if
-	:: dropped.proved || !allProved && !list[0].proved && dropped.watermark < FAR -> counted = max(counted, dropped.watermark)
+	:: !blind && (dropped.proved || !allProved && !list[0].proved && dropped.watermark < FAR) ->
+		counted = max(counted, dropped.watermark)
 	:: else
 	fi;
 #endif
@@ -92,8 +95,13 @@ active proctype steps() {
 		select (w : 1 .. FAR);
 		if
 		:: upgraded = true
+		:: unheard = takenOver && !unheard
 		/* The owner imports with the history w. The certificate may follow, or not. */
 		:: require(w < FAR);
+#ifndef UNSEEN_IS_IGNORED
+			require(!unheard);
+#endif
+			blind = unheard;
 			readLog();
 			if
 #ifdef THIEFS_COPY_WILL_DO
@@ -168,7 +176,7 @@ active proctype steps() {
 			hasDropped = false
 		fi;
 		check(all_can_read, upgraded || !hasProofs);
-done:		w = 0; i = 0; counted = 0; truth = 0
+done:		w = 0; i = 0; counted = 0; truth = 0; blind = false
 	}
 	od
 }

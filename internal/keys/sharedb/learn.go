@@ -165,7 +165,9 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 			}
 		}
 		fromGenesis := beforeGenesis && cert.LowWatermark.Target == 0 // the key cannot have run anywhere yet
-		if cert.Imported() && cert.Generation == 0 && v.Newest().Digest() == digest && !fromGenesis {
+		// Our stop's certificate may have come first, and the share signs until its limit.
+		signsByIt := v.Newest().Digest() == digest || v.Newest().IsStop()
+		if cert.Imported() && cert.Generation == 0 && signsByIt && !fromGenesis {
 			first := max(cert.LowWatermark.Target, DoppelgangerEpochs) - DoppelgangerEpochs
 			v.Doppelganger = DoppelgangerCheck{DoppelgangerChecking, first}
 		}

@@ -24,7 +24,8 @@ import (
 //   - or 2f+1 of its members say that they are cleared, and have not handed it over. 2f+1 hand over for a certificate,
 //     so an honest member would be among both.
 //
-// Nothing can show that a key was never imported. Where evidence lacks, only Pool.Risked lets a key pass.
+// The last does not serve an import, since the dropped entries may have more of its history than any member has seen.
+// And nothing can show that a key was never imported. Where evidence lacks, only Pool.Risked lets a key pass.
 // An open move is no evidence, so it is asked for again before the dealing: see reopened.go.
 
 // UnseenError says that some keys may have other members, by entries that a takeover has dropped.
@@ -32,6 +33,7 @@ type UnseenError struct {
 	Keys    []tbls.PublicKey
 	unheard string // empty if a replaced guardian's dropped entry is the only reason
 	imports bool
+	history bool                 // some are to be imported again
 	dealtTo []cluster.OperatorID // set if the reason is no takeover, but a note: see dealtimports.go
 
 	otherBranch bool // see unknownbranches.go
@@ -64,6 +66,11 @@ func (e *UnseenError) Error() string {
 	if e.unheard == "" {
 		why = "a takeover has dropped a move that an earlier guardian had ordered"
 		remedy = "Run `splitkey pool apply --dropped`, which says whether that can come back"
+	}
+	if e.history {
+		return fmt.Sprintf("%s. That may include a fuller history of %s, or other members, so nothing was ordered: "+
+			"A KEY THAT SIGNS UNDER ITS HISTORY GETS SLASHED. %s. To do without them, this command must have all "+
+			"of the history that any import was given, also one that failed", why, keys, remedy)
 	}
 	if e.imports {
 		return fmt.Sprintf("%s. That may include an import of %s, so nothing was ordered: "+
@@ -115,6 +122,7 @@ func (p *Pool) checkNothingUnseen(d dropped, doubted []poollog.Move) error {
 		} else {
 			v := p.State().Validators[move.Ticket]
 			refusal.imports = refusal.imports || v == nil || v.Newest() == nil
+			refusal.history = refusal.history || importsAgain(v, move)
 			refusal.Keys = append(refusal.Keys, move.PublicKey)
 		}
 	}
@@ -123,6 +131,14 @@ func (p *Pool) checkNothingUnseen(d dropped, doubted []poollog.Move) error {
 		return nil
 	}
 	return refusal
+}
+
+// importsAgain reports whether a move deals the first shares of a key that has had some, or finds such a move open.
+func importsAgain(v *validator, move poollog.Move) bool {
+	if v == nil || v.Newest() == nil || !v.Imported() {
+		return false
+	}
+	return isImport(move) || v.Open != nil && v.Open.Generation == 0 && v.Open.Dropped == nil
 }
 
 // doubted returns those of some moves that lack evidence.
@@ -164,11 +180,12 @@ func (p *Pool) keptByTheirMembers(
 		isNewest := func(sharing manifest.Digest) bool { return v.Newest().Sharing(sharing) != nil }
 		needed := lastSharing(v, newest(v)).threshold()
 		lacking[v.Ticket] = &needed
+		mayLackHistory := len(d.unheard) > 0 && importsAgain(v, move)
 		for _, id := range v.Newest().Members {
 			_, follows := d.told[id]
 			ask(id, v.PublicKey, func(h keyapi.Holding, err error) {
 				isNew := looksNew[v.Ticket] && !slices.ContainsFunc(h.Doubtful, isNewest)
-				if err == nil && follows && (isNew || h.Kept != nil && isNewest(*h.Kept)) {
+				if err == nil && follows && (isNew || !mayLackHistory && h.Kept != nil && isNewest(*h.Kept)) {
 					needed--
 				}
 			})
