@@ -400,6 +400,7 @@ pool/imports     history_kept           -DTHIEFS_COPY_WILL_DO
 pool/imports     history_kept           -DDROPPED_IS_FORGOTTEN
 pool/imports     history_kept           -DUNSEEN_IS_IGNORED
 pool/imports     moves_keep_it          -DHANDOVER_BY_CERTIFICATE
+pool/imports     votes_keep_it          -DSIGNS_BY_CERTIFICATE
 pool/imports     orders_keep_it         -DORDERS_NEED_A_PROOF
 pool/imports     thief_overruled        -DEVERY_ONE_COUNTS
 pool/imports     all_can_read           -DPROVE_AT_ONCE

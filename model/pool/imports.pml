@@ -29,6 +29,7 @@ byte certified;  /* the set of watermarks that have a certificate */
 bool history_kept = true;    /* No import frees a member to sign under an owner's watermark, logged or dropped. */
 bool moves_keep_it = true;   /* In a pool that has proved from the start, nor does a resharing or a stop. */
 bool orders_keep_it = true;  /* In any pool, nor does one that a command orders, unless a person overrules the log. */
+bool votes_keep_it = true;   /* In a pool that has proved from the start, a check that has ended frees nobody of the log's. */
 bool thief_overruled = true; /* In a pool that has proved from the start, no thief's watermark counts. */
 bool all_can_read = true;    /* The log has no proof while an operator runs an earlier build. */
 
@@ -130,6 +131,13 @@ active proctype steps() {
 			w = (dropped.proved && dropped.watermark > w -> 0 : w); /* the gate has ordered no move */
 #endif
 			check(moves_keep_it, w == 0 || !list[0].proved || w >= truth)
+		/* A member has ended its check of the certificate w, at any time, and signs once it has the log. */
+		:: require(has(certified, w) && !hasDropped);
+			readLog();
+#ifndef SIGNS_BY_CERTIFICATE
+			for (i : 0 .. ROOM - 1) { w = (list[i].proved -> max(w, list[i].watermark) : w) }
+#endif
+			check(votes_keep_it, !list[0].proved || w >= truth)
 		/* A command orders a resharing or a stop that would start at the watermark w. */
 		:: readLog();
 #ifndef ORDERS_NEED_A_PROOF

@@ -13,6 +13,7 @@ import (
 	"testing/cryptotest"
 	"testing/synctest"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
@@ -79,6 +80,7 @@ func runRestoreHistory(t *testing.T, seed uint64) {
 
 // fence is a process's part of rule 7 of package recovery. No fellow clears it, which only makes it sign less.
 type fence struct {
+	store *slashing.Store
 	guard *slashing.Guard
 	start duty.Epoch
 
@@ -88,7 +90,8 @@ type fence struct {
 
 func (p *process) startClearing() {
 	p.manager.Logs.Dial = p.dial
-	p.fence = &fence{guard: slashing.NewGuard(must(slashing.Open(p.disk, slashing.Owner{})), p.w.chain), start: p.w.epoch()}
+	store := must(slashing.Open(p.disk, slashing.Owner{}))
+	p.fence = &fence{store: store, guard: slashing.NewGuard(store, p.w.chain), start: p.w.epoch()}
 	p.fence.decided = slices.Collect(maps.Keys(p.w.log.entries))
 	host := &askersHost{process: p, heads: map[*process]manifest.Digest{}}
 	asker := clearing.New(p.manager.Logs, p.manager.ShareDB, host)
@@ -113,6 +116,10 @@ type askersHost struct {
 }
 
 func (h *askersHost) Placed() bool { return h.clock.Load() == 0 }
+
+func (h *askersHost) KeepHistory(key tbls.PublicKey, history duty.Watermark) {
+	h.fence.store.Raise(key, history)
+}
 
 func (h *askersHost) Testify(t recovery.Testimony) {
 	h.w.locked(func() {

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
@@ -35,6 +36,8 @@ type Host interface {
 	Placed() bool
 	// Testify takes a pool's testimony, and again whenever that has changed. It may wait.
 	Testify(recovery.Testimony)
+	// KeepHistory forbids at once all that conflicts with a key's history.
+	KeepHistory(tbls.PublicKey, duty.Watermark)
 }
 
 // Asker is safe for concurrent use.
@@ -155,6 +158,9 @@ func (a *Asker) follow(ctx context.Context, start uint64, pool manifest.Digest) 
 	var t recovery.Testimony
 	var head poollog.Head
 	for t.Shown == nil {
+		if log := a.logs.State(pool); log != nil {
+			a.keepHistories(log) // our fellows may clear us first
+		}
 		a.logs.HearWitnesses(ctx, pool, func(h logkeeper.Hearing) {
 			c := a.shareDB.Contents()
 			if h.States == nil || c.IsAheadOf(h.States[0]) {
@@ -167,6 +173,7 @@ func (a *Asker) follow(ctx context.Context, start uint64, pool manifest.Digest) 
 				Start: start, Pool: pool, Shown: watermarksAfter(c.Record.ID, h.States...),
 				Takeover: uint64(log.Takeover), Dropped: c.LastDropped(log),
 			}
+			a.keepHistories(h.States...)
 			a.host.Testify(t)
 			a.setHeard(pool, hearingOf(start, h.States))
 		})
@@ -181,6 +188,7 @@ func (a *Asker) follow(ctx context.Context, start uint64, pool manifest.Digest) 
 		if now := a.logs.Head(pool); now != head {
 			head = now
 			if log := a.logs.State(pool); log != nil {
+				a.keepHistories(log)
 				t.Later = watermarksAfter(a.shareDB.Contents().Record.ID, log)
 			}
 			if !reflect.DeepEqual(t.Later, later) {
@@ -190,6 +198,23 @@ func (a *Asker) follow(ctx context.Context, start uint64, pool manifest.Digest) 
 		}
 		if !wait.Sleep(ctx, a.slotLength()) {
 			return
+		}
+	}
+}
+
+// keepHistories holds us to what a key's owner has proved in its pool's log. An open doppelganger check waits for such an
+// import. But ours may have ended before it, on a disk that is back from a backup, or that the import has not reached.
+func (a *Asker) keepHistories(logs ...*poollog.State) {
+	for key, v := range a.shareDB.Contents().Validators {
+		for _, log := range logs {
+			if v.Newest().Pool != log.Pool { // another pool must not stop the key
+				continue
+			}
+			history := log.ProvedHistory(v.Newest().Ticket)
+			isUnder := func(s sharedb.CertifiedShare) bool { return s.Share != nil && !s.LowWatermark.Covers(history) }
+			if slices.ContainsFunc(v.Generations, isUnder) {
+				a.host.KeepHistory(key, history)
+			}
 		}
 	}
 }

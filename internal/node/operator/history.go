@@ -46,6 +46,11 @@ func raiseToHistories(store *slashing.Store, contents *sharedb.Contents) {
 	}
 }
 
+// KeepHistory implements clearing.Host. Every start repeats this too.
+func (o *operator) KeepHistory(key tbls.PublicKey, history duty.Watermark) {
+	o.store.Raise(key, history)
+}
+
 // ExpectedKeys returns validators that an operator's committees may sign for, whatever certificates it has:
 // those of its pending shares, and those for which its copies of the pools' logs give it a seat.
 // The error names each log that cannot be read, and the keys are then those of the rest.

@@ -1,0 +1,71 @@
+package virtual_test
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+// Member 3 alone sees the old client's last vote. Member 4 ends its check, gets no vote from its node, and dies. So the
+// key has not signed when the owner imports it again, with its history. Members 1 and 2 are then restored to just after
+// their checks, member 4 is back, and member 3 is off. The witnesses hold no seats, run all the time, and lose nothing.
+func TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory(t *testing.T) {
+	t.Parallel()
+	for name, lost := range map[string]bool{"they have their logs": false, "only the witnesses have the entry": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			withFarWitnesses(t, func(k *twoImports) {
+				key := k.secret.PublicKey()
+				state := func(id uint32) sharedb.DoppelgangerState {
+					return k.Operator(id).Shares().Validators[key].Doppelganger.State
+				}
+				remove := k.Operator(3).Nodes[0].Use(virtual.Edit("/liveness/", func(answer virtual.Object) {
+					for _, entry := range answer["data"].([]any) {
+						entry.(virtual.Object)["is_live"] = true
+					}
+				}))
+				mend := k.Operator(4).Nodes[0].Use(virtual.On("/attestation_data", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+					w.WriteHeader(http.StatusBadRequest)
+				}))
+				k.RunTo(19)
+				backups := []virtual.Backup{k.Operator(1).BackUp(), k.Operator(2).BackUp()}
+				k.Operator(4).Kill()
+				remove()
+				mend()
+				if state(3) != sharedb.DoppelgangerDetected || state(4) != sharedb.DoppelgangerCleared || len(votesOfTheImport(k.Network)) > 0 {
+					k.T.Fatalf("the checks are in the states %d and %d, and the key has %d votes", state(3), state(4), len(votesOfTheImport(k.Network)))
+				}
+
+				again := func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+					p.Without = []cluster.OperatorID{4}
+					return importWith(k.secret, k.history)(ctx, p)
+				}
+				try(k.Network, k.Pool, again) // it says that the members may have signed, and have now stopped
+				k.Pool.Do(again)
+				k.RunTo(k.Now() + 4)
+
+				killAll(k.Network, 1, 2, 3)
+				for i, o := range k.Operators(1, 2) {
+					o.RestoreAll(backups[i])
+					if !lost {
+						continue
+					}
+					if err := os.Remove(must(filepath.Glob(filepath.Join(o.Dir, operator.PoolsDir, "*.log")))[0]); err != nil {
+						k.T.Fatal(err)
+					}
+				}
+				startAll(k.Network, 1, 2, 4)
+				k.RunTo(k.Now() + 20)
+				k.keepsHistory()
+			})
+		})
+	}
+}
