@@ -20,11 +20,11 @@ One vote serves all of a committee's validators in a slot, and so can hide a mis
 The profile has a new optional field, which tells that one fact to peers of every pool.
 
 **Two more ways**, which were first only named here. A fellow's restart was missed if it lay between its vote and the slot's end, when we settle that duty. A new link now ends the sightings of its own slot too.
-And v0.1.0 never says that it lacks a share. So a fellow now counts only if its profile says that it has all, in a second new field. An upgraded operator whose committees need fellows on v0.1.0 is told no until they are upgraded.
+And v0.1.0 never says that it lacks a share. So a fellow now counts only if its profile says that it is [sound](W111.md). An upgraded operator whose committees need fellows on v0.1.0 is told no until they are upgraded.
 
 **Limits.** A member that has lost an entry of the pool's log, and the share that came with it, knows of neither until it has the entry again. `brink` sees a missing share only in a slot that the validator has to itself.
 
-**Tests.** `TestNoStopIsFreeBesideAMemberThatLacksOneShare`, `TestARestartedOperatorDoesNotTakeAnUnseenPeerForWell`, `TestAFellowThatHasRestartedCountsOnlyOnceItIsSeenAgain`, `TestAFellowThatRestartsInTheSlotOfItsVoteCountsOnlyOnceItIsSeenAgain`, `TestAStopCountsOnlyOnFellowsThatSayTheyHaveTheirShares`, `TestAStopIsJudgedByTheCommitteeThatComesNext` and `TestAValidatorThatIsNotActiveHoldsUpNoStop`.
+**Tests.** `TestNoStopIsFreeBesideAMemberThatLacksOneShare`, `TestARestartedOperatorDoesNotTakeAnUnseenPeerForWell`, `TestAFellowThatHasRestartedCountsOnlyOnceItIsSeenAgain`, `TestAFellowThatRestartsInTheSlotOfItsVoteCountsOnlyOnceItIsSeenAgain`, `TestAStopCountsOnlyOnFellowsThatSayTheyAreSound`, `TestAStopIsJudgedByTheCommitteeThatComesNext` and `TestAValidatorThatIsNotActiveHoldsUpNoStop`.
 `TestAnOperatorKnowsWhenItCanStop` wanted a yes when 12 of 16 validators had never attested. It now wants a no there, and asks its other questions an epoch later.
 
 **Attacked**, with real processes, and **got round** at `9ffb00ba`. A fellow restarted with a wrong address for its node, between two attestations. Its older attestation still counted, so the answer was yes, and the stop lost the vote, 4 times of 4. With a sound node, or with no stop, it landed.

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -19,7 +20,7 @@ const (
 	kindAttach   byte = 1 // the caller's first message: its process (8)
 	kindPacket   byte = 2 // a party, and a tunnel's packet. The party is first the receiver, and then the sender
 	kindAbsent   byte = 3 // a key that has no line to this relay
-	kindPing     byte = 4 // the relay echoes it
+	kindPing     byte = 4 // a need (1). The relay echoes it, with no body
 	kindCallMe   byte = 5 // a nonce and an address, at which the relay is to call the sender
 	kindCallback byte = 6 // the only message of that call: the nonce
 	kindNote     byte = 7 // for Notes
@@ -128,6 +129,8 @@ type line struct {
 	pace   *rate.Limiter // at the caller's end
 	window *window
 
+	carries, canDoWithout atomic.Bool // at the relay's end: see dependents
+
 	*queues               // its mutex guards the fields below
 	place   *list.Element // among the waiting lines, while the queue has messages
 	ofKey   *int          // the bytes in the queues of all lines of the same key
@@ -148,13 +151,13 @@ func newLine(conn *tls.Conn, all *queues, ofKey *int) *line {
 	return &line{conn: conn, window: newWindow(), queues: all, ofKey: ofKey, held: debts{}, absent: map[Key]time.Time{}}
 }
 
-func (l *line) ping() {
+func (l *line) ping(needed need) {
 	l.mu.Lock()
 	if l.pingedAt.IsZero() {
 		l.pingedAt = time.Now()
 	}
 	l.mu.Unlock()
-	l.send(kindPing)
+	l.send(kindPing, []byte{byte(needed)})
 }
 
 func (l *line) noteEcho() {

@@ -168,11 +168,15 @@ type Status struct {
 	Relays    []string `json:"relays,omitempty"` // the names of the operators that we have a line to
 	Lines     int      `json:"lines_served"`     // that others have to us
 	Forwarded uint64   `json:"bytes_forwarded"`
+
+	Dependents []string         `json:"dependents,omitempty"` // the names of the operators whose links may end with us
+	SoleRelays map[[32]byte]Key `json:"-"`                    // by the id of each pool in which we have just one
 }
 
 // Status returns a snapshot.
 func (n *Node) Status() Status {
 	s := Status{Relays: n.roster.live.Load().names, Lines: n.server.count(), Forwarded: n.server.forwarded.Load()}
+	s.Dependents, s.SoleRelays = n.dependents(), n.roster.soleRelays()
 	n.reach.mu.Lock()
 	defer n.reach.mu.Unlock()
 	s.Reach = n.reach.last

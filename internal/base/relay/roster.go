@@ -190,7 +190,7 @@ func (n *Node) keepLines() {
 		if n.Hidden() || n.roster.demands.Load() > 0 || n.tunnels.Tunnels() > 0 {
 			if time.Since(pingedAt) >= n.Timeout {
 				pingedAt = time.Now()
-				n.roster.ping()
+				n.pingRelays()
 			}
 			next := n.openLines(pingedAt.Add(n.Timeout))
 			if !next.IsZero() {
@@ -205,12 +205,6 @@ func (n *Node) keepLines() {
 		case <-n.ctx.Done():
 			return
 		}
-	}
-}
-
-func (r *roster) ping() {
-	for _, l := range r.live.Load().byRelay {
-		l.ping()
 	}
 }
 

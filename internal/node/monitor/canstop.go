@@ -22,9 +22,10 @@ const planningSlots = 2
 // adviseOnStop judges an absence from now on. A member signs again from the slot after its start.
 func (r *review) adviseOnStop(upcoming engine.Upcoming, absence time.Duration) StopAdvice {
 	a := &StopAdvice{Against: []string{}, Notes: []string{}}
+	r.weighRelaying(a)
 	if at := slices.IndexFunc(r.Problems, r.lasts); at >= 0 {
 		a.note("This operator signs nothing now, so a stop costs nothing more: %s.", r.Problems[at].Text)
-		a.CanStop = true
+		a.CanStop = len(a.Against) == 0
 		return *a
 	}
 	r.weighPassingHalt(a)

@@ -3,12 +3,14 @@ package monitor
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/profiles"
 )
 
 // This file judges whether the other members can carry each validator without us. That takes evidence for the very
@@ -41,16 +43,49 @@ func (r *review) weighPeers(a *StopAdvice, upcoming engine.Upcoming, absence tim
 			a.note("These peers say that they lack some shares, and count for no validator until the pool has "+
 				"refreshed those: %s.", r.nameAll(lacking))
 		}
-		if mute := r.peersWhere(Peer.hidesShares); len(mute) > 0 {
-			a.note("These peers do not say whether they have all their shares, and count for no validator until "+
-				"they are upgraded: %s.", r.nameAll(mute))
+		if unsound := r.peersWhere(Peer.isOtherwiseUnsound); len(unsound) > 0 {
+			a.note("These peers cannot be counted on by their own word, or run a release too old to give it: %s. "+
+				"Their own `splitkey status` says more.", r.nameAll(unsound))
 		}
 	}
 }
 
-func (p Peer) lacksShares() bool { return p.Profile != nil && p.Profile.LacksShares }
-func (p Peer) hasShares() bool   { return p.Profile != nil && p.Profile.HasShares }
-func (p Peer) hidesShares() bool { return p.Profile != nil && !p.lacksShares() && !p.hasShares() }
+func (p Peer) lacksShares() bool        { return p.Profile != nil && p.Profile.LacksShares }
+func (p Peer) isSound() bool            { return p.Profile != nil && p.Profile.Sound }
+func (p Peer) isOtherwiseUnsound() bool { return p.Linked && !p.isSound() && !p.lacksShares() }
+
+// Fitness returns what the peers need to know of us for their own advice. Our last vote shows them none of it.
+func (s Snapshot) Fitness() profiles.Fitness {
+	r := &review{Snapshot: s, peers: s.rankPeers()}
+	r.runChecks(halt)
+	f := profiles.Fitness{LacksShares: s.Lacking > 0, Unlinked: map[cluster.OperatorID][]cluster.OperatorID{}}
+	f.Sound = !r.halted() && !s.nodesHang() && s.Lacking+s.Fenced+s.Uncleared == 0 && s.Stopping == ""
+	if s.Cluster == nil || len(s.Links.Unlinked) == 0 {
+		return f
+	}
+	for _, v := range s.Cluster.Validators() {
+		for _, cut := range v.Operators {
+			if !slices.Contains(s.Links.Unlinked, p2p.ID(cut)) {
+				continue
+			}
+			for _, told := range v.Operators {
+				if at, found := slices.BinarySearch(f.Unlinked[told], cut); !found && told != cut {
+					f.Unlinked[told] = slices.Insert(f.Unlinked[told], at, cut)
+				}
+			}
+		}
+	}
+	return f
+}
+
+// weighRelaying objects even if we have no seat. We cannot see which validators need those links.
+func (r *review) weighRelaying(a *StopAdvice) {
+	if len(r.Reach.Dependents) > 0 {
+		a.against("These operators link to others through us, and do not say that they have another relay: %s. "+
+			"Their validators could stop. Wait for another operator that can be called.",
+			strings.Join(r.Reach.Dependents, ", "))
+	}
+}
 
 func (r *review) findReliance(upcoming engine.Upcoming, absence time.Duration) reliance {
 	found := reliance{map[duty.ValidatorIndex]bool{}, map[duty.ValidatorIndex]bool{}, map[p2p.ID]bool{}}
@@ -88,6 +123,7 @@ func (r *review) weighMembers(
 	v *cluster.Validator, peers map[cluster.OperatorID]Peer,
 ) (gone int, failing []cluster.OperatorID, unproven int) {
 	seen, sighted := r.sighting(v)
+	isLinkedMember := func(id cluster.OperatorID) bool { return peers[id].Linked && slices.Contains(v.Operators, id) }
 	for _, id := range v.Operators {
 		switch peer := peers[id]; {
 		case id == r.Operator:
@@ -96,7 +132,9 @@ func (r *review) weighMembers(
 			failing = append(failing, id)
 		case peer.Failing(), seen.Shuns(id):
 			failing = append(failing, id)
-		case !sighted, seen.Missed(id), !peer.hasShares(), r.Tracker.LinkedSince(seen, id):
+		case !sighted, seen.Missed(id), !peer.isSound(), r.Tracker.LinkedSince(seen, id):
+			unproven++
+		case slices.ContainsFunc(peer.Profile.Unlinked, isLinkedMember):
 			unproven++
 		}
 	}

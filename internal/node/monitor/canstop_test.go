@@ -58,12 +58,45 @@ func TestAValidatorThatIsNotActiveHoldsUpNoStop(t *testing.T) {
 }
 
 // A fellow that runs v0.1.0 says nothing of its shares, and its votes can hide that it lacks one.
-func TestAStopCountsOnlyOnFellowsThatSayTheyHaveTheirShares(t *testing.T) {
+func TestAStopCountsOnlyOnFellowsThatSayTheyAreSound(t *testing.T) {
 	for _, says := range []bool{false, true} {
 		f := seated(t, 1)
-		f.Profiles = map[id]profiles.Profile{2: {HasShares: says}, 3: {HasShares: true}, 4: {HasShares: true}}
+		f.Profiles = map[id]profiles.Profile{2: {Sound: says}, 3: {Sound: true}, 4: {Sound: true}}
 		if advice := f.review().adviseOnStop(engine.Upcoming{}, time.Hour); advice.CanStop != says {
 			t.Errorf("says is %v: %+v", says, advice)
+		}
+	}
+}
+
+// Without us, each of the three others needs both of its links.
+func TestFellowsThatCannotLinkCountForNoStop(t *testing.T) {
+	theirs := seated(t, 1)
+	theirs.Operator, theirs.Links.Unlinked = 2, []p2p.ID{3, 500}
+	told := theirs.Fitness().Unlinked[1]
+	if !slices.Equal(told, []id{3}) {
+		t.Errorf("we are told of %v", told)
+	}
+	f := seated(t, 1)
+	f.Profiles = map[id]profiles.Profile{2: {Sound: true, Unlinked: told}, 3: {Sound: true}, 4: {Sound: true}}
+	if advice := f.review().adviseOnStop(engine.Upcoming{}, time.Hour); advice.CanStop {
+		t.Errorf("%+v", advice)
+	}
+}
+
+func TestAnOperatorSaysThatItIsSoundOnlyIfItWillGoOnSigning(t *testing.T) {
+	for name, harm := range map[string]func(*fixed){
+		"":                func(*fixed) {},
+		"no node":         func(f *fixed) { f.Beacons[0].Problem = "down" },
+		"a wrong clock":   func(f *fixed) { f.ClockWrong = true },
+		"a fence":         func(f *fixed) { f.Fenced = 1 },
+		"no clearing":     func(f *fixed) { f.Uncleared = 1 },
+		"a missing share": func(f *fixed) { f.Lacking = 1 },
+		"a stop":          func(f *fixed) { f.Stopping = "it waits" },
+	} {
+		f := healthy(t)
+		harm(f)
+		if sound := f.Fitness().Sound; sound != (name == "") {
+			t.Errorf("with %q, sound is %v", name, sound)
 		}
 	}
 }

@@ -25,7 +25,14 @@ func (s Snapshot) Condition() (c keyapi.Condition) {
 	if s.Running {
 		c.Disputed = cluster.Union(s.setbacks())
 	}
+	var hasOneRelay bool
+	if s.Pool != nil {
+		_, hasOneRelay = s.Reach.SoleRelays[*s.Pool]
+	}
 	for _, peer := range r.peers {
+		if peer.Relayed && hasOneRelay {
+			c.OneRelay = append(c.OneRelay, peer.ID)
+		}
 		if !peer.Linked {
 			c.Unlinked = append(c.Unlinked, peer.ID)
 		}

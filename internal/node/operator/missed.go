@@ -10,7 +10,7 @@ import (
 )
 
 // askMissedPeers asks each peer that has a link, and was absent in its last attestation with us, whether it hears us.
-// If its frames go nowhere, that is how it finds out. It also keeps the peers told of whether we lack shares.
+// If its frames go nowhere, that is how it finds out. It also keeps the peers told of whether they can count on us.
 func (o *operator) askMissedPeers(ctx context.Context) {
 	isLinked := func(peer cluster.OperatorID) bool { return o.links.VersionOf(p2p.ID(peer)) > 0 }
 	for wait.Sleep(ctx, o.config.pace()) {
@@ -20,7 +20,7 @@ func (o *operator) askMissedPeers(ctx context.Context) {
 				missed = append(missed, peer)
 			}
 		}
-		o.profiles.SetLacksShares(o.keyManager.Lacking() > 0)
+		o.profiles.SetFitness(o.Observe().Fitness())
 		o.profiles.Ask(missed)
 		o.profiles.Recheck(isLinked)
 	}

@@ -165,6 +165,11 @@ var (
 		cause: "broken_link", severity: Warning, effect: blocking, title: "Members cannot link",
 		fix: "Ask both ends to run `splitkey doctor`, which checks the firewall and the address.",
 	})
+	oneRelay = define(kind{
+		cause: "one_relay", severity: Warning, title: "Members are linked through a single relay",
+		text: "says that it has only one relay, and needs it for a fellow member",
+		fix:  "Bring back an operator that can be called, or have an owner forward its port.",
+	})
 	silent = define(kind{
 		cause: "silent", severity: Warning, effect: doubtful, title: "Operators do not answer us",
 		text: "does not answer",

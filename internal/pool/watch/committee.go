@@ -2,6 +2,7 @@ package watch
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -20,6 +21,7 @@ const (
 	seenNothing
 	seenLongAbsent
 	seenDisputed
+	seenByOneRelay
 )
 
 // speaker is an operator's word, made quick to consult.
@@ -50,7 +52,7 @@ func newSpeaker(word *Word) *speaker {
 	s.views = map[cluster.OperatorID]view{}
 	for seen, ids := range map[view][]cluster.OperatorID{
 		seenUnlinked: c.Unlinked, seenAbsent: c.Absent, seenLying: c.Lying, seenNothing: c.Unjudged,
-		seenLongAbsent: c.LongAbsent, seenDisputed: c.Disputed,
+		seenLongAbsent: c.LongAbsent, seenDisputed: c.Disputed, seenByOneRelay: c.OneRelay,
 	} {
 		for _, id := range ids {
 			s.views[id] |= seen
@@ -75,6 +77,7 @@ type place struct {
 	trouble     *kind  // nil if the member can be counted on
 	unlinked    places // the members to which it says that it has no link
 	broken      places // the members with which either end says that there is no link
+	frail       places // the members to which it says that it is linked through its only relay
 }
 
 // committee is the members of one validator.
@@ -96,6 +99,9 @@ func (c committee) judge(epoch *duty.Epoch) {
 			}
 			seen := c[j].views[c[i].id]
 			said.add(seen)
+			if seen&seenByOneRelay != 0 {
+				c[j].frail |= 1 << i
+			}
 			if seen&seenUnlinked != 0 {
 				c[j].unlinked |= 1 << i
 				c[j].broken |= 1 << i
@@ -140,7 +146,7 @@ func (t *testimony) add(seen view) {
 	if seen&seenLying != 0 {
 		t.lying++
 	}
-	if seen&^seenDisputed == 0 {
+	if seen&^(seenDisputed|seenByOneRelay) == 0 {
 		t.present++
 	}
 }
@@ -206,10 +212,26 @@ func (c committee) signing() Signing {
 	case !c.signs(ready):
 		return Unknown
 	}
+	after := c.withoutFrailLinks() // any member may be their relay
 	for i := range c {
-		if ready.has(i) && !c.signs(ready&^(1<<i)) {
+		if ready.has(i) && !after.signs(ready&^(1<<i)) {
 			return Brink
 		}
 	}
 	return Safe
+}
+
+func (c committee) withoutFrailLinks() committee {
+	if !slices.ContainsFunc(c, func(p place) bool { return p.frail != 0 }) {
+		return c
+	}
+	after := slices.Clone(c)
+	for i := range c {
+		for j := range c {
+			if c[i].frail.has(j) || c[j].frail.has(i) {
+				after[i].broken |= 1 << j
+			}
+		}
+	}
+	return after
 }

@@ -1,0 +1,73 @@
+package relay
+
+import "slices"
+
+// A relay cannot see whether its callers have other relays. So each says in its pings whether it needs this one.
+
+// need is the body of a caller's ping. v0.1.0 sends none, and reads none.
+type need byte
+
+const (
+	needNone need = 0 // it has no tunnel, or a line to another relay in each pool that lists this one
+	needSole need = 1
+)
+
+// soleRelays returns the relay of each pool in which we have a line to just one.
+func (r *roster) soleRelays() map[[32]byte]Key {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	sole, lines := map[[32]byte]Key{}, map[[32]byte]int{}
+	for _, key := range r.live.Load().relays {
+		c := r.candidates[key]
+		if c == nil {
+			continue
+		}
+		for _, pool := range c.pools {
+			sole[pool] = key
+			if lines[pool]++; lines[pool] > 1 {
+				delete(sole, pool)
+			}
+		}
+	}
+	return sole
+}
+
+func (n *Node) pingRelays() {
+	needs := map[Key]need{}
+	if n.tunnels.Tunnels() > 0 {
+		for _, key := range n.roster.soleRelays() {
+			needs[key] = needSole
+		}
+	}
+	for key, l := range n.roster.live.Load().byRelay {
+		l.ping(needs[key])
+	}
+}
+
+// notePing is for the relay's end.
+func (l *line) notePing(body []byte) {
+	if len(body) > 0 {
+		l.canDoWithout.Store(need(body[0]) == needNone)
+	}
+}
+
+// dependents returns the sorted names of the operators that have sent packets through us, and may have no other way.
+func (n *Node) dependents() (names []string) {
+	var keys []Key
+	n.server.mu.Lock()
+	for key, g := range n.server.guests {
+		if slices.ContainsFunc(g.lines, func(a attached) bool { return a.carries.Load() && !a.canDoWithout.Load() }) {
+			keys = append(keys, key)
+		}
+	}
+	n.server.mu.Unlock()
+	n.roster.mu.Lock()
+	defer n.roster.mu.Unlock()
+	for _, key := range keys {
+		if c := n.roster.candidates[key]; c != nil { // otherwise it is a pool's command
+			names = append(names, c.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
