@@ -32,7 +32,7 @@ type Operator struct {
 	Key       Key
 	Name      string
 	Addresses []string
-	Retired   bool // it may use relays, but is none
+	Retired   bool // it may use relays, and is one only for those that find no other
 	Arrival   int  // zero for a founder, and then counting up as the pool admitted them
 }
 

@@ -58,7 +58,7 @@ type roster struct {
 	sent, received ledger
 
 	mu         sync.Mutex
-	rankings   []ranking // two for each pool
+	rankings   []ranking // two or three for each pool
 	rotations  []*rotation
 	needSince  time.Time // zero while we have no need of lines
 	candidates map[Key]*candidate
@@ -126,7 +126,7 @@ func (n *Node) SetPools(pools []Pool) {
 	r.rankings, r.rotations, r.readers = nil, nil, nil
 	for _, pool := range pools {
 		r.readers = append(r.readers, pool.Reader)
-		var byRank []*candidate
+		var byRank, retired []*candidate
 		for _, operator := range ranked(pool) {
 			if operator.Key == n.self.Key {
 				continue
@@ -147,7 +147,9 @@ func (n *Node) SetPools(pools []Pool) {
 			}
 			c.pools = append(slices.Clip(c.pools), pool.ID)
 			r.candidates[operator.Key] = c
-			if !operator.Retired {
+			if operator.Retired {
+				retired = append(retired, c)
+			} else {
 				byRank = append(byRank, c)
 			}
 		}
@@ -155,6 +157,9 @@ func (n *Node) SetPools(pools []Pool) {
 		byArrival := slices.SortedStableFunc(slices.Values(byRank), func(a, b *candidate) int { return a.Arrival - b.Arrival })
 		r.rankings = append(r.rankings,
 			ranking{candidates: byRank, wanted: linesWanted(len(byRank))}, ranking{candidates: byArrival, wanted: seniorLines})
+		if len(retired) > 0 { // a retirement must not cut hidden operators off from each other, and from the pool
+			r.rankings = append(r.rankings, ranking{candidates: slices.Concat(byRank, retired), wanted: 1})
+		}
 		r.rotations = append(r.rotations, newRotation(pool.ID, byRank))
 	}
 	r.known.Store(len(r.candidates) > 0)

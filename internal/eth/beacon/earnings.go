@@ -45,7 +45,7 @@ func (c *Client) Accounts(
 		}
 		r := request{path: "/eth/v1/beacon/states/head/validators", body: encode(filter)}
 		r.limit = maxAnswer + maxAccountBytes*int64(len(chunk))
-		accounts, err := askPatiently(ctx, c, func(ctx context.Context, n *node) ([]Account, error) {
+		accounts, err := askOfState(ctx, c, r, func(ctx context.Context, n *node) ([]Account, error) {
 			return callForData[[]Account](ctx, n, r)
 		})
 		if err != nil {
@@ -74,7 +74,7 @@ func (c *Client) Rewards(ctx context.Context, epoch duty.Epoch, indices []duty.V
 	}
 	r := request{path: fmt.Sprint("/eth/v1/beacon/rewards/attestations/", epoch), body: encode(numbers(indices))}
 	r.limit = maxAnswer + maxRewardBytes*int64(len(indices))
-	return askPatiently(ctx, c, func(ctx context.Context, n *node) ([]Reward, error) {
+	return askOfState(ctx, c, r, func(ctx context.Context, n *node) ([]Reward, error) {
 		answer, err := callForData[struct {
 			Total []Reward `json:"total_rewards"`
 		}](ctx, n, r)

@@ -51,6 +51,7 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 	epoch := duty.Slot(chain.SlotsPerEpoch)
 	f.workers.Go(func() { f.repeat(ctx, epoch, nil, f.reexaminer()) })
 	f.workers.Go(func() { f.repeat(ctx, epoch, f.prepareAgain, f.prepare) })
+	f.workers.Go(func() { f.repeat(ctx, 1, nil, f.retryPreparation) })
 	f.workers.Go(func() { f.followPolicies(ctx) })
 	f.workers.Go(func() { f.repeat(ctx, reviewSlots, nil, (&reviewer{follower: f}).review) })
 	f.workers.Go(func() { f.repeat(ctx, epoch, f.doubts.raised, f.checkIndices) })

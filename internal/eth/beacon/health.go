@@ -24,14 +24,15 @@ const maxSlot = 1 << 32
 
 // health is what we have seen of a node.
 type health struct {
-	problem      error     // why the node is asked last; nil once the node has shown that it is in sync
-	head         duty.Slot // the node's head when it was last in sync
-	inSyncBefore duty.Slot // the node was seen in sync in the slot before this one, and nothing has shown otherwise
-	syncingTo    duty.Slot // where the node was bound when it last said that it was syncing; 0 if it has said otherwise since
-	outOfSync    bool      // its last sync status said that it is syncing or optimistic
-	dissents     bool      // since it got that head, it has named other checkpoints than a later node with a newer head
-	clock        ClockReading
-	clockOverdue bool // the node did not show its clock in time, and has not since
+	problem         error     // why the node is asked last; nil once the node has shown that it is in sync
+	head            duty.Slot // the node's head when it was last in sync
+	inSyncBefore    duty.Slot // the node was seen in sync in the slot before this one, and nothing has shown otherwise
+	syncingTo       duty.Slot // where the node was bound when it last said that it was syncing; 0 if it has said otherwise since
+	outOfSync       bool      // its last sync status said that it is syncing or optimistic
+	lacksRecipients bool      // it has failed on the last fee recipients that it was sent
+	dissents        bool      // since it got that head, it has named other checkpoints than a later node with a newer head
+	clock           ClockReading
+	clockOverdue    bool // the node did not show its clock in time, and has not since
 
 	dateCached   bool // its last sync status came from a cache
 	viaNginx     bool // its last sync status came through nginx

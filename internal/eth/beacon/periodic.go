@@ -26,6 +26,9 @@ var unusual = []ValidatorStatus{"pending", "active_exiting", "active_slashed", "
 // prepare tells every node the validators' fee recipients. A node forgets them after two epochs, and when it restarts.
 // From Gloas on, a node takes them from the proposer preferences.
 func (f *follower) prepare(ctx context.Context) error {
+	for _, n := range f.client.nodes() {
+		n.update(func(h *health) { h.lacksRecipients = false })
+	}
 	set := f.client.validators.Load()
 	epoch := f.nextBlocksEpoch()
 	if len(set.validators) == 0 || f.chain.RulesIn(epoch).Has(duty.KindProposerPreferences) {
@@ -43,11 +46,26 @@ func (f *follower) prepare(ctx context.Context) error {
 	return failure
 }
 
+// spareRetrySlots is how often a spare that has not taken the fee recipients is told again.
+const spareRetrySlots = 4
+
+// retryPreparation runs in each slot. A node that lacks the fee recipients builds only blocks that we refuse.
+func (f *follower) retryPreparation(context.Context) error {
+	slot, _ := f.chain.SlotAt(f.now())
+	for rank, n := range f.client.ranked() {
+		if seen := n.snapshot(); seen.lacksRecipients && seen.problem == nil && (rank == 0 || slot%spareRetrySlots == 0) {
+			wait.Signal(f.prepareAgain)
+		}
+	}
+	return nil
+}
+
 // mostRepeats is how often in a row a node's refusal has the fee recipients sent again. It may refuse them for good.
 const mostRepeats = 3
 
 // notePreparation takes a node's answer to the fee recipients. Another node's yes would hide its refusal.
 func (h *health) notePreparation(err error) {
+	h.lacksRecipients = h.lacksRecipients || err != nil
 	if refused, answered := errors.AsType[*refusal](err); answered && refused.status >= http.StatusInternalServerError {
 		h.unprepared = true
 	} else if err == nil && !h.unprepared {

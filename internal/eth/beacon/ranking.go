@@ -105,6 +105,17 @@ func askPatiently[T any](ctx context.Context, c *Client, q question[T]) (T, erro
 	return askWithPatience(ctx, c, c.patience(), q)
 }
 
+// askOfState is askPatiently for a request that reads the chain's state.
+// A node that is syncing has old states, so it stands in for no other, however slow that is.
+func askOfState[T any](ctx context.Context, c *Client, r request, q question[T]) (T, error) {
+	return askPatiently(ctx, c, func(ctx context.Context, n *node) (none T, _ error) {
+		if n.snapshot().outOfSync && slices.ContainsFunc(c.nodes(), (*node).mayBeInSync) {
+			return none, n.failed(r, errSyncing)
+		}
+		return q(ctx, n)
+	})
+}
+
 // patience returns how long a healthy node may take over a slow answer, or zero until the chain is known.
 func (c *Client) patience() time.Duration {
 	if chain := c.chain.Load(); chain != nil {

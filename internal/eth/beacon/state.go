@@ -58,10 +58,7 @@ func (c *Client) lookUp(
 	for chunk := range slices.Chunk(keys, idsAtOnce) {
 		filter["ids"] = chunk
 		r := request{path: "/eth/v1/beacon/states/head/validators", body: encode(filter)}
-		entries, err := askPatiently(ctx, c, func(ctx context.Context, n *node) ([]entry, error) {
-			if n.snapshot().outOfSync && slices.ContainsFunc(c.nodes(), (*node).mayBeInSync) {
-				return nil, n.failed(r, errSyncing) // its states are old, however slow the others are
-			}
+		entries, err := askOfState(ctx, c, r, func(ctx context.Context, n *node) ([]entry, error) {
 			entries, err := callForData[[]entry](ctx, n, r)
 			if slices.ContainsFunc(entries, func(e entry) bool { return !slices.Contains(chunk, e.Validator.Pubkey) }) {
 				err = n.failed(r, errors.New("the answer has a validator that was not asked for"))
@@ -84,7 +81,7 @@ func (c *Client) lookUp(
 // That lies before the present epoch, or is 0. A node that names a later one has failed.
 func (c *Client) Justified(ctx context.Context, present duty.Epoch) (duty.Epoch, error) {
 	r := request{path: "/eth/v1/beacon/states/head/finality_checkpoints"}
-	return askPatiently(ctx, c, func(ctx context.Context, n *node) (duty.Epoch, error) {
+	return askOfState(ctx, c, r, func(ctx context.Context, n *node) (duty.Epoch, error) {
 		checkpoints, err := callForData[struct {
 			Justified *duty.Checkpoint `json:"current_justified"`
 		}](ctx, n, r)

@@ -1,10 +1,12 @@
 package virtual_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
@@ -41,5 +43,20 @@ func TestTheLastRelayOfACommitteeMayNotStop(t *testing.T) {
 		expect(14.5, false, watch.Brink)
 		n.Operator(6).Start()
 		expect(20.5, true, watch.Safe)
+	})
+}
+
+// A line that is not needed is kept for two minutes, or ten slots.
+func TestARetiredOperatorRelaysIfNobodyElseCan(t *testing.T) {
+	t.Parallel()
+	options := aCommitteeAndSpares(1, 32)
+	options.Before = hideTheCommittee
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(2)
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return p.Replace(ctx, 5, 0)
+		})
+		n.ExpectAllLanded(0, 30)
+		n.Pool.Do(refreshAll)
 	})
 }
