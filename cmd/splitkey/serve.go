@@ -30,6 +30,8 @@ it resumes only in an epoch in which 2f+1 other members of the committee plan.`,
 		Args:    cli.WithUsage(cobra.MaximumNArgs(1)),
 	}
 	stop := cmd.Flags().String("stop", "", "stop serving the pool with this `NAME`")
+	relays := cmd.Flags().StringArray("relay", nil, "behind NAT, be reached at first through the operator with this "+
+		"`RECORD.json`; needed if the pool's founders can no longer be called")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		record, err := o.operatorsRecord()
 		switch {
@@ -41,6 +43,9 @@ it resumes only in an epoch in which 2f+1 other members of the committee plan.`,
 			return o.stopServing(cmd, *stop)
 		}
 		served, err := o.served()
+		if err == nil {
+			err = o.saveRelays(*relays, record)
+		}
 		if err != nil {
 			return err
 		}
@@ -58,6 +63,23 @@ it resumes only in an epoch in which 2f+1 other members of the committee plan.`,
 		return nil
 	}
 	return cmd
+}
+
+func (o *options) saveRelays(paths []string, own manifest.OperatorRecord) error {
+	for _, path := range paths {
+		record, err := manifest.LoadOperatorRecord(path)
+		if err != nil {
+			return err
+		}
+		if record.Network != own.Network {
+			return fmt.Errorf("%s is the record of an operator on another network", path)
+		}
+		name := fmt.Sprintf("%x-%d.json", record.Identity[:8], record.MovedAt) // a running operator looks for new names
+		if err := manifest.Save(filepath.Join(o.path(operator.RelaysDir), name), record); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (o *options) served() (definitions []manifest.PoolDefinition, _ error) {

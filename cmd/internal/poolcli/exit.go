@@ -28,6 +28,7 @@ func exitCommand(o *poolOptions) *cobra.Command {
 		Short: "Have the members sign voluntary exits, and send them or save them",
 		Long: `End validators for good. The guardian mandates the exits, and a threshold of each committee signs them.
 That needs no witness. But if too few witnesses answer, --all exits those that this folder knows, and then fails.
+It fails too if a takeover may have dropped validators, or a stop is unfinished.
 The operators must keep running until the validators have exited.
 A saved exit never expires, outlives any resharing, and can be sent by whoever has it.`,
 		Example: "  splitkey pool exit 0x8f3a...\n  splitkey pool exit --all --save exits.json",
@@ -41,6 +42,9 @@ A saved exit never expires, outlives any resharing, and can be sent by whoever h
 		}
 		o.needsNoWitness = len(*keys) > 0
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			if len(*keys) == 0 {
+				return p.exitAll(ctx, options)
+			}
 			return p.exit(ctx, *keys, options, p.SignExits)
 		})
 	}
@@ -120,6 +124,24 @@ func (p openPool) exit(ctx context.Context, keys []tbls.PublicKey, options *exit
 			cli.Counted(len(exits), "exit"), options.save)
 	}
 	return p.report(outcome, err, func(string) {}, "")
+}
+
+// exitAll exits what it can before it looks for more, since it may be needed in a hurry.
+func (p openPool) exitAll(ctx context.Context, options *exitOptions) error {
+	err := p.exit(ctx, nil, options, p.SignExits)
+	_, drafted := errors.AsType[*coordinator.UnsignedError](err)
+	if err != nil && !drafted {
+		return err
+	}
+	others := p.CheckNoOthersSign(ctx)
+	switch {
+	case others == nil:
+		return err
+	case drafted:
+		p.cmd.PrintErrf("WARNING: The draft may leave validators out: %s.\n", cli.Printable(others.Error()))
+		return err
+	}
+	return fmt.Errorf("OTHER VALIDATORS MAY BE STILL ACTIVE, so let no operator shut down: %w", others)
 }
 
 func confirmExits(cmd *cobra.Command, which string) error {

@@ -46,6 +46,9 @@ func (c *Client) ranked() []*node {
 // preferred returns the node whose word we go by now.
 func (c *Client) preferred() *node { return c.ranked()[0] }
 
+// HeadSlot returns that node's head, as of when it was last seen in sync. A node with no peers says that it is.
+func (c *Client) HeadSlot() duty.Slot { return c.preferred().snapshot().head }
+
 // passedOver returns the first node that says it is in sync, if we go by a later node that has a newer head.
 // Otherwise it returns nil.
 func (c *Client) passedOver() *node {

@@ -71,6 +71,11 @@ func (n *beaconNode) CurrentSlot(context.Context) (beacon.Slots, error) {
 	return beacon.Slots{Earliest: slot, Latest: slot}, err
 }
 
+func (n *beaconNode) HeadSlot() duty.Slot {
+	slots, _ := n.CurrentSlot(context.Background())
+	return slots.Latest
+}
+
 func (n *beaconNode) Justified(context.Context, duty.Epoch) (duty.Epoch, error) {
 	_, source, err := n.view()
 	return source, err

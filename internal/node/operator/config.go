@@ -24,9 +24,10 @@ import (
 const (
 	ConfigFile = "config.yaml"
 	RecordFile = "record.json"
-	PoolsDir   = "pools" // the definitions of the pools that it serves
-	DataDir    = "data"  // the slashing store
-	RunDir     = "run"   // what means nothing once the process has ended
+	PoolsDir   = "pools"  // the definitions of the pools that it serves
+	RelaysDir  = "relays" // the records of operators through which a pool can first reach it
+	DataDir    = "data"   // the slashing store
+	RunDir     = "run"    // what means nothing once the process has ended
 	StatusFile = RunDir + "/status.json"
 )
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"maps"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -77,15 +78,33 @@ func (o *operator) tellRelays(directories map[manifest.Digest]*logkeeper.Directo
 			operator.Arrival = listed.Arrival
 			pool.Operators = append(pool.Operators, operator)
 		}
+		if _, admitted := directory.Operators[own.Identity]; !admitted {
+			pool.Operators = withFirstRelays(pool.Operators, filepath.Join(o.dir, RelaysDir))
+		}
 		pools = append(pools, pool)
 	}
 	o.relays.SetAddresses(own.Addresses(), moved)
 	o.relays.SetPools(pools)
 }
 
+// withFirstRelays adds the operators whose records are in a folder. Until a newcomer has its pool's log, it knows only
+// the founders, at their first addresses. Behind NAT it cannot get the log if those have left.
+func withFirstRelays(operators []relay.Operator, dir string) []relay.Operator {
+	for _, path := range manifest.Files(dir) {
+		record, err := manifest.LoadOperatorRecord(path)
+		if err != nil {
+			continue // `splitkey serve` has checked it, and can write it again
+		}
+		operators = slices.DeleteFunc(operators, func(o relay.Operator) bool { return o.Key == record.Identity })
+		operators = append(operators, relay.Operator{Key: record.Identity, Name: record.Name, Addresses: record.Addresses()})
+	}
+	return operators
+}
+
 // followAddresses keeps the relays and the links in step with the pools' logs and the address book.
 func (o *operator) followAddresses(ctx context.Context) {
 	var told map[manifest.Digest]*logkeeper.Directory
+	var toldFirst []string
 	for {
 		var look <-chan time.Time
 		isNew := len(told) == 0 && len(o.shareDB.Contents().Validators) == 0
@@ -104,10 +123,11 @@ func (o *operator) followAddresses(ctx context.Context) {
 			return
 		}
 		directories := o.logs.Directories()
-		if moved || !maps.Equal(directories, told) {
+		first := manifest.Files(filepath.Join(o.dir, RelaysDir))
+		if moved || !maps.Equal(directories, told) || !slices.Equal(first, toldFirst) {
 			o.tellRelays(directories)
 			o.noteListed(directories)
-			told = directories
+			told, toldFirst = directories, first
 		}
 		if moved {
 			o.followMoves()

@@ -17,6 +17,7 @@ import (
 type Beacon interface {
 	Chain(context.Context) (*duty.Chain, error)
 	CurrentSlot(context.Context) (beacon.Slots, error)
+	HeadSlot() duty.Slot // as CurrentSlot has found it
 	Justified(ctx context.Context, present duty.Epoch) (duty.Epoch, error)
 	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
 	Withdrawn(context.Context, []tbls.PublicKey) ([]tbls.PublicKey, error)
@@ -116,6 +117,19 @@ func (p *Pool) OnChain(ctx context.Context, keys []tbls.PublicKey) (map[tbls.Pub
 		return nil, fmt.Errorf("the beacon node: %w", err)
 	}
 	return states, nil
+}
+
+// checkHeadIsRecent is for what must not rest on old states. It follows OnChain.
+func (p *Pool) checkHeadIsRecent(ctx context.Context) error {
+	chain, err := p.Chain(ctx)
+	if err != nil {
+		return err
+	}
+	if slot, _ := chain.SlotAt(time.Now()); p.Beacon.HeadSlot()+duty.Slot(chain.SlotsPerEpoch) < slot {
+		return fmt.Errorf("the beacon node's head is of slot %d, and this is slot %d: it may be stuck, so name another",
+			p.Beacon.HeadSlot(), slot)
+	}
+	return nil
 }
 
 func (p *Pool) now(ctx context.Context) (state chainState, err error) {

@@ -160,6 +160,9 @@ func (p *Pool) chooseTopUps(ctx context.Context, keys []tbls.PublicKey, gwei uin
 		return nil, err
 	}
 	onChain, err := p.OnChain(ctx, keysOf(validators))
+	if err == nil {
+		err = p.checkHeadIsRecent(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

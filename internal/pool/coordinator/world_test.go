@@ -324,6 +324,8 @@ func (w *world) CurrentSlot(context.Context) (beacon.Slots, error) {
 	return beacon.Slots{Earliest: w.slot(), Latest: w.slot()}, nil
 }
 
+func (w *world) HeadSlot() duty.Slot { return w.slot() }
+
 func (w *world) Justified(context.Context, duty.Epoch) (duty.Epoch, error) { return w.epoch() - 1, nil }
 
 func (w *world) Validators(
