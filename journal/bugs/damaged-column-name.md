@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestAWriteToAStoreWithARenamedColumnSaysToMoveItAway` failed first. Both histories pass, with [J11](J11.md). Nobody has attacked the fix.
+
+**Attacked**, with 724 flipped bits in the store's header and schema. 283 did no harm, and 438 gave the right advice. Three, in the header's write version, still said to check the disk. They no longer do: `TestAWriteToAStoreWithADamagedWriteVersionSaysToMoveItAway`.

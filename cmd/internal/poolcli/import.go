@@ -71,10 +71,7 @@ client runs the key.`,
 			}
 			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), options)
 			return p.report(outcome, err, func(validators string) {
-				cli.Say(cmd, "Imported %s, to sign from epoch %d at the earliest, unless the doppelganger check finds the key "+
-					"live elsewhere; see `splitkey pool status`.", validators, outcome.Epoch)
-				cli.Say(cmd, "The check ends only after that epoch has begun, so the first vote may come in the next. "+
-					"It takes longer if members restart, and begins only once the validator is active.")
+				sayImported(cmd, validators, outcome)
 				p.sayMembers(keys)
 				p.sayIfPolicyStays(keys, options.OwnPolicy)
 				cli.Say(cmd, "%s", aboutKeystores)
@@ -89,6 +86,18 @@ client runs the key.`,
 		})
 	}
 	return cmd
+}
+
+func sayImported(cmd *cobra.Command, validators string, outcome *coordinator.Outcome) {
+	if outcome.Unchanged == outcome.Done {
+		cli.Say(cmd, "Imported %s, to sign from epoch %d at the earliest; see `splitkey pool status`.",
+			validators, outcome.Epoch)
+		return
+	}
+	cli.Say(cmd, "Imported %s, to sign from epoch %d at the earliest, unless the doppelganger check finds the key "+
+		"live elsewhere; see `splitkey pool status`.", validators, outcome.Epoch)
+	cli.Say(cmd, "The check ends only after that epoch has begun, so the first vote may come in the next. "+
+		"It takes longer if members restart, and begins only once the validator is active.")
 }
 
 // sayMembers shows who got the shares. Another copy of the pool may have chosen them.

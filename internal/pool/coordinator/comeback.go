@@ -209,21 +209,52 @@ func reopenable(state *poollog.State, outcomes []droppedOutcome) (_ []droppedOut
 
 // ordersFor returns the orders that open the moves of some outcomes, on the terms of their own mandates.
 func ordersFor(outcomes []droppedOutcome) (orders []poollog.Order) {
-	var mandates []*poollog.Mandate
-	moves := map[*poollog.Mandate][]poollog.Move{}
+	type terms struct {
+		mandate *poollog.Mandate
+		own     manifest.OwnPolicy
+	}
+	var all []terms
+	moves := map[terms][]poollog.Move{}
 	for _, o := range outcomes {
-		if moves[o.mandate] == nil {
-			mandates = append(mandates, o.mandate)
+		its := terms{o.mandate, o.own}
+		if moves[its] == nil {
+			all = append(all, its)
 		}
 		isSame := func(move poollog.Move) bool {
 			return move.Ticket == o.Ticket && move.Generation == o.Generation && slices.Equal(move.Members, o.move.Members)
 		}
-		if !slices.ContainsFunc(moves[o.mandate], isSame) {
-			moves[o.mandate] = append(moves[o.mandate], o.move)
+		if !slices.ContainsFunc(moves[its], isSame) {
+			moves[its] = append(moves[its], o.move)
 		}
 	}
-	for _, mandate := range mandates {
-		orders = append(orders, mandate.WithMoves(moves[mandate]))
+	for _, its := range all {
+		order := its.mandate.WithMoves(moves[its])
+		if order.Import != nil {
+			order.Import.Own = its.own
+		}
+		orders = append(orders, order)
 	}
 	return orders
+}
+
+// withOwnPolicies gives each import the fee recipient and the graffiti of its key's first mandate on an entry's branch.
+// The log has ignored those of any later one, such as the mandate under which the sharing was dealt.
+func withOwnPolicies(
+	outcomes []droppedOutcome, from manifest.Digest, known map[manifest.Digest]*poollog.Entry,
+) []droppedOutcome {
+	if !slices.ContainsFunc(outcomes, func(o droppedOutcome) bool { return o.mandate.Import != nil }) {
+		return outcomes
+	}
+	first := map[manifest.Digest]manifest.OwnPolicy{}
+	for at := known[from]; at != nil; at = known[at.Previous] {
+		if moves, mandate := movesOf(at, known); mandate != nil && mandate.Import != nil {
+			for _, move := range moves {
+				first[move.Ticket] = mandate.Import.Own
+			}
+		}
+	}
+	for i := range outcomes {
+		outcomes[i].own = first[outcomes[i].Ticket]
+	}
+	return outcomes
 }

@@ -27,6 +27,7 @@ type Outcome struct {
 	Repeated     bool           // the log allowed some of the top-ups in Deposits before this command
 	NoDeposit    int            // how many of those that are done were reshared, and still have no deposit here
 	Recertified  int            // how many of those that are done have got their first certificate again, after a resharing
+	Unchanged    int            // how many of those that are done were imported before, and have got no new doppelganger check
 	Epoch        duty.Epoch     // the epoch by which all of the changes are in effect
 	MaySign      MaySign        // of the imports that failed
 	MayHaveSeats string         // the name of a leaver, while entries may be unseen
@@ -58,6 +59,10 @@ func (o *Outcome) String() string {
 	if o.Resumed && o.Deposits != "" {
 		b.WriteString("An earlier command began some of these. If this folder was copied, " +
 			"or restored from a backup, their deposits may have been sent already.\n")
+	}
+	if o.Unchanged > 0 {
+		fmt.Fprintf(&b, "%d validators were imported before, and get NO NEW doppelganger check. "+
+			"They sign already, or once their earlier check ends.\n", o.Unchanged)
 	}
 	if o.Repeated {
 		b.WriteString("WARNING: This top-up was ordered before, so these deposits may have been sent already, from this " +

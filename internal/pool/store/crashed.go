@@ -42,11 +42,12 @@ func openToRead(path string) (database, error) {
 }
 
 // isMalformed reports whether SQLite has found its file damaged. Our statements are fixed, so one that no longer fits
-// the tables shows that too.
+// the tables shows that too. So does a file that we could open for writing, and whose header forbids that.
 func isMalformed(err error) bool {
 	const primary = 0xff // the rest of a code says where
 	failure, ok := errors.AsType[*driver.Error](err)
-	return ok && slices.Contains([]int{codes.SQLITE_CORRUPT, codes.SQLITE_ERROR}, failure.Code()&primary)
+	return ok && (failure.Code() == codes.SQLITE_READONLY ||
+		slices.Contains([]int{codes.SQLITE_CORRUPT, codes.SQLITE_ERROR}, failure.Code()&primary))
 }
 
 // mendedCopy is a database in a temporary folder.

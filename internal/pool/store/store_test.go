@@ -145,3 +145,23 @@ func TestAWriteToAStoreWithARenamedColumnSaysToMoveItAway(t *testing.T) {
 		t.Errorf("the write says: %v", err)
 	}
 }
+
+func TestAWriteToAStoreWithADamagedWriteVersionSaysToMoveItAway(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pool.db")
+	if err := open(t, path).Close(); err != nil {
+		t.Fatal(err)
+	}
+	pages, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const writeVersion = 18
+	pages[writeVersion] ^= 4
+	if err := os.WriteFile(path, pages, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	err = open(t, path).SaveCertificates([]*manifest.Certificate{certificate(1, 0)})
+	if err == nil || !strings.Contains(err.Error(), "move it away") {
+		t.Errorf("the write says: %v", err)
+	}
+}

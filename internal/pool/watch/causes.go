@@ -120,6 +120,11 @@ var (
 		text: "has no share, which a refresh would give it",
 		fix:  "Have the owner restore a later backup, or run `splitkey pool refresh`.",
 	})
+	ahead = define(kind{
+		cause: "later_share", severity: Warning, effect: doubtful, title: "Members have shares that the log lacks",
+		text: "has a share of a later resharing than the log has, and may sign with it",
+		fix:  "If a takeover has dropped that, run `splitkey pool apply --dropped`. Let nobody restore a backup.",
+	})
 	uncertified = define(kind{
 		cause: "no_certificate", severity: Warning, effect: blocking, title: "Members lack certificates",
 		text: "holds a share, but not its certificate", fix: resumeFix,
@@ -319,6 +324,8 @@ var seatKinds = map[coordinator.SeatState]*kind{
 // seatKind returns what keeps a member from using its share.
 func (p *place) seatKind() *kind {
 	switch {
+	case p.seat.Ahead:
+		return ahead
 	case p.seat.Uncleared:
 		return uncleared
 	case p.needsImport && p.seat.State == coordinator.SeatDoppelgangerChecking:
