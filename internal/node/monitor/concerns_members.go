@@ -19,7 +19,7 @@ func (s Snapshot) unlinked() bool { return s.Links.Peers > 0 && s.Links.Linked =
 
 func noLinks(r *review) []Concern {
 	const fix = "Let TCP in at the address in our operator record, and out to the peers. " +
-		"Then ask whether the peers run."
+		"Then ask whether the peers run. Behind NAT, with an old or restored folder, name a relay: see `splitkey serve --help`."
 	return when(r.unlinked(), fix, "it has no link to any peer")
 }
 

@@ -78,25 +78,32 @@ func (o *operator) tellRelays(directories map[manifest.Digest]*logkeeper.Directo
 			operator.Arrival = listed.Arrival
 			pool.Operators = append(pool.Operators, operator)
 		}
-		if _, admitted := directory.Operators[own.Identity]; !admitted {
-			pool.Operators = withFirstRelays(pool.Operators, filepath.Join(o.dir, RelaysDir))
-		}
+		pool.Operators = withFirstRelays(pool.Operators, filepath.Join(o.dir, RelaysDir))
 		pools = append(pools, pool)
 	}
 	o.relays.SetAddresses(own.Addresses(), moved)
 	o.relays.SetPools(pools)
 }
 
-// withFirstRelays adds the operators whose records are in a folder. Until a newcomer has its pool's log, it knows only
-// the founders, at their first addresses. Behind NAT it cannot get the log if those have left.
+// withFirstRelays adds the operators whose records are in a folder. Until a new or restored operator has its pool's
+// log, it knows only the founders, at their first addresses. Behind NAT it cannot get the log if those have left.
+// The folder may be old too, so what it says comes last.
 func withFirstRelays(operators []relay.Operator, dir string) []relay.Operator {
 	for _, path := range manifest.Files(dir) {
 		record, err := manifest.LoadOperatorRecord(path)
 		if err != nil {
 			continue // `splitkey serve` has checked it, and can write it again
 		}
-		operators = slices.DeleteFunc(operators, func(o relay.Operator) bool { return o.Key == record.Identity })
-		operators = append(operators, relay.Operator{Key: record.Identity, Name: record.Name, Addresses: record.Addresses()})
+		at := slices.IndexFunc(operators, func(o relay.Operator) bool { return o.Key == record.Identity })
+		if at < 0 {
+			at = len(operators)
+			operators = append(operators, relay.Operator{Key: record.Identity, Name: record.Name, Retired: true})
+		}
+		for _, address := range record.Addresses() {
+			if known := operators[at].Addresses; !slices.Contains(known, address) {
+				operators[at].Addresses = append(slices.Clip(known), address)
+			}
+		}
 	}
 	return operators
 }

@@ -32,7 +32,7 @@ func TestANewcomerTakesTheRelaysThatItWasGiven(t *testing.T) {
 	for _, o := range withFirstRelays(founders, dir) {
 		addresses = append(addresses, o.Addresses...)
 	}
-	if !slices.Equal(addresses, []string{"gone:1", "founder:2", "later:2"}) {
+	if !slices.Equal(addresses, []string{"gone:1", "founder:1", "founder:2", "later:2"}) {
 		t.Errorf("its relays are at %v", addresses)
 	}
 }
