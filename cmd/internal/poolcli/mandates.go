@@ -294,7 +294,7 @@ func (p openPool) apply(ctx context.Context, mandates []poollog.Mandate) error {
 	}
 	cli.Say(p.cmd, "The operators have %s.", cli.Counted(len(mandates), "mandate"))
 	if mandates[0].Policy != nil {
-		if err := p.sayOwedPolicies(); err != nil {
+		if err := errors.Join(p.sayOwedPolicies(), p.CheckPolicyReachesAll(ctx)); err != nil {
 			return err
 		}
 	}

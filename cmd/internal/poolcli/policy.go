@@ -110,6 +110,7 @@ What is not given then follows the pool again. With no flag, show the policy.`,
 			return errors.New("--follow-pool takes the public keys of validators, and no other change")
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) (err error) {
+			var unreached error
 			switch {
 			case !ofValidators && !ofPoolOnly && !*followPool:
 				err = p.ReadLog(ctx)
@@ -120,11 +121,14 @@ What is not given then follows the pool again. With no flag, show the policy.`,
 				_, err = p.SetPolicy(ctx, duty.Epoch(*from), func(policy *manifest.Policy) {
 					changePolicy(cmd, policy, given)
 				})
+				if err == nil {
+					unreached = p.CheckPolicyReachesAll(ctx)
+				}
 			}
 			if err != nil {
 				return err
 			}
-			return errors.Join(p.sayPolicies(keys), p.sayOwedPolicies())
+			return errors.Join(p.sayPolicies(keys), p.sayOwedPolicies(), unreached)
 		})
 	}
 	return cmd

@@ -28,3 +28,14 @@ func TestAnExitOfAllKnowsOfAnUnfinishedStop(t *testing.T) {
 		w.ok(w.pool.CheckNoOthersSign(w.Context()))
 	})
 }
+
+func TestAPolicyKnowsOfKeysThatATakeoverHasDropped(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		kept := w.pool.State().Height
+		w.create(four)
+		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+		w.refused("MAY KEEP THE OLD ONE", w.pool.CheckPolicyReachesAll(w.Context()))
+		w.ok(w.pool.AppendDropped(w.Context()))
+		w.ok(w.pool.CheckPolicyReachesAll(w.Context()))
+	})
+}

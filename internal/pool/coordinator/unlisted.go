@@ -15,38 +15,53 @@ func (p *Pool) CheckNoOthersSign(ctx context.Context) error {
 	return errors.Join(p.checkNoDroppedKeys(ctx), p.checkStopsEnded(ctx))
 }
 
+// CheckPolicyReachesAll fails if a takeover has dropped validators. Their members keep the last policy that they had.
+func (p *Pool) CheckPolicyReachesAll(ctx context.Context) error {
+	d, err := p.readDropped(ctx)
+	if err == nil {
+		err = p.checkNoKeyIn(ctx, d)
+	}
+	if err != nil {
+		return fmt.Errorf("the policy is ordered, but SOME VALIDATORS MAY KEEP THE OLD ONE: %w", err)
+	}
+	return nil
+}
+
 func (p *Pool) checkNoDroppedKeys(ctx context.Context) error {
 	if err := p.checkNoLaterTakeover(ctx); err != nil {
 		return err
 	}
 	d, err := p.readDropped(ctx)
-	if err != nil {
-		return err
+	if err == nil {
+		err = p.checkNoKeyIn(ctx, d)
 	}
+	if err == nil && len(d.unheard) > 0 {
+		return errors.New("the witnesses from before a takeover do not answer, so it may have dropped validators unseen: " +
+			"bring them back and run this again, or look for active validators with your withdrawal address on the chain")
+	}
+	return err
+}
+
+// checkNoKeyIn fails if dropped entries have a key that the log lacks, unless its validator is leaving.
+func (p *Pool) checkNoKeyIn(ctx context.Context, d dropped) error {
 	logged := map[tbls.PublicKey]bool{}
 	for _, v := range p.State().InOrder() {
 		logged[v.PublicKey] = logged[v.PublicKey] || len(v.Generations) > 0
 	}
-	var dropped []tbls.PublicKey
+	var lacking []tbls.PublicKey
 	for _, entry := range d.entries {
 		for _, o := range entry.Sharings {
 			if !logged[o.PublicKey] {
-				logged[o.PublicKey], dropped = true, append(dropped, o.PublicKey)
+				logged[o.PublicKey], lacking = true, append(lacking, o.PublicKey)
 			}
 		}
 	}
-	if dropped, err = p.notLeaving(ctx, dropped); err != nil {
+	lacking, err := p.notLeaving(ctx, lacking)
+	if err != nil || len(lacking) == 0 {
 		return err
 	}
-	switch {
-	case len(dropped) > 0:
-		return fmt.Errorf("a takeover has dropped %d validators, such as %v: run `splitkey pool apply --dropped`, "+
-			"and then this again", len(dropped), dropped[0])
-	case len(d.unheard) > 0:
-		return errors.New("the witnesses from before a takeover do not answer, so it may have dropped validators unseen: " +
-			"bring them back and run this again, or look for active validators with your withdrawal address on the chain")
-	}
-	return nil
+	return fmt.Errorf("a takeover has dropped %d validators, such as %v: run `splitkey pool apply --dropped`, "+
+		"and then this again", len(lacking), lacking[0])
 }
 
 func (p *Pool) checkStopsEnded(ctx context.Context) error {
