@@ -11,7 +11,7 @@ They had started a fifth of a slot apart. The test that came with the fix starts
 
 **Cost.** A member that alone has its clearing taken back sits out up to two epochs.
 
-**Limits.** A plan that a member had adopted before still counts for its epoch. And a member that starts again before it has looked at the new entry takes nothing back: that is S26.
+**Limits.** A plan that a member had adopted before still counts for its epoch. A member that started again before it had looked at the new entry took nothing back, until the fix of [S121](S121.md).
 
 **Tests.** `TestRestoredWitnessesThatLearnOfAStopInTurnDoNotClearEachOther` and `TestFellowsThatHaveYetToLearnOfAnOldWatermarkGiveNoClearingAndNoPlanBack`. Both failed before the fix.
 

@@ -61,7 +61,7 @@ func TestAnAdoptedPlanIsOfOneGeneration(t *testing.T) {
 }
 
 func TestAnAdoptedPlanOnTheDiskIsNoClearing(t *testing.T) {
-	o := restored(t, 53)
+	o := restored(t, 53, 3)
 	o.sees(58, 4)
 	o.hears(58, 4, 2, 3, 4)
 	o.start(o.image())

@@ -15,13 +15,28 @@ import (
 // watermarks.
 type Watermarks map[cluster.GenerationID][]duty.Epoch
 
+// With returns the watermarks of both, each once and in order.
+func (w Watermarks) With(more Watermarks) Watermarks {
+	both := Watermarks{}
+	for _, watermarks := range []Watermarks{w, more} {
+		for id, epochs := range watermarks {
+			both[id] = append(both[id], epochs...)
+		}
+	}
+	for id, epochs := range both {
+		slices.Sort(epochs)
+		both[id] = slices.Compact(epochs)
+	}
+	return both
+}
+
 // Testimony is what 2f+1 witnesses of one pool have shown since a start.
 type Testimony struct {
 	Start uint64 // as Clock.Starts was before the first witness was asked
 	Pool  [32]byte
 	// Shown has every watermark that was decided before the start, unless a takeover has dropped it.
 	Shown Watermarks
-	// Later is from the log as it has grown since. It may be nil.
+	// Later is from the log as it has grown since, with all that a takeover has dropped meanwhile. It may be nil.
 	Later Watermarks
 	// Takeover is the number of the last takeover that the witnesses have shown, or zero.
 	// That takeover can have dropped a watermark for any epoch up to Dropped.
@@ -32,7 +47,10 @@ type Testimony struct {
 // Doubts returns the signing limits that an earlier image can have promised, before a start in this epoch.
 // A member promises a limit only for the next epoch, so none lies beyond the epoch after the start.
 func (t Testimony) Doubts(start duty.Epoch) slashing.Doubts {
-	doubts := slashing.Doubts{Limits: map[cluster.GenerationID]duty.Epoch{}, Takeover: t.Takeover, DroppedLimit: t.Dropped}
+	doubts := slashing.Doubts{
+		Limits: map[cluster.GenerationID]duty.Epoch{}, Known: t.Shown.With(t.Later), Next: start + 1,
+		Takeover: t.Takeover, DroppedLimit: t.Dropped,
+	}
 	note := func(watermarks Watermarks, last duty.Epoch) {
 		for id, epochs := range watermarks {
 			for _, epoch := range epochs {
@@ -43,9 +61,17 @@ func (t Testimony) Doubts(start duty.Epoch) slashing.Doubts {
 		}
 	}
 	note(t.Shown, start+1)
-	// A watermark for the next epoch may be a new one. An earlier one is old, and too many witnesses had lost it.
+	// Too many witnesses had lost such a watermark. One for the next epoch may be lost or new, and Doubts.Next has it.
 	note(t.Later, start)
 	return doubts
+}
+
+// takesBack reports whether a watermark has turned up that an earlier image can have promised, and whose epoch has begun.
+// If too many witnesses had lost it, we were cleared wrongly, and our plans since show nothing.
+func (t Testimony) takesBack(before Testimony, id cluster.GenerationID, start, now duty.Epoch) bool {
+	return slices.ContainsFunc(t.Later[id], func(epoch duty.Epoch) bool {
+		return epoch <= min(start+1, now) && !slices.Contains(before.Shown[id], epoch) && !slices.Contains(before.Later[id], epoch)
+	})
 }
 
 // HearWitnesses takes a pool's testimony, in place of any earlier one. It ignores one from before the last start.
@@ -58,22 +84,17 @@ func (m *Machine) HearWitnesses(t Testimony) {
 	if m.since.placed {
 		m.Guard.SetDoubts(t.Pool, t.Doubts(m.since.startEpoch))
 		if heard {
-			m.takeBackClearings(before, t.Later)
+			m.takeBackClearings(before, t)
 		}
 		m.orders.Unblocked = true
 		m.review()
 	}
 }
 
-// takeBackClearings is for each watermark from before the start that turns up only now. Too many witnesses had lost it,
-// so we may have been cleared wrongly, and our plans since show nothing.
-func (m *Machine) takeBackClearings(before Testimony, now Watermarks) {
+func (m *Machine) takeBackClearings(before, now Testimony) {
 	for _, v := range m.cluster.Validators() {
 		id := v.GenerationID()
-		wasLost := func(epoch duty.Epoch) bool {
-			return epoch <= m.since.startEpoch && !slices.Contains(before.Shown[id], epoch) && !slices.Contains(before.Later[id], epoch)
-		}
-		if slices.ContainsFunc(now[id], wasLost) {
+		if now.takesBack(before, id, m.since.startEpoch, m.since.epoch) {
 			m.Guard.Unclear(v)
 			m.since.takenBack[id] = m.since.epoch
 			m.orderSave()

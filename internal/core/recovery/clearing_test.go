@@ -14,10 +14,12 @@ import (
 var tidewell = [32]byte{1}
 
 // restored has a validator of a pool, and its last plan is for epoch 3. It starts in the middle of a slot.
-func restored(t *testing.T, s duty.Slot) *operator {
+// It knew of some watermarks when it wrote that plan.
+func restored(t *testing.T, s duty.Slot, knew ...duty.Epoch) *operator {
 	o := keeper(t, 30)
-	o.plans(35, 2)
 	o.changeValidator(func(v *cluster.Validator) { v.Pool = tidewell })
+	o.Guard.SetDoubts(tidewell, slashing.Doubts{Known: o.watermarks(knew...)})
+	o.plans(35, 2)
 	o.runTo(s, midSlot)
 	o.start(o.image())
 	return o
@@ -77,7 +79,7 @@ func TestAWatermarkIsInDoubtFromTheLastPlanToTheEpochAfterTheStart(t *testing.T)
 	for epoch, want := range map[duty.Epoch]error{
 		2: nil, 3: nil, 4: slashing.ErrFenced, 5: slashing.ErrFenced, 6: slashing.ErrFenced, 7: nil,
 	} {
-		o := restored(t, 53)
+		o := restored(t, 53, 1, epoch, 9)
 		o.hearsWitnesses(recovery.Testimony{Shown: o.watermarks(1, epoch, 9)})
 		o.runTo(60, midSlot)
 		o.sees(65, 5)
@@ -86,14 +88,65 @@ func TestAWatermarkIsInDoubtFromTheLastPlanToTheEpochAfterTheStart(t *testing.T)
 	}
 }
 
-func TestOnlyAnOldWatermarkThatTurnsUpLaterRaisesADoubt(t *testing.T) {
-	for epoch, want := range map[duty.Epoch]error{5: slashing.ErrFenced, 6: nil} {
+func TestAWatermarkThatTurnsUpLaterRaisesADoubtUpToTheEpochAfterTheStart(t *testing.T) {
+	for epoch, want := range map[duty.Epoch]error{5: slashing.ErrFenced, 6: slashing.ErrFenced, 7: nil} {
 		o := restored(t, 53)
 		o.hearsWitnesses(recovery.Testimony{})
 		o.hearsWitnesses(recovery.Testimony{Later: o.watermarks(epoch)})
 		o.runTo(60, midSlot)
 		o.sees(65, 5)
 		o.allows(65, 5, want)
+	}
+}
+
+// As a rule that watermark is a new one, and we are about to hand over at it.
+func TestALaterWatermarkForTheNextEpochCostsNothingBeforeThatEpoch(t *testing.T) {
+	o := restored(t, 53)
+	o.hearsWitnesses(recovery.Testimony{})
+	o.hearsWitnesses(recovery.Testimony{Later: o.watermarks(6)})
+	o.proposes(56, nil)
+	expect(t, "the uncleared", o.State().Uncleared, 0)
+	o.proposes(60, slashing.ErrFenced)
+
+	o.runTo(60, midSlot)
+	o.sees(65, 5)
+	o.hearsPlan(65, 5, 2, 3, 4)
+	o.allows(65, 5, nil)
+}
+
+func TestAWatermarkForTheEpochAfterTheStartTakesTheClearingBackOnceThatHasBegun(t *testing.T) {
+	o := restored(t, 53)
+	o.hearsWitnesses(recovery.Testimony{})
+	o.runTo(60, midSlot)
+	o.plans(65, 5)
+	o.hearsWitnesses(recovery.Testimony{Later: o.watermarks(6)})
+	o.allows(65, 5, slashing.ErrFenced)
+}
+
+func TestAPlanEndsADoubtOnlyIfItsWriterKnewOfEachWatermark(t *testing.T) {
+	for name, c := range map[string]struct {
+		knew, shown []duty.Epoch
+		want        error
+	}{
+		"it knew":               {[]duty.Epoch{7}, []duty.Epoch{7}, nil},
+		"a lock shows it twice": {[]duty.Epoch{7}, []duty.Epoch{7, 7}, nil},
+		"it knew of none":       {nil, []duty.Epoch{5}, slashing.ErrFenced},
+		"it knew of another":    {[]duty.Epoch{7}, []duty.Epoch{5, 7}, slashing.ErrFenced},
+		"it knew of a far one":  {[]duty.Epoch{20}, []duty.Epoch{5, 20}, slashing.ErrFenced},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := restored(t, 53)
+			o.hearsWitnesses(recovery.Testimony{})
+			o.hearsWitnesses(recovery.Testimony{Later: o.watermarks(c.knew...)})
+			o.runTo(70, midSlot)
+			o.plans(75, 6)
+
+			o.start(o.image())
+			o.hearsWitnesses(recovery.Testimony{Shown: o.watermarks(c.shown...)})
+			o.runTo(80, midSlot)
+			o.sees(85, 7)
+			o.allows(85, 7, c.want)
+		})
 	}
 }
 
@@ -218,7 +271,7 @@ func TestAnOldWatermarkThatTurnsUpAfterAPlanTakesTheClearingBackForGood(t *testi
 }
 
 func TestAWatermarkThatTheWitnessesHaveShownTakesNoClearingBack(t *testing.T) {
-	o := restored(t, 53)
+	o := restored(t, 53, 2)
 	o.hearsWitnesses(recovery.Testimony{Shown: o.watermarks(2)})
 	o.runTo(60, midSlot)
 	o.plans(65, 5)

@@ -23,3 +23,10 @@ func TestTheJudgeFollowsAFoundPlanAndAHandoverThatWasPassedOn(t *testing.T) {
 	runSeed(t, 2_001_551)
 	runSeed(t, 2_005_253)
 }
+
+// In each, members are cleared while nobody knows of a handover, and its entry turns up later: see journal/bugs/J14.md.
+func TestSeedsThatSignedOnAfterALostWatermarkHadTurnedUp(t *testing.T) {
+	for _, seed := range []uint64{2_010_097, 2_012_235, 2_013_021, 2_015_911, 2_017_671, 3_000_313} {
+		runSeed(t, seed)
+	}
+}

@@ -140,6 +140,7 @@ func (p *process) passesFence(s *sharing, bounds cluster.GenerationBounds) bool 
 		return true
 	}
 	guard, epoch := p.fence.guard, p.w.epoch()
+	guard.Enter(epoch)
 	v := s.within(bounds)
 	plan := slashing.Plan{Slot: p.w.chain.FirstSlot(epoch), Source: p.w.source()}
 	p.w.planning.Store(true)

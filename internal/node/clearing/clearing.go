@@ -189,7 +189,8 @@ func (a *Asker) follow(ctx context.Context, start uint64, pool manifest.Digest) 
 			head = now
 			if log := a.logs.State(pool); log != nil {
 				a.keepHistories(log)
-				t.Later = watermarksAfter(a.shareDB.Contents().Record.ID, log)
+				// A takeover that drops a watermark does not undo a handover at it.
+				t.Later = t.Later.With(watermarksAfter(a.shareDB.Contents().Record.ID, log))
 			}
 			if !reflect.DeepEqual(t.Later, later) {
 				later = t.Later
