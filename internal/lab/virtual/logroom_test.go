@@ -2,6 +2,7 @@ package virtual_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -21,4 +22,15 @@ func serveAPoolWithAFullLog(n *virtual.Network, o *virtual.Operator) {
 	folder, id := filepath.Join(o.Dir, operator.PoolsDir), second.ID()
 	overwrite(n, filepath.Join(folder, "second.json"), string(second.Text()))
 	overwrite(n, filepath.Join(folder, fmt.Sprintf("%x.dropped", id[:])), strings.Repeat("\x00", 1<<20))
+}
+
+func serveAPoolWithUnreadableNotes(n *virtual.Network, o *virtual.Operator) {
+	second := must(manifest.LoadPoolDefinition(filepath.Join(n.Pool.Dir, coordinator.DefinitionFile)))
+	second.Name = "second"
+	second = must(second.Sign(testpool.HotKey))
+	folder, id := filepath.Join(o.Dir, operator.PoolsDir), second.ID()
+	overwrite(n, filepath.Join(folder, "second.json"), string(second.Text()))
+	if err := os.Mkdir(filepath.Join(folder, fmt.Sprintf("%x.notes", id[:])), 0o700); err != nil {
+		n.T.Fatal(err)
+	}
 }

@@ -271,6 +271,8 @@ var viewedFaults = []viewedFault{
 		},
 		at: 5.8, concerns: "pool_file_damaged", says: "torn.json",
 	}, {
+		name: "a log that cannot be read", before: serveAPoolWithUnreadableNotes, concerns: "pool_log_damaged", says: "second",
+	}, {
 		name: "a full log", before: serveAPoolWithAFullLog, concerns: "pool_log_large", says: "pool_log_mib",
 	}, {
 		name: "no backup",

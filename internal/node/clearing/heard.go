@@ -30,10 +30,11 @@ func (a *Asker) HeardLog(pool manifest.Digest) *poollog.State {
 	return a.logAfter(pool, heard)
 }
 
-// logAfter returns nil while an import that the hearing has found locked may be decided.
+// logAfter returns nil while an import that the hearing has found locked may be decided, or while our log lacks
+// entries that it had since.
 func (a *Asker) logAfter(pool manifest.Digest, heard hearing) *poollog.State {
 	log := a.logs.StateSoon(pool)
-	if log != nil && heard.undecided != nil && *heard.undecided == log.Entry {
+	if log == nil || a.logs.HasGoneBack(log) || heard.undecided != nil && *heard.undecided == log.Entry {
 		return nil
 	}
 	return log

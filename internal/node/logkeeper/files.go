@@ -30,6 +30,7 @@ type files struct {
 
 	ends    []int // by height: where that entry ends in the file; ends[0] is zero
 	canGrow bool  // the file of entries exists, and holds nothing after the last entry
+	changed bool  // that file is no longer what ends says, so the log must be read again
 
 	dropped *droppedEntries // nil until it is needed
 }
@@ -98,7 +99,7 @@ func (f *files) findEntries() error {
 			return err
 		}
 		if size == 0 {
-			f.log.Warn("the end of our copy of the pool's log is damaged, and we fetch it again", "kept", f.Height())
+			f.keepOnly(f.Height())
 			return nil
 		}
 		at += size
@@ -106,6 +107,18 @@ func (f *files) findEntries() error {
 	}
 	f.canGrow = true
 	return nil
+}
+
+// keepOnly gives up all after a height. The next entry takes its place in the file.
+func (f *files) keepOnly(height uint64) {
+	f.log.Warn("the end of our copy of the pool's log is damaged, and we fetch it again", "kept", height)
+	f.ends, f.canGrow = f.ends[:height+1], false
+}
+
+// noteChange is for a file of entries that somebody else has written, as by putting a backup back.
+func (f *files) noteChange() error {
+	f.changed = true
+	return errors.New("the file has changed while this operator ran")
 }
 
 // readFramed is firstFramed for the entry at a place in a file.
@@ -148,7 +161,7 @@ func (f *files) readEntry(height uint64) (*poollog.Decided, error) {
 		return nil, err
 	}
 	if size == 0 {
-		return nil, errors.New("the file has changed while this operator ran")
+		return nil, f.noteChange()
 	}
 	return poollog.DecidedFormat.Decode(record)
 }
@@ -214,6 +227,10 @@ func (f *files) SaveEntries(entries []poollog.Decided) error {
 }
 
 func (f *files) grow(added []byte) error {
+	info, err := os.Stat(f.entriesPath)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() != int64(f.ends[len(f.ends)-1]) {
+		return fmt.Errorf("%s: %w", f.entriesName, f.noteChange())
+	}
 	file, err := f.folder.Append(f.entriesName)
 	if err != nil {
 		return err
@@ -228,7 +245,7 @@ func (f *files) rewrite(kept int, added []byte) error {
 		return err
 	}
 	if len(old) < kept {
-		return fmt.Errorf("%s has shrunk while this operator ran", f.entriesName)
+		return fmt.Errorf("%s: %w", f.entriesName, f.noteChange())
 	}
 	if err := f.keepDropped(old[kept:min(len(old), f.ends[len(f.ends)-1])]); err != nil {
 		return err

@@ -33,13 +33,17 @@ func StoredState(definitionPath string) (*poollog.State, error) {
 	if err := f.findEntries(); err != nil {
 		return nil, err
 	}
-	entries := make([]poollog.Decided, f.Height())
-	for i := range entries {
-		entry, err := f.readEntry(uint64(i + 1))
+	var entries []poollog.Decided
+	previous := definition.ID()
+	for height := range f.Height() {
+		entry, err := f.readEntry(height + 1)
 		if err != nil {
 			return nil, err
 		}
-		entries[i] = *entry
+		if entry.Previous != previous {
+			break // as the Keeper does at a gap
+		}
+		entries, previous = append(entries, *entry), entry.Digest()
 	}
 	return poollog.Fold(definition, entries)
 }

@@ -47,6 +47,7 @@ var catalogue = []check{
 	{name: "no_finality", severity: warning, find: noFinality},
 	{name: "store_set_aside", severity: warning, find: storeSetAside, beforeChain: true},
 	{name: "pool_file_damaged", severity: warning, find: poolFileDamaged, beforeChain: true},
+	{name: "pool_log_damaged", severity: warning, find: poolLogDamaged, beforeChain: true},
 	{name: "pool_log_large", severity: warning, find: poolLogLarge, beforeChain: true},
 	{name: "lacking_shares", severity: warning, find: lackingShares, beforeChain: true},
 	{name: "needs_backup", severity: warning, find: needsBackup, beforeChain: true},

@@ -136,6 +136,7 @@ var snapshotFaults = []snapshotFault{
 	{"store_set_aside", 0, func(f *fixed) { f.SetAside = "log.corrupt-1" }},
 	{"pool_file_damaged", 0, func(f *fixed) { f.DamagedPools = []string{"a.json is torn"} }},
 	{"uncleared", 0, func(f *fixed) { f.Uncleared = 3 }},
+	{"pool_log_damaged", 0, func(f *fixed) { f.UnreadableLogs = []string{"tidewell"} }},
 	{"pool_log_large", 0, func(f *fixed) { f.ShortOfRoom = []string{"tidewell"} }},
 	{"lacking_shares", 0, func(f *fixed) { f.Lacking = 3 }},
 	{"needs_backup", 0, func(f *fixed) { f.NeedsBackup = true }},

@@ -38,6 +38,8 @@ type Status struct {
 
 	// ShortOfRoom names the pools whose logs have filled their room, or nearly.
 	ShortOfRoom []string `json:"pools_short_of_room,omitempty"`
+	// UnreadableLogs names the pools whose logs it cannot read from its disk.
+	UnreadableLogs []string `json:"pools_with_unreadable_logs,omitempty"`
 	// Lacking counts the validators that a pool's log gives it a seat for, and of which it has no share.
 	Lacking     int  `json:"validators_lacking_share"`
 	NeedsBackup bool `json:"needs_backup"` // its shares or limits have changed since its last backup
