@@ -140,7 +140,7 @@ soak: build ## the deterministic simulation, on new seeds of every range, for SO
 
 model: ## check the rules of the rounds, of recovery and of the pool exhaustively; needs Spin
 	model/check.sh
-	go test -count=1 -timeout 30m ./model/clearing
+	go test -count=1 -timeout 30m ./model/clearing ./model/repair
 
 mutants: ## plant bugs, and see each one caught
 	mutants/run.sh

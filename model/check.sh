@@ -413,7 +413,10 @@ pool/waiting     holds                  -DEARLIER_RULES
 pool/waiting     history_kept           -DEARLIER_RULES -DLOSES_DROPPED
 pool/waiting     holds                  -DEARLIER_RULES -DLOSES_DROPPED -DRETURN_IS_MARKED
 pool/waiting     history_kept           -DEARLIER_RULES -DLOSES_DROPPED -DRETURN_IS_MARKED -DEACH_WATERMARK
+pool/waiting     history_kept           -DWORD_OUTLASTS_TAKEOVER
+pool/waiting     history_kept           -DWORD_ON_OLD_IMPORT
 pool/waiting     goal_unreached         -DGOAL_ENDS -DLOSES_DROPPED
+pool/waiting     goal_unreached         -DGOAL_WORD -DLOSES_DROPPED
 pool/quiet       history_kept           -DHEARD_ONCE
 pool/quiet       history_kept           -DFEW_ANSWERS
 pool/quiet       history_kept           -DLOCK_IS_IGNORED

@@ -10,7 +10,19 @@ Breaks P9 and P50 of [the promises](../evidence/promises.md).
 **Cause.** The old shares may not sign on, since a certificate may exist: see [the model's twins](../../model/clearing/README.md#what-no-rule-can-close). To sign the watermark late can slash, as the control `signsLate` shows.
 So the resharing needs a later watermark, and only the hot key can log one.
 
-**Lead.** Let the witnesses log a later watermark on the word of f + 1 former members. That changes who may write to the log, and was neither modelled nor tried.
+**What was tried.** Three rules for a later watermark with no hot key, in [`later.go`](../../model/clearing/README.md#a-later-watermark-with-no-command).
+
+| Rule | Result |
+|---|---|
+| Members in doubt hand over for the next epoch, with no entry | **Slashable.** One that has followed them is restored, the witnesses clear it, and it signs beside the successors |
+| The witnesses log it, on the word of f + 1 members that cannot sign | Nothing new is slashable, but the committee stays stopped if one member is in doubt and another is silent |
+| Members that can sign give that word too | Holds, in 228,134 states, if the witnesses do decide the entry |
+
+In one trial in virtual time, a command logged the later watermark and died before any handover. The members of the marked test did the rest, and all its duties landed. So the entry is all that is missing.
+
+**Why the third rule stays out.** It was not built. Somebody must lead that vote, and an operator has no writer: it may not link `internal/pool`.
+Whoever leads a vote can also jam it, as `TestANewHotKeyEndsAThiefsJamWithNoDelay` shows. A new hot key ends a thief's jam at once. A lying member could get its fellows' word in every epoch, and so block `pool resume` and its own replacement, which work today.
+One fixed round for each epoch might bound that. It would change the vote and its catching up, which keep the log from forking, and it has neither a model nor a review. So no proof says that a fix is impossible.
 
 **Tests.** Marked as expected to fail: `TestTwoMembersThatAreAwayOverAnOpenWatermarkStopNoCommittee` (`internal/lab/virtual`).
 

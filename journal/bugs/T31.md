@@ -8,7 +8,7 @@
 
 **Fix.** It repeats a receipt only in a log with no takeover.
 
-**Cost.** M105's fix does not help in a pool that has had a takeover.
+**Cost.** In a pool that has had a takeover, M105's fix needs 2f + 1 members that still hold their first shares.
 
 **Tests.** `TestAMemberSignsNoDigestOfAThiefsChoice` (`internal/pool/coordinator`).
 

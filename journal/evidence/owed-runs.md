@@ -30,7 +30,7 @@ The machine had 32 cores and other work, at a load average of 80 to 180. These a
 | 2,002,091 | [S107](../bugs/S107.md): restored members signed, although a retired operator had the lost entry |
 | 2,000,282, 2,001,852, 2,005,386 | [endless-pause](../bugs/endless-pause.md) |
 | 2,002,227, 2,003,664 | [M104](../bugs/M104.md) |
-| 2,004,763, 2,006,157, 2,007,891 | [M105](../bugs/M105.md), which is still open in part |
+| 2,004,763, 2,006,157, 2,007,891 | [M105](../bugs/M105.md), which was then still open in part |
 | 2,005,913, 2,008,625 | [damaged-column-name](../bugs/damaged-column-name.md) |
 | 2,004,931 | [J11](../bugs/J11.md), the judge's own |
 

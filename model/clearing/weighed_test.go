@@ -21,3 +21,11 @@ func TestAShortExcuseLeavesNoDoubt(t *testing.T) {
 func TestASnapshotForgetsItsPromise(t *testing.T) {
 	expect(t, "the rule", committee{epochs: 2, promising: promising{promiseLength: 2, resumes: true}}, noOverlap)
 }
+
+func TestALaterWatermarkWithNoCommand(t *testing.T) {
+	three := committee{epochs: 3}
+	expect(t, "today", later{committee: three}, resumesAlone)
+	expect(t, "with no entry", later{committee: three, unlogged: true}, noOverlap)
+	expect(t, "on the word of f+1 that cannot sign", later{committee: three, onWord: true}, resumesAlone)
+	expect(t, "on the word of their fellows too", later{committee: three, onWord: true, wordOfPeer: true}, holds)
+}

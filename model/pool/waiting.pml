@@ -8,6 +8,7 @@
  * The member may never have had the later ones among those, and may have lost its dropped entries.
  *
  * The rule: the member's share was dealt since the last takeover. Its vault says so, and so does each backup of that.
+ * Or the owner has made the member's import since then, and has said so in a word that names that takeover.
  * EARLIER_RULES leaves only the rules that go by the log and the dropped entries. Those hold for a member that has had
  * the entry of the certificate that it holds, and has lost nothing.
  */
@@ -22,6 +23,7 @@ byte dropped; /* those that a takeover has dropped */
 byte kept;    /* those of them that the member has among its dropped entries */
 byte proved;
 byte fresh;   /* those that were made after the last takeover */
+byte said;    /* those on which the owner has given such a word; anybody can repeat it */
 byte first[LAST + 1]; /* of each import, the one that has dealt its sharing */
 
 bool history_kept = true; /* No check ends for an import that a fuller one has followed. */
@@ -50,6 +52,9 @@ active proctype steps() {
 			logged = logged & (only(w) - 1);
 			since = 0;
 			fresh = 0;
+#ifndef WORD_OUTLASTS_TAKEOVER
+			said = 0;
+#endif
 #ifndef LOSES_DROPPED
 			select (w : 1 .. LAST);
 			kept = kept | dropped & (only(w + 1) - 1)
@@ -62,7 +67,18 @@ active proctype steps() {
 #else
 			if :: add(since, w) :: first[w] == w fi
 #endif
+#ifdef WORD_ON_OLD_IMPORT
+		:: require(has(logged, w));
+#else
+		:: require(has(fresh, w));
+#endif
+			add(said, w)
 		/* The member holds the certificate w, and the chain has been quiet. */
+		:: require(has(said, w) && !fuller(logged));
+			check(history_kept, w == made);
+#ifdef GOAL_WORD
+			goal(!has(fresh, first[w]) && dropped != 0);
+#endif
 		:: require(w <= made && !fuller(logged));
 #ifndef EARLIER_RULES
 			require(has(fresh, first[w]));

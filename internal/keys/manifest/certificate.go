@@ -81,6 +81,17 @@ type Certificate struct {
 // FullyHeld reports whether every member has signed a receipt.
 func (c *Certificate) FullyHeld() bool { return !slices.Contains(c.Receipts, Signature{}) }
 
+// MissingFirstReceipts counts the members that have not signed, if this is a generated key's first sharing.
+// A log backs such a certificate only once it has a later generation.
+func (c *Certificate) MissingFirstReceipts() (missing int) {
+	for _, receipt := range c.Receipts {
+		if c.Generation == 0 && !c.Imported() && receipt == (Signature{}) {
+			missing++
+		}
+	}
+	return missing
+}
+
 // ownerStatement is the context of the Owner proof.
 func (c *Certificate) ownerStatement() []byte {
 	digest := Hash(importWatermarkFormat, importWatermark{c.Digest(), c.LowWatermark})

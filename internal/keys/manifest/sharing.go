@@ -73,8 +73,8 @@ func (s *Sharing) sameValidator(other *Sharing) bool {
 	return sameKey && s.ValidatorParameters == other.ValidatorParameters
 }
 
-// CheckReceipts verifies the members' receipts, which are by place. A new key needs one from every member. An import or
-// a resharing needs a threshold, so that it can be finished after the log has listed a member that then dies.
+// CheckReceipts verifies the members' receipts, which are by place. It takes a threshold, so that a sharing can be
+// finished after the log has listed a member that then dies. The log asks more of a new key: see MissingFirstReceipts.
 // A stop has no shares, and so no receipts.
 func (s *Sharing) CheckReceipts(receipts []Signature) error {
 	if s.IsStop() && len(s.Shares)+len(receipts) == 0 {
@@ -96,7 +96,7 @@ func (s *Sharing) CheckReceipts(receipts []Signature) error {
 			return fmt.Errorf("operator %d did not sign this sharing", m.ID)
 		}
 	}
-	if missing > s.Members.F() || missing > 0 && s.Generation == 0 && !s.Imported() {
+	if missing > s.Members.F() {
 		return fmt.Errorf("%d members have not signed that they hold a share", missing)
 	}
 	return nil

@@ -22,6 +22,7 @@ func TestSampleRecords(t *testing.T) {
 	samples.CheckFilled(t, stopFormat)
 	samples.CheckFilled(t, loggedImportFormat)
 	samples.CheckFilled(t, lastWordFormat)
+	samples.CheckFilled(t, sinceTakeoverFormat)
 	samples.CheckFilled(t, accusationFormat)
 	samples.CheckFilled(t, NotesFormat)
 }

@@ -318,6 +318,15 @@ func (s *State) Backs(certificate *manifest.Certificate) error {
 	if !slices.Contains(logged.Watermarks, certificate.LowWatermark) {
 		return fmt.Errorf("its watermark: %w", ErrNotLogged)
 	}
+	return s.Validators[certificate.Ticket].CheckFirstReceipts(certificate)
+}
+
+// CheckFirstReceipts fails for a new key's certificate that lacks a receipt. Once the key is reshared a threshold will do:
+// its first shares can then only deal again, and a first member may be gone. No deposit is signed by such a certificate.
+func (v *Validator) CheckFirstReceipts(certificate *manifest.Certificate) error {
+	if missing := certificate.MissingFirstReceipts(); missing > 0 && len(v.Generations) < 2 {
+		return fmt.Errorf("%d members have not signed that they hold a share", missing)
+	}
 	return nil
 }
 

@@ -8,6 +8,8 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -55,4 +57,51 @@ func TestAnImportedKeySignsAgainFromItsFirstShares(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The backups are from during the check, and a takeover follows the restore. So the check needs the owner's word.
+func TestAnImportedKeySignsAgainFromItsFirstSharesAfterATakeover(t *testing.T) {
+	t.Parallel()
+	options := oneImport()
+	options.Scenario = "{validators: 1, slots_per_epoch: 4, slots: 96, proposal_share: 0}"
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(0.7)
+		key := keyOnTheChain(n)
+		importKey := importWith(key, duty.Watermark{})
+		n.Pool.Do(importKey)
+		older := n.Pool.Copy()
+		var backups []virtual.Backup // with no logs, which so keep the refresh
+		for _, o := range n.Operators(firstFour...) {
+			backups = append(backups, o.BackUp())
+		}
+		n.RunTo(n.Now() + 20)
+		n.Pool.Do(refreshAll)
+		n.RunTo(n.Now() + 8)
+		killAll(n, firstFour...)
+		for i, o := range n.Operators(firstFour...) {
+			o.RestoreAll(backups[i])
+		}
+		startAll(n, firstFour...)
+		n.RunTo(n.Now() + 1)
+		before := len(votesOfTheImport(n))
+		older.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{Confirm: func([]poollog.Decided) error { return nil }})
+			return nil, err
+		})
+		n.RunTo(n.Now() + 16)
+		if check := n.Operator(1).Shares().Validators[key.PublicKey()].Doppelganger; check.State != sharedb.DoppelgangerChecking {
+			n.T.Fatalf("with no word the check is %+v", check)
+		}
+
+		older.Do(importKey)
+		n.RunTo(n.Now() + 20)
+		if len(votesOfTheImport(n)) != before {
+			n.T.Fatal("the first shares sign")
+		}
+		older.Do(resumeAll)
+		n.RunTo(n.Now() + 16)
+		if len(votesOfTheImport(n)) == before {
+			n.T.Error("the key never signs again")
+		}
+	})
 }

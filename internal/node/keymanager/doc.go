@@ -12,7 +12,8 @@
 //     passon.go: how the former members finish a handover without the pool. begin.go: how they begin one.
 //   - commit.go: Commit, which saves the certificate.
 //   - queries.go: Survey, Show, ShowExits and Exit, which change nothing.
-//   - lastword.go: LastWord, by which the owner of an imported key overrules the fuller imports in the log.
+//   - lastword.go: LastWord, by which the owner of an imported key overrules the fuller imports in the log,
+//     or says that it has made an import since the last takeover.
 //   - otherpools.go: why Store refuses, and no doppelganger check ends, for a key that another of our pools has.
 //   - topup.go: TopUp, which signs a further deposit.
 //   - accuse.go: ListSuspects and Accuse, for a pool's standing rule. watch.go says who is dead or a cheat.

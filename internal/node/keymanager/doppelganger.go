@@ -133,7 +133,8 @@ func (f *ChainFollower) awaitsLaterImport(key tbls.PublicKey) bool {
 	heard := f.HeardIn == nil || f.HeardIn(v.Newest().Pool, f.epoch)
 	log, ours := f.LogOf(v.Newest().Pool), v.Latest(0)
 	// We may never have had what a takeover has dropped. Only the verdicts of f+1 members end the check then.
-	if !mayLackHistory(log, f.DroppedImports, v) && (ours == nil || !f.isFromBeforeTakeover(log, ours)) {
+	if !mayLackHistory(log, f.DroppedImports, v) &&
+		(ours == nil || !f.isFromBeforeTakeover(log, ours) || hasWordSinceTakeover(log, v, ours)) {
 		// The answers take a moment, which is worth no warning.
 		if seen := f.observations[key]; heard || seen.until-seen.from == sharedb.DoppelgangerEpochs {
 			return !heard

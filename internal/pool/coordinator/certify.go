@@ -143,7 +143,8 @@ func (a *attempt) findSharings(jobs []*job) {
 	askAll(a.conns, keyapi.Show, unknown, a.askForSharing)
 	fanout.Cores(len(unknown), func(i int) {
 		j := unknown[i]
-		if j.certificate == nil && (j.dealt == nil || j.dealt.CheckReceipts(j.dealt.Receipts) != nil) {
+		if j.certificate == nil && (j.dealt == nil || j.dealt.CheckReceipts(j.dealt.Receipts) != nil ||
+			a.validatorOf(j).CheckFirstReceipts(j.dealt) != nil) {
 			j.dealt = nil
 			j.err = errSharesLost
 		}
@@ -239,7 +240,8 @@ func (a *attempt) certifyFirst(jobs []*job) {
 		if j.err == nil {
 			j.certificate = &c
 			j.renews = false
-			j.hasOldShares = j.secret != nil && !j.recertifies && a.predatesTakeover(state.Validators[j.ticket], c.Digest())
+			j.hasOldShares = j.secret != nil && !j.recertifies && j.wordUnder == 0 &&
+				a.predatesTakeover(state.Validators[j.ticket], c.Digest())
 		}
 	})
 }

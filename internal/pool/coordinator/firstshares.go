@@ -28,13 +28,7 @@ func (p *Pool) hasOnlyFirstShares(v *validator) bool {
 	}
 	first := lastSharing(v, 0)
 	holders, _ := p.countHolders(first)
-	return holders >= first.threshold() && !p.cannotEndCheck(v)
-}
-
-// cannotEndCheck holds for a reshared key whose first shares are from before a takeover. Only a later certificate ends
-// their check, and the log takes no new dealing of them.
-func (p *Pool) cannotEndCheck(v *validator) bool {
-	return p.current(v) == nil && p.predatesTakeover(v, lastSharing(v, 0).Digest)
+	return holders >= first.threshold()
 }
 
 // certifyFirstAgain has a job issue that certificate. The key's current one may be nil.
@@ -47,11 +41,6 @@ func (p *Pool) certifyFirstAgain(j *job, current *manifest.Certificate, d droppe
 	}
 	if !history.Covers(j.given) {
 		j.fail(errors.New("it has been reshared, so it gets no later start; if the key still runs elsewhere, stop that at once"))
-		return
-	}
-	if p.cannotEndCheck(v) {
-		j.fail(errors.New("it has been reshared, and no member shows a certificate of it. After a takeover its first " +
-			"shares cannot make up for that: bring back a member or a store that has one"))
 		return
 	}
 	j.cover(history.Max(p.importedHistory(v)))

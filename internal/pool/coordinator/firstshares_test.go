@@ -5,7 +5,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -78,7 +77,6 @@ func TestImportedSharesAreCertifiedAgainIfAllLaterOnesAreLost(t *testing.T) {
 }
 
 func TestImportedSharesAreCertifiedAgainAfterATakeoverThoughNoCertificateIsLeft(t *testing.T) {
-	known.Bug(t, "M105", `its first shares cannot make up for that`)
 	inWorld(t, 4, func(w *world) {
 		keys := oneKey()
 		w.loseAllButImportedShares(keys, four...)

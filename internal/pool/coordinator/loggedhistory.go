@@ -20,7 +20,7 @@ func furthestImport(now chainState) duty.Watermark {
 // keepLoggedHistory has an import cover each watermark in the log that the key's owner may have chosen.
 // The key then gets a later start, or the job fails: it overrules none of them.
 func (j *job) keepLoggedHistory(log *poollog.State) {
-	if v := log.Validators[j.ticket]; v == nil || len(v.Generations) != 1 {
+	if v := log.Validators[j.ticket]; v == nil || len(v.Generations) == 0 {
 		return
 	}
 	j.cover(log.OwnersHistory(j.ticket, j.furthest))
@@ -35,7 +35,7 @@ func (d dropped) keepDroppedHistories(log *poollog.State, jobs []*job) {
 	for _, entry := range d.entries {
 		for _, o := range entry.outcomes {
 			j, v := byTicket[o.Ticket], log.Validators[o.Ticket]
-			if j != nil && v != nil && len(v.Generations) == 1 && o.Generation == 0 && log.WouldCount(o.Outcome, j.furthest) {
+			if j != nil && v != nil && len(v.Generations) > 0 && o.Generation == 0 && log.WouldCount(o.Outcome, j.furthest) {
 				j.cover(o.Watermark)
 			}
 		}

@@ -96,14 +96,13 @@ func (s ValidatorSummary) maySign() int {
 // Members end no doppelganger check then. That import was interrupted, or a thief of the hot key has logged it.
 // Or the certificate is the fuller import, and the members refuse it for a rival's. Or a takeover may have dropped one.
 func (p *Pool) awaitsLaterImport(v *validator) bool {
-	if !v.Imported() || len(v.Generations) != 1 {
-		return false
-	}
+	// A later generation with no certificate ends no check. Its shares may be lost, and these have to deal them again.
 	c := p.current(v)
-	if c == nil {
+	if !v.Imported() || v.Stopped() || c == nil || c.Generation > 0 {
 		return false
 	}
-	mayBeFollowed := p.State().HasFullerImport(v.Ticket, c.ImportName()) || p.predatesTakeover(v, c.Digest())
+	mayBeFollowed := p.State().HasFullerImport(v.Ticket, c.ImportName()) ||
+		p.predatesTakeover(v, c.Digest()) && !p.haveWordSinceTakeover(v, c)
 	if !mayBeFollowed && c.LowWatermark.Covers(p.shownImports[c.Digest()]) {
 		return false
 	}

@@ -457,9 +457,8 @@ func (p *Pool) earlierGenerationToFinish(v *validator) (generation uint32, found
 			break
 		}
 		last := lastSharing(v, generation)
-		if holders, shareless := p.countHolders(last); holders >= last.threshold() {
-			// A first certificate takes every member's receipt, and an import's takes the whole key too.
-			canCertify := generation > 0 || !v.Imported() && holders+shareless == len(last.members())
+		if holders, _ := p.countHolders(last); holders >= last.threshold() {
+			canCertify := generation > 0 || !v.Imported() // an import's certificate takes the whole key
 			return generation, generation < newest(v) && canCertify
 		}
 	}

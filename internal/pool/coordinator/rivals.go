@@ -59,7 +59,7 @@ func (p *Pool) certifiedLists(ctx context.Context, outcomes []droppedOutcome) ma
 		for _, id := range w.claimed {
 			ask(id, w.name, func(shown keyapi.Shown, _ error) {
 				c := shown.Certificate
-				if c != nil && c.Digest() == w.name.Digest && c.Verify() == nil {
+				if c != nil && c.Digest() == w.name.Digest && c.Verify() == nil && c.MissingFirstReceipts() == 0 {
 					w.found = c
 				}
 			})

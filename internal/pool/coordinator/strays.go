@@ -37,9 +37,8 @@ func (p *Pool) unfollowing() []cluster.OperatorID {
 	})
 }
 
-// underOtherGuardians returns the operators that have followed a takeover which our log lacks, and whose guardian our
-// keys do not make up. They would refuse a takeover of ours. One that does not show its log gets the benefit of the doubt.
-func (p *Pool) underOtherGuardians(ctx context.Context) []cluster.OperatorID {
+// otherBranches returns the log of each operator that has followed a takeover which ours lacks, if it shows that log.
+func (p *Pool) otherBranches(ctx context.Context) map[cluster.OperatorID]*poollog.State {
 	state := p.State()
 	claims := logwriter.Report{Heads: p.report.Heads}
 	for _, id := range slices.Sorted(maps.Keys(p.report.Heads)) {
@@ -54,29 +53,72 @@ func (p *Pool) underOtherGuardians(ctx context.Context) []cluster.OperatorID {
 	for _, entry := range slices.Concat(p.log.Entries(), p.writer.Rivals(ctx, claims)) {
 		entries[entry.Digest()] = &entry
 	}
-	isOther := map[manifest.Digest]bool{} // by the last entry, which many of them share
-	return filter(claims.Forked, func(id cluster.OperatorID) bool {
+	branches := map[cluster.OperatorID]*poollog.State{}
+	folded := map[manifest.Digest]*poollog.State{} // by the last entry, which many of them share
+	for _, id := range claims.Forked {
 		last := p.report.Heads[id].Entry
-		if _, known := isOther[last]; !known {
-			isOther[last] = p.hasOtherGuardian(entries, last)
+		if _, known := folded[last]; !known {
+			folded[last] = p.foldBranch(entries, last)
 		}
-		return isOther[last]
-	})
+		if folded[last] != nil {
+			branches[id] = folded[last]
+		}
+	}
+	return branches
 }
 
-// hasOtherGuardian reports whether the guardian of the branch that ends in an entry needs a key that ours lacks.
-func (p *Pool) hasOtherGuardian(entries map[manifest.Digest]*poollog.Decided, last manifest.Digest) bool {
+// foldBranch returns the state of the branch that ends in an entry, or nil if that is no sound log.
+func (p *Pool) foldBranch(entries map[manifest.Digest]*poollog.Decided, last manifest.Digest) *poollog.State {
 	var branch []poollog.Decided
 	for at := entries[last]; at != nil; at = entries[at.Previous] {
 		branch = append(branch, *at)
 	}
 	slices.Reverse(branch)
-	theirs, err := poollog.Fold(p.Definition(), branch)
+	state, err := poollog.Fold(p.Definition(), branch)
 	if err != nil || len(branch) == 0 {
-		return false
+		return nil
 	}
+	return state
+}
+
+// underOtherGuardians returns the operators on other branches whose guardian our keys do not make up.
+// They would refuse a takeover of ours.
+func (p *Pool) underOtherGuardians(branches map[cluster.OperatorID]*poollog.State) []cluster.OperatorID {
 	isOurs := func(key manifest.Key) bool { return slices.Contains(p.State().Guardian.Keys, key) }
-	return len(filter(theirs.Guardian.Keys, isOurs)) < theirs.Guardian.Threshold
+	return filter(slices.Sorted(maps.Keys(branches)), func(id cluster.OperatorID) bool {
+		theirs := branches[id].Guardian
+		return len(filter(theirs.Keys, isOurs)) < theirs.Threshold
+	})
+}
+
+// refusedAsWitnesses returns the operators for whom some copy of the log would refuse a takeover that keeps a state.
+// Such a copy ends among the entries that this takeover drops, or that a dropped takeover had dropped, or on one of some
+// other branches. A branch under another guardian refuses it anyway.
+func (p *Pool) refusedAsWitnesses(
+	ctx context.Context, kept *poollog.State, branches map[cluster.OperatorID]*poollog.State,
+) (refused []cluster.OperatorID, _ error) {
+	dropping := slices.Clone(p.log.Entries()[kept.Height:])
+	if kept.Takeover != p.State().Takeover {
+		d, err := p.fetchDropped(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range filter(d.entries, func(entry droppedEntry) bool { return entry.droppedAt > kept.Height }) {
+			dropping = append(dropping, entry.Decided)
+		}
+	}
+	for _, entry := range dropping {
+		if entry.Mandate != nil {
+			refused = cluster.Union(refused, entry.Mandate.Retire)
+		}
+	}
+	strays, ids := p.underOtherGuardians(branches), slices.Collect(maps.Keys(kept.Operators))
+	for holder, theirs := range branches {
+		if !slices.Contains(strays, holder) {
+			refused = cluster.Union(refused, filter(ids, func(id cluster.OperatorID) bool { return !theirs.Serving(id) }))
+		}
+	}
+	return refused, nil
 }
 
 // checkFewStray fails if too few witnesses are left beside the silent, the outdated, and some strays of which why is true.

@@ -1,13 +1,13 @@
 package coordinator_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -102,7 +102,6 @@ func TestFirstSharesAreCertifiedAgainIfAllLaterOnesAreLost(t *testing.T) {
 }
 
 func TestFirstSharesAreCertifiedAgainBesideADeadMember(t *testing.T) {
-	known.Bug(t, "M105", `the key cannot sign`)
 	inWorld(t, 4, func(w *world) {
 		w.loseAllButFirstShares(1, 2, 3)
 		w.nodes[4].kill()
@@ -111,6 +110,12 @@ func TestFirstSharesAreCertifiedAgainBesideADeadMember(t *testing.T) {
 		w.pass(2)
 		if v := w.status().Validators[0]; !v.CanSign() {
 			w.Errorf("the key cannot sign: %+v", v)
+		}
+		v := w.theValidator()
+		first := w.nodes[1].stored().Validators[v.PublicKey].Latest(0)
+		limit, isLimited := w.nodes[1].limit(&first.Certificate)
+		if !first.Superseded && (!isLimited || !v.Generations[1].Sharings[0].Watermarks[0].Covers(limit)) {
+			w.Error("the first shares may sign over the lost generation's watermark")
 		}
 	})
 }
@@ -129,5 +134,31 @@ func TestAMemberRepeatsNoReceiptThatItMayNeverHaveSigned(t *testing.T) {
 		if !shows(1, first.Digest()) || shows(5, first.Digest()) || shows(1, manifest.Digest{1}) {
 			w.Error("want a receipt from a first member, and only for the first sharing")
 		}
+	})
+}
+
+// While a key has no later generation, its first certificate still takes every member's receipt.
+func TestNoFirstCertificateLacksAReceiptBeforeAResharing(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.plan(four)
+		w.cutAt(keyapi.Commit.Name, nil, func() { must(w.pool.Create(w.Context())) })
+		short := *w.pool.Validators()[0]
+		short.Receipts = slices.Clone(short.Receipts)
+		short.Receipts[3] = manifest.Signature{}
+		w.refused("1 members have not signed", errorOf(put(w.hotKey().connect(1), keyapi.Commit, short)))
+		if len(w.nodes[1].stored().Validators) > 0 {
+			w.Error("the member has taken the certificate")
+		}
+	})
+}
+
+// The member that has erased its share repeats no receipt then.
+func TestFirstSharesAreCertifiedAgainAfterATakeover(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.loseAllButFirstShares(1, 2, 3)
+		w.takeOver(coordinator.TakeoverOptions{})
+		w.done(w.pool.Resume(w.Context()))
+		w.pass(2)
+		w.signsWith(1)
 	})
 }

@@ -28,7 +28,7 @@ func (p *Pool) TakeOver(ctx context.Context, options TakeoverOptions) (finished 
 		return false, err
 	}
 	if p.ownTakeover() == nil || options.Keep != nil || options.Witnesses != nil {
-		takeover, err := p.draftTakeover(options, p.underOtherGuardians(ctx))
+		takeover, err := p.draftTakeover(ctx, options)
 		if err != nil {
 			return false, err
 		}
@@ -55,7 +55,9 @@ func (p *Pool) ownTakeover() *poollog.Mandate {
 	return notice
 }
 
-func (p *Pool) draftTakeover(options TakeoverOptions, strays []cluster.OperatorID) (_ *poollog.Takeover, err error) {
+func (p *Pool) draftTakeover(ctx context.Context, options TakeoverOptions) (_ *poollog.Takeover, err error) {
+	branches := p.otherBranches(ctx)
+	strays := p.underOtherGuardians(branches)
 	state := p.State()
 	takeover := &poollog.Takeover{
 		Number:     p.writer.NextNumber(),
@@ -75,7 +77,11 @@ func (p *Pool) draftTakeover(options TakeoverOptions, strays []cluster.OperatorI
 	}
 	takeover.Kept = kept.Entry
 	if len(takeover.Witnesses) == 0 {
-		takeover.Witnesses, err = chooseWitnesses(p.candidatesAfter(kept, strays), nil, p.State().Placement)
+		refused, err := p.refusedAsWitnesses(ctx, kept, branches)
+		if err != nil {
+			return nil, err
+		}
+		takeover.Witnesses, err = chooseWitnesses(p.candidatesAfter(kept, strays, refused), nil, p.State().Placement)
 		if err != nil {
 			return nil, err
 		}
@@ -101,16 +107,9 @@ func (p *Pool) draftTakeover(options TakeoverOptions, strays []cluster.OperatorI
 
 // candidatesAfter returns the operators from which to choose the witnesses of a takeover that keeps a state. As a rule
 // those are the admitted ones that answer. Three of four witnesses decide, so the fourth may be silent or stray. A retired
-// operator that still has a seat is the last resort, since the takeover admits it again.
-func (p *Pool) candidatesAfter(kept *poollog.State, strays []cluster.OperatorID) []manifest.OperatorRecord {
+// operator that still has a seat is the last resort, since the takeover admits it again. So is one that some copy refuses.
+func (p *Pool) candidatesAfter(kept *poollog.State, strays, refused []cluster.OperatorID) []manifest.OperatorRecord {
 	const fewest = 4
-	// A copy of the log that ends among the dropped entries refuses a witness that one of those has retired.
-	var retiredSince []cluster.OperatorID
-	for _, entry := range p.log.Entries()[kept.Height:] {
-		if entry.Mandate != nil {
-			retiredSince = append(retiredSince, entry.Mandate.Retire...)
-		}
-	}
 	var candidates, retired, silent []manifest.OperatorRecord
 	for _, record := range p.Operators() {
 		_, answers := p.report.Heads[record.ID]
@@ -118,7 +117,7 @@ func (p *Pool) candidatesAfter(kept *poollog.State, strays []cluster.OperatorID)
 		case !kept.Serving(record.ID), slices.Contains(p.report.Outdated, record.ID):
 		case !answers, slices.Contains(strays, record.ID):
 			silent = append(silent, record)
-		case kept.Admitted(record.ID) && !slices.Contains(retiredSince, record.ID):
+		case kept.Admitted(record.ID) && !slices.Contains(refused, record.ID):
 			candidates = append(candidates, record)
 		default:
 			retired = append(retired, record)

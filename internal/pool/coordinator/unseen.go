@@ -181,6 +181,9 @@ func (p *Pool) keptByTheirMembers(
 		needed := lastSharing(v, newest(v)).threshold()
 		lacking[v.Ticket] = &needed
 		mayLackHistory := len(d.unheard) > 0 && importsAgain(v, move)
+		if mayLackHistory && newest(v) > 0 {
+			return // a later generation may look new, but the move is for the first: see sincetakeover.go
+		}
 		for _, id := range v.Newest().Members {
 			_, follows := d.told[id]
 			ask(id, v.PublicKey, func(h keyapi.Holding, err error) {
