@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestAnImportThatChangesNothingSaysSo` (`internal/pool/coordinator`).
+
+At first the command also said "no new doppelganger check" of an import that it had just renewed. `TestTheOwnersWordEndsTheWaitOfFirstSharesUntilTheNextTakeover` showed that.

@@ -239,7 +239,7 @@ func (a *attempt) certifyFirst(jobs []*job) {
 		}
 		if j.err == nil {
 			j.certificate = &c
-			j.renews = false
+			j.renews, j.certifiedNow = false, true
 			j.hasOldShares = j.secret != nil && !j.recertifies && j.wordUnder == 0 &&
 				a.predatesTakeover(state.Validators[j.ticket], c.Digest())
 		}

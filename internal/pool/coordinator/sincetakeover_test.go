@@ -41,7 +41,9 @@ func TestTheOwnersWordEndsTheWaitOfFirstSharesUntilTheNextTakeover(t *testing.T)
 		if !w.needsImport() {
 			w.Error("the status asks for no import")
 		}
-		w.done(w.importKeys(keys, 0))
+		if o := w.done(w.importKeys(keys, 0)); o.Unchanged > 0 {
+			w.Errorf("the check has begun anew, and the command says:\n%v", o)
+		}
 		if w.needsImport() {
 			w.Error("the import is done, and the members still wait for another")
 		}
