@@ -13,7 +13,8 @@ With no guardian it finished the stop, and all members erased their shares. Thei
 
 **Cost.** A takeover that was signed and never finished now holds up the mender and a plain `pool resume` too, while over f of its witnesses are away. To set it aside takes two renamings. The refusal names both files.
 
-**Limits.** An old folder that no command has yet used with the guardian knows nothing: see [S31](S31.md). `pool status` writes no note, and nor does `pool sign` on another machine reach the folder.
+**Limits.** An old folder that no command has yet used with the guardian knows nothing, since `pool status` writes no note, and `pool sign` on another machine does not reach the folder.
+Such a folder finished a stop, which is fixed: [L69](L69.md). That it can still move or import a key is [S31](S31.md).
 
 **Tests.** `coordinator/copiednotes_test.go`. Both failed first.
 

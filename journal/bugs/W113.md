@@ -9,8 +9,9 @@
 
 **Cause.** A draft passes over such a key, since a mandate would replace its stop. It recorded no failure, so the command printed its text for having nothing to do.
 
-**Fix.** The command fails for each such key that it would have reshared, and names `pool stop` and `pool discard`. It still reshares the others. The status says that it is a stop that is open.
+**Fix.** The command fails for each such key that it would have reshared, and names `pool stop` and `pool discard`. It still reshares the others.
+The same goes for a stop that is logged and has no certificate, while over f members keep their shares: for `pool replace` of one of those, and for `--all`. The status says that it is a stop that is open.
 
-**Cost.** `pool refresh --all` exits 1 while any stop is open. In `pool status --json`, such a key needs `stop`, where it needed `dealing`.
+**Cost.** `pool refresh --all` exits 1 while any stop is open or stalled. In `pool status --json`, such a key needs `stop`, where it needed `dealing`.
 
-**Tests.** `TestACommandSaysThatAnOpenStopKeepsItFromResharing` fails without the fix, for each of the four commands.
+**Tests.** `TestACommandSaysThatAnOpenStopKeepsItFromResharing` fails without the fix, for each of the four commands. `TestACommandSaysThatAStalledStopKeepsItFromResharing` failed first too.

@@ -108,11 +108,11 @@ func resumeCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "resume",
 		Short: "Finish whatever the pool's log has open",
-		Long: `Carry out each mandate to create, reshare or stop that is in the log.
+		Long: `Carry out each mandate to create or reshare that is in the log.
 Finish what an interrupted command began.
 Confirm each admission, new guardian, shorter delay and takeover whose delay has passed.
 That takes no guardian, unless a resharing must be dealt again, needs other members, or is from before a takeover.
-An import is finished by "pool import", which has the whole keys.`,
+An import is finished by "pool import", and a stop by "pool stop": those have the whole keys.`,
 		Args: cobra.NoArgs,
 	}
 	o.resharingFlags(cmd)

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -94,6 +95,7 @@ func (w *world) mend(d dice) {
 	for round := 0; round < mostRounds && len(stopped()) > 0; round++ {
 		// Whether a command fails does not matter: it may fail for other validators.
 		_ = run(resume)
+		w.carryOutOpenStops(run, stopped())
 		if round == 1 {
 			_ = run(add(w.operators)) // a past generation is dealt again only to operators that are admitted
 			appendDropped()
@@ -120,6 +122,20 @@ func (w *world) mend(d dice) {
 	for _, key := range stranded {
 		if err := run(exit(key)); err != nil {
 			w.locked(func() { w.failStopped(key, fmt.Sprint("it cannot even exit: ", err)) })
+		}
+	}
+}
+
+// carryOutOpenStops does what `pool resume` tells the owner to, for those of some keys whose stop is open.
+func (w *world) carryOutOpenStops(run func(task) error, keys []tbls.PublicKey) {
+	for _, whole := range w.wholeKeys {
+		key, isOpen := whole.Secret.PublicKey(), false
+		w.locked(func() {
+			v := w.log.latest.Validators[manifest.ImportTicket(key)]
+			isOpen = v != nil && v.Stopping()
+		})
+		if isOpen && slices.Contains(keys, key) {
+			_ = run(w.stop([]coordinator.WholeKey{whole}))
 		}
 	}
 }

@@ -239,6 +239,9 @@ func TestNoWitnessPreparesAStopFromBeforeAnEarlierBuildsTakeover(t *testing.T) {
 		sharing := must(w.pool.State().StopSharing(w.pool.State().Validators[c.Ticket]))
 		stop := poollog.Change{Sharings: []poollog.Outcome{poollog.OutcomeOf(&sharing, w.nextWatermark())}}
 		w.refused("from before a takeover", w.hotKey().append(stop))
+		if w.Failed() {
+			return // the rest would panic
+		}
 		w.ok(w.pool.AppendDropped(w.Context()))
 		w.stillSigns(c)
 		w.stoppedUnder(c, must(w.stop(secret)))

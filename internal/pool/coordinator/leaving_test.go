@@ -175,7 +175,7 @@ func TestTooFewHandoversExportNoHistory(t *testing.T) {
 		if departed := w.status().Departed[0]; departed.StopsAt != 0 || len(w.signers(old)) != 4 {
 			w.Fatalf("the status is %+v, and %v hold shares", departed, w.signers(old))
 		}
-		w.done(w.pool.Resume(w.Context()))
+		w.fails("with the keystore", must(w.pool.Resume(w.Context())))
 		w.stoppedUnder(old, must(w.stop(secret)))
 	})
 }
@@ -354,7 +354,7 @@ func TestAThiefOfTheHotKeyCannotKeepAnOwnerFromLeaving(t *testing.T) {
 		secret, old := w.importedAndSigning()
 		w.orderStop(secret)
 		w.logFalseSharing(poollog.Move{Ticket: old.Ticket, PublicKey: old.PublicKey, Generation: 1})
-		w.fails("false digest", must(w.pool.Resume(w.Context())))
+		w.fails("run `splitkey pool stop`", must(w.pool.Resume(w.Context())))
 		w.pass(1)
 		w.stoppedUnder(old, must(w.stop(secret)))
 	})

@@ -50,7 +50,7 @@ func TestALoggedStopThatANotedTakeoverHasDroppedIsNotCarriedOut(t *testing.T) {
 		w.orderStop(keys[0].Secret)
 		old := w.store()
 		w.killEach(farFour...)
-		w.cutAt(keyapi.Handover.Name, nil, func() { must(w.pool.Resume(w.Context())) })
+		w.cutAt(keyapi.Handover.Name, nil, func() { _, _ = w.stop(keys[0].Secret) })
 		if !w.theValidator().Stopped() {
 			w.Fatal("the stop's sharing is not in the log")
 		}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -77,7 +78,11 @@ func TestAStopExportsNothingUnderAHistoryThatOnlyTheLogHas(t *testing.T) {
 		}
 		w.refused("takes effect only in epoch 52", err)
 		w.orderStop(keys[0].Secret)
-		w.fails("its owner has imported a history", must(w.pool.Resume(w.Context())))
+		histories, outcome, err := w.pool.Stop(w.Context(), []*tbls.SecretKey{keys[0].Secret})
+		if err != nil || len(histories) > 0 {
+			w.Fatalf("the open stop exports %v: %v", histories, err)
+		}
+		w.fails("its owner has imported a history", outcome)
 
 		w.pass(60 - w.epoch())
 		if exported := must(w.stop(keys[0].Secret)); !exported.Covers(longHistory) {

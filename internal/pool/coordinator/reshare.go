@@ -37,6 +37,9 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 		return m.refit(filter(members, func(id cluster.OperatorID) bool { return id != leaver }), len(members))
 	}
 	m.before = func() ([]poollog.Order, error) { return m.draftLeaving(leaver) }
+	if err := m.refuseStalledStops(func(members []cluster.OperatorID) bool { return slices.Contains(members, leaver) }); err != nil {
+		return nil, err
+	}
 	outcome, err := m.finish(m.move())
 	if outcome != nil && mayBeUnseen {
 		outcome.MayHaveSeats = p.record(leaver).Name
@@ -148,7 +151,7 @@ func (p *Pool) Refresh(ctx context.Context, keys []tbls.PublicKey) (*Outcome, er
 // finishes a takeover, and confirms the mandates, whose delay has passed.
 func (p *Pool) Resume(ctx context.Context) (*Outcome, error) { return p.resume(ctx, true) }
 
-// ResumeExceptStops is Resume for a command that was given for another end. It leaves each open stop open.
+// ResumeExceptStops is Resume for a command that was given for another end. It does not fail for an open stop.
 func (p *Pool) ResumeExceptStops(ctx context.Context) (*Outcome, error) { return p.resume(ctx, false) }
 
 func (p *Pool) resume(ctx context.Context, withOpenStops bool) (*Outcome, error) {
@@ -201,7 +204,7 @@ type mover struct {
 	before   func() ([]poollog.Order, error) // the orders that come before the moves
 
 	membersNamed bool // a person has named the members, so none is exchanged for another
-	// withOpenStops carries out open stops too. A stop cannot be undone, and its key's owner must be ready for it.
+	// withOpenStops gives each open stop a job, which fails and says why: only Stop carries one out.
 	withOpenStops bool
 
 	operators []placement.Operator     // the candidates for the present draft
@@ -214,7 +217,11 @@ func (p *Pool) beginMoving(ctx context.Context, keys []tbls.PublicKey) (*mover, 
 		return nil, err
 	}
 	validators, err := p.find(keys)
-	return p.newMover(ctx, validators), err
+	if err != nil {
+		return nil, err
+	}
+	m := p.newMover(ctx, validators)
+	return m, m.refuseStalledStops(func([]cluster.OperatorID) bool { return len(keys) == 0 })
 }
 
 func (p *Pool) newMover(ctx context.Context, scope []*validator) *mover {

@@ -66,7 +66,8 @@ func TestNoOtherCommandCarriesOutAnOpenStop(t *testing.T) {
 		w.stillSigns(old)
 		w.done(w.pool.ResumeExceptStops(w.Context()))
 		w.stillSigns(old)
-		w.done(w.pool.Resume(w.Context()))
+		w.fails("with the keystore", must(w.pool.Resume(w.Context())))
+		w.stillSigns(old)
 		w.stoppedUnder(old, must(w.stop(secret)))
 	})
 }

@@ -18,7 +18,7 @@ import (
 // An import has no former members, so nothing else keeps it from a second list.
 // So this file holds such a change to the gate's third rule. model/pool/unfinished.pml is its model.
 
-var errOldStop = errors.New("its stop is unfinished, and another branch of the log may have kept it in service. " +
+var errOldStop = errors.New("its stop is unfinished, and its owner may have given that up. " +
 	"A stop erases the shares, so run `splitkey pool stop` with the keystore")
 
 // finishes reports whether a job is a stop, or a logged resharing or import, and has no certificate that its members hold.
@@ -35,7 +35,8 @@ func (p *Pool) finishes(j *job) bool {
 }
 
 // refuseRivalledChanges fails each such job for which another branch may have a certificate, unless that is risked.
-// On that branch a stop's owner may have destroyed the keystore.
+// On that branch a stop's owner may have destroyed the keystore, and an old folder may know of no such branch. So only
+// a command that has the keystore finishes a stop.
 func (r *runner) refuseRivalledChanges(d dropped, jobs []*job) error {
 	second, err := r.hasSecondTakeover(d)
 	if err != nil {
@@ -43,7 +44,7 @@ func (r *runner) refuseRivalledChanges(d dropped, jobs []*job) error {
 	}
 	jobs = filter(jobs, r.finishes)
 	for _, j := range jobs {
-		if j.stops && r.owned[j.ticket] == nil && (second || !r.State().IsOrdered(r.validatorOf(j), j.generation)) {
+		if j.stops && r.owned[j.ticket] == nil {
 			j.fail(errOldStop)
 		}
 	}

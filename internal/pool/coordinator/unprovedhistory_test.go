@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -41,7 +42,9 @@ func TestAStopThatIsCarriedOutExportsNothingUnderAHistoryThatHasNoProof(t *testi
 		w.loseImport(keys)
 		w.pass(4)
 		w.orderStop(keys[0].Secret)
-		w.done(w.pool.Resume(w.Context()))
+		w.pool.Overruled = []tbls.PublicKey{keys[0].Secret.PublicKey()} // or a thief carries it out
+		must(w.stop(keys[0].Secret))
+		w.pool.Overruled = nil
 		exported, err := w.stop(keys[0].Secret)
 		if exported != (duty.Watermark{}) {
 			w.Fatalf("the owner's next client signs from %+v, under the history", exported)
