@@ -7,7 +7,8 @@
 **Cause.** The low watermark's source stood for the votes that a history may miss, and was the node's word. Only a key with no history went by the clock.
 
 **Fix.** Every import goes by the clock: its lowest source is the epoch before the present one, at least. A history that looks fresh earns no exception, since an earlier import's watermark is part of it. On a chain that finalises, that is the same number.
+With a later start, it is the fourth epoch before that, since the earlier client could run until the check begins.
 
 **Cost.** While the chain justifies nothing, no imported key starts to attest. Before, one with a history did.
 
-**Tests.** `TestAKeyWithAnOldHistoryTakesItsLowestSourceFromTheClock` (`internal/lab/virtual`), which failed first.
+**Tests.** `TestAKeyWithAnOldHistoryTakesItsLowestSourceFromTheClock` (`internal/lab/virtual`), and `TestALateStartTakesItsLowestSourceFromJustBeforeTheCheck` (`internal/pool/coordinator`). Both failed first. The first case, run again, signed nothing.

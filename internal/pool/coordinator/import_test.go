@@ -76,9 +76,9 @@ func TestASecondImportKeepsItsHistory(t *testing.T) {
 		keys := oneKey()
 		w.done(w.importKeys(keys, 0))
 		older := w.store()
-		keys[0].History = duty.Watermark{Source: 19, Target: 21}
+		keys[0].History = duty.Watermark{Source: 27, Target: 28} // its source is above what the start alone gives
 		w.done(w.importKeys(keys, 30))
-		if watermark := w.lowWatermark(keys); watermark.Source != 19 || watermark.Target != 30 {
+		if watermark := w.lowWatermark(keys); watermark.Source != 27 || watermark.Target != 30 {
 			w.Errorf("the members' low watermark is %+v", watermark)
 		}
 		w.reopen(older)
