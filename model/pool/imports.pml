@@ -30,6 +30,7 @@ bool history_kept = true;    /* No import frees a member to sign under an owner'
 bool moves_keep_it = true;   /* In a pool that has proved from the start, nor does a resharing or a stop. */
 bool orders_keep_it = true;  /* In any pool, nor does one that a command orders, unless a person overrules the log. */
 bool votes_keep_it = true;   /* In a pool that has proved from the start, a check that has ended frees nobody of the log's. */
+bool fuller_is_proved = true; /* Among upgraded operators, whoever is silent, an import that logs more history proves it. */
 bool thief_overruled = true; /* In a pool that has proved from the start, no thief's watermark counts. */
 bool all_can_read = true;    /* The log has no proof while an operator runs an earlier build. */
 
@@ -90,6 +91,13 @@ inline readLog() {
 #define proves (hasProofs || upgraded && w == 1) /* the second part stands for all operators answering, or not */
 #endif
 
+/* An earlier import lacks the history w. Operators beyond a threshold may then be shut out of the log. */
+#ifdef FULLER_WAITS_FOR_ALL
+#define mustProve false
+#else
+#define mustProve (upgraded && length > 0 && list[0].watermark < w)
+#endif
+
 active proctype steps() {
 	do
 	:: atomic {
@@ -110,7 +118,8 @@ active proctype steps() {
 #else
 			:: length > 0 && list[length - 1].watermark == counted && counted >= w -> list[length - 1].owners = true
 #endif
-			:: counted = max(counted, w); append(counted, proves, true)
+			:: counted = max(counted, w); append(counted, (proves || mustProve), true);
+				check(fuller_is_proved, !upgraded || list[0].watermark >= w || list[length - 1].proved)
 			fi;
 			counted = max(counted, w);
 			check(history_kept, counted >= truth);

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -41,11 +42,34 @@ func importTwice(n *virtual.Network, proofs bool) *twoImports {
 	for _, o := range n.Operators(1, 2, 3, 4) {
 		k.backups = append(k.backups, o.BackUp())
 	}
+	if !proofs {
+		k.logHistoryUnproved()
+	}
 	n.Pool.Do(importWith(k.secret, k.history))
+	n.Pool.Do(func(_ context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		if p.State().HasProofs != proofs {
+			n.T.Errorf("the log has proofs: %v", !proofs)
+		}
+		return nil, nil
+	})
 	if !proofs {
 		startAll(n, 5)
 	}
 	return k
+}
+
+// logHistoryUnproved logs the second import's watermark as an earlier build would. The import then needs no entry.
+func (k *twoImports) logHistoryUnproved() {
+	writer := steal(k.Network)
+	defer writer.Close()
+	first := k.history.Target + sharedb.DoppelgangerEpochs
+	slots := duty.Slot(writer.Log.State().Definition.ChainSpec.SlotsPerEpoch)
+	watermark := duty.Watermark{Source: first - 1, Target: first, Slot: duty.Slot(first) * slots}
+	c := writer.certificates[len(writer.certificates)-1]
+	change := poollog.Change{Watermarks: []poollog.Outcome{poollog.OutcomeOf(&c.Sharing, watermark)}}
+	if err := writer.Append(k.T.Context(), func(*poollog.State) (*poollog.Change, error) { return &change, nil }); err != nil {
+		k.T.Fatal(err)
+	}
 }
 
 func (k *twoImports) takeOver(kept uint64) {

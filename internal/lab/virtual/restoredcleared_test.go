@@ -19,10 +19,15 @@ import (
 // their checks, member 4 is back, and member 3 is off. The witnesses hold no seats, run all the time, and lose nothing.
 func TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory(t *testing.T) {
 	t.Parallel()
-	for name, lost := range map[string]bool{"they have their logs": false, "only the witnesses have the entry": true} {
+	for name, c := range map[string]struct{ lost, away bool }{
+		"they have their logs":                                  {},
+		"only the witnesses have the entry":                     {lost: true},
+		"an operator is away, so the first import has no proof": {away: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			withFarWitnesses(t, func(k *twoImports) {
+			shape := farWitnesses{slots: 56, oneIsAway: c.away}
+			shape.run(t, func(k *twoImports) {
 				key := k.secret.PublicKey()
 				state := func(id uint32) sharedb.DoppelgangerState {
 					return k.Operator(id).Shares().Validators[key].Doppelganger.State
@@ -55,7 +60,7 @@ func TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory(t *testing.T) {
 				killAll(k.Network, 1, 2, 3)
 				for i, o := range k.Operators(1, 2) {
 					o.RestoreAll(backups[i])
-					if !lost {
+					if !c.lost {
 						continue
 					}
 					if err := os.Remove(must(filepath.Glob(filepath.Join(o.Dir, operator.PoolsDir, "*.log")))[0]); err != nil {

@@ -20,12 +20,28 @@ import (
 func withFarWitnesses(t *testing.T, test func(*twoImports)) { withFarWitnessesFor(t, 56, test) }
 
 func withFarWitnessesFor(t *testing.T, slots int, test func(*twoImports)) {
+	farWitnesses{slots: slots}.run(t, test)
+}
+
+type farWitnesses struct {
+	slots     int
+	oneIsAway bool // a ninth operator, which is neither member nor witness, is down throughout
+}
+
+func (shape farWitnesses) run(t *testing.T, test func(*twoImports)) {
+	operators := 8
+	if shape.oneIsAway {
+		operators++
+	}
 	options := oneImport()
-	options.Scenario = fmt.Sprintf("{operators: 8, validators: 1, slots_per_epoch: 4, slots: %d, proposal_share: 0}", slots)
+	options.Scenario = fmt.Sprintf("{operators: %d, validators: 1, slots_per_epoch: 4, slots: %d, proposal_share: 0}", operators, shape.slots)
 	options.Committee = firstFour
 	virtual.Run(t, options, func(n *virtual.Network) {
 		nameWitnesses(n)
 		n.RunTo(0.7)
+		if shape.oneIsAway {
+			killAll(n, 9)
+		}
 		k := &twoImports{Network: n, secret: keyOnTheChain(n)}
 		k.history = duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 40}
 		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {

@@ -25,7 +25,7 @@ func TestAnImportCoversAHistoryThatATakeoverHasDropped(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				inWorld(t, 4, func(w *world) {
 					if mixed {
-						w.runsAnEarlierBuild(4)
+						w.runsAnEarlierBuild(3, 4)
 					}
 					keys := oneKey()
 					w.done(w.importKeys(keys, 0))

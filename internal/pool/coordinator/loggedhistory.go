@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -95,8 +96,16 @@ func (now chainState) nextWatermark() duty.Watermark {
 // proveImport adds the owner's proof to an import's outcome, unless that would shut an earlier build out of the log.
 // Once the log has a proof it must be added, since a watermark without one then passes for a thief's.
 func (p *Pool) proveImport(log *poollog.State, j *job, outcome poollog.Outcome) (poollog.Outcome, error) {
-	if j.secret == nil || !log.HasProofs && !p.report.AllReadProofs(log) {
+	if j.secret == nil || !log.HasProofs && !p.report.AllReadProofs(log) && !p.mustProve(log, j) {
 		return outcome, nil
 	}
 	return log.Prove(outcome, j.secret)
+}
+
+// mustProve reports whether an import brings history that an earlier one of its key lacks. Members that have ended the
+// check of that one heed only a proof. So this is worth shutting earlier builds out, if the key can do without them.
+func (p *Pool) mustProve(log *poollog.State, j *job) bool {
+	lacksIt := func(earlier manifest.ImportName) bool { return !earlier.LowWatermark.Covers(j.given) }
+	return slices.ContainsFunc(log.Imports(j.ticket), lacksIt) && p.report.EnoughReadProofs(log.Witnesses.IDs()) &&
+		p.report.EnoughReadProofs(log.Validators[j.ticket].Generations[0].Members)
 }

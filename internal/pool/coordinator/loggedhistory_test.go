@@ -17,9 +17,9 @@ func withHistory(keys wholeKeys) wholeKeys {
 	return wholeKeys{{Secret: keys[0].Secret, History: longHistory}}
 }
 
-// runsAnEarlierBuild has an operator not say that it reads proofs.
-func (w *world) runsAnEarlierBuild(m id) {
-	falsify(w, []id{m}, keyapi.Standing, func(_ id, _ keyapi.None, s *poollog.Standing) { s.ReadsProofs = false })
+// runsAnEarlierBuild has some operators not say that they read proofs. Over f members keep even a fuller import unproved.
+func (w *world) runsAnEarlierBuild(ids ...id) {
+	falsify(w, ids, keyapi.Standing, func(_ id, _ keyapi.None, s *poollog.Standing) { s.ReadsProofs = false })
 }
 
 // loseImport imports a key with its history. The certificate reaches no member, and the store goes back.
@@ -50,6 +50,7 @@ func TestAnImportCoversEachOfTheOwnersInTheLog(t *testing.T) {
 		},
 		"one from before the log had proofs": func(w *world, keys wholeKeys) {
 			w.killEach(5)
+			w.runsAnEarlierBuild(3, 4)
 			w.done(w.importTo(keys, four...))
 			w.loseImport(keys)
 			w.startEach(5)
@@ -60,7 +61,7 @@ func TestAnImportCoversEachOfTheOwnersInTheLog(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				inWorld(t, 5, func(w *world) {
 					if mixed {
-						w.runsAnEarlierBuild(4)
+						w.runsAnEarlierBuild(3, 4)
 					}
 					keys := oneKey()
 					lose(w, keys)

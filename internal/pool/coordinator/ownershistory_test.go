@@ -93,7 +93,7 @@ func TestAStopExportsNothingUnderAHistoryThatOnlyTheLogHas(t *testing.T) {
 
 func TestAStopExportsNothingUnderAHistoryThatHasNoProof(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
-		w.runsAnEarlierBuild(3)
+		w.runsAnEarlierBuild(3, 4)
 		keys := oneKey()
 		w.done(w.importKeys(keys, 0))
 		w.loseImport(keys)

@@ -75,7 +75,7 @@ func TestTheOwnersWordWaitsForTheGate(t *testing.T) {
 // The members' new check ends by itself. So it must not be for less than the owner has logged.
 func TestAnImportBesideALoggedResharingKeepsTheLoggedHistory(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
-		w.runsAnEarlierBuild(4) // with no proofs, no member would refuse
+		w.runsAnEarlierBuild(3, 4) // with no proofs, no member would refuse
 		keys := oneKey()
 		w.done(w.importKeys(keys, 0))
 		w.loseImport(keys)

@@ -15,7 +15,7 @@ func TestNoResharingStartsUnderADroppedHistoryThatHasNoProof(t *testing.T) {
 	for name, thief := range map[string]func(*world){"it is back": func(*world) {}, "it has no room": (*world).fillWatermarks} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 5, func(w *world) {
-				w.runsAnEarlierBuild(5)
+				w.runsAnEarlierBuild(3, 4)
 				w.dropSecondImport(oneKey())
 				w.pass(4)
 				w.clearDoppelgangerChecks()
@@ -36,7 +36,7 @@ func TestNoResharingStartsUnderADroppedHistoryThatHasNoProof(t *testing.T) {
 // The members carry out a stop for whoever has the hot key, once it is ordered.
 func TestAStopThatIsCarriedOutExportsNothingUnderAHistoryThatHasNoProof(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
-		w.runsAnEarlierBuild(3)
+		w.runsAnEarlierBuild(3, 4)
 		keys := oneKey()
 		w.done(w.importKeys(keys, 0))
 		w.loseImport(keys)

@@ -151,6 +151,11 @@ var (
 		text: "is in a doppelganger check that waits for another import",
 		fix:  "Run `splitkey pool import` again, with the keystore and its fullest history. Waiting does not help.",
 	})
+	heldByHistory = define(kind{
+		cause: "held_by_history", severity: Warning, effect: blocking, title: "Imported keys wait for a later import's history",
+		text: "signs nothing under the history of a later import, which is in the log and has no certificate",
+		fix:  "Wait for the epoch from which the status says that the key signs. No member is at fault.",
+	})
 	fenced = define(kind{
 		cause: "fenced", severity: Warning, effect: blocking, title: "Members wait behind their fences",
 		text: "waits behind its fence, and does not attest",

@@ -74,6 +74,7 @@ type place struct {
 	seat        coordinator.Seat
 	owesIndex   bool   // the member has had an epoch in which to learn the validator's index
 	needsImport bool   // of the validator
+	isHeld      bool   // the validator waits for the chain to pass its history
 	trouble     *kind  // nil if the member can be counted on
 	unlinked    places // the members to which it says that it has no link
 	broken      places // the members with which either end says that there is no link
@@ -163,6 +164,8 @@ func (p *place) findTrouble(said testimony, f int, epoch *duty.Epoch) *kind {
 		return p.halt
 	case p.seat.State != coordinator.SeatSigning && !p.stopsAfter(epoch):
 		return p.seatKind()
+	case p.isHeld:
+		return heldByHistory
 	case p.seat.Unindexed && p.owesIndex:
 		return unindexed
 	case said.unlinked > f:

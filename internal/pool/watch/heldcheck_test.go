@@ -3,7 +3,9 @@ package watch
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -17,6 +19,20 @@ func TestNobodyIsToldToWaitForACheckThatNeedsAnotherImport(t *testing.T) {
 		}
 		if worst := Judge(facts).Findings[0]; !strings.HasPrefix(worst.Fix, want) {
 			t.Errorf("a key that needs %q: %s: %s", needs, worst.Cause, worst.Fix)
+		}
+	}
+}
+
+func TestAKeyThatWaitsForALoggedHistoryIsNotCalledSafe(t *testing.T) {
+	facts := oneCommittee(4)
+	facts.Roster.Clock = &duty.Chain{Genesis: time.Unix(0, 0), SlotLength: time.Second, SlotsPerEpoch: 1}
+	facts.Roster.Validators[0].HeldUntil = 50
+	for epoch, want := range map[int64]Signing{49: Stopped, 50: Safe} {
+		facts.Now = time.Unix(epoch, 0)
+		report := Judge(facts)
+		saysWhy := report.Findings[0].Cause == "held_by_history"
+		if report.Signing[want] != 1 || saysWhy != (want == Stopped) {
+			t.Errorf("in epoch %d the validators are %v, with %+v", epoch, report.Signing, report.Findings)
 		}
 	}
 }
