@@ -319,6 +319,7 @@ pool/unfinished  one_committee          -DDOUBT_IS_IGNORED
 pool/unfinished  one_committee          -DTHIEF_IS_A_COMMAND
 pool/unfinished  one_committee          -DORDER_BEFORE_GATE
 pool/unfinished  key_is_kept            -DOLD_PROOF_COUNTS
+pool/unfinished  key_is_kept            -DMANDATE_IS_ENOUGH
 pool/handover    no_overlap             -DNO_RULE_6
 pool/handover    no_overlap             -DUNDER_STORED_LIMIT
 pool/handover    no_overlap             -DLIMIT_RISES

@@ -15,4 +15,6 @@ No member's rule changes, and the command only refuses more.
 **Cost.** `pool resume` fails for such a stop, and names `pool stop`. So does `pool apply`, if the stop is logged. The owner needs `pool stop` in any case, for the history.
 The drawn histories had left an open stop to `pool resume`, and the history of leaving 31 then failed on some runs. Their owner now runs `pool stop` there, as the error says.
 
+**Limits.** A thief of the hot key runs no command: see [L70](L70.md).
+
 **Tests.** `TestAFolderThatKnowsOfNoTakeoverFinishesNoStopWithoutTheKeystore`, whose two cases both failed first.

@@ -113,6 +113,20 @@ inline finishByHotKey() {
 	check(never_stuck, passes || !ordered)
 }
 
+/*
+ * Rule 16: these members have heard of no takeover, so the stop's mandate still counts for them. A handover's watermark
+ * is for the next epoch, and so its proof is good only as it is made.
+ */
+inline finishStopUnaware() {
+	require(isStop && !takenOverAgain && handed == 0);
+#ifdef MANDATE_IS_ENOUGH
+	passes = true;
+#else
+	passes = !destroyed;
+#endif
+	check(key_is_kept, !passes || !destroyed)
+}
+
 /* Rules 10, 11 and 14 of the key manager: the members finish the logged change with no command. */
 inline finishAlone() {
 	require(takenOverAgain && !isStop);
@@ -135,6 +149,7 @@ active proctype steps() {
 		:: command()
 		:: finishAlone()
 		:: finishByHotKey()
+		:: finishStopUnaware()
 		:: !restored -> isStop = true
 		:: isStop && !ordered -> destroyed = true
 		fi;

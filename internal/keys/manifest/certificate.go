@@ -64,6 +64,21 @@ func (s *Sharing) CheckHandover(h Handover, at duty.Watermark) error {
 	return nil
 }
 
+func (s *Sharing) stopStatement(at duty.Watermark) []byte {
+	digest := s.handoverDigest(at)
+	return append([]byte("handover asked by owner"), digest[:]...)
+}
+
+// ProveStop shows the former members of a stop that somebody has the whole key as they hand over at a watermark.
+func (s *Sharing) ProveStop(at duty.Watermark, whole *tbls.SecretKey) (tbls.Proof, error) {
+	return whole.Prove(s.stopStatement(at), rand.Reader)
+}
+
+// IsStopProved checks a proof from ProveStop.
+func (s *Sharing) IsStopProved(at duty.Watermark, proof tbls.Proof) bool {
+	return proof.Holds(s.PublicKey, s.stopStatement(at))
+}
+
 // Certificate shows that a sharing may sign over a watermark. It counts only if its pool's log backs it.
 type Certificate struct {
 	Sharing   `codec:"1,sharing"`

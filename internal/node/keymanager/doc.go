@@ -57,6 +57,8 @@
 //     hold only for a member that is cleared, or has handed over already.
 //  15. Nor does a thief of the hot key. So any other member hands over only for a generation that the guardian has ordered
 //     since the last takeover. For a stop that holds for all members, and the owner's proof must be as new.
+//  16. A member may have missed that takeover. So each request for a stop's handover brings a proof of the whole key
+//     too, which names the watermark, and counts only until that begins.
 //
 // A stop is a resharing to no members. Nothing is dealt, and the owner's proof of the whole key, which the log has
 // checked, takes the place of the proofs in rules 4 and 8. It is not passed on. The other rules hold as they are.

@@ -184,8 +184,12 @@ func (pc *poolConnection) checkHandoverRequest(r *keyapi.HandoverRequest) error 
 	if !slices.Contains(logged.Watermarks, r.Watermark) {
 		return errors.New("the pool's log does not have this watermark")
 	}
-	// A stop has no new members. Its owner's proof is in the mandate, without which no log has such a generation.
+	// Rule 16: a stop has no new members, so its owner proves that the key is kept. The mandate's proof may be old.
 	if r.Sharing.IsStop() {
+		if !r.Sharing.IsStopProved(r.Watermark, r.Owner) {
+			return errors.New("a stop needs its owner's proof for this watermark: " +
+				"run `splitkey pool stop` of this release, with the keystore")
+		}
 		return nil
 	}
 	// Rule 4: 2f+1 new members have proved their shares.

@@ -93,6 +93,10 @@ func (j *judge) decide(c *sharedb.Contents, h handover, rule6 func(*cluster.Vali
 	if err := j.checkAgainstChain(watermark); err != nil {
 		return err
 	}
+	// Rule 16: the owner's proof names the watermark, and must not outlast it, even where we have stored that limit.
+	if next.IsStop() && watermark.Target <= j.epoch {
+		return errors.New("the epoch of the stop's watermark has begun")
+	}
 	former, err := j.formerGeneration(c, h)
 	if err != nil {
 		return err

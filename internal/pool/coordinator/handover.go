@@ -127,6 +127,11 @@ func (a *attempt) handOver(jobs []*job) {
 			Epoch:     a.chain.epoch(),
 			Proofs:    make([]tbls.Signature, len(j.dealt.Members)),
 		}
+		if secret := a.owned[j.ticket]; j.stops && secret != nil {
+			if request.Owner, j.err = request.Sharing.ProveStop(request.Watermark, secret); j.err != nil {
+				continue
+			}
+		}
 		all = append(all, &handing{job: j, request: request})
 	}
 	a.spreadTo(jobs)

@@ -1,0 +1,17 @@
+# L70: a thief of the hot key could finish a stop at members that had missed its end
+
+**Status.** Fixed. It was what the fixes of [L60](L60.md) and [L69](L69.md) had left.
+
+**Found by** the developer of L69, by reading and then by a test.
+
+**How it showed.** A stop was logged, and its command died. Two epochs later a thief of the hot key logged a new watermark and collected the handovers, and the members erased their shares.
+By reading, a takeover that those operators have missed changes nothing for them. Its guardian has seen the stop end, and the owner may have destroyed the keystore.
+
+**Cause.** The owner's proof was in the mandate, and counted until the member saw a takeover.
+
+**Fix.** Rule 16 of the key manager. Each request for a stop's handover has a proof by the whole key, which names the watermark. A member takes it only before that watermark's epoch begins.
+So no member hands over unless somebody has had the key since that watermark was chosen. `MANDATE_IS_ENOUGH` of [`unfinished.pml`](../../model/pool/README.md#unfinishedpml) finds the bug.
+
+**Cost.** The request has a new optional field, `owner_proof`. An earlier member ignores it. A command that does not send it gets no handovers, and the key signs on until this release's `pool stop` is run.
+
+**Tests.** `TestAThiefFinishesNoStopThatItsOwnerHasLeftUnfinished`, which failed first. It also tries the owner's old proof, with the old watermark and with a new one.
