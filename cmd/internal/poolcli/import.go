@@ -89,7 +89,7 @@ client runs the key.`,
 }
 
 func sayImported(cmd *cobra.Command, validators string, outcome *coordinator.Outcome) {
-	if outcome.Unchanged == outcome.Done {
+	if outcome.Unchanged+outcome.Recertified == outcome.Done {
 		cli.Say(cmd, "Imported %s, to sign from epoch %d at the earliest; see `splitkey pool status`.",
 			validators, outcome.Epoch)
 		return

@@ -42,6 +42,9 @@ func TestAFullerHistoryHoldsWhoeverHasMissedIt(t *testing.T) {
 		"it reaches nobody until the first check is long over": func(n *virtual.Network, second virtual.Command) {
 			interruptAtCommit(n, second, 0)
 			n.RunTo(24.7)
+			if n.Operator(1).Shares().Count().DoppelgangerChecking == 0 {
+				n.T.Error("the check has ended beside a fuller import")
+			}
 			n.Pool.Do(resume)
 		},
 		"the one member that has it is down while the rest are back from backups": func(n *virtual.Network, second virtual.Command) {

@@ -79,7 +79,8 @@ func (o *Outcome) String() string {
 	}
 	if o.Recertified > 0 {
 		fmt.Fprintf(&b, "%d validators NEED ANOTHER STEP: their first shares have a certificate again, but sign nothing, "+
-			"since the keys have been reshared. Run `splitkey pool resume` with the guardian, once epoch %d has passed.\n", o.Recertified, o.Epoch)
+			"since the keys have been reshared. They MAY GET NO doppelganger check, so see that they run nowhere else. "+
+			"Then run `splitkey pool resume` with the guardian, once epoch %d has passed.\n", o.Recertified, o.Epoch)
 	}
 	for _, name := range slices.Sorted(maps.Keys(o.LeftOut)) {
 		fmt.Fprintf(&b, "%s HAS GOT NO SHARE of %d validators, whose committees now bear one fault less: "+

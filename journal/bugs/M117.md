@@ -1,0 +1,16 @@
+# M117: an import that mended a reshared key promised a doppelganger check that did not run
+
+**Status.** Fixed. The fix of [M105](M105.md) had caused it. **Found by** a tester who attacked that fix, with real processes.
+
+**How it showed.** Three members had only their first shares, and the fourth had a later certificate. `pool import` said that the key would sign "unless the doppelganger check finds the key live elsewhere".
+The key did run elsewhere. No check ran, and after `pool resume` the committee voted beside that client.
+
+**Cause.** A later certificate says that the check is over, as it does for any lost shares that are dealt again. The command printed the line of an ordinary import.
+
+**Fix.** It promises no check for such keys, and says to see that they run nowhere else before `pool resume`. A real check there was not built: any later certificate would end it again.
+
+**Cost.** None.
+
+**Limits.** The tester also saw `pool status` count those first shares as able to sign, from that import until its epoch. That was not changed. The tester's case was not rerun.
+
+**Tests.** `TestAnImportThatOnlyCertifiesAgainPromisesNoCheck` failed first.
