@@ -11,6 +11,6 @@ The key did run elsewhere. No check ran, and after `pool resume` the committee v
 
 **Cost.** None.
 
-**Limits.** The tester also saw `pool status` count those first shares as able to sign, from that import until its epoch. That was not changed. The tester's case was not rerun.
+**Limits.** The tester's case was not rerun.
 
 **Tests.** `TestAnImportThatOnlyCertifiesAgainPromisesNoCheck` failed first.

@@ -84,3 +84,31 @@ func TestImportedSharesAreCertifiedAgainAfterATakeoverThoughNoCertificateIsLeft(
 		w.done(w.importKeys(keys, 0))
 	})
 }
+
+// The first shares have ended, and yet their check must pass before they deal.
+func TestADoppelgangerOfSharesThatWereCertifiedAgainIsShownAndMended(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := oneKey()
+		w.loseAllButImportedShares(keys, four...)
+		w.done(w.importKeys(keys, 0))
+		if v := w.status().Validators[0]; v.CanSign() || len(v.DoppelgangerChecking) != 4 {
+			w.Errorf("under its check the key is %+v", v)
+		}
+		w.pass(4)
+		for _, m := range four {
+			w.setDoppelganger(m, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: w.epoch() - 2})
+		}
+		if v := w.status().Validators[0]; len(v.DoppelgangerDetected) != 4 {
+			w.Errorf("live elsewhere, the key is %+v", v)
+		}
+		w.done(w.importKeys(keys, 0))
+		if w.checkOf(keys) != sharedb.DoppelgangerChecking {
+			w.Fatal("the import begins no new check")
+		}
+		w.pass(4)
+		w.clearDoppelgangerChecks()
+		w.done(w.pool.Resume(w.Context()))
+		w.pass(2)
+		w.signsWith(1)
+	})
+}
