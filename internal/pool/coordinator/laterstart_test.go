@@ -12,3 +12,15 @@ func TestALateStartTakesItsLowestSourceFromJustBeforeTheCheck(t *testing.T) {
 		}
 	})
 }
+
+func TestAResharingDoesNotHideThatAHistoryCameTooLate(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		secret, c := w.importedAndSigning()
+		w.pass(3)
+		w.done(w.refresh(), nil)
+		keys := wholeKeys{{Secret: secret}}
+		w.done(w.importKeys(keys, 0))
+		keys[0].History.Target = c.LowWatermark.Target + 1
+		w.fails("may have signed beside", must(w.importKeys(keys, 0)))
+	})
+}
