@@ -26,4 +26,4 @@ While the former witnesses are unheard, the key must also be named in `--risk-sl
 A command of an earlier build says "Imported", and the members go on waiting. Three optional fields are new: `imported_under_takeover` in the vault, and `old_imports` and `cleared_other_watermark` in the members' answers.
 
 **Tests.** In `internal/lab/virtual/returnedrestored_test.go`, the last three fail without this fix, one for each way. One of them goes on until the key signs. `coordinator/oldimports_test.go` has the command's side.
-The tester's case was run with real processes after the first fix: the members refused the risked refresh, and signed nothing.
+The tester's case was run with real processes after each fix (the second time at `b8a6a01c`): the members refused the risked refresh, and signed nothing.

@@ -15,3 +15,5 @@ The same goes for a stop that is logged and has no certificate, while over f mem
 **Cost.** `pool refresh --all` exits 1 while any stop is open or stalled. In `pool status --json`, such a key needs `stop`, where it needed `dealing`.
 
 **Tests.** `TestACommandSaysThatAnOpenStopKeepsItFromResharing` fails without the fix, for each of the four commands. `TestACommandSaysThatAStalledStopKeepsItFromResharing` failed first too.
+
+**Rerun**, with real processes (`b8a6a01c`, one run): all four commands failed, and named the open stop. So did `pool resume` ([L69](L69.md)). `pool stop` then finished it, and the shares were erased.
