@@ -13,3 +13,4 @@
 **Tests.** `TestAnImportThatChangesNothingSaysSo` (`internal/pool/coordinator`).
 
 At first the command also said "no new doppelganger check" of an import that it had just renewed. `TestTheOwnersWordEndsTheWaitOfFirstSharesUntilTheNextTakeover` showed that.
+It had also dropped the line on when the first vote comes, which holds for an earlier check too. `TestEverybodyIsToldThatANodeRefusesLiveness` showed that.

@@ -92,6 +92,9 @@ func sayImported(cmd *cobra.Command, validators string, outcome *coordinator.Out
 	if outcome.Unchanged+outcome.Recertified == outcome.Done {
 		cli.Say(cmd, "Imported %s, to sign from epoch %d at the earliest; see `splitkey pool status`.",
 			validators, outcome.Epoch)
+		if outcome.Unchanged > 0 {
+			cli.Say(cmd, "A check that is still open ends only after that epoch has begun, so the first vote may come in the next.")
+		}
 		return
 	}
 	cli.Say(cmd, "Imported %s, to sign from epoch %d at the earliest, unless the doppelganger check finds the key "+
