@@ -39,8 +39,22 @@ The beacon nodes' clocks were not used: a node often lies in the same snapshot, 
 **What is left.** A votes with B and a liar while C is cut off, and so pauses. It goes back to a snapshot from before that, B is cut off, and C is back.
 If A's clock is then no more than 10 s behind C's, A, C and the liar see just what they would if B had died. That takes a clock at C that is over 2 s slow, or one at A that has made up for the lost time with no step and no stall, as by slewing.
 A rule with no clock must stop the vote for any dead witness: that is `tellsAll` in the model, which breaks `outlives_one`. A longer pause would bear more skew, and no slewing. It would also outlast a command's timeout of 15 s.
-The entry that takes a silent witness off has no pause, so for that entry a snapshot of under 10 s is enough, if that witness is back at once. With the pause, two tests of `pool replace` with real processes did not end within their runs.
+The entry that takes a silent witness off has no pause, so for that entry a snapshot of under 10 s is enough, if that witness is back at once.
+`TestASnapshotFromBeforeTheEntryThatTakesAWitnessOffVotesNoMore` shows that, and is marked as expected to fail. See "Tried for that entry" below.
 Two copies of a witness that run side by side show each other up only at an honest witness that both reach.
+
+**Tried for that entry.** Twice, it was given the pause like any other: `staying` goes from `PauseLeft`, and nothing else changes. The model holds for that rule, and the marked test then passes.
+
+- The first time, two tests of `pool replace` with real processes did not end within their runs.
+- The second time both passed, in 5 runs each on four cores. But where the dead operator was a witness, `pool replace` took 15.7 to 17.5 s, against 5 s in the one run without a pause.
+  In each of those four runs of `TestReplacingRescuesACommitteeWithAByzantineAndADeadMember`, the new shares began in the last epoch that the test allows. By arithmetic, a second or two more would fail it.
+  A fault test's timing may not be changed, and one that fails now and then blocks every change. So it was left out. The other tests with real processes were not all run with it.
+
+Three ways to have the safety without that time were thought through, and not built.
+
+- No wait at all cannot do. The silent witness hears nothing, the liar says what suits, and the snapshot has forgotten, so only the time that has passed can show the lost vote.
+- A witness could begin the pause as soon as its link to another is lost. Each restart of a witness would then put it in doubt, which makes [M88](M88.md) ordinary.
+- A vote that does without a witness could ask for clocks within 2 s, so that a pause of 4 s would do. An echo that takes over 2 s would then stop changes beside a dead witness.
 
 **Tests.** `logkeeper/telling_test.go` and `excuses_test.go`, five mutants, and `TestVote` and `TestPause` of the model, at f = 1. With `-deep`, `TestPause` also has f = 2. No real snapshot was resumed.
 `TestABriefSnapshotThatWasCutOffCatchesUpAgain` shows what is left, and is marked as expected to fail: its snapshot's clock runs on during the pause.

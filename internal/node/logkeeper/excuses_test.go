@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
@@ -124,6 +125,23 @@ func TestNoPauseIsMadeForTheEntryThatTakesTheSilentWitnessOff(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The snapshot is from just before that vote, and the silent witness is back at once. All clocks are right.
+func TestASnapshotFromBeforeTheEntryThatTakesAWitnessOffVotesNoMore(t *testing.T) {
+	known.Bug(t, "S21", votedTwice)
+	inFork(t, func(f *fork) {
+		f.up = []cluster.OperatorID{2, 4}
+		order := poollog.Order{Witnesses: []cluster.OperatorID{1, 2, 4, 5}}
+		p, began := f.wentOn.pools()[f.id], time.Now()
+		_, err := p.vote(f.Context(), func(log *poollog.Log) (poollog.Vote, error) {
+			entry := testpool.Next(log.State(), poollog.Change{Mandate: testpool.Mandate(log.State(), order)})
+			return p.witness(log).Prepare(poollog.Proposal{Round: f.round, Entry: entry})
+		})
+		must(f, err)
+		f.resume(time.Since(began))
+		f.expectNoSecondVote(3, 4)
+	})
 }
 
 // restart keeps the disks of the two honest others.
