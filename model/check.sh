@@ -169,6 +169,7 @@ pool/leaving     holds
 pool/resharing   holds
 pool/resharing   holds                  -DWITNESSES_CLOCKS_WRONG -DEPOCHS=2
 pool/resharing   holds                  -DTAKEN_OVER -DEPOCHS=2
+pool/first       holds
 pool/shares      holds
 pool/shares      holds                  -DMANY_LOSSES
 pool/shares      holds                  -DLIAR
@@ -385,6 +386,10 @@ pool/shares      command_loses_nothing  -DERASE_UNCERTIFIED
 pool/shares      command_loses_nothing  -DLATER_SHARING_REPLACES
 pool/shares      command_loses_nothing  -DEITHER_SHARING_REPLACES
 pool/shares      command_loses_nothing  -DMANY_LOSSES -DNO_SECOND_ANSWER
+pool/first       short_only_if_later    -DSHORT_AT_ONCE
+pool/first       certified_has_quorum   -DFEW_RECEIPTS
+pool/first       deposit_has_all_holders -DDEPOSIT_BY_ANY
+pool/first       goal_unreached         -DGOAL_SHORT
 pool/shares      goal_unreached         -DGOAL_ERASURE
 pool/first_epoch nothing_planned_before -DCERTIFICATES_OWN_EPOCH
 pool/first_epoch nothing_planned_before -DZERO_AFTER_TAKEOVER

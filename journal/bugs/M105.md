@@ -10,7 +10,7 @@ A threshold of the first shares was there, but every command failed.
 **Fix.** It does so for a generated key's first generation too. That takes every member's receipt. So a member that has erased its share signs its receipt again, if it has a later certificate, which proves that it had signed.
 
 The first try wanted a share at every member, and 2,004,763 still failed. The second needed every first member to answer, which none does for an erased share after a takeover ([T31](T31.md)).
-So a log now backs a first certificate with 2f + 1 receipts, once it has a later generation. Until then it takes all, as before. No member signs a deposit by a certificate that lacks one.
+So a log now backs a first certificate with 2f + 1 receipts, once it has a later generation. Until then it takes all, as before. No member signs a deposit by a certificate that lacks one. `model/pool/first.pml` searches that rule.
 The shares come back as they would by the lost certificate: they sign nothing from the later generation's watermark on, and only deal.
 
 **An imported key** needs only a threshold of receipts, but also the whole key. The status now asks for `pool import`, which certifies the first shares again, under a new watermark over each logged or dropped one. They sign nothing, and `pool resume` deals the next generation from them.
