@@ -7,7 +7,8 @@
 **Cause.** [W82](W82.md) guarded one of the four requests that read a state.
 
 **Fix.** All four go through `askOfState`: the keys' states, the accounts, the rewards and the justified epoch.
+A tester got round that with a spare that was stuck, and said that it was in sync. A node whose head is over an epoch old now stands in for no other either.
 
 **Cost.** With a failing first node and a syncing spare, those are not known.
 
-**Tests.** `TestASyncingNodeDoesNotStandInForASlowOneOnAnyState` (`internal/eth/beacon`), which failed first.
+**Tests.** `TestASyncingNodeDoesNotStandInForASlowOneOnAnyState` and `TestAStuckSpareDoesNotStandInForASlowNode` (`internal/eth/beacon`), which fail without the fixes.

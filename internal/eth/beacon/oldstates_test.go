@@ -30,6 +30,24 @@ func TestASyncingNodeDoesNotStandInForASlowOneOnAnyState(t *testing.T) {
 	}
 }
 
+func TestAStuckSpareDoesNotStandInForASlowNode(t *testing.T) {
+	several(t, 2, func(r *rig) {
+		r.nodes[1].empty = map[uint64]bool{}
+		for slot := range uint64(20) {
+			r.nodes[1].empty[2+slot] = true
+		}
+		r.at(12.5, func() { r.hung = func(asked string) bool { return strings.HasSuffix(asked, "validators") } })
+		ok(r.client.Chain(r.t.Context()))
+		ok(r.client.CurrentSlot(r.t.Context()))
+		if _, err := r.client.Accounts(r.t.Context(), []duty.ValidatorIndex{1}); err == nil {
+			t.Error("the node that is stuck has answered")
+		}
+		if head := r.client.HeadSlot(); head != 12 {
+			t.Errorf("the newest head is of slot %d", head)
+		}
+	})
+}
+
 // failing counts the requests for a path, and refuses them until it is mended.
 type failing struct {
 	http.RoundTripper

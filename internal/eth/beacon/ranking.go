@@ -46,8 +46,16 @@ func (c *Client) ranked() []*node {
 // preferred returns the node whose word we go by now.
 func (c *Client) preferred() *node { return c.ranked()[0] }
 
-// HeadSlot returns that node's head, as of when it was last seen in sync. A node with no peers says that it is.
-func (c *Client) HeadSlot() duty.Slot { return c.preferred().snapshot().head }
+// HeadSlot returns the newest head of any node that says it is in sync, as even one with no peers does.
+// No state is read from a node that is far behind that.
+func (c *Client) HeadSlot() (newest duty.Slot) {
+	for _, n := range c.nodes() {
+		if seen := n.snapshot(); !seen.outOfSync {
+			newest = max(newest, seen.head)
+		}
+	}
+	return newest
+}
 
 // passedOver returns the first node that says it is in sync, if we go by a later node that has a newer head.
 // Otherwise it returns nil.
@@ -109,14 +117,28 @@ func askPatiently[T any](ctx context.Context, c *Client, q question[T]) (T, erro
 }
 
 // askOfState is askPatiently for a request that reads the chain's state.
-// A node that is syncing has old states, so it stands in for no other, however slow that is.
+// A node that is syncing or stuck has old states, so it stands in for no other, however slow that is.
 func askOfState[T any](ctx context.Context, c *Client, r request, q question[T]) (T, error) {
 	return askPatiently(ctx, c, func(ctx context.Context, n *node) (none T, _ error) {
 		if n.snapshot().outOfSync && slices.ContainsFunc(c.nodes(), (*node).mayBeInSync) {
 			return none, n.failed(r, errSyncing)
 		}
+		mayBeCurrent := func(other *node) bool { return other.mayBeInSync() && !c.seemsStuck(other) }
+		if c.seemsStuck(n) && slices.ContainsFunc(c.nodes(), mayBeCurrent) {
+			return none, n.failed(r, errors.New("its head is over an epoch old"))
+		}
 		return q(ctx, n)
 	})
+}
+
+// seemsStuck reports whether we have seen a node's head, and that is over an epoch old.
+func (c *Client) seemsStuck(n *node) bool {
+	seen, chain := n.snapshot(), c.chain.Load()
+	if chain == nil || seen.head == 0 && seen.inSyncBefore == 0 {
+		return false
+	}
+	present, _ := chain.SlotAt((*c.wall.Load())())
+	return seen.head+duty.Slot(chain.SlotsPerEpoch) < present
 }
 
 // patience returns how long a healthy node may take over a slow answer, or zero until the chain is known.
