@@ -74,6 +74,10 @@ func (conns *connections) confirm(j *job, answers []keyapi.Committed) (err error
 			lacksMember = true
 		}
 	}
+	if holders < c.Members.Threshold() && lacksMember && j.secret != nil && c.Generation == 0 {
+		return errors.New("too few of its members have confirmed that they hold a share: " +
+			"bring the silent ones back, or import it again with --without for each that is dead")
+	}
 	if holders < c.Members.Threshold() || lacksMember && c.Generation == 0 && !j.recertifies {
 		return errors.New("too few of its members have confirmed that they hold a share")
 	}

@@ -162,3 +162,31 @@ func TestFirstSharesAreCertifiedAgainAfterATakeover(t *testing.T) {
 		w.signsWith(1)
 	})
 }
+
+// Neither fault stops the key by itself. Together they leave too few shares to sign, or to reshare.
+func TestAnImportDealsAgainIfALostShareAndADeadMemberLeaveTooFew(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := oneKey()
+		w.done(w.importKeys(keys, 0))
+		w.pass(4)
+		w.clearDoppelgangerChecks()
+		w.loseNewestShare(keys[0].Secret.PublicKey(), 1)
+		w.nodes[4].kill()
+
+		// A member that is only silent may still sign, and new shares would stop the key for a check.
+		height := w.pool.State().Height
+		w.fails("--without", must(w.importKeys(keys, 0)))
+		if w.pool.State().Height != height {
+			w.Error("the import has logged something, although nobody has left the silent member out")
+		}
+
+		w.pool.Without = []id{4}
+		w.done(w.importKeys(keys, 0))
+		if w.checkOf(keys) != sharedb.DoppelgangerChecking {
+			w.Errorf("the check's state is %v", w.checkOf(keys))
+		}
+		w.pass(4)
+		w.clearDoppelgangerChecks()
+		w.signsWith(0)
+	})
+}
