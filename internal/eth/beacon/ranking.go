@@ -123,8 +123,10 @@ func askOfState[T any](ctx context.Context, c *Client, r request, q question[T])
 		if n.snapshot().outOfSync && slices.ContainsFunc(c.nodes(), (*node).mayBeInSync) {
 			return none, n.failed(r, errSyncing)
 		}
-		mayBeCurrent := func(other *node) bool { return other.mayBeInSync() && !c.seemsStuck(other) }
-		if c.seemsStuck(n) && slices.ContainsFunc(c.nodes(), mayBeCurrent) {
+		mayBeAhead := func(other *node) bool {
+			return other.mayBeInSync() && (!c.seemsStuck(other) || other.snapshot().head > n.snapshot().head)
+		}
+		if c.seemsStuck(n) && slices.ContainsFunc(c.nodes(), mayBeAhead) {
 			return none, n.failed(r, errors.New("its head is over an epoch old"))
 		}
 		return q(ctx, n)
