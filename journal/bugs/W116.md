@@ -7,7 +7,8 @@
 **Cause.** Both looked only for a share of the log's newest generation.
 
 **Fix.** A member with a share of a later generation lacks none, and tells the pool so. The pool's finding is `later_share`. It advises `pool apply --dropped`, and says that it is not known whether the validator signs.
+A tester got round that with a dropped move, whose leavers have no later share. They now say the same.
 
 **Cost.** One optional field in a holding.
 
-**Tests.** `TestMembersWithSharesOfADroppedRefreshLackNone` (`internal/pool/coordinator`).
+**Tests.** `TestMembersWithSharesOfADroppedRefreshLackNone` and `TestMembersThatLeftByADroppedMoveLackNoShare` (`internal/pool/coordinator`).

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -55,6 +56,19 @@ func TestAnImportThatChangesNothingSaysSo(t *testing.T) {
 			if strings.Contains(outcome.String(), "imported before") != (run > 0) {
 				w.Errorf("run %d says %q", run, outcome)
 			}
+		}
+	})
+}
+
+func TestMembersThatLeftByADroppedMoveLackNoShare(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		key := w.create(four)[0].PublicKey
+		kept := w.pool.State().Height
+		w.done(w.pool.Move(w.Context(), []tbls.PublicKey{key}, []id{5, 6, 7, 8}))
+		w.eraseOldShares()
+		w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
+		if v := w.status().Validators[0]; len(v.Shareless) > 0 || !v.Seats[0].Ahead {
+			w.Errorf("the status has %+v", v)
 		}
 	})
 }

@@ -121,8 +121,8 @@ var (
 		fix:  "Have the owner restore a later backup, or run `splitkey pool refresh`.",
 	})
 	ahead = define(kind{
-		cause: "later_share", severity: Warning, effect: doubtful, title: "Members have shares that the log lacks",
-		text: "has a share of a later resharing than the log has, and may sign with it",
+		cause: "later_share", severity: Warning, effect: doubtful, title: "Members know of shares that the log lacks",
+		text: "knows of a later resharing than the log has, whose shares may be signing",
 		fix:  "If a takeover has dropped that, run `splitkey pool apply --dropped`. Let nobody restore a backup.",
 	})
 	uncertified = define(kind{
