@@ -26,6 +26,8 @@ func (a *attempt) logOutcomes(jobs []*job, outcome outcomeOf, change func([]pool
 		chunk := jobs[first:min(first+most, len(jobs))]
 		err := a.writer.Append(a.ctx, func(state *poollog.State) (*poollog.Change, error) {
 			var outcomes []poollog.Outcome
+			// What follows the first proof without one passes for a thief's, also within an entry.
+			provesAll := slices.ContainsFunc(chunk, func(j *job) bool { return j.secret != nil && a.mustProve(state, j) })
 			for _, j := range chunk {
 				v := state.Validators[j.ticket]
 				if v == nil {
@@ -35,7 +37,7 @@ func (a *attempt) logOutcomes(jobs []*job, outcome outcomeOf, change func([]pool
 				if !wanted {
 					continue
 				}
-				one, err := a.proveImport(state, j, one)
+				one, err := a.proveImport(state, j, one, provesAll)
 				if err != nil {
 					return nil, err
 				}

@@ -95,8 +95,8 @@ func (now chainState) nextWatermark() duty.Watermark {
 
 // proveImport adds the owner's proof to an import's outcome, unless that would shut an earlier build out of the log.
 // Once the log has a proof it must be added, since a watermark without one then passes for a thief's.
-func (p *Pool) proveImport(log *poollog.State, j *job, outcome poollog.Outcome) (poollog.Outcome, error) {
-	if j.secret == nil || !log.HasProofs && !p.report.AllReadProofs(log) && !p.mustProve(log, j) {
+func (p *Pool) proveImport(log *poollog.State, j *job, outcome poollog.Outcome, must bool) (poollog.Outcome, error) {
+	if j.secret == nil || !log.HasProofs && !p.report.AllReadProofs(log) && !must {
 		return outcome, nil
 	}
 	return log.Prove(outcome, j.secret)
