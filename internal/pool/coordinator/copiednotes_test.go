@@ -34,6 +34,10 @@ func TestAFolderKeepsTheNoteThatItHasReadBesideTheGuardian(t *testing.T) {
 				w.swapOperators(farFour, four)
 				w.reopen(logged)
 				withGuardian(w)
+				// Since only `pool stop` finishes a stop, the shares would be kept without the note too.
+				if copied, noted := must(filepath.Glob(w.path("pool", coordinator.TakeoversDir, "*.json"))), w.guardiansNotes(); len(copied) != len(noted) {
+					w.Errorf("the folder has the notes %v, and the guardian %v", copied, noted)
+				}
 				w.reopenOffline()
 				w.Logf("pool resume: %v", errorOf(w.pool.Resume(w.Context())))
 				w.pass(2)

@@ -21,12 +21,10 @@ func (w *world) membersKeepHistory(keys wholeKeys) {
 
 func TestAnImportCoversAHistoryThatATakeoverHasDropped(t *testing.T) {
 	for name, fills := range map[string]bool{"it comes back": false, "a thief has left it no room": true} {
-		for _, mixed := range []bool{false, true} {
+		for _, earlier := range [][]id{nil, {4}, {3, 4}} {
 			t.Run(name, func(t *testing.T) {
 				inWorld(t, 4, func(w *world) {
-					if mixed {
-						w.runsAnEarlierBuild(3, 4)
-					}
+					w.runsAnEarlierBuild(earlier...)
 					keys := oneKey()
 					w.done(w.importKeys(keys, 0))
 					first, kept := outcomes(w.pool.Validators()[0]), w.pool.State().Height

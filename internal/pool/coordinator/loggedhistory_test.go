@@ -54,15 +54,18 @@ func TestAnImportCoversEachOfTheOwnersInTheLog(t *testing.T) {
 			w.done(w.importTo(keys, four...))
 			w.loseImport(keys)
 			w.startEach(5)
+			w.ok(w.pool.ReadLog(w.Context()))
+			early := w.pool.State().HasProofs
 			w.done(w.importKeys(oneKey(), 0))
+			if early || !w.pool.State().HasProofs {
+				w.Fatal("want the history logged with no proof, and a proof after it")
+			}
 		},
 	} {
-		for _, mixed := range []bool{false, true} {
+		for _, earlier := range [][]id{nil, {4}, {3, 4}} {
 			t.Run(name, func(t *testing.T) {
 				inWorld(t, 5, func(w *world) {
-					if mixed {
-						w.runsAnEarlierBuild(3, 4)
-					}
+					w.runsAnEarlierBuild(earlier...)
 					keys := oneKey()
 					lose(w, keys)
 					w.keepsHistory(keys)

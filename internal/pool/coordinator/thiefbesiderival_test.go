@@ -15,11 +15,15 @@ import (
 // After two takeovers the gate holds a logged change back, but only for commands. In the tests of this file a thief has the hot key.
 
 // finish does for a logged change of 1 to 4 what a command would, as far as the operators let it.
-func (c *caller) finish(next manifest.Certificate, proofs []tbls.Signature) {
+// With an owner, the request has a fresh proof of the whole key.
+func (c *caller) finish(next manifest.Certificate, proofs []tbls.Signature, owner *tbls.SecretKey) {
 	next.LowWatermark = c.w.nextWatermark()
 	_ = c.append(poollog.Change{Watermarks: outcomes(&next)})
 	request := keyapi.HandoverRequest{
 		Sharing: next.Sharing, Receipts: next.Receipts, Proofs: proofs, Watermark: next.LowWatermark, Epoch: c.w.epoch(),
+	}
+	if owner != nil {
+		request.Owner = must(next.ProveStop(next.LowWatermark, owner))
 	}
 	for _, m := range four {
 		if handover, err := put(c.connect(m), keyapi.Handover, request); err == nil {
@@ -42,15 +46,16 @@ func (c *caller) finishLoggedMove() {
 		next.Sharing, next.Receipts = receipt.Sharing, append(next.Receipts, receipt.Signature)
 		proofs = append(proofs, must(put(c.connect(m), keyapi.Prove, keyapi.ProofRequest{SharingName: name, Epoch: c.w.epoch()})))
 	}
-	c.finish(next, proofs)
+	c.finish(next, proofs, nil)
 	c.w.pass(2)
 }
 
 // failToFinishStop is finish for a logged stop, after which every member must still have its share.
-func (c *caller) failToFinishStop() {
+// The tests of rule 15 give it the owner's key, or rule 16 would refuse in its place.
+func (c *caller) failToFinishStop(owner *tbls.SecretKey) {
 	w := c.w
 	stop := must(c.state().StopSharing(w.theValidator()))
-	c.finish(manifest.Certificate{Sharing: stop}, nil)
+	c.finish(manifest.Certificate{Sharing: stop}, nil, owner)
 	w.pass(2)
 	w.eraseOldShares()
 	for _, m := range four {
@@ -96,7 +101,7 @@ func TestARefusedStopOrdersNothingForAThiefToFinish(t *testing.T) {
 		w.rivalTheLoggedChange(keys, func() { _, _ = w.stop(keys[0].Secret) })
 		w.takeOver(coordinator.TakeoverOptions{Witnesses: firstWitnesses})
 		w.refused("GETS SLASHED", errorOf(w.stop(keys[0].Secret)))
-		w.hotKey().failToFinishStop()
+		w.hotKey().failToFinishStop(keys[0].Secret)
 	})
 }
 
@@ -119,13 +124,13 @@ func TestAThiefFinishesNoStopThatASecondTakeoverKeeps(t *testing.T) {
 		w.swapOperators(farFour, four)
 		w.reopenWithNotes(logged)
 		w.takeOver(coordinator.TakeoverOptions{Witnesses: four})
-		w.hotKey().failToFinishStop()
+		w.hotKey().failToFinishStop(keys[0].Secret)
 
 		for _, m := range four {
 			w.nodes[m].isCleared = true
 			w.nodes[m].restart()
 		}
-		w.hotKey().failToFinishStop()
+		w.hotKey().failToFinishStop(keys[0].Secret)
 		if exported, err := w.stop(keys[0].Secret); err != nil || exported == (duty.Watermark{}) {
 			w.Errorf("the owner's own stop has exported %+v: %v", exported, err)
 		}

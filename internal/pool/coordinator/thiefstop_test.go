@@ -17,7 +17,7 @@ func TestAThiefFinishesNoStopThatItsOwnerHasLeftUnfinished(t *testing.T) {
 		stop := manifest.Certificate{Sharing: must(w.pool.State().StopSharing(w.theValidator()))}
 		seen := must(stop.ProveStop(w.nextWatermark(), secret))
 		w.pass(2)
-		w.hotKey().failToFinishStop()
+		w.hotKey().failToFinishStop(nil)
 
 		// Nor does it help to have seen the proof in the owner's request.
 		thief := w.hotKey()
