@@ -206,6 +206,15 @@ func (a *Asker) follow(ctx context.Context, start uint64, pool manifest.Digest) 
 // keepHistories holds us to what a key's owner has proved in its pool's log. An open doppelganger check waits for such an
 // import. But ours may have ended before it, on a disk that is back from a backup, or that the import has not reached.
 func (a *Asker) keepHistories(logs ...*poollog.State) {
+	// A pending share can get its certificate while the log stands still, and a later generation has no check.
+	for _, p := range a.shareDB.Contents().Pending {
+		for _, log := range logs {
+			// Another pool must not stop the key, and only a proof that we verify shows that this one has it.
+			if p.Pool == log.Pool && p.Generation > 0 && log.ProvesImportOf(p.PublicKey) {
+				a.host.KeepHistory(p.PublicKey, log.ProvedHistory(p.Ticket))
+			}
+		}
+	}
 	for key, v := range a.shareDB.Contents().Validators {
 		for _, log := range logs {
 			if v.Newest().Pool != log.Pool { // another pool must not stop the key
