@@ -122,6 +122,11 @@ func (pc *poolConnection) rehearseStops(requests []keyapi.HandoverRequest) ([]ke
 	for i := range requests {
 		r := &requests[i]
 		refusals[i] = pc.checkOpenStop(&r.Sharing)
+		// An earlier command would bring no proof for rule 16, and stop only the members of its own release.
+		// This proof is for the zero watermark, under which nobody hands over.
+		if refusals[i] == nil && !r.Sharing.IsStopProved(duty.Watermark{}, r.Owner) {
+			refusals[i] = errors.New("a stop needs its owner's proof: run `splitkey pool stop` of this release, with the keystore")
+		}
 		if refusals[i] == nil {
 			refusals[i] = judge.check(c, handover{next: &r.Sharing, previous: r.Previous, watermark: r.Watermark})
 		}

@@ -32,3 +32,17 @@ func TestAThiefFinishesNoStopThatItsOwnerHasLeftUnfinished(t *testing.T) {
 		w.stoppedUnder(old, must(w.stop(secret)))
 	})
 }
+
+// An earlier release's command sends none, here or in the handovers.
+func TestARehearsalWithNoProofOfTheOwnerIsRefused(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		secret, old := w.importedAndSigning()
+		w.orderStop(secret)
+		w.ok(w.pool.ReadLog(w.Context()))
+		stop := must(w.pool.State().StopSharing(w.theValidator()))
+		request := keyapi.HandoverRequest{Sharing: stop, Previous: old, Watermark: w.nextWatermark()}
+		_, err := put(w.hotKey().connect(1), keyapi.RehearseStop, request)
+		w.refused("needs its owner's proof", err)
+		w.stoppedUnder(old, must(w.stop(secret)))
+	})
+}
