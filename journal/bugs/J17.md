@@ -9,3 +9,5 @@
 **Fix.** The test also wants the check still open while the fuller import has reached nobody. The mutant is as it was.
 
 **Tests.** `mutants/run.sh import-check-ignores-the-log`.
+
+**A second one.** `import-check-ignores-a-lock` survived `TestRestoredMembersEndNoCheckWhileTheWitnessesHaveLockedAnImport` in the same way. That test now also wants the first import's check still open.

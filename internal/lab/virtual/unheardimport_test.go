@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -73,6 +74,13 @@ func restoreAfterASecondImport(t *testing.T, beforeOffer func(cluster.OperatorID
 		n.RunTo(20.7)
 		startAll(n, 5, 6, 7, 8)
 		n.RunTo(36.7)
+		// The votes do not show this, since a member also keeps a proved history once its log has that.
+		for _, o := range n.Operators(1, 2, 3) {
+			v := o.Shares().Validators[secret.PublicKey()]
+			if v.Doppelganger.State == sharedb.DoppelgangerCleared && !v.Newest().LowWatermark.Covers(history) {
+				n.T.Errorf("operator %d has ended the check of the first import", o.ID)
+			}
+		}
 		startAll(n, 4)
 
 		n.RunTo(64)
