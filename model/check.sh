@@ -408,6 +408,7 @@ pool/imports     history_kept           -DUNSEEN_IS_IGNORED
 pool/imports     moves_keep_it          -DHANDOVER_BY_CERTIFICATE
 pool/imports     votes_keep_it          -DSIGNS_BY_CERTIFICATE
 pool/imports     fuller_is_proved       -DFULLER_WAITS_FOR_ALL
+pool/imports     fuller_is_proved       -DUNPROVED_WILL_DO
 pool/imports     orders_keep_it         -DORDERS_NEED_A_PROOF
 pool/imports     thief_overruled        -DEVERY_ONE_COUNTS
 pool/imports     all_can_read           -DPROVE_AT_ONCE

@@ -8,12 +8,13 @@
 
 **Cause.** A pool logged its first proof only once every operator had said that it could read one. Members whose check has ended heed no watermark without a proof, since a thief of the hot key can log those.
 
-**Fix.** An import that is given history which an earlier import of its key lacks is proved as soon as 2f + 1 witnesses and 2f + 1 of the key's members say that they read proofs (`mustProve` in `coordinator/loggedhistory.go`).
+**Fix.** An import that is given history which an earlier import of its key lacks is proved as soon as 2f + 1 witnesses and 2f + 1 of the key's members say that they read proofs (`mustProve` in `coordinator/fullerproof.go`).
 So neither a silent operator nor f liars keep the proof out. What members do with a proof is unchanged.
 
 **Cost.** Such an import, in a pool that is half upgraded, shuts each operator of v0.1.0 out of the log until it upgrades. `pool status` names those that answer (`log_unreadable`). No format changes.
+Another key with over f such members cannot be reshared, stopped or imported again until they do.
 
-**Limits.** There is no proof while over f witnesses, or over f of the key's members, run v0.1.0. Nor is there one if the log's last watermark already covers that history without a proof, as from an earlier build's command or from a thief: the import then needs no entry.
+**Limits.** There is no proof while over f witnesses, or over f of the key's members, run v0.1.0. The import then fails: see [S128](S128.md).
 `FULLER_WAITS_FOR_ALL` of [`imports.pml`](../../model/pool/README.md#importspml) finds the bug. That model has no pool that is half upgraded.
 
 **Tests.** `TestAFullerImportIsProvedUnlessItsKeyNeedsAnEarlierBuild`, and a case of `TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory`, which fails without the fix.

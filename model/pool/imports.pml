@@ -30,7 +30,7 @@ bool history_kept = true;    /* No import frees a member to sign under an owner'
 bool moves_keep_it = true;   /* In a pool that has proved from the start, nor does a resharing or a stop. */
 bool orders_keep_it = true;  /* In any pool, nor does one that a command orders, unless a person overrules the log. */
 bool votes_keep_it = true;   /* In a pool that has proved from the start, a check that has ended frees nobody of the log's. */
-bool fuller_is_proved = true; /* Among upgraded operators, whoever is silent, an import that logs more history proves it. */
+bool fuller_is_proved = true; /* Among upgraded operators, whoever is silent, an import with more history proves it. */
 bool thief_overruled = true; /* In a pool that has proved from the start, no thief's watermark counts. */
 bool all_can_read = true;    /* The log has no proof while an operator runs an earlier build. */
 
@@ -118,10 +118,16 @@ active proctype steps() {
 #else
 			:: length > 0 && list[length - 1].watermark == counted && counted >= w -> list[length - 1].owners = true
 #endif
-			:: counted = max(counted, w); append(counted, (proves || mustProve), true);
-				check(fuller_is_proved, !upgraded || list[0].watermark >= w || list[length - 1].proved)
+			:: counted = max(counted, w); append(counted, (proves || mustProve), true)
 			fi;
 			counted = max(counted, w);
+#ifndef UNPROVED_WILL_DO
+			if
+			:: mustProve && !list[length - 1].proved -> append(counted, true, true)
+			:: else
+			fi;
+#endif
+			check(fuller_is_proved, !upgraded || list[0].watermark >= w || list[length - 1].proved);
 			check(history_kept, counted >= truth);
 			if :: add(certified, counted) :: skip fi
 		/* The owner's last word on the certificate w frees its members of all that the log has. */

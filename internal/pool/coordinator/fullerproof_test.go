@@ -2,6 +2,17 @@ package coordinator_test
 
 import "testing"
 
+// importsMoreHistory imports a key again. That must succeed if the log then has proofs, and else fail for the lack of one.
+func (w *world) importsMoreHistory(keys wholeKeys) {
+	w.Helper()
+	o := must(w.importKeys(keys, 0))
+	if w.pool.State().HasProofs {
+		w.done(o, nil)
+	} else {
+		w.fails("no proof of this history", o)
+	}
+}
+
 // Members that have ended the first import's check heed only a proved history.
 func TestAFullerImportIsProvedUnlessItsKeyNeedsAnEarlierBuild(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -21,7 +32,7 @@ func TestAFullerImportIsProvedUnlessItsKeyNeedsAnEarlierBuild(t *testing.T) {
 				if w.pool.State().HasProofs {
 					w.Fatal("an import with no new history has logged a proof")
 				}
-				w.done(w.importKeys(withHistory(keys), 0))
+				w.importsMoreHistory(withHistory(keys))
 				if got := w.pool.State().ProvedHistory(w.theValidator().Ticket).Covers(longHistory); got != c.proves {
 					w.Errorf("the history is proved: %v", got)
 				}
@@ -42,4 +53,30 @@ func TestTheSummaryNamesTheEndOfAHistoryThatOnlyTheLogHas(t *testing.T) {
 			w.Errorf("the key is held until epoch %d, and signs from %d", v.HeldUntil, v.FromEpoch)
 		}
 	})
+}
+
+// Too few members say that they read proofs at the first attempt, as if they had missed the log's reading.
+func TestAFullerImportIsNotDoneUntilItIsProved(t *testing.T) {
+	for name, attempt := range map[string]func(*world, wholeKeys){
+		"its certificate is lost": (*world).loseImport,
+		"the members have its certificate": func(w *world, keys wholeKeys) {
+			w.fails("no proof of this history", must(w.importKeys(withHistory(keys), 0)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				w.killEach(5)
+				keys := oneKey()
+				w.done(w.importTo(keys, four...))
+				dial := w.pool.Dial
+				w.runsAnEarlierBuild(3, 4)
+				attempt(w, keys)
+				w.pool.Dial = dial
+				w.done(w.importKeys(withHistory(keys), 0))
+				if !w.pool.State().ProvedHistory(w.theValidator().Ticket).Covers(longHistory) {
+					w.Error("the history has no proof")
+				}
+			})
+		})
+	}
 }

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -100,12 +99,4 @@ func (p *Pool) proveImport(log *poollog.State, j *job, outcome poollog.Outcome, 
 		return outcome, nil
 	}
 	return log.Prove(outcome, j.secret)
-}
-
-// mustProve reports whether an import brings history that an earlier one of its key lacks. Members that have ended the
-// check of that one heed only a proof. So this is worth shutting earlier builds out, if the key can do without them.
-func (p *Pool) mustProve(log *poollog.State, j *job) bool {
-	lacksIt := func(earlier manifest.ImportName) bool { return !earlier.LowWatermark.Covers(j.given) }
-	return slices.ContainsFunc(log.Imports(j.ticket), lacksIt) && p.report.EnoughReadProofs(log.Witnesses.IDs()) &&
-		p.report.EnoughReadProofs(log.Validators[j.ticket].Generations[0].Members)
 }

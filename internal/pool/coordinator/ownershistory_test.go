@@ -22,7 +22,7 @@ func (w *world) dropSecondImport(keys wholeKeys) {
 	for _, m := range four {
 		backups[m] = w.nodes[m].backUp()
 	}
-	w.done(w.importKeys(wholeKeys{{Secret: keys[0].Secret, History: farHistory}}, 0))
+	w.importsMoreHistory(wholeKeys{{Secret: keys[0].Secret, History: farHistory}})
 	w.takeOver(coordinator.TakeoverOptions{Keep: &kept})
 	w.swapOperators(four, nil)
 	for m, b := range backups {
