@@ -8,7 +8,9 @@
 
 **Fix.** A caller says in each ping whether it needs this relay. A relay that has passed on packets for an operator which does not say no is told not to stop.
 A member tells the pool which of its links go through its only relay. Those do not count towards `safe`, and are the finding `one_relay`.
+A tester found two faults in that. Open operators that had just made a short line counted as dependent, so most answers were a false no: now only a hidden one can be, and a line begins with a ping.
+And two members that each had two relays, with only one in common, counted as safe: a relay is now needed too if a tunnel gets its answers through no other.
 
 **Cost.** A ping has one byte more, and a condition one optional field. A relay that carries links of v0.1.0 is told no until those operators are upgraded. Any operator of the pool can keep the answer at no, and is named.
 
-**Tests.** `TestTheLastRelayOfACommitteeMayNotStop` (`internal/lab/virtual`).
+**Tests.** `TestTheLastRelayOfACommitteeMayNotStop` and `TestOpenOperatorsAreNobodysDependents` (`internal/lab/virtual`), and `TestTheOnlyRelayThatAnswersIsNamed` (`internal/base/tunnel`).

@@ -1,6 +1,9 @@
 package relay
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // A relay cannot see whether its callers have other relays. So each says in its pings whether it needs this one.
 
@@ -8,7 +11,7 @@ import "slices"
 type need byte
 
 const (
-	needNone need = 0 // it has no tunnel, or a line to another relay in each pool that lists this one
+	needNone need = 0 // it can be called, has no tunnel, or has another way for each
 	needSole need = 1
 )
 
@@ -32,13 +35,19 @@ func (r *roster) soleRelays() map[[32]byte]Key {
 	return sole
 }
 
-func (n *Node) pingRelays() {
+// needs returns what we say to each relay. If we can be called we need none, since a hidden peer calls us.
+func (n *Node) needs() map[Key]need {
 	needs := map[Key]need{}
-	if n.tunnels.Tunnels() > 0 {
-		for _, key := range n.roster.soleRelays() {
+	if n.Hidden() && n.tunnels.Tunnels() > 0 {
+		for _, key := range slices.AppendSeq(n.tunnels.SoleRelays(), maps.Values(n.roster.soleRelays())) {
 			needs[key] = needSole
 		}
 	}
+	return needs
+}
+
+func (n *Node) pingRelays() {
+	needs := n.needs()
 	for key, l := range n.roster.live.Load().byRelay {
 		l.ping(needs[key])
 	}

@@ -171,12 +171,14 @@ type Status struct {
 
 	Dependents []string         `json:"dependents,omitempty"` // the names of the operators whose links may end with us
 	SoleRelays map[[32]byte]Key `json:"-"`                    // by the id of each pool in which we have just one
+	HasSoleWay bool             `json:"-"`                    // some tunnel gets answers through just one
 }
 
 // Status returns a snapshot.
 func (n *Node) Status() Status {
 	s := Status{Relays: n.roster.live.Load().names, Lines: n.server.count(), Forwarded: n.server.forwarded.Load()}
 	s.Dependents, s.SoleRelays = n.dependents(), n.roster.soleRelays()
+	s.HasSoleWay = len(n.tunnels.SoleRelays()) > 0
 	n.reach.mu.Lock()
 	defer n.reach.mu.Unlock()
 	s.Reach = n.reach.last

@@ -308,6 +308,7 @@ func (n *Node) runLine(c *candidate, operator Operator) {
 		keep := context.AfterFunc(n.ctx, l.hangUp)
 		l.send(kindAttach, binary.BigEndian.AppendUint64(nil, n.self.Process))
 		l.send(kindRelayMark)
+		l.send(kindPing, []byte{byte(needNone)}) // we have done without it so far, and the line may end before the next
 		n.setLine(c, l)
 		n.greet(l)
 		err = n.readLine(operator.Key, l)

@@ -60,3 +60,18 @@ func TestARetiredOperatorRelaysIfNobodyElseCan(t *testing.T) {
 		n.Pool.Do(refreshAll)
 	})
 }
+
+// The open operators make short lines, to ask the hidden ones.
+func TestOpenOperatorsAreNobodysDependents(t *testing.T) {
+	t.Parallel()
+	options := aCommitteeAndSpares(4, 16)
+	options.Before = hideTheCommittee
+	virtual.Run(t, options, func(n *virtual.Network) {
+		for at := 4.0; at < 16; at += 0.05 {
+			n.RunTo(at)
+			if names := n.Operator(5).Status().Reach.Dependents; len(names) > 0 {
+				n.T.Fatalf("in slot %v the dependents are %v", at, names)
+			}
+		}
+	})
+}

@@ -30,7 +30,7 @@ func (s Snapshot) Condition() (c keyapi.Condition) {
 		_, hasOneRelay = s.Reach.SoleRelays[*s.Pool]
 	}
 	for _, peer := range r.peers {
-		if peer.Relayed && hasOneRelay {
+		if peer.Relayed && (hasOneRelay || s.Reach.HasSoleWay) {
 			c.OneRelay = append(c.OneRelay, peer.ID)
 		}
 		if !peer.Linked {
