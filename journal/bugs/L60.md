@@ -20,3 +20,5 @@ A thief logged a new watermark, collected the handovers, and the members erased 
 **Limits.** A member of an earlier release does not have the rule, and a takeover by v0.1.0 begins no new chain.
 
 **Tests.** `TestAThiefFinishesNoStopThatASecondTakeoverKeeps`, which failed first, and `TestARefusedStopOrdersNothingForAThiefToFinish`.
+
+**Attacked** afterwards, with real processes. In the same runs a logged stop was finished only by `pool stop`, also with an offline guardian. L55's script with two takeovers left all four shares in place. The members' own refusal was only read, since every command refuses first.

@@ -18,3 +18,5 @@ The drawn histories had left an open stop to `pool resume`, and the history of l
 **Limits.** A thief of the hot key runs no command: see [L70](L70.md).
 
 **Tests.** `TestAFolderThatKnowsOfNoTakeoverFinishesNoStopWithoutTheKeystore`, whose two cases both failed first.
+
+**Attacked** afterwards, with real processes. Beside an open and a logged stop, `pool resume`, `apply`, `refresh --all`, `replace` and `rebalance` finished neither, and both keys went on voting. A third key was still reshared. `pool stop` then finished both, with no guardian.

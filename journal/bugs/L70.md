@@ -16,3 +16,5 @@ So no member hands over unless somebody has had the key since that watermark was
 At first it passed that, and a tester saw it stop only the members that were not upgraded, so that the key stood still with no history. The rehearsal now wants a proof too, for the zero watermark.
 
 **Tests.** `TestAThiefFinishesNoStopThatItsOwnerHasLeftUnfinished`, which failed first. It also tries the owner's old proof, with the old watermark and with a new one. `TestARehearsalWithNoProofOfTheOwnerIsRefused` fails without the later change.
+
+**Attacked** afterwards, with real processes. `pool stop` succeeded at eight places in an epoch, for an open and for an interrupted stop, and after a takeover with an offline guardian. No handover was asked for without the proof, which takes a patched command.

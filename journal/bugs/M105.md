@@ -26,3 +26,5 @@ After a takeover that check needs the owner's word: see [M116](M116.md). To end 
 **Attacked**, before a threshold of receipts would do. With real processes, three members and the store went back, or the store was lost. After a refresh, `pool resume` brought the key back. After a move, the first members did not get the key back, also while its successors were cut off. No run had a double vote.
 One hole was shown in the coordinator's tests, and not with real processes: a member signed the logged first digest unseen. After a takeover of v0.1.0 that dropped it, a thief of the hot key could log any digest there, and so have each member's identity key sign it.
 That is [T31](T31.md), which is fixed.
+
+**Attacked** afterwards, with real processes. An imported key signed again from its first shares, with three or four members restored, and also after a takeover; so did a generated key beside a dead member. After a move the first members did not get the key back. Two bugs were found: the mending import promised a check that did not run (M117), and a key that this check saw live was stuck for good (M118).

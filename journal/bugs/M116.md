@@ -21,3 +21,5 @@ There is one new statement, `word since takeover`. Members of an earlier build r
 
 **Tests.** `TestAnImportBesideALoggedResharingKeepsTheLoggedHistory` failed first. `TestAnImportedKeySignsAgainFromItsFirstSharesAfterATakeover` runs whole operators in virtual time, and fails if they ignore the word.
 `coordinator/sincetakeover_test.go` also has a word that is cut off, one that is repeated after the next takeover, and the gate, which a generation that was logged since the takeover opened at first. `TestSeedsThatOnceEndedStopped` has the history. Nothing was run with real processes.
+
+**Attacked** afterwards, with real processes. Seven runs with a takeover (backups from before or during the check, the store kept or lost, dead witnesses, a doppelganger) all ended with the key signing. With dead witnesses the import took `--risk-slashing`. An eighth, with pending shares and a doppelganger, stayed stuck (M118).

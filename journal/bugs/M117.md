@@ -14,3 +14,5 @@ The key did run elsewhere. No check ran, and after `pool resume` the committee v
 **Limits.** The tester's case was not rerun.
 
 **Tests.** `TestAnImportThatOnlyCertifiesAgainPromisesNoCheck` failed first.
+
+**Attacked** afterwards, with real processes. After the fix the import promises no check, and warns that there may be none. There is still none: beside a client that stayed live, the committee voted after `pool resume` (1 run).

@@ -12,3 +12,5 @@ While that check ran, the status also said that the key could sign.
 **Cost.** A member that has both now shows as under its check, and not as stopping. No format changes.
 
 **Tests.** `TestADoppelgangerOfSharesThatWereCertifiedAgainIsShownAndMended` failed first. The tester's case was not rerun.
+
+**Attacked** afterwards, with real processes. After the fix the status said LIVE ELSEWHERE, a further import began a new check, and the key signed again, with and without a takeover.

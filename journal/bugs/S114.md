@@ -25,3 +25,5 @@ With an offline guardian, the command writes a draft, and the key waits for that
 **Limits.** A member of an earlier release does not have the rule. A folder that knows nothing of the first takeover asks for no evidence before the mandate: that is [S31](S31.md).
 
 **Tests.** `coordinator/thiefbesiderival_test.go`, whose tests fail without the fix, `orderagain_test.go`, and one mutant. They show the two certificates, and run no chain.
+
+**Attacked** afterwards, with real processes. A move was logged with no handover, and a takeover followed, in six runs: witnesses alive or dead, an offline guardian, a takeover by the earlier release, and two takeovers. In the four runs that first went without the guardian, uncleared members refused, and in all six the move finished once it was ordered again; after two takeovers beside unheard witnesses that took `--risk-slashing`. No patched thief was run, and `pool sign` shows that order as "0 new members", although it completes a move.

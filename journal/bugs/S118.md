@@ -27,3 +27,5 @@ A command of an earlier build says "Imported", and the members go on waiting. Th
 
 **Tests.** In `internal/lab/virtual/returnedrestored_test.go`, the last three fail without this fix, one for each way. One of them goes on until the key signs. `coordinator/oldimports_test.go` has the command's side.
 The tester's case was run with real processes after each fix (the second time at `b8a6a01c`): the members refused the risked refresh, and signed nothing.
+
+**Attacked** afterwards, with real processes. After a takeover in the check the key stayed silent, and `pool import` brought it back: with an offline guardian, after a refused refresh, and with a dead member and `--without`. `pool stop` worked too. Six minutes of drawn imports, restores and takeovers (16 keys, 450 votes) gave no vote under a history; one key had not voted by the end, since its last import came too close to that.

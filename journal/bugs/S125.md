@@ -21,3 +21,5 @@ It does so before the witnesses' answers clear it, and whenever its log grows. S
 
 **Attacked**, with real processes. It held where the history had a proof. A key that it held back was called `safe` by `pool status`, which now says `held_by_history` and names the epoch (`TestAKeyThatWaitsForALoggedHistoryIsNotCalledSafe`).
 A member's own status still shows only refused duties, and its fellows may call it absent meanwhile.
+
+**Attacked** afterwards, with real processes. The case voted under the history before the fix, and not after it (2 runs, from backups and from whole disks). With one unrelated operator down it still did, in 3 of 3: that is S126.

@@ -19,3 +19,5 @@ Another key with over f such members cannot be reshared, stopped or imported aga
 
 **Tests.** `TestAFullerImportIsProvedUnlessItsKeyNeedsAnEarlierBuild`, and a case of `TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory`, which fails without the fix.
 The tests of second imports that have no proof now have two members on an earlier build, or log that watermark as such a build would.
+
+**Attacked** afterwards, with real processes. The tester's case signed nothing after the fix, from backups and from whole disks.

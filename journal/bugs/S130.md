@@ -14,3 +14,5 @@ In that epoch the import's certificate arrived, from another copy's `pool resume
 **Cost.** None that was seen. No format changes.
 
 **Tests.** `TestAnImportThatComesAfterItsStopStillNeedsItsCheck` (`internal/lab/virtual`). Two cases failed first, and the third is their control.
+
+**Attacked** afterwards. Only read; no way round was seen.

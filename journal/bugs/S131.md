@@ -16,3 +16,5 @@ That copy ran the first import's command again, with no flag and no warning. The
 The refusal says that the command must then have the whole history. An import that deals nothing is not held up.
 
 **Tests.** `TestAnImportAfterATakeoverKeepsAnUnseenHistory` (`internal/lab/virtual`), whose first case failed first, also with S118 fixed. `TestRestoredMembersEndNoCheckForAKeptSharingUntilItIsDealtAnew` has the way on.
+
+**Attacked** afterwards, with real processes. With the former witnesses dead, `pool import` was refused also after a second takeover, new witnesses, a new hot key, a vouch, a refresh, a replace, a discard, `--without` and `--first-epoch`, and the key signed nothing. With `--risk-slashing` it was taken. In these two runs the members had got the second import's entry, so they show the gate, and not an unseen history.

@@ -12,3 +12,5 @@ With a later start, it is the fourth epoch before that, since the earlier client
 **Cost.** While the chain justifies nothing, no imported key starts to attest. Before, one with a history did.
 
 **Tests.** `TestAKeyWithAnOldHistoryTakesItsLowestSourceFromTheClock` (`internal/lab/virtual`), and `TestALateStartTakesItsLowestSourceFromJustBeforeTheCheck` (`internal/pool/coordinator`). Both failed first. The first case, run again, signed nothing.
+
+**Attacked** afterwards, with real processes. With the old client stopped first, nodes that name an old source got no surrounding vote. With `--first-epoch`, and a client that ran on until just before the check, they did, in 2 of 2. After that was fixed the case signed nothing, and the key started on time with true nodes.

@@ -21,3 +21,5 @@ An import needs one of the two folders to be writable, as in a container.
 
 **Attacked**, with real processes, and nothing new was found. Links, other spellings of the path and a renamed copy in that folder were refused. In each of 25 races exactly one pool got the key. `pool stop` removed the note, and the other pool then took the key.
 On a full disk no note was written, nothing said so, and both pools took the key. That is fixed since, as above. An import that is refused leaves its note too, and another `pool stop` removed that.
+
+**Attacked** afterwards, with real processes. A read-only or full folder, also one that was made writable later, kept the second pool out; with no home folder either, the import was refused. Of ten races none gave the key to both. `pool stop` cannot remove a note from a folder that is read-only by then, and says nothing; a keystore that is piped in counts as a copy elsewhere.

@@ -63,3 +63,18 @@ What was read or seen once at c99aaf23, and not reproduced then. Each became a b
 One more was only read. On an overloaded machine the pool's page said for a second at a time that most validators cannot sign, while every attestation landed, and most sync contributions of those slots were lost.
 A member that answers the pool late cannot cause that, since it counts as unknown. Members must say themselves that they cannot sign. The flashes came once in each slot of 3 s, which fits `nodesHang`: no node had told the time 2 s into the slot.
 Nothing is signed until one has, so that word would have been true when it was given. The page's findings were not recorded, so this is not shown.
+
+## The last leads
+
+These were not run, unless the verdict says so.
+
+| Lead | Verdict |
+|---|---|
+| The first block of Gloas is lost if that fork follows Electra directly | Seen in [the ninth check](../evidence/ninth-check.md). Before Fulu no node knows the next epoch's proposers, so no preferences can be signed. Ethereum has Fulu between, and with it the block landed |
+| A witness that starts over four times in a row is answered only once a minute | Seen there too. It is the price of [S7](S7.md), and counts as the restart of [M46](M46.md) meanwhile |
+| `status --can-stop` says yes while over f fellows are away | By design: the validator has stopped anyway. It cannot know that they will be back |
+| A partly failed `exit --save` advises the same command, which refuses the file | No bug: that refusal says to name another file, and keeps the exits |
+| `splitkey_beacon_node_healthy` is 1 for a stuck node that says it is in sync | By reading, true. `splitkey_beacon_node_head_slot` shows it |
+| `pool status` exits 0 beside validators that a takeover has dropped | Seen. It lists the dropped entries and the cure, and judges only the log's validators |
+| Under Gloas, a node restarts after the last preferences were sent. A restarted node is not told of aggregators again. A refusal of over 16 KiB gets round [W83](W83.md) | Not settled |
+| `pool refresh` beside an open second import has "nothing to refresh". A new policy hides all dropped ones from the status. `pool sign` shows [S114](S114.md)'s repeated order as "0 new members". `pool stop` leaves its note in a read-only folder | Not settled |
