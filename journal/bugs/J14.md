@@ -16,3 +16,5 @@
 **Fix.** The guard now refuses those plans by itself, so the taking back was not added: the histories' operators only sign more than real ones. They now tell their guard of each epoch, as the machine does.
 
 **Tests.** `TestSeedsThatSignedOnAfterALostWatermarkHadTurnedUp` (`internal/lab/histories`) runs all six.
+
+**Since then.** The seeds from 3,000,001 to 3,007,605 were run once each, on four successive builds that have the fixes. None gave two committees. One ended [stopped](lost-share-and-dead-member.md), which is fixed.

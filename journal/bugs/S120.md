@@ -12,8 +12,10 @@ The fourth was back within seven seconds, and all had the entry before epoch 12.
 **Fix.** Such a watermark is in doubt from its epoch on. If that has begun when it turns up, it takes the clearing back. Before its epoch it changes nothing, so a resharing right after a restart costs no duty.
 [The model](../../model/clearing/README.md#taking-a-clearing-back) finds the bug as `nextEpochIsNew`, and holds with the fix. The fix only refuses more.
 
-**Cost.** A member cannot tell a new watermark from a lost one. Say it restarts, a command logs a watermark later in that epoch, and dies before anybody has handed over. The member then needs 2f + 1 fellows' plans.
-If over f members have restarted so, the validator stops until `pool resume` or the mender finishes the resharing: see [M63](M63.md).
+**Cost.** A member cannot tell a new watermark from a lost one. Say it restarts, a command logs a watermark later in that epoch, and fails before anybody has handed over. The member then needs 2f + 1 fellows' plans.
+If over f members have restarted so, the validator stops until `pool resume` or the mender finishes the resharing, which takes 2f + 1 of the new members: see [M63](M63.md).
 
 **Tests.** `TestMembersThatAreRestoredInTheEpochOfAStopHeedItOnceItTurnsUp` (`internal/lab/virtual`), and the seed in `TestSeedsThatSignedOnAfterALostWatermarkHadTurnedUp`. Both fail without the fix.
 In `internal/core/recovery`, the test of late watermarks wanted a plan in this case, and now wants none. Two more tests there show the epoch before the watermark, and the taking back.
+
+**Attacked.** With real processes. A move whose new members had died stopped the key for as long as they were away, which is that cost.

@@ -14,6 +14,7 @@ Only a running process took a clearing back, and the disk did not say what a pla
 [The model](../../model/clearing/README.md#taking-a-clearing-back) finds the bug as `anyPlanEndsDoubt`, and holds with the fix. The fix only refuses more.
 
 **Cost.** A member that has planned past an open watermark without having its entry, and then restarts, needs 2f + 1 fellows' plans, or `pool resume`.
+That is every member, if the watermark was only locked: see [M63](M63.md). It is also each member that is upgraded beside an open watermark, since no earlier build has counted any.
 The store keeps its version and its size: the number is added to the byte that says whether there is a plan. An earlier build takes such a plan for one of v0.1.0.
 
 **Limits.** A plan that is found still counts for its own epoch, since a short absence must need nobody. The number stops at 253, so a generation with more watermarks than that is as it was before the fix.
@@ -21,3 +22,5 @@ It is a count, so a watermark that was only locked, and never decided, can stand
 
 **Tests.** `TestPlansFromAWrongClearingEndNoDoubtAfterARestart` (`internal/lab/virtual`), and both seeds in `TestSeedsThatSignedOnAfterALostWatermarkHadTurnedUp`. They fail without the fix.
 `TestAPlanEndsADoubtOnlyIfItsWriterKnewOfEachWatermark` has the cases of the count. Three older tests in `internal/core/recovery` now write their first plan knowing of the watermarks, and want what they did.
+
+**Attacked.** With real processes, which showed those two costs.

@@ -3,6 +3,7 @@ package virtual_test
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -93,5 +94,43 @@ func TestTwoMembersThatAreAwayOverAnOpenWatermarkStopNoCommittee(t *testing.T) {
 		n.RunTo(17)
 		startAll(n, 1, 2)
 		n.ExpectAllLanded(32, 48)
+	})
+}
+
+// The members cannot tell this watermark from a lost one: see journal/bugs/S120.md.
+func TestTwoRestartsInTheEpochOfAFailedResharingStopNoCommittee(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M63", `0 of the \d+ duties of slots 32 to`)
+	virtual.Run(t, virtual.Options{Scenario: shortEpochs, Allow: mayMissDuties}, func(n *virtual.Network) {
+		n.RunTo(9.5)
+		killAll(n, 1, 2)
+		startAll(n, 1, 2)
+		n.RunTo(11)
+		leaveOpen(n, refreshAll)
+		n.ExpectAllLanded(32, 48)
+	})
+}
+
+// The witnesses have locked the sharings, and no log gets them. So no plan counts that watermark: see journal/bugs/S121.md.
+func TestTwoRestartsLongAfterAWatermarkWasLockedStopNoCommittee(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M63", `0 of the \d+ duties of slots 40 to`)
+	virtual.Run(t, virtual.Options{Scenario: shortEpochs, Allow: mayMissDuties}, func(n *virtual.Network) {
+		n.RunTo(10)
+		var dealt atomic.Bool
+		noteDealing := func(cluster.OperatorID) error { dealt.Store(true); return nil }
+		dieOnceDealt := func(to cluster.OperatorID) error {
+			if dealt.Load() {
+				return hangUp(to)
+			}
+			return nil
+		}
+		if try(n, n.Pool, virtual.Before(keyapi.Store.Name, noteDealing, virtual.Before(keyapi.Offer.Name, dieOnceDealt, refreshAll))) {
+			n.T.Fatal("the command was to fail")
+		}
+		n.ExpectAllLanded(16, 26)
+		killAll(n, 1, 2)
+		startAll(n, 1, 2)
+		n.ExpectAllLanded(40, 48)
 	})
 }
