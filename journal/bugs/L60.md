@@ -21,4 +21,4 @@ A thief logged a new watermark, collected the handovers, and the members erased 
 
 **Tests.** `TestAThiefFinishesNoStopThatASecondTakeoverKeeps`, which failed first, and `TestARefusedStopOrdersNothingForAThiefToFinish`.
 
-**Attacked** afterwards, with real processes. In the same runs a logged stop was finished only by `pool stop`, also with an offline guardian. L55's script with two takeovers left all four shares in place. The members' own refusal was only read, since every command refuses first.
+**Attacked** afterwards, with real processes. In the runs of [S114](S114.md) a logged stop was finished only by `pool stop`, also with an offline guardian. L55's case with two takeovers left all four shares in place. The members' own refusal was only read, since every command refuses first.

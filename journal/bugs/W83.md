@@ -8,8 +8,8 @@
 
 **Fix.** An item that a well-formed list of failures leaves out counts as taken.
 
-**Cost.** None. A refusal of over 16 KiB is not read to its end, and still fails the whole list.
+**Cost.** None. At first only 16 KiB of a refusal were read. It may now have 1 KiB more for each item, up to 1 MiB. A longer one fails the whole list.
 
-**Tests.** `TestOnlyTheItemsThatANodeNamesCountAsRefused` (`internal/eth/beacon`).
+**Tests.** `TestOnlyTheItemsThatANodeNamesCountAsRefused` and `TestALongListOfFailuresIsReadToItsEnd` (`internal/eth/beacon`).
 
 **Attacked**, with real processes. With one item of each list refused by its index, no operator called another `not_accepted`. Malformed lists of failures, and several nodes, were only read. Nothing was found.

@@ -76,5 +76,6 @@ These were not run, unless the verdict says so.
 | A partly failed `exit --save` advises the same command, which refuses the file | No bug: that refusal says to name another file, and keeps the exits |
 | `splitkey_beacon_node_healthy` is 1 for a stuck node that says it is in sync | By reading, true. `splitkey_beacon_node_head_slot` shows it |
 | `pool status` exits 0 beside validators that a takeover has dropped | Seen. It lists the dropped entries and the cure, and judges only the log's validators |
-| Under Gloas, a node restarts after the last preferences were sent. A restarted node is not told of aggregators again. A refusal of over 16 KiB gets round [W83](W83.md) | Not settled |
+| Under Gloas, a node restarts after the last preferences were sent. A restarted node is not told of aggregators again | Not run. By reading, each costs what that node's member alone would have brought |
+| A refusal of over 16 KiB gets round [W83](W83.md) | True, and fixed |
 | `pool refresh` beside an open second import has "nothing to refresh". A new policy hides all dropped ones from the status. `pool sign` shows [S114](S114.md)'s repeated order as "0 new members". `pool stop` leaves its note in a read-only folder | Not settled |

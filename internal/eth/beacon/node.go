@@ -27,6 +27,7 @@ const (
 
 	maxAnswer      = 1 << 20
 	maxErrorAnswer = 2 * maxHeaderFile // so that a secret in the part that we show is read whole, and masked
+	maxFailure     = 1 << 10           // what a refusal may say of each item of a list, besides
 	requestTimeout = 30 * time.Second  // a backstop: callers with a deadline bring their own
 )
 
@@ -185,7 +186,7 @@ func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
 		err = decodeBody(a.Response, cmp.Or(r.limit, maxAnswer))
 	}
 	if err == nil && a.StatusCode != http.StatusOK && a.StatusCode != http.StatusAccepted {
-		text, _ := io.ReadAll(io.LimitReader(a.Body, maxErrorAnswer))
+		text, _ := io.ReadAll(io.LimitReader(a.Body, maxErrorAnswer+min(maxFailure*int64(len(r.done)), maxAnswer)))
 		err = &refusal{a.StatusCode, n.mask(text)}
 	}
 	if err != nil {

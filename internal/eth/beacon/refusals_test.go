@@ -81,3 +81,18 @@ func TestOnlyTheItemsThatANodeNamesCountAsRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestALongListOfFailuresIsReadToItsEnd(t *testing.T) {
+	const items = 200
+	text := `{"failures":[` + strings.Repeat(`{"index":1,"message":"`+strings.Repeat("no ", 50)+`"},`, items-2) + `{"index":2}]}`
+	several(t, 1, func(r *rig) {
+		r.client.nodes()[0].http.Transport = listJudge{r.fakeNode, text}
+		votes := make([]duty.Signed, items)
+		for i := range votes {
+			votes[i] = duty.Signed{Duty: duty.Duty{Kind: duty.KindAttestation}, Value: duty.Attestation{}}
+		}
+		if err := r.client.Submit(r.t.Context(), votes); ErrorFor(err, 0) != nil || ErrorFor(err, 2) == nil {
+			r.t.Errorf("the first item has the error %.100v, and the third %.100v", ErrorFor(err, 0), ErrorFor(err, 2))
+		}
+	})
+}
