@@ -2,12 +2,14 @@ package virtual_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
@@ -42,10 +44,11 @@ func importTwice(n *virtual.Network, proofs bool) *twoImports {
 	for _, o := range n.Operators(1, 2, 3, 4) {
 		k.backups = append(k.backups, o.BackUp())
 	}
-	if !proofs {
-		k.logHistoryUnproved()
+	if proofs {
+		n.Pool.Do(importWith(k.secret, k.history))
+	} else {
+		k.importUnproved()
 	}
-	n.Pool.Do(importWith(k.secret, k.history))
 	n.Pool.Do(func(_ context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
 		if p.State().HasProofs != proofs {
 			n.T.Errorf("the log has proofs: %v", !proofs)
@@ -58,7 +61,19 @@ func importTwice(n *virtual.Network, proofs bool) *twoImports {
 	return k
 }
 
-// logHistoryUnproved logs the second import's watermark as an earlier build would. The import then needs no entry.
+// importUnproved leaves what an earlier build's second import would: all members have it, and the log has no proof.
+func (k *twoImports) importUnproved() {
+	k.logHistoryUnproved()
+	cut := func(cluster.OperatorID) error { return errors.New("the pool's link is down") }
+	_, _ = k.Pool.Try(virtual.Before(keyapi.PrepareEntry.Name, cut, importWith(k.secret, k.history))) // it fails at the proof
+	for _, o := range k.Operators(1, 2, 3, 4) {
+		if !o.Shares().Validators[k.secret.PublicKey()].Newest().LowWatermark.Covers(k.history) {
+			k.T.Fatalf("operator %d lacks the second import", o.ID)
+		}
+	}
+}
+
+// logHistoryUnproved logs the second import's watermark as an earlier build would. Its certificate then needs no entry.
 func (k *twoImports) logHistoryUnproved() {
 	writer := steal(k.Network)
 	defer writer.Close()
