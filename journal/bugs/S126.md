@@ -17,6 +17,11 @@ Another key with over f such members cannot be reshared, stopped or imported aga
 **Limits.** There is no proof while over f witnesses, or over f of the key's members, run v0.1.0. The import then fails: see [S128](S128.md).
 `FULLER_WAITS_FOR_ALL` of [`imports.pml`](../../model/pool/README.md#importspml) finds the bug. That model has no pool that is half upgraded.
 
+**Attacked**, with real processes. The first fix had caused a worse bug. With three witnesses just upgraded and the fourth on v0.1.0, no entry with a proof can be decided, since the three need the fourth's vote.
+So a second import logged nothing and reached no member, and the key voted in epoch 1010, under a history up to 1030.
+Now the proof comes with the watermark only if every witness says that it reads proofs (`provesAtOnce`). Otherwise it follows in an entry of its own, after the members have the certificate.
+In such a pool the command waits for that entry, and then fails, but the key is held: `TestAFullerImportReachesItsMembersThoughNoProofCanBeLogged`, which failed first.
+
 **Tests.** `TestAFullerImportIsProvedUnlessItsKeyNeedsAnEarlierBuild`, and a case of `TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory`, which fails without the fix.
 The tests of second imports that have no proof now have two members on an earlier build, or log that watermark as such a build would.
 

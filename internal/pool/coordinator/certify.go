@@ -27,7 +27,8 @@ func (a *attempt) logOutcomes(jobs []*job, outcome outcomeOf, change func([]pool
 		err := a.writer.Append(a.ctx, func(state *poollog.State) (*poollog.Change, error) {
 			var outcomes []poollog.Outcome
 			// What follows the first proof without one passes for a thief's, also within an entry.
-			provesAll := slices.ContainsFunc(chunk, func(j *job) bool { return a.mustProve(state, j) })
+			provesAll := slices.ContainsFunc(chunk, func(j *job) bool { return a.provesAtOnce(state, j) }) ||
+				a.onlyProves
 			for _, j := range chunk {
 				v := state.Validators[j.ticket]
 				if v == nil {

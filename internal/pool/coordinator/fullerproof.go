@@ -23,6 +23,12 @@ func (p *Pool) mustProve(log *poollog.State, j *job) bool {
 		p.report.EnoughReadProofs(log.Validators[j.ticket].Generations[0].Members)
 }
 
+// provesAtOnce reports whether that proof may come with the watermark. A witness of an earlier build cannot read such an
+// entry, and the others may need its vote after a start. The import would then reach no member.
+func (p *Pool) provesAtOnce(log *poollog.State, j *job) bool {
+	return p.mustProve(log, j) && p.report.EachReadsProofs(log.Witnesses.IDs())
+}
+
 // lacksProof is false once the log has a later generation, which ends what first shares may sign.
 func (j *job) lacksProof(log *poollog.State) bool {
 	return j.bringsHistory(log) && len(log.Validators[j.ticket].Generations) == 1 &&
@@ -30,20 +36,25 @@ func (j *job) lacksProof(log *poollog.State) bool {
 }
 
 var errHistoryUnproved = errors.New("the pool's log has no proof of this history, so members that go back to a backup " +
-	"could sign under it; import it again when 2f+1 of its members and 2f+1 witnesses are upgraded and answer")
+	"could sign under it; import it again when its members and the witnesses are upgraded and answer")
 
-// proveHistories logs the watermark of some certified imports again, with the proof that it lacks, or fails their jobs.
-// It comes after the members have the certificate, which guards the history better than nothing does.
-func (a *attempt) proveHistories(jobs []*job) {
-	jobs = filter(jobs, func(j *job) bool { return j.lacksProof(a.State()) })
+// proveHistories logs the watermark of each certified import again, with the proof that it lacks, or fails its job.
+// It comes last, so that the members have their certificates even if the witnesses can decide no entry with a proof.
+func (r *runner) proveHistories(jobs []*job) {
+	jobs = filter(jobs, func(j *job) bool { return j.certificate != nil && j.lacksProof(r.State()) })
+	earlier := make([]error, len(jobs))
+	for i, j := range jobs {
+		earlier[i] = j.err
+	}
+	a := &attempt{runner: r, onlyProves: true}
 	a.appendWatermarks(jobs, func(j *job, _ *validator) (poollog.Outcome, bool) {
-		log := a.State()
-		return poollog.OutcomeOf(&j.certificate.Sharing, j.certificate.LowWatermark),
-			j.lacksProof(log) && (log.HasProofs || a.mustProve(log, j))
+		log, c := r.State(), j.certificate
+		return poollog.OutcomeOf(&c.Sharing, c.LowWatermark),
+			j.lacksProof(log) && c.LowWatermark.Covers(j.given) && (log.HasProofs || r.mustProve(log, j))
 	})
-	a.spreadTo(jobs)
-	for _, j := range jobs {
-		if j.err == nil && j.lacksProof(a.State()) {
+	for i, j := range jobs {
+		j.err = earlier[i]
+		if j.err == nil && j.lacksProof(r.State()) {
 			j.fail(errHistoryUnproved)
 		}
 	}

@@ -1,6 +1,14 @@
 package coordinator_test
 
-import "testing"
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+)
 
 // importsMoreHistory imports a key again. That must succeed if the log then has proofs, and else fail for the lack of one.
 func (w *world) importsMoreHistory(keys wholeKeys) {
@@ -79,4 +87,25 @@ func TestAFullerImportIsNotDoneUntilItIsProved(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Witnesses that have just been upgraded vote only for an entry that the last one, of an earlier build, can read.
+func TestAFullerImportReachesItsMembersThoughNoProofCanBeLogged(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.runsAnEarlierBuild(4)
+		w.intercept(four, func(_ id, step string, qs []codec.Raw, honest answerer) ([]codec.Raw, []error) {
+			if step == keyapi.PrepareEntry.Name &&
+				slices.ContainsFunc(must(codec.Unmarshal[poollog.Proposal](qs[0])).Entry.Watermarks, poollog.Outcome.Proved) {
+				return make([]codec.Raw, 1), []error{errors.New("we lack a witness")}
+			}
+			return honest(qs)
+		})
+		keys := oneKey()
+		w.done(w.importKeys(keys, 0))
+		w.fails("no proof of this history", must(w.importKeys(withHistory(keys), 0)))
+		if low := w.lowWatermark(keys); !low.Covers(longHistory) {
+			w.Errorf("the members start from %+v, under the history", low)
+		}
+		w.done(w.importKeys(oneKey(), 0)) // the log goes on
+	})
 }
