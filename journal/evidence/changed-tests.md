@@ -679,3 +679,34 @@ Read by a tester who wrote none of them. Runs are named.
 | `TestARequestIsRepeatedOnlyUntilTheDeadline` reads the body in its own handler (`824ee96e`), and was not listed | As strict: the same steps, in the same order |
 | `TestRunningMembersEndNoCheckWhileOnlyDeadWitnessesHaveAFullerImport` loses its mark (`ff45d398`) | Stricter: it must now pass, and did. Nothing else in it has changed |
 | `TestAKeyWhoseImportWasDroppedGetsNoSecondCommittee` requires the gate's refusal (`9b554f45`) | Stricter, and it guards [S9](../bugs/S9.md) again. It passed, and failed with the gate's second rule taken out |
+
+### From `b9439d7c`: the fixes of stops, second imports and lost watermarks
+
+Read by a tester who wrote none of them. Runs are named. No test is gone but by renaming, and no scenario has changed.
+
+| Change | Verdict |
+|---|---|
+| `TestAThiefFinishesNoStopThatASecondTakeoverKeeps` loses its mark, and `TestARefusedStopOrdersNothingForAThiefToFinish` is new (`0097caea`) | **Looser since [L70](../bugs/L70.md)**, whose rule refused first: both passed with their own fixes out. **Restored**: their thief now has a fresh proof. Both fail without rule 15 for stops, and the second also without the gate's look before an order |
+| `TestAFolderKeepsTheNoteThatItHasReadBesideTheGuardian` is unchanged | **Looser since [L69](../bugs/L69.md)**: it passed with the fix of [L64](../bugs/L64.md) out. **Restored**: it requires the folder's copy of each note, and both cases fail without the fix |
+| Six tests of histories with no proof get two members of an earlier build (`02da624b`) | As strict. Since [S126](../bugs/S126.md) one no longer keeps the proof out. All six fail if a watermark with no proof does not count. `TestAnImportCoversEachOfTheOwnersInTheLog` and `TestAnImportCoversAHistoryThatATakeoverHasDropped` had lost the case of one such member, **which is back** |
+| `importTwice` logs its watermark with no proof beforehand (`02da624b`) | As strict, but [S128](../bugs/S128.md) then added the proof, and the helper's own check failed `TestRunningMembersKeepADroppedHistory`. This reader has cut the import off at that proof, and requires that all members have it (`99cecae8`). Two cases fail if a check ends across a takeover |
+| `dropSecondImport` and `TestAFullerImportIsProvedUnlessItsKeyNeedsAnEarlierBuild` want an import with no proof to fail (`4226cd5c`) | As strict. Its success was S128, and each case allows one outcome |
+| `TestNoPauseIsMadeForTheEntryThatTakesTheSilentWitnessOff` is renamed, and wants the pause (`99b1fc37`) | As strict: the same votes, and an exact time. The old answer was a way to [S21](../bugs/S21.md), whose test loses its mark |
+| `TestNoOtherCommandCarriesOutAnOpenStop` and `TestTooFewHandoversExportNoHistory` want `pool resume` to fail (`a8e77829`) | As strict. They had wanted what L69 forbids. The first has one more check. Their mutants were run, and caught |
+| `TestALoggedStopThatANotedTakeoverHasDroppedIsNotCarriedOut`, `TestAStopExportsNothingUnderAHistoryThatOnlyTheLogHas` and `TestAStopThatIsCarriedOutExportsNothingUnderAHistoryThatHasNoProof` go by `pool stop` (`a8e77829`) | As strict: the same states, and the same words of refusal |
+| `TestAThiefOfTheHotKeyCannotKeepAnOwnerFromLeaving` wants other words (`a8e77829`) | As strict for its claim: the owner still leaves. No test reads the words "false digest" now, which `pool resume` no longer says there |
+| `TestNoWitnessPreparesAStopFromBeforeAnEarlierBuildsTakeover` returns once it has failed (`a8e77829`) | As strict. Its mutant was run, and caught |
+| In the histories' mending, the owner runs `pool stop` for an open stop (`a8e77829`) | Sound. `pool resume` had carried out the same stops, and now names that command. It is run only for a key that is owed and does not sign. No excuse has changed |
+| The histories' fence enters each epoch, and keeps a logged history | As strict: it does what an operator does |
+| `TestOnlyAnOldWatermarkThatTurnsUpLaterRaisesADoubt` is renamed, and wants a refusal for one more epoch (`f8c0fc38`) | Stricter. The old answer was [S120](../bugs/S120.md), and both sides of the new edge are asked |
+| Three tests of `recovery` write their first plan knowing of the watermarks (`f8c0fc38`) | As strict. Without that they wanted [S121](../bugs/S121.md), and a new test wants the refusal there |
+| `TestASecondImportKeepsItsHistory` and `TestAThiefsCopyOfAWatermarkDoesNotStandForTheOwners` have later sources (`b827f942`) | As strict. The old ones lay under what a late start now gives by itself. The second's mutant was run, and caught |
+| `TestWhatOurKernelHoldsIsNotSentWhileWeWaitForAnAnswer` waits for the request's end, and its neighbour shares the rig | As strict, together with `TestWhatOurKernelHoldsIsDiscardedExactlyAtTheDeadline`. The old one read at once after a flag, which no timer can meet. The new one fails with a timer 1 ms late, or with no close of our own. All fail without `SO_LINGER` |
+| The tests of S114, S118 and M105 lose their marks, their helpers are split, and `TestAFullerHistoryHoldsWhoeverHasMissedIt` and `restoreAfterASecondImport` gain a check | Stricter, with the same steps and numbers |
+| `TestTakeBack` loses `onlyInMemory` and `startsUnaware` | Stricter. The step of `startsUnaware` is in every search, and `anyPlanEndsDoubt` breaks in the place of both |
+| `waiting.pml`, `unfinished.pml` and `imports.pml` | As strict. No property is looser, and each new guard is a rule of a fix, with a search that breaks without it. The old weakenings of `waiting.pml` now run under `EARLIER_RULES`, which holds by itself |
+| Five mutants follow changed lines | The same bugs. All were run, and caught |
+
+**What is left of [W100](../bugs/W100.md).** The argument holds for the gap between a look and a write, and for the network. Any look comes before the write, and a beacon node takes no deadline.
+**It does not hold in full for a process that is stopped while packets are lost.** Its timer does not run, so the kernel sends on for as long as the stop lasts. `TCP_USER_TIMEOUT` would bound that, and is not set on these connections.
+On bare sockets with a closed window and that option at 300 ms, a reader that came after 0.45 s still got all of a request, and those after 0.7, 1 and 2 s did not. Without it, all did. So that gap can be narrowed, though not closed.
