@@ -19,3 +19,5 @@ The keys came from a dealer, so no pool's log and no [clearing](../bugs/S1.md) t
 
 The host was busier during two of the later build's runs. In the one pair on an equally quiet host, the processor's ratio was 1.06, and the p99 the same.
 The later build's liars told 15 to 27% fewer lies, which is not traced either.
+
+The later fixes cost more: see [the cost at the end](cost-at-the-end.md).
