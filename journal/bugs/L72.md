@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestADroppedImportComesBackWithItsOwnFeeRecipient` (`internal/pool/coordinator`).
+
+**Attacked** afterwards, with real processes. The finder's case, run once again, kept the key's own fee recipient in all 104 blocks. Nothing else was tried.

@@ -11,3 +11,5 @@
 **Cost.** While no other relay answers, a hidden operator or a command also calls the retired ones.
 
 **Tests.** `TestARetiredOperatorRelaysIfNobodyElseCan` (`internal/lab/virtual`), which failed first.
+
+**Attacked** afterwards, with real processes. After the only open operator was replaced, 32 of 32 votes landed over two minutes later.

@@ -11,3 +11,5 @@
 **Cost.** While a healthy node refuses them for good, all nodes get them that often.
 
 **Tests.** `TestASpareIsToldItsFeeRecipientsUntilItTakesThem` (`internal/eth/beacon`), which fails without the fix.
+
+**Attacked** afterwards, with real processes. A spare that answered with 429, or hung, was told again within four slots. No block was lost from the slot after the first node's stop.

@@ -11,3 +11,5 @@
 **Cost.** One more step for such a newcomer or restore, and a folder `relays/`. Its status gives no warning beforehand, since every newcomer has no relay until the pool has added it.
 
 **Tests.** `TestANewcomerTakesTheRelaysThatItWasGiven` (`internal/node/operator`).
+
+**Attacked** afterwards, with real processes. With `--relay`, and the open founder gone, a hidden newcomer took its seats. A hidden member that was restored linked again, and 32 of 32 votes landed with a fellow dead.

@@ -27,3 +27,5 @@ Such connections end with a reset. On other systems than Linux, no answer is awa
 **One way round was found, with nobody paused.** The link to the node lost its large packets for 2 s. The operators closed their sockets, and the kernel sent on: 72 of 288 votes came late, by up to 2 s, in each of two runs. With no loss, none of 96 did.
 Such bytes can be called back: on bare sockets, a close with `SO_LINGER` 0 discarded them. By reading, a write that blocks also goes on with no new look, and the gap between a look and a write is real. Blocks were not attacked.
 With that close, the same run had none of 216 votes late. So it had with the timer, in plain and over TLS.
+
+**Attacked** afterwards, with real processes. With large packets lost over the deadline, none of 216 votes came late. With answers held past the deadline, or with a loss that ended before it, all 48 votes landed in time, as they did with an earlier build. Blocks and TLS were not attacked.

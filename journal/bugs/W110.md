@@ -14,3 +14,5 @@ And two members that each had two relays, with only one in common, counted as sa
 **Cost.** A ping has one byte more, and a condition one optional field. A relay that carries links of v0.1.0 is told no until those operators are upgraded. Any operator of the pool can keep the answer at no, and is named.
 
 **Tests.** `TestTheLastRelayOfACommitteeMayNotStop` and `TestOpenOperatorsAreNobodysDependents` (`internal/lab/virtual`), and `TestTheOnlyRelayThatAnswersIsNamed` (`internal/base/tunnel`).
+
+**Attacked** afterwards, with real processes. The last relay was told no, and rolling restarts and upgrades behind NAT lost no vote. But the first fix gave a false no in 133 of 160 asks with 2 hidden and 8 open operators, and a yes at the only relay that hidden members had in common, whose stop cost all 32 votes. At `db837e2f` both are gone: no false no in 160 asks, and that relay is told no.

@@ -11,3 +11,5 @@
 **Cost.** Two optional fields in the profile, which is sent again when they change. The news takes up to one deadline, 4 s on Ethereum. One fenced or uncleared validator makes a fellow count for none.
 
 **Tests.** `TestAFellowThatHasLostItsNodeCountsForNoStop` (`internal/lab/virtual`); `TestAnOperatorSaysThatItIsSoundOnlyIfItWillGoOnSigning` and `TestFellowsThatCannotLinkCountForNoStop` (`internal/node/monitor`).
+
+**Attacked** afterwards, with real processes. The answer was no beside a fellow whose node had died, and beside one that was uncleared after a takeover. Five rolling restarts or upgrades from `c99aaf23` got each yes within 10 s, with epochs of 8 s, and lost no vote. One had exited, stopped and undeposited keys.

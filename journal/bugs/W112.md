@@ -12,3 +12,5 @@ A tester got round that with a spare that was stuck, and said that it was in syn
 **Cost.** With a failing first node and a syncing spare, those are not known.
 
 **Tests.** `TestASyncingNodeDoesNotStandInForASlowOneOnAnyState` and `TestAStuckSpareDoesNotStandInForASlowNode` (`internal/eth/beacon`), which fail without the fixes.
+
+**Attacked** afterwards, with real processes. A syncing spare no longer hid a slashing. But a spare that was stuck, and said that it was in sync, did so in 2 runs of 2. At `7febbd1c` that run shows the slashing.

@@ -11,3 +11,5 @@
 **Cost.** After a takeover whose former witnesses never answer, `--all` always ends with an error, although its exits were sent.
 
 **Tests.** `TestAnExitOfAllKnowsOfKeysThatATakeoverHasDropped` and `TestAnExitOfAllKnowsOfAnUnfinishedStop` (`internal/pool/coordinator`).
+
+**Attacked** afterwards, with real processes. The command failed beside an unfinished stop, and beside a dropped creation, also after a second takeover. After `pool apply --dropped` it exited all three validators, with exit 0. After a dropped refresh or move, and through a stuck node, it failed too.

@@ -11,3 +11,5 @@
 **Cost.** No top-up while the chain has had no block for an epoch.
 
 **Tests.** `TestATopUpDoesNotGoByANodeThatIsStuck` (`internal/pool/coordinator`).
+
+**Attacked** afterwards, with real processes. A stuck node was refused, and beside a slow first node a stuck spare got no deposit written for an exited validator. It then blocked a healthy validator's top-up too, which works at `7febbd1c`.

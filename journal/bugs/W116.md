@@ -12,3 +12,5 @@ A tester got round that with a dropped move, whose leavers have no later share. 
 **Cost.** One optional field in a holding.
 
 **Tests.** `TestMembersWithSharesOfADroppedRefreshLackNone` and `TestMembersThatLeftByADroppedMoveLackNoShare` (`internal/pool/coordinator`).
+
+**Attacked** afterwards, with real processes. After a dropped refresh the statuses were right. After a dropped move, the pool and the leavers still advised a restore. At `7febbd1c` that run gives `later_share`, and no such advice.

@@ -8,6 +8,8 @@
 
 **Fix.** The order stands, since it may be urgent. The command then fails, names such a key, and advises `pool apply --dropped`. So does `pool apply` of a policy.
 
-**Cost.** None. Keys of entries that were dropped unseen are not looked for, since every policy would then fail for good.
+**Cost.** Each policy ends with that error for as long as a dropped key is left dropped. Keys of entries that were dropped unseen are not looked for, since every policy would then fail for good.
 
 **Tests.** `TestAPolicyKnowsOfKeysThatATakeoverHasDropped` (`internal/pool/coordinator`).
+
+**Attacked** afterwards, with real processes. The command failed beside a dropped creation, after two takeovers, and passed after `pool apply --dropped`. After a dropped move, and beside an unfinished stop, it exited 0, and the blocks did pay the new address.

@@ -11,3 +11,5 @@
 **Cost.** None. A folder that has no certificate of the import cannot tell.
 
 **Tests.** `TestAResharingDoesNotHideThatAHistoryCameTooLate` (`internal/pool/coordinator`), which failed first.
+
+**Attacked** afterwards, with real processes. The finder's case, run once again, fails with the warning. Nothing else was tried.

@@ -14,3 +14,5 @@ Two copies that order it at the same moment draft one mandate, and cannot tell w
 **Tests.** `TestATopUpThatWasOrderedBeforeSaysSo` and `TestATopUpThatWasOrderedLongAgoSaysSo` (`internal/pool/coordinator`).
 
 **Attacked**, with real processes. Run again, in the same folder or another, the command warns. Of two copies run at once, both called the deposits new in 27 of 30 tries, with [W89](W89.md)'s warning alone. The first fix went by the log's state, which keeps a validator's last 16 top-ups, so an older one was called new again. It now reads the entries.
+
+**Attacked** afterwards, with real processes. A second and a third run of one top-up warned, and did not call the deposits new. The last change, for a top-up that is over 16 top-ups old, was only read.

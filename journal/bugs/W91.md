@@ -29,3 +29,5 @@ And v0.1.0 never says that it lacks a share. So a fellow now counts only if its 
 
 **Attacked**, with real processes, and **got round** at `9ffb00ba`. A fellow restarted with a wrong address for its node, between two attestations. Its older attestation still counted, so the answer was yes, and the stop lost the vote, 4 times of 4. With a sound node, or with no stop, it landed.
 A fellow's plain restart, also over an epoch's edge or from a backup, cost no vote. The answer was yes again after a creation, an import, an exit and a move. A lost share of an exited key kept it at no, until that key was refreshed.
+
+**Attacked** afterwards, with real processes. In two rolling upgrades from `c99aaf23` behind NAT, every operator got its yes, and no vote was lost. After a fellow's restart, the yes came again within about an epoch. A restart in the very slot of a vote was not aimed at, and an upgraded operator was not asked beside old fellows: those were only read.
