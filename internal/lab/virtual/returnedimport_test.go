@@ -25,6 +25,7 @@ func withFarWitnessesFor(t *testing.T, slots int, test func(*twoImports)) {
 
 type farWitnesses struct {
 	slots     int
+	beside    int  // further validators of the committee
 	oneIsAway bool // a ninth operator, which is neither member nor witness, is down throughout
 }
 
@@ -34,7 +35,8 @@ func (shape farWitnesses) run(t *testing.T, test func(*twoImports)) {
 		operators++
 	}
 	options := oneImport()
-	options.Scenario = fmt.Sprintf("{operators: %d, validators: 1, slots_per_epoch: 4, slots: %d, proposal_share: 0}", operators, shape.slots)
+	options.Scenario = fmt.Sprintf("{operators: %d, validators: %d, slots_per_epoch: 4, slots: %d, proposal_share: 0}",
+		operators, 1+shape.beside, shape.slots)
 	options.Committee = firstFour
 	virtual.Run(t, options, func(n *virtual.Network) {
 		nameWitnesses(n)

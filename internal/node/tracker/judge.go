@@ -117,8 +117,9 @@ func (e *entry) tookPart() bool {
 func (e *entry) alone() bool { return e.count(Absent) == len(e.Trace.Members)-1 }
 
 // awaitedPartials reports whether the others had to send us their partials, and had the time to.
+// What our slashing rules have refused, theirs may have refused too.
 func (e *entry) awaitedPartials() bool {
-	return e.Trace.Collecting && e.Trace.Decided != 0 && e.Trace.Decided <= e.cutoff()
+	return e.Trace.Collecting && e.Trace.Decided != 0 && e.Trace.Decided <= e.cutoff() && e.reason != Refused
 }
 
 func (e *entry) conduct(m engine.MemberTrace) Conduct {
