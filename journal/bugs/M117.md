@@ -11,7 +11,10 @@ The key did run elsewhere. No check ran, and after `pool resume` the committee v
 
 **Cost.** None.
 
-**Limits.** The tester's case was not rerun.
+**Why no check is promised.** The check guards a key's entry into the pool, and this key had passed it: members hand over only a key that has. It had never left, since only `pool stop` gives a key back.
+[safety.md](../../docs/safety.md#what-is-not-promised) promises nothing for the same key running outside Splitkey. By reading, an owner who runs such a key elsewhere meets the same with no import at all: when members come back after an outage, or `pool resume` deals lost shares again.
+
+**Limits.** The tester's case was rerun with real processes. The command promised no check, and the committee still voted beside the other client.
 
 **Tests.** `TestAnImportThatOnlyCertifiesAgainPromisesNoCheck` failed first.
 

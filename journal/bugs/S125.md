@@ -15,11 +15,11 @@ It does so before the witnesses' answers clear it, and whenever its log grows. S
 
 **Cost.** A key that signs already stops as soon as a second import's history is in the log, even if that command dies, until the chain has passed the history.
 
-**Limits.** A watermark with no proof does not count, since a thief of the hot key could stop any imported key with one: see [S126](S126.md). A running member that has yet to get the entry signs on.
+**Limits.** A watermark with no proof does not count, since a thief of the hot key could stop any imported key with one: see [S126](S126.md) and [S128](S128.md). A running member that has yet to get the entry signs on.
 
 **Tests.** `TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory` (`internal/lab/virtual`), which failed first, and one mutant.
 
 **Attacked**, with real processes. It held where the history had a proof. A key that it held back was called `safe` by `pool status`, which now says `held_by_history` and names the epoch (`TestAKeyThatWaitsForALoggedHistoryIsNotCalledSafe`).
-A member's own status still shows only refused duties, and its fellows may call it absent meanwhile.
+A member's own status still shows only refused duties. Its fellows blamed it meanwhile: see [W120](W120.md).
 
 **Attacked** afterwards, with real processes. The case voted under the history before the fix, and not after it (2 runs, from backups and from whole disks). With one unrelated operator down it still did, in 3 of 3: that is S126.

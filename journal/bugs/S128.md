@@ -1,6 +1,6 @@
 # S128: a second import was called done while its history had no proof, and a rerun never gave it one
 
-**Status.** Fixed. These were the limits of [S126](S126.md).
+**Status.** Fixed for every import that succeeds. What is left is open, and listed under the README's [known issues](../../README.md#known-issues). These were the limits of [S126](S126.md).
 
 **Found by** a reader of that fix, and then shown by a test.
 
@@ -15,6 +15,9 @@ That also covers a watermark that an earlier build or a thief has logged. The fa
 
 **Cost.** While over f of the key's members run v0.1.0, or the witnesses need the vote of one that does, an import that brings more history than an earlier one fails. So does one for whose proof a thief of the hot key has left no room.
 
-**Limits.** The history of an import that has failed so, or that an earlier build has made, has no proof until the key is imported again with it: see [M56](M56.md).
+**Still open.** The history has no proof if the import has failed so, or has died between its two entries, or if an earlier build has made it. Members that have ended the first check, and lack the second certificate, then sign under it. A rerun that succeeds ends that.
+The case "the second import ends before its proof" of `TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory` is marked as expected to fail: they vote in epoch 1006, under a history up to 1039.
+
+**Tried.** To prove at once, whatever some witnesses say, was worse: the import then reached no member ([S126](S126.md)). Members could heed a watermark without a proof, but a thief of the hot key could then stop any imported key that signs ([M56](M56.md)). That was not built.
 
 **Tests.** `TestAFullerImportIsNotDoneUntilItIsProved`, which fails without the fix. Tests of second imports with two members on an earlier build now expect that failure.

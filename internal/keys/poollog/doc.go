@@ -60,6 +60,7 @@
 //  1. The owner logs a proof by the whole key with each watermark, and the witnesses check it. Each proved one counts.
 //  2. Earlier builds cannot read a proof. So the first is logged only when all operators say that they can, and from
 //     then on one is always logged. A second import with more history needs only 2f+1 witnesses and members to say so.
+//     Unless all witnesses do, its proof follows in an entry of its own.
 //  3. A watermark without a proof counts too, unless no import could have chosen it, or it follows the log's first
 //     proof. If that proof came after a takeover, only a sharing whose first watermark is proved has this exception.
 //  4. A dropped watermark counts as if it had come back, since a thief can leave it no room.
