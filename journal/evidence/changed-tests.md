@@ -706,6 +706,8 @@ Read by a tester who wrote none of them. Runs are named. No test is gone but by 
 | `TestTakeBack` loses `onlyInMemory` and `startsUnaware` | Stricter. The step of `startsUnaware` is in every search, and `anyPlanEndsDoubt` breaks in the place of both |
 | `waiting.pml`, `unfinished.pml` and `imports.pml` | As strict. No property is looser, and each new guard is a rule of a fix, with a search that breaks without it. The old weakenings of `waiting.pml` now run under `EARLIER_RULES`, which holds by itself |
 | Five mutants follow changed lines | The same bugs. All were run, and caught |
+| `members-in-doubt-finish-a-kept-move` takes out two rules (`e3eee9c1`) | The same bug, which rule 15 now stops too. It was run, and caught. Nothing now shows the older rule alone. By reading, that refuses more only once the guardian has ordered the move again |
+| `TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory` gains a marked case, and `farWitnesses` a number (`29dc5f4c`, `3c8e0057`) | As strict. The other cases have their steps, and no mark |
 
 **What is left of [W100](../bugs/W100.md).** The argument holds for the gap between a look and a write, and for the network. Any look comes before the write, and a beacon node takes no deadline.
 **It does not hold in full for a process that is stopped while packets are lost.** Its timer does not run, so the kernel sends on for as long as the stop lasts. `TCP_USER_TIMEOUT` would bound that, and is not set on these connections.
