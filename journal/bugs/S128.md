@@ -21,3 +21,4 @@ The case "the second import ends before its proof" of `TestMembersThatHadEndedAn
 **Tried.** To prove at once, whatever some witnesses say, was worse: the import then reached no member ([S126](S126.md)). Members could heed a watermark without a proof, but a thief of the hot key could then stop any imported key that signs ([M56](M56.md)). That was not built.
 
 **Tests.** `TestAFullerImportIsNotDoneUntilItIsProved`, which fails without the fix. Tests of second imports with two members on an earlier build now expect that failure.
+The last step hid the mutant `import-takes-a-thiefs-copy` from its test. It now has one in which the command dies before that step.

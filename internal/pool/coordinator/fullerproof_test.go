@@ -1,13 +1,16 @@
 package coordinator_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 // importsMoreHistory imports a key again. That must succeed if the log then has proofs, and else fail for the lack of one.
@@ -107,5 +110,28 @@ func TestAFullerImportReachesItsMembersThoughNoProofCanBeLogged(t *testing.T) {
 			w.Errorf("the members start from %+v, under the history", low)
 		}
 		w.done(w.importKeys(oneKey(), 0)) // the log goes on
+	})
+}
+
+// The command dies as its certificate leaves, and so never comes to its last step.
+func TestAThiefsCopyOfAWatermarkIsProvedBeforeItsCertificateLeaves(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := oneKey()
+		w.done(w.importKeys(keys, 0))
+		foreseen := outcomes(w.pool.Validators()[0])
+		foreseen[0].Watermark = duty.Watermark{Source: 96, Target: 100, Slot: w.pool.State().Chain().FirstSlot(100)}
+		w.ok(w.hotKey().append(poollog.Change{Watermarks: foreseen}))
+		ctx, cancel := context.WithCancel(w.Context())
+		defer cancel()
+		w.hooks(nil, func(_ id, toPool bool, b []byte) error {
+			if !toPool && asksFor(b, keyapi.Commit.Name) {
+				cancel()
+			}
+			return ctx.Err()
+		})
+		_, _ = w.pool.Import(ctx, withHistory(keys), 4, 100, coordinator.ValidatorOptions{})
+		if log := w.pool.State(); ctx.Err() == nil || log.ProvedHistory(foreseen[0].Ticket) != foreseen[0].Watermark {
+			w.Errorf("the owner has proved %+v, of %+v", log.ProvedHistory(foreseen[0].Ticket), log.Imports(foreseen[0].Ticket))
+		}
 	})
 }
