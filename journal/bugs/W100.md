@@ -13,10 +13,11 @@ A first fix looked only once, when a request had got its connection. Beside the 
 With the look before each write, one run of the same stalls had none of 1,346 submissions over 50 ms late. Two earlier runs with no fix had none either, so that is weak evidence.
 
 **What cannot be closed.** A look and a write are two steps, and no write on a stream can be made to depend on the time. So a process that is stopped between them writes when it goes on, and any further look has the same gap after it.
-Nor can bytes be called back from the network. The gap is now that before a request's last write, and, while packets are lost, the time that the process needs to run its timer. What is sent then was decided, stored and signed in time, so it cannot slash.
+Nor can bytes be called back from the network. The gap is now that before a request's last write, and, while packets are lost, the time that the process or the kernel needs to run its timer. What is sent then was decided, stored and signed in time, so it cannot slash.
 
 **What the kernel holds.** A second fix discarded that when a connection was closed after the deadline. But we wait for an answer for a while, and until then the kernel sent on. So it did after an earlier close, or our death.
 Now a timer looks at the deadline, and closes the connection if the node has not acknowledged every byte (`SIOCOUTQ`). And a connection that has carried a submission discards at any close (`SO_LINGER` 0).
+A second reader pointed out that a stopped process runs no timer. So each write also tells the kernel how long it may send (`TCP_USER_TIMEOUT`). That is coarse, as it counts from a retransmission or a probe. It was run only on bare sockets.
 
 **Cost.** A signature that is not written in full by the deadline, such as a large block on a slow link to the node, is lost, unless another collector submits it. One connection is closed. A signature that is on its way at the deadline is reported as late, though it may have arrived.
 Such connections end with a reset. On other systems than Linux, no answer is awaited after a deadline.

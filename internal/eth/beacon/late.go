@@ -68,8 +68,6 @@ func (c *lateCheck) left() time.Duration {
 	return least
 }
 
-func (c *lateCheck) isLate() bool { return c.left() <= 0 }
-
 // checkedConn writes only what its present request's check allows.
 type checkedConn struct {
 	net.Conn
@@ -77,9 +75,15 @@ type checkedConn struct {
 }
 
 func (c *checkedConn) Write(p []byte) (int, error) {
-	if check := c.check.Load(); check != nil && check.isLate() {
-		check.cancel(ErrTooLate)
-		return 0, ErrTooLate
+	if check := c.check.Load(); check != nil {
+		left := check.left()
+		if left <= 0 {
+			check.cancel(ErrTooLate)
+			return 0, ErrTooLate
+		}
+		if tcp, isTCP := c.tcp(); isTCP {
+			sendForAtMost(tcp, left) // in case we are stopped, and cannot call it back ourselves
+		}
 	}
 	return c.Conn.Write(p)
 }

@@ -2,6 +2,7 @@ package beacon
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,4 +19,15 @@ func hasUnacknowledged(conn *net.TCPConn) bool {
 		held = err != nil || count > 0
 	})
 	return held
+}
+
+// sendForAtMost has the kernel end conn once what is written has gone unacknowledged for so long.
+func sendForAtMost(conn *net.TCPConn, left time.Duration) {
+	milliseconds := 0 // the kernel's own limit, which is some minutes
+	if left < time.Hour {
+		milliseconds = int(left.Milliseconds()) + 1
+	}
+	if raw, err := conn.SyscallConn(); err == nil { // each step fails only if the write will too
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, milliseconds) })
+	}
 }

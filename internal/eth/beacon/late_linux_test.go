@@ -118,6 +118,21 @@ func TestWhatOurKernelHoldsIsDiscardedExactlyAtTheDeadline(t *testing.T) {
 	})
 }
 
+// No timer of ours runs, as if the process had been stopped after its write.
+func TestTheKernelGivesALateRequestUpByItself(t *testing.T) {
+	listener := narrowListener(t)
+	ours := &checkedConn{Conn: ok(new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String()))}
+	nodes := ok(listener.Accept())
+	defer func() { _, _ = ours.Close(), nodes.Close() }()
+	timeLeft := func(duty.Signed) time.Duration { return 100 * time.Millisecond }
+	ours.check.Store(&lateCheck{done: make([]duty.Signed, 1), timeLeft: timeLeft})
+	ok(ours.Write(oneWrite))
+	_ = ours.SetReadDeadline(time.Now().Add(90 * time.Second))
+	if _, err := ours.Read(make([]byte, 1)); !errors.Is(err, syscall.ETIMEDOUT) {
+		t.Errorf("the connection ended with %v", err)
+	}
+}
+
 func TestTheAnswerToARequestThatArrivedInTimeIsAwaited(t *testing.T) {
 	var late atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
