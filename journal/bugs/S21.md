@@ -1,6 +1,7 @@
 # S21: a witness's snapshot voted again until its own clocks showed that it was one
 
 **Status.** Open in part. It is fixed for a snapshot of any age, if its clock stays behind by what it has lost, and the honest witnesses' clocks were within 2 s of each other.
+That leaves out the one entry with which the guardian takes a silent witness off.
 
 **How it showed.** A snapshot was resumed with both clocks standing where they stood, and prepared a second entry in one round. With a liar, that can fork the log, and a fork can let a key be imported twice.
 By reading, a restart with a clock that is behind did the same.
@@ -27,7 +28,7 @@ The beacon nodes' clocks were not used: a node often lies in the same snapshot, 
 - One more step, `tell-vote`. Each of an entry's two votes waits for a round trip to 2f witnesses, and a command's first vote for a new call to them.
   In `mend-300-seats`, with 13 witnesses and round trips of up to 60 ms, an entry took 0.07 s before this fix, 0.5 to 1.2 s with a new call for each vote, and 0.2 to 0.5 s now. That was one run each, on four cores of a busy machine.
   There its keys took 52 s in the place of 40 s. Its test then failed before this fix as it did after, since a batch of handovers outlasted its epoch: 99.3% of the eligible duties landed before, and 98.5% after.
-- The first vote after a witness has died takes 13 s longer, and so does the first after each start beside it, unless the guardian has called it gone. Later votes take no longer.
+- The first vote after a witness has died takes 13 s longer, and so does the first after each start beside it, unless the guardian has called it gone, or takes it off the witnesses with that very entry. Later votes take no longer.
 - Each vote waits for the slowest witness, for up to a second. A liar can take that second each time, and impose three pauses, and then one in two minutes, on each other witness. Liars that take those in turn can make most votes pause, and from f = 2 on, all.
 - If one witness has missed a vote, and another dies before the first is seen to be back, changes wait for the second or for `pool gone`. As a rule that is seen within a second of a restart, and within a minute of a cut. A pause under way can put that off until its end. A liar can make use of that ([M88](M88.md)).
 - Witnesses that the pool reaches, and that cannot call each other, do not vote. A command cannot carry the echoes, since it could keep them for a snapshot.
@@ -38,11 +39,16 @@ The beacon nodes' clocks were not used: a node often lies in the same snapshot, 
 **What is left.** A votes with B and a liar while C is cut off, and so pauses. It goes back to a snapshot from before that, B is cut off, and C is back.
 If A's clock is then no more than 10 s behind C's, A, C and the liar see just what they would if B had died. That takes a clock at C that is over 2 s slow, or one at A that has made up for the lost time with no step and no stall, as by slewing.
 A rule with no clock must stop the vote for any dead witness: that is `tellsAll` in the model, which breaks `outlives_one`. A longer pause would bear more skew, and no slewing. It would also outlast a command's timeout of 15 s.
+The entry that takes a silent witness off has no pause, so for that entry a snapshot of under 10 s is enough, if that witness is back at once.
+`TestASnapshotFromBeforeTheEntryThatTakesAWitnessOffVotesNoMore` shows that, and is marked as expected to fail. See "Tried for that entry" below.
 Two copies of a witness that run side by side show each other up only at an honest witness that both reach.
 
-**The entry that takes a silent witness off** had no pause at first, since two tests of `pool replace` with real processes did not end within their runs. For that entry a snapshot of under 10 s was then enough.
-It now pauses like any other, which is the rule that the model has. `TestASnapshotFromBeforeTheEntryThatTakesAWitnessOffVotesNoMore` fails without that.
-`pool replace` of a dead witness takes 15.4 to 17.5 s, against 4 to 5 s. `TestReplacingRescuesACommitteeWithAByzantineAndADeadMember` passed unchanged in 17 runs of 17 on a busy machine, but with the new shares in the last epoch that it allows: by arithmetic, at some 18 s it would fail.
+**Tried for that entry.** Twice, it was given the pause like any other: `staying` goes from `PauseLeft`, and nothing else changes. The model holds for that rule, and the marked test then passes.
+
+- The first time, two tests of `pool replace` with real processes did not end within their runs.
+- The second time both passed, in 5 runs each on four cores. But where the dead operator was a witness, `pool replace` took 15.7 to 17.5 s, against 5 s in the one run without a pause.
+  In each of those four runs of `TestReplacingRescuesACommitteeWithAByzantineAndADeadMember`, the new shares began in the last epoch that the test allows. By arithmetic, a second or two more would fail it.
+  A fault test's timing may not be changed, and one that fails now and then blocks every change. So it was left out. The other tests with real processes were not all run with it.
 
 Three ways to have the safety without that time were thought through, and not built.
 

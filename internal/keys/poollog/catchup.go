@@ -82,6 +82,7 @@ type Start struct {
 	raised    map[cluster.OperatorID]time.Time // until when each witness has used up its raises of our floor
 	told      tellings
 	excuses   map[manifest.Member]excuse
+	staying   []cluster.OperatorID // the witnesses that the entry of our last vote names, if it names any
 
 	caughtUp bool
 	blank    map[manifest.Member]bool // ourselves and those that have answered: see lostvotes.go

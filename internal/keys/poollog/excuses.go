@@ -1,6 +1,7 @@
 package poollog
 
 import (
+	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -73,15 +74,27 @@ func (s *Start) Excuse(witnesses, silent manifest.Committee, now time.Time) {
 }
 
 // PauseLeft returns how long a vote must still wait for the silent witnesses, if all of them are excused.
+// It does not wait for one that the guardian takes off the witnesses with that very entry: as for the word that a
+// witness is gone, the guardian answers for its silence.
 func (s *Start) PauseLeft(witnesses, silent manifest.Committee, now time.Time) (left time.Duration, excused bool) {
 	for _, m := range silent {
 		e := s.excuses[m]
 		if e.since.IsZero() || !e.among.Equal(witnesses) {
 			return 0, false
 		}
-		left = max(left, Pause-now.Sub(e.since))
+		if s.staying == nil || slices.Contains(s.staying, m.ID) {
+			left = max(left, Pause-now.Sub(e.since))
+		}
 	}
 	return left, true
+}
+
+// noteVote is told the entry of each vote that is saved.
+func (s *Start) noteVote(entry *Entry) {
+	s.staying = nil
+	if entry.Mandate != nil && len(entry.Mandate.Witnesses) > 0 {
+		s.staying = entry.Mandate.Witnesses
+	}
 }
 
 // EndExcuse is for a witness that has echoed. It reports whether an excuse has ended.

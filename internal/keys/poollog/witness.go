@@ -239,6 +239,9 @@ func (w Witness) vote(phase Phase, b ballot, entry *Entry) (Vote, error) {
 	if err := w.Log.saveNotes(notes); err != nil {
 		return Vote{}, err
 	}
+	if w.Start != nil {
+		w.Start.noteVote(entry)
+	}
 	return SignVote(w.Self.ID, w.Identity, phase, b.Round, b.Prepared), nil
 }
 

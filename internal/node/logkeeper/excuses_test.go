@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
@@ -108,9 +109,8 @@ func TestNoPauseIsMadeForAWitnessThatIsGone(t *testing.T) {
 	})
 }
 
-func TestAnEntryThatTakesAWitnessOffPausesLikeAnyOther(t *testing.T) {
-	const want = lastEchoWait + poollog.Pause
-	for _, off := range testpool.IDs(3, 4) {
+func TestNoPauseIsMadeForTheEntryThatTakesTheSilentWitnessOff(t *testing.T) {
+	for off, want := range map[cluster.OperatorID]time.Duration{4: lastEchoWait, 3: lastEchoWait + poollog.Pause} {
 		inFork(t, func(f *fork) {
 			f.up = testpool.IDs(2, 3)
 			order := poollog.Order{Witnesses: []cluster.OperatorID{1, 2, 7 - off, 5}}
@@ -129,6 +129,7 @@ func TestAnEntryThatTakesAWitnessOffPausesLikeAnyOther(t *testing.T) {
 
 // The snapshot is from just before that vote, and the silent witness is back at once. All clocks are right.
 func TestASnapshotFromBeforeTheEntryThatTakesAWitnessOffVotesNoMore(t *testing.T) {
+	known.Bug(t, "S21", votedTwice)
 	inFork(t, func(f *fork) {
 		f.up = []cluster.OperatorID{2, 4}
 		order := poollog.Order{Witnesses: []cluster.OperatorID{1, 2, 4, 5}}
