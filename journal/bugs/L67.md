@@ -21,3 +21,5 @@ Beside one dead member, its next restart stopped all 8 of its validators for goo
 **Limits.** The change shows only with the next entry or reading. `doctor` does not read the logs of a stopped operator.
 
 **Tests.** `logkeeper/damage_test.go`, which fails without the fix, and a case of `TestEachFaultShowsInEachView`.
+
+**Attacked** afterwards, with real processes. With real processes, `pools/` was put back under one and under all four running operators, and the log was deleted under two. Each time three refreshes went through, and the keys signed on after a restart beside a dead member. The first command warned that its mandate had not reached those operators, and succeeded.

@@ -20,3 +20,5 @@ The drawn histories had left an open stop to `pool resume`, and the history of l
 **Tests.** `TestAFolderThatKnowsOfNoTakeoverFinishesNoStopWithoutTheKeystore`, whose two cases both failed first.
 
 **Attacked** afterwards, with real processes. Beside an open and a logged stop, `pool resume`, `apply`, `refresh --all`, `replace` and `rebalance` finished neither, and both keys went on voting. A third key was still reshared. `pool stop` then finished both, with no guardian.
+
+**Attacked** afterwards, with real processes. With real processes, `pool resume` failed beside an open and a logged stop, `apply`, `refresh --all`, `replace` and `rebalance` finished neither, and both keys voted on. `pool stop` then finished both, with no guardian.

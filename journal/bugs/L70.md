@@ -18,3 +18,5 @@ At first it passed that, and a tester saw it stop only the members that were not
 **Tests.** `TestAThiefFinishesNoStopThatItsOwnerHasLeftUnfinished`, which failed first. It also tries the owner's old proof, with the old watermark and with a new one. `TestARehearsalWithNoProofOfTheOwnerIsRefused` fails without the later change.
 
 **Attacked** afterwards, with real processes. `pool stop` succeeded at eight places in an epoch, for an open and for an interrupted stop, and after a takeover with an offline guardian. No handover was asked for without the proof, which takes a patched command.
+
+**Attacked** afterwards, with real processes. With real processes, 20 stops were cut off, by killing the command or two members, and run again twice near an epoch's edge: all finished, and no vote lay over an export. In a half-upgraded committee an earlier build's `pool stop` passed the rehearsal, and stopped the key with no history, in 2 of 2. Since `a387dc80` the rehearsal refuses it and the key signs on (2 of 2), and this release's command stops that key.

@@ -28,3 +28,5 @@ One hole was shown in the coordinator's tests, and not with real processes: a me
 That is [T31](T31.md), which is fixed.
 
 **Attacked** afterwards, with real processes. An imported key signed again from its first shares, with three or four members restored, and also after a takeover; so did a generated key beside a dead member. After a move the first members did not get the key back. Two bugs were found: the mending import promised a check that did not run (M117), and a key that this check saw live was stuck for good (M118).
+
+**Attacked** afterwards, with real processes. With real processes, an imported key signed again from its first shares in three runs: with three members restored, with four, and after a takeover. The rule of 2f + 1 receipts was only read: no way to a deposit, or past `splitkey verify`, was seen for a key that was never reshared.

@@ -15,3 +15,5 @@ The history passes before `d71fdb31`, the fix of [S91](S91.md), only because the
 **Limits.** Witnesses that a person names are taken as given. So are refused ones, if fewer than four others are left.
 
 **Tests.** `TestAFolderThatHasMissedATakeoverFollowsASecondThatDropsIt` and `TestATakeoverNamesNoWitnessThatALaterBranchHasRetired` failed first. `TestSeedsThatOnceEndedStopped` has the history.
+
+**Attacked** afterwards, with real processes. With real processes, a takeover dropped a retirement, a second dropped that takeover, and a third came from the first branch's store. Each chose its own witnesses and was decided, and the keys signed on. That was one run with no control, and it does not show that the earlier choice would have failed.

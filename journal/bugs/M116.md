@@ -23,3 +23,5 @@ There is one new statement, `word since takeover`. Members of an earlier build r
 `coordinator/sincetakeover_test.go` also has a word that is cut off, one that is repeated after the next takeover, and the gate, which a generation that was logged since the takeover opened at first. `TestSeedsThatOnceEndedStopped` has the history. Nothing was run with real processes.
 
 **Attacked** afterwards, with real processes. Seven runs with a takeover (backups from before or during the check, the store kept or lost, dead witnesses, a doppelganger) all ended with the key signing. With dead witnesses the import took `--risk-slashing`. An eighth, with pending shares and a doppelganger, stayed stuck (M118).
+
+**Attacked** afterwards, with real processes. With real processes, all four members and the store went back to backups from during the check, and a takeover followed. `pool import` and `pool resume` brought the key back (one run). The owner's word was only read, and no way round was seen.

@@ -19,3 +19,5 @@ The key did run elsewhere. No check ran, and after `pool resume` the committee v
 **Tests.** `TestAnImportThatOnlyCertifiesAgainPromisesNoCheck` failed first.
 
 **Attacked** afterwards, with real processes. After the fix the import promises no check, and warns that there may be none. There is still none: beside a client that stayed live, the committee voted after `pool resume` (1 run).
+
+**Attacked** afterwards, with real processes. The tester's case was rerun with real processes. The import promised no check, and said to see that the key runs nowhere else before `pool resume`.

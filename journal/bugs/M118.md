@@ -14,3 +14,5 @@ While that check ran, the status also said that the key could sign.
 **Tests.** `TestADoppelgangerOfSharesThatWereCertifiedAgainIsShownAndMended` failed first. The tester's case was not rerun.
 
 **Attacked** afterwards, with real processes. After the fix the status said LIVE ELSEWHERE, a further import began a new check, and the key signed again, with and without a takeover.
+
+**Attacked** afterwards, with real processes. The tester's case was rerun with real processes. The status said that the key could not sign, a second import renewed the check, and the key voted again after `pool resume`.

@@ -19,3 +19,5 @@ If over f members have restarted so, the validator stops until `pool resume` or 
 In `internal/core/recovery`, the test of late watermarks wanted a plan in this case, and now wants none. Two more tests there show the epoch before the watermark, and the taking back.
 
 **Attacked.** With real processes. A move whose new members had died stopped the key for as long as they were away, which is that cost.
+
+**Attacked** afterwards, with real processes. With real processes, all four members restarted and a refresh followed at once, at five places in an epoch: it cost no more than on `b9439d7c`. A refresh or a stop that died after two members had restarted in its epoch stopped the key until it was finished, as the cost says. So did a move whose two new members died before they proved, and there no pool command helped, only `splitkey vouch`; the lost entry itself was not rerun.

@@ -24,3 +24,5 @@ It is a count, so a watermark that was only locked, and never decided, can stand
 `TestAPlanEndsADoubtOnlyIfItsWriterKnewOfEachWatermark` has the cases of the count. Three older tests in `internal/core/recovery` now write their first plan knowing of the watermarks, and want what they did.
 
 **Attacked.** With real processes, which showed those two costs.
+
+**Attacked** afterwards, with real processes. With real processes, a refresh died with its watermark locked and not decided, and two members restarted epochs later: the key stopped until `pool resume`, in 2 of 2, and did not on `b9439d7c`. Beside an old open watermark, a rolling upgrade from `b9439d7c` missed nothing with all members alive, and stopped the key until `pool resume` with one dead. Ways round the fix were only looked for by reading, and none was seen.

@@ -14,3 +14,5 @@
 **Cost.** A takeover no longer frees members that a thief has stopped with an old watermark. They wait for their fellows or for `pool refresh`, like those of [M20](M20.md).
 
 **Tests.** `TestATakeoverThatDropsALostStopGivesNoClearingBack` (`internal/lab/virtual`) fails without the fix.
+
+**Attacked** afterwards. Only read; no way round was seen.

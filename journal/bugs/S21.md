@@ -43,12 +43,15 @@ The entry that takes a silent witness off has no pause, so for that entry a snap
 `TestASnapshotFromBeforeTheEntryThatTakesAWitnessOffVotesNoMore` shows that, and is marked as expected to fail. See "Tried for that entry" below.
 Two copies of a witness that run side by side show each other up only at an honest witness that both reach.
 
-**Tried for that entry.** Twice, it was given the pause like any other: `staying` goes from `PauseLeft`, and nothing else changes. The model holds for that rule, and the marked test then passes.
+**Tried for that entry.** Three times, it was given the pause like any other: `staying` goes from `PauseLeft`, and nothing else changes. The model holds for that rule, and the marked test then passes.
 
 - The first time, two tests of `pool replace` with real processes did not end within their runs.
 - The second time both passed, in 5 runs each on four cores. But where the dead operator was a witness, `pool replace` took 15.7 to 17.5 s, against 5 s in the one run without a pause.
   In each of those four runs of `TestReplacingRescuesACommitteeWithAByzantineAndADeadMember`, the new shares began in the last epoch that the test allows. By arithmetic, a second or two more would fail it.
   A fault test's timing may not be changed, and one that fails now and then blocks every change. So it was left out. The other tests with real processes were not all run with it.
+- The third time it was committed (`99b1fc37`), after that test had passed 12 more runs. But a replacement then begins 13 s later, and two fault tests in virtual time failed:
+  `TestARestartDuringAHandoverStopsNoValidator` in 16 runs of 20, and `TestAReplacementBesideADeadMemberAndAWrongClockStopsNoValidator` too. Neither broke a promise, but both would have needed other timing. So it was taken out again.
+  That commit is the fix for whoever can rewrite those tests, and have them checked.
 
 Three ways to have the safety without that time were thought through, and not built.
 

@@ -17,3 +17,5 @@ The same goes for a stop that is logged and has no certificate, while over f mem
 **Tests.** `TestACommandSaysThatAnOpenStopKeepsItFromResharing` fails without the fix, for each of the four commands. `TestACommandSaysThatAStalledStopKeepsItFromResharing` failed first too.
 
 **Rerun**, with real processes (`b8a6a01c`, one run): all four commands failed, and named the open stop. So did `pool resume` ([L69](L69.md)). `pool stop` then finished it, and the shares were erased.
+
+**Attacked** afterwards, with real processes. With real processes, `pool refresh --all` and `pool replace` failed beside an open and a stalled stop, named each, and reshared the third key. With ten finished stops, `pool refresh --all` and `pool resume` exited 0.

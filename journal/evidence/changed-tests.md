@@ -691,7 +691,7 @@ Read by a tester who wrote none of them. Runs are named. No test is gone but by 
 | Six tests of histories with no proof get two members of an earlier build (`02da624b`) | As strict. Since [S126](../bugs/S126.md) one no longer keeps the proof out. All six fail if a watermark with no proof does not count. `TestAnImportCoversEachOfTheOwnersInTheLog` and `TestAnImportCoversAHistoryThatATakeoverHasDropped` had lost the case of one such member, **which is back** |
 | `importTwice` logs its watermark with no proof beforehand (`02da624b`) | As strict, but [S128](../bugs/S128.md) then added the proof, and the helper's own check failed `TestRunningMembersKeepADroppedHistory`. This reader has cut the import off at that proof, and requires that all members have it (`99cecae8`). Two cases fail if a check ends across a takeover |
 | `dropSecondImport` and `TestAFullerImportIsProvedUnlessItsKeyNeedsAnEarlierBuild` want an import with no proof to fail (`4226cd5c`) | As strict. Its success was S128, and each case allows one outcome |
-| `TestNoPauseIsMadeForTheEntryThatTakesTheSilentWitnessOff` is renamed, and wants the pause (`99b1fc37`) | As strict: the same votes, and an exact time. The old answer was a way to [S21](../bugs/S21.md), whose test loses its mark |
+| `TestNoPauseIsMadeForTheEntryThatTakesTheSilentWitnessOff` was renamed, and wanted the pause (`99b1fc37`) | Undone with that commit: see [S21](../bugs/S21.md). The test, and the mark on its neighbour, are as they were |
 | `TestNoOtherCommandCarriesOutAnOpenStop` and `TestTooFewHandoversExportNoHistory` want `pool resume` to fail (`a8e77829`) | As strict. They had wanted what L69 forbids. The first has one more check. Their mutants were run, and caught |
 | `TestALoggedStopThatANotedTakeoverHasDroppedIsNotCarriedOut`, `TestAStopExportsNothingUnderAHistoryThatOnlyTheLogHas` and `TestAStopThatIsCarriedOutExportsNothingUnderAHistoryThatHasNoProof` go by `pool stop` (`a8e77829`) | As strict: the same states, and the same words of refusal |
 | `TestAThiefOfTheHotKeyCannotKeepAnOwnerFromLeaving` wants other words (`a8e77829`) | As strict for its claim: the owner still leaves. No test reads the words "false digest" now, which `pool resume` no longer says there |

@@ -28,6 +28,8 @@ func sendForAtMost(conn *net.TCPConn, left time.Duration) {
 		milliseconds = int(left.Milliseconds()) + 1
 	}
 	if raw, err := conn.SyscallConn(); err == nil { // each step fails only if the write will too
-		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, milliseconds) })
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, milliseconds)
+		})
 	}
 }
