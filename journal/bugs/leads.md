@@ -80,3 +80,4 @@ These were not run, unless the verdict says so.
 | A refusal of over 16 KiB gets round [W83](W83.md) | True, and fixed |
 | `pool refresh` beside an open second import has "nothing to refresh". A new policy hides all dropped ones from the status. `pool sign` shows [S114](S114.md)'s repeated order as "0 new members". `pool stop` leaves its note in a read-only folder | Not settled |
 | `status --can-stop` counts on a fellow that has an open handover, whose disk has just filled, or whose node has been stuck for under an epoch. A sole relay gets a yes between a caller's new line and its next ping | By reading. Seven tries at the first did not bring it about. Not settled |
+| History 289 fails with "the log decides nothing", also at `b9439d7c` | Run. Two witnesses have lost their files, and the command advises `pool gone`. Only the full histories follow that advice. With it, this one passed 3 runs of 3 |

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -17,9 +18,23 @@ import (
 // their check, and so a second import, with a history, succeeds. The new members come back, and then get the certificate.
 func TestMembersThatGetTheirCertificateLateKeepALoggedHistory(t *testing.T) {
 	t.Parallel()
-	for name, restart := range map[string]bool{"they run on": false, "they restart once they have it": true} {
+	for name, c := range map[string]struct{ restart, unproved bool }{
+		"they run on":                      {},
+		"they restart once they have it":   {restart: true},
+		"a witness is down at each import": {unproved: true},
+	} {
 		t.Run(name, func(t *testing.T) {
+			if c.unproved {
+				known.Bug(t, "S128", "the new members vote in epoch")
+			}
 			t.Parallel()
+			importing := func(n *virtual.Network, run func()) {
+				if c.unproved {
+					killAll(n, 8)
+					defer startAll(n, 8)
+				}
+				run()
+			}
 			options := oneImport()
 			options.Scenario = "{operators: 12, validators: 1, slots_per_epoch: 4, slots: 80, proposal_share: 0}"
 			options.Committee = firstFour
@@ -28,9 +43,11 @@ func TestMembersThatGetTheirCertificateLateKeepALoggedHistory(t *testing.T) {
 				n.RunTo(0.7)
 				secret := keyOnTheChain(n)
 				history := duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 40}
-				n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-					members := coordinator.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
-					return p.Import(ctx, []coordinator.WholeKey{{Secret: secret}}, 4, 0, members)
+				importing(n, func() {
+					n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+						members := coordinator.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
+						return p.Import(ctx, []coordinator.WholeKey{{Secret: secret}}, 4, 0, members)
+					})
 				})
 				older := n.Pool.Copy()
 				var backups []virtual.Backup
@@ -50,13 +67,13 @@ func TestMembersThatGetTheirCertificateLateKeepALoggedHistory(t *testing.T) {
 				}
 				startAll(n, firstFour...)
 				n.RunTo(n.Now() + 2)
-				older.Do(importWith(secret, history))
+				importing(n, func() { older.Do(importWith(secret, history)) })
 				before := len(votesOfTheImport(n))
 
 				startAll(n, 9, 10, 11, 12)
 				n.RunTo(n.Now() + 4)
 				try(n, n.Pool, resumeAll)
-				if restart {
+				if c.restart {
 					killAll(n, 9, 10, 11, 12)
 					startAll(n, 9, 10, 11, 12)
 				}
