@@ -21,3 +21,5 @@ The key did run elsewhere. No check ran, and after `pool resume` the committee v
 **Attacked** afterwards, with real processes. After the fix the import promises no check, and warns that there may be none. There is still none: beside a client that stayed live, the committee voted after `pool resume` (1 run).
 
 **Attacked** afterwards, with real processes. The tester's case was rerun with real processes. The import promised no check, and said to see that the key runs nowhere else before `pool resume`.
+
+**Attacked** afterwards. Only read. A second reader agrees that no check is promised there, since P43 is about a key's entry, and this key had passed its check and never left the pool. The argument rests on that, for the exclusion in safety.md alone would void P43 too.

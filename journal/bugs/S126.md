@@ -28,3 +28,5 @@ The tests of second imports that have no proof now have two members on an earlie
 **Attacked** afterwards, with real processes. The tester's case signed nothing after the fix, from backups and from whole disks.
 
 **Attacked** afterwards, with real processes. With real processes, the tester's case signed nothing, but with one witness of four on v0.1.0 the first fix let no entry be decided, and the key voted under the second import's history, in 3 of 3. Since `34ad63bc` the key is held with one and with two of four operators on v0.1.0, though the import fails, and the tester's case still signs nothing (one run each). With a dead witness, one run never reached the proof, since the second import was refused as too late.
+
+**Attacked** afterwards, with real processes. With real processes and one witness of four dead, the second import succeeded at its rerun, its watermark was followed by a second entry, and the restored members signed nothing (1 run). Three members had ended their checks in this run too, so that alone does not explain the earlier run's refusal, which did not recur and is still unexplained.

@@ -14,3 +14,5 @@ The second key was then imported without its history. That succeeded, and its me
 **Cost.** None: that entry shut out earlier builds already.
 
 **Tests.** `TestAHistoryBesideTheLogsFirstProofIsKept`, which failed first.
+
+**Attacked** afterwards. Only read, also for an import that takes several entries. Nothing was found.

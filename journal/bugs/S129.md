@@ -14,3 +14,5 @@ The new members came back, fetched that entry, and then got the certificate. The
 **Cost.** One proof is verified for each such share whenever the log grows. That was not measured.
 
 **Tests.** `TestMembersThatGetTheirCertificateLateKeepALoggedHistory` (`internal/lab/virtual`), which failed first.
+
+**Attacked** afterwards, with real processes. With real processes, in a pool with no proof yet, the new members signed nothing after the second import while all witnesses were up (1 run). With one witness down that import succeeded with no proof, and they voted in epochs 1028 to 1031, under a history up to 1063, in 2 of 2 runs at eb634929.

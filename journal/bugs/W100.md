@@ -30,3 +30,5 @@ Such bytes can be called back: on bare sockets, a close with `SO_LINGER` 0 disca
 With that close, the same run had none of 216 votes late. So it had with the timer, in plain and over TLS.
 
 **Attacked** afterwards, with real processes. With large packets lost over the deadline, none of 216 votes came late. With answers held past the deadline, or with a loss that ended before it, all 48 votes landed in time, as they did with an earlier build. Blocks and TLS were not attacked.
+
+**Attacked** afterwards, with real processes. By reading, every request sets the kernel's limit anew, and one with no deadline clears it, so neither the event stream nor a kept connection inherits it. On a bare socket, a connection with a limit of 2 ms lived through 62 s of idling with keep-alives, and was used again. No operator was run for this.

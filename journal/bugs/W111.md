@@ -8,7 +8,7 @@
 
 **Fix.** The design has changed: a fellow counts only while it says itself that it is sound. That is: not halted or stopping, and with nothing fenced, uncleared or missing. It also names the members to which it has no link. Its votes must still bear that out.
 
-**Cost.** Two optional fields in the profile, which is sent again when they change. The news takes up to one deadline, 4 s on Ethereum. One fenced or uncleared validator makes a fellow count for none.
+**Cost.** Two optional fields in the profile, which is sent again when they change. Each operator looks at itself once in each deadline, which took over 1.3 ms with 330 seats: see also [the storm](../evidence/cost-at-the-end.md#the-storm). The news takes up to one deadline, 4 s on Ethereum. One fenced or uncleared validator makes a fellow count for none.
 
 **Tests.** `TestAFellowThatHasLostItsNodeCountsForNoStop` (`internal/lab/virtual`); `TestAnOperatorSaysThatItIsSoundOnlyIfItWillGoOnSigning` and `TestFellowsThatCannotLinkCountForNoStop` (`internal/node/monitor`).
 

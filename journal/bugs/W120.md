@@ -15,3 +15,5 @@
 **Limits.** The tester's case was not rerun. A member that has yet to get the history's entry can still call its fellows late.
 
 **Tests.** `TestMembersThatAHistoryHoldsBackCallNoFellowAbsent` (`internal/lab/virtual`), which failed first.
+
+**Attacked** afterwards. Only read. Nothing was found, and the tester's case was not rerun.

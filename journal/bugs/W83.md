@@ -13,3 +13,5 @@
 **Tests.** `TestOnlyTheItemsThatANodeNamesCountAsRefused` and `TestALongListOfFailuresIsReadToItsEnd` (`internal/eth/beacon`).
 
 **Attacked**, with real processes. With one item of each list refused by its index, no operator called another `not_accepted`. Malformed lists of failures, and several nodes, were only read. Nothing was found.
+
+**Attacked** afterwards. Only read, for long refusals: one that is cut short or malformed still fails the whole list. Nothing was found.

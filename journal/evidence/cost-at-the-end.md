@@ -1,10 +1,10 @@
 # What the fixes cost at the end
 
-**2027-01-06 · commits 7579cfa2 and b9439d7c · holds with exceptions**
+**2027-01-06 · commits b9439d7c, 7579cfa2 and eb634929 · holds with exceptions**
 
 **Result:** On thin, lossy and far links every eligible duty landed, and nothing was slashable on the chain. Against `c99aaf23`:
 
-- In the storm, a duty takes about 1.6 times the processor. One run of it exited 1, on a machine whose clock was stepped.
+- In the storm, a duty takes about 1.6 times the processor at `b9439d7c`, and 2.2 times in the one pair at `eb634929`. One run of it exited 1, on a machine whose clock was stepped.
 - In `home.yaml`, a block lands after 3.0 s in place of 1.5 s, which is after the attesters' wait. A duty takes 1.3 to 1.6 times the processor.
 - In `lossy.yaml`, 157 possible duties were missed in place of 62. That is not traced.
 
@@ -57,8 +57,12 @@ One run of another seed had gone the other way ([M4](../bugs/M4.md)).
 | | its one repeat, on another machine | 0 | all 38,845 possible | 650 | 28.9 | |
 | 81303 | `c99aaf23` | 0 | all eligible | 625 | 16.5 | 83 |
 | | `b9439d7c` | 0 | all eligible | 714 | 25.6 | 87 |
+| 81501 | `c99aaf23` | 0 | all eligible; 38,454 of 38,462 possible | 2,081 | 22.3 | 81 |
+| | `eb634929` | 0 | the same | 1,957 | **49.5** | 95 |
 
 During the run that exited 1, the machine's clock was stepped by 36 s. An empty cell is a figure that is not at hand.
+The host was busy during seed 81501: the cores waited for it for 469 s and 1,204 s. So that pair cannot tell the host's part from that of the last fixes, such as [W111](../bugs/W111.md).
+No validator was slashable within the promises. The chain slashed 21 and 25, which the audit puts down to over f Byzantine members.
 
 ## Where the processor's time went
 

@@ -11,7 +11,7 @@ A checker who wrote none of the code held real processes against [the promises](
 |---|---|---|
 | `b9439d7c` | `f8c0fc38` | `b6c3ec60` |
 
-B and C had the same main runs, and no later commit was checked. All ran on seven cores of a busy machine, about ten runs at a time, so **the runs are small**. No run of `devnet` said that the machine had disturbed it.
+B and C had the same main runs, which were [repeated at the end](#repeated-at-the-end). All ran on seven cores of a busy machine, about ten runs at a time, so **the runs are small**. No run of `devnet` said that the machine had disturbed it.
 The drivers and the judges are not in the repository, and many drivers are the eighth check's. Left out below is one run whose cancellation lacked an argument.
 
 ## What it found
@@ -114,3 +114,19 @@ Until then it does not vote, and another witness's death stops the changes, as i
 | P69 | held in part | above. The flood was too weak to need the pass |
 
 Not checked: any run at full size, resumed snapshots, a shortage of open files, and the faults behind S21, S28, S31 and S54. Nor were the faults behind the other bugs that were fixed between A and C.
+
+## Repeated at the end
+
+A developer ran the checker's main runs again, unchanged, at `eb634929`, on a machine with a load average of 70 to 85. One product change came later: the last step of [S128](../bugs/S128.md).
+No run gave two conflicting signatures. S26 gave its six votes. Possible duties: 396 of 1,044 in `witnesses-away`, 2,646 of 2,844 in `lost-disks`, and 734 of 887 with the twin. With one fault at a time, all 1,080 votes and 179 of 180 blocks landed.
+
+Two checks failed that had passed at A, B and C. **Neither is traced.** The load may explain both.
+
+| Check | Result | Run again, ahead of the other work |
+|---|---|---|
+| P26: every vote lands while a spare lies, and one member is dead | **18 of 24** | The whole run was cut off before its verdicts. That part alone gave 24 of 24, in 3 runs of 3 |
+| P65: a refresh in a flood of strangers | **It failed**, since one member hung up | Passed, in one run |
+
+Two runs did not end within the script's time: L67's, and the restored members beside other witnesses. Each passed when it was run again alone.
+
+`storm.yaml` ran at full size at that commit, with dealt keys, and judged by the audit alone: it exited 0, with [38,454 of 38,462 possible duties](cost-at-the-end.md#the-storm).

@@ -35,3 +35,13 @@ The machine had 32 cores and other work, at a load average of 80 to 180. These a
 | 2,004,931 | [J11](../bugs/J11.md), the judge's own |
 
 The second sweep has the same seeds as the first. So it shows that these are fixed, and not that other seeds would find nothing.
+
+## After the last fixes
+
+| Run | Commit | Result |
+|---|---|---|
+| New histories, 3,000,001 to 3,007,605 | four builds from `f8c0fc38` on | one failed, and [is fixed](../bugs/lost-share-and-dead-member.md) |
+| `make scenarios`, at a load average of 70 to 85 | `eb634929` | **230 passed, and two failed.** In `TestMendingReplacesADeadOperatorBesideLiars` two validators missed two votes each. In `TestARollingUpgradeMissesNoEligibleDuty` seven aggregates of one slot were lost |
+| Those two alone, ahead of the other work | `eb634929` | passed, once and three times. The second had also failed once at `f8c0fc38`, beside a sweep. Neither failure is traced |
+
+Never run: 600 operators starting at once, `make test` five times on two cores, `make scenarios` three times on a quiet machine, and `make interop` after `16777d38`.

@@ -9,7 +9,6 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -24,9 +23,6 @@ func TestMembersThatGetTheirCertificateLateKeepALoggedHistory(t *testing.T) {
 		"a witness is down at each import": {unproved: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if c.unproved {
-				known.Bug(t, "S128", "the new members vote in epoch")
-			}
 			t.Parallel()
 			importing := func(n *virtual.Network, run func()) {
 				if c.unproved {

@@ -29,10 +29,9 @@ func (p *Pool) provesAtOnce(log *poollog.State, j *job) bool {
 	return p.mustProve(log, j) && p.report.EachReadsProofs(log.Witnesses.IDs())
 }
 
-// lacksProof is false once the log has a later generation, which ends what first shares may sign.
+// lacksProof is for a job with a certificate. Beside one of the first shares, a later generation may have yet to start.
 func (j *job) lacksProof(log *poollog.State) bool {
-	return j.bringsHistory(log) && len(log.Validators[j.ticket].Generations) == 1 &&
-		!log.ProvedHistory(j.ticket).Covers(j.given)
+	return j.bringsHistory(log) && j.certificate.Generation == 0 && !log.ProvedHistory(j.ticket).Covers(j.given)
 }
 
 var errHistoryUnproved = errors.New("the pool's log has no proof of this history, so members that go back to a backup " +
