@@ -127,6 +127,6 @@ Two checks failed that had passed at A, B and C. **Neither is traced.** The load
 | P26: every vote lands while a spare lies, and one member is dead | **18 of 24** | The whole run was cut off before its verdicts. That part alone gave 24 of 24, in 3 runs of 3 |
 | P65: a refresh in a flood of strangers | **It failed**, since one member hung up | Passed, in one run |
 
-Two runs did not end within the script's time: L67's, and the restored members beside other witnesses. Each passed when it was run again alone.
+Two runs did not end within the script's time: L67's, and the restored members beside other witnesses. Each passed when it was run again.
 
 `storm.yaml` ran at full size at that commit, with dealt keys, and judged by the audit alone: it exited 0, with [38,454 of 38,462 possible duties](cost-at-the-end.md#the-storm).

@@ -42,6 +42,7 @@ The second sweep has the same seeds as the first. So it shows that these are fix
 |---|---|---|
 | New histories, 3,000,001 to 3,007,605 | four builds from `f8c0fc38` on | one failed, and [is fixed](../bugs/lost-share-and-dead-member.md) |
 | `make scenarios`, at a load average of 70 to 85 | `eb634929` | **230 passed, and two failed.** In `TestMendingReplacesADeadOperatorBesideLiars` two validators missed two votes each. In `TestARollingUpgradeMissesNoEligibleDuty` seven aggregates of one slot were lost |
-| Those two alone, ahead of the other work | `eb634929` | passed, once and three times. The second had also failed once at `f8c0fc38`, beside a sweep. Neither failure is traced |
+| `make test` on two cores, once | `eb634929` | 3,932 passed and none failed, in 24 minutes on a busy machine. Two earlier runs were stopped, as their commit had changed |
+| The two failed scenarios again, ahead of the other work | `eb634929` | passed, once and three times. The second had also failed once at `f8c0fc38`, beside a sweep. Neither failure is traced |
 
 Never run: 600 operators starting at once, `make test` five times on two cores, `make scenarios` three times on a quiet machine, and `make interop` after `16777d38`.
