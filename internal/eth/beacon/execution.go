@@ -1,0 +1,57 @@
+package beacon
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file has what the client of an execution node takes from this package.
+
+// Endpoint is a node's URL, read as a beacon node's is. All of it but the name may be secret.
+type Endpoint struct {
+	Name    string // the host and port
+	URL     string
+	Headers http.Header
+	Mask    func(answer []byte) []byte // blots out the secrets that an answer repeats
+}
+
+// ParseEndpoint reads a node's URL, and the file of headers that the URL may name. No error quotes either.
+func ParseEndpoint(text string) (Endpoint, error) {
+	a, err := parseAddress(text)
+	return Endpoint{a.name, a.base, a.headers, a.mask}, err
+}
+
+// ChainID returns the id of a network's execution chain, from the first node that is not on another network.
+// It needs no Require, and a node answers it before genesis too.
+func (c *Client) ChainID(ctx context.Context, network duty.Network) (uint64, error) {
+	failures := []error{errors.New("no beacon node gave the chain id")}
+	for _, n := range c.nodes() {
+		id, err := n.chainID(ctx, network)
+		if err == nil {
+			return id, nil
+		}
+		failures = append(failures, err)
+	}
+	return 0, errors.Join(failures...)
+}
+
+func (n *node) chainID(ctx context.Context, network duty.Network) (uint64, error) {
+	r := request{path: "/eth/v1/beacon/genesis"}
+	switch g, err := callForData[genesis](ctx, n, r); {
+	case err == nil && g.ValidatorsRoot != network.GenesisValidatorsRoot:
+		return 0, n.failed(r, errOtherNetwork)
+	case err != nil && !refusedWith(err, http.StatusNotFound):
+		return 0, err
+	}
+	r = request{path: "/eth/v1/config/deposit_contract"}
+	contract, err := callForData[struct {
+		ChainID uint64 `json:"chain_id,string"`
+	}](ctx, n, r)
+	if err == nil && contract.ChainID == 0 {
+		err = n.failed(r, errNoData)
+	}
+	return contract.ChainID, err
+}

@@ -1,0 +1,115 @@
+package execution
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// ErrReorg means that the node changed its chain between two requests. The caller should ask again.
+var ErrReorg = errors.New("the node's chain changed meanwhile")
+
+// Block is what we use of an execution block.
+type Block struct {
+	Number  uint64
+	Hash    duty.Root
+	Parent  duty.Root
+	Time    uint64 // anchor.Clock reads it
+	BaseFee uint64 // in wei for each gas
+}
+
+// Head returns the node's latest block.
+func (c *Client) Head(ctx context.Context) (Block, error) {
+	return c.block(ctx, "eth_getBlockByNumber", "latest")
+}
+
+// Finalized returns the node's latest finalised block.
+func (c *Client) Finalized(ctx context.Context) (Block, error) {
+	return c.block(ctx, "eth_getBlockByNumber", "finalized")
+}
+
+// BlockAt returns the block with a number, on the node's present chain.
+func (c *Client) BlockAt(ctx context.Context, number uint64) (Block, error) {
+	b, err := c.block(ctx, "eth_getBlockByNumber", Quantity(number))
+	if err == nil && b.Number != number {
+		err = c.failed("eth_getBlockByNumber", fmt.Errorf("it gave block %d for block %d", b.Number, number))
+	}
+	return b, err
+}
+
+func (c *Client) parentOf(ctx context.Context, child Block) (Block, error) {
+	b, err := c.block(ctx, "eth_getBlockByHash", child.Parent)
+	if err == nil && (b.Hash != child.Parent || b.Number+1 != child.Number) {
+		err = c.failed("eth_getBlockByHash", fmt.Errorf("it gave another block for the parent of block %d", child.Number))
+	}
+	return b, err
+}
+
+func (c *Client) block(ctx context.Context, method string, which any) (Block, error) {
+	var b struct {
+		Number     *Quantity
+		Hash       *duty.Root
+		ParentHash *duty.Root
+		Timestamp  *Quantity
+		BaseFee    Quantity `json:"baseFeePerGas"`
+	}
+	if err := c.call(ctx, &b, method, which, false); err != nil {
+		return Block{}, err
+	}
+	if b.Number == nil || b.Hash == nil || b.ParentHash == nil || b.Timestamp == nil {
+		return Block{}, c.failed(method, errors.New("the block lacks its number, hash, parent or time"))
+	}
+	return Block{uint64(*b.Number), *b.Hash, *b.ParentHash, uint64(*b.Timestamp), uint64(b.BaseFee)}, nil
+}
+
+// Busy reports whether a head is of the start epoch or later, and half of the slots from two epochs before the start
+// up to the head have blocks. A fork that finality has left has a third of the stake at most, so it is seldom busy.
+func (c *Client) Busy(ctx context.Context, head Block, clock anchor.Clock, start duty.Epoch) (bool, error) {
+	if head.Time == 0 || clock.Epoch(head.Time) < start {
+		return false, nil
+	}
+	first := clock.FirstSlot(max(start, 2) - 2)
+	slots := uint64(clock.Slot(head.Time)-first) + 1
+	needed := (slots + 1) / 2
+	if needed > head.Number+1 {
+		return false, nil
+	}
+	earliest, err := c.BlockAt(ctx, head.Number+1-needed)
+	if err != nil {
+		return false, err
+	}
+	// A number names a block of the node's present chain, so the head must still be on that chain.
+	again, err := c.BlockAt(ctx, head.Number)
+	if err != nil {
+		return false, err
+	}
+	if again.Hash != head.Hash {
+		return false, c.failed("eth_getBlockByNumber", ErrReorg)
+	}
+	return earliest.Time >= clock.BlockTime(first), nil
+}
+
+// lineage is a block and one of its descendants. It spares a long walk while nothing is finalised.
+type lineage struct{ ancestor, descendant duty.Root }
+
+// checkDescent returns an error unless parent hashes lead from a block to an ancestor.
+func (c *Client) checkDescent(ctx context.Context, from, ancestor Block) (err error) {
+	c.mu.Lock()
+	known := c.lineage
+	c.mu.Unlock()
+	for b := from; b.Hash != ancestor.Hash && known != (lineage{ancestor.Hash, b.Hash}); {
+		if b.Number <= ancestor.Number {
+			return c.failed("eth_getBlockByHash", fmt.Errorf("its head does not descend from block %d: %w", ancestor.Number, ErrReorg))
+		}
+		if b, err = c.parentOf(ctx, b); err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lineage = lineage{ancestor.Hash, from.Hash}
+	return nil
+}

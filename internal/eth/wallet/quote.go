@@ -1,0 +1,124 @@
+package wallet
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/big"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+)
+
+// Gwei is the usual unit of a gas price, in wei.
+const Gwei = 1_000_000_000
+
+// Quote is what some calls will cost. Amounts are in wei.
+type Quote struct {
+	Account  duty.Address
+	Gas      uint64
+	GasPrice uint64   // the present base fee and tip
+	Likely   *big.Int // at that price, with what the calls burn
+	Needed   *big.Int // what the account must hold for a node to take the calls
+	Balance  *big.Int
+}
+
+// Check returns an error if the account cannot pay.
+func (q Quote) Check() error {
+	if q.Balance.Cmp(q.Needed) < 0 {
+		return fmt.Errorf("account %v holds %s ETH, and needs %s ETH: send it the difference", q.Account, Ether(q.Balance), Ether(q.Needed))
+	}
+	return nil
+}
+
+// Quote returns what some calls would cost now, if this wallet sent them. It sends nothing.
+func (w *Wallet) Quote(ctx context.Context, calls ...anchor.Call) (Quote, error) {
+	q := Quote{Account: w.Address(), Likely: new(big.Int), Needed: new(big.Int)}
+	fees, price, err := w.fees(ctx)
+	if err != nil {
+		return Quote{}, err
+	}
+	if q.Balance, err = w.node.Balance(ctx, q.Account); err != nil {
+		return Quote{}, err
+	}
+	q.GasPrice = price
+	for _, call := range calls {
+		gas, err := w.estimate(ctx, call)
+		if err != nil {
+			return Quote{}, err
+		}
+		q.Gas += gas
+		q.Likely.Add(q.Likely, cost(gas, price, call.Value))
+		q.Needed.Add(q.Needed, cost(gasLimit(gas), fees.Cap, call.Value))
+	}
+	return q, nil
+}
+
+// estimate returns the gas of a call. A node refuses to estimate for an account that cannot pay the call's value.
+// The zero address can, on public networks, and neither contract looks at its sender.
+func (w *Wallet) estimate(ctx context.Context, call anchor.Call) (uint64, error) {
+	// A call to an address with no code would succeed, and do nothing.
+	if deployed, err := w.node.HasCode(ctx, call.To); err != nil {
+		return 0, err
+	} else if !deployed {
+		return 0, fmt.Errorf("%w at %v", execution.ErrNotDeployed, call.To)
+	}
+	gas, err := w.node.EstimateGas(ctx, w.Address(), call)
+	if refused(err) {
+		if anonymous, failure := w.node.EstimateGas(ctx, duty.Address{}, call); failure == nil {
+			gas, err = anonymous, nil
+		}
+	}
+	if err == nil && gas > maxGas {
+		err = fmt.Errorf("the call needs %d gas, and a transaction may have %d", gas, maxGas)
+	}
+	return gas, err
+}
+
+// gasLimit leaves room for the state to change between the estimate and the block.
+func gasLimit(estimate uint64) uint64 { return min(estimate+estimate/4, maxGas) }
+
+// fees returns what to offer now, and the price that a block would charge. The cap outlasts six full blocks.
+func (w *Wallet) fees(ctx context.Context) (_ Fees, price uint64, _ error) {
+	head, err := w.node.Head(ctx)
+	if err != nil {
+		return Fees{}, 0, err
+	}
+	tip, err := w.node.SuggestedTip(ctx)
+	if err != nil {
+		return Fees{}, 0, err
+	}
+	limit := w.options.MaxGasPrice
+	if head.BaseFee >= limit {
+		return Fees{}, 0, fmt.Errorf("%w: it is %s gwei, and the limit is %s", ErrGasPrice, inGwei(head.BaseFee), inGwei(limit))
+	}
+	tip = min(max(tip, 1), limit-head.BaseFee)
+	return Fees{Tip: tip, Cap: min(2*head.BaseFee+tip, limit)}, head.BaseFee + tip, nil
+}
+
+func cost(gas, price, value uint64) *big.Int {
+	wei := new(big.Int).SetUint64(gas)
+	return wei.Mul(wei, new(big.Int).SetUint64(price)).Add(wei, new(big.Int).SetUint64(value))
+}
+
+// Ether writes an amount of wei in ETH, to nine places at most.
+func Ether(wei *big.Int) string { return decimal(wei, Gwei*Gwei) }
+
+func inGwei(wei uint64) string { return decimal(new(big.Int).SetUint64(wei), Gwei) }
+
+func decimal(wei *big.Int, unit int64) string {
+	text := new(big.Rat).SetFrac(wei, big.NewInt(unit)).FloatString(9)
+	return strings.TrimSuffix(strings.TrimRight(text, "0"), ".")
+}
+
+// Export writes calls for another wallet to send, in order: a JSON list of the objects that eth_sendTransaction takes.
+func Export(chainID uint64, calls ...anchor.Call) ([]byte, error) {
+	messages := make([]execution.Message, len(calls))
+	for i, call := range calls {
+		messages[i] = execution.NewMessage(call)
+		messages[i].ChainID = execution.Quantity(chainID)
+	}
+	return json.MarshalIndent(messages, "", "  ")
+}

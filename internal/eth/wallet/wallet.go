@@ -1,0 +1,218 @@
+// Package wallet signs and sends the transactions that carry a pool's records and claims. Operators do not link it.
+//
+// The log ignores who sends a record, and counts a record once however often it lands. So a wallet keeps nothing on
+// disk: a command that was killed sends again whatever the lane lacks.
+package wallet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+)
+
+const (
+	// DefaultMaxGasPrice bounds what a lying node, or a rush for blocks, can make a wallet pay.
+	DefaultMaxGasPrice = 100 * Gwei
+
+	maxGas = 1 << 24 // EIP-7825
+
+	// patience is how many blocks may pass over a transaction before it is sent again with higher fees.
+	patience = 3
+	// maxFailures is how many looks in a row may fail before Await gives up.
+	maxFailures = 30
+)
+
+var (
+	// ErrGasPrice means that gas costs more than Options.MaxGasPrice.
+	ErrGasPrice = errors.New("the gas price is over the limit")
+	// ErrReverted means that a transaction is in a block, and its call failed.
+	ErrReverted = errors.New("the call failed")
+)
+
+// Options are a wallet's limits. Zero values mean the defaults.
+type Options struct {
+	MaxGasPrice uint64        // in wei
+	Poll        time.Duration // between two looks at the chain; a second
+}
+
+// Wallet sends calls from one account through one node. It is not safe for concurrent use, but several wallets may
+// share an account.
+type Wallet struct {
+	node    *execution.Client
+	key     Key
+	options Options
+}
+
+// New returns a wallet. It sends nothing yet.
+func New(node *execution.Client, key Key, options Options) *Wallet {
+	options.MaxGasPrice = min(cmp.Or(options.MaxGasPrice, DefaultMaxGasPrice), 1<<60) // so that sums of fees cannot overflow
+	options.Poll = cmp.Or(options.Poll, time.Second)
+	return &Wallet{node, key, options}
+}
+
+// Address returns the account that pays.
+func (w *Wallet) Address() duty.Address { return w.key.Address() }
+
+// Pending is a call that was sent, and may not be in a block yet.
+type Pending struct {
+	latest Transaction
+	hashes []duty.Root // of every transaction that may carry the call
+	sentAt uint64      // the head's number then
+}
+
+// Hash returns the id of the latest transaction that carries the call.
+func (p *Pending) Hash() duty.Root { return p.hashes[len(p.hashes)-1] }
+
+// Land sends calls, and waits until a block has each. They land in order unless another sender uses the account.
+// It does not wait for finality: after a reorg the caller sends again what the chain lacks.
+func (w *Wallet) Land(ctx context.Context, calls ...anchor.Call) (receipts []execution.Receipt, _ error) {
+	const window = 16 // a node keeps only so many transactions of one account
+	var waiting []*Pending
+	for len(receipts) < len(calls) {
+		if next := len(receipts) + len(waiting); next < len(calls) && len(waiting) < window {
+			p, err := w.Send(ctx, calls[next])
+			if err != nil {
+				return receipts, err
+			}
+			waiting = append(waiting, p)
+			continue
+		}
+		receipt, err := w.Await(ctx, waiting[0])
+		if err != nil {
+			return receipts, err
+		}
+		receipts, waiting = append(receipts, receipt), waiting[1:]
+	}
+	return receipts, nil
+}
+
+// Send hands a call to the node, behind the account's other transactions. Await each call in the order of sending.
+func (w *Wallet) Send(ctx context.Context, call anchor.Call) (*Pending, error) {
+	chainID, err := w.node.ChainID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	gas, err := w.estimate(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	p := &Pending{latest: Transaction{Call: call, ChainID: chainID, Gas: gasLimit(gas)}}
+	if err := w.enqueue(ctx, p); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// enqueue sends a call with the account's next free nonce.
+func (w *Wallet) enqueue(ctx context.Context, p *Pending) error {
+	fees, _, err := w.fees(ctx)
+	if err != nil {
+		return err
+	}
+	nonce, err := w.node.PendingNonce(ctx, w.Address())
+	if err != nil {
+		return err
+	}
+	for {
+		failure := w.broadcast(ctx, p, nonce, fees)
+		if !refused(failure) {
+			return failure
+		}
+		// Another sender may have taken the nonce meanwhile.
+		next, err := w.node.PendingNonce(ctx, w.Address())
+		if err != nil || next <= nonce {
+			return failure
+		}
+		nonce = next
+	}
+}
+
+func (w *Wallet) broadcast(ctx context.Context, p *Pending, nonce uint64, fees Fees) error {
+	head, err := w.node.Head(ctx)
+	if err != nil {
+		return err
+	}
+	t := p.latest
+	t.Nonce, t.Fees = nonce, fees
+	signed := w.key.Sign(t)
+	if err = w.node.Broadcast(ctx, signed); refused(err) {
+		return err
+	}
+	// If the answer was lost, the node may have the transaction all the same.
+	p.latest, p.sentAt = t, head.Number
+	if hash := anchor.Keccak(signed); len(p.hashes) == 0 || hash != p.Hash() {
+		p.hashes = append(p.hashes, hash)
+	}
+	return err
+}
+
+// Await waits until a block has the call. It sends the call again if another transaction takes its nonce, and with
+// higher fees if blocks pass it over.
+func (w *Wallet) Await(ctx context.Context, p *Pending) (execution.Receipt, error) {
+	for failures := 0; ; {
+		receipt, landed, err := w.look(ctx, p)
+		switch {
+		case landed && receipt.Status != 1:
+			return receipt, fmt.Errorf("transaction %v: %w", receipt.Transaction, ErrReverted)
+		case landed:
+			return receipt, nil
+		case err == nil:
+			failures = 0
+		default:
+			failures++
+		}
+		if failures == maxFailures || !wait.Sleep(ctx, w.options.Poll) {
+			return receipt, fmt.Errorf("transaction %v is in no block yet, and may still land: %w", p.Hash(), errors.Join(err, ctx.Err()))
+		}
+	}
+}
+
+func (w *Wallet) look(ctx context.Context, p *Pending) (_ execution.Receipt, landed bool, _ error) {
+	// The nonce comes first: if it has passed and no receipt follows, another transaction took it.
+	used, err := w.node.Nonce(ctx, w.Address())
+	if err != nil {
+		return execution.Receipt{}, false, err
+	}
+	for _, hash := range p.hashes {
+		if receipt, found, err := w.node.Receipt(ctx, hash); found || err != nil {
+			return receipt, found, err
+		}
+	}
+	if used > p.latest.Nonce {
+		return execution.Receipt{}, false, w.enqueue(ctx, p)
+	}
+	return execution.Receipt{}, false, w.push(ctx, p, used)
+}
+
+// push sends a call again once blocks have passed it over. It takes the account's first unused nonce, so that a
+// transaction that a killed command left behind holds nothing up.
+func (w *Wallet) push(ctx context.Context, p *Pending, nonce uint64) error {
+	head, err := w.node.Head(ctx)
+	if err != nil || head.Number < p.sentAt+patience {
+		return err
+	}
+	fees, _, err := w.fees(ctx)
+	if err != nil {
+		return err
+	}
+	raised := func(offered, advised uint64) uint64 { // nodes want a tenth more for a replacement
+		return min(max(offered+offered/8+1, advised), w.options.MaxGasPrice)
+	}
+	fees = Fees{Tip: raised(p.latest.Tip, fees.Tip), Cap: raised(p.latest.Cap, fees.Cap)}
+	if err = w.broadcast(ctx, p, nonce, fees); refused(err) {
+		p.latest.Fees = fees // what holds the nonce has offered more, so go on from here
+	}
+	return err
+}
+
+func refused(err error) bool {
+	_, ok := errors.AsType[*execution.Refusal](err)
+	return ok
+}
