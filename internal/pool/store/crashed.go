@@ -23,7 +23,7 @@ func openToRead(path string) (database, error) {
 		if err != nil {
 			return nil, err
 		}
-		_, err = source.isEmpty()
+		_, err = source.hasTable("owner")
 		if failure, ok := errors.AsType[*driver.Error](err); !ok || failure.Code() != codes.SQLITE_READONLY_ROLLBACK {
 			return source, nil // the caller meets any other failure too
 		}

@@ -1,78 +1,66 @@
 package store
 
 import (
-	"time"
-
-	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
-// OpenLog returns the stored copy of the pool's log, which saves its changes here.
-// It removes the first entry that the witnesses have not decided, and all after it.
-func (s *Store) OpenLog(definition manifest.PoolDefinition) (*poollog.Log, error) {
-	entries, err := records(s, poollog.DecidedFormat, do(`SELECT record FROM entries ORDER BY height`))
-	if err != nil {
-		return nil, err
-	}
-	notes, err := Document(s, poollog.NotesFormat)
-	if err != nil {
-		return nil, err
-	}
-	if notes == nil {
-		notes = new(poollog.Notes)
-	}
-	log, err := poollog.OpenUntrusted(definition, entries, *notes, s, time.Now)
-	if err != nil {
-		return nil, s.Damaged(err)
-	}
-	sound := len(log.Entries())
-	if sound == len(entries) {
-		return log, nil
-	}
-	s.NoteFalse(len(entries) - sound)
-	const keepFirst = `DELETE FROM entries WHERE height NOT IN (SELECT height FROM entries ORDER BY height LIMIT $1)`
-	return log, s.change(do(keepFirst, sound))
+// Headers returns the stored headers of the pool's final records, oldest first. It ends before one that is damaged.
+// Nothing has verified them: only the lane's word can.
+func (s *Store) Headers() (headers []anchor.Header, _ error) {
+	var encoded []byte
+	isWhole := true
+	err := s.eachRow(do(`SELECT record FROM headers ORDER BY number`), []any{&encoded}, func() error {
+		if h, err := codec.Unmarshal[anchor.Header](encoded); err == nil && isWhole {
+			headers = append(headers, h)
+		} else {
+			isWhole = false
+		}
+		return nil
+	})
+	return headers, err
 }
 
-// SaveEntries implements poollog.Storage. It keeps the entries that it replaces, as dropped ones.
-func (s *Store) SaveEntries(entries []poollog.Decided) error {
-	first := entries[0].Height
-	statements := []statement{
-		do(`INSERT INTO dropped SELECT digest, height, record FROM entries WHERE height >= $1 ON CONFLICT DO NOTHING`,
-			first),
-		do(`DELETE FROM entries WHERE height >= $1`, first),
-	}
-	for i := range entries {
-		entry := &entries[i]
-		digest := entry.Digest()
-		statements = append(statements,
-			do(`INSERT INTO entries VALUES ($1, $2, $3)`, entry.Height, digest[:],
-				poollog.DecidedFormat.Encode(entry)),
-			do(`DELETE FROM dropped WHERE digest = $1`, digest[:]))
+// SaveRecords stores the final records from a number on, counted from 0, in place of any that it had there.
+func (s *Store) SaveRecords(first int, records []lane.Record) error {
+	statements := []statement{do(`DELETE FROM headers WHERE number >= $1`, first)}
+	for i, record := range records {
+		statements = append(statements, do(`INSERT INTO headers VALUES ($1, $2)`, first+i, []byte(codec.Marshal(record.Header))))
+		if record.Body != nil {
+			statements = append(statements, do(`INSERT INTO bodies VALUES ($1, $2) ON CONFLICT (hash) DO UPDATE SET body = $2`,
+				record.Header.BodyHash[:], record.Body))
+		}
 	}
 	return s.change(statements...)
 }
 
-// SaveNotes implements poollog.Storage.
-func (s *Store) SaveNotes(notes *poollog.Notes) error {
-	return SaveDocument(s, poollog.NotesFormat, notes)
+// Body returns a record's body, or nil if the store has none that matches the header.
+func (s *Store) Body(h anchor.Header) (body []byte, _ error) {
+	err := s.eachRow(do(`SELECT body FROM bodies WHERE hash = $1`, h.BodyHash[:]), []any{&body}, func() error { return nil })
+	if err != nil || body == nil {
+		return nil, err
+	}
+	if !h.Covers(body) {
+		s.NoteFalse(1)
+		return nil, nil
+	}
+	return body, nil
 }
 
-// Dropped returns the entries that takeovers have dropped, by height.
-func (s *Store) Dropped() ([]poollog.Decided, error) {
-	return records(s, poollog.DecidedFormat, do(`SELECT record FROM dropped ORDER BY height, digest`))
+// OldEntries returns the entries of the log that witnesses kept before the pool was migrated. Nothing has verified them.
+func (s *Store) OldEntries() ([]poollog.Decided, error) {
+	return records(s, poollog.DecidedFormat, do(`SELECT record FROM entries ORDER BY height`))
 }
 
-// AddDropped keeps entries that a takeover has dropped from other copies of the log. Each replaces what the store
-// had under its digest, which may be a mere lock, or be forged.
-func (s *Store) AddDropped(entries []poollog.Decided) error {
-	var statements []statement
+// SaveOldEntries stores that whole log.
+func (s *Store) SaveOldEntries(entries []poollog.Decided) error {
+	statements := []statement{do(`DELETE FROM entries`)}
 	for i := range entries {
-		entry := &entries[i]
-		digest := entry.Digest()
-		statements = append(statements, do(`INSERT INTO dropped VALUES ($1, $2, $3)
-			ON CONFLICT (digest) DO UPDATE SET height = excluded.height, record = excluded.record`,
-			digest[:], entry.Height, poollog.DecidedFormat.Encode(entry)))
+		digest := entries[i].Digest()
+		statements = append(statements,
+			do(`INSERT INTO entries VALUES ($1, $2, $3)`, entries[i].Height, digest[:], poollog.DecidedFormat.Encode(&entries[i])))
 	}
 	return s.change(statements...)
 }

@@ -78,8 +78,8 @@ func (p *postgres) lock(ctx context.Context, waiting func()) error {
 		}
 	}
 	// Only the first command needs the right to create a schema.
-	empty, err := p.isEmpty()
-	if err != nil || !empty {
+	made, err := p.hasTable("owner")
+	if err != nil || made {
 		return err
 	}
 	return p.commit([]statement{do(`CREATE SCHEMA IF NOT EXISTS ` + p.schema)})
@@ -121,10 +121,10 @@ func (p *postgres) freeze() error {
 	return p.markIfLost(err)
 }
 
-func (p *postgres) isEmpty() (empty bool, _ error) {
-	query := do(`SELECT count(*) = 0 FROM pg_tables WHERE schemaname = $1`, p.schema)
-	err := p.eachRow(query, []any{&empty}, func() error { return nil })
-	return empty, err
+func (p *postgres) hasTable(name string) (found bool, _ error) {
+	query := do(`SELECT count(*) > 0 FROM pg_tables WHERE schemaname = $1 AND tablename = $2`, p.schema, name)
+	err := p.eachRow(query, []any{&found}, func() error { return nil })
+	return found, err
 }
 
 func (p *postgres) close() error {

@@ -13,6 +13,7 @@ import (
 
 // Snapshot returns a copy in memory of a pool's store, as that store was at one moment.
 // It takes no lock and writes nothing, so it works beside any command. What is saved in the copy is lost at Close.
+// The copy lacks the certificates, which are most of a store, and which only a change needs.
 func Snapshot(ctx context.Context, location string, pool manifest.Digest) (*Store, error) {
 	memory, err := openSQLite("snapshot", "memory")
 	if err != nil {
@@ -42,13 +43,6 @@ func (s *Store) copyFrom(ctx context.Context, location string, pool manifest.Dig
 	if err := source.freeze(); err != nil {
 		return s.Damaged(err)
 	}
-	empty, err := source.isEmpty()
-	if err != nil {
-		return s.Damaged(err)
-	}
-	if empty {
-		return nil
-	}
 	for _, t := range tables {
 		if err := s.copyTable(source, t); err != nil {
 			return s.Damaged(err)
@@ -58,6 +52,9 @@ func (s *Store) copyFrom(ctx context.Context, location string, pool manifest.Dig
 }
 
 func (s *Store) copyTable(source database, t table) error {
+	if found, err := source.hasTable(t.name); err != nil || !found || t.name == "certificates" {
+		return err
+	}
 	row := make([]any, len(t.columns))
 	var columns []any
 	var places []string

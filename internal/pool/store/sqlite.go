@@ -72,9 +72,9 @@ func (s sqlite) freeze() error {
 	return err
 }
 
-func (s sqlite) isEmpty() (empty bool, _ error) {
-	err := s.db.QueryRow(`SELECT count(*) = 0 FROM sqlite_schema`).Scan(&empty)
-	return empty, err
+func (s sqlite) hasTable(name string) (found bool, _ error) {
+	err := s.db.QueryRow(`SELECT count(*) > 0 FROM sqlite_schema WHERE name = $1`, name).Scan(&found)
+	return found, err
 }
 
 func (s sqlite) close() error { return s.db.Close() }

@@ -1,7 +1,7 @@
 // Package store is a pool's database: one SQLite file, which needs no set-up, or a schema of a PostgreSQL server.
 //
-// The store is a cache. The operators hold the log and the certificates, and a pool with an empty store fetches both
-// again. What is lost with a store is a plan that was never mandated, and notes that only spare the pool some
+// The store is a cache. The chain and the operators hold the log and the certificates, and a pool with an empty store
+// fetches both again. What is lost with a store is a plan that was never mandated, and notes that only spare the pool some
 // warnings.
 //
 // Records are stored in the encoding of package codec. The statements are plain SQL, and the same for both databases.
@@ -29,13 +29,13 @@ type table struct {
 
 var tables = []table{
 	{"owner", []string{"version BIGINT", "pool BYTEA"}, "pool"},
-	{"entries", []string{"height BIGINT", "digest BYTEA", "record BYTEA"}, "height"},
-	{"dropped", []string{"digest BYTEA", "height BIGINT", "record BYTEA"}, "digest"},
+	{"entries", []string{"height BIGINT", "digest BYTEA", "record BYTEA"}, "height"}, // of a log from before the chain's
+	{"headers", []string{"number BIGINT", "record BYTEA"}, "number"},
+	{"bodies", []string{"hash BYTEA", "body BYTEA"}, "hash"},
 	{"documents", []string{"name TEXT", "record BYTEA"}, "name"},
 	{"operators", []string{"id BIGINT", "record BYTEA"}, "id"},
 	{"certificates", []string{"ticket BYTEA", "sharing BYTEA", "generation BIGINT", "record BYTEA"}, "ticket, sharing"},
 	{"erasures", []string{"ticket BYTEA", "operator BIGINT", "generation BIGINT"}, "ticket, operator"},
-	{"planned_here", []string{"ticket BYTEA"}, "ticket"},
 	{"deposits", []string{"pubkey BYTEA", "batch BIGINT"}, "pubkey"},
 }
 
@@ -52,8 +52,8 @@ type database interface {
 	eachRow(query statement, columns []any, take func() error) error
 	// freeze makes all later queries see one state of the database.
 	freeze() error
-	// isEmpty reports whether the store has no tables yet.
-	isEmpty() (bool, error)
+	// hasTable reports whether the store has a table yet.
+	hasTable(name string) (bool, error)
 	close() error
 }
 
@@ -139,7 +139,7 @@ func (s *Store) Warning() string {
 		return ""
 	}
 	return fmt.Sprintf("%s is damaged, or somebody has edited it. Its records that cannot be verified (%d) were "+
-		"passed over, and the operators are asked for the true ones. Check its disk, and who can write to it",
+		"passed over, and the true ones are fetched. Check its disk, and who can write to it",
 		s.name, s.unsound)
 }
 
@@ -154,7 +154,7 @@ func (s *Store) Damaged(why error) error {
 		remedy = "rename the schema"
 	}
 	return fmt.Errorf("%s cannot be used: %w. It is only a cache: %s, "+
-		"and the next command fetches the pool's log from the operators", s.name, why, remedy)
+		"and the next command fetches the pool's log again", s.name, why, remedy)
 }
 
 // statement is one SQL statement with its arguments.

@@ -62,7 +62,7 @@ func TestOnlyTheCertificatesThatCanStillBeUsedAreKept(t *testing.T) {
 		save(certificate(1, generation))
 		save(certificate(1, generation))
 	}
-	stored, err := open(t, path).Certificates()
+	stored, err := open(t, path).Certificates([]manifest.Digest{{1}, {2}})
 	var generations []uint32
 	for _, c := range stored {
 		generations = append(generations, c.Generation)
@@ -95,9 +95,9 @@ func BenchmarkALargePool(b *testing.B) {
 	}
 	b.Run("saving all", save(all))
 	b.Run("saving one", save(all[:1]))
-	b.Run("reading all", func(b *testing.B) {
+	b.Run("reading one", func(b *testing.B) {
 		for b.Loop() {
-			if _, err := s.Certificates(); err != nil {
+			if _, err := s.Certificates([]manifest.Digest{all[0].Ticket}); err != nil {
 				b.Fatal(err)
 			}
 		}

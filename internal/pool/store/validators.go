@@ -1,7 +1,10 @@
 package store
 
 import (
+	"fmt"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -12,9 +15,23 @@ import (
 // one fetches it from the members.
 const KeptGenerations = 3
 
-// Certificates returns every stored certificate. The log need not back them all, since a takeover can drop entries.
-func (s *Store) Certificates() ([]manifest.Certificate, error) {
-	return records(s, manifest.CertificateFormat, do(`SELECT record FROM certificates`))
+// Certificates returns the stored certificates of some validators. Nothing has verified them.
+func (s *Store) Certificates(tickets []manifest.Digest) (all []manifest.Certificate, _ error) {
+	const ticketsInQuery = 500
+	for chunk := range slices.Chunk(tickets, ticketsInQuery) {
+		var places []string
+		var arguments []any
+		for i := range chunk {
+			places, arguments = append(places, fmt.Sprint("$", i+1)), append(arguments, chunk[i][:])
+		}
+		query := `SELECT record FROM certificates WHERE ticket IN (` + strings.Join(places, ", ") + `)`
+		some, err := records(s, manifest.CertificateFormat, do(query, arguments...))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, some...)
+	}
+	return all, nil
 }
 
 // SaveCertificates stores certificates, each in place of any other of its sharing.
@@ -32,13 +49,13 @@ func (s *Store) SaveCertificates(certificates []*manifest.Certificate) error {
 	return s.change(statements...)
 }
 
-// Records returns the operator records that reached the pool outside its log.
-func (s *Store) Records() ([]manifest.OperatorRecord, error) {
+// OperatorRecords returns the operator records that reached the pool outside its log.
+func (s *Store) OperatorRecords() ([]manifest.OperatorRecord, error) {
 	return records(s, manifest.OperatorRecordFormat, do(`SELECT record FROM operators`))
 }
 
-// SaveRecords stores operator records, each in place of any other with its id.
-func (s *Store) SaveRecords(all []manifest.OperatorRecord) error {
+// SaveOperatorRecords stores operator records, each in place of any other with its id.
+func (s *Store) SaveOperatorRecords(all []manifest.OperatorRecord) error {
 	var statements []statement
 	for _, record := range all {
 		statements = append(statements,
@@ -79,28 +96,6 @@ func (s *Store) SaveErasures(erasures Erasures) error {
 		statements = append(statements, do(
 			`INSERT INTO erasures VALUES ($1, $2, $3) ON CONFLICT (ticket, operator) DO UPDATE SET generation = $3`,
 			seat.Ticket[:], seat.Operator, generation))
-	}
-	return s.change(statements...)
-}
-
-// PlannedHere returns the tickets of the validators that were planned with this store.
-func (s *Store) PlannedHere() (map[manifest.Digest]bool, error) {
-	tickets := map[manifest.Digest]bool{}
-	var column []byte
-	err := s.eachRow(do(`SELECT ticket FROM planned_here`), []any{&column}, func() error {
-		var ticket manifest.Digest
-		err := fill(ticket[:], column)
-		tickets[ticket] = true
-		return err
-	})
-	return tickets, err
-}
-
-// AddPlannedHere notes that validators were planned with this store.
-func (s *Store) AddPlannedHere(tickets []manifest.Digest) error {
-	var statements []statement
-	for _, ticket := range tickets {
-		statements = append(statements, do(`INSERT INTO planned_here VALUES ($1) ON CONFLICT DO NOTHING`, ticket[:]))
 	}
 	return s.change(statements...)
 }

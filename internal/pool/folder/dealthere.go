@@ -1,0 +1,44 @@
+package folder
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// Whoever can write the store can put back an earlier state of it, which knows of no deposit. So the store alone never
+// makes a deposit a fresh one: only the folder that has dealt a key writes it as that, and its own files say
+// whether it has done so.
+
+const dealtHereFile = "dealt-here.json"
+
+var dealtHereFormat = codec.Define[dealtHere]("keys dealt here", 1)
+
+// dealtHere names the first sharings of the new keys that this folder has dealt.
+type dealtHere struct {
+	Sharings []manifest.Digest `codec:"1,sharings"`
+	Unknown  codec.Unknown
+}
+
+// DealtHere returns the first sharings that this folder has dealt, and whose deposits it has not written yet.
+// It takes a damaged file for an empty one. Those deposits are then written as perhaps sent already.
+func (f *Folder) DealtHere() map[manifest.Digest]bool {
+	file, err := manifest.Load(f.Path(dealtHereFile), dealtHereFormat)
+	if err != nil {
+		return map[manifest.Digest]bool{}
+	}
+	return setOf(file.Sharings)
+}
+
+// UpdateDealtHere adds some sharings before they are sent to the log, and drops those whose deposits are written.
+func (f *Folder) UpdateDealtHere(dealt, written []manifest.Digest) error {
+	sharings := f.DealtHere()
+	maps.Copy(sharings, setOf(dealt))
+	for _, digest := range written {
+		delete(sharings, digest)
+	}
+	return disk.Save(f.Path(dealtHereFile), dealtHereFormat.EncodeText(&dealtHere{Sharings: slices.Collect(maps.Keys(sharings))}))
+}

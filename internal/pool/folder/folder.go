@@ -1,0 +1,143 @@
+// Package folder is a pool's folder: its files, its keys, its lock and its store. It asks no operator and no chain.
+package folder
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/store"
+)
+
+// The contents of a pool's folder. Only the vaults are secret.
+const (
+	DefinitionFile = "definition.json"
+	ClusterFile    = "cluster.json"
+	KeyFile        = "pool.vault"      // the hot key
+	NextKeyFile    = "pool.next.vault" // a hot key that the guardian has yet to name
+	PayerFile      = "payer.vault"     // the account that pays for gas
+	StoreFile      = "pool.db"
+	StateFile      = "state.cbor" // what the final records fold to
+	DepositsDir    = "deposits"   // holds N/deposit_data.json for each deposit batch
+	TopUpsDir      = "top-ups"    // holds ID/deposit_data.json for further deposits
+	EvidenceDir    = "evidence"   // holds what Byzantine operators have signed
+)
+
+// Access says how to open a folder.
+type Access struct {
+	Password vault.Password
+	// Cost is for a vault that the folder lacks, and has to make. The default is vault.Strong.
+	Cost vault.Cost
+	// ReadOnly takes no password, no key and no lock, and saves nothing.
+	ReadOnly bool
+	// StoreURL names a PostgreSQL database that takes the place of StoreFile.
+	StoreURL string
+	// Waiting is called if another machine's command has that database, and must end first.
+	Waiting func()
+}
+
+// Folder is an open folder. It is not safe for concurrent use.
+type Folder struct {
+	Definition manifest.PoolDefinition
+	Pool       manifest.Digest // the pool's id
+	Store      *store.Store
+
+	dir     string
+	access  Access
+	lock    io.Closer          // nil if the folder is only read
+	hotKey  ed25519.PrivateKey // nil if the folder is only read, or has lost that key
+	nextKey ed25519.PrivateKey // nil unless NextKeyFile exists
+	cheats  map[manifest.Key]bool
+	records manifest.Roster // those that are later than the log's
+	notes   *Notes          // nil until a command needs them
+}
+
+// Check fails if a folder is that of a pool from before the log. Such a folder is left as it is.
+func Check(dir string) error {
+	for _, name := range []string{"charter.json", "book.json", "registry.json"} {
+		path := filepath.Join(dir, name)
+		if exists(path) {
+			return fmt.Errorf("%s is from an older build, whose pools had no log; nothing was changed: "+
+				"run the build that wrote it, or make a new pool in another folder", path)
+		}
+	}
+	return nil
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// Open unlocks a folder, and holds it until Close. ctx bounds the opening only.
+// The folder needs nothing but the pool's definition: the store is fetched again, and the guardian can name a new hot key.
+func Open(ctx context.Context, dir string, access Access) (*Folder, error) {
+	if err := Check(dir); err != nil {
+		return nil, err
+	}
+	access.Cost = cmp.Or(access.Cost, vault.Strong)
+	f := &Folder{dir: dir, access: access}
+	var err error
+	f.Definition, err = manifest.LoadPoolDefinition(f.Path(DefinitionFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no pool: name its folder, or make one with `splitkey pool init`", dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	f.Pool = f.Definition.ID()
+	if err = f.openStore(ctx); err == nil {
+		err = cmp.Or(f.loadRecords(), f.loadCheats())
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// openStore first takes the folder's lock and its keys, unless the folder is only read.
+func (f *Folder) openStore(ctx context.Context) (err error) {
+	location := cmp.Or(f.access.StoreURL, f.Path(StoreFile))
+	if f.ReadOnly() {
+		f.Store, err = store.Snapshot(ctx, location, f.Pool)
+		return err
+	}
+	f.lock, err = disk.Lock(f.dir)
+	if errors.Is(err, disk.ErrLocked) {
+		return fmt.Errorf("%w. `splitkey pool status --read-only` works meanwhile", err)
+	}
+	if err != nil {
+		return err
+	}
+	if err := f.loadHotKeys(); err != nil {
+		return err
+	}
+	f.Store, err = store.Open(ctx, location, f.Pool, f.access.Waiting)
+	return err
+}
+
+// Close unlocks the folder for other processes.
+func (f *Folder) Close() (err error) {
+	if f.Store != nil {
+		err = f.Store.Close()
+	}
+	if f.lock != nil {
+		err = errors.Join(err, f.lock.Close())
+	}
+	return err
+}
+
+// ReadOnly reports whether the folder was opened with no key and no lock.
+func (f *Folder) ReadOnly() bool { return f.access.ReadOnly }
+
+// Path returns the path of something in the folder.
+func (f *Folder) Path(name ...string) string { return filepath.Join(f.dir, filepath.Join(name...)) }

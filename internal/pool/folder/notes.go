@@ -1,0 +1,156 @@
+package folder
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/store"
+)
+
+// Neither the log nor an operator can confirm the store's notes of plans, deposits and erasures. So the hot key signs for
+// them, and a row that somebody else has put there is not believed.
+
+var sealFormat = codec.Define[seal]("store seal", 1)
+
+// seal lists the notes that a holder of the hot key has made.
+type seal struct {
+	Pool      manifest.Digest    `codec:"1,pool_id"`
+	Deposits  []tbls.PublicKey   `codec:"2,deposits"`
+	Erasures  []manifest.Digest  `codec:"3,erasures"` // by erasureDigest
+	Plans     []manifest.Digest  `codec:"4,plans"`    // tickets
+	Signature manifest.Signature `codec:"5,signature,unsigned"`
+	Unknown   codec.Unknown
+	Original  codec.Original
+}
+
+// Notes is what a folder believes of those notes.
+type Notes struct {
+	folder   *Folder
+	deposits map[tbls.PublicKey]bool
+	erasures map[manifest.Digest]bool
+	plans    map[manifest.Digest]bool
+	stored   manifest.Digest // of the seal in the store, if the key below has signed that
+	by       manifest.Key
+}
+
+// Notes reads the notes at its first call. It believes nothing of a seal that is not by the folder's hot key.
+func (f *Folder) Notes() (*Notes, error) {
+	if f.hotKey == nil {
+		return f.NotesBy(manifest.Key{})
+	}
+	return f.NotesBy(manifest.KeyOf(f.hotKey))
+}
+
+// NotesBy is Notes for a folder with no key, which goes by the hot key that the log names.
+func (f *Folder) NotesBy(signer manifest.Key) (*Notes, error) {
+	if f.notes != nil {
+		return f.notes, nil
+	}
+	stored, err := store.Document(f.Store, sealFormat)
+	if err != nil {
+		return nil, err
+	}
+	n := &Notes{folder: f}
+	if stored != nil && stored.Pool == f.Pool && signer != (manifest.Key{}) {
+		n.stored, n.by = manifest.SignedDigest(sealFormat, *stored), signer
+	}
+	if n.by == (manifest.Key{}) || !signer.Signed(n.stored, stored.Signature) {
+		stored, n = new(seal), &Notes{folder: f}
+	}
+	n.deposits, n.erasures, n.plans = setOf(stored.Deposits), setOf(stored.Erasures), setOf(stored.Plans)
+	f.notes = n
+	return n, nil
+}
+
+func setOf[T comparable](list []T) map[T]bool {
+	set := make(map[T]bool, len(list))
+	for _, element := range list {
+		set[element] = true
+	}
+	return set
+}
+
+// save signs for what we believe, unless the store has that already, or we have no key.
+func (n *Notes) save() error {
+	key := n.folder.hotKey
+	isEmpty := len(n.deposits)+len(n.erasures)+len(n.plans) == 0
+	if isEmpty && n.stored == (manifest.Digest{}) || key == nil {
+		return nil
+	}
+	byDigest := func(a, b manifest.Digest) int { return bytes.Compare(a[:], b[:]) }
+	next := seal{
+		Pool:     n.folder.Pool,
+		Deposits: slices.SortedFunc(maps.Keys(n.deposits), func(a, b tbls.PublicKey) int { return bytes.Compare(a[:], b[:]) }),
+		Erasures: slices.SortedFunc(maps.Keys(n.erasures), byDigest),
+		Plans:    slices.SortedFunc(maps.Keys(n.plans), byDigest),
+	}
+	digest := manifest.SignedDigest(sealFormat, next)
+	if digest == n.stored && n.by == manifest.KeyOf(key) {
+		return nil
+	}
+	next.Signature = manifest.Sign(key, digest)
+	if err := store.SaveDocument(n.folder.Store, sealFormat, &next); err != nil {
+		return err
+	}
+	n.stored, n.by = digest, manifest.KeyOf(key)
+	return nil
+}
+
+// Planned reports whether a validator was planned with this store.
+func (n *Notes) Planned(ticket manifest.Digest) bool { return n.plans[ticket] }
+
+// AddPlanned notes that validators were planned with this store.
+func (n *Notes) AddPlanned(tickets []manifest.Digest) error {
+	maps.Copy(n.plans, setOf(tickets))
+	return n.save()
+}
+
+// HasDeposit reports whether a holder of the hot key has noted that a key's deposit was written.
+func (n *Notes) HasDeposit(key tbls.PublicKey) bool { return n.deposits[key] }
+
+// AddDeposits notes that the deposits of some keys were written, as a batch.
+func (n *Notes) AddDeposits(batch int, keys []tbls.PublicKey) error {
+	maps.Copy(n.deposits, setOf(keys))
+	if err := n.save(); err != nil {
+		return err
+	}
+	return n.folder.Store.AddDeposits(batch, keys)
+}
+
+func erasureDigest(seat store.Seat, generation uint32) manifest.Digest {
+	row := binary.BigEndian.AppendUint32(seat.Ticket[:], uint32(seat.Operator))
+	return sha256.Sum256(binary.BigEndian.AppendUint32(row, generation))
+}
+
+// UpdateErasures stores what former members have just said of their older shares, and returns all that is believed.
+// So an operator that has confirmed an erasure can leave for good.
+func (n *Notes) UpdateErasures(said store.Erasures) (store.Erasures, error) {
+	erasures, err := n.folder.Store.Erasures()
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(erasures, func(seat store.Seat, generation uint32) bool {
+		return !n.erasures[erasureDigest(seat, generation)]
+	})
+	changed := store.Erasures{}
+	for seat, generation := range said {
+		if generation != erasures[seat] {
+			delete(n.erasures, erasureDigest(seat, erasures[seat]))
+			erasures[seat], changed[seat] = generation, generation
+			if generation > 0 {
+				n.erasures[erasureDigest(seat, generation)] = true
+			}
+		}
+	}
+	if len(changed) == 0 {
+		return erasures, nil
+	}
+	return erasures, cmp.Or(n.folder.Store.SaveErasures(changed), n.save())
+}

@@ -1,0 +1,32 @@
+package report
+
+import (
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/pool/placement"
+)
+
+// Scorecard ranks the pool's operators by what their fellow members report.
+type Scorecard struct {
+	Replace   string  `json:"replace,omitempty"` // the name of the worst operator, if it is bad enough to replace
+	Operators []Score `json:"operators"`         // worst first
+}
+
+// Score is how an operator has done recently. Each figure is backed by f+1 members of a committee, and so by at least
+// one honest member.
+type Score struct {
+	ID        cluster.OperatorID `json:"id"`
+	Name      string             `json:"name"`
+	Seats     int                `json:"seats"`
+	Witnessed int                `json:"seats_witnessed"` // the seats for which f+1 other members reported on it
+	// the fraction of attestations in which it was absent or late
+	Failed    float64 `json:"failed"`
+	Byzantine bool    `json:"byzantine"`
+	Silent    bool    `json:"silent"` // it did not answer the pool
+}
+
+// SharedCauses says where more than f members of a committee can fail together.
+type SharedCauses struct {
+	Causes []placement.SharedCause `json:"causes"` // the worst first
+	// Unknown are the members that have named no beacon client. They may share more than Causes shows.
+	Unknown []cluster.OperatorID `json:"unknown"`
+}
