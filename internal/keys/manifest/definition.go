@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// DefaultDelay is how long a new operator, a new guardian or a takeover waits, unless the pool says otherwise.
+	// DefaultDelay is how long a new operator or a new guardian waits, unless the pool says otherwise.
 	DefaultDelay = 72 * time.Hour
 	// MaxDelay bounds the delay. A longer delay holds at once, so without a bound a thief could freeze a pool for
 	// good.
@@ -57,7 +57,7 @@ func CheckDelay(delay time.Duration) error {
 	return nil
 }
 
-// PoolDefinition is entry 0 of a pool's log. An operator agrees to it when it serves the pool. It never changes: the
+// PoolDefinition is where a pool's log begins. An operator agrees to it when it serves the pool. It never changes: the
 // fields from HotKey to Policy only say how the pool began, and later entries replace them.
 type PoolDefinition struct {
 	Name       string         `codec:"1,name"`
@@ -68,7 +68,7 @@ type PoolDefinition struct {
 	HotKey    Key                  `codec:"11,hot_key"`
 	Guardian  Guardian             `codec:"12,guardian"`
 	Operators []OperatorRecord     `codec:"13,operators"`
-	Witnesses []cluster.OperatorID `codec:"14,witnesses"`
+	Witnesses []cluster.OperatorID `codec:"14,witnesses"` // none in a new pool: see HasOldLog
 	Delay     time.Duration        `codec:"15,delay_ns"`
 	Policy    Policy               `codec:"16,policy"`
 
@@ -122,11 +122,14 @@ func (d PoolDefinition) Verify() error {
 	if len(operators) < len(d.Operators) {
 		return errors.New("it lists an operator twice")
 	}
-	if _, err := operators.Committee(d.Witnesses); err != nil {
+	if _, err := operators.Committee(d.Witnesses); err != nil && d.HasOldLog() {
 		return fmt.Errorf("its witnesses: %w", err)
 	}
 	return nil
 }
+
+// HasOldLog reports whether the pool began with a log that witnesses decided. Its lane follows on from that log.
+func (d PoolDefinition) HasOldLog() bool { return len(d.Witnesses) > 0 }
 
 // CheckTerms is the part of Verify that needs no key and no operator.
 func (d PoolDefinition) CheckTerms() error {

@@ -62,7 +62,7 @@ func signedSamples(unknown codec.Unknown) statements {
 			s.Shares = append(s.Shares, share.PublicKey())
 		}
 		change(&s)
-		c := &Certificate{Sharing: s, Unknown: unknown}
+		c := &Certificate{Sharing: s, OfOldLog: true, Unknown: unknown}
 		c.LowWatermark = duty.Watermark{Source: 30, Target: 32, Slot: 1024}
 		for _, m := range s.Members {
 			c.Receipts = append(c.Receipts, Sign(private(m.ID), s.Digest()))
@@ -76,12 +76,22 @@ func signedSamples(unknown codec.Unknown) statements {
 		s.Gwei = 32e9
 	})
 	for _, m := range reshared.Former {
-		handover := reshared.SignHandover(m.ID, private(m.ID), reshared.LowWatermark)
+		handover := reshared.SignOldHandover(m.ID, private(m.ID), reshared.LowWatermark)
 		reshared.Handovers = append(reshared.Handovers, handover)
 	}
 	imported, whole := certificate(func(*Sharing) {})
 	imported.Owner = must(whole.Prove(imported.ownerStatement(), random))
 	return statements{definition, reshared, imported}
+}
+
+// onTheLane returns a reshared certificate of the old log as its members would sign it today.
+func onTheLane(c Certificate) Certificate {
+	c.OfOldLog, c.Handovers = false, nil
+	c.History = duty.Watermark{Source: 20, Target: 40, Slot: 700}
+	for _, m := range c.Former {
+		c.Handovers = append(c.Handovers, c.SignHandover(m.ID, private(m.ID), c.LowWatermark))
+	}
+	return c
 }
 
 func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
@@ -90,7 +100,8 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	for i, err := range []error{
 		samples.CheckText(t, OperatorRecordFormat, signed.definition.Operators[0]).Verify(),
 		samples.CheckText(t, poolDefinitionFormat, signed.definition).Verify(),
-		samples.Check(t, CertificateFormat, *signed.reshared).Verify(),
+		samples.Check(t, CertificateFormat, onTheLane(*signed.reshared)).Verify(),
+		must(CertificateFormat.Decode(samples.Same(t, "certificate.v2+sharing.v2.cbor", CertificateFormat.Encode(signed.reshared)))).Verify(),
 		samples.Check(t, sharingFormat, signed.reshared.Sharing).CheckReceipts(signed.reshared.Receipts),
 		must(CertificateFormat.Decode(imported)).Verify(),
 	} {
@@ -100,6 +111,7 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	}
 	samples.CheckFilled(t, fingerprintFormat)
 	samples.CheckFilled(t, handoverFormat)
+	samples.CheckFilled(t, oldHandoverFormat)
 	samples.CheckFilled(t, importWatermarkFormat)
 	samples.CheckFilled(t, shareProofFormat)
 	samples.CheckFilled(t, passFormat)

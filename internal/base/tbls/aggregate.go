@@ -1,0 +1,43 @@
+package tbls
+
+import (
+	"errors"
+
+	blst "github.com/supranational/blst/bindings/go"
+)
+
+// HashIn is Hash under a domain tag other than Ethereum's. So no signature on the digest can pass for a duty's.
+func HashIn(domain string, message []byte) *Digest {
+	return &Digest{point: *blst.HashToG2(message, []byte(domain)).ToAffine()}
+}
+
+// Aggregate adds up signatures, for VerifyAggregate.
+func Aggregate(signatures []Signature) (Signature, error) {
+	var sum blst.P2
+	for _, signature := range signatures {
+		point := signature.point()
+		if point == nil {
+			return Signature{}, errors.New("one of the signatures is no point of the group")
+		}
+		sum.AddAssign(point)
+	}
+	return Signature(sum.Compress()), nil
+}
+
+// VerifyAggregate reports whether a signature is the sum of each key's signature on the digest in the same place.
+// Each digest's message must name its key. Otherwise one key could be chosen to cancel another.
+func VerifyAggregate(keys []PublicKey, digests []*Digest, aggregate Signature) bool {
+	sum := aggregate.point()
+	if sum == nil || len(keys) == 0 || len(keys) != len(digests) {
+		return false
+	}
+	product := blst.Fp12One()
+	for i, key := range keys {
+		point := key.point()
+		if point == nil {
+			return false
+		}
+		product.MulAssign(blst.Fp12MillerLoop(&digests[i].point, point))
+	}
+	return blst.Fp12FinalVerify(&product, blst.Fp12MillerLoop(sum, generator))
+}

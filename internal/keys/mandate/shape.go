@@ -1,0 +1,148 @@
+package mandate
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+const (
+	// MaxItems is the most validators that one mandate or record names.
+	MaxItems = 256
+	// MaxAdmitted is the most operator records in one mandate.
+	MaxAdmitted = 12
+	// MaxCancelled is the most mandates in one cancellation. So many fit the record that a guardian key may seal, with
+	// the signatures of the largest guardian.
+	MaxCancelled = 48
+)
+
+// CheckShape fails unless the order is of exactly one kind, fits a mandate, and has only keys of known schemes.
+func (o *Order) CheckShape() error {
+	kinds := []bool{
+		o.Create != nil, o.Import != nil, len(o.Reshare) > 0, len(o.Stop) > 0,
+		len(o.Withdraw) > 0, len(o.GiveUp) > 0, len(o.Free) > 0, len(o.TopUp) > 0,
+		o.Policy != nil, o.OwnPolicy != nil, o.Vouch != nil, len(o.Retire) > 0,
+		o.Placement != nil, o.Rule != nil, o.OpenLane != nil,
+		len(o.Admit) > 0, o.Guardian != nil, o.Delay != nil, o.WithdrawalAddress != nil, o.Version != nil,
+		o.HotKey != nil, len(o.Cancel) > 0, o.Exit != nil,
+	}
+	if set := len(slices.DeleteFunc(kinds, func(isSet bool) bool { return !isSet })); set != 1 {
+		return fmt.Errorf("a mandate has one order, and this has %d", set)
+	}
+	return cmp.Or(o.checkLengths(), o.checkSchemes())
+}
+
+func (o *Order) checkLengths() error {
+	switch {
+	case max(len(o.named()), len(o.Moves()), len(o.Withdraw), len(o.GiveUp), len(o.Retire)) > MaxItems,
+		len(o.Admit) > MaxAdmitted:
+		return fmt.Errorf("a mandate names at most %d validators, or admits %d operators", MaxItems, MaxAdmitted)
+	case len(o.Cancel) > MaxCancelled:
+		return fmt.Errorf("a cancellation names at most %d mandates", MaxCancelled)
+	case o.Rule != nil && len(o.Rule.Spares) > MaxItems:
+		return fmt.Errorf("a standing rule names at most %d spares", MaxItems)
+	case o.Placement != nil && max(len(o.Placement.Corrections), len(o.Placement.Bar), len(o.Placement.Lift)) > MaxItems:
+		return fmt.Errorf("a mandate corrects at most %d labels, and bars at most %[1]d operators", MaxItems)
+	}
+	return nil
+}
+
+// named returns the validators that the order shows with their keys.
+func (o *Order) named() (named []Named) {
+	switch {
+	case o.Create != nil:
+		return nil
+	case o.OwnPolicy != nil:
+		return o.OwnPolicy.Validators
+	case o.Exit != nil:
+		return o.Exit.Validators
+	}
+	for _, move := range o.Moves() {
+		named = append(named, Named{move.Ticket, move.Key})
+	}
+	for _, topUp := range o.TopUp {
+		named = append(named, Named{topUp.Ticket, topUp.Key})
+	}
+	return append(named, o.Free...)
+}
+
+func (o *Order) checkSchemes() (err error) {
+	var signers []SigningKey
+	switch {
+	case o.Create != nil:
+		return o.Create.Scheme.Check(SchemeBLS)
+	case o.Guardian != nil:
+		signers = o.Guardian.Keys
+	case o.HotKey != nil:
+		signers = []SigningKey{o.HotKey.Key}
+	case o.Exit != nil:
+		signers = []SigningKey{o.Exit.HotKey}
+	}
+	for _, key := range signers {
+		err = cmp.Or(err, key.Scheme.Check(SchemeEd25519))
+	}
+	for _, named := range o.named() {
+		if named.Key != (ValidatorKey{}) { // a key that is yet to be made can have a policy
+			err = cmp.Or(err, named.Key.Scheme.Check(SchemeBLS))
+		}
+	}
+	return err
+}
+
+// Split returns orders that each fit a mandate, and together say what o says. An order that names nothing gives none.
+func (o Order) Split() []Order {
+	switch {
+	case o.Create != nil, o.Import != nil, len(o.Reshare) > 0, len(o.Stop) > 0:
+		return chunks(o.Moves(), MaxItems, o.WithMoves)
+	case o.OwnPolicy != nil:
+		return chunks(o.OwnPolicy.Validators, MaxItems, func(named []Named) Order {
+			return Order{OwnPolicy: &ValidatorsPolicy{o.OwnPolicy.From, o.OwnPolicy.Own, named}}
+		})
+	case o.Exit != nil:
+		return chunks(o.Exit.Validators, MaxItems, func(named []Named) Order {
+			return Order{Exit: &Exit{named, o.Exit.HotKey, o.Exit.Until}}
+		})
+	case o.Placement != nil:
+		return o.Placement.split()
+	case o.Policy != nil, o.Vouch != nil, o.Rule != nil, o.OpenLane != nil, o.Guardian != nil, o.Delay != nil,
+		o.WithdrawalAddress != nil, o.Version != nil, o.HotKey != nil:
+		return []Order{o}
+	}
+	return slices.Concat(
+		chunks(o.Withdraw, MaxItems, func(tickets []manifest.Digest) Order { return Order{Withdraw: tickets} }),
+		chunks(o.GiveUp, MaxItems, func(tickets []manifest.Digest) Order { return Order{GiveUp: tickets} }),
+		chunks(o.Free, MaxItems, func(named []Named) Order { return Order{Free: named} }),
+		chunks(o.TopUp, MaxItems, func(topUps []TopUp) Order { return Order{TopUp: topUps} }),
+		chunks(o.Retire, MaxItems, func(ids []cluster.OperatorID) Order { return Order{Retire: ids} }),
+		chunks(o.Admit, MaxAdmitted, func(records []manifest.OperatorRecord) Order { return Order{Admit: records} }),
+		chunks(o.Cancel, MaxCancelled, func(targets []manifest.Digest) Order { return Order{Cancel: targets} }),
+	)
+}
+
+func (c *PlacementChange) split() (orders []Order) {
+	if c.Hard != nil {
+		orders = append(orders, Order{Placement: &PlacementChange{Hard: c.Hard}})
+	}
+	return slices.Concat(
+		orders,
+		chunks(c.Corrections, MaxItems, func(some []LabelCorrection) Order {
+			return Order{Placement: &PlacementChange{Corrections: some}}
+		}),
+		chunks(c.Lift, MaxItems, func(ids []cluster.OperatorID) Order {
+			return Order{Placement: &PlacementChange{Lift: ids}}
+		}),
+		chunks(c.Bar, MaxItems, func(ids []cluster.OperatorID) Order {
+			return Order{Placement: &PlacementChange{Bar: ids}}
+		}),
+	)
+}
+
+func chunks[T any](items []T, size int, order func([]T) Order) (orders []Order) {
+	for chunk := range slices.Chunk(items, size) {
+		orders = append(orders, order(chunk))
+	}
+	return orders
+}

@@ -1,0 +1,43 @@
+// Package poolstate folds the records of a pool's lane into the pool's state. It has no goroutine, clock, socket or
+// file. All readers of a lane must reach the same state, so the fold goes by block times and by nothing local, and a
+// change to any rule here needs a new [Version].
+//
+// # Records
+//
+// The chain takes any record from anybody. A record counts whole, or is void for some [Reason], and the fold goes on.
+//
+//   - The hot key seals any [Entry], within its [Allowance]. Its entries expire.
+//   - A guardian key seals only notices, each of at most [MaxNotice] bytes. It has no allowance, because its thief
+//     could spend one, and then nobody could cancel that thief's mandates.
+//   - Anybody can copy a record. So a key is charged once for each body, and a body counts only once. A body that was
+//     void may count later, since a reorg can change the order of records.
+//
+// # Switches
+//
+// A mandate opens a move, and a [Switch] carries it out. Each switch begins the key's next generation, which has one
+// sharing and one list of members for good. That holds for a resharing, a second import and a stop alike. So the
+// proof in a switch must show that the new shares exist, and that they were dealt for this very mandate.
+//
+// # The delay
+//
+// An admission, a new guardian, a further withdrawal address, a shorter delay and a new version each need a second
+// record. That is void before the delay has passed by block time, and after a cancellation.
+//
+// # The standing rule
+//
+// Under a standing rule, the hot key may open moves with no further mandate. Each [Mending] is held to these rules.
+//
+//   - A move changes one seat of the newest generation: the leaver's goes to a spare that the rule names, and whose
+//     hard labels fit.
+//   - 2f+1 of the present members have signed an [Accusation] for that very move, within the last two epochs.
+//   - At most f members of a committee have their seats from the rule. A mandate that names the members resets that.
+//   - The rule's pause lies between the first mendings of two leavers. A validator has one mending in an epoch, and a
+//     few to spare.
+//   - A mandate's move takes the place of the rule's, and never the reverse.
+//   - A later rule and a new guardian each end the rule, and close its open moves.
+//
+// # Finality
+//
+// The fold does not know what is final. A reader folds the lane up to the final block and up to the head, and [Tips]
+// says what counts from the head already.
+package poolstate

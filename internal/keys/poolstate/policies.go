@@ -1,0 +1,122 @@
+package poolstate
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// A pool can log any number of policies, and a member looks at those of each seat. So nothing here goes through all.
+
+// PolicyAt returns a validator's policy in an epoch. For an unknown ticket it returns the pool's.
+func (s *State) PolicyAt(ticket manifest.Digest, epoch duty.Epoch) manifest.Policy {
+	own := s.ownPolicies(ticket)
+	ofPool, ofOwn := s.begunBy(own, epoch)
+	policy := s.Policies[ofPool-1].Policy
+	if ofOwn == 0 {
+		return policy
+	}
+	return policy.With(own[ofOwn-1].Own)
+}
+
+// begunBy counts the pool's changes, and a validator's own, that have begun by an epoch.
+func (s *State) begunBy(own []OwnPolicyChange, epoch duty.Epoch) (ofPool, ofOwn int) {
+	ofPool = sort.Search(len(s.Policies), func(i int) bool { return s.Policies[i].From > epoch })
+	return ofPool, sort.Search(len(own), func(i int) bool { return own[i].From > epoch })
+}
+
+// PolicyChanges returns each policy that a validator has had or will have, by epoch. The first is from epoch 0.
+func (s *State) PolicyChanges(ticket manifest.Digest) []mandate.PoolPolicy {
+	return s.PolicyChangesAround(ticket, 0, math.MaxInt32)
+}
+
+// PolicyChangesAtMost bounds the length of PolicyChanges.
+func (s *State) PolicyChangesAtMost(ticket manifest.Digest) int {
+	return len(s.Policies) + len(s.ownPolicies(ticket))
+}
+
+// PolicyChangesAround is PolicyChanges for the last few that have begun by an epoch, and for as many after it.
+func (s *State) PolicyChangesAround(ticket manifest.Digest, epoch duty.Epoch, few int) []mandate.PoolPolicy {
+	own := s.ownPolicies(ticket)
+	ofPool, ofOwn := s.begunBy(own, epoch)
+	var epochs []duty.Epoch
+	for _, change := range around(s.Policies, ofPool, few) {
+		epochs = append(epochs, change.From)
+	}
+	for _, change := range around(own, ofOwn, few) {
+		epochs = append(epochs, change.From)
+	}
+	slices.Sort(epochs)
+	epochs = slices.Compact(epochs)
+	begun := sort.Search(len(epochs), func(i int) bool { return epochs[i] > epoch })
+	var changes []mandate.PoolPolicy
+	for _, from := range around(epochs, begun, few) {
+		changes = append(changes, mandate.PoolPolicy{From: from, Policy: s.PolicyAt(ticket, from)})
+	}
+	return changes
+}
+
+// around returns at most a few elements on either side of a cut.
+func around[T any](list []T, cut, few int) []T {
+	return list[max(cut-few, 0) : cut+min(few, len(list)-cut)]
+}
+
+func (s *State) ownPolicies(ticket manifest.Digest) []OwnPolicyChange {
+	v := s.Validator(ticket)
+	if v == nil {
+		return nil
+	}
+	return v.OwnPolicies
+}
+
+// OwnPolicyChange replaces one validator's own policy from an epoch.
+type OwnPolicyChange struct {
+	From duty.Epoch         `codec:"1,from_epoch"`
+	Own  manifest.OwnPolicy `codec:"2,own_policy"`
+}
+
+func ownFromTheStart(own manifest.OwnPolicy) []OwnPolicyChange {
+	if own == (manifest.OwnPolicy{}) {
+		return nil
+	}
+	return []OwnPolicyChange{{Own: own}}
+}
+
+// setPolicy also replaces each change that was due in the same epoch or later. So a mistaken epoch can be mended.
+func (s *State) setPolicy(change mandate.PoolPolicy) error {
+	replaced := func(earlier mandate.PoolPolicy) bool { return earlier.From >= change.From }
+	s.Policies = append(slices.DeleteFunc(slices.Clone(s.Policies), replaced), change)
+	return cmp.Or(change.Policy.Check(s.Definition.ChainSpec), s.checkPolicyLead(change.From))
+}
+
+func (s *State) setOwnPolicy(change *mandate.ValidatorsPolicy) error {
+	for _, named := range change.Validators {
+		v, err := s.editNamed(named.Ticket, named.Key)
+		if err != nil {
+			return err
+		}
+		replaced := func(earlier OwnPolicyChange) bool { return earlier.From >= change.From }
+		v.OwnPolicies = slices.DeleteFunc(slices.Clone(v.OwnPolicies), replaced)
+		v.OwnPolicies = append(v.OwnPolicies, OwnPolicyChange{change.From, change.Own})
+	}
+	return cmp.Or(s.checkOwnPolicy(change.Own), s.checkPolicyLead(change.From))
+}
+
+func (s *State) checkOwnPolicy(own manifest.OwnPolicy) error {
+	return s.Definition.Policy.With(own).Check(s.Definition.ChainSpec)
+}
+
+// checkPolicyLead gives a policy time to become final, so that all members begin it together.
+func (s *State) checkPolicyLead(from duty.Epoch) error {
+	if present := s.epochAt(s.Time); s.Time != 0 && from < present+Lead {
+		return fmt.Errorf("%w: a policy for epoch %d comes too late: in epoch %d it can begin in epoch %d at the earliest",
+			ErrUntimely, from, present, present+Lead)
+	}
+	return nil
+}

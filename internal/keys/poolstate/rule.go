@@ -1,0 +1,252 @@
+package poolstate
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+const (
+	// MaxMended is the most seats in one mending. So many fit a record, with the accusations of the largest committees.
+	MaxMended = 48
+	// MendingsAtOnce is how many mendings a validator can have in a row. After those it can have one in each epoch.
+	// So the hot key cannot fill the operators' disks while a member is dead.
+	MendingsAtOnce = 3
+	// AccusationEpochs is how long an accusation lasts.
+	AccusationEpochs = 2
+	// MaxLead is how far a clock may be ahead of another, or of a block's time.
+	MaxLead = time.Minute
+)
+
+// Both are built again from a record to check it, so their versions can never rise.
+var (
+	accusationFormat = codec.Define[Accusation]("lane accusation", 1)
+	mendingFormat    = codec.Define[Mending]("mending", 1)
+)
+
+// RuleInForce is a standing rule, with what has been done under it. Its Spares lack those that were leavers since.
+type RuleInForce struct {
+	mandate.StandingRule `codec:"1,rule"`
+
+	Mandate manifest.Digest    `codec:"2,mandate_digest"`
+	Leaver  cluster.OperatorID `codec:"3,leaver"`   // the latest, or zero
+	BegunAt mandate.Moment     `codec:"4,begun_at"` // the block time of that leaver's first mending
+}
+
+// ReadyFor returns the time from which the rule allows a mending for a leaver.
+func (r *RuleInForce) ReadyFor(leaver cluster.OperatorID) time.Time {
+	if r.Leaver == 0 || r.Leaver == leaver {
+		return time.Time{}
+	}
+	return r.BegunAt.Time().Add(r.Pause)
+}
+
+// Mending opens moves under the standing rule. A mending with no seats closes all moves that the rule has open.
+type Mending struct {
+	Leaver cluster.OperatorID `codec:"1,leaver"`
+	At     mandate.Moment     `codec:"2,at"` // of the accusations
+	Seats  []MendedSeat       `codec:"3,seats"`
+}
+
+// Digest stands for a mandate's in the moves that the mending opens.
+func (m *Mending) Digest() manifest.Digest { return manifest.Hash(mendingFormat, *m) }
+
+// MendedSeat is a move that gives the leaver's seat to a spare, with the present members that accuse the leaver.
+type MendedSeat struct {
+	mandate.Move `codec:"1,move"`
+	Accusers     []Accuser `codec:"2,accusers"`
+}
+
+// Accuser is one member's signature on an Accusation. It is in the scheme of that member's identity.
+type Accuser struct {
+	Member    cluster.OperatorID `codec:"1,member"`
+	Signature manifest.Signature `codec:"2,signature"`
+}
+
+// Accusation says that the leaver has been dead, or a proved cheat, for as long as a standing rule asks.
+// It counts for one move, under one rule, and for AccusationEpochs.
+type Accusation struct {
+	Rule   manifest.Digest    `codec:"1,rule_mandate"`
+	Leaver cluster.OperatorID `codec:"2,leaver"`
+	At     mandate.Moment     `codec:"3,at"`
+	Move   mandate.Move       `codec:"4,move"`
+}
+
+// Digest is what an accuser signs.
+func (a Accusation) Digest() manifest.Digest { return manifest.Hash(accusationFormat, a) }
+
+// CheckPresent fails unless the accusation's time lies within MaxLead of an accuser's clock.
+func (a Accusation) CheckPresent(now time.Time) error {
+	if a.At < mandate.MomentOf(now.Add(-MaxLead)) || a.At > mandate.MomentOf(now.Add(MaxLead)) {
+		return errors.New("the accusation's time is over a minute from our clock: check the clocks")
+	}
+	return nil
+}
+
+// IsOutage reports whether so many of some operators are down that nobody may be replaced: several, and over a fifth.
+// The bound lies well under a third, because a member sees only a sample of the pool.
+func IsOutage(down, operators int) bool { return down > 1 && 5*down > operators }
+
+// RuleHasMove reports whether the standing rule has a move open.
+func (s *State) RuleHasMove() bool {
+	for v := range s.Validators() {
+		if v.Open.ByRule() {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *State) setRule(rule *mandate.StandingRule) error {
+	s.endRule()
+	if len(rule.Spares) == 0 {
+		return nil
+	}
+	for _, id := range rule.Spares {
+		if !s.Admitted(id) {
+			return fmt.Errorf("operator %d is not admitted, and cannot be a spare", id)
+		}
+	}
+	if min(rule.After, rule.Pause) < s.EpochLength() {
+		return fmt.Errorf("the times of a standing rule must be at least one epoch, which is %v", s.EpochLength())
+	}
+	s.Rule = &RuleInForce{StandingRule: *rule, Mandate: s.LastMandate}
+	return nil
+}
+
+func (s *State) endRule() {
+	s.closeRulesMoves()
+	s.Rule = nil
+}
+
+func (s *State) closeRulesMoves() {
+	if s.Rule == nil {
+		return
+	}
+	for v := range s.Validators() {
+		if v.Open.ByRule() {
+			s.closeMove(v)
+		}
+	}
+}
+
+// mend holds a mending to the standing rule. It leaves the chain of mandates as it is, so that the hot key cannot make
+// the guardian's drafts stale.
+func (s *State) mend(mending *Mending) error {
+	now := s.Time.Time()
+	switch {
+	case s.Rule == nil:
+		return ErrNoRule
+	case len(mending.Seats) == 0 && !s.RuleHasMove():
+		return errors.New("the standing rule has no move to close")
+	case len(mending.Seats) == 0:
+		s.closeRulesMoves()
+		return nil
+	case len(mending.Seats) > MaxMended:
+		return fmt.Errorf("a mending has at most %d seats", MaxMended)
+	case mending.At < mandate.MomentOf(now.Add(-AccusationEpochs*s.EpochLength())):
+		return fmt.Errorf("%w: its accusations are over %d epochs old", ErrUntimely, AccusationEpochs)
+	case mending.At > mandate.MomentOf(now.Add(MaxLead)):
+		return fmt.Errorf("%w: its accusations lie ahead, so check the clocks", ErrUntimely)
+	}
+	digest := mending.Digest()
+	for _, seat := range mending.Seats {
+		accusation := Accusation{Rule: s.Rule.Mandate, Leaver: mending.Leaver, At: mending.At, Move: seat.Move}
+		if err := s.CheckAccusation(accusation, now); err != nil {
+			return err
+		}
+		v := s.edit(s.Validator(seat.Ticket))
+		if err := s.checkAccusers(v.Members(), accusation, seat.Accusers); err != nil {
+			return fmt.Errorf("validator %v: %w", v.PublicKey, err)
+		}
+		v.Open = &OpenMove{
+			Mandate: digest, Kind: Reshare, Generation: seat.Generation, Members: seat.Members, Leaver: mending.Leaver,
+		}
+		v.MendedTo = mandate.MomentOf(max(v.MendedTo, s.Time).Time().Add(s.EpochLength()))
+	}
+	if s.Rule.Leaver != mending.Leaver {
+		rule := *s.Rule
+		rule.Leaver = mending.Leaver
+		rule.BegunAt = s.Time
+		rule.Spares = without(rule.Spares, mending.Leaver)
+		s.Rule = &rule
+	}
+	return nil
+}
+
+// CheckAccusation fails unless the standing rule allows an accusation's move in a block of this time, given enough accusers.
+func (s *State) CheckAccusation(a Accusation, now time.Time) error {
+	if s.Rule == nil || s.Rule.Mandate != a.Rule {
+		return ErrNoRule
+	}
+	if now.Before(s.Rule.ReadyFor(a.Leaver)) {
+		return fmt.Errorf("the standing rule replaces one operator in %v at most", s.Rule.Pause)
+	}
+	v, err := s.named(a.Move.Ticket, a.Move.Key)
+	if err != nil {
+		return err
+	}
+	if err := v.CheckMendable(a.Leaver); err != nil {
+		return err
+	}
+	if v.MendedTo.Time().After(now.Add((MendingsAtOnce - 1) * s.EpochLength())) {
+		return errors.New("the standing rule has just opened several moves for it, and opens the next in an epoch")
+	}
+	if a.Move.Generation != v.NextGeneration() {
+		return errors.New("the standing rule deals only a validator's next generation")
+	}
+	if _, err := s.Operators.Committee(a.Move.Members); err != nil {
+		return err
+	}
+	newcomers := without(a.Move.Members, v.Members()...)
+	leavers := without(v.Members(), a.Move.Members...)
+	if len(newcomers) != 1 || !slices.Equal(leavers, []cluster.OperatorID{a.Leaver}) {
+		return errors.New("the standing rule changes only the leaver's seat")
+	}
+	if !slices.Contains(s.Rule.Spares, newcomers[0]) || !s.MayGainSeat(newcomers[0]) {
+		return fmt.Errorf("%s is no spare of the standing rule", s.Operators[newcomers[0]].Name)
+	}
+	return s.checkSparesLabels(newcomers[0], a.Move.Members)
+}
+
+// checkSparesLabels fails if a spare brings a hard label onto over f members. It goes by the records in the log.
+func (s *State) checkSparesLabels(spare cluster.OperatorID, members []cluster.OperatorID) error {
+	labels, _ := s.Placement.Labels(s.Operators[spare])
+	for _, key := range s.Placement.Hard() {
+		sharing := 0
+		for _, id := range members {
+			if theirs, _ := s.Placement.Labels(s.Operators[id]); labels[key] != "" && theirs[key] == labels[key] {
+				sharing++
+			}
+		}
+		if sharing > cluster.Tolerated(len(members)) {
+			return fmt.Errorf("with %s, too many members would have the label %s=%s: "+
+				"if that label is out of date, correct it with `splitkey pool labels`",
+				s.Operators[spare].Name, key, labels[key])
+		}
+	}
+	return nil
+}
+
+// checkAccusers asks for a threshold, as a dealing does. So the hot key alone can take no honest member's seat.
+func (s *State) checkAccusers(members []cluster.OperatorID, accusation Accusation, accusers []Accuser) error {
+	digest := accusation.Digest()
+	left := without(members, accusation.Leaver)
+	for _, accuser := range accusers {
+		identity := s.Operators[accuser.Member].Identity
+		if !slices.Contains(left, accuser.Member) || !identity.Signed(digest, accuser.Signature) {
+			return fmt.Errorf("the accusation of operator %d is doubled, forged or no member's", accuser.Member)
+		}
+		left = without(left, accuser.Member)
+	}
+	if len(accusers) <= 2*cluster.Tolerated(len(members)) {
+		return fmt.Errorf("only %d of its %d members accuse the leaver", len(accusers), len(members))
+	}
+	return nil
+}

@@ -1,0 +1,207 @@
+package poolstate
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/lane"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// Version is the latest version of the fold that this build has. Every pool begins with version 1.
+const Version = 1
+
+// State is what a lane's first records fold to. Nothing in it ever changes, and nobody may change what it points to:
+// each record makes a new State, which shares nearly all with this one.
+type State struct {
+	Definition *manifest.PoolDefinition
+	Pool       manifest.Digest // the pool's id
+	Lane       lane.Lane
+	Progress
+	Terms
+
+	spec  duty.ChainSpec // with the genesis time, if the reader knows that
+	chain *duty.Chain    // nil if it does not
+
+	validators table[*Validator] // by ticket
+	cancelled  set               // mandates
+	counted    set               // bodies, by their hashes
+	charged    set               // see chargeOf
+	spent      table[int64]      // of each hot key's allowance
+}
+
+// Progress says how far the fold has come. Void records count here too.
+type Progress struct {
+	Records uint64         `codec:"1,records"`
+	Word    anchor.Word    `codec:"2,word"`
+	Time    mandate.Moment `codec:"3,time"` // at which the slot of the last record began; zero before genesis
+}
+
+// Terms is all that the log says of the pool as a whole.
+type Terms struct {
+	Version uint32 `codec:"1,fold_version"`
+	// Closing is the last entry of the old log, or zero for a pool that began on the chain.
+	Closing manifest.Digest `codec:"2,closing_entry"`
+	// Opened says that the lane takes switches. It is false only during a migration.
+	Opened      bool            `codec:"3,opened"`
+	LastMandate manifest.Digest `codec:"4,last_mandate"`
+
+	Guardian      manifest.Guardian `codec:"5,guardian"`
+	GuardianSince anchor.Word       `codec:"6,guardian_since"` // just after the record that put it in force, or zero
+	HotKey        HotKey            `codec:"7,hot_key"`
+	Delay         time.Duration     `codec:"8,delay_ns"`
+	Waiting       []Waiting         `codec:"9,waiting"` // oldest first; a cancelled one is gone
+
+	Operators  manifest.Roster             `codec:"10,operators"` // all that were ever admitted
+	Retired    map[cluster.OperatorID]bool `codec:"11,retired"`
+	Latecomers []cluster.OperatorID        `codec:"12,latecomers"` // those beside the definition's, by first admission
+	Placement  Placement                   `codec:"13,placement"`
+	Rule       *RuleInForce                `codec:"14,standing_rule"` // nil unless one is in force
+
+	Policies       []mandate.PoolPolicy `codec:"15,policies"`        // by epoch; the first is from epoch 0
+	Vouched        duty.Epoch           `codec:"16,vouched"`         // the latest epoch that a vouch has named
+	AddedAddresses []duty.Address       `codec:"17,added_addresses"` // see WithdrawalAddresses
+	Tickets        int                  `codec:"18,tickets"`         // how many the log has had
+}
+
+// HotKey is the key that seals the pool's records. A higher number replaces a lower.
+type HotKey struct {
+	Number mandate.Moment `codec:"1,number"`
+	Key    manifest.Key   `codec:"2,key"`
+}
+
+// ErrOldLog says that a pool's lane cannot be found, or folded, without its old log.
+var ErrOldLog = errors.New("the pool's log is not on the chain yet: run `splitkey pool migrate`")
+
+// New returns the state of a pool with no records. The definition must have been verified.
+//
+// The genesis time counts only if the definition has none. It is then the one that the reader has confirmed, or zero.
+// With zero the fold stops at the first record after genesis, so begin it again once the time is confirmed.
+func New(definition manifest.PoolDefinition, genesis uint32) (*State, error) {
+	if definition.HasOldLog() {
+		return nil, ErrOldLog
+	}
+	return Resume(definition, genesis, Terms{
+		Version:     1,
+		Opened:      true,
+		LastMandate: definition.ID(),
+		Guardian:    definition.Guardian,
+		HotKey:      HotKey{Key: definition.HotKey},
+		Delay:       definition.Delay,
+		Operators:   manifest.RosterOf(definition.Operators),
+		Policies:    []mandate.PoolPolicy{{Policy: definition.Policy}},
+	}, nil), nil
+}
+
+// Resume is New for a pool that brings these terms and validators from its old log. It trusts them, and keeps them.
+func Resume(definition manifest.PoolDefinition, genesis uint32, terms Terms, validators []*Validator) *State {
+	s := &State{Definition: &definition, Pool: definition.ID(), Terms: terms, spec: definition.SpecWithGenesis(genesis)}
+	s.Lane = lane.Of(s.Pool)
+	if definition.HasOldLog() {
+		s.Lane = lane.AfterLog(s.Pool, terms.Closing)
+	}
+	if s.spec.GenesisTime != 0 {
+		s.chain = duty.NewChain(definition.Network, s.spec)
+	}
+	for _, v := range validators {
+		s.validators = s.validators.with(v.Ticket, v)
+	}
+	return s
+}
+
+// clone returns a state whose fields may be replaced. What they point to is still shared.
+func (s *State) clone() *State { return new(*s) }
+
+// Halted reports whether the pool has raised its log to a version that this build lacks. Apply then fails.
+func (s *State) Halted() bool { return s.Version > Version }
+
+// Chain returns the pool's chain, which counts slots and epochs and has no forks. It is nil with no genesis time.
+func (s *State) Chain() *duty.Chain { return s.chain }
+
+// Genesis returns the genesis time by which the state was folded, or zero.
+func (s *State) Genesis() uint32 { return s.spec.GenesisTime }
+
+// EpochLength returns that of the pool's chain, even with no genesis time.
+func (s *State) EpochLength() time.Duration {
+	return time.Duration(s.spec.SlotMS) * time.Millisecond * time.Duration(s.spec.SlotsPerEpoch)
+}
+
+// blockTime returns the Time that a record would have if its slot began now.
+func (s *State) blockTime(now time.Time) mandate.Moment {
+	if s.chain == nil || now.Before(s.chain.Genesis) {
+		return 0
+	}
+	return mandate.MomentOf(now)
+}
+
+func (s *State) epochAt(at mandate.Moment) duty.Epoch {
+	if s.chain == nil {
+		return 0
+	}
+	slot, _ := s.chain.SlotAt(at.Time())
+	return s.chain.EpochOf(slot)
+}
+
+// EpochAt returns the epoch of a time. It is zero before genesis, and with no genesis time.
+func (s *State) EpochAt(now time.Time) duty.Epoch { return s.epochAt(mandate.MomentOf(now)) }
+
+// Arrival is zero for an operator of the definition. It counts the others from 1, in the order of their admission.
+func (s *State) Arrival(id cluster.OperatorID) int { return slices.Index(s.Latecomers, id) + 1 }
+
+// Admitted reports whether an operator is the pool's, and not retired.
+func (s *State) Admitted(id cluster.OperatorID) bool {
+	_, known := s.Operators[id]
+	return known && !s.Retired[id]
+}
+
+// Serving reports whether an operator is admitted, or is retired and still has a seat.
+func (s *State) Serving(id cluster.OperatorID) bool {
+	if s.Retired[id] {
+		for range s.Seats(id) {
+			return true
+		}
+	}
+	return s.Admitted(id)
+}
+
+// Validator returns the validator with this ticket, or nil.
+func (s *State) Validator(ticket manifest.Digest) *Validator {
+	v, _ := s.validators.get(ticket)
+	return v
+}
+
+// Count returns how many validators the log has, with those that have left or are yet to be made.
+func (s *State) Count() int { return s.validators.size }
+
+// Validators yields all validators, in an order that depends only on their tickets.
+func (s *State) Validators() iter.Seq[*Validator] {
+	return func(yield func(*Validator) bool) {
+		for _, v := range s.validators.all() {
+			if !yield(v) {
+				return
+			}
+		}
+	}
+}
+
+// InOrder returns the validators in the order of their first mandates.
+func (s *State) InOrder() []*Validator {
+	return slices.SortedFunc(s.Validators(), func(a, b *Validator) int { return a.Position - b.Position })
+}
+
+// Seats yields the validators whose newest generation lists an operator.
+func (s *State) Seats(id cluster.OperatorID) iter.Seq[*Validator] {
+	return func(yield func(*Validator) bool) {
+		for v := range s.Validators() {
+			if v.HasSeats() && slices.Contains(v.Members(), id) && !yield(v) {
+				return
+			}
+		}
+	}
+}
