@@ -237,3 +237,17 @@ func stepTime(answers []answerTime) time.Duration {
 	}
 	return 0
 }
+
+// RollCall connects to some operators, and asks them nothing. Failure then says which do not answer.
+func (c *Conns) RollCall(ids []cluster.OperatorID) {
+	for _, id := range ids {
+		if c.byOperator[id] == nil {
+			c.byOperator[id] = new(connection)
+		}
+	}
+	fanout.Over(len(ids), len(ids), func(i int) {
+		if link := c.byOperator[ids[i]]; link.conn == nil && link.err == nil {
+			link.conn, link.err = c.connect(ids[i])
+		}
+	})
+}

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -52,4 +53,24 @@ func (f *Folder) UpdateRecords(logged manifest.Roster, records ...manifest.Opera
 		f.records[record.ID] = record
 	}
 	return f.Store.SaveOperatorRecords(later)
+}
+
+// ErrNoGenesis says that a pool which is older than its network's genesis does not know that time yet.
+var ErrNoGenesis = errors.New("the pool is older than its network's genesis: " +
+	"have its first operators confirm the chain spec, and add their new records with `splitkey pool add`")
+
+// Genesis returns the network's genesis time, or zero. A pool that is older than its test network's genesis takes the
+// time that over two thirds of its first operators have confirmed in their records.
+func (f *Folder) Genesis() uint32 {
+	if built := f.Definition.ChainSpec.GenesisTime; built != 0 {
+		return built
+	}
+	confirmedBy := map[uint32]int{}
+	for _, first := range f.Definition.Operators {
+		genesis := f.Latest(first).ChainSpec().GenesisTime
+		if confirmedBy[genesis]++; genesis != 0 && 3*confirmedBy[genesis] > 2*len(f.Definition.Operators) {
+			return genesis
+		}
+	}
+	return 0
 }

@@ -1,0 +1,67 @@
+package logcopy
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/keys/lane"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+)
+
+// This file reads the records themselves. That costs as much as the log is long, so few commands do it.
+
+// Records returns all records up to a state, which is Final's or Head's. One that its header voids may lack its body.
+func (c *Copy) Records(upTo *poolstate.State) ([]lane.Record, error) {
+	records := make([]lane.Record, upTo.Records)
+	for i := range records {
+		if ahead := i - int(c.final.Records); ahead >= 0 {
+			records[i] = c.ahead[ahead].record
+			continue
+		}
+		var err error
+		spoiled := c.folder.Store.Warning()
+		records[i].Header = c.list.Header(i)
+		if records[i].Body, err = c.folder.Store.Body(records[i].Header); err != nil {
+			return nil, err
+		}
+		if c.folder.Store.Warning() != spoiled {
+			return nil, c.refold(i + 1)
+		}
+	}
+	return records, nil
+}
+
+// refold drops the snapshot, so that the next command fetches a body that the store has spoiled.
+func (c *Copy) refold(record int) error {
+	c.snapshotAt = c.final.Records
+	err := fmt.Errorf("the store has a false body for record %d: run this again, to fetch the true one", record)
+	if c.folder.ReadOnly() {
+		return err
+	}
+	return errors.Join(err, os.RemoveAll(c.folder.Path(folder.StateFile)))
+}
+
+// Mandates returns the chained mandates that count at the head, oldest first.
+func (c *Copy) Mandates() (chain []*mandate.Mandate, _ error) {
+	head := c.Head()
+	records, err := c.Records(head)
+	if err != nil {
+		return nil, err
+	}
+	byDigest := map[manifest.Digest]*mandate.Mandate{}
+	for _, record := range records {
+		if entry, err := poolstate.ReadEntry(head.Lane, record.Body); err == nil && entry.Mandate != nil {
+			byDigest[entry.Mandate.Digest()] = entry.Mandate
+		}
+	}
+	for m := byDigest[head.LastMandate]; m != nil; m = byDigest[m.Previous] {
+		chain = append(chain, m)
+	}
+	slices.Reverse(chain)
+	return chain, nil
+}

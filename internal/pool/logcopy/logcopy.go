@@ -1,0 +1,270 @@
+// Package logcopy is a command's copy of the pool's log: the state at the chain's final block, and at its head.
+//
+// The execution node gives the lane's word, and that authenticates records from anywhere: the store, the node, or an
+// operator. A command folds only the records after its folder's snapshot, and each of them once.
+package logcopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/keys/lane"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+)
+
+// Copy follows one pool's lane. It is not safe for concurrent use.
+type Copy struct {
+	folder *folder.Folder
+
+	list  lane.List // the headers up to the head
+	final *poolstate.State
+	ahead []step                // the records after the final ones
+	voids map[anchor.Word]error // why a record that we have folded is void, by the word after it
+
+	headBlock, finalBlock execution.Block // zero before the first reading
+	failure               error           // of the last reading
+	snapshotAt            uint64          // how many records the folder's snapshot has
+}
+
+// step is a record, and the state after it.
+type step struct {
+	record lane.Record
+	state  *poolstate.State
+}
+
+var errUnread = errors.New("the chain was not asked")
+
+// Open returns what the folder has of the log. Until Sync, the head goes by stored records that nothing has verified.
+func Open(f *folder.Folder) (*Copy, error) {
+	c := &Copy{folder: f, failure: errUnread}
+	return c, c.load()
+}
+
+func (c *Copy) load() error {
+	headers, err := c.folder.Store.Headers()
+	if err != nil {
+		return err
+	}
+	c.list, c.ahead, c.voids = lane.List{}.Append(headers...), nil, map[anchor.Word]error{}
+	if c.final = c.loadSnapshot(); c.final == nil || !c.list.Has(tipOf(c.final)) {
+		if c.final, err = c.origin(); err != nil {
+			return err
+		}
+	}
+	c.snapshotAt = c.final.Records
+	// What cannot be folded from the store alone is left to Sync.
+	if err := c.extend(context.Background(), nil); err != nil && c.folder.Store.Failed() {
+		return err
+	}
+	return nil
+}
+
+// origin returns the state before the lane's first record.
+func (c *Copy) origin() (*poolstate.State, error) {
+	return poolstate.New(c.folder.Definition, c.folder.Genesis())
+}
+
+func tipOf(s *poolstate.State) anchor.Tip { return anchor.Tip{Word: s.Word, Count: s.Records} }
+
+// Final returns the state after the records that are final.
+func (c *Copy) Final() *poolstate.State { return c.final }
+
+// Head returns the state after all records. A reorg can replace it.
+func (c *Copy) Head() *poolstate.State {
+	if len(c.ahead) == 0 {
+		return c.final
+	}
+	return c.ahead[len(c.ahead)-1].state
+}
+
+// Tips returns both states.
+func (c *Copy) Tips() poolstate.Tips { return poolstate.Tips{Final: c.Final(), Head: c.Head()} }
+
+func (c *Copy) clock() anchor.Clock {
+	return anchor.NewClock(c.folder.Definition.SpecWithGenesis(c.final.Genesis()))
+}
+
+// HeadTime returns when the slot of the head's block began.
+func (c *Copy) HeadTime() time.Time { return c.clock().Moment(c.headBlock.Time) }
+
+// FinalEpoch returns the epoch before which all records are final.
+func (c *Copy) FinalEpoch() duty.Epoch { return c.clock().Reach(c.finalBlock.Time) }
+
+// ErrMayBeBehind says that a command could not learn the pool's state, and went by an older one.
+var ErrMayBeBehind = errors.New("this folder's log may be behind")
+
+// CheckCurrent fails unless the last reading has succeeded, and its head is of this epoch or the last.
+func (c *Copy) CheckCurrent() error {
+	if c.failure != nil {
+		return fmt.Errorf("%w: %w", ErrMayBeBehind, c.failure)
+	}
+	if head, present := c.final.EpochAt(c.HeadTime()), c.final.EpochAt(time.Now()); head+1 < present {
+		return fmt.Errorf("%w: the execution node's head is of epoch %d, and this is epoch %d: "+
+			"let it catch up, or name another with --execution", ErrMayBeBehind, head, present)
+	}
+	return nil
+}
+
+// Sync reads the lane at the node's final block and at its head. It asks the other sources for what the node lacks.
+func (c *Copy) Sync(ctx context.Context, node *execution.Client, others Sources) error {
+	if node == nil {
+		c.failure = errors.New("this needs an execution node: name one with --execution")
+		return c.failure
+	}
+	const tries = 3 // a reorg can come between two requests
+	for range tries {
+		before := c.Head()
+		if c.failure = c.sync(ctx, node, others); c.failure == nil || ctx.Err() != nil || c.folder.Store.Failed() {
+			break
+		}
+		if !errors.Is(c.failure, execution.ErrReorg) && c.Head() == before && !errors.Is(c.failure, errFetch) {
+			break
+		}
+	}
+	return c.failure
+}
+
+// Sources returns the operators that may have records, as far as a state knows them.
+type Sources func(*poolstate.State) []lane.Source
+
+var errFetch = errors.New("neither the execution node nor an operator has the records")
+
+func (c *Copy) sync(ctx context.Context, node *execution.Client, others Sources) error {
+	if c.final.Genesis() != c.folder.Genesis() {
+		if err := c.load(); err != nil {
+			return err
+		}
+	}
+	id := c.final.Lane.ID
+	// The final block comes first, so that the head is no older. A node that has none yet makes nothing final.
+	final, noFinal := read(ctx, node, id, node.Finalized)
+	head, err := read(ctx, node, id, node.Head)
+	if errors.Is(err, execution.ErrNotDeployed) {
+		return fmt.Errorf("%w: run `splitkey pool deploy`, or let the node catch up", err)
+	}
+	if err != nil {
+		return err
+	}
+
+	sources := func() []lane.Source { return append([]lane.Source{node}, others(c.Head())...) }
+	list, err := c.list.Fetch(ctx, id, head.Tip, sources()...)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errFetch, err)
+	}
+	list = list.Through(head.Block.Time)
+	if !list.Has(tipOf(c.final)) {
+		return fmt.Errorf("execution node %s lacks records that this folder has seen final: let it catch up, or name "+
+			"another with --execution. If this folder was misled, remove %s", node.Name(), c.folder.Path(folder.StateFile))
+	}
+	c.ahead = slices.DeleteFunc(c.ahead, func(s step) bool { return !list.Has(tipOf(s.state)) })
+	c.list, c.headBlock = list, head.Block
+	if err := c.extend(ctx, sources); err != nil {
+		return err
+	}
+	if noFinal != nil || !list.Has(final.Tip) || final.Block.Time < c.finalBlock.Time {
+		return nil
+	}
+	c.finalBlock = final.Block
+	return c.finalise(list.Prefix(int(final.Tip.Count)).Through(final.Block.Time))
+}
+
+func read(
+	ctx context.Context, node *execution.Client, id anchor.Lane, block func(context.Context) (execution.Block, error),
+) (execution.Reading, error) {
+	at, err := block(ctx)
+	if err != nil {
+		return execution.Reading{}, err
+	}
+	return node.Read(ctx, id, at)
+}
+
+// extend folds the headers that the head's state lacks. With no sources it has only the store's bodies.
+func (c *Copy) extend(ctx context.Context, sources func() []lane.Source) (err error) {
+	var known []lane.Source // FetchBody keeps the one that answers in front
+	for state := c.Head(); state.Records < uint64(c.list.Len()); {
+		record := lane.Record{Header: c.list.Header(int(state.Records))}
+		if state.Wants(record.Header) {
+			if record.Body, err = c.folder.Store.Body(record.Header); err != nil {
+				return err
+			}
+			if record.Body == nil && sources != nil {
+				if known == nil {
+					known = sources()
+				}
+				if record.Body, err = lane.FetchBody(ctx, state.Lane.ID, record.Header, known...); err != nil {
+					return fmt.Errorf("%w: %w", errFetch, err)
+				}
+			}
+		}
+		next, outcome, err := state.Apply(record)
+		if err != nil {
+			return explain(err)
+		}
+		if outcome.Void != nil {
+			c.voids[next.Word] = outcome.Void
+		}
+		if len(next.Operators) != len(state.Operators) {
+			known = nil
+		}
+		c.ahead, state = append(c.ahead, step{record, next}), next
+	}
+	return nil
+}
+
+func explain(err error) error {
+	if errors.Is(err, poolstate.ErrNoGenesis) {
+		return folder.ErrNoGenesis
+	}
+	return err
+}
+
+// finalise stores the records of a final list that were not final before, and moves the final state on.
+func (c *Copy) finalise(final lane.List) error {
+	count := final.Len() - int(c.final.Records)
+	if count <= 0 {
+		return nil
+	}
+	var records []lane.Record
+	for _, s := range c.ahead[:count] {
+		records = append(records, s.record)
+	}
+	if err := c.folder.Store.SaveRecords(int(c.final.Records), records); err != nil {
+		return err
+	}
+	c.final, c.ahead = c.ahead[count-1].state, slices.Clone(c.ahead[count:])
+	return nil
+}
+
+// Verdict is what the log has made of a record.
+type Verdict struct {
+	Number uint64 // counted from 1; zero if the lane lacks the record
+	Void   error
+}
+
+// VerdictOn looks for a body among the records after the first few. Of several copies, one that counts comes first, and
+// otherwise the latest.
+func (c *Copy) VerdictOn(body duty.Root, after uint64) (verdict Verdict) {
+	for n := after + 1; n <= c.Head().Records; n++ {
+		if c.list.Header(int(n-1)).BodyHash != body {
+			continue
+		}
+		void := c.voids[c.list.TipAt(int(n)).Word]
+		if void == nil {
+			return Verdict{Number: n}
+		}
+		if !errors.Is(void, poolstate.ErrStranger) { // anybody can put our body under a seal of their own
+			verdict = Verdict{n, void}
+		}
+	}
+	return verdict
+}
+
+// StoreFailed reports whether the store's disk or server has failed, so that no further reading can succeed.
+func (c *Copy) StoreFailed() bool { return c.folder.Store.Failed() }

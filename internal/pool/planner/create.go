@@ -1,0 +1,67 @@
+package planner
+
+// ValidatorOptions are the staker's choices for new validators. A zero field takes its default, or follows the pool.
+type ValidatorOptions struct {
+	Compounding bool         // credentials of type 0x02, not 0x01
+	Gwei        uint64       // the deposit; 32 ETH by default
+	Withdrawal  duty.Address // one of the pool's; the definition's by default
+	manifest.OwnPolicy
+	Committee []cluster.OperatorID // for an import: the members, if the staker names them
+}
+
+// Plan returns the order for one new validator with each committee.
+func (p Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions) (order mandate.Create, err error) {
+	waiting := len(p.Planned)
+	for v := range p.Log.Validators() {
+		if v.Open != nil && v.Open.Kind == poolstate.Create {
+			waiting++
+		}
+	}
+	if waiting > 0 {
+		return order, fmt.Errorf("%d validators of the last plan are not made yet: run `splitkey pool create`, "+
+			"or give them up with `splitkey pool discard`", waiting)
+	}
+	prefix := byte(deposit.Execution)
+	if options.Compounding {
+		prefix = deposit.Compounding
+	}
+	order = mandate.Create{Scheme: mandate.SchemeBLS, Own: options.OwnPolicy}
+	order.Gwei = cmp.Or(options.Gwei, deposit.EtherToActivate*deposit.GweiPerEther)
+	order.Credentials, err = deposit.NewCredentials(prefix, cmp.Or(options.Withdrawal, p.Log.Definition.Withdrawal))
+	for _, members := range committees {
+		order.Keys = append(order.Keys, mandate.NewKey{Ticket: randomDigest(), Members: members})
+	}
+	return order, err
+}
+
+// Create returns the order for the planned keys, on a plan's terms. An operator that was retired or barred since the plan
+// loses its seats in it.
+func (p Pool) Create(terms mandate.Create) (_ mandate.Order, err error) {
+	var candidates []placement.Operator
+	terms.Keys = slices.Clone(p.Planned)
+	for i, key := range terms.Keys {
+		unfit := slices.DeleteFunc(slices.Clone(key.Members), p.MayGainSeat)
+		if len(unfit) == 0 {
+			continue
+		}
+		if candidates == nil {
+			candidates = p.Candidates()
+		}
+		if terms.Keys[i].Members, err = refit(candidates, without(key.Members, unfit...), len(key.Members)); err != nil {
+			return mandate.Order{}, fmt.Errorf("the plan has an operator that has left, or is barred: %w; "+
+				"or give it up with `splitkey pool discard`", err)
+		}
+	}
+	return mandate.Order{Create: &terms}, nil
+}
+
+// MayGiveUp reports whether a new key cannot be finished now, and shows no sign of a deposit. No command finishes a key
+// that was given up, so this never rests on the word of f members. The caller must know of no deposit either.
+func MayGiveUp(k *survey.Key) bool {
+	if k.Imported() || k.Last() > 0 || k.Open != nil || k.IsOnChain() {
+		return false
+	}
+	holders, shareless := k.Holders(0)
+	// A deposit needs every member's share.
+	return holders < len(k.Members()) && holders+shareless >= survey.Threshold(k.Members())
+}

@@ -1,0 +1,244 @@
+package planner
+
+// Choice returns the members that a request wants for a validator, or nil if the log has what it asks for.
+// It takes room from the candidates.
+type Choice func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error)
+
+// Request is a command that reshares validators.
+type Request struct {
+	Choose Choice
+	// Leaver is retired, and taken out of the keys that are not dealt yet. It may be zero.
+	Leaver cluster.OperatorID
+	// Named says that a person has named the members, so that none is exchanged for another.
+	Named bool
+}
+
+// Replace gives a leaver's seats to others.
+func Replace(leaver cluster.OperatorID) Request {
+	return Request{Leaver: leaver, Choose: func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error) {
+		members := survey.Intended(v)
+		if !slices.Contains(members, leaver) {
+			return nil, nil
+		}
+		return refit(candidates, without(members, leaver), len(members))
+	}}
+}
+
+// Resize gives validators committees of a size, with as many of their members as fit.
+func Resize(size int) Request {
+	return Request{Choose: func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error) {
+		if len(survey.Intended(v)) == size {
+			return nil, nil
+		}
+		return refit(candidates, v.Members(), size)
+	}}
+}
+
+// MoveTo gives validators exactly these members.
+func MoveTo(members []cluster.OperatorID) Request {
+	members = slices.Sorted(slices.Values(members))
+	return Request{Named: true, Choose: func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error) {
+		if slices.Equal(survey.Intended(v), members) {
+			return nil, nil
+		}
+		if err := placement.Take(candidates, v.Members(), members); err != nil {
+			return nil, err
+		}
+		return members, nil
+	}}
+}
+
+// Refresh gives the same members new shares. It passes over a validator that has got a generation since the survey,
+// and one whose last resharing is yet to take effect and gave every member a share. So the command can be run again.
+func Refresh(surveyed survey.Snapshot, present duty.Epoch) Request {
+	return Request{Choose: func(v *validator, _ []placement.Operator) ([]cluster.OperatorID, error) {
+		k := surveyed[v.Ticket]
+		if !v.Stopping() && survey.HasMandate(v) || k.NextGeneration() != v.NextGeneration() {
+			return nil, nil
+		}
+		c := k.Certificate(k.Last())
+		holders, _ := k.Holders(k.Last())
+		isAhead := k.Newest().Kind == poolstate.Reshare && (c == nil || c.LowWatermark.Target > present)
+		if isAhead && holders == len(v.Members()) && !v.Stopping() {
+			return nil, nil
+		}
+		return v.Members(), nil
+	}}
+}
+
+// Resume asks for nothing but new shares where the newest are lost.
+func Resume(surveyed survey.Snapshot) Request {
+	return Request{Choose: func(v *validator, _ []placement.Operator) ([]cluster.OperatorID, error) {
+		k := surveyed[v.Ticket]
+		if v.Open == nil && k != nil && k.NextGeneration() == v.NextGeneration() && k.Last() > 0 && k.HasLost(k.Last()) {
+			return v.Members(), nil
+		}
+		return nil, nil
+	}}
+}
+
+// Moves returns the orders that a request still needs for some validators, and why others cannot be moved.
+// failed has the tickets whose open moves this command has tried in vain. Their excluded newcomers are exchanged,
+// because a dead or Byzantine operator stays the least loaded, and every command would choose it again.
+func (p Pool) Moves(
+	request Request, scope []manifest.Digest, failed map[manifest.Digest]bool,
+) (orders []mandate.Order, refusals []Refusal, _ error) {
+	candidates := p.Candidates()
+	var takenBack, moves []mandate.Move
+	var undealt []*validator
+	for _, ticket := range scope {
+		v := p.Log.Validator(ticket)
+		if v == nil || v.HasLeft() {
+			continue
+		}
+		if v.Newest() == nil {
+			undealt = append(undealt, v)
+			continue
+		}
+		members, err := p.nextMembers(request, v, candidates, failed[ticket])
+		switch {
+		case err != nil:
+			refusals = append(refusals, Refusal{ticket, err})
+		case members == nil || survey.HasMandate(v) && slices.Equal(v.Open.Members, members):
+		case v.GivenUp: // the log takes it back only before a member is retired
+			takenBack = append(takenBack, v.MoveTo(members))
+		default:
+			moves = append(moves, v.MoveTo(members))
+		}
+	}
+	orders = []mandate.Order{{Reshare: takenBack}}
+	if request.Leaver == 0 {
+		return append(orders, mandate.Order{Reshare: moves}), refusals, nil
+	}
+	for _, v := range undealt {
+		members, err := request.Choose(v, candidates)
+		if err != nil {
+			return nil, nil, fmt.Errorf("a validator that has no shares yet: %w; or give it up with `splitkey pool discard`", err)
+		}
+		if members != nil {
+			orders = p.reordered(orders, v, members)
+		}
+	}
+	// The retirement follows those, because it closes the moves that still name the leaver.
+	if !p.Log.Retired[request.Leaver] {
+		orders = append(orders, mandate.Order{Retire: []cluster.OperatorID{request.Leaver}})
+	}
+	return append(orders, mandate.Order{Reshare: moves}), refusals, nil
+}
+
+func (p Pool) nextMembers(request Request, v *validator, candidates []placement.Operator, failed bool) ([]cluster.OperatorID, error) {
+	if refusal := p.Admit(v); refusal != nil {
+		// The choice is tried on a copy, so that a refused validator takes no room.
+		if members, err := request.Choose(v, slices.Clone(candidates)); members == nil && err == nil {
+			return nil, nil
+		}
+		return nil, refusal
+	}
+	members, err := request.Choose(v, candidates)
+	if members != nil || err != nil || !failed || !survey.HasMandate(v) || request.Named {
+		return members, err
+	}
+	unfit := slices.DeleteFunc(Newcomers(v, v.Open.Members), p.MayGainSeat)
+	if len(unfit) > 0 {
+		members, _ = refit(candidates, without(v.Open.Members, unfit...), len(v.Open.Members)) // else the job's own error stands
+	}
+	return members, nil
+}
+
+// reordered adds to some orders one that gives a validator's open move other members.
+func (p Pool) reordered(orders []mandate.Order, v *validator, members []cluster.OperatorID) []mandate.Order {
+	var order mandate.Order
+	switch v.Open.Kind {
+	case poolstate.Create:
+		order.Create = &mandate.Create{Scheme: mandate.SchemeBLS, Credentials: v.Credentials, Gwei: v.Gwei}
+		if own := v.OwnPolicies; len(own) > 0 {
+			order.Create.Own = own[len(own)-1].Own
+		}
+	case poolstate.Import:
+		order.Import = new(mandate.Import) // the log has the key's policy
+	}
+	move := []mandate.Move{v.MoveTo(members)}
+	if last := len(orders) - 1; last >= 0 && len(orders[last].Moves()) > 0 && reflect.DeepEqual(orders[last].WithMoves(nil), order) {
+		return append(orders[:last], order.WithMoves(append(orders[last].Moves(), move...)))
+	}
+	return append(orders, order.WithMoves(move))
+}
+
+// Bars returns the orders that bar some operators and every proved cheat, and that take all barred operators out of the
+// open moves. A move for which nobody else fits stays as it is, and is not dealt.
+func (p Pool) Bars(ids ...cluster.OperatorID) []mandate.Order {
+	barred := cluster.Union(p.Barred(), ids)
+	orders := []mandate.Order{p.BarsAlone(barred...)}
+	var candidates []placement.Operator
+	for _, v := range p.Validators() {
+		if !survey.HasMandate(v) {
+			continue
+		}
+		staying := without(v.Open.Members, without(barred, v.Members()...)...)
+		if len(staying) == len(v.Open.Members) {
+			continue
+		}
+		if candidates == nil {
+			candidates = p.Excluding(barred...).Candidates()
+		}
+		if members, err := refit(candidates, staying, len(v.Open.Members)); err == nil {
+			orders = p.reordered(orders, v, members)
+		}
+	}
+	return orders
+}
+
+// BarsAlone returns the order that bars those of some operators that the log does not bar yet.
+func (p Pool) BarsAlone(ids ...cluster.OperatorID) mandate.Order {
+	return mandate.Order{Placement: &mandate.PlacementChange{Bar: slices.DeleteFunc(slices.Clone(ids), p.Log.Placement.Barred)}}
+}
+
+// Rebalancing is what a rebalance would do.
+type Rebalancing struct {
+	Validators int // that get other members
+	PassedOver int // validators that cannot be reshared now, since a member is silent or a change is under way
+	After      placement.Assessment
+
+	members map[manifest.Digest][]cluster.OperatorID // by ticket
+}
+
+// Rebalance chooses other members for the validators that placement.Rebalance would move. It needs all surveyed.
+// A rebalance is never urgent, so it spends no committee's margin.
+func (p Pool) Rebalance() Rebalancing {
+	operators := p.Candidates()
+	for i, o := range operators {
+		operators[i].Capacity = p.Operators[o.ID].Capacity // so that a bar takes no seat away
+	}
+	all := p.Validators()
+	movable := slices.DeleteFunc(slices.Clone(all), func(v *validator) bool {
+		isSilent := func(id cluster.OperatorID) bool { return p.Keys[v.Ticket].Holdings[id] == nil }
+		return v.Newest() == nil || survey.HasMandate(v) || p.Admit(v) != nil || slices.ContainsFunc(v.Members(), isSilent)
+	})
+	committees := make([][]cluster.OperatorID, len(movable))
+	for i, v := range movable {
+		committees[i] = v.Members()
+	}
+	r := Rebalancing{PassedOver: len(all) - len(movable), members: map[manifest.Digest][]cluster.OperatorID{}}
+	for i, members := range placement.Rebalance(operators, committees, p.MayGainSeat, newRand()) {
+		r.members[movable[i].Ticket] = members
+	}
+	r.Validators = len(r.members)
+	after := p.Committees()
+	for i, v := range all {
+		if members := r.members[v.Ticket]; members != nil {
+			after[i] = members
+		}
+	}
+	r.After = p.Assess(after)
+	return r
+}
+
+// Request carries the rebalancing out. It asks for each move once, on the generation that was surveyed.
+func (r Rebalancing) Request(surveyed survey.Snapshot) Request {
+	return Request{Choose: func(v *validator, _ []placement.Operator) ([]cluster.OperatorID, error) {
+		if k := surveyed[v.Ticket]; k == nil || k.NextGeneration() != v.NextGeneration() || survey.HasMandate(v) {
+			return nil, nil
+		}
+		return r.members[v.Ticket], nil
+	}}
+}

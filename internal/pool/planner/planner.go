@@ -1,0 +1,150 @@
+// Package planner turns a person's request into the orders that the log still lacks for it, or into a [Refusal].
+// It is pure: it goes by the log and by a survey, and asks nobody.
+//
+// A command plans again after each step, and after a rival's mandate. So a first run, a run after an interruption and a
+// run from another copy of the folder are all the same.
+package planner
+
+// Pool is what a plan goes by.
+type Pool struct {
+	Log       *poolstate.State
+	Operators manifest.Roster // their latest records
+	Keys      survey.Snapshot // of the validators that the request concerns
+	Planned   []mandate.NewKey
+	// Funded has the tickets of keys that the log has given up, and that may have their deposits all the same.
+	// Their members go on signing, so they count as validators. Any resharing takes one back.
+	Funded map[manifest.Digest]bool
+	// Cheats are those against which the folder has evidence. They count as barred before the log says so.
+	Cheats []cluster.OperatorID
+	// Excluded get no new seat from this command: they are left out, are cut off, or have failed it.
+	Excluded []cluster.OperatorID
+}
+
+type validator = poolstate.Validator
+
+// Validators returns those that have seats or are to get some, in the order of their first mandates.
+func (p Pool) Validators() []*validator {
+	return slices.DeleteFunc(p.Log.InOrder(), func(v *validator) bool {
+		return v.HasLeft() || v.GivenUp && !p.Funded[v.Ticket] || v.Stopping() && v.Newest() == nil
+	})
+}
+
+// Find returns those of some validators that have these keys, each once. With no keys it returns all that have shares.
+//
+// A thief of the hot key can log a key of its own under a new validator's ticket, but not a key that it lacks. So two
+// tickets never have one key, unless the old log has left them so. The later one is then the thief's.
+func Find(among []*validator, keys []tbls.PublicKey) (found []*validator, _ error) {
+	wanted, seen := map[tbls.PublicKey]bool{}, map[tbls.PublicKey]bool{}
+	for _, key := range keys {
+		wanted[key] = true
+	}
+	for _, v := range among {
+		if v.Newest() != nil && !seen[v.PublicKey] && (len(keys) == 0 || wanted[v.PublicKey]) {
+			found, seen[v.PublicKey] = append(found, v), true
+		}
+	}
+	for _, key := range keys {
+		if !seen[key] {
+			return nil, fmt.Errorf("%v is no validator of this pool, or has left it", key)
+		}
+	}
+	return found, nil
+}
+
+// Barred returns the operators that the log bars, and the proved cheats.
+func (p Pool) Barred() []cluster.OperatorID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.Operators)), func(id cluster.OperatorID) bool { return !p.isBarred(id) })
+}
+
+func (p Pool) isBarred(id cluster.OperatorID) bool {
+	return p.Log.Placement.Barred(id) || slices.Contains(p.Cheats, id)
+}
+
+// MayGainSeat reports whether this command may give an operator a seat that it does not have.
+func (p Pool) MayGainSeat(id cluster.OperatorID) bool {
+	return p.Log.Admitted(id) && !p.isBarred(id) && !slices.Contains(p.Excluded, id)
+}
+
+// Excluding returns the pool with further operators that get no new seat.
+func (p Pool) Excluding(ids ...cluster.OperatorID) Pool {
+	p.Excluded = slices.Concat(p.Excluded, ids)
+	return p
+}
+
+// Committees returns the members that each validator has or is to get, planned ones too.
+func (p Pool) Committees() (all [][]cluster.OperatorID) {
+	for _, v := range p.Validators() {
+		all = append(all, survey.Intended(v))
+	}
+	for _, key := range p.Planned {
+		all = append(all, key.Members)
+	}
+	return all
+}
+
+// Candidates returns the operators as package placement needs them, each with its count of this pool's seats.
+// An operator that may gain no seat has no capacity.
+func (p Pool) Candidates() (operators []placement.Operator) {
+	seats := map[cluster.OperatorID]int{}
+	for _, members := range p.Committees() {
+		for _, id := range members {
+			seats[id]++
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.Operators)) {
+		record := p.Operators[id]
+		operator := placement.Operator{ID: id, Name: record.Name, Seats: seats[id]}
+		operator.Labels, operator.Soft = p.Log.Placement.Labels(record)
+		if p.MayGainSeat(id) {
+			operator.Capacity = record.Capacity
+		}
+		operators = append(operators, operator)
+	}
+	return operators
+}
+
+// Assess reports on some committees, as if they were all of the pool's.
+func (p Pool) Assess(committees [][]cluster.OperatorID) placement.Assessment {
+	operators := p.Candidates()
+	for i := range operators {
+		operators[i].Seats = 0
+	}
+	return placement.Assess(operators, committees)
+}
+
+// Choose returns a committee for each of the sizes. If members are named, each committee has exactly those, whatever
+// its size was to be, as far as the hard labels and the capacities allow.
+func (p Pool) Choose(sizes []int, named []cluster.OperatorID) ([][]cluster.OperatorID, error) {
+	operators := p.Candidates()
+	if len(named) == 0 {
+		return placement.ChooseCommittees(operators, sizes, newRand())
+	}
+	named = slices.Sorted(slices.Values(named))
+	for range sizes {
+		if err := placement.Take(operators, nil, named); err != nil {
+			return nil, err
+		}
+	}
+	return slices.Repeat([][]cluster.OperatorID{named}, len(sizes)), nil
+}
+
+func newRand() *rand.Rand { return rand.New(rand.NewChaCha8(randomDigest())) }
+
+func randomDigest() (d manifest.Digest) {
+	_, _ = cryptorand.Read(d[:]) // it never fails
+	return d
+}
+
+// refit returns a committee of a size, with as many of some members as fit. It uses up the newcomers' room.
+func refit(operators []placement.Operator, keep []cluster.OperatorID, size int) ([]cluster.OperatorID, error) {
+	return placement.Refit(operators, keep, size, nil, newRand())
+}
+
+func without(ids []cluster.OperatorID, others ...cluster.OperatorID) []cluster.OperatorID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id cluster.OperatorID) bool { return slices.Contains(others, id) })
+}
+
+// Newcomers returns those of some members that have no seat in a validator.
+func Newcomers(v *validator, members []cluster.OperatorID) []cluster.OperatorID {
+	return without(members, v.Members()...)
+}

@@ -1,0 +1,241 @@
+// Package sender puts a command's entries on the chain, and sees them through to finality.
+//
+// It keeps nothing on disk. A command that is killed drafts again from the log, and sends what that lacks. If the
+// first run's record lands too, the fold takes whichever comes first, and the other is void.
+package sender
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/eth/wallet"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/logcopy"
+)
+
+const (
+	// window is how many transactions may wait for a block at once. A node keeps only so many of one account.
+	window = 16
+	// mostSends is how often one record is sent, if reorgs keep putting it where it is void.
+	mostSends = 3
+	// patience is how long the node may fail before a command stops waiting for its records.
+	patience = 5 * time.Minute
+)
+
+// Payment says who pays for a command's records.
+type Payment struct {
+	MaxGasPrice uint64 // in wei; zero is wallet.DefaultMaxGasPrice
+	// ExportTo names a new file. If it is set, the transactions are written there for another wallet, and none is sent.
+	ExportTo string
+	// Quoted is told what a command will cost, before it sends anything. It may be nil.
+	Quoted func(Cost)
+}
+
+// Cost is what some transactions will cost.
+type Cost struct {
+	wallet.Quote
+	Transactions int
+}
+
+// Sender sends the records of one command. It is not safe for concurrent use.
+type Sender struct {
+	Payment
+	Log  *logcopy.Copy
+	Node *execution.Client
+	// Sync brings Log up to date.
+	Sync func(context.Context) error
+	// Payer returns the secret of the account that pays. It is called only if there is something to pay for.
+	Payer    func() ([]byte, error)
+	Progress func(step string, done, total int)
+
+	wallet   *wallet.Wallet
+	records  []*Record     // all that were sent, in order
+	exported []anchor.Call // likewise
+	quoted   int           // how many switches a quote has covered, and are yet to be sent
+}
+
+// Record is an entry on its way to finality.
+type Record struct {
+	// Err is set once the record is given up: it is void, or has expired. It wraps the fold's poolstate.Reason.
+	Err error
+
+	entry   *poolstate.Entry
+	call    anchor.Call
+	body    duty.Root
+	after   uint64 // how many records were final when it was sealed
+	pending *wallet.Pending
+	sends   int
+	voidAt  uint64 // the number of a void copy, since which it was sent again
+}
+
+// ExportedError says that a command has written its transactions to a file, and can go on once they are in a block.
+type ExportedError struct {
+	Path         string
+	Transactions int
+	Expiry       duty.Epoch // zero if they never expire
+}
+
+func (e *ExportedError) Error() string {
+	deadline := ""
+	if e.Expiry != 0 {
+		deadline = fmt.Sprintf(", by the end of epoch %d", e.Expiry)
+	}
+	return fmt.Sprintf("nothing was sent: %s has %d transactions for your wallet. Send them in their order%s. "+
+		"Then run this command again, with another file for --transactions", e.Path, e.Transactions, deadline)
+}
+
+// Wallet returns the wallet that pays.
+func (s *Sender) Wallet() (*wallet.Wallet, error) {
+	if s.wallet != nil {
+		return s.wallet, nil
+	}
+	secret, err := s.Payer()
+	if err != nil {
+		return nil, err
+	}
+	key, err := wallet.NewKey(secret)
+	if err != nil {
+		return nil, err
+	}
+	s.wallet = wallet.New(s.Node, key, wallet.Options{MaxGasPrice: s.MaxGasPrice, Poll: s.Poll()})
+	return s.wallet, nil
+}
+
+// Poll returns the time between two looks at the chain.
+func (s *Sender) Poll() time.Duration {
+	return min(time.Duration(s.Log.Head().Definition.ChainSpec.SlotMS)*time.Millisecond/2, 2*time.Second)
+}
+
+// Send seals some entries, and hands them to the node in their order. It waits for no block.
+// It sends none unless all would count at the head, and the account can pay for them and for the switches that they order.
+func (s *Sender) Send(ctx context.Context, sealer ed25519.PrivateKey, entries ...poolstate.Entry) ([]*Record, error) {
+	sealed := make([]anchor.Append, len(entries))
+	for i := range entries {
+		var err error
+		if sealed[i], err = entries[i].Write(s.Log.Head().Lane, sealer); err != nil {
+			return nil, err
+		}
+	}
+	return s.SendSealed(ctx, sealed...)
+}
+
+// SendSealed is Send for records that were sealed elsewhere.
+func (s *Sender) SendSealed(ctx context.Context, sealed ...anchor.Append) ([]*Record, error) {
+	records, err := s.try(sealed)
+	if err != nil || len(records) == 0 {
+		return nil, err
+	}
+	if err := s.quote(ctx, records); err != nil {
+		return nil, err
+	}
+	if s.ExportTo != "" {
+		var calls []anchor.Call
+		for _, r := range records {
+			calls = append(calls, r.call)
+		}
+		return nil, s.Export(ctx, records[0].entry.Expiry, calls...)
+	}
+	for i, r := range records {
+		s.Progress("sending the transactions", i, len(records))
+		if ahead := len(s.records) - window; ahead >= 0 {
+			if err := s.await(ctx, s.records[ahead]); err != nil {
+				return nil, err
+			}
+		}
+		s.records = append(s.records, r) // the node may have it, even if its answer is lost
+		if err := s.broadcast(ctx, r); err != nil {
+			r.Err = err
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
+// try fails if the fold would void one of some records, so that no gas is spent in vain.
+func (s *Sender) try(sealed []anchor.Append) (records []*Record, _ error) {
+	trial := s.Log.Head()
+	for _, record := range sealed {
+		entry, err := poolstate.ReadEntry(trial.Lane, record.Body)
+		if err != nil {
+			return nil, err
+		}
+		if trial, err = trial.Try(s.unexpired(entry), time.Now()); err != nil {
+			return nil, err
+		}
+		records = append(records, &Record{
+			entry: entry, call: record.Call(), body: sha256.Sum256(record.Body), after: s.Log.Final().Records,
+		})
+	}
+	return records, nil
+}
+
+// unexpired gives an expiry to a notice that has none. A guardian key has sealed that, so none counts for it.
+func (s *Sender) unexpired(entry *poolstate.Entry) *poolstate.Entry {
+	if entry.Expiry != 0 {
+		return entry
+	}
+	dated := *entry
+	dated.Expiry = s.Log.Head().Expiry(time.Now())
+	return &dated
+}
+
+func (s *Sender) broadcast(ctx context.Context, r *Record) error {
+	w, err := s.Wallet()
+	if err != nil {
+		return err
+	}
+	pending, err := w.Send(ctx, r.call)
+	if err != nil {
+		return fmt.Errorf("cannot send %s: %w", r.entry.Summary(), err)
+	}
+	r.pending = pending
+	r.sends++
+	return nil
+}
+
+// await waits until a block has a record's transaction, for an epoch at most. The wallet sends it again meanwhile.
+func (s *Sender) await(ctx context.Context, r *Record) error {
+	if r.Err != nil {
+		return nil
+	}
+	bounded, cancel := context.WithTimeout(ctx, s.Log.Head().EpochLength())
+	defer cancel()
+	_, err := s.wallet.Await(bounded, r.pending)
+	if bounded.Err() != nil {
+		return ctx.Err()
+	}
+	return err
+}
+
+// Export adds calls to the file for another wallet, and returns an ExportedError.
+func (s *Sender) Export(ctx context.Context, expiry duty.Epoch, calls ...anchor.Call) error {
+	if _, err := os.Lstat(s.ExportTo); err == nil && len(s.exported) == 0 {
+		return fmt.Errorf("%s exists already, and was left as it is: name a new file with --transactions", s.ExportTo)
+	}
+	chainID, err := s.Node.ChainID(ctx)
+	if err != nil {
+		return err
+	}
+	all := slices.Concat(s.exported, calls)
+	text, err := wallet.Export(chainID, all...)
+	if err != nil {
+		return err
+	}
+	if err := disk.Save(s.ExportTo, append(text, '\n')); err != nil {
+		return err
+	}
+	s.exported = all
+	return &ExportedError{Path: s.ExportTo, Transactions: len(all), Expiry: expiry}
+}
+
+// HasSent reports whether the node may have got any of this command's records.
+func (s *Sender) HasSent() bool { return len(s.records) > 0 }

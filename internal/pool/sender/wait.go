@@ -1,0 +1,102 @@
+package sender
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+)
+
+// Land waits until the head has each record that was sent, or that record is given up.
+func (s *Sender) Land(ctx context.Context) error {
+	return s.Until(ctx, func() (string, int, int) { return s.count("waiting for a block", s.Log.Head()) })
+}
+
+// Settle waits until each record that was sent is final, or is given up.
+func (s *Sender) Settle(ctx context.Context) error {
+	return s.Until(ctx, func() (string, int, int) { return s.count(s.FinalityStep(), s.Log.Final()) })
+}
+
+// FinalityStep is the progress of a wait for finality.
+func (s *Sender) FinalityStep() string {
+	head := s.Log.Head()
+	return fmt.Sprintf("waiting for finality, which is at epoch %d and must pass %d", s.Log.FinalEpoch(), head.EpochAt(head.Time.Time()))
+}
+
+// count returns how many records have come to an end in a state, and how many there are.
+func (s *Sender) count(step string, state *poolstate.State) (_ string, done, total int) {
+	for _, r := range s.records {
+		verdict := s.Log.VerdictOn(r.body, r.after)
+		if r.Err != nil || verdict.Number != 0 && verdict.Void == nil && verdict.Number <= state.Records {
+			done++
+		}
+	}
+	return step, done, len(s.records)
+}
+
+// Until follows the log until a condition says that all of its subjects are done. Meanwhile it shows the condition's
+// progress, and sends again each record that a reorg has dropped.
+func (s *Sender) Until(ctx context.Context, condition func() (step string, done, total int)) error {
+	for lastGood := time.Now(); ; {
+		step, done, total := condition()
+		if done == total {
+			return nil
+		}
+		s.Progress(step, done, total)
+		err := s.repair(ctx)
+		if err == nil {
+			err = s.Sync(ctx)
+		}
+		if err == nil {
+			lastGood = time.Now()
+			if _, done, total := condition(); done == total {
+				return nil
+			}
+		}
+		hasFailed := err != nil && (time.Since(lastGood) > patience || errors.Is(err, poolstate.ErrVersion) || s.Log.StoreFailed())
+		if hasFailed || !wait.Sleep(ctx, s.Poll()) {
+			return fmt.Errorf("%s: %w", step, cmp.Or(ctx.Err(), err))
+		}
+	}
+}
+
+// repair looks after the first record that does not count at the head. Later ones may be void only for want of it.
+func (s *Sender) repair(ctx context.Context) error {
+	head := s.Log.Head()
+	for _, r := range s.records {
+		verdict := s.Log.VerdictOn(r.body, r.after)
+		switch {
+		case r.Err != nil, verdict.Number != 0 && verdict.Void == nil:
+		case verdict.Number == 0 || verdict.Number == r.voidAt:
+			if r.entry.Expiry == 0 || head.EpochAt(s.Log.HeadTime()) <= r.entry.Expiry {
+				return s.await(ctx, r)
+			}
+			r.Err = fmt.Errorf("no block has taken %s, and %w: run the command again", r.entry.Summary(), poolstate.ErrExpired)
+		default:
+			if _, void := head.Try(s.unexpired(r.entry), time.Now()); void != nil || r.sends == mostSends {
+				r.Err = fmt.Errorf("the log has not taken %s: %w", r.entry.Summary(), verdict.Void)
+				continue
+			}
+			if err := s.broadcast(ctx, r); err != nil {
+				return err
+			}
+			r.voidAt = verdict.Number
+			return nil
+		}
+	}
+	return nil
+}
+
+// Failure returns why the first of some records was given up, or nil.
+func Failure(records []*Record) error {
+	for _, r := range records {
+		if r.Err != nil {
+			return r.Err
+		}
+	}
+	return nil
+}
