@@ -14,8 +14,9 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 func verifyCommand() *cobra.Command {
@@ -48,6 +49,10 @@ you know.`,
 		}
 		cli.Say(cmd, "The cluster file is valid: %s, %s.",
 			cli.Counted(len(file.Validators), "validator"), cli.Counted(len(state.Operators), "operator"))
+		if state.Records > 0 {
+			cli.Say(cmd, "Its log has %s, and ends in the word %v. Only the chain can show that none is missing.",
+				cli.Counted(int(state.Records), "record"), state.Word)
+		}
 		if lacking := file.Lacks(state); lacking > 0 {
 			cli.Say(cmd, "WARNING: its log has %s more, with no certificate in this file. "+
 				"Either they are not finished, or somebody has removed them.", cli.Counted(lacking, "validator"))
@@ -65,7 +70,7 @@ you know.`,
 
 // verifyDeposits adds to seen, which has the deposits of the earlier files.
 func verifyDeposits(
-	cmd *cobra.Command, file *clusterfile.File, state *poollog.State, path string, seen map[deposit.Message]bool,
+	cmd *cobra.Command, file *clusterfile.File, state *poolstate.State, path string, seen map[deposit.Message]bool,
 ) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -88,7 +93,7 @@ func verifyDeposits(
 		if !listed {
 			return fmt.Errorf("%v is not in the cluster file, or has two deposits", d.PublicKey)
 		}
-		topUp := poollog.TopUp{Ticket: v.Ticket, PublicKey: v.PublicKey, Credentials: d.Credentials, Gwei: d.Gwei}
+		topUp := mandate.TopUp{Ticket: v.Ticket, Key: mandate.BLS(v.PublicKey), Credentials: d.Credentials, Gwei: d.Gwei}
 		isMandated := d.Message == v.Deposit() || state.AllowsTopUp(topUp)
 		if !isMandated || d.GenesisForkVersion != file.Definition.Network.GenesisForkVersion {
 			return fmt.Errorf("the deposit of %v has other credentials, "+

@@ -10,19 +10,58 @@ import (
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
-var format = codec.Define[File]("cluster file", 2)
+var format = codec.Define("cluster file", 3, codec.Earlier(2, fileFromV2))
 
 // File is a pool's log, and the newest certificate of each validator. It has no signature of its own, since the
-// guardian, the witnesses and the members have signed its parts. It does not show that it is the newest such file.
+// guardian, the validators and the members have signed its parts. It does not show that it is the newest such file.
 type File struct {
+	Log        `codec:"6,log"`
+	Validators []*manifest.Certificate `codec:"3,validators"`
+	Unknown    codec.Unknown
+}
+
+// fileV2 is the file of a pool that has only its old log. It never changes again.
+type fileV2 struct {
 	Definition manifest.PoolDefinition `codec:"1,pool_definition"`
 	Entries    []poollog.Decided       `codec:"5,log"`
 	Validators []*manifest.Certificate `codec:"3,validators"`
 	Unknown    codec.Unknown
+}
+
+func fileFromV2(old fileV2) File {
+	return File{Log{Definition: old.Definition, Old: old.Entries}, old.Validators, old.Unknown}
+}
+
+// Log is all that it takes to fold a pool's log with no network.
+//
+// Only the chain can show that the records are all that there are, and that their times are true. So a reader that has
+// an execution node compares the state's word with the lane's.
+type Log struct {
+	Definition manifest.PoolDefinition `codec:"1,pool_definition"`
+	Genesis    uint32                  `codec:"2,genesis_time"` // counts only if the definition has none
+	Old        []poollog.Decided       `codec:"3,old_log"`      // up to the closing mandate
+	Records    []lane.Record           `codec:"4,records"`      // one that its header voids needs no body
+}
+
+// Fold verifies the log, and returns what it folds to.
+func (l *Log) Fold() (*poolstate.State, error) {
+	if err := l.Definition.Verify(); err != nil {
+		return nil, err
+	}
+	state, err := poollog.Begin(l.Definition, l.Genesis, l.Old)
+	if err != nil {
+		return nil, err
+	}
+	if state, err = state.Fold(l.Records...); err != nil {
+		return nil, err
+	}
+	return state, nil
 }
 
 // Load reads a cluster file, and does not verify it.
@@ -33,11 +72,8 @@ func (f File) Text() []byte { return format.EncodeText(&f) }
 
 // Verify checks the whole log, that the log backs each certificate, and that each validator's share keys are a sharing
 // of its key. It returns what the log folds to. It calls checked, from any goroutine, after each validator.
-func (f *File) Verify(checked func()) (*poollog.State, error) {
-	if err := f.Definition.Verify(); err != nil {
-		return nil, err
-	}
-	state, err := poollog.Fold(f.Definition, f.Entries)
+func (f *File) Verify(checked func()) (*poolstate.State, error) {
+	state, err := f.Fold()
 	if err != nil {
 		return nil, err
 	}
@@ -60,13 +96,13 @@ func (f *File) Verify(checked func()) (*poollog.State, error) {
 }
 
 // Lacks counts the validators that have a key by the log, and no certificate in the file. The file must be verified.
-func (f *File) Lacks(state *poollog.State) (count int) {
+func (f *File) Lacks(state *poolstate.State) (count int) {
 	listed := map[manifest.Digest]bool{}
 	for _, c := range f.Validators {
 		listed[c.Ticket] = true
 	}
-	for ticket, v := range state.Validators {
-		if len(v.Generations) > 0 && !v.GivenUp && !v.HasLeft() && !listed[ticket] {
+	for v := range state.Validators() {
+		if v.HasSeats() && !listed[v.Ticket] {
 			count++
 		}
 	}
@@ -74,7 +110,7 @@ func (f *File) Lacks(state *poollog.State) (count int) {
 }
 
 // VerifyValidator checks one certificate of a file against a log.
-func VerifyValidator(state *poollog.State, c *manifest.Certificate) error {
+func VerifyValidator(state *poolstate.State, c *manifest.Certificate) error {
 	if err := cmp.Or(state.Backs(c), c.Verify()); err != nil {
 		return err
 	}

@@ -1,43 +1,35 @@
 package clusterfile
 
 import (
-	"math/rand/v2"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
+	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/samples"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
-// sample returns a file with one new key. Its members and the witnesses sign what change makes of the sharing.
+// sample returns a file with one new key. Its members and its key sign what change makes of the sharing.
 func sample(change func(*manifest.Sharing)) *File {
-	random := rand.NewChaCha8([32]byte{})
-	definition := testpool.Definition(5)
-	log := new(testpool.Disk).Open(definition, time.Now)
-	ticket := manifest.Digest{3}
-	testpool.Must(0, testpool.Order(log, testpool.Create(testpool.IDs(1, 4), ticket)))
-	secret := testpool.Must(tbls.GenerateKey(random))
-	c := &manifest.Certificate{Sharing: manifest.Sharing{
-		ValidatorParameters: log.State().Validators[ticket].ValidatorParameters,
-		Ticket:              ticket,
-		PublicKey:           secret.PublicKey(),
-		Members:             testpool.Must(log.State().Operators.Committee(testpool.IDs(1, 4))),
-	}}
-	for _, share := range testpool.Must(tbls.Split(secret, 4, 3, random)) {
-		c.Shares = append(c.Shares, share.PublicKey())
+	pool := testpool.New(testpool.Definition(5))
+	testpool.Must(0, pool.Order(testpool.Create(testpool.IDs(1, 4), testpool.Ticket(0))))
+	dealt := pool.Deal(testpool.Ticket(0), testpool.Secret(0))
+	change(&dealt.Sharing)
+	testpool.Must(0, pool.Switch(dealt))
+	return &File{
+		Log:        Log{Definition: *pool.State.Definition, Records: pool.Records},
+		Validators: []*manifest.Certificate{{Sharing: dealt.Sharing, Receipts: dealt.Receipts()}},
 	}
-	change(&c.Sharing)
-	for _, m := range c.Members {
-		c.Receipts = append(c.Receipts, manifest.Sign(testpool.Identity(m.ID), c.Digest()))
-	}
-	outcome := poollog.OutcomeOf(&c.Sharing, c.LowWatermark)
-	testpool.Must(0, testpool.Append(log, poollog.Change{Sharings: []poollog.Outcome{outcome}}))
-	return &File{Definition: definition, Entries: log.Entries(), Validators: []*manifest.Certificate{c}}
+}
+
+// oldSample returns a file of a pool that has only its old log.
+func oldSample(t *testing.T) *File {
+	const name = "cluster-file.v2+certificate.v2+log-entry.v3+mandate.v3+pool-definition.v2+sharing.v2.cbor"
+	return testpool.Must(format.Decode(samples.Stored(t, name, nil)))
 }
 
 func unchanged(*manifest.Sharing) {}
@@ -51,20 +43,40 @@ func expect(t *testing.T, file *File, want string) {
 }
 
 func TestAnAlteredFileIsRefused(t *testing.T) {
-	for want, change := range map[string]func(*File){
-		"definition is not as":      func(f *File) { f.Definition.Withdrawal[0]++ },
-		"listed twice":              func(f *File) { f.Validators = append(f.Validators, f.Validators[0]) },
-		"blank":                     func(f *File) { f.Validators[0] = nil },
-		"log does not have it":      func(f *File) { f.Entries = f.Entries[:1] },
-		"does not follow":           func(f *File) { f.Entries = f.Entries[1:] },
-		"only 2 of the 4 witnesses": func(f *File) { f.Entries[1].Quorum.Votes = f.Entries[1].Quorum.Votes[1:] },
-		"guardian's quorum": func(f *File) {
-			f.Entries[0].Mandate.Signatures = nil
-			f.Entries[0].Quorum = testpool.Votes(poollog.Commit, 1, f.Entries[0].Entry, 1, 2, 3)
-		},
-		"1 members have not signed": func(f *File) { f.Validators[0].Receipts[0] = manifest.Signature{} },
+	for _, c := range []struct {
+		want   string
+		change func(*File)
+	}{
+		{"definition is not as", func(f *File) { f.Definition.Withdrawal[0]++ }},
+		{"listed twice", func(f *File) { f.Validators = append(f.Validators, f.Validators[0]) }},
+		{"blank", func(f *File) { f.Validators[0] = nil }},
+		{"log does not have it", func(f *File) { f.Records = f.Records[:1] }},
+		{"log does not have it", func(f *File) { f.Records = f.Records[1:] }},
+		{"log does not have it", func(f *File) { f.Records[0].Header.Seal[40]++ }},
+		{"record 2: the record's body is missing", func(f *File) { f.Records[1].Body[50]++ }},
+		{"1 members have not signed", func(f *File) { f.Validators[0].Receipts[0] = manifest.Signature{} }},
+		// A thief of the hot key can carry out an order for a new key with a key of its own.
+		{"4 members have not signed", func(f *File) { f.Validators[0].Receipts = nil }},
 	} {
 		file := sample(unchanged)
+		c.change(file)
+		expect(t, file, c.want)
+	}
+}
+
+func TestAnAlteredFileOfTheOldLogIsRefused(t *testing.T) {
+	for want, change := range map[string]func(*File){
+		"log does not have it":      func(f *File) { f.Old = f.Old[:1] },
+		"does not follow":           func(f *File) { f.Old = f.Old[1:] },
+		"only 2 of the 4 witnesses": func(f *File) { f.Old[1].Quorum.Votes = f.Old[1].Quorum.Votes[1:] },
+		"guardian's quorum": func(f *File) {
+			f.Old[0].Mandate.Signatures = nil
+			f.Old[0].Quorum = oldlog.Votes(poollog.Commit, 1, f.Old[0].Entry, 1, 2, 3)
+		},
+		"1 members have not signed": func(f *File) { f.Validators[0].Receipts[0] = manifest.Signature{} },
+		"not on the chain yet":      func(f *File) { f.Records = sample(unchanged).Records },
+	} {
+		file := oldSample(t)
 		change(file)
 		expect(t, file, want)
 	}
@@ -87,7 +99,9 @@ func TestABadSharingIsRefusedWhoeverHasSignedIt(t *testing.T) {
 
 // Samples are never replaced, so this test holds every later build to what the earlier ones signed.
 func TestEveryStoredFileStillVerifies(t *testing.T) {
-	samples.CheckText(t, format, *sample(unchanged))
+	// Each record has a random nonce, so a fresh file never has the stored bytes.
+	stored := samples.Stored(t, samples.Name(format.Schema)+".cbor", format.Encode(sample(unchanged)))
+	samples.CheckText(t, format, *testpool.Must(format.Decode(stored)))
 	for _, stored := range samples.Every(t, format.Schema) {
 		expect(t, testpool.Must(format.Decode(stored)), "")
 	}

@@ -34,6 +34,12 @@ func expect(t *testing.T, err error, want string) {
 
 func TestVerifyAResharing(t *testing.T) {
 	type C = *Certificate
+	handover := func(c C, s Sharing, from cluster.OperatorID) Handover {
+		if c.OfOldLog {
+			return s.SignOldHandover(from, private(from), c.LowWatermark)
+		}
+		return s.SignHandover(from, private(from), c.LowWatermark)
+	}
 	for i, c := range []struct {
 		want   string
 		change func(C)
@@ -46,28 +52,68 @@ func TestVerifyAResharing(t *testing.T) {
 		{"two handovers", func(c C) { c.Handovers = []Handover{c.Handovers[0], c.Handovers[1], c.Handovers[1]} }},
 		{"did not hand it over", func(c C) { c.LowWatermark.Source-- }},
 		{"did not hand it over", func(c C) { c.LowWatermark.Target++ }},
-		{"did not hand it over", func(c C) { c.Handovers[0] = c.SignHandover(5, private(5), c.LowWatermark) }},
+		{"did not hand it over", func(c C) { c.Handovers[0] = handover(c, c.Sharing, 5) }},
 		{"did not hand it over", func(c C) {
 			toOthers := c.Sharing
 			toOthers.Members = c.Former
-			c.Handovers[0] = toOthers.SignHandover(1, private(1), c.LowWatermark)
+			c.Handovers[0] = handover(c, toOthers, 1)
 		}},
 		{"did not hand it over", func(c C) {
 			earlier := c.Sharing
 			earlier.Generation--
-			c.Handovers[0] = earlier.SignHandover(1, private(1), c.LowWatermark)
+			c.Handovers[0] = handover(c, earlier, 1)
 		}},
-		{"", func(c C) { // a handover names no sharing
-			another := c.Sharing
-			another.Transcript[0]++
-			c.Handovers[0] = another.SignHandover(1, private(1), c.LowWatermark)
-		}},
+		{"did not hand it over", func(c C) { c.OfOldLog, c.History = !c.OfOldLog, duty.Watermark{} }},
 	} {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
-			certificate := signedSamples("").reshared
-			c.change(certificate)
-			expect(t, certificate.Verify(), c.want)
+			for _, certificate := range []C{signedSamples("").reshared, new(onTheLane(*signedSamples("").reshared))} {
+				c.change(certificate)
+				expect(t, certificate.Verify(), c.want)
+			}
 		})
+	}
+}
+
+func TestOnlyAnOldHandoverServesAnotherSharingOfTheSameMembers(t *testing.T) {
+	old := signedSamples("").reshared
+	c := onTheLane(*old)
+	another := old.Sharing
+	another.Transcript[0]++
+	old.Handovers[0] = another.SignOldHandover(1, private(1), old.LowWatermark)
+	c.Handovers[0] = another.SignHandover(1, private(1), c.LowWatermark)
+	expect(t, old.Verify(), "")
+	expect(t, c.Verify(), "did not hand it over")
+}
+
+func TestWhichCertificatesNeedReceipts(t *testing.T) {
+	history := duty.Watermark{Source: 1, Target: 2, Slot: 3}
+	signed := signedSamples("")
+	reshared := onTheLane(*signed.reshared)
+	reshared.Receipts, signed.reshared.Receipts = nil, nil
+	created := signed.imported.Sharing
+	created.Gwei = 32e9
+	short := signed.imported.Sharing
+	short.Shares = short.Shares[1:]
+	for i, c := range []struct {
+		want        string
+		certificate Certificate
+	}{
+		{"", reshared},
+		{"0 receipts", *signed.reshared},
+		{"", Certificate{Sharing: signed.imported.Sharing, LowWatermark: history, History: history}},
+		{"is not its history", Certificate{Sharing: signed.imported.Sharing, History: history}},
+		{"two versions", Certificate{Sharing: signed.imported.Sharing, Owner: signed.imported.Owner}},
+		{"3 share keys", Certificate{Sharing: short}},
+		{"0 receipts", Certificate{Sharing: created}},
+	} {
+		t.Run(fmt.Sprint(i), func(t *testing.T) { expect(t, c.certificate.Verify(), c.want) })
+	}
+}
+
+func TestSharesSignOverBothTheWatermarkAndTheHistory(t *testing.T) {
+	c := onTheLane(*signedSamples("").reshared)
+	if got, want := c.Validator(0).LowWatermark, (duty.Watermark{Source: 30, Target: 40, Slot: 1024}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
 
@@ -99,7 +145,7 @@ func TestVerifyADefinition(t *testing.T) {
 		"name, id or identity":       func(d D) { d.Operators[4] = must(d.Operators[0].Sign(private(9))) },
 		"on another network":         func(d D) { d.Network.GenesisValidatorsRoot[0]++ },
 		"not admitted operator 9":    func(d D) { d.Witnesses[0] = 9 },
-		"":                           func(d D) { d.ChainSpec.GenesisTime = 0 },
+		"":                           func(d D) { d.ChainSpec.GenesisTime, d.Witnesses = 0, nil },
 	} {
 		definition := signedSamples("").definition
 		change(&definition)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	. "github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
@@ -17,8 +18,8 @@ func (r *replica) takeoverAfter(kept *Entry) Decided {
 		Number: MomentOf(r.now), KeptHeight: kept.Height, Kept: kept.Digest(),
 		HotKey: manifest.KeyOf(testpool.HotKey), Witnesses: firstFour,
 	}
-	entry := TakeoverEntry(*testpool.Mandate(r.State(), Order{Takeover: takeover}))
-	return Decided{Entry: entry, Quorum: testpool.Votes(Endorse, 0, entry, 1, 2, 3)}
+	entry := TakeoverEntry(*oldlog.Mandate(r.State(), Order{Takeover: takeover}))
+	return Decided{Entry: entry, Quorum: oldlog.Votes(Endorse, 0, entry, 1, 2, 3)}
 }
 
 func TestAPoolCannotFillTheMemoryWithTheEntriesBeforeATakeover(t *testing.T) {
@@ -67,7 +68,7 @@ func TestTheWitnessesLetOnlySoManyMandatesWait(t *testing.T) {
 	r.must(r.judge(admission))
 	r.State().Waiting = slices.Repeat([]Waiting{{Mandate: admission.Mandate}}, MostWaiting)
 	prepare := func(change Change) error {
-		_, err := r.witness(1).Prepare(Proposal{Round: r.Standing().Round + 1, Entry: testpool.Next(r.State(), change)})
+		_, err := r.witness(1).Prepare(Proposal{Round: r.Standing().Round + 1, Entry: oldlog.Next(r.State(), change)})
 		return err
 	}
 	expect(t, prepare(admission), "too many mandates wait")

@@ -6,23 +6,24 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
 func TestCancellingOneMandateAgainAndAgainDoesNotSwellTheNotes(t *testing.T) {
-	disk := &testpool.Disk{}
-	log := disk.Open(testpool.Definition(4), time.Now)
+	disk := &oldlog.Disk{}
+	log := disk.Open(oldlog.Definition(4), time.Now)
 	hear := func(mandates ...manifest.Digest) {
-		if err := log.Hear(*testpool.Mandate(log.State(), poollog.Order{Cancel: mandates})); err != nil {
+		if err := log.Hear(*oldlog.Mandate(log.State(), poollog.Order{Cancel: mandates})); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if err := testpool.Order(log, poollog.Order{Admit: []manifest.OperatorRecord{testpool.Record(5)}}); err != nil {
+	if err := oldlog.Order(log, poollog.Order{Admit: []manifest.OperatorRecord{testpool.Record(5)}}); err != nil {
 		t.Fatal(err)
 	}
 	again := log.State().LastMandate
 	hear(again)
-	if err := testpool.Order(log, poollog.Order{Admit: []manifest.OperatorRecord{testpool.Record(6)}}); err != nil {
+	if err := oldlog.Order(log, poollog.Order{Admit: []manifest.OperatorRecord{testpool.Record(6)}}); err != nil {
 		t.Fatal(err)
 	}
 	hear(again, log.State().LastMandate) // the only one of the second mandate

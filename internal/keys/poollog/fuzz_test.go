@@ -7,6 +7,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	. "github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
+	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/samples"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
@@ -14,7 +15,7 @@ import (
 // everyKind returns a log with an entry of each kind.
 func everyKind(t *testing.T) *replica {
 	r := withKey(t)
-	r.order(testpool.Create(otherFour, manifest.Digest{1}, manifest.Digest{2}))
+	r.order(oldlog.Create(otherFour, manifest.Digest{1}, manifest.Digest{2}))
 	r.change(Change{Sharings: []Outcome{{Ticket: manifest.Digest{1}, PublicKey: theKey}}})
 	r.order(Order{Withdraw: []manifest.Digest{{2}}})
 	r.order(Order{GiveUp: []manifest.Digest{{1}}})
@@ -72,11 +73,11 @@ func FuzzEntries(f *testing.F) {
 		r.must(r.Offer(base[:max(1, min(drawn.Height, uint64(len(base))))-1]))
 		_ = r.Offer([]Decided{*drawn})
 		if drawn.Mandate != nil {
-			drawn.Mandate = testpool.Mandate(r.State(), drawn.Mandate.Order)
+			drawn.Mandate = oldlog.Mandate(r.State(), drawn.Mandate.Order)
 			_ = r.Hear(*drawn.Mandate)
 		}
 		_ = r.judge(drawn.Change)
-		if testpool.Append(r.Log, drawn.Change) == nil {
+		if oldlog.Append(r.Log, drawn.Change) == nil {
 			_ = drawn.Summary()
 		}
 		head := r.Head()

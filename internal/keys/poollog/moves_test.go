@@ -5,7 +5,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	. "github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/oldlog"
 )
 
 // withPostponedMove returns a replica in which generation 1 is dealt again, and a move to operator 8 waits for that.
@@ -40,7 +40,7 @@ func TestAPostponedMoveOpensAgainUnlessItsNewcomerIsRetiredOrItIsWithdrawn(t *te
 func TestARetirementClosesTheMoveOfAKeyWithNoShares(t *testing.T) {
 	r := newReplica(t)
 	r.order(Order{Witnesses: firstFour})
-	r.order(testpool.Import(theKey, otherFour))
+	r.order(oldlog.Import(theKey, otherFour))
 	r.order(Order{Retire: ids{5}})
 	r.refuses(Change{Sharings: outcome(0, 1, 3)}, "no mandate for it is open")
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	. "github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
@@ -21,7 +22,7 @@ var (
 )
 
 func (r *replica) notice(order Order, keys ...ed25519.PrivateKey) Mandate {
-	return *testpool.Mandate(r.State(), order, keys...)
+	return *oldlog.Mandate(r.State(), order, keys...)
 }
 
 func (r *replica) cancel(mandate manifest.Digest) Mandate {
@@ -40,7 +41,7 @@ func (r *replica) takeover(kept uint64, witnesses ids, keys ...ed25519.PrivateKe
 
 func endorsed(takeover Mandate, by ...cluster.OperatorID) Decided {
 	entry := TakeoverEntry(takeover)
-	return Decided{entry, testpool.Votes(Endorse, 0, entry, by...)}
+	return Decided{entry, oldlog.Votes(Endorse, 0, entry, by...)}
 }
 
 func TestASecondEntryWaitsForTheWholeDelay(t *testing.T) {
@@ -148,13 +149,13 @@ func TestANewHotKeyHoldsAtOnceAndForGood(t *testing.T) {
 
 	// The next entry must carry the notice. So the key outlasts its guardian, even for an operator that never heard of
 	// it.
-	entry := testpool.Next(r.State(), r.mandate(toNewGuardian))
+	entry := oldlog.Next(r.State(), r.mandate(toNewGuardian))
 	expect(t, r.prepare(1, entry, nil), "the hot key that we know")
 	entry.HotKey = new(name(now+1, thief, testpool.HotKey))
 	expect(t, r.prepare(1, entry, nil), ErrNoQuorum.Error())
 	entry.HotKey = r.HotKeyNotice()
 	r.must(r.prepare(1, entry, nil))
-	r.must(r.Offer([]Decided{{entry, testpool.Votes(Commit, 1, entry, 1, 2, 3)}}))
+	r.must(r.Offer([]Decided{{entry, oldlog.Votes(Commit, 1, entry, 1, 2, 3)}}))
 	r.change(Change{Confirm: new(r.State().LastMandate)})
 	restored := newReplica(t)
 	restored.must(restored.Offer(r.Entries()))
@@ -178,7 +179,7 @@ func TestATakeoverStopsTheVoteAndWaitsForTheWholeDelay(t *testing.T) {
 	second := r.takeover(2, otherFour)
 	r.must(r.Hear(first))
 	expect(t, r.judge(refresh), "a takeover waits")
-	expect(t, r.commit(9, testpool.Next(r.State(), refresh)), "a takeover waits")
+	expect(t, r.commit(9, oldlog.Next(r.State(), refresh)), "a takeover waits")
 	r.now = r.now.Add(manifest.DefaultDelay - time.Second)
 	expect(t, endorse(1, first), "its delay ends in 1s")
 
@@ -233,7 +234,7 @@ func TestATakeoverNeedsTheGuardianAndItsOwnWitnesses(t *testing.T) {
 func TestAnOfferOfJunkTakeoversIsNotCheckedToItsEnd(t *testing.T) {
 	r := newReplica(t)
 	junk := endorsed(r.takeover(0, firstFour, testpool.HotKey), 1, 2, 3)
-	good := testpool.Decide(r.State(), r.mandate(admitNine))
+	good := oldlog.Decide(r.State(), r.mandate(admitNine))
 	r.must(r.Offer([]Decided{junk, junk, good}))
 	if r.State().Height != 0 {
 		t.Error("it has read on after two takeovers that do not verify")

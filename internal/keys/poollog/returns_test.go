@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	. "github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
@@ -20,7 +21,7 @@ func (r *replica) returning(order Order, sharing []Outcome) Change {
 
 func TestOnlyTheSharingThatItsMandateNamesClosesAMove(t *testing.T) {
 	r := newReplica(t)
-	r.change(r.returning(testpool.Import(theKey, firstFour), outcome(0, 1, 3)))
+	r.change(r.returning(oldlog.Import(theKey, firstFour), outcome(0, 1, 3)))
 	r.refuses(Change{Sharings: outcome(0, 9, 3)}, ErrOnlyForDropped.Error())
 	r.change(Change{Sharings: outcome(0, 1, 3)})
 	r.order(reshare(1, otherFour))
@@ -60,7 +61,7 @@ func TestTheLongestMandateForDroppedSharingsFitsAnEntry(t *testing.T) {
 	for i := range MaxItems {
 		key := theKey
 		key[0] = byte(i)
-		imports.Moves = append(imports.Moves, testpool.Import(key, firstFour).Import.Moves...)
+		imports.Moves = append(imports.Moves, oldlog.Import(key, firstFour).Import.Moves...)
 	}
 	longest := testpool.Must(DraftReturns(r.State(), nil, Order{Import: &imports}))[0]
 	for i := range longest.Import.Moves {

@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
@@ -34,7 +35,7 @@ var (
 )
 
 func newRuled(t *testing.T, size cluster.OperatorID) *ruled {
-	definition := testpool.Definition(14, func(d *manifest.PoolDefinition) {
+	definition := oldlog.Definition(14, func(d *manifest.PoolDefinition) {
 		for _, id := range []cluster.OperatorID{1, 13} {
 			record := testpool.Record(id)
 			record.Labels = map[string]string{"provider": "acme"}
@@ -42,7 +43,7 @@ func newRuled(t *testing.T, size cluster.OperatorID) *ruled {
 		}
 	})
 	r := &ruled{T: t, state: poollog.NewState(definition), now: testpool.Genesis, epoch: 10}
-	r.ok(r.order(testpool.Create(testpool.IDs(1, size), ruledTicket)))
+	r.ok(r.order(oldlog.Create(testpool.IDs(1, size), ruledTicket)))
 	r.ok(r.deal())
 	r.ok(r.signRule())
 	return r
@@ -63,7 +64,7 @@ func (r *ruled) refused(want string, err error) {
 }
 
 func (r *ruled) append(change poollog.Change) error {
-	entry := testpool.Next(r.state, change)
+	entry := oldlog.Next(r.state, change)
 	next, err := r.state.Next(&entry)
 	if err == nil {
 		r.state = next
@@ -72,7 +73,7 @@ func (r *ruled) append(change poollog.Change) error {
 }
 
 func (r *ruled) order(order poollog.Order) error {
-	return r.append(poollog.Change{Mandate: testpool.Mandate(r.state, order)})
+	return r.append(poollog.Change{Mandate: oldlog.Mandate(r.state, order)})
 }
 
 func (r *ruled) signRule() error {

@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	. "github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
@@ -30,17 +31,17 @@ type replica struct {
 	*Log
 	t          *testing.T
 	definition manifest.PoolDefinition
-	disk       *testpool.Disk
+	disk       *oldlog.Disk
 	now        time.Time
 }
 
-var usualDefinition = testpool.Definition(8)
+var usualDefinition = oldlog.Definition(8)
 
 func newReplica(t *testing.T, changes ...func(*manifest.PoolDefinition)) *replica {
-	r := &replica{t: t, definition: usualDefinition, disk: new(testpool.Disk)}
+	r := &replica{t: t, definition: usualDefinition, disk: new(oldlog.Disk)}
 	r.now = testpool.Genesis.Add(10 * testpool.Epoch)
 	if len(changes) > 0 {
-		r.definition = testpool.Definition(8, changes...)
+		r.definition = oldlog.Definition(8, changes...)
 	}
 	r.restart()
 	return r
@@ -57,24 +58,24 @@ func (r *replica) must(err error) {
 
 func (r *replica) order(order Order) manifest.Digest {
 	r.t.Helper()
-	r.must(testpool.Order(r.Log, order))
+	r.must(oldlog.Order(r.Log, order))
 	return r.State().LastMandate
 }
 
 func (r *replica) change(change Change) {
 	r.t.Helper()
-	r.must(testpool.Append(r.Log, change))
+	r.must(oldlog.Append(r.Log, change))
 }
 
 func (r *replica) mandate(order Order, keys ...ed25519.PrivateKey) Change {
-	return Change{Mandate: testpool.Mandate(r.State(), order, keys...)}
+	return Change{Mandate: oldlog.Mandate(r.State(), order, keys...)}
 }
 
 // refuses checks that the log takes no such change, even with the witnesses' votes, and stays as it was.
 func (r *replica) refuses(change Change, want string) {
 	r.t.Helper()
 	before := r.State()
-	expect(r.t, testpool.Append(r.Log, change), want)
+	expect(r.t, oldlog.Append(r.Log, change), want)
 	if r.State() != before || uint64(len(r.disk.Entries)) != before.Height {
 		r.t.Error("a refused entry has changed the log")
 	}
@@ -98,22 +99,22 @@ func outcome(generation uint32, sharing byte, epoch duty.Epoch) []Outcome {
 // withKey returns a replica in which theKey has generation 0, with the first four operators.
 func withKey(t *testing.T) *replica {
 	r := newReplica(t)
-	r.order(testpool.Import(theKey, firstFour))
+	r.order(oldlog.Import(theKey, firstFour))
 	r.change(Change{Sharings: outcome(0, 1, 3)})
 	return r
 }
 
 func TestEachGenerationHasOneListOfMembers(t *testing.T) {
 	r := withKey(t)
-	r.refuses(r.mandate(testpool.Import(theKey, otherFour)), "belongs to other members")
-	r.refuses(r.mandate(testpool.Import(theKey, ids{2, 1, 3, 4})), "belongs to other members")
+	r.refuses(r.mandate(oldlog.Import(theKey, otherFour)), "belongs to other members")
+	r.refuses(r.mandate(oldlog.Import(theKey, ids{2, 1, 3, 4})), "belongs to other members")
 
 	// Until a sharing is logged, a later mandate replaces the list.
 	r.order(reshare(1, ids{5, 6, 7, 8}))
 	r.order(reshare(1, otherFour))
 	r.change(Change{Sharings: outcome(1, 2, 5)})
 	r.refuses(r.mandate(reshare(1, ids{5, 6, 7, 8})), "belongs to other members")
-	r.refuses(r.mandate(testpool.Import(theKey, firstFour)), "cannot be imported again")
+	r.refuses(r.mandate(oldlog.Import(theKey, firstFour)), "cannot be imported again")
 
 	// Lost shares are dealt again to the same members, under a new mandate.
 	r.refuses(Change{Sharings: outcome(1, 3, 6)}, "no mandate for it is open")
@@ -215,7 +216,7 @@ func TestTheFirstEpochIsKnownOnlyWhereNoEarlierWatermarkCanExist(t *testing.T) {
 	}
 
 	r = newReplica(t)
-	r.order(testpool.Import(theKey, firstFour))
+	r.order(oldlog.Import(theKey, firstFour))
 	imported := manifest.Sharing{
 		ValidatorParameters: r.State().Validators[theTicket].ValidatorParameters,
 		Ticket:              theTicket,
@@ -231,10 +232,10 @@ func TestTheFirstEpochIsKnownOnlyWhereNoEarlierWatermarkCanExist(t *testing.T) {
 func TestAMadeUpNewKeyDoesNotBlockThatKeysImport(t *testing.T) {
 	r := newReplica(t)
 	ticket := manifest.Digest{1}
-	r.order(testpool.Create(otherFour, ticket))
+	r.order(oldlog.Create(otherFour, ticket))
 	r.change(Change{Sharings: []Outcome{{Ticket: ticket, PublicKey: theKey}}})
-	r.order(testpool.Import(theKey, firstFour))
-	r.refuses(r.mandate(testpool.Create(firstFour, ticket)), "has a key for this ticket")
+	r.order(oldlog.Import(theKey, firstFour))
+	r.refuses(r.mandate(oldlog.Create(firstFour, ticket)), "has a key for this ticket")
 	r.order(Order{GiveUp: []manifest.Digest{ticket}})
 	for v := range r.State().Seats(5) {
 		t.Errorf("operator 5 still has a seat in %v", v.PublicKey)
@@ -243,9 +244,9 @@ func TestAMadeUpNewKeyDoesNotBlockThatKeysImport(t *testing.T) {
 
 func TestWhatTheLogRefuses(t *testing.T) {
 	second := time.Second
-	toThief := testpool.Create(firstFour, manifest.Digest{1})
+	toThief := oldlog.Create(firstFour, manifest.Digest{1})
 	toThief.Create.Credentials[31]++
-	misnamed := testpool.Import(tbls.PublicKey{9}, firstFour)
+	misnamed := oldlog.Import(tbls.PublicKey{9}, firstFour)
 	misnamed.Import.Moves[0].Ticket = theTicket
 	namesake := testpool.Record(9)
 	namesake.ID = 1
@@ -257,7 +258,7 @@ func TestWhatTheLogRefuses(t *testing.T) {
 		"at most 256":                      {Retire: slices.Repeat(ids{8}, MaxItems+1)},
 		"takes no entry":                   {Exit: []tbls.PublicKey{theKey}},
 		"address in the pool's definition": toThief,
-		"its ticket is an import's":        testpool.Create(firstFour, theTicket),
+		"its ticket is an import's":        oldlog.Create(firstFour, theTicket),
 		"not the imported key's":           misnamed,
 		"has not admitted operator 9":      reshare(1, ids{1, 2, 3, 9}),
 		"two seats":                        reshare(1, ids{1, 2, 3, 3}),
@@ -303,7 +304,7 @@ func TestAMandateIsCarriedOutOnceAndOnlyInItsPool(t *testing.T) {
 	}
 
 	other := newReplica(t, func(d *manifest.PoolDefinition) { d.Name = "other" })
-	exit := testpool.Mandate(r.State(), Order{Exit: []tbls.PublicKey{theKey}})
+	exit := oldlog.Mandate(r.State(), Order{Exit: []tbls.PublicKey{theKey}})
 	r.must(r.State().CheckExit(exit))
 	expect(t, other.State().CheckExit(exit), "another pool")
 	expect(t, r.State().CheckExit(once.Mandate), "orders no exit")
@@ -315,13 +316,13 @@ func TestTheGuardianIsKOfN(t *testing.T) {
 		d.Guardian.Threshold = 2
 		d.Guardian.Keys = []manifest.Key{manifest.KeyOf(a), manifest.KeyOf(b), manifest.KeyOf(c)}
 	})
-	order := testpool.Import(theKey, firstFour)
+	order := oldlog.Import(theKey, firstFour)
 	r.refuses(r.mandate(order, a), "1 of the 2")
 	r.refuses(r.mandate(order, a, testpool.HotKey, testpool.GuardianKey), "1 of the 2")
 	doubled := r.mandate(order, a)
 	doubled.Mandate.Signatures = slices.Repeat(doubled.Mandate.Signatures, 2)
 	r.refuses(doubled, "1 of the 2")
-	altered := r.mandate(testpool.Import(theKey, firstFour), a, b)
+	altered := r.mandate(oldlog.Import(theKey, firstFour), a, b)
 	altered.Mandate.Import.Moves[0].Members = otherFour
 	r.refuses(altered, "0 of the 2")
 	r.change(r.mandate(order, c, a))
@@ -329,21 +330,21 @@ func TestTheGuardianIsKOfN(t *testing.T) {
 
 func TestOnlyAQuorumOfTheWitnessesDecides(t *testing.T) {
 	r := newReplica(t)
-	entry := testpool.Next(r.State(), r.mandate(Order{Witnesses: ids{5, 6, 7, 8}}))
-	mixed := testpool.Votes(Commit, 1, entry, 1, 2)
-	mixed.Votes = append(mixed.Votes, testpool.Votes(Commit, 2, entry, 3).Votes...)
+	entry := oldlog.Next(r.State(), r.mandate(Order{Witnesses: ids{5, 6, 7, 8}}))
+	mixed := oldlog.Votes(Commit, 1, entry, 1, 2)
+	mixed.Votes = append(mixed.Votes, oldlog.Votes(Commit, 2, entry, 3).Votes...)
 	for name, quorum := range map[string]Quorum{
-		"two":               testpool.Votes(Commit, 1, entry, 1, 2),
-		"one twice":         testpool.Votes(Commit, 1, entry, 1, 2, 2),
-		"prepares":          testpool.Votes(Prepare, 1, entry, 1, 2, 3),
-		"the new witnesses": testpool.Votes(Commit, 1, entry, 5, 6, 7),
+		"two":               oldlog.Votes(Commit, 1, entry, 1, 2),
+		"one twice":         oldlog.Votes(Commit, 1, entry, 1, 2, 2),
+		"prepares":          oldlog.Votes(Prepare, 1, entry, 1, 2, 3),
+		"the new witnesses": oldlog.Votes(Commit, 1, entry, 5, 6, 7),
 		"two rounds":        mixed,
 	} {
 		if err := r.Offer([]Decided{{entry, quorum}}); !errors.Is(err, ErrForged) {
 			t.Errorf("the votes of %s: %v", name, err)
 		}
 	}
-	r.must(r.Offer([]Decided{{entry, testpool.Votes(Commit, 1, entry, 1, 2, 3)}}))
+	r.must(r.Offer([]Decided{{entry, oldlog.Votes(Commit, 1, entry, 1, 2, 3)}}))
 	if !slices.Equal(r.State().Witnesses.IDs(), ids{5, 6, 7, 8}) {
 		t.Error("the witnesses have not changed")
 	}
@@ -382,7 +383,7 @@ func TestAnEarlierStateNeverChanges(t *testing.T) {
 	r.change(Change{Sharings: outcome(1, 2, 5)})
 	base := r.State()
 	next := func(epoch duty.Epoch) *State {
-		return testpool.Must(base.Next(new(testpool.Next(base, Change{Watermarks: outcome(1, 2, epoch)}))))
+		return testpool.Must(base.Next(new(oldlog.Next(base, Change{Watermarks: outcome(1, 2, epoch)}))))
 	}
 	for want, state := range map[duty.Epoch]*State{5: base, 6: next(6), 7: next(7)} {
 		watermarks := state.Validators[theTicket].Newest().Sharings[0].Watermarks
@@ -410,7 +411,7 @@ func TestTheLargestOrdersAreSplitIntoEntriesThatFit(t *testing.T) {
 		tickets = append(tickets, manifest.Digest{byte(i), byte(i >> 8)})
 	}
 	r := newReplica(t, func(d *manifest.PoolDefinition) { d.Operators = append(d.Operators, records[:13]...) })
-	orders := []Order{{Admit: records}, {}, testpool.Create(testpool.IDs(firstID, firstID+12), tickets...)}
+	orders := []Order{{Admit: records}, {}, oldlog.Create(testpool.IDs(firstID, firstID+12), tickets...)}
 	mandates := testpool.Must(Draft(r.State(), orders...))
 	if len(mandates) != 6 {
 		t.Fatalf("%d mandates", len(mandates))

@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	. "github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
@@ -41,18 +42,18 @@ func (r *replica) commit(round Moment, entry Entry) error {
 
 // judge asks witness 1 to prepare a change, in a fresh round.
 func (r *replica) judge(change Change) error {
-	entry := testpool.Next(r.State(), change)
+	entry := oldlog.Next(r.State(), change)
 	entry.HotKey = r.HotKeyNotice()
 	return r.prepare(r.Standing().Round+1, entry, nil)
 }
 
 func prepared(round Moment, entry Entry) *Quorum {
-	return new(testpool.Votes(Prepare, round, entry, 2, 3, 4))
+	return new(oldlog.Votes(Prepare, round, entry, 2, 3, 4))
 }
 
 func (r *replica) rivals() (a, b Entry) {
-	a = testpool.Next(r.State(), r.mandate(testpool.Import(theKey, firstFour)))
-	b = testpool.Next(r.State(), r.mandate(testpool.Import(theKey, otherFour)))
+	a = oldlog.Next(r.State(), r.mandate(oldlog.Import(theKey, firstFour)))
+	b = oldlog.Next(r.State(), r.mandate(oldlog.Import(theKey, otherFour)))
 	return a, b
 }
 
@@ -73,9 +74,9 @@ func TestAWitnessCommitsOnlyOnAQuorumOfPrepares(t *testing.T) {
 	r := newReplica(t)
 	a, b := r.rivals()
 	for _, prepares := range []Quorum{
-		testpool.Votes(Prepare, 5, a, 1, 2),
-		testpool.Votes(Prepare, 5, a, 1, 2, 5),
-		testpool.Votes(Commit, 5, a, 1, 2, 3),
+		oldlog.Votes(Prepare, 5, a, 1, 2),
+		oldlog.Votes(Prepare, 5, a, 1, 2, 5),
+		oldlog.Votes(Commit, 5, a, 1, 2, 3),
 		*prepared(5, b),
 	} {
 		if _, err := r.witness(1).Commit(Lock{a, prepares}); err == nil {
@@ -104,7 +105,7 @@ func TestOnlyLaterPreparesFreeALockedWitness(t *testing.T) {
 func TestAWitnessDoesNotJudgeAgainWhatAQuorumHasPrepared(t *testing.T) {
 	r := newReplica(t)
 	policy := &PoolPolicy{From: 12, Policy: r.definition.Policy}
-	entry := testpool.Next(r.State(), r.mandate(Order{Policy: policy}))
+	entry := oldlog.Next(r.State(), r.mandate(Order{Policy: policy}))
 	r.now = r.now.Add(testpool.Epoch)
 	expect(t, r.prepare(5, entry, nil), "comes too late")
 	r.must(r.prepare(5, entry, prepared(4, entry)))
@@ -124,7 +125,7 @@ func TestAWitnessGoesByItsOwnClock(t *testing.T) {
 	for _, change := range []Change{{Sharings: outcome(1, 2, 11)}, policy(12), own(12), vouch(10)} {
 		r.must(r.judge(change))
 	}
-	entry := testpool.Next(r.State(), vouch(10))
+	entry := oldlog.Next(r.State(), vouch(10))
 	expect(t, r.prepare(MomentOf(r.now.Add(MaxLead))+1, entry, nil), "over a minute ahead")
 	r.must(r.prepare(MomentOf(r.now.Add(MaxLead)), entry, nil))
 }
@@ -178,7 +179,7 @@ func (h *history) prepares(round Moment, entry int) *Quorum {
 	if !h.hasQuorum(key) {
 		return nil
 	}
-	quorum := testpool.Votes(Prepare, round, h.entries[entry], h.liars...)
+	quorum := oldlog.Votes(Prepare, round, h.entries[entry], h.liars...)
 	quorum.Votes = append(quorum.Votes, h.votes[key]...)
 	return &quorum
 }
@@ -208,7 +209,7 @@ func (h *history) step(latest Moment) {
 }
 
 func TestNoScheduleDecidesTwoEntries(t *testing.T) {
-	seven := testpool.Definition(8, func(d *manifest.PoolDefinition) { d.Witnesses = testpool.IDs(1, 7) })
+	seven := oldlog.Definition(8, func(d *manifest.PoolDefinition) { d.Witnesses = testpool.IDs(1, 7) })
 	decided, unlocked := 0, 0
 	for seed := range uint64(150) {
 		h := &history{rng: rand.New(rand.NewPCG(seed, 0)), votes: map[voted][]Vote{}}
@@ -221,7 +222,7 @@ func TestNoScheduleDecidesTwoEntries(t *testing.T) {
 		h.liars = definition.Witnesses[:f]
 		h.quorum = 2*f + 1
 		for _, id := range definition.Witnesses[f:] {
-			r := &replica{t: t, definition: definition, disk: new(testpool.Disk), now: testpool.Genesis.Add(time.Hour)}
+			r := &replica{t: t, definition: definition, disk: new(oldlog.Disk), now: testpool.Genesis.Add(time.Hour)}
 			r.restart()
 			h.honest[id] = r
 		}

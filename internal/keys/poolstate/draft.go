@@ -64,8 +64,8 @@ func (s *State) Try(entry *Entry, now time.Time) (*State, error) {
 }
 
 func (s *State) trialAt(now time.Time) (*State, error) {
-	if s.Halted() {
-		return nil, ErrVersion
+	if err := s.checkReadable(); err != nil {
+		return nil, err
 	}
 	trial := s.clone()
 	trial.Time = max(s.Time, s.blockTime(now))

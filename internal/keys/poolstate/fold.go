@@ -27,17 +27,17 @@ type Outcome struct {
 // Wants reports whether Apply needs the body of the next record. If not, its header makes it void.
 func (s *State) Wants(h anchor.Header) bool {
 	_, void := s.judgeHeader(h)
-	return void == nil && !s.Halted()
+	return void == nil && s.checkReadable() == nil
 }
 
 // Apply returns the state after the lane's next record, which counts whole or is void.
-// It fails only if this reader cannot judge the record: with ErrVersion, ErrNoGenesis or ErrNoBody.
+// It fails only if this reader cannot judge the record: with ErrVersion, ErrOldLog, ErrNoGenesis or ErrNoBody.
 func (s *State) Apply(record lane.Record) (*State, Outcome, error) {
 	h := record.Header
-	switch {
-	case s.Halted():
-		return nil, Outcome{}, ErrVersion
-	case s.chain == nil && h.Time != 0:
+	if err := s.checkReadable(); err != nil {
+		return nil, Outcome{}, err
+	}
+	if s.chain == nil && h.Time != 0 {
 		return nil, Outcome{}, ErrNoGenesis
 	}
 	passed := s.clone()

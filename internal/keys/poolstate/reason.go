@@ -48,6 +48,7 @@ func ReasonOf(void error) Reason {
 // These stop the fold. Each is a lack of the reader's own, so it must not pass over the record.
 var (
 	ErrVersion   = errors.New("the pool's log has risen to a version that this build cannot read: upgrade Splitkey")
+	ErrOldLog    = errors.New("the pool's log is not on the chain yet: run `splitkey pool migrate`")
 	ErrNoGenesis = errors.New("the pool's log goes on after genesis, and the genesis time is not confirmed")
 	ErrNoBody    = errors.New("the record's body is missing, or is not the one that its header names")
 )

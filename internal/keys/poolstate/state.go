@@ -1,7 +1,6 @@
 package poolstate
 
 import (
-	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -76,10 +75,8 @@ type HotKey struct {
 	Key    manifest.Key   `codec:"2,key"`
 }
 
-// ErrOldLog says that a pool's lane cannot be found, or folded, without its old log.
-var ErrOldLog = errors.New("the pool's log is not on the chain yet: run `splitkey pool migrate`")
-
 // New returns the state of a pool with no records. The definition must have been verified.
+// For a pool that may have an old log, use poollog.Begin.
 //
 // The genesis time counts only if the definition has none. It is then the one that the reader has confirmed, or zero.
 // With zero the fold stops at the first record after genesis, so begin it again once the time is confirmed.
@@ -117,6 +114,20 @@ func Resume(definition manifest.PoolDefinition, genesis uint32, terms Terms, val
 
 // clone returns a state whose fields may be replaced. What they point to is still shared.
 func (s *State) clone() *State { return new(*s) }
+
+// HasLane is false for a pool whose old log has no closing mandate, as far as the reader knows. Apply then fails.
+func (s *State) HasLane() bool { return !s.Definition.HasOldLog() || s.Closing != manifest.Digest{} }
+
+// checkReadable fails if no further record can be judged, whatever its time.
+func (s *State) checkReadable() error {
+	switch {
+	case s.Halted():
+		return ErrVersion
+	case !s.HasLane():
+		return ErrOldLog
+	}
+	return nil
+}
 
 // Halted reports whether the pool has raised its log to a version that this build lacks. Apply then fails.
 func (s *State) Halted() bool { return s.Version > Version }

@@ -1,0 +1,154 @@
+// Package mandatefile is the file that carries mandates to a guardian's machine, which needs no network, and back.
+package mandatefile
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/keys/clusterfile"
+	"github.com/splitkey/splitkey/internal/keys/lane"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+)
+
+var format = codec.Define[File]("lane mandate file", 1)
+
+// File holds mandates for one pool. They are all exits, or none is.
+type File struct {
+	Mandates []mandate.Mandate `codec:"1,mandates"`
+	// Closing is the pool's [poolstate.Terms.Closing], from which a signer finds the lane. A false one only makes void seals.
+	Closing manifest.Digest `codec:"2,closing_entry"`
+	// Log is the pool's log up to the draft, if that reshares, withdraws or gives up. It shows who holds each key now.
+	Log *clusterfile.Log `codec:"3,log"`
+	// Notices has a record for each notice, with the signatures so far, under the seal of the last signer. So the
+	// guardian can replace a hot key that is lost or stolen.
+	Notices []Sealed `codec:"4,sealed_notices"`
+	Unknown codec.Unknown
+}
+
+// Sealed is a record that anybody may send.
+type Sealed struct {
+	Seal []byte `codec:"1,seal"`
+	Body []byte `codec:"2,body"`
+}
+
+// New returns the file for some drafts of a pool. The log may be nil.
+func New(state *poolstate.State, drafts []mandate.Mandate, log *clusterfile.Log) *File {
+	return &File{Mandates: drafts, Closing: state.Closing, Log: log}
+}
+
+// ErrOfOldLog says that a file holds mandates for the log that witnesses decided.
+var ErrOfOldLog = errors.New("its mandates are for the log from before the pool's migration")
+
+// Load reads a file, and checks only its shape.
+func Load(path string) (*File, error) {
+	file, err := manifest.Load(path, format)
+	if err != nil {
+		if _, oldErr := poollog.LoadMandateFile(path); oldErr == nil {
+			return nil, fmt.Errorf("%s: %w: use the earlier release, or draft them again", path, ErrOfOldLog)
+		}
+		return nil, err
+	}
+	if err := file.checkShape(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return file, nil
+}
+
+func (f *File) checkShape() error {
+	if len(f.Mandates) == 0 {
+		return errors.New("it holds no mandate")
+	}
+	for _, m := range f.Mandates {
+		if err := m.CheckShape(); err != nil {
+			return err
+		}
+		if first := f.Mandates[0]; m.Pool != first.Pool || (m.Exit == nil) != (first.Exit == nil) {
+			return errors.New("it mixes two pools, or exits and other orders; no command writes such a file")
+		}
+	}
+	return nil
+}
+
+// Text returns the text form, which manifest.Save writes.
+func (f File) Text() []byte { return format.EncodeText(&f) }
+
+func (f *File) lane() lane.Lane {
+	if f.Closing == (manifest.Digest{}) {
+		return lane.Of(f.Mandates[0].Pool)
+	}
+	return lane.AfterLog(f.Mandates[0].Pool, f.Closing)
+}
+
+// Sign adds one guardian key's signature to each mandate, and seals each notice anew.
+func (f *File) Sign(guardian ed25519.PrivateKey) error {
+	mandate.SignAll(f.Mandates, guardian)
+	f.Notices = nil
+	for _, m := range f.Mandates {
+		if !m.IsNotice() {
+			continue
+		}
+		record, err := (&poolstate.Entry{Mandate: &m}).Write(f.lane(), guardian)
+		if err != nil {
+			return err
+		}
+		f.Notices = append(f.Notices, Sealed{record.Seal, record.Body})
+	}
+	return nil
+}
+
+// Record returns the sealed record of one of the file's notices, for a pool's lane. It fails unless that record holds
+// the very mandate that the file shows.
+func (f *File) Record(l lane.Lane, notice *mandate.Mandate) (anchor.Append, error) {
+	at := slices.IndexFunc(f.Notices, func(sealed Sealed) bool {
+		entry, err := poolstate.ReadEntry(l, sealed.Body)
+		return err == nil && entry.Mandate != nil && entry.Mandate.Digest() == notice.Digest()
+	})
+	if at < 0 {
+		return anchor.Append{}, errors.New("no guardian key has sealed the notice for this pool: run `splitkey pool sign`")
+	}
+	return anchor.Append{Lane: l.ID, Seal: f.Notices[at].Seal, Body: f.Notices[at].Body}, nil
+}
+
+// StateBefore returns the state that the file's chained mandates follow, or nil if the file has no log.
+//
+// The file may be a stranger's. A mandate names the definition by the pool's id, and the last mandate by its digest,
+// so no order can be left out or made up. A switch can be left out, but a move that builds on such a log is void.
+func (f *File) StateBefore() (*poolstate.State, error) {
+	if f.Log == nil {
+		return nil, nil
+	}
+	state, err := f.Log.Fold()
+	if err != nil {
+		return nil, err
+	}
+	last := state.LastMandate
+	for i, m := range f.Mandates {
+		switch {
+		case m.Pool != state.Pool:
+			return nil, errors.New("it is the log of another pool")
+		case !m.IsChained():
+		case m.Previous != last:
+			return nil, fmt.Errorf("mandate %d does not follow it", i+1)
+		default:
+			last = m.Digest()
+		}
+	}
+	return state, nil
+}
+
+// MembersBefore returns the members from which a move takes a key, or nil if a file's log does not show them.
+func MembersBefore(state *poolstate.State, move mandate.Move) []cluster.OperatorID {
+	v := state.Validator(move.Ticket)
+	if v == nil || v.Named().Key != move.Key || move.Generation != v.NextGeneration() {
+		return nil
+	}
+	return v.Members()
+}
