@@ -1,5 +1,13 @@
 package calls
 
+import (
+	"errors"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/dkg"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
 // Signing collects the members' partial signatures on one message.
 type Signing struct {
 	Sharing *manifest.Sharing

@@ -65,3 +65,13 @@ func (c *Copy) Mandates() (chain []*mandate.Mandate, _ error) {
 	slices.Reverse(chain)
 	return chain, nil
 }
+
+// Portable returns the log up to a state, as a file carries it to a reader with no network.
+func (c *Copy) Portable(upTo *poolstate.State) (*clusterfile.Log, error) {
+	old, err := c.oldLog()
+	if err != nil {
+		return nil, err
+	}
+	records, err := c.Records(upTo)
+	return &clusterfile.Log{Definition: c.folder.Definition, Genesis: upTo.Genesis(), Old: old, Records: records}, err
+}

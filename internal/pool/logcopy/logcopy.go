@@ -68,7 +68,20 @@ func (c *Copy) load() error {
 
 // origin returns the state before the lane's first record.
 func (c *Copy) origin() (*poolstate.State, error) {
-	return poolstate.New(c.folder.Definition, c.folder.Genesis())
+	old, err := c.oldLog()
+	if err != nil {
+		return nil, err
+	}
+	return poollog.Begin(c.folder.Definition, c.folder.Genesis(), old)
+}
+
+// oldLog returns the entries that witnesses decided, if the pool is older than the chain's log.
+func (c *Copy) oldLog() ([]poollog.Decided, error) {
+	if !c.folder.Definition.HasOldLog() {
+		return nil, nil
+	}
+	old, err := c.folder.Store.OldEntries()
+	return poollog.UpToClosing(old), err
 }
 
 func tipOf(s *poolstate.State) anchor.Tip { return anchor.Tip{Word: s.Word, Count: s.Records} }
@@ -141,6 +154,9 @@ func (c *Copy) sync(ctx context.Context, node *execution.Client, others Sources)
 		if err := c.load(); err != nil {
 			return err
 		}
+	}
+	if !c.final.HasLane() {
+		return poolstate.ErrOldLog
 	}
 	id := c.final.Lane.ID
 	// The final block comes first, so that the head is no older. A node that has none yet makes nothing final.

@@ -1,5 +1,15 @@
 package planner
 
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+)
+
 // Refusal says why a validator gets no move.
 type Refusal struct {
 	Ticket manifest.Digest

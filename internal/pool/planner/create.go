@@ -1,5 +1,20 @@
 package planner
 
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/placement"
+	"github.com/splitkey/splitkey/internal/pool/survey"
+)
+
 // ValidatorOptions are the staker's choices for new validators. A zero field takes its default, or follows the pool.
 type ValidatorOptions struct {
 	Compounding bool         // credentials of type 0x02, not 0x01

@@ -1,5 +1,19 @@
 package planner
 
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/placement"
+	"github.com/splitkey/splitkey/internal/pool/survey"
+)
+
 // Choice returns the members that a request wants for a validator, or nil if the log has what it asks for.
 // It takes room from the candidates.
 type Choice func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error)

@@ -1,5 +1,14 @@
 package report
 
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
 // Seat is what a member says of its share of one sharing.
 type Seat struct {
 	State   SeatState
@@ -76,4 +85,3 @@ func (s *ValidatorSummary) AddSeat(member cluster.OperatorID, seat Seat) {
 		s.Signing++
 	}
 }
-

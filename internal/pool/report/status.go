@@ -1,5 +1,15 @@
 package report
 
+import (
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
 // Summary is the state of the pool's log and of its validators, as the chain and the operators report it.
 type Summary struct {
 	Log LogSummary `json:"log"`
@@ -106,4 +116,3 @@ type Departed struct {
 	// Disputing lists the members that have a share of a freed validator, and whose beacon nodes show no withdrawal.
 	Disputing []cluster.OperatorID `json:"disputing,omitempty"`
 }
-

@@ -1,5 +1,14 @@
 package survey
 
+import (
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/calls"
+	"github.com/splitkey/splitkey/internal/pool/placement"
+	"github.com/splitkey/splitkey/internal/pool/report"
+)
+
 // The keys of the causes that operators report. No label has a space in its key.
 const (
 	clientCause          = "beacon client"

@@ -1,5 +1,14 @@
 package survey
 
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+)
+
 // This file says where one validator stands, from the log, its certificates and its members' word.
 
 // Threshold returns how many of some members make a signature.

@@ -1,5 +1,17 @@
 package survey
 
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/calls"
+)
+
 // Before the pool gives seats, it has the members of the new committees call each other. A link is broken if both of
 // its ends say, twice, that they cannot call the other. An operator is cut off if it has broken links to more than f
 // members of a committee. So f liars cannot keep an honest operator from a seat.

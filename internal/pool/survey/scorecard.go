@@ -1,5 +1,16 @@
 package survey
 
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/pool/calls"
+	"github.com/splitkey/splitkey/internal/pool/report"
+)
+
 // replaceAbove is the fraction of failed attestations above which the scorecard advises a replacement.
 // A restart costs far less.
 const replaceAbove = 0.1

@@ -1,5 +1,16 @@
 package survey
 
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/store"
+)
+
 // Summary describes a validator that has not left, but for its deposit and for what is not erased.
 func (k *Key) Summary(log *poolstate.State, present duty.Epoch) report.ValidatorSummary {
 	number := k.begun()

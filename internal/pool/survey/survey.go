@@ -4,6 +4,22 @@
 // the pool tries, and what the status says. A certificate is verified, whether the store or a member has given it.
 package survey
 
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/calls"
+	"github.com/splitkey/splitkey/internal/pool/store"
+)
+
 // Snapshot is what the log and the members said of some validators at one time, by ticket. It never changes.
 type Snapshot map[manifest.Digest]*Key
 

@@ -1,0 +1,32 @@
+package deposits
+
+// First is the first deposit of a generated key, on its way to being signed.
+type First struct {
+	// Certificate must be of a final switch. Each of its members must hold its share.
+	Certificate *manifest.Certificate
+
+	Data   deposit.Data
+	Err    error
+	Faults []dkg.Fault
+}
+
+// SignFirst has the members sign some first deposits.
+func SignFirst(conns *calls.Conns, network duty.Network, all []*First) {
+	signings := map[*First]*calls.Signing{}
+	calls.Ask(conns, keyapi.SignDeposit, all, func(f *First, ask calls.Asker[keyapi.SharingName, []byte]) {
+		signings[f] = &calls.Signing{Sharing: &f.Certificate.Sharing}
+		calls.AskMembers(signings[f], ask, keyapi.SharingName{PublicKey: f.Certificate.PublicKey, Digest: f.Certificate.Digest()})
+	})
+	fanout.Cores(len(all), func(i int) {
+		f := all[i]
+		f.Data, f.Err = sign(signings[f], f.Certificate.Deposit(), network)
+		f.Faults = signings[f].Faults
+	})
+}
+
+func sign(signing *calls.Signing, message deposit.Message, network duty.Network) (data deposit.Data, err error) {
+	data = deposit.Data{Message: message, GenesisForkVersion: network.GenesisForkVersion}
+	root := data.SigningRoot(network.GenesisForkVersion)
+	data.Signature, err = signing.Combine(tbls.Hash(root[:]))
+	return data, err
+}

@@ -1,0 +1,332 @@
+package keyjob
+
+// A resharing runs beside duties, and operators leave it only the end of each slot. So its batches begin small, and
+// grow only while each step fits into a slot. journal/decisions/pace.md has the reasons and the numbers.
+const (
+	// DefaultFirstBatch is how many resharings a command begins with.
+	DefaultFirstBatch = 512
+	// fewestResharings is as far as slow operators can bring a batch down.
+	fewestResharings = 8
+	// mostAtOnce is the most validators that one operator has in a batch. It holds all of their sessions in memory, and
+	// their record must land before it expires.
+	mostAtOnce = 1024
+
+	// leastAttempts is how often a job is tried with the same dealers, so that a member that misses one attempt still
+	// gets a share. It is also how often an operator's connection may fail before the command stops waiting for it.
+	leastAttempts = 2
+	// mostRecords is how often a switch is put into a record, while rivals' switches make those records void.
+	mostRecords = 4
+)
+
+var errInterrupted = errors.New("the command was interrupted")
+
+// Runner runs the jobs of one command. It is not safe for concurrent use.
+type Runner struct {
+	Folder *folder.Folder
+	Log    *logcopy.Copy
+	Sender *sender.Sender
+	// Caller returns a caller with the hot key, and with the head's operators.
+	Caller func() calls.Caller
+	// Without lists members that may be left with no share, though their committee then bears fewer faults.
+	Without []cluster.OperatorID
+	// Pace is the most resharings in the next batch.
+	Pace     int
+	Progress func(step string, done, total int)
+
+	done, total int
+	jobs        []*Job                  // the last of each validator
+	at          map[manifest.Digest]int // where jobs has each ticket
+	failures    map[cluster.OperatorID][]error // of each operator's connections, since its last good one
+	lagging     map[cluster.OperatorID]bool    // those whose nodes we have waited for in vain
+	evidence    map[cluster.OperatorID]string  // the files that this command has saved
+}
+
+// Begin takes note of the operators that have been silent so far.
+func (r *Runner) Begin(silent map[cluster.OperatorID]error) *Runner {
+	r.at, r.failures = map[manifest.Digest]int{}, map[cluster.OperatorID][]error{}
+	r.lagging, r.evidence = map[cluster.OperatorID]bool{}, map[cluster.OperatorID]string{}
+	for id, err := range silent {
+		r.failures[id] = []error{err}
+	}
+	return r
+}
+
+// Jobs returns the last job of each validator.
+func (r *Runner) Jobs() []*Job { return r.jobs }
+
+// Last returns the command's last job for a validator, or nil.
+func (r *Runner) Last(ticket manifest.Digest) *Job {
+	at, known := r.at[ticket]
+	if !known {
+		return nil
+	}
+	return r.jobs[at]
+}
+
+// AtFault returns the operators that any job blames.
+func (r *Runner) AtFault() []cluster.OperatorID {
+	blamed := map[cluster.OperatorID]bool{}
+	for _, j := range r.jobs {
+		for _, fault := range j.Faults {
+			blamed[fault.Operator] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(blamed))
+}
+
+// Add makes each of some jobs the last of its validator, and runs none.
+func (r *Runner) Add(jobs ...*Job) {
+	for _, j := range jobs {
+		if earlier := r.Last(j.Ticket); earlier != nil {
+			j.Faults, j.released = earlier.Faults, earlier.released
+			r.jobs[r.at[j.Ticket]] = j
+		} else {
+			r.at[j.Ticket] = len(r.jobs)
+			r.jobs = append(r.jobs, j)
+		}
+	}
+}
+
+// Switch adds some jobs, and takes those that are Ordered to the head, a batch at a time. Each batch is dealt just before
+// its records are sent. An error is the command's own, and no job's: it cannot pay, read the chain, or write its folder.
+func (r *Runner) Switch(ctx context.Context, jobs ...*Job) (err error) {
+	r.Add(jobs...)
+	jobs = inPhase(jobs, Ordered)
+	if len(jobs) == 0 {
+		return nil
+	}
+	defer func() {
+		if err != nil {
+			failAll(slices.Concat(inPhase(jobs, Ordered), inPhase(jobs, Proved)), whyStopped(ctx, err))
+		}
+	}()
+	if err := cmp.Or(r.Sender.Expect(ctx, len(jobs)), r.awaitRightToDeal(ctx, jobs)); err != nil {
+		return err
+	}
+	var exported error
+	r.done, r.total = 0, len(jobs)
+	for todo := jobs; len(todo) > 0; {
+		batch := r.firstOf(todo)
+		if err := r.prove(ctx, batch); err != nil {
+			return err
+		}
+		err := r.send(ctx, batch)
+		if _, isExported := errors.AsType[*sender.ExportedError](err); isExported {
+			exported = err
+		} else if err != nil {
+			return err
+		}
+		todo, r.done = todo[len(batch):], r.done+len(batch)
+	}
+	if exported != nil {
+		return exported
+	}
+	return r.land(ctx, jobs)
+}
+
+// whyStopped is what the jobs say that a command's own error has ended.
+func whyStopped(ctx context.Context, err error) error {
+	if _, isExported := errors.AsType[*sender.ExportedError](err); isExported {
+		return errors.New("its switch waits for your wallet")
+	}
+	if ctx.Err() != nil {
+		return errInterrupted
+	}
+	return errors.New("the command has ended before it was done")
+}
+
+// awaitRightToDeal waits for what must be final before anybody deals, such as a newcomer's admission.
+func (r *Runner) awaitRightToDeal(ctx context.Context, jobs []*Job) error {
+	return r.Sender.Until(ctx, func() (step string, ready, total int) {
+		for _, j := range jobs {
+			if _, err := r.Log.Tips().ToDeal(j.Ticket); !errors.Is(err, poolstate.ErrNotFinal) {
+				ready++
+			}
+		}
+		return r.Sender.FinalityStep(), ready, len(jobs)
+	})
+}
+
+// firstOf returns the first of some jobs, as many as fit into a batch.
+func (r *Runner) firstOf(jobs []*Job) []*Job {
+	seats := map[cluster.OperatorID]int{}
+	resharings := 0
+	isFull := func(id cluster.OperatorID) bool { return seats[id] == mostAtOnce }
+	for i, j := range jobs {
+		parties := r.parties(j)
+		if i == keyapi.MaxQuestions || resharings == r.Pace || slices.ContainsFunc(parties, isFull) {
+			return jobs[:i]
+		}
+		for _, id := range parties {
+			seats[id]++
+		}
+		if j.Kind == poolstate.Reshare {
+			resharings++
+		}
+	}
+	return jobs
+}
+
+// former returns the members of the generation that a job ends.
+func (r *Runner) former(j *Job) []cluster.OperatorID {
+	if g := r.Log.Head().Validator(j.Ticket).Generation(j.Generation - 1); g != nil {
+		return g.Members
+	}
+	return nil
+}
+
+// parties returns a job's members, former members and dealers.
+func (r *Runner) parties(j *Job) []cluster.OperatorID {
+	ids := cluster.Union(j.order.Members, r.former(j))
+	if len(j.dealers) > 0 {
+		ids = cluster.Union(ids, j.dealers[0].Members.IDs())
+	}
+	return ids
+}
+
+// adaptPace sizes the next batch by the slowest step of this one.
+func (r *Runner) adaptPace(slowestStep time.Duration) {
+	switch slot := r.slotLength(); {
+	case slowestStep > slot:
+		r.Pace = max(r.Pace/2, fewestResharings)
+	case slowestStep <= slot*3/4:
+		r.Pace = min(r.Pace*2, keyapi.MaxQuestions)
+	}
+}
+
+func (r *Runner) slotLength() time.Duration {
+	return time.Duration(r.Folder.Definition.ChainSpec.SlotMS) * time.Millisecond
+}
+
+// connect leaves out the operators that have failed too often. The returned function ends the connections.
+func (r *Runner) connect(ctx context.Context) (*calls.Conns, func()) {
+	failed := map[cluster.OperatorID]error{}
+	for id, failures := range r.failures {
+		if len(failures) >= leastAttempts {
+			failed[id] = failures[len(failures)-1]
+		}
+	}
+	conns := r.Caller().Connect(ctx, failed)
+	return conns, func() {
+		conns.Close()
+		for id, err := range conns.Results() {
+			if err == nil {
+				delete(r.failures, id)
+			} else if failed[id] == nil {
+				r.failures[id] = append(r.failures[id], err)
+			}
+		}
+	}
+}
+
+// send puts the switches of some jobs into records, and hands those to the node.
+func (r *Runner) send(ctx context.Context, jobs []*Job) error {
+	if len(inPhase(jobs, Proved)) == 0 {
+		return nil
+	}
+	if err := r.Sender.Sync(ctx); err != nil {
+		return err
+	}
+	byExpiry := map[duty.Epoch][]*Job{}
+	for _, j := range inPhase(jobs, Proved) {
+		if j.follow(r.Log.Head()); j.Err == nil && j.Phase == Proved {
+			if j.Err = r.Log.Head().CheckExpiry(j.expiry, time.Now()); j.Err == nil {
+				byExpiry[j.expiry] = append(byExpiry[j.expiry], j)
+			}
+		}
+	}
+	var exported error
+	for _, expiry := range slices.Sorted(maps.Keys(byExpiry)) {
+		for chunk := range slices.Chunk(byExpiry[expiry], mandate.MaxItems) {
+			err := r.sendRecord(ctx, chunk, expiry)
+			if _, isExported := errors.AsType[*sender.ExportedError](err); isExported {
+				exported = err
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return exported
+}
+
+func (r *Runner) sendRecord(ctx context.Context, jobs []*Job, expiry duty.Epoch) error {
+	var switches []poolstate.Switch
+	var proofs []tbls.Signature
+	for _, j := range jobs {
+		switches, proofs = append(switches, j.proved), append(proofs, j.proof)
+		j.released = true
+	}
+	entry, err := poolstate.NewSwitches(switches, proofs, expiry)
+	if err != nil {
+		return err
+	}
+	records, err := r.Sender.Send(ctx, r.Folder.HotKey(), entry)
+	if err != nil {
+		return err
+	}
+	for _, j := range jobs {
+		j.record = records[0]
+	}
+	return nil
+}
+
+// land waits for the jobs' records. One rival's switch makes a whole record void, so the others in it are sent again.
+func (r *Runner) land(ctx context.Context, jobs []*Job) error {
+	for records := 1; ; records++ {
+		if err := r.Sender.Land(ctx); err != nil {
+			return err
+		}
+		for _, j := range inPhase(jobs, Proved) {
+			j.follow(r.Log.Head())
+			if j.Phase == Proved && j.Err == nil && (records == mostRecords || !errors.Is(j.record.Err, poolstate.ErrNoOpenMove)) {
+				j.Err = cmp.Or(j.record.Err, errWithdrawn)
+			}
+		}
+		if len(inPhase(jobs, Proved)) == 0 {
+			return nil
+		}
+		if err := r.send(ctx, jobs); err != nil {
+			return err
+		}
+	}
+}
+
+// Outcome sums up the last job of each validator.
+func (r *Runner) Outcome() *report.Outcome {
+	outcome, head, operators := new(report.Outcome), r.Log.Head(), r.Caller().Operators
+	for _, j := range r.jobs {
+		if j.Err == nil && j.Phase != Done {
+			j.Err = errors.New("its switch is in the log, and the command has ended before it had a certificate")
+		}
+		outcome.Add(j.Err, j.Faults, operators)
+		v := head.Validator(j.Ticket)
+		switch {
+		case j.Err == nil:
+			outcome.Epoch = max(outcome.Epoch, j.Certificate.Floor().Target, v.Generation(j.Generation).FirstEpoch)
+			for _, id := range r.leftOut(j) {
+				outcome.AddLeftOut(operators[id].Name)
+			}
+		case j.Kind == poolstate.Import && v.Newest() != nil && !v.HasLeft():
+			outcome.MaySign.Add(v.Generations[0].History.Target)
+		case j.Kind == poolstate.Import && j.released:
+			outcome.MaySign.Add(j.history.Target)
+		}
+	}
+	for i, blame := range outcome.Blamed {
+		outcome.Blamed[i].Evidence = r.evidence[blame.Operator.ID]
+	}
+	return outcome
+}
+
+// leftOut returns the members to which this command's resharing has given no share, though nobody allowed that.
+func (r *Runner) leftOut(j *Job) (ids []cluster.OperatorID) {
+	if j.Kind != poolstate.Reshare || j.sharing == nil {
+		return nil
+	}
+	for place, m := range j.sharing.Members {
+		if j.receipts[place] == (manifest.Signature{}) && !slices.Contains(r.Without, m.ID) && !r.Folder.IsCheat(m.Identity) {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
