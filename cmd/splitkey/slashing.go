@@ -161,7 +161,7 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 	}
 	for key, v := range db.Contents().Validators {
 		for _, held := range v.Generations {
-			history[key] = history[key].Max(held.LowWatermark)
+			history[key] = history[key].Max(held.Floor()).Max(v.History)
 		}
 	}
 	for key, imported := range db.Contents().Histories {

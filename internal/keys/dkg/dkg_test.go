@@ -197,7 +197,7 @@ func TestEveryCheatIsExcludedAndNobodyElse(t *testing.T) {
 				t.Fatal(err)
 			}
 			refresh := newKey(1, 2, 3, 5)
-			refresh.Previous = &manifest.Certificate{Sharing: *first}
+			refresh.Previous, refresh.Generation, refresh.Former = &manifest.Certificate{Sharing: *first}, 1, first.Members
 			for _, session := range []Session{newKey(1, 2, 3, 4), refresh} {
 				s := newStage(session, shares)
 				c.cheat(s)

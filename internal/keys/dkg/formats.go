@@ -7,7 +7,7 @@ import (
 
 // The statements that are signed or hashed in a DKG session.
 var (
-	sessionFormat   = codec.Define[Session]("DKG session", 2)
+	sessionFormat   = codec.Define[Session]("DKG session", 3)
 	dealingFormat   = codec.Define[Dealing]("dealing", 1)
 	broadcastFormat = codec.Define[broadcast]("dealing broadcast", 1)
 	// DealRequestFormat gives the digest that a member signs, which is also the context in which the deal is encrypted.

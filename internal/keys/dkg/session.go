@@ -3,7 +3,7 @@
 //
 // A new key comes from Pedersen's distributed key generation (DKG) with proofs of knowledge (Komlo and Goldberg,
 // 2020): each member deals a secret of its own, and the shares are the sums. A resharing is the verifiable
-// redistribution of Wong, Wang and Wing (2002): each former member deals its share, and the new shares are
+// redistribution of Wong, Wang and Wing (2002): each member of an earlier generation deals its share, and the new shares are
 // interpolated from a threshold of those deals. An import has one dealer, the staker.
 //
 // A [Participant] is one operator's side of a [Session], and a [Coordinator] is the pool's side. The comment of
@@ -12,14 +12,16 @@ package dkg
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 // PoolDealer is the id of an import's one dealer. No operator has it.
@@ -32,18 +34,35 @@ type Session struct {
 	// Attempt is random, so that nothing said in one attempt counts in another.
 	Attempt manifest.Digest    `codec:"3,attempt"`
 	Members manifest.Committee `codec:"4,members"`
-	// Previous is the generation to reshare. It is nil for a new key or an import.
+	// Previous is the generation whose shares are dealt, which need not be the newest. It is nil for a new key or an import.
 	Previous *manifest.Certificate `codec:"5,previous"`
 	Mandate  manifest.Digest       `codec:"6,mandate_digest"` // whose move the session carries out
 	Importer manifest.Key          `codec:"7,importer"`       // signs an import's dealing
-	Unknown  codec.Unknown
+
+	Generation uint32             `codec:"8,generation"`     // the one that is dealt
+	Former     manifest.Committee `codec:"9,former_members"` // of the generation that is to end
+	// Expiry is that of the switch's record. The members prove no other, and drop their shares if no block up to that
+	// epoch has the switch.
+	Expiry  duty.Epoch `codec:"10,expiry"`
+	Unknown codec.Unknown
+}
+
+// NewSession returns an attempt at a validator's open move. An import's Importer is left to the caller.
+func NewSession(log *poolstate.State, v *poolstate.Validator, previous *manifest.Certificate, expiry duty.Epoch) Session {
+	s := Session{
+		ValidatorParameters: v.ValidatorParameters, Ticket: v.Ticket, Previous: previous, Expiry: expiry,
+		Mandate: v.Open.Mandate, Generation: v.Open.Generation,
+		Members: log.Committee(v.Open.Members), Former: log.Committee(v.Members()),
+	}
+	_, _ = rand.Read(s.Attempt[:]) // it never fails
+	return s
 }
 
 // Digest names the session in every message about it. So parties that were given different sessions reject each
 // other's messages.
 func (s *Session) Digest() manifest.Digest { return manifest.Hash(sessionFormat, *s) }
 
-// Dealers returns the former members for a resharing, the staker for an import, and the members for a new key.
+// Dealers returns the members of Previous for a resharing, the staker for an import, and the members for a new key.
 func (s *Session) Dealers() manifest.Committee {
 	switch {
 	case s.Previous != nil:
@@ -54,7 +73,7 @@ func (s *Session) Dealers() manifest.Committee {
 	return s.Members
 }
 
-// Parties returns the members, then the former members that leave.
+// Parties returns the members, then the other dealers of a resharing.
 func (s *Session) Parties() []manifest.Member {
 	parties := slices.Clone(s.Members)
 	if s.Previous != nil {
@@ -78,35 +97,34 @@ func (s *Session) needed() int {
 // MakesKey reports whether the session makes a new key, and is neither an import nor a resharing.
 func (s *Session) MakesKey() bool { return s.Previous == nil && !s.Imported() }
 
-// Generation returns the generation that the session deals.
-func (s *Session) Generation() uint32 {
-	if s.Previous == nil {
-		return 0
-	}
-	return s.Previous.Generation + 1
-}
+// IsImport reports whether the whole key is dealt.
+func (s *Session) IsImport() bool { return s.Previous == nil && s.Imported() }
 
-// Check fails unless the session carries out exactly a move that is open in the pool's log.
-func (s *Session) Check(log *poollog.State) error {
-	validator := log.Validators[s.Ticket]
-	if validator == nil || validator.Open == nil || validator.Open.Mandate != s.Mandate {
+// Check fails unless the session carries out exactly a move that is open in the pool's log, and may be dealt now.
+func (s *Session) Check(log poolstate.Tips) error {
+	v, err := log.ToDeal(s.Ticket)
+	if err != nil {
+		return err
+	}
+	move := v.Open
+	if move.Mandate != s.Mandate {
 		return errors.New("the pool's log has no open mandate for it")
 	}
-	move := validator.Open
-	if move.Dropped != nil {
-		return poollog.ErrOnlyForDropped
-	}
-	sameMove := s.Generation() == move.Generation && log.Lists(s.Members, move.Members)
-	if !sameMove || s.ValidatorParameters != validator.ValidatorParameters {
+	sameMove := s.Generation == move.Generation && (s.Previous != nil) == (move.Kind == poolstate.Reshare)
+	sameMembers := log.Head.Lists(s.Members, move.Members) && log.Head.Lists(s.Former, v.Members())
+	if !sameMove || !sameMembers || s.ValidatorParameters != v.ValidatorParameters {
 		return errors.New("the session is not what the guardian has mandated")
 	}
-	if s.Previous == nil {
+	switch {
+	case s.Previous == nil:
 		return nil
-	}
-	if s.Previous.Ticket != s.Ticket {
+	case s.Previous.Ticket != s.Ticket:
 		return errors.New("the session would deal the shares of another validator")
+	case s.Previous.Generation < v.LastImportUpTo(s.Generation):
+		// The new shares would skip the later import's doppelganger check.
+		return errors.New("the session would deal shares from before a later import")
 	}
-	return cmp.Or(log.Backs(s.Previous), s.Previous.Verify())
+	return cmp.Or(log.Final.Backs(s.Previous), s.Previous.Verify())
 }
 
 // canProduce reports whether a sharing can be this session's outcome. Without this check, a committee with more than f
@@ -124,17 +142,14 @@ func (s *Session) canProduce(sharing *manifest.Sharing) bool {
 
 // sharing returns the session's outcome. The keys are the validator's key and then the share keys.
 func (s *Session) sharing(keys []tbls.PublicKey, transcript manifest.Digest) manifest.Sharing {
-	result := manifest.Sharing{
+	return manifest.Sharing{
 		ValidatorParameters: s.ValidatorParameters,
 		Ticket:              s.Ticket,
 		PublicKey:           keys[0],
-		Generation:          s.Generation(),
+		Generation:          s.Generation,
 		Members:             s.Members,
 		Shares:              keys[1:],
+		Former:              s.Former,
 		Transcript:          transcript,
 	}
-	if s.Previous != nil {
-		result.Former = s.Previous.Members
-	}
-	return result
 }

@@ -1,73 +1,51 @@
 package dkg
 
 import (
-	"crypto/rand"
 	"testing"
-	"time"
 
-	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
-// logImport logs the import of a new whole key to the first four operators, and returns the certificate.
-func logImport(t *testing.T, log *poollog.Log) *manifest.Certificate {
-	t.Helper()
-	whole := must(tbls.GenerateKey(rand.Reader))
-	ticket := manifest.ImportTicket(whole.PublicKey())
-	must(0, testpool.Order(log, testpool.Import(whole.PublicKey(), testpool.IDs(1, 4))))
-	c := &manifest.Certificate{Sharing: manifest.Sharing{
-		ValidatorParameters: log.State().Validators[ticket].ValidatorParameters,
-		Ticket:              ticket,
-		PublicKey:           whole.PublicKey(),
-		Members:             must(log.State().Operators.Committee(testpool.IDs(1, 4))),
-		Shares:              make([]tbls.PublicKey, 4),
-	}}
-	for _, m := range c.Members {
-		c.Receipts = append(c.Receipts, manifest.Sign(testpool.Identity(m.ID), c.Digest()))
-	}
-	must(0, c.SetLowWatermark(testpool.Watermark(3), whole))
-	outcome := poollog.OutcomeOf(&c.Sharing, c.LowWatermark)
-	must(0, testpool.Append(log, poollog.Change{Sharings: []poollog.Outcome{outcome}}))
-	return c
-}
-
 func TestASessionMustBeExactlyWhatTheLogHasOpen(t *testing.T) {
-	log := new(testpool.Disk).Open(testpool.Definition(6), time.Now)
-	previous, other := logImport(t, log), logImport(t, log)
-	before := log.State()
-	move := poollog.Move{Ticket: previous.Ticket, PublicKey: previous.PublicKey, Generation: 1}
-	move.Members = testpool.IDs(2, 5)
-	must(0, testpool.Order(log, poollog.Order{Reshare: []poollog.Move{move}}))
+	pool := testpool.New(testpool.Definition(6))
+	other := pool.Certificate(pool.Import(testpool.Secret(1), testpool.IDs(1, 4), pool.State.Watermark(3)))
+	firstImport := pool.Certificate(pool.Import(testpool.Secret(2), testpool.IDs(1, 4), pool.State.Watermark(3)))
+	notFinal := pool.State
+	previous := pool.Certificate(pool.Import(testpool.Secret(2), testpool.IDs(1, 4), pool.State.Watermark(5)))
+	before := pool.State
+	move := before.Validator(previous.Ticket).MoveTo(testpool.IDs(2, 5))
+	must(0, pool.Order(mandate.Order{Reshare: []mandate.Move{move}}))
 	mandated := func() *Session {
-		return &Session{
-			ValidatorParameters: previous.ValidatorParameters,
-			Ticket:              previous.Ticket,
-			Members:             must(log.State().Operators.Committee(move.Members)),
-			Previous:            new(*previous),
-			Mandate:             log.State().LastMandate,
-		}
+		return new(NewSession(pool.State, pool.State.Validator(previous.Ticket), new(*previous), 9))
 	}
-	if err := mandated().Check(log.State()); err != nil {
+	log := poolstate.Tips{Final: before, Head: pool.State}
+	if err := mandated().Check(log); err != nil {
 		t.Fatal(err)
 	}
-	if mandated().Check(before) == nil {
+	if mandated().Check(poolstate.Tips{Final: before, Head: before}) == nil {
 		t.Error("a member deals before the mandate is in its log")
 	}
+	if mandated().Check(poolstate.Tips{Final: notFinal, Head: pool.State}) == nil {
+		t.Error("a member deals shares whose switch is not final")
+	}
 	for name, change := range map[string]func(*Session){
-		"another operator":            func(s *Session) { s.Members[0] = testpool.Record(6).Member() },
-		"a made-up identity":          func(s *Session) { s.Members[0].Identity[0]++ },
-		"another mandate":             func(s *Session) { s.Mandate = before.LastMandate },
-		"another validator's key":     func(s *Session) { s.Previous = other },
-		"another pool":                func(s *Session) { s.Pool[0]++ },
-		"no former generation":        func(s *Session) { s.Previous = nil },
-		"an unlogged sharing":         func(s *Session) { s.Previous.Transcript[0]++ },
-		"a certificate with no proof": func(s *Session) { s.Previous.Owner = tbls.Proof{} },
+		"another operator":                  func(s *Session) { s.Members[0] = testpool.Record(6).Member() },
+		"a made-up identity":                func(s *Session) { s.Members[0].Identity[0]++ },
+		"other former members":              func(s *Session) { s.Former[0] = testpool.Record(6).Member() },
+		"another generation":                func(s *Session) { s.Generation++ },
+		"another mandate":                   func(s *Session) { s.Mandate = before.LastMandate },
+		"another validator's key":           func(s *Session) { s.Previous = other },
+		"another pool":                      func(s *Session) { s.Pool[0]++ },
+		"the whole key in place of shares":  func(s *Session) { s.Previous = nil },
+		"shares from before a later import": func(s *Session) { s.Previous = firstImport },
+		"an unlogged sharing":               func(s *Session) { s.Previous.Transcript[0]++ },
+		"a certificate with no handovers":   func(s *Session) { s.Previous.Handovers = nil },
 	} {
 		session := mandated()
 		change(session)
-		if session.Check(log.State()) == nil {
+		if session.Check(log) == nil {
 			t.Errorf("a member joins a session with %s", name)
 		}
 	}

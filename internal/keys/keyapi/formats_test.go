@@ -27,27 +27,15 @@ func checkStep[Q, A any](t *testing.T, s Step[Q, A]) {
 
 func TestSampleSteps(t *testing.T) {
 	checkStep(t, Greet)
-	checkStep(t, Standing)
-	checkStep(t, Fetch)
-	checkStep(t, Offer)
-	checkStep(t, FetchNotice)
-	checkStep(t, Notify)
-	checkStep(t, Endorse)
-	checkStep(t, AnswerChallenge)
-	checkStep(t, CatchUp)
-	checkStep(t, TellVote)
-	checkStep(t, ListDropped)
-	checkStep(t, FetchDropped)
-	checkStep(t, PrepareEntry)
-	checkStep(t, CommitEntry)
-	checkStep(t, PrepareAfter)
+	checkStep(t, Rehearse)
 	checkStep(t, Open)
 	checkStep(t, Deal)
 	checkStep(t, Receive)
 	checkStep(t, Store)
-	checkStep(t, Prove)
-	checkStep(t, Handover)
-	checkStep(t, RehearseStop)
+	checkStep(t, ProveSwitch)
+	checkStep(t, SignDeposit)
+	checkStep(t, ShowSwitch)
+	checkStep(t, FinalWord)
 	checkStep(t, Commit)
 	checkStep(t, Meet)
 	checkStep(t, Survey)
@@ -59,7 +47,26 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, ShowExits)
 	checkStep(t, Exit)
 	checkStep(t, TopUp)
-	checkStep(t, LastWord)
 	checkStep(t, ListSuspects)
 	checkStep(t, Accuse)
+}
+
+// A pool and an operator of the release before still greet and survey each other, as a migration needs.
+func TestStepsOfVersion4AreStillRead(t *testing.T) {
+	readsVersion4(t, Greet, "")
+	readsVersion4(t, Survey, "")
+	readsVersion4(t, Show, "+certificate.v2+sharing.v2")
+	readsVersion4(t, ListPeerStats, "")
+	readsVersion4(t, ShowCondition, "")
+	readsVersion4(t, ListNodes, "")
+	readsVersion4(t, ListSuspects, "")
+}
+
+func readsVersion4[Q, A any](t *testing.T, s Step[Q, A], inside string) {
+	t.Helper()
+	schema := codec.Schema{Kind: "step " + s.Name, Version: 4, Type: reflect.TypeFor[exchange[Q, A]]()}
+	stored := samples.Stored(t, "step-"+s.Name+".v4"+inside+".cbor", nil)
+	if _, err := (codec.Format[exchange[Q, A]]{Schema: schema}).Decode(stored); err != nil {
+		t.Errorf("%s: %v", s.Name, err)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/samples"
 )
@@ -12,7 +11,7 @@ import (
 func FuzzRequestsAndResponses(f *testing.F) {
 	f.Add(RequestFormat.Encode(new(samples.Fill[Request]())))
 	f.Add(ResponseFormat.Encode(new(samples.Fill[Response]())))
-	for _, seed := range []any{samples.Fill[Opening](), samples.Fill[Holding](), samples.Fill[poollog.Standing]()} {
+	for _, seed := range []any{samples.Fill[Opening](), samples.Fill[Holding](), samples.Fill[SwitchProgress]()} {
 		f.Add([]byte(codec.Marshal(seed)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -20,6 +19,6 @@ func FuzzRequestsAndResponses(f *testing.F) {
 		allocation.Check(t, data, func() { _, _ = ResponseFormat.Decode(data) })
 		allocation.Check(t, data, func() { _, _ = decode[Opening](data, maxEach) })
 		allocation.Check(t, data, func() { _, _ = decode[Holding](data, maxEach) })
-		allocation.Check(t, data, func() { _, _ = decode[poollog.Standing](data, maxWithEntries) })
+		allocation.Check(t, data, func() { _, _ = decode[SwitchProgress](data, maxEach) })
 	})
 }

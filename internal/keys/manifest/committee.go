@@ -28,6 +28,11 @@ func (c Committee) Place(id cluster.OperatorID) int {
 	return slices.IndexFunc(c, func(m Member) bool { return m.ID == id })
 }
 
+// PlaceOf returns the place of the member with this identity, or -1.
+func (c Committee) PlaceOf(identity Key) int {
+	return slices.IndexFunc(c, func(m Member) bool { return m.Identity == identity })
+}
+
 // Has reports whether an operator is a member.
 func (c Committee) Has(id cluster.OperatorID) bool { return c.Place(id) >= 0 }
 

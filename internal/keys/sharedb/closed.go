@@ -7,11 +7,11 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// This file has rule 13 of package keymanager, which bounds the limits of one key. A limit says where a generation
+// This file bounds the limits of one key. A limit says where a generation
 // stops, and to whom it may go. For a closed generation the answers are "at once" and "to nobody", which take no room.
 
 // openGenerations is how many generations of a key, up to its last with a limit, are not closed. A resharing needs only
-// the last, and a few more after a takeover or the loss of a certificate.
+// the last, and a few more after the loss of a certificate.
 const openGenerations = 12
 
 type keyName struct {

@@ -13,11 +13,11 @@ func TestAClosedGenerationNeedsItsLimitOnlyBesideAShare(t *testing.T) {
 	held.PublicKey, held.Generation = [48]byte{1}, 1
 	name := func(generation uint32) GenerationName { return GenerationName{held.Pool, held.PublicKey, generation} }
 	for generation := range uint32(4) {
-		c.End(name(generation), duty.Watermark{Target: 9}, nil)
+		c.End(name(generation), duty.Watermark{Target: 9}, manifest.Digest{})
 	}
 	backup := c.Clone()
 	clear(backup.Validators)
-	c.End(name(2+openGenerations), duty.Watermark{Target: 99}, nil)
+	c.End(name(2+openGenerations), duty.Watermark{Target: 99}, manifest.Digest{})
 	c.dropClosedLimits()
 	db, _, err := open(t, encoded(t, c))
 	if err != nil {
@@ -36,7 +36,7 @@ func TestAClosedGenerationNeedsItsLimitOnlyBesideAShare(t *testing.T) {
 	if !c.comesTooLate(Backed{Certificate: late}) {
 		t.Error("a share of a closed generation would sign, if the log had no later one")
 	}
-	if c.End(name(2), duty.Watermark{Target: 8}, nil) {
+	if c.End(name(2), duty.Watermark{Target: 8}, manifest.Digest{}) {
 		t.Error("an old certificate would cost a save each time")
 	}
 	if !c.Outdates(backup, nil) {

@@ -20,9 +20,9 @@ import (
 // The vault holds a sequence of records: the head, an entry for each validator, each pending share, and each limit.
 // As one record, a large share database would be in memory twice at each save.
 var (
-	headFormat    = codec.Define[head]("share database", 2)
-	entryFormat   = codec.Define[entry]("share database entry", 2)
-	pendingFormat = codec.Define[PendingShare]("pending share", 2)
+	headFormat    = codec.Define("share database", 3, codec.Earlier(2, headFromV2))
+	entryFormat   = codec.Define("share database entry", 3, codec.Earlier(2, entryFromV2))
+	pendingFormat = codec.Define("pending share", 3, codec.Earlier(2, pendingFromV2))
 	limitFormat   = codec.Define[limitEntry]("signing limit", 1)
 )
 

@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/samples"
 )
@@ -69,15 +70,16 @@ func sampleContents(t *testing.T) *Contents {
 	c.Peers[8], c.Pending[pending.Digest()] = samples.Fill[manifest.OperatorRecord](), pending
 	handedOver := samples.Fill[CertifiedShare]()
 	handedOver.LowWatermark = duty.Watermark{Source: 1, Target: 2, Slot: 64}
-	c.End(NameOf(&handedOver.Sharing), duty.Watermark{Source: 10, Target: 12, Slot: 384}, handedOver.Members)
+	handedOver.Doppelganger = DoppelgangerCheck{DoppelgangerDetected, 11, 13}
+	c.End(NameOf(&handedOver.Sharing), duty.Watermark{Source: 10, Target: 12, Slot: 384}, manifest.Digest{5})
 	c.Pools[handedOver.Pool] = samples.Fill[PoolMark]()
 	c.Validators[tbls.PublicKey{1}] = ValidatorShares{
 		Generations: []CertifiedShare{handedOver, {Certificate: handedOver.Certificate}}, Former: []manifest.Key{{4}}, Index: 70, Indexed: true,
-		Doppelganger: DoppelgangerCheck{State: DoppelgangerDetected, Epoch: 11},
-		Policies:     []duty.PolicyChange{samples.Fill[duty.PolicyChange]()},
+		History:  duty.Watermark{Source: 3, Target: 4, Slot: 128},
+		Policies: []duty.PolicyChange{samples.Fill[duty.PolicyChange]()},
 	}
-	c.Validators[tbls.PublicKey{2}] = ValidatorShares{Generations: []CertifiedShare{{Share: pending.Share}}, Doppelganger: DoppelgangerCheck{State: DoppelgangerChecking, Epoch: 13}}
-	c.Validators[tbls.PublicKey{3}] = ValidatorShares{Generations: []CertifiedShare{{Share: pending.Share}}, Doppelganger: DoppelgangerCheck{State: DoppelgangerCleared}}
+	c.Validators[tbls.PublicKey{2}] = ValidatorShares{Generations: []CertifiedShare{{Share: pending.Share, Doppelganger: DoppelgangerCheck{DoppelgangerChecking, 13, 15}}}}
+	c.Validators[tbls.PublicKey{3}] = ValidatorShares{Generations: []CertifiedShare{{Share: pending.Share, Doppelganger: Passed}}}
 	return c
 }
 
@@ -90,12 +92,71 @@ func TestSampleRecords(t *testing.T) {
 
 func TestSampleVaultContents(t *testing.T) {
 	want := sampleContents(t)
-	db, _, err := open(t, samples.Same(t, "vault-contents.v2.cborseq", encoded(t, want)))
+	db, _, err := open(t, samples.Same(t, "vault-contents.v3.cborseq", encoded(t, want)))
 	if err != nil {
 		t.Fatal(err)
 	}
 	if got := db.Contents(); !reflect.DeepEqual(got, want) || got.Record.Verify() != nil {
 		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+// The sample was written by an earlier release.
+func TestAVaultOfVersion2OpensWhole(t *testing.T) {
+	stored := samples.Stored(t, "vault-contents.v2.cborseq", nil)
+	db, fs, err := open(t, stored)
+	if err == nil {
+		err = db.Update(func(*Contents) bool { return true })
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := db.Contents()
+	if saved, err := Open(fs, password); err != nil || !reflect.DeepEqual(saved.Contents(), c) {
+		t.Errorf("it changes as it is saved in this version: %v", err)
+	}
+	if len(c.Peers) != 1 || len(c.Pending) != 1 || len(c.Limits) != 1 || len(c.Validators) != 3 || c.Record.Verify() != nil {
+		t.Fatalf("it has lost something: %+v", c)
+	}
+	for key, want := range map[tbls.PublicKey]DoppelgangerCheck{
+		{1}: {DoppelgangerDetected, 11, 2}, {2}: {DoppelgangerChecking, 13, 0}, {3}: Passed,
+	} {
+		held := c.Validators[key].Generations[0]
+		if held.Doppelganger != want || held.Share == nil || !held.OfOldLog || !bytes.Contains(stored, held.Share.Bytes()) {
+			t.Errorf("validator %d has the check %+v, want %+v with its share", key[0], held.Doppelganger, want)
+		}
+	}
+	for name, limit := range c.Limits {
+		if limit.Watermark.Target != 12 || limit.Allows(manifest.Digest{1}) {
+			t.Errorf("the promise %+v no longer holds", limit)
+		}
+		if !c.IsAheadOfOldLog(name.Pool, 0, 0) {
+			t.Error("it has forgotten how far its old log had come")
+		}
+	}
+	for _, p := range c.Pending {
+		if p.Share == nil || p.HasExpired(Log{Final: &poolstate.State{Pool: p.Pool}, Reach: 1 << 40}) {
+			t.Error("its pending share is lost, or could be dropped")
+		}
+	}
+}
+
+func TestRecordsOfVersion2KeepTheirFields(t *testing.T) {
+	h, err := headFormat.Decode(samples.Stored(t, "share-database.v2.cbor", nil))
+	if err != nil || h.Pools[0].Mark.Vouched == 0 || h.Pools[0].Mark.CopiedAt != 0 {
+		t.Errorf("the head is %+v: %v", h, err)
+	}
+	e, err := entryFormat.Decode(samples.Stored(t, "share-database-entry.v2+certificate.v2+sharing.v2.cbor", nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	v := e.Validator
+	if s := v.Generations[0]; !v.Indexed || v.Index != 70 || len(v.Policies) != 1 || len(v.Former) != 1 ||
+		s.Entry == (manifest.Digest{}) || s.Rank == 0 || s.FirstEpoch == 0 || !s.Superseded {
+		t.Errorf("the validator is %+v", v)
+	}
+	if _, err := pendingFormat.Decode(samples.Stored(t, "pending-share.v2+sharing.v2.cbor", nil)); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -8,17 +8,17 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// This file has rule 9 of package keymanager: an old share stops at the earliest watermark that any successor can have,
+// An old share stops at the earliest watermark that any successor can have,
 // or at once if that is not known. We may be back from a backup, and have forgotten a promise.
 //
-// A watermark is logged in the epoch before it, and a validator gets one in an epoch. So if a certificate's watermark is
+// A watermark is signed only in the epoch before it. So if a certificate's watermark is
 // not the earliest, the earliest has come. The share is then superseded. We store no lower limit in its place: no
 // certificate shows that our signatures lie under that, and a stored limit would let us promise it.
 
 // logged is what a log says of the watermarks of a certificate's generation. Zero says that nothing is known.
 type logged struct {
-	firstEpoch duty.Epoch // see poollog.State.FirstEpoch
-	dealtAgain bool
+	firstEpoch duty.Epoch // see poolstate.State.FirstEpoch
+	dealtAgain bool       // only the old log could deal one generation twice
 }
 
 // EndUnbacked ends our earlier generations by a verified certificate that no log backs, and reports whether that changed
@@ -48,11 +48,11 @@ func (c *Contents) endBefore(cert *manifest.Certificate, log logged) (changed bo
 		}
 	}
 	if slices.Contains(cert.Former, c.Record.Member()) {
-		changed = c.End(NameBefore(&cert.Sharing), cert.LowWatermark, cert.Members) || changed
+		changed = c.End(NameBefore(&cert.Sharing), cert.LowWatermark, cert.Digest()) || changed
 	}
 	for _, held := range c.Validators[cert.PublicKey].Generations {
 		if held.Pool == cert.Pool && held.Generation+1 < cert.Generation {
-			changed = c.end(NameOf(&held.Sharing), cert.LowWatermark, manifest.Digest{}) || changed
+			changed = c.End(NameOf(&held.Sharing), cert.LowWatermark, manifest.Digest{}) || changed
 		}
 	}
 	return changed

@@ -24,7 +24,7 @@ func (c *Contents) Replaced() map[tbls.PublicKey]*CertifiedShare {
 	return replaced
 }
 
-// replaces leaves out a pending share of the same generation, which may belong to a later dealing.
+// replaces leaves out a pending share of the same generation, which goes when it has expired.
 func (s *CertifiedShare) replaces(p *PendingShare) bool {
 	return TicketOf(&s.Sharing) == TicketOf(&p.Sharing) && s.Generation > p.Generation
 }

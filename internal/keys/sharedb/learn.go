@@ -9,11 +9,8 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
-
-// DoppelgangerEpochs is how many quiet epochs in a row clear an imported key.
-const DoppelgangerEpochs = 2
 
 // Ticket names a validator from its mandate onwards, before it has a key.
 type Ticket struct {
@@ -59,36 +56,61 @@ var ErrUnknown = errors.New("we have no share of it")
 // Backed is a verified certificate, with what its pool's log says of it.
 type Backed struct {
 	*manifest.Certificate
-	At         LogPosition // of that log
-	Logged     *poollog.Generation
-	FirstEpoch duty.Epoch
-	Later      int        // how many later generations the log has
-	NextEpoch  duty.Epoch // the FirstEpoch of the next generation
+	Reach      duty.Epoch // of that log
+	Logged     *poolstate.Generation
+	FirstEpoch duty.Epoch     // see poolstate.State.FirstEpoch
+	Later      int            // how many later generations the log has
+	NextEpoch  duty.Epoch     // the FirstEpoch of the next generation
+	AllHistory duty.Watermark // of later imports too
+	// LastImport is the generation of the latest import up to this one, or zero.
+	LastImport uint32
 	Policies   []duty.PolicyChange
 	Records    []manifest.OperatorRecord // of its members and former members
 }
 
-// Back returns what a pool's log says of a verified certificate, or fails if the log does not back it.
-func Back(log *poollog.State, cert *manifest.Certificate, now Present) (Backed, error) {
-	if err := log.Backs(cert); err != nil {
+// Back returns what a pool's final log says of a verified certificate, or fails if that log does not back it.
+func Back(log Log, cert *manifest.Certificate, now Present) (Backed, error) {
+	if log.Final == nil {
+		return Backed{}, poolstate.ErrNotLogged
+	}
+	if err := log.Final.Backs(cert); err != nil {
 		return Backed{}, err
 	}
+	v := log.Final.Validator(cert.Ticket)
 	backed := Backed{
 		Certificate: cert,
-		At:          PositionOf(log),
-		Logged:      &log.Validators[cert.Ticket].Generations[cert.Generation],
-		FirstEpoch:  log.FirstEpoch(&cert.Sharing),
-		Later:       len(log.Validators[cert.Ticket].Generations) - int(cert.Generation) - 1,
-		NextEpoch:   log.NextEpoch(&cert.Sharing),
-		Policies:    policiesOf(log, cert.Ticket, now, nil),
+		Reach:       log.reachBy(now),
+		Logged:      v.Generation(cert.Generation),
+		FirstEpoch:  log.Final.FirstEpoch(&cert.Sharing),
+		Later:       len(v.Generations) - int(cert.Generation) - 1,
+		AllHistory:  log.history(cert.Ticket),
+		LastImport:  v.LastImportUpTo(cert.Generation),
+		Policies:    policiesOf(log.Final, cert.Ticket, now, nil),
+	}
+	if backed.Later > 0 {
+		backed.NextEpoch = v.Generations[cert.Generation+1].FirstEpoch
 	}
 	for _, member := range slices.Concat(cert.Members, cert.Former) {
-		backed.Records = append(backed.Records, log.Operators[member.ID])
+		backed.Records = append(backed.Records, log.Final.Operators[member.ID])
 	}
 	return backed, nil
 }
 
-// CheckFits fails if we know a sharing's key as another validator, or its generation as other members'.
+// FirstCertificates makes the certificate of each pending share of generation 0 whose switch a final log has.
+// We lack a new key's receipts unless we have helped with its proof. A peer then gives us that certificate.
+func (c *Contents) FirstCertificates(final *poolstate.State) (certificates []*manifest.Certificate) {
+	for _, p := range c.Pending {
+		if p.Pool != final.Pool || p.Generation > 0 || !p.IsLogged(final) {
+			continue
+		}
+		if cert, err := final.Certify(p.Sharing, p.Receipts, nil, 0); err == nil {
+			certificates = append(certificates, cert)
+		}
+	}
+	return certificates
+}
+
+// CheckFits fails if we know a sharing's key as another validator, or its generation as another sharing's.
 func (c *Contents) CheckFits(s *manifest.Sharing) error {
 	v, known := c.Validators[s.PublicKey]
 	if !known {
@@ -98,8 +120,8 @@ func (c *Contents) CheckFits(s *manifest.Sharing) error {
 		return errors.New("we serve this key as another validator")
 	}
 	same := v.Latest(s.Generation)
-	if same != nil && !same.Members.Equal(s.Members) {
-		return errors.New("we have a certificate that gives this generation to other members")
+	if same != nil && (!same.Members.Equal(s.Members) || !same.OfOldLog && same.Digest() != s.Digest()) {
+		return errors.New("we have a certificate that gives this generation to another sharing")
 	}
 	return nil
 }
@@ -132,50 +154,33 @@ func (c *Contents) IsNews(cert *manifest.Certificate) bool {
 	digest := cert.Digest()
 	_, awaited := c.Pending[digest]
 	if held := v.Find(digest); held != nil && !awaited {
-		// An import may be certified again with a higher low watermark. That holds even if we have cleared the key.
+		// The old log may have certified an import again, with a higher low watermark.
 		return cert.ImportName().Renews(held.ImportName())
 	}
 	return awaited || cert.Generation >= v.Newest().Generation
 }
 
 // Learn stores a certificate, and reports whether that changed anything. A matching pending share becomes a certified
-// share, and each earlier generation gets its limit. An imported key begins its doppelganger check here.
+// share, and each earlier generation gets its limit. An import begins its doppelganger check here.
 func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
-	log := logged{firstEpoch: cert.FirstEpoch, dealtAgain: len(cert.Logged.Sharings) > 1}
+	log := logged{firstEpoch: cert.FirstEpoch, dealtAgain: len(cert.Logged.Old) > 1}
 	if !c.IsNews(cert.Certificate) {
 		return c.endBefore(cert.Certificate, log)
 	}
 	digest := cert.Digest()
 	share := c.Pending[digest].Share
-	dealtUnder := c.Pending[digest].DealtAt.Takeover
 	delete(c.Pending, digest)
 	c.AddPeers(cert.Records...)
-	c.noteCopied(cert.Pool, cert.At)
+	c.noteCopied(cert.Pool, cert.Reach)
 	c.changeOrAdd(cert.PublicKey, func(v *ValidatorShares) {
 		if len(v.Generations) == 0 {
 			v.Policies = cert.Policies
 		}
+		v.History = v.History.Max(cert.AllHistory)
 		known := append(slices.Clone(v.Generations), CertifiedShare{Certificate: *cert.Certificate})
 		v.add(cert, share, share != nil && c.comesTooLate(cert))
 		v.keepPartings(c.Record.Member(), known)
-		if share != nil {
-			v.Find(digest).DealtUnder = min(dealtUnder, cert.Logged.Takeover)
-			if cert.Imported() && cert.Generation == 0 {
-				v.Find(digest).ImportedUnder = dealtUnder
-			}
-		}
-		fromGenesis := beforeGenesis && cert.LowWatermark.Target == 0 // the key cannot have run anywhere yet
-		// Our stop's certificate may have come first, and the share signs until its limit.
-		signsByIt := v.Newest().Digest() == digest || v.Newest().IsStop()
-		if cert.Imported() && cert.Generation == 0 && signsByIt && !fromGenesis {
-			first := max(cert.LowWatermark.Target, DoppelgangerEpochs) - DoppelgangerEpochs
-			v.Doppelganger = DoppelgangerCheck{DoppelgangerChecking, first}
-		}
-		// A member hands over only a key that has passed its check. So a resharing says that f+1 honest checks have.
-		// A stop says no such thing: the owner may stop a key because it is live elsewhere.
-		if cert.Generation > 0 && !cert.IsStop() {
-			v.Doppelganger = DoppelgangerCheck{}
-		}
+		v.noteChecks(cert, beforeGenesis)
 	})
 	limited := c.endBefore(cert.Certificate, log)
 	// The certificate may be older than our newest, and then its own generation has ended.

@@ -1,8 +1,6 @@
 package sharedb
 
 import (
-	"crypto/sha256"
-
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -30,19 +28,15 @@ func NameBefore(next *manifest.Sharing) GenerationName {
 // Limit is the end of one generation, whichever of its sharings we hold now or get later.
 type Limit struct {
 	Watermark duty.Watermark `codec:"1,watermark"` // the signing limit
-	// Successors is the digest of the one list of members that the generation goes to. It is zero if we know only of a
-	// generation after theirs.
-	Successors manifest.Digest `codec:"2,successors_digest"`
-	Unknown    codec.Unknown
+	// Successor is the digest of the one sharing that the generation goes to. It is zero if we know only of a later
+	// generation. A limit from the old log has the digest of a list of members here, which allows no sharing.
+	Successor manifest.Digest `codec:"2,successors_digest"`
+	Unknown   codec.Unknown
 }
 
-// Allows reports whether the generation may be handed over to these members.
-func (l Limit) Allows(members manifest.Committee) bool {
-	return l.Successors == manifest.Digest{} || l.Successors == digestOf(members)
-}
-
-func digestOf(members manifest.Committee) manifest.Digest {
-	return sha256.Sum256(codec.Marshal(members))
+// Allows reports whether the generation may be handed over to a sharing.
+func (l Limit) Allows(sharing manifest.Digest) bool {
+	return l.Successor == manifest.Digest{} || l.Successor == sharing
 }
 
 // Limit returns a generation's limit, if we have handed it over or have seen a later generation's certificate.
@@ -52,15 +46,10 @@ func (c *Contents) Limit(name GenerationName) (_ Limit, stored bool) {
 	return limit, stored
 }
 
-// End gives a generation a signing limit, and names its successors. A stop has none, which is a list like any other.
-// End reports whether that changed anything. A limit never rises and its successors never change, since we may have
+// End gives a generation a signing limit, and names the digest of its successor, or zero if that is unknown.
+// End reports whether that changed anything. A limit never rises and its successor never changes, since we may have
 // promised both in a handover.
-func (c *Contents) End(name GenerationName, watermark duty.Watermark, successors manifest.Committee) (changed bool) {
-	return c.end(name, watermark, digestOf(successors))
-}
-
-// end takes the digest of the successors, or zero if they are unknown.
-func (c *Contents) end(name GenerationName, watermark duty.Watermark, successors manifest.Digest) (changed bool) {
+func (c *Contents) End(name GenerationName, watermark duty.Watermark, successor manifest.Digest) (changed bool) {
 	if c.needsNoLimit(name) {
 		return false
 	}
@@ -70,8 +59,8 @@ func (c *Contents) end(name GenerationName, watermark duty.Watermark, successors
 	if stored {
 		limit.Watermark = watermark.Min(old.Watermark)
 	}
-	if old.Successors == (manifest.Digest{}) {
-		limit.Successors = successors
+	if old.Successor == (manifest.Digest{}) {
+		limit.Successor = successor
 	}
 	c.setLimit(name, limit)
 	return !stored || limit != old

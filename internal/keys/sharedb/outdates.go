@@ -2,13 +2,13 @@ package sharedb
 
 import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 // Outdates reports whether nothing is lost if these contents take the place of a copy: each share of the copy is here
-// too, or is known to be of no more use, and so is each of its limits, imported histories and replaced keys.
-// The logs are by the pool's id, and may be missing.
-func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]*poollog.State) bool {
+// too, or is known to be of no more use, and so is each of its limits and imported histories.
+// The final logs are by the pool's id, and may be missing.
+func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]*poolstate.State) bool {
 	for name, theirs := range other.Limits {
 		ours, stored := c.Limits[name]
 		if !c.needsNoLimit(name) && (!stored || !theirs.Watermark.Covers(ours.Watermark)) {
@@ -17,11 +17,6 @@ func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]*poollog.S
 	}
 	for key, theirs := range other.Histories {
 		if !c.Histories[key].Covers(theirs) {
-			return false
-		}
-	}
-	for pool, theirs := range other.Pools {
-		if ours := c.Pools[pool]; ours.Authority.Before(theirs.Authority) || ours.Takeover.Number < theirs.Takeover.Number {
 			return false
 		}
 	}
@@ -60,16 +55,16 @@ func (c *Contents) hasErased(s *CertifiedShare) bool {
 	if TicketOf(&oldest.Sharing) != TicketOf(&s.Sharing) || oldest.Digest() == s.Digest() {
 		return false
 	}
-	// A takeover has dropped a sharing with no rank. It may come back, or the one before it may be all that is left.
+	// The old log has dropped a sharing with no rank, so the one before it may be all that is left.
 	return oldest.Rank > 0 && (oldest.Generation > s.Generation || s.Rank > 0 && oldestFirst(*s, oldest) < 0)
 }
 
-func (c *Contents) outdatesPending(p *PendingShare, log *poollog.State) bool {
+func (c *Contents) outdatesPending(p *PendingShare, log *poolstate.State) bool {
 	if _, share := c.ShareOf(p.PublicKey, p.Digest()); share != nil {
 		return true
 	}
 	if v, known := c.Validators[p.PublicKey]; known && v.Generations[0].replaces(p) {
 		return true
 	}
-	return log != nil && p.hasLost(log) || isFreed(log, &p.Sharing)
+	return p.HasExpired(Log{Reach: c.Pools[p.Pool].CopiedAt, Final: log}) || isFreed(log, &p.Sharing)
 }

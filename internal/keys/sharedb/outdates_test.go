@@ -6,7 +6,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 func TestOnlyALaterVaultOutdatesACopy(t *testing.T) {
@@ -25,48 +25,45 @@ func TestOnlyALaterVaultOutdatesACopy(t *testing.T) {
 	share := func(generation uint32, rank int) part { return certified(generation, rank, new(tbls.SecretKey)) }
 	pending := func(c *Contents) {
 		s := sharing(1, 1)
-		c.Pending[s.Digest()] = PendingShare{Sharing: s, Share: new(tbls.SecretKey)}
+		c.Pending[s.Digest()] = PendingShare{Sharing: s, Share: new(tbls.SecretKey), Expiry: 7}
 	}
 	limit := func(target duty.Epoch) part {
-		return func(c *Contents) { c.End(GenerationName{}, duty.Watermark{Target: target}, nil) }
+		return func(c *Contents) { c.End(GenerationName{}, duty.Watermark{Target: target}, manifest.Digest{}) }
 	}
 	raised := func(c *Contents) { c.Validators[key].Newest().LowWatermark.Target = 9 }
 	history := func(c *Contents) { c.Histories[key] = duty.Watermark{Target: 9} }
 	superseded := func(c *Contents) { c.Validators[key].Newest().Superseded = true }
-	takeover := func(c *Contents) { c.Pools[manifest.Digest{}] = PoolMark{Takeover: SeenTakeover{Number: 1}} }
-	newHotKey := func(c *Contents) { c.NoteAuthority(manifest.Digest{}, poollog.Authority{HotKey: 1}) }
-	closed := &poollog.State{Height: 1}
-	freed := &poollog.State{Validators: map[manifest.Digest]*poollog.Validator{{}: {Freed: true}}}
+	copiedAt := func(reach duty.Epoch) part { return func(c *Contents) { c.noteCopied(manifest.Digest{}, reach) } }
+	empty := &poolstate.State{}
+	freed := poolstate.Resume(manifest.PoolDefinition{}, 0, poolstate.Terms{}, []*poolstate.Validator{{Freed: true}})
 
 	for name, c := range map[string]struct {
 		vault, file []part
-		log         *poollog.State
+		log         *poolstate.State
 		outdates    bool
 	}{
-		"the same":                      {[]part{share(0, 1)}, []part{share(0, 1)}, nil, true},
-		"a validator that came later":   {nil, []part{share(0, 1)}, nil, false},
-		"a validator that was freed":    {nil, []part{share(0, 1)}, freed, true},
-		"an erased share":               {[]part{share(1, 1)}, []part{share(0, 1)}, nil, true},
-		"a validator that has left":     {[]part{certified(1, 1, nil)}, []part{share(0, 1)}, nil, true},
-		"only the certificate":          {[]part{certified(1, 1, nil)}, []part{share(1, 1)}, nil, false},
-		"a share between two":           {[]part{share(0, 1), certified(2, 1, nil)}, []part{share(1, 1)}, nil, false},
-		"an earlier dealing":            {[]part{share(1, 2)}, []part{share(1, 1)}, nil, true},
-		"a later dealing":               {[]part{share(1, 1)}, []part{share(1, 2)}, nil, false},
-		"a higher low watermark":        {[]part{share(0, 1)}, []part{share(0, 1), raised}, nil, false},
-		"a pending share":               {[]part{share(0, 1)}, []part{pending}, nil, false},
-		"a pending share, certified":    {[]part{share(1, 1)}, []part{pending}, nil, true},
-		"a pending share, replaced":     {[]part{share(2, 1)}, []part{pending}, nil, true},
-		"a pending share that has lost": {nil, []part{pending}, closed, true},
-		"an imported history":           {nil, []part{history}, nil, false},
-		"a share that was superseded":   {[]part{share(0, 1)}, []part{share(0, 1), superseded}, nil, false},
-		"a share that is superseded":    {[]part{share(0, 1), superseded}, []part{share(0, 1)}, nil, true},
-		"a successor that was dropped":  {[]part{certified(1, 0, nil)}, []part{share(0, 1)}, nil, false},
-		"a later takeover":              {nil, []part{takeover}, nil, false},
-		"a later authority":             {nil, []part{newHotKey}, nil, false},
-		"the same authority":            {[]part{takeover, newHotKey}, []part{takeover, newHotKey}, nil, true},
-		"a limit":                       {nil, []part{limit(5)}, nil, false},
-		"a lower limit":                 {[]part{limit(6)}, []part{limit(5)}, nil, false},
-		"a higher limit":                {[]part{limit(4)}, []part{limit(5)}, nil, true},
+		"the same":                                {[]part{share(0, 1)}, []part{share(0, 1)}, nil, true},
+		"a validator that came later":             {nil, []part{share(0, 1)}, nil, false},
+		"a validator that was freed":              {nil, []part{share(0, 1)}, freed, true},
+		"an erased share":                         {[]part{share(1, 1)}, []part{share(0, 1)}, nil, true},
+		"a validator that has left":               {[]part{certified(1, 1, nil)}, []part{share(0, 1)}, nil, true},
+		"only the certificate":                    {[]part{certified(1, 1, nil)}, []part{share(1, 1)}, nil, false},
+		"a share between two":                     {[]part{share(0, 1), certified(2, 1, nil)}, []part{share(1, 1)}, nil, false},
+		"an earlier dealing":                      {[]part{share(1, 2)}, []part{share(1, 1)}, nil, true},
+		"a later dealing":                         {[]part{share(1, 1)}, []part{share(1, 2)}, nil, false},
+		"a higher low watermark":                  {[]part{share(0, 1)}, []part{share(0, 1), raised}, nil, false},
+		"a pending share":                         {[]part{share(0, 1)}, []part{pending}, nil, false},
+		"a pending share, certified":              {[]part{share(1, 1)}, []part{pending}, nil, true},
+		"a pending share, replaced":               {[]part{share(2, 1)}, []part{pending}, nil, true},
+		"a pending share that has expired":        {[]part{copiedAt(8)}, []part{pending}, empty, true},
+		"a pending share that may get its switch": {[]part{copiedAt(7)}, []part{pending}, empty, false},
+		"an imported history":                     {nil, []part{history}, nil, false},
+		"a share that was superseded":             {[]part{share(0, 1)}, []part{share(0, 1), superseded}, nil, false},
+		"a share that is superseded":              {[]part{share(0, 1), superseded}, []part{share(0, 1)}, nil, true},
+		"a successor that was dropped":            {[]part{certified(1, 0, nil)}, []part{share(0, 1)}, nil, false},
+		"a limit":                                 {nil, []part{limit(5)}, nil, false},
+		"a lower limit":                           {[]part{limit(6)}, []part{limit(5)}, nil, false},
+		"a higher limit":                          {[]part{limit(4)}, []part{limit(5)}, nil, true},
 	} {
 		build := func(parts []part) *Contents {
 			contents := NewContents(nil, manifest.OperatorRecord{})
@@ -75,7 +72,7 @@ func TestOnlyALaterVaultOutdatesACopy(t *testing.T) {
 			}
 			return contents
 		}
-		logs := map[manifest.Digest]*poollog.State{{}: c.log}
+		logs := map[manifest.Digest]*poolstate.State{{}: c.log}
 		if got := build(c.vault).Outdates(build(c.file), logs); got != c.outdates {
 			t.Errorf("%s: the vault outdates the file: %v", name, got)
 		}

@@ -6,8 +6,9 @@ import (
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 // mostPolicies bounds the policies that we keep of one validator. A pool can log any number, and all pools share the
@@ -21,7 +22,7 @@ type Present struct {
 }
 
 // policiesOf returns the policies that we should keep of a validator, in place of those that we have kept so far.
-func policiesOf(log *poollog.State, ticket manifest.Digest, now Present, kept []duty.PolicyChange) []duty.PolicyChange {
+func policiesOf(log *poolstate.State, ticket manifest.Digest, now Present, kept []duty.PolicyChange) []duty.PolicyChange {
 	if !now.Known {
 		now.Epoch = math.MaxUint64 // as a rule, few policies lie ahead
 	}
@@ -30,7 +31,7 @@ func policiesOf(log *poollog.State, ticket manifest.Digest, now Present, kept []
 		if !now.Known && len(kept) > 0 {
 			return kept
 		}
-		next := slices.IndexFunc(changes, func(change poollog.PoolPolicy) bool { return change.From > now.Epoch })
+		next := slices.IndexFunc(changes, func(change mandate.PoolPolicy) bool { return change.From > now.Epoch })
 		if next < 0 {
 			next = len(changes)
 		}
@@ -49,12 +50,12 @@ func policiesOf(log *poollog.State, ticket manifest.Digest, now Present, kept []
 }
 
 // NeedsPresent reports whether a validator may have more policies than we keep. Only then does the present epoch count.
-func NeedsPresent(log *poollog.State, ticket manifest.Digest) bool {
+func NeedsPresent(log *poolstate.State, ticket manifest.Digest) bool {
 	return log.PolicyChangesAtMost(ticket) > mostPolicies
 }
 
 // NeedsPresent is that for any of our validators. Follow must then come in each epoch.
-func (c *Contents) NeedsPresent(log *poollog.State) bool {
+func (c *Contents) NeedsPresent(log *poolstate.State) bool {
 	for _, v := range c.Validators {
 		if v.Newest().Pool == log.Pool && NeedsPresent(log, v.Newest().Ticket) {
 			return true

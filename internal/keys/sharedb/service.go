@@ -12,8 +12,8 @@ import (
 )
 
 // InService returns the generations with which we sign, now or later, and our share of each. It leaves out validators
-// that the chain does not know, or that the doppelganger check has not cleared. It also leaves out malformed ones, and
-// returns an error for those beside the result.
+// that the chain does not know, and sharings that have not passed their doppelganger check. It also leaves out
+// malformed ones, and returns an error for those beside the result.
 func (c *Contents) InService() (*cluster.Cluster, map[cluster.GenerationID]*tbls.SecretKey, error) {
 	operators := []cluster.Operator{c.Record.Operator()}
 	for id, record := range c.Peers {
@@ -30,12 +30,12 @@ func (c *Contents) InService() (*cluster.Cluster, map[cluster.GenerationID]*tbls
 	validators := make([]cluster.Validator, 0, len(c.Validators))
 	shares := make(map[cluster.GenerationID]*tbls.SecretKey, len(c.Validators))
 	for _, v := range c.Validators {
-		if !v.Indexed || v.Doppelganger.State != DoppelgangerCleared {
+		if !v.Indexed {
 			continue
 		}
 		for i := range v.Generations {
 			s := &v.Generations[i]
-			if s.Share == nil || s.Superseded || s != v.Latest(s.Generation) {
+			if s.Share == nil || s.Superseded || !s.Doppelganger.Passed() || s != v.Latest(s.Generation) {
 				continue
 			}
 			validator := c.Describe(v, s.Generation)
@@ -70,16 +70,12 @@ func (c *Contents) Describe(v ValidatorShares, generation uint32) cluster.Valida
 	validator.Operators = nil
 	validator.Vouched = c.Pools[latest.Pool].Vouched
 	validator.FirstEpoch = latest.FirstEpoch
-	validator.DealtUnder = uint64(latest.DealtUnder)
 	for i := range v.Generations {
 		other := &v.Generations[i]
 		if other.Generation != generation {
 			continue
 		}
 		validator.FirstEpoch = min(validator.FirstEpoch, other.FirstEpoch)
-		if other.Share != nil {
-			validator.DealtUnder = min(validator.DealtUnder, uint64(other.DealtUnder))
-		}
 		if generation == 0 {
 			// Each watermark of an import is a part of the key's history.
 			validator.LowWatermark = validator.LowWatermark.Max(other.LowWatermark)
@@ -88,6 +84,7 @@ func (c *Contents) Describe(v ValidatorShares, generation uint32) cluster.Valida
 			validator.LowWatermark = other.LowWatermark
 		}
 	}
+	validator.LowWatermark = validator.LowWatermark.Max(latest.History).Max(v.History)
 	if limit, stored := c.Limit(NameOf(&latest.Sharing)); stored {
 		validator.SigningLimit = limit.Watermark
 		validator.SigningLimit.Target = max(limit.Watermark.Target, 1) // zero would mean no limit
@@ -145,14 +142,15 @@ const (
 // StageOf returns the stage of a validator that is Held.
 func (c *Contents) StageOf(v ValidatorShares) Stage {
 	_, limited := c.Limit(NameOf(&v.Generations[0].Sharing))
+	check := v.Current().Doppelganger
 	switch {
-	case v.Doppelganger.State == DoppelgangerDetected:
+	case check.State == DoppelgangerDetected:
 		return LiveElsewhere
 	case limited || v.Generations[0].Superseded:
 		return HandingOver
 	case !v.Indexed:
 		return NotOnChain
-	case v.Doppelganger.State == DoppelgangerChecking:
+	case !check.Passed():
 		return Listening
 	}
 	return InService

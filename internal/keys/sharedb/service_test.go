@@ -10,7 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
@@ -57,7 +57,7 @@ func TestEachEpochHasOneGenerationInService(t *testing.T) {
 	}{
 		{func() {}, []int{0, 0, 0, 0}},
 		{func() {
-			c.End(sharedb.NameBefore(&next), duty.Watermark{Target: 2}, next.Members)
+			c.End(sharedb.NameBefore(&next), duty.Watermark{Target: 2}, next.Digest())
 		}, []int{0, 0, -1, -1}},
 		{func() {
 			c.Learn(backed(next), false)
@@ -77,8 +77,9 @@ func TestValidatorThatMayNotSignStopsNoOther(t *testing.T) {
 		malformed bool
 	}{
 		"unknown to the chain":       {spoil: func(v *sharedb.ValidatorShares) { v.Indexed = false }},
-		"under a doppelganger check": {spoil: func(v *sharedb.ValidatorShares) { v.Doppelganger.State = sharedb.DoppelgangerChecking }},
-		"doppelganger detected":      {spoil: func(v *sharedb.ValidatorShares) { v.Doppelganger.State = sharedb.DoppelgangerDetected }},
+		"under a doppelganger check": {spoil: func(v *sharedb.ValidatorShares) { v.Newest().Doppelganger.State = sharedb.DoppelgangerChecking }},
+		"doppelganger detected":      {spoil: func(v *sharedb.ValidatorShares) { v.Newest().Doppelganger.State = sharedb.DoppelgangerDetected }},
+		"a check that was never set": {spoil: func(v *sharedb.ValidatorShares) { v.Newest().Doppelganger = sharedb.DoppelgangerCheck{} }},
 		"an impostor":                {func(v *sharedb.ValidatorShares) { v.Newest().Members[2].Identity[0]++ }, true},
 		"a share too few":            {func(v *sharedb.ValidatorShares) { v.Newest().Shares = v.Newest().Shares[1:] }, true},
 	} {
@@ -92,18 +93,17 @@ func TestValidatorThatMayNotSignStopsNoOther(t *testing.T) {
 
 func TestASigningLimitOfZeroStopsOnlyItsValidator(t *testing.T) {
 	c, _, next := dealt()
-	c.End(sharedb.NameBefore(&next), duty.Watermark{}, next.Members)
+	c.End(sharedb.NameBefore(&next), duty.Watermark{}, next.Digest())
 	if served, _, err := c.InService(); served.During(1, 1) != nil || served.During(0, 1) == nil || err != nil {
 		t.Errorf("%d validators are in service: %v", len(served.Validators()), err)
 	}
 }
 
-// backed returns a sharing's certificate, for a log that has only this sharing in its generation.
 // backed gives a sharing a certificate from epoch 3.
 func backed(s manifest.Sharing) sharedb.Backed {
 	return sharedb.Backed{
 		Certificate: &manifest.Certificate{Sharing: s, LowWatermark: duty.Watermark{Target: 3}},
-		Logged:      &poollog.Generation{Sharings: []poollog.LoggedSharing{{Digest: s.Digest()}}},
+		Logged:      &poolstate.Generation{Kind: poolstate.Reshare, Sharing: s.Digest()},
 	}
 }
 
@@ -117,10 +117,10 @@ func TestPendingSharesCountAsSharedSeats(t *testing.T) {
 func TestContentsComeBackFromTheVault(t *testing.T) {
 	c, keys, next := dealt()
 	c.Change(keys.Cluster.Validator(0).PublicKey, func(v *sharedb.ValidatorShares) {
-		v.Doppelganger, v.Former = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 4}, []manifest.Key{{9}}
+		v.Newest().Doppelganger, v.Former = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 4}, []manifest.Key{{9}}
 		v.Newest().Receipts = []manifest.Signature{{}, {1}}
 	})
-	c.End(sharedb.NameBefore(&next), duty.Watermark{Source: 1, Target: 2, Slot: 3}, next.Members)
+	c.End(sharedb.NameBefore(&next), duty.Watermark{Source: 1, Target: 2, Slot: 3}, next.Digest())
 	disk, password := memdisk.New(), vault.PasswordOf("for tests only")
 	ok(sharedb.Create(disk, password, vault.Light, c))
 	if got := ok(sharedb.Open(disk.Durable(), password)).Contents(); !reflect.DeepEqual(got, c) {
@@ -133,7 +133,7 @@ func TestContentsComeBackFromTheVault(t *testing.T) {
 func TestAResharingEndsADoppelgangerCheck(t *testing.T) {
 	c, _, next := dealt()
 	c.Change(next.PublicKey, func(v *sharedb.ValidatorShares) {
-		v.Doppelganger = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 2}
+		v.Newest().Doppelganger = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 2}
 	})
 	c.Learn(backed(next), false)
 	if served, _, _ := c.InService(); served.During(1, 3) == nil {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 // Keys returns the key of every validator of which we have a certificate or a pending share.
@@ -38,7 +38,7 @@ func (c *Contents) NoteWithdrawals(withdrawn map[tbls.PublicKey]bool) (changed b
 
 // EraseFreed drops all that we hold of each validator that is withdrawn, and that a mandate in its own pool's log has
 // freed. Neither is enough alone. The signing limits stay. EraseFreed returns how many validators it has dropped.
-func (c *Contents) EraseFreed(withdrawn map[tbls.PublicKey]bool, logOf func(manifest.Digest) *poollog.State) int {
+func (c *Contents) EraseFreed(withdrawn map[tbls.PublicKey]bool, logOf func(manifest.Digest) *poolstate.State) int {
 	erased := map[tbls.PublicKey]bool{}
 	mayErase := func(s *manifest.Sharing) bool {
 		if !withdrawn[s.PublicKey] || !isFreed(logOf(s.Pool), s) {
@@ -58,10 +58,10 @@ func (c *Contents) EraseFreed(withdrawn map[tbls.PublicKey]bool, logOf func(mani
 }
 
 // isFreed takes nil for the log of a pool that we no longer serve.
-func isFreed(log *poollog.State, s *manifest.Sharing) bool {
+func isFreed(log *poolstate.State, s *manifest.Sharing) bool {
 	if log == nil {
 		return false
 	}
-	v := log.Validators[s.Ticket]
+	v := log.Validator(s.Ticket)
 	return v != nil && v.Freed && v.PublicKey == s.PublicKey
 }

@@ -1,5 +1,5 @@
 // Package cheat is a Byzantine operator in DKGs and resharings.
-// A cheat stands between the honest key manager and its links, and alters what the key manager tells pools.
+// A cheat stands between the honest key manager and its links, and alters what the key manager tells pools, and the other members that call it.
 // A cheat has the operator's identity key, so altered messages are still signed.
 package cheat
 
@@ -33,6 +33,8 @@ const (
 	falseSharing trick = "a receipt for another sharing"
 	noLimit      trick = "a signing limit of zero"
 	twoFaced     trick = "two dealings"
+	falsePartial trick = "a false partial of the switch's proof"
+	falseWord    trick = "a false final word"
 	falseShare   trick = "a false partial of the deposit"
 )
 
@@ -40,9 +42,10 @@ func refuse(step string) trick { return trick("a refusal of the step " + step) }
 
 // tricks are handed out in turn.
 var tricks = []trick{
-	refuse(keyapi.Open.Name), hugeLimit, spoil, forge, lateLimit, accuse, refuse(keyapi.Handover.Name),
+	refuse(keyapi.Open.Name), hugeLimit, spoil, forge, lateLimit, accuse, refuse(keyapi.ShowSwitch.Name),
 	refuse(keyapi.Deal.Name), falseSharing, noLimit, twoFaced, refuse(keyapi.Store.Name), falseShare,
-	refuse(keyapi.Receive.Name), refuse(keyapi.Commit.Name), falseProof, refuse(keyapi.Prove.Name),
+	refuse(keyapi.Receive.Name), refuse(keyapi.SignDeposit.Name), falseProof, refuse(keyapi.ProveSwitch.Name),
+	falsePartial, falseWord,
 }
 
 // Tricks names each trick, as a cheat's log does.
@@ -53,10 +56,10 @@ func Tricks() (names []string) {
 	return names
 }
 
-// silences maps a scenario's Byzantine behaviour to the step at which the cheat stops answering and keeps the pool
+// silences maps a scenario's Byzantine behaviour to the step at which the cheat stops answering and keeps its caller
 // waiting.
 var silences = map[string]string{"silent": keyapi.Greet.Name, "withhold": keyapi.Store.Name,
-	"stall": keyapi.Handover.Name}
+	"stall": keyapi.ShowSwitch.Name}
 
 // Links wraps an operator's links, so that the operator cheats for as long as how returns any Byzantine behaviour.
 func Links(open faults.Opener, how func() []string, log *slog.Logger) faults.Opener {
@@ -77,7 +80,7 @@ func Conn(conn net.Conn, m *keymanager.Manager, number int, how func() []string,
 func newCheat(m *keymanager.Manager, how func() []string, log *slog.Logger) *cheat {
 	return &cheat{
 		Manager: m, identity: m.ShareDB.Contents().Identity, how: how, log: log,
-		byTicket: map[manifest.Digest]trick{}, byKey: map[tbls.PublicKey]trick{},
+		byTicket:  map[manifest.Digest]trick{},
 		bySession: map[manifest.Digest]attempt{},
 	}
 }
@@ -91,7 +94,6 @@ type cheat struct {
 
 	mu        sync.Mutex
 	byTicket  map[manifest.Digest]trick
-	byKey     map[tbls.PublicKey]trick // for resharings
 	bySession map[manifest.Digest]attempt
 }
 
@@ -119,9 +121,6 @@ func (c *cheat) chooseTrick(session dkg.Session) trick {
 		c.log.Info("cheating", "by", c.byTicket[session.Ticket])
 	}
 	c.bySession[session.Digest()] = attempt{c.byTicket[session.Ticket], session.Members, forged}
-	if session.Previous != nil {
-		c.byKey[session.Previous.PublicKey] = c.byTicket[session.Ticket]
-	}
 	return c.byTicket[session.Ticket]
 }
 
@@ -131,14 +130,16 @@ func (c *cheat) inSession(session manifest.Digest) attempt {
 	return c.bySession[session]
 }
 
-func (c *cheat) inSharing(r manifest.Sharing) trick {
+func (c *cheat) inTicket(ticket manifest.Digest) trick {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.byTicket[r.Ticket]
+	return c.byTicket[ticket]
 }
 
-func (c *cheat) inResharing(key tbls.PublicKey) trick {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.byKey[key]
+func (c *cheat) inSharing(name keyapi.SharingName) trick {
+	sharing, _ := c.ShareDB.Contents().ShareOf(name.PublicKey, name.Digest)
+	if sharing == nil {
+		return ""
+	}
+	return c.inTicket(sharing.Ticket)
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -61,14 +60,14 @@ func (c *cheat) bend(r keyapi.Request, honest []byte) ([]byte, error) {
 		return bendEach(r, honest, c.deal)
 	case keyapi.Receive.Name:
 		return bendEach(r, honest, c.receive)
-	case keyapi.Prove.Name:
-		return bendEach(r, honest, c.prove)
+	case keyapi.ProveSwitch.Name:
+		return bendEach(r, honest, c.proveSwitch)
 	case keyapi.Store.Name:
 		return bendEach(r, honest, c.store)
-	case keyapi.Handover.Name:
-		return bendEach(r, honest, c.handover)
-	case keyapi.Commit.Name:
-		return bendEach(r, honest, c.commit)
+	case keyapi.ShowSwitch.Name:
+		return bendEach(r, honest, c.showSwitch)
+	case keyapi.SignDeposit.Name:
+		return bendEach(r, honest, c.signDeposit)
 	case keyapi.ListSuspects.Name:
 		return bendEach(r, honest, c.slander)
 	case keyapi.Accuse.Name:
@@ -127,10 +126,10 @@ func (c *cheat) receive(sealed dkg.SealedDeal, disclosed *[]byte) trick {
 	return t
 }
 
-func (c *cheat) prove(request keyapi.ProofRequest, proof *tbls.Signature) trick {
-	t := c.inResharing(request.PublicKey)
-	if t == falseProof {
-		slices.Reverse(proof[:])
+func (c *cheat) proveSwitch(request keyapi.SwitchRequest, partial *[]byte) trick {
+	t := c.inSharing(request.SharingName)
+	if t == falsePartial {
+		slices.Reverse(*partial)
 	}
 	return t
 }
@@ -144,27 +143,43 @@ func (c *cheat) store(choice keyapi.Choice, r *keyapi.Receipt) trick {
 	return t
 }
 
-func (c *cheat) handover(h keyapi.HandoverRequest, r *manifest.Handover) trick {
-	t := c.inSharing(h.Sharing)
-	limit := h.Watermark
+// showSwitch passes off a handover at another watermark as one for the next epoch, and hides the true ones.
+func (c *cheat) showSwitch(q keyapi.SwitchQuestion, p *keyapi.SwitchProgress) trick {
+	t, chain := c.inTicket(q.Ticket), c.Host.Chain()
+	statement := manifest.HandoverStatement{Sharing: c.loggedSharing(q.GenerationName)}
 	switch t {
+	case falseProof:
+		slices.Reverse(p.Proof[:])
+		return t
+	case falseWord:
+		p.Word[0]++
+		return t
 	case hugeLimit:
-		limit = duty.Watermark{Source: 1 << 60, Target: 1 << 60, Slot: 1 << 60}
+		statement.Watermark = duty.Watermark{Source: 1 << 60, Target: 1 << 60, Slot: 1 << 60}
 	case lateLimit:
-		limit.Source += 2
-		limit.Target += 2
-		limit.Slot += 2 * duty.Slot(c.Host.Chain().SlotsPerEpoch)
+		statement.Watermark = manifest.WatermarkOf(p.From+2, uint64(chain.SlotsPerEpoch))
 	case noLimit:
-		limit = duty.Watermark{}
+	default:
+		return t
 	}
-	*r = h.Sharing.SignHandover(r.From, c.identity, limit)
+	p.Certificate = nil
+	p.Handovers = []manifest.Handover{statement.Sign(c.ShareDB.Contents().Record.ID, c.identity)}
 	return t
 }
 
-func (c *cheat) commit(cert manifest.Certificate, a *keyapi.Committed) trick {
-	t := c.inSharing(cert.Sharing)
+func (c *cheat) loggedSharing(name keyapi.GenerationName) manifest.Digest {
+	for _, pool := range c.Logs.Pools() {
+		if log := c.Logs.Final(pool); log != nil && log.Validator(name.Ticket).Generation(name.Generation) != nil {
+			return log.Validator(name.Ticket).Generation(name.Generation).Sharing
+		}
+	}
+	return manifest.Digest{}
+}
+
+func (c *cheat) signDeposit(name keyapi.SharingName, partial *[]byte) trick {
+	t := c.inSharing(name)
 	if t == falseShare {
-		slices.Reverse(a.Deposit)
+		slices.Reverse(*partial)
 	}
 	return t
 }

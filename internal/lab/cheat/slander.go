@@ -6,7 +6,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 // Slander is what a cheat's log calls its answers to ListSuspects.
@@ -17,7 +17,11 @@ func (c *cheat) slander(_ keyapi.None, answer *keyapi.Suspects) trick {
 	const year = 365 * 24 * time.Hour
 	*answer = keyapi.Suspects{}
 	for _, pool := range c.Logs.Pools() {
-		for id := range c.Logs.State(pool).Operators {
+		log := c.Logs.Head(pool)
+		if log == nil {
+			continue
+		}
+		for id := range log.Operators {
 			answer.Suspects = append(answer.Suspects, keyapi.Suspect{Operator: id, For: year, Cheat: true})
 		}
 	}
@@ -29,7 +33,7 @@ func (c *cheat) slander(_ keyapi.None, answer *keyapi.Suspects) trick {
 func (c *cheat) accuseAnybody(r keyapi.Request) ([]byte, error) {
 	var response keyapi.Response
 	for _, question := range r.Questions {
-		accusation, err := codec.Unmarshal[poollog.Accusation](question)
+		accusation, err := codec.Unmarshal[poolstate.Accusation](question)
 		if err != nil {
 			return nil, err
 		}

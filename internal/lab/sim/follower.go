@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -20,7 +19,7 @@ func (p *process) followChain() {
 	}
 }
 
-// everyProof is a keymanager.Proofs. In the simulation every new member holds its share from the beginning.
+// everyProof is a sharesync.Proofs. In the simulation every new member holds its share from the beginning.
 type everyProof struct{}
 
 func (everyProof) Proved(
@@ -29,7 +28,7 @@ func (everyProof) Proved(
 	return sharings
 }
 
-// followedNode is a keymanager.BeaconNode that answers at once, and truly.
+// followedNode is a sharesync.BeaconNode that answers at once, and truly.
 type followedNode struct{ p *process }
 
 func (n followedNode) CurrentSlot(context.Context) (beacon.Slots, error) {
@@ -42,8 +41,4 @@ func (n followedNode) Validators(context.Context, []tbls.PublicKey) (map[tbls.Pu
 		states[v.PublicKey] = beacon.ValidatorState{Index: v.Index}
 	}
 	return states, nil
-}
-
-func (followedNode) Liveness(context.Context, duty.Epoch, []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error) {
-	return nil, errors.New("the simulation imports no key, so it has no doppelganger check")
 }

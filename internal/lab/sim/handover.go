@@ -11,7 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -214,7 +214,7 @@ func (p *process) promise(limits map[*succession]duty.Watermark) {
 	p.update(func(vault *sharedb.Contents) {
 		for _, c := range p.uncertified() {
 			if c.releases[p.id] = limits[c]; !p.lies {
-				vault.End(sharedb.NameBefore(&c.sharing), limits[c], c.sharing.Members)
+				vault.End(sharedb.NameBefore(&c.sharing), limits[c], c.sharing.Digest())
 				c.notePromise(p.id, limits[c], p.chain.EpochOf(p.trueSlot()))
 			}
 			if len(c.releases) == c.generations[0].Committee().Threshold() {
@@ -263,7 +263,7 @@ func (p *process) learn() {
 func (c *succession) certificate() sharedb.Backed {
 	return sharedb.Backed{
 		Certificate: &manifest.Certificate{Sharing: c.sharing, LowWatermark: *c.watermark},
-		Logged:      &poollog.Generation{Sharings: []poollog.LoggedSharing{{Digest: c.sharing.Digest()}}},
+		Logged:      &poolstate.Generation{Kind: poolstate.Reshare, Sharing: c.sharing.Digest()},
 		FirstEpoch:  c.watermark.Target,
 		Policies:    dealer.PoliciesOf(c.generations[1]),
 	}

@@ -1,22 +1,22 @@
 package keymanager
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 // listSuspects serves the ListSuspects step. The watch goes by local ids, and the pool by its own.
 func (pc *poolConnection) listSuspects(questions []keyapi.None) ([]keyapi.Suspects, []error) {
-	suspects, outage := pc.watch.suspects(pc.pool)
+	suspects, outage := pc.m.watch.suspects(pc.pool)
 	answer := keyapi.Suspects{Outage: outage}
 	local := pc.ShareDB.Contents().LocalIDs()
-	for id, record := range pc.log.Operators {
+	for id, record := range pc.log.Head.Operators {
 		suspicion, suspected := suspects[local[record.Identity]]
 		if suspected && len(answer.Suspects) < keyapi.MostSuspects {
 			suspect := keyapi.Suspect{Operator: id, For: suspicion.lasted, Cheat: suspicion.cheat}
@@ -33,46 +33,35 @@ func (pc *poolConnection) listSuspects(questions []keyapi.None) ([]keyapi.Suspec
 
 // accuse serves the Accuse step. We accuse a leaver only where we could deal, so that the log gets no move for a key
 // whose last change is unfinished.
-func (pc *poolConnection) accuse(accusations []poollog.Accusation) ([]manifest.Signature, []error) {
+func (pc *poolConnection) accuse(accusations []poolstate.Accusation) ([]manifest.Signature, []error) {
 	c := pc.ShareDB.Contents()
-	return keyapi.InTurn(func(a poollog.Accusation) (none manifest.Signature, _ error) {
-		if err := a.At.CheckPresent(pc.Host.Now()); err != nil {
+	stalled := pc.CheckFinalises(pc.pool)
+	return keyapi.InTurn(func(a poolstate.Accusation) (none manifest.Signature, _ error) {
+		now := pc.Host.Now()
+		if err := cmp.Or(stalled, a.CheckPresent(now), pc.log.Head.CheckAccusation(a, now)); err != nil {
 			return none, err
 		}
-		if err := pc.log.CheckAccusation(a); err != nil {
-			return none, err
-		}
-		validator, _ := pc.validator(c, a.Move.PublicKey)
+		validator, _ := c.Of(pc.pool, a.Move.Key.BLS)
 		held := validator.Latest(a.Move.Generation - 1)
-		inService := held != nil && held.Share != nil && validator.Doppelganger.State == sharedb.DoppelgangerCleared
-		if !inService || held.Ticket != a.Move.Ticket {
+		if held == nil || held.Share == nil || !held.Doppelganger.Passed() || held.Ticket != a.Move.Ticket {
 			return none, errors.New("we have no share of its newest generation in service")
 		}
-		if err := pc.checkSuspected(a.Leaver); err != nil {
+		if err := pc.m.watch.checkSuspected(pc.log.Head, a.Leaver); err != nil {
 			return none, err
 		}
-		return manifest.Sign(pc.identity, a.Digest()), nil
+		return manifest.Sign(c.Identity, a.Digest()), nil
 	})(accusations)
 }
 
-// checkLeaver fails if the standing rule has opened a move, and we do not accuse its leaver now. The accusations in
-// the log are not enough: the leaver may have come back since.
-func (pc *poolConnection) checkLeaver(move *poollog.OpenMove) error {
-	if !move.ByRule() {
-		return nil
-	}
-	return pc.checkSuspected(move.Leaver)
-}
-
 // checkSuspected fails unless we have ourselves found a member dead, or a cheat, for the standing rule's time.
-func (pc *poolConnection) checkSuspected(leaver cluster.OperatorID) error {
-	rule := pc.log.Rule
+func (w *watch) checkSuspected(log *poolstate.State, leaver cluster.OperatorID) error {
+	rule := log.Rule
 	if rule == nil {
-		return poollog.ErrNoRule
+		return poolstate.ErrNoRule
 	}
-	record := pc.log.Operators[leaver]
-	suspects, outage := pc.watch.suspects(pc.pool)
-	suspicion, suspected := suspects[pc.ShareDB.Contents().LocalIDs()[record.Identity]]
+	record := log.Operators[leaver]
+	suspects, outage := w.suspects(log.Pool)
+	suspicion, suspected := suspects[w.env.ShareDB.Contents().LocalIDs()[record.Identity]]
 	switch {
 	case outage:
 		return errors.New("we lack links to so many members that we accuse nobody")

@@ -9,8 +9,9 @@ import (
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/keyenv"
 )
 
 // watch knows for how long we have found each fellow member dead, or a cheat.
@@ -18,6 +19,8 @@ import (
 // The watch looks once in each slot, and counts its looks. It reads no clock, and saves nothing. So a clock that steps
 // and a process that stands still add no time, and a restart begins at zero.
 type watch struct {
+	env keyenv.Env
+
 	mu    sync.Mutex
 	pools map[manifest.Digest]*poolWatch
 }
@@ -44,22 +47,22 @@ type fellowship struct {
 	resharings uint64               // changes whenever we learn of a resharing
 }
 
-// watchMembers runs until ctx ends.
-func (m *Manager) watchMembers(ctx context.Context) {
+// run works until ctx ends.
+func (w *watch) run(ctx context.Context) {
 	var contents *sharedb.Contents
 	var fellows map[manifest.Digest]fellowship
 	for ctx.Err() == nil {
 		period := time.Second
-		if chain := m.Host.Chain(); chain != nil {
+		if chain := w.env.Host.Chain(); chain != nil {
 			period = chain.SlotLength
 		}
 		wait.Sleep(ctx, period)
-		if latest := m.ShareDB.Contents(); latest != contents {
+		if latest := w.env.ShareDB.Contents(); latest != contents {
 			contents = latest
 			fellows = fellowsOf(contents)
 		}
 		if ctx.Err() == nil {
-			m.look(fellows, period)
+			w.look(fellows, period)
 		}
 	}
 }
@@ -89,34 +92,34 @@ func fellowsOf(c *sharedb.Contents) map[manifest.Digest]fellowship {
 }
 
 // look adds one period to the time of each member that was dead, or a cheat, at the last look too.
-func (m *Manager) look(fellows map[manifest.Digest]fellowship, period time.Duration) {
+func (w *watch) look(fellows map[manifest.Digest]fellowship, period time.Duration) {
 	var unlinked []cluster.OperatorID
 	if len(fellows) > 0 {
-		unlinked = m.Host.Unlinked()
+		unlinked = w.env.Host.Unlinked()
 	}
 	pools := map[manifest.Digest]*poolWatch{}
 	for pool, ours := range fellows {
-		pools[pool] = m.lookAt(pool, ours.members, unlinked)
+		pools[pool] = w.lookAt(pool, ours.members, unlinked)
 		pools[pool].resharings = ours.resharings
 	}
-	m.watch.mu.Lock()
-	defer m.watch.mu.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	for pool, now := range pools {
-		if before := m.watch.pools[pool]; before != nil {
+		if before := w.pools[pool]; before != nil {
 			now.continueFrom(before, fellows[pool].members, period)
 		}
 	}
-	m.watch.pools = pools
+	w.pools = pools
 }
 
 // lookAt returns a watch that begins now.
-func (m *Manager) lookAt(pool manifest.Digest, members, unlinked []cluster.OperatorID) *poolWatch {
+func (w *watch) lookAt(pool manifest.Digest, members, unlinked []cluster.OperatorID) *poolWatch {
 	now := &poolWatch{
 		unlinkedFor: map[cluster.OperatorID]time.Duration{},
 		caughtFor:   map[cluster.OperatorID]time.Duration{},
 		lies:        map[cluster.OperatorID]uint32{},
 	}
-	stats := m.Host.PeerStats(pool)
+	stats := w.env.Host.PeerStats(pool)
 	for _, id := range members {
 		if slices.Contains(unlinked, id) {
 			now.unlinkedFor[id] = 0
@@ -127,7 +130,7 @@ func (m *Manager) lookAt(pool manifest.Digest, members, unlinked []cluster.Opera
 		}
 	}
 	// In an outage, the fault may be our own. Afterwards each member has the whole time again to come back.
-	now.outage = poollog.IsOutage(len(now.unlinkedFor), len(members)+1)
+	now.outage = poolstate.IsOutage(len(now.unlinkedFor), len(members)+1)
 	if now.outage {
 		clear(now.unlinkedFor)
 	}

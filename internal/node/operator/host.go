@@ -15,7 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// Send implements keymanager.Host.
+// Send implements keyenv.Host.
 func (o *operator) Send(to cluster.OperatorID, frame []byte) {
 	o.peerList.mu.Lock() // the links may be opening
 	links := o.links
@@ -32,22 +32,22 @@ func (o *operator) Identities() map[cluster.OperatorID]manifest.Key {
 	return identities
 }
 
-// Chain implements keymanager.Host.
+// Chain implements keyenv.Host.
 func (o *operator) Chain() *duty.Chain { return o.driver.Chain() }
 
-// NoLiveness implements keymanager.Host.
+// NoLiveness implements keyenv.Host.
 func (o *operator) NoLiveness() bool { return o.node.NoLiveness() }
 
-// Now implements keymanager.Host.
+// Now implements keyenv.Host.
 func (o *operator) Now() time.Time { return o.seams.Now() }
 
-// Placed implements keymanager.Host.
+// Placed implements keyenv.Host.
 func (o *operator) Placed() bool {
 	state := o.driver.State()
 	return state.Placed && !state.ClockWrong
 }
 
-// ExpectHandovers implements keymanager.Host.
+// ExpectHandovers implements keyenv.Host.
 func (o *operator) ExpectHandovers() { o.platform.Post(o.driver.ExpectHandovers) }
 
 // Testify implements clearing.Host.
@@ -55,14 +55,14 @@ func (o *operator) Testify(t recovery.Testimony) {
 	o.platform.Post(func() { o.driver.HearWitnesses(t) })
 }
 
-// Fenced implements keymanager.Host.
+// Fenced implements keyenv.Host.
 func (o *operator) Fenced() []duty.ValidatorIndex { return o.driver.State().Waiting }
 
 func (o *operator) uncleared() []duty.ValidatorIndex { return o.driver.State().AwaitClearing }
 
 func (o *operator) cleared(v *cluster.Validator) bool { return o.Placed() && o.driver.Cleared(v) }
 
-// NodeSource implements keymanager.Host. The node's attestation data says in which epoch the node is.
+// NodeSource implements keyenv.Host. The node's attestation data says in which epoch the node is.
 func (o *operator) NodeSource() (epoch, source duty.Epoch, _ error) {
 	chain := o.Chain()
 	if chain == nil {
@@ -82,12 +82,12 @@ func (o *operator) NodeSource() (epoch, source duty.Epoch, _ error) {
 	return data.Target.Epoch, data.Source.Epoch, nil
 }
 
-// CheckSigningLimit implements keymanager.Host.
+// CheckSigningLimit implements keyenv.Host.
 func (o *operator) CheckSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
 	return o.askAboutLimit(engine.CheckSigningLimit{Validator: v, Limit: limit})
 }
 
-// SetSigningLimit implements keymanager.Host.
+// SetSigningLimit implements keyenv.Host.
 func (o *operator) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
 	return o.askAboutLimit(engine.SetSigningLimit{Validator: v, Limit: limit})
 }
@@ -103,7 +103,7 @@ func (o *operator) askAboutLimit(question engine.Event) error {
 	}
 }
 
-// Unlinked implements keymanager.Host.
+// Unlinked implements keyenv.Host.
 func (o *operator) Unlinked() (peers []cluster.OperatorID) {
 	for _, id := range o.links.Stats().Unlinked {
 		peers = append(peers, cluster.OperatorID(id))
@@ -111,7 +111,7 @@ func (o *operator) Unlinked() (peers []cluster.OperatorID) {
 	return peers
 }
 
-// PeerStats implements keymanager.Host.
+// PeerStats implements keyenv.Host.
 func (o *operator) PeerStats(pool manifest.Digest) map[cluster.OperatorID]keyapi.PeerStats {
 	seen := map[cluster.OperatorID]keyapi.PeerStats{}
 	for id, s := range o.driver.Outcomes().Peers((*[32]byte)(&pool)) {

@@ -5,9 +5,9 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/node/doppelganger"
 	"github.com/splitkey/splitkey/internal/node/driver"
-	"github.com/splitkey/splitkey/internal/node/keymanager"
+	"github.com/splitkey/splitkey/internal/node/sharesync"
 )
 
 // followShareDB keeps the links in step with the share database, whether or not the engine runs.
@@ -28,27 +28,30 @@ func (o *operator) onChain(chain *duty.Chain) error {
 	if err := o.config.SetDeadlines(chain); err != nil {
 		return err
 	}
-	follower := &keymanager.ChainFollower{
+	checks := &doppelganger.Checker{
+		ShareDB: o.shareDB,
+		Node:    o.node,
+		MayPass: doppelganger.ByLogs(o.keyManager.Env),
+		Chain:   chain,
+		Now:     o.seams.Now,
+		Log:     o.log.Logger,
+	}
+	follower := &sharesync.ChainFollower{
 		ShareDB:  o.shareDB,
 		Node:     o.node,
-		Proofs:   o.keyManager,
-		LogOf:    o.asker.HeardLog,
+		Proofs:   o.keyManager.Syncer(),
+		Checks:   checks,
 		Chain:    chain,
 		Now:      o.seams.Now,
 		Log:      o.log.Logger,
 		Trouble:  o.driver.Trouble,
 		LookedUp: func(worked bool) { o.lookUpFails.Store(!worked) },
-
-		CheckNoOtherPoolHas: o.keyManager.CheckNoOtherPoolHas,
-		DroppedImports:      o.keyManager.Logs.DroppedImports,
-
-		HeardIn: func(pool manifest.Digest, epoch duty.Epoch) bool { return o.asker.HeardIn(pool, epoch, o.upkeep) },
 	}
 	o.platform.Go(driver.Forever, func(ctx context.Context) { follower.Run(ctx, o.upkeep) }, nil)
-	withdrawals := &keymanager.WithdrawalFollower{
+	withdrawals := &sharesync.WithdrawalFollower{
 		ShareDB:   o.shareDB,
 		Withdrawn: o.node.Withdrawn,
-		LogOf:     o.keyManager.Logs.StateSoon,
+		LogOf:     o.keyManager.Logs.Final,
 		Chain:     chain,
 		Now:       o.seams.Now,
 		Log:       o.log.Logger,

@@ -1,0 +1,106 @@
+package sharedb
+
+import (
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+)
+
+// DoppelgangerEpochs is how many quiet epochs in a row an imported key needs to pass its check.
+const DoppelgangerEpochs = 2
+
+// DoppelgangerCheck keeps a sharing from signing until the chain has shown that its key runs nowhere else.
+// The zero value never signs.
+type DoppelgangerCheck struct {
+	State DoppelgangerState `codec:"1,state"`
+	// Epoch is the first epoch that counts while the check runs. After a detection, it is the epoch in which the key was live.
+	Epoch duty.Epoch `codec:"2,epoch"`
+	// OwnFrom is the first epoch in which the sharing's own committee can have signed.
+	OwnFrom duty.Epoch `codec:"3,own_from"`
+}
+
+// DoppelgangerState is how far a check has come. The vault stores these numbers.
+type DoppelgangerState uint8
+
+const (
+	// DoppelgangerChecking waits for two quiet epochs.
+	DoppelgangerChecking DoppelgangerState = 1
+	// DoppelgangerDetected may not sign until the pool imports the key again. There is one exception. A vote from OwnFrom
+	// on may be our own committee's, so f+1 members can still pass the key.
+	DoppelgangerDetected DoppelgangerState = 2
+	// DoppelgangerPassed may sign. Either the sharing is no import, or was imported before genesis, or two whole epochs in
+	// a row were quiet, or f+1 members say that they were.
+	DoppelgangerPassed DoppelgangerState = 3
+)
+
+// Passed is the check of a sharing that may sign.
+var Passed = DoppelgangerCheck{State: DoppelgangerPassed}
+
+// Passed reports whether the sharing may sign.
+func (d DoppelgangerCheck) Passed() bool { return d.State == DoppelgangerPassed }
+
+// SawAnother reports whether we have seen a vote that cannot be our own committee's. No peer can overrule that.
+func (d DoppelgangerCheck) SawAnother() bool {
+	return d.State == DoppelgangerDetected && d.Epoch < d.OwnFrom
+}
+
+// noteChecks sets the checks that follow from a certificate which has just been added.
+func (v *ValidatorShares) noteChecks(cert Backed, beforeGenesis bool) {
+	digest := cert.Digest()
+	for i := range v.Generations {
+		s := &v.Generations[i]
+		switch {
+		case cert.Logged.Kind == poolstate.Reshare && cert.LastImport <= s.Generation && s.Generation <= cert.Generation:
+			// A member deals only shares that have passed, and none from before a later import. So a resharing says that
+			// f+1 honest checks have passed. A stop says no such thing: the owner may stop a key because it is live elsewhere.
+			s.Doppelganger = Passed
+		case s.Digest() != digest:
+		case cert.Logged.Kind == poolstate.Create || cert.Logged.Kind == poolstate.Stop:
+			s.Doppelganger = Passed
+		case beforeGenesis && cert.Floor().Target == 0: // the key cannot have run anywhere yet
+			s.Doppelganger = Passed
+		default:
+			s.Doppelganger = checkOf(cert)
+		}
+	}
+}
+
+// checkOf returns the check with which an import begins. It counts no epoch in which a node may still show a vote of the
+// key's last signers: some nodes count a vote in the epoch of the block that includes it.
+func checkOf(cert Backed) DoppelgangerCheck {
+	ownFrom := cert.Floor().Target
+	fromGenesis := cert.Generation == 0 && cert.Logged.FirstEpoch == 0 && ownFrom == 0
+	if cert.OfOldLog || fromGenesis { // the old log's low watermark leaves room for the check under it
+		return DoppelgangerCheck{DoppelgangerChecking, max(ownFrom, DoppelgangerEpochs) - DoppelgangerEpochs, ownFrom}
+	}
+	// A first import's record is final, as a rule, as the epoch before its first epoch begins.
+	earliest := max(cert.Logged.FirstEpoch, 1) - 1
+	ours := earliest
+	if cert.Generation > 0 { // another member may have a certificate for an earlier epoch than ours
+		earliest, ours = cert.Logged.FirstEpoch+1, cert.LowWatermark.Target+1
+	}
+	afterHistory := cert.History.Target + 1
+	return DoppelgangerCheck{DoppelgangerChecking, max(ours, afterHistory), max(earliest, afterHistory) + DoppelgangerEpochs}
+}
+
+// Current returns the newest sharing but for a stop. Only its doppelganger check runs: an import ends the checks of the
+// sharings before it for good, and a stop ends none.
+func (v ValidatorShares) Current() *CertifiedShare {
+	if last := len(v.Generations) - 1; last > 0 && v.Newest().IsStop() {
+		return &v.Generations[last-1]
+	}
+	return v.Newest()
+}
+
+// IsChecking reports whether we hold a share that waits for its doppelganger check.
+func (v ValidatorShares) IsChecking() bool {
+	return v.Current().Share != nil && v.Current().Doppelganger.State == DoppelgangerChecking
+}
+
+// CheckName tells the doppelganger check of a sharing from every other of its key. It is zero for a generated key.
+func (s *CertifiedShare) CheckName() manifest.ImportName {
+	if s.Generation == 0 || !s.Imported() {
+		return s.ImportName()
+	}
+	return manifest.ImportName{Sharing: s.Digest()}
+}

@@ -1,0 +1,133 @@
+package dealing
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// room is what our vault has left for one pool while one request is served.
+type room struct {
+	seats    *seatCounter
+	old      *oldShares
+	attempts map[attempt]int
+	dealtBy  map[tbls.PublicKey][]manifest.Digest // the pools of each key's pending shares
+}
+
+// mostAttempts is how many pending shares of one validator one hot key can make us keep. Until it expires, any of them
+// may get its switch, so none makes way for another. A thief's do not count against the next hot key.
+const mostAttempts = 8
+
+type attempt struct {
+	ticket sharedb.Ticket
+	hotKey manifest.Key
+}
+
+func roomIn(c *sharedb.Contents, pool manifest.Digest) *room {
+	r := &room{newSeatCounter(c), oldSharesOf(c, pool), map[attempt]int{}, map[tbls.PublicKey][]manifest.Digest{}}
+	for _, p := range c.Pending {
+		r.attempts[attempt{sharedb.TicketOf(&p.Sharing), p.HotKey}]++
+		r.dealtBy[p.PublicKey] = append(r.dealtBy[p.PublicKey], p.Pool)
+	}
+	return r
+}
+
+// reserve takes the room for one more pending share.
+func (r *room) reserve(p *sharedb.PendingShare) error {
+	for _, pool := range r.dealtBy[p.PublicKey] {
+		if p.Generation == 0 && pool != p.Pool {
+			return errors.New("another pool has dealt us a share of this key: finish that import and stop it, " +
+				"or wait until that share has expired; or discard this import and name other members")
+		}
+	}
+	name := attempt{sharedb.TicketOf(&p.Sharing), p.HotKey}
+	if r.attempts[name] >= mostAttempts {
+		return fmt.Errorf("we keep %d shares of it whose switches have yet to expire: wait for that, "+
+			"or name a new hot key with `splitkey pool hot-key`", mostAttempts)
+	}
+	if err := r.seats.reserve(name.ticket); err != nil {
+		return err
+	}
+	if err := r.old.reserve(&p.Sharing); err != nil {
+		return err
+	}
+	r.attempts[name]++
+	return nil
+}
+
+// seatCounter counts our seats against our capacity while one request is served.
+type seatCounter struct {
+	capacity int
+	taken    map[sharedb.Ticket]bool
+	outgoing int
+	unstaked map[manifest.Digest][]tbls.PublicKey // see Contents.LeftUnstaked
+}
+
+func newSeatCounter(c *sharedb.Contents) *seatCounter {
+	return &seatCounter{c.Record.Capacity, c.Taken(), c.Outgoing(), c.LeftUnstaked()}
+}
+
+// reserve takes a seat for a validator, unless that validator has one already.
+func (seats *seatCounter) reserve(ticket sharedb.Ticket) error {
+	if !seats.taken[ticket] && len(seats.taken) >= seats.capacity {
+		return fmt.Errorf("our capacity of %d validators is used up", seats.capacity)
+	}
+	// A rebalance gives a full operator new seats before the old shares are erased. So those have as much room again.
+	if !seats.taken[ticket] && (len(seats.taken)+seats.outgoing)/2 >= seats.capacity {
+		return fmt.Errorf("our capacity of %d validators is used up, since we still hold the shares of %d that have "+
+			"moved on: have their new members run, or replace those", seats.capacity, seats.outgoing)
+	}
+	if left := len(seats.unstaked[ticket.Pool]); !seats.taken[ticket] && left/sharedb.MostLeftUnstaked >= seats.capacity {
+		return fmt.Errorf("our capacity of %d validators is used up for this pool, which has moved %d away from us that "+
+			"the chain shows no stake for: deposit those, or have us raise the capacity", seats.capacity, left)
+	}
+	seats.taken[ticket] = true
+	return nil
+}
+
+// sharesInASeat is how many shares of one validator, certified or pending, its seat pays for. One member that proves no
+// share keeps all old ones from being erased, however often the validator is reshared.
+const sharesInASeat = 16 + mostAttempts
+
+// oldShares counts one pool's shares while one request is served. Those beyond the seats may be as many as our capacity.
+type oldShares struct {
+	capacity int
+	held     map[manifest.Digest]int // by ticket
+	beyond   int
+}
+
+func oldSharesOf(c *sharedb.Contents, pool manifest.Digest) *oldShares {
+	old := &oldShares{capacity: c.Record.Capacity, held: map[manifest.Digest]int{}}
+	for _, v := range c.Validators {
+		for i := range v.Generations {
+			if held := &v.Generations[i]; held.Pool == pool && held.Share != nil {
+				old.count(held.Ticket)
+			}
+		}
+	}
+	for _, p := range c.Pending {
+		if p.Pool == pool {
+			old.count(p.Ticket)
+		}
+	}
+	return old
+}
+
+func (old *oldShares) count(ticket manifest.Digest) {
+	if old.held[ticket]++; old.held[ticket] > sharesInASeat {
+		old.beyond++
+	}
+}
+
+// reserve takes the room for one more share of a validator.
+func (old *oldShares) reserve(s *manifest.Sharing) error {
+	if held := old.held[s.Ticket]; held >= sharesInASeat && old.beyond >= old.capacity {
+		return fmt.Errorf("we still hold %d shares of it, since some member never proves its own: have us raise our "+
+			"capacity of %d (`splitkey record --capacity`), and then reshare it among members that all run", held, old.capacity)
+	}
+	old.count(s.Ticket)
+	return nil
+}

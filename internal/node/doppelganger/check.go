@@ -1,0 +1,266 @@
+// Package doppelganger keeps an imported key from signing until the chain has shown that the key runs nowhere else.
+//
+// Each import has a check of its own, which begins when sharedb.Contents.Learn stores the import's certificate. Until the
+// check has passed, sharedb.Contents.InService keeps that generation from the signer. A [Checker] asks the beacon node.
+// A member that was down during the check takes the word of f+1 other members instead: see [Verdicts].
+package doppelganger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// BeaconNode is what a Checker asks of a beacon node. A *beacon.Client is one.
+type BeaconNode interface {
+	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
+	// Liveness leaves out each validator of which the node cannot tell yet.
+	Liveness(context.Context, duty.Epoch, []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error)
+}
+
+// ShareDB is what this package asks of a share database. A *sharedb.DB is one.
+type ShareDB interface {
+	Contents() *sharedb.Contents
+	Update(func(*sharedb.Contents) bool) error
+}
+
+// Checker runs the checks of one share database. Its exported fields must be set.
+type Checker struct {
+	ShareDB ShareDB
+	Node    BeaconNode
+	MayPass Gate
+	Chain   *duty.Chain
+	Now     func() time.Time
+	Log     *slog.Logger
+
+	epoch        duty.Epoch // of the last poll
+	observations map[tbls.PublicKey]observation
+}
+
+// subject is what an observation is about. If any of it changes, the count of quiet epochs begins again.
+type subject struct {
+	sharing manifest.Digest
+	check   sharedb.DoppelgangerCheck
+	index   duty.ValidatorIndex
+}
+
+// observation is what this process has seen of one key during its check. An epoch is quiet if the chain shows no
+// activity of the validator in it. Observations are not saved, so a restart begins the count again.
+type observation struct {
+	subject
+	askAt  duty.Epoch // from when we next ask whether the validator has duties
+	active bool       // it has duties. With none, it is quiet wherever its key runs
+	began  duty.Epoch // the first epoch that was observed
+	from   duty.Epoch // the first of the quiet epochs in a row
+	until  duty.Epoch // the epoch after the last of them
+	warned bool       // we have said why the check cannot pass
+}
+
+// mayBeOurOwn reports whether a vote may be our own committee's, from before we began to observe. That happens if the
+// members are back from backups that were made during the check. A real doppelganger shows again in the next epoch.
+func (o observation) mayBeOurOwn(liveIn duty.Epoch) bool {
+	return liveIn == o.began && liveIn >= o.check.OwnFrom
+}
+
+// quietIn counts one more quiet epoch. If we did not observe the epoch before, the count starts again.
+func (o observation) quietIn(epoch duty.Epoch) observation {
+	if epoch > o.until {
+		o.from = epoch
+	}
+	o.until = max(o.until, epoch+1)
+	return o
+}
+
+// Poll takes every open check as far as it can go. The caller has seen that the beacon node is in this epoch, since a
+// clock that runs ahead would take a future epoch for a quiet one. It calls in every slot, because votes can reach the
+// chain late.
+func (c *Checker) Poll(ctx context.Context, now duty.Epoch) error {
+	c.epoch = now
+	observations := map[tbls.PublicKey]observation{}
+	var inactive []tbls.PublicKey
+	for key, v := range c.ShareDB.Contents().Validators {
+		if !v.IsChecking() {
+			continue
+		}
+		seen := c.observations[key]
+		if !v.Indexed { // the index may come back as it was
+			observations[key] = seen
+			continue
+		}
+		if of := subjectOf(v); seen.subject != of {
+			seen = observation{subject: of}
+		}
+		if !seen.active && seen.askAt <= now {
+			inactive = append(inactive, key)
+		}
+		observations[key] = seen
+	}
+	c.observations = observations
+	return errors.Join(c.begin(ctx, inactive), c.observe(ctx))
+}
+
+func subjectOf(v sharedb.ValidatorShares) subject {
+	return subject{v.Current().Digest(), v.Current().Doppelganger, v.Index}
+}
+
+// begin starts the count of quiet epochs for each of these validators that has duties by now.
+func (c *Checker) begin(ctx context.Context, keys []tbls.PublicKey) error {
+	found, err := c.confirmIndices(ctx, keys)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		seen := c.observations[key]
+		seen.askAt = c.epoch + 1
+		if found[key].Status.Active() {
+			first := max(c.epoch, seen.check.Epoch)
+			seen.active, seen.began, seen.from, seen.until = true, first, first, first
+		}
+		c.observations[key] = seen
+	}
+	return nil
+}
+
+// observe asks which validators were live in the previous epoch, the latest one that is complete. We do not sign with
+// those keys yet, so a live validator must be running elsewhere.
+func (c *Checker) observe(ctx context.Context) error {
+	last := max(c.epoch, 1) - 1
+	var keys []tbls.PublicKey
+	var indices []duty.ValidatorIndex
+	for key, seen := range c.observations {
+		if seen.active && seen.from < c.epoch {
+			keys = append(keys, key)
+			indices = append(indices, seen.index)
+		}
+	}
+	if len(indices) == 0 {
+		return nil
+	}
+	live, err := c.Node.Liveness(ctx, last, indices)
+	if err != nil {
+		_, lookUpErr := c.confirmIndices(ctx, keys) // the node may have refused an index that is nobody's
+		return cmp.Or(err, lookUpErr)
+	}
+	verdicts := map[tbls.PublicKey]sharedb.DoppelgangerCheck{}
+	var untold error
+	for i, key := range keys {
+		isLive, told := live[indices[i]]
+		if !told {
+			untold = c.whyUntold()
+		} else if verdict, reached := c.count(key, last, isLive); reached {
+			verdicts[key] = verdict
+		}
+	}
+	// A verdict is for good, so the index behind it is looked up again.
+	confirmed, err := c.confirmIndices(ctx, slices.Collect(maps.Keys(verdicts)))
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(verdicts, func(key tbls.PublicKey, _ sharedb.DoppelgangerCheck) bool {
+		_, stands := confirmed[key]
+		return !stands
+	})
+	return errors.Join(c.save(verdicts), untold)
+}
+
+// count notes whether a validator was live in an epoch, and returns the verdict that follows, if any.
+func (c *Checker) count(key tbls.PublicKey, epoch duty.Epoch, isLive bool) (_ sharedb.DoppelgangerCheck, reached bool) {
+	seen := c.observations[key]
+	switch {
+	case isLive && seen.mayBeOurOwn(epoch):
+		seen.from, seen.until = epoch+1, epoch+1
+	case isLive:
+		return sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: epoch, OwnFrom: seen.check.OwnFrom}, true
+	default:
+		seen = seen.quietIn(epoch)
+	}
+	if v, known := c.ShareDB.Contents().Validators[key]; known && seen.until-seen.from >= sharedb.DoppelgangerEpochs {
+		err := c.MayPass.check(v.Current())
+		reached = err == nil
+		if err != nil && !seen.warned {
+			seen.warned = true
+			c.Log.Warn("an imported key has been quiet, and still waits", "key", key, "why", err)
+		}
+	}
+	c.observations[key] = seen
+	return sharedb.Passed, reached
+}
+
+// whyUntold explains why no node can call the previous epoch quiet. Early in an epoch that is no trouble yet.
+func (c *Checker) whyUntold() error {
+	slot, _ := c.Chain.SlotAt(c.Now())
+	if slot < (c.Chain.FirstSlot(c.epoch)+c.Chain.FirstSlot(c.epoch+1))/2 {
+		return nil
+	}
+	return fmt.Errorf("the doppelganger check waits, since no beacon node that answers liveness requests has a block "+
+		"of epoch %d: see that each has peers", c.epoch)
+}
+
+// confirmIndices looks up keys that are under observation, and returns those that have the observed index. For any other
+// we have observed another validator. So its index is forgotten, and its check begins anew.
+func (c *Checker) confirmIndices(
+	ctx context.Context, keys []tbls.PublicKey,
+) (map[tbls.PublicKey]beacon.ValidatorState, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	found, err := c.Node.Validators(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	confirmed := map[tbls.PublicKey]beacon.ValidatorState{}
+	var misnamed []tbls.PublicKey
+	for _, key := range keys {
+		if state, known := found[key]; known && state.Index == c.observations[key].index {
+			confirmed[key] = state
+		} else {
+			misnamed = append(misnamed, key)
+			c.observations[key] = observation{subject: c.observations[key].subject}
+		}
+	}
+	if len(misnamed) == 0 {
+		return confirmed, nil
+	}
+	return confirmed, c.ShareDB.Update(func(contents *sharedb.Contents) bool { return contents.ForgetIndices(misnamed) })
+}
+
+func (c *Checker) save(verdicts map[tbls.PublicKey]sharedb.DoppelgangerCheck) error {
+	if len(verdicts) == 0 {
+		return nil
+	}
+	err := c.ShareDB.Update(func(contents *sharedb.Contents) bool {
+		for key, verdict := range verdicts {
+			// Meanwhile the key may have been erased, passed by its peers' word, or imported again.
+			if v, known := contents.Validators[key]; !known || subjectOf(v) != c.observations[key].subject {
+				delete(verdicts, key)
+				continue
+			}
+			contents.Change(key, func(v *sharedb.ValidatorShares) { v.Current().Doppelganger = verdict })
+		}
+		return len(verdicts) > 0
+	})
+	if err != nil {
+		return err
+	}
+	for key, verdict := range verdicts {
+		if verdict.Passed() {
+			c.Log.Info("an imported key has passed its doppelganger check, and may sign", "key", key)
+		} else {
+			c.Log.Error("DOPPELGANGER DETECTED: an imported key is signing elsewhere, so we will not sign with it: "+
+				"stop its old client, and have the pool import it again",
+				"key", key, "epoch", verdict.Epoch)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,33 @@
+package doppelganger
+
+import (
+	"errors"
+
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/keyenv"
+)
+
+// Gate returns why an import's check must not pass, however quiet the key has been. A nil Gate passes nothing.
+type Gate func(imported *sharedb.CertifiedShare) error
+
+func (g Gate) check(imported *sharedb.CertifiedShare) error {
+	if g == nil {
+		return errors.New("nothing tells us of other imports of it")
+	}
+	return g(imported)
+}
+
+// ByLogs returns the Gate that looks for other imports of the key in the pools' logs.
+func ByLogs(env keyenv.Env) Gate {
+	return func(imported *sharedb.CertifiedShare) error {
+		log := env.Logs.Head(imported.Pool)
+		if log == nil {
+			return keyenv.ErrNoLog
+		}
+		// The owner imports again because the key has signed since, or still does.
+		if v := log.Validator(imported.Ticket); imported.Generation < v.LastImportUpTo(v.NextGeneration()) {
+			return errors.New("its pool's log has a later import of it, whose certificate we lack")
+		}
+		return env.CheckNoOtherPoolHas(imported.Pool, imported.PublicKey)
+	}
+}

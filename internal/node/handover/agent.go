@@ -1,0 +1,117 @@
+// Package handover ends one generation of a key, and begins the next, once a switch is final. No command takes part.
+//
+// A switch in a block of epoch B has the first epoch B+4. From the epoch before that, each former member signs the next
+// epoch's watermark and the new sharing's digest. It does so in every epoch, until 2f+1 handovers for one watermark make a
+// certificate. The old shares sign only under that watermark, and the new ones only over it.
+//
+// # When a member hands over
+//
+//   - It has the switch final, and 2f other former members give the same final word just after that record. So no lying
+//     node can make it hand over for a switch that the chain never had.
+//   - Its own generation has begun, by that generation's certificate. Generation 0 begins in its first epoch.
+//   - 2f+1 successors have proved their shares in this epoch. If the next switch is final too, their shares may be lost,
+//     and any answer will do. A stop needs none.
+//   - Its beacon node is in its clock's epoch, and has justified the watermark's source. Package recovery allows the limit.
+//   - Before its first handover it stores its signing limit and its successor, for good. The limit never rises.
+//     It does not store one so late in an epoch that the other members could not follow it.
+//   - A generation is closed once the member has the limit of one that is 12 later. It then goes to nobody.
+//     A member hands over only so many keys that it has never held.
+//
+// All this holds with or without a share. Neither a doppelganger check nor a history holds up a handover.
+//
+// # How the members talk
+//
+// Each party to a switch that lacks its certificate asks all the others, once in each tick, by the step ShowSwitch.
+// These are calls and not frames, since a former member has no link to a new one, and may have lost its vault.
+// A member that has missed several generations asks their members in the same way.
+package handover
+
+import (
+	"context"
+	"sync"
+	"time"
+	"weak"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/node/keyenv"
+)
+
+// Shares is where an Agent's certificates go. A *sharesync.Syncer is one.
+type Shares interface {
+	// Learn saves verified certificates.
+	Learn([]*manifest.Certificate, func(*manifest.Sharing) []manifest.OperatorRecord) error
+	// ProveShare proves that we hold a share in the present epoch.
+	ProveShare(s *manifest.Sharing, share *tbls.SecretKey, entry manifest.Digest, epoch duty.Epoch) tbls.Signature
+}
+
+// Agent takes an operator through the switches of all its pools. It is safe for concurrent use.
+type Agent struct {
+	keyenv.Env
+	shares Shares
+	self   manifest.Member
+	woken  chan struct{}
+
+	mu       sync.Mutex
+	switches map[switchName]*openSwitch // in memory only: after a restart the other parties tell us again
+	calling  map[party]bool
+
+	scanned map[manifest.Digest]weak.Pointer[poolstate.State] // only Run uses it
+}
+
+// New returns an Agent, which does nothing until Run is called.
+func New(env keyenv.Env, shares Shares) *Agent {
+	return &Agent{
+		Env: env, shares: shares, self: env.ShareDB.Contents().Record.Member(), woken: make(chan struct{}, 1),
+		switches: map[switchName]*openSwitch{}, calling: map[party]bool{},
+	}
+}
+
+// LogsChanged says that a pool's final state may have changed. It never blocks.
+func (a *Agent) LogsChanged() { wait.Signal(a.woken) }
+
+// Tick is the time in which a member hears of another's handover, and judges its own.
+func Tick(chain *duty.Chain) time.Duration {
+	const ticksInEpoch = 32
+	return time.Duration(chain.SlotsPerEpoch) * chain.SlotLength / ticksInEpoch
+}
+
+// Margin is how long before a watermark's epoch a member ceases to store its first limit, if it has so many handovers.
+// Whoever hands over adds one, and so gives the others more time. Among f+1 is that of an honest member, whom all ask.
+func Margin(chain *duty.Chain, f, handovers int) time.Duration {
+	const ticksToFollow = 2 // one until they ask, and one to judge
+	return time.Duration(ticksToFollow*max(0, f+1-handovers)) * Tick(chain)
+}
+
+// Run works until ctx ends.
+func (a *Agent) Run(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	var nextRound time.Time
+	for ctx.Err() == nil {
+		pause := time.Second
+		if chain := a.Host.Chain(); chain != nil {
+			slot, _ := chain.SlotAt(a.Host.Now())
+			now := chain.EpochOf(slot)
+			a.scan()
+			a.handOver(now)
+			a.certify()
+			if !time.Now().Before(nextRound) && a.askParties(ctx, &calls, now) {
+				nextRound = time.Now().Add(Tick(chain))
+			}
+			// With nobody to ask, only a log or the next epoch can bring work.
+			pause = time.Until(nextRound)
+			if pause <= 0 {
+				pause = min(chain.Start(chain.FirstSlot(now+1)).Sub(a.Host.Now()), a.SyncInterval())
+			}
+		}
+		select {
+		case <-time.After(pause):
+		case <-a.woken:
+		case <-ctx.Done():
+		}
+	}
+}

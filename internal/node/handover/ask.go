@@ -1,0 +1,178 @@
+package handover
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/node/keyenv"
+)
+
+// party is one of a pool's operators. We have at most one call to each, so a silent one holds up no other.
+type party struct {
+	pool manifest.Digest
+	id   cluster.OperatorID
+}
+
+// inquiry is one question, with the switch that it is about.
+type inquiry struct {
+	about    *openSwitch
+	question keyapi.SwitchQuestion
+}
+
+// askParties calls each other party of each due switch, and reports whether any switch is due.
+func (a *Agent) askParties(ctx context.Context, calls *sync.WaitGroup, now duty.Epoch) (due bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	byParty := map[party][]inquiry{}
+	for _, s := range a.switches {
+		if !s.isDue(now) {
+			continue
+		}
+		due = true
+		r := s.roundOf(now)
+		needsProofs := slices.Contains(s.former, a.self) && !s.followed && s.handovers == nil && !r.has(a.self.ID)
+		for _, id := range cluster.Union(s.former.IDs(), s.members.IDs()) {
+			to := party{s.pool, id}
+			if id == a.self.ID || a.calling[to] {
+				continue
+			}
+			_, hasProof := r.proved[id]
+			byParty[to] = append(byParty[to], inquiry{s, keyapi.SwitchQuestion{
+				GenerationName: s.GenerationName,
+				WantsSharing:   s.sharing == nil,
+				WantsProof:     needsProofs && s.members.Has(id) && !hasProof,
+			}})
+		}
+	}
+	for to, inquiries := range byParty {
+		a.calling[to] = true
+		calls.Go(func() {
+			a.ask(ctx, to, inquiries)
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			delete(a.calling, to)
+		})
+	}
+	return due
+}
+
+// askedAtOnce keeps the proofs of one request within the time that an operator has for it.
+const askedAtOnce = 256
+
+// ask gives up at any failure, since the next round asks again.
+func (a *Agent) ask(ctx context.Context, to party, inquiries []inquiry) {
+	log := a.Logs.Final(to.pool)
+	if log == nil {
+		return
+	}
+	for chunk := range slices.Chunk(inquiries, askedAtOnce) {
+		var questions []keyapi.SwitchQuestion
+		for _, q := range chunk {
+			questions = append(questions, q.question)
+		}
+		asked, _, _ := a.Epoch()
+		results, err := keyenv.Ask(ctx, a.Env, to.pool, log.Operators[to.id], keyapi.ShowSwitch, questions)
+		if err != nil {
+			return
+		}
+		for i, result := range results {
+			if result.Refusal == "" {
+				a.hear(log, to.id, chunk[i], &result.Answer, asked)
+			}
+		}
+		wait.Signal(a.woken)
+	}
+}
+
+// hear takes in one party's answer to a question that was asked in an epoch. No signature is checked under the lock.
+func (a *Agent) hear(log *poolstate.State, from cluster.OperatorID, q inquiry, answer *keyapi.SwitchProgress, asked duty.Epoch) {
+	s := q.about
+	if answer.Certificate != nil {
+		a.hearCertificate(log, s, answer.Certificate)
+		return
+	}
+	if answer.Word != s.logged.Word || s.logged.OfOldLog() {
+		return
+	}
+	isSharing := answer.Sharing != nil && answer.Sharing.Digest() == s.logged.Sharing && log.Mandates(answer.Sharing)
+	handovers := a.soundHandovers(s, answer, asked)
+
+	a.mu.Lock()
+	if s.former.Has(from) {
+		s.agreed[from] = true
+	}
+	if isSharing && s.sharing == nil {
+		s.sharing = answer.Sharing
+	}
+	s.complete(answer.From, handovers)
+	if s.round.epoch == asked && answer.From == asked+1 {
+		s.add(asked, handovers...)
+	}
+	if s.round.epoch == asked && s.members.Has(from) {
+		s.round.answered[from] = true
+	}
+	sharing := s.sharing
+	a.mu.Unlock()
+
+	// A proof that is asked for at an epoch's end may be for the next, and is then no lie.
+	if !q.question.WantsProof || sharing == nil || answer.Proof == (tbls.Signature{}) || answer.From != asked+1 {
+		return
+	}
+	proofs := make([]tbls.Signature, len(s.members))
+	proofs[s.members.Place(from)] = answer.Proof
+	holds := sharing.CountProofs(proofs, s.logged.Entry(s.logged.Sharing), asked) == 1
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if s.round.epoch == asked {
+		s.round.proved[from] = holds
+	}
+}
+
+// soundHandovers returns those of an answer's handovers that are signed, of different members, and of use to us.
+func (a *Agent) soundHandovers(s *openSwitch, answer *keyapi.SwitchProgress, asked duty.Epoch) (sound []manifest.Handover) {
+	a.mu.Lock()
+	isWhole := s.handovers != nil
+	var known []manifest.Handover
+	if s.round.epoch+1 == answer.From {
+		known = slices.Clone(s.round.handovers)
+	}
+	a.mu.Unlock()
+	if isWhole || answer.From < s.logged.FirstEpoch || answer.From > asked+1 {
+		return nil
+	}
+	statement := s.statement(a.Host.Chain(), answer.From)
+	for _, h := range keyenv.AtMost(answer.Handovers, len(s.former)) {
+		isRepeat := slices.ContainsFunc(sound, func(other manifest.Handover) bool { return other.From == h.From })
+		if !isRepeat && (slices.Contains(known, h) || statement.Check(s.former, h) == nil) {
+			sound = append(sound, h)
+		}
+	}
+	return sound
+}
+
+// hearCertificate takes a certificate of a switch's generation, or of a later one.
+func (a *Agent) hearCertificate(log *poolstate.State, s *openSwitch, cert *manifest.Certificate) {
+	a.mu.Lock()
+	needless := s.settled || s.unsaved != nil
+	a.mu.Unlock()
+	if needless || cert.Ticket != s.Ticket || cert.Generation < s.Generation || log.Backs(cert) != nil || cert.Verify() != nil {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s.unsaved = cert
+	// If our vault does not know the key, only this tells us that the generation has begun.
+	if certified := a.switches[s.at(cert.Generation)]; certified != nil && !cert.OfOldLog {
+		certified.complete(cert.LowWatermark.Target, cert.Handovers)
+	} else if certified != nil {
+		certified.from = cert.LowWatermark.Target
+	}
+}

@@ -1,0 +1,113 @@
+package handover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// handOver signs the next epoch's watermark for each switch that allows it. We promise that our old share signs only
+// under that watermark, so the limit is enforced and saved before the promise is signed.
+func (a *Agent) handOver(now duty.Epoch) {
+	ready := a.ready(now)
+	if len(ready) == 0 {
+		return
+	}
+	judge := a.NewJudge()
+	judge.prepare() // before the share database is locked
+	refusals := make([]error, len(ready))
+	a.UpdateEach(refusals, func(c *sharedb.Contents, i int) (changed bool, _ error) {
+		return judge.accept(c, ready[i].finalSwitch, now)
+	})
+	identity, chain := a.ShareDB.Contents().Identity, a.Host.Chain()
+	for i, s := range ready {
+		if refusals[i] != nil {
+			a.mu.Lock()
+			s.roundOf(now).waits = refusals[i]
+			a.mu.Unlock()
+			continue
+		}
+		a.Log.Info("we hand a validator over", "key", s.key, "generation", s.Generation, "members", s.members.IDs(),
+			"epoch", now+1)
+		ours := s.statement(chain, now+1).Sign(a.self.ID, identity)
+		a.mu.Lock()
+		s.add(now, ours)
+		s.round.waits = nil
+		a.mu.Unlock()
+	}
+}
+
+// ready returns the switches that we have yet to sign in this epoch, and for which the other parties have done their part.
+func (a *Agent) ready(now duty.Epoch) (ready []*openSwitch) {
+	c := a.ShareDB.Contents()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, s := range a.switches {
+		if !s.isDue(now) {
+			continue
+		}
+		r := s.roundOf(now)
+		if sharing, share := c.ShareOf(s.key, s.logged.Sharing); share != nil {
+			s.sharing, r.proved[a.self.ID] = sharing, true
+		}
+		if !slices.Contains(s.former, a.self) || s.logged.OfOldLog() || s.handovers != nil || r.has(a.self.ID) {
+			continue
+		}
+		if err := a.checkParties(c, s, now); err != nil {
+			r.waits = err
+		} else {
+			ready = append(ready, s)
+		}
+	}
+	return ready
+}
+
+// checkParties is all that needs neither our beacon node nor the engine. The caller holds the lock.
+func (a *Agent) checkParties(c *sharedb.Contents, s *openSwitch, now duty.Epoch) error {
+	if agreed := len(s.agreed); agreed < 2*s.former.F() {
+		return fmt.Errorf("only %d of the other members say that the switch is final", agreed)
+	}
+	if !a.hasBegun(c, s, now) {
+		return errors.New("our own generation has not begun")
+	}
+	if err := a.checkSuccessors(s); err != nil {
+		return err
+	}
+	// This is no rule of safety. A limit that the others cannot follow in time would stop the validator for an epoch.
+	chain := a.Host.Chain()
+	left := chain.Start(chain.FirstSlot(now + 1)).Sub(a.Host.Now())
+	if _, stored := c.Limit(s.ending()); !stored && left < Margin(chain, s.former.F(), len(s.round.handovers)) {
+		return errors.New("the next epoch is about to begin, so the other members could not follow us in time")
+	}
+	return nil
+}
+
+// hasBegun reports whether the generation that a switch ends has begun. Until then, the one before it may still sign.
+func (a *Agent) hasBegun(c *sharedb.Contents, s *openSwitch, now duty.Epoch) bool {
+	own := s.Generation - 1
+	if own == 0 {
+		return s.begunBy0 <= now
+	}
+	if v, known := c.Of(s.pool, s.key); known && v.Latest(own) != nil {
+		return v.Latest(own).LowWatermark.Target <= now
+	}
+	before := a.switches[s.at(own)]
+	return before != nil && before.from != 0 && before.from <= now
+}
+
+// checkSuccessors fails unless the new members can take the key, or can at least hand it on.
+func (a *Agent) checkSuccessors(s *openSwitch) error {
+	present := 0
+	for _, member := range s.members {
+		if s.round.proved[member.ID] || s.followed && (s.round.answered[member.ID] || member == a.self) {
+			present++
+		}
+	}
+	if !s.isStop() && present < s.members.Threshold() {
+		return fmt.Errorf("only %d of its %d new members have proved their shares", present, len(s.members))
+	}
+	return nil
+}

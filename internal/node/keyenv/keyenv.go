@@ -1,0 +1,162 @@
+// Package keyenv is what the parts of an operator's key management have in common: the share database, the pools' logs
+// and the running operator. Package node/keymanager lists those parts.
+package keyenv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// Host is the running operator.
+type Host interface {
+	// Send takes a local id.
+	Send(to cluster.OperatorID, frame []byte)
+	// Chain is nil until the operator has reached its beacon node.
+	Chain() *duty.Chain
+	Now() time.Time
+	// NoLiveness reports whether the beacon nodes refuse the requests that a doppelganger check needs.
+	NoLiveness() bool
+	// Fenced returns, in order, the validators that wait behind the fence.
+	Fenced() []duty.ValidatorIndex
+	// PeerStats says, by local id, how the other members have done in one pool's duties.
+	PeerStats(pool manifest.Digest) map[cluster.OperatorID]keyapi.PeerStats
+	// Unlinked returns the local ids of the peers to which we have no link that answers.
+	Unlinked() []cluster.OperatorID
+
+	// Placed reports whether the operator knows when it last started, and its clock agrees with its beacon nodes'.
+	Placed() bool
+	// ExpectHandovers comes before each batch of questions about limits, so that the operator checks its clock anew.
+	ExpectHandovers()
+	// NodeSource returns the epoch that the beacon node is in, and the source that the node names for votes in it.
+	NodeSource() (epoch, source duty.Epoch, err error)
+	// CheckSigningLimit fails if any image of the operator may have signed over a limit: see recovery.Machine.
+	CheckSigningLimit(v *cluster.Validator, limit duty.Watermark) error
+	// SetSigningLimit forbids a generation to sign over a limit, or fails as CheckSigningLimit does.
+	SetSigningLimit(v *cluster.Validator, limit duty.Watermark) error
+}
+
+// Env is given to each part. All of its fields must be set.
+type Env struct {
+	ShareDB *sharedb.DB
+	Logs    Logs
+	Host    Host
+	Log     *slog.Logger
+}
+
+// ErrNoChain says that the operator cannot tell the epoch yet.
+var ErrNoChain = errors.New("we have not reached our beacon node yet")
+
+// Epoch returns the current epoch, and whether the chain has begun. Before genesis the epoch is zero.
+func (e Env) Epoch() (_ duty.Epoch, begun bool, _ error) {
+	chain := e.Host.Chain()
+	if chain == nil {
+		return 0, false, ErrNoChain
+	}
+	slot, begun := chain.SlotAt(e.Host.Now())
+	return chain.EpochOf(slot), begun, nil
+}
+
+// CheckPresent fails unless an epoch is the present one by our clock.
+func (e Env) CheckPresent(epoch duty.Epoch) error {
+	present, _, err := e.Epoch()
+	if err == nil && epoch != present {
+		return fmt.Errorf("by our clock this is epoch %d, and not %d", present, epoch)
+	}
+	return err
+}
+
+// Present returns the present epoch, which counts as known only while our clock agrees with our beacon nodes'.
+func (e Env) Present() sharedb.Present {
+	epoch, _, err := e.Epoch()
+	return sharedb.Present{Epoch: epoch, Known: err == nil && e.Host.Placed()}
+}
+
+// SyncInterval is how often to ask again for what is not urgent.
+func (e Env) SyncInterval() time.Duration {
+	if chain := e.Host.Chain(); chain != nil {
+		return 4 * chain.SlotLength
+	}
+	return 5 * time.Second
+}
+
+// InParallel answers questions on several goroutines, for work that takes curve arithmetic. Duties come first: once the
+// operator knows the chain, one processor stays free, and no question is begun while attestations are being made.
+func InParallel[Q, A any](e Env, questions []Q, answer func(Q) (A, error)) ([]A, []error) {
+	answers, refusals := make([]A, len(questions)), make([]error, len(questions))
+	workers := runtime.GOMAXPROCS(0)
+	if e.Host.Chain() != nil {
+		workers--
+	}
+	fanout.Over(workers, len(questions), func(i int) {
+		e.waitForAttestations()
+		answers[i], refusals[i] = answer(questions[i])
+	})
+	return answers, refusals
+}
+
+// waitForAttestations waits until this slot's attestations are due, or half of the slot is over.
+func (e Env) waitForAttestations() {
+	chain, now := e.Host.Chain(), e.Host.Now()
+	if chain == nil || len(e.ShareDB.Contents().Validators) == 0 {
+		return
+	}
+	if slot, begun := chain.SlotAt(now); begun {
+		time.Sleep(chain.Start(slot).Add(min(chain.DeadlineIn(slot), chain.Span(duty.KeyWorkDelay))).Sub(now))
+	}
+}
+
+// UpdateEach calls change for each question that is not refused yet, all in one update of the share database. An error
+// from change refuses that question. If the update cannot be saved, every question is refused.
+func (e Env) UpdateEach(refusals []error, change func(c *sharedb.Contents, i int) (changed bool, _ error)) {
+	RefuseAll(refusals, e.ShareDB.Update(func(c *sharedb.Contents) (anyChanged bool) {
+		for i := range refusals {
+			if refusals[i] == nil {
+				changed, err := change(c, i)
+				refusals[i], anyChanged = err, anyChanged || changed
+			}
+		}
+		return anyChanged
+	}))
+}
+
+// RefuseAll refuses with err every question that is not refused yet. A nil err changes nothing.
+func RefuseAll(refusals []error, err error) {
+	for i := range refusals {
+		if refusals[i] == nil {
+			refusals[i] = err
+		}
+	}
+}
+
+// callTime is how long another operator may take to take our call, or to answer one request.
+const callTime = 10 * time.Second
+
+// Ask calls one of a pool's operators, and asks it one step's questions. The call ends with ctx.
+func Ask[Q, A any](
+	ctx context.Context, e Env, pool manifest.Digest, to manifest.OperatorRecord, step keyapi.Step[Q, A], questions []Q,
+) ([]keyapi.Result[A], error) {
+	// A dial is tried until its context ends, and an operator that comes back must not wait behind a long pause of it.
+	dialing, cancel := context.WithTimeout(ctx, min(callTime, e.SyncInterval()))
+	defer cancel()
+	conn, err := e.Logs.Call(dialing, pool, to)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = conn.Close() }()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	return step.Ask(conn, questions, callTime)
+}
+
+// AtMost returns the first n elements of a list that came from a peer.
+func AtMost[T any](list []T, n int) []T { return list[:min(len(list), n)] }

@@ -1,0 +1,87 @@
+package keyenv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+)
+
+// Logs is the operator's copy of each pool's log. A *logkeeper.Keeper is one. Only Refresh and Call wait.
+type Logs interface {
+	// Pools returns the ids of the pools that we serve.
+	Pools() []manifest.Digest
+	// Final returns what a pool's final records fold to, or nil if that is not known.
+	Final(pool manifest.Digest) *poolstate.State
+	// Head is Final for all records up to our node's head.
+	Head(pool manifest.Digest) *poolstate.State
+	// HeadEpoch returns the epoch of the block of the latest head that was read since the start.
+	HeadEpoch(pool manifest.Digest) (_ duty.Epoch, known bool)
+	// Reach returns the epoch before which all records are in the final state.
+	Reach(pool manifest.Digest) (_ duty.Epoch, known bool)
+	// FinalWord returns the lane's word after the last record before an epoch. It is known only within the reach.
+	FinalWord(pool manifest.Digest, before duty.Epoch) (_ anchor.Word, known bool)
+	// Refresh reads the execution node now.
+	Refresh(ctx context.Context, pool manifest.Digest)
+	// Call connects to one of a pool's operators, and greets it. ctx bounds the connecting only.
+	Call(ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord) (*keyapi.Conn, error)
+}
+
+// ErrNoLog says that we cannot read a pool's log, or do not serve that pool.
+var ErrNoLog = errors.New("we have no reading of this pool's log: run `splitkey doctor` to check our execution node")
+
+// mostFinalityLag is how many epochs the reach may lie behind the present on a chain that finalises. It is two as a
+// rule. An empty slot at an epoch's edge adds one, and so do the moments before we have read a new epoch's checkpoint.
+const mostFinalityLag = 4
+
+// CheckFinalises fails unless our execution node shows a chain that finalises. Nothing undoes a switch, and none can be
+// finished without finality.
+func (e Env) CheckFinalises(pool manifest.Digest) error {
+	reach, known := e.Logs.Reach(pool)
+	if !known {
+		return ErrNoLog
+	}
+	now, _, err := e.Epoch()
+	if err != nil && reach > 0 { // a test network's first keys are made before its beacon nodes run
+		return err
+	}
+	if reach+mostFinalityLag < now {
+		return fmt.Errorf("our execution node has finalised only the epochs before %d, and this is epoch %d", reach, now)
+	}
+	return e.CheckFreshHead(pool)
+}
+
+// CheckFreshHead fails unless we have read a head of this epoch or the last. An older one may lack a new hot key or
+// guardian.
+func (e Env) CheckFreshHead(pool manifest.Digest) error {
+	head, known := e.Logs.HeadEpoch(pool)
+	if !known {
+		return ErrNoLog
+	}
+	now, _, err := e.Epoch()
+	if err != nil && head > 0 {
+		return err
+	}
+	if head+1 < now {
+		return fmt.Errorf("our execution node's head is of epoch %d, and this is epoch %d", head, now)
+	}
+	return nil
+}
+
+// CheckNoOtherPoolHas fails if the log of another pool than this one shows that a key's owner has imported it there.
+// Such a key would get two committees, and neither's doppelganger check would see the other's.
+func (e Env) CheckNoOtherPoolHas(pool manifest.Digest, key tbls.PublicKey) error {
+	for _, other := range e.Logs.Pools() {
+		if log := e.Logs.Head(other); other != pool && log != nil && log.ProvesImportOf(key) {
+			return fmt.Errorf("this key is imported into the pool %q too: stop it there with `splitkey pool stop`",
+				log.Definition.Name)
+		}
+	}
+	return nil
+}

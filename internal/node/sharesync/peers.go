@@ -1,0 +1,243 @@
+package sharesync
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/doppelganger"
+	"github.com/splitkey/splitkey/internal/node/keyenv"
+)
+
+// Tag is the first byte of every key manager frame. No frame of the engine starts with it.
+const Tag = 0x80
+
+// These limits keep a frame under 64 KiB.
+const (
+	generationCountsInFrame = 256
+	certificatesInFrame     = 4
+)
+
+// MessageFormat is that of a frame, after its Tag.
+var MessageFormat = codec.Define[message]("key manager message", 2)
+
+// message is a frame between the key managers of two operators.
+type message struct {
+	GenerationCounts []generationCount       `codec:"3,generation_counts"`
+	Certificates     []*manifest.Certificate `codec:"4,certificates"`
+	Unused           []tbls.PublicKey        `codec:"5,doppelganger_checks_passed"` // the format requires it, and nothing reads it
+	WantedProofs     []proofRequest          `codec:"6,wanted_proofs"`
+	Proofs           []shareProof            `codec:"7,proofs"`
+	Unknown          codec.Unknown
+}
+
+// generationCount says how many generations of a validator the sender knows. Two peers compare their counts, and the one
+// with the higher count sends its newest certificate to the other.
+type generationCount struct {
+	Key                  tbls.PublicKey `codec:"1,pubkey"`
+	Generations          uint32         `codec:"2,generations"` // the newest generation plus one, or zero for an unknown validator
+	DoppelgangerChecking bool           `codec:"3,doppelganger_check_open"`
+	Rank                 int            `codec:"4,rank"` // of its newest sharing, within the generation
+	// Import names the doppelganger check of an imported key. With no check open, the count is a verdict on that.
+	Import  manifest.ImportName `codec:"100,import"`
+	Unknown codec.Unknown
+}
+
+func generationCountOf(c *sharedb.Contents, key tbls.PublicKey) generationCount {
+	count := generationCount{Key: key}
+	if v, known := c.Validators[key]; known {
+		count.Generations = v.Newest().Generation + 1
+		count.Rank = v.Newest().Rank
+		count.Import = v.Current().CheckName()
+		count.DoppelgangerChecking = !v.Current().Doppelganger.Passed()
+	}
+	return count
+}
+
+func (g generationCount) compare(other generationCount) int {
+	renewal := 0
+	if g.Import.Renews(other.Import) {
+		renewal = 1
+	} else if other.Import.Renews(g.Import) {
+		renewal = -1
+	}
+	return cmp.Or(cmp.Compare(g.Generations, other.Generations), cmp.Compare(g.Rank, other.Rank), renewal)
+}
+
+func (y *Syncer) send(to cluster.OperatorID, msg message) {
+	y.Host.Send(to, MessageFormat.Append([]byte{Tag}, &msg))
+}
+
+func (y *Syncer) handlePeerEvents(events []peerEvent) {
+	c := y.ShareDB.Contents()
+	linked := map[cluster.OperatorID]bool{}
+	var news []*manifest.Certificate
+	for _, event := range events {
+		if event.frame == nil {
+			linked[event.from] = true
+			continue
+		}
+		msg, err := MessageFormat.Decode(event.frame[1:])
+		if err != nil {
+			y.dropMalformed(event.from, err)
+			continue
+		}
+		y.exchangeProofs(c, event.from, msg)
+		y.compareGenerations(c, event.from, msg.GenerationCounts)
+		verified, err := verifiedNews(c, msg.Certificates)
+		if err != nil {
+			y.dropMalformed(event.from, err)
+		}
+		news = append(news, verified...)
+		for _, count := range keyenv.AtMost(msg.GenerationCounts, generationCountsInFrame) {
+			if !count.DoppelgangerChecking {
+				y.verdicts.Count(c.Peers[event.from].Identity, doppelganger.Verdict{Key: count.Key, On: count.Import})
+			}
+		}
+	}
+	if len(linked) > 0 {
+		y.sendGenerationCounts(c, y.validatorsToSync(c, true), linked)
+	}
+	if err := y.Learn(news, nil); err != nil {
+		y.Log.Error("a peer's certificate is not saved", "error", err)
+	}
+	if err := y.verdicts.Save(); err != nil {
+		y.Log.Error("the end of a doppelganger check is not saved", "error", err)
+	}
+}
+
+// verifiedNews returns those of a frame's certificates that are new to us and correctly signed.
+// It stops with an error at the first one that is blank or forged.
+func verifiedNews(c *sharedb.Contents, certificates []*manifest.Certificate) (news []*manifest.Certificate, _ error) {
+	for _, cert := range keyenv.AtMost(certificates, certificatesInFrame) {
+		if cert == nil {
+			return news, errors.New("it has a blank certificate")
+		}
+		if !c.IsNews(cert) {
+			continue
+		}
+		// Verify trusts the members that the certificate names. Syncer.Learn compares those with the log.
+		if err := cert.Verify(); err != nil {
+			return news, fmt.Errorf("its certificate of validator %v is forged: %w", cert.PublicKey, err)
+		}
+		news = append(news, cert)
+	}
+	return news, nil
+}
+
+// compareGenerations answers a peer's generation counts. If the peer is behind, we send our newest certificate. If we
+// are behind, we send our own count, which makes the peer send its certificate. If only the peer's doppelganger check is
+// still open, we say that ours has passed.
+func (y *Syncer) compareGenerations(c *sharedb.Contents, from cluster.OperatorID, counts []generationCount) {
+	var reply message
+	var newer []*manifest.Certificate
+	var awaited map[tbls.PublicKey][]manifest.Key
+	for _, theirs := range keyenv.AtMost(counts, generationCountsInFrame) {
+		v, known := c.Validators[theirs.Key]
+		switch ours := generationCountOf(c, theirs.Key); {
+		case known && ours.compare(theirs) > 0:
+			newer = append(newer, c.NewsFor(theirs.Key, theirs.Generations)...)
+		case ours.compare(theirs) < 0:
+			if awaited == nil {
+				awaited = partiesOfPendingShares(c)
+			}
+			if known {
+				y.rumours.note(v, c.Peers[from].Identity, theirs.Generations)
+			}
+			if known || awaited[theirs.Key] != nil {
+				reply.GenerationCounts = append(reply.GenerationCounts, ours)
+			}
+		case known && theirs.DoppelgangerChecking && !ours.DoppelgangerChecking && theirs.Import == ours.Import:
+			reply.GenerationCounts = append(reply.GenerationCounts, ours)
+		}
+	}
+	for chunk := range slices.Chunk(newer, certificatesInFrame) {
+		y.send(from, message{Certificates: chunk})
+	}
+	if len(reply.GenerationCounts) > 0 {
+		y.send(from, reply)
+	}
+}
+
+// partiesOfPendingShares returns, for each validator with a pending share, the operators that may have its certificate.
+func partiesOfPendingShares(c *sharedb.Contents) map[tbls.PublicKey][]manifest.Key {
+	with := map[tbls.PublicKey][]manifest.Key{}
+	for _, p := range c.Pending {
+		with[p.PublicKey] = append(with[p.PublicKey], p.Parties()...)
+	}
+	return with
+}
+
+// validatorsToSync returns the validators whose generation counts we should send, each with the operators to send them
+// to. These are the validators for which we await news: of a certificate, or of the end of a doppelganger check. With
+// reshared set, it adds every validator that was ever reshared or imported, since a peer may have missed the last of that.
+func (y *Syncer) validatorsToSync(c *sharedb.Contents, reshared bool) map[tbls.PublicKey][]manifest.Key {
+	whom := partiesOfPendingShares(c)
+	for key, v := range c.Validators {
+		held := v.Newest()
+		_, handedOver := c.Limit(sharedb.NameOf(&held.Sharing))
+		dealtAgain := held.Generation > 0 || held.Rank > 1 || held.Imported()
+		checking := !held.IsStop() && !held.Doppelganger.Passed()
+		if reshared && dealtAgain || handedOver || held.Superseded || checking {
+			whom[key] = append(whom[key], v.Parties()...)
+		}
+	}
+	y.rumours.addTellers(c, whom)
+	// A peer's certificate may have come before the record that backs it is final here, and then we have not kept it.
+	for _, key := range y.behind {
+		if v, known := c.Validators[key]; known {
+			whom[key] = append(whom[key], v.Parties()...)
+		}
+	}
+	return whom
+}
+
+// sendGenerationCounts sends our count for each validator to the operators that whom lists for it. If only is not nil,
+// it skips the operators that are not in only.
+func (y *Syncer) sendGenerationCounts(
+	c *sharedb.Contents,
+	whom map[tbls.PublicKey][]manifest.Key,
+	only map[cluster.OperatorID]bool,
+) {
+	byPeer := map[cluster.OperatorID][]generationCount{}
+	local := c.LocalIDs()
+	for key, parties := range whom {
+		var ids []cluster.OperatorID
+		for _, identity := range parties {
+			ids = append(ids, local[identity])
+		}
+		for _, id := range cluster.Union(ids) {
+			if id != 0 && id != y.self.ID && (only == nil || only[id]) {
+				byPeer[id] = append(byPeer[id], generationCountOf(c, key))
+			}
+		}
+	}
+	for id, counts := range byPeer {
+		for chunk := range slices.Chunk(counts, generationCountsInFrame) {
+			y.send(id, message{GenerationCounts: chunk})
+		}
+	}
+}
+
+// announce sends our generation counts for these validators to their past and present members.
+func (y *Syncer) announce(keys []tbls.PublicKey) {
+	c, whom := y.ShareDB.Contents(), map[tbls.PublicKey][]manifest.Key{}
+	for _, key := range keys {
+		if v, known := c.Validators[key]; known {
+			whom[key] = v.Parties()
+		}
+	}
+	y.sendGenerationCounts(c, whom, nil)
+}
+
+// syncWithPeers asks the peers for the news that we await. This makes up for lost frames.
+func (y *Syncer) syncWithPeers() {
+	c := y.ShareDB.Contents()
+	y.sendGenerationCounts(c, y.validatorsToSync(c, false), nil)
+}
