@@ -98,7 +98,7 @@ func (c *collector) combine(set *partialSet) {
 	if set.signature != nil || set.combining || len(set.partials) < c.committee.Threshold() {
 		return
 	}
-	job := Combine{Duty: set.duty, Validator: set.validator, Again: set.tried}
+	job := Combine{Duty: set.duty, Message: set.message, Validator: set.validator, Again: set.tried}
 	for _, partial := range set.partials {
 		if c.suspects(set.validator.Operators[partial.X-1]) {
 			job.Suspect = append(job.Suspect, partial)

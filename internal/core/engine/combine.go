@@ -12,6 +12,7 @@ import (
 // It is too slow to hold up the votes, so the driver gives it to a Combiner.
 type Combine struct {
 	Duty      duty.Duty
+	Message   duty.Message
 	Validator *cluster.Validator
 	Root      duty.Root      // the signing root
 	Trusted   []tbls.Partial // checked one by one only if they combine to a wrong signature
@@ -23,6 +24,7 @@ type Combine struct {
 // Combined answers a Combine.
 type Combined struct {
 	Duty      duty.Duty
+	Message   duty.Message    // the job's. A task may have taken up another since
 	Signature *tbls.Signature // nil if too few partials were good
 	Bad       []int           // the x of each partial found to be bad
 
@@ -58,7 +60,7 @@ func (c *Combiner) runBatch(jobs []Combine) []Combined {
 	var hopeful []int
 	var claims []tbls.Claim
 	for i, job := range jobs {
-		results[i].Duty = job.Duty
+		results[i].Duty, results[i].Message = job.Duty, job.Message
 		if c.shouldHandBack(job) {
 			results[i].HandedBack = true
 			continue

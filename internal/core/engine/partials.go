@@ -99,7 +99,7 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 	for _, r := range results {
 		e.noteStore(r.Err)
 		t, set := e.partialSetOf(r.Duty)
-		if set == nil {
+		if set == nil || r.Message != set.message {
 			continue
 		}
 		if set.answeredAt.IsZero() {
@@ -159,8 +159,10 @@ func (e *Engine) noteStore(err error) {
 }
 
 func (e *Engine) onPartials(t *task, from *peer, frame *wire.Partials) {
-	if frame.Message != t.message {
+	if frame.Message != t.message && !e.followGasTarget(t, frame.Message) {
 		e.counters.BadPartials += uint64(len(frame.Signatures))
+	}
+	if frame.Message != t.message {
 		return
 	}
 	root := e.Chain.SigningRoot(t.message)
@@ -203,7 +205,7 @@ func (e *Engine) collect(t *task, set *partialSet, from cluster.OperatorID, part
 func (e *Engine) onCombined(answer Combined) {
 	e.counters.Combines++
 	t, set := e.partialSetOf(answer.Duty)
-	if set == nil || t.collector == nil {
+	if set == nil || t.collector == nil || answer.Message != set.message {
 		return
 	}
 	for _, x := range answer.Bad {

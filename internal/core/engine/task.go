@@ -128,7 +128,7 @@ func (e *Engine) settleMessage(t *task) {
 	}
 	if !d.Kind.Agreed() {
 		if e.may(toBeginUnanswered) {
-			t.message = d.OnlyMessage(e.Chain, e.proposerConfigOf(d))
+			t.message = e.onlyMessage(t)
 		}
 		return
 	}
@@ -209,7 +209,7 @@ func (e *Engine) agree(t *task) {
 		if t.query.Builder && e.Chain.RulesAt(t.id.Slot).SeparatePayload {
 			config := e.proposerConfigOf(t.duties[0])
 			t.agreement.appraiser = newAppraiser(&t.instance, config.Builders, config.MinBidGwei)
-			t.agreement.appraiser.gasTarget = config.GasLimit
+			t.agreement.appraiser.gasTarget = e.Chain.GasLimitFor(config, t.id.Slot)
 		}
 	}
 	t.agreement.see(view)

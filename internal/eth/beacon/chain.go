@@ -50,13 +50,18 @@ type spec struct {
 	Electra   *duty.Version `json:"ELECTRA_FORK_VERSION"`
 	Fulu      *duty.Version `json:"FULU_FORK_VERSION"`
 	Gloas     *duty.Version `json:"GLOAS_FORK_VERSION"`
+
+	dated      []fork // every fork to which the configuration gives an epoch
+	blobLimits []duty.Limit
 }
 
 // Claim is what one node says that its chain is.
 type Claim struct {
 	Network duty.Network
 	Spec    duty.ChainSpec
-	forks   []duty.Fork
+
+	forks      []duty.Fork
+	blobLimits []duty.Limit
 }
 
 // Require fixes the client's chain, and must come before any request but ReadClaims.
@@ -133,7 +138,7 @@ func (c *Client) examine(ctx context.Context, n *node) error {
 	}
 	n.update(func(h *health) {
 		h.admitted = h.admitted || h.losses == losses
-		h.forks = withBuiltInForks(claim)
+		h.forks, h.blobLimits = claim.forks, claim.blobLimits
 	})
 	return nil
 }
@@ -198,7 +203,8 @@ func newClaim(g genesis, s spec, forks []fork) (Claim, error) {
 			SyncPeriod:               s.SyncPeriod,
 			CapellaVersion:           *cmp.Or(s.Capella, &g.ForkVersion),
 		},
-		forks: s.schedule(g.ForkVersion, forks),
+		forks:      s.schedule(g.ForkVersion, s.withUnlisted(forks)),
+		blobLimits: s.blobLimits,
 	}
 	return claim, claim.Spec.Check()
 }

@@ -171,9 +171,9 @@ func TestANodeCannotChangeAKnownNetworksForks(t *testing.T) {
 	chain.SetForks(withBuiltInForks(Claim{Network: mainnet, forks: []duty.Fork{
 		{Version: unknownVersion, Epoch: 400_000},
 		{Name: duty.Electra, Version: fuluVersion, Epoch: 420_000},
-		{Name: duty.Fulu, Version: unknownVersion, Epoch: 500_000},
+		{Name: duty.Fulu, Version: duty.Version{9}, Epoch: 600_000},
 	}}))
-	for epoch, want := range map[duty.Epoch]string{400_000: duty.Electra, 420_000: duty.Fulu, 500_000: ""} {
+	for epoch, want := range map[duty.Epoch]string{400_000: duty.Electra, 420_000: duty.Fulu, 600_000: ""} {
 		if got := chain.ForkAt(epoch); got.Name != want {
 			t.Errorf("epoch %d is at %+v", epoch, got)
 		}

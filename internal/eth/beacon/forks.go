@@ -34,6 +34,18 @@ func (s spec) schedule(first duty.Version, forks []fork) []duty.Fork {
 	return schedule
 }
 
+// withUnlisted adds to a node's list the forks that only its configuration dates. Nimbus lists no fork after Gloas.
+func (s spec) withUnlisted(listed []fork) []fork {
+	forks := slices.Clone(listed)
+	for _, f := range s.dated {
+		isCovered := func(l fork) bool { return l.Version == f.Version || l.Epoch > f.Epoch && l.Epoch <= maxSlot }
+		if !slices.ContainsFunc(listed, isCovered) {
+			forks = append(forks, f)
+		}
+	}
+	return forks
+}
+
 // withBuiltInForks returns the schedule to go by on a node's word.
 // On a known network, the node can only add forks after the built-in ones.
 // We sign for such a fork if we know its rules, and it is not a built-in fork's name again.
@@ -57,7 +69,7 @@ func withBuiltInForks(claim Claim) []duty.Fork {
 	return schedule
 }
 
-// chooseForks gives the chain the schedule of the first node with which we are in contact.
+// chooseForks gives the chain the schedule of the first node with which we are in contact, beside the built-in one.
 // So a spare's forks count only while every node before it is silent or refused, and a silent node's are forgotten.
 // While no node is in contact, nothing is signed, and the last schedule stays.
 func (c *Client) chooseForks() {
@@ -66,7 +78,10 @@ func (c *Client) chooseForks() {
 	for _, n := range c.nodes() {
 		seen := n.snapshot()
 		if seen.admitted {
-			c.chain.Load().SetForks(seen.forks)
+			chain := c.chain.Load()
+			network := duty.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot}
+			chain.SetForks(withBuiltInForks(Claim{Network: network, forks: seen.forks}))
+			chain.SetBlobLimits(seen.blobLimits)
 			return
 		}
 	}
@@ -83,8 +98,8 @@ func (h health) forkAt(ours *duty.Chain, e duty.Epoch) duty.Fork {
 func (n *node) checkSameFork(ours *duty.Chain, e duty.Epoch) error {
 	theirs := n.snapshot().forkAt(ours, e).Version
 	if want := ours.ForkAt(e).Version; theirs != want {
-		return fmt.Errorf("beacon node %s: it has fork %v in epoch %d, where the node that we go by has %v: "+
-			"upgrade whichever is out of date", n.name, theirs, e, want)
+		return fmt.Errorf("beacon node %s: it has fork %v in epoch %d, where the schedule that we go by has %v: "+
+			"upgrade whichever node is out of date", n.name, theirs, e, want)
 	}
 	return nil
 }
@@ -94,6 +109,9 @@ func (n *node) checkSameForks(ours *duty.Chain, e duty.Epoch) error {
 	seen := n.snapshot()
 	if !seen.admitted {
 		return nil
+	}
+	if forks := ours.Forks(); len(forks) > 0 {
+		e = max(e, forks[0].Epoch) // a built-in schedule leaves out the forks that we do not sign for
 	}
 	for _, f := range slices.Concat(ours.Forks(), seen.forks) {
 		if err := n.checkSameFork(ours, max(e, f.Epoch)); err != nil {

@@ -13,7 +13,7 @@ import (
 
 var gloasVersion = duty.Version{7}
 
-func TestAKnownNetworkTakesGloasFromItsNode(t *testing.T) {
+func TestAKnownNetworkTakesOnlyLaterForksFromItsNode(t *testing.T) {
 	var mainnet duty.Network
 	_ = mainnet.GenesisValidatorsRoot.UnmarshalText(
 		[]byte("0x4b363db94e286120d76eb905340fdd4e54bfe9f06bf33ff6cf5ad27f511bfe95"))
@@ -21,7 +21,7 @@ func TestAKnownNetworkTakesGloasFromItsNode(t *testing.T) {
 	schedule := []fork{{duty.Version{8}, 600_000}, {gloasVersion, 500_000}, {fuluVersion, 411_392}}
 	var chain duty.Chain
 	chain.SetForks(withBuiltInForks(Claim{Network: mainnet, forks: nodeSpec.schedule(duty.Version{}, schedule)}))
-	for epoch, want := range map[duty.Epoch]string{499_999: duty.Fulu, 500_000: duty.Gloas, 600_000: ""} {
+	for epoch, want := range map[duty.Epoch]string{505_599: duty.Fulu, 505_600: duty.Gloas, 600_000: ""} {
 		if got := chain.ForkAt(epoch); got.Name != want {
 			t.Errorf("epoch %d is at %+v", epoch, got)
 		}

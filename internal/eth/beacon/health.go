@@ -39,9 +39,10 @@ type health struct {
 	local        bool // its address is on this machine
 	datePassedOn bool // if that address is an nginx, the nginx passes the node's Date header on
 
-	admitted bool        // it is known to be on our network
-	forks    []duty.Fork // the schedule that it gave when it was last examined
-	losses   uint64      // how often contact was lost. After each loss, another node may be behind the address
+	admitted   bool         // it is known to be on our network
+	forks      []duty.Fork  // the schedule that it gave when it was last examined
+	blobLimits []duty.Limit // likewise
+	losses     uint64       // how often contact was lost. After each loss, another node may be behind the address
 
 	unprepared bool // it has failed on the fee recipients since it was last seen in sync
 	repeats    int  // how often they were sent again for its sake, since it last took them all

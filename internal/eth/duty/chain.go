@@ -41,7 +41,9 @@ type Chain struct {
 	SyncCommitteeSize        uint64
 	SyncPeriod               Epoch // how long a sync committee serves
 
-	forks atomic.Pointer[[]Fork] // all that changes while we run
+	// These are all that changes while we run.
+	forks      atomic.Pointer[[]Fork]
+	blobLimits atomic.Pointer[[]Limit]
 }
 
 // SlotAt returns the slot that holds t. Before genesis there is none.

@@ -1,11 +1,14 @@
 package duty
 
-// KnownNetwork is a public network whose chain spec and past forks are built in.
+// KnownNetwork is a public network whose chain spec, dated forks and schedules are built in.
 type KnownNetwork struct {
 	Name    string
 	Network Network
 	Spec    ChainSpec
 	Forks   []Fork // those that we sign for, oldest first
+
+	BlobLimits []Limit // BLOB_SCHEDULE
+	GasLimits  []Limit // GAS_LIMIT_SCHEDULE
 }
 
 var knownNetworks = []KnownNetwork{
@@ -18,7 +21,10 @@ var knownNetworks = []KnownNetwork{
 		Forks: []Fork{
 			{Name: Electra, Version: Version{0x05}, Epoch: 364032},
 			{Name: Fulu, Version: Version{0x06}, Epoch: 411392},
+			{Name: Gloas, Version: Version{0x07}, Epoch: 505600},
 		},
+		BlobLimits: []Limit{{412672, 15}, {419072, 21}},
+		GasLimits:  []Limit{{505600, 200_000_000}},
 	},
 	{
 		Name: "sepolia",
@@ -30,7 +36,10 @@ var knownNetworks = []KnownNetwork{
 		Forks: []Fork{
 			{Name: Electra, Version: Version{0x90, 0x00, 0x00, 0x74}, Epoch: 222464},
 			{Name: Fulu, Version: Version{0x90, 0x00, 0x00, 0x75}, Epoch: 272640},
+			{Name: Gloas, Version: Version{0x90, 0x00, 0x00, 0x76}, Epoch: 353024},
 		},
+		BlobLimits: []Limit{{274176, 15}, {275712, 21}},
+		GasLimits:  []Limit{{353024, 200_000_000}},
 	},
 	{
 		Name: "hoodi",
@@ -42,7 +51,10 @@ var knownNetworks = []KnownNetwork{
 		Forks: []Fork{
 			{Name: Electra, Version: Version{0x60, 0x00, 0x09, 0x10}, Epoch: 2048},
 			{Name: Fulu, Version: Version{0x70, 0x00, 0x09, 0x10}, Epoch: 50688},
+			{Name: Gloas, Version: Version{0x80, 0x00, 0x09, 0x10}, Epoch: 143616},
 		},
+		BlobLimits: []Limit{{52480, 15}, {54016, 21}},
+		GasLimits:  []Limit{{143616, 200_000_000}},
 	},
 }
 

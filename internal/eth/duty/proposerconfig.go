@@ -2,15 +2,11 @@ package duty
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 )
-
-// defaultGasLimit is what Ethereum's clients vote for since Fulu.
-const defaultGasLimit = 60_000_000
 
 // Graffiti is the text that a proposer leaves in its block.
 type Graffiti [32]byte
@@ -43,8 +39,8 @@ type ProposerConfig struct {
 	Builders     BuilderList
 	MinBidGwei   uint64
 	BlockDelay   time.Duration
-	GasLimit     uint64
-	Since        Epoch // from which the pool has wanted this
+	GasLimit     uint64 // 0 if the pool has set none: see Chain.GasLimitFor
+	Since        Epoch  // from which the pool has wanted this
 }
 
 // BuilderPause is for how many epochs after a change of policy a validator takes no builder's block. We cannot see whom
@@ -71,7 +67,7 @@ func (p Preferences) For(key tbls.PublicKey, inForce PolicyChange, epoch Epoch) 
 		Builders:     policy.Builders,
 		MinBidGwei:   policy.MinBidGwei,
 		BlockDelay:   policy.BlockDelay,
-		GasLimit:     cmp.Or(policy.GasLimit, defaultGasLimit),
+		GasLimit:     policy.GasLimit,
 		Since:        inForce.From,
 	}
 }

@@ -17,8 +17,9 @@ var proposerPreferencesTraits = traits{
 	forEveryNode: true,
 	part:         preferencesPart,
 	parseMessage: parseProposerPreferences,
-	onlyMessage: func(_ *Chain, d Duty, config ProposerConfig) Message {
-		return ProposerPreferences{d.DependentRoot, d.ProposalSlot, d.Validator, config.FeeRecipient, config.GasLimit}
+	onlyMessage: func(c *Chain, d Duty, config ProposerConfig) Message {
+		gasTarget := c.GasLimitFor(config, d.ProposalSlot)
+		return ProposerPreferences{d.DependentRoot, d.ProposalSlot, d.Validator, config.FeeRecipient, gasTarget}
 	},
 }
 

@@ -21,7 +21,7 @@ var registrationTraits = traits{
 	parseMessage: parseRegistration,
 	onlyMessage: func(c *Chain, d Duty, config ProposerConfig) Message {
 		timestamp := max(c.registeredAt(d.Slot), c.timestampOf(config.Since))
-		return Registration{config.FeeRecipient, config.GasLimit, timestamp, config.Key}
+		return Registration{config.FeeRecipient, c.GasLimitFor(config, d.Slot), timestamp, config.Key}
 	},
 }
 

@@ -231,7 +231,7 @@ func TestAnswersFitTheOpenAPIDescription(t *testing.T) {
 
 // checkAgainstDescription holds each answer to the Beacon API's OpenAPI files.
 func checkAgainstDescription(t *testing.T, trials []trial) {
-	file := ok(filepath.Abs(filepath.Join(vectors.Dir(t, "beacon-APIs"), "beacon-node-oapi.yaml")))
+	file := ok(filepath.Abs(filepath.Join(vectors.Dir(t, "beacon-APIs-v5"), "beacon-node-oapi.yaml")))
 	paths := place{file: file, value: ok(yamlFiles{}.Load(file)).(object)}.at("paths")
 	compiler := jsonschema.NewCompiler()
 	compiler.UseLoader(yamlFiles{})
@@ -325,7 +325,7 @@ func TestAnswersHaveTheShapeOfARealNodes(t *testing.T) {
 // The description gives no schema for events, only an example.
 func TestHeadEventHasTheDescribedFields(t *testing.T) {
 	t.Parallel()
-	description := ok(os.ReadFile(filepath.Join(vectors.Dir(t, "beacon-APIs"), "apis", "eventstream", "index.yaml")))
+	description := ok(os.ReadFile(filepath.Join(vectors.Dir(t, "beacon-APIs-v5"), "apis", "eventstream", "index.yaml")))
 	event := regexp.MustCompile(`event: head\n *data: (.*)\n`)
 	fields := func(text []byte) map[string]string {
 		return shape(map[string]string{}, "", ok(jsonschema.UnmarshalJSON(bytes.NewReader(event.FindSubmatch(text)[1]))))

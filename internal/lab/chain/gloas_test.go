@@ -330,13 +330,11 @@ func TestGloasAnswersFitTheOpenAPIDescription(t *testing.T) {
 	b := newGloasBed(t, "payload_committee: 4")
 	var trials []trial
 	try := func(request string, body any) {
-		// The description is older than the POST of a request for a block. The answer is the same.
-		described := strings.Replace(request, "POST /eth/v4", "GET /eth/v4", 1)
 		a := b.exchange(t, request, body)
 		if a.status != http.StatusOK {
 			t.Fatalf("%s: %d: %v", request, a.status, a.body)
 		}
-		trials = append(trials, trial{described, a})
+		trials = append(trials, trial{request, a})
 	}
 	d := b.world.Owed(b.world.first)[0]
 	route := "POST " + b.blockRoute(4, d)

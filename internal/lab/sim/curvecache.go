@@ -45,7 +45,7 @@ func (a *curveCache) combine(job engine.Combine) engine.Combined {
 	doubtful := func(p tbls.Partial) bool { return a.genuine[p] != partialOrigin{about, job.Validator.Generation} }
 	signature, known := a.signatures[about]
 	if known && len(partials) >= job.Validator.Committee().Threshold() && !slices.ContainsFunc(partials, doubtful) {
-		return engine.Combined{Duty: job.Duty, Signature: &signature}
+		return engine.Combined{Duty: job.Duty, Message: job.Message, Signature: &signature}
 	}
 	result := a.combiner.Run([]engine.Combine{job})[0]
 	if result.Signature != nil {

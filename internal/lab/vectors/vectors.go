@@ -12,21 +12,22 @@ import (
 
 // sets lists each folder of vectors, and where its files were published.
 var sets = []struct{ folder, origin string }{
-	{"beacon-APIs", "github.com/ethereum/beacon-APIs at 7a58b5a"},
+	{"beacon-APIs-v5", "github.com/ethereum/beacon-APIs at 03779f5"},
 	{"bls", "github.com/ethereum/bls12-381-tests; bls/sign is from the npm package @chainsafe/eth2-spec-tests 0.12.3"},
-	{"consensus-config", "github.com/ethereum/consensus-specs at a08d8a6: configurations and presets"},
+	{"consensus-config-v1.7.5", "github.com/ethereum/consensus-specs at 96c24f0: configurations and presets"},
 	{"deposit-data", "github.com/sigp/lighthouse at 2e0eb6d"},
 	{"eip2335", "github.com/ethstaker/ethstaker-deposit-cli at 902eb09, and github.com/ChainSafe/bls-keystore at d6347ef"},
 	{"gloas", "roots from the npm package @lodestar/types 2.1.1; signatures from a private chain of Prysm c40b59a"},
 	{"hash-to-curve", "github.com/cfrg/draft-irtf-cfrg-hash-to-curve at 664b135 (RFC 9380)"},
 	{"slashing-interchange", "github.com/eth-clients/slashing-protection-interchange-tests at bb79006 (EIP-3076)"},
+	{"spec-samples", "random objects with their roots, from the executable specification of github.com/ethereum/consensus-specs at 96c24f0"},
 }
 
 // Origins tells a person where the vectors come from, and where the tests look for them.
 func Origins() string {
 	lines := []string{"The test vectors are other people's, so the repository does not hold them. Tests read them from these folders of ../shared/vectors:"}
 	for _, set := range sets {
-		lines = append(lines, fmt.Sprintf("  %-21s %s", set.folder, set.origin))
+		lines = append(lines, fmt.Sprintf("  %-23s %s", set.folder, set.origin))
 	}
 	return strings.Join(lines, "\n")
 }

@@ -110,9 +110,10 @@ func nodeForksDiffer(r *review) (concerns []Concern) {
 	return concerns
 }
 
-// OtherForks returns the concern about a spare whose forks are not those of the node that the operator goes by.
+// OtherForks returns the concern about a node whose forks are not those that the operator goes by:
+// the built-in ones, and then those of its first node.
 func OtherForks(node string) Concern {
-	const what = "has other forks in its schedule than the node that we go by"
+	const what = "has other forks in its schedule than those that we go by"
 	concern := aboutNode(node, what, "Upgrade whichever node is out of date.")
 	concern.Name = "node_forks_differ"
 	return concern
