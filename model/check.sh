@@ -6,38 +6,68 @@
 #   check.sh --pool   only those of the pool's models
 #   check.sh --deep   the searches with wider bounds, in their place
 #
-# JOBS is how many searches run at once. The default is one for each core, up to 8.
+# JOBS is how many searches run at once. The default is one for each core, and at most 8 with --deep.
 set -eu
 
-# The longest come first, so that the short ones fill the other cores.
-searches='
-rounds   holds
-rounds   holds                 -DTWO_HEADS
-recovery holds                 -DEPOCHS=3 -DSLOTS=1
+# A search of over two seconds belongs in a long list. Those are compiled with optimisation, and the longest begin first.
+# The others would be over before an optimising compiler is.
+long_searches='
 recovery holds                 -DHANDOVER -DLIMIT_ROLLED_BACK -DIN_DOUBT -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery holds                 -DEPOCHS=3 -DSLOTS=1
+rounds   holds
 recovery holds
+recovery holds                 -DEPOCHS=4 -DLAG=0
 recovery holds                 -DHANDOVER -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery holds                 -DEPOCHS=4 -DLAG=0
-recovery holds                 -DEPOCHS=3 -DLAG=0
-recovery holds                 -DOFFICE=3 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
-recovery holds                 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
-recovery holds                 -DEPOCHS=1 -DSLOTS=3 -DLAG=2
-recovery holds                 -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery holds                 -DVOUCH -DEPOCHS=1
-recovery holds                 -DKEEP_ADOPTED -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery holds                 -DKEEP_ADOPTED -DVOUCH -DEPOCHS=1
-recovery holds                 -DKEEP_ADOPTED -DHANDOVER -DLIMIT_ROLLED_BACK -DIN_DOUBT -DSLOTS=1 -DLAG=0
-recovery holds                 -DBINDING -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery holds                 -DBLOCKS -DLAG=3
-recovery holds                 -DBLOCKS -DHANDOVER
 snapshot holds                 -DDATE_AGE=9 -DYOUNGEST=31 -DMAY_START_NEEDLESSLY
+rounds   holds                 -DTWO_HEADS
+recovery no_surround_vote      -DPOOL_VOUCH_AHEAD -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DPOOL_VOUCH_FOR_OLD_DISK -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DSOURCE_FROM_LAST_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=1
+recovery no_surround_vote      -DPOOL_VOUCH_FOR_ITS_OWN_EPOCH -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+rounds   agreement             -DSTALE_VOTER
+recovery holds                 -DKEEP_ADOPTED -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DLATEST_NOT_START -DEPOCHS=3 -DSLOTS=1 -DSTARTS=1
+recovery holds                 -DEPOCHS=3 -DLAG=0
+recovery holds                 -DKEEP_ADOPTED -DHANDOVER -DLIMIT_ROLLED_BACK -DIN_DOUBT -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DADOPT_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
+recovery holds                 -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_double_vote        -DVOUCH_OWNS_VOTED_EPOCH -DVOUCH -DEPOCHS=1
+recovery holds                 -DKEEP_ADOPTED -DVOUCH -DEPOCHS=1
+recovery holds                 -DEPOCHS=1 -DSLOTS=3 -DLAG=2
+recovery no_surround_vote      -DONE_LOWEST_SOURCE -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 snapshot holds
-clock    holds                 -DNODES=2 -DCOARSE -DROUND_TRIP=1
-clock    holds
-clock    holds                 -DSYNC_DISTANCE
-fallback holds
+recovery holds                 -DVOUCH -DEPOCHS=1
+recovery holds                 -DBINDING -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+rounds   leader_can_propose    -DVOTE_TWICE
+recovery no_surround_vote      -DREPORTS_OF_START_EPOCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DSIGN_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
+recovery no_double_vote        -DKEEPS_TOO_SOON -DKEEP_ADOPTED -DEPOCHS=1
+turns    holds                 -DF=4
+recovery holds                 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DCONFIRM_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
+recovery holds                 -DOFFICE=3 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
+rounds   goal_unreached        -DGOAL
+recovery no_surround_vote      -DKEEPS_AN_EARLIER_EPOCH -DKEEP_ADOPTED -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DSOURCE_FROM_ANY_DISK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery holds                 -DBLOCKS -DHANDOVER
 fallback holds                 -DF=2
+clock    holds                 -DSYNC_DISTANCE
+turns    never_lost            -DF_VOTES_CUT_THE_WAIT
+clock    holds                 -DNODES=2 -DCOARSE -DROUND_TRIP=1
+recovery no_double_vote        -DPLAN_EARLY -DLAG=0
+recovery no_double_vote        -DFEW_CONFIRMATIONS -DEPOCHS=1
+turns    never_lost            -DSLOW_TAKER
+recovery goal_unreached        -DGOAL_HANDOVER -DHANDOVER -DSLOTS=1 -DLAG=0
+rounds   agreement             -DF_VOTERS
+recovery holds                 -DBLOCKS -DLAG=3
+recovery no_surround_vote      -DCONFIRMER_GOES_BACK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DSTART_BELIEVES_UNUSED -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+'
+
+searches='
+clock    holds
+fallback holds
 fallback not_older             -DGIVE_UP_ON_LATE
 fallback not_older             -DF_BEHIND
 fallback not_older             -DUNKNOWN_IS_BEHIND
@@ -54,69 +84,44 @@ sums     no_false_sum          -DBLIND=2
 sums     goal_unreached        -DGOAL
 rounds   agreement             -DSMALL_QUORUM
 rounds   agreement             -DUNJUSTIFIED
-rounds   agreement             -DF_VOTERS
-rounds   agreement             -DSTALE_VOTER
 rounds   agreement             -DNO_UNOPPOSED
 rounds   agreement             -DF_CLAIMS
-rounds   leader_can_propose    -DVOTE_TWICE
 rounds   leader_can_propose    -DLAST_VOTE_ONLY
 rounds   head_proven           -DTWO_HEADS -DLEAVE_WITHOUT_VOTE
 rounds   validity              -DANY_VALUE
 rounds   first_hand            -DF_SUPPORTERS
-rounds   goal_unreached        -DGOAL
 turns    holds                 -DF=1
 turns    holds
-turns    holds                 -DF=4
 turns    never_lost            -DEARLY_GO_AHEAD
-turns    never_lost            -DF_VOTES_CUT_THE_WAIT
-turns    never_lost            -DSLOW_TAKER
 turns    in_time               -DTIMER_FOR_EACH_STEP -DF=4
 turns    in_time               -DEVERY_ROUND_COUNTS
 turns    outlasts_mute         -DNO_ROOM_FOR_MUTE_LEADERS
 turns    goal_unreached
 recovery no_double_vote        -DLATE_STARTER -DEPOCHS=1 -DSTARTS=1
-recovery no_double_vote        -DPLAN_EARLY -DLAG=0
 recovery no_double_vote        -DONE_SKEW -DEPOCHS=1
 recovery no_double_proposal    -DONE_SKEW -DBLOCKS
 recovery no_double_vote        -DBARE_CLOCK_EPOCH -DEPOCHS=1 -DSTARTS=1
 recovery no_double_vote        -DWOKEN_KEEPS_OWNED -DEPOCHS=1 -DSTARTS=1
 recovery no_double_vote        -DSIGN_IN_START_SLOT -DEPOCHS=1
 recovery no_double_proposal    -DSIGN_IN_START_SLOT -DBLOCKS
-recovery no_double_vote        -DFEW_CONFIRMATIONS -DEPOCHS=1
-recovery no_surround_vote      -DADOPT_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
-recovery no_surround_vote      -DONE_LOWEST_SOURCE -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery no_surround_vote      -DSOURCE_FROM_ANY_DISK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery no_surround_vote      -DSOURCE_FROM_LAST_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=1
 recovery no_overlap            -DLIMIT_FROM_STORE -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery no_double_vote        -DSIGN_LATER -DEPOCHS=1
 recovery no_surround_vote      -DSOURCE_TOO_LOW -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery no_surround_vote      -DLATEST_NOT_START -DEPOCHS=3 -DSLOTS=1 -DSTARTS=1
 recovery no_surround_vote      -DSIGNER_GOES_BACK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery no_surround_vote      -DCONFIRMER_GOES_BACK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery no_surround_vote      -DSIGN_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
-recovery no_surround_vote      -DCONFIRM_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
-recovery no_surround_vote      -DSTART_BELIEVES_UNUSED -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_surround_vote      -DFEW_REPORTS -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_surround_vote      -DREPORTS_OF_EARLIER_EPOCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery no_surround_vote      -DREPORTS_OF_START_EPOCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_surround_vote      -DREPORT_LOWEST_WITH_PLAN -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_surround_vote      -DREPORT_LOWEST_WITHOUT_PLAN -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_surround_vote      -DUNSYNCED_CONFIRMATION -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0 -DCURRENT_DISKS
 recovery no_surround_vote      -DVOUCH_FOR_EMPTY_STORE -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0 -DSTARTS=1
-recovery no_double_vote        -DVOUCH_OWNS_VOTED_EPOCH -DVOUCH -DEPOCHS=1
 recovery no_surround_vote      -DBELIEVED_OFFICE=3 -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_double_vote        -DPLANS_BY_SHARING -DEPOCHS=1 -DSTARTS=0
-recovery no_surround_vote      -DPOOL_VOUCH_FOR_ITS_OWN_EPOCH -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery no_surround_vote      -DPOOL_VOUCH_AHEAD -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery no_surround_vote      -DPOOL_VOUCH_FOR_OLD_DISK -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_overlap            -DLIMIT_SKIPS_PLAN -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery no_overlap            -DLIMIT_IN_THIS_EPOCH -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery no_overlap            -DPLAN_OVER_LIMIT -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery no_overlap            -DBLOCK_OVER_LIMIT -DHANDOVER -DBLOCKS
 recovery no_overlap            -DLIMIT_ROLLED_BACK -DHANDOVER -DSLOTS=1 -DLAG=0 -DSTARTS=1
 recovery no_double_vote        -DUNNOTICED_SNAPSHOT -DEPOCHS=1 -DSTARTS=0
-recovery no_double_vote        -DKEEPS_TOO_SOON -DKEEP_ADOPTED -DEPOCHS=1
-recovery no_surround_vote      -DKEEPS_AN_EARLIER_EPOCH -DKEEP_ADOPTED -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_needless_binding   -DASKING_IS_ENOUGH -DBINDING -DSLOTS=1 -DLAG=0
 recovery no_needless_binding   -DFEW_AGREE -DBINDING -DSLOTS=1 -DLAG=0
 recovery goal_unreached        -DGOAL_SIGNATURE -DEPOCHS=1
@@ -128,7 +133,6 @@ recovery goal_unreached        -DGOAL_WAY_BACK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery goal_unreached        -DGOAL_FALL -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery goal_unreached        -DGOAL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0 -DCURRENT_DISKS
 recovery goal_unreached        -DGOAL_VOUCH -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0 -DCURRENT_DISKS
-recovery goal_unreached        -DGOAL_HANDOVER -DHANDOVER -DSLOTS=1 -DLAG=0
 clock    start_covers_the_past -DSYNC_DISTANCE -DZERO_NODES=1
 clock    start_covers_the_past -DBEGUN_BY_WALL_ALONE
 clock    start_covers_the_past -DBEGUN_BY_NODES_ALONE
@@ -160,37 +164,43 @@ snapshot goal_unreached        -DGOAL
 '
 
 # pool/README.md explains these.
-pool_searches='
-pool/handover    holds
-pool/ending      holds
-pool/vote        holds
-pool/vote        holds                  -DF=2 -DROUNDS=3
+long_pool_searches='
 pool/leaving     holds
+pool/vote        holds                  -DF=2 -DROUNDS=3
+pool/unseen      holds
+pool/ending      holds
 pool/resharing   holds
 pool/resharing   holds                  -DWITNESSES_CLOCKS_WRONG -DEPOCHS=2
-pool/resharing   holds                  -DTAKEN_OVER -DEPOCHS=2
-pool/first       holds
-pool/shares      holds
+pool/dropped     holds
 pool/shares      holds                  -DMANY_LOSSES
-pool/shares      holds                  -DLIAR
-pool/first_epoch holds
+pool/handover    holds                  -DDEALT_AGAIN -DEPOCHS=2
+pool/resharing   holds                  -DTAKEN_OVER -DEPOCHS=2
+pool/handover    holds
+pool/shares      holds
+pool/takeover    holds
 pool/imports     holds
+pool/delay       holds                  -DRIVAL
+pool/handover    holds                  -DCLOSING -DEPOCHS=2
+pool/first_epoch holds
+pool/waiting     holds                  -DEARLIER_RULES
+pool/waiting     holds                  -DEARLIER_RULES -DLOSES_DROPPED -DRETURN_IS_MARKED
+pool/delay       delay_is_served        -DSILENCE_CANCELS -DRIVAL
+'
+
+pool_searches='
+pool/vote        holds
+pool/first       holds
+pool/shares      holds                  -DLIAR
 pool/waiting     holds
 pool/waiting     holds                  -DLOSES_DROPPED
 pool/quiet       holds
-pool/takeover    holds
-pool/dropped     holds
-pool/unseen      holds
 pool/noted       holds
 pool/unfinished  holds
 pool/delay       holds
 pool/delay       holds                  -DTAKEOVER
 pool/delay       holds                  -DTHIEVES=1 -DQUORUM_CANCELS
-pool/delay       holds                  -DRIVAL
 pool/delay       holds                  -DRIVAL -DTAKEOVER
 pool/mandates    holds                  -DMANDATES=4
-pool/handover    holds                  -DDEALT_AGAIN -DEPOCHS=2
-pool/handover    holds                  -DCLOSING -DEPOCHS=2
 pool/seats       holds
 pool/hot_key     holds
 pool/vote        agreement              -DPREPARE_TWICE
@@ -240,7 +250,6 @@ pool/delay       cancellation_holds     -DQUORUM_CANCELS
 pool/delay       delay_is_served        -DSTATUS_OF_OWN_BRANCH -DRIVAL
 pool/delay       delay_is_served        -DRETIRED_UNASKED -DRIVAL
 pool/delay       delay_is_served        -DRETIRED_UNASKED -DTAKEOVER
-pool/delay       delay_is_served        -DSILENCE_CANCELS -DRIVAL
 pool/delay       pool_can_cancel        -DCANCELS_ON_OWN_BRANCH -DRIVAL
 pool/delay       pool_can_cancel        -DRETIRED_UNTOLD -DRIVAL
 pool/delay       goal_unreached         -DGOAL_EFFECT
@@ -417,9 +426,7 @@ pool/waiting     history_kept           -DEARLIER_RULES -DTAKEOVER_IS_IGNORED
 pool/waiting     history_kept           -DEARLIER_RULES -DONLY_THE_LOG
 pool/waiting     history_kept           -DEARLIER_RULES -DONLY_PROVED
 pool/waiting     history_kept           -DEARLIER_RULES -DRETURN_LOOKS_NEW
-pool/waiting     holds                  -DEARLIER_RULES
 pool/waiting     history_kept           -DEARLIER_RULES -DLOSES_DROPPED
-pool/waiting     holds                  -DEARLIER_RULES -DLOSES_DROPPED -DRETURN_IS_MARKED
 pool/waiting     history_kept           -DEARLIER_RULES -DLOSES_DROPPED -DRETURN_IS_MARKED -DEACH_WATERMARK
 pool/waiting     history_kept           -DWORD_OUTLASTS_TAKEOVER
 pool/waiting     history_kept           -DWORD_ON_OLD_IMPORT
@@ -456,8 +463,8 @@ pool/handover    holds -DF=2 -DEPOCHS=2
 '
 
 search() {
-	model=$1 expected=$2
-	shift 2
+	optimise=$1 model=$2 expected=$3
+	shift 3
 	name="$model $*"
 	folder=$(mktemp -d "$scratch/XXXXXX")
 	cp "$models/$model.pml" "$models/pool/common.h" "$folder"
@@ -465,19 +472,21 @@ search() {
 	[ "$expected" = holds ] || set -- "$@" -DPROPERTY="$expected"
 	{
 		spin -DSYMMETRY "$@" -a "${model#*/}.pml" &&
-			"$CC" -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM="$megabytes" -o pan pan.c &&
+			"$CC" "$optimise" -w -DSAFETY -DNOREDUCE -DMEMLIM="$megabytes" -o pan pan.c &&
 			./pan -n -w"$hash_bits" -m1000000
 	} >log 2>&1 || fail "could not be searched"
 
+	seconds=$(awk '/^pan: elapsed time/ { print $4 }' log)
 	states=$(awk '/states, stored/ { print $1 }' log)
 	if [ "$expected" = holds ]; then
 		grep -q 'errors: 0$' log || fail "has a counterexample"
 		! grep -Eq 'not completed|too small|MEMLIM|out of memory' log || fail "was not searched to the end"
-		printf 'ok    %-70s holds in all %s states\n' "$name" "$states"
+		printf 'ok    %-70s holds in all %s states (%s s)\n' "$name" "$states" "$seconds"
 	else
 		grep -q "assertion violated $expected " log || fail "should have broken $expected"
-		printf 'ok    %-70s breaks %s after %s states, as it should\n' "$name" "$expected" "$states"
+		printf 'ok    %-70s breaks %s after %s states, as it should (%s s)\n' "$name" "$expected" "$states" "$seconds"
 	fi
+	rm -rf "$folder"
 }
 
 fail() {
@@ -491,9 +500,9 @@ search)
 	"$@"
 	exit
 	;;
---deep) searches=$deep_searches megabytes=16384 hash_bits=26 ;;
---pool) searches=$pool_searches megabytes=3072 hash_bits=24 ;;
-'') searches=$searches$pool_searches megabytes=3072 hash_bits=24 ;;
+--deep) long=$deep_searches short='' megabytes=16384 hash_bits=26 ;;
+--pool) long=$long_pool_searches short=$pool_searches megabytes=3072 hash_bits=24 ;;
+'') long=$long_searches$long_pool_searches short=$searches$pool_searches megabytes=3072 hash_bits=24 ;;
 *)
 	echo "Usage: $0 [--pool | --deep]" >&2
 	exit 2
@@ -513,6 +522,10 @@ scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 trap 'exit 130' INT TERM
 cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+[ "${1-}" != --deep ] || cores=$((cores < 8 ? cores : 8)) # each of those can take 10 GB
 export CC models scratch megabytes hash_bits
-echo "$searches" | xargs -L 1 -P "${JOBS:-$((cores < 8 ? cores : 8))}" sh "$models/check.sh" search
+{
+	echo "$long" | sed -n 's/^./-O2 &/p'
+	echo "$short" | sed -n 's/^./-O0 &/p'
+} | xargs -L 1 -P "${JOBS:-$cores}" sh "$models/check.sh" search
 echo "Every search ended as it should."
