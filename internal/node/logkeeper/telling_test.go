@@ -47,7 +47,9 @@ func (f *fork) resume(after time.Duration) {
 
 // vote asks for a prepare, while only some other witnesses can be reached.
 func (f *fork) vote(k *Keeper, ticket byte, up ...cluster.OperatorID) error {
+	f.upMu.Lock()
 	f.up = up
+	f.upMu.Unlock()
 	defer synctest.Wait()
 	defer time.Sleep(time.Millisecond) // for the calls that go on
 	p := k.pools()[f.id]

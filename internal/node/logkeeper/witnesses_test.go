@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -27,6 +28,7 @@ type court struct {
 	keepers map[cluster.OperatorID]*Keeper
 	id      manifest.Digest
 	up      []cluster.OperatorID
+	upMu    sync.Mutex   // for a change of up while calls are under way
 	dials   atomic.Int64 // how many calls were taken
 	// earlierRelease has the operators take no call under an operator's identity.
 	earlierRelease bool
@@ -47,9 +49,15 @@ func inCourt(t *testing.T, test func(*court)) {
 	})
 }
 
+func (c *court) isUp(id cluster.OperatorID) bool {
+	c.upMu.Lock()
+	defer c.upMu.Unlock()
+	return slices.Contains(c.up, id)
+}
+
 func (c *court) dial(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (net.Conn, error) {
 	k, caller := c.keepers[to.ID], manifest.KeyOf(key)
-	if !slices.Contains(c.up, to.ID) || !k.Admits(caller) || c.earlierRelease && k.Lists(caller) {
+	if !c.isUp(to.ID) || !k.Admits(caller) || c.earlierRelease && k.Lists(caller) {
 		return nil, errors.New("it takes no call")
 	}
 	ours, theirs := net.Pipe()
@@ -79,7 +87,7 @@ type whileUp struct {
 }
 
 func (w whileUp) Write(b []byte) (int, error) {
-	if !slices.Contains(w.court.up, w.to) {
+	if !w.court.isUp(w.to) {
 		return 0, net.ErrClosed
 	}
 	return w.Conn.Write(b)
