@@ -28,8 +28,8 @@ func TestMain(m *testing.M) {
 	if target := os.Getenv(relayVariable); target != "" {
 		check(relay(target))
 	}
-	// Scenarios mostly wait, and takeTurn keeps them from crowding the cores.
-	check(flag.Set("test.parallel", fmt.Sprint(max(16, runtime.GOMAXPROCS(0)))))
+	// Scenarios mostly wait, and takeTurn keeps them from crowding the cores. It can order only those that have begun.
+	check(flag.Set("test.parallel", "1000"))
 	if bin = os.Getenv(binVariable); bin != "" {
 		os.Exit(m.Run())
 	}
@@ -70,7 +70,7 @@ func startIn(t *testing.T, dir, scenario string, flags ...string) *run {
 }
 
 func startProgram(t *testing.T, devnet, dir, scenario string, flags ...string) *run {
-	takeTurn(t, workOf(t, scenario))
+	takeTurnToPlay(t, scenario)
 	r := &run{T: t, dir: dir}
 	arguments := append([]string{"run", scenario, "--out", r.dir, "--keys", "dealer"}, flags...)
 	r.cmd = exec.CommandContext(t.Context(), devnet, arguments...)

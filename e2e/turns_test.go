@@ -1,14 +1,14 @@
 package e2e
 
 import (
+	"cmp"
 	"maps"
 	"path"
 	"runtime"
 	"slices"
 	"sync"
 	"testing"
-
-	"golang.org/x/sync/semaphore"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -30,9 +30,12 @@ const (
 	stageWork       = 90              // five operators that restart, and a pool
 )
 
+// usualLength stands for the length of a test that plays no scenario's file.
+const usualLength = time.Minute
+
 var (
 	allRoom  = int64(roomOfACore * min(runtime.GOMAXPROCS(0), mostCores))
-	freeRoom = semaphore.NewWeighted(allRoom)
+	turns    = newQueue(allRoom)
 	haveRoom sync.Map // the names of the tests that hold room
 )
 
@@ -40,21 +43,94 @@ var (
 //
 // A test that waited while it held room could block all others for good.
 // So only the first call of a test and its subtests counts, and that call must ask for the most.
-func takeTurn(t *testing.T, work int64) {
+func takeTurn(t *testing.T, work int64) { takeTurnFor(t, work, usualLength) }
+
+func takeTurnFor(t *testing.T, work int64, length time.Duration) {
 	for name := t.Name(); name != "."; name = path.Dir(name) {
 		if _, has := haveRoom.Load(name); has {
 			return
 		}
 	}
 	work = min(work, allRoom)
-	if err := freeRoom.Acquire(t.Context(), work); err != nil {
-		t.Fatal(err)
-	}
+	<-turns.join(work, length)
+	began := time.Now()
 	haveRoom.Store(t.Name(), true)
 	t.Cleanup(func() {
+		t.Logf("its turn took %d units of room for %.0f s", work, time.Since(began).Seconds())
 		haveRoom.Delete(t.Name())
-		freeRoom.Release(work)
+		turns.leave(work)
 	})
+}
+
+// queue hands out room, to the longest of the waiting tests first. A long test that began last would end alone.
+type queue struct {
+	mu      sync.Mutex
+	free    int64
+	waiting []waiter // the longest first
+}
+
+type waiter struct {
+	work   int64
+	length time.Duration
+	turn   chan struct{}
+}
+
+func newQueue(room int64) *queue { return &queue{free: room} }
+
+// join returns a channel that is closed once the room is the caller's.
+func (q *queue) join(work int64, length time.Duration) <-chan struct{} {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	w := waiter{work, length, make(chan struct{})}
+	q.waiting = append(q.waiting, w)
+	slices.SortStableFunc(q.waiting, func(a, b waiter) int { return cmp.Compare(b.length, a.length) })
+	q.admit()
+	return w.turn
+}
+
+func (q *queue) leave(work int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.free += work
+	q.admit()
+}
+
+func (q *queue) admit() {
+	for len(q.waiting) > 0 && q.waiting[0].work <= q.free {
+		q.free -= q.waiting[0].work
+		close(q.waiting[0].turn)
+		q.waiting = q.waiting[1:]
+	}
+}
+
+func TestTheLongestWaitingTestGoesFirstAndNoneOverfillsTheRoom(t *testing.T) {
+	q := newQueue(10)
+	first, short, long := q.join(8, time.Second), q.join(3, time.Second), q.join(9, time.Hour)
+	expect := func(want ...bool) {
+		t.Helper()
+		for i, turn := range []<-chan struct{}{first, short, long} {
+			began := false
+			select {
+			case <-turn:
+				began = true
+			default:
+			}
+			if began != want[i] {
+				t.Errorf("test %d has begun: %v, want %v", i, began, want[i])
+			}
+		}
+	}
+	expect(true, false, false)
+	q.leave(8)
+	expect(true, false, true)
+	q.leave(9)
+	expect(true, true, true)
+}
+
+// takeTurnToPlay is takeTurn for a scenario's file.
+func takeTurnToPlay(t *testing.T, file string) {
+	s := must(scenario.Load(file))
+	takeTurnFor(t, workOf(t, file), time.Duration(s.EndMS())*time.Millisecond)
 }
 
 // workOf reckons the work of a scenario's slot.
