@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model mutants fuzz release release-test clean
+.PHONY: build help demo test packages sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models mutants mutants-compile fuzz release release-twice release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -41,38 +41,52 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSeco
 SWEEPS := ^Test($(subst $() ,|,$(strip $(sweep-names))))
 
 # go-test NAME,ARGUMENTS shows each package's result as it comes, and keeps the events for the summary.
+# Between begin-tests and end-tests a failure stops nothing, and fails the target at the end.
 TEST_LOGS   = runs/$@
-start-logs  = rm -rf $(TEST_LOGS) && go build -o $(TEST_LOGS)/ ./internal/lab/testsummary
-go-test     = go test -json $(2) | tee $(TEST_LOGS)/$(1).json | $(TEST_LOGS)/testsummary
-summarise   = $(TEST_LOGS)/testsummary $(TEST_LOGS)/*.json
+begin-tests = rm -rf $(TEST_LOGS) && go build -o $(TEST_LOGS)/ ./internal/lab/testsummary || exit; status=0
+go-test     = go test -json $(2) | tee $(TEST_LOGS)/$(1).json | $(TEST_LOGS)/testsummary || status=1
+end-tests   = $(TEST_LOGS)/testsummary $(TEST_LOGS)/*.json && exit $$status
 
 # A larger heap spares the compiler and the tests much of their garbage collection.
+test-packages = GOGC=300 $(call go-test,packages,-timeout 30m -parallel 8 -skip '$(SWEEPS)' ./cmd/... ./internal/...)
+
 test: ## unit tests, the simulation, whole operators in virtual time, and a few scenarios as real processes
-	@$(start-logs)
-	@status=0; \
-	GOGC=300 $(call go-test,packages,-timeout 30m -parallel 8 -skip '$(SWEEPS)' ./cmd/... ./internal/...) || status=1; \
+	@$(begin-tests); \
+	$(test-packages); \
 	echo "A few scenarios follow, in real time: about a minute."; \
-	$(call go-test,e2e,-timeout 30m -count=1 ./e2e/ -run '$(FIRST_E2E)') || status=1; \
-	$(summarise) && exit $$status
+	$(call go-test,e2e,-timeout 30m -count=1 ./e2e/ -run '$(FIRST_E2E)'); \
+	$(end-tests)
+
+packages: ## the part of `make test` that starts no real operator
+	@$(begin-tests); $(test-packages); $(end-tests)
 
 sweeps: ## the tests that try many seeds, or a crash at every step, and other slow ones: a quarter of an hour of one core
-	go test -timeout 30m -run '$(SWEEPS)' ./cmd/... ./internal/...
-	go test -timeout 30m ./internal/lab/virtual -run '^TestWrongFields$$' -wrong-fields-sample 8
+	@$(begin-tests); \
+	$(call go-test,fields,-timeout 30m ./internal/lab/virtual -run '^TestWrongFields$$' -wrong-fields-sample 8); \
+	$(call go-test,sweeps,-timeout 30m -run '$(SWEEPS)' ./cmd/... ./internal/...); \
+	$(end-tests)
 
-# The scripts derive keys in bursts, and the flood takes what it can get. So neither runs beside the tests that keep short slots.
-SCRIPTS := ^TestScript
-FLOOD   := ^TestAnOperatorStaysSmallAndSignsThroughAFloodOfLines
+# The scripts and walk-throughs derive keys in bursts, and the tests that run alone measure a link or take all the processor that they can get.
+# So neither part shares its cores with the tests that keep short slots.
+SCRIPTS := ^TestScript|WalkThrough$$
+ALONE   := ^TestAnOperatorStaysSmallAndSignsThroughAFloodOfLines|^TestFloodsDoNot|^TestPackets|^TestThePoolSeesEachCase|^TestOneMissingShare
+PARTS   ?= slots scripts alone
+
+# With AFTER_TEST=yes, what `make test` has run is not run again.
+done-already := $(if $(AFTER_TEST),$(FIRST_E2E),^$$)
+part-slots   := -skip '$(SCRIPTS)|$(ALONE)|$(done-already)'
+part-scripts := -run '$(SCRIPTS)'
+part-alone   := -run '$(ALONE)' -skip '$(done-already)'
 
 scenarios: ## every test with real processes, as many at once as the cores can carry; the largest needs more than two cores
-	@$(start-logs)
-	@status=0; \
-	$(call go-test,e2e,-timeout 3h -count=1 ./e2e/ -skip '$(SCRIPTS)|$(FLOOD)') || status=1; \
-	$(call go-test,scripts,-timeout 3h -count=1 ./e2e/ -run '$(SCRIPTS)') || status=1; \
-	$(call go-test,flood,-timeout 3h -count=1 ./e2e/ -run '$(FLOOD)') || status=1; \
-	$(summarise) && exit $$status
+	@$(begin-tests); \
+	$(foreach part,$(PARTS),$(call go-test,$(part),-timeout 3h -count=1 ./e2e/ $(part-$(part)));) \
+	$(end-tests)
 
 virtual-scenarios: ## the fault scenarios again, as whole operators in virtual time: five minutes of one core
-	go test -count=1 -timeout 1h ./internal/lab/virtual -run ScenarioFiles -scenarios 'scenarios/faults/*.yaml'
+	@$(begin-tests); \
+	$(call go-test,faults,-count=1 -timeout 1h ./internal/lab/virtual -run ScenarioFiles -scenarios 'scenarios/faults/*.yaml'); \
+	$(end-tests)
 
 heads: ## our right heads beside a plain client's, on 20 seeds of mainnet's traffic in virtual time: three minutes of one core
 	go test -count=1 -timeout 1h -v ./internal/lab/virtual -run MoreRightHeads -mainnet-seeds 20
@@ -82,11 +96,15 @@ day: ## seven whole operators for a day of chain in virtual time, with restarts,
 
 # Go 1.26's race detector crashes if two goroutines run due timers of one synctest bubble at once (Go's issue 78156).
 # So the packages with bubbles get one processor. The detector goes by the order of events, and needs no second one.
-race: ## the beacon client, the share database, the status port and the key manager, under the race detector
-	go test -race ./internal/keys/sharedb ./internal/node/monitor
-	go test -race -exec 'env GOMAXPROCS=1' -skip '$(SWEEPS)' ./internal/eth/beacon ./internal/node/keymanager
-	go test -race -exec 'env GOMAXPROCS=1' ./internal/base/relay ./cmd/splitkey ./internal/pool/coordinator \
-		-run '^Test(TheGateWeighsTheEvidence|TheSearchForAnAbsentPeer|EverybodyIsToldThatANodeRefuses|EveryCommandReachesAHostedNode)'
+ONE_PROCESSOR := -race -timeout 30m -exec 'env GOMAXPROCS=1'
+RACE_PRONE    := ^Test(TheGateWeighsTheEvidence|TheSearchForAnAbsentPeer|EverybodyIsToldThatANodeRefuses|EveryCommandReachesAHostedNode)
+
+race: ## the beacon client, the share database, the status port, the key manager and the log keeper, under the race detector
+	@$(begin-tests); \
+	$(call go-test,threads,-race ./internal/keys/sharedb ./internal/node/monitor); \
+	$(call go-test,bubbles,$(ONE_PROCESSOR) -skip '$(SWEEPS)' ./internal/eth/beacon ./internal/node/keymanager ./internal/node/logkeeper); \
+	$(call go-test,chosen,$(ONE_PROCESSOR) -run '$(RACE_PRONE)' ./internal/base/relay ./cmd/splitkey ./internal/pool/coordinator); \
+	$(end-tests)
 
 endurance: ## a rolling restart under load, and 2,048 slots of faults that must leak nothing: half an hour
 	go test -count=1 -timeout 1h -v ./e2e/ -run Endurance -endurance $(CURDIR)/runs
@@ -138,12 +156,19 @@ hostile-fields: ## signed requests and frames with hostile fields, to key manage
 soak: build ## the deterministic simulation, on new seeds of every range, for SOAK
 	bin/devnet soak --for $(SOAK)
 
-model: ## check the rules of the rounds, of recovery and of the pool exhaustively; needs Spin
+model: spin-models go-models ## check the rules of the rounds, of recovery and of the pool exhaustively; needs Spin
+
+spin-models:
 	model/check.sh
-	go test -count=1 -timeout 30m ./model/clearing ./model/repair
+
+go-models:
+	@$(begin-tests); $(call go-test,models,-count=1 -timeout 30m ./model/...); $(end-tests)
 
 mutants: ## plant bugs, and see each one caught
 	mutants/run.sh
+
+mutants-compile: ## see that each planted bug still applies and compiles, and that its test exists: seconds
+	mutants/run.sh -compile
 
 fuzz: ## every fuzz target, on FUZZ inputs each
 	@grep -rHo --include='*_test.go' '^func Fuzz[A-Za-z]*' cmd internal | while IFS=': ' read -r file _ target; do \
@@ -155,14 +180,17 @@ release: ## dist/: static programs and container images for amd64 and arm64, wit
 	deploy/release.sh dist
 
 # The second build has another folder and an empty cache, so it shares nothing with the first.
-release-test: ## build the release twice, compare the bytes, and run its programs and its image; needs qemu-user, skopeo and umoci
+release-twice:
 	rm -rf runs/release
-	deploy/release.sh runs/release/first
 	git clone --quiet . runs/release/clone
-	GOCACHE=$(CURDIR)/runs/release/cache runs/release/clone/deploy/release.sh $(CURDIR)/runs/release/second
-	cmp runs/release/first/SHA256SUMS runs/release/second/SHA256SUMS
+	deploy/release.sh runs/release/first & \
+	GOCACHE=$(CURDIR)/runs/release/cache runs/release/clone/deploy/release.sh $(CURDIR)/runs/release/second; \
+	second=$$?; wait $$! && exit $$second
 	rm -rf runs/release/clone runs/release/cache
-	go test -count=1 ./e2e/ -run Released -release $(CURDIR)/runs/release/first
+	cmp runs/release/first/SHA256SUMS runs/release/second/SHA256SUMS
+
+release-test: release-twice ## build the release twice, compare the bytes, and run its programs and its image; needs qemu-user, skopeo and umoci
+	@$(begin-tests); $(call go-test,released,-count=1 ./e2e/ -run Released -release $(CURDIR)/runs/release/first); $(end-tests)
 
 clean: ## remove bin/, dist/ and runs/
 	rm -rf bin dist runs
