@@ -50,9 +50,12 @@ func parseBidBlock(answer queryAnswer) (duty.Value, error) {
 	if err := cmp.Or(answer.checkBlocksFork(), answer.checkBlocksSize()); err != nil {
 		return nil, err
 	}
-	read := readBareBlock
+	read, readWithEnvelope := readBareBlock, readBlockWithEnvelope
+	if answer.fork == duty.Heze {
+		read, readWithEnvelope = readBareHezeBlock, readHezeBlockWithEnvelope
+	}
 	if strings.EqualFold(answer.header.Get(payloadIncludedHeader), "true") {
-		read = readBlockWithEnvelope
+		read = readWithEnvelope
 	}
 	isSSZ := strings.HasPrefix(answer.header.Get("Content-Type"), contentSSZ)
 	block, err := read(answer.body, isSSZ)

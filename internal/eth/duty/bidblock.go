@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"math"
 
-	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
 	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
 )
 
 const (
@@ -18,11 +20,11 @@ const (
 	maxBidBlock = 3 << 20
 )
 
-// BidBlock is an unsigned Gloas block, which holds a bid for a payload. A self-built one comes with its envelope.
+// BidBlock is an unsigned block of Gloas or a later fork, which holds a bid for a payload. A self-built one comes with its envelope.
 //
 // Its encoding is the fork's mark, the length of the block's SSZ in four bytes, that SSZ, and any envelope's bytes.
 type BidBlock struct {
-	block    *gloas.BeaconBlock
+	parts    blockParts
 	envelope *Envelope // nil unless the block is self-built
 	outline  *BidOutline
 	encoded  []byte
@@ -33,44 +35,26 @@ type BidBlock struct {
 	Staked      StakedBuilders // only if the pool takes builders' bids
 }
 
-// NewBidBlock wraps a block with a builder's bid. The block must not be changed afterwards.
-func NewBidBlock(b *gloas.BeaconBlock) (*BidBlock, error) { return newBidBlock(b, nil) }
-
-// NewSelfBuiltBlock wraps a block with its envelope and blobs, which must not be changed afterwards.
-func NewSelfBuiltBlock(contents *apigloas.BlockContents) (*BidBlock, error) {
-	envelope, err := NewEnvelope(contents.ExecutionPayloadEnvelope, contents.KZGProofs, contents.Blobs)
-	if err != nil {
-		return nil, err
-	}
-	return newBidBlock(contents.Block, envelope)
-}
-
-func newBidBlock(b *gloas.BeaconBlock, envelope *Envelope) (*BidBlock, error) {
-	if b == nil {
-		return nil, errors.New("block: there is none")
-	}
+func (r *Rules) newBidBlock(b Container, envelope *Envelope) (*BidBlock, error) {
 	ssz, err := b.MarshalSSZ()
 	if err != nil {
 		return nil, fmt.Errorf("block: %w", err)
 	}
-	return joinBidBlock(ssz, envelope)
+	return r.joinBidBlock(ssz, envelope)
 }
 
-// ParseBidBlock reads the SSZ of a block with a builder's bid.
-func ParseBidBlock(ssz []byte) (*BidBlock, error) { return joinBidBlock(ssz, nil) }
-
-func joinBidBlock(ssz []byte, envelope *Envelope) (*BidBlock, error) {
-	encoded := binary.LittleEndian.AppendUint32([]byte(gloasRules.mark), uint32(len(ssz)))
+func (r *Rules) joinBidBlock(ssz []byte, envelope *Envelope) (*BidBlock, error) {
+	encoded := binary.LittleEndian.AppendUint32([]byte(r.mark), uint32(len(ssz)))
 	encoded = append(encoded, ssz...)
 	if envelope != nil {
 		encoded = append(encoded, envelope.encoded...)
 	}
-	return decodeBidBlock(ssz, envelope, encoded)
+	return r.decodeBidBlock(ssz, envelope, encoded)
 }
 
 // parseBidBulk reads what BidBlock.Bytes gave from untrusted bytes, and keeps them.
 func parseBidBulk(encoded []byte) (*BidBlock, error) {
-	_, rest := cutMark(encoded)
+	r, rest := cutMark(encoded)
 	var length uint32
 	read, err := binary.Decode(rest, binary.LittleEndian, &length)
 	rest = rest[read:]
@@ -79,46 +63,54 @@ func parseBidBulk(encoded []byte) (*BidBlock, error) {
 	}
 	var envelope *Envelope
 	if len(rest) > int(length) {
-		envelope, err = ParseEnvelope(rest[length:])
+		envelope, err = r.parseEnvelope(rest[length:])
 		if err != nil {
 			return nil, err
 		}
 	}
-	return decodeBidBlock(rest[:length], envelope, encoded)
+	return r.decodeBidBlock(rest[:length], envelope, encoded)
 }
 
-func decodeBidBlock(ssz []byte, envelope *Envelope, encoded []byte) (*BidBlock, error) {
+func (r *Rules) decodeBidBlock(ssz []byte, envelope *Envelope, encoded []byte) (*BidBlock, error) {
 	if len(ssz) > maxBidBlock {
 		return nil, fmt.Errorf("block: it takes %d bytes, and we take %d", len(ssz), maxBidBlock)
 	}
-	b := &BidBlock{block: new(gloas.BeaconBlock), envelope: envelope, encoded: encoded}
-	if err := b.block.UnmarshalSSZ(ssz); err != nil {
+	parts, err := r.bids.readBlock(ssz)
+	if err != nil {
 		return nil, fmt.Errorf("block: %w", err)
 	}
+	b := &BidBlock{parts: parts, envelope: envelope, encoded: encoded}
 	var proof payloadProof
-	var err error
 	if envelope != nil {
-		proof, err = newPayloadProof(envelope.spec().Payload)
+		proof, err = newPayloadProof(envelope.parts.common.Payload)
 		if err != nil {
 			return nil, fmt.Errorf("envelope: %w", err)
 		}
 	}
-	b.outline, err = newBidOutline(b.block, proof, encoded)
+	b.outline, err = r.newBidOutline(parts, proof, encoded)
 	if err != nil {
 		return nil, fmt.Errorf("block: %w", err)
 	}
 	return b, nil
 }
 
+// Fork returns the name of the fork whose form the block has.
+func (b *BidBlock) Fork() string { return b.outline.fork }
+
 // Envelope returns the envelope of a self-built block, or nil.
 func (b *BidBlock) Envelope() *Envelope { return b.envelope }
 
-// Spec returns the block, which must not be changed.
-func (b *BidBlock) Spec() *gloas.BeaconBlock { return b.block }
+// Spec returns the fields that every fork's block has, which must not be changed.
+func (b *BidBlock) Spec() *gloas.BeaconBlock { return b.parts.common }
+
+// WithSignature returns the block in the form in which it is published.
+func (b *BidBlock) WithSignature(signature tbls.Signature) Container {
+	return b.parts.signed(phase0.BLSSignature(signature))
+}
 
 // Bid returns the block's bid, which must not be changed.
 func (b *BidBlock) Bid() *gloas.ExecutionPayloadBid {
-	return b.block.Body.SignedExecutionPayloadBid.Message
+	return b.Spec().Body.SignedExecutionPayloadBid.Message
 }
 
 // SelfBuilt reports whether the proposer itself owes the block's envelope.

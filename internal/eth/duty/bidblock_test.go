@@ -135,6 +135,9 @@ func FuzzParseBidBlock(f *testing.F) {
 	contents := selfBuilt(func(c *apigloas.BlockContents) { c.Blobs, c.KZGProofs = nil, nil }, 5, 70)
 	f.Add(must(NewSelfBuiltBlock(contents)).Bytes())
 	f.Add(must(NewBidBlock(contents.Block)).Bytes())
+	later := hezeSelfBuilt(2)
+	later.Blobs, later.KZGProofs = nil, nil
+	f.Add(must(NewHezeBlock(later)).Bytes())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		allocation.Check(t, b, func() {
 			if block, err := ParseBulk(KindProposal, b); err == nil {

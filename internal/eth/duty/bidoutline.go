@@ -14,22 +14,21 @@ import (
 )
 
 const (
-	// signedBidNode is the signed bid's place in the tree of a Gloas body, which is a progressive container.
+	// signedBidNode is the signed bid's place in the tree of a body, which is a progressive container.
+	// A fork that drops a field leaves a gap, so the others keep their places.
 	// Node 4 is the RANDAO reveal, and node 5 is all other fields.
 	signedBidNode = 357
 	// maxBid leaves room for over 300 blobs, and keeps an outline well within a frame.
 	maxBid = 16 << 10
 )
 
-// gloasBodyFields is node 3 of that tree: a bit for each of the body's 13 fields.
-var gloasBodyFields = Root{0xff, 0x1f}
-
 // noSignature is the point at infinity, which stands in a self-built block's bid.
 var noSignature = tbls.Signature{0xc0}
 
-// BidOutline stands for a Gloas block in consensus. It holds the whole bid.
+// BidOutline stands for a BidBlock in consensus. It holds the whole bid.
 // As in a BlockOutline, the body's root is computed from the fields that the members check.
 type BidOutline struct {
+	fork    string
 	fields  bidOutlineFields
 	bid     *gloas.ExecutionPayloadBid
 	bidRoot Root
@@ -53,7 +52,8 @@ type bidOutlineFields struct {
 	Digest [32]byte // the bulk's SHA-256
 }
 
-func newBidOutline(b *gloas.BeaconBlock, payload payloadProof, bulk []byte) (*BidOutline, error) {
+func (r *Rules) newBidOutline(block blockParts, payload payloadProof, bulk []byte) (*BidOutline, error) {
+	b := block.common
 	fields := bidOutlineFields{
 		Slot:         Slot(b.Slot),
 		Proposer:     ValidatorIndex(b.ProposerIndex),
@@ -65,23 +65,23 @@ func newBidOutline(b *gloas.BeaconBlock, payload payloadProof, bulk []byte) (*Bi
 		Size:         uint32(len(bulk)),
 		Digest:       sha256.Sum256(bulk),
 	}
-	tree, err := treeOf(b.Body)
+	tree, err := treeOf(block.body)
 	if err != nil {
 		return nil, err
 	}
 	if err := readBranch(tree, signedBidNode, fields.BidBranch[:]); err != nil {
 		return nil, err
 	}
-	encoded := must(binary.Append([]byte{bidOutlineForm}, binary.LittleEndian, fields))
+	encoded := must(binary.Append([]byte{r.bids.outlineForm}, binary.LittleEndian, fields))
 	encoded, err = b.Body.SignedExecutionPayloadBid.Message.MarshalSSZTo(encoded)
 	if err != nil {
 		return nil, err
 	}
-	return parseBidOutline(encoded)
+	return r.parseBidOutline(encoded)
 }
 
-func parseBidOutline(encoded []byte) (*BidOutline, error) {
-	o := &BidOutline{bid: new(gloas.ExecutionPayloadBid), encoded: encoded}
+func (r *Rules) parseBidOutline(encoded []byte) (*BidOutline, error) {
+	o := &BidOutline{fork: r.Name, bid: new(gloas.ExecutionPayloadBid), encoded: encoded}
 	read, err := binary.Decode(encoded[1:], binary.LittleEndian, &o.fields)
 	if err != nil {
 		return nil, errors.New("a block's outline is cut short")
@@ -103,7 +103,7 @@ func parseBidOutline(encoded []byte) (*BidOutline, error) {
 	f := o.fields
 	signedBid := merkle(o.bidRoot, signatureRoot(f.BidSignature))
 	allFields := merkle(signatureRoot(f.RandaoReveal), climb(signedBid, signedBidNode, f.BidBranch[:]))
-	o.header = Header{f.Slot, f.Proposer, f.ParentRoot, f.StateRoot, merkle(allFields, gloasBodyFields)}
+	o.header = Header{f.Slot, f.Proposer, f.ParentRoot, f.StateRoot, merkle(allFields, r.bids.bodyFields)}
 	return o, nil
 }
 
@@ -130,7 +130,7 @@ func (o *BidOutline) BulkSize() int { return int(o.fields.Size) }
 // Fits implements Value.
 func (o *BidOutline) Fits(v View) error {
 	return cmp.Or(
-		differs("fork", Gloas, v.Fork),
+		differs("fork", o.fork, v.Fork),
 		differs("slot", o.header.Slot, v.Slot),
 		differs("proposer", o.header.Proposer, v.Proposer),
 		differs("RANDAO reveal", o.fields.RandaoReveal, v.RandaoReveal),

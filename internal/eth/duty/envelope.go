@@ -3,10 +3,8 @@ package duty
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 
-	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
@@ -62,92 +60,73 @@ func parseEnvelopeDigest(b []byte) (Message, error) {
 	return d, nil
 }
 
-// Envelope is the unsigned payload of a self-built Gloas block, with its blobs.
+// Envelope is the unsigned payload of a self-built block, with its blobs.
 type Envelope struct {
-	contents *EnvelopeContents
-	digest   EnvelopeDigest
-	encoded  []byte
+	parts   envelopeParts
+	digest  EnvelopeDigest
+	encoded []byte
 }
 
-// EnvelopeContents is the Beacon API's SignedExecutionPayloadEnvelopeContents.
-type EnvelopeContents = apigloas.SignedExecutionPayloadEnvelopeContents
-
-// NewEnvelope wraps an envelope and its blobs, which must not be changed afterwards.
-func NewEnvelope(e *gloas.ExecutionPayloadEnvelope, proofs []deneb.KZGProof, blobs []deneb.Blob) (*Envelope, error) {
-	if e == nil || e.Payload == nil || e.ExecutionRequests == nil {
-		return nil, errors.New("envelope: no payload or no execution requests")
-	}
-	contents := &EnvelopeContents{
-		SignedExecutionPayloadEnvelope: &gloas.SignedExecutionPayloadEnvelope{Message: e},
-		KZGProofs:                      proofs,
-		Blobs:                          blobs,
-	}
+// newEnvelope takes the fork's SignedExecutionPayloadEnvelopeContents, with no signature.
+func (r *Rules) newEnvelope(contents Container) (*Envelope, error) {
 	encoded, err := contents.MarshalSSZ()
 	if err != nil {
 		return nil, fmt.Errorf("envelope: %w", err)
 	}
-	return newEnvelope(contents, encoded)
+	return r.parseEnvelope(encoded)
 }
 
-// ParseEnvelope reads what Envelope.Bytes gave from untrusted bytes, and may keep them.
-func ParseEnvelope(b []byte) (*Envelope, error) {
-	contents := new(EnvelopeContents)
-	if err := contents.UnmarshalSSZ(b); err != nil {
-		return nil, fmt.Errorf("envelope: %w", err)
-	}
-	return newEnvelope(contents, b)
-}
-
-func newEnvelope(contents *EnvelopeContents, encoded []byte) (*Envelope, error) {
+// parseEnvelope reads what Envelope.Bytes gave from untrusted bytes, and may keep them.
+func (r *Rules) parseEnvelope(encoded []byte) (*Envelope, error) {
 	if len(encoded) > MaxBlock {
 		return nil, fmt.Errorf("envelope: it takes %d bytes with its blobs, and we take %d", len(encoded), MaxBlock)
 	}
-	e := contents.SignedExecutionPayloadEnvelope.Message
+	parts, err := r.bids.readEnvelope(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("envelope: %w", err)
+	}
+	e := parts.common
 	if count := len(e.Payload.Transactions); count > maxTransactions {
 		return nil, fmt.Errorf("envelope: it has %d transactions, and we take %d", count, maxTransactions)
 	}
 	if count := len(e.Payload.Withdrawals); count > maxWithdrawals {
 		return nil, fmt.Errorf("envelope: it has %d withdrawals, and we take %d", count, maxWithdrawals)
 	}
-	root, err := e.HashTreeRoot()
+	root, err := parts.root()
 	if err != nil {
 		return nil, fmt.Errorf("envelope: %w", err)
 	}
-	return &Envelope{contents, EnvelopeDigest{Slot(e.Payload.SlotNumber), root}, encoded}, nil
+	return &Envelope{parts, EnvelopeDigest{Slot(e.Payload.SlotNumber), root}, encoded}, nil
 }
 
 // Message implements Value.
 func (e *Envelope) Message() Message { return e.digest }
 
-// Bytes implements Value. It is the SSZ of the EnvelopeContents, with a signature of zeros.
+// Bytes implements Value. It is the SSZ of what is published, with a signature of zeros.
 func (e *Envelope) Bytes() []byte { return e.encoded }
 
 // WithSignature returns the envelope in the form in which it is published.
-func (e *Envelope) WithSignature(signature tbls.Signature) *EnvelopeContents {
-	signed := *e.contents
-	signed.SignedExecutionPayloadEnvelope = &gloas.SignedExecutionPayloadEnvelope{
-		Message:   e.spec(),
-		Signature: phase0.BLSSignature(signature),
-	}
-	return &signed
+func (e *Envelope) WithSignature(signature tbls.Signature) Container {
+	return e.parts.signed(phase0.BLSSignature(signature))
 }
 
-func (e *Envelope) spec() *gloas.ExecutionPayloadEnvelope {
-	return e.contents.SignedExecutionPayloadEnvelope.Message
+// Spec returns the fields that every fork's envelope has, and the blobs with their proofs. They must not be changed.
+func (e *Envelope) Spec() (*gloas.ExecutionPayloadEnvelope, []deneb.KZGProof, []deneb.Blob) {
+	return e.parts.common, e.parts.proofs, e.parts.blobs
 }
 
 // Fits implements Value. BidBlock.Fits has the checks that need the block.
 func (e *Envelope) Fits(v View) error {
 	return cmp.Or(
 		differs("slot", e.digest.Slot, v.Slot),
-		differs("fee recipient", Address(e.spec().Payload.FeeRecipient), v.FeeRecipient),
+		differs("fee recipient", Address(e.parts.common.Payload.FeeRecipient), v.FeeRecipient),
 	)
 }
 
 // reveals returns why the envelope is not the one that a block has bid for.
 // It takes the payload's block hash at its word, and does not verify the KZG proofs. A beacon node checks both.
 func (e *Envelope) reveals(block *BidOutline) error {
-	payload := e.spec().Payload
+	payload := e.parts.common.Payload
 	bid := block.Bid()
 	return cmp.Or(
 		// This covers the envelope's block, parent block, builder, execution requests and slot.
@@ -155,7 +134,7 @@ func (e *Envelope) reveals(block *BidOutline) error {
 		differs("payload's hash", payload.BlockHash, bid.BlockHash),
 		differs("payload's parent hash", payload.ParentHash, bid.ParentBlockHash),
 		differs("payload's gas limit", payload.GasLimit, bid.GasLimit),
-		differs("number of blobs", len(e.contents.Blobs), len(bid.BlobKZGCommitments)),
-		differs("number of KZG proofs", len(e.contents.KZGProofs), proofsPerBlob*len(bid.BlobKZGCommitments)),
+		differs("number of blobs", len(e.parts.blobs), len(bid.BlobKZGCommitments)),
+		differs("number of KZG proofs", len(e.parts.proofs), proofsPerBlob*len(bid.BlobKZGCommitments)),
 	)
 }

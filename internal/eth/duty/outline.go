@@ -34,7 +34,8 @@ const (
 // An outline's first byte is its form.
 const (
 	blockOutlineForm = 1
-	bidOutlineForm   = 2
+	gloasOutlineForm = 2
+	hezeOutlineForm  = 3
 )
 
 // BlockOutline stands for a block in consensus, full or blinded. Its encoding is its form, and its fields in this order.
@@ -58,8 +59,10 @@ type BlockOutline struct {
 }
 
 func parseOutline(b []byte) (Value, error) {
-	if len(b) > 0 && b[0] == bidOutlineForm {
-		return parseBidOutline(b)
+	for _, rules := range forkRules {
+		if rules.SeparatePayload && len(b) > 0 && b[0] == rules.bids.outlineForm {
+			return rules.parseBidOutline(b)
+		}
 	}
 	var o BlockOutline
 	_, err := binary.Decode(b[min(1, len(b)):], binary.LittleEndian, &o)
@@ -157,10 +160,13 @@ func transactionsRoot(transactions []bellatrix.Transaction) (root Root, err erro
 	return root, err
 }
 
-// treeOf returns the Merkle tree of a block's body.
-func treeOf(body interface {
+// walkable is a container that can take a walker through its Merkle tree.
+type walkable interface {
 	HashTreeRootWith(sszutils.HashWalker) error
-}) (*treeproof.Node, error) {
+}
+
+// treeOf returns the Merkle tree of a block's body.
+func treeOf(body walkable) (*treeproof.Node, error) {
 	walker := treeproof.NewWrapper()
 	if err := body.HashTreeRootWith(walker); err != nil {
 		return nil, err

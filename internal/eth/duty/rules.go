@@ -28,6 +28,7 @@ type Rules struct {
 	// mark comes before the SSZ of an aggregate or a block that members exchange. See cutMark.
 	mark          string
 	aggregateRoot func(*electra.AggregateAndProof) ([32]byte, error)
+	bids          bidFormat // with SeparatePayload
 }
 
 // forkRules has a row for each fork that we sign for, from the oldest to the newest.
@@ -35,6 +36,7 @@ var forkRules = []*Rules{
 	&electraRules,
 	&fuluRules,
 	&gloasRules,
+	&hezeRules,
 }
 
 // ForkNames returns the forks that we sign for, from the oldest to the newest.

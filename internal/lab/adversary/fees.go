@@ -171,30 +171,29 @@ func (a *adversary) stealBid(own *duty.BidBlock, change theft) *value {
 
 	block := *own.Spec()
 	block.Body = new(*block.Body)
-	var made *duty.BidBlock
-	var err error
+	draft := &apigloas.BlockContents{Block: &block}
 	if stolen.payload == nil {
 		block.Body.SignedExecutionPayloadBid = stolen.signer.Sign(a.network(), &bid)
-		made, err = duty.NewBidBlock(&block)
 	} else {
 		unsigned := phase0.BLSSignature(ethspec.Infinity)
 		block.Body.SignedExecutionPayloadBid = &gloas.SignedExecutionPayloadBid{Message: &bid, Signature: unsigned}
-		made, err = duty.NewSelfBuiltBlock(withEnvelope(&block, stolen.payload))
+		draft.ExecutionPayloadEnvelope = a.envelopeOf(&block, stolen.payload)
 	}
+	made, err := builders.Value(a.network(), draft)
 	if err != nil {
 		return nil
 	}
 	return valueOf(made)
 }
 
-func withEnvelope(block *gloas.BeaconBlock, payload *gloas.ExecutionPayload) *apigloas.BlockContents {
-	return &apigloas.BlockContents{Block: block, ExecutionPayloadEnvelope: &gloas.ExecutionPayloadEnvelope{
+func (a *adversary) envelopeOf(block *gloas.BeaconBlock, payload *gloas.ExecutionPayload) *gloas.ExecutionPayloadEnvelope {
+	return &gloas.ExecutionPayloadEnvelope{
 		Payload:               payload,
 		ExecutionRequests:     new(gloas.ExecutionRequests),
 		BuilderIndex:          ethspec.SelfBuild,
-		BeaconBlockRoot:       phase0.Root(ethspec.RootOf(block)),
+		BeaconBlockRoot:       builders.BlockRoot(a.network(), block),
 		ParentBeaconBlockRoot: block.ParentRoot,
-	}}
+	}
 }
 
 // network returns what the gang's builder signs for.

@@ -3,9 +3,10 @@ package adversary
 import (
 	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
 
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/builders"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
 // This file has what the ordinary lies need in order to attack the duties of Gloas.
@@ -56,20 +57,12 @@ func editPayloadAttestation(vote duty.PayloadAttestation, name int) duty.Payload
 
 // rewrap makes a value of a block that was edited. Any envelope is edited to match.
 func rewrap(b *duty.BidBlock) (*duty.BidBlock, error) {
-	if b.Envelope() == nil {
-		return duty.NewBidBlock(b.Spec())
+	// The fork's name is all that the block's form depends on.
+	network := ethspec.Network{SlotsPerEpoch: 1, Forks: []ethspec.Fork{{Name: b.Fork()}}}
+	draft := &apigloas.BlockContents{Block: b.Spec()}
+	if b.Envelope() != nil {
+		draft.ExecutionPayloadEnvelope, draft.KZGProofs, draft.Blobs = b.Envelope().Spec()
+		draft.ExecutionPayloadEnvelope.BeaconBlockRoot = builders.BlockRoot(network, draft.Block)
 	}
-	root, err := b.Spec().HashTreeRoot()
-	if err != nil {
-		return nil, err
-	}
-	contents := b.Envelope().WithSignature(tbls.Signature{})
-	envelope := *contents.SignedExecutionPayloadEnvelope.Message
-	envelope.BeaconBlockRoot = root
-	return duty.NewSelfBuiltBlock(&apigloas.BlockContents{
-		Block:                    b.Spec(),
-		ExecutionPayloadEnvelope: &envelope,
-		KZGProofs:                contents.KZGProofs,
-		Blobs:                    contents.Blobs,
-	})
+	return builders.Value(network, draft)
 }

@@ -41,6 +41,8 @@ func (r *run) checkTimes() {
 	for slot := c.FirstSlot; slot < r.endSlot(); slot += duty.Slot(c.SlotsPerEpoch) {
 		key := fmt.Sprintf("whether Gloas holds in slot %d", slot)
 		differs(key, r.network.UnderGloas(slot), s.UnderGloas(r.number(slot)))
+		key = fmt.Sprintf("whether Heze holds in slot %d", slot)
+		differs(key, r.network.UnderHeze(slot), s.UnderHeze(r.number(slot)))
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"time"
 
-	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
@@ -17,7 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
-// This file takes in our blocks and envelopes under Gloas. A node checks both before it answers.
+// This file takes in our blocks and envelopes from Gloas on. A node checks both before it answers.
 
 // publishedBlock is a valid block of ours, and which nodes have it.
 type publishedBlock struct {
@@ -28,15 +27,11 @@ type publishedBlock struct {
 }
 
 func (s *server) submitGloasBlock(c *call) error {
-	var signed gloas.SignedBeaconBlock
-	if err := decode(c.body, c.hasSSZ(), &signed); err != nil {
+	signed, err := c.decodeBidBlock()
+	if err != nil {
 		return badRequest(err)
 	}
 	b := signed.Message
-	if b == nil || b.Body == nil || b.Body.SignedExecutionPayloadBid == nil ||
-		b.Body.SignedExecutionPayloadBid.Message == nil {
-		return badRequest(errors.New("the block has no bid"))
-	}
 	bid := b.Body.SignedExecutionPayloadBid.Message
 	details := record.Block{
 		FeeRecipient: duty.Address(bid.FeeRecipient),
@@ -51,7 +46,7 @@ func (s *server) submitGloasBlock(c *call) error {
 		ParentRoot:    b.ParentRoot,
 		StateRoot:     b.StateRoot,
 	}
-	block := proposalOf(outline, ethspec.RootOf(b.Body), signed.Signature, details)
+	block := proposalOf(outline, signed.bodyRoot, signed.Signature, details)
 	if err := s.take(c, block); err != nil {
 		return err
 	}
@@ -121,7 +116,7 @@ func (s *server) submitEnvelope(c *call) error {
 	line := record.Envelope{
 		AtMS:         s.start.Add(c.view.at).UnixMilli(),
 		Block:        duty.Root(envelope.BeaconBlockRoot),
-		Root:         ethspec.RootOf(envelope),
+		Root:         contents.root,
 		Signature:    tbls.Signature(contents.SignedExecutionPayloadEnvelope.Signature),
 		FeeRecipient: duty.Address(envelope.Payload.FeeRecipient),
 		Gwei:         s.proposals.worthOf(envelope.Payload),
@@ -139,32 +134,19 @@ func (s *server) submitEnvelope(c *call) error {
 }
 
 // readEnvelope reads an envelope with its blobs. Only the node that built it can add them to one that has none.
-func (s *server) readEnvelope(c *call) (*apigloas.SignedExecutionPayloadEnvelopeContents, error) {
+func (s *server) readEnvelope(c *call) (receivedEnvelope, error) {
 	withBlobs, err := strconv.ParseBool(c.request.Header.Get("Eth-Blob-Data-Included"))
 	if err != nil {
-		return nil, errors.New("the header Eth-Blob-Data-Included must be true or false")
+		return receivedEnvelope{}, errors.New("the header Eth-Blob-Data-Included must be true or false")
 	}
-	contents := new(apigloas.SignedExecutionPayloadEnvelopeContents)
-	if withBlobs {
-		err = decode(c.body, c.hasSSZ(), contents)
-	} else {
-		contents.SignedExecutionPayloadEnvelope = new(gloas.SignedExecutionPayloadEnvelope)
-		err = decode(c.body, c.hasSSZ(), contents.SignedExecutionPayloadEnvelope)
-	}
-	if err != nil {
-		return nil, err
+	contents, err := c.decodeEnvelope(withBlobs)
+	if err != nil || withBlobs {
+		return contents, err
 	}
 	signed := contents.SignedExecutionPayloadEnvelope
-	if signed == nil || signed.Message == nil || signed.Message.Payload == nil ||
-		signed.Message.ExecutionRequests == nil {
-		return nil, errors.New("the envelope has no payload, or no execution requests")
-	}
-	if withBlobs {
-		return contents, nil
-	}
 	built := s.proposals.cached(c.view, duty.Root(signed.Message.BeaconBlockRoot))
 	if built == nil {
-		return nil, errors.New("the node did not build that block, so it has no blobs to add")
+		return receivedEnvelope{}, errors.New("the node did not build that block, so it has no blobs to add")
 	}
 	contents.Blobs = built.Blobs
 	contents.KZGProofs = built.KZGProofs
@@ -173,7 +155,7 @@ func (s *server) readEnvelope(c *call) (*apigloas.SignedExecutionPayloadEnvelope
 
 // envelopeFlaw returns why a node refuses an envelope, or "". b is nil if the node lacks the envelope's block.
 func (s *server) envelopeFlaw(
-	b *publishedBlock, contents *apigloas.SignedExecutionPayloadEnvelopeContents, line record.Envelope,
+	b *publishedBlock, contents receivedEnvelope, line record.Envelope,
 ) string {
 	if b == nil {
 		return "the node does not have its block"
@@ -193,7 +175,7 @@ func (s *server) envelopeFlaw(
 		return "its slot or parent is not its block's"
 	case payload.BlockHash != b.bid.BlockHash || payload.ParentHash != b.bid.ParentBlockHash,
 		payload.GasLimit != b.bid.GasLimit || payload.PrevRandao != b.bid.PrevRandao,
-		ethspec.RootOf(envelope.ExecutionRequests) != duty.Root(b.bid.ExecutionRequestsRoot):
+		contents.requestsRoot != duty.Root(b.bid.ExecutionRequestsRoot):
 		return "its payload is not the one that the bid names"
 	case builders.BlockHash(payload) != payload.BlockHash:
 		return "its payload does not have the block hash that it claims"

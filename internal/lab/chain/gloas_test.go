@@ -327,7 +327,16 @@ func TestPayloadAttestationsAreJudged(t *testing.T) {
 
 func TestGloasAnswersFitTheOpenAPIDescription(t *testing.T) {
 	t.Parallel()
-	b := newGloasBed(t, "payload_committee: 4")
+	checkBidAnswers(t, "payload_committee: 4")
+}
+
+func TestHezeAnswersFitTheOpenAPIDescription(t *testing.T) {
+	t.Parallel()
+	checkBidAnswers(t, "payload_committee: 4, heze_epoch: 0")
+}
+
+func checkBidAnswers(t *testing.T, keys string) {
+	b := newGloasBed(t, keys)
 	var trials []trial
 	try := func(request string, body any) {
 		a := b.exchange(t, request, body)
@@ -338,10 +347,10 @@ func TestGloasAnswersFitTheOpenAPIDescription(t *testing.T) {
 	}
 	d := b.world.Owed(b.world.first)[0]
 	route := "POST " + b.blockRoute(4, d)
-	built := dataOf[apigloas.BlockContents](t, b.ask(1, route, &gloas.BuilderConfig{}, 200, ""))
 	try(route, &gloas.BuilderConfig{})
+	root := trials[0].body.(object)["data"].(object)["execution_payload_envelope"].(object)["beacon_block_root"]
 	try(strings.Replace(route, "=true", "=false", 1), &gloas.BuilderConfig{})
-	try(fmt.Sprintf("GET /eth/v1/validator/execution_payload_envelopes/%d/%v", d.Slot, ethspec.RootOf(built.Block)), nil)
+	try(fmt.Sprintf("GET /eth/v1/validator/execution_payload_envelopes/%d/%v", d.Slot, root), nil)
 	try("GET /eth/v2/validator/duties/proposer/1000", nil)
 	try("POST /eth/v1/validator/duties/ptc/1000", []string{"0", "1"})
 	try(fmt.Sprint("GET /eth/v1/validator/payload_attestation_data?slot=", d.Slot), nil)

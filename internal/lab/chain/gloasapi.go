@@ -94,8 +94,8 @@ func (s *server) payloadAttestationData(c *call) error {
 		c.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	c.Header().Set(versionHeader, ethspec.Gloas)
-	return c.sendEncoded(data, object{"version": ethspec.Gloas})
+	c.Header().Set(versionHeader, s.forkName(slot))
+	return c.sendEncoded(data, object{"version": s.forkName(slot)})
 }
 
 // sendEncoded sends data as SSZ if the client asks for that, and else as JSON among some other fields.
@@ -111,9 +111,14 @@ func (c *call) sendEncoded(data interface{ MarshalSSZ() ([]byte, error) }, field
 	return err
 }
 
+func (c *call) namesFork(name string) bool {
+	return strings.EqualFold(c.request.Header.Get(versionHeader), name)
+}
+
+// checkGloasHeader passes a request that names Gloas or a later fork. Its slot must still be held against that fork.
 func (c *call) checkGloasHeader() error {
-	if !strings.EqualFold(c.request.Header.Get(versionHeader), ethspec.Gloas) {
-		return badRequest(fmt.Errorf("%s must be %s", versionHeader, ethspec.Gloas))
+	if !c.namesFork(ethspec.Gloas) && !c.namesFork(ethspec.Heze) {
+		return badRequest(fmt.Errorf("%s must be %s or %s", versionHeader, ethspec.Gloas, ethspec.Heze))
 	}
 	return nil
 }
@@ -137,6 +142,9 @@ func (s *server) submitList(kind ethspec.Kind) func(*call) error {
 				continue
 			}
 			flaw := s.gossipFlaw(c.view, e)
+			if err := s.checkVersion(c, e.Slot); flaw == "" && err != nil {
+				flaw = err.Error()
+			}
 			if flaw != "" {
 				refusal.Failures = append(refusal.Failures, failure{i, flaw})
 			}

@@ -38,7 +38,7 @@ type GloasOrder struct {
 	GasTarget uint64 // 0: the parent's gas limit
 }
 
-// GloasBlock returns the block that the node builds around an offer. Only a self-built one has an envelope and blobs.
+// GloasBlock drafts the block that the node builds around an offer. Only a self-built one has an envelope and blobs.
 // As with Block, each node builds its own, and all that are under the proposal bait build the same.
 func (v View) GloasBlock(q duty.Query, order GloasOrder) (contents *apigloas.BlockContents, bait bool) {
 	w := v.world
@@ -53,7 +53,7 @@ func (v View) GloasBlock(q duty.Query, order GloasOrder) (contents *apigloas.Blo
 		GasLimit:              gasLimitTowards(order.GasTarget),
 		Slot:                  phase0.Slot(q.Slot),
 		BlobKZGCommitments:    w.commitments(seed),
-		ExecutionRequestsRoot: phase0.Root(ethspec.RootOf(noRequests())),
+		ExecutionRequestsRoot: builders.RequestsRoot(order.Network, q.Slot, noRequests()),
 	}
 	if !order.Offer.SelfBuilt {
 		bid.BuilderIndex = gloas.BuilderIndex(order.Offer.Builder)
@@ -72,7 +72,7 @@ func (v View) GloasBlock(q duty.Query, order GloasOrder) (contents *apigloas.Blo
 		Payload:               payload,
 		ExecutionRequests:     noRequests(),
 		BuilderIndex:          ethspec.SelfBuild,
-		BeaconBlockRoot:       phase0.Root(ethspec.RootOf(contents.Block)),
+		BeaconBlockRoot:       builders.BlockRoot(order.Network, contents.Block),
 		ParentBeaconBlockRoot: phase0.Root(parent),
 	}
 	contents.Blobs, contents.KZGProofs = w.blobsOf(q.Slot, bid.BlobKZGCommitments)

@@ -146,7 +146,7 @@ func (s *server) produceGloasBlock(c *call) error {
 
 	included := includePayload && offer.SelfBuilt
 	wei := weigh(offer.Gwei, 1e9).String() // like Prysm, it leaves out the execution payment
-	c.Header().Set(versionHeader, ethspec.Gloas)
+	c.Header().Set(versionHeader, s.forkName(q.Slot))
 	c.Header().Set("Eth-Execution-Payload-Included", fmt.Sprint(included))
 	c.Header().Set("Eth-Execution-Payload-Value", wei)
 	c.Header().Set("Eth-Consensus-Block-Value", "0")
@@ -154,15 +154,16 @@ func (s *server) produceGloasBlock(c *call) error {
 		c.Header().Set("Eth-Builder-Url", offer.Builder.URL())
 	}
 	fields := object{
-		"version":                    ethspec.Gloas,
+		"version":                    s.forkName(q.Slot),
 		"execution_payload_included": included,
 		"execution_payload_value":    wei,
 		"consensus_block_value":      "0",
 	}
+	forms := builders.FormsOf(s.network, contents)
 	if included {
-		return c.sendEncoded(contents, fields)
+		return c.sendEncoded(forms.Contents, fields)
 	}
-	return c.sendEncoded(contents.Block, fields)
+	return c.sendEncoded(forms.Block, fields)
 }
 
 // readMarket reads a request's builder configuration, and records its auths.
@@ -234,8 +235,9 @@ func (s *server) cachedEnvelope(c *call) error {
 	if contents == nil || duty.Slot(slot) != c.view.slot {
 		return &apiError{Code: http.StatusNotFound, Message: "the node has not built that block in the current slot"}
 	}
-	c.Header().Set(versionHeader, ethspec.Gloas)
-	return c.sendEncoded(contents.ExecutionPayloadEnvelope, object{"version": ethspec.Gloas})
+	fork := s.forkName(c.view.slot)
+	c.Header().Set(versionHeader, fork)
+	return c.sendEncoded(builders.FormsOf(s.network, contents).Envelope, object{"version": fork})
 }
 
 // offersOf returns the most that each operator's node could have earned with a slot's proposal.

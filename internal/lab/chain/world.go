@@ -167,6 +167,9 @@ func (w *World) forks() []ethspec.Fork {
 	if w.plan.HasGloas() {
 		forks = append(forks, ethspec.GloasFrom(firstEpoch+duty.Epoch(*w.plan.GloasEpoch)))
 	}
+	if w.plan.HezeEpoch != nil {
+		forks = append(forks, ethspec.HezeFrom(firstEpoch+duty.Epoch(*w.plan.HezeEpoch)))
+	}
 	if w.plan.UnknownForkEpoch > 0 {
 		forks = append(forks, ethspec.Unknown(firstEpoch+duty.Epoch(w.plan.UnknownForkEpoch)))
 	}

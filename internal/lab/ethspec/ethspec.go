@@ -37,6 +37,7 @@ var (
 	CapellaVersion = duty.Version{0x40, 0, 0, 0x38}
 	FuluVersion    = duty.Version{0x70, 0, 0, 0x38}
 	GloasVersion   = duty.Version{0x80, 0, 0, 0x38}
+	HezeVersion    = duty.Version{0x88, 0, 0, 0x38}
 )
 
 // Fork is one set of rules, and the epoch from which it holds.
@@ -122,7 +123,7 @@ func Number[N ~uint64](n N) (root duty.Root) {
 func Pair(first, second duty.Root) duty.Root { return sha256.Sum256(append(first[:], second[:]...)) }
 
 // RootOf returns an object's hash tree root, or zero, which nobody signs, if a list in it is too long to have one.
-func RootOf(object interface{ HashTreeRoot() ([32]byte, error) }) duty.Root {
+func RootOf[T interface{ HashTreeRoot() ([32]byte, error) }](object T) duty.Root {
 	root, err := object.HashTreeRoot()
 	if err != nil {
 		return duty.Root{}

@@ -38,9 +38,11 @@ var Infinity = tbls.Signature{0xc0}
 func GloasFrom(e duty.Epoch) Fork { return Fork{Gloas, GloasVersion, e} }
 
 // UnderGloas reports whether a slot is at or after the Gloas fork.
-func (n Network) UnderGloas(s duty.Slot) bool {
+func (n Network) UnderGloas(s duty.Slot) bool { return n.under(Gloas, s) }
+
+func (n Network) under(fork string, s duty.Slot) bool {
 	for _, f := range n.Forks {
-		if f.Name == Gloas {
+		if f.Name == fork {
 			return n.epochOf(s) >= f.Epoch
 		}
 	}

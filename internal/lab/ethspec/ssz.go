@@ -6,7 +6,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// This file has the parts of SSZ's Merkleization that Gloas's small messages need.
+// This file has the parts of SSZ's Merkleization that the containers of Gloas and Heze need.
 
 // chunks packs bytes into 32-byte chunks. The last one is filled with zeros.
 func chunks(bytes []byte) []duty.Root {
@@ -68,10 +68,27 @@ func progressiveList(leaves []duty.Root, length int) duty.Root {
 }
 
 // progressiveContainer returns the root of an EIP-7495 container in which every field is active.
-func progressiveContainer(fields ...duty.Root) duty.Root {
+func progressiveContainer(fields ...duty.Root) duty.Root { return gappedContainer(nil, fields...) }
+
+// gappedContainer is progressiveContainer for one with no field at some places, which are in order.
+func gappedContainer(gaps []int, fields ...duty.Root) duty.Root {
+	for _, gap := range gaps {
+		fields = slices.Insert(fields, gap, duty.Root{})
+	}
 	var active duty.Root
 	for i := range fields {
-		active[i/8] |= 1 << (i % 8)
+		if !slices.Contains(gaps, i) {
+			active[i/8] |= 1 << (i % 8)
+		}
 	}
 	return Pair(merkleizeProgressive(fields, 1), active)
+}
+
+// listRoot returns the root of a progressive list of containers.
+func listRoot[T any](items []T, rootOf func(T) duty.Root) duty.Root {
+	roots := make([]duty.Root, len(items))
+	for i, item := range items {
+		roots[i] = rootOf(item)
+	}
+	return progressiveList(roots, len(items))
 }

@@ -19,6 +19,7 @@ var defaultBidGwei = [2]int64{10_000_000, 200_000_000}
 // Gloas holds the keys of the Gloas fork. Every other key here needs GloasEpoch.
 type Gloas struct {
 	GloasEpoch       *int `yaml:"gloas_epoch,omitempty"`       // measured epoch; Fulu holds before it
+	HezeEpoch        *int `yaml:"heze_epoch,omitempty"`        // likewise; no earlier than GloasEpoch
 	PayloadCommittee int  `yaml:"payload_committee,omitempty"` // our seats in each slot, of 512
 
 	PayloadMS       *[2]int64 `yaml:"payload_ms,flow,omitempty"`   // from a block to its builder's payload
@@ -38,6 +39,7 @@ type Gloas struct {
 func (g *Gloas) gloasFields() fields {
 	return fields{
 		"gloas_epoch":       &g.GloasEpoch,
+		"heze_epoch":        &g.HezeEpoch,
 		"payload_committee": &g.PayloadCommittee,
 		"payload_ms":        &g.PayloadMS,
 		"payload_spread_ms": &g.PayloadSpreadMS,
@@ -83,6 +85,11 @@ func (s *Scenario) UnderGloas(slot int) bool {
 	return s.HasGloas() && slot >= *s.GloasEpoch*s.SlotsPerEpoch
 }
 
+// UnderHeze reports whether Heze holds in a slot, which is counted as for UnderGloas.
+func (s *Scenario) UnderHeze(slot int) bool {
+	return s.HezeEpoch != nil && slot >= *s.HezeEpoch*s.SlotsPerEpoch
+}
+
 // Times are the moments of one slot, in milliseconds from its start.
 type Times struct {
 	Wait             int64 // attesters wait for the block until then
@@ -122,6 +129,18 @@ func (s *Scenario) TimesOf(slot int) Times {
 
 // GloasTimes returns the times of the first slot under Gloas. The scenario must have that fork.
 func (s *Scenario) GloasTimes() Times { return s.TimesOf(*s.GloasEpoch * s.SlotsPerEpoch) }
+
+func (s *Scenario) checkHeze() error {
+	switch {
+	case s.HezeEpoch == nil:
+		return nil
+	case !s.HasGloas() || *s.HezeEpoch < *s.GloasEpoch:
+		return errors.New("the Heze fork follows Gloas: heze_epoch needs a gloas_epoch that is no later")
+	case s.UnknownForkEpoch > 0 && s.UnknownForkEpoch <= *s.HezeEpoch:
+		return errors.New("the unknown fork follows Heze: raise unknown_fork_epoch")
+	}
+	return within("heze_epoch", *s.HezeEpoch, 0, maxSlots)
+}
 
 func (s *Scenario) checkGloas() error {
 	if !s.HasGloas() {

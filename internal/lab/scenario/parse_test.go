@@ -17,6 +17,7 @@ build_ms: 5
 own_blocks: true
 dialects: [zero, distance]
 gloas_epoch: null
+heze_epoch: null
 network: {rtt_ms: [[1, 90], [91, 0.5]], jitter_ms: 2, loss_percent: 0, uplink_mbit: 0}
 events:
   - {who: all, do: kill, for: 0, move: false}
@@ -122,6 +123,9 @@ func TestErrorsNameTheMistake(t *testing.T) {
 		"dialects: []":                    "dialects is empty",
 		"dialects: [teku]":                `dialects is "teku"`,
 		"gloas_epoch: -1":                 "gloas_epoch is -1",
+		"heze_epoch: 0":                   "needs a gloas_epoch",
+		"{gloas_epoch: 2, heze_epoch: 1}": "that is no later",
+		"{gloas_epoch: 1, heze_epoch: 2, unknown_fork_epoch: 2}": "follows Heze",
 		"payload_committee: 4":            "set gloas_epoch",
 		"{gloas_epoch: 1, fulu_epoch: 2}": "follows Fulu",
 		"network: {loss_percent: 101}":    "loss_percent is 101",

@@ -44,12 +44,7 @@ func (p *process) gloasBlock(q duty.Query) (_ duty.Value, bait bool, err error) 
 	view := p.view()
 	order := chain.GloasOrder{Network: p.network, Offer: view.BestOffer(q.Slot, market)}
 	contents, bait := view.GloasBlock(q, order)
-	var block *duty.BidBlock
-	if order.Offer.SelfBuilt {
-		block, err = duty.NewSelfBuiltBlock(contents)
-	} else {
-		block, err = duty.NewBidBlock(contents.Block)
-	}
+	block, err := builders.Value(p.network, contents)
 	if err != nil {
 		return nil, bait, err
 	}

@@ -7,10 +7,14 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
-// The audit lets a group of under 100 miss one duty. This test lets none be missed, and no kind be absent.
 func TestEveryDutyCrossesTheGloasForkWithALiarAndRestarts(t *testing.T) {
 	t.Parallel()
-	report := virtual.Run(t, virtual.Options{File: repository + "scenarios/gloas.yaml"}, nil).Report
+	expectEveryKindLanded(t, virtual.Run(t, virtual.Options{File: repository + "scenarios/gloas.yaml"}, nil).Report)
+}
+
+// expectEveryKindLanded lets no duty be missed, and no kind be absent. The audit lets a group of under 100 miss one.
+func expectEveryKindLanded(t *testing.T, report record.Report) {
+	t.Helper()
 	gloas := report.Gloas
 	for kind, group := range map[string]record.Group{
 		"attestations and proposals": {Eligible: report.Eligible, LandedEligible: report.LandedEligible},
