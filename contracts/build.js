@@ -20,7 +20,7 @@ const output = JSON.parse(solc.compile(JSON.stringify({
     viaIR: true,
     optimizer: { enabled: true, runs: 200 },
     metadata: { appendCBOR: false, bytecodeHash: "none" },
-    outputSelection: { "*": { "*": ["abi", "evm.bytecode.object"] } },
+    outputSelection: { "*": { "*": ["evm.bytecode.object"] } },
   },
 })));
 if (output.errors) {
@@ -29,12 +29,8 @@ if (output.errors) {
 }
 
 for (const name of names) {
-  const contract = output.contracts[name][name];
-  emit(path.join(folder, name + ".hex"), contract.evm.bytecode.object);
-  emit(path.join(__dirname, name + ".abi.json"), JSON.stringify(contract.abi));
-}
-
-function emit(file, text) {
+  const file = path.join(folder, name + ".hex");
+  const text = output.contracts[name][name].evm.bytecode.object;
   if (!process.argv.includes("--check")) {
     fs.writeFileSync(file, text + "\n");
   } else if (fs.readFileSync(file, "utf8") !== text + "\n") {

@@ -12,6 +12,9 @@ var (
 	claimsOfSelector = selector("claimsOf(address[])")
 )
 
+// ClaimsPerCall is how many new claims one transaction should carry. They then take under half of the gas that it may have.
+const ClaimsPerCall = 64
+
 // Holder names whoever holds a claim. Zero is nobody.
 type Holder [28]byte
 

@@ -2,6 +2,7 @@ package execution
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-const claimsPerCall = 1000
+const claimsPerRead = 1000
 
 // Reading is a block, and a tip that shows the lane as of that block.
 //
@@ -52,7 +53,7 @@ func (c *Client) tip(ctx context.Context, lane anchor.Lane, at Block) (anchor.Ti
 
 // Claims returns the claims of some claim keys, as of a block whose state the node has.
 func (c *Client) Claims(ctx context.Context, keys []duty.Address, at Block) (claims []anchor.Claim, _ error) {
-	for batch := range slices.Chunk(keys, claimsPerCall) {
+	for batch := range slices.Chunk(keys, claimsPerRead) {
 		some, err := view(ctx, c, anchor.ClaimsOfCall(batch), at, anchor.DecodeClaims)
 		if err != nil {
 			return nil, err
@@ -123,9 +124,20 @@ func (c *Client) Body(ctx context.Context, _ anchor.Lane, h anchor.Header) ([]by
 	return body, nil
 }
 
+// event is a log. It refuses to be without data, so that a long list costs no more memory than its text justifies.
+type event struct{ Data Data }
+
+func (e *event) UnmarshalJSON(text []byte) error {
+	type plain event
+	if err := json.Unmarshal(text, (*plain)(e)); err != nil || len(e.Data) >= 32 {
+		return err
+	}
+	return errors.New("an event has no data")
+}
+
 // events returns the data of the contract's events in one block.
 func (c *Client) events(ctx context.Context, block uint64, topics ...duty.Root) (data []Data, _ error) {
-	var logs []struct{ Data Data }
+	var logs []event
 	filter := map[string]any{"address": anchor.Anchor.Address, "fromBlock": Quantity(block), "toBlock": Quantity(block), "topics": topics}
 	err := c.call(ctx, &logs, "eth_getLogs", filter)
 	for _, log := range logs {

@@ -50,8 +50,8 @@ func (w *Wallet) Quote(ctx context.Context, calls ...anchor.Call) (Quote, error)
 			return Quote{}, err
 		}
 		q.Gas += gas
-		q.Likely.Add(q.Likely, cost(gas, price, call.Value))
-		q.Needed.Add(q.Needed, cost(gasLimit(gas), fees.Cap, call.Value))
+		q.Likely.Add(q.Likely, Cost(gas, price, call.Value))
+		q.Needed.Add(q.Needed, Cost(gasLimit(gas), fees.Cap, call.Value))
 	}
 	return q, nil
 }
@@ -98,7 +98,8 @@ func (w *Wallet) fees(ctx context.Context) (_ Fees, price uint64, _ error) {
 	return Fees{Tip: tip, Cap: min(2*head.BaseFee+tip, limit)}, head.BaseFee + tip, nil
 }
 
-func cost(gas, price, value uint64) *big.Int {
+// Cost returns the wei of some gas at a price, and a value.
+func Cost(gas, price, value uint64) *big.Int {
 	wei := new(big.Int).SetUint64(gas)
 	return wei.Mul(wei, new(big.Int).SetUint64(price)).Add(wei, new(big.Int).SetUint64(value))
 }

@@ -21,7 +21,11 @@ const (
 	// DefaultMaxGasPrice bounds what a lying node, or a rush for blocks, can make a wallet pay.
 	DefaultMaxGasPrice = 100 * Gwei
 
-	maxGas = 1 << 24 // EIP-7825
+	maxGas      = 1 << 24 // EIP-7825
+	transferGas = 21_000
+
+	// window is how many transactions of one account a node is sure to keep.
+	window = 16
 
 	// patience is how many blocks may pass over a transaction before it is sent again with higher fees.
 	patience = 3
@@ -73,7 +77,6 @@ func (p *Pending) Hash() duty.Root { return p.hashes[len(p.hashes)-1] }
 // Land sends calls, and waits until a block has each. They land in order unless another sender uses the account.
 // It does not wait for finality: after a reorg the caller sends again what the chain lacks.
 func (w *Wallet) Land(ctx context.Context, calls ...anchor.Call) (receipts []execution.Receipt, _ error) {
-	const window = 16 // a node keeps only so many transactions of one account
 	var waiting []*Pending
 	for len(receipts) < len(calls) {
 		if next := len(receipts) + len(waiting); next < len(calls) && len(waiting) < window {
@@ -191,9 +194,9 @@ func (w *Wallet) look(ctx context.Context, p *Pending) (_ execution.Receipt, lan
 	return execution.Receipt{}, false, w.push(ctx, p, used)
 }
 
-// push sends a call again once blocks have passed it over. It takes the account's first unused nonce, so that a
-// transaction that a killed command left behind holds nothing up.
-func (w *Wallet) push(ctx context.Context, p *Pending, nonce uint64) error {
+// push sends a call again, with higher fees, once blocks have passed it over. It also cancels the account's earlier
+// transactions that are stuck, such as those of a killed command. A wallet that still awaits one sends that again.
+func (w *Wallet) push(ctx context.Context, p *Pending, used uint64) error {
 	head, err := w.node.Head(ctx)
 	if err != nil || head.Number < p.sentAt+patience {
 		return err
@@ -206,8 +209,12 @@ func (w *Wallet) push(ctx context.Context, p *Pending, nonce uint64) error {
 		return min(max(offered+offered/8+1, advised), w.options.MaxGasPrice)
 	}
 	fees = Fees{Tip: raised(p.latest.Tip, fees.Tip), Cap: raised(p.latest.Cap, fees.Cap)}
-	if err = w.broadcast(ctx, p, nonce, fees); refused(err) {
-		p.latest.Fees = fees // what holds the nonce has offered more, so go on from here
+	for nonce := used; nonce < min(p.latest.Nonce, used+window); nonce++ {
+		cancel := Transaction{anchor.Call{To: w.Address()}, p.latest.ChainID, nonce, transferGas, fees}
+		_ = w.node.Broadcast(ctx, w.key.Sign(cancel)) // if this fails, the next push offers more
+	}
+	if err = w.broadcast(ctx, p, p.latest.Nonce, fees); refused(err) {
+		p.latest.Fees, p.sentAt = fees, head.Number // what holds the nonce has offered more, so go on from here
 	}
 	return err
 }

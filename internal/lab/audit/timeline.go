@@ -111,7 +111,23 @@ func (t *Timeline) around(operator uint32, s duty.Slot) scenario.Faults {
 	return t.faults[operator].Where(func(f scenario.Fault) bool { return f.Touches(from, to) })
 }
 
-func unhealthy(f scenario.Fault) bool { return f.Do.CountsAs() != scenario.Healthy }
+func unhealthy(f scenario.Fault) bool {
+	return f.Do.CountsAs() != scenario.Healthy && f.Do != scenario.ExecutionDown
+}
+
+// lacksExecution reports whether a member is faulty for a slot through execution_down. It needs its execution node only
+// to check a start. So the event counts from an absence of any member that it overlaps, to its own end.
+func (t *Timeline) lacksExecution(operator uint32, members []uint32, s duty.Slot) bool {
+	for _, down := range t.around(operator, s).Doing(scenario.ExecutionDown) {
+		overlaps := func(f scenario.Fault) bool { return f.Touches(down.FromMS, min(down.ToMS-1, t.cluster.DueMS(s))) }
+		for _, id := range members {
+			if slices.ContainsFunc(t.faults[id].Doing(scenario.Kill, scenario.Pause, scenario.Clock), overlaps) {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // condition is whether a member of a committee is healthy, faulty or recovering for one slot.
 type condition int
@@ -152,7 +168,7 @@ func (t *Timeline) conditions(members []uint32, slot duty.Slot) []condition {
 func (t *Timeline) advance(c *committee, slot duty.Slot) []condition {
 	for ; c.next <= slot; c.next++ {
 		for k, id := range c.members {
-			c.now[k] = t.follow(id, &c.pasts[k], c.next)
+			c.now[k] = t.follow(id, c.members, &c.pasts[k], c.next)
 		}
 		// A recovering member is not healthy, so the healthy members are all others.
 		enough := len(c.members)-troubled(c.now) >= threshold(c.members)
@@ -166,8 +182,8 @@ func (t *Timeline) advance(c *committee, slot duty.Slot) []condition {
 }
 
 // follow takes one member's past on to the deadline of slot s, and returns the member's condition for s.
-func (t *Timeline) follow(operator uint32, p *past, s duty.Slot) (now condition) {
-	if slices.ContainsFunc(t.around(operator, s), unhealthy) {
+func (t *Timeline) follow(operator uint32, members []uint32, p *past, s duty.Slot) (now condition) {
+	if slices.ContainsFunc(t.around(operator, s), unhealthy) || t.lacksExecution(operator, members, s) {
 		now = faulty
 	}
 	intoEpoch := s - t.chain.FirstSlot(t.chain.EpochOf(s))

@@ -35,6 +35,7 @@ func story(t *testing.T, cluster record.Cluster, slots []record.Slot, members in
 
 func TestFaultyAndRecovering(t *testing.T) {
 	kill := func(operator uint32) scenario.Fault { return fault(operator, scenario.Kill, at(1, 0), at(1, 500)) }
+	blind := fault(1, scenario.ExecutionDown, at(0, 0), at(5, 0))
 	cases := []struct {
 		name    string
 		members int
@@ -58,6 +59,9 @@ func TestFaultyAndRecovering(t *testing.T) {
 		{"two wait for the epoch", 4, scenario.Faults{kill(1), kill(2)}, 0, ".FFr........"},
 		{"two wait for finality", 4, scenario.Faults{kill(1), kill(2)}, 8, ".FFrrrrr...."},
 		{"two wait for ever", 4, scenario.Faults{kill(1), kill(2)}, 12, ".FFrrrrrrrrr"},
+		{"no execution node", 4, scenario.Faults{blind, kill(5)}, 0, "............"},
+		{"no execution node as a peer is killed", 4, scenario.Faults{blind, kill(2)}, 0, ".FFFFF......"},
+		{"a peer is killed after that", 4, scenario.Faults{blind, fault(2, scenario.Kill, at(5, 0), at(6, 0))}, 0, "............"},
 		{"twice", 4, scenario.Faults{kill(1), fault(1, scenario.Pause, at(7, 0), at(7, 1))}, 12, ".FFr...FFr.."},
 	}
 	for _, c := range cases {

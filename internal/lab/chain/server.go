@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -28,6 +29,9 @@ type Config struct {
 	Cluster *cluster.Cluster // every validator of the plan
 	Dir     string           // the record's folder, which must exist
 	Ready   http.Handler     // if set, hears what hosts send with Client.Ready, and answers in JSON
+
+	// Ledger, if set, is an execution chain that has not begun, and may have records already.
+	Ledger *ledger.Ledger
 
 	// OnListen, if set, is given the handler of all routes just before Serve accepts its first caller.
 	OnListen func(http.Handler)
@@ -65,6 +69,9 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s.subscribed.aggregators, s.subscribed.syncUntil = map[duty.ValidatorIndex][]duty.Slot{}, map[duty.ValidatorIndex]duty.Epoch{}
 	s.builder.registrations, s.builder.payloads = map[tbls.PublicKey][]registration{}, map[duty.Root]duty.Address{}
 	s.proposals = newProposals()
+	if s.Ledger == nil {
+		s.Ledger = ledger.New(ledger.Config{})
+	}
 	var err error
 	if s.registry, err = newRegistry(cfg, s.world.active); err != nil {
 		return err
@@ -76,6 +83,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s.routeControl(mux)
 	s.routeLaunchpad(mux)
 	s.routeBeaconAPI(mux)
+	s.routeExecution(mux)
 	if s.OnListen != nil {
 		s.OnListen(mux)
 	}
@@ -172,6 +180,9 @@ func (s *server) begin(at time.Time) error {
 		return err
 	}
 	s.start, s.chain, s.recorder, s.draft = start, chain, recorder, nil
+	spec := SpecOf(s.Plan)
+	spec.GenesisTime = uint32(genesis.Unix())
+	s.Ledger.Begin(spec, consensus{s})
 	close(s.started)
 	return nil
 }

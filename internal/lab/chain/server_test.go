@@ -41,13 +41,16 @@ type testbed struct {
 }
 
 func newTestbed(t *testing.T, scenario string) *testbed {
+	return newTestbedOn(t, scenario, ok(net.Listen("tcp", "127.0.0.1:0")))
+}
+
+func newTestbedOn(t *testing.T, scenario string, listener net.Listener) *testbed {
 	plan := planOf("{" + scenario + "}")
 	order := dealer.Order{Network: duty.Network{GenesisValidatorsRoot: duty.Root{1}, GenesisForkVersion: ethspec.GenesisVersion}, Committees: plan.Committees}
 	for id := range plan.Operators {
 		order.Addresses = append(order.Addresses, fmt.Sprintf("127.0.0.1:%d", 9000+id))
 	}
 	keys := ok(dealer.Deal(order, rand.Reader))
-	listener := ok(net.Listen("tcp", "127.0.0.1:0"))
 	b := &testbed{Client: NewClient(listener.Addr().String()), Config: Config{Plan: plan, Cluster: keys.Cluster, Dir: t.TempDir()}, keys: keys, world: NewWorld(plan)}
 	served := make(chan error)
 	go func() { served <- Serve(t.Context(), listener, b.Config) }()

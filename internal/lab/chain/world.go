@@ -106,7 +106,7 @@ func (w *World) add(f scenario.Fault) {
 		w.reshuffles = append(w.reshuffles, during.from)
 	case scenario.NoFinality:
 		w.noFinality = append(w.noFinality, during)
-	case scenario.BeaconDown, scenario.LateBlock, scenario.Syncing, scenario.Optimistic, scenario.Fork, scenario.Bait:
+	case scenario.BeaconDown, scenario.ExecutionDown, scenario.LateBlock, scenario.Syncing, scenario.Optimistic, scenario.Fork, scenario.Bait:
 		w.faults[f.Operator] = append(w.faults[f.Operator], fault{during, f.Do, f.With, milliseconds(f.LagMS)})
 	}
 	if f.Do == scenario.Bait && f.With == scenario.BaitSurround && !slices.Contains(w.surrounds, during) {

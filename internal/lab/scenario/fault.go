@@ -27,6 +27,8 @@ const (
 	NoFinality Action = "no_finality"
 	Syncing    Action = "syncing"
 	Optimistic Action = "optimistic"
+
+	ExecutionDown Action = "execution_down"
 )
 
 // FaultClass is what an action makes its operator count as.
@@ -64,6 +66,8 @@ var actions = map[Action]struct {
 	NoFinality: {wholeChain: true},
 	Syncing:    {countsAs: Faulty},
 	Optimistic: {countsAs: Faulty},
+
+	ExecutionDown: {countsAs: Faulty}, // but the audit counts it only from an absence in the same committee
 }
 
 // Known reports whether a is an action at all.

@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
+	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/memnet"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -43,6 +44,8 @@ type Network struct {
 	Chain *duty.Chain    // its slots and epochs are the chain's own, which do not begin at 0
 	Lab   *chain.Client  // for deposits, doppelgangers and the chain's counts
 	Pool  *Pool
+
+	Ledger *ledger.Ledger // the execution chain. A node's number there is its operator's id
 
 	stage     *devnet.Stage
 	wires     memnet.Network
@@ -181,6 +184,7 @@ func machineOf(id uint32, machine int) netip.Addr {
 func (n *Network) prepare(nodesEach int) {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.chainUp = make(chan struct{})
+	n.Ledger = ledger.New(ledger.Config{})
 	n.outside = n.wires.Host(netip.MustParseAddrPort(chainAddress).Addr())
 	n.Lab = chain.NewClient(chainAddress).Over(n.outside)
 	time.Sleep(time.Until(zero.Add(-setUpTime)))
@@ -227,6 +231,7 @@ func (n *Network) start() {
 	config, err := n.stage.ChainConfig()
 	n.must(err)
 	config.WithdrawalEpochs = n.withdrawalEpochs
+	config.Ledger = n.Ledger
 	config.OnListen = func(api http.Handler) {
 		n.api = api
 		close(n.chainUp)

@@ -103,12 +103,23 @@ func (node *Node) askChain(w http.ResponseWriter, r *http.Request) {
 	select {
 	case <-node.network.chainUp:
 	default:
-		http.Error(w, "chain genesis info is not yet known", http.StatusNotFound)
+		node.answerBeforeGenesis(w, r)
 		return
 	}
 	r = r.Clone(r.Context())
 	r.URL.Path = fmt.Sprintf("/operators/%d%s", node.view, r.URL.Path)
 	node.network.api.ServeHTTP(w, r)
+}
+
+func (node *Node) answerBeforeGenesis(w http.ResponseWriter, r *http.Request) {
+	switch r.URL.Path {
+	case "/":
+		node.network.Ledger.Node(node.view).ServeHTTP(w, r)
+	case "/eth/v1/config/deposit_contract":
+		node.network.Ledger.DepositContract(w, r)
+	default:
+		http.Error(w, "chain genesis info is not yet known", http.StatusNotFound)
+	}
 }
 
 // On returns middleware that gives serve each request whose path contains a text. serve may call next, or not.

@@ -1,0 +1,239 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/eth/wallet"
+)
+
+type (
+	quantity = execution.Quantity
+	data     = execution.Data
+)
+
+const suggestedTip = wallet.Gwei / 1000
+
+var errNoBlock = errors.New("header not found")
+
+var methods = map[string]func(*request) (any, error){
+	"eth_chainId": func(r *request) (any, error) {
+		return quantity(cmp.Or(r.view.fault.ChainID, r.ledger.cfg.ChainID)), nil
+	},
+	"eth_blockNumber":           func(r *request) (any, error) { return quantity(r.view.head.number), nil },
+	"eth_maxPriorityFeePerGas":  func(*request) (any, error) { return quantity(suggestedTip), nil },
+	"eth_getBlockByNumber":      getBlock,
+	"eth_getBlockByHash":        getBlock,
+	"eth_call":                  call,
+	"eth_estimateGas":           estimateGas,
+	"eth_getLogs":               getLogs,
+	"eth_getCode":               getCode,
+	"eth_getBalance":            getBalance,
+	"eth_getTransactionCount":   getTransactionCount,
+	"eth_sendRawTransaction":    sendRawTransaction,
+	"eth_getTransactionReceipt": getTransactionReceipt,
+}
+
+// blockName is a tag, a number, or a hash: alone, or in the object of EIP-1898.
+type blockName string
+
+func (n *blockName) UnmarshalJSON(text []byte) error {
+	var named struct{ BlockHash, BlockNumber string }
+	if json.Unmarshal(text, &named) == nil {
+		*n = blockName(named.BlockHash + named.BlockNumber)
+		return nil
+	}
+	return json.Unmarshal(text, (*string)(n))
+}
+
+// block returns nil if the node's chain has no such block.
+func (r *request) block(name blockName) *block {
+	var (
+		number quantity
+		hash   duty.Root
+	)
+	switch {
+	case name == "latest" || name == "pending":
+		return r.view.head
+	case name == "finalized":
+		return r.view.final
+	case hash.UnmarshalText([]byte(name)) == nil:
+		if b := r.ledger.byHash[hash]; r.view.has(b) {
+			return b
+		}
+	case number.UnmarshalText([]byte(name)) == nil:
+		return r.view.at(uint64(number))
+	}
+	return nil
+}
+
+// readAtBlock reads a parameter and a block, whose state the node must still have.
+func (r *request) readAtBlock(first any) (*block, blockName, error) {
+	var name blockName
+	if err := r.read(first, &name); err != nil {
+		return nil, name, err
+	}
+	b := r.block(name)
+	if b == nil {
+		return nil, name, errNoBlock
+	}
+	if r.view.head.number-b.number >= r.ledger.cfg.StateDepth {
+		return nil, name, fmt.Errorf("historical state %v is not available", b.hash)
+	}
+	return b, name, nil
+}
+
+func getBlock(r *request) (any, error) {
+	var name blockName
+	if err := r.read(&name); err != nil {
+		return nil, err
+	}
+	b := r.block(name)
+	if b == nil {
+		return nil, nil
+	}
+	hashes := []duty.Root{}
+	for _, receipt := range b.receipts {
+		hashes = append(hashes, receipt.hash)
+	}
+	return object{
+		"number": quantity(b.number), "hash": b.hash, "parentHash": b.parent, "timestamp": quantity(b.time),
+		"baseFeePerGas": quantity(b.baseFee), "gasLimit": quantity(blockGas), "transactions": hashes,
+	}, nil
+}
+
+func call(r *request) (any, error) {
+	var message execution.Message
+	b, _, err := r.readAtBlock(&message)
+	if err != nil {
+		return nil, err
+	}
+	o := b.state.run(r.ledger.environment(b), message.Call())
+	return data(o.answer), o.failure
+}
+
+func estimateGas(r *request) (any, error) {
+	var message execution.Message
+	if err := r.read(&message); err != nil {
+		return nil, err
+	}
+	head := r.view.head
+	if r.ledger.balance(message.From, head.state).Cmp(wallet.Cost(0, 0, uint64(message.Value))) < 0 {
+		return nil, errors.New("insufficient funds for gas * price + value")
+	}
+	o := head.state.run(r.ledger.environment(head), message.Call())
+	return quantity(o.gas), o.failure
+}
+
+// addresses is one address, or a list.
+type addresses []duty.Address
+
+func (a *addresses) UnmarshalJSON(text []byte) error {
+	if *a = make(addresses, 1); json.Unmarshal(text, &(*a)[0]) == nil {
+		return nil
+	}
+	return json.Unmarshal(text, (*[]duty.Address)(a))
+}
+
+// getLogs serves one block at a time, as the strictest hosted nodes do.
+func getLogs(r *request) (any, error) {
+	var filter struct {
+		Address            addresses
+		FromBlock, ToBlock blockName
+		Topics             []duty.Root
+	}
+	if err := r.read(&filter); err != nil {
+		return nil, err
+	}
+	if filter.FromBlock != filter.ToBlock {
+		return nil, fmt.Errorf("%w: this node searches one block at a time", errBadParams)
+	}
+	b := r.block(filter.FromBlock)
+	if b == nil {
+		return nil, errNoBlock
+	}
+	logs := []object{}
+	for _, receipt := range b.receipts {
+		a := receipt.appended
+		if a == nil || !slices.Contains(filter.Address, anchor.Anchor.Address) || r.view.fault.NoHistory {
+			continue
+		}
+		emit := func(topics []duty.Root, encode func() []byte) {
+			if len(filter.Topics) <= len(topics) && slices.Equal(filter.Topics, topics[:len(filter.Topics)]) {
+				logs = append(logs, object{
+					"address": anchor.Anchor.Address, "topics": topics, "data": data(encode()),
+					"blockNumber": quantity(b.number), "blockHash": b.hash, "transactionHash": receipt.hash,
+				})
+			}
+		}
+		emit([]duty.Root{anchor.HeaderTopic, duty.Root(a.Lane)}, func() []byte { return anchor.EncodeHeader(a.before, a.header) })
+		emit([]duty.Root{anchor.BodyTopic, a.header.BodyHash}, func() []byte { return anchor.EncodeBody(a.Body) })
+	}
+	return logs, nil
+}
+
+// getCode answers with the EVM's INVALID for a contract, since the twin has no bytecode.
+func getCode(r *request) (any, error) {
+	var address duty.Address
+	b, _, err := r.readAtBlock(&address)
+	if err != nil || !b.state.deployed[address] {
+		return data{}, err
+	}
+	return data{0xfe}, nil
+}
+
+func getBalance(r *request) (any, error) {
+	var address duty.Address
+	b, _, err := r.readAtBlock(&address)
+	if err != nil {
+		return nil, err
+	}
+	return fmt.Sprintf("%#x", r.ledger.balance(address, b.state)), nil
+}
+
+func getTransactionCount(r *request) (any, error) {
+	var address duty.Address
+	switch b, name, err := r.readAtBlock(&address); {
+	case err != nil:
+		return nil, err
+	case name == "pending":
+		return quantity(r.ledger.pendingNonce(address)), nil
+	default:
+		return quantity(b.state.accounts[address].nonce), nil
+	}
+}
+
+func sendRawTransaction(r *request) (any, error) {
+	var signed data
+	if err := r.read(&signed); err != nil {
+		return nil, err
+	}
+	return r.ledger.accept(signed)
+}
+
+func getTransactionReceipt(r *request) (any, error) {
+	var hash duty.Root
+	if err := r.read(&hash); err != nil {
+		return nil, err
+	}
+	carriers := r.ledger.carried[hash]
+	i := slices.IndexFunc(carriers, r.view.has)
+	if i < 0 {
+		return nil, nil
+	}
+	b := carriers[i]
+	found := b.receipts[slices.IndexFunc(b.receipts, func(each receipt) bool { return each.hash == hash })]
+	answer := execution.Receipt{
+		Transaction: hash, BlockHash: b.hash, Block: quantity(b.number), GasUsed: quantity(found.gas), GasPrice: quantity(found.price),
+	}
+	if found.failure == nil {
+		answer.Status = 1
+	}
+	return answer, nil
+}

@@ -1,0 +1,114 @@
+package ledger
+
+import (
+	"cmp"
+	"sort"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// Fault is what is wrong with one node. A scenario's faults come through Consensus instead.
+//
+// Each switch is off in a sound node. Tests turn them on: journal/decisions/chain-log.md says what each one shows.
+type Fault struct {
+	Down      bool      // it answers each request with status 503
+	ChainID   uint64    // it names this chain id
+	Lag       duty.Slot // its head is so many slots behind
+	StuckAt   duty.Slot // its head stays at this slot
+	NoHistory bool      // it has no events, as after history expiry
+
+	// From the slot after ForkAfter, it follows a branch with no transactions.
+	ForkAfter duty.Slot
+	Sparse    bool // only every third slot of that branch has a block, as with a third of the stake
+	Finalizes bool // it lies that the branch is finalised
+}
+
+// view is the chain as one node has it.
+type view struct {
+	fault       Fault
+	head, final *block
+
+	canonical []*block // up to where the node leaves the true chain
+	branch    []*block // from there to its head
+}
+
+type forkName struct {
+	ancestor duty.Root
+	sparse   bool
+}
+
+func (l *Ledger) view(node uint32) view {
+	v := view{fault: l.faults[node], canonical: l.chain}
+	if l.consensus == nil {
+		v.head, v.final = l.tip(), l.tip()
+		return v
+	}
+	head := max(l.consensus.Head(node), v.fault.Lag) - v.fault.Lag
+	head = min(head, cmp.Or(v.fault.StuckAt, head), l.nextSlot-1)
+	final := l.finalSlot(head)
+	after, forked := l.consensus.Fork(node)
+	if v.fault.ForkAfter != 0 {
+		after, forked = v.fault.ForkAfter, true
+	}
+
+	if forked && after < head {
+		v.canonical = through(l.chain, after)
+		v.branch = through(l.fork(v.canonical[len(v.canonical)-1], head, v.fault.Sparse), head)[1:]
+		if !v.fault.Finalizes {
+			final = l.finalSlot(after)
+		}
+	} else if v.canonical = through(l.chain, head); l.orphans[head] != nil {
+		v.branch = []*block{l.orphans[head]}
+	}
+	v.head, v.final = v.latest(head), v.latest(final)
+	return v
+}
+
+func (l *Ledger) finalSlot(head duty.Slot) duty.Slot {
+	if l.finalCap != nil {
+		return min(l.consensus.Final(head), *l.finalCap)
+	}
+	return l.consensus.Final(head)
+}
+
+// fork returns an ancestor, and its branch up to a slot at least.
+func (l *Ledger) fork(ancestor *block, head duty.Slot, sparse bool) []*block {
+	name, step := forkName{ancestor.hash, sparse}, duty.Slot(1)
+	if sparse {
+		step = 3
+	}
+	branch := l.forks[name]
+	if branch == nil {
+		branch = []*block{ancestor}
+	}
+	for slot := max(branch[len(branch)-1].slot+step, l.firstSlot); slot <= head; slot += step {
+		branch = append(branch, l.build(branch[len(branch)-1], slot, nil))
+	}
+	l.forks[name] = branch
+	return branch
+}
+
+// through returns the blocks up to a slot.
+func through(blocks []*block, slot duty.Slot) []*block {
+	return blocks[:sort.Search(len(blocks), func(i int) bool { return blocks[i].slot > slot })]
+}
+
+// latest returns the node's last block up to a slot.
+func (v view) latest(slot duty.Slot) *block {
+	return v.at(uint64(len(through(v.canonical, slot))+len(through(v.branch, slot))) - 1)
+}
+
+// at returns the node's block with a number, or nil.
+func (v view) at(number uint64) *block {
+	shared := uint64(len(v.canonical))
+	switch {
+	case number < shared:
+		return v.canonical[number]
+	case number-shared < uint64(len(v.branch)):
+		return v.branch[number-shared]
+	}
+	return nil
+}
+
+// has reports whether a block is on the node's chain.
+func (v view) has(b *block) bool { return b != nil && v.at(b.number) == b }
