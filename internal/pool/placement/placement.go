@@ -24,23 +24,41 @@ type Operator struct {
 	Seats    int               // taken already
 	Labels   map[string]string // the hard ones
 	Soft     map[string]string // the other labels
+
+	// While ChooseCommittees runs: how many seats it has given this operator, and how many are its part of the request.
+	gained, quota int
 }
 
 func (o Operator) String() string { return cmp.Or(o.Name, fmt.Sprint(o.ID)) }
 
 func (o Operator) freeSeats() int { return max(o.Capacity-o.Seats, 0) }
 
-// rank is lowest for the operator that should have the next seat. Operators with no free seat come last.
+// rank is lowest for the operator that should have the next seat.
+// Operators that have had their quota come after all others, and those with no free seat come last.
 func (o Operator) rank() int {
 	if o.freeSeats() == 0 {
 		return math.MaxInt32 + o.Seats - o.Capacity
 	}
+	if o.quota > 0 && o.gained >= o.quota {
+		return math.MaxInt32/2 + o.gained
+	}
 	return o.Seats
+}
+
+// quota is how many seats of one request an operator gets while others will do: twice an even share, and in a small pool
+// no more than halfway from an even share to all. Otherwise an empty operator would sit in every new committee, and its
+// one failure put them all on the brink. Rebalancing evens out the rest.
+func quota(sizes []int, operators int) int {
+	even := (sum(sizes) + operators - 1) / max(operators, 1)
+	return min(2*even, (even+len(sizes)+1)/2)
 }
 
 // ChooseCommittees returns a committee, sorted, for each of the sizes. It does not change ops.
 func ChooseCommittees(ops []Operator, sizes []int, rng *rand.Rand) ([][]cluster.OperatorID, error) {
 	withRoom := slices.DeleteFunc(slices.Clone(ops), func(o Operator) bool { return o.freeSeats() == 0 })
+	for i, most := 0, quota(sizes, len(withRoom)); i < len(withRoom); i++ {
+		withRoom[i].quota = most
+	}
 	r := newRoster(slices.Clone(withRoom))
 	if err := r.checkFeasible(sizes); err != nil {
 		return nil, err
@@ -65,6 +83,7 @@ func (r *roster) seat(sizes []int, rng *rand.Rand) ([][]cluster.OperatorID, erro
 		}
 		for _, member := range committees[c] {
 			r.ops[member].Seats++
+			r.ops[member].gained++
 			r.requeue(queue, member, rng)
 		}
 	}

@@ -212,3 +212,19 @@ func TestAssess(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyOperatorGetsAPartOfOneRequest(t *testing.T) {
+	for operators, want := range map[int]int{8: 765, 160: 52} {
+		ops, sizes := market(seeded(1), operators, 5000), slices.Repeat([]int{4}, 1020)
+		for i := range ops[1:] {
+			ops[1+i].Seats = 2000
+		}
+		committees, err := ChooseCommittees(ops, sizes, seeded(1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if seats := check(t, ops, sizes, committees); seats[0] != want || slices.Max(seats[1:])-slices.Min(seats[1:]) > 1 {
+			t.Errorf("of %d operators, the empty one must get %d seats, and the others even shares: %v", operators, want, seats)
+		}
+	}
+}
