@@ -10,7 +10,8 @@ import (
 // catalogue is the one list of what can be wrong with a running operator. The status, its page, /readyz, the metrics
 // and `splitkey doctor` all show what this list finds, and judge nothing of their own about that operator.
 //
-// To add a concern, add a line here, and put its facts into the Snapshot. A cause goes before what follows from it.
+// To add a concern, add a line here, and put its facts into the Snapshot. A cause goes before what follows from it,
+// but among the warnings what puts duties at risk goes first, and chores go last: the first concern is the headline.
 // Every view and the alert rules then have the concern. The tests ask for a row of their own, and a row in
 // docs/outcomes.md.
 var catalogue = []check{
@@ -43,6 +44,7 @@ var catalogue = []check{
 	{name: "duty_missed", severity: warning, find: dutyMissed},
 	{name: "twin_reported", severity: warning, find: twinReported, beforeChain: true},
 	{name: "doppelganger", severity: warning, find: doppelganger, beforeChain: true},
+	{name: "brink", severity: warning, find: brink},
 	{name: "fork_ahead", severity: warning, find: unknownForkAhead},
 	{name: "no_finality", severity: warning, find: noFinality},
 	{name: "store_set_aside", severity: warning, find: storeSetAside, beforeChain: true},
@@ -50,8 +52,6 @@ var catalogue = []check{
 	{name: "pool_log_damaged", severity: warning, find: poolLogDamaged, beforeChain: true},
 	{name: "pool_log_large", severity: warning, find: poolLogLarge, beforeChain: true},
 	{name: "lacking_shares", severity: warning, find: lackingShares, beforeChain: true},
-	{name: "needs_backup", severity: warning, find: needsBackup, beforeChain: true},
-	{name: "stale_settings", severity: warning, find: staleSettings, beforeChain: true},
 	{name: "stopping", severity: warning, find: stopping, beforeChain: true},
 	{name: "node_unusable", severity: warning, find: nodeUnusable, ofNode: true, beforeChain: true},
 	{name: "node_forks_differ", severity: warning, find: nodeForksDiffer, ofNode: true},
@@ -61,11 +61,14 @@ var catalogue = []check{
 	{name: "node_clock_unread", severity: warning, find: nodeClockUnread, ofNode: true},
 	{name: "peer_clocks", severity: warning, find: peerClocks},
 	{name: "timing_differs", severity: warning, find: timingDiffers},
-	{name: "upgrade_due", severity: warning, find: upgradeDue},
 	{name: "few_relays", severity: warning, find: fewRelays, beforeChain: true},
-	{name: "brink", severity: warning, find: brink},
 	{name: "peers_failing", severity: warning, find: peersFailing},
 	{name: "peer_runs_twice", severity: warning, find: peerRunsTwice},
+
+	// Chores.
+	{name: "upgrade_due", severity: warning, find: upgradeDue},
+	{name: "needs_backup", severity: warning, find: needsBackup, beforeChain: true},
+	{name: "stale_settings", severity: warning, find: staleSettings, beforeChain: true},
 }
 
 // check looks for one kind of concern.

@@ -119,6 +119,7 @@ var snapshotFaults = []snapshotFault{
 	{"peer_runs_twice", 0, func(f *fixed) { f.Links.Twins = []p2p.ID{2} }},
 	{"!validators_stopped brink peers_failing", 1, func(f *fixed) { f.Links.Unlinked = []p2p.ID{2, 3} }},
 	{"brink peers_failing", 0, func(f *fixed) { f.Links.Unlinked = []p2p.ID{2} }},
+	{"brink peers_failing needs_backup", 0, func(f *fixed) { f.Links.Unlinked = []p2p.ID{2}; f.NeedsBackup = true }},
 	{"!few_files", 0, func(f *fixed) { f.FileLimit = 1024; f.Links = p2p.Stats{Peers: 599, Linked: 599} }},
 	{"duty_missed", 0, missTwice(engine.TaskTrace{Round: 1})},
 	{"!no_agreement", 0, disagreeIn(5, 40)},
