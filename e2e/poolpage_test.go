@@ -239,6 +239,9 @@ func TestPoolPageWith40000Validators(t *testing.T) {
 	b.see("#history", "30 days ago")
 	b.press("#operators button", "Enter", enter)
 	b.see("#operators", pleasantName(600))
+	if row := b.eval(`document.querySelector("#operators tbody tr").textContent`); strings.Contains(row, "%") {
+		t.Errorf("a dead operator is credited with its committees' votes: %s", row)
+	}
 
 	// What one poll costs must not grow with the validators.
 	if elements := b.eval(`document.querySelectorAll("#validators *, #findings *").length < 500`); elements != "true" {

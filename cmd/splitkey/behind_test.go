@@ -27,7 +27,7 @@ func TestNoCommandThatReachesNobodySucceeds(t *testing.T) {
 func TestADraftFromALogThatMayBeBehindSaysSo(t *testing.T) {
 	s := newShell(t)
 	s.ok(s.initPool("p"), "")
-	said := s.fails("pool policy --graffiti new --from-epoch 99999999 --dir p", "splitkey pool sign")
+	said := s.fails("pool policy --graffiti new --from-epoch 999999 --dir p", "splitkey pool sign")
 	if !strings.Contains(said, "may be behind") {
 		t.Errorf("it does not say that its log may be behind:\n%s", said)
 	}

@@ -20,5 +20,6 @@ To join a pool that has sent you a link:  splitkey join LINK --dir operator --be
 		statusCommand(o), doctorCommand(o),
 		recordCommand(o), chainSpecCommand(o), slashingCommand(o), backupCommand(o), vouchCommand(o), poolCommand(),
 		hearCommand(o), passwordCommand(o), validatorsCommand(o), verifyCommand(), cli.VersionCommand())
+	cli.ReadFlagsAsTyped(root)
 	return root
 }

@@ -6,11 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 const settingsHelp = `Each setting has one name in three places: --log-level, SPLITKEY_LOG_LEVEL, and log_level in config.yaml.
-The first that is given counts. Where there can be several values, repeat the flag, or put commas in the variable.`
+The first that is given counts. Where there can be several values, repeat the flag, or put commas between them.`
 
 func flagName(key string) string { return strings.ReplaceAll(key, "_", "-") }
 
@@ -32,6 +33,8 @@ func (f *flagValues) Set(value string) error {
 	return nil
 }
 
+func (f *flagValues) Several() bool { return f.form.Several() }
+
 func (f *flagValues) Type() string { return string(f.form) }
 
 // settingFlags gives a command a flag for each setting.
@@ -45,7 +48,7 @@ func settingFlags(cmd *cobra.Command) {
 func overrides(cmd *cobra.Command) (given []operator.Override) {
 	for _, s := range operator.Settings {
 		if flag := cmd.Flags().Lookup(flagName(s.Key)); flag != nil && flag.Changed {
-			if typed, ours := flag.Value.(*flagValues); ours {
+			if typed, ours := cli.ValueOf(flag).(*flagValues); ours {
 				given = append(given, operator.Override{Setting: s, Source: "--" + flag.Name, Values: typed.values})
 			}
 		} else if values := fromEnvironment(s.Key, s.Form); values != nil {
@@ -58,9 +61,9 @@ func overrides(cmd *cobra.Command) (given []operator.Override) {
 // fromEnvironment returns nil if a setting's variable is unset or empty.
 func fromEnvironment(key string, form operator.Form) []string {
 	switch text := os.Getenv(variableName(key)); {
-	case text == "":
+	case strings.TrimSpace(text) == "":
 		return nil
-	case form.Several():
+	case form == operator.Pairs: // other lists are split as those of the flags and the file are
 		return strings.Split(text, ",")
 	default:
 		return []string{text}

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
@@ -12,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -67,13 +66,13 @@ you know.`,
 func verifyDeposits(
 	cmd *cobra.Command, file *clusterfile.File, state *poollog.State, path string, seen map[deposit.Message]bool,
 ) error {
-	text, err := os.ReadFile(path)
+	text, err := typed.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	var deposits []deposit.Data
-	if err := json.Unmarshal(text, &deposits); err != nil {
-		return fmt.Errorf("it is damaged, or no list of deposits: %w", err)
+	deposits, err := typed.JSONList[deposit.Data](text)
+	if err != nil {
+		return fmt.Errorf("it is no list of deposits: %w", err)
 	}
 	if len(deposits) == 0 {
 		return errors.New("it holds no deposit")

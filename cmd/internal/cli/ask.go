@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/internal/base/typed"
 )
 
 // confirmTries is how often a person may mistype a confirmation.
@@ -17,11 +19,11 @@ const confirmTries = 3
 func Confirm(cmd *cobra.Command, action, phrase string) error {
 	cmd.PrintErrf("To %s, type %q: ", action, phrase)
 	for try := 1; ; try++ {
-		typed, err := readLine(cmd.InOrStdin())
-		if strings.EqualFold(typed, phrase) {
+		answer, err := readLine(cmd.InOrStdin())
+		if strings.EqualFold(answer, phrase) {
 			return nil
 		}
-		refused := strings.EqualFold(typed, "no") || strings.EqualFold(typed, "n")
+		refused := strings.EqualFold(answer, "no") || strings.EqualFold(answer, "n")
 		if refused || err != nil || try == confirmTries {
 			return errors.New("not confirmed; nothing was changed")
 		}
@@ -75,7 +77,7 @@ func readLine(input io.Reader) (string, error) {
 	for {
 		_, err := io.ReadFull(input, next)
 		if err != nil || next[0] == '\n' {
-			return strings.TrimSpace(string(line)), err
+			return strings.TrimSpace(string(typed.Text(line))), err
 		}
 		line = append(line, next[0])
 	}

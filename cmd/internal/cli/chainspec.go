@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,7 +80,7 @@ func confirmClaim(cmd *cobra.Command, claim beacon.Claim) (duty.ChainSpec, error
 	}
 	description := DescribeChainSpec(claim.Network, claim.Spec)
 	flag, _ := cmd.Flags().GetString("chain-spec") // ChainSpecFlag has defined it
-	given := cmp.Or(flag, os.Getenv(chainSpecVariable))
+	given := strings.TrimSpace(cmp.Or(flag, os.Getenv(chainSpecVariable)))
 	if given == manifest.Fingerprint(claim.Network, claim.Spec) {
 		return claim.Spec, nil
 	}

@@ -9,10 +9,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/internal/base/buildinfo"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/base/vault"
 )
 
@@ -35,7 +38,24 @@ func Main(root *cobra.Command) {
 }
 
 // PrintError prints why a command failed.
-func PrintError(w io.Writer, err error) { fmt.Fprintln(w, "splitkey:", err) }
+func PrintError(w io.Writer, err error) {
+	fmt.Fprintln(w, "splitkey:", redactURLs(err.Error(), os.Args))
+}
+
+var urlWithSecret = regexp.MustCompile(`(?i)(https?|postgres(ql)?)://[^\s"']+`)
+
+// redactURLs takes the secrets of a command line's URLs out of a text.
+// A URL in the wrong place is quoted by whatever refuses it: as a command, a flag's value or a file's name.
+func redactURLs(text string, args []string) string {
+	given := strings.Join(args, " ")
+	return urlWithSecret.ReplaceAllStringFunc(text, func(quoted string) string {
+		url := strings.TrimRight(quoted, ":;,.") // and it may have been cut short
+		if !strings.Contains(given, url) {
+			return quoted
+		}
+		return typed.Redact(url) + quoted[len(url):]
+	})
+}
 
 // PrintedError is an error that its command has printed already.
 type PrintedError struct{ Err error }

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
@@ -17,7 +17,7 @@ import (
 
 // ReadHistory reads a file in the format of EIP-3076, and returns a watermark over all that each key has signed.
 func ReadHistory(path string, network duty.Network) (map[tbls.PublicKey]duty.Watermark, error) {
-	data, err := os.ReadFile(path)
+	data, err := typed.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/crypto/sha3"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -32,10 +33,14 @@ func validatorArgs(cmd *cobra.Command) *[]tbls.PublicKey {
 }
 
 func parseKeys(args []string) ([]tbls.PublicKey, error) {
-	keys := make([]tbls.PublicKey, len(args))
-	for i, arg := range args {
+	words := typed.List(args...)
+	if len(args) > 0 && len(words) == 0 { // no keys would mean the whole pool
+		return nil, errors.New("an argument is empty, where a validator's public key is needed")
+	}
+	keys := make([]tbls.PublicKey, len(words))
+	for i, word := range words {
 		// The launchpad's files have no 0x.
-		if keys[i].UnmarshalText([]byte("0x"+strings.TrimPrefix(arg, "0x"))) != nil {
+		if keys[i].UnmarshalText([]byte("0x"+strings.TrimPrefix(strings.ToLower(word), "0x"))) != nil {
 			return nil, fmt.Errorf("argument %d is no validator's public key, which has 96 hex digits", i+1)
 		}
 	}
@@ -55,10 +60,14 @@ func (a addressFlag) String() string {
 }
 
 // Set checks the EIP-55 checksum of an address in mixed case, because a wrong withdrawal address cannot be corrected
-// later.
+// later. It refuses the zero address, which is nobody's, and which the log reads as "none given".
 func (a addressFlag) Set(text string) error {
+	text = strings.TrimSpace(text)
 	if err := a.into.UnmarshalText([]byte(text)); err != nil {
 		return err
+	}
+	if *a.into == (duty.Address{}) {
+		return errors.New("the address is zero, which would burn what is paid to it")
 	}
 	digits, keccak := text[2:], sha3.NewLegacyKeccak256()
 	if digits == strings.ToLower(digits) || digits == strings.ToUpper(digits) {
@@ -71,5 +80,31 @@ func (a addressFlag) Set(text string) error {
 			return errors.New("its checksum is wrong, so it has a typing error")
 		}
 	}
+	return nil
+}
+
+// buildersFlag is urlsFlag for a policy's builders.
+type buildersFlag struct {
+	urlsFlag
+	list *duty.BuilderList
+}
+
+func (b buildersFlag) Set(text string) error {
+	err := b.urlsFlag.Set(text)
+	*b.list = duty.BuilderList(strings.Join(*b.into, " "))
+	return err
+}
+
+// urlsFlag takes a list of URLs, and may be repeated.
+type urlsFlag struct{ into *[]string }
+
+func (urlsFlag) Type() string { return "URL" }
+
+func (urlsFlag) Several() bool { return true }
+
+func (u urlsFlag) String() string { return strings.Join(*u.into, ",") }
+
+func (u urlsFlag) Set(text string) error {
+	*u.into = append(*u.into, typed.SplitURLs(text)...)
 	return nil
 }

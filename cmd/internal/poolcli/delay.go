@@ -67,9 +67,9 @@ A longer delay holds at once. A shorter one waits for the present delay.`,
 	}
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		delay, err := time.ParseDuration(args[0])
+		delay, err := cli.ParseDuration(args[0])
 		if err != nil {
-			return fmt.Errorf("%.20q is no duration, such as 72h", args[0])
+			return fmt.Errorf("the delay: %w", err)
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			if err := p.SetDelay(ctx, delay); err != nil {

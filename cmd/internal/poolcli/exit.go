@@ -14,9 +14,7 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
-	"github.com/splitkey/splitkey/internal/base/sparsejson"
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -193,70 +191,4 @@ func (p openPool) allKeys(ctx context.Context) (keys []tbls.PublicKey, _ error) 
 		}
 	}
 	return keys, err
-}
-
-func broadcastCommand(o *poolOptions) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "broadcast EXITS.json",
-		Short: "Send saved exits; it needs a beacon node, and no key or operator",
-		Args:  cli.WithUsage(cobra.ExactArgs(1)),
-	}
-	// Lets a script run this. Off, since an exit cannot be undone. Turn it on once somebody has checked the file. Its
-	// gain was not measured, and it has no journal entry.
-	yes := cmd.Flags().Bool("yes", false, "do not ask before sending")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		data, err := os.ReadFile(args[0])
-		if err != nil {
-			return err
-		}
-		var exits []coordinator.Exit
-		unsigned := func(e coordinator.Exit) bool { return e.Signature == tbls.Signature{} }
-		readable := sparsejson.Check(data, sparsejson.Objects) == nil && json.Unmarshal(data, &exits) == nil
-		if !readable || len(exits) == 0 || slices.ContainsFunc(exits, unsigned) {
-			return fmt.Errorf("%s is damaged, or no list of exits", args[0])
-		}
-		node, err := o.node()
-		if err != nil {
-			return err
-		}
-		// The exits are signed already, and only their own network takes them. So the node's word is enough.
-		err = node.TakeNodesWord(cmd.Context())
-		if err == nil {
-			// Only so that the refusal of a node that is syncing does not count. An exit needs no time.
-			_, _ = node.CurrentSlot(cmd.Context())
-		}
-		if err == nil && !*yes {
-			err = confirmExits(cmd, cli.Counted(len(exits), "validator"))
-		}
-		if err != nil {
-			return err
-		}
-		return broadcast(cmd.Context(), cmd, node, exits)
-	}
-	return cmd
-}
-
-// broadcast sends every exit, even after the beacon node has refused one:
-// the node refuses an exit that an earlier run has sent.
-func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exits []coordinator.Exit) error {
-	refused := 0
-	err := cli.InParallel(cmd, "sending exits", 1, len(exits), func(i int) error {
-		e := exits[i]
-		if err := node.SubmitExit(ctx, e.Message.Epoch, e.Message.Index, e.Signature); err != nil {
-			refused++
-			if refused <= mostListed {
-				cmd.PrintErrf("validator %d: %v\n", e.Message.Index, err)
-			}
-		}
-		return ctx.Err()
-	})
-	if err != nil {
-		return fmt.Errorf("not all exits were sent; run this again: %w", err)
-	}
-	cli.Say(cmd, "The beacon node took %s.", cli.Counted(len(exits)-refused, "exit"))
-	if refused > 0 {
-		return fmt.Errorf("the beacon node refused %d; a validator must have been active for some time, "+
-			"and not be leaving already", refused)
-	}
-	return nil
 }

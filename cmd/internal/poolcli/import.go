@@ -3,40 +3,36 @@ package poolcli
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/migrate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
 func importCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "import KEYSTORE.json...",
+		Use:   "import KEYSTORE.json|FOLDER...",
 		Short: "Split existing EIP-2335 keys on this machine, and hand the shares to operators",
 		Long: `Stop the client that runs these keys, for good, and export its slashing protection history first.
 A key that runs in two places gets slashed. Before they sign, the operators run a doppelganger check: they refuse a key
 that they see live on the chain. The check is a last defence, not a sure one.
 If the operators have refused the key, stop the other client and import the key again.
 An import that fails or is interrupted may still sign: finish it, or use ` + "`splitkey pool stop`" + `, before any other
-client runs the key.`,
-		Example: "  splitkey pool import validator_keys/keystore-*.json --history history.json",
-		Args:    cli.WithUsage(cobra.MinimumNArgs(1)),
+client runs the key.
+` + aboutKeystoreFolders,
+		Example: "  splitkey pool import validator_keys/keystore-*.json --history history.json\n" +
+			"  splitkey pool import validators --keystore-password-file secrets --history history.json",
+		Args: cli.WithUsage(cobra.MinimumNArgs(1)),
 	}
 	var options coordinator.ValidatorOptions
-	passwordFile := cmd.Flags().String("keystore-password-file", "",
-		"a private `FILE` with the keystores' password (default: ask)")
+	passwords := keystorePasswordFlag(cmd)
 	history := cmd.Flags().StringArray("history", nil,
 		"a `FILE` with what the keys have signed, in the format of EIP-3076; repeat it for each client that ran them")
 	// Imports keys that have no EIP-3076 file. Off, since nothing then keeps them from conflicting with an earlier
@@ -57,16 +53,11 @@ client runs the key.`,
 		}
 		return o.withOperators(cmd, *names, func(ctx context.Context, p openPool, members []cluster.OperatorID) error {
 			options.Committee = members
-			password, err := cli.AskPassword(vault.ReadPassword, *passwordFile, "keystores' password",
-				"keystore-password-file")
+			keys, keystores, err := p.decrypt(ctx, paths, *passwords, *history)
 			if err != nil {
 				return err
 			}
-			keys, err := p.decrypt(ctx, paths, password, *history)
-			if err != nil {
-				return err
-			}
-			if err := p.noteKeystores(paths, keys); err != nil {
+			if err := p.noteKeystores(keystores, keys); err != nil {
 				return err
 			}
 			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), options)
@@ -144,35 +135,4 @@ func publicKeysOf(keys []coordinator.WholeKey) map[tbls.PublicKey]bool {
 		public[key.Secret.PublicKey()] = true
 	}
 	return public
-}
-
-// decrypt opens keystores. If history files are named, each key gets a watermark over all of them.
-func (p openPool) decrypt(
-	ctx context.Context, paths []string, password vault.Password, historyFiles []string,
-) ([]coordinator.WholeKey, error) {
-	history := map[tbls.PublicKey]duty.Watermark{}
-	for _, path := range historyFiles {
-		if err := cli.RaiseHistory(history, path, p.Definition().Network); err != nil {
-			return nil, err
-		}
-	}
-	keys := make([]coordinator.WholeKey, len(paths))
-	const atOnce = 4 // each takes 256 MiB
-	return keys, cli.InParallel(p.cmd, "opening keystores", atOnce, len(paths), func(i int) error {
-		data, err := os.ReadFile(paths[i])
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return err
-		}
-		secret, err := migrate.DecryptKeystore(data, password)
-		if err != nil {
-			return fmt.Errorf("%s: %w", paths[i], err)
-		}
-		watermark, listed := history[secret.PublicKey()]
-		if len(historyFiles) > 0 && !listed {
-			return fmt.Errorf("%s says nothing of the key in %s: export it from the client that ran that key, "+
-				"or import the key apart with --no-history", strings.Join(historyFiles, " with "), paths[i])
-		}
-		keys[i] = coordinator.WholeKey{Secret: secret, History: watermark}
-		return nil
-	})
 }

@@ -38,6 +38,7 @@ func (d *deskOptions) flags(cmd *cobra.Command, operators int) {
 	cmd.Flags().StringVar(&d.listen, "listen", "",
 		"the `HOST:PORT` to listen on, if a tunnel or a router leads there (default: the port of --address)")
 	cmd.Flags().IntVar(&d.operators, "operators", operators, "how many operators the link is for")
+	cli.Check(cmd, "operators", cli.Between(&d.operators, 1, mostPlanned))
 }
 
 // withDeskPort gives the usual port to a host that has none.
@@ -133,6 +134,7 @@ The command takes no password and no lock, so it can run for days beside other c
 	var options deskOptions
 	options.flags(cmd, 1)
 	life := cmd.Flags().Duration("for", 24*time.Hour, "how long the link works")
+	cli.Check(cmd, "for", cli.Between(life, time.Millisecond, 365*24*time.Hour))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if options.operators < 1 {
 			return errors.New("give --operators a number above zero")

@@ -14,7 +14,6 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
@@ -27,7 +26,7 @@ If you destroy the last copy, the validator can leave only by an exit or a conso
 
 func stopCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "stop KEYSTORE.json...",
+		Use:   "stop KEYSTORE.json|FOLDER...",
 		Short: "Stop imported validators for good, and export the history with which their owner runs them elsewhere",
 		Long: `The members stop signing as the next epoch begins, and then erase their shares.
 The keystores prove that somebody still has the whole keys. No command puts a key together again.
@@ -35,12 +34,12 @@ The history is in the format of EIP-3076, and covers all that the pool has signe
 Import it into the new client, and then start that client at once: it need not wait for the epoch.
 Prysm imports only into a database that exists: make that first, by a start with no beacon node.
 NEVER RUN A KEY THAT THE HISTORY DOES NOT LIST. After any failure, run this command again soon.
-This pool cannot take a stopped key back.`,
+This pool cannot take a stopped key back.
+` + aboutKeystoreFolders,
 		Example: "  splitkey pool stop keystore-*.json --export history.json --guardian /media/usb/guardian.vault",
 		Args:    cli.WithUsage(cobra.MinimumNArgs(1)),
 	}
-	passwordFile := cmd.Flags().String("keystore-password-file", "",
-		"a private `FILE` with the keystores' password (default: ask)")
+	passwords := keystorePasswordFlag(cmd)
 	export := cmd.Flags().String("export", "", "the `FILE` for the history; an earlier stop's is added to")
 	// Lets a script run this. Off, since the validators sign nothing until another client takes them. Turn it on once
 	// that client is ready. Its gain was not measured: journal/decisions/leaving.md.
@@ -55,9 +54,13 @@ This pool cannot take a stopped key back.`,
 			if err != nil {
 				return err
 			}
-			secrets, err := p.readSecrets(ctx, paths, *passwordFile)
+			keys, keystores, err := p.decrypt(ctx, paths, *passwords, nil)
 			if err != nil {
 				return err
+			}
+			secrets := make([]*tbls.SecretKey, len(keys))
+			for i, key := range keys {
+				secrets[i] = key.Secret
 			}
 			if !*yes {
 				action := "stop " + cli.Counted(len(secrets), "validator") + " in this pool, which cannot be undone"
@@ -65,7 +68,7 @@ This pool cannot take a stopped key back.`,
 					return err
 				}
 			}
-			return p.stop(ctx, paths, secrets, history, *export)
+			return p.stop(ctx, keystores, secrets, history, *export)
 		})
 	}
 	return cmd
@@ -103,22 +106,6 @@ func (p openPool) readEarlierExport(ctx context.Context, path string) (map[tbls.
 			"and was left as it is: name a new file with --export", path)
 	}
 	return history, nil
-}
-
-func (p openPool) readSecrets(ctx context.Context, paths []string, passwordFile string) ([]*tbls.SecretKey, error) {
-	password, err := cli.AskPassword(vault.ReadPassword, passwordFile, "keystores' password", "keystore-password-file")
-	if err != nil {
-		return nil, err
-	}
-	keys, err := p.decrypt(ctx, paths, password, nil)
-	if err != nil {
-		return nil, err
-	}
-	secrets := make([]*tbls.SecretKey, len(keys))
-	for i, key := range keys {
-		secrets[i] = key.Secret
-	}
-	return secrets, nil
 }
 
 // stop writes the history of every key that has stopped, even if others have not.

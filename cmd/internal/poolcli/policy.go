@@ -11,6 +11,7 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -28,8 +29,8 @@ func policyFlags(cmd *cobra.Command, policy *manifest.Policy) {
 	flags.BoolVar(&policy.Builder, "builder", false, "take builders' blocks, and from Gloas on their bids")
 	// Brings bids that the nodes do not hear by themselves. Off, since which builders to trust is the pool's choice.
 	// Set it from Gloas on, if you have such builders. Its gain was not measured: journal/decisions/fees.md.
-	flags.StringVar((*string)(&policy.Builders), "builder-urls", "",
-		"with --builder, the builders to ask for bids from Gloas on, with spaces between them; "+
+	flags.Var(buildersFlag{urlsFlag{new([]string)}, &policy.Builders}, "builder-urls",
+		"with --builder, the builders to ask for bids from Gloas on; "+
 			"write https://0xKEY@host to count a builder's payments that the chain does not enforce")
 	// Keeps cheap slots for self-built blocks. Off, since it gives up the bids below it. Set it if building your own
 	// blocks is worth that much to you. Its gain was not measured: journal/decisions/fees.md.
@@ -43,6 +44,34 @@ func policyFlags(cmd *cobra.Command, policy *manifest.Policy) {
 	flags.Uint64Var(&policy.GasLimit, "gas-limit", 0, "the gas limit to ask builders for; 0 for the usual one")
 	flags.DurationVar(&policy.AttestationWait, "attestation-wait", 0,
 		"how long into a slot the members wait for its block; 0 leaves that to each operator")
+	cli.Check(cmd, "min-bid-gwei", cli.Between(&policy.MinBidGwei, 0, mostMinBidGwei))
+	cli.Check(cmd, "gas-limit", func() error {
+		if policy.GasLimit == 0 {
+			return nil
+		}
+		return cli.Between(&policy.GasLimit, leastGasLimit, mostGasLimit)()
+	})
+}
+
+// These limits catch a missing or a further zero, and an amount in wei. The log itself takes any value.
+const (
+	leastGasLimit  = 30_000_000
+	mostGasLimit   = 1_000_000_000
+	mostMinBidGwei = 100 * deposit.GweiPerEther
+)
+
+// ownFields are what a validator can have of its own, by their flags.
+var ownFields = []string{"fee-recipient", "graffiti"}
+
+// changeOwnPolicy is changePolicy for a validator's own policy. A cleared field follows the pool again.
+func changeOwnPolicy(cmd *cobra.Command, own *manifest.OwnPolicy, given manifest.Policy, cleared []string) {
+	changed := func(name string) bool { return cmd.Flags().Changed(name) || slices.Contains(cleared, name) }
+	if changed("fee-recipient") {
+		own.FeeRecipient = given.FeeRecipient
+	}
+	if changed("graffiti") {
+		own.Graffiti = given.Graffiti
+	}
 }
 
 // changePolicy copies into a policy those fields of another whose flags were given.
@@ -80,8 +109,8 @@ func policyCommand(o *poolOptions) *cobra.Command {
 		Short: "Show or change the fee recipient, graffiti, builders, least bid, gas limit and timing",
 		Long: `Change what the flags name, also in each policy that is due later. The rest keeps its schedule.
 Every member changes over at the start of the same epoch.
-With public keys, give those validators a fee recipient and graffiti of their own, in place of any that they had.
-What is not given then follows the pool again. With no flag, show the policy.`,
+With public keys, give those validators a fee recipient or graffiti of their own. They keep the one that is not named.
+--clear has one of the two follow the pool again, and --follow-pool both. With no flag, show the policy.`,
 		Example: "  splitkey pool policy --fee-recipient 0x... --guardian /media/usb/guardian.vault",
 	}
 	var given manifest.Policy
@@ -93,6 +122,8 @@ What is not given then follows the pool again. With no flag, show the policy.`,
 	// when they no longer need one. Its gain was not measured, and it has no journal entry.
 	followPool := cmd.Flags().Bool("follow-pool", false,
 		"have these validators follow the pool's policy in everything")
+	cleared := cmd.Flags().StringSlice("clear", nil,
+		"have these validators follow the pool in these `FIELDS`: fee-recipient, graffiti")
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		keys, err := parseKeys(args)
@@ -100,7 +131,7 @@ What is not given then follows the pool again. With no flag, show the policy.`,
 			return err
 		}
 		anyChanged := func(names ...string) bool { return slices.ContainsFunc(names, cmd.Flags().Changed) }
-		ofValidators := anyChanged("fee-recipient", "graffiti")
+		ofValidators := anyChanged(ownFields...)
 		ofPoolOnly := anyChanged(
 			"builder", "builder-urls", "min-bid-gwei", "block-delay", "gas-limit", "attestation-wait")
 		switch {
@@ -108,15 +139,30 @@ What is not given then follows the pool again. With no flag, show the policy.`,
 			return errors.New("a validator can have only a fee recipient and graffiti of its own")
 		case *followPool && (len(keys) == 0 || ofValidators):
 			return errors.New("--follow-pool takes the public keys of validators, and no other change")
+		case len(*cleared) > 0 && len(keys) == 0:
+			return errors.New("--clear takes the public keys of validators")
+		}
+		for _, name := range *cleared {
+			if !slices.Contains(ownFields, name) || anyChanged(name) {
+				return errors.New("--clear takes fee-recipient or graffiti, and not one that this command also sets")
+			}
+		}
+		if *followPool {
+			*cleared = ownFields
+		}
+		changes := ofValidators || ofPoolOnly || len(*cleared) > 0
+		if !changes && anyChanged("from-epoch") {
+			return errors.New("--from-epoch takes a change, such as --fee-recipient")
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) (err error) {
 			var unreached error
 			switch {
-			case !ofValidators && !ofPoolOnly && !*followPool:
+			case !changes:
 				err = p.ReadLog(ctx)
 			case len(keys) > 0:
-				own := manifest.OwnPolicy{FeeRecipient: given.FeeRecipient, Graffiti: given.Graffiti}
-				_, err = p.SetOwnPolicy(ctx, keys, duty.Epoch(*from), own)
+				_, err = p.ChangeOwnPolicy(ctx, keys, duty.Epoch(*from), func(own *manifest.OwnPolicy) {
+					changeOwnPolicy(cmd, own, given, *cleared)
+				})
 			default:
 				_, err = p.SetPolicy(ctx, duty.Epoch(*from), func(policy *manifest.Policy) {
 					changePolicy(cmd, policy, given)

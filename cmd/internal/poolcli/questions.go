@@ -5,10 +5,10 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
@@ -58,16 +58,15 @@ func (d *deskOptions) question() cli.Question {
 func checkNameAnswer(answer string) (string, error) { return answer, manifest.CheckName(answer) }
 
 func (s *setup) checkBeaconAnswer(answer string) (string, error) {
-	_, err := cli.ReadClaims(s.cmd.Context(), []string{answer})
+	_, err := cli.ReadClaims(s.cmd.Context(), typed.SplitURLs(answer))
 	return answer, err
 }
 
 func checkCountAnswer(answer string) (string, error) {
-	count, err := strconv.Atoi(answer)
-	if err != nil || count < 0 || count > mostPlanned {
+	if _, err := typed.Number(answer, mostPlanned); err != nil {
 		return "", fmt.Errorf("type a number from 0 to %d, in digits", mostPlanned)
 	}
-	return strconv.Itoa(count), nil // the flag would read a leading zero as octal
+	return answer, nil
 }
 
 // expandHome reads a leading ~/ as a shell does. No shell sees the answer to a question.

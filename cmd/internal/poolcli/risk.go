@@ -4,15 +4,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -34,11 +33,11 @@ func loadKeys(flag, path string) ([]tbls.PublicKey, error) {
 	if path == "" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(path)
+	text, err := typed.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("--%s: %w", flag, err)
 	}
-	keys, err := parseKeys(strings.Fields(string(text)))
+	keys, err := parseKeys(typed.List(string(text)))
 	if err != nil {
 		return nil, fmt.Errorf("%s must hold nothing but validators' public keys, one on each line", path)
 	}

@@ -21,7 +21,8 @@ func ruleCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rule --spares OPERATORS|--withdraw",
 		Short: "Let committees replace a dead or cheating member by themselves",
-		Long: `Sign a standing rule, in place of any other. "pool serve --mend" then carries it out, with no guardian.
+		Long: `Sign a standing rule, or change what the flags name in the present one.
+"pool serve --mend" then carries it out, with no guardian.
 A member is replaced once a threshold of its committee has found it dead, or a cheat, for the rule's time.
 Nobody is replaced in an outage. The rule fills at most f seats of a committee (1 of 4, 2 of 7).
 
@@ -40,11 +41,17 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 	o.mandateFlags(cmd)
 	o.riskFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if len(*names) == 0 && !*withdraw {
-			return errors.New("name the spares with --spares, or end the rule with --withdraw")
+		changed := cmd.Flags().Changed
+		if len(*names) == 0 && !*withdraw && (changed("spares") || !changed("after") && !changed("pause")) {
+			return errNoSpares
 		}
 		return o.withOperators(cmd, *names, func(ctx context.Context, p openPool, spares []cluster.OperatorID) error {
 			rule.Spares = spares
+			if !*withdraw {
+				if err := p.keepRestOfRule(ctx, &rule); err != nil {
+					return err
+				}
+			}
 			if err := p.SetRule(ctx, rule); err != nil {
 				return err
 			}
@@ -62,6 +69,30 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 		})
 	}
 	return cmd
+}
+
+var errNoSpares = errors.New("name the spares with --spares, or end the rule with --withdraw")
+
+// keepRestOfRule fills in from the present rule what the flags do not name.
+func (p openPool) keepRestOfRule(ctx context.Context, rule *poollog.StandingRule) error {
+	if err := p.ReadLog(ctx); err != nil {
+		return err
+	}
+	if present, changed := p.State().Rule, p.cmd.Flags().Changed; present != nil {
+		if !changed("spares") {
+			rule.Spares = present.Spares
+		}
+		if !changed("after") {
+			rule.After = present.After
+		}
+		if !changed("pause") {
+			rule.Pause = present.Pause
+		}
+	}
+	if len(rule.Spares) == 0 {
+		return errNoSpares
+	}
+	return nil
 }
 
 // printRule says what the standing rule calls for, if the pool has one.

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/pool/dashboard"
 	"github.com/splitkey/splitkey/internal/pool/mender"
 	"github.com/splitkey/splitkey/internal/pool/watch"
@@ -115,7 +115,7 @@ func (s serveOptions) readToken() (string, error) {
 		return "", nil
 	}
 	const recipe = "make it with `umask 077; head -c 24 /dev/urandom | base64 > %s`"
-	text, err := os.ReadFile(s.tokenFile)
+	text, err := typed.ReadFile(s.tokenFile)
 	token := strings.TrimSpace(string(text))
 	switch {
 	case err != nil:

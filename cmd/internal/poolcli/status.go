@@ -175,7 +175,7 @@ func (p openPool) printEach(validators []watch.Validator) {
 var statusWords = map[watch.Status]string{
 	watch.Active: "active", watch.Exiting: "exiting", watch.Pending: "waiting to start",
 	watch.NotDeposited: "not deposited", watch.Exited: "exited", watch.Slashed: "SLASHED",
-	watch.StatusUnknown: "status unknown",
+	watch.DepositQueued: "with a deposit in the chain's queue", watch.StatusUnknown: "status unknown",
 }
 
 func (p openPool) printChain(report *watch.Report) {

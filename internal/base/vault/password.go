@@ -8,12 +8,14 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"unicode/utf8"
 
 	"golang.org/x/term"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/typed"
 )
 
 const (
@@ -28,10 +30,12 @@ var ErrNoTerminal = errors.New("there is no terminal to ask for it")
 type Password struct {
 	// A pointer, so that fmt prints an address where it cannot call Format: under an unexported field.
 	text *string
+	// verbatim is its file's bytes less one line ending. It is nil for a password from no file.
+	verbatim *string
 }
 
 // PasswordOf wraps a text.
-func PasswordOf(text string) Password { return Password{&text} }
+func PasswordOf(text string) Password { return Password{text: &text} }
 
 // Plaintext returns the password, for a key derivation.
 func (p Password) Plaintext() []byte {
@@ -41,13 +45,25 @@ func (p Password) Plaintext() []byte {
 	return []byte(*p.text)
 }
 
+// Spellings returns the byte strings that may have locked a file under this password, the likeliest first.
+// Other programs, and earlier releases, take a password file's byte order mark or its UTF-16 for part of the password.
+func (p Password) Spellings() [][]byte {
+	spellings := [][]byte{p.Plaintext(), append([]byte("\ufeff"), p.Plaintext()...)}
+	isNew := func(s []byte) bool { return !bytes.Equal(s, spellings[0]) && !bytes.Equal(s, spellings[1]) }
+	if p.verbatim != nil && isNew([]byte(*p.verbatim)) {
+		spellings = append(spellings, []byte(*p.verbatim))
+	}
+	return spellings
+}
+
 // Format hides the password from every verb of fmt.
 func (Password) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, "[password]") }
 
 // LogValue hides the password from slog.
 func (p Password) LogValue() slog.Value { return slog.StringValue(fmt.Sprint(p)) }
 
-// ReadPassword reads a private file or a pipe, less its last line ending. With no path it asks at the terminal.
+// ReadPassword reads a private file or a pipe, as text and less the line endings at its end.
+// With no path it asks at the terminal.
 // What names the password in the question and in errors. A pipe can be read once, so call it after any restart of the program.
 func ReadPassword(path, what string) (p Password, err error) {
 	if path == "" {
@@ -144,7 +160,9 @@ func readPasswordFile(path string) (Password, error) {
 	if len(text) > longestPassword {
 		return Password{}, fmt.Errorf("%s holds over %d bytes, so it is no password file", path, longestPassword)
 	}
-	return PasswordOf(string(bytes.TrimSuffix(bytes.TrimSuffix(text, []byte("\n")), []byte("\r")))), nil
+	p := PasswordOf(strings.TrimRight(string(typed.Text(text)), "\r\n"))
+	p.verbatim = new(strings.TrimSuffix(strings.TrimSuffix(string(text), "\n"), "\r"))
+	return p, nil
 }
 
 func ask(question string) (Password, error) {

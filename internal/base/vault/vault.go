@@ -64,8 +64,8 @@ type derivation struct {
 	Salt [16]byte
 }
 
-func (d derivation) cipher(password Password) (cipher.AEAD, error) {
-	key := argon2.IDKey(password.Plaintext(), d.Salt[:], uint32(d.Cost.Passes), d.Cost.KiB, d.Cost.Lanes, 32)
+func (d derivation) cipher(password []byte) (cipher.AEAD, error) {
+	key := argon2.IDKey(password, d.Salt[:], uint32(d.Cost.Passes), d.Cost.KiB, d.Cost.Lanes, 32)
 	if d.Cost != Light {
 		debug.FreeOSMemory() // or an operator would keep five times the memory that it needs
 	}
@@ -132,11 +132,12 @@ func derive(fs disk.FS, name, kind string, password Password, cost Cost) (v *Vau
 	if v.header, err = binary.Append(line, binary.BigEndian, d); err != nil {
 		return nil, err
 	}
-	v.aead, err = d.cipher(password)
+	v.aead, err = d.cipher(password.Plaintext())
 	return v, err
 }
 
-// Open unlocks a vault, with one derivation however much it holds, and returns its contents. It writes nothing.
+// Open unlocks a vault, and returns its contents. It writes nothing.
+// The work is one derivation for each spelling of the password that it tries, however much the vault holds.
 func Open(fs disk.FS, name, kind string, password Password) (*Vault, []byte, error) {
 	v := &Vault{fs: fs, name: name}
 	contents, err := v.open(kind, password)
@@ -146,7 +147,17 @@ func Open(fs disk.FS, name, kind string, password Password) (*Vault, []byte, err
 	return v, contents, nil
 }
 
-func (v *Vault) open(kind string, password Password) ([]byte, error) {
+// open reads the file anew for each spelling, since a failure to decrypt it in place wipes it.
+func (v *Vault) open(kind string, password Password) (contents []byte, err error) {
+	for _, spelling := range password.Spellings() {
+		if contents, err = v.openWith(kind, spelling); !errors.Is(err, ErrPassword) {
+			break
+		}
+	}
+	return contents, err
+}
+
+func (v *Vault) openWith(kind string, password []byte) ([]byte, error) {
 	data, err := v.fs.ReadFile(v.name)
 	if err != nil {
 		return nil, err

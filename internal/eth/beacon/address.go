@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/typed"
 )
 
 // headersMark ends a node's URL, and is followed by the path of a file with headers for that node.
@@ -35,6 +35,7 @@ var (
 type address struct {
 	name    string // the host and port, for errors and the status
 	base    string
+	query   string // goes with every request
 	headers http.Header
 	secrets []string
 
@@ -47,17 +48,25 @@ func parseAddress(text string) (a address, _ error) {
 	text = strings.Replace(text, ClockOffMark, "", 1)
 	text, headerFile, hasHeaders := strings.Cut(text, headersMark)
 	u, err := url.Parse(text)
-	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || strings.ContainsAny(text, "?#") {
+	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" ||
+		strings.ContainsAny(text, "# ") || strings.ContainsAny(u.Host, ",;") {
 		return a, errors.New("a beacon node's address must be a URL such as http://localhost:5052, " +
-			"which may end in " + ClockOffMark + " or " + headersMark + "/path/to/file")
+			"which begins with http:// or https://, and " +
+			"may end in " + ClockOffMark + " or " + headersMark + "/path/to/file")
 	}
-	a = address{name: u.Host, base: strings.TrimRight(text, "/"), headers: http.Header{}, clockOff: clockOff}
+	base, query, _ := strings.Cut(text, "?")
+	a = address{name: u.Host, base: strings.TrimRight(base, "/"), query: query, headers: http.Header{}, clockOff: clockOff}
 	if hasHeaders {
 		if a.headers, err = readHeaders(headerFile); err != nil {
 			return a, fmt.Errorf("the headers of beacon node %s: %w", a.name, err)
 		}
 	}
 	private := []string{u.Path}
+	for field := range strings.SplitSeq(query, "&") {
+		value := field[strings.Index(field, "=")+1:] // a key may come with no name
+		unescaped, _ := url.QueryUnescape(value)
+		private = append(private, value, unescaped)
+	}
 	if u.User != nil {
 		password, _ := u.User.Password()
 		credentials := u.User.Username() + ":" + password
@@ -70,13 +79,24 @@ func parseAddress(text string) (a address, _ error) {
 	return a, nil
 }
 
+// urlOf returns the URL of a request's path, which may have a query of its own.
+func (a address) urlOf(path string) string {
+	switch {
+	case a.query == "":
+		return a.base + path
+	case strings.Contains(path, "?"):
+		return a.base + path + "&" + a.query
+	}
+	return a.base + path + "?" + a.query
+}
+
 // readHeaders reads a private file with one "Name: value" a line.
 // An error names only a file that exists: somebody may have given a header in place of the path.
 func readHeaders(path string) (http.Header, error) {
 	if !filepath.IsAbs(path) {
 		return nil, errors.New("give the absolute path of a file after " + headersMark)
 	}
-	text, err := os.ReadFile(path)
+	text, err := typed.ReadFile(path)
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("their file cannot be read: %w", errors.Unwrap(err))

@@ -114,6 +114,8 @@ func (r *refusal) Error() string {
 		text += "; add the host name in the node's URL to Teku's --rest-api-host-allowlist"
 	case r.status == http.StatusUnauthorized || r.status == http.StatusForbidden:
 		text += "; check the node's credentials. To send it headers, end its URL with " + headersMark + "/path/to/file"
+	case r.status == http.StatusRequestEntityTooLarge:
+		text += "; " + LargeRequestsCure
 	}
 	return text
 }
@@ -155,7 +157,7 @@ func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
 	a.watchdog = time.AfterFunc(a.timeout, func() { cancel(errSilent) })
 
 	ctx = holdBackIfLate(ctx, r.done, cancel)
-	out, err := http.NewRequestWithContext(ctx, method, n.base+r.path, bytes.NewReader(r.body))
+	out, err := http.NewRequestWithContext(ctx, method, n.urlOf(r.path), bytes.NewReader(r.body))
 	if err == nil {
 		out.Header, out.Host = n.headers.Clone(), cmp.Or(n.headers.Get("Host"), out.Host)
 		out.Header.Set("Accept", cmp.Or(r.accept, contentJSON))

@@ -75,5 +75,5 @@ func (c *Client) HasNodes(addresses ...string) (bool, error) {
 
 // equal reports whether two addresses reach the same node in the same way.
 func (a address) equal(b address) bool {
-	return a.base == b.base && a.clockOff == b.clockOff && maps.EqualFunc(a.headers, b.headers, slices.Equal)
+	return a.urlOf("") == b.urlOf("") && a.clockOff == b.clockOff && maps.EqualFunc(a.headers, b.headers, slices.Equal)
 }

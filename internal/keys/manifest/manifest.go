@@ -12,6 +12,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/typed"
 )
 
 type (
@@ -49,7 +50,7 @@ func (k Key) Signed(d Digest, s Signature) bool {
 
 // Load reads a file of one format, and leaves the checking of its signatures to the caller.
 func Load[T any](path string, format codec.Format[T]) (*T, error) {
-	data, err := os.ReadFile(path)
+	data, err := typed.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the %s: %w", format.Kind, err)
 	}

@@ -16,11 +16,13 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/crypto/scrypt"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/base/vault"
 )
 
@@ -31,7 +33,10 @@ type digits []byte
 
 func (d *digits) UnmarshalText(text []byte) (err error) {
 	*d, err = hex.DecodeString(strings.TrimPrefix(string(text), "0x"))
-	return err
+	if err != nil {
+		return errors.New("a field that should be hex is not")
+	}
+	return nil
 }
 
 // module is one step of opening a keystore, with the parameters of all the functions that we know.
@@ -53,8 +58,15 @@ type keystoreFile struct {
 
 // parseKeystore never quotes more than a function's name: it may have been given a file of secrets by mistake.
 func parseKeystore(data []byte) (f keystoreFile, err error) {
-	if json.Unmarshal(data, &f) != nil || f.Crypto.KDF.Function == "" {
-		return f, errors.New("it is damaged, or no EIP-2335 keystore")
+	var wallet struct{ Crypto struct{ KDF string } }
+	if json.Unmarshal(data, &wallet) == nil && wallet.Crypto.KDF != "" {
+		return f, errors.New("it is the keystore of an account, and no EIP-2335 keystore of a validator")
+	}
+	if err := typed.JSON(data, &f); err != nil {
+		return f, fmt.Errorf("it is no EIP-2335 keystore: %w", err)
+	}
+	if f.Crypto.KDF.Function == "" {
+		return f, errors.New("it is no EIP-2335 keystore, which has a field named crypto")
 	}
 	kdf, checksum, encrypted := f.Crypto.KDF, f.Crypto.Checksum, f.Crypto.Cipher
 	p := kdf.Params
@@ -67,7 +79,7 @@ func parseKeystore(data []byte) (f keystoreFile, err error) {
 		return f, fmt.Errorf("it uses %.20q, %.20q and %.20q, which are not all functions of EIP-2335",
 			kdf.Function, checksum.Function, encrypted.Function)
 	case p.DKLen < 32 || len(encrypted.Params.IV) != aes.BlockSize ||
-		len(checksum.Message) != sha256.Size || len(encrypted.Message) != tbls.SecretKeySize:
+		len(checksum.Message) != sha256.Size || len(encrypted.Message) < tbls.SecretKeySize:
 		return f, errors.New("it is damaged: a field has the wrong length")
 	case kdf.Function == "pbkdf2" && !within(float64(p.C)),
 		kdf.Function == "scrypt" && (min(p.N, p.R, p.P) < 1 || !within(float64(p.N)*float64(p.R)*float64(p.P))):
@@ -76,46 +88,109 @@ func parseKeystore(data []byte) (f keystoreFile, err error) {
 	return f, nil
 }
 
-// DecryptKeystore returns the key in a keystore. A wrong password gives an error that is vault.ErrPassword.
-func DecryptKeystore(data []byte, password vault.Password) (*tbls.SecretKey, error) {
+// DecryptKeystore returns the key in a keystore, or all the keys in a wallet of Prysm's.
+// A wrong password gives an error that is vault.ErrPassword.
+func DecryptKeystore(data []byte, password vault.Password) ([]*tbls.SecretKey, error) {
 	f, err := parseKeystore(data)
 	if err != nil {
 		return nil, err
 	}
-	derived, err := derive(f.Crypto.KDF, normalise(password))
+	contents, err := f.decrypt(password)
 	if err != nil {
 		return nil, err
 	}
+	defer clear(contents)
+	if len(contents) > tbls.SecretKeySize {
+		return parseWallet(contents)
+	}
+	key, err := checkedKey(contents, f.Pubkey)
+	return []*tbls.SecretKey{key}, err
+}
+
+func (f keystoreFile) decrypt(password vault.Password) ([]byte, error) {
 	encrypted := f.Crypto.Cipher
-	sum := sha256.Sum256(slices.Concat(derived[16:], encrypted.Message))
-	if subtle.ConstantTimeCompare(sum[:], f.Crypto.Checksum.Message) == 0 {
-		return nil, fmt.Errorf("%w, or a damaged keystore", vault.ErrPassword)
+	for _, form := range passwordForms(password) {
+		derived, err := derive(f.Crypto.KDF, form)
+		if err != nil {
+			return nil, err
+		}
+		sum := sha256.Sum256(slices.Concat(derived[16:], encrypted.Message))
+		if subtle.ConstantTimeCompare(sum[:], f.Crypto.Checksum.Message) == 0 {
+			continue
+		}
+		block, err := aes.NewCipher(derived[:16])
+		if err != nil {
+			return nil, err
+		}
+		contents := make([]byte, len(encrypted.Message))
+		cipher.NewCTR(block, encrypted.Params.IV).XORKeyStream(contents, encrypted.Message)
+		return contents, nil
 	}
-	block, err := aes.NewCipher(derived[:16])
-	if err != nil {
-		return nil, err
-	}
-	secret := make([]byte, tbls.SecretKeySize)
-	defer clear(secret)
-	cipher.NewCTR(block, encrypted.Params.IV).XORKeyStream(secret, encrypted.Message)
+	return nil, vault.ErrPassword
+}
+
+// checkedKey holds a secret against its public key, if there is one. The checksum does not cover the IV.
+func checkedKey(secret, public []byte) (*tbls.SecretKey, error) {
 	key, err := tbls.SecretKeyFromBytes(secret)
 	if err != nil {
 		return nil, fmt.Errorf("it is damaged: %w", err)
 	}
-	// The checksum does not cover the IV.
-	if public := key.PublicKey(); len(f.Pubkey) > 0 && !slices.Equal(f.Pubkey, public[:]) {
+	if derived := key.PublicKey(); len(public) > 0 && !slices.Equal(public, derived[:]) {
 		return nil, errors.New("it is damaged: its secret does not belong to its public key")
 	}
 	return key, nil
 }
 
-func normalise(password vault.Password) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsControl(r) {
-			return -1
+// parseWallet reads what Prysm encrypts in all-accounts.keystore.json. No error quotes it.
+func parseWallet(contents []byte) ([]*tbls.SecretKey, error) {
+	var wallet struct {
+		Secrets [][]byte `json:"private_keys"`
+		Publics [][]byte `json:"public_keys"`
+	}
+	if json.Unmarshal(contents, &wallet) != nil || len(wallet.Secrets) != len(wallet.Publics) {
+		return nil, errors.New("its secret has the wrong length for a validator's key, and is no wallet of Prysm's")
+	}
+	if len(wallet.Secrets) == 0 {
+		return nil, errors.New("it is a wallet of Prysm's with no key in it")
+	}
+	keys := make([]*tbls.SecretKey, len(wallet.Secrets))
+	for i, secret := range wallet.Secrets {
+		var err error
+		keys[i], err = checkedKey(secret, wallet.Publics[i])
+		if clear(secret); err != nil {
+			return nil, err
 		}
-		return r
-	}, string(norm.NFKD.Bytes(password.Plaintext())))
+	}
+	return keys, nil
+}
+
+// passwordForms returns each text that some tool derives a key from, given this password. The EIP's comes first.
+// The library of Prysm and SSV drops accents, and tools from before the EIP's rule take the bytes as they are.
+func passwordForms(password vault.Password) (forms []string) {
+	for _, spelling := range password.Spellings() {
+		decomposed := string(norm.NFKD.Bytes(spelling))
+		for _, form := range []string{dropControls(decomposed), dropControls(dropMarks(spelling)), string(spelling)} {
+			if !slices.Contains(forms, form) {
+				forms = append(forms, form)
+			}
+		}
+	}
+	return forms
+}
+
+func dropControls(text string) string {
+	return strings.Join(strings.FieldsFunc(text, unicode.IsControl), "")
+}
+
+// dropMarks keeps only the first code point of each decomposed character.
+func dropMarks(text []byte) string {
+	var characters norm.Iter
+	var bases []rune
+	for characters.Init(norm.NFKD, text); !characters.Done(); {
+		base, _ := utf8.DecodeRune(characters.Next())
+		bases = append(bases, base)
+	}
+	return string(bases)
 }
 
 // derive returns the first 32 bytes, which do not depend on how many the keystore asks for.

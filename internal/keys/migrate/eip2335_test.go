@@ -32,8 +32,8 @@ func TestKeystoreVectors(t *testing.T) {
 		data, _ := os.ReadFile(path)
 		var given struct{ Password, Secret string }
 		_ = json.Unmarshal(data, &given)
-		key, err := DecryptKeystore(data, vault.PasswordOf("\x7f\u0085"+cmp.Or(given.Password, password)+"\n"))
-		if err != nil || fmt.Sprintf("%#x", key.Bytes()) != cmp.Or(given.Secret, secret) {
+		keys, err := DecryptKeystore(data, vault.PasswordOf("\x7f\u0085"+cmp.Or(given.Password, password)+"\n"))
+		if err != nil || fmt.Sprintf("%#x", keys[0].Bytes()) != cmp.Or(given.Secret, secret) {
 			t.Errorf("%s: not its secret: %v", path, err)
 		}
 	}

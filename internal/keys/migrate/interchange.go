@@ -8,55 +8,57 @@ import (
 	"math"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/base/sparsejson"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-const interchangeVersion = "5"
+const interchangeVersion number = 5
 
 // Fields are pointers since one that is missing must not pass for zero: that would forget a signature.
 type (
 	interchangeFile struct {
 		Metadata struct {
-			Version string     `json:"interchange_format_version"`
+			Version *number    `json:"interchange_format_version"`
 			Network *duty.Root `json:"genesis_validators_root"`
 		} `json:"metadata"`
 		Data []history `json:"data"`
 	}
 	history struct {
-		PublicKey *tbls.PublicKey `json:"pubkey"`
-		Blocks    []block         `json:"signed_blocks"`
-		Votes     []vote          `json:"signed_attestations"`
+		PublicKey *publicKey `json:"pubkey"`
+		Blocks    []block    `json:"signed_blocks"`
+		Votes     []vote     `json:"signed_attestations"`
 	}
 	block struct {
-		Slot *duty.Slot `json:"slot,string"`
+		Slot *number `json:"slot"`
 	}
 	vote struct {
-		Source *duty.Epoch `json:"source_epoch,string"`
-		Target *duty.Epoch `json:"target_epoch,string"`
+		Source *number `json:"source_epoch"`
+		Target *number `json:"target_epoch"`
 	}
 )
 
 // ParseInterchange returns a low watermark for each validator in a file. The watermark forbids all that could conflict
 // with the validator's history.
 func ParseInterchange(data []byte, genesisValidatorsRoot duty.Root) (map[tbls.PublicKey]duty.Watermark, error) {
-	if err := sparsejson.Check(data, sparsejson.Objects); err != nil {
-		return nil, fmt.Errorf("it is no EIP-3076 history: %w", err)
+	data, err := unwrapHistory(data)
+	if err != nil {
+		return nil, err
 	}
 	var f interchangeFile
-	if err := json.Unmarshal(data, &f); err != nil {
-		return nil, fmt.Errorf("it is damaged, or no EIP-3076 history: %w", err)
+	if err := typed.JSON(data, &f); err != nil {
+		return nil, fmt.Errorf("it is no EIP-3076 history: %w", err)
 	}
 	if err := checkNoFieldTwice(data); err != nil {
 		return nil, err
 	}
 	switch m := f.Metadata; {
-	case m.Network == nil || f.Data == nil:
-		return nil, errors.New("it is no EIP-3076 history, which has a genesis_validators_root and data")
-	case m.Version != interchangeVersion:
-		return nil, fmt.Errorf("it is of version %.10q, not %s: export it again with a newer client",
-			m.Version, interchangeVersion)
+	case m.Version == nil || m.Network == nil || f.Data == nil:
+		return nil, errors.New("it is no EIP-3076 history, which has an interchange_format_version, " +
+			"a genesis_validators_root and data")
+	case *m.Version != interchangeVersion:
+		return nil, fmt.Errorf("it is of version %d, not %d: export it again with a newer client",
+			*m.Version, interchangeVersion)
 	case *m.Network != genesisValidatorsRoot:
 		return nil, fmt.Errorf("it is of another network: its genesis validators root is %v, not %v",
 			m.Network, genesisValidatorsRoot)
@@ -65,9 +67,10 @@ func ParseInterchange(data []byte, genesisValidatorsRoot duty.Root) (map[tbls.Pu
 	for i, h := range f.Data {
 		watermark, err := h.watermark()
 		if err != nil {
-			return nil, fmt.Errorf("it is damaged: entry %d has %w", i+1, err)
+			return nil, fmt.Errorf("entry %d of its data has %w; export it again", i+1, err)
 		}
-		watermarks[*h.PublicKey] = watermark.Max(watermarks[*h.PublicKey])
+		key := tbls.PublicKey(*h.PublicKey)
+		watermarks[key] = watermark.Max(watermarks[key])
 	}
 	return watermarks, nil
 }
@@ -80,13 +83,13 @@ func (h history) watermark() (watermark duty.Watermark, err error) {
 		if b.Slot == nil || *b.Slot == math.MaxUint64 {
 			return watermark, errors.New("a block with no possible slot")
 		}
-		watermark = watermark.Max(duty.Watermark{Slot: *b.Slot + 1})
+		watermark = watermark.Max(duty.Watermark{Slot: duty.Slot(*b.Slot) + 1})
 	}
 	for _, v := range h.Votes {
 		if v.Source == nil || v.Target == nil || *v.Target == math.MaxUint64 {
 			return watermark, errors.New("an attestation with no possible source or target")
 		}
-		watermark = watermark.Max(duty.Watermark{Source: *v.Source, Target: *v.Target + 1})
+		watermark = watermark.Max(duty.Watermark{Source: duty.Epoch(*v.Source), Target: duty.Epoch(*v.Target) + 1})
 	}
 	return watermark, nil
 }
@@ -103,15 +106,15 @@ func MarshalLastSlots(
 	watermarks map[tbls.PublicKey]duty.Watermark, genesisValidatorsRoot duty.Root, slots duty.Slot,
 ) ([]byte, error) {
 	f := interchangeFile{Data: []history{}}
-	f.Metadata.Version, f.Metadata.Network = interchangeVersion, &genesisValidatorsRoot
+	f.Metadata.Version, f.Metadata.Network = new(interchangeVersion), &genesisValidatorsRoot
 	for _, key := range slices.SortedFunc(maps.Keys(watermarks), tbls.PublicKey.Compare) {
-		watermark, h := watermarks[key], history{&key, []block{}, []vote{}}
+		watermark, h := watermarks[key], history{new(publicKey(key)), []block{}, []vote{}}
 		for slot := watermark.Slot - min(slots, watermark.Slot); slot < watermark.Slot; slot++ {
-			h.Blocks = append(h.Blocks, block{new(slot)})
+			h.Blocks = append(h.Blocks, block{new(number(slot))})
 		}
 		if watermark.Source > 0 || watermark.Target > 0 {
 			// Some clients refuse a source that is above its target.
-			h.Votes = []vote{{&watermark.Source, new(max(watermark.Source, max(watermark.Target, 1)-1))}}
+			h.Votes = []vote{{new(number(watermark.Source)), new(number(max(watermark.Source, max(watermark.Target, 1)-1)))}}
 		}
 		f.Data = append(f.Data, h)
 	}

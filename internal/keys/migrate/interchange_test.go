@@ -98,7 +98,7 @@ func TestPrysmsExportComesBackTheSame(t *testing.T) {
 	must(t, err)
 	again, err := ParseInterchange(data, *f.Metadata.Network)
 	must(t, err)
-	if first := watermarks[*f.Data[0].PublicKey]; first.Slot <= 143 || first.Target == 0 || !maps.Equal(watermarks, again) {
+	if first := watermarks[tbls.PublicKey(*f.Data[0].PublicKey)]; first.Slot <= 143 || first.Target == 0 || !maps.Equal(watermarks, again) {
 		t.Errorf("read %v, and then %v", watermarks, again)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // historyFields are the names that ParseInterchange reads.
 var historyFields = bytes.Fields([]byte("metadata interchange_format_version genesis_validators_root " +
-	"data pubkey signed_blocks signed_attestations slot source_epoch target_epoch"))
+	"data pubkey signed_blocks signed_attestations slot source_epoch target_epoch slashing_protection"))
 
 // checkNoFieldTwice fails if an object in a valid JSON text has one of a history's fields twice.
 // encoding/json would keep only the last, and so forget signatures. It also ignores the case of a name.

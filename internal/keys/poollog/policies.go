@@ -59,6 +59,25 @@ func (s *State) PolicyChangesAround(ticket manifest.Digest, epoch duty.Epoch, fe
 	return changes
 }
 
+// DueOwnPolicy is a validator's own policy from an epoch on.
+type DueOwnPolicy struct {
+	From duty.Epoch
+	Own  manifest.OwnPolicy
+}
+
+// OwnPoliciesFrom returns a validator's own policy in an epoch, which may be zero, and then each that is due later.
+func (s *State) OwnPoliciesFrom(ticket manifest.Digest, epoch duty.Epoch) []DueOwnPolicy {
+	policies := []DueOwnPolicy{{From: epoch}}
+	for _, change := range s.ownPolicies(ticket) {
+		if change.from <= epoch {
+			policies[0].Own = change.own
+		} else {
+			policies = append(policies, DueOwnPolicy{change.from, change.own})
+		}
+	}
+	return policies
+}
+
 // around returns at most a few elements on either side of a cut.
 func around[T any](list []T, cut, few int) []T {
 	return list[max(cut-few, 0) : cut+min(few, len(list)-cut)]

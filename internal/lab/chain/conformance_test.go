@@ -88,6 +88,7 @@ func tryEverything(t *testing.T) (trials []trial) {
 	try(200, nil, "GET /eth/v1/validator/sync_committee_contribution?slot=%d&subcommittee_index=0&beacon_block_root=%v", data.Slot, data.Head)
 	try(200, nil, "GET /eth/v1/beacon/states/head/committees?slot=%d&index=0", data.Slot)
 	try(200, nil, "GET /eth/v1/beacon/states/head/sync_committees?epoch=1000")
+	try(200, nil, "GET /eth/v1/beacon/states/head/pending_deposits")
 
 	proposal := b.world.Owed(data.Slot)[0]
 	reveal := b.query(proposal).RandaoReveal

@@ -161,3 +161,6 @@ func (d Deposit) check(genesis duty.Version) (a account, err error) {
 	}
 	return a, nil
 }
+
+// pendingDeposits is always empty: this chain credits a deposit as it comes.
+func (*server) pendingDeposits(c *call) error { return c.sendState([]object{}) }

@@ -123,6 +123,8 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 	e.events(ctx, readings)
 	e.check = "clock"
 	e.clock(readings)
+	e.check = "large blocks"
+	e.largeBlocks(ctx, readings)
 	e.check = "disk"
 	e.disk()
 	e.check = "limits"

@@ -16,6 +16,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/logbuffer"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -37,12 +38,12 @@ type Config struct {
 	Beacon          URLs          `yaml:"beacon"`
 	PasswordFile    string        `yaml:"password_file,omitempty"` // from the folder, unless it is absolute
 	StatusListen    string        `yaml:"status_listen,omitempty"`
-	StatusHosts     []string      `yaml:"status_hosts,omitempty"`
+	StatusHosts     typed.Words   `yaml:"status_hosts,omitempty"`
 	Deadline        time.Duration `yaml:"deadline,omitempty"`
 	AttestationWait time.Duration `yaml:"attestation_wait,omitempty"`
 	MaxClockSkew    time.Duration `yaml:"max_clock_skew,omitempty"`
 	SigningTable    string        `yaml:"signing_table,omitempty"`
-	PoolLogMiB      uint32        `yaml:"pool_log_mib,omitempty"`
+	PoolLogMiB      MiB           `yaml:"pool_log_mib,omitempty"`
 	LogLevel        slog.Level    `yaml:"log_level,omitempty"`
 	LogFormat       string        `yaml:"log_format,omitempty"`
 
@@ -50,23 +51,20 @@ type Config struct {
 }
 
 // URLs is a list, or a single URL.
-type URLs []string
+type URLs = typed.URLs
+
+// MiB is a size that a person has typed. YAML by itself reads 010 as eight.
+type MiB uint32
 
 // UnmarshalYAML implements yaml.Unmarshaler.
-func (u *URLs) UnmarshalYAML(node *yaml.Node) error {
-	if node.Kind == yaml.ScalarNode {
-		*u = URLs{node.Value}
-		return nil
+func (m *MiB) UnmarshalYAML(node *yaml.Node) error {
+	const most = 1 << 20
+	size, err := typed.Number(node.Value, most)
+	if err != nil {
+		return fmt.Errorf("%q is no number of MiB: %w", node.Value, err)
 	}
-	return node.Decode((*[]string)(u))
-}
-
-// MarshalYAML implements yaml.Marshaler.
-func (u URLs) MarshalYAML() (any, error) {
-	if len(u) == 1 {
-		return u[0], nil
-	}
-	return []string(u), nil
+	*m = MiB(size)
+	return nil
 }
 
 // pace is what links and first requests are timed by, since they begin before the chain is known.
@@ -97,7 +95,7 @@ func (c Config) checkAttestationWait(chain *duty.Chain) error {
 
 // LoadConfig reads a configuration file, applies the overrides, and checks the result.
 func LoadConfig(path string, overrides ...Override) (Config, error) {
-	data, err := os.ReadFile(path)
+	data, err := typed.ReadFile(path)
 	if err != nil {
 		return Config{}, fmt.Errorf("%w; --dir must name an operator's folder", err)
 	}

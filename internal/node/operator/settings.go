@@ -85,10 +85,13 @@ func (o Override) node() *yaml.Node {
 	case Pairs:
 		pairs := &yaml.Node{Kind: yaml.MappingNode}
 		for _, pair := range o.Values {
-			key, value, _ := strings.Cut(pair, "=")
-			pairs.Content = append(pairs.Content, textNode(key), textNode(value))
+			if key, value, _ := strings.Cut(pair, "="); strings.TrimSpace(pair) != "" {
+				pairs.Content = append(pairs.Content, textNode(strings.TrimSpace(key)), textNode(value))
+			}
 		}
 		return pairs
+	case Address, Duration:
+		return textNode(strings.TrimSpace(o.Values[0]))
 	}
 	return textNode(o.Values[0])
 }

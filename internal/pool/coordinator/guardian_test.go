@@ -296,8 +296,8 @@ func TestAPolicyIsOrderedOnceAndHoldsFromItsEpoch(t *testing.T) {
 		if again := must(w.pool.SetPolicy(ctx, 0, change)); again != from || w.pool.State().Height != height {
 			w.Errorf("the policy was ordered for epoch %d, and again for %d", from, again)
 		}
-		own := must(w.pool.SetOwnPolicy(ctx, []tbls.PublicKey{made[1].PublicKey}, 0,
-			manifest.OwnPolicy{FeeRecipient: duty.Address{4}}))
+		own := must(w.pool.ChangeOwnPolicy(ctx, []tbls.PublicKey{made[1].PublicKey}, 0,
+			func(own *manifest.OwnPolicy) { own.FeeRecipient = duty.Address{4} }))
 		synctest.Wait()
 		for _, n := range w.nodes {
 			stored := n.stored()

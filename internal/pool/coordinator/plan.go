@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -135,6 +136,13 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions)
 	}
 	gwei := cmp.Or(options.Gwei, deposit.EtherToActivate*deposit.GweiPerEther)
 	order := poollog.Create{Gwei: gwei, Own: options.OwnPolicy}
+	for _, w := range p.Waiting() {
+		if asked := w.Mandate.WithdrawalAddress; asked != nil && *asked == options.Withdrawal &&
+			!slices.Contains(p.State().WithdrawalAddresses(), *asked) {
+			return fmt.Errorf("the withdrawal address %v still waits for the pool's delay, for %v more: "+
+				"then run this again", *asked, w.Left.Round(time.Second))
+		}
+	}
 	order.Credentials, err = deposit.NewCredentials(prefix, cmp.Or(options.Withdrawal, p.Definition().Withdrawal))
 	if err != nil {
 		return err

@@ -18,12 +18,15 @@ import (
 // it back. A command can die in between, or lose its turn to another copy. So the folder keeps such a series until a
 // change is whole, and the next change goes on from the schedule that was meant.
 
-// unfinishedPolicyDir holds a file of mandates for each such series.
-const unfinishedPolicyDir = "unfinished-policy"
+// These hold a file of mandates for each such series: of the pool's policy, and of validators' own.
+const (
+	unfinishedPolicyDir    = "unfinished-policy"
+	unfinishedOwnPolicyDir = "unfinished-own-policy"
+)
 
 // keepSeries comes before the first of some signed mandates is appended.
 func (p *Pool) keepSeries(mandates []poollog.Mandate) error {
-	if len(mandates) < 2 || mandates[0].Policy == nil || !followEachOther(mandates) {
+	if len(mandates) < 2 || mandates[0].Policy == nil && mandates[0].OwnPolicy == nil || !followEachOther(mandates) {
 		return nil
 	}
 	return manifest.Save(p.seriesPath(mandates), poollog.MandateFile{Mandates: mandates})
@@ -38,12 +41,19 @@ func (p *Pool) seriesPath(mandates []poollog.Mandate) string {
 		digest := m.Digest()
 		code.Write(digest[:])
 	}
-	return p.path(unfinishedPolicyDir, fmt.Sprintf("%x.json", code.Sum(nil)))
+	dir := unfinishedPolicyDir
+	if len(mandates) > 0 && mandates[0].OwnPolicy != nil {
+		dir = unfinishedOwnPolicyDir
+	}
+	return p.path(dir, fmt.Sprintf("%x.json", code.Sum(nil)))
 }
 
 // seriesCoveredBy returns the files that are of no use once some mandates are in the log: their own, and each series of
 // which they order all that is owed. Mandates that were drafted in another folder know nothing of the rest.
 func (p *Pool) seriesCoveredBy(mandates []poollog.Mandate) (paths []string) {
+	if mandates[0].OwnPolicy != nil {
+		return []string{p.seriesPath(mandates)}
+	}
 	if mandates[0].Policy == nil {
 		return nil
 	}

@@ -232,9 +232,14 @@ var (
 	})
 	notDeposited = define(kind{
 		cause: "not_deposited", severity: Note, title: "Validators are not on the chain",
-		text: "not deposited, or the deposit is still in the chain's queue",
-		fix: "Send each deposit in the pool's deposits/ once. The queue can take weeks: " +
-			"check before you send one again.",
+		text: "not deposited: the chain has no account for it, and no deposit in its queue",
+		fix: "Send each deposit in the pool's deposits/ once. One that you have sent shows here within two epochs " +
+			"of its transaction: look at that transaction before you send it again.",
+	})
+	depositsUnread = define(kind{
+		cause: "deposits_unread", severity: Note, title: "The chain's queue of deposits could not be read",
+		fix: "These validators have no account yet, but their deposits may wait in that queue. DO NOT SEND ONE AGAIN " +
+			"until another beacon node, or your own transactions, show that it is missing.",
 	})
 	retired = define(kind{
 		cause: "retired", severity: Warning, title: "Retired operators still have seats",

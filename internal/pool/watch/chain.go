@@ -18,7 +18,8 @@ type Registry struct {
 	Read     time.Time // zero if it never was
 	Problem  string    // why the last reading failed; the accounts are then those of an earlier one
 	Head     duty.Slot
-	Accounts map[tbls.PublicKey]*beacon.Account // nil for a key that was looked up, and has no deposit
+	Accounts map[tbls.PublicKey]*beacon.Account // nil for a key that was looked up, and has no account
+	Deposits DepositQueue
 }
 
 var errNoNode = errors.New("no beacon node is named")
@@ -67,7 +68,8 @@ func (c *chainReader) update(ctx context.Context, r *Roster, patience time.Durat
 	if err != nil {
 		return err
 	}
-	c.last = Registry{Read: time.Now(), Head: head, Accounts: accounts}
+	deposits := readDepositQueue(ctx, c.node, accounts, chain.EpochOf(head), c.last.Deposits)
+	c.last = Registry{Read: time.Now(), Head: head, Accounts: accounts, Deposits: deposits}
 	c.countBlocks(ctx, chain, first, blocks)
 	return nil
 }

@@ -85,7 +85,8 @@ type Status string
 const (
 	Slashed       Status = "slashed"
 	StatusUnknown Status = "unknown"
-	NotDeposited  Status = "not_deposited" // or the deposit is still in the chain's queue
+	NotDeposited  Status = "not_deposited"
+	DepositQueued Status = "deposit_queued"
 	Pending       Status = "pending"
 	Active        Status = "active"
 	Exiting       Status = "exiting"
@@ -93,7 +94,7 @@ const (
 )
 
 // Statuses lists them all.
-var Statuses = []Status{Active, Exiting, Pending, NotDeposited, Exited, Slashed, StatusUnknown}
+var Statuses = []Status{Active, Exiting, Pending, DepositQueued, NotDeposited, Exited, Slashed, StatusUnknown}
 
 // Validator is how one validator stands.
 type Validator struct {

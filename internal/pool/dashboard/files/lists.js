@@ -9,13 +9,14 @@ const operatorsShown = 6;
 const toneOf = operator => (operator.seats_stopped ? "bad" : operator.trouble ? "warn" : "good");
 
 function operatorRow(operator) {
-  const { id, name, trouble, seats, seats_stopped: stopped, votes_owed: owed, votes_missed: missed } = operator;
+  const { id, name, trouble, seats, seats_failing: failing, seats_stopped: stopped, votes_owed: owed, votes_missed: missed } = operator;
   return [
     rowHead(el("a", linkTo({ operator: id }), name)),
     el("td", el(`span.${toneOf(operator)}.loud`, trouble ? causeWords(trouble) : "ready")),
     el("td.number", count(seats)),
     el("td.number", stopped ? el("span.bad.loud", count(stopped)) : el("span.quiet", "0")),
-    el("td.number.wide", owed ? fraction(owed - missed, owed) : el("span.quiet", "unknown")),
+    // A committee's votes land without a member that fails, and so say nothing of that member.
+    el("td.number.wide", owed && !failing ? fraction(owed - missed, owed) : el("span.quiet", "unknown")),
   ];
 }
 
@@ -28,7 +29,7 @@ export function showOperators(operators, unfolded) {
     ...linkTo({ operator: operator.id }), tabindex: -1, title: `${operator.name}: ${causeWords(operator.trouble ?? "ready")}`,
   })));
   const open = unfolded.has("operators");
-  const headings = [["th", "Operator"], ["th", "State"], ["th.number", "Seats"], ["th.number", "Stopped"], ["th.number.wide", "Votes"]];
+  const headings = [["th", "Operator"], ["th", "State"], ["th.number", "Seats"], ["th.number", "Stopped"], ["th.number.wide", "Committees' votes"]];
   show("operators",
     table("table", headings, (open ? operators : operators.slice(0, operatorsShown)).map(operatorRow)),
     operators.length > operatorsShown &&

@@ -13,8 +13,8 @@ export const signings = {
 };
 
 export const statuses = {
-  slashed: "slashed", unknown: "status unknown", not_deposited: "not deposited", pending: "waiting to start",
-  active: "active", exiting: "exiting", exited: "exited",
+  slashed: "slashed", unknown: "status unknown", not_deposited: "not deposited",
+  deposit_queued: "with a deposit in the queue", pending: "waiting to start", active: "active", exiting: "exiting", exited: "exited",
 };
 
 export const votes = { missed: "missed", included: "wrong target", target: "no head reward", head: "paid in full" };

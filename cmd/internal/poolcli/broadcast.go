@@ -1,0 +1,118 @@
+package poolcli
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/typed"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+)
+
+func broadcastCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "broadcast EXITS.json...",
+		Short: "Send saved exits; it needs a beacon node, and no key or operator",
+		Args:  cli.WithUsage(cobra.MinimumNArgs(1)),
+	}
+	// Lets a script run this. Off, since an exit cannot be undone. Turn it on once somebody has checked the file. Its
+	// gain was not measured, and it has no journal entry.
+	yes := cmd.Flags().Bool("yes", false, "do not ask before sending")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		exits, err := loadExits(args)
+		if err != nil {
+			return err
+		}
+		node, err := o.node()
+		if err != nil {
+			return err
+		}
+		// The exits are signed already, and only their own network takes them. So the node's word is enough.
+		err = node.TakeNodesWord(cmd.Context())
+		if err == nil {
+			// Only so that the refusal of a node that is syncing does not count. An exit needs no time.
+			_, _ = node.CurrentSlot(cmd.Context())
+		}
+		if err == nil && !*yes {
+			err = confirmExits(cmd, cli.Counted(len(exits), "validator"))
+		}
+		if err != nil {
+			return err
+		}
+		return broadcast(cmd.Context(), cmd, node, exits)
+	}
+	return cmd
+}
+
+// loadExits reads lists of exits, and the files with one exit each that other tools write.
+func loadExits(paths []string) (all []coordinator.Exit, _ error) {
+	for _, path := range paths {
+		text, err := typed.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		exits, err := typed.JSONList[coordinator.Exit](text)
+		if err != nil {
+			return nil, fmt.Errorf("%s is no list of exits: %w", path, err)
+		}
+		unsigned := func(e coordinator.Exit) bool { return e.Signature == tbls.Signature{} }
+		if len(exits) == 0 || slices.ContainsFunc(exits, unsigned) {
+			return nil, fmt.Errorf("%s is no list of exits, each of which has a message and a signature", path)
+		}
+		all = append(all, exits...)
+	}
+	return all, nil
+}
+
+// broadcast sends every exit before it looks into any refusal, since exits may be needed in a hurry.
+func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exits []coordinator.Exit) error {
+	taken, refused := 0, map[duty.ValidatorIndex]error{}
+	err := cli.InParallel(cmd, "sending exits", 1, len(exits), func(i int) error {
+		e := exits[i]
+		if err := node.SubmitExit(ctx, e.Message.Epoch, e.Message.Index, e.Signature); err != nil {
+			refused[e.Message.Index] = err
+		} else {
+			taken++
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return fmt.Errorf("not all exits were sent; run this again: %w", err)
+	}
+	cli.Say(cmd, "The beacon node took %s.", cli.Counted(taken, "exit"))
+	if needless := dropNeedless(ctx, node, refused); needless > 0 {
+		cli.Say(cmd, "Passed over %s that an earlier exit has ended, or is about to.", cli.Counted(needless, "validator"))
+	}
+	if len(refused) == 0 {
+		return nil
+	}
+	for _, index := range slices.Sorted(maps.Keys(refused))[:min(len(refused), mostListed)] {
+		cmd.PrintErrf("validator %d: %v\n", index, refused[index])
+	}
+	return fmt.Errorf("the beacon node refused %s; a validator must have been active for some time "+
+		"(256 epochs on mainnet), and its exit be signed for this network", cli.Counted(len(refused), "exit"))
+}
+
+// dropNeedless takes out of some refusals those whose validators are leaving anyway, and counts them.
+// Nodes refuse a second exit, each in its own words. A refusal stands if the node does not answer here.
+func dropNeedless(ctx context.Context, node *beacon.Client, refused map[duty.ValidatorIndex]error) int {
+	before := len(refused)
+	accounts, _ := node.Accounts(ctx, slices.Collect(maps.Keys(refused)))
+	for _, account := range accounts {
+		if account.Status.Leaving() {
+			delete(refused, account.Index)
+		}
+	}
+	if len(refused) > 0 {
+		pooled, _ := node.PooledExits(ctx)
+		maps.DeleteFunc(refused, func(index duty.ValidatorIndex, _ error) bool { return pooled[index] })
+	}
+	return before - len(refused)
+}
