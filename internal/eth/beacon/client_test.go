@@ -15,8 +15,15 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 )
 
+func TestAnAddressesQueryJoinsTheRequests(t *testing.T) {
+	a, err := parseAddress("https://node/path/?key=k" + ClockOffMark)
+	if got := a.urlOf("/x") + " " + a.urlOf("/x?slot=1"); err != nil || got != "https://node/path/x?key=k https://node/path/x?slot=1&key=k" {
+		t.Error(got, err)
+	}
+}
+
 func TestBadAddress(t *testing.T) {
-	for _, address := range []string{"", "localhost:5052", "ftp://node", "http://", "http://node?a=b"} {
+	for _, address := range []string{"", "localhost:5052", "ftp://node", "http://", "http://node#a=b", "http://a,b"} {
 		if _, err := New(address); err == nil {
 			t.Errorf("took %q", address)
 		}

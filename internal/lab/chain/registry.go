@@ -163,4 +163,10 @@ func (d Deposit) check(genesis duty.Version) (a account, err error) {
 }
 
 // pendingDeposits is always empty: this chain credits a deposit as it comes.
-func (*server) pendingDeposits(c *call) error { return c.sendState([]object{}) }
+func (s *server) pendingDeposits(c *call) error {
+	fork := s.forkName(c.view.headSlot())
+	c.Header().Set(versionHeader, fork)
+	return sendJSON(c, object{
+		"version": fork, "execution_optimistic": c.view.optimistic(), "finalized": false, "data": []object{},
+	})
+}
