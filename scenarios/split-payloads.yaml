@@ -10,7 +10,7 @@ block_ms: [1000, 3500]
 import_spread_ms: 300
 empty_share: 0.1
 proposal_share: 0
-dialects: [distance, zero, caching]
+dialects: [lighthouse, teku, nimbus, prysm, grandine]
 payload_committee: 4
 payload_ms: [2500, 4500]
 payload_spread_ms: 1500

@@ -126,7 +126,7 @@ func jobFlags(cmd *cobra.Command, defaultKeys string) func(scenarioFile string) 
 	noPartials := cmd.Flags().Bool("no-partials", false, "do not record partials, for a timed run")
 	dialects := cmd.Flags().StringSlice("dialects", nil,
 		"the beacon nodes speak these dialects, not the scenario's: "+
-			"distance, zero, caching, or a list such as distance,zero")
+			"distance, zero, caching, lighthouse, teku, nimbus, prysm, grandine, or a list such as teku,prysm")
 	require(cmd, "out")
 	return func(scenarioFile string) (devnet.Job, error) {
 		job := devnet.Job{Dir: *dir, NoPartials: *noPartials, Out: cmd.OutOrStdout()}

@@ -23,7 +23,7 @@ func TestWhatCannotRunExitsTwoAndSaysWhy(t *testing.T) {
 		`"out"`:                 {"run", good},
 		"not an earlier record": {"run", good, "--out", dir},
 		"run SCENARIO --out":    {"run"},
-		`dialects is "teku"`:    {"run", good, "--out", out, "--dialects", "zero,teku"},
+		`dialects is "latin"`:   {"run", good, "--out", out, "--dialects", "zero,latin"},
 		"cannot be judged":      {"audit", dir},
 		"such as alpha=1-75":    {"prepare", good, "--out", out, "--chain", "hub:1", "--host", "alpha"},
 		"operator 7 is on 0":    {"prepare", good, "--out", out, "--chain", "hub:1", "--host", "alpha=1-6"},

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -18,6 +17,7 @@ type fetch struct {
 	view     duty.View // its Own is the answer, or nil until there is one
 	hadBlock bool      // the node had announced the slot's block when we asked
 
+	askedAt time.Time
 	err     error // from the last request
 	retryAt time.Time
 }
@@ -83,6 +83,7 @@ func (e *Engine) request(f *fetch) {
 	if f.view.Kind.WaitsForHead() && !f.hadBlock && !e.may(toAskWithoutBlock) {
 		return
 	}
+	f.askedAt = e.now.Wall
 	e.slot.asking[f.view.Query] = f
 	e.do(Fetch{f.view.Query})
 }
@@ -131,12 +132,13 @@ func (e *Engine) onFetched(answer Fetched) {
 	if f.err == nil {
 		f.err = e.checkAnswer(f, answer.Value)
 	}
-	if f.err != nil {
-		if !errors.Is(f.err, duty.ErrNoBlock) {
-			e.counters.BeaconErrors++
-		}
+	switch {
+	case f.view.Kind == duty.KindPayloadAttestation:
+		e.onPayloadAnswer(f, answer.Value)
+	case f.err != nil:
+		e.counters.BeaconErrors++
 		f.retryAt = e.afterFetchPause()
-	} else {
+	default:
 		e.takeAnswer(f, answer.Value)
 	}
 	e.advanceAll()

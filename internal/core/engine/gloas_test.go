@@ -126,7 +126,14 @@ func (g *gloasNetwork) attestPayload(s duty.Slot, sights []sight) {
 		vote := one.Message.(duty.PayloadAttestation)
 		seen := slices.ContainsFunc(sights, func(seen sight) bool { return seen != noBlock && seen.vote(s) == vote })
 		fallback := vote == vote.Empty() && count[payloadOnly] > 0
-		if !seen && !fallback || one.into < 6*time.Second || one.into >= 9*time.Second {
+		from, until := 9*time.Second, 12*time.Second
+		if vote.Full() {
+			from = 6 * time.Second
+		}
+		if count[payloadAndBlobs] > 2*f {
+			until = 9 * time.Second
+		}
+		if !seen && !fallback || one.into < from || one.into >= until {
 			g.t.Errorf("slot %d: %+v landed after %v for the sights %v", s, vote, one.into, sights)
 		}
 	}

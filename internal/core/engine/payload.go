@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -13,6 +14,9 @@ import (
 // A payload attestation is agreed on as an attestation is. Each member asks its node once the payload is due,
 // and votes for the answer in a round with no leader. If that round is split, the next leader proposes the fullest
 // vote that f + 1 members have cast, or else the empty vote.
+//
+// The blobs may come later than the payload. So until they are due, only an answer that has both counts,
+// and a member with any other answer asks again.
 
 func (e *Engine) onPayloadStatus(status PayloadStatus) {
 	e.payloads = slices.DeleteFunc(e.payloads, func(s PayloadStatus) bool { return s.Block == status.Block })
@@ -62,19 +66,43 @@ func (e *Engine) withPayloadStatus(data duty.Attestation) duty.Attestation {
 	return data
 }
 
-// payloadMayStillCome reports whether it is too early to ask about a task's payload, by the beacon nodes' clocks.
-// A member whose own clock is a little ahead would otherwise vote a timely payload absent.
+// payloadMayStillCome reports whether it is too early to ask about a task's payload.
 func (e *Engine) payloadMayStillCome(t *task) bool {
 	if t.id.Kind != duty.KindPayloadAttestation {
 		return false
 	}
-	lead := min(e.recovery.Clock.Lead(), t.pace.due.Sub(t.pace.opens)/3)
-	payloadDue := t.pace.opens.Add(lead)
-	if e.reached(payloadDue) {
-		return false
+	payloadDue, _ := e.Chain.Window(t.id.Kind, t.id.Slot)
+	return !e.awaited(e.byNodesClocks(payloadDue))
+}
+
+// byNodesClocks returns when the beacon nodes' clocks reach a deadline of the slot's payload or blobs.
+// A member whose own clock is a little ahead would otherwise vote absent what has come in time.
+func (e *Engine) byNodesClocks(deadline time.Time) time.Time {
+	lastPart := e.Chain.Start(e.slot.number + 1).Sub(e.Chain.BlobsDue(e.slot.number))
+	return deadline.Add(min(e.recovery.Clock.Lead(), lastPart/3))
+}
+
+// onPayloadAnswer takes the node's word on a payload, unless the blobs could still come when it was asked.
+func (e *Engine) onPayloadAnswer(f *fetch, value duty.Value) {
+	blobsDue := e.byNodesClocks(e.Chain.BlobsDue(f.view.Slot))
+	early := f.askedAt.Before(blobsDue)
+	if f.err == nil && early && !value.(duty.PayloadAttestation).Full() {
+		f.err = duty.ErrNotFinal
 	}
-	e.wakeAt(payloadDue)
-	return true
+	noBlock := errors.Is(f.err, duty.ErrNoBlock)
+	switch {
+	case f.err == nil:
+		e.takeAnswer(f, value)
+	case early:
+		f.retryAt = earlier(e.afterFetchPause(), blobsDue)
+	case noBlock:
+		f.retryAt = e.Chain.Start(f.view.Slot + 1) // a block that comes later is owed no vote
+	default:
+		f.retryAt = e.afterFetchPause()
+	}
+	if awaited := early && errors.Is(f.err, duty.ErrNotFinal); f.err != nil && !noBlock && !awaited {
+		e.counters.BeaconErrors++
+	}
 }
 
 // owedNothing reports whether a duty has come to nothing, for all we know.

@@ -45,11 +45,12 @@ func (r ClockReading) LeastOffset(asked, answered time.Time) time.Duration {
 
 // SyncStatus is a node's answer to /eth/v1/node/syncing.
 type SyncStatus struct {
-	Head       duty.Slot `json:"head_slot,string"`
-	Distance   duty.Slot `json:"sync_distance,string"`
-	Syncing    bool      `json:"is_syncing"`
-	Optimistic bool      `json:"is_optimistic"`
-	Date       time.Time `json:"-"` // from the header; zero if there is none
+	Head        duty.Slot `json:"head_slot,string"`
+	Distance    duty.Slot `json:"sync_distance,string"`
+	Syncing     bool      `json:"is_syncing"`
+	Optimistic  bool      `json:"is_optimistic"`
+	NoExecution bool      `json:"el_offline"`
+	Date        time.Time `json:"-"` // from the header; zero if there is none
 }
 
 // Reading returns what the answer says about the node's clock.

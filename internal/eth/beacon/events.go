@@ -279,9 +279,9 @@ func parseHeadEvent(topic string, data []byte) (h head, err error) {
 	h = event.Data.head
 	h.PreviousRoot = event.Data.ThisEpochRoot
 	h.CurrentRoot = event.Data.NextEpochRoot
-	h.payload = event.Data.PayloadStatus
-	if h.payload != payloadEmpty && h.payload != payloadFull {
-		return head{}, fmt.Errorf("we do not understand the payload status %.20q", h.payload)
+	// Any other status, such as Teku's "pending", says nothing of the payload. The head counts even so.
+	if status := event.Data.PayloadStatus; status == payloadEmpty || status == payloadFull {
+		h.payload = status
 	}
 	return h, nil
 }

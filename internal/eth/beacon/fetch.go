@@ -62,6 +62,9 @@ func (c *Client) fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 		if q.Kind == duty.KindPayloadAttestation && refusedWith(err, http.StatusNoContent) {
 			return nil, n.failed(r, duty.ErrNoBlock)
 		}
+		if q.Kind == duty.KindPayloadAttestation && refusedWith(err, http.StatusServiceUnavailable) {
+			return nil, fmt.Errorf("%w; %w", err, duty.ErrNotFinal) // Prysm gives no vote that may still change
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -115,13 +118,12 @@ func (parse parser) run(answer queryAnswer) (value duty.Value, err error) {
 // questionFor returns a nil parser for a kind that has no value to fetch.
 func questionFor(q duty.Query, rules *duty.Rules) (request, parser) {
 	at := func(format string, args ...any) request { return request{path: fmt.Sprintf(format, args...)} }
-	if rules.SeparatePayload {
-		if r, parse := gloasQuestionFor(q); parse != nil {
-			return r, parse
-		}
+	if rules.SeparatePayload && q.Kind == duty.KindProposal {
+		return bidBlockRequest(q), parseBidBlock
 	}
 	switch q.Kind {
 	case duty.KindAttestation:
+		// The Beacon API drops the committee's index at Gloas, but Lighthouse refuses a request without it.
 		return at("/eth/v1/validator/attestation_data?slot=%d&committee_index=0", q.Slot), parseAttestation
 	case duty.KindPayloadAttestation:
 		return at("/eth/v1/validator/payload_attestation_data?slot=%d", q.Slot), parsePayloadAttestation

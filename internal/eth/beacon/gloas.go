@@ -23,27 +23,19 @@ const (
 	builderURLHeader      = "Eth-Builder-Url"
 )
 
-// gloasQuestionFor returns a nil parser for a question that Gloas has not changed.
-func gloasQuestionFor(q duty.Query) (request, parser) {
-	switch q.Kind {
-	case duty.KindAttestation:
-		return request{path: fmt.Sprintf("/eth/v1/validator/attestation_data?slot=%d", q.Slot)}, parseAttestation
-	case duty.KindProposal:
-		// We ask for the payload too, since the envelope may be published through another member's node.
-		r := request{
-			path: fmt.Sprintf("/eth/v4/validator/blocks/%d?randao_reveal=%v&include_payload=true",
-				q.Slot, q.RandaoReveal),
-			body:   encode(builderConfigFor(q)),
-			fork:   q.Fork,
-			accept: contentSSZ + ";q=1.0," + contentJSON + ";q=0.9",
-			limit:  maxBlockAnswer,
-		}
-		if q.Graffiti != (duty.Graffiti{}) {
-			r.path += fmt.Sprintf("&graffiti=%v", duty.Root(q.Graffiti))
-		}
-		return r, parseBidBlock
+// bidBlockRequest asks for the payload too, since the envelope may be published through another member's node.
+func bidBlockRequest(q duty.Query) request {
+	r := request{
+		path:   fmt.Sprintf("/eth/v4/validator/blocks/%d?randao_reveal=%v&include_payload=true", q.Slot, q.RandaoReveal),
+		body:   encode(builderConfigFor(q)),
+		fork:   q.Fork,
+		accept: contentSSZ + ";q=1.0," + contentJSON + ";q=0.9",
+		limit:  maxBlockAnswer,
 	}
-	return request{}, nil
+	if q.Graffiti != (duty.Graffiti{}) {
+		r.path += fmt.Sprintf("&graffiti=%v", duty.Root(q.Graffiti))
+	}
+	return r
 }
 
 func parseBidBlock(answer queryAnswer) (duty.Value, error) {

@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -36,16 +37,18 @@ data: {"version":"gloas","data":{"slot":"10","block":"%v","payload_status":%q,`+
 `, duty.Root{1}, status, duty.Root{2}, duty.Root{3})
 }
 
-func TestHeadV2IsReadAndAnUnknownStatusEndsTheStream(t *testing.T) {
+func TestHeadV2IsReadAndAnUnknownStatusIsNone(t *testing.T) {
 	var heads []head
-	err := readHeads(strings.NewReader(headV2Event("full")+headV2Event("pending")), func(h head) {
-		heads = append(heads, h)
-	})
-	want := head{
-		Slot: 10, Block: duty.Root{1}, PreviousRoot: duty.Root{2}, CurrentRoot: duty.Root{3},
-		Optimistic: true, payload: payloadFull,
+	events := headV2Event("full") + headV2Event("pending") + headV2Event("novel") + headV2Event("empty")
+	err := readHeads(strings.NewReader(events), func(h head) { heads = append(heads, h) })
+	var want []head
+	for _, status := range []string{payloadFull, "", "", payloadEmpty} {
+		want = append(want, head{
+			Slot: 10, Block: duty.Root{1}, PreviousRoot: duty.Root{2}, CurrentRoot: duty.Root{3},
+			Optimistic: true, payload: status,
+		})
 	}
-	if !slices.Equal(heads, []head{want}) || !strings.Contains(err.Error(), `payload status "pending"`) {
+	if !slices.Equal(heads, want) || !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Errorf("%+v, and then %v", heads, err)
 	}
 }
@@ -125,7 +128,11 @@ func TestListsFollowTheForkAndTheDependentRoots(t *testing.T) {
 		for _, r := range requests {
 			path := source.pathOf(listID{r.Kind, r.Epoch})
 			got = append(got, strings.Replace(strings.TrimPrefix(path, "/eth/"), "/validator/duties", "", 1))
-			lists.Fetched(r, rootOf(r.Epoch), []duty.Duty{{Kind: r.Kind}})
+			root := rootOf(r.Epoch)
+			if r.Kind == duty.KindPayloadAttestation && r.Epoch == 2 {
+				root = rootOf(3) // the fork's own committees depend on the last block before it
+			}
+			lists.Fetched(r, root, []duty.Duty{{Kind: r.Kind}})
 		}
 		if !slices.Equal(got, want) {
 			t.Errorf("slot %d: fetched %v, want %v", slot, got, want)
@@ -142,5 +149,9 @@ func TestListsFollowTheForkAndTheDependentRoots(t *testing.T) {
 	lists.HearHead(0, 16, duty.Root{9}, rootOf(2), rootOf(3))
 	expectFetches(17)
 	lists.HearHead(0, 17, duty.Root{9}, duty.Root{8}, rootOf(3))
-	expectFetches(18, "v2/proposer/2", "v1/attester/2", "v1/ptc/2")
+	expectFetches(18, "v2/proposer/2", "v1/attester/2")
+	lists.HearHead(0, 18, duty.Root{9}, rootOf(2), duty.Root{8})
+	expectFetches(19, "v1/attester/3", "v2/proposer/3", "v1/ptc/2", "v1/ptc/3")
+	lists.HearHead(0, 24, duty.Root{9}, duty.Root{7}, rootOf(4))
+	expectFetches(24, "v2/proposer/3", "v1/attester/3", "v1/attester/4", "v2/proposer/4", "v1/ptc/3", "v1/ptc/4")
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
@@ -21,6 +22,9 @@ var (
 
 // maxSlot lies centuries ahead on any real chain. It bounds each slot and epoch that a node names, so that no sum of them overflows.
 const maxSlot = 1 << 32
+
+// truthfulOfExecution are the clients whose el_offline is false while their execution client is up.
+var truthfulOfExecution = []string{"lighthouse", "teku", "nimbus", "grandine"}
 
 // health is what we have seen of a node.
 type health struct {
@@ -46,6 +50,9 @@ type health struct {
 
 	unprepared bool // it has failed on the fee recipients since it was last seen in sync
 	repeats    int  // how often they were sent again for its sake, since it last took them all
+
+	hadExecution bool // it has said that its execution client is online
+	noExecution  bool // its last sync status said otherwise, and we believe that. It imports no block meanwhile
 
 	noLiveness bool // its last clear answer to a liveness request was a refusal
 
@@ -88,7 +95,7 @@ func (h *health) note(reached, head duty.Slot, problem error) {
 }
 
 // checkSync reads a node's clock and head, and returns an error unless it is in sync.
-// It ignores el_offline, which Prysm shows while all is well.
+// A node whose execution client is offline is still of use if there is no other, so that is no error.
 func (n *node) checkSync(ctx context.Context) error {
 	r, asked := request{path: "/eth/v1/node/syncing"}, n.monotonic()
 	body, header, err := n.call(ctx, r)
@@ -124,6 +131,9 @@ func (n *node) checkSync(ctx context.Context) error {
 		if s.Syncing {
 			h.syncingTo = max(slot, s.Head+1)
 		}
+		// Prysm says el_offline while all is well. So we believe a node that has once denied it, or is of another client.
+		h.hadExecution = h.hadExecution || !s.NoExecution
+		h.noExecution = s.NoExecution && (h.hadExecution || slices.Contains(truthfulOfExecution, n.software.client))
 		h.dateCached = isCached(header)
 		h.viaNginx = isNginx(header)
 		if asked >= h.clock.Asked && (isFresh(header) || n.clockOff) {
@@ -153,6 +163,9 @@ type Health struct {
 
 	// Dissents says that the node's head is old, and that a later node with a newer head names other checkpoints.
 	Dissents bool `json:"dissents,omitempty"`
+
+	// NoExecution says that the node has lost its execution client. We go by it only if no node has a newer head.
+	NoExecution bool `json:"no_execution,omitempty"`
 
 	NoLiveness bool   `json:"no_liveness,omitempty"` // the node refuses liveness requests
 	Events     Events `json:"events,omitempty"`
@@ -188,6 +201,7 @@ func (c *Client) Health() []Health {
 		all[i] = Health{Address: n.name, Head: h.head, NoLiveness: h.noLiveness, Events: h.events}
 		all[i].ID = n.id
 		all[i].Local = h.local
+		all[i].NoExecution = h.noExecution
 		if chain := c.chain.Load(); chain != nil {
 			all[i].OtherForks = n.checkSameForks(chain, chain.EpochOf(h.head)) != nil
 		}

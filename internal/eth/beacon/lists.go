@@ -130,6 +130,8 @@ func (l *Lists) outdates(h head, id listID, root duty.Root) bool {
 		return false
 	case id.kind == duty.KindProposal && !id.needsPreferences(l.chain):
 		return id.epoch == epoch && root != h.CurrentRoot
+	case id.kind == duty.KindPayloadAttestation && id.epoch == epoch && epoch > 0 && !l.chain.RulesIn(epoch-1).Has(id.kind):
+		return root != h.CurrentRoot // the first committees are drawn at the fork itself
 	case id.epoch == epoch:
 		return root != h.PreviousRoot
 	case id.epoch == epoch+1:

@@ -24,14 +24,14 @@ const reviewSlots = 32
 var unusual = []ValidatorStatus{"pending", "active_exiting", "active_slashed", "exited", "withdrawal"}
 
 // prepare tells every node the validators' fee recipients. A node forgets them after two epochs, and when it restarts.
-// From Gloas on, a node takes them from the proposer preferences.
+// From Gloas on, a node needs them only if it lacks a slot's proposer preferences, and it may have dropped the request.
 func (f *follower) prepare(ctx context.Context) error {
 	for _, n := range f.client.nodes() {
 		n.update(func(h *health) { h.lacksRecipients = false })
 	}
 	set := f.client.validators.Load()
 	epoch := f.nextBlocksEpoch()
-	if len(set.validators) == 0 || f.chain.RulesIn(epoch).Has(duty.KindProposerPreferences) {
+	if len(set.validators) == 0 {
 		return nil
 	}
 	var failure error
@@ -39,6 +39,10 @@ func (f *follower) prepare(ctx context.Context) error {
 		r := request{path: "/eth/v1/validator/prepare_beacon_proposer", body: set.preparation(epoch, indices)}
 		failure = cmp.Or(failure, f.client.tell(ctx, func(ctx context.Context, n *node) error {
 			err := n.post(ctx, r)
+			dropped := refusedWith(err, http.StatusGone) || refusedWith(err, http.StatusNotFound)
+			if dropped && f.chain.RulesIn(epoch).Has(duty.KindProposerPreferences) {
+				err = nil
+			}
 			n.update(func(h *health) { h.notePreparation(err) })
 			return err
 		}))

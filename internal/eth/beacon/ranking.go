@@ -19,7 +19,7 @@ import (
 const maxHeadAge = 3
 
 // ranked returns the nodes in the order in which they are asked. First come the healthy nodes, as they are listed.
-// Then come those that answer but have an old head, by their heads. Last come those that fail.
+// Then come those that answer but have an old head or no execution client, by their heads. Last come those that fail.
 func (c *Client) ranked() []*node {
 	var present duty.Slot
 	if chain := c.chain.Load(); chain != nil {
@@ -33,6 +33,8 @@ func (c *Client) ranked() []*node {
 		switch {
 		case seen.problem != nil:
 			merit[n] = -1
+		case seen.noExecution:
+			merit[n] = int64(seen.head)
 		case unheard || seen.head+maxHeadAge >= present:
 			merit[n] = math.MaxInt64
 		default:
@@ -58,14 +60,14 @@ func (c *Client) HeadSlot() (newest duty.Slot) {
 }
 
 // passedOver returns the first node that says it is in sync, if we go by a later node that has a newer head.
-// Otherwise it returns nil.
+// Otherwise it returns nil. A node without its execution client does not count: it has said why it is stuck.
 func (c *Client) passedOver() *node {
 	preferred := c.preferred()
 	for _, n := range c.nodes() {
 		if n == preferred {
 			break
 		}
-		if n.snapshot().problem == nil {
+		if seen := n.snapshot(); seen.problem == nil && !seen.noExecution {
 			return n
 		}
 	}

@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/netip"
 	"net/url"
 	"strings"
+	"unicode"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 )
@@ -44,15 +46,19 @@ type BuilderAuth struct {
 	Slot Slot
 }
 
-// BuilderAuthFor returns the auth that a builder expects by default. Its data is the host name in the builder's URL.
+// BuilderAuthFor returns the auth that a builder expects by default. Its data is the host in the builder's URL.
+// It has no data, which Check refuses, unless that host is ASCII.
 func BuilderAuthFor(builderURL string, s Slot) BuilderAuth {
 	parsed, err := url.Parse(builderURL)
-	if err != nil {
-		return BuilderAuth{Slot: s} // which Check refuses
+	if err != nil || strings.ContainsFunc(parsed.Hostname(), func(r rune) bool { return r > unicode.MaxASCII }) {
+		return BuilderAuth{Slot: s}
 	}
 	host := strings.ToLower(parsed.Hostname())
-	if strings.Contains(host, ":") {
-		host = "[" + host + "]"
+	if ip, err := netip.ParseAddr(host); err == nil && ip.Is4In6() {
+		b := ip.As16() // the specification wants groups of hex, where netip gives the last four bytes as IPv4
+		host = fmt.Sprintf("[::ffff:%x:%x]", binary.BigEndian.Uint16(b[12:]), binary.BigEndian.Uint16(b[14:]))
+	} else if err == nil && ip.Is6() {
+		host = "[" + ip.String() + "]"
 	}
 	return BuilderAuth{Data: host, Slot: s}
 }

@@ -99,6 +99,9 @@ func (r *Rules) parseEnvelope(encoded []byte) (*Envelope, error) {
 	return &Envelope{parts, EnvelopeDigest{Slot(e.Payload.SlotNumber), root}, encoded}, nil
 }
 
+// Block returns the root of the envelope's block.
+func (e *Envelope) Block() Root { return Root(e.parts.common.BeaconBlockRoot) }
+
 // Message implements Value.
 func (e *Envelope) Message() Message { return e.digest }
 

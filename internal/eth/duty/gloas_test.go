@@ -153,7 +153,7 @@ func TestTimesChangeAtTheFork(t *testing.T) {
 		{KindAggregate, first - 1, 8000, 12000}, {KindAggregate, first, 6000, 12000},
 		{KindContribution, first, 6000, 12000},
 		{KindEnvelope, first, 0, 6000},
-		{KindPayloadAttestation, first, 6000, 9000},
+		{KindPayloadAttestation, first, 6000, 12000},
 		{KindProposerPreferences, first - 1, 10000, 12000}, {KindProposerPreferences, first, 9000, 12000},
 	} {
 		opens, due := c.Window(want.kind, want.slot)
@@ -163,6 +163,9 @@ func TestTimesChangeAtTheFork(t *testing.T) {
 		if into(opens) != want.opens || into(due) != want.due {
 			t.Errorf("%+v: the window is from %d to %d ms", want, into(opens), into(due))
 		}
+	}
+	if into := c.BlobsDue(first).Sub(c.Start(first)); into != 9*time.Second {
+		t.Errorf("the blobs are due after %v", into)
 	}
 }
 

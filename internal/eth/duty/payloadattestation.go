@@ -12,6 +12,9 @@ import (
 // ErrNoBlock is a beacon node's answer that a slot has no block. No payload attestation is then owed.
 var ErrNoBlock = errors.New("the node has seen no block of the slot")
 
+// ErrNotFinal says that a beacon node's word on a slot's payload may still change.
+var ErrNotFinal = errors.New("the payload's blobs may still come")
+
 var payloadAttestationTraits = traits{
 	name:         "payload attestation",
 	domain:       payloadAttesterDomain,
@@ -69,6 +72,9 @@ func (p PayloadAttestation) Claims() (claims int) {
 	return claims
 }
 
+// Full reports whether the vote says that both the payload and the blobs have come. No other is cast before BlobsDue.
+func (p PayloadAttestation) Full() bool { return p.PayloadPresent && p.BlobsAvailable }
+
 // Empty returns the vote that nothing of the block's payload has come. A split committee falls back on that vote.
 func (p PayloadAttestation) Empty() PayloadAttestation {
 	return PayloadAttestation{Block: p.Block, Slot: p.Slot}
@@ -84,8 +90,7 @@ func (p PayloadAttestation) FirstHand(v View) bool {
 	if !answered {
 		return false
 	}
-	hasAll := own.PayloadPresent && own.BlobsAvailable
-	return p == own || !hasAll && p == own.Empty()
+	return p == own || !own.Full() && p == own.Empty()
 }
 
 func (p PayloadAttestation) spec() *gloas.PayloadAttestationData {

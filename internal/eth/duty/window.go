@@ -14,7 +14,7 @@ const (
 	aggregating                   // the rest of the slot
 	idling                        // the second half of that rest, when the aggregates are out of the way
 	revealing                     // from the slot's start until its payload is due
-	attestingPayload              // the first half of what is then left of the slot
+	attestingPayload              // what is then left of the slot, since gossip takes the vote until its end
 	closing                       // the slot's last third, even if the attestations may take the whole slot
 )
 
@@ -36,8 +36,7 @@ func (c *Chain) Window(k Kind, s Slot) (opens, due time.Time) {
 	case revealing:
 		return start, start.Add(c.payloadDeadline(s))
 	case attestingPayload:
-		payloadDeadline := c.payloadDeadline(s)
-		return start.Add(payloadDeadline), start.Add(payloadDeadline + (c.SlotLength-payloadDeadline)/2)
+		return start.Add(c.payloadDeadline(s)), end
 	}
 	return start, c.Due(s)
 }
@@ -52,6 +51,12 @@ func (c *Chain) LongestBlockDelay() time.Duration {
 // A test network may give those longer, and the payload then has as long.
 func (c *Chain) payloadDeadline(s Slot) time.Duration {
 	return max(c.SlotLength*c.RulesAt(s).payloadDue/wholeSlot, c.DeadlineIn(s))
+}
+
+// BlobsDue returns from when a payload attestation may say that a slot's blobs have not come.
+// That is halfway from the payload's deadline to the slot's end: PAYLOAD_ATTESTATION_DUE_BPS on Ethereum.
+func (c *Chain) BlobsDue(s Slot) time.Time {
+	return c.Start(s).Add((c.payloadDeadline(s) + c.SlotLength) / 2)
 }
 
 // DueAt returns the moment from which a duty may no longer be signed.

@@ -224,7 +224,7 @@ func (r *run) window(t extraDuty) (opens, due int64) {
 	case ethspec.SyncMessage:
 		return r.slots[t.slot].BlockAtMS, r.cluster.DueMS(t.slot)
 	case ethspec.PayloadAttestation:
-		return r.payloadDueMS(t.slot), r.cluster.StartMS(t.slot) + r.timesOf(t.slot).PayloadAttestationDeadline
+		return r.payloadDueMS(t.slot), r.payloadVoteDueMS(t)
 	}
 	return r.cluster.DueMS(t.slot), r.cluster.StartMS(t.slot + 1)
 }

@@ -61,6 +61,23 @@ func (r *run) payloadDueMS(s duty.Slot) int64 {
 	return r.cluster.StartMS(s) + r.timesOf(s).PayloadDeadline
 }
 
+// payloadVoteDueMS returns a payload attestation's deadline. A member whose node lacks the payload must wait until the
+// blobs are due. So unless 2f + 1 healthy members' nodes had the payload in time, the vote has until the slot's end.
+func (r *run) payloadVoteDueMS(t extraDuty) int64 {
+	owing := r.generationIn(r.byIndex[t.validator], t.slot)
+	blobsDue := r.cluster.StartMS(t.slot) + r.timesOf(t.slot).PayloadAttestationDeadline
+	full := 0
+	for k, state := range r.conditionsUntil(owing.Operators, r.advance(&owing.committee, t.slot), t.slot, blobsDue) {
+		if state == healthy && r.hadPayload(owing.Operators[k], t.slot, r.payloadDueMS(t.slot)) {
+			full++
+		}
+	}
+	if full >= threshold(owing.Operators) {
+		return blobsDue
+	}
+	return r.cluster.StartMS(t.slot + 1)
+}
+
 // hadPayload reports whether a node had a measured slot's payload before a moment.
 func (r *run) hadPayload(operator uint32, s duty.Slot, ms int64) bool {
 	at, imported := r.payloadImports[nodeSlot{operator, s}]

@@ -52,7 +52,7 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 		"GET /eth/v1/validator/attestation_data":                 s.attestationData,
 		"GET /eth/v3/validator/blocks/{slot}":                    s.produceBlock,
 		"POST /eth/v2/beacon/pool/attestations":                  s.submitAttestations,
-		"POST /eth/v2/beacon/blinded_blocks":                     s.submitBlindedBlock,
+		"POST /eth/v2/beacon/blinded_blocks":                     s.repeatable(s.submitBlindedBlock, blockAgain),
 		"POST /eth/v1/validator/register_validator":              s.untilGloas(s.submitExtras(ethspec.Registration)),
 		"POST /eth/v1/validator/beacon_committee_subscriptions":  s.subscribeAttesters,
 		"GET /eth/v2/validator/aggregate_attestation":            s.aggregate,
@@ -64,7 +64,7 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 		"POST /eth/v1/beacon/pool/sync_committees":               s.submitExtras(ethspec.SyncMessage),
 		"GET /eth/v1/validator/sync_committee_contribution":      s.contribution,
 		"POST /eth/v1/validator/contribution_and_proofs":         s.submitExtras(ethspec.Contribution),
-		"POST /eth/v2/beacon/blocks":                             s.submitBlock,
+		"POST /eth/v2/beacon/blocks":                             s.repeatable(s.submitBlock, blockAgain),
 	}
 }
 
@@ -230,6 +230,9 @@ func (s *server) attestationData(c *call) error {
 	slot, err := c.number("slot")
 	if err != nil {
 		return err
+	}
+	if c.view.dialect().needsCommitteeIndex && !c.request.URL.Query().Has("committee_index") {
+		return &apiError{Code: http.StatusBadRequest, Message: "BAD_REQUEST: invalid query"}
 	}
 	data, bait := c.view.AnswerAttestation(duty.Slot(slot))
 	s.countBait(bait)

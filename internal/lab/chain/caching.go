@@ -6,7 +6,6 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
 // answerCache holds the first data that each node of the caching dialect gave for each slot.
@@ -29,7 +28,7 @@ type cachedAnswer struct {
 // AnswerAttestation answers a request for a slot's attestation data.
 // A node of the caching dialect answers as it did the first time, whatever has happened since.
 func (v View) AnswerAttestation(s duty.Slot) (data duty.Attestation, bait bool) {
-	if v.world.plan.Dialect(v.operator) != scenario.DialectCaching {
+	if !v.dialect().keepsVotes {
 		return v.Attestation(s)
 	}
 	cache := &v.world.answers
@@ -47,7 +46,7 @@ func (v View) AnswerAttestation(s duty.Slot) (data duty.Attestation, bait bool) 
 // AnswerPayloadAttestation answers a request for the data of a slot's payload attestations, or returns nil.
 // A node of the caching dialect keeps the first data that it gave, even if the payload has come since.
 func (v View) AnswerPayloadAttestation(s duty.Slot) *gloas.PayloadAttestationData {
-	if v.world.plan.Dialect(v.operator) != scenario.DialectCaching {
+	if !v.dialect().keepsPayloadVotes {
 		return v.PayloadAttestation(s)
 	}
 	cache := &v.world.answers
@@ -58,4 +57,11 @@ func (v View) AnswerPayloadAttestation(s duty.Slot) *gloas.PayloadAttestationDat
 		cache.payloads[key] = v.PayloadAttestation(s)
 	}
 	return cache.payloads[key]
+}
+
+// HoldsPayloadAttestation reports whether the node refuses to give a slot's payload attestation data yet.
+func (v View) HoldsPayloadAttestation(s duty.Slot) bool {
+	data := v.PayloadAttestation(s)
+	mayChange := data != nil && (!data.PayloadPresent || !data.BlobDataAvailable)
+	return v.dialect().holdsPayloadVotes && mayChange && v.at < v.world.timesOf(s).payloadAttestationDeadline
 }

@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"strconv"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 )
 
 // This file takes in our blocks and envelopes from Gloas on. A node checks both before it answers.
+
+const lacksBlock = "the node does not have its block"
 
 // publishedBlock is a valid block of ours, and which nodes have it.
 type publishedBlock struct {
@@ -126,9 +129,13 @@ func (s *server) submitEnvelope(c *call) error {
 	if err := s.recorder.receive(func(q *inbox) { q.envelopes = append(q.envelopes, line) }); err != nil {
 		return err
 	}
+	if line.Flaw == lacksBlock && c.view.dialect().passesOnEarlyEnvelopes {
+		return &apiError{Code: http.StatusAccepted, Message: lacksBlock}
+	}
 	if line.Flaw != "" {
 		return badRequest(fmt.Errorf("invalid envelope: %s", line.Flaw))
 	}
+	s.gossip.keepEnvelope(line.Block, contents.SignedExecutionPayloadEnvelope)
 	s.world.Reveal(duty.Slot(envelope.Payload.SlotNumber), line.Block, s.now)
 	return nil
 }
@@ -158,7 +165,7 @@ func (s *server) envelopeFlaw(
 	b *publishedBlock, contents receivedEnvelope, line record.Envelope,
 ) string {
 	if b == nil {
-		return "the node does not have its block"
+		return lacksBlock
 	}
 	envelope := contents.SignedExecutionPayloadEnvelope.Message
 	payload := envelope.Payload

@@ -72,7 +72,7 @@ func (s *server) latestEvent(view View, topic string) string {
 	case topic == "head":
 		event = head
 	case topic == "head_v2":
-		event = s.headV2(head, hasPayload)
+		event = s.headV2(head, hasPayload, view.dialect())
 	case !hasPayload:
 		return ""
 	default:
@@ -84,8 +84,11 @@ func (s *server) latestEvent(view View, topic string) string {
 
 // headV2 comes twice for most blocks under Gloas: with the block, and again with its payload.
 // Its two roots are those of the older event, but each is named for the epoch that depends on it.
-func (s *server) headV2(head HeadEvent, hasPayload bool) object {
+func (s *server) headV2(head HeadEvent, hasPayload bool, speaks dialect) object {
 	status := "empty"
+	if speaks.saysPending && head.Slot%pendingEvery == 0 {
+		status = "pending"
+	}
 	if hasPayload || !s.world.underGloas(head.Slot) {
 		status = "full"
 	}

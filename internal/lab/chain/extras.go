@@ -74,8 +74,7 @@ func (rec *recorder) landExtra(e extra) string {
 	case ethspec.SyncMessage:
 		owed = slot.syncMembers[e.Validator]
 		due = rec.zero.Add(rec.world.timesOf(e.Slot).deadline)
-	case ethspec.PayloadAttestation:
-		due = rec.zero.Add(rec.world.timesOf(e.Slot).payloadAttestationDeadline)
+	case ethspec.PayloadAttestation: // gossip takes it until the slot's end
 	default:
 		owed = owed && e.Sum.Length == committee.Length && ethspec.Selected(e.Proof, committee.Length)
 	}

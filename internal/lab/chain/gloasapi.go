@@ -25,18 +25,22 @@ func (s *server) gloasRoutes() map[string]func(*call) error {
 		"POST /eth/v1/validator/proposer_preferences":                      s.submitList(ethspec.Preferences),
 		"POST /eth/v4/validator/blocks/{slot}":                             s.produceGloasBlock,
 		"GET /eth/v1/validator/execution_payload_envelopes/{slot}/{block}": s.cachedEnvelope,
-		"POST /eth/v1/beacon/execution_payload_envelopes":                  s.submitEnvelope,
+		"POST /eth/v1/beacon/execution_payload_envelopes":                  s.repeatable(s.submitEnvelope, envelopeAgain),
+		"GET /eth/v1/beacon/execution_payload_envelopes/{block}":           s.importedEnvelope,
 		"POST /eth/v1/beacon/states/{state}/builders":                      s.listBuilders,
 	}
 }
 
-// untilGloas removes an endpoint at the fork, as the Beacon API lets a node do.
+// untilGloas serves an endpoint that the Beacon API lets a node remove at the fork.
 func (s *server) untilGloas(serve func(*call) error) func(*call) error {
 	return func(c *call) error {
-		if s.world.underGloas(c.view.slot) {
-			return &apiError{Code: http.StatusGone, Message: "since Gloas, send proposer preferences instead"}
+		switch retired := c.view.dialect().retired; {
+		case !s.world.underGloas(c.view.slot) || retired == stillServed:
+			return serve(c)
+		case retired == ignored:
+			return nil
 		}
-		return serve(c)
+		return &apiError{Code: http.StatusGone, Message: "since Gloas, send proposer preferences instead"}
 	}
 }
 
@@ -74,7 +78,7 @@ func (s *server) payloadDuties(c *call) error {
 	if err := c.checkLookahead(epoch); err != nil {
 		return err
 	}
-	return c.sendDuties(duty.KindAttestation, epoch, s.describeDuties(c.view.PayloadDuties(epoch, validators)))
+	return c.sendDuties(duty.KindPayloadAttestation, epoch, s.describeDuties(c.view.PayloadDuties(epoch, validators)))
 }
 
 func (s *server) payloadAttestationData(c *call) error {
@@ -88,6 +92,9 @@ func (s *server) payloadAttestationData(c *call) error {
 	}
 	if slot != c.view.slot {
 		return badRequest(fmt.Errorf("slot %d is not the current slot, %d", slot, c.view.slot))
+	}
+	if c.view.HoldsPayloadAttestation(slot) {
+		return &apiError{Code: http.StatusServiceUnavailable, Message: "the data may still change"}
 	}
 	data := c.view.AnswerPayloadAttestation(slot)
 	if data == nil {

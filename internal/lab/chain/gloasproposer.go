@@ -111,7 +111,7 @@ func (p *proposals) cached(view View, block duty.Root) *apigloas.BlockContents {
 }
 
 // produceGloasBlock takes the best offer that the node has when it is asked, and answers build_ms later.
-// Without the proposer's preferences no builder bids, and the node's own payload pays whom the node was set up with.
+// Without the proposer's preferences no builder bids, and the node's own payload pays whom the node was last told of.
 func (s *server) produceGloasBlock(c *call) error {
 	q, err := s.blockQuery(c)
 	if err != nil {
@@ -129,9 +129,9 @@ func (s *server) produceGloasBlock(c *call) error {
 		return err
 	}
 	preferences, heard := s.proposals.noteRequest(c.view, q.Slot)
-	q.FeeRecipient = preferences.FeeRecipient
-	if !heard {
-		q.FeeRecipient = s.defaultRecipient(q.Proposer)
+	if heard {
+		q.FeeRecipient = preferences.FeeRecipient
+	} else {
 		market = Market{}
 	}
 	offer := c.view.BestOffer(q.Slot, market)

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/http"
@@ -135,7 +136,7 @@ func syncing(c *call) error {
 		"sync_distance": fmt.Sprint(c.view.SyncDistance()),
 		"is_syncing":    c.view.under(scenario.Syncing),
 		"is_optimistic": c.view.optimistic(),
-		"el_offline":    false,
+		"el_offline":    c.view.dialect().deniesExecution,
 	})
 }
 
@@ -146,7 +147,9 @@ func health(c *call) error {
 	return nil
 }
 
-func version(c *call) error { return c.sendData(object{"version": "splitkey-devnet"}) }
+func version(c *call) error {
+	return c.sendData(object{"version": cmp.Or(c.view.dialect().version, "splitkey-devnet")})
+}
 
 // finality answers for every state as for the head.
 func (s *server) finality(c *call) error {

@@ -50,6 +50,7 @@ type server struct {
 	subscribed subscriptions
 	builder    builder
 	proposals  *proposals
+	gossip     gossip
 	baits      atomic.Int64
 	draft      record.ClusterDraft // until the start
 

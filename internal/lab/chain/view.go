@@ -72,7 +72,7 @@ func (v View) Head() HeadEvent {
 // it gives 0 however old its head is, and while it is syncing it counts up to the latest block that its peers have.
 func (v View) SyncDistance() duty.Slot {
 	switch {
-	case v.world.plan.Dialect(v.operator) != scenario.DialectZero:
+	case !v.dialect().zeroDistance:
 		return v.slot - v.headSlot()
 	case v.under(scenario.Syncing):
 		return v.world.View(faultlessNode, v.at).headSlot() - v.headSlot()
@@ -103,8 +103,9 @@ func (v View) NextChange() time.Duration {
 
 // DependentRoot returns the root that an epoch's duties of one kind depend on.
 func (v View) DependentRoot(kind duty.Kind, e duty.Epoch) duty.Root {
-	if kind == duty.KindProposal {
-		e++ // an epoch's proposers depend on the same block as the next one's attesters
+	drawnAtFork := kind == duty.KindPayloadAttestation && e > 0 && !v.world.underGloas(v.world.firstSlotOf(e-1))
+	if kind == duty.KindProposal || drawnAtFork {
+		e++ // they depend on the same block as the next epoch's attesters
 	}
 	latest := time.Duration(math.MinInt64)
 	label := "dependent"

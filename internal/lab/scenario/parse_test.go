@@ -121,7 +121,7 @@ func TestErrorsNameTheMistake(t *testing.T) {
 		"network: {rtt_ms: [[-1]]}":       "rtt_ms",
 		"build_ms: -1":                    "build_ms",
 		"dialects: []":                    "dialects is empty",
-		"dialects: [teku]":                `dialects is "teku"`,
+		"dialects: [latin]":               `dialects is "latin"`,
 		"gloas_epoch: -1":                 "gloas_epoch is -1",
 		"heze_epoch: 0":                   "needs a gloas_epoch",
 		"{gloas_epoch: 2, heze_epoch: 1}": "that is no later",

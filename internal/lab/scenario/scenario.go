@@ -130,25 +130,6 @@ func (s *Scenario) OperatorIDs() []uint32 {
 	return ids
 }
 
-// The dialects of the Beacon API. The first two differ in what a beacon node that is in sync gives as its sync_distance.
-const (
-	DialectDistance = "distance" // its clock's slot less its head's, as Prysm, Lighthouse and Nimbus do
-	DialectZero     = "zero"     // 0, as Teku, Lodestar and Grandine do
-
-	// DialectCaching is DialectDistance, but the node keeps its first attestation data of each slot, as Prysm does.
-	DialectCaching = "caching"
-)
-
-var dialects = []string{DialectDistance, DialectZero, DialectCaching}
-
-// Dialect returns the dialect that an operator's beacon node speaks.
-func (s *Scenario) Dialect(operator uint32) string {
-	if len(s.Dialects) == 0 {
-		return DialectDistance
-	}
-	return s.Dialects[int(operator)%len(s.Dialects)]
-}
-
 // BlockWithBlobsKB returns the size of a whole proposal.
 func (s *Scenario) BlockWithBlobsKB() int { return s.BlockKB + s.Blobs*blobKB }
 

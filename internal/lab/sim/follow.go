@@ -123,7 +123,7 @@ func (c *client) fetchList(r beacon.ListRequest) {
 	c.p.Go(c.p.chain.Span(duty.RequestTimeout), func(context.Context) {
 		if c.reach() {
 			dependsLike := r.Kind
-			if c.p.network.UnderGloas(c.p.chain.FirstSlot(r.Epoch)) { // every list then has the attesters' root
+			if r.Kind == duty.KindProposal && c.p.network.UnderGloas(c.p.chain.FirstSlot(r.Epoch)) {
 				dependsLike = duty.KindAttestation
 			}
 			root = c.p.view().DependentRoot(dependsLike, r.Epoch)

@@ -193,8 +193,6 @@ func (s *simulation) dueAt(k duty.Kind, slot duty.Slot) time.Time {
 		return origin.Add(s.world.Start(slot) + milliseconds(s.timesOf(slot).Deadline))
 	case duty.KindEnvelope:
 		return origin.Add(s.world.Start(slot) + milliseconds(s.timesOf(slot).PayloadDeadline))
-	case duty.KindPayloadAttestation:
-		return origin.Add(s.world.Start(slot) + milliseconds(s.timesOf(slot).PayloadAttestationDeadline))
 	}
 	return origin.Add(s.world.Start(slot + 1))
 }

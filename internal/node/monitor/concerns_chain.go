@@ -93,12 +93,22 @@ func nodeUnusable(r *review) (concerns []Concern) {
 			concerns = append(concerns, aboutNode(node.Address, node.Cause(), dissentFix))
 		case node.Problem != "":
 			concerns = append(concerns, aboutNode(node.Address, "cannot be used: "+node.Cause(), fix))
+		case node.NoExecution:
+			concerns = append(concerns, NoExecution(node.Address))
 		case r.judgesHeads() && node.Stuck(r.Chain, r.Slot) && !r.nodesStuck():
 			what := fmt.Sprintf("has had no block since slot %d", node.Head)
 			concerns = append(concerns, aboutNode(node.Address, what, dissentFix))
 		}
 	}
 	return concerns
+}
+
+// NoExecution returns the concern about a node that has lost its execution client.
+func NoExecution(node string) Concern {
+	concern := aboutNode(node, "says that its execution client is offline, so it can import and build no block",
+		"Start that execution client, and see in the node's log that the two connect.")
+	concern.Name = "node_unusable"
+	return concern
 }
 
 func nodeForksDiffer(r *review) (concerns []Concern) {

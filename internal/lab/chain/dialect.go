@@ -1,0 +1,131 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"net/http"
+	"sync"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+)
+
+// dialect is how a node answers where clients differ. The zero value is the dialect "distance".
+type dialect struct {
+	version string // its answer to /eth/v1/node/version
+
+	zeroDistance    bool // its sync_distance is 0 whenever it is in sync
+	deniesExecution bool // it says el_offline while all is well
+
+	needsCommitteeIndex bool // in a request for attestation data, under every fork
+	keepsVotes          bool // it gives a slot's first attestation data again, whatever has happened since
+	keepsPayloadVotes   bool // likewise for payload attestations
+	holdsPayloadVotes   bool // until the blobs are due, it answers 503 unless both they and the payload have come
+	saysPending         bool // of some heads, as the status of their payload
+
+	blockAgain, envelopeAgain *apiError // its answer to one that it has already; nil for a plain success
+	passesOnEarlyEnvelopes    bool      // if it lacks the block, it answers 202 and drops the blobs
+
+	retired retirement
+}
+
+// retirement says what becomes of fee recipients and registrations at Gloas.
+type retirement int
+
+const (
+	gone        retirement = iota // they get 410
+	stillServed                   // as before
+	ignored                       // they get 200, and have no effect
+)
+
+// pendingEvery is how many slots apart the heads with the status "pending" are. How often Teku sends it is not known.
+const pendingEvery = 4
+
+// dialects has the habits of each client, as read in the source of the release that it names.
+// Teku and Grandine have their flags for liveness set.
+var dialects = map[string]dialect{
+	scenario.DialectZero:    {zeroDistance: true},
+	scenario.DialectCaching: {keepsVotes: true, keepsPayloadVotes: true},
+	scenario.DialectLighthouse: {
+		version: "Lighthouse/v9.0.0", needsCommitteeIndex: true, retired: stillServed,
+		blockAgain: &apiError{Code: http.StatusAccepted, Message: "duplicate block"},
+	},
+	scenario.DialectTeku: {
+		version: "teku/v26.12.1", zeroDistance: true, saysPending: true, retired: stillServed,
+		envelopeAgain: &apiError{
+			Code:    http.StatusBadRequest,
+			Message: "Failed broadcast validation: Already received execution payload envelope",
+		},
+	},
+	scenario.DialectNimbus: {
+		version: "Nimbus/v26.12.1", zeroDistance: true, passesOnEarlyEnvelopes: true, retired: stillServed,
+		envelopeAgain: &apiError{Code: http.StatusBadRequest, Message: "the envelope failed validation"},
+	},
+	scenario.DialectPrysm: {
+		version: "Prysm/v7.5.0", deniesExecution: true, keepsVotes: true, holdsPayloadVotes: true, retired: ignored,
+	},
+	scenario.DialectGrandine: {
+		version: "Grandine/3.0.0", zeroDistance: true, retired: stillServed,
+		blockAgain:    &apiError{Code: http.StatusAccepted},
+		envelopeAgain: &apiError{Code: http.StatusAccepted},
+	},
+}
+
+func (v View) dialect() dialect { return dialects[v.world.plan.Dialect(v.operator)] }
+
+func blockAgain(d dialect) *apiError    { return d.blockAgain }
+func envelopeAgain(d dialect) *apiError { return d.envelopeAgain }
+
+// gossip is what one node has taken, and every other node therefore has too.
+type gossip struct {
+	bodies sync.Map // the digests of the requests that published a block or an envelope
+
+	mu       sync.Mutex
+	block    duty.Root // of the latest envelope
+	envelope encodable
+}
+
+type encodable interface{ MarshalSSZ() ([]byte, error) }
+
+func (g *gossip) keepEnvelope(block duty.Root, envelope encodable) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.block, g.envelope = block, envelope
+}
+
+// repeatable has a node answer in its dialect to a valid block or envelope that any node was sent before.
+// The record has that submission even so.
+func (s *server) repeatable(serve func(*call) error, again func(dialect) *apiError) func(*call) error {
+	return func(c *call) error {
+		if err := serve(c); err != nil || !s.answersRepeats() {
+			return err
+		}
+		_, repeated := s.gossip.bodies.LoadOrStore(sha256.Sum256(c.body), true)
+		if answer := again(c.view.dialect()); repeated && answer != nil {
+			return answer
+		}
+		return nil
+	}
+}
+
+// answersRepeats reports whether any node tells a repeat from news. Other runs need not hash each block.
+func (s *server) answersRepeats() bool {
+	for _, name := range s.Plan.Dialects {
+		if d := dialects[name]; d.blockAgain != nil || d.envelopeAgain != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// importedEnvelope knows only the latest envelope of ours, by its block's root.
+func (s *server) importedEnvelope(c *call) error {
+	s.gossip.mu.Lock()
+	block, envelope := s.gossip.block, s.gossip.envelope
+	s.gossip.mu.Unlock()
+	if envelope == nil || c.request.PathValue("block") != block.String() || s.proposals.blockAt(c.view, block) == nil {
+		return &apiError{Code: http.StatusNotFound, Message: "the node has no such envelope"}
+	}
+	fork := s.forkName(c.view.slot)
+	c.Header().Set(versionHeader, fork)
+	return c.sendEncoded(envelope, object{"version": fork, "execution_optimistic": false, "finalized": false})
+}
