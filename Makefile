@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test packages sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models mutants mutants-compile fuzz release release-twice release-test clean
+.PHONY: build help demo test packages sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models mutants mutants-compile contracts fuzz release release-twice release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -163,6 +163,11 @@ spin-models:
 
 go-models:
 	@$(begin-tests); $(call go-test,models,-count=1 -timeout 30m ./model/...); $(end-tests)
+
+contracts: ## the contracts compile to the bytecode that we embed, and their twin agrees with geth; needs npm
+	cd contracts && npm ci --ignore-scripts --no-audit --no-fund && node build.js --check
+	cd contracts/twin && go run $(LINTER) run --allow-parallel-runners
+	cd contracts/twin && go test -count=1 -v ./...
 
 mutants: ## plant bugs, and see each one caught
 	mutants/run.sh
