@@ -25,18 +25,22 @@ func (s *server) gloasRoutes() map[string]func(*call) error {
 		"POST /eth/v1/validator/proposer_preferences":                      s.submitList(ethspec.Preferences),
 		"POST /eth/v4/validator/blocks/{slot}":                             s.produceGloasBlock,
 		"GET /eth/v1/validator/execution_payload_envelopes/{slot}/{block}": s.cachedEnvelope,
-		"POST /eth/v1/beacon/execution_payload_envelopes":                  s.submitEnvelope,
+		"POST /eth/v1/beacon/execution_payload_envelopes":                  s.repeatable(s.submitEnvelope, envelopeAgain),
+		"GET /eth/v1/beacon/execution_payload_envelopes/{block}":           s.importedEnvelope,
 		"POST /eth/v1/beacon/states/{state}/builders":                      s.listBuilders,
 	}
 }
 
-// untilGloas removes an endpoint at the fork, as the Beacon API lets a node do.
+// untilGloas serves an endpoint that the Beacon API lets a node remove at the fork.
 func (s *server) untilGloas(serve func(*call) error) func(*call) error {
 	return func(c *call) error {
-		if s.world.underGloas(c.view.slot) {
-			return &apiError{Code: http.StatusGone, Message: "since Gloas, send proposer preferences instead"}
+		switch retired := c.view.dialect().retired; {
+		case !s.world.underGloas(c.view.slot) || retired == stillServed:
+			return serve(c)
+		case retired == ignored:
+			return nil
 		}
-		return serve(c)
+		return &apiError{Code: http.StatusGone, Message: "since Gloas, send proposer preferences instead"}
 	}
 }
 
@@ -74,7 +78,7 @@ func (s *server) payloadDuties(c *call) error {
 	if err := c.checkLookahead(epoch); err != nil {
 		return err
 	}
-	return c.sendDuties(duty.KindAttestation, epoch, s.describeDuties(c.view.PayloadDuties(epoch, validators)))
+	return c.sendDuties(duty.KindPayloadAttestation, epoch, s.describeDuties(c.view.PayloadDuties(epoch, validators)))
 }
 
 func (s *server) payloadAttestationData(c *call) error {
@@ -89,13 +93,16 @@ func (s *server) payloadAttestationData(c *call) error {
 	if slot != c.view.slot {
 		return badRequest(fmt.Errorf("slot %d is not the current slot, %d", slot, c.view.slot))
 	}
+	if c.view.HoldsPayloadAttestation(slot) {
+		return &apiError{Code: http.StatusServiceUnavailable, Message: "the data may still change"}
+	}
 	data := c.view.AnswerPayloadAttestation(slot)
 	if data == nil {
 		c.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	c.Header().Set(versionHeader, ethspec.Gloas)
-	return c.sendEncoded(data, object{"version": ethspec.Gloas})
+	c.Header().Set(versionHeader, s.forkName(slot))
+	return c.sendEncoded(data, object{"version": s.forkName(slot)})
 }
 
 // sendEncoded sends data as SSZ if the client asks for that, and else as JSON among some other fields.
@@ -111,9 +118,14 @@ func (c *call) sendEncoded(data interface{ MarshalSSZ() ([]byte, error) }, field
 	return err
 }
 
+func (c *call) namesFork(name string) bool {
+	return strings.EqualFold(c.request.Header.Get(versionHeader), name)
+}
+
+// checkGloasHeader passes a request that names Gloas or a later fork. Its slot must still be held against that fork.
 func (c *call) checkGloasHeader() error {
-	if !strings.EqualFold(c.request.Header.Get(versionHeader), ethspec.Gloas) {
-		return badRequest(fmt.Errorf("%s must be %s", versionHeader, ethspec.Gloas))
+	if !c.namesFork(ethspec.Gloas) && !c.namesFork(ethspec.Heze) {
+		return badRequest(fmt.Errorf("%s must be %s or %s", versionHeader, ethspec.Gloas, ethspec.Heze))
 	}
 	return nil
 }
@@ -137,6 +149,9 @@ func (s *server) submitList(kind ethspec.Kind) func(*call) error {
 				continue
 			}
 			flaw := s.gossipFlaw(c.view, e)
+			if err := s.checkVersion(c, e.Slot); flaw == "" && err != nil {
+				flaw = err.Error()
+			}
 			if flaw != "" {
 				refusal.Failures = append(refusal.Failures, failure{i, flaw})
 			}
