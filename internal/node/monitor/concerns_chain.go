@@ -93,12 +93,22 @@ func nodeUnusable(r *review) (concerns []Concern) {
 			concerns = append(concerns, aboutNode(node.Address, node.Cause(), dissentFix))
 		case node.Problem != "":
 			concerns = append(concerns, aboutNode(node.Address, "cannot be used: "+node.Cause(), fix))
+		case node.NoExecution:
+			concerns = append(concerns, NoExecution(node.Address))
 		case r.judgesHeads() && node.Stuck(r.Chain, r.Slot) && !r.nodesStuck():
 			what := fmt.Sprintf("has had no block since slot %d", node.Head)
 			concerns = append(concerns, aboutNode(node.Address, what, dissentFix))
 		}
 	}
 	return concerns
+}
+
+// NoExecution returns the concern about a node that has lost its execution client.
+func NoExecution(node string) Concern {
+	concern := aboutNode(node, "says that its execution client is offline, so it can import and build no block",
+		"Start that execution client, and see in the node's log that the two connect.")
+	concern.Name = "node_unusable"
+	return concern
 }
 
 func nodeForksDiffer(r *review) (concerns []Concern) {
@@ -110,9 +120,10 @@ func nodeForksDiffer(r *review) (concerns []Concern) {
 	return concerns
 }
 
-// OtherForks returns the concern about a spare whose forks are not those of the node that the operator goes by.
+// OtherForks returns the concern about a node whose forks are not those that the operator goes by:
+// the built-in ones, and then those of its first node.
 func OtherForks(node string) Concern {
-	const what = "has other forks in its schedule than the node that we go by"
+	const what = "has other forks in its schedule than those that we go by"
 	concern := aboutNode(node, what, "Upgrade whichever node is out of date.")
 	concern.Name = "node_forks_differ"
 	return concern
