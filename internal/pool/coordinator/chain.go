@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"math/big"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/pool/calls"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/logcopy"
+	"github.com/splitkey/splitkey/internal/pool/planner"
 )
 
 // Beacon is what a pool asks of a beacon node.
@@ -23,65 +26,12 @@ type Beacon interface {
 	Withdrawn(context.Context, []tbls.PublicKey) ([]tbls.PublicKey, error)
 }
 
-// chainState is the chain's present slot by our clock, and the epoch that the beacon node reports as justified.
-type chainState struct {
-	*duty.Chain
-	begun     bool
-	slot      duty.Slot
-	justified duty.Epoch
-}
-
-func (state chainState) epoch() duty.Epoch { return state.EpochOf(state.slot) }
-
-// ChainSpec returns the pool's chain spec. A pool that is older than its test network's genesis takes the genesis time
-// that 2f+1 of its witnesses have confirmed in their records. Until then it has none, and ChainSpec fails.
+// ChainSpec returns the pool's chain spec. It fails while a test network's pool has no genesis time.
 func (p *Pool) ChainSpec() (duty.ChainSpec, error) {
-	definition := p.Definition()
-	if definition.ChainSpec.GenesisTime != 0 {
-		return definition.ChainSpec, nil
+	if p.folder.Genesis() == 0 {
+		return duty.ChainSpec{}, folder.ErrNoGenesis
 	}
-	present := p.State().Witnesses.IDs()
-	if genesis := p.genesisConfirmedBy(present); genesis != 0 {
-		return definition.SpecWithGenesis(genesis), nil
-	}
-	// New witnesses may have confirmed none yet. The earlier ones' time then stands, unless one of them says otherwise.
-	for _, earlier := range slices.Backward(p.allWitnesses()) {
-		genesis := p.genesisConfirmedBy(earlier)
-		differs := func(id cluster.OperatorID) bool { return p.genesisOf(id) != 0 && p.genesisOf(id) != genesis }
-		if genesis != 0 && !slices.ContainsFunc(present, differs) {
-			return definition.SpecWithGenesis(genesis), nil
-		}
-	}
-	return duty.ChainSpec{}, errors.New("the pool is older than its network's genesis: " +
-		"have the witnesses confirm the chain spec, and add their new records with `splitkey pool add`")
-}
-
-func (p *Pool) genesisOf(id cluster.OperatorID) uint32 { return p.record(id).ChainSpec().GenesisTime }
-
-// genesisConfirmedBy returns the time that 2f+1 of some witnesses have confirmed, or zero.
-func (p *Pool) genesisConfirmedBy(witnesses []cluster.OperatorID) uint32 {
-	confirmedBy := map[uint32]int{}
-	for _, id := range witnesses {
-		genesis := p.genesisOf(id)
-		confirmedBy[genesis]++
-		if genesis != 0 && confirmedBy[genesis] > 2*cluster.Tolerated(len(witnesses)) {
-			return genesis
-		}
-	}
-	return 0
-}
-
-// allWitnesses returns each set of witnesses that the log has had, oldest first.
-func (p *Pool) allWitnesses() [][]cluster.OperatorID {
-	sets := [][]cluster.OperatorID{p.Definition().Witnesses}
-	for _, entry := range p.log.Entries() {
-		if takeover := entry.Takeover(); takeover != nil {
-			sets = append(sets, takeover.Witnesses)
-		} else if entry.Mandate != nil && len(entry.Mandate.Witnesses) > 0 {
-			sets = append(sets, entry.Mandate.Witnesses)
-		}
-	}
-	return sets
+	return p.Definition().SpecWithGenesis(p.folder.Genesis()), nil
 }
 
 // Chain returns the pool's chain, once a beacon node has agreed with it.
@@ -132,8 +82,8 @@ func (p *Pool) checkHeadIsRecent(ctx context.Context) error {
 	return nil
 }
 
-func (p *Pool) now(ctx context.Context) (state chainState, err error) {
-	ctx, cancel := context.WithTimeout(ctx, max(p.Timeout, DefaultTimeout))
+func (p *Pool) now(ctx context.Context) (state planner.Present, err error) {
+	ctx, cancel := context.WithTimeout(ctx, max(p.Timeout, calls.DefaultTimeout))
 	defer cancel()
 	state.Chain, err = p.Chain(ctx)
 	if err != nil {
@@ -143,17 +93,39 @@ func (p *Pool) now(ctx context.Context) (state chainState, err error) {
 	if err != nil {
 		return state, fmt.Errorf("the beacon node: %w", err)
 	}
-	state.slot, state.begun = state.SlotAt(time.Now())
-	if state.slot > slots.Latest+1 || slots.Latest > state.slot+1 {
+	state.Slot, state.Begun = state.SlotAt(time.Now())
+	if state.Slot > slots.Latest+1 || slots.Latest > state.Slot+1 {
 		return state, fmt.Errorf("the beacon node is in slot %d, but our clock says %d: check both clocks",
-			slots.Latest, state.slot)
+			slots.Latest, state.Slot)
 	}
-	if !state.begun {
+	if !state.Begun {
 		return state, nil
 	}
-	state.justified, err = p.Beacon.Justified(ctx, state.EpochOf(max(state.slot, slots.Latest)))
+	state.Justified, err = p.Beacon.Justified(ctx, state.EpochOf(max(state.Slot, slots.Latest)))
 	if err != nil {
 		return state, fmt.Errorf("the beacon node: %w", err)
 	}
 	return state, nil
+}
+
+// Payer returns the address and the balance, in wei, of the account that pays for the pool's records.
+func (p *Pool) Payer(ctx context.Context) (duty.Address, *big.Int, error) {
+	payer, err := p.newCommand(ctx).sender.Wallet()
+	if err != nil {
+		return duty.Address{}, nil, err
+	}
+	if p.Execution == nil {
+		return payer.Address(), nil, logcopy.ErrNoNode
+	}
+	balance, err := p.Execution.Balance(ctx, payer.Address())
+	return payer.Address(), balance, err
+}
+
+// Deploy puts the contracts at their fixed addresses, and waits until that is final, since operators read a contract
+// only at a final block. It returns how many the chain lacked. All pools of a network share them.
+func (p *Pool) Deploy(ctx context.Context) (deployed int, _ error) {
+	if p.Execution == nil {
+		return 0, logcopy.ErrNoNode
+	}
+	return p.newCommand(ctx).sender.Deploy(ctx)
 }

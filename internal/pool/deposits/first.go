@@ -1,5 +1,16 @@
 package deposits
 
+import (
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/dkg"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/calls"
+)
+
 // First is the first deposit of a generated key, on its way to being signed.
 type First struct {
 	// Certificate must be of a final switch. Each of its members must hold its share.

@@ -1,5 +1,29 @@
 package deposits
 
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/calls"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/survey"
+)
+
 // TopUps are the further deposits of one command. They are written only if every one is signed, into a file that is named
 // after its contents. So a second run writes the same file again, or fails, and never a second file for the same stake.
 type TopUps struct {
@@ -113,4 +137,12 @@ func (t *TopUps) Sign(conns *calls.Conns) ([]deposit.Data, *report.Outcome) {
 		return nil, outcome
 	}
 	return deposits, outcome
+}
+
+// Signers returns the members that are to sign.
+func (t *TopUps) Signers() (ids []cluster.OperatorID) {
+	for _, c := range t.signers {
+		ids = cluster.Union(ids, c.Members.IDs())
+	}
+	return ids
 }

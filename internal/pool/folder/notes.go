@@ -106,12 +106,6 @@ func (n *Notes) save() error {
 // Planned reports whether a validator was planned with this store.
 func (n *Notes) Planned(ticket manifest.Digest) bool { return n.plans[ticket] }
 
-// AddPlanned notes that validators were planned with this store.
-func (n *Notes) AddPlanned(tickets []manifest.Digest) error {
-	maps.Copy(n.plans, setOf(tickets))
-	return n.save()
-}
-
 // HasDeposit reports whether a holder of the hot key has noted that a key's deposit was written.
 func (n *Notes) HasDeposit(key tbls.PublicKey) bool { return n.deposits[key] }
 

@@ -1,5 +1,24 @@
 package keyjob
 
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/dkg"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/calls"
+	"github.com/splitkey/splitkey/internal/pool/survey"
+)
+
 // Finish takes every job that is Logged to Done. It waits for finality as long as that takes, and for a certificate
 // until that is overdue. The members need none of this: it only shows that the switch has taken effect.
 func (r *Runner) Finish(ctx context.Context) (err error) {

@@ -13,6 +13,21 @@
 // The steps are those of package keys/keyapi, and package keys/dkg has the cryptography.
 package keyjob
 
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/dkg"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/sender"
+	"github.com/splitkey/splitkey/internal/pool/survey"
+)
+
 // Phase says how far a job has come.
 type Phase uint8
 

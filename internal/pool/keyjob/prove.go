@@ -1,5 +1,24 @@
 package keyjob
 
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/dkg"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/calls"
+	"github.com/splitkey/splitkey/internal/pool/survey"
+)
+
 // prove takes a batch from Ordered to Proved. A job that fails gets a second attempt. A resharing then gets two more with
 // each earlier generation that can deal, or one member that claims a share and does not deal could keep its seat for good.
 func (r *Runner) prove(ctx context.Context, batch []*Job) error {
@@ -65,8 +84,7 @@ func (r *Runner) attempt(ctx context.Context, jobs []*Job, retry bool) error {
 
 func (a *attempt) step(name string) { a.Progress(name, a.done, a.total) }
 
-// awaitReadings has the parties of some jobs read their nodes, until they have our records. An operator acts only on what
-// its own node shows, and that may get a block later than ours. We wait for each operator in vain only once.
+// awaitReadings waits until the parties of some jobs have our records. It waits for each operator in vain only once.
 func (r *Runner) awaitReadings(ctx context.Context, conns *calls.Conns, jobs []*Job) {
 	parties := map[cluster.OperatorID]bool{}
 	for _, j := range jobs {
@@ -74,20 +92,10 @@ func (r *Runner) awaitReadings(ctx context.Context, conns *calls.Conns, jobs []*
 			parties[id] = true
 		}
 	}
-	head, final := r.Log.Head().Records, r.Log.Final().Records
-	deadline := time.Now().Add(min(conns.Timeout, 2*r.slotLength()))
-	for behind := slices.Collect(maps.Keys(parties)); ; {
-		readings := calls.AskEach(conns, keyapi.Refresh, behind, keyapi.None{})
-		behind = slices.DeleteFunc(behind, func(id cluster.OperatorID) bool {
-			theirs, answers := readings[id]
-			return !answers || r.lagging[id] || theirs.HeadRecords >= head && theirs.FinalRecords >= final
-		})
-		if len(behind) == 0 || time.Now().After(deadline) || !wait.Sleep(ctx, r.Sender.Poll()/2) {
-			for _, id := range behind {
-				r.lagging[id] = true
-			}
-			return
-		}
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(parties)), func(id cluster.OperatorID) bool { return r.lagging[id] })
+	ours := keyapi.Readings{HeadRecords: r.Log.Head().Records, FinalRecords: r.Log.Final().Records}
+	for _, id := range calls.AwaitReadings(ctx, conns, ids, ours, r.slotLength()) {
+		r.lagging[id] = true
 	}
 }
 

@@ -1,5 +1,28 @@
 package keyjob
 
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/calls"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/logcopy"
+	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/sender"
+	"github.com/splitkey/splitkey/internal/pool/survey"
+)
+
 // A resharing runs beside duties, and operators leave it only the end of each slot. So its batches begin small, and
 // grow only while each step fits into a slot. journal/decisions/pace.md has the reasons and the numbers.
 const (
@@ -29,13 +52,15 @@ type Runner struct {
 	Caller func() calls.Caller
 	// Without lists members that may be left with no share, though their committee then bears fewer faults.
 	Without []cluster.OperatorID
+	// Importing says that the command has the whole keys, whose owner must hear if they may sign in spite of a failure.
+	Importing bool
 	// Pace is the most resharings in the next batch.
 	Pace     int
 	Progress func(step string, done, total int)
 
 	done, total int
-	jobs        []*Job                  // the last of each validator
-	at          map[manifest.Digest]int // where jobs has each ticket
+	jobs        []*Job                         // the last of each validator
+	at          map[manifest.Digest]int        // where jobs has each ticket
 	failures    map[cluster.OperatorID][]error // of each operator's connections, since its last good one
 	lagging     map[cluster.OperatorID]bool    // those whose nodes we have waited for in vain
 	evidence    map[cluster.OperatorID]string  // the files that this command has saved
@@ -302,12 +327,13 @@ func (r *Runner) Outcome() *report.Outcome {
 		v := head.Validator(j.Ticket)
 		switch {
 		case j.Err == nil:
-			outcome.Epoch = max(outcome.Epoch, j.Certificate.Floor().Target, v.Generation(j.Generation).FirstEpoch)
+			first := survey.SignsFrom(v.Generation(j.Generation), j.Generation, j.Certificate.LowWatermark.Target)
+			outcome.Epoch = max(outcome.Epoch, first)
 			for _, id := range r.leftOut(j) {
 				outcome.AddLeftOut(operators[id].Name)
 			}
-		case j.Kind == poolstate.Import && v.Newest() != nil && !v.HasLeft():
-			outcome.MaySign.Add(v.Generations[0].History.Target)
+		case r.Importing && v.Newest() != nil && !v.HasLeft():
+			outcome.MaySign.Add(survey.SignsFrom(&v.Generations[0], 0, 0))
 		case j.Kind == poolstate.Import && j.released:
 			outcome.MaySign.Add(j.history.Target)
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/keys/lane"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
@@ -125,10 +126,16 @@ func (c *Copy) CheckCurrent() error {
 	return nil
 }
 
+// ErrNoNode says that a command has no execution node.
+var ErrNoNode = errors.New("this needs an execution node: name one with --execution")
+
+// Has reports whether a state is the head's, or one on the way there.
+func (c *Copy) Has(s *poolstate.State) bool { return c.list.Has(tipOf(s)) }
+
 // Sync reads the lane at the node's final block and at its head. It asks the other sources for what the node lacks.
 func (c *Copy) Sync(ctx context.Context, node *execution.Client, others Sources) error {
 	if node == nil {
-		c.failure = errors.New("this needs an execution node: name one with --execution")
+		c.failure = ErrNoNode
 		return c.failure
 	}
 	const tries = 3 // a reorg can come between two requests
@@ -144,8 +151,8 @@ func (c *Copy) Sync(ctx context.Context, node *execution.Client, others Sources)
 	return c.failure
 }
 
-// Sources returns the operators that may have records, as far as a state knows them.
-type Sources func(*poolstate.State) []lane.Source
+// Sources returns the operators that may have records, as far as the head knows them.
+type Sources func() []lane.Source
 
 var errFetch = errors.New("neither the execution node nor an operator has the records")
 
@@ -169,11 +176,14 @@ func (c *Copy) sync(ctx context.Context, node *execution.Client, others Sources)
 		return err
 	}
 
-	sources := func() []lane.Source { return append([]lane.Source{node}, others(c.Head())...) }
-	list, err := c.list.Fetch(ctx, id, head.Tip, sources()...)
-	if err != nil {
-		return fmt.Errorf("%w: %w", errFetch, err)
+	sources := func() []lane.Source { return append([]lane.Source{node}, others()...) }
+	list := c.list
+	if !list.Has(head.Tip) {
+		if list, err = list.Fetch(ctx, id, head.Tip, sources()...); err != nil {
+			return fmt.Errorf("%w: %w", errFetch, err)
+		}
 	}
+	list = list.Prefix(int(head.Tip.Count))
 	list = list.Through(head.Block.Time)
 	if !list.Has(tipOf(c.final)) {
 		return fmt.Errorf("execution node %s lacks records that this folder has seen final: let it catch up, or name "+

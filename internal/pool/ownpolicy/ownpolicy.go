@@ -9,35 +9,49 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 // Schedule is one validator's own policy from some epoch on: first the one that holds then, and then those due later.
 type Schedule struct {
-	Validator poollog.Named
-	Policies  []poollog.DueOwnPolicy
+	Validator mandate.Named
+	Policies  []poolstate.OwnPolicyChange
 }
 
 // Change returns the orders that apply a change to each policy of some schedules, in the order in which the log must
 // get them. Validators that come to the same policy in the same epoch share an order.
-func Change(schedules []Schedule, change func(*manifest.OwnPolicy)) []poollog.Order {
-	var orders []poollog.Order
-	shared := map[poollog.DueOwnPolicy]*poollog.ValidatorsPolicy{}
+func Change(schedules []Schedule, change func(*manifest.OwnPolicy)) []mandate.Order {
+	var orders []mandate.Order
+	shared := map[poolstate.OwnPolicyChange]*mandate.ValidatorsPolicy{}
 	for _, schedule := range schedules {
 		policies := slices.Clone(schedule.Policies)
 		for i := range policies {
 			change(&policies[i].Own)
 		}
-		for _, due := range slices.CompactFunc(policies, func(a, b poollog.DueOwnPolicy) bool { return a.Own == b.Own }) {
+		for _, due := range slices.CompactFunc(policies, func(a, b poolstate.OwnPolicyChange) bool { return a.Own == b.Own }) {
 			if shared[due] == nil {
-				shared[due] = &poollog.ValidatorsPolicy{From: due.From, Own: due.Own}
-				orders = append(orders, poollog.Order{OwnPolicy: shared[due]})
+				shared[due] = &mandate.ValidatorsPolicy{From: due.From, Own: due.Own}
+				orders = append(orders, mandate.Order{OwnPolicy: shared[due]})
 			}
 			shared[due].Validators = append(shared[due].Validators, schedule.Validator)
 		}
 	}
-	from := func(order poollog.Order) duty.Epoch { return order.OwnPolicy.From }
-	slices.SortStableFunc(orders, func(a, b poollog.Order) int { return cmp.Compare(from(a), from(b)) })
+	from := func(order mandate.Order) duty.Epoch { return order.OwnPolicy.From }
+	slices.SortStableFunc(orders, func(a, b mandate.Order) int { return cmp.Compare(from(a), from(b)) })
 	return orders
+}
+
+// From returns a validator's own policy in an epoch, which may be zero, and then each that is due later.
+func From(v *poolstate.Validator, epoch duty.Epoch) []poolstate.OwnPolicyChange {
+	policies := []poolstate.OwnPolicyChange{{From: epoch}}
+	for _, change := range v.OwnPolicies {
+		if change.From <= epoch {
+			policies[0].Own = change.Own
+		} else {
+			policies = append(policies, change)
+		}
+	}
+	return policies
 }

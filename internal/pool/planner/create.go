@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
@@ -25,7 +26,7 @@ type ValidatorOptions struct {
 }
 
 // Plan returns the order for one new validator with each committee.
-func (p Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions) (order mandate.Create, err error) {
+func (p Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions, now time.Time) (order mandate.Create, err error) {
 	waiting := len(p.Planned)
 	for v := range p.Log.Validators() {
 		if v.Open != nil && v.Open.Kind == poolstate.Create {
@@ -35,6 +36,13 @@ func (p Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions) 
 	if waiting > 0 {
 		return order, fmt.Errorf("%d validators of the last plan are not made yet: run `splitkey pool create`, "+
 			"or give them up with `splitkey pool discard`", waiting)
+	}
+	for _, w := range p.Log.Waiting {
+		asked := w.Mandate.WithdrawalAddress
+		if asked != nil && *asked == options.Withdrawal && !slices.Contains(p.Log.WithdrawalAddresses(), *asked) {
+			return order, fmt.Errorf("the withdrawal address %v still waits for the pool's delay, for %v more: "+
+				"then run this again", *asked, max(0, p.Log.RipeAt(w).Sub(now)).Round(time.Second))
+		}
 	}
 	prefix := byte(deposit.Execution)
 	if options.Compounding {
@@ -70,13 +78,14 @@ func (p Pool) Create(terms mandate.Create) (_ mandate.Order, err error) {
 	return mandate.Order{Create: &terms}, nil
 }
 
-// MayGiveUp reports whether a new key cannot be finished now, and shows no sign of a deposit. No command finishes a key
-// that was given up, so this never rests on the word of f members. The caller must know of no deposit either.
-func MayGiveUp(k *survey.Key) bool {
+// MayGiveUp reports whether a new key cannot be finished now, and shows no sign of a deposit. The caller must know of none
+// either. A deposit needs every member's share, but one member's word or silence is enough only in the folder that has
+// dealt the key: any other cannot know whether that one has written the deposit.
+func MayGiveUp(k *survey.Key, dealtHere bool) bool {
 	if k.Imported() || k.Last() > 0 || k.Open != nil || k.IsOnChain() {
 		return false
 	}
 	holders, shareless := k.Holders(0)
-	// A deposit needs every member's share.
-	return holders < len(k.Members()) && holders+shareless >= survey.Threshold(k.Members())
+	isShort := holders < len(k.Members()) && holders+shareless >= survey.Threshold(k.Members())
+	return shareless > cluster.Tolerated(len(k.Members())) || isShort && dealtHere
 }

@@ -30,41 +30,36 @@ type Present struct {
 // Epoch returns the present epoch.
 func (now Present) Epoch() duty.Epoch { return now.EpochOf(now.Slot) }
 
-// ImportHistory returns the history that an import's switch carries. Its first epoch leaves time for the doppelganger check, which
-// begins after the current epoch and after everything in the key's history.
-func ImportHistory(now Present, history duty.Watermark, first duty.Epoch) (duty.Watermark, error) {
+// ImportHistory returns the history that an import's switch carries, and the part of it that the owner has asked for.
+// The doppelganger check begins after that history, and once the switch is final. So the history ends just early enough
+// for the key to sign from the epoch first, or as soon as it can if that is zero.
+func ImportHistory(now Present, given duty.Watermark, first duty.Epoch) (history, asked duty.Watermark, _ error) {
+	const check = sharedb.DoppelgangerEpochs + 1 // from the history's epoch to the first
 	last := now.Epoch() + mostLead
-	tooLate := func(epoch duty.Epoch) error {
-		return fmt.Errorf("first signing epoch %d is over %d epochs ahead (now %d): check --history and --first-epoch",
-			epoch, mostLead, now.Epoch())
-	}
 	// This comes first, so that no sum below can overflow.
-	if end := max(history.Source, history.Target, now.EpochOf(history.Slot)); end > last {
-		return history, tooLate(end)
+	if end := max(given.Source, given.Target, now.EpochOf(given.Slot), first); end > last {
+		return history, asked, fmt.Errorf("first signing epoch %d is over %d epochs ahead (now %d): "+
+			"check --history and --first-epoch", end, mostLead, now.Epoch())
 	}
-	var earliest duty.Epoch
-	if now.Begun || history != (duty.Watermark{}) {
-		earliest = max(now.Epoch()+1, history.Target, now.EpochOf(history.Slot)) + sharedb.DoppelgangerEpochs
+	if !now.Begun && given == (duty.Watermark{}) && first == 0 {
+		return history, asked, nil // the key cannot have run anywhere yet
 	}
-	if first == 0 {
-		first = earliest
-	}
-	if first < earliest {
-		return history, fmt.Errorf("its first epoch can be %d at the earliest: the doppelganger check takes %d epochs",
-			earliest, sharedb.DoppelgangerEpochs)
-	}
-	if first > last {
-		return history, tooLate(first)
-	}
-	if now.Justified > now.Epoch() && history != (duty.Watermark{}) {
-		return history, fmt.Errorf("the beacon node calls epoch %d justified in epoch %d: try another node",
+	if now.Justified > now.Epoch() && given != (duty.Watermark{}) {
+		return history, asked, fmt.Errorf("the beacon node calls epoch %d justified in epoch %d: try another node",
 			now.Justified, now.Epoch())
+	}
+	end := max(now.Epoch()+poolstate.Lead-2, given.Target, now.EpochOf(given.Slot))
+	if asked = given; first != 0 {
+		if first < end+check {
+			return history, asked, fmt.Errorf("its first epoch can be %d at the earliest: the import must become final, "+
+				"and the doppelganger check takes %d epochs", end+check, sharedb.DoppelgangerEpochs)
+		}
+		end = first - check
+		asked = given.Max(duty.Watermark{Target: end})
 	}
 	// The history may miss the key's last votes, or be lost. A node that names too low a justified epoch would then
 	// allow a surrounding vote, so we go by the clock. While the chain does not finalise, the key waits.
-	lastUnchecked := max(first, sharedb.DoppelgangerEpochs+1) - sharedb.DoppelgangerEpochs - 1
-	source := max(now.Epoch(), lastUnchecked, 1) - 1
-	return history.Max(duty.Watermark{Source: source, Target: first, Slot: now.FirstSlot(first)}), nil
+	return given.Max(duty.Watermark{Source: end - 1, Target: end, Slot: now.FirstSlot(end)}), asked, nil
 }
 
 // Importing is one key of an import.
@@ -138,4 +133,9 @@ func (p Pool) Stop(key tbls.PublicKey) ([]mandate.Move, error) {
 			len(unable), len(v.Members()), 2*spare+1)
 	}
 	return []mandate.Move{v.MoveTo(nil)}, nil
+}
+
+// StartsBy returns the epoch before which an imported key's histories keep it from signing.
+func StartsBy(v *poolstate.Validator) duty.Epoch {
+	return v.History().Target + 1 + sharedb.DoppelgangerEpochs
 }

@@ -157,3 +157,12 @@ func (m MaySign) String() string {
 		"from epoch %d on, although the command has failed. Finish the import; or take a key back with "+
 		"`splitkey pool stop`, which says when another client may start.", m.Keys, m.From)
 }
+
+// FailWithoutDeposit is for a command that was given for the deposits. A validator that has got none is not done then.
+func (o *Outcome) FailWithoutDeposit() {
+	for ; o.NoDeposit > 0; o.NoDeposit-- {
+		o.Done--
+		o.Failed = increment(o.Failed, "it has no deposit here, and gets none until every member holds a share: "+
+			"bring them back, and run `splitkey pool refresh`")
+	}
+}

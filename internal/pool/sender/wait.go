@@ -8,6 +8,10 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/eth/wallet"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
@@ -99,4 +103,50 @@ func Failure(records []*Record) error {
 		}
 	}
 	return nil
+}
+
+// Deploy sends the calls that deploy the contracts which the chain lacks, and again after a reorg, until a final block
+// has both. It returns how many the chain lacked at first.
+func (s *Sender) Deploy(ctx context.Context) (deployed int, _ error) {
+	for {
+		calls, err := wallet.DeployCalls(ctx, s.Node)
+		if err != nil {
+			return deployed, err
+		}
+		if len(calls) > 0 {
+			deployed = max(deployed, len(calls))
+			if err := s.deploy(ctx, calls); err != nil {
+				return deployed, err
+			}
+		}
+		if s.isDeployedForGood(ctx) {
+			return deployed, nil
+		}
+		s.Progress("waiting for finality", 0, 1)
+		if !wait.Sleep(ctx, s.Poll()) {
+			return deployed, fmt.Errorf("waiting for finality: %w", ctx.Err())
+		}
+	}
+}
+
+func (s *Sender) deploy(ctx context.Context, calls []anchor.Call) error {
+	if err := s.Quote(ctx, calls...); err != nil {
+		return err
+	}
+	if s.ExportTo != "" {
+		return s.Export(ctx, 0, calls...)
+	}
+	s.Progress("waiting for a block", 0, len(calls))
+	_, err := s.wallet.Deploy(ctx)
+	return err
+}
+
+func (s *Sender) isDeployedForGood(ctx context.Context) bool {
+	final, err := s.Node.Finalized(ctx)
+	if err != nil {
+		return false
+	}
+	_, noAnchor := s.Node.Read(ctx, anchor.Lane{}, final)
+	_, noClaims := s.Node.Claims(ctx, []duty.Address{{}}, final)
+	return noAnchor == nil && !errors.Is(noClaims, execution.ErrNotDeployed)
 }

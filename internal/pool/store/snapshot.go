@@ -13,7 +13,7 @@ import (
 
 // Snapshot returns a copy in memory of a pool's store, as that store was at one moment.
 // It takes no lock and writes nothing, so it works beside any command. What is saved in the copy is lost at Close.
-// The copy lacks the certificates, which are most of a store, and which only a change needs.
+// Certificates are most of a store, and a reader needs only those of stops. So the copy has only imported keys'.
 func Snapshot(ctx context.Context, location string, pool manifest.Digest) (*Store, error) {
 	memory, err := openSQLite("snapshot", "memory")
 	if err != nil {
@@ -52,7 +52,7 @@ func (s *Store) copyFrom(ctx context.Context, location string, pool manifest.Dig
 }
 
 func (s *Store) copyTable(source database, t table) error {
-	if found, err := source.hasTable(t.name); err != nil || !found || t.name == "certificates" {
+	if found, err := source.hasTable(t.name); err != nil || !found {
 		return err
 	}
 	row := make([]any, len(t.columns))
@@ -64,7 +64,11 @@ func (s *Store) copyTable(source database, t table) error {
 	}
 	insert := fmt.Sprintf(`INSERT INTO %s VALUES (%s)`, t.name, strings.Join(places, ", "))
 	statements := []statement{t.create()}
-	err := source.eachRow(do(`SELECT * FROM `+t.name), columns, func() error {
+	query := do(`SELECT * FROM ` + t.name)
+	if t.name == "certificates" { // an import's ticket begins with that word
+		query = do(query.text+` WHERE ticket >= $1 AND ticket < $2`, []byte("imported"), []byte("importee"))
+	}
+	err := source.eachRow(query, columns, func() error {
 		statements = append(statements, do(insert, append([]any(nil), row...)...))
 		return nil
 	})

@@ -4,9 +4,11 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
 // This file says where one validator stands, from the log, its certificates and its members' word.
@@ -155,13 +157,6 @@ func (k *Key) LacksCommit() bool {
 	return false
 }
 
-// InService reports whether any of the newest members says that it holds a certified share.
-func (k *Key) InService() bool {
-	return slices.ContainsFunc(k.Members(), func(id cluster.OperatorID) bool {
-		return k.Holdings[id] != nil && len(k.Holdings[id].Shares) > 0
-	})
-}
-
 // IsOnChain reports whether over f members, and so an honest one, say that they have found the key on the chain.
 func (k *Key) IsOnChain() bool {
 	found := 0
@@ -219,4 +214,17 @@ func (k *Key) begun() uint32 {
 		}
 	}
 	return 0
+}
+
+// SignsFrom returns the first epoch in which a generation can sign, given that of its certificate's watermark.
+// An import's doppelganger check begins after its history, and after its handover or else once its switch is final.
+func SignsFrom(g *poolstate.Generation, number uint32, watermark duty.Epoch) duty.Epoch {
+	first := max(g.FirstEpoch, watermark, g.History.Target)
+	switch {
+	case g.Kind != poolstate.Import || g.OfOldLog() || first == 0:
+		return first
+	case number == 0:
+		return max(g.History.Target+1, max(g.FirstEpoch, 1)-1) + sharedb.DoppelgangerEpochs
+	}
+	return first + 1 + sharedb.DoppelgangerEpochs
 }

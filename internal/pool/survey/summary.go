@@ -20,7 +20,7 @@ func (k *Key) Summary(log *poolstate.State, present duty.Epoch) report.Validator
 	}
 	g := k.Generation(number)
 	s := report.ValidatorSummary{PublicKey: k.PublicKey, Generation: number, Members: g.Members, Sharing: k.sharingOf(g)}
-	s.FromEpoch = k.firstEpochOf(number)
+	s.FromEpoch = SignsFrom(g, number, k.firstEpochOf(number))
 	if history := k.History(); history.Target > max(s.FromEpoch, g.History.Target) {
 		s.HeldUntil = history.Target
 	}
@@ -42,7 +42,7 @@ func (k *Key) Summary(log *poolstate.State, present duty.Epoch) report.Validator
 	return s
 }
 
-// firstEpochOf returns the epoch from which a generation signs. With no certificate at hand, it is the middle one of
+// firstEpochOf returns the epoch of a generation's watermark. With no certificate at hand, it is the middle one of
 // those that the members name, so that f liars cannot move it.
 func (k *Key) firstEpochOf(number uint32) duty.Epoch {
 	g := k.Generation(number)
@@ -74,9 +74,7 @@ func (k *Key) needs(begun uint32, present duty.Epoch) string {
 		return report.NeedsStop
 	case HasMandate(k.Validator):
 		return report.NeedsDealing
-	case isLost && k.Last() == 0:
-		return report.NeedsDiscard
-	case isLost:
+	case isLost && k.Last() > 0:
 		return report.NeedsNewShares
 	case begun < k.Last() && !isDue:
 		return report.NeedsHandover

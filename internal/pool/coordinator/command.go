@@ -1,0 +1,302 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/lane"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/calls"
+	"github.com/splitkey/splitkey/internal/pool/deposits"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/sender"
+	"github.com/splitkey/splitkey/internal/pool/survey"
+)
+
+type validator = poolstate.Validator
+
+// command is what one command has sent, and has heard from the operators.
+type command struct {
+	*Pool
+	ctx    context.Context
+	sender *sender.Sender
+
+	silent map[cluster.OperatorID]error // those that have failed to answer, and are not worth a second wait
+	keys   survey.Snapshot
+	links  *survey.Links
+	// strangers are operators that may have the log's records, although our copy of it does not know them yet.
+	strangers []manifest.OperatorRecord
+
+	planned  []mandate.NewKey // those of the stored plan, which the log may have by now
+	funded   map[manifest.Digest]bool
+	ledger   *deposits.Ledger // nil until it is needed
+	mandates []*sender.Record // those that must become final for the command to succeed
+}
+
+// newCommand asks nobody yet.
+func (p *Pool) newCommand(ctx context.Context) *command {
+	c := &command{Pool: p, ctx: ctx, silent: map[cluster.OperatorID]error{}, links: survey.NewLinks()}
+	c.sender = &sender.Sender{
+		Payment: p.Payment, Log: p.log, Node: p.Execution, Sync: c.sync, Payer: p.folder.PayerSecret, Progress: p.Progress,
+	}
+	terms, _ := p.folder.Plan() // Create says what is wrong with a plan
+	c.planned, p.last = terms.Keys, c
+	return c
+}
+
+// ReadLog brings our copy of the log up to date. It needs no key.
+func (p *Pool) ReadLog(ctx context.Context) error { return p.newCommand(ctx).read() }
+
+func (c *command) read() error {
+	c.Progress("reading the pool's log", 0, 1)
+	return c.sync(c.ctx)
+}
+
+// readIfPossible is read for a command that can do with an old log. CheckCurrent then says why it had to.
+func (c *command) readIfPossible() error {
+	if err := c.read(); c.ctx.Err() != nil || c.folder.Store.Failed() || errors.Is(err, poolstate.ErrOldLog) {
+		return err
+	}
+	return nil
+}
+
+func (c *command) sync(ctx context.Context) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	if err := c.log.Sync(ctx, c.Execution, func() []lane.Source { return c.sources(ctx) }); err != nil {
+		return err
+	}
+	return c.folder.FollowHotKey(c.State().HotKey.Key)
+}
+
+// begin is how a command that changes the pool begins.
+func (p *Pool) begin(ctx context.Context) (*command, error) {
+	c := p.newCommand(ctx)
+	return c, c.begin()
+}
+
+func (c *command) begin() error {
+	if err := c.read(); err != nil {
+		return err
+	}
+	if err := cmp.Or(c.CheckCurrent(), c.CheckHotKey()); err != nil {
+		return err
+	}
+	// What waits stays in the status, and a command that needs it says so. Only a file for a wallet cannot be passed over.
+	err := c.confirmRipe()
+	if _, isExported := errors.AsType[*sender.ExportedError](err); isExported || c.ctx.Err() != nil {
+		return err
+	}
+	return nil
+}
+
+// beginWithSeats is begin for a command that counts or changes seats.
+func (p *Pool) beginWithSeats(ctx context.Context) (*command, error) {
+	c, err := p.begin(ctx)
+	if err != nil {
+		return c, err
+	}
+	return c, c.findFunded()
+}
+
+// findFunded looks for given-up keys that may have a deposit. The log cannot know that, so a stale draft, or a thief of
+// the guardian, can give up one that has.
+func (c *command) findFunded() error {
+	var givenUp []*validator
+	for v := range c.State().Validators() {
+		if v.GivenUp && !v.HasLeft() {
+			givenUp = append(givenUp, v)
+		}
+	}
+	if len(givenUp) == 0 {
+		return nil
+	}
+	if err := cmp.Or(c.survey(givenUp), c.openLedger()); err != nil {
+		return err
+	}
+	c.funded = map[manifest.Digest]bool{}
+	for _, v := range givenUp {
+		c.funded[v.Ticket] = c.ledger.MayBeWritten(v.PublicKey) || c.keys[v.Ticket].IsOnChain()
+	}
+	return nil
+}
+
+// ask runs some questions over connections that leave out the silent operators, and takes note of further ones.
+func (c *command) ask(questions func(*calls.Conns)) {
+	conns := c.Caller().Connect(c.ctx, c.silent)
+	defer conns.Close()
+	questions(conns)
+	for id, err := range conns.Results() {
+		if err != nil {
+			c.silent[id] = err
+		}
+	}
+}
+
+// rollCall finds out which of the serving operators are silent.
+func (c *command) rollCall() {
+	c.Progress("calling the operators", 0, len(c.State().Operators))
+	c.ask(func(conns *calls.Conns) { conns.RollCall(c.serving()) })
+}
+
+// serving returns the operators that are admitted, or still have a seat.
+func (p *Pool) serving() []cluster.OperatorID {
+	return filter(slices.Sorted(maps.Keys(p.State().Operators)), p.State().Serving)
+}
+
+// survey asks the members of some validators what they hold, and gets those validators' certificates.
+func (c *command) survey(validators []*validator) (err error) {
+	if len(validators) == 0 {
+		return nil
+	}
+	c.Progress("asking the members", 0, len(validators))
+	c.ask(func(conns *calls.Conns) {
+		var later survey.Snapshot
+		later, err = survey.Take(conns, c.State(), c.folder.Store, validators)
+		c.keys = c.keys.With(later)
+	})
+	return cmp.Or(err, c.ctx.Err())
+}
+
+// surveyed is survey, and returns the result in the validators' order. Each must have a generation.
+func (c *command) surveyed(validators []*validator) (keys []*survey.Key, _ error) {
+	if err := c.survey(validators); err != nil {
+		return nil, err
+	}
+	for _, v := range validators {
+		keys = append(keys, c.keys[v.Ticket])
+	}
+	return keys, nil
+}
+
+// planner returns what a plan goes by now.
+func (c *command) planner() planner.Pool {
+	state := c.State()
+	pool := planner.Pool{
+		Log: state, Operators: c.roster(), Keys: c.keys, Funded: c.funded,
+		Planned:  filter(c.planned, func(key mandate.NewKey) bool { return state.Validator(key.Ticket) == nil }),
+		Excluded: slices.Concat(c.options.LeftOut, c.links.CutOff()),
+	}
+	for id, record := range state.Operators {
+		if c.folder.IsCheat(record.Identity) {
+			pool.Cheats = append(pool.Cheats, id)
+		}
+	}
+	return pool
+}
+
+// view is planner for a question that asks nobody.
+func (p *Pool) view() planner.Pool {
+	terms, _ := p.folder.Plan()
+	c := &command{Pool: p, links: survey.NewLinks(), planned: terms.Keys}
+	if p.last != nil {
+		c.funded = p.last.funded
+	}
+	return c.planner()
+}
+
+// checkLinks has the members of some committees call each other, and reports whether one more turns out to be cut off.
+func (c *command) checkLinks(committees [][]cluster.OperatorID) (found bool) {
+	if len(committees) > 0 {
+		c.Progress("checking the links between the members", 0, len(committees))
+		c.ask(func(conns *calls.Conns) { found = c.links.Check(conns, committees) })
+	}
+	return found
+}
+
+// linked plans again for as long as the plan gives a new seat to an operator that turns out to be cut off.
+// A member keeps its seat, since only the guardian may decide to replace it.
+func (c *command) linked(plan func() ([]mandate.Order, error)) ([]mandate.Order, error) {
+	for {
+		orders, err := plan()
+		if cutOff := c.links.Err(c.roster()); err != nil && cutOff != nil {
+			return nil, fmt.Errorf("%w; %w", cutOff, err)
+		}
+		var committees [][]cluster.OperatorID
+		for _, order := range orders {
+			for _, move := range order.Moves() {
+				if len(planner.Newcomers(c.State().Validator(move.Ticket), move.Members)) > 0 {
+					committees = append(committees, move.Members)
+				}
+			}
+		}
+		if err != nil || !c.checkLinks(committees) {
+			return orders, err
+		}
+	}
+}
+
+func (c *command) notes() (*folder.Notes, error) {
+	if c.folder.ReadOnly() {
+		return c.folder.NotesBy(c.State().HotKey.Key)
+	}
+	return c.folder.Notes()
+}
+
+func (c *command) openLedger() error {
+	if c.ledger != nil {
+		return nil
+	}
+	notes, err := c.notes()
+	if err == nil {
+		c.ledger, err = deposits.OpenLedger(c.folder, notes)
+	}
+	return err
+}
+
+// withoutDeposit returns those of some validators that are generated keys, and whose deposit we have not written.
+// It reads the files of deposits only if the notes leave that open.
+func (c *command) withoutDeposit(validators []*validator) ([]*validator, error) {
+	validators = filter(validators, func(v *validator) bool { return !v.Imported() && v.HasSeats() })
+	if len(validators) == 0 {
+		return nil, nil
+	}
+	notes, err := c.notes()
+	if err != nil {
+		return nil, err
+	}
+	if validators = filter(validators, func(v *validator) bool { return !notes.HasDeposit(v.PublicKey) }); len(validators) == 0 {
+		return nil, nil
+	}
+	if err := c.openLedger(); err != nil {
+		return nil, err
+	}
+	// A row with no seal may be from an earlier hot key. It counts once the members have found the key on the chain.
+	return filter(validators, func(v *validator) bool {
+		k := c.keys[v.Ticket]
+		return !c.ledger.Written(v.PublicKey) && (!c.ledger.MayBeWritten(v.PublicKey) || k == nil || !k.IsOnChain())
+	}), nil
+}
+
+func keysOf(validators []*validator) (keys []tbls.PublicKey) {
+	for _, v := range validators {
+		keys = append(keys, v.PublicKey)
+	}
+	return keys
+}
+
+func ticketsOf(validators []*validator) (tickets []manifest.Digest) {
+	for _, v := range validators {
+		tickets = append(tickets, v.Ticket)
+	}
+	return tickets
+}
+
+// current returns the validators with these tickets, as the head has them. It leaves out those that it lacks.
+func (p *Pool) current(tickets []manifest.Digest) (validators []*validator) {
+	for _, ticket := range tickets {
+		if v := p.State().Validator(ticket); v != nil {
+			validators = append(validators, v)
+		}
+	}
+	return validators
+}

@@ -1,0 +1,214 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/keyjob"
+	"github.com/splitkey/splitkey/internal/pool/placement"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/survey"
+)
+
+// ChooseCommittees chooses a committee for each of the sizes, and changes nothing. It leaves out each operator that turns
+// out to be cut off. If members are named, each committee has exactly those, or ChooseCommittees fails.
+func (p *Pool) ChooseCommittees(ctx context.Context, sizes []int, named []cluster.OperatorID) (committees [][]cluster.OperatorID, _ error) {
+	c := p.newCommand(ctx)
+	_, err := c.linked(func() (_ []mandate.Order, err error) {
+		committees, err = c.planner().Choose(sizes, named)
+		var order mandate.Order
+		for _, members := range committees {
+			order.Reshare = append(order.Reshare, mandate.Move{Members: members})
+		}
+		return []mandate.Order{order}, err
+	})
+	return committees, err
+}
+
+// Assess reports on all of the pool's committees, planned ones too.
+func (p *Pool) Assess() placement.Assessment {
+	pool := p.view()
+	return pool.Assess(pool.Committees())
+}
+
+// Plan stores a plan with one new validator for each committee. Create then has it mandated, and makes the keys.
+func (p *Pool) Plan(committees [][]cluster.OperatorID, options planner.ValidatorOptions) error {
+	if err := p.CheckHotKey(); err != nil {
+		return err
+	}
+	order, err := p.view().Plan(committees, options, time.Now())
+	if err != nil {
+		return err
+	}
+	if _, err := p.State().Draft(time.Now(), mandate.Order{Create: &order}); err != nil {
+		return err
+	}
+	return p.folder.SavePlan(order)
+}
+
+// EarlierDeposits returns the path of the latest file of deposits from before the last command, or "".
+func (p *Pool) EarlierDeposits() string {
+	if p.last == nil || p.last.ledger == nil {
+		return ""
+	}
+	return p.last.ledger.Earlier()
+}
+
+// Create has the plan mandated, and runs the DKG for each new key that the log has open. It also finishes any
+// validator whose deposit is still missing.
+func (p *Pool) Create(ctx context.Context) (*report.Outcome, error) {
+	c, err := p.beginWithSeats(ctx)
+	if err == nil {
+		err = c.openLedger()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := c.orderPlan(); err != nil {
+		return nil, err
+	}
+	r := c.newRunner()
+	lacking, err := c.withoutDeposit(c.planner().Validators())
+	if err == nil {
+		err = c.create(r, lacking)
+	}
+	outcome, err := c.finish(r, err)
+	outcome.FailWithoutDeposit()
+	return outcome, errors.Join(err, c.dropPlanIfFinal())
+}
+
+// orderPlan has the guardian mandate what the log lacks of the stored plan.
+func (c *command) orderPlan() error {
+	terms, err := c.folder.Plan()
+	planned := c.planner().Planned
+	if err != nil && (len(planned) > 0 || !errors.Is(err, folder.ErrForeignPlan)) {
+		return err
+	}
+	var committees [][]cluster.OperatorID
+	for _, key := range planned {
+		committees = append(committees, key.Members)
+	}
+	if c.checkLinks(committees) {
+		return fmt.Errorf("nothing was changed: %w, or plan anew after `splitkey pool discard`", c.links.Err(c.roster()))
+	}
+	return c.order(func() ([]mandate.Order, error) {
+		order, err := c.planner().Create(terms)
+		return c.withBars(order), err
+	})
+}
+
+// withBars adds to an order those that bar the proved cheats, if the guardian is at hand.
+func (c *command) withBars(order mandate.Order) []mandate.Order {
+	if !c.HasQuorum() {
+		return []mandate.Order{order}
+	}
+	return append([]mandate.Order{order}, c.planner().Bars()...)
+}
+
+// create makes each new key that the log has open, and takes up some that are made, and lack their deposits.
+func (c *command) create(r *keyjob.Runner, made []*validator) error {
+	if err := c.survey(made); err != nil {
+		return err
+	}
+	made, err := c.withoutDeposit(made) // the members may have found some on the chain
+	if err != nil {
+		return err
+	}
+	var jobs []*keyjob.Job
+	for _, v := range made {
+		jobs = append(jobs, keyjob.Finish(c.keys[v.Ticket]))
+	}
+	for _, v := range c.State().InOrder() {
+		if v.Open != nil && v.Open.Kind == poolstate.Create {
+			jobs = append(jobs, keyjob.Create(v))
+		}
+	}
+	return r.Switch(c.ctx, jobs...)
+}
+
+// dropPlanIfFinal removes a plan that no reorg can take out of the log any more.
+func (c *command) dropPlanIfFinal() error {
+	isOpen := func(key mandate.NewKey) bool { return c.FinalState().Validator(key.Ticket) == nil }
+	if len(c.planned) == 0 || slices.ContainsFunc(c.planned, isOpen) {
+		return nil
+	}
+	return c.folder.DropPlan()
+}
+
+// Discard gives up all that is ordered and has no switch yet: the plan, and each open move. It also gives up each new key
+// that has lost a share, or a member, before it got its deposit. It returns how many validators that concerns.
+func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
+	c, err := p.begin(ctx)
+	if err != nil {
+		return 0, err
+	}
+	lost, err := c.lostKeys(c.planner().Validators())
+	if err != nil {
+		return 0, err
+	}
+	// The plan goes first. It would look like a new one once its moves are withdrawn.
+	planned := len(c.planner().Planned)
+	if err := p.folder.DropPlan(); err != nil {
+		return 0, err
+	}
+	err = c.orderForGood(func() ([]mandate.Order, error) {
+		open := filter(c.State().InOrder(), func(v *validator) bool { return v.Open != nil })
+		givenUp := filter(c.current(lost), func(v *validator) bool { return !v.GivenUp })
+		count = max(count, len(open)+len(givenUp))
+		return []mandate.Order{{Withdraw: ticketsOf(open)}, {GiveUp: ticketsOf(givenUp)}}, nil
+	})
+	if err != nil || count == 0 {
+		return planned, err
+	}
+	return planned + count, c.publish()
+}
+
+// lostKeys returns the tickets of those of some validators that may be given up.
+func (c *command) lostKeys(validators []*validator) (lost []manifest.Digest, _ error) {
+	lacking, err := c.withoutDeposit(validators)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := c.surveyed(lacking)
+	dealtHere := c.folder.DealtHere()
+	for _, k := range keys {
+		if c.mayGiveUp(k, dealtHere) {
+			lost = append(lost, k.Ticket)
+		}
+	}
+	return lost, err
+}
+
+// mayGiveUp takes a key that withoutDeposit has returned. Here a row of the store counts with no seal.
+func (c *command) mayGiveUp(k *survey.Key, dealtHere map[manifest.Digest]bool) bool {
+	return !c.ledger.MayBeWritten(k.PublicKey) && planner.MayGiveUp(k, dealtHere[k.Generations[0].Sharing])
+}
+
+// checkGivingUp fails if a mandate gives up a key that Discard would no longer choose. Finishing a key takes no record,
+// so that does not make a draft stale.
+func (c *command) checkGivingUp(mandates []mandate.Mandate) error {
+	var named []*validator
+	for _, m := range mandates {
+		named = append(named, c.current(m.GiveUp)...)
+	}
+	lost, err := c.lostKeys(named)
+	if err != nil {
+		return err
+	}
+	for _, v := range named {
+		if !slices.Contains(lost, v.Ticket) {
+			return fmt.Errorf("the key %v can be finished by now, or may have its deposit, so it is not given up; "+
+				"nothing was changed: run `splitkey pool discard` again", v.PublicKey)
+		}
+	}
+	return nil
+}

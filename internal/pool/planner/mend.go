@@ -1,0 +1,50 @@
+package planner
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+)
+
+var errNoSpare = errors.New("no spare that answers, and is no suspect, has a free seat and labels that fit: " +
+	"name more spares with `splitkey pool rule`")
+
+// ForSpares returns the pool in which only the standing rule's spares may gain a leaver's seats.
+func (p Pool) ForSpares(leaver cluster.OperatorID) Pool {
+	others := slices.Collect(maps.Keys(p.Operators))
+	if rule := p.Log.Rule; rule != nil {
+		others = without(others, rule.Spares...)
+	}
+	return p.Excluding(append(others, leaver)...)
+}
+
+// HasGoodMending reports whether the rule has a move open that gives a leaver's seat to a spare that may still join.
+func (p Pool) HasGoodMending(v *validator, leaver cluster.OperatorID) bool {
+	return v.Open.ByRule() && v.Open.Leaver == leaver && p.Admit(v) == nil &&
+		slices.ContainsFunc(Newcomers(v, v.Open.Members), p.MayGainSeat)
+}
+
+// Mendings returns a move for each of a leaver's seats that has no good one.
+func (p Pool) Mendings(leaver cluster.OperatorID, seats []*validator) (moves []mandate.Move, refusals []Refusal) {
+	candidates := p.Candidates()
+	for _, v := range seats {
+		if v.CheckMendable(leaver) != nil || p.HasGoodMending(v, leaver) {
+			continue
+		}
+		refusal := p.Admit(v)
+		if refusal == nil && len(p.Keys[v.Ticket].Dealers()) == 0 {
+			refusal = errors.New("too few of its members say that they hold its newest shares")
+		}
+		if refusal != nil {
+			refusals = append(refusals, Refusal{v.Ticket, refusal})
+		} else if members, err := refit(candidates, without(v.Members(), leaver), len(v.Members())); err != nil {
+			refusals = append(refusals, Refusal{v.Ticket, errNoSpare})
+		} else {
+			moves = append(moves, v.MoveTo(members))
+		}
+	}
+	return moves, refusals
+}
