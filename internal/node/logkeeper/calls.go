@@ -24,44 +24,36 @@ type Dial func(ctx context.Context, to manifest.OperatorRecord, key ed25519.Priv
 // Call connects to one of a pool's operators, and greets it. We may then ask what a Reader may.
 // ctx bounds the connecting only, and the caller closes the connection.
 //
-// We call under our identity, which no stranger can crowd out. An operator refuses that if its log does not list us yet,
-// or if it runs an earlier release. We then call with the reader key.
+// We call under our identity, which no stranger can crowd out. An operator refuses that if its log does not list us yet.
+// We then call with the reader key.
 func (k *Keeper) Call(ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord) (*keyapi.Conn, error) {
-	conn, _, err := k.greet(ctx, pool, to)
-	return conn, err
-}
-
-// greet is Call, and also returns how the operator has answered the greeting.
-func (k *Keeper) greet(
-	ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord,
-) (_ *keyapi.Conn, none keyapi.Welcome, _ error) {
 	if k.Dial == nil {
-		return nil, none, errors.New("we can call nobody")
+		return nil, errors.New("we can call nobody")
 	}
 	ctx, cancel := context.WithTimeout(ctx, CallTime)
 	defer cancel()
-	conn, welcome, err := k.callWith(ctx, pool, to, k.Identity)
+	conn, err := k.callWith(ctx, pool, to, k.Identity)
 	if err == nil || ctx.Err() != nil {
-		return conn, welcome, err
+		return conn, err
 	}
 	return k.callWith(ctx, pool, to, manifest.ReaderKey(pool))
 }
 
 func (k *Keeper) callWith(
 	ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord, key ed25519.PrivateKey,
-) (_ *keyapi.Conn, none keyapi.Welcome, _ error) {
+) (*keyapi.Conn, error) {
 	raw, err := k.Dial(ctx, to, key)
 	if err != nil {
-		return nil, none, err
+		return nil, err
 	}
 	conn := &keyapi.Conn{Conn: k.OnCall(raw, to.ID)}
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	welcome, err := askOne(conn, keyapi.Greet, keyapi.Greeting{Version: keyapi.Version, Pool: pool})
-	if !keep() || err != nil {
+	welcome, err := keyapi.Greet.AskOne(conn, keyapi.Greeting{Version: keyapi.Version, Pool: pool}, CallTime)
+	if err = cmp.Or(err, welcome.Err()); !keep() || err != nil {
 		_ = conn.Close()
-		return nil, none, cmp.Or(ctx.Err(), err)
+		return nil, cmp.Or(ctx.Err(), err)
 	}
-	return conn, welcome, nil
+	return conn, nil
 }
 
 // Accept returns our end of a client's call. The caller has checked that the other end holds the key.
@@ -72,12 +64,6 @@ func (k *Keeper) Accept(conn net.Conn, key manifest.Key) *keyapi.Conn {
 		}
 	}
 	return &keyapi.Conn{Conn: conn}
-}
-
-// askOne returns an operator's answer to one question. A refusal is an error.
-func askOne[Q, A any](conn *keyapi.Conn, step keyapi.Step[Q, A], question Q) (A, error) {
-	result, err := step.AskOne(conn, question, CallTime)
-	return result.Answer, cmp.Or(err, result.Err())
 }
 
 // readersTurnOf returns the turn of a Reader. Each of the pool's operators has its own, and all others share one.

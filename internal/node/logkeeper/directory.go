@@ -1,17 +1,16 @@
 package logkeeper
 
 import (
-	"slices"
+	"reflect"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
-// Directory is who a pool's operators are, and where its log says that they are. It never changes.
+// Directory is who a pool's operators are, and where its log says that they are, as of our node's head. It never changes.
 type Directory struct {
-	Operators             map[manifest.Key]Listing
-	witnesses, bystanders []manifest.OperatorRecord
+	Operators map[manifest.Key]Listing
 }
 
 // Listing is as much of an operator record as it takes to call the operator.
@@ -21,21 +20,22 @@ type Listing struct {
 	Addresses []string
 	MovedAt   uint64
 	Retired   bool
-	Arrival   int // see poollog.State.Arrival
+	Arrival   int // see poolstate.State.Arrival
 }
 
-func newDirectory(state *poollog.State) *Directory {
-	d := &Directory{Operators: make(map[manifest.Key]Listing, len(state.Operators)), bystanders: bystandersOf(state)}
+// updated returns the directory of a state. That is d itself, which may be nil, if nothing has changed.
+func (d *Directory) updated(state *poolstate.State) *Directory {
+	next := &Directory{Operators: make(map[manifest.Key]Listing, len(state.Operators))}
 	for id, record := range state.Operators {
-		d.Operators[record.Identity] = Listing{
+		next.Operators[record.Identity] = Listing{
 			ID: id, Name: record.Name, Addresses: record.Addresses(), MovedAt: record.MovedAt, Retired: !state.Admitted(id),
 			Arrival: state.Arrival(id),
 		}
 	}
-	for _, witness := range state.Witnesses {
-		d.witnesses = append(d.witnesses, state.Operators[witness.ID])
+	if reflect.DeepEqual(d, next) {
+		return d
 	}
-	return d
+	return next
 }
 
 func (d *Directory) lists(identity manifest.Key) bool {
@@ -43,43 +43,24 @@ func (d *Directory) lists(identity manifest.Key) bool {
 	return listed
 }
 
-// Directories returns the directory of each pool that we serve. A pool keeps its Directory until its log grows.
+// Directories returns the directory of each pool that we serve. A pool keeps its Directory until its operators change.
 func (k *Keeper) Directories() map[manifest.Digest]*Directory {
 	directories := map[manifest.Digest]*Directory{}
 	for id, p := range k.pools() {
-		if ours := p.brief(); ours != nil {
-			directories[id] = ours.directory
+		if r := p.brief(); r != nil {
+			directories[id] = r.directory
 		}
 	}
 	return directories
 }
 
-// DirectoriesChanged is Changed, for one more receiver.
+// DirectoriesChanged returns a channel, for one receiver, that is signalled when Directories has changed.
 func (k *Keeper) DirectoriesChanged() <-chan struct{} { return k.directoriesChanged }
-
-// PoolsChanged is Changed, for a third receiver.
-func (k *Keeper) PoolsChanged() <-chan struct{} { return k.poolsChanged }
-
-// Witnesses returns the witnesses of a pool's log, as far as our copy knows.
-func (k *Keeper) Witnesses(id manifest.Digest) []manifest.OperatorRecord {
-	if p := k.pools()[id]; p != nil && p.brief() != nil {
-		return slices.Clone(p.brief().directory.witnesses)
-	}
-	return nil
-}
-
-// Head returns how far our copy of a pool's log has come. It is zero for a log that we cannot read.
-func (k *Keeper) Head(id manifest.Digest) poollog.Head {
-	if p := k.pools()[id]; p != nil && p.brief() != nil {
-		return p.brief().head
-	}
-	return poollog.Head{}
-}
 
 // Lists reports whether one of our pools has ever admitted an operator.
 func (k *Keeper) Lists(identity manifest.Key) bool {
 	for _, p := range k.pools() {
-		if ours := p.brief(); ours != nil && ours.directory.lists(identity) {
+		if r := p.brief(); r != nil && r.directory.lists(identity) {
 			return true
 		}
 	}

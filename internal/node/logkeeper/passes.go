@@ -29,8 +29,8 @@ type shownPass struct {
 func (k *Keeper) ShowPass(holder manifest.Key, pass manifest.Pass) {
 	isGenuine := sync.OnceValue(func() bool { return pass.IsFor(holder) })
 	for _, p := range k.pools() {
-		s := p.brief()
-		if s != nil && slices.Contains(s.guardian, pass.Guardian) && isGenuine() {
+		r := p.brief()
+		if r != nil && slices.Contains(r.guardianKeys(), pass.Guardian) && isGenuine() {
 			p.passes.add(holder, pass)
 		}
 	}

@@ -1,0 +1,251 @@
+package logkeeper
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"sync"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/lane"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+)
+
+// The formats of a pool's files.
+var (
+	RecordFormat = codec.Define[storedRecord]("stored record", 1)
+	MarkFormat   = codec.Define[finalMark]("final reading", 1)
+)
+
+type storedRecord struct {
+	Lane   anchor.Lane `codec:"1,lane"`
+	Record lane.Record `codec:"2,record"`
+}
+
+// finalMark says that a lane had just these records as of a finalised block.
+type finalMark struct {
+	Lane anchor.Lane `codec:"1,lane"`
+	Tip  anchor.Tip  `codec:"2,tip"`
+	Time uint64      `codec:"3,block_time"`
+}
+
+// snapshotEvery is how many bytes of records a start may have to fold, unless the snapshot is 64 times as large.
+const snapshotEvery = 64 << 10
+
+// archive is one pool's files, and the bodies that are in none. All of it can be fetched again. So a failed save stops
+// nothing, and is tried again with the next one.
+//
+// Any goroutine may call body and size. Only the pool's own calls the rest.
+type archive struct {
+	records, mark, snapshot, oldLog frameFile
+
+	saved         int // records
+	savedMark     finalMark
+	snapshotAt    int64 // where the file of records ended when the snapshot was made
+	snapshotBytes int64
+
+	mu      sync.Mutex
+	end     int64               // of the last saved record
+	offsets map[duty.Root]int64 // of the saved bodies, by hash
+	loose   map[duty.Root][]byte
+	damaged bool // a saved body could not be read
+}
+
+func newArchive(folder string, pool manifest.Digest) *archive {
+	file := func(suffix string) frameFile {
+		return frameFile(filepath.Join(folder, fmt.Sprintf("%x.%s", pool[:], suffix)))
+	}
+	return &archive{
+		records: file("records"), mark: file("final"), snapshot: file("state"), oldLog: file("log"),
+		offsets: map[duty.Root]int64{}, loose: map[duty.Root][]byte{},
+	}
+}
+
+// load returns the saved records from a lane's first state on, up to any damage. The error says why it has not all.
+func (a *archive) load(first *poolstate.State) (copied, error) {
+	a.reset()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var headers []anchor.Header
+	var ends []int64
+	unread := a.records.scan(0, func(item []byte, next int64) bool {
+		stored, err := RecordFormat.Decode(item)
+		if err != nil || stored.Lane != first.Lane.ID {
+			return false
+		}
+		if h := stored.Record.Header; h.Covers(stored.Record.Body) {
+			a.offsets[h.BodyHash] = a.end
+		}
+		headers, ends, a.end = append(headers, stored.Record.Header), append(ends, next), next
+		return true
+	})
+	list := lane.List{}.Append(headers...)
+	state := a.restore(first, list)
+	ends = append([]int64{0}, ends...)
+	a.snapshotAt = ends[state.Records]
+	var unfolded error
+	for state.Records < uint64(list.Len()) && unfolded == nil {
+		var record lane.Record
+		if record, unfolded = a.read(ends[state.Records]); unfolded == nil {
+			state, unfolded = state.Fold(record)
+		}
+	}
+	a.saved, a.end = int(state.Records), ends[state.Records]
+	maps.DeleteFunc(a.offsets, func(_ duty.Root, at int64) bool { return at >= a.end })
+	return copied{list.Prefix(a.saved), state}, errors.Join(unread, unfolded)
+}
+
+// reset has the next save begin the files anew.
+func (a *archive) reset() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.saved, a.savedMark, a.snapshotAt, a.snapshotBytes, a.end, a.damaged = 0, finalMark{}, 0, 0, 0, false
+	clear(a.offsets)
+}
+
+func (a *archive) markDamaged() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.damaged = true
+}
+
+// restore returns our snapshot if a list leads to it, and else the first state.
+func (a *archive) restore(first *poolstate.State, list lane.List) *poolstate.State {
+	data, _ := a.snapshot.read(0) // without one, all is folded again
+	state, err := poolstate.Restore(*first.Definition, first.Genesis(), data)
+	if err != nil || state.Lane != first.Lane || !list.Has(anchor.Tip{Word: state.Word, Count: state.Records}) {
+		return first
+	}
+	a.snapshotBytes = int64(len(data))
+	return state
+}
+
+// loadMark returns the saved final reading, if the records are all that it names.
+func (a *archive) loadMark(final copied) (_ finalMark, found bool) {
+	data, _ := a.mark.read(0) // without one, the node is asked
+	mark, err := MarkFormat.Decode(data)
+	if err != nil || mark.Lane != final.state.Lane.ID || !final.list.Has(mark.Tip) {
+		return finalMark{}, false
+	}
+	a.savedMark = *mark
+	return *mark, true
+}
+
+func (a *archive) read(at int64) (lane.Record, error) {
+	item, err := a.records.read(at)
+	if err != nil {
+		return lane.Record{}, err
+	}
+	stored, err := RecordFormat.Decode(item)
+	if err != nil {
+		return lane.Record{}, errDamaged
+	}
+	return stored.Record, nil
+}
+
+var errNoBody = errors.New("we lack that record's body")
+
+// body returns the body with a hash.
+func (a *archive) body(hash duty.Root) ([]byte, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if body, isLoose := a.loose[hash]; isLoose {
+		return body, nil
+	}
+	at, isSaved := a.offsets[hash]
+	if !isSaved {
+		return nil, errNoBody
+	}
+	record, err := a.read(at)
+	if err == nil && record.Header.BodyHash != hash {
+		err = errDamaged
+	}
+	a.damaged = a.damaged || errors.Is(err, errDamaged)
+	return record.Body, err
+}
+
+// hold keeps a body in memory until its record is saved, or has left the chain.
+func (a *archive) hold(hash duty.Root, body []byte) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.loose[hash] = body
+}
+
+// size returns the bytes of the records, saved or not.
+func (a *archive) size() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	size := a.end
+	for _, body := range a.loose {
+		size += int64(len(body))
+	}
+	return size
+}
+
+// save brings the files up to date with the final records. It fails with errDamaged if they must be loaded again.
+func (a *archive) save(r *readings) error {
+	defer a.dropLoose(r.head.list)
+	if err := a.saveRecords(r.final); err != nil {
+		return err
+	}
+	if r.isFinal && r.mark != a.savedMark {
+		if err := a.mark.save(MarkFormat.Encode(&r.mark)); err != nil {
+			return err
+		}
+		a.savedMark = r.mark
+	}
+	if a.end-a.snapshotAt >= max(snapshotEvery, a.snapshotBytes/64) {
+		snapshot := r.final.state.Snapshot()
+		if err := a.snapshot.save(snapshot); err != nil {
+			return err
+		}
+		a.snapshotAt, a.snapshotBytes = a.end, int64(len(snapshot))
+	}
+	return nil
+}
+
+func (a *archive) saveRecords(final copied) error {
+	a.mu.Lock()
+	damaged := a.damaged
+	a.mu.Unlock()
+	if damaged {
+		return errDamaged
+	}
+	var frames []byte
+	offsets := map[duty.Root]int64{}
+	for i := a.saved; i < final.list.Len(); i++ {
+		record := lane.Record{Header: final.list.Header(i)}
+		if body, err := a.body(record.Header.BodyHash); err == nil { // a stranger's body was never fetched
+			record.Body, offsets[record.Header.BodyHash] = body, a.end+int64(len(frames))
+		}
+		frames = appendFrame(frames, RecordFormat.Encode(&storedRecord{final.state.Lane.ID, record}))
+	}
+	if len(frames) == 0 {
+		return nil
+	}
+	if err := a.records.writeAt(a.end, frames); err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.Copy(a.offsets, offsets)
+	a.saved, a.end = final.list.Len(), a.end+int64(len(frames))
+	return nil
+}
+
+// dropLoose keeps only the bodies of a list's records that are not saved.
+func (a *archive) dropLoose(list lane.List) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	kept := map[duty.Root][]byte{}
+	for i := a.saved; i < list.Len(); i++ {
+		if body, isLoose := a.loose[list.Header(i).BodyHash]; isLoose {
+			kept[list.Header(i).BodyHash] = body
+		}
+	}
+	a.loose = kept
+}

@@ -1,0 +1,297 @@
+package logkeeper
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/keys/lane"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+)
+
+// This file takes readings from the execution nodes, and fetches and folds the records that they show.
+
+const (
+	// freshSlots is how old a node's head may be before the other nodes are asked for a later one.
+	freshSlots = 4
+	// saveEvery is how many final records are folded between two saves, so that a long catch-up holds few bodies.
+	saveEvery = 64
+)
+
+var (
+	// ErrContradiction means that a node's final records are not those that we had as final. Finality is never
+	// reverted, so the node lies now or has lied before. We keep our records, and rest nothing on either.
+	ErrContradiction = errors.New("its finalised chain contradicts the records that we had as final")
+	// ErrNoNode means that there is no execution node to ask.
+	ErrNoNode = errors.New("there is no execution node")
+
+	errOtherClock = errors.New("the pool's chain spec counts slots in another way than ours")
+)
+
+// update takes one reading of each kind, and publishes what has come of that.
+func (p *pool) update(ctx context.Context) {
+	r := *p.published.Load()
+	spec := p.keeper.Spec()
+	if p.definition.SpecWithGenesis(spec.GenesisTime).GenesisTime != r.final.state.Genesis() {
+		r = p.load()
+	}
+	if !r.final.state.HasLane() && p.fetchOldLog(ctx, r.final.state) {
+		r = p.load()
+	}
+	before := r.problem
+	switch {
+	case !r.final.state.HasLane():
+		r.problem = poolstate.ErrOldLog
+	case !spec.IsZero() && !spec.CountsSlotsLike(p.definition.SpecWithGenesis(spec.GenesisTime)):
+		r.problem, r.isFinal = errOtherClock, false
+	default:
+		r.problem = p.readNodes(ctx, &r)
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	if errors.Is(before, ErrContradiction) && r.problem != nil {
+		r.problem = before // only a node that agrees with us ends it
+	}
+	p.report(before, r.problem)
+	p.publish(r)
+	if p.save(&r); errors.Is(r.unsaved, errDamaged) {
+		p.mend(ctx, &r)
+	}
+	p.publish(r)
+}
+
+func (p *pool) report(before, now error) {
+	log := p.keeper.Log.With("pool", p.definition.Name)
+	switch {
+	case now == nil && before != nil:
+		log.Info("we read the pool's log again")
+	case now != nil && (before == nil || errors.Is(now, ErrContradiction) && !errors.Is(before, ErrContradiction)):
+		log.Warn("we cannot read the pool's log, so its validators cannot be moved, and a restart may hold them up", "error", now)
+	}
+}
+
+func (p *pool) save(r *readings) {
+	err := p.archive.save(r)
+	if err != nil && r.unsaved == nil {
+		p.keeper.Log.Error("we cannot save the pool's log, and keep it in memory; check the disk", "pool", p.definition.Name, "error", err)
+	}
+	r.unsaved = err
+}
+
+// mend makes the files whole again after somebody has changed them, as by putting a backup back. Our states stay.
+func (p *pool) mend(ctx context.Context, r *readings) {
+	onDisk, _ := p.archive.load(r.first) // what it lacks is fetched below
+	if !r.final.list.Has(onDisk.list.Tip()) {
+		onDisk = copied{state: r.first}
+		p.archive.reset()
+	}
+	sources, hangUp := p.sources(r, p.keeper.nodes()...)
+	defer hangUp()
+	state := onDisk.state
+	for i := p.archive.saved; i < r.final.list.Len(); i++ {
+		record, err := p.fetch(ctx, state, r.final.list.Header(i), sources)
+		if err == nil {
+			state, err = state.Fold(record)
+		}
+		if err != nil {
+			p.archive.markDamaged() // so that the next update tries again
+			return
+		}
+	}
+	p.save(r)
+}
+
+// readNodes reads from the first node that has a fresh head, or else from the one with the latest.
+func (p *pool) readNodes(ctx context.Context, r *readings) error {
+	type staleHead struct {
+		node *execution.Client
+		head execution.Block
+	}
+	var stale []staleHead
+	var failures []error
+	for _, node := range p.keeper.nodes() {
+		head, err := p.block(ctx, r, node.Head)
+		if err == nil && p.keeper.Now().Sub(r.clock.Moment(head.Time)) > freshSlots*p.slot() {
+			stale = append(stale, staleHead{node, head})
+			continue
+		}
+		if err == nil {
+			if err = p.readNode(ctx, r, node, head); err == nil {
+				return nil
+			}
+		}
+		failures = append(failures, err)
+	}
+	slices.SortStableFunc(stale, func(a, b staleHead) int { return cmp.Compare(b.head.Time, a.head.Time) })
+	for _, s := range stale {
+		err := p.readNode(ctx, r, s.node, s.head)
+		if err == nil {
+			return nil
+		}
+		failures = append(failures, err)
+	}
+	return cmp.Or(errors.Join(failures...), ErrNoNode)
+}
+
+// block asks a node for a block. One from the future would give views of starts that have yet to come.
+func (p *pool) block(ctx context.Context, r *readings, ask func(context.Context) (execution.Block, error)) (execution.Block, error) {
+	ctx, cancel := context.WithTimeout(ctx, p.patience())
+	defer cancel()
+	b, err := ask(ctx)
+	if r.final.state.Genesis() == 0 {
+		b.Time = 0 // we can place no later block, so only the records from before genesis count
+	}
+	if ahead := r.clock.Moment(b.Time).Sub(p.keeper.Now()); ahead > p.slot() {
+		return b, fmt.Errorf("an execution node has a block that lies %v ahead of our clock", ahead.Round(time.Second))
+	}
+	return b, err
+}
+
+func (p *pool) readNode(ctx context.Context, r *readings, node *execution.Client, head execution.Block) error {
+	sources, hangUp := p.sources(r, node)
+	defer hangUp()
+	final, err := p.block(ctx, r, node.Finalized)
+	if err == nil {
+		err = p.readFinal(ctx, r, node, final, sources)
+	}
+	if errors.Is(err, ErrContradiction) {
+		return fmt.Errorf("execution node %s: %w", node.Name(), err)
+	}
+	// A chain that has yet to finalise, or to finalise the contract's deployment, still has a head.
+	if failure := p.readHead(ctx, r, node, head, sources); failure != nil {
+		return cmp.Or(err, failure)
+	}
+	return err
+}
+
+// listAt returns the lane as of a block.
+func (p *pool) listAt(
+	ctx context.Context, r *readings, node *execution.Client, at execution.Block, sources []lane.Source,
+) (lane.List, error) {
+	id := r.final.state.Lane.ID
+	reading, err := node.Read(ctx, id, at)
+	if err != nil {
+		return lane.List{}, err
+	}
+	list, err := r.head.list.Fetch(ctx, id, reading.Tip, sources...)
+	return list.Through(at.Time), err
+}
+
+// agrees reports whether a lane as of a block has the same records as our final ones, as far as both go.
+func (r *readings) agrees(list lane.List, blockTime uint64) bool {
+	ours, common := r.final.list, r.final.list.Common(list)
+	lacksOurs := common < ours.Len() && (common < list.Len() || 0 < blockTime && ours.Header(common).Time <= blockTime)
+	addsToOurs := common < list.Len() && r.isFinal && 0 < r.mark.Time && list.Header(common).Time <= r.mark.Time
+	return !lacksOurs && !addsToOurs
+}
+
+func (p *pool) readFinal(ctx context.Context, r *readings, node *execution.Client, at execution.Block, sources []lane.Source) error {
+	if at.Hash == r.finalBlock && at.Time == r.mark.Time {
+		return nil
+	}
+	list, err := p.listAt(ctx, r, node, at, sources)
+	if err != nil {
+		return err
+	}
+	if !r.agrees(list, at.Time) {
+		return ErrContradiction
+	}
+	if list.Len() < r.final.list.Len() || at.Time < r.mark.Time {
+		return nil // the node lags
+	}
+	if common := r.head.list.Common(list); common < list.Len() {
+		r.cutHead(common)
+	}
+	for r.final.list.Len() < list.Len() {
+		if len(r.tail) == 0 {
+			if err := p.foldNext(ctx, r, list, sources); err != nil {
+				return err
+			}
+		}
+		r.final, r.tail = copied{list.Prefix(r.final.list.Len() + 1), r.tail[0]}, r.tail[1:]
+		if r.final.list.Len()%saveEvery == 0 {
+			p.save(r)
+		}
+	}
+	r.mark, r.isFinal, r.finalBlock = finalMark{r.final.state.Lane.ID, list.Tip(), at.Time}, true, at.Hash
+	return nil
+}
+
+func (p *pool) readHead(ctx context.Context, r *readings, node *execution.Client, at execution.Block, sources []lane.Source) error {
+	if r.headNode == node && at == r.headBlock {
+		return nil
+	}
+	list, err := p.listAt(ctx, r, node, at, sources)
+	if err != nil {
+		return err
+	}
+	if !r.agrees(list, at.Time) {
+		return fmt.Errorf("execution node %s: its head is on a branch that finality has left", node.Name())
+	}
+	if list.Len() < r.final.list.Len() || at.Time < r.mark.Time {
+		return nil // the node lags
+	}
+	r.cutHead(r.head.list.Common(list))
+	for r.head.list.Len() < list.Len() {
+		if err := p.foldNext(ctx, r, list, sources); err != nil {
+			return err
+		}
+	}
+	r.headBlock, r.headNode = at, node
+	return nil
+}
+
+// cutHead keeps the head's first records, which include the final ones. The head is then that of no block.
+func (r *readings) cutHead(keep int) {
+	r.headNode = nil
+	r.tail = slices.Clip(r.tail[:keep-r.final.list.Len()])
+	if r.head = (copied{r.head.list.Prefix(keep), r.final.state}); len(r.tail) > 0 {
+		r.head.state = r.tail[len(r.tail)-1]
+	}
+}
+
+// foldNext adds a longer list's next record to the head.
+func (p *pool) foldNext(ctx context.Context, r *readings, list lane.List, sources []lane.Source) error {
+	if err := p.checkRoom(); err != nil {
+		return err
+	}
+	next := r.head.list.Len()
+	record, err := p.fetch(ctx, r.head.state, list.Header(next), sources)
+	if err != nil {
+		return err
+	}
+	state, outcome, err := r.head.state.Apply(record)
+	if err != nil {
+		return err
+	}
+	r.head, r.tail = copied{list.Prefix(next + 1), state}, append(r.tail, state)
+
+	log := p.keeper.Log.With("pool", p.definition.Name, "record", next+1)
+	if outcome.Void == nil {
+		log.Info("the pool's log has a new entry", "entry", outcome.Entry.Summary())
+	} else {
+		log.Debug("the pool's log has a void record", "reason", outcome.Void)
+	}
+	return nil
+}
+
+// fetch returns the record that follows a state, with its body if the fold needs that.
+func (p *pool) fetch(ctx context.Context, state *poolstate.State, h anchor.Header, sources []lane.Source) (lane.Record, error) {
+	if !state.Wants(h) {
+		return lane.Record{Header: h}, nil
+	}
+	body, err := p.archive.body(h.BodyHash)
+	if err != nil || !h.Covers(body) {
+		if body, err = lane.FetchBody(ctx, state.Lane.ID, h, sources...); err != nil {
+			return lane.Record{}, err
+		}
+		p.archive.hold(h.BodyHash, body)
+	}
+	return lane.Record{Header: h, Body: body}, nil
+}

@@ -1,0 +1,107 @@
+package logkeeper
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+)
+
+// DefaultRoomMiB is the room of each pool's log. Only its gas bounds a log, so an operator that serves several pools
+// gives each a room. The default holds what several stolen hot keys can write.
+const DefaultRoomMiB = 1024
+
+var errFull = errors.New("our copy has filled its room")
+
+// room returns how many bytes a pool's log may take, and whether there is any bound.
+func (k *Keeper) room() (bytes int64, bounded bool) {
+	return int64(cmp.Or(k.RoomMiB, DefaultRoomMiB)) << 20, len(k.pools()) > 1
+}
+
+func (p *pool) checkRoom() error {
+	if room, bounded := p.keeper.room(); bounded && p.archive.size() >= room {
+		return fmt.Errorf("%w of %d MiB, until we raise our setting pool_log_mib", errFull, room>>20)
+	}
+	return nil
+}
+
+// Cause says why a log cannot be read, for whoever must say how to mend that.
+type Cause string
+
+// The causes.
+const (
+	NoAPI        Cause = "no_execution_api"
+	WrongChain   Cause = "wrong_chain"
+	NotDeployed  Cause = "not_deployed"
+	Contradicted Cause = "contradicted"
+	NotMigrated  Cause = "not_migrated"
+	LaterVersion Cause = "later_version"
+	Full         Cause = "full"
+	NodeFails    Cause = "node_fails"
+)
+
+// CauseOf returns the cause of a failed reading.
+func CauseOf(err error) Cause {
+	for _, known := range []struct {
+		err   error
+		cause Cause
+	}{
+		{ErrContradiction, Contradicted}, {poolstate.ErrOldLog, NotMigrated}, {poolstate.ErrVersion, LaterVersion},
+		{errFull, Full}, {execution.ErrWrongChain, WrongChain}, {execution.ErrNotDeployed, NotDeployed},
+		{execution.ErrNoAPI, NoAPI}, {ErrNoNode, NoAPI},
+	} {
+		if errors.Is(err, known.err) {
+			return known.cause
+		}
+	}
+	return NodeFails
+}
+
+// Health is how the reading of one pool's log is doing.
+type Health struct {
+	Pool         string      `json:"pool"`
+	Node         string      `json:"execution_node,omitempty"` // of the last head
+	FinalRecords int         `json:"final_records"`
+	HeadRecords  int         `json:"head_records"`
+	Reach        *duty.Epoch `json:"reach,omitempty"`
+	HeadEpoch    *duty.Epoch `json:"head_epoch,omitempty"`
+	Problem      string      `json:"problem,omitempty"` // why the last reading failed
+	Cause        Cause       `json:"cause,omitempty"`
+	Unsaved      string      `json:"unsaved,omitempty"`       // why the last save did
+	ShortOfRoom  bool        `json:"short_of_room,omitempty"` // it takes three quarters of its room or more
+}
+
+// Health returns how each pool's log is doing, by the pool's name. It leaves out those that are still being loaded.
+func (k *Keeper) Health() (all []Health) {
+	room, bounded := k.room()
+	for _, p := range k.pools() {
+		r := p.published.Load()
+		if r == nil {
+			continue
+		}
+		h := Health{
+			Pool: p.definition.Name, FinalRecords: r.final.list.Len(), HeadRecords: r.head.list.Len(),
+			ShortOfRoom: bounded && p.archive.size() >= room/4*3,
+		}
+		if reach, known := r.reach(); known && r.mark.Time > 0 {
+			h.Reach = &reach
+		}
+		if epoch, known := r.headEpoch(); known && r.headBlock.Time > 0 {
+			h.HeadEpoch, h.Node = &epoch, r.headNode.Name()
+		}
+		if r.problem != nil {
+			h.Problem, h.Cause = strings.ReplaceAll(r.problem.Error(), "\n", "; "), CauseOf(r.problem)
+		}
+		if r.unsaved != nil {
+			h.Unsaved = r.unsaved.Error()
+		}
+		all = append(all, h)
+	}
+	slices.SortFunc(all, func(a, b Health) int { return strings.Compare(a.Pool, b.Pool) })
+	return all
+}
