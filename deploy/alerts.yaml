@@ -39,9 +39,9 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Signing has stopped: {{ $labels.problem }}. splitkey status says what to do."}
       - alert: SplitkeyUnknownForkNear
-        expr: splitkey_unknown_fork_in_seconds < 24 * 3600
+        expr: timestamp(splitkey_unknown_fork_in_seconds) + (splitkey_unknown_fork_in_seconds < 24 * 3600)
         labels: {severity: page}
-        annotations: {summary: "A fork that this build does not sign for is here, or under a day away. Upgrade splitkey now."}
+        annotations: {summary: "This build does not sign for the fork of {{ $value | humanizeTimestamp }}. Upgrade splitkey now."}
       - alert: SplitkeyFenced
         expr: splitkey_validators_fenced > 0
         for: 15m
@@ -76,9 +76,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Beacon node {{ $labels.node }} is down or out of sync."}
       - alert: SplitkeyUnknownForkAhead
-        expr: splitkey_warning{warning="fork_ahead"} == 1
+        expr: >-
+          timestamp(splitkey_unknown_fork_in_seconds) + splitkey_unknown_fork_in_seconds
+          and ignoring (warning) splitkey_warning{warning="fork_ahead"} == 1
         labels: {severity: ticket}
-        annotations: {summary: "A fork is scheduled that this build does not sign for. splitkey status says by when to upgrade."}
+        annotations: {summary: "This build does not sign for the fork of {{ $value | humanizeTimestamp }}. Upgrade splitkey before then."}
       - alert: SplitkeyPeersClocksDiffer
         expr: splitkey_warning{warning="peer_clocks"} == 1
         for: 15m

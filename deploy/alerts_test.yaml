@@ -197,3 +197,20 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="SplitkeyManyPeersUnlinked"}', value: 1}]
+
+  - name: a fork that the build lacks is named at once, with its date
+    interval: 1m
+    input_series:
+      - {series: 'splitkey_warning{warning="fork_ahead"}', values: 1x20}
+      - {series: splitkey_unknown_fork_in_seconds, values: 87000-60x20}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: SplitkeyUnknownForkAhead
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "This build does not sign for the fork of 1970-01-02 00:10:00 +0000 UTC. Upgrade splitkey before then."}
+      - eval_time: 20m
+        alertname: SplitkeyUnknownForkNear
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "This build does not sign for the fork of 1970-01-02 00:10:00 +0000 UTC. Upgrade splitkey now."}

@@ -48,3 +48,13 @@ func (c *Chain) CheckFork(e Epoch) error {
 	}
 	return nil
 }
+
+// UnknownFork returns the first fork in the schedule that we do not sign for, and that is not over by an epoch.
+func (c *Chain) UnknownFork(e Epoch) (_ Fork, found bool) {
+	for _, f := range c.Forks() {
+		if epoch := max(f.Epoch, e); c.CheckFork(epoch) != nil {
+			return c.ForkAt(epoch), true
+		}
+	}
+	return Fork{}, false
+}

@@ -1,11 +1,15 @@
 package virtual_test
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
 // forksSent returns the forks that the requests to a path have named, at any node.
@@ -59,4 +63,30 @@ func TestHezeBlocksLandThroughNodesThatSpeakOnlyJSON(t *testing.T) {
 		fees.Envelopes.LandedEligible < max(fees.Envelopes.Eligible, 1) {
 		t.Errorf("%d of %d blocks landed: %+v", report.LandedProposals, report.Proposals, fees)
 	}
+}
+
+func TestAForkThatTheBuildLacksIsToldAtOnceWithItsDate(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: `{operators: 4, validators: 4, slots: 3, slots_per_epoch: 8, unknown_fork_epoch: 5000}`}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(1.8)
+		date := n.Chain.Start(n.Slot(5000 * 8)).UTC().Format(time.DateTime)
+		overview, _ := n.Operator(1).Monitor().Overview(n.T.Context())
+		if !strings.Contains(fmt.Sprint(overview.Warnings), date) {
+			n.T.Errorf("the operator's warnings lack %s: %v", date, overview.Warnings)
+		}
+		reader, poolsNode := n.Pool.Onlooker()
+		defer func() { _ = reader.Close() }()
+		roster, err := watch.ReadRoster(n.T.Context(), reader)
+		if err != nil {
+			n.T.Fatal(err)
+		}
+		report, _ := watch.Look(n.T.Context(), roster, poolsNode, time.Second)
+		for _, finding := range report.Findings {
+			if finding.Cause == "fork_ahead" && len(finding.Cases) == 4 && strings.Contains(finding.Cases[0].Text, date) {
+				return
+			}
+		}
+		n.T.Errorf("the pool's findings lack %s: %+v", date, report.Findings)
+	})
 }

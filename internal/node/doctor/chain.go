@@ -127,7 +127,7 @@ func (e *exam) liveness(healthy []reading) {
 func (e *exam) judgeNode(r, first reading) {
 	const forksAhead = 7 * 225 // a week of Ethereum's epochs
 	epoch := r.chain.EpochOf(r.slot)
-	if r.chain.ForkAt(epoch+forksAhead).Version != first.chain.ForkAt(epoch+forksAhead).Version {
+	if r.health.OtherForks || r.chain.ForkAt(epoch+forksAhead).Version != first.chain.ForkAt(epoch+forksAhead).Version {
 		if !e.operatorSays("node_forks_differ", r.name) {
 			e.noteConcern(Warning, monitor.OtherForks(r.name))
 		}
@@ -135,8 +135,10 @@ func (e *exam) judgeNode(r, first reading) {
 	}
 	if err := r.chain.CheckFork(epoch); err != nil {
 		e.note(Failure, "Upgrade splitkey.", "%v", err)
-	} else if err := r.chain.CheckFork(epoch + forksAhead); err != nil {
-		e.note(Warning, "Upgrade splitkey before then.", "%v", err)
+	} else if fork, found := r.chain.UnknownFork(epoch); found {
+		if !e.operatorSays("fork_ahead", "") && !e.operatorSays("unknown_fork", "") {
+			e.noteConcern(Warning, monitor.ComingFork(r.chain, fork))
+		}
 	} else if err := e.Config.SetDeadlines(r.chain); err != nil {
 		e.note(Failure, "Lower that setting, or leave it out.", "%v", err)
 	} else {

@@ -158,7 +158,7 @@ func unknownForkNext(r *review) []Concern {
 	if !found || fork.Epoch != r.epoch()+1 {
 		return nil
 	}
-	return r.comingFork(fork)
+	return []Concern{ComingFork(r.Chain, fork)}
 }
 
 func unknownForkAhead(r *review) []Concern {
@@ -166,26 +166,20 @@ func unknownForkAhead(r *review) []Concern {
 	if !found || fork.Epoch <= r.epoch()+1 {
 		return nil
 	}
-	return r.comingFork(fork)
+	return []Concern{ComingFork(r.Chain, fork)}
 }
 
-func (s Snapshot) comingFork(f duty.Fork) []Concern {
-	date := s.begins(f).UTC().Format(time.DateTime)
-	return one("Upgrade splitkey before then.", "all signing stops at %s UTC: %v", date, s.Chain.CheckFork(f.Epoch))
+// ComingFork returns the concern about a fork that this build does not sign for.
+func ComingFork(c *duty.Chain, f duty.Fork) Concern {
+	date := c.Start(c.FirstSlot(f.Epoch)).UTC().Format(time.DateTime)
+	return one("Upgrade splitkey before then.", "all signing stops at %s UTC: %v", date, c.CheckFork(f.Epoch))[0]
 }
 
-// unknownFork returns the first fork in the chain's schedule that we do not sign for, and that is not over.
 func (s Snapshot) unknownFork() (fork duty.Fork, found bool) {
 	if s.Chain == nil {
 		return fork, false
 	}
-	for _, f := range s.Chain.Forks() {
-		epoch := max(f.Epoch, s.epoch())
-		if s.Chain.CheckFork(epoch) != nil {
-			return s.Chain.ForkAt(epoch), true
-		}
-	}
-	return fork, false
+	return s.Chain.UnknownFork(s.epoch())
 }
 
 func (s Snapshot) begins(f duty.Fork) time.Time { return s.Chain.Start(s.Chain.FirstSlot(f.Epoch)) }

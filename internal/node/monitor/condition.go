@@ -10,6 +10,7 @@ import (
 
 // Condition returns what the operator tells a pool of itself and of its peers. The peers have their local ids.
 // Anybody who knows the pool's id may ask, so the concerns have their names only, and no warning is among them.
+// A fork that the build lacks is told with its date: the release gives that away already.
 func (s Snapshot) Condition() (c keyapi.Condition) {
 	r := s.review()
 	for _, concern := range r.Problems {
@@ -21,6 +22,9 @@ func (s Snapshot) Condition() (c keyapi.Condition) {
 	}
 	if len(c.Halts) == 0 && s.nodesHang() {
 		c.Halts = []string{"no_beacon_node"}
+	}
+	if fork, found := s.unknownFork(); found {
+		c.UnknownForkAt = uint64(s.begins(fork).Unix())
 	}
 	if s.Running {
 		c.Disputed = cluster.Union(s.setbacks())

@@ -211,8 +211,8 @@ var (
 		fix: "If no command is at work, run `splitkey pool resume`.",
 	})
 	forkAhead = define(kind{
-		cause: "fork_ahead", severity: Warning, title: "Operators will stop at the next fork",
-		text: "runs a release that does not sign for the next epoch's fork", fix: "Ask each owner to upgrade now.",
+		cause: "fork_ahead", severity: Warning, title: "Operators will stop at a coming fork",
+		text: "runs a release that does not sign for the next epoch's fork", fix: "Ask each owner to upgrade before then.",
 	})
 	runsTwice = define(kind{
 		cause: "runs_twice", severity: Warning, title: "Operators run twice",
