@@ -712,3 +712,14 @@ Read by a tester who wrote none of them. Runs are named. No test is gone but by 
 **What is left of [W100](../bugs/W100.md).** The argument holds for the gap between a look and a write, and for the network. Any look comes before the write, and a beacon node takes no deadline.
 **It does not hold in full for a process that is stopped while packets are lost.** Its timer does not run, so the kernel sends on for as long as the stop lasts. `TCP_USER_TIMEOUT` would bound that, and is not set on these connections.
 On bare sockets with a closed window and that option at 300 ms, a reader that came after 0.45 s still got all of a request, and those after 0.7, 1 and 2 s did not. Without it, all did. So that gap can be narrowed, though not closed.
+
+## Changed with Heze and the built-in schedules
+
+Nobody but their author has checked these yet.
+
+| Test | Change |
+|---|---|
+| `TestAMemberWhoseNodeIsUpgradedLateIsNoCheat` | It hides Gloas's epoch in `config/spec` too. Without that, the operator now learns of the fork there, and the node is not late at all |
+| `TestAKnownNetworkTakesGloasFromItsNode`, now `TestAKnownNetworkTakesOnlyLaterForksFromItsNode` | The node's wrong epoch for Gloas must now be ignored. The later, unknown fork is as before |
+| `TestANodeCannotChangeAKnownNetworksForks` | Its made-up last fork moves past mainnet's Gloas, and off that fork's version |
+| `TestGloasAnswersFitTheOpenAPIDescription` | It holds the request for a block to the description's POST, and shares its steps with a test for Heze |

@@ -71,20 +71,29 @@ func withBuiltInForks(claim Claim) []duty.Fork {
 
 // chooseForks gives the chain the schedule of the first node with which we are in contact, beside the built-in one.
 // So a spare's forks count only while every node before it is silent or refused, and a silent node's are forgotten.
+// A node that lacks a built-in fork is out of date, and goes last.
 // While no node is in contact, nothing is signed, and the last schedule stays.
 func (c *Client) chooseForks() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	var inContact []health
 	for _, n := range c.nodes() {
-		seen := n.snapshot()
-		if seen.admitted {
-			chain := c.chain.Load()
-			network := duty.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot}
-			chain.SetForks(withBuiltInForks(Claim{Network: network, forks: seen.forks}))
-			chain.SetBlobLimits(seen.blobLimits)
-			return
+		if seen := n.snapshot(); seen.admitted {
+			inContact = append(inContact, seen)
 		}
 	}
+	if len(inContact) == 0 {
+		return
+	}
+	chain := c.chain.Load()
+	network := duty.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot}
+	known, _ := network.Known()
+	upToDate := func(h health) bool {
+		return !slices.ContainsFunc(known.Forks, func(f duty.Fork) bool { return h.forkAt(chain, f.Epoch).Version != f.Version })
+	}
+	chosen := inContact[max(0, slices.IndexFunc(inContact, upToDate))]
+	chain.SetForks(withBuiltInForks(Claim{Network: network, forks: chosen.forks}))
+	chain.SetBlobLimits(chosen.blobLimits)
 }
 
 // forkAt returns the fork that holds in an epoch by the node's own schedule.

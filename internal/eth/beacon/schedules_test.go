@@ -71,6 +71,19 @@ func TestANodeThatLacksABuiltInForkIsNamedAndNotUsedUnderIt(t *testing.T) {
 	}
 }
 
+func TestASpareDatesHezeIfTheFirstNodeLacksGloas(t *testing.T) {
+	known, _ := duty.Network{GenesisValidatorsRoot: mainnetRoot()}.Known()
+	c := ok(New("http://a", "http://b"))
+	c.Require(known.Network, known.Spec)
+	heze := duty.Fork{Name: duty.Heze, Version: duty.Version{8}, Epoch: 506_000}
+	c.nodes()[0].health = health{admitted: true, forks: known.Forks[:2]}
+	c.nodes()[1].health = health{admitted: true, forks: append(known.Forks[:3:3], heze)}
+	c.chooseForks()
+	if got := c.chain.Load().ForkAt(heze.Epoch); got != heze {
+		t.Errorf("the chain is at %+v", got)
+	}
+}
+
 func TestAForkThatOnlyTheConfigurationDatesCounts(t *testing.T) {
 	chain := admitted(duty.Root{1}, `"GLOAS_FORK_EPOCH": "5", "OLD_FORK_VERSION": "0x01000000", "OLD_FORK_EPOCH": "2",
 		"NEXT_FORK_VERSION": "0x0a000000", "NEXT_FORK_EPOCH": "9", "ODD_FORK_VERSION": null, "ODD_FORK_EPOCH": "7"`,
