@@ -10,11 +10,13 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/node/driver"
 )
@@ -60,7 +62,7 @@ func (n *network) boot(id cluster.OperatorID, m *member, disk *memdisk.Disk) {
 		OnChain:         func(*duty.Chain) error { return nil },
 	})
 	p.driver.Start()
-	p.driver.Open(driver.Folder{Store: store, ShareDB: p, Links: p})
+	p.driver.Open(driver.Folder{Store: store, ShareDB: p, Links: p, AskWitnesses: p.askWitnesses})
 	m.duties = p.driver.Outcomes()
 }
 
@@ -272,3 +274,8 @@ func (p *process) Update(func(*sharedb.Contents) bool) error {
 }
 
 func (p *process) Refused(duty.Duty) bool { return false }
+
+// askWitnesses plays witnesses that answer at once, with an empty log.
+func (p *process) askWitnesses(start uint64) {
+	p.After(0, func() { p.driver.HearWitnesses(recovery.Testimony{Start: start, Pool: dealer.Pool}) })
+}

@@ -71,8 +71,10 @@ func (g *Guard) cleared(v *cluster.Validator) bool { return g.clearedFor(v, g.la
 
 // clearedFor may be asked about an epoch that we have yet to enter.
 func (g *Guard) clearedFor(v *cluster.Validator, epoch duty.Epoch) bool {
-	// A key that no pool has made has no log, and so can never be handed over.
-	if v.Pool == [32]byte{} || g.beyondDoubt[v.GenerationID()] {
+	if v.Pool == [32]byte{} {
+		return false // with no pool, no log can show whether the key has left us
+	}
+	if g.beyondDoubt[v.GenerationID()] {
 		return true
 	}
 	doubts, heard := g.doubts[v.Pool]

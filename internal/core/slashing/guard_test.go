@@ -24,16 +24,20 @@ type guardRig struct {
 	validator *cluster.Validator
 }
 
-// guardOn returns a guard with every slot open.
+// tidewell is the pool of the rig's validators.
+var tidewell = [32]byte{7}
+
+// guardOn returns a guard with every slot open, and with tidewell cleared.
 func guardOn(t testing.TB, fs disk.FS) *slashing.Guard {
 	guard := slashing.NewGuard(openStore(t, fs), decimalChain)
 	guard.OpenFrom(0)
+	guard.SetDoubts(tidewell, slashing.Doubts{})
 	return guard
 }
 
 // newGuardRig has an empty disk, and every slot open.
 func newGuardRig(t testing.TB) guardRig {
-	return guardRig{guardOn(t, memdisk.New()), t, &cluster.Validator{PublicKey: tbls.PublicKey{1}}}
+	return guardRig{guardOn(t, memdisk.New()), t, &cluster.Validator{Pool: tidewell, PublicKey: tbls.PublicKey{1}}}
 }
 
 // successor returns the same guard over the validator's next generation.
@@ -147,4 +151,13 @@ func TestWatermarkCoversWhatIsRecordedButNotYetCommitted(t *testing.T) {
 	g := newGuardRig(t)
 	g.votes(53, 4, nil)
 	g.hasWatermark(4, 6, 0)
+}
+
+func TestAValidatorWithNoPoolIsNeverCleared(t *testing.T) {
+	g := newGuardRig(t)
+	orphan := &cluster.Validator{PublicKey: tbls.PublicKey{2}}
+	g.SetDoubts(orphan.Pool, slashing.Doubts{})
+	if g.Cleared(orphan) || !g.Cleared(g.validator) {
+		t.Errorf("cleared with no pool: %v; with one: %v", g.Cleared(orphan), g.Cleared(g.validator))
+	}
 }

@@ -71,7 +71,8 @@ func TestInterchangeVectors(t *testing.T) {
 				guard := slashing.NewGuard(store, &duty.Chain{SlotsPerEpoch: 1})
 				guard.OpenFrom(0)
 				try := func(a attempt, m duty.Message) {
-					v := &cluster.Validator{PublicKey: a.Pubkey}
+					v := &cluster.Validator{Pool: [32]byte{1}, PublicKey: a.Pubkey}
+					guard.Clear(v)
 					guard.Adopt(v, slashing.Plan{Slot: duty.Slot(a.Target), Source: a.Source}) // so that only the store refuses
 					if err := guard.Record(v, a.Slot, m); (err == nil) != a.Succeed {
 						t.Errorf("step %d: %+v gave %v", i, a, err)

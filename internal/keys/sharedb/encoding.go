@@ -44,6 +44,18 @@ type entry struct {
 	Validator ValidatorShares `codec:"2,validator"`
 }
 
+// renumberCheck converts the doppelganger state between memory and the vault, in either direction.
+// The vault has 0 for a key that may sign, and 1 for an open check. In memory, a zero must not let a key sign.
+func (e *entry) renumberCheck() {
+	switch state := &e.Validator.Doppelganger.State; *state {
+	case DoppelgangerChecking:
+		*state = DoppelgangerCleared
+	case DoppelgangerCleared:
+		*state = DoppelgangerChecking
+	case DoppelgangerDetected:
+	}
+}
+
 type poolEntry struct {
 	ID   manifest.Digest `codec:"1,pool_id"`
 	Mark PoolMark        `codec:"2,mark"`
@@ -90,6 +102,7 @@ func (c *Contents) encode(w io.Writer) error {
 	var e entry
 	for _, key := range slices.SortedFunc(maps.Keys(c.Validators), tbls.PublicKey.Compare) {
 		if e = (entry{key, c.Validators[key]}); err == nil {
+			e.renumberCheck()
 			record = entryFormat.Append(record[:0], &e)
 			_, err = w.Write(record)
 		}
@@ -151,6 +164,7 @@ func decode(data []byte) (*Contents, error) {
 		if e, data, err = entryFormat.DecodeFirst(data); err != nil {
 			return nil, fmt.Errorf("validator %d of %d: %w", i+1, h.Validators, err)
 		}
+		e.renumberCheck()
 		repeats.share(&e.Validator)
 		c.Validators[e.Key] = e.Validator
 	}

@@ -152,7 +152,8 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 	c.AddPeers(cert.Records...)
 	c.noteCopied(cert.Pool, cert.At)
 	c.changeOrAdd(cert.PublicKey, func(v *ValidatorShares) {
-		if len(v.Generations) == 0 {
+		isNew := len(v.Generations) == 0
+		if isNew {
 			v.Policies = cert.Policies
 		}
 		known := append(slices.Clone(v.Generations), CertifiedShare{Certificate: *cert.Certificate})
@@ -173,8 +174,9 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 		}
 		// A member hands over only a key that has passed its check. So a resharing says that f+1 honest checks have.
 		// A stop says no such thing: the owner may stop a key because it is live elsewhere.
-		if cert.Generation > 0 && !cert.IsStop() {
-			v.Doppelganger = DoppelgangerCheck{}
+		reshared := cert.Generation > 0 && !cert.IsStop()
+		if reshared || !cert.Imported() || isNew && cert.Generation == 0 && fromGenesis {
+			v.Doppelganger = PassedCheck()
 		}
 	})
 	limited := c.endBefore(cert.Certificate, log)

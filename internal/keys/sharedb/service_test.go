@@ -78,6 +78,7 @@ func TestValidatorThatMayNotSignStopsNoOther(t *testing.T) {
 	}{
 		"unknown to the chain":       {spoil: func(v *sharedb.ValidatorShares) { v.Indexed = false }},
 		"under a doppelganger check": {spoil: func(v *sharedb.ValidatorShares) { v.Doppelganger.State = sharedb.DoppelgangerChecking }},
+		"with no check at all":       {spoil: func(v *sharedb.ValidatorShares) { v.Doppelganger = sharedb.DoppelgangerCheck{} }},
 		"doppelganger detected":      {spoil: func(v *sharedb.ValidatorShares) { v.Doppelganger.State = sharedb.DoppelgangerDetected }},
 		"an impostor":                {func(v *sharedb.ValidatorShares) { v.Newest().Members[2].Identity[0]++ }, true},
 		"a share too few":            {func(v *sharedb.ValidatorShares) { v.Newest().Shares = v.Newest().Shares[1:] }, true},

@@ -7,12 +7,14 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/adversary"
+	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/node/driver"
 )
@@ -50,7 +52,7 @@ func (n *network) boot(o *node) {
 		OnChain:         func(*duty.Chain) error { return nil },
 	})
 	p.driver.Start()
-	p.driver.Open(driver.Folder{Store: store, ShareDB: p, Links: p})
+	p.driver.Open(driver.Folder{Store: store, ShareDB: p, Links: p, AskWitnesses: p.askWitnesses})
 	for p.listener == nil {
 		n.runNext()
 	}
@@ -174,3 +176,8 @@ func (p *process) Update(func(*sharedb.Contents) bool) error {
 }
 
 func (p *process) Refused(duty.Duty) bool { return false }
+
+// askWitnesses plays witnesses that answer at once, with an empty log.
+func (p *process) askWitnesses(start uint64) {
+	p.After(0, func() { p.driver.HearWitnesses(recovery.Testimony{Start: start, Pool: dealer.Pool}) })
+}

@@ -16,7 +16,11 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
+
+// Pool is the id of the pool to which a dealer's keys belong, unless Keys.Pool is given another.
+var Pool = manifest.Digest{0: 0xde, 1: 0xa1}
 
 // Order says which keys to make.
 type Order struct {
@@ -38,6 +42,7 @@ type Secrets struct {
 
 // Keys are a network's public file and every operator's secrets.
 type Keys struct {
+	Pool       manifest.Digest // which ShareDB and Sharing name
 	Cluster    *cluster.Cluster
 	Successors map[duty.ValidatorIndex]cluster.Validator // with no low watermark or signing limit yet
 	Secrets    map[cluster.OperatorID]Secrets
@@ -51,7 +56,7 @@ func Deal(order Order, random io.Reader) (*Keys, error) {
 			return nil, fmt.Errorf("drawing keys: %w", err)
 		}
 	}
-	keys := &Keys{Secrets: map[cluster.OperatorID]Secrets{}, Successors: map[duty.ValidatorIndex]cluster.Validator{}}
+	keys := &Keys{Pool: Pool, Secrets: map[cluster.OperatorID]Secrets{}, Successors: map[duty.ValidatorIndex]cluster.Validator{}}
 	operators := make([]cluster.Operator, len(order.Addresses))
 	for i, address := range order.Addresses {
 		id, identity := cluster.OperatorID(i+1), ed25519.NewKeyFromSeed(seeds[i][:])
@@ -102,6 +107,7 @@ func (o Order) dealValidator(index int, random io.Reader) (generations []sharing
 	}
 	for generation, members := range committees {
 		s := sharing{Validator: cluster.Validator{Index: duty.ValidatorIndex(index), PublicKey: key.PublicKey()}}
+		s.Pool = Pool
 		s.Generation = uint32(generation)
 		s.Builder = o.Builder
 		s.Builders = o.Builders

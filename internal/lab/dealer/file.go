@@ -64,6 +64,9 @@ func parseCluster(data []byte) (*cluster.Cluster, error) {
 			return nil, fmt.Errorf("operator %d: identity %w", o.ID, err)
 		}
 	}
+	for i := range f.Validators {
+		f.Validators[i].Pool = Pool // the file is for the chain, which knows of no pool
+	}
 	return cluster.New(f.Network, operators, f.Validators)
 }
 

@@ -35,7 +35,7 @@ func (k *Keys) ShareDB(id cluster.OperatorID, records map[cluster.OperatorID]man
 		}
 		c.Validators[v.PublicKey] = sharedb.ValidatorShares{
 			Generations: []sharedb.CertifiedShare{held}, Index: v.Index, Indexed: true,
-			Policies: PoliciesOf(v),
+			Policies: PoliciesOf(v), Doppelganger: sharedb.PassedCheck(),
 		}
 	}
 	return c
@@ -49,7 +49,7 @@ func PoliciesOf(v *cluster.Validator) []duty.PolicyChange {
 // Sharing describes one generation of a validator.
 func (k *Keys) Sharing(v *cluster.Validator, records map[cluster.OperatorID]manifest.OperatorRecord) manifest.Sharing {
 	r := manifest.Sharing{
-		ValidatorParameters: manifest.ValidatorParameters{Network: k.Cluster.Network.GenesisValidatorsRoot},
+		ValidatorParameters: manifest.ValidatorParameters{Network: k.Cluster.Network.GenesisValidatorsRoot, Pool: k.Pool},
 		Ticket:              manifest.Digest(v.PublicKey[:]), PublicKey: v.PublicKey, Generation: v.Generation, Shares: v.Shares,
 	}
 	for _, member := range v.Operators {

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -32,18 +31,18 @@ const (
 	poolTimeout = time.Minute
 )
 
-// createPool makes a pool of every prepared operator, and has them serve it. The pool has no delay.
-func createPool(ctx context.Context, job Job, network duty.Network) error {
+// createPool makes a pool of a run's first operators. The pool has no delay.
+func createPool(job Job, network duty.Network, all manifest.Roster) (manifest.PoolDefinition, error) {
 	dir := filepath.Join(job.Dir, poolDir)
 	password := rand.Text()
 	if err := writePassword(dir, password); err != nil {
-		return err
+		return manifest.PoolDefinition{}, err
 	}
-	records, err := loadRecords(job.Dir, firstOperators(job.Plan))
-	if err != nil {
-		return err
+	var records []manifest.OperatorRecord
+	for _, id := range firstOperators(job.Plan) {
+		records = append(records, all[cluster.OperatorID(id)])
 	}
-	definition, err := coordinator.Init(dir, coordinator.InitOptions{
+	return coordinator.Init(dir, coordinator.InitOptions{
 		Definition: manifest.PoolDefinition{
 			Name:       "devnet",
 			Network:    network,
@@ -62,14 +61,6 @@ func createPool(ctx context.Context, job Job, network duty.Network) error {
 		Password:         vault.PasswordOf(password),
 		GuardianPassword: vault.PasswordOf(password),
 		Cost:             vault.Light,
-	})
-	if err != nil {
-		return err
-	}
-	text := definition.Text()
-	return inParallel(ctx, everyone(job.Plan), func(id uint32) error {
-		return disk.Save(filepath.Join(record.OperatorDir(job.Dir, id), operator.PoolsDir, definition.Name+".json"),
-			text)
 	})
 }
 

@@ -122,16 +122,22 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	if err := addLabels(plan, keys, records); err != nil {
 		return err
 	}
-	err = inParallel(ctx, everyone(plan), func(id uint32) error {
-		return s.writeOperator(record.OperatorDir(job.Dir, id), id, keys.ShareDB(cluster.OperatorID(id), records))
-	})
+	// A dealer's keys belong to the pool too, so that they pass the same start rules as any other.
+	definition, err := createPool(job, s.network(), records)
 	if err != nil {
 		return err
 	}
-	if job.DKG || plan.NeedsRelays() { // relays come from a pool, even if a dealer has made the keys
-		if err := createPool(ctx, job, s.network()); err != nil {
+	keys.Pool = definition.ID()
+	definitionText := definition.Text()
+	err = inParallel(ctx, everyone(plan), func(id uint32) error {
+		dir := record.OperatorDir(job.Dir, id)
+		if err := s.writeOperator(dir, id, keys.ShareDB(cluster.OperatorID(id), records)); err != nil {
 			return err
 		}
+		return disk.Save(filepath.Join(dir, operator.PoolsDir, definition.Name+".json"), definitionText)
+	})
+	if err != nil {
+		return err
 	}
 	text, err := plan.Marshal()
 	if err != nil {

@@ -81,14 +81,15 @@ func (o *operator) start() {
 		Folder: o.folder, Self: o.record, Identity: o.identity, Now: p.Now, Chain: p.Chain, Peers: p, Log: noLog,
 	})
 	db := must(sharedb.Open(o.disk, password))
-	p.manager = keymanager.New(keymanager.Config{ShareDB: db, Logs: logs, Host: p})
+	p.manager = keymanager.New(keymanager.Config{ShareDB: db, Logs: logs, Host: p, HeardLog: logs.State})
 	o.process = p
 	if !w.lacksClearing {
 		p.startClearing()
 	}
 	follower := &keymanager.ChainFollower{
 		ShareDB: db, Node: o.node, Proofs: p.manager, Chain: w.chain, Now: p.Now, Log: noLog, Trouble: func(error) {},
-		LogOf: p.manager.HeardLog, DroppedImports: logs.DroppedImports,
+		LogOf: p.manager.HeardLog, DroppedImports: logs.DroppedImports, CheckNoOtherPoolHas: p.manager.CheckNoOtherPoolHas,
+		HeardIn: func(manifest.Digest, duty.Epoch) bool { return true },
 	}
 	withdrawals := &keymanager.WithdrawalFollower{
 		ShareDB: db, Withdrawn: o.node.Withdrawn, LogOf: logs.State, Chain: w.chain, Now: p.Now, Log: noLog,

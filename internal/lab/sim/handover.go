@@ -86,8 +86,6 @@ func (s *simulation) prepareHandover(records map[cluster.OperatorID]manifest.Ope
 			releases: map[cluster.OperatorID]duty.Watermark{}, heard: map[cluster.OperatorID]time.Duration{},
 		}
 		c.farAhead = map[cluster.OperatorID]bool{}
-		c.sharing.Pool = simulatedPool
-		s.joinPool(old)
 		c.sharing.Former = s.keys.Sharing(old, records).Members
 		c.generations = [2]*cluster.Validator{old, must(cluster.New(s.keys.Cluster.Network, s.keys.Cluster.Operators(), []cluster.Validator{successor})).Validators()[0]}
 		s.successions[old.Index] = c
@@ -166,7 +164,7 @@ func (p *process) release() {
 func (p *process) setLowestLimit(key tbls.PublicKey, done func(duty.Watermark)) {
 	const farAhead = 1 << 20
 	vault := p.Contents()
-	if stored, found := vault.Limit(sharedb.GenerationName{Pool: simulatedPool, PublicKey: key}); found {
+	if stored, found := vault.Limit(sharedb.GenerationName{Pool: dealer.Pool, PublicKey: key}); found {
 		done(stored.Watermark)
 		return
 	}

@@ -7,31 +7,15 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
-
-// simulatedPool has the validators that are handed over. The others have no pool, and so need no clearing.
-var simulatedPool = manifest.Digest{1}
 
 // hearingTime is how long the witnesses take to answer.
 const hearingTime = 50 * time.Millisecond
 
-// joinPool makes a validator the pool's in every first vault.
-func (s *simulation) joinPool(v *cluster.Validator) {
-	for _, id := range v.Operators {
-		s.machineOf(id).firstVault.Change(v.PublicKey, func(held *sharedb.ValidatorShares) {
-			held.Generations[0].Pool = simulatedPool
-		})
-	}
-}
-
 // askWitnesses plays witnesses that show the least that they may: each watermark that a member has promised by now.
 func (p *process) askWitnesses(start uint64) {
-	if p.handover == nil {
-		return
-	}
 	p.After(hearingTime, func() {
 		if p.under(scenario.Isolate) {
 			p.askWitnesses(start)
@@ -41,7 +25,7 @@ func (p *process) askWitnesses(start uint64) {
 		for _, c := range p.successions {
 			shown[c.generations[0].GenerationID()] = slices.Clone(c.logged)
 		}
-		p.driver.HearWitnesses(recovery.Testimony{Start: start, Pool: simulatedPool, Shown: shown})
+		p.driver.HearWitnesses(recovery.Testimony{Start: start, Pool: dealer.Pool, Shown: shown})
 	})
 }
 

@@ -73,6 +73,9 @@ func (f *ChainFollower) checkDoppelgangers(ctx context.Context) error {
 	if len(indices) == 0 {
 		return nil
 	}
+	if f.LogOf == nil || f.HeardIn == nil || f.DroppedImports == nil || f.CheckNoOtherPoolHas == nil {
+		return errors.New("the doppelganger check cannot end, since it has no access to the pools' logs")
+	}
 	live, err := f.Node.Liveness(ctx, last, indices)
 	if err != nil {
 		// The node may have refused an index that is nobody's.
@@ -99,7 +102,7 @@ func (f *ChainFollower) checkDoppelgangers(ctx context.Context) error {
 		seen := f.observations[key].quietIn(last)
 		f.observations[key] = seen
 		if seen.until-seen.from >= sharedb.DoppelgangerEpochs && !f.isInOtherPool(key) && !f.awaitsLaterImport(key) {
-			verdicts[key] = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerCleared}
+			verdicts[key] = sharedb.PassedCheck()
 		}
 	}
 	// A verdict is for good, so the index behind it is looked up again.
@@ -126,11 +129,11 @@ func (f *ChainFollower) whyUntold() error {
 // awaitsLaterImport reports whether a key that has been quiet must still not be cleared, and says so once.
 func (f *ChainFollower) awaitsLaterImport(key tbls.PublicKey) bool {
 	v, known := f.ShareDB.Contents().Validators[key]
-	if !known || f.LogOf == nil {
-		return false
+	if !known {
+		return true
 	}
 	// An import that was interrupted may have reached only the witnesses. Their answers must come before we read the log.
-	heard := f.HeardIn == nil || f.HeardIn(v.Newest().Pool, f.epoch)
+	heard := f.HeardIn(v.Newest().Pool, f.epoch)
 	log, ours := f.LogOf(v.Newest().Pool), v.Latest(0)
 	// We may never have had what a takeover has dropped. Only the verdicts of f+1 members end the check then.
 	if !mayLackHistory(log, f.DroppedImports, v) &&
@@ -154,7 +157,7 @@ func (f *ChainFollower) awaitsLaterImport(key tbls.PublicKey) bool {
 // A backup has no dropped entries, and the log cannot always tell what has come back. But our share says when it was dealt.
 func (f *ChainFollower) isFromBeforeTakeover(log *poollog.State, ours *sharedb.CertifiedShare) bool {
 	return ours.PredatesTakeover(log) || log.HasTakeoverAfter(ours.Ticket, ours.Digest()) ||
-		f.DroppedImports != nil && poollog.IsAmong(f.DroppedImports(ours.Pool, ours.Ticket), ours.ImportName())
+		poollog.IsAmong(f.DroppedImports(ours.Pool, ours.Ticket), ours.ImportName())
 }
 
 // restartMisnamed looks up keys that are under observation. If a key's index is not the observed one, we have observed

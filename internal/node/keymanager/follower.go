@@ -42,10 +42,10 @@ type ChainFollower struct {
 	ShareDB ShareDB
 	Node    BeaconNode
 	Proofs  Proofs
-	// CheckNoOtherPoolHas is the Manager's. It may be nil for an operator with one pool.
+	// CheckNoOtherPoolHas is the Manager's.
 	CheckNoOtherPoolHas func(pool manifest.Digest, key tbls.PublicKey) error
-	LogOf               func(pool manifest.Digest) *poollog.State // as Config.HeardLog; nil only where no key is imported twice
-	DroppedImports      DroppedImports                            // nil only where no takeover drops an import
+	LogOf               func(pool manifest.Digest) *poollog.State // as Config.HeardLog
+	DroppedImports      DroppedImports
 	Chain               *duty.Chain
 	Now                 func() time.Time
 	Log                 *slog.Logger
@@ -53,7 +53,6 @@ type ChainFollower struct {
 	// LookedUp is told whether each look-up of indices has worked. It may be nil.
 	LookedUp func(worked bool)
 	// HeardIn reports whether a pool's witnesses have answered in this epoch, and has them asked if not. It must not wait.
-	// It is nil only where each entry reaches the members.
 	HeardIn func(pool manifest.Digest, now duty.Epoch) bool
 
 	epoch        duty.Epoch              // of the last poll

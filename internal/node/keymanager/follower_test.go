@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
@@ -100,6 +101,36 @@ func (r *rig) restart() {
 	}
 	now := func() time.Time { return chain.Due(r.slot) }
 	r.follower = &keymanager.ChainFollower{ShareDB: l, Node: r, Proofs: r, Chain: chain, Now: now, Log: slog.New(slog.DiscardHandler)}
+	showEmptyLog(r.follower)
+}
+
+// showEmptyLog gives a follower a log that has been heard, and in which nothing holds up a doppelganger check.
+func showEmptyLog(f *keymanager.ChainFollower) {
+	f.LogOf = func(manifest.Digest) *poollog.State { return &poollog.State{} }
+	f.HeardIn = func(manifest.Digest, duty.Epoch) bool { return true }
+	f.DroppedImports = func(_, _ manifest.Digest) []poollog.Outcome { return nil }
+	f.CheckNoOtherPoolHas = func(manifest.Digest, tbls.PublicKey) error { return nil }
+}
+
+func TestACheckWithAMissingInputNeverPasses(t *testing.T) {
+	for name, remove := range map[string]func(*keymanager.ChainFollower){
+		"the log":         func(f *keymanager.ChainFollower) { f.LogOf = nil },
+		"the hearing":     func(f *keymanager.ChainFollower) { f.HeardIn = nil },
+		"dropped imports": func(f *keymanager.ChainFollower) { f.DroppedImports = nil },
+		"other pools":     func(f *keymanager.ChainFollower) { f.CheckNoOtherPoolHas = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := underDoppelgangerCheck(t, "active_ongoing")
+			remove(r.follower)
+			var err error
+			for ; r.slot < 100; r.slot++ {
+				_, err = r.follower.Poll(t.Context())
+			}
+			if check := r.validator().Doppelganger; err == nil || check.State != sharedb.DoppelgangerChecking {
+				t.Errorf("the check is %+v, with the error %v", check, err)
+			}
+		})
+	}
 }
 
 // poll polls once in each slot from first to last, and reports whether the follower then still waits for anything.
@@ -119,7 +150,7 @@ func (r *rig) validator() sharedb.ValidatorShares {
 }
 
 func TestIndexIsSoughtOnceAnEpochAndKept(t *testing.T) {
-	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}}})
+	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}, Doppelganger: sharedb.PassedCheck()}})
 	r.down = true
 	r.poll(53, 53)
 	if r.down = false; !r.poll(54, 69) || r.lookUps != 2 {
@@ -135,8 +166,8 @@ func TestIndexIsSoughtOnceAnEpochAndKept(t *testing.T) {
 
 func TestIndexOfAnotherValidatorIsNotKept(t *testing.T) {
 	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{
-		key: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}},
-		{2}: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}, Index: 77, Indexed: true},
+		key: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}, Doppelganger: sharedb.PassedCheck()},
+		{2}: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}, Index: 77, Indexed: true, Doppelganger: sharedb.PassedCheck()},
 	})
 	r.registry[key] = beacon.ValidatorState{Index: 77}
 	if _, err := r.follower.Poll(t.Context()); err == nil || r.validator().Indexed {
@@ -145,7 +176,7 @@ func TestIndexOfAnotherValidatorIsNotKept(t *testing.T) {
 }
 
 func TestShareIsErasedOnlyWhenBothClocksSayThatTheNextGenerationHasBegun(t *testing.T) {
-	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: []sharedb.CertifiedShare{held(t, 0, 0), held(t, 1, 6)}, Indexed: true}})
+	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: []sharedb.CertifiedShare{held(t, 0, 0), held(t, 1, 6)}, Indexed: true, Doppelganger: sharedb.PassedCheck()}})
 	r.poll(50, 59)
 	r.behind = 3
 	r.poll(60, 62)
@@ -183,7 +214,7 @@ func (r *rig) verdictIn(slot duty.Slot, want sharedb.DoppelgangerCheck) {
 }
 
 func TestTwoWholeQuietEpochsClearAKey(t *testing.T) {
-	underDoppelgangerCheck(t, "active_ongoing").verdictIn(70, sharedb.DoppelgangerCheck{})
+	underDoppelgangerCheck(t, "active_ongoing").verdictIn(70, sharedb.PassedCheck())
 }
 
 func TestKeyThatIsSeenIsRefused(t *testing.T) {
@@ -203,7 +234,7 @@ func TestAVoteInTheEpochOfALateStartMayBeOurOwn(t *testing.T) {
 		slot duty.Slot
 		sharedb.DoppelgangerCheck
 	}{
-		false: {120, sharedb.DoppelgangerCheck{}},
+		false: {120, sharedb.PassedCheck()},
 		true:  {110, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 10}},
 	} {
 		r := underDoppelgangerCheck(t, "active_ongoing")
@@ -229,7 +260,7 @@ func TestEpochThatWasNotObservedDoesNotCount(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := underDoppelgangerCheck(t, "active_ongoing")
 			spoil(r)
-			r.verdictIn(80, sharedb.DoppelgangerCheck{})
+			r.verdictIn(80, sharedb.PassedCheck())
 		})
 	}
 }
@@ -238,14 +269,14 @@ func TestKeyIsNotQuietForHavingNoDuties(t *testing.T) {
 	r := underDoppelgangerCheck(t, "pending_queued")
 	r.poll(60, 89)
 	r.registry[key] = beacon.ValidatorState{Index: 77, Status: "active_ongoing"}
-	r.verdictIn(110, sharedb.DoppelgangerCheck{})
+	r.verdictIn(110, sharedb.PassedCheck())
 }
 
 func TestOurClockAloneDoesNotEndADoppelgangerCheck(t *testing.T) {
 	r := underDoppelgangerCheck(t, "active_ongoing")
 	r.poll(60, 69)
 	r.behind = 4
-	r.verdictIn(74, sharedb.DoppelgangerCheck{})
+	r.verdictIn(74, sharedb.PassedCheck())
 }
 
 func TestVerdictOnAnEarlierImportIsDropped(t *testing.T) {
@@ -258,11 +289,11 @@ func TestVerdictOnAnEarlierImportIsDropped(t *testing.T) {
 			return true
 		})
 	}
-	r.verdictIn(100, sharedb.DoppelgangerCheck{})
+	r.verdictIn(100, sharedb.PassedCheck())
 }
 
 func TestAForgottenIndexIsSoughtAtOnceButOnlyOnceInAnEpoch(t *testing.T) {
-	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}}})
+	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}, Doppelganger: sharedb.PassedCheck()}})
 	r.registry[key] = beacon.ValidatorState{Index: 77}
 	for range 5 {
 		r.poll(50, 51)
@@ -277,14 +308,14 @@ func TestQuietEpochsOfAWrongIndexClearNoKey(t *testing.T) {
 	r := underDoppelgangerCheck(t, "active_ongoing")
 	r.poll(60, 68)
 	r.registry[key] = beacon.ValidatorState{Index: 78, Status: "active_ongoing"}
-	r.verdictIn(90, sharedb.DoppelgangerCheck{})
+	r.verdictIn(90, sharedb.PassedCheck())
 }
 
 func TestAnotherOfOurValidatorsIsNotTakenForADoppelganger(t *testing.T) {
 	checking := sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 5}
 	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{
 		key: {Generations: []sharedb.CertifiedShare{held(t, 0, 7)}, Doppelganger: checking},
-		{2}: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}, Index: 77, Indexed: true},
+		{2}: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}, Index: 77, Indexed: true, Doppelganger: sharedb.PassedCheck()},
 	})
 	r.registry[key] = beacon.ValidatorState{Index: 77, Status: "active_ongoing"}
 	r.liveIn[5] = true

@@ -179,8 +179,8 @@ func (j *judge) formerGeneration(c *sharedb.Contents, h handover) (cluster.Valid
 	if err := c.CheckFits(h.next); err != nil {
 		return cluster.Validator{}, err
 	}
-	validator := c.Validators[h.next.PublicKey]
-	if validator.Doppelganger.State != sharedb.DoppelgangerCleared && !h.next.IsStop() {
+	validator, known := c.Validators[h.next.PublicKey]
+	if known && validator.Doppelganger.State != sharedb.DoppelgangerCleared && !h.next.IsStop() {
 		return cluster.Validator{}, errors.New("the key is still under its doppelganger check, or has failed it")
 	}
 	if validator.Latest(h.next.Generation-1) != nil {

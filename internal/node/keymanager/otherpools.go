@@ -55,8 +55,8 @@ func (pools pendingImports) checkOnly(s *manifest.Sharing) error {
 // isInOtherPool reports whether a key that has been quiet must not be cleared for that reason, and says so once.
 func (f *ChainFollower) isInOtherPool(key tbls.PublicKey) bool {
 	v, known := f.ShareDB.Contents().Validators[key]
-	if !known || f.CheckNoOtherPoolHas == nil {
-		return false
+	if !known {
+		return true
 	}
 	err := f.CheckNoOtherPoolHas(v.Newest().Pool, key)
 	if seen := f.observations[key]; err != nil && !seen.warned {

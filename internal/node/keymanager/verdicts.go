@@ -109,7 +109,7 @@ func (m *Manager) endDoppelgangerCheck(verdicts []verdict) {
 			// A vote that we saw before the committee's first epoch came from a real doppelganger, so no peer can overrule it.
 			seenLive := v.Doppelganger.State == sharedb.DoppelgangerDetected && v.Doppelganger.Epoch < w.on.LowWatermark.Target
 			if !seenLive && !mayLackHistory(m.HeardLog(v.Newest().Pool), m.Logs.DroppedImports, v) {
-				c.Change(w.key, func(v *sharedb.ValidatorShares) { v.Doppelganger = sharedb.DoppelgangerCheck{} })
+				c.Change(w.key, func(v *sharedb.ValidatorShares) { v.Doppelganger = sharedb.PassedCheck() })
 				changed = true
 			}
 		}
@@ -128,7 +128,7 @@ func mayLackHistory(log *poollog.State, dropped DroppedImports, v sharedb.Valida
 	if log == nil || ours == nil {
 		return log == nil
 	}
-	if dropped != nil && log.HasDroppedFuller(dropped(ours.Pool, ours.Ticket), ours.ImportName()) {
+	if log.HasDroppedFuller(dropped(ours.Pool, ours.Ticket), ours.ImportName()) {
 		return true
 	}
 	return log.HasFullerImport(ours.Ticket, ours.ImportName()) && v.LastWord != log.LastWordOn(&ours.Certificate)

@@ -166,7 +166,7 @@ func (m *member) start(disk *memdisk.Disk) {
 	m.db = must(sharedb.Open(disk, password))
 	log := slog.New(slog.NewTextHandler(m, nil))
 	logs := logkeeper.New(logkeeper.Config{Folder: m.folder, Self: m.record, Identity: m.identity, Chain: m.Chain})
-	manager := keymanager.New(keymanager.Config{ShareDB: m.db, Logs: logs, Host: m, Log: log})
+	manager := keymanager.New(keymanager.Config{ShareDB: m.db, Logs: logs, Host: m, Log: log, HeardLog: logs.State})
 	m.follower = &keymanager.ChainFollower{
 		ShareDB: m.db,
 		Node:    m,
@@ -175,6 +175,7 @@ func (m *member) start(disk *memdisk.Disk) {
 		Now:     m.Now,
 		Log:     log,
 	}
+	showEmptyLog(m.follower)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { manager.Run(ctx) })

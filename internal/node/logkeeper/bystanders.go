@@ -55,6 +55,10 @@ func (c call) briefStanding() (_ poollog.Standing, isEnough bool) {
 	if s == nil || !s.directory.lists(c.caller) || slices.Contains(s.witnesses, c.Self.Member()) {
 		return poollog.Standing{}, false
 	}
+	// A log that has lost entries may be from before we became a witness. The full standing tells of the loss.
+	if c.rememberedHead(c.pool).AheadOf(s.head) || s.vote != (poollog.LastVote{}) {
+		return poollog.Standing{}, false
+	}
 	return poollog.Standing{Head: s.head, Notices: s.notices}, true
 }
 

@@ -77,14 +77,17 @@ func (k *Keeper) RememberBy(vault func(pool manifest.Digest) poollog.Head) {
 // witness is for a caller that is inside with.
 func (p *pool) witness(log *poollog.Log) poollog.Witness {
 	k := p.keeper
-	w := poollog.Witness{
+	return poollog.Witness{
 		Log: log, Self: k.Self.Member(), Identity: k.Identity, Chain: k.Chain(), Start: p.start(),
-		Dropped: log.Storage().(*files).eachDropped, CheckAllowance: p.checkAllowance,
+		Dropped: log.Storage().(*files).eachDropped, CheckAllowance: p.checkAllowance, Remembered: k.rememberedHead(p.id),
 	}
+}
+
+func (k *Keeper) rememberedHead(pool manifest.Digest) poollog.Head {
 	if vault := k.remembered.Load(); vault != nil {
-		w.Remembered = (*vault)(p.id)
+		return (*vault)(pool)
 	}
-	return w
+	return poollog.Head{}
 }
 
 func (c call) answerChallenge(log *poollog.Log, challenge poollog.Challenge) (poollog.Answer, error) {

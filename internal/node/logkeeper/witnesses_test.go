@@ -33,6 +33,7 @@ type court struct {
 	// earlierRelease has the operators take no call under an operator's identity.
 	earlierRelease bool
 	echoless       []cluster.OperatorID // these hang up on a telling
+	forgetful      []cluster.OperatorID // these have lost their votes
 }
 
 func inCourt(t *testing.T, test func(*court)) {
@@ -112,8 +113,29 @@ func (c *court) lock(order poollog.Order, prepared ...cluster.OperatorID) poollo
 	return poollog.Standing{Lock: &poollog.Lock{Entry: entry, Prepares: testpool.Votes(poollog.Prepare, 1, entry, prepared...)}}
 }
 
+// keepVote gives an operator the ballot that it would have if its votes in the log were real.
+func (c *court) keepVote(id cluster.OperatorID) {
+	p := c.keepers[id].pools()[c.id]
+	_ = p.with(func(log *poollog.Log) error { // a log that cannot be read has no ballot
+		stored := log.Storage().(*files)
+		notes, err := stored.readNotes()
+		must(c, err)
+		if notes.Ballot.Head == (poollog.Head{}) && log.State().Witnesses.Has(id) {
+			notes.Ballot.Head = poollog.Head{Entry: c.id}
+			must(c, stored.SaveNotes(&notes))
+			stored.changed = true
+		}
+		return nil
+	})
+}
+
 // hear has operator 9 ask for a minute while these operators are up, and returns how far that has come.
 func (c *court) hear(up ...cluster.OperatorID) (last Hearing) {
+	for _, id := range append([]cluster.OperatorID{9}, up...) {
+		if !slices.Contains(c.forgetful, id) {
+			c.keepVote(id)
+		}
+	}
 	c.up = up
 	ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
 	defer cancel()
@@ -194,7 +216,7 @@ func TestALockCountsAsAnEntry(t *testing.T) {
 			t := &tally{self: testpool.Record(9).Identity, answers: map[manifest.Key]poollog.Standing{
 				testpool.Record(1).Identity: lock, testpool.Record(2).Identity: {}, testpool.Record(3).Identity: {},
 			}}
-			c.at(testpool.IDs(9, 9), t.count)
+			c.at(testpool.IDs(9, 9), func(log *poollog.Log) error { return t.count(c.keepers[9].pools()[c.id].witness(log)) })
 			return t
 		}
 		if t := count(c.lock(creation(1), 1, 2, 3)); t.lacking != 0 || len(t.states) != 2 || len(t.states[1].Validators) != 1 {
@@ -235,5 +257,40 @@ func TestRetiredOperatorsCrowdNoBystanderOut(t *testing.T) {
 				c.Fatalf("%d are drawn, and the first is operator %d", len(drawn), drawn[0].ID)
 			}
 		}
+	})
+}
+
+func TestAWitnessThatKnowsOfALossCountsOnlyOnceItHasTheEntriesAgain(t *testing.T) {
+	remembers := func(height uint64) func(manifest.Digest) poollog.Head {
+		return func(manifest.Digest) poollog.Head { return poollog.Head{Height: height} }
+	}
+	t.Run("another witness", func(t *testing.T) {
+		inCourt(t, func(c *court) {
+			c.keepers[1].RememberBy(remembers(1))
+			c.expectWait(c.hear(1, 2, 3), 1, 1, 4)
+			c.order(creation(1), 1)
+			c.expectHeight(c.hear(1, 2, 3), 1)
+		})
+	})
+	t.Run("one that has decided the last entry, and has no vote on its disk", func(t *testing.T) {
+		inCourt(t, func(c *court) {
+			c.forgetful = testpool.IDs(1, 1)
+			c.order(creation(1), 1, 2, 3)
+			c.expectWait(c.hear(1, 2, 3), 1, 1, 4)
+		})
+	})
+	t.Run("we ourselves", func(t *testing.T) {
+		inCourt(t, func(c *court) {
+			c.order(poollog.Order{Witnesses: []cluster.OperatorID{1, 2, 3, 9}}, 1, 2, 9)
+			c.keepers[9].RememberBy(remembers(2))
+			c.expectWait(c.hear(1, 2), 1, 3, 9)
+		})
+	})
+	t.Run("one whose log is from before it became a witness", func(t *testing.T) {
+		inCourt(t, func(c *court) {
+			c.order(poollog.Order{Witnesses: testpool.IDs(5, 8)}, 6, 7, 9)
+			c.keepers[5].RememberBy(remembers(2))
+			c.expectWait(c.hear(5, 6, 7), 1, 5, 8)
+		})
 	})
 }

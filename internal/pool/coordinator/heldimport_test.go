@@ -123,8 +123,8 @@ func TestEitherCopyMendsTwoImportsThatHaveRaced(t *testing.T) {
 		}
 
 		w.done(importAt(20))
-		w.setDoppelganger(2, sharedb.DoppelgangerCheck{})
-		w.setDoppelganger(3, sharedb.DoppelgangerCheck{})
+		w.setDoppelganger(2, sharedb.PassedCheck())
+		w.setDoppelganger(3, sharedb.PassedCheck())
 		w.pass(1)
 		if w.checkOf(keys) != sharedb.DoppelgangerCleared || !w.lowWatermark(keys).Covers(history) {
 			w.Errorf("the low watermark is %+v, and the check's state %v", w.lowWatermark(keys), w.checkOf(keys))

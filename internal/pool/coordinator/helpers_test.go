@@ -172,7 +172,7 @@ func (w *world) setDoppelganger(m id, to sharedb.DoppelgangerCheck) {
 func (w *world) clearDoppelgangerChecks() {
 	for m, n := range w.nodes {
 		if n.current() != nil {
-			w.setDoppelganger(m, sharedb.DoppelgangerCheck{})
+			w.setDoppelganger(m, sharedb.PassedCheck())
 		}
 	}
 }

@@ -52,13 +52,13 @@ func TestImport(t *testing.T) {
 		// A member was down during its doppelganger check.
 		// One other member's word does not end the check, and that of f+1 does.
 		w.pass(3)
-		w.setDoppelganger(2, sharedb.DoppelgangerCheck{})
+		w.setDoppelganger(2, sharedb.PassedCheck())
 		w.nodes[1].restart()
 		w.pass(1)
 		if check().State == sharedb.DoppelgangerCleared {
 			w.Fatal("one member cleared it")
 		}
-		w.setDoppelganger(3, sharedb.DoppelgangerCheck{})
+		w.setDoppelganger(3, sharedb.PassedCheck())
 		w.pass(1)
 		if check().State != sharedb.DoppelgangerCleared {
 			w.Fatal("two members did not clear it")

@@ -56,8 +56,8 @@ func TestADealingAnewSaysThatItsHistoryCameTooLate(t *testing.T) {
 		w.takeOver(coordinator.TakeoverOptions{})
 		keys[0].History = farHistory
 		w.cutAt(keyapi.Commit.Name, nil, func() { must(w.importKeys(keys, 0)) })
-		w.setDoppelganger(1, sharedb.DoppelgangerCheck{})
-		w.setDoppelganger(2, sharedb.DoppelgangerCheck{})
+		w.setDoppelganger(1, sharedb.PassedCheck())
+		w.setDoppelganger(2, sharedb.PassedCheck())
 		w.fails("have now stopped", must(w.importKeys(keys, 0)))
 		if !w.lowWatermark(keys).Covers(farHistory) || w.checkOf(keys) != sharedb.DoppelgangerChecking {
 			w.Errorf("the low watermark is %+v, and the check's state %v", w.lowWatermark(keys), w.checkOf(keys))

@@ -58,16 +58,16 @@ func TestAnImportThatOnlyTheLogHasHoldsAKeyUpUntilTheNext(t *testing.T) {
 		if needs := w.status().Validators[0].Needs; needs != coordinator.NeedsImport {
 			w.Errorf("the key needs %q", needs)
 		}
-		w.setDoppelganger(2, sharedb.DoppelgangerCheck{})
-		w.setDoppelganger(3, sharedb.DoppelgangerCheck{})
+		w.setDoppelganger(2, sharedb.PassedCheck())
+		w.setDoppelganger(3, sharedb.PassedCheck())
 		w.pass(1)
 		if w.checkOf(keys) == sharedb.DoppelgangerCleared {
 			w.Fatal("the check has ended, though the log has a fuller import")
 		}
 
 		w.done(w.importKeys(keys, 100))
-		w.setDoppelganger(2, sharedb.DoppelgangerCheck{})
-		w.setDoppelganger(3, sharedb.DoppelgangerCheck{})
+		w.setDoppelganger(2, sharedb.PassedCheck())
+		w.setDoppelganger(3, sharedb.PassedCheck())
 		w.pass(1)
 		if w.checkOf(keys) != sharedb.DoppelgangerCleared || w.lowWatermark(keys).Target != 100 {
 			w.Errorf("the low watermark is %+v, and the check's state %v", w.lowWatermark(keys), w.checkOf(keys))

@@ -350,7 +350,7 @@ func TestAnImportBeginsItsCheckAgainWhileTooFewMembersSign(t *testing.T) {
 		seen := sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: w.epoch() - 1}
 		w.setDoppelganger(1, seen)
 		w.setDoppelganger(2, seen)
-		w.setDoppelganger(3, sharedb.DoppelgangerCheck{})
+		w.setDoppelganger(3, sharedb.PassedCheck())
 		w.nodes[4].kill()
 		must(w.importKeys(keys, 0))
 		check := w.nodes[1].stored().Validators[keys[0].Secret.PublicKey()].Doppelganger

@@ -33,7 +33,7 @@ func TestAnImportKeepsAHistoryThatOnlyASilentMemberHas(t *testing.T) {
 		w.reopen(old)
 		w.pass(5)
 		for _, m := range ended {
-			w.setDoppelganger(m, sharedb.DoppelgangerCheck{})
+			w.setDoppelganger(m, sharedb.PassedCheck())
 		}
 		w.pass(1)
 		if w.checkOf(keys) == sharedb.DoppelgangerCleared || w.lowWatermark(keys).Covers(history) {

@@ -362,7 +362,7 @@ func (n *node) startWith(logs *logkeeper.Keeper) {
 	db := must(sharedb.Open(n.disk, password))
 	isCleared := n.last == nil || n.isCleared // no engine runs, so nothing else clears a member after a restart
 	cleared := func(*cluster.Validator) bool { return isCleared }
-	p := &process{Manager: keymanager.New(keymanager.Config{ShareDB: db, Logs: logs, Host: n, Cleared: cleared})}
+	p := &process{Manager: keymanager.New(keymanager.Config{ShareDB: db, Logs: logs, Host: n, Cleared: cleared, HeardLog: logs.State})}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	n.mu.Lock()
 	n.process = p
