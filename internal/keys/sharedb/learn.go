@@ -169,8 +169,7 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 		// Our stop's certificate may have come first, and the share signs until its limit.
 		signsByIt := v.Newest().Digest() == digest || v.Newest().IsStop()
 		if cert.Imported() && cert.Generation == 0 && signsByIt && !fromGenesis {
-			first := max(cert.LowWatermark.Target, DoppelgangerEpochs) - DoppelgangerEpochs
-			v.Doppelganger = DoppelgangerCheck{DoppelgangerChecking, first}
+			v.Doppelganger = DoppelgangerCheck{DoppelgangerChecking, firstCheckedEpoch(cert.LowWatermark)}
 		}
 		// A member hands over only a key that has passed its check. So a resharing says that f+1 honest checks have.
 		// A stop says no such thing: the owner may stop a key because it is live elsewhere.

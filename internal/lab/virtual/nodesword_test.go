@@ -178,9 +178,9 @@ func TestAKeyWithNoHistoryTakesItsLowestSourceFromTheClock(t *testing.T) {
 		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
 			return p.Import(ctx, []coordinator.WholeKey{{Secret: secret}}, 4, 0, coordinator.ValidatorOptions{})
 		})
-		// The key's former client may have voted with that source a moment ago.
+		// The key's former client may still vote with that source, in the first epoch of the check.
 		low := n.Operator(1).Shares().Validators[secret.PublicKey()].Newest().LowWatermark
-		if low.Source != n.Epoch()-1 {
+		if low.Source != n.Epoch() {
 			n.T.Errorf("in epoch %d the low watermark is %+v", n.Epoch(), low)
 		}
 	})

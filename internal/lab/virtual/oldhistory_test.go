@@ -25,7 +25,7 @@ func TestAKeyWithAnOldHistoryTakesItsLowestSourceFromTheClock(t *testing.T) {
 			return p.Import(ctx, []coordinator.WholeKey{key}, 4, 0, coordinator.ValidatorOptions{})
 		})
 		low := n.Operator(1).Shares().Validators[key.Secret.PublicKey()].Newest().LowWatermark
-		if low.Source != n.Epoch()-1 {
+		if low.Source != n.Epoch() {
 			n.T.Errorf("in epoch %d the low watermark is %+v", n.Epoch(), low)
 		}
 	})

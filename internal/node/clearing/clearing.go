@@ -59,6 +59,7 @@ type Asker struct {
 type Wait struct {
 	Pool    string   `json:"pool"`
 	Silent  []string `json:"silent_witnesses,omitempty"`
+	Lost    []string `json:"lost_witnesses,omitempty"` // those of them that know of a loss
 	Lacking int      `json:"answers_lacking"`
 	Full    bool     `json:"log_full,omitempty"` // our log has no room for what they may show
 }
@@ -164,7 +165,7 @@ func (a *Asker) follow(ctx context.Context, start uint64, pool manifest.Digest) 
 		a.logs.HearWitnesses(ctx, pool, func(h logkeeper.Hearing) {
 			c := a.shareDB.Contents()
 			if h.States == nil || c.IsAheadOf(h.States[0]) {
-				a.setWait(pool, &Wait{Pool: h.Pool, Silent: h.Silent, Lacking: h.Lacking, Full: h.Full})
+				a.setWait(pool, &Wait{Pool: h.Pool, Silent: h.Silent, Lost: h.Lost, Lacking: h.Lacking, Full: h.Full})
 				return
 			}
 			log := h.States[0]

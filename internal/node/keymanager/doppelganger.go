@@ -47,6 +47,13 @@ func (o observation) mayBeOurOwn(liveIn duty.Epoch) bool {
 	return liveIn == o.began && liveIn >= o.of.Epoch+sharedb.DoppelgangerEpochs
 }
 
+// movedTo carries the observation over to a check that was postponed, or is so no longer.
+func (o observation) movedTo(check sharedb.DoppelgangerCheck) observation {
+	o.of = check
+	o.from, o.until = max(o.from, check.Epoch), max(o.until, check.Epoch)
+	return o
+}
+
 // quietIn counts one more quiet epoch. If we did not observe the epoch before, the count starts again.
 func (o observation) quietIn(epoch duty.Epoch) observation {
 	if epoch > o.until {
@@ -95,6 +102,11 @@ func (f *ChainFollower) checkDoppelgangers(ctx context.Context) error {
 			f.observations[key] = seen
 			continue
 		}
+		v := f.ShareDB.Contents().Validators[key]
+		if isLive && v.MayBeLastVote(last) {
+			verdicts[key] = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: last + 1}
+			continue
+		}
 		if isLive {
 			verdicts[key] = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: last}
 			continue
@@ -103,6 +115,8 @@ func (f *ChainFollower) checkDoppelgangers(ctx context.Context) error {
 		f.observations[key] = seen
 		if seen.until-seen.from >= sharedb.DoppelgangerEpochs && !f.isInOtherPool(key) && !f.awaitsLaterImport(key) {
 			verdicts[key] = sharedb.PassedCheck()
+		} else if v.CheckIsPostponed() {
+			verdicts[key] = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: v.Doppelganger.Epoch - 1}
 		}
 	}
 	// A verdict is for good, so the index behind it is looked up again.
@@ -199,9 +213,12 @@ func (f *ChainFollower) saveVerdicts(verdicts map[tbls.PublicKey]sharedb.Doppelg
 		return err
 	}
 	for key, verdict := range verdicts {
-		if verdict.State == sharedb.DoppelgangerCleared {
+		switch verdict.State {
+		case sharedb.DoppelgangerChecking:
+			f.observations[key] = f.observations[key].movedTo(verdict)
+		case sharedb.DoppelgangerCleared:
 			f.Log.Info("an imported key has passed its doppelganger check, and may sign", "key", key)
-		} else {
+		case sharedb.DoppelgangerDetected:
 			f.Log.Error("DOPPELGANGER DETECTED: an imported key is signing elsewhere, so we will not sign with it: "+
 				"stop its old client, and have the pool import it again",
 				"key", key, "epoch", verdict.Epoch)

@@ -326,3 +326,34 @@ func TestAnotherOfOurValidatorsIsNotTakenForADoppelganger(t *testing.T) {
 		t.Errorf("the doppelganger check is %+v", got)
 	}
 }
+
+func TestASightingInTheFirstEpochOnlyPostponesACheck(t *testing.T) {
+	detectedIn := func(e duty.Epoch) sharedb.DoppelgangerCheck {
+		return sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: e}
+	}
+	for name, c := range map[string]struct {
+		source duty.Epoch // of the import's low watermark
+		liveIn map[duty.Epoch]bool
+		endsIn duty.Slot
+		want   sharedb.DoppelgangerCheck
+	}{
+		"no sighting":                    {4, nil, 70, sharedb.PassedCheck()},
+		"the old client's last vote":     {4, map[duty.Epoch]bool{5: true}, 80, sharedb.PassedCheck()},
+		"a client that runs on":          {4, map[duty.Epoch]bool{5: true, 6: true}, 70, detectedIn(6)},
+		"a client that comes back":       {4, map[duty.Epoch]bool{5: true, 7: true}, 80, detectedIn(7)},
+		"a vote that we could surround":  {3, map[duty.Epoch]bool{5: true}, 60, detectedIn(5)},
+		"a sighting in the second epoch": {6, map[duty.Epoch]bool{6: true}, 70, detectedIn(6)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := underDoppelgangerCheck(t, "active_ongoing")
+			r.liveIn = c.liveIn
+			if err := r.follower.ShareDB.Update(func(contents *sharedb.Contents) bool {
+				contents.Change(key, func(v *sharedb.ValidatorShares) { v.Generations[0].LowWatermark.Source = c.source })
+				return true
+			}); err != nil {
+				t.Fatal(err)
+			}
+			r.verdictIn(c.endsIn, c.want)
+		})
+	}
+}

@@ -108,7 +108,7 @@ func (m *Manager) endDoppelgangerCheck(verdicts []verdict) {
 			v := c.Validators[w.key]
 			// A vote that we saw before the committee's first epoch came from a real doppelganger, so no peer can overrule it.
 			seenLive := v.Doppelganger.State == sharedb.DoppelgangerDetected && v.Doppelganger.Epoch < w.on.LowWatermark.Target
-			if !seenLive && !mayLackHistory(m.HeardLog(v.Newest().Pool), m.Logs.DroppedImports, v) {
+			if !seenLive && !v.CheckIsPostponed() && !mayLackHistory(m.HeardLog(v.Newest().Pool), m.Logs.DroppedImports, v) {
 				c.Change(w.key, func(v *sharedb.ValidatorShares) { v.Doppelganger = sharedb.PassedCheck() })
 				changed = true
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -62,4 +63,31 @@ func TestAVerdictCountsOnlyForTheImportThatItNames(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Our node has seen the key live. The others' nodes may be blind, so we must see a quiet epoch ourselves.
+func TestNoVerdictEndsAPostponedCheck(t *testing.T) {
+	inWorld(t, func(first *pool) {
+		victim := first.op[2]
+		p := first.secondPoolOf(victim)
+		cert := p.importAlone(2, first.watermarkAt(997, 1000))
+		for _, c := range []struct {
+			from   duty.Epoch
+			clears bool
+		}{{999, false}, {998, true}} {
+			if err := victim.db.Update(func(contents *sharedb.Contents) bool {
+				contents.Change(cert.PublicKey, func(v *sharedb.ValidatorShares) { v.Doppelganger.Epoch = c.from })
+				return true
+			}); err != nil {
+				first.Fatal(err)
+			}
+			for _, own := range []id{11, 12} {
+				p.frameFrom(own, victim, clearedFrame(cert.PublicKey, cert.ImportName()))
+			}
+			time.Sleep(time.Second)
+			if check := victim.stored().Validators[cert.PublicKey].Doppelganger; (check == sharedb.PassedCheck()) != c.clears {
+				first.Errorf("the check from epoch %d is now %+v", c.from, check)
+			}
+		}
+	})
 }

@@ -20,6 +20,10 @@ func (r *review) clearingFix() string {
 	for _, w := range r.AwaitsWitnesses {
 		if w.Full {
 			fixes = append(fixes, fmt.Sprintf("Its log of pool %s is full: raise the setting pool_log_mib, and restart.", w.Pool))
+		} else if len(w.Lost) > 0 {
+			fixes = append(fixes, fmt.Sprintf("Pool %s must have %d more of these witnesses answer: %s. Of those, %s have lost "+
+				"entries or votes, and count once they have caught up: ask the pool to run `splitkey pool resume`.",
+				w.Pool, w.Lacking, strings.Join(w.Silent, ", "), strings.Join(w.Lost, ", ")))
 		} else if w.Lacking > 0 {
 			fixes = append(fixes, fmt.Sprintf("Pool %s must have %d more of these witnesses answer: %s. Ask them to come back.",
 				w.Pool, w.Lacking, strings.Join(w.Silent, ", ")))

@@ -119,7 +119,7 @@ func TestAThiefsCopyOfAWatermarkIsProvedBeforeItsCertificateLeaves(t *testing.T)
 		keys := oneKey()
 		w.done(w.importKeys(keys, 0))
 		foreseen := outcomes(w.pool.Validators()[0])
-		foreseen[0].Watermark = duty.Watermark{Source: 96, Target: 100, Slot: w.pool.State().Chain().FirstSlot(100)}
+		foreseen[0].Watermark = duty.Watermark{Source: 97, Target: 100, Slot: w.pool.State().Chain().FirstSlot(100)}
 		w.ok(w.hotKey().append(poollog.Change{Watermarks: foreseen}))
 		ctx, cancel := context.WithCancel(w.Context())
 		defer cancel()

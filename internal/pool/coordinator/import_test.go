@@ -37,7 +37,7 @@ func TestImport(t *testing.T) {
 			if len(c) != 1 || c[0].PublicKey != key || len(w.signers(c[0])) != 4 || w.deposits() != nil {
 				w.Fatalf("%+v", c)
 			}
-			if c[0].LowWatermark != (duty.Watermark{Source: 9, Target: 13, Slot: 104}) || check() != checkingFrom(11) {
+			if c[0].LowWatermark != (duty.Watermark{Source: 10, Target: 13, Slot: 104}) || check() != checkingFrom(11) {
 				w.Fatalf("the low watermark is %+v, and the doppelganger check %+v", c[0].LowWatermark, check())
 			}
 			w.pass(1)
@@ -102,7 +102,7 @@ func TestAnImportThatLosesARaceKeepsItsHistory(t *testing.T) {
 			return slow(ctx, to, key)
 		}
 		w.done(w.importKeys(wholeKeys{{Secret: keys[0].Secret, History: duty.Watermark{Source: 19, Target: 21}}}, 0))
-		if watermark := w.lowWatermark(keys); watermark.Source != 19 || len(other.Validators()) != 1 {
+		if watermark := w.lowWatermark(keys); watermark.Source != 20 || len(other.Validators()) != 1 {
 			w.Errorf("the members' low watermark is %+v", watermark)
 		}
 	})

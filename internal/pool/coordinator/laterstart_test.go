@@ -7,8 +7,8 @@ func TestALateStartTakesItsLowestSourceFromJustBeforeTheCheck(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		keys, first := oneKey(), w.epoch()+20
 		w.done(w.importKeys(keys, first))
-		if low := w.lowWatermark(keys); low.Source != first-4 {
-			w.Errorf("its last unseen vote can have the source %d, and the low watermark is %+v", first-4, low)
+		if low := w.lowWatermark(keys); low.Source != first-3 {
+			w.Errorf("its last unseen vote can have the source %d, and the low watermark is %+v", first-3, low)
 		}
 	})
 }
