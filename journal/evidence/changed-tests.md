@@ -723,3 +723,13 @@ Nobody but their author has checked these yet.
 | `TestAKnownNetworkTakesGloasFromItsNode`, now `TestAKnownNetworkTakesOnlyLaterForksFromItsNode` | The node's wrong epoch for Gloas must now be ignored. The later, unknown fork is as before |
 | `TestANodeCannotChangeAKnownNetworksForks` | Its made-up last fork moves past mainnet's Gloas, and off that fork's version |
 | `TestGloasAnswersFitTheOpenAPIDescription` | It holds the request for a block to the description's POST, and shares its steps with a test for Heze |
+
+## With the rule that a missing input refuses
+
+See [missing-inputs](../decisions/missing-inputs.md). No timing, workload or seed has changed.
+
+| Change | Why |
+|---|---|
+| `TestImport`, `TestAnImportThatLosesARaceKeepsItsHistory`, `TestALateStartTakesItsLowestSourceFromJustBeforeTheCheck`, `TestAKeyWithAnOldHistoryTakesItsLowestSourceFromTheClock`, `TestAKeyWithNoHistoryTakesItsLowestSourceFromTheClock` and both tests of a thief's copy of a watermark expect a source that is one higher | An import's low watermark now covers the check's first epoch |
+| The rigs of `slashing`, `recovery`, `engine`, `adversary` and `sim` have witnesses that answer, and those of the key manager name each input | Their keys had no pool, and so skipped the clearing |
+| The log keeper's `court` gives its witnesses a ballot before a hearing | Its entries are signed with no vote, which now reads as a loss |
