@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -48,19 +47,24 @@ type killing struct {
 
 func TestKillsAtEveryStepOfADKG(t *testing.T) {
 	t.Parallel()
-	var stages sync.WaitGroup // they mostly wait, so they share one place among the parallel tests
 	cases := map[string][]string{"the pool": {"pool"}, "a member": {"2"}}
 	if *everyVictim {
 		cases["the one that leaves"], cases["the one that "+
 			"joins"], cases["all"] = []string{"4"}, []string{"5"}, []string{"2", "1", "3", "4", "5", "pool"}
 	}
 	for name, victims := range cases {
-		stages.Go(func() { t.Run(name, func(t *testing.T) { killAtEveryStep(t, victims) }) })
+		for first := 1; first <= killingStages; first++ {
+			t.Run(fmt.Sprint(name, " from turn ", first), func(t *testing.T) { killAtEveryStep(t, victims, first) })
+		}
 	}
-	stages.Wait()
 }
 
-func killAtEveryStep(t *testing.T, victims []string) {
+// killingStages is how many stages share out the turns of one case. Each kill is followed by seconds of waiting.
+const killingStages = 3
+
+func killAtEveryStep(t *testing.T, victims []string, firstTurn int) {
+	t.Parallel()
+	takeTurnFor(t, stageWork, 4*time.Minute)
 	watched := victims[0]
 	if watched == "pool" {
 		watched = "2"
@@ -68,7 +72,7 @@ func killAtEveryStep(t *testing.T, victims []string) {
 	k := &killing{stage: newStage(t, watched), victims: victims, first: map[tbls.PublicKey]manifest.Certificate{},
 		sent: map[string]bool{}}
 	var lastOfCreation, lastOfMove int
-	for turn := 1; turn <= max(lastOfCreation, lastOfMove)+1; turn++ {
+	for turn := firstTurn; turn <= max(lastOfCreation, lastOfMove)+killingStages; turn += killingStages {
 		if k.create(blow{turn: turn}) {
 			lastOfCreation = turn
 		}

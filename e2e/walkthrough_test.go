@@ -36,13 +36,13 @@ func TestSharedStoreWalkThrough(t *testing.T) {
 // walkThrough runs a document's commands in one shell, with nothing changed but the ports.
 func walkThrough(t *testing.T, document string, variables ...string) {
 	t.Parallel()
-	takeTurn(t, walkThroughWork)
 	text, err := os.ReadFile(filepath.Join("../docs", document))
 	check(err)
 	steps := stepPattern.FindAllStringSubmatch(withFreePorts(t, string(text)), -1)
 	if len(steps) == 0 {
 		t.Fatal("it has no commands")
 	}
+	takeTurnFor(t, walkThroughWork, usualLength+time.Duration(len(steps))*10*time.Second)
 	script := "set -eo pipefail\n"
 	for _, step := range steps {
 		script += "echo " + stepMark + step[1]
