@@ -52,7 +52,7 @@ func (o OpenChain) Serve(ctx context.Context) (held bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	cfg := chain.Config{Plan: o.plan(), Cluster: new(cluster.Cluster), Dir: o.Record, ActivationEpochs: o.ActivationEpochs}
+	cfg := chain.Config{Plan: o.Plan(), Cluster: new(cluster.Cluster), Dir: o.Record, ActivationEpochs: o.ActivationEpochs}
 	cfg.WithdrawalEpochs = max(o.WithdrawalEpochs, 0)
 	network := &cfg.Cluster.Network
 	network.GenesisForkVersion = ethspec.GenesisVersion
@@ -87,8 +87,8 @@ func (o OpenChain) Serve(ctx context.Context) (held bool, err error) {
 	return held, err
 }
 
-// plan has Ethereum's proportions: attestations are due when aggregation starts, two thirds into the slot.
-func (o OpenChain) plan() *scenario.Plan {
+// Plan has Ethereum's proportions: attestations are due when aggregation starts, two thirds into the slot.
+func (o OpenChain) Plan() *scenario.Plan {
 	s := scenario.Default()
 	s.Validators, s.Slots, s.BlockKB = 0, 1<<27, 16
 	s.SlotMS, s.DeadlineMS, s.SlotsPerEpoch = o.Slot.Milliseconds(), o.Slot.Milliseconds()*2/3, o.SlotsPerEpoch
