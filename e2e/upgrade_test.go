@@ -29,12 +29,12 @@ var (
 		{"core/wire/frame.go", `type Partials struct {`, "$0\nAttempt uint32"},
 		{"core/wire/frame.go", `func \(f \*Partials\) code\(`, "func (f *Partials) codeV10("},
 		{"core/wire/frame.go", `case tagPartials:`, "case tagPartialsV10:\nreturn new(partialsV10)\n$0"},
-		{"core/wire/coder.go", `fromVersion9\(f\)`, "fromVersion10(f)"},
-		{"node/operator/links.go", `frame = wire.InVersion9\(frame\)`, "_ = wire.InVersion10"},
+		{"core/wire/coder.go", `return f, sent, nil`, "return fromVersion10(f), sent, nil"},
 	}
 	speakVersion10 = []edit{
-		{"node/operator/links.go", `VersionOf\(p2p.ID\(to\)\) < 10`, "VersionOf(p2p.ID(to)) < 11"},
-		{"node/operator/links.go", `_ = wire.InVersion10`, "frame = wire.InVersion10(frame)"},
+		{"node/operator/links.go", `l\.Links\.Send\(p2p\.ID\(to\), frame\)`,
+			"if l.VersionOf(p2p.ID(to)) < 11 { frame = wire.InVersion10(frame) }; $0"},
+		{"node/operator/links.go", `import \(`, `$0 "github.com/splitkey/splitkey/internal/core/wire"`},
 	}
 	changeTheStore = []edit{
 		{"core/slashing/log.go", `StoreVersion = 4`, "StoreVersion = 5"},

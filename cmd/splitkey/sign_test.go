@@ -50,7 +50,6 @@ func TestSignShowsWhoJoinsEachCommittee(t *testing.T) {
 		if s.fails(sign, "does not prove who holds 5 keys"); s.read("doctored.json") != unsigned {
 			t.Error("a draft that hides who joins was signed")
 		}
-		s.ok(sign+" --unproved", "does not prove who holds 5 keys")
 	}
 	s.fails(doctored(func(f *poollog.MandateFile) { f.Log.Entries = nil }), "mandate 1 does not follow")
 	s.fails(doctored(func(f *poollog.MandateFile) { // a decoy must not vouch for another log than the real mandate's

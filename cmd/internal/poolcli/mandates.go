@@ -121,11 +121,6 @@ A resharing without that proof is refused.`,
 	// draft. Turn it on only for a draft that you have read. Its gain was not measured:
 	// journal/decisions/pool-commands.md.
 	yes := cmd.Flags().Bool("yes", false, "do not ask before signing")
-	// Signs a resharing that v0.1.0 drafted. Off, since a thief could hide in such a file that a key moves to its
-	// operators. Turn it on only after comparing every committee with your own notes. Its gain was not measured:
-	// journal/bugs/T2.md.
-	trusts := cmd.Flags().Bool("unproved", false,
-		"sign a resharing whose file hides who is new; first compare every committee with your own notes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := disk.CheckReplaceable(args[0]); err != nil {
 			return err
@@ -138,7 +133,7 @@ A resharing without that proof is refused.`,
 		if err != nil {
 			return fmt.Errorf("nothing was signed, since the pool's log in %s is damaged or forged: %w", args[0], err)
 		}
-		if unproved := describeMandates(cmd, file.Mandates, log); unproved > 0 && !*trusts {
+		if unproved := describeMandates(cmd, file.Mandates, log); unproved > 0 {
 			return errors.New("nothing was signed, since a thief's draft can look like this one: " +
 				"ask for a new draft, made with this release")
 		}

@@ -13,10 +13,8 @@ import (
 const (
 	// Version is that of the links, and of all frames that they carry.
 	Version = 10
-	// OldestVersion is the earliest version that this build speaks.
-	OldestVersion = max(firstReleased, Version-1)
-
-	firstReleased = 9
+	// OldestVersion is the earliest version that this build speaks: that of the last release.
+	OldestVersion = 10
 )
 
 // Every version of the protocol starts with this hello, so its layout never changes.

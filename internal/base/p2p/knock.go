@@ -18,8 +18,8 @@ import (
 // was made and for which way. A knock is doubtful unless it has the right stamp and comes for the first time, or comes
 // through a tunnel that its own key has opened. Doubtful knocks cannot push the others out of their half of a room.
 //
-// They are not refused: earlier builds stamp nothing, and a caller's clock may be wrong. And among the doubtful, those
-// that have come before go first. So an overheard knock can push such a caller out only once.
+// They are not refused: a caller's clock may be wrong. And among the doubtful, those that have come before
+// go first. So an overheard knock can push such a caller out only once.
 const (
 	stampSize = nonceSize / 2
 	// A stamp holds in its own period, and in the ones before and after it.

@@ -7,7 +7,7 @@ import (
 
 // A relay cannot see whether its callers have other relays. So each says in its pings whether it needs this one.
 
-// need is the body of a caller's ping. v0.1.0 sends none, and reads none.
+// need is the body of a caller's ping.
 type need byte
 
 const (

@@ -14,8 +14,6 @@ const (
 	downlinkPerSecond = 1 << 20
 	// downlinkBurst is in seconds of that rate. It is as much as one relay takes from a key at once.
 	downlinkBurst = workBurst / downlinkPerSecond * time.Second
-	// unspokenParts is what a relay assumes of an earlier build, which holds no key itself.
-	unspokenParts = 3
 	// One line keeps count of so many keys, and all lines together of so many.
 	maxDebtors      = 64
 	maxDebtorsOfAll = 1024
@@ -111,14 +109,7 @@ func (l *line) hold(body []byte) {
 
 // takes is at the relay's end, and reports whether a packet may be passed on. If not, the tunnel sends it again.
 func (l *line) takes(sender Key, packet []byte) bool {
-	speaks := l.window.isAnswered()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch {
-	case !speaks:
-		return l.held.take(sender, packet, unspokenParts, maxDebtors)
-	case l.held.owes(sender):
-		return l.held.take(sender, packet, l.held[sender].parts, maxDebtors)
-	}
-	return true
+	return !l.held.owes(sender) || l.held.take(sender, packet, l.held[sender].parts, maxDebtors)
 }

@@ -82,10 +82,12 @@ func TestARelayThatReturnsNoMarksOrLosesThemIsStillWrittenTo(t *testing.T) {
 		w, began := newWindow(), time.Now()
 		first := w.noteWrite(1)
 		w.noteWrite(10 * mostWindow)
-		if w.awaitRoom(); time.Since(began) > 0 {
-			t.Error("we wait for an earlier build's relay")
+		if w.awaitRoom(); time.Since(began) != lostMark {
+			t.Errorf("a relay that returns no mark cost %v", time.Since(began))
 		}
 		w.noteEcho(first[headerSize:])
+		began = time.Now()
+		w.noteWrite(10 * mostWindow)
 		w.awaitRoom() // the second mark was lost
 		w.noteEcho(w.noteWrite(1)[headerSize:])
 		if w.awaitRoom(); time.Since(began) != lostMark {

@@ -27,7 +27,7 @@ const (
 	kindPresent  byte = 8 // a key that was absent, and now has a line
 	kindMark     byte = 9 // the relay echoes it, with its body: see window
 
-	// A relay sends these only to a caller that has sent an empty kindRelayMark. An earlier build's sends none.
+	// A relay sends these only to a caller that has sent an empty kindRelayMark.
 	kindRelayMark byte = 10 // the caller echoes it, with its body
 	kindRoom      byte = 11 // how much the caller may have under way (4): see room.go
 

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
@@ -43,7 +42,7 @@ type window struct {
 	mu                      sync.Mutex
 	written, marked, echoed int64
 	alone                   int64 // the last mark that had no other ahead of it
-	size                    int64 // zero until the first echo, since an earlier build's relay returns no marks
+	size                    int64
 	quickest                time.Duration
 	room                    int64 // at the caller's end: the most that the relay allows
 	answered                bool  // at the relay's end: the caller has said that it echoes marks
@@ -51,7 +50,7 @@ type window struct {
 }
 
 func newWindow() *window {
-	return &window{began: time.Now(), opened: make(chan struct{}, 1), room: mostWindow}
+	return &window{began: time.Now(), opened: make(chan struct{}, 1), size: mostWindow, room: mostWindow}
 }
 
 func (w *window) isAnswered() bool {
@@ -71,7 +70,7 @@ func (w *window) noteRoom(body []byte) {
 }
 
 // isBeyond reports whether the window ends at so much work, or before. It needs w.mu held.
-func (w *window) isBeyond(work int64) bool { return w.size > 0 && work-w.echoed >= min(w.size, w.room) }
+func (w *window) isBeyond(work int64) bool { return work-w.echoed >= min(w.size, w.room) }
 
 // fullFor returns for how long we must not write, unless an echo comes.
 func (w *window) fullFor() time.Duration {
@@ -134,7 +133,7 @@ func (w *window) noteEcho(mark []byte) {
 	}
 	took := time.Since(w.began) - time.Duration(binary.BigEndian.Uint64(mark[8:]))
 	if w.echoed == 0 {
-		w.size, w.quickest = cmp.Or(w.size, mostWindow), took
+		w.quickest = took
 	}
 	w.echoed = int64(binary.BigEndian.Uint64(mark))
 	w.quickest = min(w.quickest, took)

@@ -22,7 +22,7 @@ func TestABadPartialIsALieOnlyOnOurOwnBasis(t *testing.T) {
 		"ours":            {wire.BasisOf, true},
 		"another fork":    {func(_ duty.Root, s tbls.PublicKey) wire.Basis { return wire.BasisOf(duty.Root{1}, s) }, false},
 		"another sharing": {func(r duty.Root, _ tbls.PublicKey) wire.Basis { return wire.BasisOf(r, tbls.PublicKey{1}) }, false},
-		"version 9":       {func(duty.Root, tbls.PublicKey) wire.Basis { return wire.Basis{} }, false},
+		"none":            {func(duty.Root, tbls.PublicKey) wire.Basis { return wire.Basis{} }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 4)
@@ -77,7 +77,7 @@ func TestAForkThatIsLearntBetweenTwoPartialsMakesNoLiar(t *testing.T) {
 	}
 }
 
-// Operator 1 poses as a peer of version 9, and sends only bad partials. It can be no liar, but must not pass for present.
+// Operator 1 names no basis, and sends only bad partials. It can be no liar, but must not pass for present.
 func TestBadPartialsWithNoBasisCountAsNone(t *testing.T) {
 	n := newNetwork(t, 4)
 	n.tamper = func(from, _ cluster.OperatorID, f wire.Frame) wire.Frame {

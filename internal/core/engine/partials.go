@@ -175,13 +175,11 @@ func (e *Engine) onPartials(t *task, from *peer, frame *wire.Partials) {
 		}
 		set.goBy(root)
 		place := set.validator.X(from.id) - 1
-		basis := wire.BasisOf(root, set.validator.Shares[place])
-		if signature.Basis != basis && signature.Basis != (wire.Basis{}) {
+		if signature.Basis != wire.BasisOf(root, set.validator.Shares[place]) {
 			continue // the sender goes by another fork or sharing, and either of us may be behind
 		}
-		// A peer that names no basis is never caught. So while we suspect it, its partials do not show it present.
-		counts = counts || signature.Basis == basis || !e.suspects(from.id)
-		if signature.Basis == basis && !set.senders.has(place) {
+		counts = true
+		if !set.senders.has(place) {
 			set.sameBasis = set.sameBasis.with(place)
 		}
 		e.collect(t, set, from.id, signature.Point)

@@ -109,12 +109,11 @@ func (m *Machine) takeTestimonies() {
 	}
 }
 
-// heedsPlans reports whether a member's plans count. One that speaks version 9 plans with no clearing, so also from a disk
-// that has lost its signing limit. And if our clearing was wrong, so were our fellows'. They have until the end of the
-// next epoch to get the entry that we have.
-func (m *Machine) heedsPlans(v *cluster.Validator, version9 bool) bool {
+// heedsPlans reports whether the other members' plans count. If our clearing was wrong, so were theirs. They have until
+// the end of the next epoch to get the entry that we have.
+func (m *Machine) heedsPlans(v *cluster.Validator) bool {
 	epoch, takenBack := m.since.takenBack[v.GenerationID()]
-	suspect := version9 || takenBack && m.since.epoch <= epoch+1
+	suspect := takenBack && m.since.epoch <= epoch+1
 	return !suspect || m.Guard.Cleared(v)
 }
 

@@ -235,27 +235,6 @@ func TestAVouchForAnEmptiedStoreClearsNothing(t *testing.T) {
 	o.refuses(65, 5)
 }
 
-func TestFellowsOfAReleaseWithNoClearingCountOnlyOnceWeAreCleared(t *testing.T) {
-	hearsOldFellows := func(o *operator, s duty.Slot, source duty.Epoch) {
-		plans := planOf(o.validator(0), s, source)
-		report := wire.PlanReport{Subject: plans[0].Subject, LowestSource: source, Planned: true, Plan: plans[0].Plan}
-		o.receives(&wire.Reports{Epoch: o.chain.EpochOf(s), Reports: []wire.PlanReport{report}, Version9: true}, 2, 3, 4)
-		o.receives(&wire.Confirmations{Plans: plans, Version9: true}, 2, 3, 4)
-	}
-	inDoubt := restored(t, 53)
-	inDoubt.hearsWitnesses(recovery.Testimony{Shown: inDoubt.watermarks(5)})
-	inDoubt.runTo(60, midSlot)
-	inDoubt.sees(65, 5)
-	hearsOldFellows(inDoubt, 65, 5)
-	inDoubt.allows(65, 5, slashing.ErrFenced)
-
-	cleared := restored(t, 53)
-	cleared.hearsWitnesses(recovery.Testimony{})
-	cleared.sees(55, 4)
-	hearsOldFellows(cleared, 55, 4)
-	cleared.allows(55, 4, nil)
-}
-
 func TestAnOldWatermarkThatTurnsUpAfterAPlanTakesTheClearingBackForGood(t *testing.T) {
 	o := restored(t, 53)
 	o.hearsWitnesses(recovery.Testimony{})

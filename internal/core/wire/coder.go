@@ -31,12 +31,12 @@ func Decode(b []byte) (f Frame, sent time.Time, err error) {
 	if c.err != nil || len(c.bytes) > 0 {
 		return nil, sent, ErrMalformed
 	}
-	return fromVersion9(f), sent, nil
+	return f, sent, nil
 }
 
 // InstanceOfPartials returns the instance of a frame of partials, and reads no more of it. Other frames have none.
 func InstanceOfPartials(b []byte) (id Instance, found bool) {
-	if len(b) == 0 || b[0] != tagPartials && b[0] != tagPartialsV9 {
+	if len(b) == 0 || b[0] != tagPartials {
 		return id, false
 	}
 	c := coder{reading: true, bytes: b[1:]}

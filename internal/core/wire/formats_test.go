@@ -12,17 +12,6 @@ import (
 	stored "github.com/splitkey/splitkey/internal/lab/samples"
 )
 
-func TestPartialsOfVersion9AreReadAndWritten(t *testing.T) {
-	want := partials(attestation, 2)
-	frame := stored.Same(t, "partial-signatures.v9.bin", wire.InVersion9(wire.Encode(stamp, want)))
-	for i := range want.Signatures {
-		want.Signatures[i].Basis = wire.Basis{}
-	}
-	if got, _, err := wire.Decode(frame); err != nil || !reflect.DeepEqual(got, want) {
-		t.Errorf("got %+v, and the error %v", got, err)
-	}
-}
-
 func TestSampleFrames(t *testing.T) {
 	subject := wire.Subject{Validator: 300, Key: [8]byte{1, 7: 2}, Generation: 3}
 	plan := slashing.Plan{Slot: 70, Source: 4}
@@ -51,22 +40,4 @@ func TestSampleFrames(t *testing.T) {
 	// A QBFT report's signature covers the instance's name.
 	name := instance(duty.KindAttestation).Name(duty.Network{GenesisValidatorsRoot: duty.Root{9, 31: 10}})
 	stored.Same(t, fmt.Sprintf("instance-name.v%d.bin", p2p.Version), name)
-}
-
-func TestPlanFramesOfVersion9AreReadAndWrittenAndKnownAsSuch(t *testing.T) {
-	subject := wire.Subject{Validator: 300, Key: [8]byte{1, 7: 2}, Generation: 3}
-	plan := slashing.Plan{Slot: 70, Source: 4}
-	reports := &wire.Reports{Epoch: 6, NodeSource: 5, Reports: []wire.PlanReport{
-		{Subject: subject, LowestSource: 2, Planned: true, Plan: plan},
-		{Subject: subject, LowestSource: 1},
-	}}
-	confirmations := &wire.Confirmations{Plans: []wire.ValidatorPlan{{Subject: subject, Plan: plan}}}
-	for name, want := range map[string]wire.Frame{"reports": reports, "confirmations": confirmations} {
-		reports.Version9, confirmations.Version9 = false, false
-		frame := stored.Same(t, name+".v9.bin", wire.InVersion9(wire.Encode(stamp, want)))
-		reports.Version9, confirmations.Version9 = true, true
-		if got, _, err := wire.Decode(frame); err != nil || !reflect.DeepEqual(got, want) {
-			t.Errorf("got %+v, and the error %v", got, err)
-		}
-	}
 }

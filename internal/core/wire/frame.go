@@ -86,6 +86,8 @@ const (
 func (*Consensus) tag() byte           { return tagConsensus }
 func (*Partials) tag() byte            { return tagPartials }
 func (*ReportRequest) tag() byte       { return tagReportRequest }
+func (*Reports) tag() byte             { return tagReports }
+func (*Confirmations) tag() byte       { return tagConfirmations }
 func (*ConfirmationRequest) tag() byte { return tagConfirmationRequest }
 
 // blank returns an empty frame to decode into, or nil if the tag is unknown.
@@ -95,16 +97,10 @@ func blank(tag byte) Frame {
 		return new(Consensus)
 	case tagPartials:
 		return new(Partials)
-	case tagPartialsV9:
-		return new(partialsV9)
 	case tagReportRequest:
 		return new(ReportRequest)
 	case tagReports:
 		return new(Reports)
-	case tagReportsV9:
-		return &Reports{Version9: true}
-	case tagConfirmationsV9:
-		return &Confirmations{Version9: true}
 	case tagConfirmationRequest:
 		return new(ConfirmationRequest)
 	case tagConfirmations:
@@ -154,19 +150,13 @@ func (f *Consensus) code(c *coder) {
 	list(c, &f.Delays, maxMembers, number)
 }
 
-func (f *Partials) code(c *coder) {
-	f.codeWith(c, func(c *coder, s *PartialSignature) {
-		codePoint(c, s)
-		c.fixed(s.Basis[:])
-	})
-}
-
-func codePoint(c *coder, s *PartialSignature) {
+func codePartialSignature(c *coder, s *PartialSignature) {
 	number(c, &s.Validator)
 	c.fixed(s.Point[:])
+	c.fixed(s.Basis[:])
 }
 
-func (f *Partials) codeWith(c *coder, signature func(*coder, *PartialSignature)) {
+func (f *Partials) code(c *coder) {
 	f.Instance.code(c)
 	var message []byte
 	if !c.reading {
@@ -176,5 +166,5 @@ func (f *Partials) codeWith(c *coder, signature func(*coder, *PartialSignature))
 	if c.reading && c.err == nil {
 		f.Message, c.err = duty.ParseMessage(f.Instance.Kind, message)
 	}
-	list(c, &f.Signatures, MaxItems, signature)
+	list(c, &f.Signatures, MaxItems, codePartialSignature)
 }

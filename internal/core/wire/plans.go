@@ -26,7 +26,6 @@ type Reports struct {
 	Epoch      duty.Epoch // the sender's latest
 	NodeSource duty.Epoch // the source that the sender's beacon node names for Epoch, or 0 if the node has named none
 	Reports    []PlanReport
-	Version9   bool // the sender plans with no clearing
 }
 
 // PlanReport is one validator's entry in Reports.
@@ -41,30 +40,7 @@ type PlanReport struct {
 type ConfirmationRequest struct{ Plans []ValidatorPlan }
 
 // Confirmations answers a ConfirmationRequest. The sender follows these plans, and is bound to their sources.
-type Confirmations struct {
-	Plans    []ValidatorPlan
-	Version9 bool // the sender plans with no clearing
-}
-
-// Version 9 has the same layouts under other tags.
-const (
-	tagReportsV9       byte = 6
-	tagConfirmationsV9 byte = 8
-)
-
-func (f *Reports) tag() byte {
-	if f.Version9 {
-		return tagReportsV9
-	}
-	return tagReports
-}
-
-func (f *Confirmations) tag() byte {
-	if f.Version9 {
-		return tagConfirmationsV9
-	}
-	return tagConfirmations
-}
+type Confirmations struct{ Plans []ValidatorPlan }
 
 // ValidatorPlan is one validator's plan.
 type ValidatorPlan struct {

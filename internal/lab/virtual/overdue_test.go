@@ -11,7 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
-// Package p2p tests what the links do with the answer. A member of an earlier release gets frames of version 9.
+// Package p2p tests what the links do with the answer.
 func TestAnOperatorTellsItsLinksWhichFramesAreOverdue(t *testing.T) {
 	t.Parallel()
 	var overdue func([]byte) bool
@@ -28,7 +28,7 @@ func TestAnOperatorTellsItsLinksWhichFramesAreOverdue(t *testing.T) {
 		for message, want := range map[duty.Message]bool{duty.Header{}: true, duty.Attestation{}: false} {
 			kind := message.Kind()
 			frame := wire.Encode(time.Now(), &wire.Partials{Instance: wire.Instance{Kind: kind, Slot: n.Slot(1)}, Message: message})
-			if overdue == nil || overdue(frame) != want || overdue(wire.InVersion9(frame)) != want {
+			if overdue == nil || overdue(frame) != want {
 				n.T.Errorf("partials of a %v: want overdue to be %v", kind, want)
 			}
 		}
