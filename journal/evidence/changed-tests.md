@@ -733,3 +733,20 @@ See [missing-inputs](../decisions/missing-inputs.md). No timing, workload or see
 | `TestImport`, `TestAnImportThatLosesARaceKeepsItsHistory`, `TestALateStartTakesItsLowestSourceFromJustBeforeTheCheck`, `TestAKeyWithAnOldHistoryTakesItsLowestSourceFromTheClock`, `TestAKeyWithNoHistoryTakesItsLowestSourceFromTheClock` and both tests of a thief's copy of a watermark expect a source that is one higher | An import's low watermark now covers the check's first epoch |
 | The rigs of `slashing`, `recovery`, `engine`, `adversary` and `sim` have witnesses that answer, and those of the key manager name each input | Their keys had no pool, and so skipped the clearing |
 | The log keeper's `court` gives its witnesses a ballot before a hearing | Its entries are signed with no vote, which now reads as a loss |
+
+### A faster CI, and no code for v0.1.0's programs
+
+No second reader has checked these yet.
+
+| Change | Why |
+|---|---|
+| `TestKillsAtEveryStepOfADKG` shares its turns out over three stages for each victim | For time, and not after a failure. Each turn is still struck, in a creation and in a move, and each stage ends with the old closing checks. A stage now holds a third of the validators |
+| `takeTurn` gives room to the longest waiting test, and `-parallel` no longer caps the tests at 32 | The room is the same, so up to 55 small scenarios can now run at once |
+| Five mutants begin their histories at the seed that last caught them | The same bugs and promises. The search still goes on to later seeds |
+| A mutant's control is the shared build with nothing planted, and runs once for each test | It was the plain build, which `make test` and `make sweeps` still run |
+| The log keeper's `court` locks `up` | The fixture raced. No step or check has changed |
+| `TestPartialsOfVersion9AreReadAndWritten`, `TestPlanFramesOfVersion9AreReadAndWrittenAndKnownAsSuch` and `TestFellowsOfAReleaseWithNoClearingCountOnlyOnceWeAreCleared` are gone; `TestAnOperatorTellsItsLinksWhichFramesAreOverdue` loses its frame of version 9 | No peer of version 9 can link |
+| `TestAnOperatorCannotHoldUpVotesOnAHiddenOnesDownlink` is gone | Its receiver played v0.1.0. `TestAnOperatorCannotFillAHiddenOperatorsDownlink` and `TestVotesCrossAThinDownlinkThroughoutAFlood` have real receivers |
+| `TestARelayThatReturnsNoMarksOrLosesThemIsStillWrittenTo` wants a wait of one lost mark before the first echo | It wanted none, for the sake of v0.1.0's relays |
+| The test of `pool sign` loses its line with `--unproved` | The flag is gone. The refusal is still checked |
+| The next release of `e2e/upgrade_test.go` adds its own hooks | It had replaced those of version 9. Its edits to the frame and the store are the same |
