@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -15,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
@@ -106,7 +106,7 @@ func deposit(ctx context.Context, client *chain.Client, fileOrKey string) ([]dut
 	if key.UnmarshalText([]byte(fileOrKey)) == nil {
 		return client.Add(ctx, []tbls.PublicKey{key})
 	}
-	text, err := os.ReadFile(fileOrKey)
+	text, err := typed.ReadFile(fileOrKey)
 	if err != nil {
 		return nil, fmt.Errorf("it is neither a public key nor a file: %w", err)
 	}

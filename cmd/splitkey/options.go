@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/base/vault"
 )
 
@@ -33,5 +34,5 @@ func (o *options) newPassword() (vault.Password, error) {
 }
 
 func (o *options) namedPasswordFile() string {
-	return cmp.Or(o.passwordFile, os.Getenv(cli.PasswordVariable))
+	return cmp.Or(o.passwordFile, typed.Getenv(cli.PasswordVariable))
 }

@@ -1,12 +1,12 @@
 package main
 
 import (
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
@@ -60,7 +60,7 @@ func overrides(cmd *cobra.Command) (given []operator.Override) {
 
 // fromEnvironment returns nil if a setting's variable is unset or empty.
 func fromEnvironment(key string, form operator.Form) []string {
-	switch text := os.Getenv(variableName(key)); {
+	switch text := typed.Getenv(variableName(key)); {
 	case strings.TrimSpace(text) == "":
 		return nil
 	case form == operator.Pairs: // other lists are split as those of the flags and the file are

@@ -109,3 +109,17 @@ func TestDoctorFindsAProxyThatRefusesLargeBlocks(t *testing.T) {
 	}))
 	s.fails("doctor --quick --dir a", "client_max_body_size")
 }
+
+func TestSettingsAsPeopleTypeThem(t *testing.T) {
+	s := newShell(t)
+	t.Setenv("SPLITKEY_PASSWORD_FILE", "password\r")
+	t.Setenv("SPLITKEY_STATUS_HOSTS", "a.example, b.example,")
+	t.Setenv("SPLITKEY_LOG_LEVEL", "warn ")
+	s.fails(initOperator("a")+" --pool-log-mib 0x10", "decimal")
+	s.ok(initOperator("a")+" --pool-log-mib 010", "Made operator a")
+	for _, want := range []string{"pool_log_mib: 10\n", "- a.example\n", "- b.example\n", "log_level: WARN"} {
+		if saved := s.read("a/config.yaml"); !strings.Contains(saved, want) {
+			t.Errorf("want %q in:\n%s", want, saved)
+		}
+	}
+}

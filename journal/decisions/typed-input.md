@@ -10,7 +10,7 @@ A byte order mark became part of a password. A hosted node's URL, a client's fol
 | a repeated flag | refuse all, or let the last count | refuse two files or two accounts. For the rest the last counts, with a notice, since aliases and scripts rely on that |
 | where limits of sense live | in the log's rules, or in the command | in the command. A stored log with a gas limit of 1 must still open |
 | the gas limit's range | from 10M, or from 30M | 30M to 1,000M, which catches one zero too few in 60M or 200M, and one too many in 200M. 600M for 60M passes |
-| a vault that was locked with the mark | rewrite it; or try the spellings | try them: the text, the text with a mark, the file's bytes. A wrong password then costs two or three derivations, and no file changes |
+| a vault that was locked with the mark | rewrite it; or try the spellings | try them: the text, that with no spaces at its end, that with a mark, and the file's bytes. A wrong password then costs two to four derivations, and no file changes |
 | accents | drop Unicode's marks; or keep the first code point of each decomposed character | the second, which is what `altNormPassphrase` in wealdtech's `go-eth2-wallet-encryptor-keystorev4` does |
 | a password for each keystore | try every password on every keystore; or pair them by name, and else by order | pair them. 100 keystores could take 5,000 runs of scrypt the other way |
 | a change of one field of a validator's policy | a new mandate that names single fields; refuse while a later policy is due; or repeat the other field, and order the later policies again | the last. It needs no new format, so every member follows it. A series that is cut short is kept, and the next change finishes it |

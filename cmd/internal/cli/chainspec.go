@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -80,7 +80,7 @@ func confirmClaim(cmd *cobra.Command, claim beacon.Claim) (duty.ChainSpec, error
 	}
 	description := DescribeChainSpec(claim.Network, claim.Spec)
 	flag, _ := cmd.Flags().GetString("chain-spec") // ChainSpecFlag has defined it
-	given := strings.TrimSpace(cmp.Or(flag, os.Getenv(chainSpecVariable)))
+	given := strings.TrimSpace(cmp.Or(flag, typed.Getenv(chainSpecVariable)))
 	if given == manifest.Fingerprint(claim.Network, claim.Spec) {
 		return claim.Spec, nil
 	}

@@ -72,7 +72,7 @@ func Root(dir, passwordFile *string) *cobra.Command {
 		SilenceUsage:  true,
 	}
 	flags := root.PersistentFlags()
-	flags.StringVar(dir, "dir", cmp.Or(os.Getenv(DirVariable), "."),
+	flags.StringVar(dir, "dir", cmp.Or(typed.Getenv(DirVariable), "."),
 		"the operator's or the pool's `FOLDER`, or $"+DirVariable)
 	flags.StringVar(passwordFile, "password-file", "",
 		"a private `FILE` with that folder's password (default: $"+PasswordVariable+", or ask)")

@@ -17,7 +17,7 @@ import (
 
 // largestOfType has the types of flag that take a number.
 var largestOfType = map[string]uint64{
-	"int": math.MaxInt32, "uint16": math.MaxUint16, "uint32": math.MaxUint32, "uint64": math.MaxInt64,
+	"int": math.MaxInt32, "uint16": math.MaxUint16, "uint32": math.MaxUint32, "uint64": math.MaxUint64,
 }
 
 // ReadFlagsAsTyped makes every flag under a command take its value as people type it. Call it once all flags are there.
@@ -80,6 +80,10 @@ func (f *typedFlag) takesSeveral() bool {
 
 // tidy returns a value in the one form that the flag library reads rightly.
 func (f *typedFlag) tidy(text string) (string, error) {
+	if name, _ := pflag.UnquoteUsage(f.flag); name == "HOST:PORT" {
+		text = strings.TrimSpace(text)
+		return text, typed.CheckPort(text)
+	}
 	switch kind := f.Type(); kind {
 	case "stringSlice":
 		return strings.Join(typed.List(text), ","), nil

@@ -14,6 +14,7 @@ func TestFlagsAreReadAsTyped(t *testing.T) {
 		{"ints", "010, 4,|7", "[10,4,7]", ""}, {"ints", "1,000", "", "a comma parts"}, {"ints", ",", "", "give a number"},
 		{"names", "a, b,|c d", "[a,b,c,d]", ""}, {"pairs", " a = b, ", "[a=b]", ""},
 		{"time", "1h 30m", "1h30m0s", ""}, {"time", "5", "", "give it a unit"}, {"time", "-1s", "", "below zero"},
+		{"at", " a:1 ", "a:1", ""}, {"at", "a:0x50", "", "no decimal"}, {"at", "a:65536", "", "up to"}, {"at", "http://a:1", "", "no URL"},
 		{"file", "a|b", "", "only one value"}, {"file", "a|a", "a", ""}, {"int", "1|2", "2", "only the last counts"},
 	} {
 		cmd := new(cobra.Command)
@@ -28,6 +29,7 @@ func TestFlagsAreReadAsTyped(t *testing.T) {
 		flags.StringSlice("names", nil, "")
 		flags.StringToString("pairs", nil, "")
 		flags.Duration("time", 0, "")
+		flags.String("at", "", "a `HOST:PORT`")
 		flags.String("file", "", "a `FILE`")
 		ReadFlagsAsTyped(cmd)
 		for text := range strings.SplitSeq(c.typed, "|") {

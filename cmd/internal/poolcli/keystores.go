@@ -83,6 +83,8 @@ func (p openPool) unlock(ctx context.Context, keystores []migrate.Keystore) ([][
 		keystore := keystores[i]
 		secrets[i], err = migrate.DecryptKeystore(keystore.Contents, *keystore.Password)
 		switch {
+		case errors.Is(err, vault.ErrPassword) && len(keystore.Password.Plaintext()) == 0:
+			return fmt.Errorf("%s: %w: the one that was given is empty", keystore.Path, err)
 		case errors.Is(err, vault.ErrPassword) && len(read) == 1 && len(keystores) > 1:
 			return fmt.Errorf("%s: %w; if each keystore has its own, give --keystore-password-file their folder",
 				keystore.Path, err)

@@ -5,8 +5,6 @@ import (
 	"regexp"
 	"strings"
 	"unicode"
-
-	"go.yaml.in/yaml/v3"
 )
 
 func isSeparator(r rune) bool { return r == ',' || r == ';' || unicode.IsSpace(r) }
@@ -47,40 +45,4 @@ func Redact(text string) string {
 		return text
 	}
 	return u.Scheme + "://" + u.Host + "/***"
-}
-
-// URLs is a setting that takes a YAML list of URLs, or a text for SplitURLs.
-type URLs []string
-
-// UnmarshalYAML implements yaml.Unmarshaler.
-func (u *URLs) UnmarshalYAML(node *yaml.Node) error {
-	texts, err := oneOrSeveral(node)
-	*u = SplitURLs(texts...)
-	return err
-}
-
-// MarshalYAML implements yaml.Marshaler.
-func (u URLs) MarshalYAML() (any, error) {
-	if len(u) == 1 {
-		return u[0], nil
-	}
-	return []string(u), nil
-}
-
-// Words is a setting that takes a YAML list of words, or a text for List.
-type Words []string
-
-// UnmarshalYAML implements yaml.Unmarshaler.
-func (w *Words) UnmarshalYAML(node *yaml.Node) error {
-	texts, err := oneOrSeveral(node)
-	*w = List(texts...)
-	return err
-}
-
-func oneOrSeveral(node *yaml.Node) (texts []string, _ error) {
-	if node.Kind == yaml.ScalarNode {
-		return []string{node.Value}, nil
-	}
-	err := node.Decode(&texts)
-	return texts, err
 }

@@ -3,6 +3,7 @@ package typed
 import (
 	"errors"
 	"fmt"
+	"net"
 	"regexp"
 	"strconv"
 	"strings"
@@ -29,4 +30,18 @@ func Number(text string, most uint64) (uint64, error) {
 		return 0, fmt.Errorf("it is over %d", most)
 	}
 	return number, nil
+}
+
+// CheckPort refuses a HOST:PORT whose port is no number of a port, and a URL in its place.
+// Whether the port may be left out is the caller's to say.
+func CheckPort(address string) error {
+	if strings.Contains(address, "://") {
+		return errors.New("give HOST:PORT, and no URL")
+	}
+	if _, port, err := net.SplitHostPort(address); err == nil && port != "" {
+		if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+			return fmt.Errorf("the port %.20q is no decimal number up to 65535", port)
+		}
+	}
+	return nil
 }

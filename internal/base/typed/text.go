@@ -4,6 +4,7 @@ package typed
 
 import (
 	"os"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -21,3 +22,6 @@ func ReadFile(path string) ([]byte, error) {
 	contents, err := os.ReadFile(path)
 	return Text(contents), err
 }
+
+// Getenv is os.Getenv less the line ending, which stays if a shell reads variables from a file that Windows has saved.
+func Getenv(name string) string { return strings.TrimRight(os.Getenv(name), "\r\n") }

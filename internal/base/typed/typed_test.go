@@ -63,6 +63,21 @@ func TestJSONErrorsNameTheCause(t *testing.T) {
 	}
 }
 
+func TestURLsInSettings(t *testing.T) {
+	const a, b = "http://[::1]:1", "https://b/?key=s3cret"
+	type settings struct{ Beacon URLs }
+	for _, text := range []string{"[" + a + ", " + b + "]", a + ", " + b, `"` + a + "," + b + `"`, "\n- " + a + "\n- " + b} {
+		var s settings
+		if err := YAML([]byte("beacon: "+text), &s); err != nil || !slices.Equal(s.Beacon, URLs{a, b}) {
+			t.Errorf("%q gave %q, %v", text, s.Beacon, err)
+		}
+	}
+	err := YAML([]byte(b+": 1"), new(settings))
+	if err == nil || strings.Contains(err.Error(), "s3cret") || strings.Contains(err.Error(), "typed.") {
+		t.Error(err)
+	}
+}
+
 func FuzzTyped(f *testing.F) {
 	f.Add([]byte("\ufeff[http://a, https://b]"))
 	f.Add([]byte(`{"data":[{"name":"a"}]}`))

@@ -8,8 +8,10 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/term"
@@ -47,11 +49,17 @@ func (p Password) Plaintext() []byte {
 
 // Spellings returns the byte strings that may have locked a file under this password, the likeliest first.
 // Other programs, and earlier releases, take a password file's byte order mark or its UTF-16 for part of the password.
-func (p Password) Spellings() [][]byte {
-	spellings := [][]byte{p.Plaintext(), append([]byte("\ufeff"), p.Plaintext()...)}
-	isNew := func(s []byte) bool { return !bytes.Equal(s, spellings[0]) && !bytes.Equal(s, spellings[1]) }
-	if p.verbatim != nil && isNew([]byte(*p.verbatim)) {
-		spellings = append(spellings, []byte(*p.verbatim))
+// Spaces at its end are easily saved by mistake, and cannot be seen.
+func (p Password) Spellings() (spellings [][]byte) {
+	text := string(p.Plaintext())
+	texts := []string{text, strings.TrimRightFunc(text, unicode.IsSpace), "\ufeff" + text}
+	if p.verbatim != nil {
+		texts = append(texts, *p.verbatim)
+	}
+	for i, spelling := range texts {
+		if slices.Index(texts, spelling) == i {
+			spellings = append(spellings, []byte(spelling))
+		}
 	}
 	return spellings
 }

@@ -3,6 +3,7 @@ package vault
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
@@ -12,6 +13,7 @@ func TestAPasswordFileAsWindowsSavesIt(t *testing.T) {
 	const utf16 = "\xff\xfep\x00w\x00\r\x00\n\x00"
 	for _, c := range []struct{ lockedWith, file string }{
 		{"pw", "\ufeffpw\r\n"}, {"pw", utf16}, {"pw", "pw\n\n"},
+		{"pw", "pw \r\n"}, {"pw ", "pw \n"},
 		// An earlier release locked vaults with all of these bytes.
 		{"\ufeffpw", "\ufeffpw\r\n"}, {"\ufeffpw", "pw"}, {utf16, utf16}, {"pw\n", "pw\n\n"},
 	} {
@@ -23,7 +25,7 @@ func TestAPasswordFileAsWindowsSavesIt(t *testing.T) {
 			t.Fatal(err)
 		}
 		password, err := ReadPassword(path, "password")
-		if err != nil || string(password.Plaintext()) != "pw" {
+		if err != nil || strings.TrimSpace(string(password.Plaintext())) != "pw" {
 			t.Errorf("%q was read as %q, %v", c.file, password.Plaintext(), err)
 		}
 		if _, contents, err := Open(fs, "v", "test", password); string(contents) != "contents" {

@@ -100,9 +100,7 @@ func LoadConfig(path string, overrides ...Override) (Config, error) {
 		return Config{}, fmt.Errorf("%w; --dir must name an operator's folder", err)
 	}
 	var c Config
-	decoder := yaml.NewDecoder(bytes.NewReader(data))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&c); err != nil && !errors.Is(err, io.EOF) {
+	if err := typed.YAML(data, &c); err != nil {
 		return c, fmt.Errorf("%s: %w", path, err)
 	}
 	if err := c.Apply(overrides...); err != nil {
@@ -127,6 +125,9 @@ func (c Config) Complete() (Config, error) {
 }
 
 func (c Config) check() error {
+	if err := cmp.Or(typed.CheckPort(c.Listen), typed.CheckPort(c.StatusListen)); err != nil {
+		return fmt.Errorf("listen or status_listen: %w", err)
+	}
 	switch {
 	case c.Listen == "":
 		return errors.New("set listen to the host:port on which peers reach this operator")

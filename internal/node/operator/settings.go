@@ -90,10 +90,11 @@ func (o Override) node() *yaml.Node {
 			}
 		}
 		return pairs
-	case Address, Duration:
-		return textNode(strings.TrimSpace(o.Values[0]))
 	}
-	return textNode(o.Values[0])
+	if o.Key == "graffiti" { // its spaces count
+		return textNode(o.Values[0])
+	}
+	return textNode(strings.TrimSpace(o.Values[0]))
 }
 
 func textNode(text string) *yaml.Node {
