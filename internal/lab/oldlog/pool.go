@@ -1,0 +1,89 @@
+package oldlog
+
+import (
+	"math/rand/v2"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
+)
+
+// Pool is an old log in memory. Its methods panic if the log refuses an entry.
+type Pool struct {
+	State   *poollog.State
+	Entries []poollog.Decided
+	// Shares has the secrets of each sharing that a method has dealt, by its digest and then by place.
+	Shares map[manifest.Digest][]*tbls.SecretKey
+}
+
+// New returns a pool with no entries.
+func New(definition manifest.PoolDefinition) *Pool {
+	return &Pool{State: poollog.NewState(definition), Shares: map[manifest.Digest][]*tbls.SecretKey{}}
+}
+
+// Append has the witnesses decide a change.
+func (p *Pool) Append(change poollog.Change) {
+	decided := Decide(p.State, change)
+	p.State = testpool.Must(p.State.Next(&decided.Entry))
+	p.Entries = append(p.Entries, decided)
+}
+
+// Order appends the mandate for an order.
+func (p *Pool) Order(order poollog.Order) { p.Append(poollog.Change{Mandate: Mandate(p.State, order)}) }
+
+// Close appends the closing mandate, and returns the pool's lane, which is not opened yet.
+func (p *Pool) Close(closing poollog.Closing) *testpool.Pool {
+	p.Order(testpool.Must(p.State.DraftClosing(closing)).Order)
+	return testpool.From(testpool.Must(poollog.Begin(*p.State.Definition, 0, p.Entries)))
+}
+
+// Create makes a key, and returns its certificate.
+func (p *Pool) Create(ticket manifest.Digest, whole *tbls.SecretKey, members []cluster.OperatorID) *manifest.Certificate {
+	p.Order(Create(members, ticket))
+	c := p.deal(ticket, whole, nil)
+	p.Append(poollog.Change{Sharings: []poollog.Outcome{poollog.OutcomeOf(&c.Sharing, duty.Watermark{})}})
+	return c
+}
+
+// Import imports a key with a proved history, and returns its certificate.
+func (p *Pool) Import(whole *tbls.SecretKey, members []cluster.OperatorID, history duty.Watermark) *manifest.Certificate {
+	p.Order(Import(whole.PublicKey(), members))
+	c := p.deal(manifest.ImportTicket(whole.PublicKey()), whole, nil)
+	testpool.Must(0, c.SetLowWatermark(history, whole))
+	proved := testpool.Must(p.State.Prove(poollog.OutcomeOf(&c.Sharing, history), whole))
+	p.Append(poollog.Change{Sharings: []poollog.Outcome{proved}})
+	return c
+}
+
+// Reshare deals the generation after a certificate's, for the first time or again, and hands over for an epoch.
+func (p *Pool) Reshare(
+	from *manifest.Certificate, whole *tbls.SecretKey, members []cluster.OperatorID, epoch duty.Epoch,
+) *manifest.Certificate {
+	move := poollog.Move{Ticket: from.Ticket, PublicKey: from.PublicKey, Generation: from.Generation + 1, Members: members}
+	p.Order(poollog.Order{Reshare: []poollog.Move{move}})
+	c := p.deal(from.Ticket, whole, from.Members)
+	c.LowWatermark = testpool.Watermark(epoch)
+	for _, member := range c.Former {
+		c.Handovers = append(c.Handovers, c.SignOldHandover(member.ID, testpool.Identity(member.ID), c.LowWatermark))
+	}
+	p.Append(poollog.Change{Sharings: []poollog.Outcome{poollog.OutcomeOf(&c.Sharing, c.LowWatermark)}})
+	return c
+}
+
+// deal returns a sharing for a ticket's open move, with its receipts.
+func (p *Pool) deal(ticket manifest.Digest, whole *tbls.SecretKey, former manifest.Committee) *manifest.Certificate {
+	v := p.State.Validators[ticket]
+	dealt := testpool.Dealt{Sharing: manifest.Sharing{
+		ValidatorParameters: v.ValidatorParameters, Ticket: ticket, PublicKey: whole.PublicKey(), Generation: v.Open.Generation,
+		Members: testpool.Must(p.State.Operators.Committee(v.Open.Members)), Former: former, Transcript: v.Open.Mandate,
+	}}
+	secrets := testpool.Must(tbls.Split(whole, len(dealt.Members), dealt.Members.Threshold(), rand.NewChaCha8(dealt.Digest())))
+	for _, share := range secrets {
+		dealt.Shares = append(dealt.Shares, share.PublicKey())
+	}
+	p.Shares[dealt.Digest()] = secrets
+	return &manifest.Certificate{Sharing: dealt.Sharing, Receipts: dealt.Receipts(), OfOldLog: true}
+}
