@@ -14,58 +14,58 @@ set -eu
 long_searches='
 recovery holds                 -DHANDOVER -DLIMIT_ROLLED_BACK -DIN_DOUBT -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DEPOCHS=3 -DSLOTS=1
-rounds   holds
 recovery holds
+rounds   holds
 recovery holds                 -DEPOCHS=4 -DLAG=0
-recovery holds                 -DHANDOVER -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery holds                 -DHANDOVER -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 snapshot holds                 -DDATE_AGE=9 -DYOUNGEST=31 -DMAY_START_NEEDLESSLY
 rounds   holds                 -DTWO_HEADS
-recovery no_surround_vote      -DPOOL_VOUCH_AHEAD -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery no_surround_vote      -DPOOL_VOUCH_FOR_OLD_DISK -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_surround_vote      -DSOURCE_FROM_LAST_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=1
-recovery no_surround_vote      -DPOOL_VOUCH_FOR_ITS_OWN_EPOCH -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-rounds   agreement             -DSTALE_VOTER
+recovery no_surround_vote      -DPOOL_VOUCH_AHEAD -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DKEEP_ADOPTED -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery no_surround_vote      -DLATEST_NOT_START -DEPOCHS=3 -DSLOTS=1 -DSTARTS=1
+recovery no_surround_vote      -DPOOL_VOUCH_FOR_ITS_OWN_EPOCH -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DPOOL_VOUCH_FOR_OLD_DISK -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DEPOCHS=3 -DLAG=0
+recovery no_surround_vote      -DLATEST_NOT_START -DEPOCHS=3 -DSLOTS=1 -DSTARTS=1
 recovery holds                 -DKEEP_ADOPTED -DHANDOVER -DLIMIT_ROLLED_BACK -DIN_DOUBT -DSLOTS=1 -DLAG=0
-recovery no_surround_vote      -DADOPT_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
+rounds   agreement             -DSTALE_VOTER
+recovery holds                 -DBINDING -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery no_double_vote        -DVOUCH_OWNS_VOTED_EPOCH -DVOUCH -DEPOCHS=1
+recovery no_surround_vote      -DADOPT_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
 recovery holds                 -DKEEP_ADOPTED -DVOUCH -DEPOCHS=1
 recovery holds                 -DEPOCHS=1 -DSLOTS=3 -DLAG=2
-recovery no_surround_vote      -DONE_LOWEST_SOURCE -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-snapshot holds
-recovery holds                 -DVOUCH -DEPOCHS=1
-recovery holds                 -DBINDING -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-rounds   leader_can_propose    -DVOTE_TWICE
-recovery no_surround_vote      -DREPORTS_OF_START_EPOCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery no_surround_vote      -DSIGN_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
-recovery no_double_vote        -DKEEPS_TOO_SOON -DKEEP_ADOPTED -DEPOCHS=1
-turns    holds                 -DF=4
+recovery no_double_vote        -DVOUCH_OWNS_VOTED_EPOCH -DVOUCH -DEPOCHS=1
 recovery holds                 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DONE_LOWEST_SOURCE -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DSIGN_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
+recovery holds                 -DVOUCH -DEPOCHS=1
 recovery no_surround_vote      -DCONFIRM_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
-recovery holds                 -DOFFICE=3 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
-rounds   goal_unreached        -DGOAL
-recovery no_surround_vote      -DKEEPS_AN_EARLIER_EPOCH -DKEEP_ADOPTED -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery no_surround_vote      -DSOURCE_FROM_ANY_DISK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery holds                 -DBLOCKS -DHANDOVER
-fallback holds                 -DF=2
-clock    holds                 -DSYNC_DISTANCE
-turns    never_lost            -DF_VOTES_CUT_THE_WAIT
+snapshot holds
 clock    holds                 -DNODES=2 -DCOARSE -DROUND_TRIP=1
-recovery no_double_vote        -DPLAN_EARLY -DLAG=0
-recovery no_double_vote        -DFEW_CONFIRMATIONS -DEPOCHS=1
-turns    never_lost            -DSLOW_TAKER
+recovery no_surround_vote      -DREPORTS_OF_START_EPOCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_double_vote        -DKEEPS_TOO_SOON -DKEEP_ADOPTED -DEPOCHS=1
+turns    never_lost            -DF_VOTES_CUT_THE_WAIT
 recovery goal_unreached        -DGOAL_HANDOVER -DHANDOVER -DSLOTS=1 -DLAG=0
-rounds   agreement             -DF_VOTERS
+recovery no_double_vote        -DFEW_CONFIRMATIONS -DEPOCHS=1
+recovery holds                 -DOFFICE=3 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
+recovery holds                 -DBLOCKS -DHANDOVER
+turns    holds                 -DF=4
+rounds   leader_can_propose    -DVOTE_TWICE
+turns    never_lost            -DSLOW_TAKER
+fallback holds                 -DF=2
+recovery no_surround_vote      -DSOURCE_FROM_ANY_DISK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DBLOCKS -DLAG=3
-recovery no_surround_vote      -DCONFIRMER_GOES_BACK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-recovery no_surround_vote      -DSTART_BELIEVES_UNUSED -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DKEEPS_AN_EARLIER_EPOCH -DKEEP_ADOPTED -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+clock    holds                 -DSYNC_DISTANCE
 '
 
 searches='
+rounds   goal_unreached        -DGOAL
+recovery no_double_vote        -DPLAN_EARLY -DLAG=0
+rounds   agreement             -DF_VOTERS
+recovery no_surround_vote      -DCONFIRMER_GOES_BACK -DEPOCHS=3 -DSLOTS=1 -DLAG=0
+recovery no_surround_vote      -DSTART_BELIEVES_UNUSED -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 clock    holds
 fallback holds
 fallback not_older             -DGIVE_UP_ON_LATE
@@ -166,29 +166,43 @@ snapshot goal_unreached        -DGOAL
 # pool/README.md explains these.
 long_pool_searches='
 pool/leaving     holds
-pool/vote        holds                  -DF=2 -DROUNDS=3
 pool/unseen      holds
+pool/vote        holds                  -DF=2 -DROUNDS=3
+pool/unseen      one_committee          -DLOSS_IS_AN_ANSWER
+pool/unseen      one_committee          -DNOTE_HIDES_THE_LIMIT
+pool/handover    holds                  -DDEALT_AGAIN -DEPOCHS=2
 pool/ending      holds
 pool/resharing   holds
-pool/resharing   holds                  -DWITNESSES_CLOCKS_WRONG -DEPOCHS=2
-pool/dropped     holds
-pool/shares      holds                  -DMANY_LOSSES
-pool/handover    holds                  -DDEALT_AGAIN -DEPOCHS=2
-pool/resharing   holds                  -DTAKEN_OVER -DEPOCHS=2
-pool/handover    holds
-pool/shares      holds
 pool/takeover    holds
+pool/dropped     holds
+pool/resharing   holds                  -DWITNESSES_CLOCKS_WRONG -DEPOCHS=2
+pool/handover    holds
+pool/leaving     one_holder             -DSTOP_CLEARS_THE_CHECK
+pool/shares      holds                  -DMANY_LOSSES
 pool/imports     holds
-pool/delay       holds                  -DRIVAL
+pool/handover    no_overlap             -DNO_FORMER_CERTIFICATE
+pool/handover    goal_unreached         -DGOAL_CERTIFICATE
+pool/leaving     goal_unreached         -DGOAL_RESTORED_AFTER_THE_STOP
+pool/handover    no_overlap             -DUNDER_FORMER_WATERMARK
 pool/handover    holds                  -DCLOSING -DEPOCHS=2
-pool/first_epoch holds
-pool/waiting     holds                  -DEARLIER_RULES
-pool/waiting     holds                  -DEARLIER_RULES -DLOSES_DROPPED -DRETURN_IS_MARKED
+pool/resharing   never_stuck            -DSECOND_LIST
+pool/unseen      one_committee          -DNAMING_LOCK_NOT_KEPT
+pool/unseen      goal_unreached         -DGOAL_IMPORT_BY_THE_RECORD
+pool/delay       holds                  -DRIVAL
+pool/resharing   holds                  -DTAKEN_OVER -DEPOCHS=2
 pool/delay       delay_is_served        -DSILENCE_CANCELS -DRIVAL
+pool/first_epoch nothing_planned_before -DZERO_AFTER_ONE_RESHARING
+pool/first_epoch nothing_planned_before -DFORK
+pool/vote        holds
+pool/first_epoch goal_unreached         -DGOAL_ZERO
+pool/shares      holds
+pool/resharing   goal_unreached         -DGOAL_EARLIER_WATERMARK -DTAKEN_OVER -DEPOCHS=2
+pool/first_epoch holds
 '
 
 pool_searches='
-pool/vote        holds
+pool/waiting     holds                  -DEARLIER_RULES
+pool/waiting     holds                  -DEARLIER_RULES -DLOSES_DROPPED -DRETURN_IS_MARKED
 pool/first       holds
 pool/shares      holds                  -DLIAR
 pool/waiting     holds
@@ -295,20 +309,16 @@ pool/unseen      one_committee          -DFEW_WITNESSES
 pool/unseen      one_committee          -DRETIREMENT_ENDS_IT
 pool/unseen      one_committee          -DNEW_GUARDIAN_ENDS_IT
 pool/unseen      one_committee          -DHEARD_BY_ID
-pool/unseen      one_committee          -DNAMING_LOCK_NOT_KEPT
 pool/unseen      one_committee          -DRECORD_NAMES_NO_ENTRY
 pool/unseen      one_committee          -DSILENCE_IS_CLEARED
 pool/unseen      one_committee          -DLIMIT_IS_CLEARED
 pool/unseen      one_committee          -DFEW_MEMBERS
 pool/unseen      one_committee          -DOLD_TICKET_SERVES
 pool/unseen      one_committee          -DLOG_DATES_A_GENERATION
-pool/unseen      one_committee          -DNOTE_HIDES_THE_LIMIT
-pool/unseen      one_committee          -DLOSS_IS_AN_ANSWER
 pool/unseen      one_committee          -DRETURN_IS_EVIDENCE
 pool/unseen      one_committee          -DANY_SHARING_CLOSES_IT
 pool/unseen      never_stuck            -DNO_WORD
 pool/unseen      goal_unreached         -DGOAL_MOVE_WITH_NO_WITNESS
-pool/unseen      goal_unreached         -DGOAL_IMPORT_BY_THE_RECORD
 pool/noted       one_committee          -DNOTE_BY_ID
 pool/noted       one_committee          -DOLD_NOTE_BY_ID
 pool/noted       one_committee          -DFEW_WITNESSES
@@ -339,14 +349,11 @@ pool/handover    one_successor          -DSECOND_LIST
 pool/handover    one_successor          -DLIST_FORGOTTEN
 pool/handover    no_overlap             -DFEW_HANDOVERS
 pool/handover    no_overlap             -DMIXED_WATERMARKS
-pool/handover    no_overlap             -DNO_FORMER_CERTIFICATE
-pool/handover    no_overlap             -DUNDER_FORMER_WATERMARK
 pool/handover    no_overlap             -DSUPERSEDED_SIGNS -DDEALT_AGAIN -DEPOCHS=2
 pool/handover    no_overlap             -DSUPERSEDED_BY_A_LIMIT -DDEALT_AGAIN -DEPOCHS=2
 pool/handover    one_successor          -DCLOSED_HANDS_OVER -DCLOSING -DEPOCHS=2
 pool/handover    no_overlap             -DCLOSED_SIGNS -DCLOSING -DEPOCHS=2
 pool/handover    goal_unreached         -DGOAL_LATER_WATERMARK
-pool/handover    goal_unreached         -DGOAL_CERTIFICATE
 pool/ending      no_overlap             -DLATER_WATERMARK_IS_THE_LIMIT
 pool/ending      no_overlap             -DANY_WATERMARK_IS_THE_FIRST
 pool/ending      no_overlap             -DTRUSTED_WITHOUT_A_LOG
@@ -360,13 +367,10 @@ pool/leaving     no_overlap             -DFEW_HANDOVERS
 pool/leaving     no_overlap             -DHISTORY_FROM_THE_LOG
 pool/leaving     no_overlap             -DTWO_FAULTY
 pool/leaving     one_holder             -DNO_MEMBERS_IS_NO_LIST
-pool/leaving     one_holder             -DSTOP_CLEARS_THE_CHECK
 pool/leaving     key_survives           -DNO_OWNERS_PROOF
 pool/leaving     key_survives           -DERASE_ON_THE_HANDOVER
 pool/leaving     key_survives           -DERASE_ON_THE_MANDATE
 pool/leaving     key_survives           -DERASE_ON_THE_NODE
-pool/leaving     goal_unreached         -DGOAL_RESTORED_AFTER_THE_STOP
-pool/resharing   never_stuck            -DSECOND_LIST
 pool/resharing   never_stuck            -DHANDOVER_UNLOGGED
 pool/resharing   never_stuck            -DNODE_UNASKED
 pool/resharing   never_stuck            -DCLOCK_UNASKED -DWITNESSES_CLOCKS_WRONG -DEPOCHS=2
@@ -379,7 +383,6 @@ pool/resharing   never_stuck            -DNO_SECOND_DEALING
 pool/resharing   never_stuck            -DONLY_NEWEST_DEALT_AGAIN
 pool/resharing   never_stuck            -DNO_VOUCH
 pool/resharing   never_stuck            -DTAKEOVER_DROPS_THE_LIST
-pool/resharing   goal_unreached         -DGOAL_EARLIER_WATERMARK -DTAKEN_OVER -DEPOCHS=2
 pool/resharing   goal_unreached         -DGOAL_STOPPED_AT_LIMIT
 pool/resharing   goal_unreached         -DGOAL_UNEQUAL_LIMITS
 pool/shares      stops_only_for_holders -DHANDOVER_ON_FEW_PROOFS -DLIAR
@@ -402,10 +405,7 @@ pool/first       goal_unreached         -DGOAL_SHORT
 pool/shares      goal_unreached         -DGOAL_ERASURE
 pool/first_epoch nothing_planned_before -DCERTIFICATES_OWN_EPOCH
 pool/first_epoch nothing_planned_before -DZERO_AFTER_TAKEOVER
-pool/first_epoch nothing_planned_before -DZERO_AFTER_ONE_RESHARING
 pool/first_epoch nothing_planned_before -DZERO_FOR_IMPORTS
-pool/first_epoch nothing_planned_before -DFORK
-pool/first_epoch goal_unreached         -DGOAL_ZERO
 pool/imports     history_kept           -DONLY_WHAT_IS_SHOWN
 pool/imports     history_kept           -DUNPROVED_NEVER_COUNTS
 pool/imports     history_kept           -DPROOFS_AFTER_TAKEOVER
