@@ -116,7 +116,7 @@ stops: ## stop and start a whole committee at every phase of an epoch, in virtua
 	go test -count=1 -timeout 1h ./internal/lab/virtual/ -run StoppedAndStarted -every-phase
 
 lint: ## golangci-lint
-	go run $(LINTER) run
+	go run $(LINTER) run --allow-parallel-runners
 
 bench: build ## the timed runs, three seeds each: some two hours of a quiet 32-core machine; needs jq and gnuplot
 	bench/all.sh
