@@ -19,7 +19,7 @@ To join a pool that has sent you a link:  splitkey join LINK --dir operator --be
 	root.AddCommand(joinCommand(o), initCommand(o), serveCommand(o), runCommand(o), reloadCommand(o),
 		statusCommand(o), doctorCommand(o),
 		recordCommand(o), chainSpecCommand(o), slashingCommand(o), backupCommand(o), vouchCommand(o), poolCommand(),
-		hearCommand(o), passwordCommand(o), validatorsCommand(o), verifyCommand(), cli.VersionCommand())
+		passwordCommand(o), validatorsCommand(o), verifyCommand(), cli.VersionCommand())
 	cli.ReadFlagsAsTyped(root)
 	return root
 }

@@ -16,7 +16,7 @@ After every start an operator assumes that its disk may be old. For that epoch i
 a plan that is on the disk, or that 2f+1 other members confirm. While the chain does not
 finalise, it also waits for 2f+1 other members to report the chain's source. Vouching has it
 go by its disk alone: by the highest source that the disk shows as signed or confirmed.
-It then also does without the pool's witnesses, who would tell it if a validator had left.
+It then also does without the pool's log, which would tell it if a validator had left.
 Do it only if no part of this folder, keys.vault least of all, was ever restored from a backup
 or a snapshot, emptied, or used by a second process. Waiting costs some rewards; being wrong
 costs stake.

@@ -12,7 +12,7 @@ import (
 // docs/formats.md says how to change the links or a frame.
 const (
 	// Version is that of the links, and of all frames that they carry.
-	Version = 10
+	Version = 11
 	// OldestVersion is the earliest version that this build speaks: that of the last release.
 	OldestVersion = 10
 )

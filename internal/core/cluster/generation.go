@@ -15,9 +15,6 @@ type GenerationBounds struct {
 	// FirstEpoch is the earliest epoch in any watermark that the generation was ever given, or zero if that is not
 	// known. Another image of this operator may have had another watermark than LowWatermark.
 	FirstEpoch duty.Epoch
-	// DealtUnder is the number of the pool's last takeover before the generation was first dealt, or zero.
-	// No takeover up to that one can have dropped a handover of the generation.
-	DealtUnder uint64
 }
 
 // HasSigningLimit reports whether a handover has given the generation an end.

@@ -87,11 +87,11 @@ type (
 	}
 	// Vouch says that a person vouches for the disk.
 	Vouch struct{}
-	// Testified is what a pool's witnesses have shown since a start.
-	Testified struct{ recovery.Testimony }
+	// Viewed is our view of a pool's log for a start, and who shares it.
+	Viewed struct{ recovery.View }
 )
 
-func (Testified) isEvent()         {}
+func (Viewed) isEvent()            {}
 func (Tick) isEvent()              {}
 func (Received) isEvent()          {}
 func (Head) isEvent()              {}

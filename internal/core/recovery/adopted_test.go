@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
@@ -61,17 +60,13 @@ func TestAnAdoptedPlanIsOfOneGeneration(t *testing.T) {
 }
 
 func TestAnAdoptedPlanOnTheDiskIsNoClearing(t *testing.T) {
-	o := restored(t, 53, 3)
+	o := restored(t, 53)
 	o.sees(58, 4)
 	o.hears(58, 4, 2, 3, 4)
 	o.start(o.image())
 	o.allows(58, 4, nil)
-	o.hearsWitnesses(recovery.Testimony{Shown: o.watermarks(5)})
+	o.hearsView(o.ending(0), 2, 3, 4)
 	expect(t, "cleared", o.Guard.Cleared(o.validator(0)), false)
-
-	// Nor does it take the place of our own last plan, which ends the doubts up to its epoch.
-	o.hearsWitnesses(recovery.Testimony{Shown: o.watermarks(3)})
-	expect(t, "cleared", o.Guard.Cleared(o.validator(0)), true)
 }
 
 func TestAStopWaitsUntilAnAdoptedPlanIsSaved(t *testing.T) {

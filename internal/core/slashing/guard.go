@@ -32,7 +32,7 @@ type Guard struct {
 	adopted       map[cluster.GenerationID]Plan
 	lowestSources map[cluster.GenerationID]LowestSource
 	limits        map[cluster.GenerationID]duty.Watermark // from SetSigningLimit
-	doubts        map[[32]byte]Doubts                     // by pool, once its witnesses have answered
+	views         map[[32]byte]View                       // by pool
 	beyondDoubt   map[cluster.GenerationID]bool           // from Clear
 }
 
@@ -51,7 +51,7 @@ func (g *Guard) Close() {
 	g.latestEpoch = 0
 	g.adopted = map[cluster.GenerationID]Plan{}
 	g.lowestSources = map[cluster.GenerationID]LowestSource{}
-	g.doubts = map[[32]byte]Doubts{}
+	g.views = map[[32]byte]View{}
 	g.beyondDoubt = map[cluster.GenerationID]bool{}
 }
 

@@ -27,17 +27,23 @@ type guardRig struct {
 // tidewell is the pool of the rig's validators.
 var tidewell = [32]byte{7}
 
+var (
+	members = []cluster.OperatorID{1, 2, 3, 4}
+	// shared is a view that shows no switch, and that enough members of any committee here have given.
+	shared = slashing.View{Agreed: map[cluster.OperatorID]bool{2: true, 3: true, 4: true, 5: true, 6: true, 7: true}}
+)
+
 // guardOn returns a guard with every slot open, and with tidewell cleared.
 func guardOn(t testing.TB, fs disk.FS) *slashing.Guard {
 	guard := slashing.NewGuard(openStore(t, fs), decimalChain)
 	guard.OpenFrom(0)
-	guard.SetDoubts(tidewell, slashing.Doubts{})
+	guard.SetView(tidewell, shared)
 	return guard
 }
 
 // newGuardRig has an empty disk, and every slot open.
 func newGuardRig(t testing.TB) guardRig {
-	return guardRig{guardOn(t, memdisk.New()), t, &cluster.Validator{Pool: tidewell, PublicKey: tbls.PublicKey{1}}}
+	return guardRig{guardOn(t, memdisk.New()), t, &cluster.Validator{Pool: tidewell, Operators: members, PublicKey: tbls.PublicKey{1}}}
 }
 
 // successor returns the same guard over the validator's next generation.
@@ -155,8 +161,8 @@ func TestWatermarkCoversWhatIsRecordedButNotYetCommitted(t *testing.T) {
 
 func TestAValidatorWithNoPoolIsNeverCleared(t *testing.T) {
 	g := newGuardRig(t)
-	orphan := &cluster.Validator{PublicKey: tbls.PublicKey{2}}
-	g.SetDoubts(orphan.Pool, slashing.Doubts{})
+	orphan := &cluster.Validator{Operators: members, PublicKey: tbls.PublicKey{2}}
+	g.SetView(orphan.Pool, shared)
 	if g.Cleared(orphan) || !g.Cleared(g.validator) {
 		t.Errorf("cleared with no pool: %v; with one: %v", g.Cleared(orphan), g.Cleared(g.validator))
 	}

@@ -28,14 +28,14 @@ func TestAPlanOfAReleaseWithNoClearingEndsNoDoubt(t *testing.T) {
 		t.Fatal(err)
 	}
 	guard := slashing.NewGuard(store, decimalChain)
-	v := &cluster.Validator{PublicKey: tbls.PublicKey{10, 47: 11}}
+	v := &cluster.Validator{Operators: members, PublicKey: tbls.PublicKey{10, 47: 11}}
 	v.Pool, v.Generation = [32]byte{1}, 16
 	if _, written := guard.Written(v); !written {
 		t.Fatal("the store has no plan")
 	}
-	guard.SetDoubts(v.Pool, slashing.Doubts{Limits: map[cluster.GenerationID]duty.Epoch{v.GenerationID(): 5}})
+	guard.SetView(v.Pool, slashing.View{Agreed: shared.Agreed, Ended: map[cluster.GenerationID]bool{v.GenerationID(): true}})
 	if guard.Cleared(v) {
-		t.Error("it is cleared, although the witnesses show a successor")
+		t.Error("it is cleared, although the view shows a successor")
 	}
 }
 
@@ -44,7 +44,7 @@ func TestAPlanOfAReleaseWithNoClearingCountsForItsEpochOnlyOnceWeAreCleared(t *t
 	if err := disk.Replace(fs, slashing.File, samples.Stored(t, "slashing-store.v3.bin", nil)); err != nil {
 		t.Fatal(err)
 	}
-	v := &cluster.Validator{PublicKey: tbls.PublicKey{10, 47: 11}}
+	v := &cluster.Validator{Operators: members, PublicKey: tbls.PublicKey{10, 47: 11}}
 	v.Pool, v.Generation = [32]byte{1}, 16
 	start := func() *slashing.Guard {
 		store, err := slashing.Open(fs, slashing.Owner{Network: duty.Root{1, 31: 2}, Identity: [32]byte{3, 31: 4}})
@@ -60,7 +60,7 @@ func TestAPlanOfAReleaseWithNoClearingCountsForItsEpochOnlyOnceWeAreCleared(t *t
 	if _, planned := guard.Plan(v, epoch); planned {
 		t.Error("it counts before the clearing")
 	}
-	guard.SetDoubts(v.Pool, slashing.Doubts{})
+	guard.SetView(v.Pool, shared)
 	if _, planned := guard.Plan(v, epoch); !planned {
 		t.Error("it does not count after the clearing")
 	}

@@ -61,7 +61,7 @@ func TestAPlanIsForOneValidatorAndGeneration(t *testing.T) {
 			g := newGuardRig(t)
 			plan(g)
 			g.successor().tries(53, 3, slashing.ErrFenced)
-			guardRig{g.Guard, t, &cluster.Validator{Pool: tidewell, PublicKey: tbls.PublicKey{2}}}.tries(53, 3, slashing.ErrFenced)
+			guardRig{g.Guard, t, &cluster.Validator{Pool: tidewell, Operators: members, PublicKey: tbls.PublicKey{2}}}.tries(53, 3, slashing.ErrFenced)
 			g.tries(53, 3, nil)
 		})
 	}

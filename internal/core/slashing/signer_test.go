@@ -54,7 +54,7 @@ func (r *rig) restart() {
 	}
 	r.guard = slashing.NewGuard(store, chain)
 	r.guard.OpenFrom(0)
-	r.guard.SetDoubts(dealer.Pool, slashing.Doubts{})
+	r.guard.SetView(dealer.Pool, shared)
 	r.signer = slashing.NewSigner(r.cluster, r.shares, r.guard, chain, func() time.Time {
 		r.steps = append(r.steps, "clock")
 		return r.now

@@ -13,6 +13,7 @@ import (
 // Endpoint is a node's URL, read as a beacon node's is. All of it but the name may be secret.
 type Endpoint struct {
 	Name    string // the host and port
+	Host    string // as in a Description
 	URL     string
 	Headers http.Header
 	Mask    func(answer []byte) []byte // blots out the secrets that an answer repeats
@@ -21,7 +22,7 @@ type Endpoint struct {
 // ParseEndpoint reads a node's URL, and the file of headers that the URL may name. No error quotes either.
 func ParseEndpoint(text string) (Endpoint, error) {
 	a, err := parseAddress(text)
-	return Endpoint{a.name, a.base, a.headers, a.mask}, err
+	return Endpoint{a.name, hostOf(a.name), a.base, a.headers, a.mask}, err
 }
 
 // ChainID returns the id of a network's execution chain, from the first node that is not on another network.

@@ -2,7 +2,7 @@
 // wallet needs to send transactions.
 //
 // An operator calls only eth_chainId, eth_getBlockByNumber, eth_getBlockByHash, eth_call, and eth_getLogs for one block
-// at a time.
+// at a time. Describe also tries web3_clientVersion.
 package execution
 
 import (
@@ -58,8 +58,10 @@ type Client struct {
 	wanted   atomic.Uint64 // the network's chain id, once known
 	admitted atomic.Bool   // the node has shown that id since contact was last lost
 
-	mu      sync.Mutex
-	lineage lineage
+	mu              sync.Mutex
+	lineage         lineage
+	software        string
+	softwareAskedAt time.Time
 }
 
 // New returns a client of the node at a URL, which has the form of a beacon node's. It sends nothing yet.

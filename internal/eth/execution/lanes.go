@@ -124,6 +124,12 @@ func (c *Client) Body(ctx context.Context, _ anchor.Lane, h anchor.Header) ([]by
 	return body, nil
 }
 
+// ProbeEvents returns why the node does not serve the events of a block.
+func (c *Client) ProbeEvents(ctx context.Context, at Block) error {
+	_, err := c.events(ctx, at.Number, anchor.HeaderTopic, duty.Root{})
+	return err
+}
+
 // event is a log. It refuses to be without data, so that a long list costs no more memory than its text justifies.
 type event struct{ Data Data }
 

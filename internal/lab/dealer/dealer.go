@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -21,6 +22,17 @@ import (
 
 // Pool is the id of the pool to which a dealer's keys belong, unless Keys.Pool is given another.
 var Pool = manifest.Digest{0: 0xde, 1: 0xa1}
+
+// View returns a view of Pool that shows no switch, and that all other operators of a cluster share.
+// It is for a test that runs an engine with no log.
+func View(c *cluster.Cluster, self cluster.OperatorID, start recovery.Start) recovery.View {
+	view := recovery.View{Start: start, Pool: Pool}
+	view.Ended, view.Agreed = map[cluster.GenerationID]bool{}, map[cluster.OperatorID]bool{}
+	for _, operator := range c.Operators() {
+		view.Agreed[operator.ID] = operator.ID != self
+	}
+	return view
+}
 
 // Order says which keys to make.
 type Order struct {

@@ -26,6 +26,7 @@ var methods = map[string]func(*request) (any, error){
 	"eth_chainId": func(r *request) (any, error) {
 		return quantity(cmp.Or(r.view.fault.ChainID, r.ledger.cfg.ChainID)), nil
 	},
+	"web3_clientVersion":        func(*request) (any, error) { return "splitkey-devnet", nil },
 	"eth_blockNumber":           func(r *request) (any, error) { return quantity(r.view.head.number), nil },
 	"eth_maxPriorityFeePerGas":  func(*request) (any, error) { return quantity(suggestedTip), nil },
 	"eth_getBlockByNumber":      getBlock,

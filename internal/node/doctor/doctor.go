@@ -125,6 +125,8 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 	e.clock(readings)
 	e.check = "large blocks"
 	e.largeBlocks(ctx, readings)
+	e.check = "execution node"
+	e.executionNodes(ctx)
 	e.check = "disk"
 	e.disk()
 	e.check = "limits"

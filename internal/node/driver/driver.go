@@ -46,9 +46,9 @@ type Folder struct {
 	Store   *slashing.Store
 	ShareDB ShareDB
 	Links   Links
-	// AskWitnesses is called after each start, and must not wait. The answers go to HearWitnesses.
+	// CheckStart is called once each start is placed, and must not wait. The views go to HearView.
 	// It may be nil if no validator has a pool.
-	AskWitnesses func(start uint64)
+	CheckStart func(recovery.Start)
 }
 
 // Driver is one process's driver.
@@ -62,8 +62,7 @@ type Driver struct {
 
 	knownShares map[shortID]bool // those from before this process, and those that the store has been told of
 
-	askedAfter  uint64                          // the last start after which the witnesses were asked
-	testimonies map[[32]byte]recovery.Testimony // by pool, until the engine runs
+	checked recovery.Start // the last that was given to CheckStart
 
 	honest  *engine.Engine
 	machine engine.Machine // nil until the engine runs
@@ -88,7 +87,6 @@ type Driver struct {
 func New(cfg Config) *Driver {
 	cfg.Seams.fillDefaults()
 	d := &Driver{cfg: cfg, platform: cfg.Platform, clock: recovery.NewClock(cfg.Platform.Now(), cfg.MaxClockSkew)}
-	d.testimonies = map[[32]byte]recovery.Testimony{}
 	d.tick = func() { d.step(engine.Tick{}) }
 	return d
 }
@@ -102,7 +100,7 @@ func (d *Driver) step(event engine.Event) {
 	for _, action := range d.machine.Step(now, event) {
 		d.perform(action)
 	}
-	d.askWitnesses()
+	d.checkStart()
 	d.submits.flush()
 	d.subscriptions.flush()
 	d.platform.SetAlarm(d.machine.Wake().Sub(now.Wall)-(d.platform.Now().Mono-now.Mono), d.tick)

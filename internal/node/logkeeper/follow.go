@@ -91,7 +91,7 @@ func (p *pool) mend(ctx context.Context, r *readings) {
 		onDisk = copied{state: r.first}
 		p.archive.reset()
 	}
-	sources, hangUp := p.sources(r, p.keeper.nodes()...)
+	sources, hangUp := p.sources(r, p.keeper.Nodes()...)
 	defer hangUp()
 	state := onDisk.state
 	for i := p.archive.saved; i < r.final.list.Len(); i++ {
@@ -115,7 +115,7 @@ func (p *pool) readNodes(ctx context.Context, r *readings) error {
 	}
 	var stale []staleHead
 	var failures []error
-	for _, node := range p.keeper.nodes() {
+	for _, node := range p.keeper.Nodes() {
 		head, err := p.block(ctx, r, node.Head)
 		if err == nil && p.keeper.Now().Sub(r.clock.Moment(head.Time)) > freshSlots*p.slot() {
 			stale = append(stale, staleHead{node, head})

@@ -30,6 +30,18 @@ func (p *pool) checkRoom() error {
 	return nil
 }
 
+// ShortOfRoom returns, in order, the names of the pools whose logs take three quarters of their room or more.
+func (k *Keeper) ShortOfRoom() (names []string) {
+	room, bounded := k.room()
+	for _, p := range k.pools() {
+		if bounded && p.published.Load() != nil && p.archive.size() >= room/4*3 {
+			names = append(names, p.definition.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // Cause says why a log cannot be read, for whoever must say how to mend that.
 type Cause string
 
@@ -72,13 +84,11 @@ type Health struct {
 	HeadEpoch    *duty.Epoch `json:"head_epoch,omitempty"`
 	Problem      string      `json:"problem,omitempty"` // why the last reading failed
 	Cause        Cause       `json:"cause,omitempty"`
-	Unsaved      string      `json:"unsaved,omitempty"`       // why the last save did
-	ShortOfRoom  bool        `json:"short_of_room,omitempty"` // it takes three quarters of its room or more
+	Unsaved      string      `json:"unsaved,omitempty"` // why the last save did
 }
 
 // Health returns how each pool's log is doing, by the pool's name. It leaves out those that are still being loaded.
 func (k *Keeper) Health() (all []Health) {
-	room, bounded := k.room()
 	for _, p := range k.pools() {
 		r := p.published.Load()
 		if r == nil {
@@ -86,7 +96,6 @@ func (k *Keeper) Health() (all []Health) {
 		}
 		h := Health{
 			Pool: p.definition.Name, FinalRecords: r.final.list.Len(), HeadRecords: r.head.list.Len(),
-			ShortOfRoom: bounded && p.archive.size() >= room/4*3,
 		}
 		if reach, known := r.reach(); known && r.mark.Time > 0 {
 			h.Reach = &reach

@@ -14,7 +14,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/relay"
 	"github.com/splitkey/splitkey/internal/base/sockets"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -106,12 +105,6 @@ func (c *Client) CheckReach(ctx context.Context) (reach relay.Reach, err error) 
 		err = json.Unmarshal(body, &reach)
 	}
 	return reach, err
-}
-
-// Hear gives the operator a pool's notices. Once it returns nil, they are on the operator's disk.
-func (c *Client) Hear(ctx context.Context, notices *poollog.MandateFile) error {
-	_, err := c.call(ctx, http.MethodPost, hearPath, poollog.MandateFileFormat.Encode(notices))
-	return err
 }
 
 func (c *Client) call(ctx context.Context, method, path string, content []byte) ([]byte, error) {

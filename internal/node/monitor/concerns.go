@@ -39,6 +39,8 @@ var catalogue = []check{
 	{name: "nothing_signed", severity: problem, find: nothingSigned},
 
 	{name: "handover_open", severity: warning, find: handoverOpen},
+	{name: "pool_log_unread", severity: warning, find: poolLogUnread, beforeChain: true},
+	{name: "execution_behind", severity: warning, find: executionBehind},
 	{name: "uncleared", severity: warning, find: uncleared},
 	{name: "index_unknown", severity: warning, find: indexUnknown},
 	{name: "duty_missed", severity: warning, find: dutyMissed},

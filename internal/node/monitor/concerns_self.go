@@ -67,20 +67,6 @@ func storeSetAside(r *review) []Concern {
 		"the slashing store was corrupt at this start, and was set aside as %s", r.SetAside)
 }
 
-func poolLogDamaged(r *review) []Concern {
-	const fix = "The operator's log says why. If a later release has written those files, run that release. Otherwise check " +
-		"the disk, stop the operator, and move the file that is named out of pools/: the log is then fetched again."
-	return when(len(r.UnreadableLogs) > 0, fix, "it cannot read its copy of the log of %s, so that pool's commands are refused",
-		strings.Join(r.UnreadableLogs, ", "))
-}
-
-func poolLogLarge(r *review) []Concern {
-	const fix = "Raise the setting pool_log_mib and restart, if the pool can explain its log. " +
-		"A full log takes no more of that pool's changes, and is not cleared by its witnesses after a start."
-	return when(len(r.ShortOfRoom) > 0, fix, "the log of %s is near the end of its room, or at it",
-		strings.Join(r.ShortOfRoom, ", "))
-}
-
 func lackingShares(r *review) []Concern {
 	const fix = "Restore a later backup of keys.vault, or ask the pool to refresh: `splitkey pool status` names them."
 	return when(r.Lacking > 0, fix, "it has no share of %d validators that their pool counts on it for", r.Lacking)

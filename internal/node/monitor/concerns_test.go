@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/profiles"
 )
 
@@ -137,7 +138,9 @@ var snapshotFaults = []snapshotFault{
 	{"store_set_aside", 0, func(f *fixed) { f.SetAside = "log.corrupt-1" }},
 	{"pool_file_damaged", 0, func(f *fixed) { f.DamagedPools = []string{"a.json is torn"} }},
 	{"uncleared", 0, func(f *fixed) { f.Uncleared = 3 }},
-	{"pool_log_damaged", 0, func(f *fixed) { f.UnreadableLogs = []string{"tidewell"} }},
+	{"pool_log_damaged", 0, func(f *fixed) { f.Logs = []logkeeper.Health{{Pool: "tidewell", Unsaved: "no space"}} }},
+	{"pool_log_unread", 0, func(f *fixed) { f.Logs = []logkeeper.Health{{Pool: "tidewell", Problem: "down"}} }},
+	{"execution_behind", 0, func(f *fixed) { f.Logs = []logkeeper.Health{{Pool: "tidewell", HeadEpoch: new(duty.Epoch)}} }},
 	{"pool_log_large", 0, func(f *fixed) { f.ShortOfRoom = []string{"tidewell"} }},
 	{"lacking_shares", 0, func(f *fixed) { f.Lacking = 3 }},
 	{"needs_backup", 0, func(f *fixed) { f.NeedsBackup = true }},

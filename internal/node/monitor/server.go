@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"os"
@@ -20,7 +19,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/web"
 	"github.com/splitkey/splitkey/internal/core/engine"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
 // Operator is what the service speaks for.
@@ -30,7 +28,6 @@ type Operator interface {
 	Vouch(context.Context) error
 	Reload(context.Context) (Reloaded, error)
 	CheckReach(context.Context) relay.Reach
-	Hear(notices []poollog.Mandate) error
 }
 
 // ErrUnplaced says that a vouching came too soon to count.
@@ -59,7 +56,7 @@ func Serve(over sockets.Network, address string, hosts []string, contactFile str
 	mux := routes(op)
 	mux.Handle("POST "+vouchPath, s.command(func(r *http.Request) (any, error) { return nil, op.Vouch(r.Context()) }))
 	mux.Handle("POST "+reloadPath, s.command(func(r *http.Request) (any, error) { return op.Reload(r.Context()) }))
-	mux.Handle("POST "+hearPath, s.command(func(r *http.Request) (any, error) { return nil, hear(op, r.Body) }))
+
 	mux.Handle("POST "+reachPath, unhurried(s.command(func(r *http.Request) (any, error) {
 		return op.CheckReach(r.Context()), nil
 	})))
@@ -102,19 +99,6 @@ func unhurried(next http.HandlerFunc) http.HandlerFunc {
 		_ = errors.Join(control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline)) // else the usual ones hold
 		next(w, r)
 	}
-}
-
-func hear(op Operator, body io.Reader) error {
-	const mostBytes = 16 << 20
-	data, err := io.ReadAll(io.LimitReader(body, mostBytes))
-	if err != nil {
-		return err
-	}
-	file, err := poollog.MandateFileFormat.Decode(data)
-	if err != nil {
-		return err
-	}
-	return op.Hear(file.Mandates)
 }
 
 func (s *Server) answerTo(address string, hosts []string) {

@@ -9,9 +9,10 @@ import (
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/node/clearing"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/profiles"
+	"github.com/splitkey/splitkey/internal/node/startcheck"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -38,8 +39,8 @@ type Status struct {
 
 	// ShortOfRoom names the pools whose logs have filled their room, or nearly.
 	ShortOfRoom []string `json:"pools_short_of_room,omitempty"`
-	// UnreadableLogs names the pools whose logs it cannot read from its disk.
-	UnreadableLogs []string `json:"pools_with_unreadable_logs,omitempty"`
+	// Logs says how the reading of each pool's log is doing.
+	Logs []logkeeper.Health `json:"pool_logs,omitempty"`
 	// Lacking counts the validators that a pool's log gives it a seat for, and of which it has no share.
 	Lacking     int  `json:"validators_lacking_share"`
 	NeedsBackup bool `json:"needs_backup"` // its shares or limits have changed since its last backup
@@ -47,8 +48,8 @@ type Status struct {
 	// LookUpFails says that the last request for validators' indices has failed.
 	LookUpFails bool `json:"look_up_fails,omitempty"`
 
-	// AwaitsWitnesses has each pool of which too few witnesses have answered since the start.
-	AwaitsWitnesses []clearing.Wait `json:"awaits_witnesses,omitempty"`
+	// AwaitsViews has each pool in which it has no view of its start, or in which a peer has not given the same.
+	AwaitsViews []startcheck.Wait `json:"awaits_views,omitempty"`
 
 	KeyManager keymanager.DroppedFrames `json:"key_manager"`
 	Stopping   string                   `json:"stopping,omitempty"` // what an ordinary stop waits for
@@ -81,6 +82,5 @@ const (
 	healthPath   = "/healthz"
 	reloadPath   = "/v1/reload"
 	reachPath    = "/v1/reach"
-	hearPath     = "/v1/hear"
 	vouchPath    = "/v1/vouch"
 )

@@ -30,7 +30,6 @@ func TestEveryCommandNeedsTheToken(t *testing.T) {
 		answers := map[string]error{
 			"vouch":  client.Vouch(t.Context()),
 			"reload": reloaded,
-			"hear":   client.Hear(t.Context(), &poollog.MandateFile{}),
 		}
 		for command, err := range answers {
 			if err == nil || !strings.Contains(err.Error(), "wrong token") {

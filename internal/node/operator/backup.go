@@ -11,7 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 )
@@ -36,7 +36,7 @@ func BackUp(dir, path string, password vault.Password) (Backup, error) {
 	if err != nil {
 		return Backup{}, err
 	}
-	logs := logkeeper.StoredStates(filepath.Join(dir, PoolsDir))
+	logs := logkeeper.StoredStates(filepath.Join(dir, PoolsDir), LatestRecord(dir, db.Contents()).ChainSpec().GenesisTime)
 	original := filepath.Join(dir, sharedb.File)
 	if err := checkReplaceable(path, original, password, db.Contents(), logs); err != nil {
 		return Backup{}, fmt.Errorf("%s was left as it is: %w; name another file", path, err)
@@ -73,7 +73,7 @@ func hasAnotherPassword(path string, sealed []byte, password vault.Password) boo
 }
 
 func checkReplaceable(
-	path, original string, password vault.Password, present *sharedb.Contents, logs map[manifest.Digest]*poollog.State,
+	path, original string, password vault.Password, present *sharedb.Contents, logs map[manifest.Digest]*poolstate.State,
 ) error {
 	if err := disk.CheckReplaceable(path); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -36,6 +37,11 @@ func (b *pinnedBeacon) pin(record manifest.OperatorRecord) {
 		b.Require(record.Network, spec)
 		b.spec.Store(&spec)
 	}
+}
+
+// confirmed returns the chain spec, or zero while we wait for one.
+func (b *pinnedBeacon) confirmed() duty.ChainSpec {
+	return *cmp.Or(b.spec.Load(), &duty.ChainSpec{})
 }
 
 func (b *pinnedBeacon) waiting() bool { return b.spec.Load() == nil }

@@ -36,6 +36,7 @@ const (
 type Config struct {
 	Listen          string        `yaml:"listen"`
 	Beacon          URLs          `yaml:"beacon"`
+	Execution       URLs          `yaml:"execution,omitempty"`
 	PasswordFile    string        `yaml:"password_file,omitempty"` // from the folder, unless it is absolute
 	StatusListen    string        `yaml:"status_listen,omitempty"`
 	StatusHosts     typed.Words   `yaml:"status_hosts,omitempty"`

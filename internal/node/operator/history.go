@@ -46,11 +46,6 @@ func raiseToHistories(store *slashing.Store, contents *sharedb.Contents) {
 	}
 }
 
-// KeepHistory implements clearing.Host. Every start repeats this too.
-func (o *operator) KeepHistory(key tbls.PublicKey, history duty.Watermark) {
-	o.store.Raise(key, history)
-}
-
 // ExpectedKeys returns validators that an operator's committees may sign for, whatever certificates it has:
 // those of its pending shares, and those for which its copies of the pools' logs give it a seat.
 // The error names each log that cannot be read, and the keys are then those of the rest.
@@ -61,7 +56,7 @@ func ExpectedKeys(dir string, contents *sharedb.Contents) (keys []tbls.PublicKey
 	self := contents.Record
 	pools := filepath.Join(dir, PoolsDir)
 	for _, path := range manifest.Files(pools) {
-		log, err := logkeeper.StoredState(path)
+		log, err := logkeeper.StoredState(path, LatestRecord(dir, contents).ChainSpec().GenesisTime)
 		if err != nil {
 			unread = errors.Join(unread, fmt.Errorf("the log of %s: %w", path, err))
 			continue

@@ -9,7 +9,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
-	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -21,15 +20,6 @@ func (o *operator) Send(to cluster.OperatorID, frame []byte) {
 	links := o.links
 	o.peerList.mu.Unlock()
 	links.Send(p2p.ID(to), frame)
-}
-
-// Identities implements logkeeper.Peers.
-func (o *operator) Identities() map[cluster.OperatorID]manifest.Key {
-	identities := map[cluster.OperatorID]manifest.Key{}
-	for id, record := range o.shareDB.Contents().Peers {
-		identities[id] = record.Identity
-	}
-	return identities
 }
 
 // Chain implements keyenv.Host.
@@ -50,17 +40,10 @@ func (o *operator) Placed() bool {
 // ExpectHandovers implements keyenv.Host.
 func (o *operator) ExpectHandovers() { o.platform.Post(o.driver.ExpectHandovers) }
 
-// Testify implements clearing.Host.
-func (o *operator) Testify(t recovery.Testimony) {
-	o.platform.Post(func() { o.driver.HearWitnesses(t) })
-}
-
 // Fenced implements keyenv.Host.
 func (o *operator) Fenced() []duty.ValidatorIndex { return o.driver.State().Waiting }
 
 func (o *operator) uncleared() []duty.ValidatorIndex { return o.driver.State().AwaitClearing }
-
-func (o *operator) cleared(v *cluster.Validator) bool { return o.Placed() && o.driver.Cleared(v) }
 
 // NodeSource implements keyenv.Host. The node's attestation data says in which epoch the node is.
 func (o *operator) NodeSource() (epoch, source duty.Epoch, _ error) {

@@ -82,12 +82,18 @@ func (o *operator) reload(ctx context.Context, inForce Config) (next Config, out
 		}
 	}
 
+	executionNodes, err := o.executionNodes(next)
+	if err != nil {
+		return next, outcome, err
+	}
+
 	if err := o.monitor.Move(next.StatusListen, next.StatusHosts); err != nil {
 		return next, outcome, err
 	}
 	if err := o.node.SetNodes(next.Beacon...); err != nil { // a file of headers has changed since the trial
 		return next, outcome, errors.Join(err, o.monitor.Move(inForce.StatusListen, inForce.StatusHosts))
 	}
+	o.logs.SetNodes(executionNodes...)
 	o.log.SetFormat(o.logFormat(next))
 	o.profiles.Change(next.profile())
 	o.platform.Post(func() { o.driver.Reconfigure(next.AttestationWait, next.Preferences) })

@@ -37,6 +37,8 @@ var Settings = []Setting{
 	{"listen", Address, "where peers and pools reach this operator"},
 	{"beacon", URLList, "its beacon node; give several to have spares. " +
 		"End a URL with #headers=/path/to/file to send that node headers"},
+	{"execution", URLList, "its execution node's JSON-RPC, from which it reads each pool's log; give several to have spares " +
+		"(default: the beacon node's URL)"},
 	{"status_listen", Address, "where the status page and the metrics are served (default: any port of 127.0.0.1)"},
 	{"status_hosts", NameList, "host names by which the status is reached, besides localhost and IP addresses"},
 	{"log_level", Text, "debug, info, warn or error (default: info)"},
@@ -45,7 +47,7 @@ var Settings = []Setting{
 	{"graffiti_of", Pairs, "the same for single validators, by public key"},
 	{"max_clock_skew", Duration, "how far a clock may be from true time (default and most: 500ms)"},
 	{"signing_table", Text, "off: sign with blst's own code, however many shares sign one message (default: auto)"},
-	{"pool_log_mib", Number, "if it serves several pools, how many MiB each pool's log may take (default: 128)"},
+	{"pool_log_mib", Number, "if it serves several pools, how many MiB each pool's log may take (default: 1024)"},
 	{"deadline", Duration, "when attestations and blocks are due (default: as the chain says)"},
 	{"attestation_wait", Duration,
 		"how long to wait for the slot's block, if the pool has not said " +

@@ -11,21 +11,22 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// hearingTime is how long the witnesses take to answer.
-const hearingTime = 50 * time.Millisecond
+// viewingTime is how long the views take to come.
+const viewingTime = 50 * time.Millisecond
 
-// askWitnesses plays witnesses that show the least that they may: each watermark that a member has promised by now.
-func (p *process) askWitnesses(start uint64) {
-	p.After(hearingTime, func() {
+// checkStart plays a log that shows the least that it may: each switch for which a member has promised a limit up to
+// the epoch after the start. All peers have the same view.
+func (p *process) checkStart(start recovery.Start) {
+	p.After(viewingTime, func() {
 		if p.under(scenario.Isolate) {
-			p.askWitnesses(start)
+			p.checkStart(start)
 			return
 		}
-		shown := recovery.Watermarks{}
+		view := dealer.View(p.keys.Cluster, p.id, start)
 		for _, c := range p.successions {
-			shown[c.generations[0].GenerationID()] = slices.Clone(c.logged)
+			view.Ended[c.generations[0].GenerationID()] = slices.ContainsFunc(c.logged, func(e duty.Epoch) bool { return e <= start.Epoch+1 })
 		}
-		p.driver.HearWitnesses(recovery.Testimony{Start: start, Pool: dealer.Pool, Shown: shown})
+		p.driver.HearView(view)
 	})
 }
 

@@ -1,0 +1,216 @@
+package recovery_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+var tidewell = [32]byte{1}
+
+// restored has a validator of a pool, and its last plan is for epoch 3. It starts in the middle of a slot.
+func restored(t *testing.T, s duty.Slot) *operator {
+	o := keeper(t, 30)
+	o.changeValidator(func(v *cluster.Validator) { v.Pool = tidewell })
+	o.hearsView(recovery.View{}, 2, 3)
+	o.plans(35, 2)
+	o.runTo(s, midSlot)
+	o.start(o.image())
+	return o
+}
+
+// ending returns a view with a switch that ends a generation.
+func (o *operator) ending(generation uint32) (view recovery.View) {
+	view.Ended = map[cluster.GenerationID]bool{{PublicKey: o.validator(0).PublicKey, Generation: generation}: true}
+	return view
+}
+
+func setOf(ids ...cluster.OperatorID) map[cluster.OperatorID]bool {
+	set := map[cluster.OperatorID]bool{}
+	for _, id := range ids {
+		set[id] = true
+	}
+	return set
+}
+
+// hearsView gives the view of the present start, and who has the same.
+func (o *operator) hearsView(view recovery.View, agreed ...cluster.OperatorID) {
+	view.Start, _ = o.Start()
+	view.Pool, view.Agreed = tidewell, setOf(agreed...)
+	o.do(func() { o.HearView(view) })
+}
+
+func (o *operator) proposes(s duty.Slot, want error) {
+	o.t.Helper()
+	expect(o.t, "the block", o.Guard.Allows(o.validator(0), s, duty.Header{Slot: s}), want)
+}
+
+func TestAMemberPlansAndProposesOnlyOnceItIsCleared(t *testing.T) {
+	o := restored(t, 53)
+	o.proposes(55, slashing.ErrFenced)
+	o.runTo(60, midSlot)
+	o.refuses(65, 5)
+	o.proposes(62, slashing.ErrFenced)
+	expect(t, "the uncleared", o.State().Uncleared, 1)
+	expect(t, "those in doubt", o.State().InDoubt, 0)
+	expect(t, "whether a stop may go ahead", o.Planned(6), true)
+	o.runTo(64, midSlot)
+	o.expectSaidOnce("are not cleared")
+
+	o.hearsView(recovery.View{}, 2, 3)
+	o.allows(65, 5, nil)
+	o.proposes(66, nil)
+	expect(t, "the uncleared", o.State().Uncleared, 0)
+}
+
+func TestAPlanThatIsFoundOrAdoptedCountsForItsEpochAlone(t *testing.T) {
+	found := restored(t, 33)
+	found.allows(35, 2, nil)
+	found.proposes(36, nil)
+	found.runTo(40, midSlot)
+	found.refuses(45, 3)
+	found.proposes(46, slashing.ErrFenced)
+
+	adopted := restored(t, 53)
+	adopted.sees(55, 4)
+	adopted.hearsPlan(55, 4, 2, 3, 4)
+	adopted.hears(55, 4, 2, 3, 4)
+	adopted.proposes(56, nil)
+	adopted.runTo(60, midSlot)
+	adopted.refuses(65, 5)
+}
+
+func TestAViewClearsOnlyWith2fOtherMembersAndNoSwitch(t *testing.T) {
+	for name, c := range map[string]struct {
+		agreed []cluster.OperatorID
+		ends   bool
+		want   error
+	}{
+		"two others":             {[]cluster.OperatorID{2, 4}, false, nil},
+		"nobody":                 {nil, false, slashing.ErrFenced},
+		"one other":              {[]cluster.OperatorID{2}, false, slashing.ErrFenced},
+		"one other, and itself":  {[]cluster.OperatorID{1, 2}, false, slashing.ErrFenced},
+		"one other, and no more": {[]cluster.OperatorID{2, 5, 6}, false, slashing.ErrFenced},
+		"all, on a switch":       {[]cluster.OperatorID{2, 3, 4}, true, slashing.ErrFenced},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := restored(t, 53)
+			view := o.ending(1)
+			if c.ends {
+				view = o.ending(0)
+			}
+			o.hearsView(view, c.agreed...)
+			o.runTo(60, midSlot)
+			o.sees(65, 5)
+			o.allows(65, 5, c.want)
+			expect(t, "whether it is in doubt", o.State().InDoubt == 1, c.ends)
+		})
+	}
+}
+
+func TestALaterViewThatShowsASwitchTakesTheClearingBack(t *testing.T) {
+	o := restored(t, 53)
+	o.hearsView(recovery.View{}, 2, 3)
+	o.proposes(56, nil)
+	o.hearsView(o.ending(0), 2, 3)
+	o.proposes(57, slashing.ErrFenced)
+}
+
+func TestAShareThatComesAfterTheStartIsInDoubtLikeAnyOther(t *testing.T) {
+	o := restored(t, 53)
+	o.hearsView(o.ending(1), 2, 3)
+	o.changeValidator(func(v *cluster.Validator) { v.Generation = 1 })
+	o.runTo(60, midSlot)
+	o.refuses(65, 5)
+	o.changeValidator(func(v *cluster.Validator) { v.Generation = 2 })
+	o.plans(65, 5)
+}
+
+func TestAStartEndsTheClearingAndNoOtherViewCounts(t *testing.T) {
+	for name, spoil := range map[string]func(*recovery.View){
+		"of the start before": func(v *recovery.View) { v.Start.Number-- },
+		"of an earlier epoch": func(v *recovery.View) { v.Start.Epoch-- },
+		"of another pool":     func(v *recovery.View) { v.Pool[0]++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := restored(t, 53)
+			o.hearsView(recovery.View{}, 2, 3)
+			o.do(func() { o.Guard.Clear(o.validator(0)) })
+			o.stall(5 * time.Second)
+			o.runTo(60, midSlot)
+			view := recovery.View{Pool: tidewell, View: slashing.View{Agreed: setOf(2, 3, 4)}}
+			view.Start, _ = o.Start()
+			spoil(&view)
+			o.do(func() { o.HearView(view) })
+			o.refuses(65, 5)
+		})
+	}
+}
+
+func TestDuringAMigrationALaterPlanOfTheOldReleaseStandsForAView(t *testing.T) {
+	for name, c := range map[string]struct {
+		old  []cluster.OperatorID
+		ends bool
+		want error
+	}{
+		"the planner is old":   {[]cluster.OperatorID{3, 4}, false, nil},
+		"only the silent one":  {[]cluster.OperatorID{4}, false, slashing.ErrFenced},
+		"our view has its end": {[]cluster.OperatorID{3, 4}, true, slashing.ErrFenced},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := restored(t, 53)
+			view := o.ending(1)
+			if c.ends {
+				view = o.ending(0)
+			}
+			view.OldRelease = setOf(c.old...)
+			o.hearsView(view, 2)
+			o.sees(55, 4)
+			o.hearsPlan(55, 4, 3)
+			expect(t, "cleared by a plan for the start epoch", o.Guard.Cleared(o.validator(0)), false)
+			o.runTo(60, midSlot)
+			o.sees(65, 5)
+			o.hearsPlan(65, 5, 2, 3)
+			o.allows(65, 5, c.want)
+		})
+	}
+}
+
+func TestThePlansOf2fPlus1FellowsForALaterEpochEndADoubt(t *testing.T) {
+	o := restored(t, 53)
+	o.hearsView(o.ending(0), 2, 3, 4)
+	o.sees(55, 4)
+	o.hearsPlan(55, 4, 2, 3, 4) // they may yet hand over in this epoch
+	o.runTo(60, midSlot)
+	o.refuses(65, 5)
+	o.hearsPlan(65, 5, 2, 3)
+	o.hearsReports(6, 4, noPlan, 4)
+	o.allows(65, 5, slashing.ErrFenced)
+	o.hearsPlan(66, 5, 4)
+	o.allows(65, 5, nil)
+	expect(t, "the uncleared", o.State().Uncleared, 0)
+	o.runTo(70, midSlot)
+	o.plans(75, 6)
+}
+
+func TestAPersonsVouchClearsAndAPoolsDoesNot(t *testing.T) {
+	o := restored(t, 53)
+	o.hearsView(o.ending(0), 2, 3, 4)
+	o.runTo(60, midSlot)
+	o.poolVouches(6)
+	o.refuses(65, 5)
+	o.do(o.Vouch)
+	o.allows(65, 5, nil)
+}
+
+func TestAVouchForAnEmptiedStoreClearsNothing(t *testing.T) {
+	o := startedIn(t, 53)
+	o.changeValidator(func(v *cluster.Validator) { v.Pool = tidewell })
+	o.runTo(60, midSlot)
+	o.do(o.Vouch)
+	o.refuses(65, 5)
+}

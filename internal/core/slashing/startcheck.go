@@ -1,0 +1,69 @@
+package slashing
+
+import (
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// A vault may be from before a handover, and lack its signing limit. So after a start no generation is cleared.
+// The guard only keeps and enforces that. Package recovery says what clears a generation, and why.
+
+// View is what an operator's own view of a pool's log shows of its start, and who has the same view.
+// The zero value clears nothing. Nobody may change its maps.
+type View struct {
+	// Ended has the generations that a switch in the view ends. An earlier image may have handed those over.
+	Ended map[cluster.GenerationID]bool
+	// Agreed has the other operators that have given the same view since the start, by local id.
+	Agreed map[cluster.OperatorID]bool
+}
+
+// Clears reports whether the view shows no end of a generation, and 2f of its other members have given the same view.
+// A member for which also holds counts as one that has. That may be nil.
+func (view View) Clears(v *cluster.Validator, also func(cluster.OperatorID) bool) bool {
+	agreed := 0
+	for _, member := range v.Operators {
+		if view.Agreed[member] || also != nil && also(member) {
+			agreed++
+		}
+	}
+	return agreed > 0 && agreed >= 2*cluster.Tolerated(len(v.Operators)) && !view.Ended[v.GenerationID()]
+}
+
+// SetView takes a pool's view, in the place of any earlier one. It counts for generations that come later too.
+func (g *Guard) SetView(pool [32]byte, view View) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.views[pool] = view
+}
+
+// Clear clears a generation until the next start, whatever the view.
+func (g *Guard) Clear(v *cluster.Validator) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.beyondDoubt[v.GenerationID()] = true
+}
+
+// Cleared reports whether a generation may write plans, and sign a block with no plan.
+func (g *Guard) Cleared(v *cluster.Validator) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.cleared(v)
+}
+
+func (g *Guard) cleared(v *cluster.Validator) bool {
+	if v.Pool == [32]byte{} {
+		return false // with no pool, no log can show whether the key has left us
+	}
+	return g.beyondDoubt[v.GenerationID()] || g.views[v.Pool].Clears(v, nil)
+}
+
+// wroteCleared reports whether we were cleared when we wrote a validator's last plan.
+func (g *Guard) wroteCleared(v *cluster.Validator) bool {
+	return g.store.find(v.PublicKey).plan.cleared
+}
+
+// mayPropose reports whether a generation is cleared, or has found or adopted a plan for a slot's epoch.
+func (g *Guard) mayPropose(v *cluster.Validator, s duty.Slot) bool {
+	_, planned := g.plan(v, g.chain.EpochOf(s))
+	return planned || g.cleared(v)
+}

@@ -1,0 +1,74 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/monotonic"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
+	"github.com/splitkey/splitkey/internal/node/monitor"
+)
+
+// executionReading is what one execution node said.
+type executionReading struct {
+	head, final execution.Block
+	err         error
+}
+
+// executionNodes asks each node for all that an operator needs of it. Duties go on without one, but a restart or a
+// change of members can then cost some. So it is a failure if none serves.
+func (e *exam) executionNodes(ctx context.Context) {
+	consensus, err := beacon.NewWith(beacon.Seams{Sockets: e.Sockets, Monotonic: monotonic.Now}, e.Config.Beacon...)
+	if err != nil || e.record.ChainSpec().IsZero() {
+		return // the check of the beacon nodes has said so
+	}
+	nodes, err := e.Config.ExecutionNodes(e.record.Network, consensus, e.Sockets)
+	if err != nil {
+		e.note(Failure, "Set execution to a node's URL.", "%v", err)
+		return
+	}
+	readings := make([]executionReading, len(nodes))
+	fanout.Over(len(nodes), len(nodes), func(i int) { readings[i] = e.readExecution(ctx, nodes[i]) })
+	trouble := Failure
+	for _, r := range readings {
+		if r.err == nil {
+			trouble = Warning
+		}
+	}
+	clock := anchor.NewClock(e.record.ChainSpec())
+	for i, r := range readings {
+		if r.err != nil {
+			e.note(trouble, monitor.FixOf(logkeeper.CauseOf(r.err)), "%v", r.err)
+		} else {
+			e.note(Healthy, "", "%s has the contract, its head is in epoch %d, and it has finalised up to epoch %d",
+				nodes[i].Name(), clock.Epoch(r.head.Time), clock.Reach(r.final.Time))
+		}
+	}
+}
+
+func (e *exam) readExecution(ctx context.Context, node *execution.Client) (r executionReading) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	defer node.Close()
+	if r.head, r.err = node.Head(ctx); r.err != nil {
+		return r
+	}
+	spec := e.record.ChainSpec()
+	epoch := time.Duration(spec.SlotMS) * time.Duration(spec.SlotsPerEpoch) * time.Millisecond
+	if age := time.Since(anchor.NewClock(spec).Moment(r.head.Time)); age > 2*epoch && r.head.Time > 0 {
+		r.err = fmt.Errorf("execution node %s has had no block for %v", node.Name(), age.Round(time.Second))
+		return r
+	}
+	if _, r.err = node.Read(ctx, anchor.Lane{}, r.head); r.err != nil {
+		return r
+	}
+	if r.err = node.ProbeEvents(ctx, r.head); r.err == nil {
+		r.final, r.err = node.Finalized(ctx)
+	}
+	return r
+}

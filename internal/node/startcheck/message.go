@@ -1,0 +1,42 @@
+package startcheck
+
+import (
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+const (
+	// Tag is the first byte of every frame of a Checker. No other frame starts with it.
+	Tag = 0x83
+	// OldLogTag began the frames in which the release before the chain's log passes on that log. We drop those.
+	OldLogTag = 0x81
+
+	// firstVersion is the first version of the links that has these frames.
+	firstVersion = 11
+)
+
+// MessageFormat is that of a frame, after its Tag.
+var MessageFormat = codec.Define[message]("start view", 1)
+
+// message asks for the view of a start or, with an answer, gives it. The link says who has sent it.
+type message struct {
+	Pool     manifest.Digest `codec:"1,pool_id"`
+	Question question        `codec:"2,question"`
+	Answer   *answer         `codec:"3,answer"`
+	Unknown  codec.Unknown
+}
+
+type question struct {
+	Start duty.Epoch `codec:"1,start_epoch"`
+	Nonce [16]byte   `codec:"2,nonce"` // drawn at the start, so that no earlier answer counts
+}
+
+// answer names its lane, since all empty lanes have the same word.
+type answer struct {
+	Lane anchor.Lane `codec:"1,lane"`
+	Word anchor.Word `codec:"2,word"`
+}
+
+func (m message) frame() []byte { return MessageFormat.Append([]byte{Tag}, &m) }

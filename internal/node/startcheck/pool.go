@@ -1,0 +1,218 @@
+package startcheck
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
+)
+
+// pool is the check in one pool. It has a goroutine of its own, so that no pool's node or size holds up another.
+type pool struct {
+	*Checker
+	id   manifest.Digest
+	wake chan struct{}
+
+	// The Checker's lock guards these two.
+	inbox inbox
+	wait  Wait
+
+	// Only the pool's goroutine uses the rest.
+	own  *check // nil until a start is placed
+	open map[cluster.OperatorID]question
+	// tried has the peers for which our node was asked since the last reading. So a peer cannot keep the node busy.
+	tried map[cluster.OperatorID]bool
+}
+
+// inbox is what has come since the pool's goroutine last looked.
+type inbox struct {
+	questions map[cluster.OperatorID]question
+	answers   map[cluster.OperatorID]message
+	linked    map[cluster.OperatorID]bool
+	read      bool
+}
+
+func newInbox() inbox {
+	return inbox{
+		questions: map[cluster.OperatorID]question{}, answers: map[cluster.OperatorID]message{},
+		linked: map[cluster.OperatorID]bool{},
+	}
+}
+
+// check is all that the next start forgets.
+type check struct {
+	start    recovery.Start
+	question question
+	askedAt  map[cluster.OperatorID]time.Time
+	answers  map[cluster.OperatorID]answer
+
+	view   *answer // ours, or nil
+	noView error
+	ended  map[cluster.GenerationID]bool
+	told   *recovery.View // to the engine
+}
+
+func newPool(c *Checker, id manifest.Digest) *pool {
+	return &pool{
+		Checker: c, id: id, wake: make(chan struct{}, 1), inbox: newInbox(),
+		open: map[cluster.OperatorID]question{}, tried: map[cluster.OperatorID]bool{},
+	}
+}
+
+func (p *pool) run(ctx context.Context) {
+	for wait.ForSignal(ctx, p.wake) {
+		p.mu.Lock()
+		start, in := p.start, p.inbox
+		p.inbox = newInbox()
+		p.mu.Unlock()
+
+		var w Wait
+		maps.Copy(p.open, in.questions)
+		if state := p.Logs.Head(p.id); state != nil {
+			peers := p.peersIn(state)
+			p.answerPeers(ctx, peers, in.read)
+			if start != nil {
+				w = p.checkOwn(ctx, *start, state, peers, in)
+			}
+		}
+		p.mu.Lock()
+		p.wait = w
+		p.mu.Unlock()
+		wait.Sleep(ctx, gatherTime)
+	}
+}
+
+// peersIn returns the names of our peers that are a pool's operators, by local id. No other peer learns the pool's id.
+func (p *pool) peersIn(state *poolstate.State) map[cluster.OperatorID]string {
+	vault := p.Vault()
+	ids := vault.LocalIDs()
+	peers := map[cluster.OperatorID]string{}
+	for _, record := range state.Operators {
+		if id, isPeer := ids[record.Identity]; isPeer && id != vault.Record.ID {
+			peers[id] = record.Name
+		}
+	}
+	return peers
+}
+
+// answerPeers answers each open question for which we have a view. The others wait for a later reading.
+func (p *pool) answerPeers(ctx context.Context, peers map[cluster.OperatorID]string, read bool) {
+	if read {
+		clear(p.tried)
+	}
+	for peer, q := range p.open {
+		if _, listed := peers[peer]; !listed {
+			delete(p.open, peer)
+			continue
+		}
+		view, err := p.vetted(p.Logs.FinalView(p.id, q.Start))
+		if err != nil && !p.tried[peer] {
+			p.tried[peer] = true
+			view, err = p.vetted(p.Logs.View(ctx, p.id, q.Start))
+		}
+		if err == nil {
+			delete(p.open, peer)
+			p.Send(peer, message{Pool: p.id, Question: q, Answer: answerOf(view)}.frame())
+		}
+	}
+}
+
+func answerOf(view logkeeper.View) *answer { return &answer{view.State.Lane.ID, view.Tip.Word} }
+
+// checkOwn takes our own start a step further.
+func (p *pool) checkOwn(
+	ctx context.Context, start recovery.Start, state *poolstate.State, peers map[cluster.OperatorID]string, in inbox,
+) Wait {
+	if p.own == nil || p.own.start != start {
+		p.own = &check{
+			start: start, question: question{Start: start.Epoch},
+			askedAt: map[cluster.OperatorID]time.Time{}, answers: map[cluster.OperatorID]answer{},
+		}
+		_, _ = rand.Read(p.own.question.Nonce[:]) // never fails
+		in.read = true
+	}
+	own := p.own
+	for peer, m := range in.answers {
+		if m.Question == own.question {
+			own.answers[peer] = *m.Answer
+		}
+	}
+	if in.read {
+		p.look(ctx)
+	}
+
+	w := Wait{Pool: state.Definition.Name}
+	view := recovery.View{Start: start, Pool: p.id, OldRelease: map[cluster.OperatorID]bool{}}
+	view.Ended, view.Agreed = own.ended, map[cluster.OperatorID]bool{}
+	askAgain := time.Duration(state.Definition.ChainSpec.SlotMS) * time.Millisecond / 2
+	for peer, name := range peers {
+		theirs, answered := own.answers[peer]
+		switch {
+		case !answered:
+			w.Silent = append(w.Silent, name)
+		case own.view == nil:
+			continue
+		case theirs == *own.view:
+			view.Agreed[peer] = true
+			continue
+		default:
+			w.Differing = append(w.Differing, name)
+		}
+		switch version := p.VersionOf(peer); {
+		case version >= firstVersion && (in.linked[peer] || time.Since(own.askedAt[peer]) >= askAgain):
+			own.askedAt[peer] = time.Now()
+			p.Send(peer, message{Pool: p.id, Question: own.question}.frame())
+		case version > 0 && version < firstVersion && !state.Opened:
+			view.OldRelease[peer] = true
+		}
+	}
+	slices.Sort(w.Silent)
+	slices.Sort(w.Differing)
+
+	if own.view == nil {
+		w.NoView = own.noView.Error()
+	} else if told := own.told; told == nil || !maps.Equal(told.Agreed, view.Agreed) || !maps.Equal(told.OldRelease, view.OldRelease) {
+		own.told = &view
+		p.Viewed(view)
+	}
+	return w
+}
+
+// look takes our own view from the latest readings. A view that we had stays if those give none.
+func (p *pool) look(ctx context.Context) {
+	own := p.own
+	view, err := p.vetted(p.Logs.View(ctx, p.id, own.start.Epoch))
+	if own.noView = err; err != nil || own.view != nil && *own.view == *answerOf(view) {
+		return
+	}
+	own.view, own.told = answerOf(view), nil
+	own.ended = endedIn(view, p.Vault().Record.Identity, own.start.Epoch)
+}
+
+// endedIn returns an operator's generations that a switch in the view of a start ends.
+func endedIn(view logkeeper.View, identity manifest.Key, start duty.Epoch) map[cluster.GenerationID]bool {
+	isUs := func(id cluster.OperatorID) bool { return view.State.Operators[id].Identity == identity }
+	ended := map[cluster.GenerationID]bool{}
+	for v := range view.State.Validators() {
+		for next := 1; next < len(v.Generations); next++ {
+			successor := &v.Generations[next]
+			inView := successor.Record <= view.Tip.Count
+			if successor.OfOldLog() {
+				inView = successor.FirstEpoch <= start+1
+			}
+			if inView && slices.ContainsFunc(v.Generations[next-1].Members, isUs) {
+				ended[cluster.GenerationID{PublicKey: v.PublicKey, Generation: uint32(next - 1)}] = true
+			}
+		}
+	}
+	return ended
+}
