@@ -37,7 +37,7 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSeco
 	TheBriefsShare FoundScenarios OneMemberCannotUseUpAnothers ASecondPoolCannotKeepANewValidator AStartDoesNotWaitFor \
 	ARefreshDoesNotBringAnEnded AMemberThatHasStoppedServing OneMemberDoesNotBlockItsOwn OldSharesStopOnce \
 	AKeyWhoseImportWasDropped AMemberWhoseNodeIsUpgradedLate OneRelayCannotKeep ASecondPoolCannotSwell MembersWithOldLogs \
-	ALiarThatRepeatsPackets RestoredMembersHandNothing DrawnOldDisks DrawnVerdicts OneHistoryOfEachKind
+	ALiarThatRepeatsPackets RestoredMembersHandNothing DrawnOldDisks DrawnVerdicts OneHistoryOfEachKind EachReleasesFolders
 SWEEPS := ^Test($(subst $() ,|,$(strip $(sweep-names))))
 
 # go-test NAME,ARGUMENTS shows each package's result as it comes, and keeps the events for the summary.
@@ -116,7 +116,7 @@ stops: ## stop and start a whole committee at every phase of an epoch, in virtua
 	go test -count=1 -timeout 1h ./internal/lab/virtual/ -run StoppedAndStarted -every-phase
 
 lint: ## golangci-lint
-	go run $(LINTER) run
+	go run $(LINTER) run --allow-parallel-runners
 
 bench: build ## the timed runs, three seeds each: some two hours of a quiet 32-core machine; needs jq and gnuplot
 	bench/all.sh
