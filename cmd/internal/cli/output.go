@@ -39,12 +39,15 @@ type Progress struct {
 func StartProgress(cmd *cobra.Command) *Progress {
 	start, p := time.Now(), &Progress{ended: make(chan struct{})}
 	go func() {
+		var shown string
+		var shownAt time.Time
 		for {
 			select {
 			case <-p.ended:
 				return
 			case <-time.After(3 * time.Second):
-				if line := p.latest.Load(); line != nil {
+				if line := p.latest.Load(); line != nil && (*line != shown || time.Since(shownAt) > 30*time.Second) { // finality takes minutes
+					shown, shownAt = *line, time.Now()
 					cmd.PrintErrf("[%v] %s\n", time.Since(start).Round(time.Second), *line)
 				}
 			}

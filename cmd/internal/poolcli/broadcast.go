@@ -13,7 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/deposits"
 )
 
 func broadcastCommand(o *poolOptions) *cobra.Command {
@@ -52,17 +52,17 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 }
 
 // loadExits reads lists of exits, and the files with one exit each that other tools write.
-func loadExits(paths []string) (all []coordinator.Exit, _ error) {
+func loadExits(paths []string) (all []deposits.Exit, _ error) {
 	for _, path := range paths {
 		text, err := typed.ReadFile(path)
 		if err != nil {
 			return nil, err
 		}
-		exits, err := typed.JSONList[coordinator.Exit](text)
+		exits, err := typed.JSONList[deposits.Exit](text)
 		if err != nil {
 			return nil, fmt.Errorf("%s is no list of exits: %w", path, err)
 		}
-		unsigned := func(e coordinator.Exit) bool { return e.Signature == tbls.Signature{} }
+		unsigned := func(e deposits.Exit) bool { return e.Signature == tbls.Signature{} }
 		if len(exits) == 0 || slices.ContainsFunc(exits, unsigned) {
 			return nil, fmt.Errorf("%s is no list of exits, each of which has a message and a signature", path)
 		}
@@ -72,7 +72,7 @@ func loadExits(paths []string) (all []coordinator.Exit, _ error) {
 }
 
 // broadcast sends every exit before it looks into any refusal, since exits may be needed in a hurry.
-func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exits []coordinator.Exit) error {
+func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exits []deposits.Exit) error {
 	taken, refused := 0, map[duty.ValidatorIndex]error{}
 	err := cli.InParallel(cmd, "sending exits", 1, len(exits), func(i int) error {
 		e := exits[i]

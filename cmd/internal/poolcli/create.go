@@ -10,13 +10,13 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
 )
 
 // mostPlanned is far above any pool, and keeps a typing error from filling the memory.
 const mostPlanned = 1 << 20
 
-func validatorOptionFlags(cmd *cobra.Command, w *coordinator.ValidatorOptions) {
+func validatorOptionFlags(cmd *cobra.Command, w *planner.ValidatorOptions) {
 	cmd.Flags().Var(addressFlag{&w.FeeRecipient}, "fee-recipient",
 		"the account that gets these validators' fees (default: the pool's)")
 	cmd.Flags().StringVar(&w.Graffiti, "graffiti", "",
@@ -34,7 +34,7 @@ The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 		Example: "  splitkey pool plan --validators 100\n  splitkey pool plan --validators 32000,8000 --size 4,7",
 		Args:    cobra.NoArgs,
 	}
-	var options coordinator.ValidatorOptions
+	var options planner.ValidatorOptions
 	counts := cmd.Flags().IntSlice("validators", nil, "how many validators; or a number for each size")
 	sizes := cmd.Flags().IntSlice("size", []int{4}, "the size of their committees: 4, 7, 10 or 13")
 	ether := cmd.Flags().Uint16("amount", deposit.EtherToActivate, "each deposit, in ETH")
@@ -63,7 +63,7 @@ The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 			if err := p.ReadAndConfirm(ctx); err != nil {
 				return err
 			}
-			committees, err := p.ChooseOrNameCommittees(ctx, wanted, members)
+			committees, err := p.ChooseCommittees(ctx, wanted, members)
 			if err == nil {
 				err = p.Plan(committees, options)
 			}
@@ -88,14 +88,14 @@ func createCommand(o *poolOptions) *cobra.Command {
 		Short: "Have the operators generate the planned keys by DKG, and write their deposits",
 		Long: `Have the guardian mandate the plan, and lead the running operators through a distributed key generation
 (DKG) for each validator in it. No machine ever has a whole key.
-A deposit is written only once every member has its share on disk.
+A deposit is written only once its record is final, and every member has its share on disk.
 After any failure, run it again: it goes on where it stopped, and needs no guardian once the mandate is in the log.`,
 		Args: cobra.NoArgs,
 	}
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			defer p.recallDeposits(p.EarlierDeposits())
+			defer p.recallDeposits()
 			outcome, err := p.Create(ctx)
 			return p.report(outcome, err, func(validators string) { cli.Say(cmd, "Made %s.", validators) },
 				"No planned validator is left to make. `splitkey pool plan` plans more.")
@@ -109,8 +109,8 @@ func discardCommand(o *poolOptions) *cobra.Command {
 		Use:   "discard",
 		Short: "Give up the plan, and whatever is mandated but not dealt yet",
 		Long: `Give up the planned validators.
-Withdraw every mandate to create, import, reshare or stop that has no shares yet.
-Give up each new key that a lost share or a silent member leaves with no certificate, and so with no deposit.
+Withdraw every mandate to create, import, reshare or stop that has no switch in the log yet.
+Give up each new key that a lost share or a silent member leaves with no deposit.
 No share is erased. Only what the log has takes the guardian.`,
 		Args: cobra.NoArgs,
 	}

@@ -17,8 +17,8 @@ That is the last way out if a validator's shares are lost, and a validator's add
 A wallet can call it. An exchange's deposit address cannot, nor can a contract that was not written to.`
 
 // recallDeposits names a file that an earlier command wrote, in case that command was killed before it could.
-func (p openPool) recallDeposits(path string) {
-	if path != "" {
+func (p openPool) recallDeposits() {
+	if path := p.EarlierDeposits(); path != "" {
 		p.cmd.PrintErrf("The latest deposits of an earlier command are in %s. If it was cut short before it named "+
 			"them, look each key up on the chain, and in its queue of deposits, before you send any.\n", path)
 	}

@@ -5,31 +5,24 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 // describeMandates prints all that a guardian must know before it signs. The log is that before the mandates, or nil.
 // It returns what describeMoves does.
-func describeMandates(cmd *cobra.Command, mandates []poollog.Mandate, log *poollog.State) (unproved int) {
+func describeMandates(cmd *cobra.Command, mandates []mandate.Mandate, log *poolstate.State) (unproved int) {
 	cli.Say(cmd, "For the pool with the id %v:", mandates[0].Pool)
-	var moves []poollog.Move
+	var moves []mandate.Move
 	for i := range mandates {
 		order := &mandates[i].Order
 		summary := order.Summary()
-		if at, isWord := mandates[i].GoneAt(); isWord {
-			summary = fmt.Sprintf("say that witnesses %v are gone, to each witness that has started before %s, "+
-				"which must not be in the future", order.Retire, at.UTC().Format(time.RFC3339))
-		}
-		if len(mandates[i].Dropped) > 0 {
-			summary += ", only by sharings that a takeover has dropped: nothing can be dealt for it"
-		}
 		cli.Say(cmd, "%d. %s", i+1, cli.Printable(summary))
 		for _, line := range slices.Concat(details(order), keysOf(order.Withdraw, log), keysOf(order.GiveUp, log)) {
 			cli.Say(cmd, "     %s", cli.Printable(line))
@@ -42,7 +35,7 @@ func describeMandates(cmd *cobra.Command, mandates []poollog.Mandate, log *pooll
 }
 
 // details returns what an order says beyond its summary and its moves.
-func details(order *poollog.Order) (lines []string) {
+func details(order *mandate.Order) (lines []string) {
 	switch {
 	case order.Create != nil:
 		terms := order.Create
@@ -56,7 +49,7 @@ func details(order *poollog.Order) (lines []string) {
 	case order.OwnPolicy != nil:
 		lines = []string{describeOwnPolicy(order.OwnPolicy.Own)}
 		for _, named := range order.OwnPolicy.Validators {
-			lines = append(lines, named.PublicKey.String())
+			lines = append(lines, named.Key.String())
 		}
 	case order.WithdrawalAddress != nil:
 		return strings.Split(aboutWithdrawalAddresses, "\n")
@@ -66,8 +59,6 @@ func details(order *poollog.Order) (lines []string) {
 		return strings.Split(aboutVouching, "\n")
 	case order.Rule != nil && len(order.Rule.Spares) > 0:
 		return strings.Split(aboutSpares, "\n")
-	case order.Takeover != nil:
-		return strings.Split(aboutDroppedEntries, "\n")
 	}
 	for _, record := range order.Admit {
 		lines = append(lines,
@@ -77,27 +68,29 @@ func details(order *poollog.Order) (lines []string) {
 		lines = append(lines, fmt.Sprintf("mandate %x", digest[:6]))
 	}
 	for _, stop := range order.Stop {
-		lines = append(lines, stop.PublicKey.String())
+		lines = append(lines, stop.Key.String())
 	}
 	for _, named := range order.Free {
-		lines = append(lines, named.PublicKey.String())
+		lines = append(lines, named.Key.String())
 	}
 	for _, topUp := range order.TopUp {
 		lines = append(lines,
-			fmt.Sprintf("%v: %d gwei, to %v", topUp.PublicKey, topUp.Gwei, topUp.Credentials.Address()))
+			fmt.Sprintf("%v: %d gwei, to %v", topUp.Key, topUp.Gwei, topUp.Credentials.Address()))
 	}
-	for _, key := range order.Exit {
-		lines = append(lines, key.String())
+	if order.Exit != nil {
+		for _, named := range order.Exit.Validators {
+			lines = append(lines, named.Key.String())
+		}
 	}
 	return lines
 }
 
 // keysOf names the keys of some tickets, as far as the log has them.
-func keysOf(tickets []manifest.Digest, log *poollog.State) (lines []string) {
+func keysOf(tickets []manifest.Digest, log *poolstate.State) (lines []string) {
 	for _, ticket := range tickets {
 		line := fmt.Sprintf("ticket %x", ticket[:6])
-		if log != nil && log.Validators[ticket] != nil && len(log.Validators[ticket].Generations) > 0 {
-			line = log.Validators[ticket].PublicKey.String()
+		if log != nil && log.Validator(ticket).Newest() != nil {
+			line = log.Validator(ticket).PublicKey.String()
 		}
 		lines = append(lines, line)
 	}

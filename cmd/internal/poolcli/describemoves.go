@@ -11,13 +11,15 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/mandatefile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 // shownMove is a move, with what the draft's excerpt of the log proves of it.
 type shownMove struct {
-	poollog.Move
+	mandate.Move
 	former    []cluster.OperatorID // nil for a key that has no members yet, or whose members are not proved
 	newcomers int
 	joined    int // since the key was made, the newcomers included
@@ -27,20 +29,20 @@ func (m shownMove) isUnproved() bool { return m.Generation > 0 && m.former == ni
 
 // describeMoves lists every move, those with the most new members first. Nobody reads hundreds of lines, so it also
 // counts the new members. The log is nil if the draft has none. It returns how many keys' present members are unproved.
-func describeMoves(cmd *cobra.Command, moves []poollog.Move, log *poollog.State) (unproved int) {
+func describeMoves(cmd *cobra.Command, moves []mandate.Move, log *poolstate.State) (unproved int) {
 	shown := make([]shownMove, len(moves))
 	seats := map[cluster.OperatorID]int{}
 	for i, move := range moves {
 		shown[i].Move = move
 		if log != nil {
-			shown[i].former = log.MembersBefore(move)
+			shown[i].former = mandatefile.MembersBefore(log, move)
 		}
 		for _, id := range move.Members {
 			seats[id]++
 			if shown[i].former != nil && !slices.Contains(shown[i].former, id) {
 				shown[i].newcomers++
 			}
-			if shown[i].former != nil && !slices.Contains(log.Validators[move.Ticket].Generations[0].Members, id) {
+			if shown[i].former != nil && !slices.Contains(log.Validator(move.Ticket).Generations[0].Members, id) {
 				shown[i].joined++
 			}
 		}
@@ -49,8 +51,8 @@ func describeMoves(cmd *cobra.Command, moves []poollog.Move, log *poollog.State)
 
 	unproved = countNewcomers(cmd, shown)
 	for _, move := range shown {
-		key := move.PublicKey.String()
-		if move.PublicKey == (tbls.PublicKey{}) {
+		key := move.Key.String()
+		if move.Key.BLS == (tbls.PublicKey{}) {
 			key = "a new key"
 		}
 		from := ""

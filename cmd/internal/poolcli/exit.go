@@ -1,11 +1,11 @@
 package poolcli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"time"
@@ -15,9 +15,10 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/deposits"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 func exitCommand(o *poolOptions) *cobra.Command {
@@ -25,20 +26,20 @@ func exitCommand(o *poolOptions) *cobra.Command {
 		Use:   "exit 0xKEY...|--all",
 		Short: "Have the members sign voluntary exits, and send them or save them",
 		Long: `End validators for good. The guardian mandates the exits, and a threshold of each committee signs them.
-That needs no witness. But if too few witnesses answer, --all exits those that this folder knows, and then fails.
-It fails too if a takeover may have dropped validators, or a stop is unfinished.
+That takes no record and no gas. If our execution node fails, --all exits those that this folder knows, and then fails.
+It fails too if a stop is unfinished.
 The operators must keep running until the validators have exited.
 A saved exit never expires, outlives any resharing, and can be sent by whoever has it.`,
 		Example: "  splitkey pool exit 0x8f3a...\n  splitkey pool exit --all --save exits.json",
 	}
 	keys := validatorArgs(cmd)
 	options := exitFlags(cmd)
-	o.mandateFlags(cmd)
+	o.draftFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := options.check(cmd, *keys); err != nil {
 			return err
 		}
-		o.needsNoWitness = len(*keys) > 0
+		o.mayBeBehind = len(*keys) > 0
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			if len(*keys) == 0 {
 				return p.exitAll(ctx, options)
@@ -87,7 +88,7 @@ func checkIsNew(path string) error {
 }
 
 // saveExits looks once more, since another command may have made the file while the members signed.
-func saveExits(path string, exits []coordinator.Exit) error {
+func saveExits(path string, exits []deposits.Exit) error {
 	return disk.Update(path, func() ([]byte, error) {
 		text, err := json.MarshalIndent(exits, "", "\t")
 		return append(text, '\n'), errors.Join(err, checkIsNew(path))
@@ -95,16 +96,17 @@ func saveExits(path string, exits []coordinator.Exit) error {
 }
 
 // sayExitsLimit tells the guardian until when the last of some exits' mandates counts.
-func sayExitsLimit(cmd *cobra.Command, mandates []poollog.Mandate) {
-	last := slices.MaxFunc(mandates, func(a, b poollog.Mandate) int { return a.ExitUntil().Compare(b.ExitUntil()) })
-	if len(last.Exit) > 0 {
-		cli.Say(cmd, "Until %s, whoever has the pool's hot key can have these exits signed.",
-			last.ExitUntil().UTC().Format(time.RFC3339))
+func sayExitsLimit(cmd *cobra.Command, mandates []mandate.Mandate) {
+	if mandates[0].Exit == nil {
+		return
 	}
+	last := slices.MaxFunc(mandates, func(a, b mandate.Mandate) int { return cmp.Compare(a.Exit.Until, b.Exit.Until) })
+	cli.Say(cmd, "Until %s, whoever has the pool's hot key can have these exits signed.",
+		last.Exit.Until.Time().UTC().Format(time.RFC3339))
 }
 
 // exitSigner has the members sign the exits of some validators.
-type exitSigner func(context.Context, []tbls.PublicKey) ([]coordinator.Exit, *coordinator.Outcome, error)
+type exitSigner func(context.Context, []tbls.PublicKey) ([]deposits.Exit, *report.Outcome, error)
 
 func (p openPool) exit(ctx context.Context, keys []tbls.PublicKey, options *exitOptions, sign exitSigner) error {
 	staying, err := p.staying(ctx, keys)
@@ -151,7 +153,7 @@ func confirmExits(cmd *cobra.Command, which string) error {
 func (p openPool) staying(ctx context.Context, keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
 	if len(keys) == 0 {
 		var err error
-		if keys, err = p.allKeys(ctx); err != nil {
+		if keys, err = p.ExitableKeys(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -166,29 +168,4 @@ func (p openPool) staying(ctx context.Context, keys []tbls.PublicKey) ([]tbls.Pu
 		cli.Say(p.cmd, "Passed over %s that the chain shows as leaving or gone.", cli.Counted(leaving, "validator"))
 	}
 	return staying, nil
-}
-
-// allKeys returns the keys of the pool's validators. A given-up key is among them if the chain has it with our address.
-func (p openPool) allKeys(ctx context.Context) (keys []tbls.PublicKey, _ error) {
-	if err := p.ReadLog(ctx); err != nil { // our copy may be old, and lack some validators
-		return nil, err
-	}
-	givenUp := map[tbls.PublicKey]duty.Address{}
-	for _, v := range p.State().InOrder() {
-		if v.GivenUp {
-			givenUp[v.PublicKey] = v.Credentials.Address()
-		} else if len(v.Generations) > 0 && !v.Stopped() {
-			keys = append(keys, v.PublicKey)
-		}
-	}
-	if len(givenUp) == 0 {
-		return keys, nil
-	}
-	onChain, err := p.OnChain(ctx, slices.Collect(maps.Keys(givenUp)))
-	for key, state := range onChain {
-		if address, asked := givenUp[key]; asked && state.Credentials.Address() == address && !slices.Contains(keys, key) {
-			keys = append(keys, key)
-		}
-	}
-	return keys, err
 }

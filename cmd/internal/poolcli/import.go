@@ -13,6 +13,8 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
@@ -31,7 +33,7 @@ client runs the key.
 			"  splitkey pool import validators --keystore-password-file secrets --history history.json",
 		Args: cli.WithUsage(cobra.MinimumNArgs(1)),
 	}
-	var options coordinator.ValidatorOptions
+	var options planner.ValidatorOptions
 	passwords := keystorePasswordFlag(cmd)
 	history := cmd.Flags().StringArray("history", nil,
 		"a `FILE` with what the keys have signed, in the format of EIP-3076; repeat it for each client that ran them")
@@ -57,7 +59,7 @@ client runs the key.
 			if err != nil {
 				return err
 			}
-			if err := p.noteKeystores(keystores, keys); err != nil {
+			if err := p.Folder().NoteKeystores(keystores, publicKeysOf(keys)); err != nil {
 				return err
 			}
 			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), options)
@@ -79,8 +81,8 @@ client runs the key.
 	return cmd
 }
 
-func sayImported(cmd *cobra.Command, validators string, outcome *coordinator.Outcome) {
-	if outcome.Unchanged+outcome.Recertified == outcome.Done {
+func sayImported(cmd *cobra.Command, validators string, outcome *report.Outcome) {
+	if outcome.Unchanged == outcome.Done {
 		cli.Say(cmd, "Imported %s, to sign from epoch %d at the earliest; see `splitkey pool status`.",
 			validators, outcome.Epoch)
 		if outcome.Unchanged > 0 {
@@ -101,24 +103,19 @@ func (p openPool) sayMembers(keys []coordinator.WholeKey) {
 			"and `--json` each key's members.")
 		return
 	}
-	given := publicKeysOf(keys)
 	names := p.names()
-	for _, v := range p.Validators() {
-		if given[v.PublicKey] {
-			cli.Say(p.cmd, "%v\n  its shares are with %s", v.PublicKey, names.list(v.Members.IDs()))
+	for _, key := range publicKeysOf(keys) {
+		if members := p.State().Validator(manifest.ImportTicket(key)).Members(); len(members) > 0 {
+			cli.Say(p.cmd, "%v\n  its shares are with %s", key, names.list(members))
 		}
 	}
 }
 
 // sayIfPolicyStays tells of keys that the log had already. A further import changes no policy.
 func (p openPool) sayIfPolicyStays(keys []coordinator.WholeKey, asked manifest.OwnPolicy) {
-	given := publicKeysOf(keys)
 	differing := 0
-	for _, v := range p.State().InOrder() {
-		if !given[v.PublicKey] {
-			continue
-		}
-		changes := p.State().PolicyChanges(v.Ticket)
+	for _, key := range publicKeysOf(keys) {
+		changes := p.State().PolicyChanges(manifest.ImportTicket(key))
 		if last := changes[len(changes)-1].Policy; last.With(asked) != last {
 			differing++
 		}
@@ -129,10 +126,9 @@ func (p openPool) sayIfPolicyStays(keys []coordinator.WholeKey, asked manifest.O
 	}
 }
 
-func publicKeysOf(keys []coordinator.WholeKey) map[tbls.PublicKey]bool {
-	public := map[tbls.PublicKey]bool{}
+func publicKeysOf(keys []coordinator.WholeKey) (public []tbls.PublicKey) {
 	for _, key := range keys {
-		public[key.Secret.PublicKey()] = true
+		public = append(public, key.Secret.PublicKey())
 	}
 	return public
 }

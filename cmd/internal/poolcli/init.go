@@ -15,7 +15,7 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
@@ -37,7 +37,7 @@ For a guardian of several keys, make each with "pool guardian-key", and name the
     --withdrawal-address 0x... --fee-recipient 0x... --guardian /media/usb/guardian.vault records/*.json`,
 		Args: cli.WithUsage(cobra.MinimumNArgs(1)),
 	}
-	var options coordinator.InitOptions
+	var options folder.InitOptions
 	newPoolFlags(cmd, &options)
 	o.guardianFlags(cmd)
 	namedGuardian := guardianKeyFlags(cmd, "guardian-key", "guardian-threshold")
@@ -62,26 +62,27 @@ For a guardian of several keys, make each with "pool guardian-key", and name the
 			return err
 		}
 		cli.Say(cmd, "Hand %s to the operators. Back up this folder, and keep the guardian apart from it.",
-			o.path(coordinator.DefinitionFile))
+			o.path(folder.DefinitionFile))
+		cli.Say(cmd, "Each change costs gas. `splitkey pool payer` shows the account that pays, which you must fund.")
 		return nil
 	}
 	return cmd
 }
 
 // newPoolFlags are for a command that makes a pool.
-func newPoolFlags(cmd *cobra.Command, options *coordinator.InitOptions) {
+func newPoolFlags(cmd *cobra.Command, options *folder.InitOptions) {
 	definition := &options.Definition
 	cmd.Flags().StringVar(&definition.Name, "name", "", "what operators will call this pool")
 	cmd.Flags().Var(addressFlag{&definition.Withdrawal}, "withdrawal-address",
 		"the account that gets the stake and the rewards")
 	cmd.Flags().DurationVar(&definition.Delay, "delay", manifest.DefaultDelay,
-		"how long a new operator, a new guardian or a takeover waits, so that you can cancel a thief's")
+		"how long a new operator, guardian or withdrawal address waits, so that you can cancel a thief's")
 	policyFlags(cmd, &definition.Policy)
 	cli.ChainSpecFlag(cmd)
 }
 
 // preparePool checks the folder, and gives the options their network and their passwords. It writes nothing.
-func (o *poolOptions) preparePool(cmd *cobra.Command, options *coordinator.InitOptions) (err error) {
+func (o *poolOptions) preparePool(cmd *cobra.Command, options *folder.InitOptions) (err error) {
 	if err := o.checkNewFolder(); err != nil {
 		return err
 	}
@@ -98,13 +99,13 @@ func (o *poolOptions) preparePool(cmd *cobra.Command, options *coordinator.InitO
 }
 
 func (o *poolOptions) checkNewFolder() error {
-	if err := coordinator.CheckFolder(o.dir); err != nil {
+	if err := folder.Check(o.dir); err != nil {
 		return err
 	}
 	switch {
-	case o.has(coordinator.DefinitionFile):
+	case o.has(folder.DefinitionFile):
 		return fmt.Errorf("%s exists already, so nothing was changed; to start anew, name another folder with --dir",
-			o.path(coordinator.DefinitionFile))
+			o.path(folder.DefinitionFile))
 	case len(o.beacons) == 0:
 		return errors.New("name a beacon node with --beacon, so that the pool knows its network")
 	case o.storeURL != "" && !store.IsURL(o.storeURL):
@@ -118,7 +119,7 @@ func (o *poolOptions) checkNewFolder() error {
 	return nil
 }
 
-func (o *poolOptions) choosePasswords(cmd *cobra.Command, options *coordinator.InitOptions) (err error) {
+func (o *poolOptions) choosePasswords(cmd *cobra.Command, options *folder.InitOptions) (err error) {
 	if len(o.guardians) > len(o.guardianPasswordFiles) {
 		cmd.PrintErrln("The pool's folder and the guardian each need a password of their own. " +
 			"Write both down: nobody can recover them.")
@@ -146,13 +147,13 @@ func (o *poolOptions) choosePasswords(cmd *cobra.Command, options *coordinator.I
 	})
 }
 
-func (o *poolOptions) makePool(cmd *cobra.Command, options coordinator.InitOptions) (manifest.PoolDefinition, error) {
-	config, err := yaml.Marshal(poolConfig{Beacon: o.beacons, Store: o.storeURL})
+func (o *poolOptions) makePool(cmd *cobra.Command, options folder.InitOptions) (manifest.PoolDefinition, error) {
+	config, err := yaml.Marshal(poolConfig{Beacon: o.beacons, Execution: o.executions, Store: o.storeURL})
 	if err != nil {
 		return manifest.PoolDefinition{}, err
 	}
 	options.Files = map[string][]byte{poolConfigFile: config}
-	definition, err := coordinator.Init(o.dir, options)
+	definition, err := folder.Init(o.dir, options)
 	if err != nil {
 		return definition, err
 	}
@@ -173,7 +174,7 @@ func (o *poolOptions) checkNewGuardian(path string) error {
 	case strings.HasSuffix(path, "/") || err == nil && info.IsDir():
 		return fmt.Errorf("--guardian takes a file, such as %s, and not a folder",
 			filepath.Join(path, "guardian.vault"))
-	case err == nil && !coordinator.BeganGuardian(o.dir): // otherwise Init looks whether it is ours
+	case err == nil && !folder.BeganGuardian(o.dir): // otherwise Init looks whether it is ours
 		return fmt.Errorf("%s exists already and may be another pool's, so nothing was changed: "+
 			"name a new file with --guardian", path)
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/invitation"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 const (
@@ -139,7 +139,7 @@ The command takes no password and no lock, so it can run for days beside other c
 		if options.operators < 1 {
 			return errors.New("give --operators a number above zero")
 		}
-		pool, err := manifest.LoadPoolDefinition(o.path(coordinator.DefinitionFile))
+		pool, err := manifest.LoadPoolDefinition(o.path(folder.DefinitionFile))
 		if err != nil {
 			return fmt.Errorf("%w; name the pool's folder with --dir, or make a pool with `splitkey pool setup`", err)
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 func guardianKeyCommand(o *poolOptions) *cobra.Command {
@@ -28,7 +28,7 @@ Give the whole line, which ends in a checksum, to "pool init" or to "pool guardi
 	cli.RequireFlags(cmd, "guardian")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.eachGuardianFile(vault.ChoosePassword, func(path string, password vault.Password) error {
-			key, err := coordinator.MakeGuardianKey(path, password, vault.Strong)
+			key, err := folder.MakeGuardianKey(path, password, vault.Strong)
 			if err == nil {
 				cli.Say(cmd, "%s", withChecksum(key))
 			}
@@ -105,8 +105,8 @@ func hotKeyCommand(o *poolOptions) *cobra.Command {
 		Use:   "hot-key",
 		Short: "Replace the hot key, at once",
 		Long: `Make a new hot key in this folder, and have the guardian name it.
-Each operator refuses the old key as soon as it hears of the new one. This takes no vote, no delay and no old key:
-a folder with only definition.json will do.
+Each operator refuses the old key as soon as a block has the new one. This takes no delay and no old key:
+a folder with only definition.json will do, with a funded "pool payer" or with --transactions.
 Other copies of the folder need the new pool.vault. Each run makes another key.
 The folder keeps the key of each earlier draft, but a thief of the folder has those too: apply only the last draft.`,
 		Args: cobra.NoArgs,
@@ -119,7 +119,7 @@ The folder keeps the key of each earlier draft, but a thief of the folder has th
 			if err == nil {
 				cli.Say(cmd,
 					"The hot key is now %v. Back up %s. If the old key was stolen, see `splitkey pool status`.",
-					key, o.path(coordinator.KeyFile))
+					key, o.path(folder.KeyFile))
 			}
 			return err
 		})

@@ -17,7 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 const aboutKeystores = `The keystores still hold the whole keys: take them offline, and keep them.
@@ -28,12 +28,13 @@ func stopCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "stop KEYSTORE.json|FOLDER...",
 		Short: "Stop imported validators for good, and export the history with which their owner runs them elsewhere",
-		Long: `The members stop signing as the next epoch begins, and then erase their shares.
+		Long: `The members stop signing four epochs after the stop has its block, and then erase their shares.
+The command waits until they have promised that, an epoch before.
 The keystores prove that somebody still has the whole keys. No command puts a key together again.
 The history is in the format of EIP-3076, and covers all that the pool has signed or will sign.
 Import it into the new client, and then start that client at once: it need not wait for the epoch.
 Prysm imports only into a database that exists: make that first, by a start with no beacon node.
-NEVER RUN A KEY THAT THE HISTORY DOES NOT LIST. After any failure, run this command again soon.
+NEVER RUN A KEY THAT THE HISTORY DOES NOT LIST. After any failure, run this command again.
 This pool cannot take a stopped key back.
 ` + aboutKeystoreFolders,
 		Example: "  splitkey pool stop keystore-*.json --export history.json --guardian /media/usb/guardian.vault",
@@ -46,9 +47,7 @@ This pool cannot take a stopped key back.
 	yes := cmd.Flags().Bool("yes", false, "do not ask")
 	cli.RequireFlags(cmd, "export")
 	o.mandateFlags(cmd)
-	o.riskFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		o.needsNoWitness = true // each history has its certificate
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			history, err := p.openExport(ctx, *export)
 			if err != nil {
@@ -134,7 +133,7 @@ func (p openPool) stop(
 	}, "")
 	for i, secret := range secrets {
 		if _, isStopped := stopped[secret.PublicKey()]; isStopped {
-			removeNotes(p.keystoreNotes(keystores[i], secret.PublicKey()))
+			p.Folder().ForgetKeystore(keystores[i], secret.PublicKey())
 		} else if outcome != nil {
 			p.cmd.PrintErrf("DO NOT RUN %v ELSEWHERE: the pool may still sign for it.\n", secret.PublicKey())
 		}
@@ -187,7 +186,7 @@ All of the pool's beacon nodes must agree, and so must those of f+1 members. Nam
 }
 
 // printDeparted says what is left to do about the validators that were stopped or freed.
-func (p openPool) printDeparted(all []coordinator.Departed) {
+func (p openPool) printDeparted(all []report.Departed) {
 	if len(all) == 0 {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -14,7 +15,7 @@ import (
 func TestADraftsFileHasTheTakeoversAndTheRiskedKeys(t *testing.T) {
 	options := &poolOptions{draftFile: filepath.Join(t.TempDir(), "draft.json")}
 	unsigned := &coordinator.UnsignedError{
-		Mandates:  []poollog.Mandate{{Order: poollog.Order{Rule: &poollog.StandingRule{}}}},
+		Mandates:  []mandate.Mandate{{Order: mandate.Order{Rule: &mandate.StandingRule{}}}},
 		Takeovers: []manifest.Digest{{1}}, Risked: []tbls.PublicKey{{2}},
 	}
 	said := options.saveIfUnsigned(unsigned)

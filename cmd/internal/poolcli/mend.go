@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/mender"
 )
 
@@ -19,7 +20,7 @@ func mendFlag(cmd *cobra.Command) *bool {
 	// keeps the hot key in a process that runs unattended. Turn it on once the guardian has signed a standing rule,
 	// with spares that you trust. See journal/decisions/standing-rule.md.
 	return cmd.Flags().Bool("mend", false,
-		"carry out the standing rule (see pool rule). This takes the folder's password, and uses the pool's hot key")
+		"carry out the standing rule (see pool rule). This takes the folder's password, and uses the pool's hot key and its payer")
 }
 
 // withMender runs a mender for as long as serve runs. It asks for the password first, and fails if that is wrong.
@@ -28,7 +29,6 @@ func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*mender.Mender) 
 	if err != nil {
 		return err
 	}
-	hot.Checked = new(coordinator.Checked)
 	node, err := o.node()
 	if err != nil {
 		return err
@@ -46,7 +46,7 @@ func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*mender.Mender) 
 	if err != nil && !errors.Is(err, disk.ErrLocked) {
 		return err
 	}
-	reading := coordinator.Access{ReadOnly: true, StoreURL: hot.StoreURL, Checked: hot.Checked}
+	reading := folder.Access{ReadOnly: true, StoreURL: hot.StoreURL}
 	m.Reader, err = o.openForMender(ctx, reading, node)
 	if err != nil {
 		return err
@@ -62,7 +62,7 @@ func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*mender.Mender) 
 
 // openForMender opens the pool with no guardian, whatever the flags and the environment name.
 func (o *poolOptions) openForMender(
-	ctx context.Context, access coordinator.Access, node *beacon.Client,
+	ctx context.Context, access folder.Access, node *beacon.Client,
 ) (*coordinator.Pool, error) {
 	p, err := coordinator.OpenWith(ctx, o.dir, access)
 	if err != nil {
@@ -73,7 +73,8 @@ func (o *poolOptions) openForMender(
 		return nil, errors.Join(err, p.Close())
 	}
 	node.Require(p.Definition().Network, spec)
-	p.Beacon = node
-	p.Timeout = o.timeout
+	if err := o.connect(ctx, p, node); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
 	return p, nil
 }

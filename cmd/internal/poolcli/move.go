@@ -8,26 +8,24 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 const aboutResharing = `
 
-This is a resharing. The public keys stay, and the new shares take over at the start of the next epoch.
-A resharing needs a threshold of each committee, the guardian's mandate, and the pool's witnesses.
-If it is interrupted, run it again soon: former members that have handed a validator over stop at that epoch.
+This is a resharing. The public keys stay, and the new shares take over four epochs after their record has its block.
+It needs a threshold of each committee, the guardian's mandate, gas, and a chain that finalises.
+The command waits for the handover. Once the record is sent, the members finish without it. If it is interrupted, run it again.
 Until the old shares are erased, a threshold of them could still sign.`
 
 func (o *poolOptions) resharingFlags(cmd *cobra.Command) {
 	o.mandateFlags(cmd)
 	o.leaveOutFlag(cmd)
-	o.riskFlag(cmd)
 	cmd.Flags().StringSliceVar(&o.without, "without", nil,
-		"`OPERATORS` that may be left with no share, though a committee then bears fewer faults. "+
-			"For a witness that is silent, it also gives the guardian's word that it is gone: see \"pool gone --help\"")
+		"`OPERATORS` that may be left with no share, though a committee then bears fewer faults")
 }
 
-func (p openPool) reportResharing(outcome *coordinator.Outcome, err error, idle string) error {
+func (p openPool) reportResharing(outcome *report.Outcome, err error, idle string) error {
 	return p.report(outcome, err, func(validators string) {
 		cli.Say(p.cmd, "Reshared %s. The new shares sign from epoch %d; after that, "+
 			"`splitkey pool status` shows who has not erased an old one.", validators, outcome.Epoch)
@@ -49,17 +47,11 @@ func replaceCommand(o *poolOptions) *cobra.Command {
 		all := append(args, *names...)
 		return o.withOperators(cmd, all, func(ctx context.Context, p openPool, ids []cluster.OperatorID) error {
 			leaver := ids[0]
-			// The leaver may be a member of a generation that has to be dealt again first.
-			p.Without = append(p.Without, leaver)
 			outcome, err := p.Replace(ctx, leaver, ids[1:]...)
 			if p.State().Retired[leaver] {
 				defer cli.Say(cmd, "%s gets no new seats, unless you admit it again.", args[0])
 			}
-			idle := args[0] + " has no seat left."
-			if outcome != nil && outcome.MayHaveSeats != "" {
-				idle = args[0] + " has no seat that this log knows of."
-			}
-			return p.reportResharing(outcome, err, idle)
+			return p.reportResharing(outcome, err, args[0]+" has no seat left.")
 		})
 	}
 	return cmd
@@ -110,22 +102,22 @@ func resumeCommand(o *poolOptions) *cobra.Command {
 		Short: "Finish whatever the pool's log has open",
 		Long: `Carry out each mandate to create or reshare that is in the log.
 Finish what an interrupted command began.
-Confirm each admission, new guardian, shorter delay and takeover whose delay has passed.
-That takes no guardian, unless a resharing must be dealt again, needs other members, or is from before a takeover.
+Confirm each admission, new guardian, shorter delay and withdrawal address whose delay has passed.
+That takes no guardian, unless a resharing must be dealt again, or needs other members.
 An import is finished by "pool import", and a stop by "pool stop": those have the whole keys.`,
 		Args: cobra.NoArgs,
 	}
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
-			defer p.recallDeposits(p.EarlierDeposits())
+			defer p.recallDeposits()
 			return p.reportResumed(p.Resume(ctx))
 		})
 	}
 	return cmd
 }
 
-func (p openPool) reportResumed(outcome *coordinator.Outcome, err error) error {
+func (p openPool) reportResumed(outcome *report.Outcome, err error) error {
 	if outcome != nil {
 		p.sayWaiting(p.Waiting())
 	}

@@ -12,8 +12,8 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/placement"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // noLabels is what --hard takes to make every label soft.
@@ -38,8 +38,8 @@ func labelsCommand(o *poolOptions) *cobra.Command {
 Every other label is soft: it is spread as thinly as the operators allow, and never makes a plan fail.
 A correction overrules the operator's own word, also in its later records. KEY= ends the correction.
 A change takes a mandate, and moves no seat: "pool rebalance" does that.
-With no change, the command asks the operators about their beacon nodes.
-It shows where more than f members of a committee share a label, a beacon client or a hosted node.`,
+With no change, the command asks the operators about their beacon nodes and execution nodes.
+It shows where more than f members of a committee share a label, a client or a hosted node.`,
 		Example: "  splitkey pool labels --read-only\n" +
 			"  splitkey pool labels --hard provider,client --guardian /media/usb/guardian.vault\n" +
 			"  splitkey pool labels dave provider=acme --guardian /media/usb/guardian.vault",
@@ -60,13 +60,11 @@ It shows where more than f members of a committee share a label, a beacon client
 			return o.correctLabels(cmd, args[0], args[1:])
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			if err := p.ReadLog(ctx); err != nil {
+			look, err := p.Look(ctx)
+			if err != nil {
 				return err
 			}
-			if err := p.CheckHotKey(); err != nil && !o.readOnly {
-				return fmt.Errorf("%w; or add --read-only", err)
-			}
-			shared, err := p.SharedCauses(ctx)
+			shared, err := look.SharedCauses()
 			if err != nil {
 				return err
 			}
@@ -170,7 +168,7 @@ func (p openPool) sayCauses(causes []placement.SharedCause) {
 	}
 }
 
-func (p openPool) sayShared(shared coordinator.SharedCauses) {
+func (p openPool) sayShared(shared report.SharedCauses) {
 	p.sayCauses(shared.Causes)
 	if len(shared.Causes) == 0 {
 		cli.Say(p.cmd, "By the operators' word, no committee has more than f members with one label, "+
@@ -186,7 +184,7 @@ func barCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bar OPERATOR...",
 		Short: "Give operators no new seats, or with --lift allow them again",
-		Long: `A barred operator keeps its seats, and can stay a witness. "pool replace" takes its seats away.
+		Long: `A barred operator keeps its seats. "pool replace" takes its seats away.
 Moves that are mandated and not dealt yet get another member in its place, where one fits.
 A bar, and lifting it, each take a mandate and no delay. A proved cheat is barred without this command.`,
 		Example: "  splitkey pool bar dave --guardian /media/usb/guardian.vault",

@@ -13,8 +13,8 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -116,7 +116,7 @@ With public keys, give those validators a fee recipient or graffiti of their own
 	var given manifest.Policy
 	policyFlags(cmd, &given)
 	from := cmd.Flags().Uint64("from-epoch", 0,
-		"the first epoch of the new policy (default: two or three epochs ahead; "+
+		"the first epoch of the new policy (default: five epochs ahead, so that it is final by then; "+
 			"a day ahead if the guardian is offline)")
 	// Has one policy govern these validators again. Off, since it drops their own, with its fee recipient. Turn it on
 	// when they no longer need one. Its gain was not measured, and it has no journal entry.
@@ -155,7 +155,6 @@ With public keys, give those validators a fee recipient or graffiti of their own
 			return errors.New("--from-epoch takes a change, such as --fee-recipient")
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) (err error) {
-			var unreached error
 			switch {
 			case !changes:
 				err = p.ReadLog(ctx)
@@ -167,14 +166,11 @@ With public keys, give those validators a fee recipient or graffiti of their own
 				_, err = p.SetPolicy(ctx, duty.Epoch(*from), func(policy *manifest.Policy) {
 					changePolicy(cmd, policy, given)
 				})
-				if err == nil {
-					unreached = p.CheckPolicyReachesAll(ctx)
-				}
 			}
 			if err != nil {
 				return err
 			}
-			return errors.Join(p.sayPolicies(keys), p.sayOwedPolicies(), unreached)
+			return errors.Join(p.sayPolicies(keys), p.sayOwedPolicies())
 		})
 	}
 	return cmd
@@ -197,7 +193,7 @@ func (p openPool) sayPolicies(keys []tbls.PublicKey) error {
 		now = chain.EpochOf(slot)
 		cli.Say(p.cmd, "By this machine's clock it is epoch %d.", now)
 	}
-	say := func(changes []poollog.PoolPolicy) {
+	say := func(changes []mandate.PoolPolicy) {
 		for _, change := range coordinator.PoliciesFrom(changes, now) {
 			cli.Say(p.cmd, "From epoch %d: %s", change.From, describePolicy(change.Policy))
 		}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/pool/mender"
 )
 
@@ -30,7 +30,7 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 		Example: "  splitkey pool rule --spares erin,frank --after 6h --guardian /media/usb/guardian.vault",
 		Args:    cobra.NoArgs,
 	}
-	var rule poollog.StandingRule
+	var rule mandate.StandingRule
 	names := cmd.Flags().StringSlice("spares", nil, "the admitted `OPERATORS` that may get such a member's seats")
 	cmd.Flags().DurationVar(&rule.After, "after", 6*time.Hour, "how long a member must have been dead, or a cheat")
 	cmd.Flags().DurationVar(&rule.Pause, "pause", 24*time.Hour, "the least time from one replaced operator to the next")
@@ -39,7 +39,6 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 	withdraw := cmd.Flags().Bool("withdraw", false, "end the present rule")
 	cmd.MarkFlagsMutuallyExclusive("spares", "withdraw")
 	o.mandateFlags(cmd)
-	o.riskFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		changed := cmd.Flags().Changed
 		if len(*names) == 0 && !*withdraw && (changed("spares") || !changed("after") && !changed("pause")) {
@@ -59,7 +58,11 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 				cli.Say(cmd, "The pool has no standing rule now.")
 				return nil
 			}
-			report, err := mender.Look(ctx, p.Pool)
+			look, err := p.Look(ctx)
+			if err != nil {
+				return err
+			}
+			report, err := mender.Assess(look)
 			if err != nil {
 				return err
 			}
@@ -74,7 +77,7 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 var errNoSpares = errors.New("name the spares with --spares, or end the rule with --withdraw")
 
 // keepRestOfRule fills in from the present rule what the flags do not name.
-func (p openPool) keepRestOfRule(ctx context.Context, rule *poollog.StandingRule) error {
+func (p openPool) keepRestOfRule(ctx context.Context, rule *mandate.StandingRule) error {
 	if err := p.ReadLog(ctx); err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 func scorecardCommand(o *poolOptions) *cobra.Command {
@@ -20,7 +20,11 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 	o.readOnlyFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			scorecard, err := p.Scorecard(ctx)
+			look, err := p.Look(ctx)
+			if err != nil {
+				return err
+			}
+			scorecard, err := look.Scorecard()
 			if err != nil {
 				return err
 			}
@@ -30,7 +34,7 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 	return cmd
 }
 
-func printScorecard(cmd *cobra.Command, scorecard coordinator.Scorecard) {
+func printScorecard(cmd *cobra.Command, scorecard report.Scorecard) {
 	rows, unknown := []string{"OPERATOR\tSEATS\tABSENT OR LATE\t"}, 0
 	for i, s := range scorecard.Operators {
 		failed, note := fmt.Sprintf("%.1f%%", 100*s.Failed), ""

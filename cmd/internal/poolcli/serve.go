@@ -49,9 +49,10 @@ func serveCommand(o *poolOptions) *cobra.Command {
 	cmd.Flags().StringVar(&s.history, "history", "",
 		"the `FILE` that keeps the last 30 days (default: "+historyFile+" in the pool's folder)")
 	mend := mendFlag(cmd)
+	o.gasPriceFlag(cmd)
 	serve := func(m *mender.Mender) error {
 		o.readOnly = true
-		o.needsNoWitness = true // the page says when they are silent
+		o.mayBeBehind = true // the page says so
 		s.history = cmp.Or(s.history, o.path(historyFile))
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error { return s.serve(ctx, p, m) })
 	}

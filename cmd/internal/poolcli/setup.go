@@ -13,7 +13,9 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/invitation"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // setupCommittee is the size of the committees that setup makes, and so the fewest operators that it takes.
@@ -23,7 +25,7 @@ const setupCommittee = 4
 type setup struct {
 	*poolOptions
 	cmd        *cobra.Command
-	init       coordinator.InitOptions
+	init       folder.InitOptions
 	desk       deskOptions
 	validators int
 	yes        bool
@@ -45,6 +47,7 @@ If setup is interrupted, run it again. It goes on where it stopped.`,
 	s := &setup{poolOptions: o, cmd: cmd}
 	newPoolFlags(cmd, &s.init)
 	o.guardianFlags(cmd)
+	o.gasPriceFlag(cmd)
 	s.desk.flags(cmd, setupCommittee)
 	cmd.Flags().IntVar(&s.validators, "validators", 0, "how many validators to create")
 	// Lets a script run this. Off, since whoever has the link can come, and only a person can compare their codes. Turn
@@ -55,7 +58,7 @@ If setup is interrupted, run it again. It goes on where it stopped.`,
 }
 
 func (s *setup) run() error {
-	isNew := !s.has(coordinator.DefinitionFile)
+	isNew := !s.has(folder.DefinitionFile)
 	if err := s.ask(isNew); err != nil {
 		return err
 	}
@@ -105,7 +108,7 @@ func (s *setup) ask(isNew bool) error {
 
 // loadPool returns the pool that an earlier setup made. It fails if a flag asks for another, which setup would ignore.
 func (s *setup) loadPool() (manifest.PoolDefinition, error) {
-	pool, err := manifest.LoadPoolDefinition(s.path(coordinator.DefinitionFile))
+	pool, err := manifest.LoadPoolDefinition(s.path(folder.DefinitionFile))
 	if err != nil {
 		return pool, err
 	}
@@ -232,9 +235,9 @@ func (s *setup) createValidators(ctx context.Context, p openPool) error {
 	if err := p.AwaitOperators(ctx); err != nil {
 		return err
 	}
-	defer p.recallDeposits(p.EarlierDeposits())
+	defer p.recallDeposits()
 	outcome, err := p.Create(ctx)
-	if err == nil && len(p.State().Validators) == 0 && s.validators > 0 {
+	if err == nil && p.State().Count() == 0 && s.validators > 0 {
 		outcome, err = p.planAndCreate(ctx, s.validators)
 	}
 	err = p.report(outcome, err, func(validators string) { cli.Say(s.cmd, "Made %s.", validators) },
@@ -252,12 +255,12 @@ func (s *setup) createValidators(ctx context.Context, p openPool) error {
 	return nil
 }
 
-func (p openPool) planAndCreate(ctx context.Context, validators int) (*coordinator.Outcome, error) {
-	committees, err := p.ChooseLinkedCommittees(ctx, slices.Repeat([]int{setupCommittee}, validators))
+func (p openPool) planAndCreate(ctx context.Context, validators int) (*report.Outcome, error) {
+	committees, err := p.ChooseCommittees(ctx, slices.Repeat([]int{setupCommittee}, validators), nil)
 	if err != nil {
 		return nil, err
 	}
-	if err := p.Plan(committees, coordinator.ValidatorOptions{}); err != nil {
+	if err := p.Plan(committees, planner.ValidatorOptions{}); err != nil {
 		return nil, err
 	}
 	return p.Create(ctx)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
@@ -38,6 +38,7 @@ func statusCommand(o *poolOptions) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			if *load {
+				o.mayBeBehind = true
 				_, err := fmt.Fprint(cmd.OutOrStdout(), p.Assess())
 				return err
 			}
@@ -53,7 +54,7 @@ func (p openPool) showStatus(ctx context.Context, asJSON, readOnly bool) error {
 		return err
 	}
 	if !roster.Log.HasHotKey && !readOnly {
-		err := cli.Show(p.cmd, asJSON, roster.Summary, func(*cobra.Command, coordinator.Summary) {
+		err := cli.Show(p.cmd, asJSON, roster.Summary, func(*cobra.Command, report.Summary) {
 			p.printLog(roster.Log)
 		})
 		return cmp.Or(err, fmt.Errorf("the members were not asked about the validators: %w", p.CheckHotKey()))
@@ -86,48 +87,24 @@ func (n operatorNames) list(ids []cluster.OperatorID) string {
 	return strings.Join(names, ", ")
 }
 
-func (p openPool) printLog(log coordinator.LogSummary) {
+func (p openPool) printLog(log report.LogSummary) {
 	names := p.names()
-	state := p.State()
-	cli.Say(p.cmd, "The log ends with entry %d. Its delay is %v, and its witnesses are %s.",
-		log.Height, state.Delay, names.list(log.Witnesses))
+	cli.Say(p.cmd, "The log has %s, of which %d are final. Its delay is %v.",
+		cli.Counted(int(log.Height), "record"), log.FinalHeight, p.State().Delay)
+	if log.Unread != "" {
+		cli.Say(p.cmd, "CHANGES WAIT, and A MANDATE MAY WAIT UNSEEN: %s. Duties and exits go on.", cli.Printable(log.Unread))
+	}
 	if len(log.Silent) > 0 {
 		cli.Say(p.cmd, "These operators do not answer: %s.", names.list(log.Silent))
 	}
-	if len(log.Silent) > 0 && !log.CanDecide {
-		cli.Say(p.cmd, "%s", aboutFloods)
-	}
 	if len(log.Forked) > 0 {
-		cli.Say(p.cmd, "These operators say that they have OTHER ENTRIES than this folder: %s. "+
-			"If they are over a third of the witnesses, see `splitkey pool takeover --help`.", names.list(log.Forked))
+		cli.Say(p.cmd, "These operators say that they have OTHER FINAL RECORDS than this folder: %s. "+
+			"Run this again with another --execution, to see whose node is wrong.", names.list(log.Forked))
 	}
 	if len(log.Outdated) > 0 {
 		cli.Say(p.cmd, "These operators MUST UPGRADE, since their release cannot read the log: %s.", names.list(log.Outdated))
 	}
-	if len(log.Unfollowing) > 0 {
-		cli.Say(p.cmd, "These operators have NOT FOLLOWED THE TAKEOVER: %s.", names.list(log.Unfollowing))
-	}
-	if len(log.Strange) > 0 {
-		cli.Say(p.cmd, "These operators say that A MANDATE WAITS, and cannot show it: %s. "+
-			"They may be lying, or a thief of the guardian's keys may have forked the log.", names.list(log.Strange))
-	}
-	if !log.CanDecide {
-		cli.Say(p.cmd,
-			"The witnesses cannot decide an entry now, so CHANGES WAIT, and this folder's log may be behind. "+
-				"Duties and exits go on. A member that restarts now may have to wait for 2f+1 others of its committee.")
-	}
-	if len(log.Awaited) > 0 {
-		cli.Say(p.cmd, "A witness has started, and may have lost a vote, so it WAITS TO HEAR FROM %s. Bring that back, "+
-			"or if it or its files of the log are gone for good, run `splitkey pool gone NAME`.", names.list(log.Awaited))
-	}
 	p.sayWaiting(log.Waiting)
-	for _, dropped := range log.Dropped[:min(len(log.Dropped), mostListed)] {
-		cli.Say(p.cmd, "A takeover has dropped %s.", cli.Printable(dropped))
-	}
-	if len(log.Dropped) > 0 {
-		cli.Say(p.cmd, "The dropped entries are %d in all. `splitkey pool apply --dropped` brings back their sharings, "+
-			"retirements, bars and labels. Order again any other mandate that you still want.", len(log.Dropped))
-	}
 }
 
 func (p openPool) printReport(report *watch.Report) {

@@ -1,6 +1,7 @@
 package poolcli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,7 +11,7 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
-	"github.com/splitkey/splitkey/internal/pool/logwriter"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
@@ -26,7 +27,7 @@ func (o *poolOptions) readOnlyFlag(cmd *cobra.Command) {
 }
 
 // access returns how to open the pool. It asks for the password, unless the command only reads.
-func (o *poolOptions) access(cmd *cobra.Command) (access coordinator.Access, err error) {
+func (o *poolOptions) access(cmd *cobra.Command) (access folder.Access, err error) {
 	access.ReadOnly = o.readOnly
 	access.Waiting = func() { cmd.PrintErrln("Another command has the pool's store. Waiting for it to end.") }
 	access.StoreURL, err = o.sharedStore()
@@ -34,7 +35,7 @@ func (o *poolOptions) access(cmd *cobra.Command) (access coordinator.Access, err
 		return access, err
 	}
 	read := vault.ReadPassword
-	if o.mayMakeKey && !o.has(coordinator.KeyFile) && !o.has(coordinator.NextKeyFile) {
+	if o.mayMakeKey && !o.has(folder.KeyFile) && !o.has(folder.NextKeyFile) && !o.has(folder.PayerFile) {
 		read = vault.ChoosePassword // no vault would show a slip
 	}
 	access.Password, err = o.password(read)
@@ -65,22 +66,14 @@ func sayNothingIsLogged(err error) error {
 	return err
 }
 
-// sayWhatIsLogged tells whether a command whose store has failed got its mandates into the log.
-func (p openPool) sayWhatIsLogged(failure error) {
-	if failure == nil || !p.StoreFailed() {
-		return
-	}
-	appended := p.Appended()
-	for _, height := range appended {
-		cli.Say(p.cmd, "This command's mandate IS IN THE LOG, as entry %d.", height)
-	}
+// sayWhatIsSent tells, after a failure, whether the command may have changed the log.
+func (p openPool) sayWhatIsSent(failure error) {
 	switch {
-	case errors.Is(failure, logwriter.ErrUndecided):
-		cli.Say(p.cmd, "A mandate of this command MAY YET ENTER THE LOG. "+
-			"Once the store is back, run `splitkey pool resume`, and then read `splitkey pool status`.")
-	case len(appended) > 0:
-		cli.Say(p.cmd, "Once the store is back, `splitkey pool resume` finishes whatever the log has open.")
-	default:
+	case failure == nil:
+	case p.HasSent() && (p.Folder().Store.Failed() || errors.Is(failure, context.Canceled)):
+		cli.Say(p.cmd, "This command has sent transactions, which MAY BE IN THE LOG, or may yet enter it. "+
+			"Run it again, and it goes on from there.")
+	case p.Folder().Store.Failed():
 		cli.Say(p.cmd, "This command added NO MANDATE to the log. Run it again once the store is back.")
 	}
 }
@@ -90,13 +83,12 @@ func (p openPool) failIfBehind(err error) error {
 	behind := p.CheckCurrent()
 	if _, drafted := errors.AsType[*coordinator.UnsignedError](err); drafted && behind != nil {
 		p.cmd.PrintErrf("WARNING: %s.\nSo the draft may leave validators out, or be stale. "+
-			"Draft it again once the witnesses answer.\n", cli.Printable(behind.Error()))
+			"Draft it again once the execution node works.\n", cli.Printable(behind.Error()))
 	}
 	if err != nil || behind == nil {
 		return err
 	}
 	return fmt.Errorf("%w.\nWhat this command has done stands, but IT MAY NOT KNOW ALL that the pool has ordered. "+
-		"Run it again once the witnesses answer.\nIf the pool has other witnesses by now, give the record of any "+
-		"present operator to `splitkey pool add`. If they are gone for good, see `splitkey pool takeover --help`",
+		"Run it again once the execution node works",
 		behind)
 }

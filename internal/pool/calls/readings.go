@@ -7,18 +7,19 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 )
 
 // AwaitReadings has some operators read their nodes until they have so many records, for two slots at most. An operator
 // acts only on what its own node shows, and that may get a block later than ours. It returns those that are still behind.
 func AwaitReadings(
-	ctx context.Context, c *Conns, behind []cluster.OperatorID, ours keyapi.Readings, slot time.Duration,
+	ctx context.Context, c *Conns, behind []cluster.OperatorID, head, final uint64, slot time.Duration,
 ) []cluster.OperatorID {
 	for deadline := time.Now().Add(2 * slot); ; {
-		readings := AskEach(c, keyapi.Refresh, behind, keyapi.None{})
+		readings := AskEach(c, keyapi.ReadLog, behind, keyapi.None{})
 		behind = slices.DeleteFunc(slices.Clone(behind), func(id cluster.OperatorID) bool {
 			theirs, answers := readings[id]
-			return !answers || theirs.HeadRecords >= ours.HeadRecords && theirs.FinalRecords >= ours.FinalRecords
+			return !answers || theirs.Head.Count >= head && theirs.Final.Count >= final
 		})
 		if len(behind) == 0 || time.Now().After(deadline) || !wait.Sleep(ctx, slot/8) {
 			return behind

@@ -180,3 +180,12 @@ func isInForce(state *poolstate.State, order *mandate.Order) bool {
 	}
 	return !slices.ContainsFunc(order.Admit, func(r manifest.OperatorRecord) bool { return !state.Admitted(r.ID) })
 }
+
+// IsVoided reports whether a mandate that has waited has ended with its guardian: it neither waits, nor is in force, nor
+// was cancelled.
+func (p *Pool) IsVoided(earlier report.WaitingMandate) bool {
+	state, digest := p.State(), earlier.Mandate.Digest()
+	waits := slices.ContainsFunc(state.Waiting, func(w poolstate.Waiting) bool { return w.Digest == digest })
+	return !waits && !state.Cancelled(digest) && !isInForce(state, &earlier.Mandate.Order) &&
+		earlier.Mandate.Verify(state.Pool, state.Guardian) != nil
+}

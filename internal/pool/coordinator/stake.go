@@ -167,7 +167,7 @@ func (p *Pool) TopUp(ctx context.Context, keys []tbls.PublicKey, gwei uint64) (s
 	p.Progress("signing", 0, len(topUps.Orders))
 	clear(c.silent)
 	c.ask(func(conns *calls.Conns) {
-		calls.AwaitReadings(ctx, conns, topUps.Signers(), keyapi.Readings{FinalRecords: p.FinalState().Records}, c.slotLength())
+		calls.AwaitReadings(ctx, conns, topUps.Signers(), 0, p.FinalState().Records, c.slotLength())
 		signed, outcome = topUps.Sign(conns)
 	})
 	if len(signed) == 0 {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/folder"
@@ -90,7 +91,7 @@ func (l *Ledger) load(b batch, isKnown bool) error {
 }
 
 func readDeposits(path string) ([]deposit.Data, error) {
-	text, err := os.ReadFile(path)
+	text, err := typed.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/calls"
@@ -93,8 +94,7 @@ func (r *Runner) awaitReadings(ctx context.Context, conns *calls.Conns, jobs []*
 		}
 	}
 	ids := slices.DeleteFunc(slices.Collect(maps.Keys(parties)), func(id cluster.OperatorID) bool { return r.lagging[id] })
-	ours := keyapi.Readings{HeadRecords: r.Log.Head().Records, FinalRecords: r.Log.Final().Records}
-	for _, id := range calls.AwaitReadings(ctx, conns, ids, ours, r.slotLength()) {
+	for _, id := range calls.AwaitReadings(ctx, conns, ids, r.Log.Head().Records, r.Log.Final().Records, r.slotLength()) {
 		r.lagging[id] = true
 	}
 }

@@ -82,7 +82,8 @@ func (c *Copy) oldLog() ([]poollog.Decided, error) {
 		return nil, nil
 	}
 	old, err := c.folder.Store.OldEntries()
-	return poollog.UpToClosing(old), err
+	old, _ = poollog.UpToClosing(old)
+	return old, err
 }
 
 func tipOf(s *poolstate.State) anchor.Tip { return anchor.Tip{Word: s.Word, Count: s.Records} }
@@ -131,6 +132,9 @@ var ErrNoNode = errors.New("this needs an execution node: name one with --execut
 
 // Has reports whether a state is the head's, or one on the way there.
 func (c *Copy) Has(s *poolstate.State) bool { return c.list.Has(tipOf(s)) }
+
+// HasTip is Has for the tip of somebody else's copy.
+func (c *Copy) HasTip(tip anchor.Tip) bool { return c.list.Has(tip) }
 
 // Sync reads the lane at the node's final block and at its head. It asks the other sources for what the node lacks.
 func (c *Copy) Sync(ctx context.Context, node *execution.Client, others Sources) error {

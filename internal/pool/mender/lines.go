@@ -23,8 +23,7 @@ func (r Report) Lines() []string {
 		lines = append(lines, suspect.lines()...)
 	}
 	for _, name := range r.Replaced {
-		lines = append(lines, fmt.Sprintf("The rule has replaced %s. To retire it, and to take it off the witnesses, "+
-			"run `splitkey pool replace %[1]s`.", name))
+		lines = append(lines, fmt.Sprintf("The rule has replaced %s. To retire it, run `splitkey pool replace %[1]s`.", name))
 	}
 	return lines
 }

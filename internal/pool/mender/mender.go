@@ -1,18 +1,20 @@
 // Package mender replaces dead and cheating members with no person involved, under the guardian's standing rule.
 //
 // Nothing rests on the mender's honesty. It has only the hot key, and the operators hold each of its entries to the
-// rule: see package keys/poollog. The mender decides when to try, and package pool/coordinator does the work.
+// rule: see package keys/poolstate. The mender decides when to try, and package pool/coordinator does the work.
 //
 // A [Mender] looks at the pool again and again, with no key and no lock. It opens the pool's folder only when there is
 // work, so a person's commands can run in between. Then it takes these steps, which need nothing from an earlier run:
 //
-//  1. Finish the rule's sharings that the log has. Former members may have stopped signing for them.
-//  2. In an outage, do nothing else.
-//  3. Close the rule's open moves, if a leaver has come back.
-//  4. Move the seats of each leaver that is due, as far as the rule's pause allows.
+//  1. In an outage, do nothing.
+//  2. Close the rule's open moves, if a leaver has come back.
+//  3. Move the seats of each leaver that is due, as far as the rule's pause allows.
+//
+// A switch that is in the log needs no mender: the members hand over by themselves.
 package mender
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,8 +24,8 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 const (
@@ -31,7 +33,7 @@ const (
 	looksInRulesTime = 8
 	shortestRest     = time.Second
 	longestRest      = time.Minute
-	// After each failure in a row the rest doubles, but only so often: a validator may have stopped at its limit.
+	// After each failure in a row the rest doubles, but only so often.
 	mostDoublings = 2
 )
 
@@ -44,8 +46,7 @@ type Mender struct {
 	// Say is told each piece of news once.
 	Say func(line string)
 
-	finished  int  // how many of the rule's sharings the log had when all were last found finished
-	hasWorked bool // so that a wrong hot key shows at the start, and not when a member is dead
+	hasWorked bool // so that a wrong hot key or an empty account shows at the start, and not when a member is dead
 	failures  int  // in a row
 
 	mu       sync.Mutex
@@ -96,10 +97,11 @@ func (m *Mender) show(activity ...string) {
 }
 
 func (m *Mender) round(ctx context.Context) error {
-	if err := m.Reader.ReadLog(ctx); err != nil {
+	look, err := m.Reader.Look(ctx)
+	if err = cmp.Or(err, m.Reader.CheckCurrent()); err != nil {
 		return err
 	}
-	report, err := Look(ctx, m.Reader)
+	report, err := Assess(look)
 	if err != nil {
 		return err
 	}
@@ -108,7 +110,7 @@ func (m *Mender) round(ctx context.Context) error {
 	m.mu.Unlock()
 
 	state := m.Reader.State()
-	hasWork := len(report.due()) > 0 || report.hasStaleMove(state) || countSharings(state) != m.finished
+	hasWork := len(report.due()) > 0 || report.hasStaleMove(state)
 	if hasWork || !m.hasWorked {
 		if err := m.work(ctx, report); err != nil {
 			return err
@@ -125,60 +127,38 @@ func (m *Mender) round(ctx context.Context) error {
 	return nil
 }
 
-// countSharings returns how many sharings the standing rule has put into the log.
-func countSharings(state *poollog.State) (count int) {
-	for _, v := range state.Validators {
-		for _, generation := range v.Generations {
-			if generation.Leaver != 0 {
-				count += len(generation.Sharings)
-			}
-		}
-	}
-	return count
-}
-
-func (m *Mender) work(ctx context.Context, report Report) (err error) {
+func (m *Mender) work(ctx context.Context, calledFor Report) (err error) {
 	pool, err := m.Open(ctx)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, pool.Close()) }()
-	sharings := countSharings(m.Reader.State())
-	err = Mend(ctx, pool, report, func(line string) { m.show(line) })
-	if err == nil && !report.Outage {
-		m.finished = sharings
-	}
-	m.hasWorked = m.hasWorked || err == nil
-	return err
-}
-
-// Mend takes the package's steps once, by a recent report. The pool must have its hot key.
-func Mend(ctx context.Context, pool *coordinator.Pool, report Report, say func(line string)) error {
-	outcome, err := pool.FinishMendings(ctx, report.Outage)
-	if err != nil {
+	if err := pool.CheckCanMend(ctx); err != nil {
 		return err
 	}
-	if outcome.Done > 0 {
-		say(fmt.Sprintf("The mender has finished the new shares of %d validators.", outcome.Done))
-	}
-	failures := failureOf(outcome)
-	if report.hasStaleMove(pool.State()) {
+	m.hasWorked = true
+	return Mend(ctx, pool, calledFor, func(line string) { m.show(line) })
+}
+
+// Mend takes the package's steps once, by a recent report. The pool must have its hot key, and its log read.
+func Mend(ctx context.Context, pool *coordinator.Pool, calledFor Report, say func(line string)) (failures error) {
+	if calledFor.hasStaleMove(pool.State()) {
 		say("The mender closes its open moves, since their leaver is no longer due.")
-		failures = errors.Join(failures, pool.CloseMendings(ctx))
+		failures = pool.CloseMendings(ctx)
 	}
-	for _, leaver := range report.due() {
+	for _, leaver := range calledFor.due() {
 		rule := pool.State().Rule
 		if rule == nil || time.Now().Before(rule.ReadyFor(leaver)) {
 			continue
 		}
 		name := pool.State().Operators[leaver].Name
 		say(fmt.Sprintf("The mender is replacing %s.", name))
-		outcome, err := pool.Mend(ctx, leaver, report.suspected()...)
+		outcome, err := pool.Mend(ctx, leaver, calledFor.suspected()...)
 		if outcome != nil && outcome.Done > 0 {
 			say(fmt.Sprintf("The mender has replaced %s in %d committees. The new shares sign from epoch %d.",
 				name, outcome.Done, outcome.Epoch))
 			if len(outcome.LeftOut) > 0 {
-				say(strings.TrimSpace((&coordinator.Outcome{LeftOut: outcome.LeftOut}).String()))
+				say(strings.TrimSpace((&report.Outcome{LeftOut: outcome.LeftOut}).String()))
 			}
 		}
 		failures = errors.Join(failures, err, failureOf(outcome))
@@ -190,13 +170,13 @@ func Mend(ctx context.Context, pool *coordinator.Pool, report Report, say func(l
 const mostBlamed = 4
 
 // failureOf says why some validators have failed, and who is to blame in the most of them.
-func failureOf(outcome *coordinator.Outcome) error {
+func failureOf(outcome *report.Outcome) error {
 	if outcome == nil || outcome.Err() == nil {
 		return nil
 	}
-	blamed := slices.SortedStableFunc(slices.Values(outcome.Blamed), func(a, b coordinator.Blame) int {
+	blamed := slices.SortedStableFunc(slices.Values(outcome.Blamed), func(a, b report.Blame) int {
 		return b.Validators - a.Validators
 	})
-	brief := coordinator.Outcome{Failed: outcome.Failed, Blamed: blamed[:min(len(blamed), mostBlamed)]}
+	brief := report.Outcome{Failed: outcome.Failed, Blamed: blamed[:min(len(blamed), mostBlamed)]}
 	return errors.New(strings.TrimSpace(brief.String()))
 }

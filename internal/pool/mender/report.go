@@ -2,7 +2,6 @@ package mender
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -10,7 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -47,16 +46,16 @@ type Suspect struct {
 	ReadyIn time.Duration `json:"ready_in_ns"` // until the rule's pause allows this leaver
 }
 
-// Look asks the operators, and returns the report. It needs no key. The caller has read the pool's log.
-func Look(ctx context.Context, pool *coordinator.Pool) (Report, error) {
-	if pool.State().Rule == nil {
+// Assess asks the operators, and returns the report. It needs no key.
+func Assess(look coordinator.Look) (Report, error) {
+	if look.State().Rule == nil {
 		return Report{}, nil
 	}
-	said, err := pool.Suspects(ctx)
-	return assess(pool.State(), said, time.Now()), err
+	said, err := look.Suspects()
+	return assess(look.State(), said, time.Now()), err
 }
 
-func assess(state *poollog.State, said map[cluster.OperatorID]keyapi.Suspects, now time.Time) Report {
+func assess(state *poolstate.State, said map[cluster.OperatorID]keyapi.Suspects, now time.Time) Report {
 	rule := state.Rule
 	report := Report{InForce: true, After: rule.After, Pause: rule.Pause}
 	counted := map[cluster.OperatorID]bool{}
@@ -69,8 +68,8 @@ func assess(state *poollog.State, said map[cluster.OperatorID]keyapi.Suspects, n
 
 	t := newTally(rule, said)
 	leavers := map[cluster.OperatorID]bool{}
-	for _, v := range state.Validators {
-		if v.GivenUp || v.HasLeft() || v.Newest() == nil {
+	for v := range state.Validators() {
+		if !v.HasSeats() {
 			continue
 		}
 		leavers[v.Newest().Leaver] = true
@@ -86,7 +85,7 @@ func assess(state *poollog.State, said map[cluster.OperatorID]keyapi.Suspects, n
 		}
 	}
 	report.Operators = len(counted)
-	report.Outage = poollog.IsOutage(report.Down, report.Operators)
+	report.Outage = poolstate.IsOutage(report.Down, report.Operators)
 
 	for _, id := range slices.Sorted(maps.Keys(state.Operators)) {
 		if leavers[id] && !counted[id] && state.Admitted(id) {
@@ -123,7 +122,7 @@ type seatCounts struct {
 
 func (c *seatCounts) isBelieved() bool { return 2*c.suspected > c.all || c.Due+c.Waiting > 0 }
 
-func newTally(rule *poollog.RuleInForce, said map[cluster.OperatorID]keyapi.Suspects) *tally {
+func newTally(rule *poolstate.RuleInForce, said map[cluster.OperatorID]keyapi.Suspects) *tally {
 	t := &tally{
 		after:   rule.After,
 		against: map[cluster.OperatorID]map[cluster.OperatorID]keyapi.Suspect{},
@@ -142,7 +141,7 @@ func newTally(rule *poollog.RuleInForce, said map[cluster.OperatorID]keyapi.Susp
 	return t
 }
 
-func (t *tally) addSeat(v *poollog.Validator, id cluster.OperatorID) {
+func (t *tally) addSeat(v *poolstate.Validator, id cluster.OperatorID) {
 	seats := t.seats[id]
 	if seats == nil {
 		return
@@ -173,9 +172,9 @@ func (t *tally) addSeat(v *poollog.Validator, id cluster.OperatorID) {
 	slices.Reverse(lasted)
 	refusal := v.CheckMendable(id)
 	switch {
-	case errors.Is(refusal, poollog.ErrMandateOpen):
+	case errors.Is(refusal, poolstate.ErrMandateOpen):
 		seats.Mandated++
-	case errors.Is(refusal, poollog.ErrMendedOften):
+	case errors.Is(refusal, poolstate.ErrMendedOften):
 		seats.MendedOften++
 	case refusal != nil:
 	case len(lasted) <= 2*f:
@@ -206,9 +205,9 @@ func (r Report) suspected() (ids []cluster.OperatorID) {
 }
 
 // hasStaleMove reports whether the rule has a move open whose leaver is no longer due. That leaver may be back.
-func (r Report) hasStaleMove(state *poollog.State) bool {
+func (r Report) hasStaleMove(state *poolstate.State) bool {
 	due := r.due()
-	for _, v := range state.Validators {
+	for v := range state.Validators() {
 		if !r.Outage && v.Open.ByRule() && !slices.Contains(due, v.Open.Leaver) {
 			return true
 		}

@@ -6,6 +6,7 @@
 package planner
 
 import (
+	cryptorand "crypto/rand"
 	"fmt"
 	"maps"
 	"math/rand/v2"

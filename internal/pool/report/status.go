@@ -32,6 +32,7 @@ type LogSummary struct {
 
 	Silent   []cluster.OperatorID `json:"silent,omitempty"`
 	Outdated []cluster.OperatorID `json:"outdated,omitempty"` // these run a release that cannot read the log
+	Forked   []cluster.OperatorID `json:"forked,omitempty"`   // these name other final records than ours
 	// Lagging answer, and lack records that have been final for over an epoch.
 	Lagging []cluster.OperatorID `json:"lagging,omitempty"`
 	Waiting []WaitingMandate     `json:"waiting,omitempty"`

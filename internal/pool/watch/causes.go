@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // Cause names a kind of finding, in the API, the metrics and docs/pool-watch.md.
@@ -120,11 +120,6 @@ var (
 		text: "has no share, which a refresh would give it",
 		fix:  "Have the owner restore a later backup, or run `splitkey pool refresh`.",
 	})
-	ahead = define(kind{
-		cause: "later_share", severity: Warning, effect: doubtful, title: "Members know of shares that the log lacks",
-		text: "knows of a later resharing than the log has, whose shares may be signing",
-		fix:  "If a takeover has dropped that, run `splitkey pool apply --dropped`. Let nobody restore a backup.",
-	})
 	uncertified = define(kind{
 		cause: "no_certificate", severity: Warning, effect: blocking, title: "Members lack certificates",
 		text: "holds a share, but not its certificate", fix: resumeFix,
@@ -163,9 +158,9 @@ var (
 	})
 	uncleared = define(kind{
 		cause: "uncleared", severity: Warning, effect: blocking, title: "Members wait to be cleared after a start",
-		text: "has not ruled out that its disk is from before a resharing, a stop or a takeover, and does not attest",
-		fix: "Bring back any witnesses that are down, and run `splitkey pool resume`. After a takeover, run " +
-			"`splitkey pool refresh`. Neither finality nor a vouch of the pool clears a member.",
+		text: "has not ruled out that its disk is from before a resharing or a stop, and does not attest",
+		fix: "It needs its own execution node, and the same view of the log from 2f other members. So bring back members " +
+			"that are down, and have each run `splitkey doctor`. No vouch of the pool clears a member.",
 	})
 	unindexed = define(kind{
 		cause: "no_index", severity: Warning, effect: blocking, title: "Members do not know that validators are active",
@@ -255,6 +250,10 @@ var (
 		fix: "Wait a few epochs. A threshold of old shares is still the key, " +
 			"so exit the validator if too many survive.",
 	})
+	switching = define(kind{
+		cause: "switching", severity: Note, title: "Validators are about to get new shares",
+		fix: "Nothing. Keep their present members running until then.",
+	})
 	sharedCause = define(kind{
 		cause: "shared_cause", severity: Note, title: "More than f members of a committee could fail together",
 		fix: "Ask some of those members to change, or see `splitkey pool rebalance --help`.",
@@ -273,25 +272,23 @@ var (
 	})
 	logDiffers = define(kind{
 		cause: "log_differs", severity: Warning, title: "Operators claim another log",
-		text: "says that it has other entries than ours, or a mandate that it cannot show",
-		fix:  "So few may be lying. If they are over a third of the witnesses, see `splitkey pool takeover --help`.",
-	})
-	takeoverLacking = define(kind{
-		cause: "takeover_lacking", severity: Warning, title: "Operators have not followed the takeover",
-		text: "still has the log from before it, and takes no later entry",
-		fix: "`splitkey pool resume` offers it the log. If that does not help, its copy has retired a witness of the " +
-			"takeover, or does not know one: take over again, with witnesses that it knows. " +
-			"No takeover reaches one that has gone on under another guardian.",
+		text: "says that it has other final records than ours",
+		fix:  "It is lying, or an execution node is: its own, or ours. Run `splitkey pool status` with another --execution.",
 	})
 	logUnreadable = define(kind{
 		cause: "log_unreadable", severity: Warning, title: "Operators cannot read the pool's log",
-		text: "runs an earlier release, so it takes no later entry, and cannot vote on one",
-		fix:  "Ask it to upgrade. Changes wait while that holds for over a third of the witnesses.",
+		text: "runs an earlier release, so it takes no part in any change",
+		fix:  "Ask it to upgrade. Until then it counts as faulty in each resharing.",
+	})
+	noExecutionNode = define(kind{
+		cause: "no_execution_node", severity: Warning, title: "Operators have no working execution node",
+		text: "cannot follow the pool's log, so it counts as faulty in a resharing and after a restart",
+		fix:  "Ask it to run `splitkey doctor`.",
 	})
 	policyLacking = define(kind{
-		cause: "policy_lacking", severity: Warning, title: "Members lack the last change of policy",
-		text: "has yet to fetch it from a peer or a witness",
-		fix:  "If that lasts, it reaches no witness. `splitkey pool resume` gives it the log.",
+		cause: "policy_lacking", severity: Warning, title: "Operators lack the latest changes",
+		text: "has not read records that are final, such as a change of policy",
+		fix:  "Its execution node is down or behind: ask it to run `splitkey doctor`.",
 	})
 	departure = define(kind{
 		cause: "departure", severity: Warning, title: "Validators have left the pool, but not cleanly",
@@ -299,7 +296,7 @@ var (
 	})
 	logBehind = define(kind{
 		cause: "log_behind", severity: Warning, title: "The pool's log may be behind",
-		fix: "Bring the witnesses back. Until then changes wait, and this report may lack validators.",
+		fix: "Mend our execution node, or name another with --execution. Until then changes wait, and this report may lack validators.",
 	})
 )
 
@@ -318,27 +315,25 @@ var haltKinds = map[string]*kind{
 }
 
 // problemKinds reads the names of an operator's other problems. We see the rest in its seats.
-var problemKinds = map[string]*kind{"unknown_fork": forkAhead, "runs_twice": runsTwice}
+var problemKinds = map[string]*kind{"unknown_fork": forkAhead, "runs_twice": runsTwice, "pool_log_unread": noExecutionNode, "execution_behind": noExecutionNode}
 
-var seatKinds = map[coordinator.SeatState]*kind{
-	coordinator.SeatSilent:               silent,
-	coordinator.SeatShareless:            shareless,
-	coordinator.SeatUncertified:          uncertified,
-	coordinator.SeatStopping:             handedOver,
-	coordinator.SeatDoppelgangerDetected: doppelganger,
-	coordinator.SeatDoppelgangerBlocked:  checkBlocked,
-	coordinator.SeatDoppelgangerChecking: checking,
-	coordinator.SeatFenced:               fenced,
+var seatKinds = map[report.SeatState]*kind{
+	report.SeatSilent:               silent,
+	report.SeatShareless:            shareless,
+	report.SeatUncertified:          uncertified,
+	report.SeatStopping:             handedOver,
+	report.SeatDoppelgangerDetected: doppelganger,
+	report.SeatDoppelgangerBlocked:  checkBlocked,
+	report.SeatDoppelgangerChecking: checking,
+	report.SeatFenced:               fenced,
 }
 
 // seatKind returns what keeps a member from using its share.
 func (p *place) seatKind() *kind {
 	switch {
-	case p.seat.Ahead:
-		return ahead
 	case p.seat.Uncleared:
 		return uncleared
-	case p.needsImport && p.seat.State == coordinator.SeatDoppelgangerChecking:
+	case p.needsImport && p.seat.State == report.SeatDoppelgangerChecking:
 		return checkHeld
 	}
 	return seatKinds[p.seat.State]
@@ -346,16 +341,18 @@ func (p *place) seatKind() *kind {
 
 // needTexts says what to do about each need of a validator.
 var needTexts = map[string]string{
-	coordinator.NeedsDealing:     "a mandate for it is open: run `splitkey pool resume`, or `splitkey pool discard`",
-	coordinator.NeedsCertificate: "its new shares have no certificate yet: run `splitkey pool resume`",
-	coordinator.NeedsNewShares:   "its newest shares are lost: run `splitkey pool resume` with the guardian",
-	coordinator.NeedsCommit:      "a member lacks its certificate: run `splitkey pool resume`",
-	coordinator.NeedsDeposit: "this folder has written no deposit for it; if it needs one, " +
+	report.NeedsDealing: "a mandate for it is open: run `splitkey pool resume`, or `splitkey pool discard`",
+	report.NeedsCertificate: "its handover is overdue. Its former members try again in each epoch: see that they and the " +
+		"new members run, with their execution nodes, and that the chain finalises",
+	report.NeedsHandover:  "its next shares are in the log, and take over by themselves",
+	report.NeedsNewShares: "its newest shares are lost: run `splitkey pool resume` with the guardian",
+	report.NeedsCommit:    "a member lacks its certificate: run `splitkey pool resume`",
+	report.NeedsDeposit: "this folder has written no deposit for it; if it needs one, " +
 		"run `splitkey pool create`",
-	coordinator.NeedsStop: "its STOP is open, and it cannot be reshared meanwhile: finish that with `splitkey pool stop`, " +
+	report.NeedsStop: "its STOP is open, and it cannot be reshared meanwhile: finish that with `splitkey pool stop`, " +
 		"or withdraw it with `splitkey pool discard`",
-	coordinator.NeedsImport: "its import is unfinished: run `splitkey pool import` again",
-	coordinator.NeedsTakingBack: "the log has GIVEN IT UP, though it may be funded: `splitkey pool refresh` takes it " +
+	report.NeedsImport: "its import is unfinished: run `splitkey pool import` again",
+	report.NeedsTakingBack: "the log has GIVEN IT UP, though it may be funded: `splitkey pool refresh` takes it " +
 		"back; if nobody of yours gave it up, the guardian is stolen, so exit it",
-	coordinator.NeedsDiscard: "its first shares are lost, so it must get no deposit: run `splitkey pool discard`",
+	report.NeedsDiscard: "its first shares are lost, so it must get no deposit: run `splitkey pool discard`",
 }

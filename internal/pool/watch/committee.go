@@ -6,7 +6,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // This file judges one validator's committee, by the rules in the package's comment.
@@ -71,7 +71,7 @@ func (p places) count() int         { return bits.OnesCount64(uint64(p)) }
 type place struct {
 	id cluster.OperatorID
 	*speaker
-	seat        coordinator.Seat
+	seat        report.Seat
 	owesIndex   bool   // the member has had an epoch in which to learn the validator's index
 	needsImport bool   // of the validator
 	isHeld      bool   // the validator waits for the chain to pass its history
@@ -95,7 +95,7 @@ func (c committee) judge(epoch *duty.Epoch) {
 		var said testimony
 		for j := range c {
 			// A member with no share does not know the committee, and has no view of its members.
-			if j == i || c[j].views == nil || c[j].seat.State == coordinator.SeatShareless {
+			if j == i || c[j].views == nil || c[j].seat.State == report.SeatShareless {
 				continue
 			}
 			seen := c[j].views[c[i].id]
@@ -162,7 +162,7 @@ func (p *place) findTrouble(said testimony, f int, epoch *duty.Epoch) *kind {
 		return silent
 	case p.halt != nil:
 		return p.halt
-	case p.seat.State != coordinator.SeatSigning && !p.stopsAfter(epoch):
+	case p.seat.State != report.SeatSigning && !p.stopsAfter(epoch):
 		return p.seatKind()
 	case p.isHeld:
 		return heldByHistory
@@ -180,7 +180,7 @@ func (p *place) findTrouble(said testimony, f int, epoch *duty.Epoch) *kind {
 
 // stopsAfter reports whether the member has handed the validator over, and still signs in an epoch.
 func (p *place) stopsAfter(epoch *duty.Epoch) bool {
-	return p.seat.State == coordinator.SeatStopping && epoch != nil && *epoch < p.seat.StopsAt
+	return p.seat.State == report.SeatStopping && epoch != nil && *epoch < p.seat.StopsAt
 }
 
 // with returns the members whose troubles are no worse than an effect.

@@ -6,16 +6,16 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 func TestNobodyIsToldToWaitForACheckThatNeedsAnotherImport(t *testing.T) {
-	for needs, want := range map[string]string{"": "Wait", coordinator.NeedsImport: "Run `splitkey pool import` again"} {
+	for needs, want := range map[string]string{"": "Wait", report.NeedsImport: "Run `splitkey pool import` again"} {
 		facts := oneCommittee(4)
 		v := &facts.Roster.Validators[0]
 		v.Needs = needs
 		for i := range v.Seats {
-			v.Seats[i].State = coordinator.SeatDoppelgangerChecking
+			v.Seats[i].State = report.SeatDoppelgangerChecking
 		}
 		if worst := Judge(facts).Findings[0]; !strings.HasPrefix(worst.Fix, want) {
 			t.Errorf("a key that needs %q: %s: %s", needs, worst.Cause, worst.Fix)

@@ -16,7 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 type id = cluster.OperatorID
@@ -25,10 +25,10 @@ type id = cluster.OperatorID
 func oneCommittee(size int) Facts {
 	roster := &Roster{Names: map[id]string{}}
 	facts := Facts{Roster: roster, Words: map[id]*Word{}, Registry: &Registry{Problem: "none"}, Earnings: new(Earnings)}
-	var v coordinator.ValidatorSummary
+	var v report.ValidatorSummary
 	for member := id(1); int(member) <= size; member++ {
 		v.Members = append(v.Members, member)
-		v.Seats = append(v.Seats, coordinator.Seat{State: coordinator.SeatSigning})
+		v.Seats = append(v.Seats, report.Seat{State: report.SeatSigning})
 		roster.Names[member] = fmt.Sprint("op", member)
 		roster.Operators = append(roster.Operators, manifest.OperatorRecord{ID: member})
 		facts.Words[member] = &Word{Release: buildinfo.Version(), Condition: new(keyapi.Condition)}
@@ -84,7 +84,7 @@ func TestLiarsCannotHideThatHonestMembersFail(t *testing.T) {
 			case 1:
 				facts.Words[member].Condition.Halts = []string{"a halt of a later release"}
 			case 2:
-				facts.Words[member].Seats = map[manifest.Digest]coordinator.Seat{{}: {State: coordinator.SeatFenced}}
+				facts.Words[member].Seats = map[manifest.Digest]report.Seat{{}: {State: report.SeatFenced}}
 			}
 		}
 		if report := Judge(facts); report.Err() == nil {
@@ -110,7 +110,7 @@ func TestMoreThanFMembersAreBelieved(t *testing.T) {
 func TestAPoolThatNobodyShowsIsNotWell(t *testing.T) {
 	facts := oneCommittee(4)
 	facts.Roster.Validators = nil
-	facts.Roster.Log = coordinator.LogSummary{Witnesses: []id{1, 2, 3, 4}, Silent: []id{1, 2}}
+	facts.Roster.Log = report.LogSummary{Unread: "the execution node does not answer"}
 	if report := Judge(facts); report.Err() == nil || report.Verdict != VerdictUnknown {
 		t.Error(report.Headline)
 	}

@@ -11,22 +11,23 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/calls"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // Word is what one operator has last said. It never changes.
 type Word struct {
 	Heard     time.Time
 	Release   string
-	Condition *keyapi.Condition                    // nil if the operator's release is too old to tell
-	Seats     map[manifest.Digest]coordinator.Seat // by sharing
+	Condition *keyapi.Condition               // nil if the operator's release is too old to tell
+	Seats     map[manifest.Digest]report.Seat // by sharing
 }
 
 // assignment is whom a line calls, and what it asks about.
 type assignment struct {
 	record manifest.OperatorRecord
 	seats  []seat
-	call   coordinator.Caller
+	caller calls.Caller
 	pace   pace
 }
 
@@ -38,7 +39,7 @@ type line struct {
 	tooOldUntil time.Time
 
 	surveyed []seat // on this connection
-	seats    map[manifest.Digest]coordinator.Seat
+	seats    map[manifest.Digest]report.Seat
 }
 
 func (l *line) hangUp() {
@@ -77,9 +78,9 @@ func (l *line) ask(ctx context.Context, a *assignment, patience time.Duration) *
 func isTimeout(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }
 
 func (l *line) dial(ctx context.Context, a *assignment) error {
-	ctx, cancel := context.WithTimeout(ctx, coordinator.DefaultTimeout)
+	ctx, cancel := context.WithTimeout(ctx, calls.DefaultTimeout)
 	defer cancel()
-	conn, welcome, err := a.call(ctx, a.record)
+	conn, welcome, err := a.caller.Call(ctx, a.record)
 	l.conn = conn
 	l.release = buildinfo.Sanitise(welcome.Release)
 	return err
@@ -123,13 +124,13 @@ func (l *line) survey(seats []seat, patience time.Duration) error {
 		return err
 	}
 	l.surveyed = seats
-	l.seats = make(map[manifest.Digest]coordinator.Seat, len(seats))
+	l.seats = make(map[manifest.Digest]report.Seat, len(seats))
 	for i, s := range seats {
 		holding := &results[i].Answer
 		if results[i].Err() != nil {
 			holding = nil
 		}
-		l.seats[s.sharing] = coordinator.SeatOf(s.sharing, holding)
+		l.seats[s.sharing] = report.SeatOf(s.sharing, holding)
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // Report is how the pool stands at one moment. It never changes.
@@ -18,7 +18,7 @@ type Report struct {
 	Operators  []Operator  `json:"operators"`  // worst first
 	Validators []Validator `json:"validators"` // worst first
 	// Departed are the validators that were stopped or freed. No other part of the report counts them.
-	Departed []coordinator.Departed `json:"departed,omitempty"`
+	Departed []report.Departed `json:"departed,omitempty"`
 }
 
 // Overview is the part of a Report that does not list every validator and operator.
@@ -37,10 +37,10 @@ type Overview struct {
 	Votes      *Votes      `json:"votes,omitempty"` // of VotesEpoch
 	VotesEpoch *duty.Epoch `json:"votes_epoch,omitempty"`
 
-	Log      coordinator.LogSummary `json:"log"`
-	Planned  int                    `json:"planned"`
-	Mandated int                    `json:"mandated"`
-	Rule     []string               `json:"standing_rule,omitempty"` // what that rule is doing, in words
+	Log      report.LogSummary `json:"log"`
+	Planned  int               `json:"planned"`
+	Mandated int               `json:"mandated"`
+	Rule     []string          `json:"standing_rule,omitempty"` // what that rule is doing, in words
 }
 
 // Clock is the chain's time, by our own clock.

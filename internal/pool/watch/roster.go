@@ -2,37 +2,42 @@ package watch
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/calls"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/mender"
 	"github.com/splitkey/splitkey/internal/pool/placement"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // Roster is what the pool's log says, as of one reading. It never changes.
 type Roster struct {
-	coordinator.Summary
+	report.Summary
 	Name      string
 	Names     map[cluster.OperatorID]string // of all operators that were ever admitted
 	Operators []manifest.OperatorRecord     // those that are admitted or have a seat
 	Clock     *duty.Chain                   // nil while the pool has no chain spec; it knows no forks
-	Call      coordinator.Caller
+	Caller    calls.Caller
 	Rule      []string // what the standing rule waits for
 	Shared    []placement.SharedCause
 }
 
 // ReadRoster brings the pool's log up to date, and surveys the members.
 func ReadRoster(ctx context.Context, p *coordinator.Pool) (*Roster, error) {
-	summary, err := p.Summary(ctx)
+	look, err := p.Look(ctx)
 	if err != nil {
 		return nil, err
 	}
-	r := &Roster{Summary: summary, Name: p.Definition().Name, Names: map[cluster.OperatorID]string{}, Call: p.Reader()}
+	summary, err := look.Summary()
+	if err != nil {
+		return nil, err
+	}
+	r := &Roster{Summary: summary, Name: p.Definition().Name, Names: map[cluster.OperatorID]string{}, Caller: p.Caller()}
 	seats := r.seats()
 	for _, record := range p.Operators() {
 		r.Names[record.ID] = record.Name
@@ -43,12 +48,12 @@ func ReadRoster(ctx context.Context, p *coordinator.Pool) (*Roster, error) {
 	if spec, err := p.ChainSpec(); err == nil {
 		r.Clock = duty.NewChain(p.Definition().Network, spec)
 	}
-	rule, err := mender.Look(ctx, p)
+	rule, err := mender.Assess(look)
 	if err != nil {
 		return nil, err
 	}
 	r.Rule = rule.Lines()
-	shared, err := p.SharedCauses(ctx)
+	shared, err := look.SharedCauses()
 	r.Shared = shared.Causes
 	return r, err
 }
@@ -79,16 +84,8 @@ func (r *Roster) keys() []tbls.PublicKey {
 	return keys
 }
 
-// mayBeBehind reports whether so many witnesses were silent that the log may have entries which we have not seen.
-func (r *Roster) mayBeBehind() bool {
-	silent := 0
-	for _, id := range r.Log.Witnesses {
-		if slices.Contains(r.Log.Silent, id) {
-			silent++
-		}
-	}
-	return silent > cluster.Tolerated(len(r.Log.Witnesses))
-}
+// mayBeBehind reports whether the log may have records that we have not seen.
+func (r *Roster) mayBeBehind() bool { return r.Log.Unread != "" }
 
 // pace is the time scale of the watch.
 type pace struct{ slot, epoch time.Duration }

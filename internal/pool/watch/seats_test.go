@@ -3,14 +3,14 @@ package watch
 import (
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 func TestAnUnclearedMemberIsToldFromAFencedOne(t *testing.T) {
 	facts := oneCommittee(4)
 	seats := facts.Roster.Validators[0].Seats
-	seats[0] = coordinator.Seat{State: coordinator.SeatFenced}
-	seats[1] = coordinator.Seat{State: coordinator.SeatFenced, Uncleared: true}
+	seats[0] = report.Seat{State: report.SeatFenced}
+	seats[1] = report.Seat{State: report.SeatFenced, Uncleared: true}
 	if got := Judge(facts).Validators[0].Members; got[0].Trouble != "fenced" || got[1].Trouble != "uncleared" {
 		t.Errorf("%+v", got)
 	}

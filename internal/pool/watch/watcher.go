@@ -53,7 +53,7 @@ func (r *Roster) assignments() map[cluster.OperatorID]*assignment {
 	seats := r.seats()
 	all := map[cluster.OperatorID]*assignment{}
 	for _, record := range r.Operators {
-		all[record.ID] = &assignment{record: record, seats: seats[record.ID], call: r.Call, pace: r.pace()}
+		all[record.ID] = &assignment{record: record, seats: seats[record.ID], caller: r.Caller, pace: r.pace()}
 	}
 	return all
 }

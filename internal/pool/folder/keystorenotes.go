@@ -1,4 +1,4 @@
-package poolcli
+package folder
 
 import (
 	"cmp"
@@ -10,7 +10,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 // Two pools cannot see each other, and doppelganger checks that run side by side see nothing. Only the keystore takes
@@ -27,8 +26,8 @@ func keystoreFolder(keystore string) string {
 }
 
 // keystoreNotes returns where a key's note may lie, the keystore's folder first.
-func (p openPool) keystoreNotes(keystore string, key tbls.PublicKey) []string {
-	pool := p.State().Pool
+func (f *Folder) keystoreNotes(keystore string, key tbls.PublicKey) []string {
+	pool := f.Pool
 	name := fmt.Sprintf("%s%x.%x", keystoreNotePrefix, key[:12], pool[:12])
 	notes := []string{filepath.Join(keystoreFolder(keystore), name)}
 	if settings, err := os.UserConfigDir(); err == nil {
@@ -37,9 +36,9 @@ func (p openPool) keystoreNotes(keystore string, key tbls.PublicKey) []string {
 	return notes
 }
 
-// noteKeystores fails if another pool has noted one of the keys, or if it cannot note one. It writes before it looks,
+// NoteKeystores fails if another pool has noted one of the keys, or if it cannot note one. It writes before it looks,
 // so that of two commands at the same moment at least one sees the other.
-func (p openPool) noteKeystores(paths []string, keys []coordinator.WholeKey) (err error) {
+func (f *Folder) NoteKeystores(paths []string, keys []tbls.PublicKey) (err error) {
 	var written []string
 	defer func() {
 		if err != nil {
@@ -47,13 +46,12 @@ func (p openPool) noteKeystores(paths []string, keys []coordinator.WholeKey) (er
 		}
 	}()
 	ours, folders := map[string]string{}, map[string]bool{}
-	for i, key := range keys {
-		public := key.Secret.PublicKey()
-		notes := p.keystoreNotes(paths[i], public)
+	for i, public := range keys {
+		notes := f.keystoreNotes(paths[i], public)
 		for _, note := range notes {
 			ours[strings.TrimSuffix(note, filepath.Ext(note))], folders[filepath.Dir(note)] = note, true
 		}
-		note, err := saveNote(notes, fmt.Appendf(nil, "Validator %v was given to the pool %s.\n", public, p.Definition().Name))
+		note, err := saveNote(notes, fmt.Appendf(nil, "Validator %v was given to the pool %s.\n", public, f.Definition.Name))
 		if err != nil {
 			return fmt.Errorf("nothing was imported, since the import must be noted, so that no other pool takes the key: %w; "+
 				"make room in the keystore's folder, or make that writable", err)
@@ -107,4 +105,9 @@ func removeNotes(notes []string) {
 	for _, note := range notes {
 		_ = os.Remove(note) // one that stays only refuses more
 	}
+}
+
+// ForgetKeystore removes a key's notes, once its stop has a certificate.
+func (f *Folder) ForgetKeystore(path string, key tbls.PublicKey) {
+	removeNotes(f.keystoreNotes(path, key))
 }

@@ -1,0 +1,138 @@
+package poolcli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/eth/wallet"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/sender"
+)
+
+// mostGasPrice, in gwei, is far above any price that Ethereum has seen.
+const mostGasPrice = 100_000
+
+// paymentFlags are for a command that may send transactions.
+func (o *poolOptions) paymentFlags(cmd *cobra.Command) {
+	o.gasPriceFlag(cmd)
+	// Lets a hardware wallet or a multisig pay. Off, since the command then ends at each step that needs a block, and must
+	// be run again. Set it if no ether may lie in the pool's folder. Its gain was not measured:
+	// journal/decisions/pool-on-the-chain.md.
+	cmd.Flags().StringVar(&o.payment.ExportTo, "transactions", "",
+		"send nothing, and write the transactions to this new `FILE` for another wallet; then run the command again")
+}
+
+func (o *poolOptions) gasPriceFlag(cmd *cobra.Command) {
+	cmd.Flags().Uint64Var(&o.maxGasPrice, "max-gas-price", wallet.DefaultMaxGasPrice/wallet.Gwei,
+		"the most to pay for gas, in `GWEI`")
+	cli.Check(cmd, "max-gas-price", cli.Between(&o.maxGasPrice, 1, mostGasPrice))
+}
+
+// executionURLs returns the execution nodes that the flags name, or else pool.yaml, or else the beacon nodes.
+func (o *poolOptions) executionURLs() []string {
+	if len(o.executions) > 0 {
+		return o.executions
+	}
+	if config, err := o.loadConfig(); err == nil && len(config.Execution) > 0 {
+		return config.Execution
+	}
+	urls, _ := o.beaconURLs() // a command that needs a node has said what is wrong with them
+	return urls
+}
+
+// connect gives a pool its nodes. Of several execution nodes it takes the first that answers. node may be nil.
+func (o *poolOptions) connect(ctx context.Context, p *coordinator.Pool, node *beacon.Client) error {
+	p.Timeout, p.Payment = o.timeout, o.payment
+	p.Payment.MaxGasPrice = o.maxGasPrice * wallet.Gwei
+	config := execution.Config{Network: p.Definition().Network}
+	if node != nil {
+		p.Beacon, config.ChainID = node, node.ChainID
+	}
+	urls := o.executionURLs()
+	for _, url := range urls {
+		client, err := execution.New(url, config)
+		if err != nil {
+			return err
+		}
+		if p.Execution == nil { // if none answers, the command says what is wrong with the first
+			p.Execution = client
+		}
+		if len(urls) > 1 && answers(ctx, client, o.timeout) {
+			p.Execution = client
+			break
+		}
+	}
+	return nil
+}
+
+func answers(ctx context.Context, node *execution.Client, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := node.Head(ctx)
+	return err == nil
+}
+
+func (o *poolOptions) sayCost(cmd *cobra.Command, cost sender.Cost) {
+	payer := fmt.Sprintf("Account %v pays, and holds %s ETH.", cost.Account, wallet.Ether(cost.Balance))
+	if o.payment.ExportTo != "" {
+		payer = "Your wallet pays."
+	}
+	cmd.PrintErrf("This takes %s and %d gas: about %s ETH at %.3g gwei, with the contract's fees. %s\n",
+		cli.Counted(cost.Transactions, "transaction"), cost.Gas, wallet.Ether(cost.Likely), float64(cost.GasPrice)/wallet.Gwei, payer)
+}
+
+func payerCommand(o *poolOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "payer",
+		Short: "Show the account that pays for the pool's gas, and its balance",
+		Long: `Each change to a pool is a transaction. The account in the folder's ` + folder.PayerFile + ` pays for it.
+Send it only what a few changes cost: each command says that before it sends, and no command takes ether out again.
+The account can order nothing. To pay from another wallet, give a command --transactions.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			o.mayMakeKey, o.mayBeBehind = true, true
+			return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+				account, balance, err := p.Payer(ctx)
+				if account != (duty.Address{}) {
+					cli.Say(cmd, "The account %v pays for this folder's gas.", account)
+				}
+				if err == nil {
+					cli.Say(cmd, "It holds %s ETH.", wallet.Ether(balance))
+				}
+				return err
+			})
+		},
+	}
+}
+
+func deployCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "deploy",
+		Short: "Deploy the contracts that order every pool's log, on a network that lacks them",
+		Long: `The contracts have the same addresses on every network, and no owner. All pools of a network share them, so
+anybody may deploy them, once. The command waits until that is final.`,
+		Args: cobra.NoArgs,
+	}
+	o.paymentFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		o.mayBeBehind = true
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			deployed, err := p.Deploy(ctx)
+			if err == nil {
+				cli.Say(cmd, "Deployed %s. The log's is at %v, and that for claims at %v.",
+					cli.Counted(deployed, "contract"), anchor.Anchor.Address, anchor.Claims.Address)
+			}
+			return err
+		})
+	}
+	return cmd
+}
