@@ -277,5 +277,5 @@ func (p *process) Refused(duty.Duty) bool { return false }
 
 // checkStart plays peers that answer at once, with an empty log.
 func (p *process) checkStart(start recovery.Start) {
-	p.After(0, func() { p.driver.HearView(dealer.View(p.driver.InService(), p.shares.Record.ID, start)) })
+	p.After(0, func() { p.driver.HearView(dealer.View(p.network.keys.Cluster, p.shares.Record.ID, start)) })
 }

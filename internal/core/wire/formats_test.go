@@ -12,6 +12,7 @@ import (
 	stored "github.com/splitkey/splitkey/internal/lab/samples"
 )
 
+// The oldest version that we speak gets the same bytes as the latest.
 func TestSampleFrames(t *testing.T) {
 	subject := wire.Subject{Validator: 300, Key: [8]byte{1, 7: 2}, Generation: 3}
 	plan := slashing.Plan{Slot: 70, Source: 4}
@@ -32,12 +33,12 @@ func TestSampleFrames(t *testing.T) {
 		"receipt":              &wire.Receipt{Instance: instance(duty.KindProposal), Index: 2},
 		"confirmations":        &wire.Confirmations{Plans: plans},
 	} {
-		got, sent, err := wire.Decode(stored.Same(t, fmt.Sprintf("%s.v%d.bin", name, p2p.Version), wire.Encode(stamp, want)))
+		got, sent, err := wire.Decode(stored.Same(t, fmt.Sprintf("%s.v%d.bin", name, p2p.OldestVersion), wire.Encode(stamp, want)))
 		if err != nil || !sent.Equal(stamp) || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: got %+v at %v, and the error %v", name, got, sent, err)
 		}
 	}
 	// A QBFT report's signature covers the instance's name.
 	name := instance(duty.KindAttestation).Name(duty.Network{GenesisValidatorsRoot: duty.Root{9, 31: 10}})
-	stored.Same(t, fmt.Sprintf("instance-name.v%d.bin", p2p.Version), name)
+	stored.Same(t, fmt.Sprintf("instance-name.v%d.bin", p2p.OldestVersion), name)
 }

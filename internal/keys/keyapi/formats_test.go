@@ -27,6 +27,9 @@ func checkStep[Q, A any](t *testing.T, s Step[Q, A]) {
 
 func TestSampleSteps(t *testing.T) {
 	checkStep(t, Greet)
+	checkStep(t, ReadLog)
+	checkStep(t, FetchHeaders)
+	checkStep(t, FetchBody)
 	checkStep(t, Rehearse)
 	checkStep(t, Open)
 	checkStep(t, Deal)

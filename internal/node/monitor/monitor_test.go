@@ -18,7 +18,6 @@ import (
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -26,8 +25,7 @@ type id = cluster.OperatorID
 
 type fixed struct{ Snapshot }
 
-func (f *fixed) Observe() Snapshot          { return f.Snapshot }
-func (*fixed) Hear([]poollog.Mandate) error { return nil }
+func (f *fixed) Observe() Snapshot { return f.Snapshot }
 
 func (*fixed) Upcoming(context.Context) (engine.Upcoming, error) { return engine.Upcoming{}, nil }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
 func TestEveryCommandNeedsTheToken(t *testing.T) {
