@@ -17,7 +17,7 @@
 //   - A generation is closed once the member has the limit of one that is 12 later. It then goes to nobody.
 //     A member hands over only so many keys that it has never held.
 //
-// All this holds with or without a share. Neither a doppelganger check nor a history holds up a handover.
+// All this holds with or without a share. Neither a doppelganger check nor a history in the log holds up a handover.
 //
 // # How the members talk
 //

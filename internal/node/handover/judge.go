@@ -92,9 +92,17 @@ func (j *Judge) accept(c *sharedb.Contents, s *finalSwitch, now duty.Epoch) (cha
 		return false, errors.New("the epoch has ended")
 	}
 	allow := j.env.Host.SetSigningLimit
-	if _, known := c.Of(s.pool, s.key); !known {
+	v, known := c.Of(s.pool, s.key)
+	if !known {
 		// We have nothing in service to stop, and another pool may yet give us a share of this key.
 		allow = j.env.Host.CheckSigningLimit
+	}
+	// The old log could raise an import's watermark after its closing, and the successors would not inherit that.
+	for i := range v.Generations {
+		held := &v.Generations[i]
+		if j.unable == nil && held.Generation < s.Generation && !j.watermark.Max(s.logged.History).Covers(held.Floor()) {
+			return false, fmt.Errorf("our certificate has a history that the log lacks, up to epoch %d", held.Floor().Target)
+		}
 	}
 	if err := j.decide(c, s.ending(), s.logged.Sharing, allow); err != nil {
 		return false, err

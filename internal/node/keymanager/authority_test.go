@@ -2,72 +2,116 @@ package keymanager_test
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"net"
-	"os"
-	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
-// lose restarts a member without some of the files of its logs. Its vault stays.
-func (m *member) lose(patterns ...string) {
-	m.stop()
-	for _, pattern := range patterns {
-		for _, path := range must(filepath.Glob(filepath.Join(m.folder, pattern))) {
-			m.w.ok(os.Remove(path))
-		}
-	}
-	m.start(m.disk.Durable())
-}
-
-func (p *pool) hotKeyNotice(key ed25519.PrivateKey) poollog.Mandate {
-	time.Sleep(time.Millisecond)
-	order := poollog.HotKey{Number: poollog.MomentOf(time.Now()), Key: manifest.KeyOf(key)}
-	return p.signed(poollog.Order{HotKey: &order})
-}
-
-func TestAMemberThatHasLostItsLogObeysNoReplacedGuardian(t *testing.T) {
+func TestAReplacedHotKeyLosesItsOpenConnections(t *testing.T) {
 	inWorld(t, func(p *pool) {
-		key := p.create(1, 2, 3, 4).PublicKey
-		thiefsKey := newKey()
-		stolenExit := p.signed(poollog.Order{Exit: []tbls.PublicKey{key}})
-		stolenExit.LimitExit(manifest.KeyOf(thiefsKey), stolenExit.ExitUntil())
-		stolenExit.Sign(p.guardian)
-		guardian := newKey()
-		p.order(poollog.Order{Guardian: &manifest.Guardian{Threshold: 1, Keys: []manifest.Key{manifest.KeyOf(guardian)}}})
-		p.append(poollog.Change{Confirm: new(p.state.LastMandate)})
-		p.op[1].lose("*.log", "*.notes")
-
-		must(ask(p.callAs(manifest.ReaderKey(p.state.Pool), 1), keyapi.Notify, p.hotKeyNotice(thiefsKey)))
-		synctest.Wait()
-		if _, err := ask(p.callAs(thiefsKey, 1), keyapi.ShowExits, stolenExit); err == nil {
-			p.Error("the replaced guardian has ordered an exit")
-		}
-
-		p.spread()
-		p.guardian = guardian
-		must(ask(p.call(1), keyapi.ShowExits, p.signed(poollog.Order{Exit: []tbls.PublicKey{key}})))
+		thief := p.call(1)
+		must(ask(thief, keyapi.Survey, tbls.PublicKey{}))
+		p.newHotKey()
+		p.refused("EOF", refusal(ask(thief, keyapi.Survey, tbls.PublicKey{})))
+		must(ask(p.call(1), keyapi.Survey, tbls.PublicKey{}))
 	})
 }
 
-func TestAMemberThatHasLostItsNotesObeysNoReplacedHotKey(t *testing.T) {
+func TestOnlyTheHotKeyMayAskForAStepThatSignsOrStores(t *testing.T) {
 	inWorld(t, func(p *pool) {
-		hotKey := newKey()
-		notice := p.hotKeyNotice(hotKey)
-		must(ask(p.call(1), keyapi.Notify, notice))
-		synctest.Wait()
-		p.op[1].lose("*.notes")
-		if _, err := ask(p.call(1), keyapi.Survey, tbls.PublicKey{}); err == nil {
-			p.Error("the replaced hot key is served")
+		reads := []string{
+			keyapi.Survey.Name, keyapi.Show.Name, keyapi.ListNodes.Name, keyapi.ShowSwitch.Name, keyapi.FinalWord.Name,
+			keyapi.ListPeerStats.Name, keyapi.ShowCondition.Name, keyapi.ListSuspects.Name,
 		}
-		must(ask(p.callAs(manifest.ReaderKey(p.state.Pool), 1), keyapi.Notify, notice))
-		must(ask(p.callAs(hotKey, 1), keyapi.Survey, tbls.PublicKey{}))
+		for _, step := range keyapi.Steps() {
+			for _, key := range []ed25519.PrivateKey{manifest.ReaderKey(p.State.Pool), p.op[2].identity} {
+				c := p.callAs(key, 1)
+				_, _ = c.Write(requestOf(step.Name))
+				if _, err := c.Read(make([]byte, 1)); (err == nil) != slices.Contains(reads, step.Name) {
+					p.Errorf("a reader that asks for %q gets the error %v", step.Name, err)
+				}
+				p.ok(c.Close())
+			}
+		}
+	})
+}
+
+// requestOf returns a request with no questions.
+func requestOf(step string) []byte {
+	request := keyapi.RequestFormat.Encode(&keyapi.Request{Step: step})
+	return append(binary.BigEndian.AppendUint32(nil, uint32(len(request))), request...)
+}
+
+func TestAnExitTakesTheGuardiansMandateForThatKey(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		leaving, staying := p.finalisesAtOnce().create(1, 2, 3, 4), p.create(1, 2, 3, 4)
+		c := p.call(1)
+		forged := p.Exit(p.State.Validator(staying.Ticket).Named())
+		forged.Signatures = nil
+		forged.Sign(p.HotKey)
+		p.refused("quorum", refusal(ask(c, keyapi.ShowExits, *forged)))
+		must(ask(c, keyapi.ShowExits, *p.Exit(p.State.Validator(leaving.Ticket).Named())))
+		must(ask(c, keyapi.Exit, keyapi.ExitOrder{PublicKey: leaving.PublicKey}))
+		p.refused("takes a mandate", refusal(ask(c, keyapi.Exit, keyapi.ExitOrder{PublicKey: staying.PublicKey})))
+		p.op[1].poll()
+		p.refused("its index is", refusal(ask(c, keyapi.Exit, keyapi.ExitOrder{PublicKey: leaving.PublicKey})))
+	})
+}
+
+func TestAnExitsMandateCountsOnlyWithinItsLimits(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		d := p.create(1, 2, 3, 4)
+		for why, spoil := range map[string]func(*mandate.Exit){
+			"expired":         func(e *mandate.Exit) { e.Until = mandate.MomentOf(time.Now().Add(-time.Second)) },
+			"another hot key": func(e *mandate.Exit) { e.HotKey = mandate.Ed25519(manifest.KeyOf(newKey())) },
+		} {
+			order := p.Exit(p.State.Validator(d.Ticket).Named()).Order
+			spoil(order.Exit)
+			c := p.call(1)
+			p.refused(why, refusal(ask(c, keyapi.ShowExits, *p.Mandate(order))))
+			p.refused("takes a mandate", refusal(ask(c, keyapi.Exit, keyapi.ExitOrder{PublicKey: d.PublicKey})))
+		}
+	})
+}
+
+func TestAMemberWithAnOldReadingObeysNoReplacedGuardian(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		named := p.State.Validator(p.create(1, 2, 3, 4).Ticket).Named()
+		stolenExit := p.Exit(named)
+		p.setNodes(func(n *node) { n.stalled, n.headedAt = p.epoch()-2, p.epoch() }, 1)
+		p.nextEpoch()
+		guardian := newKey()
+		p.order(mandate.Order{Guardian: mandate.GuardianOf(manifest.Guardian{Threshold: 1, Keys: []manifest.Key{manifest.KeyOf(guardian)}})})
+		p.write(poolstate.Entry{Confirm: new(p.State.LastMandate)}, p.HotKey)
+		p.Guardian = []ed25519.PrivateKey{guardian}
+		p.refused("quorum", refusal(ask(p.call(2), keyapi.ShowExits, *stolenExit)))
+		p.refused("quorum", refusal(ask(p.call(2), keyapi.ShowExits, *p.Exit(named)))) // the change is not final
+		p.until(p.epoch() + 3)
+		p.refused("head is of epoch", refusal(ask(p.call(1), keyapi.ShowExits, *stolenExit)))
+		must(ask(p.call(2), keyapi.ShowExits, *p.Exit(named)))
+	})
+}
+
+func TestATopUpTakesAFinalMandate(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		d := p.create(1, 2, 3, 4)
+		topUp := mandate.TopUp{Ticket: d.Ticket, Key: mandate.BLS(d.PublicKey), Credentials: d.Credentials, Gwei: 1e9}
+		request := keyapi.TopUpRequest{TopUp: topUp, Sharing: d.Digest()}
+		p.order(mandate.Order{TopUp: []mandate.TopUp{topUp}})
+		p.refused("takes a mandate", refusal(ask(p.call(1), keyapi.TopUp, request)))
+		p.awaitFinal()
+		must(ask(p.call(1), keyapi.TopUp, request))
+		request.Gwei++
+		p.refused("takes a mandate", refusal(ask(p.call(1), keyapi.TopUp, request)))
 	})
 }
 
@@ -81,26 +125,7 @@ func (c fromHost) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(10, 0
 
 // readFrom calls operator 1 with the reader key.
 func (p *pool) readFrom(host byte) *call {
-	ours, theirs := net.Pipe()
-	p.Cleanup(func() { _ = ours.Close() })
-	reader := manifest.KeyOf(manifest.ReaderKey(p.state.Pool))
-	go func() { _ = p.op[1].manager.ServePool(&keyapi.Conn{Conn: fromHost{theirs, host}}, reader) }()
-	c := &call{Conn: &keyapi.Conn{Conn: ours}}
-	must(ask(c, keyapi.Greet, keyapi.Greeting{Version: keyapi.Version, Pool: p.state.Pool}))
-	return c
-}
-
-// The other witnesses would otherwise take it for an earlier release, and tell it of no vote.
-func TestAnOperatorSaysThatItEchoes(t *testing.T) {
-	inWorld(t, func(p *pool) {
-		ours, theirs := net.Pipe()
-		p.Cleanup(func() { _ = ours.Close() })
-		go func() { _ = p.op[1].manager.ServePool(&keyapi.Conn{Conn: theirs}, manifest.KeyOf(p.hotKey)) }()
-		greeting := keyapi.Greeting{Version: keyapi.Version, Pool: p.state.Pool}
-		if !must(ask(&call{Conn: &keyapi.Conn{Conn: ours}}, keyapi.Greet, greeting)).Echoes {
-			p.Error("it does not")
-		}
-	})
+	return p.callThrough(manifest.ReaderKey(p.State.Pool), 1, func(conn net.Conn) net.Conn { return fromHost{conn, host} })
 }
 
 func TestAFloodOfReadersCrowdsOutOnlyItsOwnHosts(t *testing.T) {
@@ -111,8 +136,8 @@ func TestAFloodOfReadersCrowdsOutOnlyItsOwnHosts(t *testing.T) {
 			p.readFrom(2 + i%8)
 		}
 		synctest.Wait()
-		must(ask(owner, keyapi.Notify, p.hotKeyNotice(newKey())))
-		if _, err := ask(first, keyapi.Standing, keyapi.None{}); err == nil {
+		must(ask(owner, keyapi.ListNodes, keyapi.None{}))
+		if _, err := ask(first, keyapi.ListNodes, keyapi.None{}); err == nil {
 			p.Error("the flood has lost no connection")
 		}
 	})
@@ -129,28 +154,35 @@ func TestAConnectionOutlastsAllButOneRoomfulFromNewHosts(t *testing.T) {
 			p.readFrom(200 + host)
 		}
 		synctest.Wait()
-		must(ask(owner, keyapi.Notify, p.hotKeyNotice(newKey())))
+		must(ask(owner, keyapi.ListNodes, keyapi.None{}))
 	})
 }
 
-// A thief of the guardian can log later generations that nobody holds.
-func TestMadeUpGenerationsGiveAMemberNoLimitThatSkipsRule6(t *testing.T) {
+// Each operator of a pool may call, and a pool can make up any number of them.
+func TestRequestsThatNeverEndHoldLittleMemoryTogether(t *testing.T) {
+	const size, callsEach = 2 << 20, 15
 	inWorld(t, func(p *pool) {
-		first := p.handOver(p.begin(p.create(1, 2, 3, 4), 1, 2, 3, 4), 1, 2, 3)
-		madeUp := *first
-		for range 2 {
-			p.nextEpoch()
-			p.orderResharing(&madeUp, 1, 2, 3, 4)
-			madeUp.Generation++
-			outcome := poollog.OutcomeOf(&madeUp.Sharing, p.watermark())
-			p.append(poollog.Change{Sharings: []poollog.Outcome{outcome}})
+		honest := p.callAs(p.op[5].identity, 1)
+		unfinished := append(binary.BigEndian.AppendUint32(nil, size+1), make([]byte, size)...)
+		var calls []*call
+		for _, liar := range []id{2, 3, 4} {
+			for range callsEach {
+				c := p.callAs(p.op[liar].identity, 1)
+				p.ok(c.err)
+				_, _ = c.Write(unfinished)
+				calls = append(calls, c)
+			}
 		}
-		p.commit(first, 1, 2, 3, 4)
-		p.expectNoLimit(1, first)
-
-		p.nextEpoch()
-		second := p.begin(first, 1, 2, 3, 4)
-		p.op[1].set(func() { p.op[1].lowestSource = p.epoch() })
-		p.refused("may have signed over", p.askHandover(1, p.handoverRequest(second)))
+		synctest.Wait()
+		must(ask(honest, keyapi.ListNodes, keyapi.None{}))
+		held := 0
+		for _, c := range calls {
+			if _, err := c.Write([]byte{0}); err == nil {
+				held += size
+			}
+		}
+		if held > 32<<20 {
+			p.Errorf("the operator holds %d MiB of requests", held>>20)
+		}
 	})
 }

@@ -1,4 +1,4 @@
-package keymanager
+package sharesync
 
 import (
 	"bytes"
@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/samples"
+	"github.com/splitkey/splitkey/internal/node/keyenv"
 )
 
 // denseMessage is a message of under 64 KiB, whose certificate has 64,000 empty receipts.
@@ -44,8 +45,8 @@ func FuzzMessage(f *testing.F) {
 	})
 }
 
-// managerOf returns a Manager that knows one validator, and what it logs.
-func managerOf(t *testing.T, known manifest.Certificate) (*Manager, *bytes.Buffer) {
+// syncerOf returns a Syncer that knows one validator, and what it logs.
+func syncerOf(t *testing.T, known manifest.Certificate) (*Syncer, *bytes.Buffer) {
 	contents := sharedb.NewContents(nil, manifest.OperatorRecord{})
 	contents.Validators[known.PublicKey] = sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{{Certificate: known}}}
 	db, err := sharedb.Create(memdisk.New(), vault.PasswordOf("for tests only"), vault.Light, contents)
@@ -53,12 +54,12 @@ func managerOf(t *testing.T, known manifest.Certificate) (*Manager, *bytes.Buffe
 		t.Fatal(err)
 	}
 	log := new(bytes.Buffer)
-	return New(Config{ShareDB: db, Log: slog.New(slog.NewTextHandler(log, nil))}), log
+	return New(keyenv.Env{ShareDB: db, Log: slog.New(slog.NewTextHandler(log, nil))}), log
 }
 
 func TestAForgedCertificateIsCountedAndItsSenderIsNamed(t *testing.T) {
 	known := samples.Fill[manifest.Certificate]()
-	m, log := managerOf(t, known)
+	m, log := syncerOf(t, known)
 	forged := known
 	forged.Generation++
 	m.Frame(7, MessageFormat.Append([]byte{Tag}, &message{Certificates: []*manifest.Certificate{&forged}}))
@@ -72,7 +73,7 @@ func TestAForgedCertificateIsCountedAndItsSenderIsNamed(t *testing.T) {
 }
 
 func TestFramesOverTheAllowanceAreCounted(t *testing.T) {
-	m, log := managerOf(t, samples.Fill[manifest.Certificate]())
+	m, log := syncerOf(t, samples.Fill[manifest.Certificate]())
 	const sent = 20
 	for range sent {
 		m.Frame(7, make([]byte, 64<<10))

@@ -1,4 +1,4 @@
-package keymanager_test
+package sharesync_test
 
 import (
 	"context"
@@ -15,7 +15,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
-	"github.com/splitkey/splitkey/internal/node/keymanager"
+	"github.com/splitkey/splitkey/internal/node/doppelganger"
+	"github.com/splitkey/splitkey/internal/node/sharesync"
 )
 
 var (
@@ -28,7 +29,8 @@ var (
 // rig is a ChainFollower, and the beacon node that it asks.
 type rig struct {
 	*testing.T
-	follower *keymanager.ChainFollower
+	follower *sharesync.ChainFollower
+	checks   *doppelganger.Checker
 	disk     *memdisk.Disk
 	slot     duty.Slot
 
@@ -74,7 +76,7 @@ func held(t *testing.T, generation uint32, from duty.Epoch) sharedb.CertifiedSha
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := sharedb.CertifiedShare{Share: share}
+	s := sharedb.CertifiedShare{Share: share, Doppelganger: sharedb.Passed}
 	s.PublicKey = key
 	s.Generation, s.LowWatermark = generation, duty.Watermark{Target: from}
 	return s
@@ -99,7 +101,10 @@ func (r *rig) restart() {
 		r.Fatal(err)
 	}
 	now := func() time.Time { return chain.Due(r.slot) }
-	r.follower = &keymanager.ChainFollower{ShareDB: l, Node: r, Proofs: r, Chain: chain, Now: now, Log: slog.New(slog.DiscardHandler)}
+	log := slog.New(slog.DiscardHandler)
+	r.checks = &doppelganger.Checker{ShareDB: l, Node: r, Chain: chain, Now: now, Log: log}
+	r.checks.MayPass = func(*sharedb.CertifiedShare) error { return nil }
+	r.follower = &sharesync.ChainFollower{ShareDB: l, Node: r, Proofs: r, Checks: r.checks, Chain: chain, Now: now, Log: log}
 }
 
 // poll polls once in each slot from first to last, and reports whether the follower then still waits for anything.
@@ -161,9 +166,20 @@ func TestShareIsErasedOnlyWhenBothClocksSayThatTheNextGenerationHasBegun(t *test
 	}
 }
 
+// checking is a share whose check begins in epoch 5, and whose committee may sign from epoch 7.
+func checking(t *testing.T) []sharedb.CertifiedShare {
+	s := held(t, 0, 4)
+	s.Doppelganger = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 5, OwnFrom: 7}
+	return []sharedb.CertifiedShare{s}
+}
+
+func detectedIn(epoch duty.Epoch) sharedb.DoppelgangerCheck {
+	return sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: epoch, OwnFrom: 7}
+}
+
 // underDoppelgangerCheck returns a rig with a key that was imported in epoch 4, and whose check begins in epoch 5.
 func underDoppelgangerCheck(t *testing.T, status beacon.ValidatorStatus) *rig {
-	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: []sharedb.CertifiedShare{held(t, 0, 7)}, Doppelganger: sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 5}}})
+	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{key: {Generations: checking(t)}})
 	r.registry[key] = beacon.ValidatorState{Index: 77, Status: status}
 	r.liveIn[4] = true // its old client was stopped only just in time
 	r.poll(45, 59)
@@ -173,28 +189,41 @@ func underDoppelgangerCheck(t *testing.T, status beacon.ValidatorStatus) *rig {
 // verdictIn runs until a slot, and wants the doppelganger check to end in just that one.
 func (r *rig) verdictIn(slot duty.Slot, want sharedb.DoppelgangerCheck) {
 	r.Helper()
-	if r.poll(r.slot, slot-1); r.validator().Doppelganger.State != sharedb.DoppelgangerChecking {
-		r.Fatalf("the doppelganger check ended before slot %d: %+v", slot, r.validator().Doppelganger)
+	if r.poll(r.slot, slot-1); r.validator().Current().Doppelganger.State != sharedb.DoppelgangerChecking {
+		r.Fatalf("the doppelganger check ended before slot %d: %+v", slot, r.validator().Current().Doppelganger)
 	}
 	r.poll(slot, slot)
-	if r.restart(); r.validator().Doppelganger != want {
-		r.Fatalf("in slot %d the doppelganger check is %+v, want %+v", slot, r.validator().Doppelganger, want)
+	if r.restart(); r.validator().Current().Doppelganger != want {
+		r.Fatalf("in slot %d the doppelganger check is %+v, want %+v", slot, r.validator().Current().Doppelganger, want)
 	}
 }
 
 func TestTwoWholeQuietEpochsClearAKey(t *testing.T) {
-	underDoppelgangerCheck(t, "active_ongoing").verdictIn(70, sharedb.DoppelgangerCheck{})
+	underDoppelgangerCheck(t, "active_ongoing").verdictIn(70, sharedb.Passed)
+}
+
+func TestNoCheckPassesWithoutItsInputs(t *testing.T) {
+	for name, remove := range map[string]func(*rig){
+		"no gate":    func(r *rig) { r.checks.MayPass = nil },
+		"no checker": func(r *rig) { r.follower.Checks = nil },
+	} {
+		r := underDoppelgangerCheck(t, "active_ongoing")
+		remove(r)
+		if r.poll(60, 99); r.validator().Current().Doppelganger.Passed() {
+			t.Errorf("with %s, it has passed", name)
+		}
+	}
 }
 
 func TestKeyThatIsSeenIsRefused(t *testing.T) {
 	r := underDoppelgangerCheck(t, "active_ongoing")
 	r.liveIn[6] = true
-	r.verdictIn(70, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 6})
+	r.verdictIn(70, detectedIn(6))
 
 	r = underDoppelgangerCheck(t, "active_ongoing")
 	r.poll(60, 66)
 	r.liveIn[5] = true // a vote that reached the chain late
-	r.verdictIn(67, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 5})
+	r.verdictIn(67, detectedIn(5))
 }
 
 // The committee's first epoch is 7.
@@ -203,8 +232,8 @@ func TestAVoteInTheEpochOfALateStartMayBeOurOwn(t *testing.T) {
 		slot duty.Slot
 		sharedb.DoppelgangerCheck
 	}{
-		false: {120, sharedb.DoppelgangerCheck{}},
-		true:  {110, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 10}},
+		false: {120, sharedb.Passed},
+		true:  {110, detectedIn(10)},
 	} {
 		r := underDoppelgangerCheck(t, "active_ongoing")
 		r.restart()
@@ -229,7 +258,7 @@ func TestEpochThatWasNotObservedDoesNotCount(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := underDoppelgangerCheck(t, "active_ongoing")
 			spoil(r)
-			r.verdictIn(80, sharedb.DoppelgangerCheck{})
+			r.verdictIn(80, sharedb.Passed)
 		})
 	}
 }
@@ -238,14 +267,14 @@ func TestKeyIsNotQuietForHavingNoDuties(t *testing.T) {
 	r := underDoppelgangerCheck(t, "pending_queued")
 	r.poll(60, 89)
 	r.registry[key] = beacon.ValidatorState{Index: 77, Status: "active_ongoing"}
-	r.verdictIn(110, sharedb.DoppelgangerCheck{})
+	r.verdictIn(110, sharedb.Passed)
 }
 
 func TestOurClockAloneDoesNotEndADoppelgangerCheck(t *testing.T) {
 	r := underDoppelgangerCheck(t, "active_ongoing")
 	r.poll(60, 69)
 	r.behind = 4
-	r.verdictIn(74, sharedb.DoppelgangerCheck{})
+	r.verdictIn(74, sharedb.Passed)
 }
 
 func TestVerdictOnAnEarlierImportIsDropped(t *testing.T) {
@@ -254,11 +283,11 @@ func TestVerdictOnAnEarlierImportIsDropped(t *testing.T) {
 	r.asked = func() {
 		r.asked = nil
 		_ = r.follower.ShareDB.Update(func(c *sharedb.Contents) bool {
-			c.Change(key, func(v *sharedb.ValidatorShares) { v.Doppelganger.Epoch = 8 })
+			c.Change(key, func(v *sharedb.ValidatorShares) { v.Current().Doppelganger.Epoch = 8 })
 			return true
 		})
 	}
-	r.verdictIn(100, sharedb.DoppelgangerCheck{})
+	r.verdictIn(100, sharedb.Passed)
 }
 
 func TestAForgottenIndexIsSoughtAtOnceButOnlyOnceInAnEpoch(t *testing.T) {
@@ -277,13 +306,12 @@ func TestQuietEpochsOfAWrongIndexClearNoKey(t *testing.T) {
 	r := underDoppelgangerCheck(t, "active_ongoing")
 	r.poll(60, 68)
 	r.registry[key] = beacon.ValidatorState{Index: 78, Status: "active_ongoing"}
-	r.verdictIn(90, sharedb.DoppelgangerCheck{})
+	r.verdictIn(90, sharedb.Passed)
 }
 
 func TestAnotherOfOurValidatorsIsNotTakenForADoppelganger(t *testing.T) {
-	checking := sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 5}
 	r := newRig(t, map[tbls.PublicKey]sharedb.ValidatorShares{
-		key: {Generations: []sharedb.CertifiedShare{held(t, 0, 7)}, Doppelganger: checking},
+		key: {Generations: checking(t)},
 		{2}: {Generations: []sharedb.CertifiedShare{held(t, 0, 0)}, Index: 77, Indexed: true},
 	})
 	r.registry[key] = beacon.ValidatorState{Index: 77, Status: "active_ongoing"}
@@ -291,7 +319,7 @@ func TestAnotherOfOurValidatorsIsNotTakenForADoppelganger(t *testing.T) {
 	for r.slot = 50; r.slot < 70; r.slot++ {
 		_, _ = r.follower.Poll(t.Context()) // it reports the clash once in each epoch
 	}
-	if got := r.validator().Doppelganger; got != checking {
+	if got := r.validator().Current().Doppelganger; got != checking(t)[0].Doppelganger {
 		t.Errorf("the doppelganger check is %+v", got)
 	}
 }
