@@ -12,11 +12,9 @@ import (
 // docs/formats.md says how to change the links or a frame.
 const (
 	// Version is that of the links, and of all frames that they carry.
-	Version = 10
-	// OldestVersion is the earliest version that this build speaks.
-	OldestVersion = max(firstReleased, Version-1)
-
-	firstReleased = 9
+	Version = 11
+	// OldestVersion is the earliest version that this build speaks: that of the last release.
+	OldestVersion = 10
 )
 
 // Every version of the protocol starts with this hello, so its layout never changes.

@@ -15,7 +15,7 @@ type fork struct {
 // schedule lists forks from the oldest to the newest, whatever order the node gave, and names those that we sign for.
 // A change of blob parameters may be listed too. It repeats a version, and changes no signature.
 func (s spec) schedule(first duty.Version, forks []fork) []duty.Fork {
-	known := []*duty.Version{s.Gloas, s.Fulu, s.Electra, s.Deneb, s.Capella, s.Bellatrix, s.Altair, &first}
+	known := []*duty.Version{s.Heze, s.Gloas, s.Fulu, s.Electra, s.Deneb, s.Capella, s.Bellatrix, s.Altair, &first}
 	age := func(v duty.Version) int { // -1 for one that is newer than all
 		return slices.IndexFunc(known, func(k *duty.Version) bool { return k != nil && *k == v })
 	}
@@ -32,6 +32,18 @@ func (s spec) schedule(first duty.Version, forks []fork) []duty.Fork {
 	}
 	slices.SortStableFunc(schedule, func(a, b duty.Fork) int { return age(b.Version) - age(a.Version) })
 	return schedule
+}
+
+// withUnlisted adds to a node's list the forks that only its configuration dates. Nimbus lists no fork after Gloas.
+func (s spec) withUnlisted(listed []fork) []fork {
+	forks := slices.Clone(listed)
+	for _, f := range s.dated {
+		isCovered := func(l fork) bool { return l.Version == f.Version || l.Epoch > f.Epoch && l.Epoch <= maxSlot }
+		if !slices.ContainsFunc(listed, isCovered) {
+			forks = append(forks, f)
+		}
+	}
+	return forks
 }
 
 // withBuiltInForks returns the schedule to go by on a node's word.
@@ -57,19 +69,31 @@ func withBuiltInForks(claim Claim) []duty.Fork {
 	return schedule
 }
 
-// chooseForks gives the chain the schedule of the first node with which we are in contact.
+// chooseForks gives the chain the schedule of the first node with which we are in contact, beside the built-in one.
 // So a spare's forks count only while every node before it is silent or refused, and a silent node's are forgotten.
+// A node that lacks a built-in fork is out of date, and goes last.
 // While no node is in contact, nothing is signed, and the last schedule stays.
 func (c *Client) chooseForks() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	var inContact []health
 	for _, n := range c.nodes() {
-		seen := n.snapshot()
-		if seen.admitted {
-			c.chain.Load().SetForks(seen.forks)
-			return
+		if seen := n.snapshot(); seen.admitted {
+			inContact = append(inContact, seen)
 		}
 	}
+	if len(inContact) == 0 {
+		return
+	}
+	chain := c.chain.Load()
+	network := duty.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot}
+	known, _ := network.Known()
+	upToDate := func(h health) bool {
+		return !slices.ContainsFunc(known.Forks, func(f duty.Fork) bool { return h.forkAt(chain, f.Epoch).Version != f.Version })
+	}
+	chosen := inContact[max(0, slices.IndexFunc(inContact, upToDate))]
+	chain.SetForks(withBuiltInForks(Claim{Network: network, forks: chosen.forks}))
+	chain.SetBlobLimits(chosen.blobLimits)
 }
 
 // forkAt returns the fork that holds in an epoch by the node's own schedule.
@@ -83,8 +107,8 @@ func (h health) forkAt(ours *duty.Chain, e duty.Epoch) duty.Fork {
 func (n *node) checkSameFork(ours *duty.Chain, e duty.Epoch) error {
 	theirs := n.snapshot().forkAt(ours, e).Version
 	if want := ours.ForkAt(e).Version; theirs != want {
-		return fmt.Errorf("beacon node %s: it has fork %v in epoch %d, where the node that we go by has %v: "+
-			"upgrade whichever is out of date", n.name, theirs, e, want)
+		return fmt.Errorf("beacon node %s: it has fork %v in epoch %d, where the schedule that we go by has %v: "+
+			"upgrade whichever node is out of date", n.name, theirs, e, want)
 	}
 	return nil
 }
@@ -94,6 +118,9 @@ func (n *node) checkSameForks(ours *duty.Chain, e duty.Epoch) error {
 	seen := n.snapshot()
 	if !seen.admitted {
 		return nil
+	}
+	if forks := ours.Forks(); len(forks) > 0 {
+		e = max(e, forks[0].Epoch) // a built-in schedule leaves out the forks that we do not sign for
 	}
 	for _, f := range slices.Concat(ours.Forks(), seen.forks) {
 		if err := n.checkSameFork(ours, max(e, f.Epoch)); err != nil {

@@ -93,12 +93,22 @@ func nodeUnusable(r *review) (concerns []Concern) {
 			concerns = append(concerns, aboutNode(node.Address, node.Cause(), dissentFix))
 		case node.Problem != "":
 			concerns = append(concerns, aboutNode(node.Address, "cannot be used: "+node.Cause(), fix))
+		case node.NoExecution:
+			concerns = append(concerns, NoExecution(node.Address))
 		case r.judgesHeads() && node.Stuck(r.Chain, r.Slot) && !r.nodesStuck():
 			what := fmt.Sprintf("has had no block since slot %d", node.Head)
 			concerns = append(concerns, aboutNode(node.Address, what, dissentFix))
 		}
 	}
 	return concerns
+}
+
+// NoExecution returns the concern about a node that has lost its execution client.
+func NoExecution(node string) Concern {
+	concern := aboutNode(node, "says that its execution client is offline, so it can import and build no block",
+		"Start that execution client, and see in the node's log that the two connect.")
+	concern.Name = "node_unusable"
+	return concern
 }
 
 func nodeForksDiffer(r *review) (concerns []Concern) {
@@ -110,9 +120,10 @@ func nodeForksDiffer(r *review) (concerns []Concern) {
 	return concerns
 }
 
-// OtherForks returns the concern about a spare whose forks are not those of the node that the operator goes by.
+// OtherForks returns the concern about a node whose forks are not those that the operator goes by:
+// the built-in ones, and then those of its first node.
 func OtherForks(node string) Concern {
-	const what = "has other forks in its schedule than the node that we go by"
+	const what = "has other forks in its schedule than those that we go by"
 	concern := aboutNode(node, what, "Upgrade whichever node is out of date.")
 	concern.Name = "node_forks_differ"
 	return concern
@@ -147,7 +158,7 @@ func unknownForkNext(r *review) []Concern {
 	if !found || fork.Epoch != r.epoch()+1 {
 		return nil
 	}
-	return r.comingFork(fork)
+	return []Concern{ComingFork(r.Chain, fork)}
 }
 
 func unknownForkAhead(r *review) []Concern {
@@ -155,26 +166,20 @@ func unknownForkAhead(r *review) []Concern {
 	if !found || fork.Epoch <= r.epoch()+1 {
 		return nil
 	}
-	return r.comingFork(fork)
+	return []Concern{ComingFork(r.Chain, fork)}
 }
 
-func (s Snapshot) comingFork(f duty.Fork) []Concern {
-	date := s.begins(f).UTC().Format(time.DateTime)
-	return one("Upgrade splitkey before then.", "all signing stops at %s UTC: %v", date, s.Chain.CheckFork(f.Epoch))
+// ComingFork returns the concern about a fork that this build does not sign for.
+func ComingFork(c *duty.Chain, f duty.Fork) Concern {
+	date := c.Start(c.FirstSlot(f.Epoch)).UTC().Format(time.DateTime)
+	return one("Upgrade splitkey before then.", "all signing stops at %s UTC: %v", date, c.CheckFork(f.Epoch))[0]
 }
 
-// unknownFork returns the first fork in the chain's schedule that we do not sign for, and that is not over.
 func (s Snapshot) unknownFork() (fork duty.Fork, found bool) {
 	if s.Chain == nil {
 		return fork, false
 	}
-	for _, f := range s.Chain.Forks() {
-		epoch := max(f.Epoch, s.epoch())
-		if s.Chain.CheckFork(epoch) != nil {
-			return s.Chain.ForkAt(epoch), true
-		}
-	}
-	return fork, false
+	return s.Chain.UnknownFork(s.epoch())
 }
 
 func (s Snapshot) begins(f duty.Fork) time.Time { return s.Chain.Start(s.Chain.FirstSlot(f.Epoch)) }

@@ -102,7 +102,7 @@ func TestAThiefsCopyOfAWatermarkDoesNotStandForTheOwners(t *testing.T) {
 		keys := oneKey()
 		w.done(w.importKeys(keys, 0))
 		foreseen := outcomes(w.pool.Validators()[0])
-		foreseen[0].Watermark = duty.Watermark{Source: 96, Target: 100, Slot: w.pool.State().Chain().FirstSlot(100)}
+		foreseen[0].Watermark = duty.Watermark{Source: 97, Target: 100, Slot: w.pool.State().Chain().FirstSlot(100)}
 		foreseen[0].Watermark = foreseen[0].Watermark.Max(w.lowWatermark(keys))
 		w.ok(w.hotKey().append(poollog.Change{Watermarks: foreseen}))
 		old := w.store()
@@ -136,8 +136,8 @@ func TestALoggedHistoryStrandsNoKeyThatCannotSign(t *testing.T) {
 		keys := oneKey()
 		w.done(w.importKeys(keys, 0))
 		w.loseImport(keys)
-		w.setDoppelganger(2, sharedb.DoppelgangerCheck{})
-		w.setDoppelganger(3, sharedb.DoppelgangerCheck{})
+		w.setDoppelganger(2, sharedb.PassedCheck())
+		w.setDoppelganger(3, sharedb.PassedCheck())
 		w.fails("have now stopped", must(w.importKeys(keys, 0)))
 		w.keepsHistory(keys)
 	})
