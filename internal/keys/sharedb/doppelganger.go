@@ -61,6 +61,10 @@ func (v *ValidatorShares) noteChecks(cert Backed, beforeGenesis bool) {
 			s.Doppelganger = Passed
 		default:
 			s.Doppelganger = checkOf(cert)
+			if !cert.OfOldLog { // whose low watermark sees to that
+				const unchecked = DoppelgangerEpochs + 2 // a vote lies an epoch before the check, and its source before that
+				s.LeastSource = max(s.Doppelganger.OwnFrom, unchecked) - unchecked
+			}
 		}
 	}
 }

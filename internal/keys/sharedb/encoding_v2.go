@@ -131,7 +131,7 @@ func entryFromV2(old entryV2) entry {
 			check = DoppelgangerCheck{was.Doppelganger.State, was.Doppelganger.Epoch, s.Certificate.LowWatermark.Target}
 		}
 		v.Generations = append(v.Generations,
-			CertifiedShare{s.Certificate, s.Share, s.Entry, s.Rank, s.FirstEpoch, s.Superseded, check, s.Unknown})
+			CertifiedShare{s.Certificate, s.Share, s.Entry, s.Rank, s.FirstEpoch, s.Superseded, check, 0, s.Unknown})
 	}
 	return entry{old.Key, v}
 }

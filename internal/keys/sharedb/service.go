@@ -85,6 +85,7 @@ func (c *Contents) Describe(v ValidatorShares, generation uint32) cluster.Valida
 		}
 	}
 	validator.LowWatermark = validator.LowWatermark.Max(latest.History).Max(v.History)
+	validator.LowWatermark.Source = max(validator.LowWatermark.Source, latest.LeastSource)
 	if limit, stored := c.Limit(NameOf(&latest.Sharing)); stored {
 		validator.SigningLimit = limit.Watermark
 		validator.SigningLimit.Target = max(limit.Watermark.Target, 1) // zero would mean no limit

@@ -56,7 +56,11 @@ func TestAnImportsCheckBeginsOnceItsRecordIsFinalAndItsHistoryHasEnded(t *testin
 		t.Run("", func(t *testing.T) {
 			inWorld(t, func(p *pool) {
 				p.op[1].liveIn[history-1], p.op[1].liveIn[history] = true, true
-				p.expectFirstSigned(1, p.logImport(newSecret(), p.watermark(history), 1, 2, 3, 4), signs)
+				d := p.logImport(newSecret(), p.watermark(history), 1, 2, 3, 4)
+				p.expectFirstSigned(1, d, signs)
+				if lastUnchecked, source := signs-3, p.op[1].inService(d).LowWatermark.Source; source != lastUnchecked-1 {
+					p.Errorf("it signs from source %d on, and a vote of epoch %d may have gone unseen", source, lastUnchecked)
+				}
 			})
 		})
 	}
@@ -113,7 +117,7 @@ func TestLaterGenerationsAndAStopInheritAHistory(t *testing.T) {
 		p.op[5].update(func(c *sharedb.Contents) {
 			c.Change(again.PublicKey, func(v *sharedb.ValidatorShares) { v.Newest().Doppelganger = sharedb.Passed })
 		})
-		if v := p.op[5].inService(again); v.LowWatermark != history {
+		if v := p.op[5].inService(again); !v.LowWatermark.Covers(history) {
 			p.Errorf("the second generation signs over %+v", v.LowWatermark)
 		}
 		stop := p.logStop(again)
