@@ -115,6 +115,7 @@ func TestABuildStopsReadingAtAVersionThatItLacks(t *testing.T) {
 	expect(t, err, ErrVersion)
 	_, err = Tips{Final: p.State, Head: p.State}.ToDeal(theTicket)
 	expect(t, err, ErrVersion)
+	expect(t, p.State.CheckExit(p.Exit(p.key().Named()), p.Now), ErrVersion)
 	if !testpool.Must(Restore(usualDefinition, 0, p.State.Snapshot())).Halted() {
 		t.Error("a snapshot has forgotten the version")
 	}

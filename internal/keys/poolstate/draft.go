@@ -41,6 +41,11 @@ func (s *State) tryDraft(draft *mandate.Mandate) error {
 	if draft.Version != nil && *draft.Version > Version {
 		return fmt.Errorf("this build reads no log after version %d", Version)
 	}
+	if draft.Policy != nil {
+		if err := draft.Policy.Policy.Builders.Check(); err != nil {
+			return err
+		}
+	}
 	if draft.IsChained() {
 		draft.Previous = s.LastMandate
 	}

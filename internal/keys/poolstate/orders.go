@@ -158,8 +158,11 @@ func copied[M ~map[K]V, K comparable, V any](original M) M {
 // An exit takes no record, so the state must be that of a recent head.
 func (s *State) CheckExit(m *mandate.Mandate, now time.Time) error {
 	const remedy = "run `splitkey pool exit` again, for a new one"
-	if m.Exit == nil {
+	switch {
+	case m.Exit == nil:
 		return errors.New("the mandate orders no exit")
+	case s.Halted(): // the guardian or the hot key may have changed since
+		return ErrVersion
 	}
 	if err := m.Verify(s.Pool, s.Guardian); err != nil {
 		return err

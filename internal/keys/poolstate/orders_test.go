@@ -209,6 +209,10 @@ func TestAPolicyHoldsFromItsEpoch(t *testing.T) {
 	if got := p.State.PolicyAt(manifest.Digest{}, 30); got.FeeRecipient[0] != 3 {
 		t.Errorf("another validator has %+v", got)
 	}
+	want := []OwnPolicyChange{{From: 35, Own: manifest.OwnPolicy{FeeRecipient: duty.Address{4}}}, {From: 40}}
+	if got := p.State.OwnPoliciesFrom(theTicket, 35); !slices.Equal(got, want) {
+		t.Errorf("its own policies are %+v", got)
+	}
 	if changes := p.State.PolicyChanges(theTicket); len(changes) != 4 {
 		t.Errorf("the changes are %+v", changes)
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
@@ -81,6 +82,17 @@ type OwnPolicyChange struct {
 	Own  manifest.OwnPolicy `codec:"2,own_policy"`
 }
 
+// OwnPoliciesFrom returns a validator's own policy in an epoch, which may be zero, and then each that is due later.
+func (s *State) OwnPoliciesFrom(ticket manifest.Digest, epoch duty.Epoch) []OwnPolicyChange {
+	own := s.ownPolicies(ticket)
+	present := OwnPolicyChange{From: epoch}
+	_, begun := s.begunBy(own, epoch)
+	if begun > 0 {
+		present.Own = own[begun-1].Own
+	}
+	return append([]OwnPolicyChange{present}, own[begun:]...)
+}
+
 func ownFromTheStart(own manifest.OwnPolicy) []OwnPolicyChange {
 	if own == (manifest.OwnPolicy{}) {
 		return nil
@@ -92,7 +104,7 @@ func ownFromTheStart(own manifest.OwnPolicy) []OwnPolicyChange {
 func (s *State) setPolicy(change mandate.PoolPolicy) error {
 	replaced := func(earlier mandate.PoolPolicy) bool { return earlier.From >= change.From }
 	s.Policies = append(slices.DeleteFunc(slices.Clone(s.Policies), replaced), change)
-	return cmp.Or(change.Policy.Check(s.Definition.ChainSpec), s.checkPolicyLead(change.From))
+	return cmp.Or(s.checkPolicy(change.Policy), s.checkPolicyLead(change.From))
 }
 
 func (s *State) setOwnPolicy(change *mandate.ValidatorsPolicy) error {
@@ -109,7 +121,18 @@ func (s *State) setOwnPolicy(change *mandate.ValidatorsPolicy) error {
 }
 
 func (s *State) checkOwnPolicy(own manifest.OwnPolicy) error {
-	return s.Definition.Policy.With(own).Check(s.Definition.ChainSpec)
+	return s.checkPolicy(s.Definition.Policy.With(own))
+}
+
+// checkPolicy only counts the builders, and Draft checks their URLs. What passes for a URL differs between releases of
+// Go, and even with the environment.
+func (s *State) checkPolicy(policy manifest.Policy) error {
+	const mostBytes = 8 << 10
+	if len(policy.Builders) > mostBytes || len(strings.Fields(string(policy.Builders))) > duty.MaxBuilders {
+		return fmt.Errorf("a policy names at most %d builders, in %d bytes", duty.MaxBuilders, mostBytes)
+	}
+	policy.Builders = ""
+	return policy.Check(s.Definition.ChainSpec)
 }
 
 // checkPolicyLead gives a policy time to become final, so that all members begin it together.
