@@ -101,6 +101,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "A pool counts on this operator for shares that it does not have. Restore a later backup, or ask the pool to refresh."}
+      - alert: SplitkeyCannotReadPoolLog
+        expr: splitkey_warning{warning=~"pool_log_unread|execution_behind"} == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The operator cannot read a pool's log, so a restart in its committees can cost duties. splitkey doctor tries the execution node."}
       - alert: SplitkeyNeedsBackup
         expr: splitkey_warning{warning="needs_backup"} == 1
         for: 15m
@@ -114,7 +119,7 @@ groups:
       # This rule takes every warning that has no rule of its own, so a new warning needs no edit here.
       - alert: SplitkeyNeedsALook
         expr: >-
-          splitkey_warning{warning!~"fork_ahead|peer_clocks|late_events|node_.*|slow_node_clock|brink|peers_failing|duty_missed|peer_runs_twice|lacking_shares|needs_backup"} == 1
+          splitkey_warning{warning!~"fork_ahead|peer_clocks|late_events|node_.*|slow_node_clock|brink|peers_failing|duty_missed|peer_runs_twice|lacking_shares|needs_backup|pool_log_unread|execution_behind"} == 1
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "The warning {{ $labels.warning }} has lasted. splitkey status has the fix."}
