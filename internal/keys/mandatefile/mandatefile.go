@@ -3,8 +3,10 @@ package mandatefile
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
@@ -51,7 +53,7 @@ var ErrOfOldLog = errors.New("its mandates are for the log from before the pool'
 func Load(path string) (*File, error) {
 	file, err := manifest.Load(path, format)
 	if err != nil {
-		if _, oldErr := poollog.LoadMandateFile(path); oldErr == nil {
+		if isOfOldLog(path) {
 			return nil, fmt.Errorf("%s: %w: use the earlier release, or draft them again", path, ErrOfOldLog)
 		}
 		return nil, err
@@ -60,6 +62,15 @@ func Load(path string) (*File, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return file, nil
+}
+
+// isOfOldLog looks only at the kind, since an old draft may hold fields that this build no longer reads.
+func isOfOldLog(path string) bool {
+	var header struct {
+		Kind string `json:"splitkey_format"`
+	}
+	text, err := os.ReadFile(path)
+	return err == nil && json.Unmarshal(text, &header) == nil && header.Kind == poollog.MandateFileFormat.Kind
 }
 
 func (f *File) checkShape() error {

@@ -75,18 +75,3 @@ func (c *Certificate) SetLowWatermark(watermark duty.Watermark, whole *tbls.Secr
 	c.Owner, err = whole.Prove(c.ownerStatement(), rand.Reader)
 	return err
 }
-
-func (s *Sharing) stopStatement(at duty.Watermark) []byte {
-	digest := s.oldHandoverDigest(at)
-	return append([]byte("handover asked by owner"), digest[:]...)
-}
-
-// ProveStop goes with the old key manager and coordinator.
-func (s *Sharing) ProveStop(at duty.Watermark, whole *tbls.SecretKey) (tbls.Proof, error) {
-	return whole.Prove(s.stopStatement(at), rand.Reader)
-}
-
-// IsStopProved checks a proof from ProveStop.
-func (s *Sharing) IsStopProved(at duty.Watermark, proof tbls.Proof) bool {
-	return proof.Holds(s.PublicKey, s.stopStatement(at))
-}

@@ -55,9 +55,9 @@ func (s *State) DraftClosing(closing Closing) (Mandate, error) {
 		return Mandate{}, fmt.Errorf("a migration can overrule the histories of at most %d keys", MaxItems-1)
 	}
 	anybody := s.Definition.Witnesses[0] // a correction must name an operator
-	change := &PlacementChange{Corrections: []LabelCorrection{{anybody, fmt.Sprint(closingPrefix, closing.Furthest), ""}}}
+	change := &PlacementChange{Corrections: []LabelCorrection{{Operator: anybody, Key: fmt.Sprint(closingPrefix, closing.Furthest)}}}
 	for _, ticket := range closing.Overruled {
-		change.Corrections = append(change.Corrections, LabelCorrection{anybody, overruleKey(ticket), ""})
+		change.Corrections = append(change.Corrections, LabelCorrection{Operator: anybody, Key: overruleKey(ticket)})
 	}
 	draft := Mandate{Pool: s.Pool, Previous: s.LastMandate, Order: Order{Placement: change}}
 	if _, closes := draft.Closes(); !closes {

@@ -67,12 +67,6 @@ func (e *Entry) Takeover() *Takeover {
 	return e.Mandate.Takeover
 }
 
-// TakeoverEntry returns the one entry that carries out a takeover.
-func TakeoverEntry(notice Mandate) Entry {
-	takeover := notice.Takeover
-	return Entry{Height: takeover.KeptHeight + 1, Previous: takeover.Kept, Change: Change{Mandate: &notice}}
-}
-
 // Digest names the entry. A takeover's entry has its mandate's digest, so that two copies of the mandate with
 // different signatures cannot make two entries.
 func (e *Entry) Digest() manifest.Digest {
@@ -131,7 +125,7 @@ type Vote struct {
 	Signature manifest.Signature `codec:"2,signature"`
 }
 
-// SignVote returns a witness's vote. Only a Witness may decide to give one.
+// SignVote returns a witness's vote. Only tests need one.
 func SignVote(id cluster.OperatorID, key ed25519.PrivateKey, phase Phase, round Moment, entry manifest.Digest) Vote {
 	return Vote{id, manifest.Sign(key, manifest.Hash(voteFormat, voteStatement{phase, round, entry}))}
 }

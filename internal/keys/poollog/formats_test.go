@@ -15,16 +15,9 @@ func TestSampleRecords(t *testing.T) {
 	samples.CheckFilled(t, entryFormat)
 	samples.CheckFilled(t, DecidedFormat)
 	samples.CheckFilled(t, voteFormat)
-	samples.CheckFilled(t, challengeFormat)
-	samples.CheckFilled(t, answerFormat)
-	samples.CheckFilled(t, blankAnswerFormat)
-	samples.CheckFilled(t, TellingFormat)
 	samples.CheckFilled(t, stopFormat)
 	samples.CheckFilled(t, loggedImportFormat)
-	samples.CheckFilled(t, lastWordFormat)
-	samples.CheckFilled(t, sinceTakeoverFormat)
 	samples.CheckFilled(t, accusationFormat)
-	samples.CheckFilled(t, NotesFormat)
 }
 
 func TestEveryStoredMandateAndEntryIsWrittenAsItWasRead(t *testing.T) {

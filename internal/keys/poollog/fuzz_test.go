@@ -1,11 +1,13 @@
 package poollog_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	. "github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/samples"
@@ -22,44 +24,36 @@ func everyKind(t *testing.T) *replica {
 	r.order(reshare(1, otherFour))
 	r.change(Change{Sharings: outcome(1, 2, 5)})
 	r.change(Change{Watermarks: outcome(1, 2, 6)})
-	r.order(Order{Policy: &PoolPolicy{20, r.definition.Policy}})
+	r.order(Order{Policy: &PoolPolicy{From: 20, Policy: usualDefinition.Policy}})
 	r.order(Order{OwnPolicy: &ValidatorsPolicy{20, manifest.OwnPolicy{Graffiti: "own"}, []Named{{theTicket, theKey}}}})
-	r.order(Order{Vouch: &Vouch{7}})
+	r.order(Order{Vouch: &Vouch{Epoch: 7}})
 	r.order(Order{Witnesses: otherFour})
 	r.order(Order{Retire: ids{4}})
-	r.change(Change{Confirm: new(r.order(admitNine))})
+	r.change(Change{Confirm: new(r.order(Order{Admit: []manifest.OperatorRecord{testpool.Record(9)}}))})
 	r.order(Order{Delay: new(time.Hour)})
-	r.must(r.Offer([]Decided{endorsed(r.takeover(r.State().Height, otherFour), 1, 2, 3)}))
-	r.order(toNewGuardian)
+	r.must(r.offer(endorsed(r.takeover(otherFour), 1, 2, 3)))
+	r.order(Order{Guardian: &manifest.Guardian{Threshold: 1, Keys: []manifest.Key{{1}}}})
 	return r
 }
 
-// The samples are never replaced, so this holds every later build to the log that an earlier one has signed.
-func TestAStoredLogStillFolds(t *testing.T) {
-	var written []byte
-	for _, entry := range everyKind(t).Entries() {
-		written = DecidedFormat.Append(written, &entry)
+// Earlier builds have written these logs, so this holds every later build to what they signed. In the second, a takeover
+// keeps an open resharing, whose dropped sharings follow with no new mandate.
+func TestStoredLogsStillFold(t *testing.T) {
+	samples.Same(t, "first-log.digest", testpool.Must(Fold(storedLog("first"))).Entry[:])
+	state := testpool.Must(Fold(storedLog("takeovers")))
+	if state.Height != 9 || len(state.Validators) != 2 || state.ChainStart() != state.Pool {
+		t.Errorf("it folds to entry %d, with %d validators, in the chain %v", state.Height, len(state.Validators), state.ChainStart())
 	}
-	samples.Stored(t, "first-definition.json", usualDefinition.Text())
-	var entries []Decided
-	for rest := samples.Stored(t, "first-log.cborseq", written); len(rest) > 0; {
-		entry, after, err := DecidedFormat.DecodeFirst(rest)
-		if err != nil {
-			t.Fatal(err)
+	for _, v := range state.Validators {
+		if len(v.Generations) != 2 {
+			t.Errorf("validator %v has %d generations", v.PublicKey, len(v.Generations))
 		}
-		entries = append(entries, *entry)
-		rest = after
 	}
-	state, err := Fold(testpool.Must(manifest.LoadPoolDefinition("testdata/first-definition.json")), entries)
-	if err != nil {
-		t.Fatal(err)
-	}
-	samples.Same(t, "first-log.digest", state.Entry[:])
 }
 
 // The fuzzer cannot forge a signature, so each entry is signed after it was drawn.
 func FuzzEntries(f *testing.F) {
-	base := everyKind(new(testing.T)).Entries()
+	base := everyKind(new(testing.T)).Entries
 	for _, entry := range base {
 		f.Add(DecidedFormat.Encode(&entry))
 	}
@@ -69,21 +63,17 @@ func FuzzEntries(f *testing.F) {
 		if err != nil {
 			return
 		}
-		r := newReplica(t)
-		r.must(r.Offer(base[:max(1, min(drawn.Height, uint64(len(base))))-1]))
-		_ = r.Offer([]Decided{*drawn})
+		entries := base[:max(1, min(drawn.Height, uint64(len(base))))-1]
+		r := &replica{&oldlog.Pool{State: testpool.Must(Fold(usualDefinition, entries)), Entries: entries}, t}
+		_ = r.offer(*drawn)
 		if drawn.Mandate != nil {
-			drawn.Mandate = oldlog.Mandate(r.State(), drawn.Mandate.Order)
-			_ = r.Hear(*drawn.Mandate)
+			drawn.Mandate = oldlog.Mandate(r.State, drawn.Mandate.Order)
 		}
-		_ = r.judge(drawn.Change)
-		if oldlog.Append(r.Log, drawn.Change) == nil {
-			_ = drawn.Summary()
-		}
-		head := r.Head()
-		r.restart()
-		if r.Head().Entry != head.Entry {
-			t.Error("the log is another after a restart")
+		_ = r.offer(oldlog.Decide(r.State, drawn.Change))
+		r.Entries = slices.Clip(r.Entries)
+		state := r.Close(Closing{Furthest: 100}).State
+		if _, err := poolstate.Restore(usualDefinition, 0, state.Snapshot()); err != nil || !state.HasLane() {
+			t.Errorf("a log that folds has no lane (error: %v)", err)
 		}
 	})
 }

@@ -13,9 +13,6 @@ import (
 
 // This file has the two ways in which a validator leaves a pool: its owner stops it, or the chain has paid it out.
 
-// maxStops is the most stops that fit an entry, since each has a proof.
-const maxStops = MaxItems / 2
-
 // A stop's statement is built again to check its proof, so its version can never rise.
 var stopFormat = codec.Define[stopStatement]("stop proof", 1)
 
@@ -74,9 +71,8 @@ func (s *State) openStop(stop Stop) error {
 		return fmt.Errorf("validator %v can be stopped in generation %d, and not in %d",
 			v.PublicKey, v.GenerationToStop(), stop.Generation)
 	}
-	// The witnesses judge a proof for an earlier chain: see checkNotRevived.
-	oldProof := !stop.isProvedFor(s.ChainStart())
-	if oldProof && !slices.ContainsFunc(s.chains[:len(s.chains)-1], stop.isProvedFor) {
+	// The witnesses have judged a proof for an earlier chain.
+	if !slices.ContainsFunc(s.chains, stop.isProvedFor) {
 		return fmt.Errorf("the stop of validator %v lacks the proof that its owner has the whole key: "+
 			"run `splitkey pool stop` with the keystore", v.PublicKey)
 	}
@@ -86,9 +82,8 @@ func (s *State) openStop(stop Stop) error {
 			"run `splitkey pool stop` with the keystore", v.PublicKey)
 	}
 	v.spent = append(slices.Clip(v.spent), stop.Owner)
-	v.Open = &OpenMove{Mandate: s.LastMandate, Generation: stop.Generation, Takeover: s.Takeover, oldProof: oldProof}
+	v.Open = &OpenMove{Mandate: s.LastMandate, Generation: stop.Generation}
 	v.Postponed = nil
-	v.noteOrder()
 	return nil
 }
 

@@ -12,7 +12,9 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 const (
@@ -32,15 +34,28 @@ var mandateFormat = codec.Define("mandate", 3,
 type Mandate struct {
 	Pool manifest.Digest `codec:"1,pool_id"`
 	// Previous is the last mandate in the log, or the pool's id if there is none. So a mandate is carried out once.
-	// Notices and exits stand outside the chain. It holds an exit's limits (see LimitExit), and is zero in a notice.
+	// Notices and exits stand outside the chain. It holds an exit's limits, and is zero in a notice.
 	// But a takeover names its kept entry here, and the next mandate names the takeover.
 	Previous   manifest.Digest `codec:"2,previous_mandate"`
 	Order      `codec:"3,order"`
 	Signatures []GuardianSignature `codec:"4,signatures,unsigned"`
-	// Dropped is empty, or has for each move the one sharing that may close it: see DraftReturns.
+	// Dropped is empty, or has for each move the one sharing that may close it, after a takeover had dropped that.
 	Dropped  []manifest.Digest `codec:"5,dropped_sharings"`
 	Original codec.Original
 }
+
+// The lane has kept these as they were.
+type (
+	Moment          = mandate.Moment
+	PoolPolicy      = mandate.PoolPolicy
+	Vouch           = mandate.Vouch
+	PlacementChange = mandate.PlacementChange
+	HardLabels      = mandate.HardLabels
+	LabelCorrection = mandate.LabelCorrection
+	StandingRule    = mandate.StandingRule
+	HotKey          = poolstate.HotKey
+	Accuser         = poolstate.Accuser
+)
 
 // GuardianSignature is one guardian key's signature on a mandate.
 type GuardianSignature struct {
@@ -106,12 +121,6 @@ type Import struct {
 	Moves []Move             `codec:"2,moves"`
 }
 
-// PoolPolicy replaces the pool's policy from an epoch.
-type PoolPolicy struct {
-	From   duty.Epoch      `codec:"1,from_epoch"`
-	Policy manifest.Policy `codec:"2,policy"`
-}
-
 // ValidatorsPolicy replaces the own policy of some validators from an epoch.
 type ValidatorsPolicy struct {
 	From       duty.Epoch         `codec:"1,from_epoch"`
@@ -125,17 +134,6 @@ type Named struct {
 	PublicKey tbls.PublicKey  `codec:"2,pubkey"`
 }
 
-// Vouch frees the pool's validators from the fence, in each process whose latest start was before Epoch.
-type Vouch struct {
-	Epoch duty.Epoch `codec:"1,epoch"`
-}
-
-// HotKey names the hot key. Of two such orders, the one with the higher number holds.
-type HotKey struct {
-	Number Moment       `codec:"1,number"`
-	Key    manifest.Key `codec:"2,key"`
-}
-
 // Takeover continues the log after one of its entries, with other witnesses. A higher number overrules a lower.
 type Takeover struct {
 	Number     Moment               `codec:"1,number"`
@@ -143,26 +141,6 @@ type Takeover struct {
 	Kept       manifest.Digest      `codec:"3,kept_entry"`
 	HotKey     manifest.Key         `codec:"4,hot_key"`
 	Witnesses  []cluster.OperatorID `codec:"5,witnesses"`
-}
-
-// Moment is a time in Unix milliseconds. It numbers rounds, hot keys and takeovers. An operator refuses a number that
-// lies over a minute ahead, so no thief can take a number that could never be topped.
-type Moment uint64
-
-// MaxLead is how far a Moment may lie ahead of an operator's clock.
-const MaxLead = time.Minute
-
-// MomentOf returns a time as a Moment.
-func MomentOf(t time.Time) Moment { return Moment(max(t.UnixMilli(), 0)) }
-
-// Time returns the moment as a time.
-func (m Moment) Time() time.Time { return time.UnixMilli(int64(m)) }
-
-func (m Moment) checkNotAhead(what string, now time.Time) error {
-	if m > MomentOf(now.Add(MaxLead)) {
-		return fmt.Errorf("the number of %s lies over a minute ahead of our clock: check the clocks", what)
-	}
-	return nil
 }
 
 // IsNotice reports whether the order holds as soon as an operator has it.
@@ -222,18 +200,12 @@ func countTrue(conditions ...bool) (count int) {
 // Digest names the mandate, whoever has signed it so far.
 func (m *Mandate) Digest() manifest.Digest { return manifest.SignedDigest(mandateFormat, *m) }
 
-// Unsigned returns the mandate with no signatures, and with the same digest in any version.
-func (m *Mandate) Unsigned() Mandate { return mandateFormat.Unsigned(*m) }
-
 // Sign adds one guardian key's signature.
 func (m *Mandate) Sign(guardian ed25519.PrivateKey) {
 	key := manifest.KeyOf(guardian)
 	others := slices.DeleteFunc(slices.Clone(m.Signatures), func(s GuardianSignature) bool { return s.Key == key })
 	m.Signatures = append(others, GuardianSignature{key, manifest.Sign(guardian, m.Digest())})
 }
-
-// ErrNoQuorum says that too few of the guardian's keys have signed a mandate.
-var ErrNoQuorum = errors.New("the guardian's quorum has not signed the mandate")
 
 // Verify fails unless the mandate is well formed, and the quorum of this pool's guardian has signed it.
 func (m *Mandate) Verify(pool manifest.Digest, guardian manifest.Guardian) error {
@@ -258,7 +230,7 @@ func (m *Mandate) Verify(pool manifest.Digest, guardian manifest.Guardian) error
 		}
 	}
 	if signed < guardian.Threshold {
-		return fmt.Errorf("%w: it has %d of the %d signatures that it needs", ErrNoQuorum, signed, guardian.Threshold)
+		return fmt.Errorf("%w: it has %d of the %d signatures that it needs", mandate.ErrNoQuorum, signed, guardian.Threshold)
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
@@ -25,7 +24,8 @@ func Begin(definition manifest.PoolDefinition, genesis uint32, entries []Decided
 	if err != nil {
 		return nil, err
 	}
-	terms := old.terms()
+	terms := old.Terms
+	terms.Rule = nil
 	var closing *Mandate
 	if closed {
 		terms.Closing, closing = old.Entry, entries[len(entries)-1].Mandate
@@ -49,27 +49,6 @@ func (s *State) furthest(closing *Mandate, ticket manifest.Digest) duty.Watermar
 	return duty.Watermark{Source: last, Target: last, Slot: duty.Slot(last+1) * slots}
 }
 
-func (s *State) terms() poolstate.Terms {
-	terms := poolstate.Terms{
-		Version:        1,
-		LastMandate:    s.LastMandate,
-		Guardian:       s.Guardian,
-		HotKey:         poolstate.HotKey{Number: mandate.Moment(s.HotKey.Number), Key: s.HotKey.Key},
-		Delay:          s.Delay,
-		Operators:      s.Operators,
-		Retired:        s.Retired,
-		Latecomers:     s.latecomers,
-		Placement:      poolstate.Placement{Chosen: (*mandate.HardLabels)(s.Placement.hard), Corrections: s.Placement.corrected, Bars: s.Placement.barred},
-		Vouched:        s.Vouched,
-		AddedAddresses: s.addedAddresses,
-		Tickets:        s.tickets,
-	}
-	for _, change := range s.Policies {
-		terms.Policies = append(terms.Policies, mandate.PoolPolicy(change))
-	}
-	return terms
-}
-
 // carry returns a validator as the lane has it. Each generation gets the whole history, since an import of the old log
 // could be logged after a later generation.
 func (s *State) carry(old *Validator, history duty.Watermark) *poolstate.Validator {
@@ -80,12 +59,8 @@ func (s *State) carry(old *Validator, history duty.Watermark) *poolstate.Validat
 		PublicKey:           old.PublicKey,
 		GivenUp:             old.GivenUp,
 		Freed:               old.Freed,
-	}
-	for _, t := range old.topUps {
-		v.TopUps = append(v.TopUps, mandate.TopUp{Ticket: t.Ticket, Key: mandate.BLS(t.PublicKey), Credentials: t.Credentials, Gwei: t.Gwei})
-	}
-	for _, change := range old.own {
-		v.OwnPolicies = append(v.OwnPolicies, poolstate.OwnPolicyChange{From: change.from, Own: change.own})
+		TopUps:              old.topUps,
+		OwnPolicies:         old.own,
 	}
 	for number, g := range old.Generations {
 		generation := poolstate.Generation{Kind: old.kindOf(number), Members: g.Members, Leaver: g.Leaver, History: history}

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 // MaxImportWatermarks bounds how often the doppelganger check of one imported sharing can begin anew.
@@ -32,23 +33,23 @@ func (s *State) editOrAdd(move Move) (_ *Validator, added bool, _ error) {
 		v, err := s.edit(move.Ticket, move.PublicKey)
 		return v, false, err
 	}
-	v := &Validator{Ticket: move.Ticket, Position: s.tickets, PublicKey: move.PublicKey}
+	v := &Validator{Ticket: move.Ticket, Position: s.Tickets, PublicKey: move.PublicKey}
 	v.Network = s.Definition.Network.GenesisValidatorsRoot
 	v.Pool = s.Pool
-	s.tickets++
+	s.Tickets++
 	s.Validators[move.Ticket] = v
 	return v, true, nil
 }
 
-func ownFromTheStart(own manifest.OwnPolicy) []ownPolicyChange {
+func ownFromTheStart(own manifest.OwnPolicy) []poolstate.OwnPolicyChange {
 	if own == (manifest.OwnPolicy{}) {
 		return nil
 	}
-	return []ownPolicyChange{{own: own}}
+	return []poolstate.OwnPolicyChange{{Own: own}}
 }
 
 func (s *State) openCreations(order *Create) error {
-	err := cmp.Or(s.checkDeposit(order.Credentials, order.Gwei), s.checkOwnPolicy(order.Own))
+	err := cmp.Or(s.CheckDeposit(s.Definition, order.Credentials, order.Gwei), s.checkOwnPolicy(order.Own))
 	if err != nil {
 		return err
 	}
@@ -151,7 +152,7 @@ func (s *State) open(v *Validator, move Move) error {
 		}
 		v.Postponed = nil
 	}
-	v.Open = &OpenMove{Mandate: s.LastMandate, Generation: move.Generation, Members: move.Members, Takeover: s.Takeover}
+	v.Open = &OpenMove{Mandate: s.LastMandate, Generation: move.Generation, Members: move.Members}
 	v.GivenUp = false
 	return nil
 }
@@ -179,12 +180,10 @@ func (s *State) checkNewcomers(v *Validator, move Move) error {
 	return nil
 }
 
-var errNoOpenMove = errors.New("no mandate for it is open")
-
 func (s *State) withdraw(ticket manifest.Digest) error {
 	old := s.Validators[ticket]
 	if old == nil || old.Open == nil {
-		return errNoOpenMove
+		return poolstate.ErrNoOpenMove
 	}
 	s.closeMoves(old, func(*OpenMove) bool { return true })
 	return nil
@@ -242,12 +241,11 @@ func (s *State) giveUp(ticket manifest.Digest) error {
 // addSharing closes an open move. If the generation is new, this fixes its list of members.
 //
 // After a takeover the outcome may be a dropped one, with which members already sign. So its watermark may be an early
-// one, and the log may have its sharing. A watermark's place in the log counts only for [State.FirstEpoch], which a
-// takeover ends, and as a bound on the hot key, which needs a mandate for this.
+// one, and the log may have its sharing.
 func (s *State) addSharing(outcome Outcome) error {
 	old := s.Validators[outcome.Ticket]
 	if old == nil || old.Open == nil || old.Open.Generation != outcome.Generation {
-		return fmt.Errorf("validator %v: %w", outcome.PublicKey, errNoOpenMove)
+		return fmt.Errorf("validator %v: %w", outcome.PublicKey, poolstate.ErrNoOpenMove)
 	}
 	if !old.Open.Takes(outcome.Sharing) {
 		return fmt.Errorf("validator %v: %w", outcome.PublicKey, ErrOnlyForDropped)
@@ -261,20 +259,14 @@ func (s *State) addSharing(outcome Outcome) error {
 	v.PublicKey = outcome.PublicKey
 	v.Generations = slices.Clone(v.Generations)
 	if int(outcome.Generation) == len(v.Generations) {
-		v.Generations = append(v.Generations, Generation{
-			Members: v.Open.Members, Leaver: v.Open.Leaver, Takeover: s.Takeover, Returned: v.Open.Dropped != nil,
-			ordered: v.Open.ordered(),
-		})
+		v.Generations = append(v.Generations, Generation{Members: v.Open.Members, Leaver: v.Open.Leaver})
 	}
-	returned := v.Open.Dropped != nil
 	v.closeOpen()
 	mayBeDropped := s.Takeover != 0
 	generation := &v.Generations[outcome.Generation]
 	generation.Sharings = slices.Clone(generation.Sharings)
 	if generation.Sharing(outcome.Sharing) == nil {
-		generation.Sharings = append(generation.Sharings, LoggedSharing{
-			Digest: outcome.Sharing, Entry: s.Entry, takeover: s.Takeover, returned: returned,
-		})
+		generation.Sharings = append(generation.Sharings, LoggedSharing{Digest: outcome.Sharing, Entry: s.Entry})
 	} else if !mayBeDropped {
 		return fmt.Errorf("the log has this sharing of validator %v already", v.PublicKey)
 	}
@@ -292,7 +284,7 @@ func (s *State) addWatermark(outcome Outcome) error {
 		return err
 	}
 	if uint64(outcome.Generation) >= uint64(len(v.Generations)) {
-		return fmt.Errorf("validator %v: %w", v.PublicKey, ErrNotLogged)
+		return fmt.Errorf("validator %v: %w", v.PublicKey, poolstate.ErrNotLogged)
 	}
 	if outcome.Generation == 0 && !v.Imported() {
 		return errors.New("a new key has no watermark")
@@ -311,7 +303,7 @@ func (s *State) noteWatermark(v *Validator, outcome Outcome) error {
 	generation := &v.Generations[outcome.Generation]
 	logged := generation.Sharing(outcome.Sharing)
 	if logged == nil {
-		return fmt.Errorf("validator %v: %w", v.PublicKey, ErrNotLogged)
+		return fmt.Errorf("validator %v: %w", v.PublicKey, poolstate.ErrNotLogged)
 	}
 	watermark := outcome.Watermark
 	if err := s.checkWatermark(v, logged, outcome); err != nil {
@@ -321,9 +313,6 @@ func (s *State) noteWatermark(v *Validator, outcome Outcome) error {
 		v.lastEpoch = max(v.lastEpoch, watermark.Target)
 	} else if v.Imported() {
 		s.noteAuthor(logged, outcome)
-		if v.proved == nil && outcome.Proved() {
-			v.proved = new(outcome)
-		}
 	}
 	logged.Watermarks = append(slices.Clip(logged.Watermarks), watermark)
 	return nil
@@ -356,6 +345,3 @@ func (s *State) checkWatermark(v *Validator, logged *LoggedSharing, outcome Outc
 	}
 	return nil
 }
-
-// LastEpoch returns the epoch of the latest watermark of any resharing. The next watermark must have a later epoch.
-func (v *Validator) LastEpoch() duty.Epoch { return v.lastEpoch }

@@ -52,8 +52,7 @@ func TestAnEarlierWatermarkTakesATakeoverAndAMandate(t *testing.T) {
 	r.order(reshare(1, otherFour))
 	r.refuses(Change{Sharings: outcome(1, 3, 5)}, ErrEpochUsed.Error())
 
-	takeover := r.takeover(r.State().Height, firstFour)
-	r.must(r.Offer([]Decided{endorsed(takeover, 1, 2, 3)}))
+	r.must(r.offer(endorsed(r.takeover(firstFour), 1, 2, 3)))
 	r.refuses(Change{Watermarks: outcome(1, 2, 5)}, ErrEpochUsed.Error())
 	r.change(Change{Sharings: outcome(1, 2, 5)})
 	r.refuses(Change{Sharings: outcome(1, 2, 4)}, "no mandate for it is open")

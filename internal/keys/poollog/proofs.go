@@ -2,7 +2,6 @@ package poollog
 
 import (
 	"crypto/rand"
-	"fmt"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
@@ -11,11 +10,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// This file tells the owner's watermarks of an imported key from those of a thief of the hot key. The rules are in
-// doc.go, under "Imports".
-
-// MaxProved is how many outcomes fit an entry that has proofs.
-const MaxProved = 192
+// This file tells the owner's watermarks of an imported key from those of a thief of the hot key. Each proved one counts.
+// One with no proof counts too, unless no import could have chosen it, or it follows the log's first proof.
 
 // The statement is built again to check its proof, so its version can never rise.
 var loggedImportFormat = codec.Define[loggedImport]("logged import", 1)
@@ -40,17 +36,6 @@ func (s *State) Prove(o Outcome, whole *tbls.SecretKey) (_ Outcome, err error) {
 // Proved reports whether the outcome comes with a proof. In a decided entry, the witnesses have checked that.
 func (o Outcome) Proved() bool { return o.Owner != tbls.Proof{} }
 
-// checkProofs is a rule for witnesses only, so that no start has to verify a proof for each imported key.
-func (s *State) checkProofs(change *Change) error {
-	for _, o := range slices.Concat(change.Sharings, change.Watermarks) {
-		isImport := o.Generation == 0 && o.Ticket == manifest.ImportTicket(o.PublicKey)
-		if o.Proved() && (!isImport || !s.IsOwners(o)) {
-			return fmt.Errorf("validator %v: its watermark has a proof that is not its owner's", o.PublicKey)
-		}
-	}
-	return nil
-}
-
 // author is what the log can tell of who has chosen an import's watermark.
 type author uint8
 
@@ -64,7 +49,6 @@ const (
 func (s *State) noteAuthor(logged *LoggedSharing, o Outcome) {
 	logged.authors = append(slices.Clip(logged.authors), s.authorOf(logged, o))
 	if o.Proved() {
-		s.HasProofs = true
 		// After a takeover, a watermark from before the first proof may still come back from the dropped entries.
 		s.ownersProve = s.ownersProve || s.Takeover == 0
 	}
@@ -85,11 +69,6 @@ func (by author) counts(watermark, furthest duty.Watermark) bool {
 	return by == byOwner || by == byAnybody && furthest.Covers(watermark)
 }
 
-// WouldCount reports whether an import's dropped watermark would be part of OwnersHistory, if it came back.
-func (s *State) WouldCount(o Outcome, furthest duty.Watermark) bool {
-	return s.authorOf(s.SharingOf(o), o).counts(o.Watermark, furthest) && s.checkProofs(&Change{Watermarks: []Outcome{o}}) == nil
-}
-
 // OwnersHistory returns a watermark over each in the log that an imported key's owner may have chosen.
 // Without a proof, one counts only if it lies under furthest.
 func (s *State) OwnersHistory(ticket manifest.Digest, furthest duty.Watermark) (history duty.Watermark) {
@@ -105,24 +84,4 @@ func (s *State) OwnersHistory(ticket manifest.Digest, furthest duty.Watermark) (
 		}
 	}
 	return history
-}
-
-// ProvedHistory is OwnersHistory with only the watermarks that have a proof, so no thief has a say in it.
-func (s *State) ProvedHistory(ticket manifest.Digest) duty.Watermark {
-	return s.OwnersHistory(ticket, duty.Watermark{})
-}
-
-// IsOwners reports whether an import's outcome has a proof that holds.
-func (s *State) IsOwners(o Outcome) bool {
-	return o.Proved() && o.Owner.Holds(o.PublicKey, s.ownerStatement(o))
-}
-
-// ProvesImportOf reports whether a key's owner has logged an import of it, and it has not left since.
-// It verifies the proof, so it holds whoever the pool's witnesses are.
-func (s *State) ProvesImportOf(key tbls.PublicKey) bool {
-	v := s.Validators[manifest.ImportTicket(key)]
-	if v == nil || v.HasLeft() || v.proved == nil {
-		return false
-	}
-	return s.IsOwners(*v.proved)
 }

@@ -2,7 +2,6 @@ package poollog
 
 import (
 	"bytes"
-	"math"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -29,17 +28,6 @@ func TestAnEntryWithoutAProofIsWrittenAsEarlierBuildsWriteIt(t *testing.T) {
 	}
 }
 
-func TestAnEntryHasRoomForItsProofs(t *testing.T) {
-	entry := Entry{HotKey: &Mandate{Signatures: make([]GuardianSignature, maxSignatures)}}
-	far := duty.Watermark{Source: math.MaxUint64, Target: math.MaxUint64, Slot: math.MaxUint64}
-	for range MaxProved {
-		entry.Sharings = append(entry.Sharings, Outcome{Watermark: far, Owner: tbls.Proof{1}})
-	}
-	if err := entry.measure().checkShape(); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestAWatermarkThatComesBackAfterATakeoverStillCounts(t *testing.T) {
 	for takeover, counts := range map[Moment]bool{0: false, 1: true} {
 		s, logged := &State{Takeover: takeover}, LoggedSharing{}
@@ -50,12 +38,6 @@ func TestAWatermarkThatComesBackAfterATakeoverStillCounts(t *testing.T) {
 		s.Validators = map[manifest.Digest]*Validator{{}: {Generations: []Generation{{Sharings: []LoggedSharing{logged}}}}}
 		if got := s.OwnersHistory(dropped.Ticket, duty.Watermark{Target: 99}).Covers(dropped.Watermark); got != counts {
 			t.Errorf("with the first proof under takeover %d, it counts: %v", takeover, got)
-		}
-
-		proved := dropped
-		proved.Owner = tbls.Proof{1}
-		if s.Has(proved) != counts {
-			t.Errorf("with the first proof under takeover %d, it stands for a proved one: %v", takeover, !counts)
 		}
 	}
 }

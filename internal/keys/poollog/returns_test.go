@@ -1,10 +1,10 @@
 package poollog_test
 
 import (
-	"math"
 	"slices"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	. "github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
@@ -13,10 +13,10 @@ import (
 
 // returning returns the signed mandate that orders a move for one sharing.
 func (r *replica) returning(order Order, sharing []Outcome) Change {
-	dropped := map[manifest.Digest]manifest.Digest{sharing[0].Ticket: sharing[0].Sharing}
-	drafts := testpool.Must(DraftReturns(r.State(), dropped, order))
-	drafts[0].Sign(testpool.GuardianKey)
-	return Change{Mandate: &drafts[0]}
+	change := r.mandate(order)
+	change.Mandate.Dropped = []manifest.Digest{sharing[0].Sharing}
+	change.Mandate.Sign(testpool.GuardianKey)
+	return change
 }
 
 func TestOnlyTheSharingThatItsMandateNamesClosesAMove(t *testing.T) {
@@ -40,7 +40,7 @@ func TestTheHotKeyCannotChangeWhichSharingsAMandateNames(t *testing.T) {
 	for _, dropped := range [][]manifest.Digest{nil, {{9}}} {
 		change := r.returning(reshare(1, otherFour), outcome(1, 2, 5))
 		change.Mandate.Dropped = dropped
-		r.refuses(change, ErrNoQuorum.Error())
+		r.refuses(change, mandate.ErrNoQuorum.Error())
 	}
 }
 
@@ -52,25 +52,5 @@ func TestAMandateNamesOneDroppedSharingForEachKey(t *testing.T) {
 		change.Mandate.Dropped = []manifest.Digest{{1}, {2}}
 		change.Mandate.Sign(testpool.GuardianKey)
 		r.refuses(change, "one move for each")
-	}
-}
-
-func TestTheLongestMandateForDroppedSharingsFitsAnEntry(t *testing.T) {
-	r := newReplica(t)
-	var imports Import
-	for i := range MaxItems {
-		key := theKey
-		key[0] = byte(i)
-		imports.Moves = append(imports.Moves, oldlog.Import(key, firstFour).Import.Moves...)
-	}
-	longest := testpool.Must(DraftReturns(r.State(), nil, Order{Import: &imports}))[0]
-	for i := range longest.Import.Moves {
-		longest.Import.Moves[i].Members = slices.Repeat(ids{math.MaxUint32}, 13)
-	}
-	longest.Signatures = make([]GuardianSignature, 2*manifest.MaxGuardianKeys)
-	notice := Mandate{Order: Order{HotKey: &HotKey{}}, Signatures: longest.Signatures}
-	entry := Decided{Entry: Entry{HotKey: &notice, Change: Change{Mandate: &longest}}}
-	if size := len(DecidedFormat.Encode(&entry)); size > MaxEntry {
-		t.Errorf("it takes %d bytes", size)
 	}
 }

@@ -10,8 +10,10 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
@@ -106,7 +108,7 @@ func (r *ruled) mending(leaver cluster.OperatorID, move poollog.Move, by ...clus
 			return id == leaver
 		})
 	}
-	at := poollog.MomentOf(r.now)
+	at := mandate.MomentOf(r.now)
 	accusation := poollog.Accusation{Rule: r.state.Rule.Mandate, Leaver: leaver, At: at, Move: move}
 	seat := poollog.MendedSeat{Move: move}
 	for _, id := range by {
@@ -152,14 +154,6 @@ func TestAMendingTakesAThresholdOfTrueAccusations(t *testing.T) {
 		t.Errorf("the open move is %+v, and the last mandate went from %v to %v",
 			r.validator().Open, before, r.state.LastMandate)
 	}
-}
-
-func TestAWitnessTakesOnlyAMendingOfThePresent(t *testing.T) {
-	r := newRuled(t, 4)
-	change := &poollog.Change{Mending: r.mending(4, r.move(members{1, 2, 3, 10}))}
-	r.ok(poollog.CheckTimely(change, r.state.Chain(), r.now.Add(poollog.MaxLead)))
-	r.refused("check the clocks", poollog.CheckTimely(change, r.state.Chain(), r.now.Add(2*poollog.MaxLead)))
-	r.refused("check the clocks", poollog.CheckTimely(change, r.state.Chain(), r.now.Add(-2*poollog.MaxLead)))
 }
 
 func TestAMendingGivesOnlyTheLeaversSeatAndOnlyToASpare(t *testing.T) {
@@ -219,7 +213,7 @@ func TestTheHotKeyCannotFillTheLogWithMendings(t *testing.T) {
 	r := newRuled(t, 4)
 	r.refused("no move to close", r.append(poollog.Change{Mending: &poollog.Mending{}}))
 	to := members{1, 2, 3, 10}
-	for range poollog.MendingsAtOnce {
+	for range poolstate.MendingsAtOnce {
 		r.ok(r.mend(4, to))
 	}
 	r.refused("the next in an epoch", r.mend(4, to))
@@ -283,16 +277,4 @@ func TestARuleNamesAdmittedSparesAndTimesOfAnEpoch(t *testing.T) {
 	r.refused("not admitted", sign(15, time.Hour, time.Hour))
 	r.refused("at least one epoch", sign(10, time.Minute, time.Hour))
 	r.refused("at least one epoch", sign(10, time.Hour, 0))
-}
-
-func TestTheLargestMendingFitsAnEntry(t *testing.T) {
-	const large = 1 << 31
-	seat := poollog.MendedSeat{Move: poollog.Move{Generation: large, Members: testpool.IDs(large, large+12)}}
-	seat.Accusers = slices.Repeat([]poollog.Accuser{{Member: large}}, 9)
-	mending := &poollog.Mending{Seats: slices.Repeat([]poollog.MendedSeat{seat}, poollog.MaxMended)}
-	decided := poollog.Decided{Entry: poollog.Entry{Change: poollog.Change{Mending: mending}}}
-	const forAHotKeysNotice = 4 << 10
-	if size := len(poollog.DecidedFormat.Encode(&decided)); size > poollog.MaxEntry-forAHotKeysNotice {
-		t.Errorf("it takes %d bytes", size)
-	}
 }

@@ -2,7 +2,6 @@ package poollog_test
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	. "github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
@@ -26,28 +26,30 @@ var (
 	theTicket = manifest.ImportTicket(theKey)
 )
 
-// replica is one copy of the log of a pool of eight operators, with its own disk and clock.
+// replica is the log of a pool of eight operators.
 type replica struct {
-	*Log
-	t          *testing.T
-	definition manifest.PoolDefinition
-	disk       *oldlog.Disk
-	now        time.Time
+	*oldlog.Pool
+	t *testing.T
 }
 
 var usualDefinition = oldlog.Definition(8)
 
 func newReplica(t *testing.T, changes ...func(*manifest.PoolDefinition)) *replica {
-	r := &replica{t: t, definition: usualDefinition, disk: new(oldlog.Disk)}
-	r.now = testpool.Genesis.Add(10 * testpool.Epoch)
 	if len(changes) > 0 {
-		r.definition = oldlog.Definition(8, changes...)
+		return &replica{oldlog.New(oldlog.Definition(8, changes...)), t}
 	}
-	r.restart()
-	return r
+	return &replica{oldlog.New(usualDefinition), t}
 }
 
-func (r *replica) restart() { r.Log = r.disk.Open(r.definition, func() time.Time { return r.now }) }
+// offer folds the log with one more entry, and keeps that if it passes.
+func (r *replica) offer(entry Decided) error {
+	entries := append(slices.Clip(r.Entries), entry)
+	state, err := Fold(*r.State.Definition, entries)
+	if err == nil {
+		r.State, r.Entries = state, entries
+	}
+	return err
+}
 
 func (r *replica) must(err error) {
 	r.t.Helper()
@@ -58,27 +60,23 @@ func (r *replica) must(err error) {
 
 func (r *replica) order(order Order) manifest.Digest {
 	r.t.Helper()
-	r.must(oldlog.Order(r.Log, order))
-	return r.State().LastMandate
+	r.change(r.mandate(order))
+	return r.State.LastMandate
 }
 
 func (r *replica) change(change Change) {
 	r.t.Helper()
-	r.must(oldlog.Append(r.Log, change))
+	r.must(r.offer(oldlog.Decide(r.State, change)))
 }
 
 func (r *replica) mandate(order Order, keys ...ed25519.PrivateKey) Change {
-	return Change{Mandate: oldlog.Mandate(r.State(), order, keys...)}
+	return Change{Mandate: oldlog.Mandate(r.State, order, keys...)}
 }
 
-// refuses checks that the log takes no such change, even with the witnesses' votes, and stays as it was.
+// refuses checks that the log takes no such change, even with the witnesses' votes.
 func (r *replica) refuses(change Change, want string) {
 	r.t.Helper()
-	before := r.State()
-	expect(r.t, oldlog.Append(r.Log, change), want)
-	if r.State() != before || uint64(len(r.disk.Entries)) != before.Height {
-		r.t.Error("a refused entry has changed the log")
-	}
+	expect(r.t, r.offer(oldlog.Decide(r.State, change)), want)
 }
 
 func expect(t *testing.T, err error, want string) {
@@ -121,7 +119,7 @@ func TestEachGenerationHasOneListOfMembers(t *testing.T) {
 	r.order(reshare(1, otherFour))
 	r.refuses(Change{Sharings: outcome(1, 2, 6)}, "has this sharing")
 	r.change(Change{Sharings: outcome(1, 3, 6)})
-	generation := r.State().Validators[theTicket].Generations[1]
+	generation := r.State.Validators[theTicket].Generations[1]
 	if !slices.Equal(generation.Members, otherFour) || len(generation.Sharings) != 2 {
 		t.Errorf("generation 1 is %+v", generation)
 	}
@@ -148,8 +146,8 @@ func TestAWatermarkComesAfterTheLastAndLiesAtAnEpochsStart(t *testing.T) {
 	r.change(Change{Sharings: outcome(1, 2, 5)})
 	r.refuses(Change{Watermarks: outcome(1, 2, 5)}, ErrEpochUsed.Error())
 	r.refuses(Change{Watermarks: outcome(1, 2, 4)}, ErrEpochUsed.Error())
-	r.refuses(Change{Watermarks: outcome(1, 9, 6)}, ErrNotLogged.Error())
-	r.refuses(Change{Watermarks: outcome(2, 2, 6)}, ErrNotLogged.Error())
+	r.refuses(Change{Watermarks: outcome(1, 9, 6)}, poolstate.ErrNotLogged.Error())
+	r.refuses(Change{Watermarks: outcome(2, 2, 6)}, poolstate.ErrNotLogged.Error())
 	for _, bend := range []func(*duty.Watermark){
 		func(w *duty.Watermark) { w.Slot++ },
 		func(w *duty.Watermark) { w.Source = w.Target },
@@ -161,74 +159,6 @@ func TestAWatermarkComesAfterTheLastAndLiesAtAnEpochsStart(t *testing.T) {
 	r.change(Change{Watermarks: outcome(1, 2, 6)})
 }
 
-// logSharing logs a sharing of generation 1 for otherFour, as change leaves it, with watermarks for epochs 5 and 6.
-func (r *replica) logSharing(change func(*manifest.Sharing)) *manifest.Certificate {
-	state := r.State()
-	sharing := manifest.Sharing{
-		ValidatorParameters: state.Validators[theTicket].ValidatorParameters,
-		Ticket:              theTicket,
-		PublicKey:           theKey,
-		Generation:          1,
-		Members:             testpool.Must(state.Operators.Committee(otherFour)),
-		Former:              testpool.Must(state.Operators.Committee(firstFour)),
-	}
-	change(&sharing)
-	r.order(reshare(1, otherFour))
-	logged := Outcome{theTicket, theKey, 1, sharing.Digest(), testpool.Watermark(5), tbls.Proof{}}
-	r.change(Change{Sharings: []Outcome{logged}})
-	logged.Watermark = testpool.Watermark(6)
-	r.change(Change{Watermarks: []Outcome{logged}})
-	return &manifest.Certificate{Sharing: sharing, LowWatermark: logged.Watermark}
-}
-
-// The hot key can log the digest of any sharing.
-func TestTheLogBacksOnlyWhatTheGuardianMandated(t *testing.T) {
-	thief := manifest.KeyOf(testpool.Key("thief"))
-	for name, forge := range map[string]func(*manifest.Sharing){
-		"another member":        func(s *manifest.Sharing) { s.Members[3] = testpool.Record(6).Member() },
-		"another identity":      func(s *manifest.Sharing) { s.Members[3].Identity = thief },
-		"another former member": func(s *manifest.Sharing) { s.Former[0].Identity = thief },
-		"another key":           func(s *manifest.Sharing) { s.PublicKey[1]++ },
-		"a deposit":             func(s *manifest.Sharing) { s.Gwei = 32e9 },
-	} {
-		r := withKey(t)
-		forged := r.logSharing(forge)
-		if r.State().Backs(forged) == nil {
-			t.Errorf("the log backs a sharing with %s", name)
-		}
-	}
-	r := withKey(t)
-	certificate := r.logSharing(func(*manifest.Sharing) {})
-	r.must(r.State().Backs(certificate))
-	certificate.LowWatermark.Source--
-	expect(t, r.State().Backs(certificate), ErrNotLogged.Error())
-}
-
-func TestTheFirstEpochIsKnownOnlyWhereNoEarlierWatermarkCanExist(t *testing.T) {
-	r := withKey(t)
-	certificate := r.logSharing(func(*manifest.Sharing) {})
-	if got := r.State().FirstEpoch(&certificate.Sharing); got != 5 {
-		t.Errorf("the first epoch is %d, and the first watermark's is 5", got)
-	}
-	r.must(r.Offer([]Decided{endorsed(r.takeover(r.State().Height, firstFour), 1, 2, 3)}))
-	if got := r.State().FirstEpoch(&certificate.Sharing); got != 0 {
-		t.Errorf("after a takeover the first epoch is %d", got)
-	}
-
-	r = newReplica(t)
-	r.order(oldlog.Import(theKey, firstFour))
-	imported := manifest.Sharing{
-		ValidatorParameters: r.State().Validators[theTicket].ValidatorParameters,
-		Ticket:              theTicket,
-		PublicKey:           theKey,
-		Members:             testpool.Must(r.State().Operators.Committee(firstFour)),
-	}
-	r.change(Change{Sharings: []Outcome{OutcomeOf(&imported, testpool.Watermark(9))}})
-	if got := r.State().FirstEpoch(&imported); got != 0 {
-		t.Errorf("an import's first epoch is %d, though a later entry may give it an earlier one", got)
-	}
-}
-
 func TestAMadeUpNewKeyDoesNotBlockThatKeysImport(t *testing.T) {
 	r := newReplica(t)
 	ticket := manifest.Digest{1}
@@ -237,7 +167,7 @@ func TestAMadeUpNewKeyDoesNotBlockThatKeysImport(t *testing.T) {
 	r.order(oldlog.Import(theKey, firstFour))
 	r.refuses(r.mandate(oldlog.Create(firstFour, ticket)), "has a key for this ticket")
 	r.order(Order{GiveUp: []manifest.Digest{ticket}})
-	for v := range r.State().Seats(5) {
+	for v := range r.State.Seats(5) {
 		t.Errorf("operator 5 still has a seat in %v", v.PublicKey)
 	}
 }
@@ -299,15 +229,9 @@ func TestAMandateIsCarriedOutOnceAndOnlyInItsPool(t *testing.T) {
 	r.change(Change{Sharings: outcome(1, 2, 5)})
 	r.refuses(once, ErrStale.Error())
 	r.refuses(rival, ErrStale.Error())
-	if !r.HasMandate(once.Mandate.Digest()) || r.HasMandate(rival.Mandate.Digest()) {
-		t.Error("the log is wrong about which mandate it has")
-	}
 
 	other := newReplica(t, func(d *manifest.PoolDefinition) { d.Name = "other" })
-	exit := oldlog.Mandate(r.State(), Order{Exit: []tbls.PublicKey{theKey}})
-	r.must(r.State().CheckExit(exit))
-	expect(t, other.State().CheckExit(exit), "another pool")
-	expect(t, r.State().CheckExit(once.Mandate), "orders no exit")
+	other.refuses(once, "another pool")
 }
 
 func TestTheGuardianIsKOfN(t *testing.T) {
@@ -330,7 +254,7 @@ func TestTheGuardianIsKOfN(t *testing.T) {
 
 func TestOnlyAQuorumOfTheWitnessesDecides(t *testing.T) {
 	r := newReplica(t)
-	entry := oldlog.Next(r.State(), r.mandate(Order{Witnesses: ids{5, 6, 7, 8}}))
+	entry := oldlog.Next(r.State, r.mandate(Order{Witnesses: ids{5, 6, 7, 8}}))
 	mixed := oldlog.Votes(Commit, 1, entry, 1, 2)
 	mixed.Votes = append(mixed.Votes, oldlog.Votes(Commit, 2, entry, 3).Votes...)
 	for name, quorum := range map[string]Quorum{
@@ -340,40 +264,13 @@ func TestOnlyAQuorumOfTheWitnessesDecides(t *testing.T) {
 		"the new witnesses": oldlog.Votes(Commit, 1, entry, 5, 6, 7),
 		"two rounds":        mixed,
 	} {
-		if err := r.Offer([]Decided{{entry, quorum}}); !errors.Is(err, ErrForged) {
+		if err := r.offer(Decided{entry, quorum}); err == nil {
 			t.Errorf("the votes of %s: %v", name, err)
 		}
 	}
-	r.must(r.Offer([]Decided{{entry, oldlog.Votes(Commit, 1, entry, 1, 2, 3)}}))
-	if !slices.Equal(r.State().Witnesses.IDs(), ids{5, 6, 7, 8}) {
+	r.must(r.offer(Decided{entry, oldlog.Votes(Commit, 1, entry, 1, 2, 3)}))
+	if !slices.Equal(r.State.Witnesses.IDs(), ids{5, 6, 7, 8}) {
 		t.Error("the witnesses have not changed")
-	}
-}
-
-func TestAPolicyHoldsFromItsEpoch(t *testing.T) {
-	r := withKey(t)
-	pool := func(from duty.Epoch, fees byte) Order {
-		return Order{Policy: &PoolPolicy{from, manifest.Policy{FeeRecipient: duty.Address{fees}, Builder: true}}}
-	}
-	own := func(from duty.Epoch, fees byte) Order {
-		policy := manifest.OwnPolicy{FeeRecipient: duty.Address{fees}}
-		return Order{OwnPolicy: &ValidatorsPolicy{from, policy, []Named{{theTicket, theKey}}}}
-	}
-	r.order(pool(9000, 66)) // a mistake, which the next one mends
-	r.order(pool(20, 3))
-	r.order(own(30, 4))
-	r.order(own(40, 0))
-	for epoch, want := range map[duty.Epoch]byte{19: 2, 20: 3, 29: 3, 30: 4, 39: 4, 40: 3, 9000: 3} {
-		got := r.State().PolicyAt(theTicket, epoch)
-		if got.FeeRecipient[0] != want || got.Builder != (epoch >= 20) {
-			t.Errorf("epoch %d has %+v, want fee recipient %d", epoch, got, want)
-		}
-	}
-	if got := r.State().PolicyAt(manifest.Digest{}, 30); got.FeeRecipient[0] != 3 {
-		t.Errorf("another validator has %+v", got)
-	}
-	if changes := r.State().PolicyChanges(theTicket); len(changes) != 4 {
-		t.Errorf("the changes are %+v", changes)
 	}
 }
 
@@ -381,7 +278,7 @@ func TestAnEarlierStateNeverChanges(t *testing.T) {
 	r := withKey(t)
 	r.order(reshare(1, otherFour))
 	r.change(Change{Sharings: outcome(1, 2, 5)})
-	base := r.State()
+	base := r.State
 	next := func(epoch duty.Epoch) *State {
 		return testpool.Must(base.Next(new(oldlog.Next(base, Change{Watermarks: outcome(1, 2, epoch)}))))
 	}
@@ -391,43 +288,6 @@ func TestAnEarlierStateNeverChanges(t *testing.T) {
 			t.Errorf("the last watermark is for epoch %d, want %d", got, want)
 		}
 	}
-}
-
-func TestTheLargestOrdersAreSplitIntoEntriesThatFit(t *testing.T) {
-	const firstID = 1 << 31
-	label := strings.Repeat("x", 63)
-	var records []manifest.OperatorRecord
-	for _, id := range testpool.IDs(firstID, firstID+2*MaxAdmitted) {
-		record := testpool.Record(id)
-		record.Address = strings.Repeat("h", 250) + ":1"
-		record.Labels = map[string]string{}
-		for i := range byte(16) {
-			record.Labels[string('a'+i)+label] = "y" + label
-		}
-		records = append(records, testpool.Must(record.Sign(testpool.Identity(id))))
-	}
-	var tickets []manifest.Digest
-	for i := range 2*MaxItems + 1 {
-		tickets = append(tickets, manifest.Digest{byte(i), byte(i >> 8)})
-	}
-	r := newReplica(t, func(d *manifest.PoolDefinition) { d.Operators = append(d.Operators, records[:13]...) })
-	orders := []Order{{Admit: records}, {}, oldlog.Create(testpool.IDs(firstID, firstID+12), tickets...)}
-	mandates := testpool.Must(Draft(r.State(), orders...))
-	if len(mandates) != 6 {
-		t.Fatalf("%d mandates", len(mandates))
-	}
-	SignAll(mandates, testpool.GuardianKey)
-	for i := range byte(2*manifest.MaxGuardianKeys - 1) {
-		SignAll(mandates, testpool.Key(string(i)))
-	}
-	for i := range mandates {
-		r.change(Change{Mandate: &mandates[i]})
-	}
-	if len(r.State().InOrder()) != len(tickets) || r.State().InOrder()[300].Ticket != tickets[300] {
-		t.Error("the log does not have the validators in their order")
-	}
-	_, err := Draft(r.State(), reshare(1, firstFour))
-	expect(t, err, "no validator of this pool")
 }
 
 func TestAPastGenerationIsNotDealtToOperatorsThatHaveLeft(t *testing.T) {

@@ -71,7 +71,7 @@ func (s *State) confirm(digest manifest.Digest) error {
 	return s.applyDelayed(&waiting.Mandate.Order)
 }
 
-func (s *State) applyDelayed(order *mandate.Order) error {
+func (s *State) applyDelayed(order *mandate.Order) (err error) {
 	switch {
 	case order.Guardian != nil:
 		// The old guardian may have been stolen. So nothing that it has begun or cancelled counts any more.
@@ -80,7 +80,8 @@ func (s *State) applyDelayed(order *mandate.Order) error {
 		s.endRule()
 		return s.Guardian.Check(s.HotKey.Key)
 	case order.WithdrawalAddress != nil:
-		return s.addWithdrawalAddress(*order.WithdrawalAddress)
+		s.Terms, err = s.WithAddress(s.Definition, *order.WithdrawalAddress)
+		return err
 	case order.Delay != nil:
 		s.Delay = *order.Delay
 		return manifest.CheckDelay(s.Delay)
@@ -91,5 +92,6 @@ func (s *State) applyDelayed(order *mandate.Order) error {
 		s.Version = *order.Version
 		return nil
 	}
-	return s.admit(order.Admit)
+	s.Terms, err = s.WithAdmitted(s.Definition, order.Admit)
+	return err
 }

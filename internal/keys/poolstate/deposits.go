@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
 // This file says which deposits the members may sign.
@@ -23,23 +24,24 @@ func (s *State) WithdrawalAddresses() []duty.Address {
 	return append([]duty.Address{s.Definition.Withdrawal}, s.AddedAddresses...)
 }
 
-// addWithdrawalAddress changes nothing for an address that the pool has. Two mandates for it may have waited at once.
-func (s *State) addWithdrawalAddress(address duty.Address) error {
+// WithAddress returns the terms with a further withdrawal address. It changes nothing for an address that the pool has,
+// since two mandates for it may have waited at once.
+func (t Terms) WithAddress(definition *manifest.PoolDefinition, address duty.Address) (Terms, error) {
 	switch {
 	case address == duty.Address{}:
-		return errors.New("the withdrawal address is zero, which would burn the stake")
-	case slices.Contains(s.WithdrawalAddresses(), address):
-		return nil
-	case len(s.AddedAddresses) >= maxWithdrawalAddresses:
-		return fmt.Errorf("a pool can add at most %d withdrawal addresses", maxWithdrawalAddresses)
+		return t, errors.New("the withdrawal address is zero, which would burn the stake")
+	case address == definition.Withdrawal || slices.Contains(t.AddedAddresses, address):
+		return t, nil
+	case len(t.AddedAddresses) >= maxWithdrawalAddresses:
+		return t, fmt.Errorf("a pool can add at most %d withdrawal addresses", maxWithdrawalAddresses)
 	}
-	s.AddedAddresses = append(slices.Clip(s.AddedAddresses), address)
-	return nil
+	t.AddedAddresses = append(slices.Clip(t.AddedAddresses), address)
+	return t, nil
 }
 
-// checkDeposit returns why no new validator can have this deposit.
-func (s *State) checkDeposit(credentials deposit.Credentials, gwei uint64) error {
-	if !slices.Contains(s.WithdrawalAddresses(), credentials.Address()) {
+// CheckDeposit returns why no new validator can have this deposit.
+func (t *Terms) CheckDeposit(definition *manifest.PoolDefinition, credentials deposit.Credentials, gwei uint64) error {
+	if address := credentials.Address(); address != definition.Withdrawal && !slices.Contains(t.AddedAddresses, address) {
 		return fmt.Errorf("the withdrawal credentials %v do not lead to the address in the pool's definition, "+
 			"or to one that `splitkey pool withdrawal-address` has added since", credentials)
 	}

@@ -64,7 +64,7 @@ func (s *State) editImported(move mandate.Move, own manifest.OwnPolicy) (*Valida
 
 func (s *State) openCreations(order *mandate.Order) error {
 	terms := order.Create
-	if err := cmp.Or(s.checkDeposit(terms.Credentials, terms.Gwei), s.checkOwnPolicy(terms.Own)); err != nil {
+	if err := cmp.Or(s.CheckDeposit(s.Definition, terms.Credentials, terms.Gwei), s.checkOwnPolicy(terms.Own)); err != nil {
 		return err
 	}
 	return forEach(order.Moves(), func(move mandate.Move) error {

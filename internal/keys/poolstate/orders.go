@@ -113,22 +113,23 @@ func (s *State) openLane() error {
 	return nil
 }
 
-func (s *State) admit(records []manifest.OperatorRecord) error {
-	s.Operators, s.Retired = copied(s.Operators), copied(s.Retired)
-	return forEach(records, func(record manifest.OperatorRecord) error {
-		if err := cmp.Or(s.Definition.CheckRecord(record), s.Operators.CheckFree(record)); err != nil {
-			return err
+// WithAdmitted returns the terms after some operators are admitted, for the first time or again.
+func (t Terms) WithAdmitted(definition *manifest.PoolDefinition, records []manifest.OperatorRecord) (Terms, error) {
+	t.Operators, t.Retired = copied(t.Operators), copied(t.Retired)
+	for _, record := range records {
+		if err := cmp.Or(definition.CheckRecord(record), t.Operators.CheckFree(record)); err != nil {
+			return t, err
 		}
-		earlier, known := s.Operators[record.ID]
+		earlier, known := t.Operators[record.ID]
 		if !known {
-			s.Latecomers = append(slices.Clip(s.Latecomers), record.ID)
+			t.Latecomers = append(slices.Clip(t.Latecomers), record.ID)
 		}
 		if !known || record.Sequence > earlier.Sequence {
-			s.Operators[record.ID] = record
+			t.Operators[record.ID] = record
 		}
-		delete(s.Retired, record.ID)
-		return nil
-	})
+		delete(t.Retired, record.ID)
+	}
+	return t, nil
 }
 
 func (s *State) retire(ids []cluster.OperatorID) error {
@@ -137,12 +138,14 @@ func (s *State) retire(ids []cluster.OperatorID) error {
 		s.Retired[id] = true
 	}
 	s.closeMovesTo(ids)
-	return forEach(ids, s.checkKnown)
+	return checkKnown(s.Operators, ids)
 }
 
-func (s *State) checkKnown(id cluster.OperatorID) error {
-	if _, known := s.Operators[id]; !known {
-		return fmt.Errorf("the pool has not admitted operator %d", id)
+func checkKnown(operators manifest.Roster, ids []cluster.OperatorID) error {
+	for _, id := range ids {
+		if _, known := operators[id]; !known {
+			return fmt.Errorf("the pool has not admitted operator %d", id)
+		}
 	}
 	return nil
 }

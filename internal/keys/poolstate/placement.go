@@ -64,8 +64,15 @@ func (p Placement) Labels(record manifest.OperatorRecord) (hard, soft map[string
 	return hard, soft
 }
 
-// With returns the placement after a change. It does not know which operators the pool has.
-func (p Placement) With(change *mandate.PlacementChange) (Placement, error) {
+// With returns the placement after a change, in a pool with these operators.
+func (p Placement) With(change *mandate.PlacementChange, operators manifest.Roster) (Placement, error) {
+	named := slices.Concat(change.Bar, change.Lift)
+	for _, correction := range change.Corrections {
+		named = append(named, correction.Operator)
+	}
+	if err := checkKnown(operators, named); err != nil {
+		return p, err
+	}
 	next := Placement{p.Chosen, copied(p.Corrections), copied(p.Bars)}
 	if change.Hard != nil {
 		if len(change.Hard.Keys) > maxHardLabels {
@@ -110,19 +117,12 @@ func checkLabelKey(key string) error {
 }
 
 // MayGainSeat reports whether an operator is admitted, and not barred.
-func (s *State) MayGainSeat(id cluster.OperatorID) bool {
-	return s.Admitted(id) && !s.Placement.Barred(id)
+func (t *Terms) MayGainSeat(id cluster.OperatorID) bool {
+	return t.Admitted(id) && !t.Placement.Barred(id)
 }
 
 func (s *State) changePlacement(change *mandate.PlacementChange) (err error) {
-	named := slices.Concat(change.Bar, change.Lift)
-	for _, correction := range change.Corrections {
-		named = append(named, correction.Operator)
-	}
-	if err := forEach(named, s.checkKnown); err != nil {
-		return err
-	}
 	s.closeRulesMoves() // they were held to the former labels and bars
-	s.Placement, err = s.Placement.With(change)
+	s.Placement, err = s.Placement.With(change, s.Operators)
 	return err
 }

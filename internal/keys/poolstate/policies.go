@@ -104,7 +104,7 @@ func ownFromTheStart(own manifest.OwnPolicy) []OwnPolicyChange {
 func (s *State) setPolicy(change mandate.PoolPolicy) error {
 	replaced := func(earlier mandate.PoolPolicy) bool { return earlier.From >= change.From }
 	s.Policies = append(slices.DeleteFunc(slices.Clone(s.Policies), replaced), change)
-	return cmp.Or(s.checkPolicy(change.Policy), s.checkPolicyLead(change.From))
+	return cmp.Or(CheckPolicy(s.Definition, change.Policy), s.checkPolicyLead(change.From))
 }
 
 func (s *State) setOwnPolicy(change *mandate.ValidatorsPolicy) error {
@@ -121,18 +121,18 @@ func (s *State) setOwnPolicy(change *mandate.ValidatorsPolicy) error {
 }
 
 func (s *State) checkOwnPolicy(own manifest.OwnPolicy) error {
-	return s.checkPolicy(s.Definition.Policy.With(own))
+	return CheckPolicy(s.Definition, s.Definition.Policy.With(own))
 }
 
-// checkPolicy only counts the builders, and Draft checks their URLs. What passes for a URL differs between releases of
-// Go, and even with the environment.
-func (s *State) checkPolicy(policy manifest.Policy) error {
+// CheckPolicy returns why a pool's log cannot have a policy. It only counts the builders, and Draft checks their URLs:
+// what passes for a URL differs between releases of Go, and even with the environment.
+func CheckPolicy(definition *manifest.PoolDefinition, policy manifest.Policy) error {
 	const mostBytes = 8 << 10
 	if len(policy.Builders) > mostBytes || len(strings.Fields(string(policy.Builders))) > duty.MaxBuilders {
 		return fmt.Errorf("a policy names at most %d builders, in %d bytes", duty.MaxBuilders, mostBytes)
 	}
 	policy.Builders = ""
-	return policy.Check(s.Definition.ChainSpec)
+	return policy.Check(definition.ChainSpec)
 }
 
 // checkPolicyLead gives a policy time to become final, so that all members begin it together.

@@ -162,7 +162,7 @@ func (s *State) mend(mending *Mending) error {
 			return err
 		}
 		v := s.edit(s.Validator(seat.Ticket))
-		if err := s.checkAccusers(v.Members(), accusation, seat.Accusers); err != nil {
+		if err := s.CheckAccusers(v.Members(), mending.Leaver, accusation.Digest(), seat.Accusers); err != nil {
 			return fmt.Errorf("validator %v: %w", v.PublicKey, err)
 		}
 		v.Open = &OpenMove{
@@ -201,45 +201,51 @@ func (s *State) CheckAccusation(a Accusation, now time.Time) error {
 	if a.Move.Generation != v.NextGeneration() {
 		return errors.New("the standing rule deals only a validator's next generation")
 	}
-	if _, err := s.Operators.Committee(a.Move.Members); err != nil {
+	return s.CheckSpare(v.Members(), a.Move.Members, a.Leaver)
+}
+
+// CheckSpare fails unless some members differ from the present ones only in the leaver's seat, which a spare may take.
+func (t *Terms) CheckSpare(present, members []cluster.OperatorID, leaver cluster.OperatorID) error {
+	if _, err := t.Operators.Committee(members); err != nil {
 		return err
 	}
-	newcomers := without(a.Move.Members, v.Members()...)
-	leavers := without(v.Members(), a.Move.Members...)
-	if len(newcomers) != 1 || !slices.Equal(leavers, []cluster.OperatorID{a.Leaver}) {
+	newcomers := without(members, present...)
+	leavers := without(present, members...)
+	if len(newcomers) != 1 || !slices.Equal(leavers, []cluster.OperatorID{leaver}) {
 		return errors.New("the standing rule changes only the leaver's seat")
 	}
-	if !slices.Contains(s.Rule.Spares, newcomers[0]) || !s.MayGainSeat(newcomers[0]) {
-		return fmt.Errorf("%s is no spare of the standing rule", s.Operators[newcomers[0]].Name)
+	if !slices.Contains(t.Rule.Spares, newcomers[0]) || !t.MayGainSeat(newcomers[0]) {
+		return fmt.Errorf("%s is no spare of the standing rule", t.Operators[newcomers[0]].Name)
 	}
-	return s.checkSparesLabels(newcomers[0], a.Move.Members)
+	return t.checkSparesLabels(newcomers[0], members)
 }
 
 // checkSparesLabels fails if a spare brings a hard label onto over f members. It goes by the records in the log.
-func (s *State) checkSparesLabels(spare cluster.OperatorID, members []cluster.OperatorID) error {
-	labels, _ := s.Placement.Labels(s.Operators[spare])
-	for _, key := range s.Placement.Hard() {
+func (t *Terms) checkSparesLabels(spare cluster.OperatorID, members []cluster.OperatorID) error {
+	labels, _ := t.Placement.Labels(t.Operators[spare])
+	for _, key := range t.Placement.Hard() {
 		sharing := 0
 		for _, id := range members {
-			if theirs, _ := s.Placement.Labels(s.Operators[id]); labels[key] != "" && theirs[key] == labels[key] {
+			if theirs, _ := t.Placement.Labels(t.Operators[id]); labels[key] != "" && theirs[key] == labels[key] {
 				sharing++
 			}
 		}
 		if sharing > cluster.Tolerated(len(members)) {
 			return fmt.Errorf("with %s, too many members would have the label %s=%s: "+
 				"if that label is out of date, correct it with `splitkey pool labels`",
-				s.Operators[spare].Name, key, labels[key])
+				t.Operators[spare].Name, key, labels[key])
 		}
 	}
 	return nil
 }
 
-// checkAccusers asks for a threshold, as a dealing does. So the hot key alone can take no honest member's seat.
-func (s *State) checkAccusers(members []cluster.OperatorID, accusation Accusation, accusers []Accuser) error {
-	digest := accusation.Digest()
-	left := without(members, accusation.Leaver)
+// CheckAccusers asks for a threshold, as a dealing does. So the hot key alone can take no honest member's seat.
+func (t *Terms) CheckAccusers(
+	members []cluster.OperatorID, leaver cluster.OperatorID, digest manifest.Digest, accusers []Accuser,
+) error {
+	left := without(members, leaver)
 	for _, accuser := range accusers {
-		identity := s.Operators[accuser.Member].Identity
+		identity := t.Operators[accuser.Member].Identity
 		if !slices.Contains(left, accuser.Member) || !identity.Signed(digest, accuser.Signature) {
 			return fmt.Errorf("the accusation of operator %d is doubled, forged or no member's", accuser.Member)
 		}

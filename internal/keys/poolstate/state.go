@@ -84,16 +84,21 @@ func New(definition manifest.PoolDefinition, genesis uint32) (*State, error) {
 	if definition.HasOldLog() {
 		return nil, ErrOldLog
 	}
-	return Resume(definition, genesis, Terms{
+	return Resume(definition, genesis, FirstTerms(&definition), nil), nil
+}
+
+// FirstTerms returns the terms with which a pool began.
+func FirstTerms(definition *manifest.PoolDefinition) Terms {
+	return Terms{
 		Version:     1,
-		Opened:      true,
+		Opened:      !definition.HasOldLog(),
 		LastMandate: definition.ID(),
 		Guardian:    definition.Guardian,
 		HotKey:      HotKey{Key: definition.HotKey},
 		Delay:       definition.Delay,
 		Operators:   manifest.RosterOf(definition.Operators),
 		Policies:    []mandate.PoolPolicy{{Policy: definition.Policy}},
-	}, nil), nil
+	}
 }
 
 // Resume is New for a pool that brings these terms and validators from its old log. It trusts them, and keeps them.
@@ -166,9 +171,9 @@ func (s *State) EpochAt(now time.Time) duty.Epoch { return s.epochAt(mandate.Mom
 func (s *State) Arrival(id cluster.OperatorID) int { return slices.Index(s.Latecomers, id) + 1 }
 
 // Admitted reports whether an operator is the pool's, and not retired.
-func (s *State) Admitted(id cluster.OperatorID) bool {
-	_, known := s.Operators[id]
-	return known && !s.Retired[id]
+func (t *Terms) Admitted(id cluster.OperatorID) bool {
+	_, known := t.Operators[id]
+	return known && !t.Retired[id]
 }
 
 // Serving reports whether an operator is admitted, or is retired and still has a seat.

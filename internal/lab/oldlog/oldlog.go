@@ -4,7 +4,6 @@ package oldlog
 import (
 	"crypto/ed25519"
 	"slices"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -21,43 +20,12 @@ func Definition(last cluster.OperatorID, changes ...func(*manifest.PoolDefinitio
 	return testpool.Definition(last, slices.Insert(changes, 0, witnessed)...)
 }
 
-// Disk is a poollog.Storage in memory. A copy of a Disk is a backup.
-type Disk struct {
-	Entries []poollog.Decided
-	Notes   poollog.Notes
-	Err     error // if set, nothing can be saved
-}
-
-// SaveEntries implements poollog.Storage.
-func (d *Disk) SaveEntries(entries []poollog.Decided) error {
-	if d.Err == nil {
-		d.Entries = slices.Concat(d.Entries[:entries[0].Height-1], entries)
-	}
-	return d.Err
-}
-
-// SaveNotes implements poollog.Storage.
-func (d *Disk) SaveNotes(notes *poollog.Notes) error {
-	if d.Err == nil {
-		d.Notes = *testpool.Must(poollog.NotesFormat.Decode(poollog.NotesFormat.Encode(notes)))
-	}
-	return d.Err
-}
-
-// Open returns the log on the disk, as after a start.
-func (d *Disk) Open(definition manifest.PoolDefinition, now func() time.Time) *poollog.Log {
-	return testpool.Must(poollog.Open(definition, d.Entries, d.Notes, d, now))
-}
-
 // Mandate returns the mandate for an order, after the state's last, and does not check it. With no keys, GuardianKey
 // signs.
 func Mandate(state *poollog.State, order poollog.Order, keys ...ed25519.PrivateKey) *poollog.Mandate {
 	mandate := &poollog.Mandate{Pool: state.Pool, Order: order}
 	if order.IsChained() {
 		mandate.Previous = state.LastMandate
-	}
-	if len(order.Exit) > 0 {
-		mandate.LimitExit(state.HotKey.Key, time.Now().AddDate(1, 0, 0))
 	}
 	if len(keys) == 0 {
 		keys = append(keys, testpool.GuardianKey)
@@ -88,16 +56,6 @@ func Decide(state *poollog.State, change poollog.Change) poollog.Decided {
 	entry := Next(state, change)
 	witnesses := state.Witnesses.IDs()[:state.Witnesses.Threshold()]
 	return poollog.Decided{Entry: entry, Quorum: Votes(poollog.Commit, 1, entry, witnesses...)}
-}
-
-// Append decides a change, and offers it to a log.
-func Append(log *poollog.Log, change poollog.Change) error {
-	return log.Offer([]poollog.Decided{Decide(log.State(), change)})
-}
-
-// Order appends the mandate for an order.
-func Order(log *poollog.Log, order poollog.Order) error {
-	return Append(log, poollog.Change{Mandate: Mandate(log.State(), order)})
 }
 
 // Create returns an order for one new key of 32 ETH with each ticket.
