@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
+	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/samples"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
@@ -104,6 +105,21 @@ func TestEveryStoredFileStillVerifies(t *testing.T) {
 	samples.CheckText(t, format, *testpool.Must(format.Decode(stored)))
 	for _, stored := range samples.Every(t, format.Schema) {
 		expect(t, testpool.Must(format.Decode(stored)), "")
+	}
+}
+
+// The programs of the earlier releases have made these, with new keys, an import and a resharing.
+func TestTheFileOfEachEarlierReleaseVerifies(t *testing.T) {
+	for _, commit := range released.Commits {
+		file := testpool.Must(Load(released.Unpack(t, commit).Path("pool", "cluster.json")))
+		state, err := file.Verify(func() {})
+		if err != nil || state.Count() != 5 || file.Lacks(state) != 0 || state.HasLane() {
+			t.Fatalf("%s: %v", commit, err)
+		}
+		if err := testpool.Must(poollog.Fold(file.Definition, file.Old)).CheckClosable(nil); err != nil {
+			t.Errorf("%s: %v", commit, err)
+		}
+		expect(t, file, "") // as this build writes it
 	}
 }
 

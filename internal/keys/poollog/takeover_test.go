@@ -56,10 +56,11 @@ func TestATakeoverNeedsTheGuardianAndItsOwnWitnesses(t *testing.T) {
 	expect(t, r.offer(endorsed(r.takeover(ids{2, 3, 4, 8}), 2, 3, 4)), "is retired")
 	r.must(r.offer(endorsed(r.takeover(firstFour), 1, 2, 3))) // operator 1 still has a seat
 
-	earlier := r.takeover(firstFour)
-	earlier.Takeover.Number--
-	earlier.Sign(testpool.GuardianKey)
-	expect(t, r.offer(endorsed(earlier, 1, 2, 3)), "or a later one")
+	for earlier := r.takeover(firstFour); earlier.Takeover.Number > 0; {
+		earlier.Takeover.Number--
+		earlier.Sign(testpool.GuardianKey)
+		expect(t, r.offer(endorsed(earlier, 1, 2, 3)), "or a later one")
+	}
 }
 
 func TestNothingWaitsOnThroughAChangeOfWitnessesOrGuardian(t *testing.T) {
