@@ -10,7 +10,8 @@ import (
 
 func TestASessionMustBeExactlyWhatTheLogHasOpen(t *testing.T) {
 	pool := testpool.New(testpool.Definition(6))
-	other := pool.Certificate(pool.Import(testpool.Secret(1), testpool.IDs(1, 4), pool.State.Watermark(3)))
+	otherKey := pool.Import(testpool.Secret(1), testpool.IDs(1, 4), pool.State.Watermark(3))
+	other := pool.Certificate(pool.Reshare(otherKey, testpool.IDs(1, 4)))
 	firstImport := pool.Certificate(pool.Import(testpool.Secret(2), testpool.IDs(1, 4), pool.State.Watermark(3)))
 	notFinal := pool.State
 	previous := pool.Certificate(pool.Import(testpool.Secret(2), testpool.IDs(1, 4), pool.State.Watermark(5)))

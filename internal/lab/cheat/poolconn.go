@@ -157,7 +157,7 @@ func (c *cheat) showSwitch(q keyapi.SwitchQuestion, p *keyapi.SwitchProgress) tr
 	case hugeLimit:
 		statement.Watermark = duty.Watermark{Source: 1 << 60, Target: 1 << 60, Slot: 1 << 60}
 	case lateLimit:
-		statement.Watermark = manifest.WatermarkOf(p.From+2, uint64(chain.SlotsPerEpoch))
+		statement.Watermark = manifest.WatermarkOf(p.From+2, chain.SlotsPerEpoch)
 	case noLimit:
 	default:
 		return t

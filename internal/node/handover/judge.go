@@ -61,7 +61,7 @@ func (j *Judge) nextWatermark() (none duty.Watermark, _ error) {
 		return none, fmt.Errorf("our clock and our beacon node's disagree: %w", err)
 	}
 	// A low watermark never comes down, so the new members could not sign over one whose source is not justified.
-	watermark := manifest.WatermarkOf(epoch+1, uint64(host.Chain().SlotsPerEpoch))
+	watermark := manifest.WatermarkOf(epoch+1, host.Chain().SlotsPerEpoch)
 	if source < watermark.Source {
 		return none, fmt.Errorf("our beacon node has justified only epoch %d, and a handover needs epoch %d",
 			source, watermark.Source)

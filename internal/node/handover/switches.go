@@ -41,7 +41,7 @@ func (s *finalSwitch) ending() sharedb.GenerationName {
 }
 
 func (s *finalSwitch) statement(chain *duty.Chain, from duty.Epoch) manifest.HandoverStatement {
-	return manifest.HandoverStatement{Sharing: s.logged.Sharing, Watermark: manifest.WatermarkOf(from, uint64(chain.SlotsPerEpoch))}
+	return manifest.HandoverStatement{Sharing: s.logged.Sharing, Watermark: manifest.WatermarkOf(from, chain.SlotsPerEpoch)}
 }
 
 // openSwitch is a final switch that concerns us, and whose certificate our vault lacks. The Agent's lock guards it.

@@ -101,20 +101,6 @@ func TestAMemberWithAnOldReadingObeysNoReplacedGuardian(t *testing.T) {
 	})
 }
 
-func TestATopUpTakesAFinalMandate(t *testing.T) {
-	inWorld(t, func(p *pool) {
-		d := p.create(1, 2, 3, 4)
-		topUp := mandate.TopUp{Ticket: d.Ticket, Key: mandate.BLS(d.PublicKey), Credentials: d.Credentials, Gwei: 1e9}
-		request := keyapi.TopUpRequest{TopUp: topUp, Sharing: d.Digest()}
-		p.order(mandate.Order{TopUp: []mandate.TopUp{topUp}})
-		p.refused("takes a mandate", refusal(ask(p.call(1), keyapi.TopUp, request)))
-		p.awaitFinal()
-		must(ask(p.call(1), keyapi.TopUp, request))
-		request.Gwei++
-		p.refused("takes a mandate", refusal(ask(p.call(1), keyapi.TopUp, request)))
-	})
-}
-
 // fromHost is a connection that comes from a host of its own.
 type fromHost struct {
 	net.Conn

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -158,6 +159,7 @@ type member struct {
 	clockDenied  bool // by its beacon node
 	noNode       bool // it has not reached its beacon node
 	limitsSet    int
+	stats        map[id]keyapi.PeerStats
 	deaf         bool // it hears no frame, and makes no call
 	// lie, if set, answers the other members' calls in place of the manager.
 	lie func(keyapi.SwitchQuestion) (keyapi.SwitchProgress, error)
@@ -371,7 +373,10 @@ func (m *member) Unlinked() (down []id) {
 	return down
 }
 
-func (*member) PeerStats(manifest.Digest) map[id]keyapi.PeerStats { return nil }
+func (m *member) PeerStats(manifest.Digest) (stats map[id]keyapi.PeerStats) {
+	m.set(func() { stats = maps.Clone(m.stats) })
+	return stats
+}
 
 func (m *member) CurrentSlot(context.Context) (beacon.Slots, error) {
 	slot, _ := m.w.chain.SlotAt(time.Now())
