@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
@@ -48,7 +49,7 @@ func (p *pool) update(ctx context.Context) {
 	case !r.final.state.HasLane():
 		r.problem = poolstate.ErrOldLog
 	case !spec.IsZero() && !spec.CountsSlotsLike(p.definition.SpecWithGenesis(spec.GenesisTime)):
-		r.problem, r.isFinal = errOtherClock, false
+		r.problem, r.isFinal, r.headNode, r.finalBlock = errOtherClock, false, nil, duty.Root{}
 	default:
 		r.problem = p.readNodes(ctx, &r)
 	}

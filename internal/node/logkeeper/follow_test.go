@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -225,15 +226,16 @@ func TestRecordsFromBeforeGenesisCountWithNoGenesisTime(t *testing.T) {
 		for _, record := range w.Sent() {
 			w.ledger.Submit(record.Call())
 		}
-		var spec duty.ChainSpec
-		k := w.start(1, "", func(c *Config) { c.Spec = func() duty.ChainSpec { return spec } })
+		var spec atomic.Pointer[duty.ChainSpec]
+		spec.Store(&duty.ChainSpec{})
+		k := w.start(1, "", func(c *Config) { c.Spec = func() duty.ChainSpec { return *spec.Load() } })
 		w.ledger.Begin(definition.ChainSpec, ledger.Steady(definition.ChainSpec))
 		w.pass(slot)
 		w.expect(k, 2, 2, "")
 		if _, err := k.View(w.Context(), early.ID(), 10); err == nil {
 			w.Error("there is a view, although no block can be placed")
 		}
-		spec = definition.ChainSpec
+		spec.Store(&definition.ChainSpec)
 		w.pass(slot)
 		if view, err := k.View(w.Context(), early.ID(), 10); err != nil || view.Tip.Word != w.State.Word {
 			w.Errorf("with the genesis time: %+v, %v", view.Tip, err)

@@ -100,8 +100,10 @@ func (k *Keeper) Health() (all []Health) {
 		if reach, known := r.reach(); known && r.mark.Time > 0 {
 			h.Reach = &reach
 		}
-		if epoch, known := r.headEpoch(); known && r.headBlock.Time > 0 {
-			h.HeadEpoch, h.Node = &epoch, r.headNode.Name()
+		if epoch, known := r.headEpoch(); known {
+			if h.Node = r.headNode.Name(); r.headBlock.Time > 0 {
+				h.HeadEpoch = &epoch
+			}
 		}
 		if r.problem != nil {
 			h.Problem, h.Cause = strings.ReplaceAll(r.problem.Error(), "\n", "; "), CauseOf(r.problem)

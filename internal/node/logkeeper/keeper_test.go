@@ -50,4 +50,3 @@ func TestDefinitionsAreReadAgainOnlyWhenTheFolderChangesOrTheScanIsOld(t *testin
 		expect("a while later", last, true)
 	})
 }
-

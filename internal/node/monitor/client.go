@@ -68,7 +68,7 @@ func (c *Client) CanStop(ctx context.Context, absence time.Duration) (StopAdvice
 
 // CheckAlive fails if only a restart can help the operator.
 func (c *Client) CheckAlive(ctx context.Context) error {
-	_, err := c.call(ctx, http.MethodGet, healthPath, nil)
+	_, err := c.call(ctx, http.MethodGet, healthPath)
 	return err
 }
 
@@ -76,7 +76,7 @@ func (c *Client) CheckAlive(ctx context.Context) error {
 func (c *Client) URL() string { return c.contact.URL }
 
 func get[T any](ctx context.Context, c *Client, path string) (answer T, err error) {
-	body, err := c.call(ctx, http.MethodGet, path, nil)
+	body, err := c.call(ctx, http.MethodGet, path)
 	if err == nil {
 		err = json.Unmarshal(body, &answer)
 	}
@@ -85,13 +85,13 @@ func get[T any](ctx context.Context, c *Client, path string) (answer T, err erro
 
 // Vouch drops the operator's present fence.
 func (c *Client) Vouch(ctx context.Context) error {
-	_, err := c.call(ctx, http.MethodPost, vouchPath, nil)
+	_, err := c.call(ctx, http.MethodPost, vouchPath)
 	return err
 }
 
 // Reload has the operator read its configuration file again. After an error, nothing has changed.
 func (c *Client) Reload(ctx context.Context) (outcome Reloaded, err error) {
-	body, err := c.call(ctx, http.MethodPost, reloadPath, nil)
+	body, err := c.call(ctx, http.MethodPost, reloadPath)
 	if err == nil {
 		err = json.Unmarshal(body, &outcome)
 	}
@@ -100,15 +100,15 @@ func (c *Client) Reload(ctx context.Context) (outcome Reloaded, err error) {
 
 // CheckReach has the operator ask other operators to call it, and returns who got through.
 func (c *Client) CheckReach(ctx context.Context) (reach relay.Reach, err error) {
-	body, err := c.call(ctx, http.MethodPost, reachPath, nil)
+	body, err := c.call(ctx, http.MethodPost, reachPath)
 	if err == nil {
 		err = json.Unmarshal(body, &reach)
 	}
 	return reach, err
 }
 
-func (c *Client) call(ctx context.Context, method, path string, content []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, c.contact.URL+path, bytes.NewReader(content))
+func (c *Client) call(ctx context.Context, method, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.contact.URL+path, nil)
 	if err != nil {
 		return nil, err
 	}

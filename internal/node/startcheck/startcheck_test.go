@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,6 +46,7 @@ type world struct {
 	sent     int
 	checkers map[id]*Checker
 	starts   uint64
+	vaults   [5]atomic.Pointer[sharedb.Contents] // by id
 
 	mu       sync.Mutex
 	versions map[id]int // of the peers that are not on this release; 0 is one that is cut off
@@ -80,9 +82,9 @@ func (w *world) setVersion(peer id, version int) {
 }
 
 func (w *world) config(self id, logs Logs) Config {
-	vault := vaultOf(self)
+	w.vaults[self].Store(vaultOf(self))
 	return Config{
-		Logs: logs, Vault: func() *sharedb.Contents { return vault }, VersionOf: w.versionOf, Log: slog.New(slog.DiscardHandler),
+		Logs: logs, Vault: w.vaults[self].Load, VersionOf: w.versionOf, Log: slog.New(slog.DiscardHandler),
 		Send: func(to id, frame []byte) {
 			w.mu.Lock()
 			w.frames[[2]id{self, to}] = append(w.frames[[2]id{self, to}], frame)
@@ -163,11 +165,23 @@ func (w *world) restart() {
 	w.pass(time.Second)
 }
 
+func (w *world) lastView() recovery.View {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.view
+}
+
+func (w *world) framesFrom(from, to id) [][]byte {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.frames[[2]id{from, to}]
+}
+
 func (w *world) expectCleared(key tbls.PublicKey, want bool) {
 	w.Helper()
 	v := &cluster.Validator{PublicKey: key, Operators: members}
-	if got := w.view.Start.Number == w.starts && w.view.Clears(v, nil); got != want {
-		w.Errorf("cleared: %v, by %+v, while it waits for %+v", got, w.view, w.checkers[1].Waits())
+	if got := w.lastView().Start.Number == w.starts && w.lastView().Clears(v, nil); got != want {
+		w.Errorf("cleared: %v, by %+v, while it waits for %+v", got, w.lastView(), w.checkers[1].Waits())
 	}
 }
 
@@ -183,7 +197,7 @@ func TestStartIsClearedUntilASwitchIsDue(t *testing.T) {
 					w.restart()
 					w.expectCleared(key.PublicKey, epoch+1 < 15)
 				}
-				if waits := w.checkers[1].Waits(); len(waits) > 0 || len(w.frames[[2]id{1, stranger}]) > 0 {
+				if waits := w.checkers[1].Waits(); len(waits) > 0 || len(w.framesFrom(1, stranger)) > 0 {
 					w.Errorf("it waits for %+v, or has named the pool to a stranger", waits)
 				}
 			})
@@ -227,8 +241,8 @@ func TestStartWaitsForNodesAndLinks(t *testing.T) {
 
 		w.ledger.SetFault(3, ledger.Fault{})
 		w.pass(slot)
-		asked := len(w.frames[[2]id{1, 3}])
-		if w.pass(5 * slot); !w.view.Agreed[3] || len(w.frames[[2]id{1, 3}]) > asked {
+		asked := len(w.framesFrom(1, 3))
+		if w.pass(5 * slot); !w.lastView().Agreed[3] || len(w.framesFrom(1, 3)) > asked {
 			w.Error("the last peer's view does not count, or it is still asked")
 		}
 	})
@@ -243,7 +257,7 @@ func TestAnswerFromBeforeTheStartDoesNotCount(t *testing.T) {
 		}
 		w.restart()
 		for _, peer := range members[1:] {
-			w.checkers[1].Frame(peer, w.frames[[2]id{peer, 1}][0])
+			w.checkers[1].Frame(peer, w.framesFrom(peer, 1)[0])
 		}
 		w.pass(slot)
 		w.expectCleared(key.PublicKey, false)
@@ -253,22 +267,22 @@ func TestAnswerFromBeforeTheStartDoesNotCount(t *testing.T) {
 func TestPeerOfAnotherPoolGetsNoAnswer(t *testing.T) {
 	onChain(t, func(w *world, _ *testpool.Dealt) {
 		w.checkers[1].Frame(stranger, message{Pool: w.State.Pool}.frame())
-		if w.pass(slot); len(w.frames[[2]id{1, stranger}]) > 0 {
+		if w.pass(slot); len(w.framesFrom(1, stranger)) > 0 {
 			w.Error("it has answered")
 		}
 	})
 }
 
-// migrated is a keeper whose view is always a pool's present state.
+// migrated is a keeper whose view is always one state.
 type migrated struct {
 	Logs
-	pool *testpool.Pool
+	state *atomic.Pointer[poolstate.State]
 }
 
-func (m migrated) Head(manifest.Digest) *poolstate.State { return m.pool.State }
+func (m migrated) Head(manifest.Digest) *poolstate.State { return m.state.Load() }
 
 func (m migrated) FinalView(manifest.Digest, duty.Epoch) (logkeeper.View, error) {
-	return logkeeper.View{State: m.pool.State, OldLog: poollog.Head{Height: 7}}, nil
+	return logkeeper.View{State: m.state.Load(), OldLog: poollog.Head{Height: 7}}, nil
 }
 
 func (m migrated) View(_ context.Context, pool manifest.Digest, start duty.Epoch) (logkeeper.View, error) {
@@ -280,24 +294,29 @@ func TestMigration(t *testing.T) {
 	kept, moved := old.Create(testpool.Ticket(1), testpool.Secret(1), members), old.Create(testpool.Ticket(2), testpool.Secret(2), members)
 	old.Reshare(moved, testpool.Secret(2), []id{2, 3, 4, 5}, 8)
 	pool := old.Close(poollog.Closing{})
-	run(t, pool, func(logs Logs) Logs { return migrated{logs, pool} }, func(w *world) {
+	var state atomic.Pointer[poolstate.State]
+	state.Store(pool.State)
+	run(t, pool, func(logs Logs) Logs { return migrated{logs, &state} }, func(w *world) {
 		w.setVersion(4, firstVersion-1)
 		w.restart()
 		w.expectCleared(kept.PublicKey, true)
 		w.expectCleared(moved.PublicKey, false)
-		if !w.view.OldRelease[4] || len(w.view.OldRelease) != 1 || len(w.frames[[2]id{1, 4}]) > 0 {
-			w.Errorf("the old release is at %v, and has got %d frames", w.view.OldRelease, len(w.frames[[2]id{1, 4}]))
+		if !w.lastView().OldRelease[4] || len(w.lastView().OldRelease) != 1 || len(w.framesFrom(1, 4)) > 0 {
+			w.Errorf("the old release is at %v, and has got %d frames", w.lastView().OldRelease, len(w.framesFrom(1, 4)))
 		}
 
 		if err := w.Order(mandate.Order{OpenLane: &mandate.OpenLane{}}); err != nil {
 			w.Fatal(err)
 		}
-		if w.pass(slot); len(w.view.OldRelease) > 0 {
+		state.Store(w.State)
+		if w.pass(slot); len(w.lastView().OldRelease) > 0 {
 			w.Error("the old release's plans count although the lane is open")
 		}
 
 		for _, self := range members[:2] {
-			w.checkers[self].Vault().Pools[pool.State.Pool] = sharedb.PoolMark{OldLog: sharedb.OldLogPosition{Height: 8}}
+			vault := vaultOf(self)
+			vault.Pools[pool.State.Pool] = sharedb.PoolMark{OldLog: sharedb.OldLogPosition{Height: 8}}
+			w.vaults[self].Store(vault)
 		}
 		w.restart()
 		w.expectCleared(kept.PublicKey, false)
