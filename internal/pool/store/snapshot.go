@@ -13,6 +13,7 @@ import (
 
 // Snapshot returns a copy in memory of a pool's store, as that store was at one moment.
 // It takes no lock and writes nothing, so it works beside any command. What is saved in the copy is lost at Close.
+// Certificates are most of a store, and a reader needs only those of stops. So the copy has only imported keys'.
 func Snapshot(ctx context.Context, location string, pool manifest.Digest) (*Store, error) {
 	memory, err := openSQLite("snapshot", "memory")
 	if err != nil {
@@ -42,13 +43,6 @@ func (s *Store) copyFrom(ctx context.Context, location string, pool manifest.Dig
 	if err := source.freeze(); err != nil {
 		return s.Damaged(err)
 	}
-	empty, err := source.isEmpty()
-	if err != nil {
-		return s.Damaged(err)
-	}
-	if empty {
-		return nil
-	}
 	for _, t := range tables {
 		if err := s.copyTable(source, t); err != nil {
 			return s.Damaged(err)
@@ -58,6 +52,9 @@ func (s *Store) copyFrom(ctx context.Context, location string, pool manifest.Dig
 }
 
 func (s *Store) copyTable(source database, t table) error {
+	if found, err := source.hasTable(t.name); err != nil || !found {
+		return err
+	}
 	row := make([]any, len(t.columns))
 	var columns []any
 	var places []string
@@ -67,7 +64,11 @@ func (s *Store) copyTable(source database, t table) error {
 	}
 	insert := fmt.Sprintf(`INSERT INTO %s VALUES (%s)`, t.name, strings.Join(places, ", "))
 	statements := []statement{t.create()}
-	err := source.eachRow(do(`SELECT * FROM `+t.name), columns, func() error {
+	query := do(`SELECT * FROM ` + t.name)
+	if t.name == "certificates" { // an import's ticket begins with that word
+		query = do(query.text+` WHERE ticket >= $1 AND ticket < $2`, []byte("imported"), []byte("importee"))
+	}
+	err := source.eachRow(query, columns, func() error {
 		statements = append(statements, do(insert, append([]any(nil), row...)...))
 		return nil
 	})

@@ -1,0 +1,141 @@
+package planner
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/pool/survey"
+)
+
+// mostLead is how many epochs ahead an import may begin: some nine days. It catches mistakes, since a low watermark
+// never comes down.
+const mostLead = 2000
+
+// Present is the chain's present slot by our clock, and the epoch that the beacon node reports as justified.
+type Present struct {
+	*duty.Chain
+	Begun     bool
+	Slot      duty.Slot
+	Justified duty.Epoch
+}
+
+// Epoch returns the present epoch.
+func (now Present) Epoch() duty.Epoch { return now.EpochOf(now.Slot) }
+
+// ImportHistory returns the history that an import's switch carries, and the part of it that the owner has asked for.
+// The doppelganger check begins after that history, and once the switch is final. So the history ends just early enough
+// for the key to sign from the epoch first, or as soon as it can if that is zero.
+func ImportHistory(now Present, given duty.Watermark, first duty.Epoch) (history, asked duty.Watermark, _ error) {
+	const check = sharedb.DoppelgangerEpochs + 1 // from the history's epoch to the first
+	last := now.Epoch() + mostLead
+	// This comes first, so that no sum below can overflow.
+	if end := max(given.Source, given.Target, now.EpochOf(given.Slot), first); end > last {
+		return history, asked, fmt.Errorf("first signing epoch %d is over %d epochs ahead (now %d): "+
+			"check --history and --first-epoch", end, mostLead, now.Epoch())
+	}
+	if !now.Begun && given == (duty.Watermark{}) && first == 0 {
+		return history, asked, nil // the key cannot have run anywhere yet
+	}
+	if now.Justified > now.Epoch() && given != (duty.Watermark{}) {
+		return history, asked, fmt.Errorf("the beacon node calls epoch %d justified in epoch %d: try another node",
+			now.Justified, now.Epoch())
+	}
+	end := max(now.Epoch()+poolstate.Lead-2, given.Target, now.EpochOf(given.Slot))
+	if asked = given; first != 0 {
+		if first < end+check {
+			return history, asked, fmt.Errorf("its first epoch can be %d at the earliest: the import must become final, "+
+				"and the doppelganger check takes %d epochs", end+check, sharedb.DoppelgangerEpochs)
+		}
+		end = first - check
+		asked = given.Max(duty.Watermark{Target: end})
+	}
+	// The history may miss the key's last votes, or be lost. A node that names too low a justified epoch would then
+	// allow a surrounding vote, so we go by the clock. While the chain does not finalise, the key waits.
+	return given.Max(duty.Watermark{Source: end - 1, Target: end, Slot: now.FirstSlot(end)}), asked, nil
+}
+
+// Importing is one key of an import.
+type Importing struct {
+	Key tbls.PublicKey
+	// Asked covers the history and the first epoch that the owner has given.
+	Asked duty.Watermark
+}
+
+// Imports returns the order for the keys that the log lacks, and for those that need a second import.
+// A key that the log has already goes to the members that the log names, whichever copy of the pool has chosen them.
+// leftOut are the members that the owner says are dead.
+func (p Pool) Imports(keys []Importing, size int, options ValidatorOptions, leftOut []cluster.OperatorID) (mandate.Order, error) {
+	var first, second []mandate.Move
+	for _, key := range keys {
+		ticket := manifest.ImportTicket(key.Key)
+		switch v := p.Log.Validator(ticket); {
+		case v == nil:
+			first = append(first, mandate.Move{Ticket: ticket, Key: mandate.BLS(key.Key)})
+		case v.HasLeft() || v.Stopping():
+			return mandate.Order{}, fmt.Errorf("validator %v has left this pool, or is being stopped, and cannot be imported again", key.Key)
+		case v.Open != nil && v.Open.Kind == poolstate.Import:
+		case !v.History().Covers(key.Asked) || p.needsNewImport(v, leftOut):
+			second = append(second, v.MoveTo(survey.Intended(v)))
+		}
+	}
+	committees, err := p.Choose(slices.Repeat([]int{size}, len(first)), options.Committee)
+	if err != nil {
+		return mandate.Order{}, err
+	}
+	for i := range first {
+		first[i].Members = committees[i]
+	}
+	return mandate.Order{Import: &mandate.Import{Own: options.OwnPolicy, Moves: append(first, second...)}}, nil
+}
+
+// needsNewImport reports whether a key cannot sign without one: a member has seen it run elsewhere, or too few shares are
+// left to deal. Silent members may only be cut off from us, so they count as lost only if the owner leaves them out.
+func (p Pool) needsNewImport(v *validator, leftOut []cluster.OperatorID) bool {
+	k := p.Keys[v.Ticket]
+	if k == nil || k.NextGeneration() != v.NextGeneration() {
+		return false
+	}
+	_, lost := k.Holders(k.Last())
+	for _, id := range v.Members() {
+		if k.Holdings[id] == nil && slices.Contains(leftOut, id) {
+			lost++
+		}
+	}
+	return k.SawDoppelganger() || lost > cluster.Tolerated(len(v.Members())) && len(k.Dealers()) == 0
+}
+
+// Stop returns the stop that the log lacks for a key, or none. A stop cannot be undone, and the members that hand over
+// stop signing. So Stop refuses one that it expects to stall.
+func (p Pool) Stop(key tbls.PublicKey) ([]mandate.Move, error) {
+	v := p.Log.Validator(manifest.ImportTicket(key))
+	switch {
+	case v.Newest() == nil:
+		return nil, errors.New("this pool has not imported it")
+	case v.Freed:
+		return nil, errors.New("the pool has freed it")
+	case v.Stopped() || v.Stopping():
+		return nil, nil
+	}
+	unable := slices.DeleteFunc(slices.Clone(v.Members()), func(id cluster.OperatorID) bool {
+		k := p.Keys[v.Ticket]
+		return k != nil && k.Holdings[id] != nil
+	})
+	if spare := cluster.Tolerated(len(v.Members())); len(unable) > spare {
+		return nil, fmt.Errorf("%d of its %d members do not answer, and a stop needs %d of them; nothing was changed",
+			len(unable), len(v.Members()), 2*spare+1)
+	}
+	return []mandate.Move{v.MoveTo(nil)}, nil
+}
+
+// StartsBy returns the epoch before which an imported key's histories keep it from signing.
+func StartsBy(v *poolstate.Validator) duty.Epoch {
+	return v.History().Target + 1 + sharedb.DoppelgangerEpochs
+}
