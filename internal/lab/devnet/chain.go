@@ -61,6 +61,10 @@ func Chain(ctx context.Context, dir, recordDir string, out io.Writer) error {
 	if err := os.MkdirAll(recordDir, 0o755); err != nil {
 		return err
 	}
+	execution, err := ledgerOf(dir, s)
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", sockets.ListenFor(s.Chain))
 	if err != nil {
 		return err
@@ -69,7 +73,7 @@ func Chain(ctx context.Context, dir, recordDir string, out io.Writer) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	var server sync.WaitGroup
 	server.Go(func() {
-		stop(chain.Serve(ctx, listener, chain.Config{Plan: s.Plan, Cluster: public, Dir: recordDir, Ready: roll}))
+		stop(chain.Serve(ctx, listener, chain.Config{Plan: s.Plan, Cluster: public, Dir: recordDir, Ready: roll, Ledger: execution}))
 	})
 	defer server.Wait()
 	defer stop(nil)

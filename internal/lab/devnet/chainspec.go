@@ -57,7 +57,7 @@ func readClaim(ctx context.Context, over sockets.Network, chainAddress string) (
 	return node.ReadClaims(ctx)
 }
 
-// giveGenesisToPool adds the witnesses' records to the pool of a run, once they have confirmed the chain spec.
+// giveGenesisToPool adds the operators' records to the pool of a run, once they have confirmed the chain spec.
 // The pool was made before the genesis time was fixed, and learns it from them.
 func giveGenesisToPool(recordDir string) (err error) {
 	p, err := OpenPool(filepath.Join(recordDir, poolDir))
@@ -65,11 +65,11 @@ func giveGenesisToPool(recordDir string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.Close()) }()
-	var witnesses []uint32
-	for _, witness := range p.State().Witnesses {
-		witnesses = append(witnesses, uint32(witness.ID))
+	var admitted []uint32
+	for _, first := range p.Definition().Operators {
+		admitted = append(admitted, uint32(first.ID))
 	}
-	records, err := loadRecords(recordDir, witnesses)
+	records, err := loadRecords(recordDir, admitted)
 	if err != nil {
 		return err
 	}

@@ -13,14 +13,17 @@ import (
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/builders"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
+	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 // The pool of a run lives in its record, with all that `splitkey pool` needs to carry on with it.
@@ -42,7 +45,7 @@ func createPool(job Job, network duty.Network, all manifest.Roster) (manifest.Po
 	for _, id := range firstOperators(job.Plan) {
 		records = append(records, all[cluster.OperatorID(id)])
 	}
-	return coordinator.Init(dir, coordinator.InitOptions{
+	return folder.Init(dir, folder.InitOptions{
 		Definition: manifest.PoolDefinition{
 			Name:       "devnet",
 			Network:    network,
@@ -101,8 +104,17 @@ func OpenPool(dir string) (*coordinator.Pool, error) {
 	return p, nil
 }
 
+// ConnectExecution gives an open pool the execution node that the simulated chain serves at a beacon node's URL.
+func ConnectExecution(p *coordinator.Pool, over sockets.Network, url string) (err error) {
+	p.Execution, err = execution.New(url, execution.Config{
+		Network: p.Definition().Network, Sockets: over,
+		ChainID: func(context.Context, duty.Network) (uint64, error) { return ledger.ChainID, nil },
+	})
+	return err
+}
+
 // createKeys has the running operators make the scenario's validators, and writes the chain's file of them.
-func createKeys(ctx context.Context, job Job, over sockets.Network) (err error) {
+func createKeys(ctx context.Context, job Job, over sockets.Network, nodeURL string) (err error) {
 	began := time.Now()
 	p, err := OpenPool(filepath.Join(job.Dir, poolDir))
 	if err != nil {
@@ -111,6 +123,9 @@ func createKeys(ctx context.Context, job Job, over sockets.Network) (err error) 
 	defer func() { err = errors.Join(err, p.Close()) }()
 	p.Sockets = over
 	p.Timeout = poolTimeout
+	if err := ConnectExecution(p, over, nodeURL); err != nil {
+		return err
+	}
 	if err := planValidators(ctx, job, p); err != nil {
 		return err
 	}
@@ -151,7 +166,11 @@ func indexedCluster(p *coordinator.Pool) (*cluster.Cluster, error) {
 		operators = append(operators, operatorRecord.Operator())
 	}
 	var validators []cluster.Validator
-	for i, c := range p.Validators() {
+	certificates, err := p.Validators()
+	if err != nil {
+		return nil, err
+	}
+	for i, c := range certificates {
 		v := c.Validator(duty.ValidatorIndex(i))
 		v.Policy = duty.Policy(p.State().PolicyAt(c.Ticket, 0))
 		validators = append(validators, v)

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
 )
 
 // In a scenario with joiners, the pool places the validators by the operators' labels, and the scenario gives only the
@@ -42,7 +43,7 @@ func addLabels(plan *scenario.Plan, keys *dealer.Keys, records map[cluster.Opera
 // planValidators stores the pool's plan. With joiners it takes the steps of `splitkey pool plan`, and times them.
 func planValidators(ctx context.Context, job Job, p *coordinator.Pool) error {
 	if job.Plan.Joiners == 0 {
-		return p.Plan(plannedCommittees(job.Plan), coordinator.ValidatorOptions{})
+		return p.Plan(plannedCommittees(job.Plan), planner.ValidatorOptions{})
 	}
 	began := time.Now()
 	var sizes []int
@@ -52,11 +53,11 @@ func planValidators(ctx context.Context, job Job, p *coordinator.Pool) error {
 	if err := p.ReadAndConfirm(ctx); err != nil {
 		return err
 	}
-	committees, err := p.ChooseLinkedCommittees(ctx, sizes)
+	committees, err := p.ChooseCommittees(ctx, sizes, nil)
 	if err != nil {
 		return err
 	}
-	if err := p.Plan(committees, coordinator.ValidatorOptions{}); err != nil {
+	if err := p.Plan(committees, planner.ValidatorOptions{}); err != nil {
 		return err
 	}
 	worst := p.Assess().One

@@ -15,44 +15,41 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
-	"github.com/splitkey/splitkey/internal/pool/store"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 // RecordPoolChanges adds to a record what a pool has changed of its first validators: each later generation that the
 // pool's store has, and each later policy. No command may be running in the pool's folder.
 func RecordPoolChanges(recordDir, poolDir string, founders int) (err error) {
-	definition, err := manifest.LoadPoolDefinition(filepath.Join(poolDir, coordinator.DefinitionFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil // a dealer made the keys
+	if _, err := os.Stat(filepath.Join(poolDir, folder.DefinitionFile)); errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
+	p, err := coordinator.OpenWith(context.Background(), poolDir, folder.Access{ReadOnly: true})
 	if err != nil {
 		return err
 	}
-	db, err := store.Snapshot(context.Background(), filepath.Join(poolDir, coordinator.StoreFile), definition.ID())
-	if err != nil {
-		return err
+	defer func() { err = errors.Join(err, p.Close()) }()
+	state := p.State()
+	var tickets []manifest.Digest
+	for v := range state.Validators() {
+		tickets = append(tickets, v.Ticket)
 	}
-	defer func() { err = errors.Join(err, db.Close()) }()
-	log, err := db.OpenLog(definition)
-	if err != nil {
-		return err
-	}
-	certificates, err := db.Certificates()
+	certificates, err := p.Folder().Store.Certificates(tickets)
 	if err != nil {
 		return err
 	}
 	var successors []record.Successor
 	for i := range certificates {
 		c := &certificates[i]
-		v := log.State().Validators[c.Ticket]
+		v := state.Validator(c.Ticket)
 		if v != nil && v.Position < founders && c.Generation > 0 {
 			successors = append(successors, successorOf(v.Position, c))
 		}
 	}
-	policies := laterPolicies(log.State(), founders)
+	policies := laterPolicies(state, founders)
 	return errors.Join(addSuccessors(recordDir, successors), record.Policies.Save(recordDir, policies))
 }
 
@@ -88,7 +85,7 @@ func successorOf(index int, c *manifest.Certificate) record.Successor {
 	return record.Successor{Validator: keys, FromEpoch: c.LowWatermark.Target, Generation: c.Generation}
 }
 
-func laterPolicies(state *poollog.State, founders int) (policies []record.Policy) {
+func laterPolicies(state *poolstate.State, founders int) (policies []record.Policy) {
 	for _, v := range state.InOrder() {
 		if v.Position >= founders {
 			break
@@ -141,7 +138,7 @@ func addSuccessors(recordDir string, more []record.Successor) error {
 // It reads the cluster file, because a command may be using the store. The function that it returns ends the watch.
 func watchGenerations(recordDir string, founders int) (stop func() error) {
 	const interval = 200 * time.Millisecond // far under an epoch, in which a validator is reshared once at most
-	path := filepath.Join(recordDir, poolDir, coordinator.ClusterFile)
+	path := filepath.Join(recordDir, poolDir, folder.ClusterFile)
 	ctx, cancel := context.WithCancel(context.Background())
 	var watching sync.WaitGroup
 	var failure error

@@ -38,7 +38,7 @@ func Keys(ctx context.Context, dir string, timeout time.Duration, out io.Writer)
 	if err := awaitOperators(ctx, dir, s, timeout, out); err != nil {
 		return err
 	}
-	return createKeys(ctx, Job{Plan: s.Plan, Dir: dir, Out: out}, sockets.TCP)
+	return createKeysBeforeGenesis(ctx, Job{Plan: s.Plan, Dir: dir, Out: out}, s.Chain, sockets.TCP)
 }
 
 // awaitOperators returns once every operator's port takes a call.

@@ -94,7 +94,7 @@ func launch(ctx context.Context, job Job, programs Programs, over fabric) error 
 			return err
 		}
 		cfg.whenAllUp = func(ctx context.Context) error {
-			if err := createKeys(ctx, job, over.socketsOf(packets.Pool)); err != nil {
+			if err := createKeysBeforeGenesis(ctx, job, s.Chain, over.socketsOf(packets.Pool)); err != nil {
 				return err
 			}
 			debug.FreeOSMemory()

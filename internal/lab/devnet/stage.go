@@ -47,9 +47,9 @@ func (s *Stage) Seams(
 	return b.seams(base, log, fail)
 }
 
-// CreateKeys has the running operators make the scenario's validators.
-func (s *Stage) CreateKeys(ctx context.Context, over sockets.Network) error {
-	return createKeys(ctx, s.job, over)
+// CreateKeys has the running operators make the scenario's validators. The node must serve the chain before genesis.
+func (s *Stage) CreateKeys(ctx context.Context, over sockets.Network, nodeURL string) error {
+	return createKeys(ctx, s.job, over, nodeURL)
 }
 
 // ChainConfig describes the chain of the validators that CreateKeys made.

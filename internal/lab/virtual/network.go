@@ -220,7 +220,7 @@ func (n *Network) start() {
 		o.Start()
 	}
 	n.RunFor(time.Second)
-	n.must(n.stage.CreateKeys(n.ctx, n.Pool.host))
+	n.must(n.stage.CreateKeys(n.ctx, n.Pool.host, n.Pool.Node.URL))
 	if time.Until(zero) < setUpTime/2 {
 		n.T.Fatal("the keys took too long to make: give the scenario fewer validators")
 	}

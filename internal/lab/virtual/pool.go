@@ -17,6 +17,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/memnet"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // Pool is the pool that made the run's validators.
@@ -30,12 +32,12 @@ type Pool struct {
 }
 
 // Command is what one `splitkey pool` command does with the open pool.
-type Command func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error)
+type Command func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error)
 
 // Before returns a command that calls do before each of its requests for a step, with the operator that is asked.
 // If do fails, the connection to that operator does.
 func Before(step string, do func(cluster.OperatorID) error, command Command) Command {
-	return func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	return func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		dial := p.Dial
 		p.Dial = func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
 			conn, err := dial(ctx, to, key)
@@ -98,7 +100,7 @@ func (pool *Pool) Copy() *Pool {
 
 // Try opens the pool with its guardian's key and its beacon node, runs a command, and closes the pool.
 // Time passes meanwhile. The error is the command's own, and Outcome.Err tells of validators that failed.
-func (pool *Pool) Try(command Command) (*coordinator.Outcome, error) {
+func (pool *Pool) Try(command Command) (*report.Outcome, error) {
 	n := pool.network
 	n.T.Helper()
 	p, err := devnet.OpenPool(pool.Dir)
@@ -118,7 +120,7 @@ func (pool *Pool) Try(command Command) (*coordinator.Outcome, error) {
 // Onlooker opens the pool for reading only, with no key and no lock. The caller must close the pool.
 func (pool *Pool) Onlooker() (*coordinator.Pool, *beacon.Client) {
 	n := pool.network
-	p, err := coordinator.OpenWith(n.ctx, pool.Dir, coordinator.Access{ReadOnly: true})
+	p, err := coordinator.OpenWith(n.ctx, pool.Dir, folder.Access{ReadOnly: true})
 	n.must(err)
 	return p, pool.connect(p)
 }
@@ -133,6 +135,7 @@ func (pool *Pool) connect(p *coordinator.Pool) *beacon.Client {
 	n.must(err)
 	node.Require(p.Definition().Network, spec)
 	p.Beacon = node
+	n.must(devnet.ConnectExecution(p, pool.host, pool.Node.URL))
 	return node
 }
 
