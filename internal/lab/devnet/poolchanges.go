@@ -19,6 +19,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
 // RecordPoolChanges adds to a record what a pool has changed of its first validators: each later generation that the
@@ -37,7 +38,13 @@ func RecordPoolChanges(recordDir, poolDir string, founders int) (err error) {
 	for v := range state.Validators() {
 		tickets = append(tickets, v.Ticket)
 	}
-	certificates, err := p.Folder().Store.Certificates(tickets)
+	// A pool that is only read has the certificates of imported keys alone.
+	db, err := store.Open(context.Background(), filepath.Join(poolDir, folder.StoreFile), state.Pool, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	certificates, err := db.Certificates(tickets)
 	if err != nil {
 		return err
 	}

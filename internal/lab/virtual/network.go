@@ -116,6 +116,11 @@ func (n *Network) RunTo(slots float64) {
 	n.RunFor(left)
 }
 
+// StartOf returns the measured slot in which one of the chain's epochs begins.
+func (n *Network) StartOf(epoch duty.Epoch) int {
+	return int(n.Chain.FirstSlot(epoch)) - int(n.Slot(0))
+}
+
 // RunFor lets some time pass. It returns once all work of that moment is done.
 func (n *Network) RunFor(d time.Duration) {
 	time.Sleep(d)

@@ -7,12 +7,18 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
 	"github.com/splitkey/splitkey/internal/lab/memnet"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -150,6 +156,59 @@ func (pool *Pool) Do(command Command) {
 	if outcome != nil && outcome.Err() != nil {
 		t.Fatalf("the pool's command: %v\n%v", outcome.Err(), outcome)
 	}
+}
+
+// Log returns what the chain's records of the pool fold to, at the head.
+func (pool *Pool) Log() *poolstate.State {
+	n := pool.network
+	definition, err := manifest.LoadPoolDefinition(filepath.Join(pool.Dir, folder.DefinitionFile))
+	n.must(err)
+	log := clusterfile.Log{Definition: definition, Genesis: uint32(n.Chain.Genesis.Unix())}
+	for _, logged := range n.Ledger.Records(lane.Of(definition.ID()).ID) {
+		log.Records = append(log.Records, lane.Record{Header: logged.Header, Body: logged.Body})
+	}
+	state, err := log.Fold()
+	n.must(err)
+	return state
+}
+
+// DieAtSwitch runs a command, and ends it as soon as a block has its first switch. So only the members can finish that.
+// It returns the switch's first epoch.
+func (pool *Pool) DieAtSwitch(command Command) (first duty.Epoch) {
+	n := pool.network
+	n.T.Helper()
+	seen := pool.Log()
+	outcome, err := pool.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		defer cancel()
+		watching.Go(func() {
+			for first == 0 && wait.Sleep(ctx, n.Chain.SlotLength/4) {
+				if uint64(len(n.Ledger.Records(seen.Lane.ID))) != seen.Records {
+					before := seen
+					seen = pool.Log()
+					first = firstEpochSince(before, seen)
+				}
+			}
+			cancel()
+		})
+		return command(ctx, p)
+	})
+	if first == 0 {
+		n.T.Fatalf("the pool's command has logged no switch: %v\n%v", err, outcome)
+	}
+	return first
+}
+
+// firstEpochSince returns the first epoch of a switch that only the later state has, or zero.
+func firstEpochSince(before, after *poolstate.State) duty.Epoch {
+	for v := range after.Validators() {
+		if v.NextGeneration() > before.Validator(v.Ticket).NextGeneration() {
+			return v.Newest().FirstEpoch
+		}
+	}
+	return 0
 }
 
 // Keys returns the public keys of the scenario's validators, by index.

@@ -97,7 +97,9 @@ func (d *Dealer) askForWords(ctx context.Context, log sharedb.Log, wanted map[cl
 	operators := slices.Collect(maps.Keys(wanted))
 	fanout.Over(callsAtOnce, len(operators), func(i int) {
 		id, pool := operators[i], log.Final.Pool
-		results, _ := keyenv.Ask(ctx, d.Env, pool, log.Final.Operators[id], keyapi.FinalWord, wanted[id])
+		line := &keyenv.Line{Env: d.Env, Pool: pool, To: log.Final.Operators[id]}
+		defer line.Close()
+		results, _ := keyenv.Ask(ctx, line, keyapi.FinalWord, wanted[id])
 		mu.Lock()
 		defer mu.Unlock()
 		for k, result := range results {

@@ -57,16 +57,17 @@ type Agent struct {
 
 	mu       sync.Mutex
 	switches map[switchName]*openSwitch // in memory only: after a restart the other parties tell us again
-	calling  map[party]bool
 
-	scanned map[manifest.Digest]weak.Pointer[poolstate.State] // only Run uses it
+	// Only Run uses these.
+	scanned map[manifest.Digest]weak.Pointer[poolstate.State]
+	askers  map[party]*asker
 }
 
 // New returns an Agent, which does nothing until Run is called.
 func New(env keyenv.Env, shares Shares) *Agent {
 	return &Agent{
 		Env: env, shares: shares, self: env.ShareDB.Contents().Record.Member(), woken: make(chan struct{}, 1),
-		switches: map[switchName]*openSwitch{}, calling: map[party]bool{},
+		switches: map[switchName]*openSwitch{}, askers: map[party]*asker{},
 	}
 }
 
@@ -88,8 +89,8 @@ func Margin(chain *duty.Chain, f, handovers int) time.Duration {
 
 // Run works until ctx ends.
 func (a *Agent) Run(ctx context.Context) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
+	var askers sync.WaitGroup
+	defer askers.Wait()
 	var nextRound time.Time
 	for ctx.Err() == nil {
 		pause := time.Second
@@ -99,7 +100,7 @@ func (a *Agent) Run(ctx context.Context) {
 			a.scan()
 			a.handOver(now)
 			a.certify()
-			if !time.Now().Before(nextRound) && a.askParties(ctx, &calls, now) {
+			if !time.Now().Before(nextRound) && a.askParties(ctx, &askers, now) {
 				nextRound = time.Now().Add(Tick(chain))
 			}
 			// With nobody to ask, only a log or the next epoch can bring work.

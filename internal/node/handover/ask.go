@@ -15,10 +15,17 @@ import (
 	"github.com/splitkey/splitkey/internal/node/keyenv"
 )
 
-// party is one of a pool's operators. We have at most one call to each, so a silent one holds up no other.
+// party is one of a pool's operators.
 type party struct {
 	pool manifest.Digest
 	id   cluster.OperatorID
+}
+
+// asker is the goroutine that asks one party, for as long as a switch of that party is due. So a silent party holds up
+// no other, and a round costs no handshake.
+type asker struct {
+	rounds chan []inquiry // it misses those that come while it is asking
+	stop   context.CancelFunc
 }
 
 // inquiry is one question, with the switch that it is about.
@@ -27,8 +34,32 @@ type inquiry struct {
 	question keyapi.SwitchQuestion
 }
 
-// askParties calls each other party of each due switch, and reports whether any switch is due.
-func (a *Agent) askParties(ctx context.Context, calls *sync.WaitGroup, now duty.Epoch) (due bool) {
+// askParties asks each other party of each due switch, and reports whether any switch is due.
+func (a *Agent) askParties(ctx context.Context, askers *sync.WaitGroup, now duty.Epoch) (due bool) {
+	byParty := a.inquiries(now)
+	for to, idle := range a.askers {
+		if byParty[to] == nil {
+			idle.stop()
+			delete(a.askers, to)
+		}
+	}
+	for to, inquiries := range byParty {
+		if known := a.askers[to]; known != nil {
+			select {
+			case known.rounds <- inquiries:
+			default:
+			}
+			continue
+		}
+		asking, stop := context.WithCancel(ctx)
+		rounds := make(chan []inquiry)
+		a.askers[to] = &asker{rounds, stop}
+		askers.Go(func() { a.keepAsking(asking, to, inquiries, rounds) })
+	}
+	return len(byParty) > 0
+}
+
+func (a *Agent) inquiries(now duty.Epoch) map[party][]inquiry {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	byParty := map[party][]inquiry{}
@@ -36,12 +67,11 @@ func (a *Agent) askParties(ctx context.Context, calls *sync.WaitGroup, now duty.
 		if !s.isDue(now) {
 			continue
 		}
-		due = true
 		r := s.roundOf(now)
 		needsProofs := slices.Contains(s.former, a.self) && !s.followed && s.handovers == nil && !r.has(a.self.ID)
 		for _, id := range cluster.Union(s.former.IDs(), s.members.IDs()) {
 			to := party{s.pool, id}
-			if id == a.self.ID || a.calling[to] {
+			if id == a.self.ID {
 				continue
 			}
 			_, hasProof := r.proved[id]
@@ -52,40 +82,43 @@ func (a *Agent) askParties(ctx context.Context, calls *sync.WaitGroup, now duty.
 			}})
 		}
 	}
-	for to, inquiries := range byParty {
-		a.calling[to] = true
-		calls.Go(func() {
-			a.ask(ctx, to, inquiries)
-			a.mu.Lock()
-			defer a.mu.Unlock()
-			delete(a.calling, to)
-		})
+	return byParty
+}
+
+func (a *Agent) keepAsking(ctx context.Context, to party, inquiries []inquiry, rounds <-chan []inquiry) {
+	line := &keyenv.Line{Env: a.Env, Pool: to.pool}
+	defer line.Close()
+	for {
+		if log := a.Logs.Final(to.pool); log != nil {
+			line.To = log.Operators[to.id]
+			a.ask(ctx, line, log, inquiries)
+		}
+		select {
+		case inquiries = <-rounds:
+		case <-ctx.Done():
+			return
+		}
 	}
-	return due
 }
 
 // askedAtOnce keeps the proofs of one request within the time that an operator has for it.
 const askedAtOnce = 256
 
 // ask gives up at any failure, since the next round asks again.
-func (a *Agent) ask(ctx context.Context, to party, inquiries []inquiry) {
-	log := a.Logs.Final(to.pool)
-	if log == nil {
-		return
-	}
+func (a *Agent) ask(ctx context.Context, line *keyenv.Line, log *poolstate.State, inquiries []inquiry) {
 	for chunk := range slices.Chunk(inquiries, askedAtOnce) {
 		var questions []keyapi.SwitchQuestion
 		for _, q := range chunk {
 			questions = append(questions, q.question)
 		}
 		asked, _, _ := a.Epoch()
-		results, err := keyenv.Ask(ctx, a.Env, to.pool, log.Operators[to.id], keyapi.ShowSwitch, questions)
+		results, err := keyenv.Ask(ctx, line, keyapi.ShowSwitch, questions)
 		if err != nil {
 			return
 		}
 		for i, result := range results {
 			if result.Refusal == "" {
-				a.hear(log, to.id, chunk[i], &result.Answer, asked)
+				a.hear(log, line.To.ID, chunk[i], &result.Answer, asked)
 			}
 		}
 		wait.Signal(a.woken)

@@ -139,23 +139,43 @@ func RefuseAll(refusals []error, err error) {
 	}
 }
 
-// callTime is how long another operator may take to take our call, or to answer one request.
-const callTime = 10 * time.Second
+// Line is a call to one of a pool's operators, which is made when it is first needed, and again after a failure.
+// It is for one goroutine at a time, and must be closed.
+type Line struct {
+	Env  Env
+	Pool manifest.Digest
+	To   manifest.OperatorRecord
 
-// Ask calls one of a pool's operators, and asks it one step's questions. The call ends with ctx.
-func Ask[Q, A any](
-	ctx context.Context, e Env, pool manifest.Digest, to manifest.OperatorRecord, step keyapi.Step[Q, A], questions []Q,
-) ([]keyapi.Result[A], error) {
-	// A dial is tried until its context ends, and an operator that comes back must not wait behind a long pause of it.
-	dialing, cancel := context.WithTimeout(ctx, min(callTime, e.SyncInterval()))
-	defer cancel()
-	conn, err := e.Logs.Call(dialing, pool, to)
-	if err != nil {
-		return nil, err
+	conn *keyapi.Conn
+}
+
+// Ask asks one step's questions over a line. It gives up once ctx has ended.
+func Ask[Q, A any](ctx context.Context, l *Line, step keyapi.Step[Q, A], questions []Q) (_ []keyapi.Result[A], err error) {
+	// An operator that comes back must not wait long behind a call that has died.
+	const longest = 10 * time.Second
+	patience := min(longest, l.Env.SyncInterval())
+	if l.conn == nil {
+		dialing, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if l.conn, err = l.Env.Logs.Call(dialing, l.Pool, l.To); err != nil {
+			return nil, err
+		}
 	}
-	defer func() { _ = conn.Close() }()
+	conn := l.conn
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	return step.Ask(conn, questions, callTime)
+	results, err := step.Ask(conn, questions, patience)
+	if err != nil {
+		l.Close()
+	}
+	return results, err
+}
+
+// Close hangs up.
+func (l *Line) Close() {
+	if l.conn != nil {
+		_ = l.conn.Close()
+		l.conn = nil
+	}
 }
 
 // AtMost returns the first n elements of a list that came from a peer.

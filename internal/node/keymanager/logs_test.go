@@ -138,11 +138,14 @@ func (m *member) answer(pool manifest.Digest, caller manifest.Key, wrap func(net
 	}
 	ours, theirs := net.Pipe()
 	served := &keyapi.Conn{Conn: wrap(theirs)}
+	m.set(func() { m.calls = append(m.calls, theirs) })
 	go func() {
 		defer func() { _ = theirs.Close() }()
 		if lie == nil {
 			_ = manager.ServePool(served, caller)
-		} else if r, err := served.Next(time.Minute); err == nil {
+			return
+		}
+		for r, err := served.Next(time.Hour); err == nil; r, err = served.Next(time.Hour) {
 			_ = keyapi.ShowSwitch.Serve(served, r, keyapi.InTurn(lie))
 		}
 	}()

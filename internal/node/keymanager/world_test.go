@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -156,8 +157,9 @@ type member struct {
 	lowestSource duty.Epoch // stands in for package recovery
 	nodeLag      duty.Epoch // how far its node's source lies behind a finalising chain's
 	clockAhead   time.Duration
-	clockDenied  bool // by its beacon node
-	noNode       bool // it has not reached its beacon node
+	clockDenied  bool       // by its beacon node
+	noNode       bool       // it has not reached its beacon node
+	calls        []net.Conn // our ends of those that we have taken
 	limitsSet    int
 	stats        map[id]keyapi.PeerStats
 	deaf         bool // it hears no frame, and makes no call
@@ -202,7 +204,12 @@ func (m *member) start(disk *memdisk.Disk) {
 	m.set(func() { m.manager = manager })
 	running.Go(func() { manager.Run(ctx) })
 	m.stop = func() {
-		m.set(func() { m.manager = nil })
+		m.set(func() {
+			for _, conn := range m.calls {
+				_ = conn.Close()
+			}
+			m.manager, m.calls = nil, nil
+		})
 		cancel()
 		running.Wait()
 	}
