@@ -39,3 +39,25 @@ func TestAnAggregateHoldsOnlyForEachKeyOnItsOwnMessage(t *testing.T) {
 		t.Error("bytes that are no point are added")
 	}
 }
+
+// BenchmarkVerifyAggregate has the 256 keys of the largest record, and hashes their messages too.
+func BenchmarkVerifyAggregate(b *testing.B) {
+	random := rand.NewChaCha8([32]byte{})
+	var keys []PublicKey
+	var signatures []Signature
+	for i := range 256 {
+		secret, _ := GenerateKey(random) // this reader never fails
+		keys = append(keys, secret.PublicKey())
+		signatures = append(signatures, secret.Sign(HashIn("a tag", keys[i][:])))
+	}
+	sum, err := Aggregate(signatures)
+	for b.Loop() {
+		var digests []*Digest
+		for _, key := range keys {
+			digests = append(digests, HashIn("a tag", key[:]))
+		}
+		if err != nil || !VerifyAggregate(keys, digests, sum) {
+			b.Fatal("the sum does not hold")
+		}
+	}
+}
