@@ -17,7 +17,11 @@ var snapshotFormat = codec.Define[signedSnapshot]("signed pool state", 1)
 
 type signedSnapshot struct {
 	State     []byte             `codec:"1,state"`
-	Signature manifest.Signature `codec:"2,signature,unsigned"`
+	Signature manifest.Signature `codec:"2,signature"`
+}
+
+func (s *signedSnapshot) digest() manifest.Digest {
+	return manifest.Hash(snapshotFormat, signedSnapshot{State: s.State})
 }
 
 // loadSnapshot returns nil unless the folder has a sound snapshot. A folder that is only read has no key, and asks for
@@ -39,7 +43,7 @@ func (c *Copy) loadSnapshot() *poolstate.State {
 	if !c.folder.ReadOnly() && !c.folder.HasHotKey(signer) {
 		return nil
 	}
-	if !signer.Signed(manifest.SignedDigest(snapshotFormat, *saved), saved.Signature) {
+	if !signer.Signed(saved.digest(), saved.Signature) {
 		return nil
 	}
 	return state
@@ -51,7 +55,7 @@ func (c *Copy) SaveSnapshot() error {
 		return nil
 	}
 	saved := signedSnapshot{State: c.final.Snapshot()}
-	saved.Signature = manifest.Sign(c.folder.HotKey(), manifest.SignedDigest(snapshotFormat, saved))
+	saved.Signature = manifest.Sign(c.folder.HotKey(), saved.digest())
 	if err := disk.Save(c.folder.Path(folder.StateFile), snapshotFormat.Encode(&saved)); err != nil {
 		return err
 	}

@@ -42,16 +42,3 @@ func Change(schedules []Schedule, change func(*manifest.OwnPolicy)) []mandate.Or
 	slices.SortStableFunc(orders, func(a, b mandate.Order) int { return cmp.Compare(from(a), from(b)) })
 	return orders
 }
-
-// From returns a validator's own policy in an epoch, which may be zero, and then each that is due later.
-func From(v *poolstate.Validator, epoch duty.Epoch) []poolstate.OwnPolicyChange {
-	policies := []poolstate.OwnPolicyChange{{From: epoch}}
-	for _, change := range v.OwnPolicies {
-		if change.From <= epoch {
-			policies[0].Own = change.Own
-		} else {
-			policies = append(policies, change)
-		}
-	}
-	return policies
-}

@@ -1,0 +1,23 @@
+package folder
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/samples"
+)
+
+func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
+	samples.CheckText(t, evidenceFormat, samples.Fill[evidenceFile]())
+	samples.CheckText(t, dealtHereFormat, samples.Fill[dealtHere]())
+	samples.CheckFilled(t, sealFormat)
+	key := ed25519.NewKeyFromSeed(samples.Check(t, signingKeyFormat, samples.Fill[signingKey]()).Seed[:])
+
+	p := samples.Fill[plan]()
+	p.Signature = manifest.Sign(key, manifest.SignedDigest(planFormat, p))
+	read := samples.Check(t, planFormat, p)
+	if !manifest.KeyOf(key).Signed(manifest.SignedDigest(planFormat, *read), read.Signature) {
+		t.Error("the plan's signature does not hold")
+	}
+}

@@ -1,0 +1,9 @@
+package logcopy
+
+import (
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/samples"
+)
+
+func TestSamplesAreRead(t *testing.T) { samples.CheckFilled(t, snapshotFormat) }
