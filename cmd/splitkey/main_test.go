@@ -13,7 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
@@ -164,7 +164,7 @@ func TestVerifyRefusesWhatWasNotSigned(t *testing.T) {
 		s.must(manifest.Save("deposits.json", deposits))
 		cmd := verifyCommand()
 		cmd.SetOut(io.Discard)
-		if err := verifyDeposits(cmd, file, new(poollog.State), "deposits.json", map[deposit.Message]bool{}); (err == nil) != (i == 0) {
+		if err := verifyDeposits(cmd, file, new(poolstate.State), "deposits.json", map[deposit.Message]bool{}); (err == nil) != (i == 0) {
 			t.Errorf("case %d gave %v", i, err)
 		}
 	}

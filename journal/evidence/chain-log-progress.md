@@ -9,7 +9,7 @@
 **Left.**
 
 - `model/pool` and `model/clearing` still describe the witnesses.
-- A closing mandate has been folded by the old rules in tests, and never by the earlier release's own programs.
+- No stored test has the earlier release log a closing mandate. Its real programs did so once, with four keys, and the lane began from their `cluster.json`.
 - A log copy in a file cannot show that its records are the chain's. `splitkey verify` prints the word, and reads no node.
 
 **Tests.** None waits for porting.

@@ -750,3 +750,12 @@ No second reader has checked these yet.
 | `TestARelayThatReturnsNoMarksOrLosesThemIsStillWrittenTo` wants a wait of one lost mark before the first echo | It wanted none, for the sake of v0.1.0's relays |
 | The test of `pool sign` loses its line with `--unproved` | The flag is gone. The refusal is still checked |
 | The next release of `e2e/upgrade_test.go` adds its own hooks | It had replaced those of version 9. Its edits to the frame and the store are the same |
+
+### The chain's log: the fold
+
+No second reader has checked these yet. [The progress page](chain-log-progress.md#the-fold) lists the tests of `keys/poollog` that moved or went.
+
+| Change | Why |
+|---|---|
+| `TestNoScheduleDecidesTwoEntries` and the other tests of the witnesses' vote are gone | Nobody votes. `TestNoOrderOfRecords…` in `keys/poolstate` search what a reorg or a copy can do in its place |
+| `TestAnOfflineGuardianRemembersItsTakeoversAndSeesRiskedKeys` is gone | There are no takeovers, and no risked keys |
