@@ -180,6 +180,8 @@ func (f Format[T]) Unsigned(statement T) T {
 		return f.upgrade(version, v).Interface().(T)
 	}
 	// Without the Original, a change that only touched an unsigned field cannot look undone.
-	v.Field(LayoutOf(v.Type()).original).SetZero()
+	if l := LayoutOf(v.Type()); l.Lasting() {
+		v.Field(l.original).SetZero()
+	}
 	return statement
 }

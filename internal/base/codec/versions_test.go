@@ -115,3 +115,16 @@ func TestAnyOtherRecordIsConvertedAroundTheLastingOnes(t *testing.T) {
 		t.Errorf("it is written as %q", got)
 	}
 }
+
+type briefStatement struct {
+	Text      string `codec:"1,text"`
+	Signature string `codec:"2,signature,unsigned"`
+}
+
+var briefFormat = Define[briefStatement]("brief statement", 1)
+
+func TestARecordThatIsNotLastingCanBeUnsigned(t *testing.T) {
+	if got := briefFormat.Unsigned(briefStatement{"text", "signature"}); got != (briefStatement{Text: "text"}) {
+		t.Errorf("got %+v", got)
+	}
+}
