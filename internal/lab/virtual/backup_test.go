@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 func expectWarnings(n *virtual.Network, o *virtual.Operator, want ...monitor.ConcernName) {
@@ -47,7 +48,7 @@ func TestAnOperatorSaysWhenToBackUpAndWhatAnOldBackupLacks(t *testing.T) {
 		o := n.Operator(4)
 		password := passwordOf(o)
 		file := filepath.Join(n.T.TempDir(), "backup.vault")
-		refreshTwo := func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		refreshTwo := func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Refresh(ctx, n.Pool.Keys()[:2])
 		}
 		n.RunTo(2)

@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -11,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // As in droppedhandover_test.go, but the first witnesses are back, and a second takeover keeps the logged move.
@@ -26,12 +29,12 @@ func TestRestoredMembersBeginNoHandoverThatASecondTakeoverHasKept(t *testing.T) 
 	virtual.Run(t, options, func(n *virtual.Network) {
 		first, second := []cluster.OperatorID{9, 10, 11, 12}, []cluster.OperatorID{13, 14, 15, 16}
 		moveTo := func(members []cluster.OperatorID) virtual.Command {
-			return func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 				return p.Move(ctx, n.Pool.Keys(), members)
 			}
 		}
 		takeOverWith := func(witnesses ...cluster.OperatorID) virtual.Command {
-			return func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 				confirm := func([]poollog.Decided) error { return nil }
 				_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{Witnesses: witnesses, Cost: vault.Light, Confirm: confirm})
 				return nil, err

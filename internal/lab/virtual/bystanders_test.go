@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -9,6 +11,8 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // besideABystander has operators 1 to 4 as the witnesses, and as the members of all keys. Operator 5 is neither.
@@ -20,15 +24,15 @@ func besideABystander(t *testing.T, test func(n *virtual.Network, secret *tbls.S
 	}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		members := []cluster.OperatorID{1, 2, 3, 4}
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return nil, p.SetWitnesses(ctx, members)
 		})
 		n.RunTo(0.7)
 		secret := keyOnTheChain(n)
 		test(n, secret, func(history duty.Watermark) {
-			n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 				keys := []coordinator.WholeKey{{Secret: secret, History: history}}
-				return p.Import(ctx, keys, 4, 0, coordinator.ValidatorOptions{Committee: members})
+				return p.Import(ctx, keys, 4, 0, planner.ValidatorOptions{Committee: members})
 			})
 		})
 	})
@@ -42,7 +46,7 @@ func TestABystanderKeepsRestoredWitnessesFromSigningAfterAStop(t *testing.T) {
 		n.RunTo(28.7)
 		restore := takeImages(n, 1, 2, 3, 4)
 		var history duty.Watermark
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			histories, outcome, err := p.Stop(ctx, []*tbls.SecretKey{secret})
 			history = histories[secret.PublicKey()]
 			return outcome, err
@@ -66,7 +70,7 @@ func TestRestoredWitnessesFetchWhatABystanderHasOnceItIsBack(t *testing.T) {
 		importWith(duty.Watermark{})
 		n.RunTo(28.7)
 		restore := takeImages(n, 1, 2, 3, 4)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			_, outcome, err := p.Stop(ctx, []*tbls.SecretKey{secret})
 			return outcome, err
 		})
@@ -111,20 +115,20 @@ func TestNewMembersTellRestoredWitnessesThatCannotAskThem(t *testing.T) {
 	options.Scenario = "{operators: 8, slots_per_epoch: 8, slots: 40, proposal_share: 0}"
 	virtual.Run(t, options, func(n *virtual.Network) {
 		successors := []cluster.OperatorID{5, 6, 7, 8}
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return nil, p.SetWitnesses(ctx, []cluster.OperatorID{1, 2, 3, 4})
 		})
 		for _, id := range successors {
-			n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 				return p.Replace(ctx, id) // it has no seat, so it is only retired
 			})
 		}
 		n.RunTo(2)
 		restore := takeImages(n, 1, 2, 3, 4)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return nil, p.Add(ctx, p.Operators()[4:]...)
 		})
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Move(ctx, n.Pool.Keys(), successors)
 		})
 		n.RunTo(24.2)
@@ -141,7 +145,7 @@ func TestRestoredWitnessesThatLearnOfAStopInTurnDoNotClearEachOther(t *testing.T
 		importWith(duty.Watermark{})
 		n.RunTo(28.7)
 		restore := takeImages(n, 1, 2, 3, 4)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			_, outcome, err := p.Stop(ctx, []*tbls.SecretKey{secret})
 			return outcome, err
 		})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
@@ -53,7 +54,7 @@ func TestARetiredOperatorRelaysIfNobodyElseCan(t *testing.T) {
 	options.Before = hideTheCommittee
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(2)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Replace(ctx, 5, 0)
 		})
 		n.ExpectAllLanded(0, 30)

@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // expectStopAdvice asks operator 1 in each of some slots. The absence is so long that no epoch's edge speaks against it.
@@ -25,9 +26,8 @@ func expectStopAdvice(n *virtual.Network, from, until float64, want bool) {
 }
 
 func refreshFirstKey(n *virtual.Network, without ...cluster.OperatorID) {
-	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-		p.Without = without
-		return p.Refresh(ctx, n.Pool.Keys()[:1])
+	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+		return p.With(coordinator.Options{Without: without}).Refresh(ctx, n.Pool.Keys()[:1])
 	})
 }
 
@@ -81,7 +81,7 @@ func TestAStopIsJudgedByTheCommitteeThatComesNext(t *testing.T) {
 	const scenario = "{slots: 20, slots_per_epoch: 4, operators: 5, validators: 1, proposal_share: 0}"
 	virtual.Run(t, virtual.Options{Scenario: scenario, Committee: []uint32{1, 2, 3, 4}}, func(n *virtual.Network) {
 		expectStopAdvice(n, 4.8, 5, true)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Move(ctx, n.Pool.Keys(), []cluster.OperatorID{1, 2, 3, 5})
 		})
 		n.Operator(5).Kill()

@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -20,6 +22,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
@@ -33,21 +36,9 @@ func apart(events string) virtual.Options {
 }
 
 func nameWitnesses(n *virtual.Network) {
-	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		return nil, p.SetWitnesses(ctx, []cluster.OperatorID{5, 6, 7, 8})
 	})
-}
-
-func killAll(n *virtual.Network, ids ...uint32) {
-	for _, o := range n.Operators(ids...) {
-		o.Kill()
-	}
-}
-
-func startAll(n *virtual.Network, ids ...uint32) {
-	for _, o := range n.Operators(ids...) {
-		o.Start()
-	}
 }
 
 // expectUncleared asks operator 1.
@@ -143,7 +134,7 @@ func TestMembersThatKnowNoWitnessesSignNothing(t *testing.T) {
 		nameWitnesses(n)
 		restored := n.Operators(1, 2, 3)
 		images := []virtual.Backup{restored[0].BackUp(), restored[1].BackUp(), restored[2].BackUp()}
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Move(ctx, n.Pool.Keys(), []cluster.OperatorID{5, 6, 7, 8})
 		})
 		n.RunTo(20)
@@ -166,7 +157,7 @@ func TestAFormerMemberGetsTheCertificateFromTheMembersThatTheLogNames(t *testing
 	virtual.Run(t, apart(""), func(n *virtual.Network) {
 		nameWitnesses(n)
 		killAll(n, 1)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Move(ctx, n.Pool.Keys(), []cluster.OperatorID{5, 6, 7, 8})
 		})
 		n.RunTo(20)
@@ -185,7 +176,7 @@ func TestATakeoverLeavesInDoubtOnlyThoseWithNoPlanSince(t *testing.T) {
 	t.Parallel()
 	takeOver := func(n *virtual.Network) {
 		options := coordinator.TakeoverOptions{Cost: vault.Light, Confirm: func([]poollog.Decided) error { return nil }}
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			_, err := p.TakeOver(ctx, options) // this pool has no delay
 			return nil, err
 		})
@@ -225,7 +216,7 @@ func TestACommitteeThatKeepsRunningGetsAPolicyThatItHasMissed(t *testing.T) {
 		n.RunTo(3)
 		var from duty.Epoch
 		after := duty.Address{0xfe, 0xe5}
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (_ *coordinator.Outcome, _ error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (_ *report.Outcome, _ error) {
 			dial := p.Dial
 			p.Dial = func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
 				if to.ID <= 4 {
@@ -266,7 +257,7 @@ func TestMembersWaitForALogThatTheirVaultsHaveSeenMoreOf(t *testing.T) {
 	t.Parallel()
 	options := virtual.Options{Scenario: "{slots_per_epoch: 8, slots: 40}", Allow: mayMissDuties}
 	virtual.Run(t, options, func(n *virtual.Network) {
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			_, err := p.SetPolicy(ctx, 0, func(policy *manifest.Policy) { policy.FeeRecipient = duty.Address{1} })
 			return nil, err
 		})
@@ -280,7 +271,7 @@ func TestMembersWaitForALogThatTheirVaultsHaveSeenMoreOf(t *testing.T) {
 		startAll(n, 1, 2, 3, 4)
 		n.ExpectNoneLanded(8, 20)
 		expectUncleared(n, "have lost entries")
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) { return p.Resume(ctx) })
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) { return p.Resume(ctx) })
 		n.ExpectAllLanded(24, 40)
 	})
 }

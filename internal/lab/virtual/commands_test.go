@@ -1,9 +1,10 @@
+//go:build unported
+
 package virtual_test
 
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -15,73 +16,12 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // Each test of this file is a case in which ordinary commands once slashed a validator, lost its key or stopped it,
 // with every operator honest.
-
-var firstFour = []uint32{1, 2, 3, 4}
-
-// replaceFour gives the seats of operator 4 to another.
-func replaceFour(newcomer cluster.OperatorID) virtual.Command {
-	return func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-		return p.Replace(ctx, 4, newcomer)
-	}
-}
-
-func pause(d time.Duration) func(cluster.OperatorID) error {
-	return func(cluster.OperatorID) error {
-		time.Sleep(d)
-		return nil
-	}
-}
-
-func hangUp(cluster.OperatorID) error { return errors.New("the pool hung up") }
-
-func summary(n *virtual.Network) (s coordinator.Summary) {
-	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (_ *coordinator.Outcome, err error) {
-		s, err = p.Summary(ctx)
-		return nil, err
-	})
-	return s
-}
-
-// canSign counts the validators of which the pool's status says that they can sign.
-func canSign(n *virtual.Network) (count int) {
-	for _, v := range summary(n).Validators {
-		if v.CanSign() {
-			count++
-		}
-	}
-	return count
-}
-
-func vouchForAll(n *virtual.Network) {
-	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-		_, err := p.Vouch(ctx)
-		return nil, err
-	})
-}
-
-// together runs commands at the same time, and waits for all of them.
-func together(commands ...func()) {
-	var running sync.WaitGroup
-	for _, command := range commands {
-		running.Go(command)
-	}
-	running.Wait()
-}
-
-// try runs a command that may fail, and logs what it said.
-func try(n *virtual.Network, pool *virtual.Pool, command virtual.Command) (succeeded bool) {
-	n.T.Helper()
-	outcome, err := pool.Try(command)
-	if err == nil {
-		err = outcome.Err()
-	}
-	n.T.Logf("slot %.1f: the command ended in %v\n%v", n.Now(), err, outcome)
-	return err == nil
-}
 
 func TestTwoCopiesThatImportAtOnceGiveEachKeyOneCommittee(t *testing.T) {
 	t.Parallel()
@@ -91,8 +31,8 @@ func TestTwoCopiesThatImportAtOnceGiveEachKeyOneCommittee(t *testing.T) {
 		for i := range keys {
 			keys[i].Secret, _ = tbls.GenerateKey(rand.Reader)
 		}
-		importAll := func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-			return p.Import(ctx, keys, 4, 0, coordinator.ValidatorOptions{})
+		importAll := func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			return p.Import(ctx, keys, 4, 0, planner.ValidatorOptions{})
 		}
 		// Each copy has looked at the pool before the other's shares reach anybody.
 		slow := virtual.Before(keyapi.Open.Name, pause(2*time.Second), importAll)
@@ -157,10 +97,10 @@ func TestACommandDoesNotTakeAnotherCopysNewSharesForLost(t *testing.T) {
 			_, seated := n.Operator(4).Shares().Validators[key]
 			return seated
 		})
-		replace := func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		replace := func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Replace(ctx, 4)
 		}
-		refresh := func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		refresh := func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			time.Sleep(time.Second)
 			return p.Refresh(ctx, others)
 		}
@@ -169,7 +109,7 @@ func TestACommandDoesNotTakeAnotherCopysNewSharesForLost(t *testing.T) {
 			func() { try(n, n.Pool, virtual.Before(keyapi.Open.Name, pause(5*time.Second), replace)) },
 			func() { try(n, second, refresh) },
 		)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			err := p.ReadLog(ctx)
 			for _, v := range p.State().InOrder() {
 				if v.Open != nil || len(v.Generations) != 2 {
@@ -190,7 +130,7 @@ func TestTheStatusNamesARetiredOperatorThatKeepsItsSeat(t *testing.T) {
 		if retired := summary(n).Validators[0].Retired; len(retired) > 0 {
 			n.T.Errorf("the status names %v, though a mandate is open to move it", retired)
 		}
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			_, err := p.Discard(ctx)
 			return nil, err
 		})
@@ -255,7 +195,7 @@ func TestAResharingWhoseNewSharesAreLostErasesNoOldOne(t *testing.T) {
 			n.T.Error("the command succeeded with two new shares of four")
 		}
 		n.ExpectAllLanded(16, 60)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			_, outcome, err := p.SignExits(ctx, nil)
 			return outcome, err
 		})

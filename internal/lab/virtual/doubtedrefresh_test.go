@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -13,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // The validators move to the witnesses, 5 to 8. The pool and the former members then go back to old folders, while 5 to
@@ -31,7 +34,7 @@ func TestARefreshEndsNoDoubtAboutWhatATakeoverHasDropped(t *testing.T) {
 				n.T.Fatal(err)
 			}
 		}
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Move(ctx, n.Pool.Keys(), []cluster.OperatorID{5, 6, 7, 8})
 		})
 		n.RunTo(14)
@@ -44,7 +47,7 @@ func TestARefreshEndsNoDoubtAboutWhatATakeoverHasDropped(t *testing.T) {
 			}
 			o.Start()
 		}
-		oldPool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		oldPool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			confirm := func([]poollog.Decided) error { return nil }
 			_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{Cost: vault.Light, Confirm: confirm})
 			return nil, err

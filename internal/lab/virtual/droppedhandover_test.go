@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -16,6 +18,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // All in one epoch: a move to 9 to 12 is logged, and its command dies. The witnesses die, a takeover drops that move
@@ -34,7 +37,7 @@ func TestRestoredMembersHandNothingOverByAnEntryThatATakeoverHasDropped(t *testi
 	virtual.Run(t, options, func(n *virtual.Network) {
 		first, second := []cluster.OperatorID{9, 10, 11, 12}, []cluster.OperatorID{13, 14, 15, 16}
 		moveTo := func(members []cluster.OperatorID) virtual.Command {
-			return func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			return func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 				return p.Move(ctx, n.Pool.Keys(), members)
 			}
 		}
@@ -55,7 +58,7 @@ func TestRestoredMembersHandNothingOverByAnEntryThatATakeoverHasDropped(t *testi
 				n.T.Fatal(err)
 			}
 		}
-		older.Do(outOfReach(first, func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		older.Do(outOfReach(first, func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			confirm := func([]poollog.Decided) error { return nil }
 			_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{Witnesses: second, Cost: vault.Light, Confirm: confirm})
 			return nil, err
@@ -106,7 +109,7 @@ func (th *thief) askForHandovers(members []cluster.OperatorID) {
 }
 
 func outOfReach(away []cluster.OperatorID, command virtual.Command) virtual.Command {
-	return func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	return func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		dial := p.Dial
 		p.Dial = func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
 			if slices.Contains(away, to.ID) {

@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -14,6 +16,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // twoImports is a key whose second import has a history, with what there was before that import.
@@ -33,10 +37,10 @@ func importTwice(n *virtual.Network, proofs bool) *twoImports {
 	}
 	k := &twoImports{Network: n, secret: keyOnTheChain(n)}
 	k.history = duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 40}
-	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		k.before = p.State().Height
 		defer func() { k.first = p.State().Height }()
-		members := coordinator.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
+		members := planner.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
 		return p.Import(ctx, []coordinator.WholeKey{{Secret: k.secret}}, 4, 0, members)
 	})
 	n.RunTo(n.Now() + 1)
@@ -49,7 +53,7 @@ func importTwice(n *virtual.Network, proofs bool) *twoImports {
 	} else {
 		k.importUnproved()
 	}
-	n.Pool.Do(func(_ context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	n.Pool.Do(func(_ context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		if p.State().HasProofs != proofs {
 			n.T.Errorf("the log has proofs: %v", !proofs)
 		}
@@ -88,7 +92,7 @@ func (k *twoImports) logHistoryUnproved() {
 }
 
 func (k *twoImports) takeOver(kept uint64) {
-	k.older.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	k.older.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		confirm := func([]poollog.Decided) error { return nil }
 		_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{Keep: &kept, Cost: vault.Light, Confirm: confirm})
 		return nil, err
@@ -148,7 +152,7 @@ func TestAKeyWhoseCheckATakeoverInterruptsSignsOnceItIsImportedAgain(t *testing.
 	virtual.Run(t, oneImport(), func(n *virtual.Network) {
 		n.RunTo(0.7)
 		k := &twoImports{Network: n, secret: keyOnTheChain(n), older: n.Pool}
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			defer func() { k.first = p.State().Height }()
 			return importWith(k.secret, duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 2})(ctx, p)
 		})

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // The tests of this file show how to write each kind of test.
@@ -87,7 +88,7 @@ events:
 	}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(10)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Replace(ctx, 4, 5)
 		})
 		n.RunTo(33)

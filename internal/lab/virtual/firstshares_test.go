@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -12,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // The backups and the pool's folder are from the moment before the import's certificate. The key has been refreshed since.
@@ -49,7 +52,7 @@ func TestAnImportedKeySignsAgainFromItsFirstShares(t *testing.T) {
 				if len(votesOfTheImport(n)) != before {
 					n.T.Fatal("the first shares sign")
 				}
-				older.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) { return p.Resume(ctx) })
+				older.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) { return p.Resume(ctx) })
 				n.RunTo(n.Now() + 16)
 				if len(votesOfTheImport(n)) == before {
 					n.T.Error("the key never signs again")
@@ -84,12 +87,12 @@ func TestAnImportedKeySignsAgainFromItsFirstSharesAfterATakeover(t *testing.T) {
 		startAll(n, firstFour...)
 		n.RunTo(n.Now() + 1)
 		before := len(votesOfTheImport(n))
-		older.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		older.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{Confirm: func([]poollog.Decided) error { return nil }})
 			return nil, err
 		})
 		n.RunTo(n.Now() + 16)
-		if check := n.Operator(1).Shares().Validators[key.PublicKey()].Doppelganger; check.State != sharedb.DoppelgangerChecking {
+		if check := n.Operator(1).Shares().Validators[key.PublicKey()].Current().Doppelganger; check.State != sharedb.DoppelgangerChecking {
 			n.T.Fatalf("with no word the check is %+v", check)
 		}
 

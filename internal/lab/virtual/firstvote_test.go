@@ -10,6 +10,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // `pool import` says so. The check needs a block of the first epoch, so a vote that is due as that begins comes too soon.
@@ -32,8 +34,8 @@ func checkFirstVotes(t *testing.T, importAt float64) {
 		active := n.Epoch() + chain.Lookahead
 		n.RunTo(importAt)
 		var first duty.Epoch
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-			outcome, err := p.Import(ctx, keys, 4, 0, coordinator.ValidatorOptions{})
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			outcome, err := p.Import(ctx, keys, 4, 0, planner.ValidatorOptions{})
 			if err == nil {
 				first = max(outcome.Epoch, active+sharedb.DoppelgangerEpochs)
 			}

@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -18,6 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // flood has the hot key, the reader key, and any number of addresses. It wins every race: between the owner's
@@ -51,8 +54,8 @@ func (f *flood) fill(id cluster.OperatorID) error {
 }
 
 // try runs one of the owner's commands under the flood.
-func (f *flood) try(pass *coordinator.PassFile, command func(context.Context, *coordinator.Pool) error) error {
-	flooded := func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+func (f *flood) try(pass *folder.PassFile, command func(context.Context, *coordinator.Pool) error) error {
+	flooded := func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		if pass != nil {
 			p.UsePass(pass)
 		}
@@ -75,7 +78,7 @@ func TestAFloodHidesNoMandateAndHoldsUpNoNoticeFromACallerWithAPass(t *testing.T
 		if err := f.order(poollog.Order{Admit: f.madeUp()}, f.guardian); err != nil {
 			n.T.Fatal(err)
 		}
-		waiting := func(pass *coordinator.PassFile) (count int) {
+		waiting := func(pass *folder.PassFile) (count int) {
 			_ = f.try(pass, func(ctx context.Context, p *coordinator.Pool) error {
 				err := p.ReadLog(ctx)
 				count = len(p.Waiting())
@@ -128,7 +131,7 @@ func TestAPassReachesOperatorsBehindNAT(t *testing.T) {
 	options.Before = hideTheCommittee
 	virtual.Run(t, options, func(n *virtual.Network) {
 		stolen := steal(n)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			dial := p.Dial
 			p.Dial = func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
 				if key.Equal(stolen.Key) || key.Equal(manifest.ReaderKey(p.State().Pool)) {

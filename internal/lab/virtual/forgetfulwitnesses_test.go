@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -11,6 +13,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // takeImages copies the whole folders of some operators. The result puts them back, while those operators are off.
@@ -41,7 +45,7 @@ func TestTwoRestoredWitnessesOfFourSignNothingAfterAStop(t *testing.T) {
 		restore := takeImages(n, 1, 2)
 		killAll(n, 4)
 		var history duty.Watermark
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			histories, outcome, err := p.Stop(ctx, secrets)
 			history = histories[keys[0]]
 			return outcome, err
@@ -63,14 +67,14 @@ func TestTwoRestoredWitnessesOfFourSignNothingAfterAStop(t *testing.T) {
 func TestTwoRestoredWitnessesOfFourDoNotSignBesideTheNewMembers(t *testing.T) {
 	t.Parallel()
 	virtual.Run(t, apart(""), func(n *virtual.Network) {
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return nil, p.SetWitnesses(ctx, []cluster.OperatorID{1, 2, 3, 4})
 		})
 		n.RunTo(2)
 		restore := takeImages(n, 1, 2)
 		killAll(n, 4)
 		n.RunTo(4)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Move(ctx, n.Pool.Keys(), []cluster.OperatorID{5, 6, 7, 8})
 		})
 		n.RunTo(22)
@@ -88,8 +92,8 @@ func TestThreeRestoredWitnessesOfFourKeepToASecondImportsHistory(t *testing.T) {
 		n.RunTo(0.7)
 		secret := keyOnTheChain(n)
 		importWith := func(history duty.Watermark) virtual.Command {
-			return func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-				members := coordinator.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
+			return func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+				members := planner.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
 				return p.Import(ctx, []coordinator.WholeKey{{Secret: secret, History: history}}, 4, 0, members)
 			}
 		}

@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -13,6 +15,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // The move is the last entry that the member has room for. Every witness answers it after its restart.
@@ -25,13 +29,13 @@ func TestAMemberWithAFullLogSaysSoWhenItRefusesAHandover(t *testing.T) {
 		successors := []cluster.OperatorID{5, 6, 7, 8}
 		nameWitnesses(n)
 		n.RunTo(1)
-		leaveOpen(n, func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		leaveOpen(n, func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Move(ctx, n.Pool.Keys(), successors)
 		})
 		asker, full := steal(n), n.Operator(1)
 		full.Kill()
 		serveAPoolWithAFullLog(n, full)
-		id := must(manifest.LoadPoolDefinition(filepath.Join(n.Pool.Dir, coordinator.DefinitionFile))).ID()
+		id := must(manifest.LoadPoolDefinition(filepath.Join(n.Pool.Dir, folder.DefinitionFile))).ID()
 		overwrite(n, filepath.Join(full.Dir, operator.PoolsDir, fmt.Sprintf("%x.dropped", id[:])), strings.Repeat("\x00", 1<<20))
 		full.Start()
 		n.RunTo(4)

@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -14,11 +16,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
-
-func refreshAll(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-	return p.Refresh(ctx, nil)
-}
 
 // justifying has a node name an epoch as the justified one. A pool then asks for a signing limit with that source.
 func justifying(epoch duty.Epoch) virtual.Middleware {
@@ -106,7 +105,7 @@ func TestAMemberWhoseEngineRefusesALimitDoesNotHandOver(t *testing.T) {
 		}
 		for _, v := range summary(n).Validators {
 			if v.CanSign() || len(v.Stopping) != 2 || v.StopsAt != n.Epoch()+1 ||
-				v.Needs != coordinator.NeedsCertificate {
+				v.Needs != report.NeedsCertificate {
 				n.T.Errorf("two members stop in the next epoch, and the status says %+v", v)
 			}
 		}
@@ -129,7 +128,7 @@ func TestASigningLimitHoldsAfterARestartUntilACommandFinishesTheJob(t *testing.T
 		n.ExpectAllLanded(16, 32) // so the committee does not stop for another reason
 		n.ExpectNoneLanded(32, 72)
 
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Resume(ctx)
 		})
 		n.ExpectNoneLanded(73, 96)

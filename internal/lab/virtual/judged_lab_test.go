@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // Operator 7 loses its new shares and operator 6 misses a question, so the pool deals generation 1 again.
@@ -26,7 +27,7 @@ func TestARunIsJudgedAfterAGenerationWasDealtAgain(t *testing.T) {
 		dir = n.Dir
 		n.RunTo(1)
 		backup := n.Operator(7).BackUp()
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Move(ctx, n.Pool.Keys(), []cluster.OperatorID{3, 5, 6, 7})
 		})
 		n.Operator(7).Kill()

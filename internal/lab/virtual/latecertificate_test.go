@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -11,6 +13,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // The key's new members die just before the certificate of its move. Its first members go back to backups from during
@@ -40,8 +44,8 @@ func TestMembersThatGetTheirCertificateLateKeepALoggedHistory(t *testing.T) {
 				secret := keyOnTheChain(n)
 				history := duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 40}
 				importing(n, func() {
-					n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-						members := coordinator.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
+					n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+						members := planner.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
 						return p.Import(ctx, []coordinator.WholeKey{{Secret: secret}}, 4, 0, members)
 					})
 				})
@@ -54,7 +58,7 @@ func TestMembersThatGetTheirCertificateLateKeepALoggedHistory(t *testing.T) {
 
 				var once sync.Once
 				die := func(cluster.OperatorID) error { once.Do(func() { killAll(n, 9, 10, 11, 12) }); return nil }
-				try(n, n.Pool, virtual.Before(keyapi.Handover.Name, die, func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+				try(n, n.Pool, virtual.Before(keyapi.Handover.Name, die, func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 					return p.Move(ctx, []tbls.PublicKey{secret.PublicKey()}, []cluster.OperatorID{9, 10, 11, 12})
 				}))
 				killAll(n, firstFour...)

@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 func TestAnOperatorFromAnOldDiskLeavesALaterBackupAlone(t *testing.T) {
@@ -23,7 +24,7 @@ func TestAnOperatorFromAnOldDiskLeavesALaterBackupAlone(t *testing.T) {
 		n.RunTo(2)
 		must(operator.BackUp(o.Dir, old, password))
 		must(operator.BackUp(o.Dir, later, password))
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Refresh(ctx, n.Pool.Keys()[:2])
 		})
 		n.RunTo(20)

@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // The set-up is in secondimport_test.go.
@@ -34,7 +35,7 @@ func interruptAtCommit(n *virtual.Network, command virtual.Command, reached clus
 // The second import's history ends in six epochs. Nothing is signed before that, and the key signs afterwards.
 func TestAFullerHistoryHoldsWhoeverHasMissedIt(t *testing.T) {
 	t.Parallel()
-	resume := func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) { return p.Resume(ctx) }
+	resume := func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) { return p.Resume(ctx) }
 	for name, importAgain := range map[string]func(*virtual.Network, virtual.Command){
 		"its certificate reaches one member, and nobody resumes": func(n *virtual.Network, second virtual.Command) {
 			interruptAtCommit(n, second, 4)

@@ -15,6 +15,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // importNew puts some new keys on the chain, and imports them.
@@ -29,8 +31,8 @@ func importNew(n *virtual.Network, count int) (secrets []*tbls.SecretKey, keys [
 	if _, err := n.Lab.Add(n.T.Context(), keys); err != nil {
 		n.T.Fatal(err)
 	}
-	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-		return p.Import(ctx, whole, 4, 0, coordinator.ValidatorOptions{})
+	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+		return p.Import(ctx, whole, 4, 0, planner.ValidatorOptions{})
 	})
 	return secrets, keys
 }
@@ -53,7 +55,7 @@ func TestAStoppedValidatorAttestsUpToItsHistoryAndNeverOverIt(t *testing.T) {
 		backup := n.Operator(1).BackUp()
 		n.Operator(4).Kill()
 		var history duty.Watermark
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			histories, outcome, err := p.Stop(ctx, secrets)
 			history = histories[keys[0]]
 			return outcome, err
@@ -104,7 +106,7 @@ func TestEveryWayOffTheChainFreesItsSeatsAndNoLyingNodeDoes(t *testing.T) {
 				n.T.Fatal(err)
 			}
 		}
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			exits, outcome, err := p.SignExits(ctx, leaving[3:])
 			if err != nil || len(exits) != 1 {
 				return outcome, err
@@ -128,7 +130,7 @@ func TestEveryWayOffTheChainFreesItsSeatsAndNoLyingNodeDoes(t *testing.T) {
 		}
 		expectFreed := func(freed, unconfirmed int) {
 			n.T.Helper()
-			n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 				freeing, err := p.Free(ctx, nil)
 				if len(freeing.Freed) != freed || freeing.Unconfirmed != unconfirmed {
 					n.T.Errorf("in slot %.0f the pool has %+v", n.Now(), freeing)

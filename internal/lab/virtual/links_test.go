@@ -16,6 +16,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // firewall refuses to dial the addresses that end in a certain way.
@@ -46,14 +48,14 @@ func TestAnOperatorThatOnlyThePoolReachesGetsNoSeat(t *testing.T) {
 	}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunFor(2 * time.Second)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			must(0, p.ReadLog(ctx))
-			committees := must(p.ChooseLinkedCommittees(ctx, []int{4, 4}))
+			committees := must(p.ChooseCommittees(ctx, []int{4, 4}, nil))
 			if slices.Contains(slices.Concat(committees...), 5) || len(p.BrokenLinks()) == 0 {
 				n.T.Errorf("the plan is %v, and these links are broken: %q", committees, p.BrokenLinks())
 			}
 
-			must(0, p.Plan([][]cluster.OperatorID{{1, 2, 3, 5}}, coordinator.ValidatorOptions{}))
+			must(0, p.Plan([][]cluster.OperatorID{{1, 2, 3, 5}}, planner.ValidatorOptions{}))
 			_, err := p.Create(ctx)
 			if err == nil || !strings.Contains(err.Error(), "[operator-5] cannot link") {
 				n.T.Errorf("the creation ended in %v", err)

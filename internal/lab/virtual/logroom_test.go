@@ -10,13 +10,13 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 // serveAPoolWithAFullLog gives an operator a second pool, whose dropped entries fill a room of 1 MiB.
 func serveAPoolWithAFullLog(n *virtual.Network, o *virtual.Operator) {
 	o.Configure(func(c *operator.Config) { c.PoolLogMiB = 1 })
-	second := must(manifest.LoadPoolDefinition(filepath.Join(n.Pool.Dir, coordinator.DefinitionFile)))
+	second := must(manifest.LoadPoolDefinition(filepath.Join(n.Pool.Dir, folder.DefinitionFile)))
 	second.Name = "second"
 	second = must(second.Sign(testpool.HotKey))
 	folder, id := filepath.Join(o.Dir, operator.PoolsDir), second.ID()
@@ -25,7 +25,7 @@ func serveAPoolWithAFullLog(n *virtual.Network, o *virtual.Operator) {
 }
 
 func serveAPoolWithUnreadableNotes(n *virtual.Network, o *virtual.Operator) {
-	second := must(manifest.LoadPoolDefinition(filepath.Join(n.Pool.Dir, coordinator.DefinitionFile)))
+	second := must(manifest.LoadPoolDefinition(filepath.Join(n.Pool.Dir, folder.DefinitionFile)))
 	second.Name = "second"
 	second = must(second.Sign(testpool.HotKey))
 	folder, id := filepath.Join(o.Dir, operator.PoolsDir), second.ID()

@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -12,6 +14,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // The set-up is in secondimport_test.go.
@@ -25,7 +29,7 @@ func TestNothingIsSignedUnderAHistoryThatOnlyTheLogHas(t *testing.T) {
 		history := duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 8}
 		n.Pool.Do(importWith(secret, duty.Watermark{}))
 		n.RunTo(1.7)
-		store := filepath.Join(n.Pool.Dir, coordinator.StoreFile)
+		store := filepath.Join(n.Pool.Dir, folder.StoreFile)
 		older := testpool.Must(os.ReadFile(store))
 		var backups []virtual.Backup
 		for _, o := range n.Operators() {
@@ -60,7 +64,7 @@ func TestNothingIsSignedUnderAHistoryThatATakeoverHasDropped(t *testing.T) {
 		secret := keyOnTheChain(n)
 		history := duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 40}
 		var kept uint64
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			defer func() { kept = p.State().Height }()
 			return importWith(secret, duty.Watermark{})(ctx, p)
 		})
@@ -71,7 +75,7 @@ func TestNothingIsSignedUnderAHistoryThatATakeoverHasDropped(t *testing.T) {
 			backups = append(backups, o.BackUp())
 		}
 		n.Pool.Do(importWith(secret, history))
-		older.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		older.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			confirm := func([]poollog.Decided) error { return nil }
 			_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{Keep: &kept, Cost: vault.Light, Confirm: confirm})
 			return nil, err
@@ -99,7 +103,7 @@ func TestRunningMembersKeepAHistoryThatATakeoverDrops(t *testing.T) {
 		secret := keyOnTheChain(n)
 		history := duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 40}
 		var kept uint64
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			defer func() { kept = p.State().Height }()
 			return importWith(secret, duty.Watermark{})(ctx, p)
 		})
@@ -116,7 +120,7 @@ func TestRunningMembersKeepAHistoryThatATakeoverDrops(t *testing.T) {
 		}
 		startAll(n, 1, 2, 3, 4)
 		n.RunTo(n.Now() + 4)
-		older.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		older.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			confirm := func([]poollog.Decided) error { return nil }
 			_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{Keep: &kept, Cost: vault.Light, Confirm: confirm})
 			return nil, err

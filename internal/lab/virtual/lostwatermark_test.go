@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -10,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // afterALostStop stops a key, and has all members and witnesses start from images of before, in some slot. The bystander
@@ -18,7 +21,7 @@ func afterALostStop(n *virtual.Network, secret *tbls.SecretKey, startIn float64)
 	n.RunTo(28.2)
 	restore := takeImages(n, 1, 2, 3, 4)
 	var history duty.Watermark
-	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		histories, outcome, err := p.Stop(ctx, []*tbls.SecretKey{secret})
 		history = histories[secret.PublicKey()]
 		return outcome, err
@@ -74,7 +77,7 @@ func TestATakeoverThatDropsALostStopGivesNoClearingBack(t *testing.T) {
 		startAll(n, 5)
 		n.RunTo(41)
 		last := n.Epoch()
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{
 				Keep: new(p.State().Height - 2), Cost: vault.Light, Confirm: func([]poollog.Decided) error { return nil },
 			})

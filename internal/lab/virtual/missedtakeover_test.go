@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -9,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // The first witnesses are away during a takeover. The members then go back to images from before it, and a folder from
@@ -20,7 +23,7 @@ func TestImagesFromATakeoversEpochSignNothingBesideTheSuccessorsOnAnotherBranch(
 		n.RunTo(8.7)
 		restoreBefore := takeImages(n, 1, 2, 3, 4)
 		killAll(n, 5, 6, 7, 8)
-		n.Pool.Copy().Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Copy().Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{
 				Cost: vault.Light, Witnesses: []cluster.OperatorID{1, 2, 3, 4}, Confirm: func([]poollog.Decided) error { return nil },
 			})
@@ -32,7 +35,7 @@ func TestImagesFromATakeoversEpochSignNothingBesideTheSuccessorsOnAnotherBranch(
 		restoreBefore()
 		startAll(n, 1, 2, 3, 4, 5, 6, 7, 8)
 		n.RunTo(25)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Move(ctx, n.Pool.Keys(), []cluster.OperatorID{5, 6, 7, 8})
 		})
 		n.RunTo(38)

@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // aCommitteeAndSpares is a committee of four, in a pool with some operators that have no seat.
@@ -91,7 +92,7 @@ func TestAPoolRefreshesACommitteeBehindNAT(t *testing.T) {
 		n.Operator(5).Pause()
 		n.Operator(6).Restart(time.Second)
 		n.Operator(5).Resume()
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Replace(ctx, 4, 5)
 		})
 		n.RunTo(17)
@@ -125,7 +126,7 @@ func TestMovesReachOperatorsThatShareNoCommitteeAndThePool(t *testing.T) {
 	options := aCommitteeAndSpares(2, 8)
 	options.Before = hideTheCommittee
 	virtual.Run(t, options, func(n *virtual.Network) {
-		readLog := func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		readLog := func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return nil, p.ReadLog(ctx)
 		}
 		for i, o := range n.Operators(5, 6) {

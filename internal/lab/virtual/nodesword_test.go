@@ -15,6 +15,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // Each test of this file is a case in which one node's word once slashed a validator, or stopped it for good.
@@ -152,7 +154,7 @@ func TestMembersRefuseAFarSigningLimit(t *testing.T) {
 	t.Parallel()
 	virtual.Run(t, virtual.Options{Scenario: shortEpochs}, func(n *virtual.Network) {
 		n.RunTo(2)
-		outcome, _ := n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		outcome, _ := n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			p.Beacon = farJustified{p.Beacon}
 			return p.Refresh(ctx, nil)
 		})
@@ -175,8 +177,8 @@ func TestAKeyWithNoHistoryTakesItsLowestSourceFromTheClock(t *testing.T) {
 		if err != nil {
 			n.T.Fatal(err)
 		}
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-			return p.Import(ctx, []coordinator.WholeKey{{Secret: secret}}, 4, 0, coordinator.ValidatorOptions{})
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			return p.Import(ctx, []coordinator.WholeKey{{Secret: secret}}, 4, 0, planner.ValidatorOptions{})
 		})
 		// The key's former client may still vote with that source, in the first epoch of the check.
 		low := n.Operator(1).Shares().Validators[secret.PublicKey()].Newest().LowWatermark
@@ -246,7 +248,7 @@ func TestAWrongIndexFromThePoolsNodeMakesNoExit(t *testing.T) {
 		n.Pool.Node.Use(virtual.Edit("/validators", func(answer virtual.Object) {
 			addTo(answer["data"].([]any)[0].(virtual.Object), "index", 5000)
 		}))
-		_, _ = n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		_, _ = n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			exits, outcome, err := p.SignExits(ctx, n.Pool.Keys()[:1])
 			if len(exits) > 0 || !strings.Contains(fmt.Sprint(outcome), "by the pool's") {
 				n.T.Errorf("the exits are %+v, and the outcome: %v", exits, outcome)

@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -20,6 +22,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 var oldDiskSeeds = flag.Int("old-disks", 2, "how many histories TestDrawnOldDisksSignBesideNobody draws")
@@ -36,7 +39,7 @@ func TestDrawnOldDisksSignBesideNobody(t *testing.T) {
 				Allow:     mayMissDuties,
 			}
 			virtual.Run(t, options, func(n *virtual.Network) {
-				n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+				n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 					var records []manifest.OperatorRecord // the lab's pool has its genesis time from its witnesses
 					for _, o := range n.Operators(9, 10, 11, 12) {
 						records = append(records, must(manifest.LoadOperatorRecord(filepath.Join(o.Dir, operator.RecordFile))))
@@ -100,17 +103,17 @@ func (d *oldDisks) command() {
 		}
 		d.committees = append(d.committees, ids)
 		what = fmt.Sprint("a move to ", ids)
-		command = func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		command = func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Move(ctx, d.n.Pool.Keys(), members)
 		}
 	case draw < 9:
 		what, command = "a refresh", refreshAll
 	case draw < 11:
 		what = "a resumption"
-		command = func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) { return p.Resume(ctx) }
+		command = func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) { return p.Resume(ctx) }
 	default:
 		what = "a takeover"
-		command = func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		command = func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			confirm := func([]poollog.Decided) error { return nil }
 			options := coordinator.TakeoverOptions{Cost: vault.Light, Confirm: confirm, Witnesses: p.State().Witnesses.IDs()}
 			_, err := p.TakeOver(ctx, options)

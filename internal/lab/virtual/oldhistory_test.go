@@ -9,6 +9,8 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // The history was exported a few epochs ago, and the key's former client has voted since.
@@ -21,8 +23,8 @@ func TestAKeyWithAnOldHistoryTakesItsLowestSourceFromTheClock(t *testing.T) {
 		}))
 		key := coordinator.WholeKey{Secret: must(tbls.GenerateKey(rand.Reader))}
 		key.History = duty.Watermark{Source: n.Epoch() - 6, Target: n.Epoch() - 5}
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-			return p.Import(ctx, []coordinator.WholeKey{key}, 4, 0, coordinator.ValidatorOptions{})
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			return p.Import(ctx, []coordinator.WholeKey{key}, 4, 0, planner.ValidatorOptions{})
 		})
 		low := n.Operator(1).Shares().Validators[key.Secret.PublicKey()].Newest().LowWatermark
 		if low.Source != n.Epoch() {

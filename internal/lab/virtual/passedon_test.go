@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -10,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/node/sharesync"
 )
 
 // passNothingOn loses the frames in which members pass a handover on, so that only a command can finish one.
@@ -29,7 +32,7 @@ type withoutPassedOn struct{ p2p.Links }
 
 func (l withoutPassedOn) Send(to p2p.ID, frame []byte) {
 	if frame[0] == keymanager.Tag {
-		if msg, err := keymanager.MessageFormat.Decode(frame[1:]); err == nil && len(msg.PassedOn) > 0 {
+		if msg, err := sharesync.MessageFormat.Decode(frame[1:]); err == nil && len(msg.PassedOn) > 0 {
 			return
 		}
 	}

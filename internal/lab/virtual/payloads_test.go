@@ -9,6 +9,8 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/deposits"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 var payloadSlots = flag.Int("payload-slots", 0,
@@ -71,11 +73,11 @@ func TestAnExitOfFuluAndAnExitOfGloasBothHoldUnderGloas(t *testing.T) {
 	t.Parallel()
 	const scenario = "{slots: 16, slots_per_epoch: 8, gloas_epoch: 1, proposal_share: 0}"
 	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
-		var exits []coordinator.Exit
+		var exits []deposits.Exit
 		for i, slot := range []float64{4, 9} {
 			n.RunTo(slot)
 			keys := n.Pool.Keys()[i : i+1]
-			n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 				signed, outcome, err := p.SignExits(ctx, keys)
 				exits = append(exits, signed...)
 				return outcome, err
@@ -85,10 +87,10 @@ func TestAnExitOfFuluAndAnExitOfGloasBothHoldUnderGloas(t *testing.T) {
 			n.T.Fatalf("the exits are %+v", exits)
 		}
 		for _, exit := range exits {
-			n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+			n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 				node := p.Beacon.(*beacon.Client)
 				err := node.SubmitExit(ctx, exit.Message.Epoch, exit.Message.Index, exit.Signature)
-				return new(coordinator.Outcome), err
+				return new(report.Outcome), err
 			})
 		}
 	})

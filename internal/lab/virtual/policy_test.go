@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 var policyLoad = flag.String("policy-load", "validators: 8, slots_per_epoch: 8",
@@ -40,7 +41,7 @@ func TestAFeeRecipientHoldsFromItsEpochAndNoDutyIsLost(t *testing.T) {
 		chain = n.Chain
 		n.RunTo(1)
 		n.Operator(4).Kill()
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (_ *coordinator.Outcome, err error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (_ *report.Outcome, err error) {
 			before = p.Definition().Policy.FeeRecipient
 			from, err = p.SetPolicy(ctx, 0, func(policy *manifest.Policy) { policy.FeeRecipient = after })
 			return nil, err

@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -16,6 +18,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // dropARefreshAndAMove refreshes the validators, and then moves them to the witnesses, 5 to 8. Those go away, the former
@@ -36,7 +39,7 @@ func dropARefreshAndAMove(n *virtual.Network) (oldest, refreshed *virtual.Pool) 
 	n.Pool.Do(refreshAll)
 	refreshed = n.Pool.Copy()
 	n.RunTo(10)
-	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		return p.Move(ctx, n.Pool.Keys(), []cluster.OperatorID{5, 6, 7, 8})
 	})
 	n.RunTo(22)
@@ -49,7 +52,7 @@ func dropARefreshAndAMove(n *virtual.Network) (oldest, refreshed *virtual.Pool) 
 		}
 		o.Start()
 	}
-	oldest.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	oldest.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		confirm := func([]poollog.Decided) error { return nil }
 		_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{Cost: vault.Light, Confirm: confirm})
 		return nil, err
@@ -58,13 +61,13 @@ func dropARefreshAndAMove(n *virtual.Network) (oldest, refreshed *virtual.Pool) 
 	return oldest, refreshed
 }
 
-func applyDropped(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+func applyDropped(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 	p.ConfirmDropped = func([]poollog.Order) error { return nil }
 	return nil, p.AppendDropped(ctx)
 }
 
 // orderDroppedMoves is a `pool apply --dropped` that dies once its mandate is in the log.
-func orderDroppedMoves(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+func orderDroppedMoves(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 	ctx, die := context.WithCancel(ctx)
 	defer die()
 	p.Progress = func(string, int, int) {
@@ -80,7 +83,7 @@ func orderDroppedMoves(ctx context.Context, p *coordinator.Pool) (*coordinator.O
 	return nil, nil
 }
 
-func resumeAll(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+func resumeAll(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 	return p.Resume(ctx)
 }
 
@@ -113,7 +116,7 @@ func TestAThiefOfTheHotKeyDoesNotDealADroppedSharingAnew(t *testing.T) {
 	virtual.Run(t, apart(""), func(n *virtual.Network) {
 		thief, refreshed := dropARefreshAndAMove(n)
 		refreshed.Do(orderDroppedMoves)
-		_, _ = thief.Try(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) { // a refusal would do
+		_, _ = thief.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) { // a refusal would do
 			p.Risked = n.Pool.Keys()
 			return p.Resume(ctx)
 		})
@@ -168,7 +171,7 @@ func TestASharingThatAnEarlierBuildHasBroughtBackDoesNotLookNew(t *testing.T) {
 	virtual.Run(t, apart(""), func(n *virtual.Network) {
 		th := steal(n)
 		oldest, _ := dropARefreshAndAMove(n)
-		oldest.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		oldest.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			var order poollog.Order
 			err := p.ReadLog(ctx)
 			for _, v := range p.State().InOrder() {

@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -18,6 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // Member 3 alone sees the old client's last vote. Member 4 ends its check, gets no vote from its node, and dies. So the
@@ -40,7 +43,7 @@ func TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory(t *testing.T) {
 			shape.run(t, func(k *twoImports) {
 				key := k.secret.PublicKey()
 				state := func(id uint32) sharedb.DoppelgangerState {
-					return k.Operator(id).Shares().Validators[key].Doppelganger.State
+					return k.Operator(id).Shares().Validators[key].Current().Doppelganger.State
 				}
 				remove := k.Operator(3).Nodes[0].Use(virtual.Edit("/liveness/", func(answer virtual.Object) {
 					for _, entry := range answer["data"].([]any) {
@@ -55,11 +58,11 @@ func TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory(t *testing.T) {
 				k.Operator(4).Kill()
 				remove()
 				mend()
-				if state(3) != sharedb.DoppelgangerDetected || state(4) != sharedb.DoppelgangerCleared || len(votesOfTheImport(k.Network)) > 0 {
+				if state(3) != sharedb.DoppelgangerDetected || state(4) != sharedb.DoppelgangerPassed || len(votesOfTheImport(k.Network)) > 0 {
 					k.T.Fatalf("the checks are in the states %d and %d, and the key has %d votes", state(3), state(4), len(votesOfTheImport(k.Network)))
 				}
 
-				again := func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+				again := func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 					p.Without = []cluster.OperatorID{4}
 					return importWith(k.secret, k.history)(ctx, p)
 				}

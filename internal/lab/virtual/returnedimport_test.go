@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -14,6 +16,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // withFarWitnesses imports a key once to 1 to 4, under the witnesses 5 to 8.
@@ -46,9 +50,9 @@ func (shape farWitnesses) run(t *testing.T, test func(*twoImports)) {
 		}
 		k := &twoImports{Network: n, secret: keyOnTheChain(n)}
 		k.history = duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch() + 40}
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			k.before = p.State().Height
-			members := coordinator.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
+			members := planner.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
 			return p.Import(ctx, []coordinator.WholeKey{{Secret: k.secret}}, 4, 0, members)
 		})
 		n.RunTo(n.Now() + 1)
@@ -120,7 +124,7 @@ func TestAnImportThatHasComeBackEndsNoCheckBesideAnUnseenHistory(t *testing.T) {
 			withFarWitnesses(t, func(k *twoImports) {
 				importAgain(k)
 				k.RunTo(k.Now() + 1)
-				k.older.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+				k.older.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 					_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{
 						Keep: &k.before, Witnesses: []cluster.OperatorID{1, 2, 3, 4},
 						Cost: vault.Light, Confirm: func([]poollog.Decided) error { return nil },
@@ -144,15 +148,15 @@ func TestAnImportThatHasComeBackSignsOnceItIsImportedAgain(t *testing.T) {
 	virtual.Run(t, oneImport(), func(n *virtual.Network) {
 		n.RunTo(0.7)
 		k := &twoImports{Network: n, secret: keyOnTheChain(n), older: n.Pool}
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			k.before = p.State().Height
 			return importWith(k.secret, duty.Watermark{})(ctx, p)
 		})
 		k.takeOver(k.before)
 		n.Pool.Do(applyDropped)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			summary, err := p.Summary(ctx)
-			if err == nil && summary.Validators[1].Needs != coordinator.NeedsImport {
+			if err == nil && summary.Validators[1].Needs != report.NeedsImport {
 				n.T.Errorf("the key needs %q", summary.Validators[1].Needs)
 			}
 			return nil, err

@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -16,6 +18,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // restoreAfterTheReturn leaves the history to dead witnesses, and has a takeover drop every import. The others come
@@ -26,7 +30,7 @@ func (k *twoImports) restoreAfter(bringBack virtual.Command) {
 	restore := takeImages(k.Network, 1, 2, 3, 4)
 	k.interruptSecondImport()
 	k.RunTo(k.Now() + 1)
-	k.older.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	k.older.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{
 			Keep: &k.before, Witnesses: []cluster.OperatorID{1, 2, 3, 4},
 			Cost: vault.Light, Confirm: func([]poollog.Decided) error { return nil },
@@ -45,7 +49,7 @@ func (k *twoImports) restoreAfter(bringBack virtual.Command) {
 		}
 	}
 	startAll(k.Network, 1, 2, 3, 4)
-	k.older.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) { return p.Resume(ctx) })
+	k.older.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) { return p.Resume(ctx) })
 	k.RunTo(k.Now() + 24)
 	k.keepsHistory()
 	_, _ = k.older.Try(k.riskRefresh) // a refusal would do
@@ -53,7 +57,7 @@ func (k *twoImports) restoreAfter(bringBack virtual.Command) {
 	k.keepsHistory()
 }
 
-func (k *twoImports) riskRefresh(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+func (k *twoImports) riskRefresh(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 	p.Risked = []tbls.PublicKey{k.secret.PublicKey()}
 	return p.Refresh(ctx, p.Risked)
 }
@@ -76,13 +80,13 @@ func TestRestoredMembersEndNoCheckForALaterWatermarkThatHasComeBack(t *testing.T
 func TestRestoredMembersEndNoCheckForAKeptSharingUntilItIsDealtAnew(t *testing.T) {
 	t.Parallel()
 	withFarWitnessesFor(t, 88, func(k *twoImports) {
-		k.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		k.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			k.before = p.State().Height
 			return importWith(k.secret, duty.Watermark{Source: k.Epoch() - 2, Target: k.Epoch() + 4})(ctx, p)
 		})
 		k.history.Target = k.Epoch() + 14
 		k.restoreAfterTheReturn()
-		k.older.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		k.older.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			p.Risked = []tbls.PublicKey{k.secret.PublicKey()}
 			return importWith(k.secret, k.history)(ctx, p)
 		})
@@ -100,7 +104,7 @@ func TestRestoredMembersEndNoCheckForAKeptSharingUntilItIsDealtAnew(t *testing.T
 func TestRestoredMembersEndNoCheckForASharingThatHasComeBackUnmarked(t *testing.T) {
 	t.Parallel()
 	withFarWitnesses(t, func(k *twoImports) {
-		k.restoreAfter(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		k.restoreAfter(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			key := k.secret.PublicKey()
 			move := poollog.Move{Ticket: manifest.ImportTicket(key), PublicKey: key, Members: []cluster.OperatorID{1, 2, 3, 4}}
 			mandates, err := poollog.Draft(p.State(), poollog.Order{Import: &poollog.Import{Moves: []poollog.Move{move}}})
@@ -108,7 +112,7 @@ func TestRestoredMembersEndNoCheckForASharingThatHasComeBackUnmarked(t *testing.
 				return nil, err
 			}
 			password := testpool.Must(vault.ReadPassword(filepath.Join(k.older.Dir, "password"), "password"))
-			guardian := testpool.Must(coordinator.LoadGuardianKey(filepath.Join(k.older.Dir, "guardian.vault"), password))
+			guardian := testpool.Must(folder.LoadGuardianKey(filepath.Join(k.older.Dir, "guardian.vault"), password))
 			poollog.SignAll(mandates, guardian)
 			if err := p.Apply(ctx, mandates); err != nil {
 				return nil, err

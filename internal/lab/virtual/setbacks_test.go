@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -10,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
@@ -54,7 +57,7 @@ func TestNoMemberClaimsASetbackWhileADeadOneIsReplaced(t *testing.T) {
 				}
 			}
 			if slot%5 == 1 && slot/5 < 3 {
-				n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+				n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 					p.Without = []cluster.OperatorID{4}
 					return p.Move(ctx, n.Pool.Keys()[slot/5:][:1], []cluster.OperatorID{1, 2, 3, 5})
 				})

@@ -15,14 +15,16 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/node/sharesync"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // An import reaches no member, and the key's old client runs. The owner takes the key back, as the command advises.
 // The members get the import's certificate only after the stop's. No doppelganger check has run.
 func TestAnImportThatComesAfterItsStopStillNeedsItsCheck(t *testing.T) {
 	t.Parallel()
-	resume := func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) { return p.Resume(ctx) }
+	resume := func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) { return p.Resume(ctx) }
 	for _, name := range []string{"it comes first, as a control", "from a slow pool resume", "from one liar"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -43,9 +45,9 @@ func TestAnImportThatComesAfterItsStopStillNeedsItsCheck(t *testing.T) {
 				secret := keyOnTheChain(n)
 				key := secret.PublicKey()
 				var imported *manifest.Certificate
-				interruptAtCommit(n, func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+				interruptAtCommit(n, func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 					outcome, err := importWith(secret, duty.Watermark{})(ctx, p)
-					for _, c := range p.Validators() {
+					for _, c := range must(p.Validators()) {
 						if c.PublicKey == key {
 							imported = c
 						}
@@ -55,7 +57,7 @@ func TestAnImportThatComesAfterItsStopStillNeedsItsCheck(t *testing.T) {
 				if err := n.Lab.SetElsewhere(n.T.Context(), key, true); err != nil {
 					n.T.Fatal(err)
 				}
-				stop := func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+				stop := func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 					_, outcome, err := p.Stop(ctx, []*tbls.SecretKey{secret})
 					return outcome, err
 				}
@@ -104,7 +106,7 @@ func certificateFrame(c *manifest.Certificate) []byte {
 		WantedProofs []bool                  `codec:"6,wanted_proofs"`
 		Proofs       []bool                  `codec:"7,proofs"`
 	}
-	header := append(codec.Marshal(keymanager.MessageFormat.Kind), codec.Marshal(keymanager.MessageFormat.Version)...)
+	header := append(codec.Marshal(sharesync.MessageFormat.Kind), codec.Marshal(sharesync.MessageFormat.Version)...)
 	frame := append([]byte{keymanager.Tag, 0x83}, header...)
 	return append(frame, codec.Marshal(message{Certificates: []*manifest.Certificate{c}})...)
 }

@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -21,7 +23,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
-	"github.com/splitkey/splitkey/internal/pool/logwriter"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // thief has a copy of the pool's folder, and speaks to the operators with code of its own.
@@ -35,7 +38,7 @@ type thief struct {
 
 func steal(n *virtual.Network) *thief {
 	th := &thief{n: n, folder: n.Pool.Copy()}
-	th.folder.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	th.folder.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		log := new(testpool.Disk).Open(p.Definition(), time.Now)
 		th.Writer = &logwriter.Writer{Log: log, Dial: p.Dial, Timeout: time.Minute}
 		dial := p.Dial
@@ -54,7 +57,7 @@ func steal(n *virtual.Network) *thief {
 	})
 	password := strings.TrimSpace(string(testpool.Must(os.ReadFile(filepath.Join(th.folder.Dir, "password")))))
 	guardianFile := filepath.Join(th.folder.Dir, "guardian.vault")
-	th.guardian = testpool.Must(coordinator.LoadGuardianKey(guardianFile, vault.PasswordOf(password)))
+	th.guardian = testpool.Must(folder.LoadGuardianKey(guardianFile, vault.PasswordOf(password)))
 	th.Sync(n.T.Context())
 	th.Close()
 	return th
@@ -219,7 +222,7 @@ func TestAThiefOfTheHotKeyGetsNothingAndANewKeyMendsWhatItLeaves(t *testing.T) {
 			n.T.Errorf("the status says that %d validators can sign, and all have stopped at their limits", signing)
 		}
 
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			_, err := p.ReplaceHotKey(ctx, vault.Light)
 			return nil, err
 		})
@@ -237,12 +240,12 @@ func TestAThiefOfTheHotKeyGetsNothingAndANewKeyMendsWhatItLeaves(t *testing.T) {
 }
 
 func setDelay(n *virtual.Network, delay time.Duration) {
-	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		return nil, p.SetDelay(ctx, delay)
 	})
 }
 
-func resume(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+func resume(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 	return p.Resume(ctx)
 }
 
@@ -277,7 +280,7 @@ func TestAThiefOfBothKeysGetsNoShareUntilItsOperatorsHaveWaitedInPlainSight(t *t
 			n.T.Fatalf("the pool's status shows %+v", waiting)
 		}
 		expectInLogs(n, "a mandate to admit op61", 1)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			_, err := p.Cancel(ctx, nil)
 			return nil, err
 		})

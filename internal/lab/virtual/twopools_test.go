@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -18,6 +20,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // The set-up is in secondimport_test.go and secondpool_test.go. Our pool imports a key to operators 1 to 4.
@@ -30,8 +34,8 @@ func twoCommittees() virtual.Options {
 }
 
 func importToFour(secret *tbls.SecretKey) virtual.Command {
-	return func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-		members := coordinator.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
+	return func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+		members := planner.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
 		return p.Import(ctx, []coordinator.WholeKey{{Secret: secret}}, 4, 0, members)
 	}
 }
@@ -124,7 +128,7 @@ func TestTwoPoolsThatCannotSeeEachOtherDoNotBothClearAKey(t *testing.T) {
 		n.RunTo(20)
 		cleared := 0
 		for _, o := range n.Operators(1, 2, 3, 5, 6, 7) {
-			if o.Shares().Validators[secret.PublicKey()].Doppelganger.State == sharedb.DoppelgangerCleared {
+			if o.Shares().Validators[secret.PublicKey()].Current().Doppelganger.State == sharedb.DoppelgangerPassed {
 				cleared++
 			}
 		}

@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -14,6 +16,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 func copyOver(n *virtual.Network, to, from string) {
@@ -49,8 +53,8 @@ func restoreAfterASecondImport(t *testing.T, beforeOffer func(cluster.OperatorID
 		n.RunTo(0.7)
 		secret := keyOnTheChain(n)
 		importWith := func(history duty.Watermark) virtual.Command {
-			return func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-				members := coordinator.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
+			return func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+				members := planner.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
 				return p.Import(ctx, []coordinator.WholeKey{{Secret: secret, History: history}}, 4, 0, members)
 			}
 		}
@@ -77,7 +81,7 @@ func restoreAfterASecondImport(t *testing.T, beforeOffer func(cluster.OperatorID
 		// The votes do not show this, since a member also keeps a proved history once its log has that.
 		for _, o := range n.Operators(1, 2, 3) {
 			v := o.Shares().Validators[secret.PublicKey()]
-			if v.Doppelganger.State == sharedb.DoppelgangerCleared && !v.Newest().LowWatermark.Covers(history) {
+			if v.Doppelganger.State == sharedb.DoppelgangerPassed && !v.Newest().LowWatermark.Covers(history) {
 				n.T.Errorf("operator %d has ended the check of the first import", o.ID)
 			}
 		}

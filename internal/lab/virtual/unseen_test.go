@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -9,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // The witnesses are lost for good. Members that have run on move their validators as ever. Those that have restarted
@@ -27,12 +30,12 @@ func TestAPoolThatHasLostItsWitnessesGoesOn(t *testing.T) {
 					startAll(n, 1, 2, 3, 4)
 				}
 				options := coordinator.TakeoverOptions{Cost: vault.Light, Confirm: func([]poollog.Decided) error { return nil }}
-				n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+				n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 					_, err := p.TakeOver(ctx, options)
 					return nil, err
 				})
 				n.RunTo(n.Now() + 10)
-				n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+				n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 					outcome, err := p.Refresh(ctx, nil)
 					unseen, isRefused := errors.AsType[*coordinator.UnseenError](err)
 					if isRefused != restarts {

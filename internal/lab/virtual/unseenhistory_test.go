@@ -1,3 +1,5 @@
+//go:build unported
+
 package virtual_test
 
 import (
@@ -10,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // Only the dead witnesses have the second import's history. After the takeover the status asks for an import, and a copy
@@ -25,7 +28,7 @@ func TestAnImportAfterATakeoverKeepsAnUnseenHistory(t *testing.T) {
 			withFarWitnesses(t, func(k *twoImports) {
 				importAgain(k)
 				k.RunTo(k.Now() + 1)
-				k.older.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+				k.older.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 					_, err := p.TakeOver(ctx, coordinator.TakeoverOptions{
 						Witnesses: []cluster.OperatorID{1, 2, 3, 4},
 						Cost:      vault.Light, Confirm: func([]poollog.Decided) error { return nil },

@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
@@ -161,20 +162,20 @@ func (d *drawnRun) command(n *virtual.Network) {
 		}
 		keys := n.Pool.Keys()[:1+d.IntN(4)]
 		what = fmt.Sprint("a move of ", len(keys), " to ", members)
-		command = func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		command = func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Move(ctx, keys, members)
 		}
 	case 3:
 		what = "a resumption"
-		command = func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) { return p.Resume(ctx) }
+		command = func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) { return p.Resume(ctx) }
 	}
-	step, cutOff := []string{keyapi.Handover.Name, keyapi.Commit.Name}[d.IntN(2)], d.some(d.IntN(2)*d.IntN(d.size+3), d.size+2)
+	step, cutOff := []string{keyapi.ProveSwitch.Name, keyapi.Commit.Name}[d.IntN(2)], d.some(d.IntN(2)*d.IntN(d.size+3), d.size+2)
 	outcome, err := n.Pool.Try(virtual.Before(step, func(id cluster.OperatorID) error {
 		if slices.Contains(cutOff, uint32(id)) {
 			return errors.New("it is cut off")
 		}
 		return nil
-	}, func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	}, func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		ctx, cancel := context.WithTimeout(ctx, 3*verdictEpoch*n.Chain.SlotLength)
 		defer cancel()
 		return command(ctx, p)

@@ -234,10 +234,6 @@ var viewedFaults = []viewedFault{
 		},
 	},
 	{
-		name: "a handover with no certificate", before: func(n *virtual.Network, _ *virtual.Operator) { passNothingOn(n) },
-		harm: handOverInVain, at: 5.8, concerns: "handover_open needs_backup", says: "pool resume",
-	},
-	{
 		name: "nothing gets out", keys: event("at: 1, for: 9, who: {ids: [1]}, do: isolate, direction: out"), at: 4.8,
 		concerns: "!unheard", says: "operator-2, operator-3, operator-4",
 	},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // No command runs between the restart and the death, so the witnesses must have heard each other by themselves.
@@ -17,7 +18,7 @@ func TestAWitnessThatDiesAfterTheOthersRestartBlocksNoChange(t *testing.T) {
 		n.StopAndStart(time.Second, n.Operators(1, 2, 3, 4)...)
 		n.RunFor(10 * time.Second)
 		n.Operator(4).Kill()
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return nil, p.SetDelay(ctx, p.State().Delay+time.Second)
 		})
 	})

@@ -19,6 +19,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // This file has the runs that the cases of wrong fields play. Between them they have every kind of duty and every
@@ -166,19 +168,19 @@ func (p *play) depositAndImport(n *virtual.Network) []command {
 	if err != nil {
 		n.T.Fatal(err)
 	}
-	importKey := func(ctx context.Context, pool *coordinator.Pool) (*coordinator.Outcome, error) {
-		return pool.Import(ctx, []coordinator.WholeKey{{Secret: p.imported}}, 4, 0, coordinator.ValidatorOptions{})
+	importKey := func(ctx context.Context, pool *coordinator.Pool) (*report.Outcome, error) {
+		return pool.Import(ctx, []coordinator.WholeKey{{Secret: p.imported}}, 4, 0, planner.ValidatorOptions{})
 	}
 	return []command{{importAt, importKey}}
 }
 
 func refreshAndExit(n *virtual.Network) []command {
 	founders := n.Pool.Keys()
-	refresh := func(ctx context.Context, pool *coordinator.Pool) (*coordinator.Outcome, error) {
+	refresh := func(ctx context.Context, pool *coordinator.Pool) (*report.Outcome, error) {
 		return pool.Refresh(ctx, founders)
 	}
 	// A saved exit is kept for good, so it must be one that the chain will take.
-	saveExit := func(ctx context.Context, pool *coordinator.Pool) (*coordinator.Outcome, error) {
+	saveExit := func(ctx context.Context, pool *coordinator.Pool) (*report.Outcome, error) {
 		const index = 1
 		exits, outcome, err := pool.SignExits(ctx, founders[index:index+1])
 		for _, exit := range exits {
