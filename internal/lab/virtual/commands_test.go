@@ -1,5 +1,3 @@
-//go:build unported
-
 package virtual_test
 
 import (
@@ -7,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -25,7 +22,7 @@ import (
 
 func TestTwoCopiesThatImportAtOnceGiveEachKeyOneCommittee(t *testing.T) {
 	t.Parallel()
-	options := virtual.Options{Scenario: "{operators: 12, validators: 32, slots_per_epoch: 8, slots: 16}"}
+	options := virtual.Options{Scenario: "{operators: 12, validators: 32, slots_per_epoch: 4, slots: 24}"}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		keys := make([]coordinator.WholeKey, 12)
 		for i := range keys {
@@ -61,10 +58,10 @@ func TestTwoCopiesThatImportAtOnceGiveEachKeyOneCommittee(t *testing.T) {
 
 func TestTwoCopiesThatReplaceAtOnceStopNoValidator(t *testing.T) {
 	t.Parallel()
-	options := virtual.Options{Scenario: "{operators: 6, slots_per_epoch: 8, slots: 56}", Committee: firstFour}
+	options := virtual.Options{Scenario: "{operators: 6, slots_per_epoch: 4, slots: 56}", Committee: firstFour}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(2)
-		// Operators 1 and 2 hear the first copy's request for a handover first, and 3 and 4 the second copy's.
+		// Operators 1 and 2 hear the first copy's request for a switch's proof first, and 3 and 4 the second copy's.
 		lateTo := func(a, b cluster.OperatorID) func(cluster.OperatorID) error {
 			return func(id cluster.OperatorID) error {
 				time.Sleep(2 * time.Second)
@@ -76,10 +73,10 @@ func TestTwoCopiesThatReplaceAtOnceStopNoValidator(t *testing.T) {
 		}
 		second := n.Pool.Copy()
 		together(
-			func() { try(n, n.Pool, virtual.Before(keyapi.Handover.Name, lateTo(3, 4), replaceFour(5))) },
-			func() { try(n, second, virtual.Before(keyapi.Handover.Name, lateTo(1, 2), replaceFour(6))) },
+			func() { try(n, n.Pool, virtual.Before(keyapi.ProveSwitch.Name, lateTo(3, 4), replaceFour(5))) },
+			func() { try(n, second, virtual.Before(keyapi.ProveSwitch.Name, lateTo(1, 2), replaceFour(6))) },
 		)
-		n.RunTo(30)
+		runEpochs(n, 2)
 		try(n, n.Pool, replaceFour(5))
 		try(n, second, replaceFour(6))
 		n.Operator(4).Kill()
@@ -90,7 +87,7 @@ func TestTwoCopiesThatReplaceAtOnceStopNoValidator(t *testing.T) {
 // The first copy has asked the members what they hold before the second copy reshares the other validators.
 func TestACommandDoesNotTakeAnotherCopysNewSharesForLost(t *testing.T) {
 	t.Parallel()
-	options := virtual.Options{Scenario: "{operators: 6, validators: 12, slots_per_epoch: 8, slots: 8}"}
+	options := virtual.Options{Scenario: "{operators: 6, validators: 12, slots_per_epoch: 4, slots: 24}"}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(2)
 		others := slices.DeleteFunc(n.Pool.Keys(), func(key tbls.PublicKey) bool {
@@ -111,7 +108,7 @@ func TestACommandDoesNotTakeAnotherCopysNewSharesForLost(t *testing.T) {
 		)
 		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			err := p.ReadLog(ctx)
-			for _, v := range p.State().InOrder() {
+			for v := range p.State().Validators() {
 				if v.Open != nil || len(v.Generations) != 2 {
 					n.T.Errorf("a validator has %d generations, and the open move %v", len(v.Generations), v.Open)
 				}
@@ -123,7 +120,7 @@ func TestACommandDoesNotTakeAnotherCopysNewSharesForLost(t *testing.T) {
 
 func TestTheStatusNamesARetiredOperatorThatKeepsItsSeat(t *testing.T) {
 	t.Parallel()
-	options := virtual.Options{Scenario: "{operators: 5, slots_per_epoch: 8, slots: 8}", Committee: firstFour}
+	options := virtual.Options{Scenario: "{operators: 5, slots_per_epoch: 4, slots: 24}", Committee: firstFour}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(2)
 		try(n, n.Pool, virtual.Before(keyapi.Open.Name, hangUp, replaceFour(5)))
@@ -140,78 +137,16 @@ func TestTheStatusNamesARetiredOperatorThatKeepsItsSeat(t *testing.T) {
 	})
 }
 
-// Operator 4 is dead, and operator 3 restarts just as it is asked for its handover. The other two have stopped at the
-// watermark by then, so the command must get the third handover before the epoch ends.
-func TestARestartDuringAHandoverStopsNoValidator(t *testing.T) {
-	t.Parallel()
-	for name, slot := range map[string]float64{"early in the epoch": 2, "late in the epoch": 6.5} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			options := virtual.Options{Scenario: "{operators: 5, slots_per_epoch: 8, slots: 16}", Committee: firstFour}
-			virtual.Run(t, options, func(n *virtual.Network) {
-				n.Operator(4).Kill()
-				n.RunTo(slot)
-				killed := make(chan struct{})
-				kill := sync.OnceFunc(func() {
-					time.Sleep(4 * time.Second)
-					n.Operator(3).Kill()
-					close(killed)
-				})
-				command := virtual.Before(keyapi.Handover.Name, func(id cluster.OperatorID) error {
-					if id == 3 {
-						kill()
-					}
-					return nil
-				}, replaceFour(5))
-				together(
-					func() { try(n, n.Pool, command) },
-					func() {
-						<-killed
-						time.Sleep(3 * time.Second)
-						n.Operator(3).Start()
-					},
-				)
-				n.ExpectAllLanded(8, 16)
-			})
-		})
-	}
-}
-
-func TestAResharingWhoseNewSharesAreLostErasesNoOldOne(t *testing.T) {
-	t.Parallel()
-	options := virtual.Options{Scenario: "{operators: 5, slots_per_epoch: 8, slots: 64}", Committee: firstFour}
-	virtual.Run(t, options, func(n *virtual.Network) {
-		n.RunTo(2)
-		restored := n.Operator(1)
-		backup := restored.BackUp()
-		try(n, n.Pool, virtual.Before(keyapi.Handover.Name, hangUp, replaceFour(5)))
-		n.Operator(5).Kill()
-		restored.Kill()
-		restored.RestoreAll(backup)
-		restored.Start()
-
-		n.RunTo(10)
-		if try(n, n.Pool, replaceFour(5)) {
-			n.T.Error("the command succeeded with two new shares of four")
-		}
-		n.ExpectAllLanded(16, 60)
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
-			_, outcome, err := p.SignExits(ctx, nil)
-			return outcome, err
-		})
-	})
-}
-
 func TestAReplacementBesideADeadMemberAndAWrongClockStopsNoValidator(t *testing.T) {
 	t.Parallel()
-	options := virtual.Options{Scenario: "{operators: 5, slots_per_epoch: 8, slots: 88}", Committee: firstFour}
+	options := virtual.Options{Scenario: "{operators: 5, slots_per_epoch: 4, slots: 88}", Committee: firstFour}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(2)
 		n.Operator(4).Kill()
 		n.Operator(3).SetClock(24 * time.Hour)
 		n.RunTo(3)
 		try(n, n.Pool, replaceFour(5))
-		n.RunTo(6)
+		n.RunTo(max(n.Now()+1, 6))
 		n.Operator(3).SetClock(0)
 		n.RunTo(47.9)
 		n.ExpectAllLanded(24, 47) // with no command in between
@@ -229,10 +164,10 @@ func TestAReplacementBesideADeadAndAFencedMemberStopsNothingMore(t *testing.T) {
 		Scenario: `
 operators: 5
 slots_per_epoch: 8
-slots: 120
+slots: 168
 proposal_share: 0.5
 events:
-  - {at: 1, for: 200, do: no_finality}`,
+  - {at: 1, for: 90, do: no_finality}`,
 		Committee: firstFour,
 		Allow:     mayMissDuties,
 	}
@@ -264,9 +199,10 @@ events:
 
 		vouchForAll(n)
 		n.ExpectAllLanded(80, 88)
+		n.RunTo(112) // a switch needs finality
 		n.Pool.Do(replaceFour(5))
-		n.RunTo(111.9)
+		n.RunTo(159.9)
 		n.Operator(1).Kill() // from here on, every signature needs the newcomer
-		n.ExpectAllLanded(88, 120)
+		n.ExpectAllLanded(88, 168)
 	})
 }

@@ -1,31 +1,16 @@
-//go:build unported
-
 package virtual_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
-
-// handOverInVain has a refresh end after the handover of one operator alone.
-func handOverInVain(n *virtual.Network, o *virtual.Operator) {
-	n.RunTo(0.9)
-	_, _ = n.Pool.Try(virtual.Before(keyapi.Handover.Name, func(id cluster.OperatorID) error {
-		if uint32(id) != o.ID {
-			return errors.New("it is cut off")
-		}
-		return nil
-	}, refreshAll))
-}
 
 // Three members are too slow. One of those lies, and the fourth hears nobody, so no member has over f accusers.
 func TestACommitteeThatSignsNothingIsNotShownToSign(t *testing.T) {
@@ -47,9 +32,9 @@ func TestACommitteeThatSignsNothingIsNotShownToSign(t *testing.T) {
 // A dead member is replaced, one validator after the other.
 func TestNoMemberClaimsASetbackWhileADeadOneIsReplaced(t *testing.T) {
 	t.Parallel()
-	const scenario = "{slots: 24, slots_per_epoch: 4, operators: 5, validators: 3, events: [{at: 0.5, who: {ids: [4]}, do: kill}]}"
+	const scenario = "{slots: 40, slots_per_epoch: 4, operators: 5, validators: 3, events: [{at: 0.5, who: {ids: [4]}, do: kill}]}"
 	virtual.Run(t, virtual.Options{Scenario: scenario, Committee: []uint32{1, 2, 3, 4}}, func(n *virtual.Network) {
-		for slot := 1; slot < 23; slot++ {
+		for slot := 1; slot < 39; slot++ {
 			n.RunTo(max(n.Now()+0.1, float64(slot)+0.8))
 			for _, o := range n.Operators(1, 2, 3, 5) {
 				if problems := o.Status().Problems; len(problems) > 0 {
@@ -57,9 +42,8 @@ func TestNoMemberClaimsASetbackWhileADeadOneIsReplaced(t *testing.T) {
 				}
 			}
 			if slot%5 == 1 && slot/5 < 3 {
-				n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
-					p.Without = []cluster.OperatorID{4}
-					return p.Move(ctx, n.Pool.Keys()[slot/5:][:1], []cluster.OperatorID{1, 2, 3, 5})
+				n.Pool.DieAtSwitch(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+					return p.With(coordinator.Options{Without: []cluster.OperatorID{4}}).Move(ctx, n.Pool.Keys()[slot/5:][:1], []cluster.OperatorID{1, 2, 3, 5})
 				})
 			}
 		}
