@@ -52,7 +52,7 @@ func (n *network) boot(o *node) {
 		OnChain:         func(*duty.Chain) error { return nil },
 	})
 	p.driver.Start()
-	p.driver.Open(driver.Folder{Store: store, ShareDB: p, Links: p, AskWitnesses: p.askWitnesses})
+	p.driver.Open(driver.Folder{Store: store, ShareDB: p, Links: p, CheckStart: p.checkStart})
 	for p.listener == nil {
 		n.runNext()
 	}
@@ -177,7 +177,7 @@ func (p *process) Update(func(*sharedb.Contents) bool) error {
 
 func (p *process) Refused(duty.Duty) bool { return false }
 
-// askWitnesses plays witnesses that answer at once, with an empty log.
-func (p *process) askWitnesses(start uint64) {
-	p.After(0, func() { p.driver.HearWitnesses(recovery.Testimony{Start: start, Pool: dealer.Pool}) })
+// checkStart plays peers that answer at once, with an empty log.
+func (p *process) checkStart(start recovery.Start) {
+	p.After(0, func() { p.driver.HearView(dealer.View(p.network.keys.Cluster, p.node.id, start)) })
 }
