@@ -43,7 +43,7 @@ func restoreVault(n *virtual.Network, o *virtual.Operator, backup string) {
 
 func TestAnOperatorSaysWhenToBackUpAndWhatAnOldBackupLacks(t *testing.T) {
 	t.Parallel()
-	options := virtual.Options{Scenario: shortEpochs, Allow: []audit.Rule{audit.Liveness}}
+	options := virtual.Options{Scenario: "{slots_per_epoch: 4, slots: 64}", Allow: []audit.Rule{audit.Liveness}}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		o := n.Operator(4)
 		password := passwordOf(o)
@@ -74,7 +74,7 @@ func TestAnOperatorSaysWhenToBackUpAndWhatAnOldBackupLacks(t *testing.T) {
 		}
 
 		n.Pool.Do(refreshTwo)
-		n.RunTo(46)
+		n.RunTo(62)
 		must(operator.BackUp(o.Dir, file, password))
 		expectWarnings(n, o)
 	})

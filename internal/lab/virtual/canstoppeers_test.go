@@ -42,14 +42,14 @@ func TestNoStopIsFreeBesideAMemberThatLacksOneShare(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			scenario := fmt.Sprintf("{slots: 48, slots_per_epoch: 4, validators: %d, proposal_share: 0}", c.validators)
+			scenario := fmt.Sprintf("{slots: 72, slots_per_epoch: 4, validators: %d, proposal_share: 0}", c.validators)
 			virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
 				expectStopAdvice(n, 4.8, 6, true)
 				n.Operator(4).Kill()
 				refreshFirstKey(n, 4)
 				n.Operator(4).Start()
-				expectStopAdvice(n, 9.8, 24, false)
-				for at := 24.8; c.brink && at < 28; at++ {
+				expectStopAdvice(n, 21.8, 36, false)
+				for at := 36.8; c.brink && at < 40; at++ {
 					n.RunTo(at)
 					warnings := n.Operator(1).Status().Warnings
 					if !slices.ContainsFunc(warnings, func(c monitor.Concern) bool { return c.Name == "brink" }) {
@@ -57,7 +57,7 @@ func TestNoStopIsFreeBesideAMemberThatLacksOneShare(t *testing.T) {
 					}
 				}
 				refreshFirstKey(n)
-				expectStopAdvice(n, 44.8, 47, true)
+				expectStopAdvice(n, 68.8, 71, true)
 			})
 		})
 	}
@@ -78,14 +78,14 @@ func TestARestartedOperatorDoesNotTakeAnUnseenPeerForWell(t *testing.T) {
 
 func TestAStopIsJudgedByTheCommitteeThatComesNext(t *testing.T) {
 	t.Parallel()
-	const scenario = "{slots: 20, slots_per_epoch: 4, operators: 5, validators: 1, proposal_share: 0}"
+	const scenario = "{slots: 32, slots_per_epoch: 4, operators: 5, validators: 1, proposal_share: 0}"
 	virtual.Run(t, virtual.Options{Scenario: scenario, Committee: []uint32{1, 2, 3, 4}}, func(n *virtual.Network) {
 		expectStopAdvice(n, 4.8, 5, true)
 		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Move(ctx, n.Pool.Keys(), []cluster.OperatorID{1, 2, 3, 5})
 		})
 		n.Operator(5).Kill()
-		expectStopAdvice(n, 6.8, 19, false)
+		expectStopAdvice(n, 18.8, 31, false)
 	})
 }
 

@@ -176,7 +176,11 @@ events:
 		n.Operator(4).Kill()
 		n.Operator(3).Restart(3 * n.Chain.SlotLength) // over an epoch's edge, and too few others are left to free it
 		n.RunTo(42)
-		if try(n, n.Pool, replaceFour(5)) {
+		if try(n, n.Pool, func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			ctx, cancel := context.WithTimeout(ctx, 5*n.Chain.SlotLength) // it would wait for finality
+			defer cancel()
+			return replaceFour(5)(ctx, p)
+		}) {
 			n.T.Error("a member behind its fence has handed over")
 		}
 

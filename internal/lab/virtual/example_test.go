@@ -82,6 +82,7 @@ func TestThePoolReplacesADeadOperator(t *testing.T) {
 	options := virtual.Options{
 		Scenario: `
 operators: 5
+slots_per_epoch: 4
 events:
   - {at: 2, who: {ids: [4]}, do: kill}`,
 		Committee: []uint32{1, 2, 3, 4},
@@ -91,7 +92,7 @@ events:
 		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Replace(ctx, 4, 5)
 		})
-		n.RunTo(33)
+		runEpochs(n, 1)
 		n.Operator(1).Kill() // from here on, every signature needs the newcomer
 		n.ExpectAllLanded(34, 64)
 	})

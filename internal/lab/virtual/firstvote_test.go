@@ -41,7 +41,7 @@ func checkFirstVotes(t *testing.T, importAt float64) {
 			}
 			return outcome, err
 		})
-		n.RunTo(36)
+		n.RunTo(44)
 		began := map[duty.ValidatorIndex]duty.Attestation{}
 		err := record.Submissions.Each(n.Dir, func(s record.Submission) {
 			vote, isVote := s.Message.(duty.Attestation)

@@ -127,3 +127,5 @@ func expectVotes(n *virtual.Network, want bool, first, end duty.Epoch, indices .
 func runEpochs(n *virtual.Network, count duty.Epoch) {
 	n.RunFor(time.Until(n.Chain.Start(n.Chain.FirstSlot(n.Epoch() + count))))
 }
+
+func resume(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) { return p.Resume(ctx) }

@@ -15,10 +15,10 @@ import (
 )
 
 // Operator 7 loses its new shares and operator 6 misses a question, so the pool deals generation 1 again.
-func TestARunIsJudgedAfterAGenerationWasDealtAgain(t *testing.T) {
+func TestARunIsJudgedAfterAMemberHasLostItsNewShares(t *testing.T) {
 	t.Parallel()
 	options := virtual.Options{
-		Scenario:  "{operators: 7, validators: 2, slots_per_epoch: 4, slots: 32, proposal_share: 1}",
+		Scenario:  "{operators: 7, validators: 2, slots_per_epoch: 4, slots: 48, proposal_share: 1}",
 		Committee: []uint32{1, 2, 3, 4},
 		Allow:     []audit.Rule{audit.Liveness},
 	}
@@ -41,11 +41,11 @@ func TestARunIsJudgedAfterAGenerationWasDealtAgain(t *testing.T) {
 			return nil
 		}
 		n.Pool.Do(virtual.Before(keyapi.Survey.Name, missed, refreshAll))
-		n.ExpectAllLanded(24, 32)
+		n.ExpectAllLanded(40, 48)
 	})
 	successors, err := record.Successors.Load(dir)
-	if err != nil || len(successors) != 4 || successors[1].Generation != 1 {
-		t.Errorf("want two dealings of generation 1 for each validator, got %+v, %v", successors, err)
+	if err != nil || len(successors) != 4 || successors[1].Generation != 2 {
+		t.Errorf("want generations 1 and 2 for each validator, got %+v, %v", successors, err)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 
 func TestAnOperatorFromAnOldDiskLeavesALaterBackupAlone(t *testing.T) {
 	t.Parallel()
-	options := virtual.Options{Scenario: shortEpochs, Allow: []audit.Rule{audit.Liveness}}
+	options := virtual.Options{Scenario: "{slots_per_epoch: 4, slots: 32}", Allow: []audit.Rule{audit.Liveness}}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		o := n.Operator(4)
 		password := passwordOf(o)

@@ -46,7 +46,7 @@ func holds(o *virtual.Operator, key tbls.PublicKey) bool {
 func TestAStoppedValidatorAttestsUpToItsHistoryAndNeverOverIt(t *testing.T) {
 	t.Parallel()
 	options := virtual.Options{
-		Scenario: "{validators: 1, slots_per_epoch: 4, slots: 56, proposal_share: 0}", Allow: mayMissDuties,
+		Scenario: "{validators: 1, slots_per_epoch: 4, slots: 68, proposal_share: 0}", Allow: mayMissDuties,
 	}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(0.7)
@@ -60,12 +60,12 @@ func TestAStoppedValidatorAttestsUpToItsHistoryAndNeverOverIt(t *testing.T) {
 			history = histories[keys[0]]
 			return outcome, err
 		})
-		n.RunTo(40)
+		n.RunTo(52)
 		n.Operator(1).Kill()
 		n.Operator(1).RestoreAll(backup)
 		n.Operator(1).Start()
 		n.Operator(4).Start()
-		n.RunTo(56)
+		n.RunTo(68)
 		for _, o := range n.Operators() {
 			if holds(o, keys[0]) {
 				n.T.Errorf("operator %d has not erased its share", o.ID)
@@ -88,7 +88,7 @@ func TestAStoppedValidatorAttestsUpToItsHistoryAndNeverOverIt(t *testing.T) {
 func TestEveryWayOffTheChainFreesItsSeatsAndNoLyingNodeDoes(t *testing.T) {
 	t.Parallel()
 	options := virtual.Options{
-		Scenario: "{validators: 5, slots_per_epoch: 2, slots: 108, proposal_share: 0}", WithdrawalEpochs: 1,
+		Scenario: "{validators: 5, slots_per_epoch: 2, slots: 114, proposal_share: 0}", WithdrawalEpochs: 1,
 	}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(0.7)
@@ -148,7 +148,7 @@ func TestEveryWayOffTheChainFreesItsSeatsAndNoLyingNodeDoes(t *testing.T) {
 		expectFreed(3, 7)
 		n.RunTo(100.7) // the slashed one has waited longer
 		expectFreed(1, 6)
-		n.RunTo(106)
+		n.RunTo(112)
 		for _, o := range n.Operators() {
 			if left := len(o.Shares().Validators); left != 6 || !holds(o, staying) {
 				n.T.Errorf("operator %d is left with %d validators", o.ID, left)

@@ -85,7 +85,7 @@ func TestACommitteeBehindNATLosesNoDutyWithItsRelays(t *testing.T) {
 
 func TestAPoolRefreshesACommitteeBehindNAT(t *testing.T) {
 	t.Parallel()
-	options := aCommitteeAndSpares(2, 24)
+	options := aCommitteeAndSpares(2, 40)
 	options.Before = hideTheCommittee
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(1)
@@ -95,9 +95,9 @@ func TestAPoolRefreshesACommitteeBehindNAT(t *testing.T) {
 		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Replace(ctx, 4, 5)
 		})
-		n.RunTo(17)
+		n.RunTo(33)
 		n.Operator(1).Kill() // from here on, every signature needs the newcomer
-		n.ExpectAllLanded(18, 24)
+		n.ExpectAllLanded(34, 40)
 	})
 }
 

@@ -1,34 +1,39 @@
 package virtual_test
 
 import (
-	"context"
 	"crypto/rand"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
-	"github.com/splitkey/splitkey/internal/pool/planner"
-	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
-// The history was exported a few epochs ago, and the key's former client has voted since.
-func TestAKeyWithAnOldHistoryTakesItsLowestSourceFromTheClock(t *testing.T) {
+// The key's former client has voted since its history was exported, and until the check began. No node tells the source.
+func TestAnImportedKeyTakesItsLowestSourceFromItsBlock(t *testing.T) {
 	t.Parallel()
-	virtual.Run(t, virtual.Options{Scenario: "{slots_per_epoch: 8, slots: 2}"}, func(n *virtual.Network) {
-		n.RunTo(0.7)
-		n.Pool.Node.Use(virtual.Edit("/finality_checkpoints", func(answer virtual.Object) {
-			addTo(dataOf(answer)["current_justified"].(virtual.Object), "epoch", -500)
-		}))
-		key := coordinator.WholeKey{Secret: must(tbls.GenerateKey(rand.Reader))}
-		key.History = duty.Watermark{Source: n.Epoch() - 6, Target: n.Epoch() - 5}
-		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
-			return p.Import(ctx, []coordinator.WholeKey{key}, 4, 0, planner.ValidatorOptions{})
+	for name, hasHistory := range map[string]bool{"no history": false, "an old history": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			virtual.Run(t, virtual.Options{Scenario: "{slots_per_epoch: 4, slots: 14}"}, func(n *virtual.Network) {
+				n.RunTo(0.7)
+				n.Pool.Node.Use(virtual.Edit("/finality_checkpoints", func(answer virtual.Object) {
+					addTo(dataOf(answer)["current_justified"].(virtual.Object), "epoch", -500)
+				}))
+				secret := must(tbls.GenerateKey(rand.Reader))
+				var history duty.Watermark
+				if hasHistory {
+					history = duty.Watermark{Source: n.Epoch() - 6, Target: n.Epoch() - 5}
+				}
+				n.Pool.Do(importWith(secret, history))
+
+				shares := n.Operator(1).Shares()
+				v := shares.Validators[secret.PublicKey()]
+				unseen := v.Current().Doppelganger.Epoch - 1 // the last epoch in which the check cannot see a vote
+				if low := shares.Describe(v, 0).LowWatermark; low.Source < unseen-1 {
+					n.T.Errorf("the former client may vote in epoch %d, and the low watermark is %+v", unseen, low)
+				}
+			})
 		})
-		low := n.Operator(1).Shares().Validators[key.Secret.PublicKey()].Newest().LowWatermark
-		if low.Source != n.Epoch() {
-			n.T.Errorf("in epoch %d the low watermark is %+v", n.Epoch(), low)
-		}
-	})
+	}
 }

@@ -28,7 +28,7 @@ func TestAFeeRecipientHoldsFromItsEpochAndNoDutyIsLost(t *testing.T) {
 	var from duty.Epoch
 	var before duty.Address
 	after := duty.Address{0xfe, 0xe5}
-	const epochs = 6
+	const epochs = 8
 	options := virtual.Options{
 		Scenario: fmt.Sprintf(
 			"{%s, slots: %d, proposal_share: 1, builder_share: 0.5}",

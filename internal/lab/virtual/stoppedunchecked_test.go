@@ -2,15 +2,13 @@ package virtual_test
 
 import (
 	"context"
-	"sync/atomic"
+	"net/http"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
@@ -20,17 +18,15 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
-// An import reaches no member, and the key's old client runs. The owner takes the key back, as the command advises.
-// The members get the import's certificate only after the stop's. No doppelganger check has run.
+// The key's old client runs, and the members cannot ask their nodes whether it does. The owner takes the key back.
+// A liar then shows the members the import's certificate again. No doppelganger check has run.
 func TestAnImportThatComesAfterItsStopStillNeedsItsCheck(t *testing.T) {
 	t.Parallel()
-	resume := func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) { return p.Resume(ctx) }
-	for _, name := range []string{"it comes first, as a control", "from a slow pool resume", "from one liar"} {
+	for name, restored := range map[string][]uint32{"they run on": nil, "they go back to before its certificate": {1, 2, 3}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var liar p2p.Links
 			options := oneImport()
-			options.Scenario = "{validators: 1, slots_per_epoch: 16, slots: 84, proposal_share: 0}"
 			options.Before = func(n *virtual.Network) {
 				n.Operator(4).Seams = func(seams *operator.Seams) {
 					open := seams.Links
@@ -44,51 +40,33 @@ func TestAnImportThatComesAfterItsStopStillNeedsItsCheck(t *testing.T) {
 				n.RunTo(0.7)
 				secret := keyOnTheChain(n)
 				key := secret.PublicKey()
-				var imported *manifest.Certificate
-				interruptAtCommit(n, func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
-					outcome, err := importWith(secret, duty.Watermark{})(ctx, p)
-					for _, c := range must(p.Validators()) {
-						if c.PublicKey == key {
-							imported = c
-						}
-					}
-					return outcome, err
-				}, 0)
 				if err := n.Lab.SetElsewhere(n.T.Context(), key, true); err != nil {
 					n.T.Fatal(err)
 				}
-				stop := func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+				for _, o := range n.Operators() {
+					o.Nodes[0].Use(virtual.On("/liveness/", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+						w.WriteHeader(http.StatusServiceUnavailable)
+					}))
+				}
+				n.Pool.DieAtSwitch(importWith(secret, duty.Watermark{}))
+				restore := takeImages(n, 1, 2, 3) // they have their shares, and no certificate
+				n.Pool.Do(resume)
+				imported := n.Operator(4).Shares().Validators[key].Newest().Certificate
+				n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 					_, outcome, err := p.Stop(ctx, []*tbls.SecretKey{secret})
 					return outcome, err
+				})
+				if restored != nil {
+					killAll(n, restored...)
+					restore()
+					startAll(n, restored...)
+					n.RunTo(n.Now() + 1)
+				}
+				for id := range p2p.ID(3) {
+					liar.Send(id+1, certificateFrame(&imported))
 				}
 
-				n.RunTo(49.6)
-				switch name {
-				case "it comes first, as a control":
-					n.Pool.Do(resume)
-					n.Pool.Do(stop)
-				case "from a slow pool resume":
-					var begun atomic.Bool
-					stopped, over := false, make(chan struct{})
-					stopFirst := func(cluster.OperatorID) error {
-						if !begun.Swap(true) {
-							stopped = try(n, n.Pool, stop)
-							close(over)
-						}
-						<-over
-						return nil
-					}
-					if try(n, n.Pool.Copy(), virtual.Before(keyapi.Commit.Name, stopFirst, resume)); !stopped {
-						n.T.Fatal("the key was not stopped")
-					}
-				case "from one liar":
-					n.Pool.Do(stop)
-					for id := range p2p.ID(3) {
-						liar.Send(id+1, certificateFrame(imported))
-					}
-				}
-
-				n.RunTo(84)
+				n.RunTo(56)
 				if votes := votesOfTheImport(n); len(votes) > 0 {
 					n.T.Errorf("the key is live elsewhere, and the committee votes in epoch %d", votes[0].Target.Epoch)
 				}
