@@ -17,8 +17,8 @@ import (
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 // manyHosts dials from another address of the loopback each time.
@@ -60,17 +60,14 @@ func (c *distantConn) Write(b []byte) (int, error) {
 }
 
 // silentFromAfar returns how many operators do not answer a distant caller.
-func (s *stage) silentFromAfar(pass *coordinator.PassFile) (silent int) {
+func (s *stage) silentFromAfar() (silent int) {
 	s.withPool(func(p *coordinator.Pool) error {
 		p.Sockets = fromAfar{}
-		if pass != nil {
-			p.UsePass(pass)
-		}
 		summary, err := p.Summary(s.Context())
 		silent = len(summary.Log.Silent)
 		return err
 	})
-	s.Logf("from afar, with a pass %v: %d operators are silent", pass != nil, silent)
+	s.Logf("from afar, %d operators are silent", silent)
 	return silent
 }
 
@@ -82,18 +79,18 @@ func (s *stage) hotKey() (stolen ed25519.PrivateKey) {
 			first.Do(func() { stolen = key })
 			return nil, errors.New("the thief wants only the key")
 		}
-		return p.ReadLog(s.Context())
+		_, err := p.Summary(s.Context())
+		return err
 	})
 	return stolen
 }
 
 // flood calls every operator with the hot key and the reader key, again and again, until the test ends.
-// Each call offers a pile of false entries. The result counts the calls.
+// Each call has the operator read its node, without end. The result counts the calls.
 func (s *stage) flood() *atomic.Int64 {
 	const callersEach = 24 // over an operator's places for one key
-	definition := must(manifest.LoadPoolDefinition(s.path("pool", coordinator.DefinitionFile)))
+	definition := must(manifest.LoadPoolDefinition(s.path("pool", folder.DefinitionFile)))
 	pool := definition.ID()
-	pile := make([]poollog.Decided, 500)
 	calls := new(atomic.Int64)
 	call := func(to manifest.OperatorRecord, key ed25519.PrivateKey) {
 		network := to.Network.GenesisValidatorsRoot
@@ -106,7 +103,7 @@ func (s *stage) flood() *atomic.Int64 {
 		conn := &keyapi.Conn{Conn: tlsConn}
 		_, err = keyapi.Greet.AskOne(conn, keyapi.Greeting{Version: keyapi.Version, Pool: pool}, time.Minute)
 		for err == nil && s.Context().Err() == nil {
-			_, err = keyapi.Offer.AskOne(conn, pile, time.Minute)
+			_, err = keyapi.ReadLog.AskOne(conn, keyapi.None{}, time.Minute)
 		}
 	}
 	var callers sync.WaitGroup
@@ -123,7 +120,7 @@ func (s *stage) flood() *atomic.Int64 {
 	return calls
 }
 
-func TestAPassGetsThroughAFlood(t *testing.T) {
+func TestTheGuardianNeedsNoOperatorInAFlood(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, "")
 	guardian := []string{"--guardian", s.path("guardian"), "--guardian-password-file", s.path("password")}
@@ -131,7 +128,7 @@ func TestAPassGetsThroughAFlood(t *testing.T) {
 	pool := func(flags []string, args ...string) string {
 		t.Helper()
 		began := time.Now()
-		output, code := splitkey(t, "take over\n", slices.Concat([]string{"pool"}, args, folder, flags)...)
+		output, code := splitkey(t, "", slices.Concat([]string{"pool"}, args, folder, flags)...)
 		t.Logf("pool %s: exit %d after %v\n%s", args[0], code, time.Since(began).Round(time.Millisecond), output)
 		if code != 0 {
 			t.FailNow()
@@ -140,32 +137,26 @@ func TestAPassGetsThroughAFlood(t *testing.T) {
 	}
 	pool(guardian, "delay", "2h")
 	pool(guardian, "delay", "1h") // this one waits
-	pool(guardian, "pass", s.path("pass.json"))
 
 	calls := s.flood()
 	s.eventually("the flood is under way", func() bool { return calls.Load() > 1000 })
 	began := time.Now()
 	before := calls.Load()
-	if silent := s.silentFromAfar(nil); silent == 0 {
-		t.Error("every operator answers a caller with no pass, so the flood is too weak to prove anything")
+	if s.silentFromAfar() == 0 {
+		t.Error("every operator answers, so the flood is too weak to prove anything")
 	}
-	for range 3 {
-		if silent := s.silentFromAfar(must(coordinator.LoadPass(s.path("pass.json")))); silent > 0 {
-			t.Error("the flood keeps a distant caller with a pass from an operator")
-		}
-	}
-	withPass := []string{"--pass", s.path("pass.json")}
-	if status := pool(withPass, "status"); !strings.Contains(status, "WAITING") {
+	if !strings.Contains(pool(nil, "status"), "WAITING") {
 		t.Error("the flood hides the mandate")
 	}
 	pool(guardian, "cancel", "--all")
-	if strings.Contains(pool(withPass, "status"), "WAITING") {
+	if strings.Contains(pool(nil, "status"), "WAITING") {
 		t.Error("the cancelled mandate still waits")
 	}
-	pool(guardian, "takeover")
-	if !strings.Contains(pool(withPass, "status"), "WAITING") {
-		t.Error("the takeover has not begun")
-	}
 	pool(guardian, "hot-key")
+	for range 3 {
+		if s.silentFromAfar() > 0 {
+			t.Error("the flood keeps a distant caller with the new hot key from an operator")
+		}
+	}
 	t.Logf("the flood made %.0f calls a second", float64(calls.Load()-before)/time.Since(began).Seconds())
 }

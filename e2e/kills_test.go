@@ -20,6 +20,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/planner"
 )
 
 // Kills every kind of party: 172 kills in journal/evidence/key-faults.md. Off, since that takes minutes. Turn it on, by
@@ -81,9 +83,9 @@ func killAtEveryStep(t *testing.T, victims []string, firstTurn int) {
 		}
 	}
 	if victims[0] == "pool" {
-		nextBatch := filepath.Join(coordinator.DepositsDir, fmt.Sprint(len(k.sent)+1), "deposit_data.json")
-		for _, file := range []string{nextBatch, coordinator.ClusterFile} {
-			if !k.create(blow{file: file}) || !k.move(blow{file: coordinator.ClusterFile}) {
+		nextBatch := filepath.Join(folder.DepositsDir, fmt.Sprint(len(k.sent)+1), "deposit_data.json")
+		for _, file := range []string{nextBatch, folder.ClusterFile} {
+			if !k.create(blow{file: file}) || !k.move(blow{file: folder.ClusterFile}) {
 				t.Errorf("the pool was not killed before it saved %s", file)
 			}
 		}
@@ -102,7 +104,7 @@ func killAtEveryStep(t *testing.T, victims []string, firstTurn int) {
 func (k *killing) create(b blow) (struck bool) {
 	k.succeed("pool", k.command("add", k.path("4", operator.RecordFile))) // the last move has retired it
 	k.withPool(func(p *coordinator.Pool) error {
-		return p.Plan([][]cluster.OperatorID{{1, 2, 3, 4}}, coordinator.ValidatorOptions{})
+		return p.Plan([][]cluster.OperatorID{{1, 2, 3, 4}}, planner.ValidatorOptions{})
 	})
 	struck = k.survive(b, "create")
 	for _, path := range depositFiles(k.path("pool")) {
@@ -129,7 +131,7 @@ func (k *killing) move(b blow) (struck bool) {
 }
 
 func (k *killing) published() []*manifest.Certificate {
-	return must(clusterfile.Load(k.path("pool", coordinator.ClusterFile))).Validators
+	return must(clusterfile.Load(k.path("pool", folder.ClusterFile))).Validators
 }
 
 // survive runs a command through a blow, if it gets that far, and looks at the disks.

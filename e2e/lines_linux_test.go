@@ -25,6 +25,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/planner"
 )
 
 // lineFlood opens lines to one operator, as to a relay. docs/formats.md has the messages.
@@ -103,14 +105,14 @@ func TestAnOperatorStaysSmallAndSignsThroughAFloodOfLines(t *testing.T) {
 	takeTurn(t, stageWork+2*roomOfACore)
 	s := newStage(t, "")
 	s.withPool(func(p *coordinator.Pool) error {
-		return p.Plan([][]cluster.OperatorID{{1, 2, 3, 4}}, coordinator.ValidatorOptions{})
+		return p.Plan([][]cluster.OperatorID{{1, 2, 3, 4}}, planner.ValidatorOptions{})
 	})
 	s.succeed("pool", s.command("create"))
 	s.devnet("deposit", depositFiles(s.path("pool"))[0], "--wait")
 	s.devnet("validators", "--wait", "2m")
 	t.Logf("before the flood: %s", must(os.ReadFile(s.path("devnet.log"))))
 	s.kill("4") // so that no duty lands without the victim
-	definition := must(manifest.LoadPoolDefinition(s.path("pool", coordinator.DefinitionFile)))
+	definition := must(manifest.LoadPoolDefinition(s.path("pool", folder.DefinitionFile)))
 	madeUp := s.serveMadeUpPool("1", definition, 280)
 
 	ctx, stop := context.WithCancel(t.Context())

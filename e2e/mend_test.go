@@ -21,7 +21,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/node/operator"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 // mending is a run whose pool has a standing rule, and `pool serve --mend` with no guardian.
@@ -98,7 +98,7 @@ func (m *mending) end() string {
 	report := m.held()
 	m.Logf("%d of %d eligible duties landed, and %d lies were told",
 		report.LandedEligible, report.Eligible, report.LiesTold)
-	m.after = must(clusterfile.Load(filepath.Join(m.dir, "pool", coordinator.ClusterFile)))
+	m.after = must(clusterfile.Load(filepath.Join(m.dir, "pool", folder.ClusterFile)))
 	m.state = must(m.after.Verify(func() {}))
 	m.byzantine = scenario.Faults(must(record.Faults.Load(m.dir))).Byzantine(m.before.SlotMS)
 	for id := range m.byzantine {

@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -17,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/buildinfo"
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -29,6 +32,8 @@ import (
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/dashboard"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
@@ -113,7 +118,7 @@ var poolCases = []struct {
 		w.expect(sight{watch.VerdictBad, "1 stopped, 8 safe", "8 active, 1 pending", "doppelganger_check", nil})
 	}},
 	{"exited", "", func(w *watched) {
-		w.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		w.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			exits, outcome, err := p.SignExits(ctx, w.Pool.Keys()[:1])
 			for _, exit := range exits {
 				check(p.Beacon.(*beacon.Client).SubmitExit(ctx, exit.Message.Epoch, exit.Message.Index, exit.Signature))
@@ -150,7 +155,7 @@ var poolCases = []struct {
 	{"a member lacks shares", "", func(w *watched) {
 		o := w.Operator(2)
 		backup := o.BackUp()
-		w.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		w.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Refresh(ctx, w.Pool.Keys()[:3])
 		})
 		w.RunTo(44)
@@ -167,7 +172,7 @@ var poolCases = []struct {
 	}},
 	{"an old version", "", func(w *watched) {
 		w.isOld.Store(true)
-		w.expect(sight{watch.VerdictWell, allSafe, allActive, "", []string{"operator-2 runs release v0.0.1"}})
+		w.expect(sight{watch.VerdictWell, allSafe, allActive, "", []string{"operator-2 runs release " + oldRelease}})
 		// It cannot say that it has lost its node. Its fellows see that it no longer attests.
 		w.Operator(2).Nodes[0].Stop()
 		w.RunFor(w.Chain.SlotLength)
@@ -327,8 +332,8 @@ func (w *watched) checkHistoryAgainstChain() {
 
 func (w *watched) importKey() *tbls.SecretKey {
 	secret := must(tbls.GenerateKey(rand.Reader))
-	w.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-		return p.Import(ctx, []coordinator.WholeKey{{Secret: secret}}, 4, 0, coordinator.ValidatorOptions{})
+	w.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+		return p.Import(ctx, []coordinator.WholeKey{{Secret: secret}}, 4, 0, planner.ValidatorOptions{})
 	})
 	return secret
 }
@@ -407,21 +412,22 @@ func (w *watched) readRoster(ctx context.Context, p *coordinator.Pool) (*watch.R
 	if err != nil {
 		return nil, err
 	}
-	call := roster.Call
-	roster.Call = func(ctx context.Context, to manifest.OperatorRecord) (*keyapi.Conn, keyapi.Welcome, error) {
-		conn, welcome, err := call(ctx, to)
+	dial := roster.Caller.Dial
+	roster.Caller.Dial = func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
+		conn, err := dial(ctx, to, key)
 		if err == nil && to.ID == cluster.OperatorID(2) {
 			conn.Conn = oldConn{conn.Conn, &w.isOld}
-			if w.isOld.Load() {
-				welcome.Release = "v0.0.1"
-			}
 		}
-		return conn, welcome, err
+		return conn, err
 	}
 	return roster, nil
 }
 
-// oldConn ends at a request for the operator's condition, as an operator does that does not know a step.
+// oldRelease is as long as this build's name, so that it can take its place in an answer.
+var oldRelease = strings.Repeat("0", len(buildinfo.Version()))
+
+// oldConn names an old release, and ends at a request for the operator's condition, as an operator does that does not
+// know a step.
 type oldConn struct {
 	net.Conn
 	isOld *atomic.Bool
@@ -432,4 +438,12 @@ func (c oldConn) Write(request []byte) (int, error) {
 		return 0, io.EOF
 	}
 	return c.Conn.Write(request)
+}
+
+func (c oldConn) Read(answer []byte) (int, error) {
+	n, err := c.Conn.Read(answer)
+	if c.isOld.Load() {
+		copy(answer, bytes.ReplaceAll(answer[:n], []byte(buildinfo.Version()), []byte(oldRelease)))
+	}
+	return n, err
 }

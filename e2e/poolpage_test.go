@@ -29,6 +29,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/dashboard"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
@@ -137,13 +139,13 @@ func largePool(nameOf func(cluster.OperatorID) string) (watch.Facts, []watch.Epo
 		facts.Words[id] = &watch.Word{Release: buildinfo.Version(), Condition: new(keyapi.Condition)}
 	}
 	for i := range validators {
-		var v coordinator.ValidatorSummary
+		var v report.ValidatorSummary
 		binary.BigEndian.PutUint64(v.PublicKey[:], random.Uint64()>>3|1<<63)
 		binary.BigEndian.PutUint64(v.Sharing[:], uint64(i))
 		for size := 4 + 3*(i%5/4); len(v.Members) < size; {
 			v.Members = cluster.Union(v.Members, []cluster.OperatorID{cluster.OperatorID(1 + random.IntN(operators))})
 		}
-		v.Seats = slices.Repeat([]coordinator.Seat{{State: coordinator.SeatSigning}}, len(v.Members))
+		v.Seats = slices.Repeat([]report.Seat{{State: report.SeatSigning}}, len(v.Members))
 		roster.Validators = append(roster.Validators, v)
 		account := &beacon.Account{Index: 2_000_000 + duty.ValidatorIndex(i), Status: "active_ongoing"}
 		account.Gwei = 32e9 + random.Uint64N(2e7)
@@ -321,7 +323,7 @@ func TestPoolServeAndStatus(t *testing.T) {
 	b := newBrowser(t)
 	s := newStage(t, "")
 	s.withPool(func(p *coordinator.Pool) error {
-		return p.Plan(slices.Repeat([][]cluster.OperatorID{{1, 2, 3, 4}}, 4), coordinator.ValidatorOptions{})
+		return p.Plan(slices.Repeat([][]cluster.OperatorID{{1, 2, 3, 4}}, 4), planner.ValidatorOptions{})
 	})
 	s.succeed("pool", s.command("create"))
 	flags := []string{"--dir", s.path("pool"), "--beacon", "http://" + s.address}

@@ -18,9 +18,14 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/keys/lane"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/logcopy"
 	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
@@ -91,7 +96,7 @@ func startSharedPool(t *testing.T) *sharedPool {
 	s.flags = append(s.flags, "--store", s.server.url)
 	for len(s.folders) < 4 {
 		folder := t.TempDir()
-		for _, name := range []string{"definition.json", "pool.vault"} {
+		for _, name := range []string{"definition.json", "pool.vault", "payer.vault"} {
 			s.must(os.Link(filepath.Join(s.folders[0], name), filepath.Join(folder, name)))
 		}
 		s.folders = append(s.folders, folder)
@@ -122,12 +127,17 @@ func (s *sharedPool) beforeEachWrite(body string, tables ...string) {
 	s.server.sql(script)
 }
 
-// countMandates counts in the store's copy of the log.
-func (s *sharedPool) countMandates(matches func(*poollog.Mandate) bool) (count int) {
-	snapshot := must(store.Snapshot(s.Context(), s.server.url, s.definition.ID()))
-	defer func() { check(snapshot.Close()) }()
-	for _, entry := range must(snapshot.OpenLog(s.definition)).Entries() {
-		if entry.Mandate != nil && matches(entry.Mandate) {
+// countMandates counts in the chain's log, once the transactions that were sent have had their blocks.
+func (s *sharedPool) countMandates(matches func(*mandate.Mandate) bool) (count int) {
+	time.Sleep(2 * time.Duration(s.definition.ChainSpec.SlotMS) * time.Millisecond)
+	f := must(folder.Open(s.Context(), s.folders[0], folder.Access{ReadOnly: true, StoreURL: s.server.url}))
+	defer func() { check(f.Close()) }()
+	url := s.flags[slices.Index(s.flags, "--beacon")+1]
+	node := must(execution.New(url, execution.Config{Network: s.definition.Network, ChainID: must(beacon.New(url)).ChainID}))
+	log := must(logcopy.Open(f))
+	check(log.Sync(s.Context(), node, func() []lane.Source { return nil }))
+	for _, m := range must(log.Mandates()) {
+		if matches(m) {
 			count++
 		}
 	}
@@ -139,7 +149,7 @@ func (s *sharedPool) claim(folder string, args ...string) (mandates int, failed 
 	output, code := splitkey(s.T, "", slices.Concat([]string{"pool"}, args, s.flags, []string{"--dir", folder})...)
 	s.Logf("pool %.40s: exit %d\n%.1500s", strings.Join(args, " "), code, output)
 	switch {
-	case code == 0 || strings.Contains(output, "IS IN THE LOG"):
+	case code == 0 || strings.Contains(output, "MAY BE IN THE LOG"):
 		return 1, code != 0
 	case !strings.Contains(output, "nothing was changed") && !strings.Contains(output, "NO MANDATE"):
 		s.Error("the command does not say whether its change is in the log")
@@ -150,8 +160,8 @@ func (s *sharedPool) claim(folder string, args ...string) (mandates int, failed 
 func TestFourCommandsRaceOnAStoreThatIsKilled(t *testing.T) {
 	t.Parallel()
 	s := startSharedPool(t)
-	// The second command to append hangs as it saves its entry. The last two still wait for their turns.
-	s.beforeEachWrite(`IF nextval('public.writes') = 2 THEN PERFORM pg_sleep(60); END IF;`, "entries")
+	// The second command to append hangs as it saves its record. The last two still wait for their turns.
+	s.beforeEachWrite(`IF nextval('public.writes') = 2 THEN PERFORM pg_sleep(60); END IF;`, "headers")
 	claims := make([]int, len(s.folders))
 	failures := make([]bool, len(s.folders))
 	var running sync.WaitGroup
@@ -172,7 +182,7 @@ func TestFourCommandsRaceOnAStoreThatIsKilled(t *testing.T) {
 
 	var loggedButFailed int
 	for i, claim := range claims {
-		logged := s.countMandates(func(m *poollog.Mandate) bool {
+		logged := s.countMandates(func(m *mandate.Mandate) bool {
 			return m.Policy != nil && m.Policy.Policy.Graffiti == fmt.Sprint("folder-", i)
 		})
 		if logged != claim {
@@ -183,7 +193,7 @@ func TestFourCommandsRaceOnAStoreThatIsKilled(t *testing.T) {
 		}
 	}
 	if loggedButFailed != 1 {
-		t.Errorf("%d commands were cut off after their entries were decided, want 1", loggedButFailed)
+		t.Errorf("%d commands were cut off after their records were sent, want 1", loggedButFailed)
 	}
 	s.held()
 }
@@ -192,11 +202,11 @@ func TestAResharingSurvivesTheLossOfItsStoreAtEveryWrite(t *testing.T) {
 	t.Parallel()
 	s := startSharedPool(t)
 	validators := s.cluster().Validators
-	isResharing := func(m *poollog.Mandate) bool { return m.Reshare != nil }
+	isResharing := func(m *mandate.Mandate) bool { return m.Reshare != nil }
 	claimed := 0
 	for write, failed := 1, true; failed && !t.Failed(); write++ {
 		cut := fmt.Sprintf(`IF nextval('public.writes') = %d THEN PERFORM pg_terminate_backend(pg_backend_pid()); END IF;`, write)
-		s.beforeEachWrite(cut, "entries", "documents", "certificates", "erasures")
+		s.beforeEachWrite(cut, "headers", "bodies", "documents", "certificates", "erasures")
 		var mandates int
 		mandates, failed = s.claim(s.folders[write%4], "refresh", validators[write].PublicKey.String())
 		claimed += mandates

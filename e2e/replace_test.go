@@ -18,12 +18,12 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/node/operator"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 var replaceScenario = flag.String("replace", "../scenarios/replace.yaml", "the scenario in which operator 1 is replaced")
@@ -33,7 +33,7 @@ type replacement struct {
 	*run
 	before    record.Cluster
 	after     *clusterfile.File
-	state     *poollog.State
+	state     *poolstate.State
 	deposits  []deposit.Data // by index
 	byzantine map[uint32]bool
 }
@@ -76,7 +76,7 @@ func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	t.Logf("%d of %d eligible duties landed, and %d lies were told", report.LandedEligible, report.Eligible, report.LiesTold)
 	faults, err := record.Faults.Load(r.dir)
 	r.must(err)
-	r.after, err = clusterfile.Load(filepath.Join(dir, coordinator.ClusterFile))
+	r.after, err = clusterfile.Load(filepath.Join(dir, folder.ClusterFile))
 	r.must(err)
 	r.state, err = r.after.Verify(func() {})
 	r.must(err)
@@ -93,7 +93,7 @@ func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 }
 
 func depositFiles(poolDir string) []string {
-	paths, _ := filepath.Glob(filepath.Join(poolDir, coordinator.DepositsDir, "*", "deposit_data.json"))
+	paths, _ := filepath.Glob(filepath.Join(poolDir, folder.DepositsDir, "*", "deposit_data.json"))
 	return paths
 }
 
@@ -155,7 +155,7 @@ func (r *replacement) checkAdditions(attested map[duty.ValidatorIndex]bool) {
 			r.Errorf("the new validator on %v never attested", members)
 		}
 	}
-	r.Logf("of %d validators planned, %d got a deposit, and %d attest", len(r.state.Validators)-len(r.before.Validators), len(r.deposits)-len(r.before.Validators), attesting)
+	r.Logf("of %d validators planned, %d got a deposit, and %d attest", r.state.Count()-len(r.before.Validators), len(r.deposits)-len(r.before.Validators), attesting)
 }
 
 // checkErasure looks into the honest members' vaults. Operator 1 can have heard of its replacement only from its peers.

@@ -14,7 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/node/operator"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 var replaced = flag.Int("replace.validators", 32, "the size of the run in which an operator is replaced; it sits in two of three")
@@ -59,7 +59,7 @@ func TestReplacingRescuesACommitteeWithAByzantineAndADeadMember(t *testing.T) {
 		t.Error("the adversary told no lie")
 	}
 
-	after, err := clusterfile.Load(filepath.Join(dir, coordinator.ClusterFile))
+	after, err := clusterfile.Load(filepath.Join(dir, folder.ClusterFile))
 	r.must(err)
 	missed, _ := (&replacement{run: r, before: before, after: after}).attendance()
 	moved, lost := 0, 0

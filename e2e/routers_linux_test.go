@@ -23,7 +23,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 // The NAT of this file is the kernel's own, where that of the scenarios is the lab's. Every machine is a namespace:
@@ -192,11 +192,11 @@ func (s *street) foundPool() {
 		s.ok(manifest.Save(s.path(record.Name, operator.RecordFile), record))
 		records = append(records, record)
 	}
-	definition := must(coordinator.Init(s.path("pool"), coordinator.InitOptions{
+	definition := must(folder.Init(s.path("pool"), folder.InitOptions{
 		Definition: manifest.PoolDefinition{
 			Name: "tidewell", Network: model.Network, ChainSpec: model.ChainSpec(), Withdrawal: duty.Address{1},
-			Operators: records, Witnesses: []cluster.OperatorID{1, 2, 3, 4},
-			Policy: manifest.Policy{FeeRecipient: duty.Address{2}},
+			Operators: records,
+			Policy:    manifest.Policy{FeeRecipient: duty.Address{2}},
 		},
 		GuardianFile: s.path("guardian"), Password: password, GuardianPassword: password, Cost: vault.Light,
 	}))

@@ -20,11 +20,6 @@ func TestScriptRestoredFormerMembersSignNothing(t *testing.T) {
 	s.run()
 }
 
-func TestScriptARefreshAfterTheLossOfTheWitnessesTakesAFileOfKeys(t *testing.T) {
-	s := awaitScript(t, "refresh-after-lost-witnesses.sh")
-	s.run()
-}
-
 func TestScriptABackupDoesNotReplaceALaterOne(t *testing.T) {
 	s := awaitScript(t, "backup-replaces-later-backup.sh")
 	s.run()

@@ -24,12 +24,14 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 const stagePassword = "a password for tests"
@@ -98,10 +100,10 @@ func newStage(t *testing.T, watched string) *stage {
 		s.ok(manifest.Save(s.path(name, operator.RecordFile), record))
 		records = append(records, record)
 	}
-	definition := must(coordinator.Init(s.path("pool"), coordinator.InitOptions{
+	definition := must(folder.Init(s.path("pool"), folder.InitOptions{
 		Definition: manifest.PoolDefinition{
 			Name: "tidewell", Network: network, ChainSpec: claim.Spec, Withdrawal: duty.Address{1},
-			Operators: records, Witnesses: []cluster.OperatorID{1, 2, 3, 5}, Policy: manifest.Policy{FeeRecipient: duty.Address{2}},
+			Operators: records, Policy: manifest.Policy{FeeRecipient: duty.Address{2}},
 		},
 		GuardianFile: s.path("guardian"), Password: password, GuardianPassword: password, Cost: vault.Light,
 	}))
@@ -114,6 +116,8 @@ func newStage(t *testing.T, watched string) *stage {
 
 func (s *stage) withPool(do func(*coordinator.Pool) error) {
 	p := must(coordinator.Open(s.path("pool"), vault.PasswordOf(stagePassword)))
+	node := must(beacon.New("http://" + s.address))
+	p.Execution = must(execution.New("http://"+s.address, execution.Config{Network: p.Definition().Network, ChainID: node.ChainID}))
 	s.ok(do(p))
 	s.ok(p.Close())
 }

@@ -42,13 +42,13 @@ func walkThrough(t *testing.T, document string, variables ...string) {
 	if len(steps) == 0 {
 		t.Fatal("it has no commands")
 	}
-	takeTurnFor(t, walkThroughWork, usualLength+time.Duration(len(steps))*10*time.Second)
+	takeTurnFor(t, walkThroughWork, usualLength+time.Duration(len(steps))*25*time.Second)
 	script := "set -eo pipefail\n"
 	for _, step := range steps {
 		script += "echo " + stepMark + step[1]
 	}
 
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute) // each change waits for finality
 	defer cancel()
 	// Deriving keys from passwords must not take the processors from scenarios that keep time.
 	shell := exec.CommandContext(ctx, "nice", "bash", "-c", script)
