@@ -85,3 +85,15 @@ Its switches are off by default, and each shows one rule:
 | `Lag`, `StuckAt` | that a stale reading clears no start |
 | `NoHistory` | that omitted events are noticed, and that peers can stand in |
 | `ForkAfter`, `Sparse`, `Finalizes` | a fork that finality has left, busy or not, and a node that lies |
+
+## The operator's reading
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| How views travel | frames on the links, with a nonce for each start | A call to each peer would double the handshakes of a mass restart, which already costs most. The price is version 11 of the links |
+| A node contradicts our final records | keep them, and give no view until a node agrees | To follow the node lets one lie erase a stop from a sound disk. To go on by the disk lets one past lie deceive for good, and in silence |
+| A block lies ahead of our clock | refuse it | Its reach would give views of starts that have yet to come |
+| A save fails | keep the records in memory, and try again | All of them can be fetched again |
+| The room of a log, with several pools | 1,024 MiB, up from 128 | One stolen hot key may write 256 MiB. A full log could not read the record that replaces that key |
+| Whose plans stand for views in a migration | only those of peers whose link is of the old version | A member on the new release that has missed a handover plans on, so its plan says nothing of the log |
+| No execution node serves | a warning, in the status and in the doctor | Duties go on, so the operator is ready |

@@ -23,3 +23,41 @@
 | `TestVerifyAResharing`'s case that a handover names no sharing | It holds for the old statement, and is reversed for the new one |
 
 Of the mutants in `keys/poollog`, 41 went with their subjects. Those of surviving rules now lie in `keys/poolstate`, beside one for each control of the models that the fold decides.
+
+## Reading the chain
+
+`node/logkeeper`, `node/startcheck`, the start check in `core/recovery` and `core/slashing`, and their wiring, settings, status, doctor and alerts.
+[The decisions](../decisions/chain-log.md) have the departures from the design.
+
+**Done.** Readings from several nodes, records from operators where a node has lost them, a snapshot, the old log's fetch, views over the links (version 11), and plans of the old release as views during a migration.
+
+One run with real processes had a pool of `943b0e31` log a closing mandate. With one member of four dead, the other three were then upgraded one by one, and restarted together. Each resumed, and nothing was slashable. No stored test repeats that run.
+
+**Left.**
+
+- A pool's state now stays in memory, at about 500 bytes for each validator of the pool. It used to be dropped after a minute without use.
+- An operator with no record of a pool fetches each body with a request of its own, and checks each proof. That was not measured on a large pool.
+- On a real chain before genesis, geth has no finalised block. So a start gets its first view in slot 0. `make interop` has not been run.
+- The simulated chain withholds no payload under Gloas.
+- Only a person can delete records that a lying node gave as final.
+- The release before sends frames of version 9 that it queued while a link was down. They are dropped, with a warning that names an honest peer.
+- The README's known issues, the changelog and the glossary still describe the witnesses.
+
+**Tests.**
+
+| Before | Now |
+|---|---|
+| `node/logkeeper`: the tests of votes, tellings, excuses, hearings, bystanders, notices, dropped entries and the gossip of entries; `cmd/splitkey/hear_test` | gone with their subjects |
+| its tests of damaged and restored files, room, passes and definitions | ported |
+| `TestAnIdleLogLeavesMemoryAndComesBack` | gone: see above |
+| its two tests that a slow log holds up no other pool | not ported. `TestAStartDoesNotWaitForAPoolsLog` in `node/operator` stays |
+| `core/recovery/clearing_test`: doubts by a stored plan, late watermarks and takeovers | gone. No stored plan ends a doubt now. The other cases are in `startcheck_test` |
+| `lab/virtual`: `clearing_test`, and M20's two tests in `clearingcosts_test` | `startcheck_test`, unmarked, with dead execution nodes in the place of dead witnesses. Runs with a switch are longer, since that takes four epochs |
+| `wholeimages_test`, `oldimages_test`, `forgottenstop_test`, `bystanders_test`, `lostwitness_test`, and S26's tests in `forgetfulwitnesses_test` | `TestRestore`, unmarked: a move, a stop and a second import, each with seven ways to restore. All other operators are off, and the old generation may cast no vote at all |
+| `olddisks_test` | `restore_test`. Now every operator is restored, and so may its node be. Reorgs and killed commands stand for takeovers and cuts |
+| `witnessstart_test`, `fullrefusal_test`, the takeover's case of `clearing_test` | gone with their subjects |
+| `TestThePoolsStatusNamesTheCureForMembersInDoubt`, and the check of the cause `policy_lacking` | not ported |
+| `earlierlog_test` | 16 slots longer |
+| `lab/sim`, and the rigs of `core/engine` and `lab/adversary` | get a view in the place of a testimony |
+
+Each control of the model for readings and views has a mutant, named `view-*`. The mutants of the witnesses in these packages went with their subjects, and so did `ended-check-ignores-a-proved-history` and `adopted-plan-clears`.

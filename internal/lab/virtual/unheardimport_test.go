@@ -20,12 +20,6 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
-func copyOver(n *virtual.Network, to, from string) {
-	if err := errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(from))); err != nil {
-		n.T.Fatal(err)
-	}
-}
-
 // A second import succeeds. Three members then go back to disks from before it, while the fourth and the witnesses are
 // away for longer than a doppelganger check. The witnesses come back first, and clear the members to plan.
 func TestRestoredMembersEndNoCheckBeforeTheyHaveHeardTheWitnesses(t *testing.T) {

@@ -1,6 +1,7 @@
 package virtual_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,11 +12,17 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/keys/lane"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/ledger"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/doctor"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 // viewsScenario has a duty in every slot. Each operator has two beacon nodes.
@@ -46,6 +53,7 @@ var notInVirtualTime = map[monitor.ConcernName]string{
 	"doppelganger":   "it takes an imported keystore",
 	"no_liveness":    "it takes an imported keystore",
 	"nothing_signed": "it takes epochs, and other concerns come and go beside it; see TestAnOperatorThatLandsNothingIsNotReady",
+	"handover_open":  "it takes a switch of four epochs; handover_test.go has it",
 	"upgrade_due":    "it takes a build of the next release",
 	"index_unknown":  "it takes a new key; status-of-unindexed-validators.sh has it with real processes",
 }
@@ -63,6 +71,22 @@ func swingSpareClock(n *virtual.Network, o *virtual.Operator) {
 		o.Nodes[1].SetClock(time.Second)
 		n.RunTo(slot + 0.5)
 		o.Nodes[1].SetClock(0)
+	}
+}
+
+func noSpareExecution(_ *virtual.Network, o *virtual.Operator) {
+	o.Configure(func(c *operator.Config) { c.Execution = c.Beacon[:1] })
+}
+
+// serveAPoolWithAFullLog gives an operator a second pool, whose records from a stranger fill a room of 1 MiB.
+func serveAPoolWithAFullLog(n *virtual.Network, o *virtual.Operator) {
+	o.Configure(func(c *operator.Config) { c.PoolLogMiB = 1 })
+	second := must(manifest.LoadPoolDefinition(filepath.Join(n.Pool.Dir, folder.DefinitionFile)))
+	second.Name = "second"
+	second = must(second.Sign(testpool.HotKey))
+	overwrite(n, filepath.Join(o.Dir, operator.PoolsDir, "second.json"), string(second.Text()))
+	for range 2<<20/anchor.MaxSeal + 1 {
+		n.Ledger.Submit(anchor.Append{Lane: lane.Of(second.ID()).ID, Seal: make([]byte, anchor.MaxSeal)}.Call())
 	}
 }
 
@@ -267,9 +291,25 @@ var viewedFaults = []viewedFault{
 		},
 		at: 5.8, concerns: "pool_file_damaged", says: "torn.json",
 	}, {
-		name: "a log that cannot be read", before: serveAPoolWithUnreadableNotes, concerns: "pool_log_damaged", says: "second",
+		name: "no execution node", before: noSpareExecution, keys: event("at: 0, do: execution_down, who: {ids: [1]}"),
+		concerns: "pool_log_unread", says: "Check that the execution node runs",
 	}, {
-		name: "a full log", before: serveAPoolWithAFullLog, concerns: "pool_log_large", says: "pool_log_mib",
+		name: "an execution node that is behind", before: noSpareExecution, at: 9.8,
+		harm: func(n *virtual.Network, o *virtual.Operator) {
+			n.Ledger.SetFault(o.ID, ledger.Fault{StuckAt: n.Slot(0)})
+		},
+		concerns: "execution_behind", says: "is in sync",
+	}, {
+		name: "a log that cannot be saved", at: 5.8,
+		harm: func(n *virtual.Network, o *virtual.Operator) {
+			path := must(filepath.Glob(filepath.Join(o.Dir, operator.PoolsDir, "*.final")))[0]
+			if err := errors.Join(os.Remove(path), os.Mkdir(path, 0o700)); err != nil {
+				n.T.Fatal(err)
+			}
+		},
+		concerns: "pool_log_damaged", says: "cannot save",
+	}, {
+		name: "a full log", before: serveAPoolWithAFullLog, concerns: "pool_log_unread pool_log_large", says: "pool_log_mib",
 	}, {
 		name: "no backup",
 		harm: func(n *virtual.Network, o *virtual.Operator) {

@@ -20,8 +20,7 @@ type executionReading struct {
 	err         error
 }
 
-// executionNodes asks each node for all that an operator needs of it. Duties go on without one, but a restart or a
-// change of members can then cost some. So it is a failure if none serves.
+// executionNodes asks each node for all that an operator needs of it. Duties go on without one, so a fault is only a warning.
 func (e *exam) executionNodes(ctx context.Context) {
 	consensus, err := beacon.NewWith(beacon.Seams{Sockets: e.Sockets, Monotonic: monotonic.Now}, e.Config.Beacon...)
 	if err != nil || e.record.ChainSpec().IsZero() {
@@ -34,16 +33,10 @@ func (e *exam) executionNodes(ctx context.Context) {
 	}
 	readings := make([]executionReading, len(nodes))
 	fanout.Over(len(nodes), len(nodes), func(i int) { readings[i] = e.readExecution(ctx, nodes[i]) })
-	trouble := Failure
-	for _, r := range readings {
-		if r.err == nil {
-			trouble = Warning
-		}
-	}
 	clock := anchor.NewClock(e.record.ChainSpec())
 	for i, r := range readings {
 		if r.err != nil {
-			e.note(trouble, monitor.FixOf(logkeeper.CauseOf(r.err)), "%v", r.err)
+			e.note(Warning, monitor.FixOf(logkeeper.CauseOf(r.err)), "%v", r.err)
 		} else {
 			e.note(Healthy, "", "%s has the contract, its head is in epoch %d, and it has finalised up to epoch %d",
 				nodes[i].Name(), clock.Epoch(r.head.Time), clock.Reach(r.final.Time))

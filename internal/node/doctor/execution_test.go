@@ -29,12 +29,12 @@ func TestExecutionNodes(t *testing.T) {
 
 	for nodes, want := range map[string][]string{
 		"sound":      {"ok", "has the contract"},
-		"":           {"fail", "does not serve the execution API", "Set execution"},
-		"down":       {"fail", "status 503"},
+		"":           {"warn", "does not serve the execution API", "Set execution"},
+		"down":       {"warn", "status 503"},
 		"down sound": {"warn", "status 503"},
-		"other":      {"fail", "its chain id is 5", "Point execution"},
-		"behind":     {"fail", "has had no block for"},
-		"undeployed": {"fail", "not deployed", "deploy the contracts"},
+		"other":      {"warn", "its chain id is 5", "Point execution"},
+		"behind":     {"warn", "has had no block for"},
+		"undeployed": {"warn", "not deployed", "deploy the contracts"},
 	} {
 		e := &exam{Patient: Patient{Sockets: sockets.TCP}}
 		e.record.ConfirmedSpec, e.Config.Beacon = spec, []string{server.URL}

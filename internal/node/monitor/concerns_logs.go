@@ -76,9 +76,10 @@ func FixOf(cause logkeeper.Cause) string {
 
 const withoutLog = "Meanwhile its validators cannot be moved, and a restart can hold them up"
 
+// poolLogUnread and executionBehind stay silent beside a halt, which as a rule has the same cause.
 func poolLogUnread(r *review) (concerns []Concern) {
 	for _, log := range r.Logs {
-		if log.Problem != "" {
+		if log.Problem != "" && !r.halted() {
 			concerns = append(concerns, one(FixOf(log.Cause), "it cannot read the log of %s: %s. %s", log.Pool, log.Problem, withoutLog)...)
 		}
 	}
@@ -92,7 +93,7 @@ func executionBehind(r *review) (concerns []Concern) {
 	const fix = "See that the execution node is in sync, and that its beacon node drives it."
 	slot, _ := r.Chain.SlotAt(r.Now)
 	for _, log := range r.Logs {
-		if now := r.Chain.EpochOf(slot); log.Problem == "" && log.HeadEpoch != nil && *log.HeadEpoch+mostHeadLag < now {
+		if now := r.Chain.EpochOf(slot); !r.halted() && log.Problem == "" && log.HeadEpoch != nil && *log.HeadEpoch+mostHeadLag < now {
 			concerns = append(concerns, one(fix, "execution node %s is in epoch %d of %d, so the log of %s may be stale. %s",
 				log.Node, *log.HeadEpoch, now, log.Pool, withoutLog)...)
 		}
