@@ -36,8 +36,8 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSeco
 	ASnapshotOfAProcessThatCarriedOn FarCommittees TheTableTakesConstantTime NoLeaderTakesTheFees SeedsThat \
 	TheBriefsShare FoundScenarios OneMemberCannotUseUpAnothers ASecondPoolCannotKeepANewValidator AStartDoesNotWaitFor \
 	ARefreshDoesNotBringAnEnded AMemberThatHasStoppedServing OneMemberDoesNotBlockItsOwn OldSharesStopOnce \
-	AKeyWhoseImportWasDropped AMemberWhoseNodeIsUpgradedLate OneRelayCannotKeep ASecondPoolCannotSwell MembersWithOldLogs \
-	ALiarThatRepeatsPackets RestoredMembersHandNothing DrawnOldDisks DrawnVerdicts OneHistoryOfEachKind EachReleasesFolders
+	AMemberWhoseNodeIsUpgradedLate OneRelayCannotKeep ASecondPoolCannotSwell MembersWithOldLogs \
+	ALiarThatRepeatsPackets DrawnOldDisks DrawnVerdicts OneHistoryOfEachKind EachReleasesFolders
 SWEEPS := ^Test($(subst $() ,|,$(strip $(sweep-names))))
 
 # go-test NAME,ARGUMENTS shows each package's result as it comes, and keeps the events for the summary.

@@ -160,9 +160,13 @@ func (pool *Pool) Do(command Command) {
 
 // Log returns what the chain's records of the pool fold to, at the head.
 func (pool *Pool) Log() *poolstate.State {
-	n := pool.network
 	definition, err := manifest.LoadPoolDefinition(filepath.Join(pool.Dir, folder.DefinitionFile))
-	n.must(err)
+	pool.network.must(err)
+	return pool.network.LogOf(definition)
+}
+
+// LogOf is Pool.Log for any pool.
+func (n *Network) LogOf(definition manifest.PoolDefinition) *poolstate.State {
 	log := clusterfile.Log{Definition: definition, Genesis: uint32(n.Chain.Genesis.Unix())}
 	for _, logged := range n.Ledger.Records(lane.Of(definition.ID()).ID) {
 		log.Records = append(log.Records, lane.Record{Header: logged.Header, Body: logged.Body})

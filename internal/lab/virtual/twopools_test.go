@@ -1,80 +1,44 @@
-//go:build unported
-
 package virtual_test
 
 import (
-	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/keys/keyapi"
-	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/known"
-	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
-	"github.com/splitkey/splitkey/internal/pool/planner"
-	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // The set-up is in secondimport_test.go and secondpool_test.go. Our pool imports a key to operators 1 to 4.
 
 func twoCommittees() virtual.Options {
 	options := oneImport()
-	options.Scenario = "{operators: 8, validators: 1, slots_per_epoch: 4, slots: 32, proposal_share: 0}"
+	options.Scenario = "{operators: 8, validators: 1, slots_per_epoch: 4, slots: 48, proposal_share: 0}"
 	options.Committee = []uint32{1, 2, 3, 4}
 	return options
 }
 
-func importToFour(secret *tbls.SecretKey) virtual.Command {
-	return func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
-		members := planner.ValidatorOptions{Committee: []cluster.OperatorID{1, 2, 3, 4}}
-		return p.Import(ctx, []coordinator.WholeKey{{Secret: secret}}, 4, 0, members)
-	}
-}
-
-// dealTo has the second pool deal a key to some operators, and returns the certificate that none of them has yet.
-func (p *secondPool) dealTo(key *tbls.SecretKey, members ...cluster.OperatorID) *manifest.Certificate {
-	p.ok(testpool.Order(p.log, testpool.Import(key.PublicKey(), members)))
-	conns := map[cluster.OperatorID]*keyapi.Conn{}
-	for _, id := range members {
-		conns[id] = p.call(id)
-		p.push(conns[id])
-	}
-	return p.store(key, p.deal(key, conns), conns)
-}
-
-// logImport logs a certificate's sharing with a proof by some key, and gives the log to all operators.
-func (p *secondPool) logImport(cert *manifest.Certificate, prover *tbls.SecretKey) {
-	outcome := testpool.Must(p.log.State().Prove(poollog.OutcomeOf(&cert.Sharing, cert.LowWatermark), prover))
-	p.ok(testpool.Append(p.log, poollog.Change{Sharings: []poollog.Outcome{outcome}}))
-	for _, o := range p.n.Operators() {
-		p.push(p.call(cluster.OperatorID(o.ID)))
-	}
-}
-
 func TestAnOperatorRefusesAKeyThatAnotherOfItsPoolsHas(t *testing.T) {
 	t.Parallel()
-	for says, importThere := range map[string]func(*secondPool, *tbls.SecretKey){
-		"another pool has dealt us a share": func(p *secondPool, key *tbls.SecretKey) { p.dealTo(key, 4, 5, 6, 7) },
-		"imported into the pool":            func(p *secondPool, key *tbls.SecretKey) { p.logImport(p.dealTo(key, 5, 6, 7, 8), key) },
+	for says, importThere := range map[string]func(secondPool, *tbls.SecretKey){
+		"another pool has dealt us a share": func(p secondPool, key *tbls.SecretKey) { p.deal(key, 4, 5, 6, 7) },
+		"imported into the pool":            func(p secondPool, key *tbls.SecretKey) { p.ok(p.logSwitch(p.deal(key, 5, 6, 7, 8))) },
 	} {
 		t.Run(says, func(t *testing.T) {
 			t.Parallel()
 			options := twoCommittees()
-			options.Scenario = "{operators: 8, validators: 4, slots_per_epoch: 4, slots: 4, proposal_share: 0}" // with more room
+			options.Scenario = "{operators: 8, validators: 4, slots_per_epoch: 4, slots: 24, proposal_share: 0}" // with more room
 			virtual.Run(t, options, func(n *virtual.Network) {
 				n.RunTo(0.7)
 				secret := keyOnTheChain(n)
 				importThere(serveSecondPool(n), secret)
-				outcome, err := n.Pool.Try(importToFour(secret))
+				outcome, err := n.Pool.Try(importToFour(secret, duty.Watermark{}))
 				if err != nil || !strings.Contains(outcome.String(), says) || strings.Contains(outcome.String(), "may sign") {
 					n.T.Errorf("the import says: %v %v", outcome, err)
 				}
@@ -96,13 +60,17 @@ func TestNoCheckEndsWhileAnotherPoolProvesAnImportOfTheKey(t *testing.T) {
 				if !byOwner {
 					prover = keyOnTheChain(n)
 				}
-				cert := second.dealTo(secret, 5, 6, 7, 8)
-				n.Pool.Do(importToFour(secret))
-				second.logImport(cert, prover)
-				for _, o := range n.Operators(1, 2) { // they stop serving it, and so tell their fellows that the check has ended
-					second.ok(os.Remove(filepath.Join(o.Dir, operator.PoolsDir, "second.json")))
+				dealt := second.deal(secret, 5, 6, 7, 8)
+				n.Pool.DieAtSwitch(importToFour(secret, duty.Watermark{}))
+				dealt.Whole = prover
+				if void := second.logSwitch(dealt); (void == nil) != byOwner {
+					n.T.Fatalf("the second pool's switch: %v", void)
 				}
-				n.RunTo(32)
+				n.Pool.Do(resume)
+				for _, o := range n.Operators(1, 2) { // they stop serving it, and so tell their fellows that the check has ended
+					second.ok(os.Remove(secondPoolsFile(o)))
+				}
+				n.RunTo(48)
 				if votes := votesOfTheImport(n); (len(votes) == 0) != byOwner {
 					n.T.Errorf("the key has %d votes", len(votes))
 				}
@@ -111,21 +79,30 @@ func TestNoCheckEndsWhileAnotherPoolProvesAnImportOfTheKey(t *testing.T) {
 	}
 }
 
-// Neither pool logs a proof, so no member has more reason to wait than if it served only its own pool.
+// No member serves both pools, so none has more reason to wait than if the other pool did not exist.
 func TestTwoPoolsThatCannotSeeEachOtherDoNotBothClearAKey(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "S54", "both committees may sign")
-	virtual.Run(t, twoCommittees(), func(n *virtual.Network) {
+	options := twoCommittees()
+	options.Scenario = "{operators: 8, validators: 1, slots_per_epoch: 8, slots: 64, proposal_share: 0}" // both switches in one epoch
+	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(0.7)
 		secret := keyOnTheChain(n)
 		second := serveSecondPool(n)
-		cert := second.dealTo(secret, 5, 6, 7, 8)
-		n.Operator(8).Kill() // so that our pool logs no proof
-		n.Pool.Do(importToFour(secret))
-		for _, id := range []cluster.OperatorID{5, 6, 7} {
-			second.commit(cert, second.call(id))
+		for _, o := range n.Operators(firstFour...) {
+			second.ok(os.Remove(secondPoolsFile(o)))
 		}
-		n.RunTo(20)
+		for _, o := range n.Operators(5, 6, 7, 8) {
+			ours := slices.DeleteFunc(must(filepath.Glob(filepath.Join(o.Dir, operator.PoolsDir, "*.json"))),
+				func(path string) bool { return path == secondPoolsFile(o) })
+			second.ok(os.Remove(ours[0]))
+		}
+		dealt := second.deal(secret, 5, 6, 7, 8)
+		n.Pool.DieAtSwitch(importToFour(secret, duty.Watermark{}))
+		second.ok(second.logSwitch(dealt))
+		n.Pool.Do(resume)
+		second.commit(dealt, 5, 6, 7)
+		n.RunTo(60)
 		cleared := 0
 		for _, o := range n.Operators(1, 2, 3, 5, 6, 7) {
 			if o.Shares().Validators[secret.PublicKey()].Current().Doppelganger.State == sharedb.DoppelgangerPassed {
@@ -133,7 +110,7 @@ func TestTwoPoolsThatCannotSeeEachOtherDoNotBothClearAKey(t *testing.T) {
 			}
 		}
 		if cleared == 6 {
-			n.T.Errorf("both committees may sign from epoch %d", cert.LowWatermark.Target)
+			n.T.Errorf("both committees may sign in epoch %d", n.Epoch())
 		}
 	})
 }

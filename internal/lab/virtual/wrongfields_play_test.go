@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -35,9 +36,9 @@ const (
 )
 
 var plotScenarios = map[plot]string{
-	everyDuty: `{validators: 2, slots: 28, slots_per_epoch: 4, block_ms: [500, 500], proposal_share: 0.5,
+	everyDuty: `{validators: 2, slots: 48, slots_per_epoch: 4, block_ms: [500, 500], proposal_share: 0.5,
 		aggregation: true, sync_committee: 2, preparation: true, builder_share: 0.5}`,
-	anImport: `{validators: 2, slots: 36, slots_per_epoch: 4, block_ms: [500, 500], proposal_share: 0}`,
+	anImport: `{validators: 2, slots: 60, slots_per_epoch: 4, block_ms: [500, 500], proposal_share: 0}`,
 }
 
 // The play's times, in slots.
@@ -46,12 +47,12 @@ const (
 	recoverySlots = 2 * epochSlots
 
 	importAt  = 0
-	lieBegins = 5.9 // in mid-epoch, so that a lost disk has had votes of this epoch
-	refreshAt = 8
-	exitAt    = 10
-	lieEnds   = 14
+	refreshAt = 8    // so its handover is due in slot 20
+	lieBegins = 17.9 // during the import's check, and in mid-epoch, so that a lost disk has had votes of this epoch
+	exitAt    = 22
+	lieEnds   = 26
 	// From here on a member is dead, so that a duty lands only if each of the others has recovered.
-	memberDiesAt = 23
+	memberDiesAt = 43
 )
 
 // Two members' nodes make them take other paths. A third is the one that dies.
@@ -66,8 +67,9 @@ type play struct {
 	lie
 	rewriteFor func(n *virtual.Network, reader victim, spare bool) rewrite
 
-	imported *tbls.SecretKey
-	commands []command // those that have not succeeded yet
+	imported    *tbls.SecretKey
+	importSigns int // the first slot of the epoch from which the import says that its key signs
+	commands    []command
 
 	result        *audit.Result
 	refusals      int
@@ -77,7 +79,7 @@ type play struct {
 	importStopped bool          // a member has found the imported key live elsewhere
 }
 
-// command is one of the pool's. It is run in each slot from its own on, until it succeeds.
+// command is one of the pool's. It is run in each slot from its own on, until it succeeds. The next one waits for that.
 type command struct {
 	from int
 	run  virtual.Command
@@ -141,12 +143,13 @@ func (p *play) script(n *virtual.Network) {
 	if p.plot == anImport {
 		p.commands = p.depositAndImport(n)
 	}
-	runTo := func(slots float64) { n.RunTo(max(slots, math.Ceil(n.Now()*1000)/1000)) } // a command may have taken long
+	var commanding sync.WaitGroup
+	defer commanding.Wait()
+	commanding.Go(func() { p.runCommands(n) }) // a command waits for finality
 	for slot := range n.Plan.Slots {
-		runTo(float64(slot) + 0.7)
+		n.RunTo(float64(slot) + 0.7)
 		p.restartRefusers(n)
-		p.runCommands(n, slot)
-		runTo(float64(slot) + 0.9)
+		n.RunTo(float64(slot) + 0.9)
 		if slot == int(math.Floor(lieBegins)) {
 			p.restartVictims(n)
 		}
@@ -169,7 +172,11 @@ func (p *play) depositAndImport(n *virtual.Network) []command {
 		n.T.Fatal(err)
 	}
 	importKey := func(ctx context.Context, pool *coordinator.Pool) (*report.Outcome, error) {
-		return pool.Import(ctx, []coordinator.WholeKey{{Secret: p.imported}}, 4, 0, planner.ValidatorOptions{})
+		outcome, err := pool.Import(ctx, []coordinator.WholeKey{{Secret: p.imported}}, 4, 0, planner.ValidatorOptions{})
+		if err == nil && outcome.Err() == nil {
+			p.importSigns = n.StartOf(outcome.Epoch)
+		}
+		return outcome, err
 	}
 	return []command{{importAt, importKey}}
 }
@@ -195,24 +202,27 @@ func refreshAndExit(n *virtual.Network) []command {
 	return []command{{refreshAt, refresh}, {exitAt, saveExit}}
 }
 
-func (p *play) runCommands(n *virtual.Network, slot int) {
-	p.commands = slices.DeleteFunc(p.commands, func(c command) (succeeded bool) {
-		if slot < c.from {
-			return false
-		}
-		outcome, err := n.Pool.Try(c.run)
-		if err == nil && outcome.Err() != nil {
-			err = fmt.Errorf("%w: %v", outcome.Err(), outcome)
-		}
-		if err != nil {
+func (p *play) runCommands(n *virtual.Network) {
+	for _, c := range p.commands {
+		for {
+			begins := max(float64(c.from), math.Ceil(n.Now()-0.7)) + 0.7
+			time.Sleep(time.Duration((begins - n.Now()) * float64(n.Chain.SlotLength)))
+			outcome, err := n.Pool.Try(c.run)
+			if err == nil && outcome.Err() != nil {
+				err = fmt.Errorf("%w: %v", outcome.Err(), outcome)
+			}
+			if err == nil {
+				break
+			}
 			p.refusals++
 			p.lastRefusal = err
 			p.lastRefusedAt = min(n.Now(), lieEnds)
+			if begins >= lieEnds+recoverySlots {
+				n.T.Errorf("two epochs after the last wrong answer, a command still refuses: %v", err)
+				return
+			}
+			time.Sleep(n.Chain.SlotLength / 2)
 		}
-		return err == nil
-	})
-	if slot == lieEnds+recoverySlots && len(p.commands) > 0 {
-		n.T.Errorf("two epochs after the last wrong answer, a command still refuses: %v", p.lastRefusal)
 	}
 }
 
@@ -287,6 +297,7 @@ func (p *play) expectImportToSign(t *testing.T, from float64) {
 	// The imported key has never signed. Its doppelganger check may begin only now, and takes two whole epochs.
 	checkBegins := max(from, lieBegins) // a restart begins it anew
 	signsFrom := epochSlots * (int(math.Ceil(checkBegins/epochSlots)) + sharedb.DoppelgangerEpochs)
+	signsFrom = max(signsFrom, p.importSigns+epochSlots)
 	before := p.importScores[signsFrom-1].Attestations
 	after := p.importScores[len(p.importScores)-1].Attestations
 	owed := after.Owed - before.Owed
