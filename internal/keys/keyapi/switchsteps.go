@@ -28,8 +28,9 @@ var (
 
 // The steps that come after a switch's record is final. The members need none of them from the pool.
 var (
-	// SignDeposit answers with a partial signature on a generated key's first deposit. It takes the hot key.
-	SignDeposit = declare[SharingName, []byte]("sign-deposit", maxEach)
+	// SignDeposit answers with a partial signature on a generated key's first deposit. It takes the hot key, and every
+	// member's receipt. Only a first certificate has those, so a request for a key that was reshared must bring them.
+	SignDeposit = declare[SwitchRequest, []byte]("sign-deposit", maxEach)
 	// Commit brings a certificate to a member that lacks it. It takes the hot key.
 	Commit = declare[manifest.Certificate, Committed]("commit", maxEach)
 	// ShowSwitch is how the former and the new members make a certificate. Anybody may ask.

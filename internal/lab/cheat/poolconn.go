@@ -176,8 +176,8 @@ func (c *cheat) loggedSharing(name keyapi.GenerationName) manifest.Digest {
 	return manifest.Digest{}
 }
 
-func (c *cheat) signDeposit(name keyapi.SharingName, partial *[]byte) trick {
-	t := c.inSharing(name)
+func (c *cheat) signDeposit(request keyapi.SwitchRequest, partial *[]byte) trick {
+	t := c.inSharing(request.SharingName)
 	if t == falseShare {
 		slices.Reverse(*partial)
 	}

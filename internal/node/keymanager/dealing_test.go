@@ -131,18 +131,18 @@ func TestANewKeyGoesIntoServiceAndGetsItsDepositOnlyOnceItsSwitchIsFinal(t *test
 		d := p.log(p.deal(p.session(p.orderKey(1, 2, 3, 4), nil)))
 		p.restart(1, 2, 3, 4)
 		p.until(d.first - 2)
-		p.refused("may not be final", refusal(ask(p.call(1), keyapi.SignDeposit, d.name())))
+		p.refused("may not be final", refusal(ask(p.call(1), keyapi.SignDeposit, keyapi.SwitchRequest{SharingName: d.name()})))
 		if p.op[1].inService(d) != nil {
 			p.Fatal("its share is in service")
 		}
 		p.nextEpoch()
 		for number := id(1); number <= 4; number++ { // operator 4 has seen no receipt
-			if !p.op[number].signs(d) || len(must(ask(p.call(number), keyapi.SignDeposit, d.name()))) == 0 {
+			if !p.op[number].signs(d) || len(must(ask(p.call(number), keyapi.SignDeposit, keyapi.SwitchRequest{SharingName: d.name()}))) == 0 {
 				p.Errorf("operator %d signs no duty, or no deposit", number)
 			}
 		}
 		p.order(mandate.Order{GiveUp: []manifest.Digest{d.Ticket}})
-		p.refused("given it up", refusal(ask(p.call(1), keyapi.SignDeposit, d.name())))
+		p.refused("given it up", refusal(ask(p.call(1), keyapi.SignDeposit, keyapi.SwitchRequest{SharingName: d.name()})))
 	})
 }
 

@@ -3,22 +3,24 @@ package keymanager
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/keyenv"
 )
 
 // signDeposits serves the SignDeposit step. A new key's certificate shows that its switch is final, and that every member
 // has its share on disk.
-func (pc *poolConnection) signDeposits(names []keyapi.SharingName) ([][]byte, []error) {
+func (pc *poolConnection) signDeposits(requests []keyapi.SwitchRequest) ([][]byte, []error) {
 	unsaved := pc.m.syncer.Learn(pc.ShareDB.Contents().FirstCertificates(pc.log.Final), nil)
 	c := pc.ShareDB.Contents()
-	return keyenv.InParallel(pc.Env, names, func(name keyapi.SharingName) ([]byte, error) {
-		validator, _ := c.Of(pc.pool, name.PublicKey)
-		held := validator.Find(name.Digest)
+	return keyenv.InParallel(pc.Env, requests, func(r keyapi.SwitchRequest) ([]byte, error) {
+		validator, _ := c.Of(pc.pool, r.PublicKey)
+		held := validator.Find(r.Digest)
 		if held == nil || held.Share == nil {
 			return nil, cmp.Or(unsaved, errors.New("we have no certified share of it; its switch may not be final here yet"))
 		}
@@ -28,7 +30,7 @@ func (pc *poolConnection) signDeposits(names []keyapi.SharingName) ([][]byte, []
 		switch {
 		case held.Imported():
 			return nil, errors.New("an imported key takes no first deposit")
-		case !held.FullyHeld():
+		case !held.FullyHeld() && (slices.Contains(r.Receipts, manifest.Signature{}) || held.CheckReceipts(r.Receipts) != nil):
 			return nil, errors.New("not every member has signed that it holds its share")
 		case pc.log.Head.Validator(held.Ticket).GivenUp:
 			return nil, errors.New("the pool has given it up")

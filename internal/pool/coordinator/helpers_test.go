@@ -15,6 +15,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -87,13 +88,15 @@ func (w *world) create(committees ...[]id) []*manifest.Certificate {
 	return w.certificates()
 }
 
-// certificates reads and verifies the pool's cluster file.
-func (w *world) certificates() []*manifest.Certificate {
+func (w *world) certificates() []*manifest.Certificate { return w.clusterFile().Validators }
+
+// clusterFile reads and verifies the pool's cluster file.
+func (w *world) clusterFile() *clusterfile.File {
 	w.Helper()
 	file := must(clusterfile.Load(w.path("pool", folder.ClusterFile)))
 	_, err := file.Verify(func() {})
 	w.ok(err)
-	return file.Validators
+	return file
 }
 
 // deposits returns those that a folder has written as fresh ones.
@@ -189,8 +192,7 @@ func (w *world) allCanExit(count int) {
 // cutAt runs a command whose connections to these operators break at a step. With none named, all break.
 func (w *world) cutAt(step string, whom []id, command func()) {
 	w.hook(func(of id, toPool bool, b []byte) error {
-		request, err := keyapi.RequestFormat.Decode(b[4:])
-		if !toPool && err == nil && request.Step == step && (whom == nil || slices.Contains(whom, of)) {
+		if !toPool && asksFor(b, step) && (whom == nil || slices.Contains(whom, of)) {
 			return errors.New("connection reset")
 		}
 		return nil
@@ -216,16 +218,22 @@ func (w *world) killedAt(step string, times int, command func(context.Context)) 
 	ctx, kill := context.WithCancel(w.Context())
 	defer kill()
 	w.at(step, times, func() {
-		w.ok(os.CopyFS(w.path("image"), os.DirFS(w.path("pool"))))
+		w.takeImage()
 		kill()
 	})
 	command(ctx)
 	if ctx.Err() == nil {
 		w.Fatalf("the command never came to the step %q", step)
 	}
+	w.restoreImage()
+}
+
+func (w *world) takeImage() { w.ok(os.CopyFS(w.path("image"), os.DirFS(w.path("pool")))) }
+
+func (w *world) restoreImage() {
 	w.ok(errors.Join(w.pool.Close(), os.RemoveAll(w.path("pool")), os.Rename(w.path("image"), w.path("pool"))))
 	for _, name := range []string{folder.KeyFile, folder.PayerFile} {
-		w.ok(os.Chmod(w.path("pool", name), 0o600))
+		_ = os.Chmod(w.path("pool", name), 0o600) // the payer's is made when it is first needed
 	}
 	w.pool = w.open("pool")
 }
@@ -261,3 +269,92 @@ func (w *world) sendExported(err error) {
 }
 
 func errorOf[T any](_ T, err error) error { return err }
+
+// validators returns the certificates in the pool's store.
+func (w *world) validators() []*manifest.Certificate { return must(w.pool.Validators()) }
+
+func (w *world) certificateOf(key tbls.PublicKey) *manifest.Certificate {
+	for _, c := range w.validators() {
+		if c.PublicKey == key {
+			return c
+		}
+	}
+	return nil
+}
+
+func (w *world) refresh() *report.Outcome { return must(w.pool.Refresh(w.Context(), nil)) }
+
+// without sets the members that the pool's commands may leave with no share.
+func (w *world) without(ids ...id) { w.pool = w.pool.With(coordinator.Options{Without: ids}) }
+
+// shares returns a key's shares on an operator's disk, pending ones too.
+func (n *node) shares(key tbls.PublicKey) (shares []*tbls.SecretKey) {
+	c := n.stored()
+	for _, held := range c.Validators[key].Generations {
+		if held.Share != nil {
+			shares = append(shares, held.Share)
+		}
+	}
+	for _, p := range c.Pending {
+		if p.PublicKey == key {
+			shares = append(shares, p.Share)
+		}
+	}
+	return shares
+}
+
+// limit returns the signing limit that an operator has stored for a certificate's shares.
+func (n *node) limit(c *manifest.Certificate) (duty.Watermark, bool) {
+	limit, stored := n.stored().Limit(sharedb.NameOf(&c.Sharing))
+	return limit.Watermark, stored
+}
+
+// signers is holders, with those whose shares are pending.
+func (w *world) signers(c *manifest.Certificate) (ids []id) {
+	for place, m := range c.Members {
+		for _, share := range w.nodes[m.ID].shares(c.PublicKey) {
+			if share.PublicKey() == c.Shares[place] {
+				ids = append(ids, m.ID)
+			}
+		}
+	}
+	return ids
+}
+
+// loseShares stands for an old disk.
+func (w *world) loseShares(operators ...id) {
+	for _, m := range operators {
+		w.nodes[m].change(func(c *sharedb.Contents) {
+			clear(c.Pending)
+			clear(c.Validators)
+		})
+	}
+}
+
+// passChecks ends the doppelganger checks of all operators that run.
+func (w *world) passChecks() {
+	w.setChecks(sharedb.Passed, slices.DeleteFunc(w.everyone(), func(m id) bool { return w.nodes[m].current() == nil })...)
+}
+
+// asksFor reports whether a message on a pool's connection, with its length before it, is a request for a step.
+func asksFor(message []byte, step string) bool {
+	r, err := keyapi.RequestFormat.Decode(message[4:])
+	return err == nil && r.Step == step
+}
+
+// oneCommittee fails if operators hold one generation of a key for two lists of members.
+func (w *world) oneCommittee(key tbls.PublicKey) {
+	w.Helper()
+	lists := map[uint32][]id{}
+	for _, n := range w.nodes {
+		for _, held := range n.stored().Validators[key].Generations {
+			if other, seen := lists[held.Generation]; seen && !slices.Equal(other, held.Members.IDs()) {
+				w.Fatalf("generation %d is with %v, and with %v", held.Generation, other, held.Members.IDs())
+			}
+			lists[held.Generation] = held.Members.IDs()
+		}
+	}
+	if len(lists) == 0 {
+		w.Fatal("nobody holds the key")
+	}
+}

@@ -1,8 +1,11 @@
 package coordinator
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
@@ -72,8 +75,8 @@ func (c *command) signDeposits(jobs []*keyjob.Job) (signed []deposits.Signed, la
 	}
 	var all []*deposits.First
 	for _, v := range validators {
-		if j := done[v.Ticket]; len(j.Holders) == len(j.Certificate.Members) {
-			all = append(all, &deposits.First{Certificate: j.Certificate})
+		if j := done[v.Ticket]; len(j.Holders) == len(j.Certificate.Members) && j.AllReceipts() != nil {
+			all = append(all, &deposits.First{Certificate: j.Certificate, Receipts: j.AllReceipts()})
 		} else {
 			lacking++
 		}
@@ -96,17 +99,24 @@ func (c *command) signDeposits(jobs []*keyjob.Job) (signed []deposits.Signed, la
 }
 
 // Validators returns the newest stored certificate of each validator, in the order of their first mandates.
-// It checks that the log backs each, and leaves the signatures to whoever relies on them.
 func (p *Pool) Validators() ([]*manifest.Certificate, error) {
-	return p.newestCertificates(p.FinalState(), p.view().Validators())
+	return p.newestCertificates(p.FinalState(), p.view().Validators(), nil)
 }
 
-func (p *Pool) newestCertificates(state *poolstate.State, validators []*validator) (all []*manifest.Certificate, _ error) {
+// newestCertificates checks the signatures of all but those that the cluster file has already.
+func (p *Pool) newestCertificates(
+	state *poolstate.State, validators []*validator, published map[manifest.Digest]*manifest.Certificate,
+) (all []*manifest.Certificate, _ error) {
 	stored, err := p.folder.Store.Certificates(ticketsOf(validators))
+	slices.SortFunc(stored, func(a, b manifest.Certificate) int { return cmp.Compare(b.Generation, a.Generation) })
 	newest := map[manifest.Digest]*manifest.Certificate{}
 	for i := range stored {
 		c := &stored[i]
-		if other := newest[c.Ticket]; (other == nil || c.Generation > other.Generation) && !c.IsStop() && state.Backs(c) == nil {
+		if newest[c.Ticket] != nil || c.IsStop() || state.Backs(c) != nil {
+			continue
+		}
+		encode := manifest.CertificateFormat.Encode
+		if other := published[c.Ticket]; other != nil && bytes.Equal(encode(c), encode(other)) || c.Verify() == nil {
 			newest[c.Ticket] = c
 		}
 	}
@@ -126,7 +136,8 @@ func (c *command) publish() error {
 	}
 	state := c.FinalState()
 	validators := filter(state.InOrder(), func(v *validator) bool { return v.HasSeats() || c.funded[v.Ticket] })
-	certificates, err := c.newestCertificates(state, validators)
+	published := c.published()
+	certificates, err := c.newestCertificates(state, validators, published)
 	if err != nil {
 		return err
 	}
@@ -139,7 +150,7 @@ func (c *command) publish() error {
 		if err := c.survey(lacking); err != nil {
 			return err
 		}
-		if certificates, err = c.newestCertificates(state, validators); err != nil {
+		if certificates, err = c.newestCertificates(state, validators, published); err != nil {
 			return err
 		}
 	}
@@ -147,32 +158,27 @@ func (c *command) publish() error {
 	if err != nil {
 		return err
 	}
-	file := clusterfile.File{Log: *log, Validators: certificates}
-	if len(certificates) < len(validators) {
-		file.Validators = c.withPublished(state, certificates, validators)
+	// After a loss of the store, and while operators are silent, the present file may know more than we do.
+	for _, certificate := range certificates {
+		delete(published, certificate.Ticket)
 	}
-	return manifest.Save(c.folder.Path(folder.ClusterFile), file)
-}
-
-// withPublished fills gaps from the present cluster file. After a loss of the store, and while operators are silent, that
-// may know more than we do.
-func (c *command) withPublished(state *poolstate.State, ours []*manifest.Certificate, validators []*validator) []*manifest.Certificate {
-	present, err := clusterfile.Load(c.folder.Path(folder.ClusterFile))
-	if err != nil { // there is none, or it is damaged
-		return ours
-	}
-	lacking := map[manifest.Digest]bool{}
 	for _, v := range validators {
-		lacking[v.Ticket] = true
-	}
-	for _, certificate := range ours {
-		delete(lacking, certificate.Ticket)
-	}
-	for _, published := range present.Validators {
-		if published != nil && lacking[published.Ticket] && clusterfile.VerifyValidator(state, published) == nil {
-			delete(lacking, published.Ticket)
-			ours = append(ours, published)
+		if earlier := published[v.Ticket]; earlier != nil && clusterfile.VerifyValidator(state, earlier) == nil {
+			certificates = append(certificates, earlier)
 		}
 	}
-	return ours
+	return manifest.Save(c.folder.Path(folder.ClusterFile), clusterfile.File{Log: *log, Validators: certificates})
+}
+
+// published returns the certificates of the present cluster file, by ticket. Nothing has verified them.
+func (p *Pool) published() map[manifest.Digest]*manifest.Certificate {
+	present, err := clusterfile.Load(p.folder.Path(folder.ClusterFile))
+	if err != nil { // there is none, or it is damaged
+		return nil
+	}
+	byTicket := map[manifest.Digest]*manifest.Certificate{}
+	for _, c := range filter(present.Validators, func(c *manifest.Certificate) bool { return c != nil }) {
+		byTicket[c.Ticket] = c
+	}
+	return byTicket
 }

@@ -4,17 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"errors"
-	"fmt"
-	"log/slog"
 	"maps"
-	mathrand "math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,12 +21,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/cheat"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
-	"github.com/splitkey/splitkey/internal/lab/memdisk"
-	"github.com/splitkey/splitkey/internal/node/keymanager"
-	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
@@ -97,6 +86,10 @@ func inWorld(t *testing.T, operators int, test func(*world)) {
 
 func (s shape) run(t *testing.T, test func(*world)) {
 	t.Parallel()
+	s.runAlone(t, test)
+}
+
+func (s shape) runAlone(t *testing.T, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{T: t, dir: t.TempDir(), nodes: map[id]*node{}, onChain: map[tbls.PublicKey]beacon.ValidatorState{}}
 		w.spec = duty.ChainSpec{
@@ -112,13 +105,7 @@ func (s shape) run(t *testing.T, test func(*world)) {
 		for m := id(1); int(m) <= s.operators+s.strangers; m++ {
 			w.nodes[m] = w.newNode(m, cmp.Or(s.capacity, 10))
 		}
-		definition := must(folder.Init(w.path("pool"), folder.InitOptions{
-			Definition: manifest.PoolDefinition{
-				Name: "pool", Network: network, ChainSpec: w.spec, Withdrawal: duty.Address{1}, Delay: poolDelay,
-				Operators: w.records(w.everyone()[:s.operators]...), Policy: manifest.Policy{FeeRecipient: duty.Address{2}},
-			},
-			GuardianFile: w.path("guardian"), Password: password, GuardianPassword: password, Cost: vault.Light,
-		}))
+		definition := w.initPool("pool", "guardian", w.everyone()[:s.operators])
 		for _, n := range w.nodes {
 			w.ok(manifest.Save(filepath.Join(n.folder, "pool.json"), definition))
 			n.start()
@@ -137,6 +124,16 @@ func (s shape) run(t *testing.T, test func(*world)) {
 	})
 }
 
+func (w *world) initPool(name, guardian string, founders []id) manifest.PoolDefinition {
+	return must(folder.Init(w.path(name), folder.InitOptions{
+		Definition: manifest.PoolDefinition{
+			Name: name, Network: network, ChainSpec: w.spec, Withdrawal: duty.Address{1}, Delay: poolDelay,
+			Operators: w.records(founders...), Policy: manifest.Policy{FeeRecipient: duty.Address{2}},
+		},
+		GuardianFile: w.path(guardian), Password: password, GuardianPassword: password, Cost: vault.Light,
+	}))
+}
+
 func (w *world) path(names ...string) string { return filepath.Join(w.dir, filepath.Join(names...)) }
 
 func (w *world) everyone() []id { return slices.Sorted(maps.Keys(w.nodes)) }
@@ -153,11 +150,13 @@ func (w *world) openWith(name string, access folder.Access) *coordinator.Pool {
 	p := must(coordinator.OpenWith(w.Context(), w.path(name), access))
 	w.Cleanup(func() { _ = p.Close() })
 	p.Beacon, p.Execution = w, w.ledger.Connect(w.Context(), poolsNode)
-	p.Dial = func(_ context.Context, record manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
-		conn, err := w.nodes[record.ID].call(manifest.KeyOf(key), true)
-		return &keyapi.Conn{Conn: conn}, err
-	}
+	p.Dial = w.dial
 	return p
+}
+
+func (w *world) dial(_ context.Context, record manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
+	conn, err := w.nodes[record.ID].call(manifest.KeyOf(key), true)
+	return &keyapi.Conn{Conn: conn}, err
 }
 
 func (w *world) openOffline(name string) *coordinator.Pool {
@@ -230,199 +229,4 @@ func (w *world) Validators(_ context.Context, keys []tbls.PublicKey) (map[tbls.P
 
 func (w *world) Withdrawn(_ context.Context, keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
 	return slices.DeleteFunc(slices.Clone(keys), func(key tbls.PublicKey) bool { return !slices.Contains(w.paidOut, key) }), nil
-}
-
-// node is an operator's machine.
-type node struct {
-	fenced atomic.Bool            // it can rule out no vote, and so hands nothing over
-	cheats atomic.Pointer[string] // one of cheat.Tricks
-
-	w        *world
-	record   manifest.OperatorRecord
-	identity ed25519.PrivateKey
-	folder   string // has the definition and the log of its pool
-
-	mu      sync.Mutex
-	disk    *memdisk.Disk
-	process *process // nil while it is down
-	last    *process
-}
-
-type process struct {
-	*keymanager.Manager
-	ctx     context.Context
-	stop    context.CancelFunc
-	running sync.WaitGroup
-}
-
-func (w *world) newNode(m id, capacity int) *node {
-	_, identity, _ := ed25519.GenerateKey(nil)
-	n := &node{w: w, disk: memdisk.New(), identity: identity, folder: w.path(fmt.Sprint("operator-", m))}
-	n.record = must(manifest.OperatorRecord{
-		ID: m, Name: fmt.Sprint("op", m), Network: network, ConfirmedSpec: w.spec, Address: "host:1", Capacity: capacity,
-	}.Sign(identity))
-	must(sharedb.Create(n.disk, password, vault.Light, sharedb.NewContents(identity, n.record)))
-	return n
-}
-
-func (n *node) current() *process {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.process
-}
-
-func (n *node) start() {
-	if n.last != nil {
-		n.last.running.Wait()
-	}
-	quiet := slog.New(slog.DiscardHandler)
-	logs := logkeeper.New(logkeeper.Config{
-		Folder: n.folder, Self: n.record, Identity: n.identity, Now: time.Now, Log: quiet,
-		Spec: func() duty.ChainSpec { return n.w.spec },
-		Dial: func(_ context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (net.Conn, error) {
-			return n.w.nodes[to.ID].call(manifest.KeyOf(key), false)
-		},
-	})
-	db := must(sharedb.Open(n.disk, password))
-	p := &process{Manager: keymanager.New(keymanager.Config{ShareDB: db, Logs: logs, Host: n, Log: quiet})}
-	p.ctx, p.stop = context.WithCancel(context.Background())
-	logs.SetNodes(n.w.ledger.Connect(p.ctx, uint32(n.record.ID)))
-	n.mu.Lock()
-	n.process, n.last = p, p
-	n.mu.Unlock()
-	p.running.Go(func() { p.Run(p.ctx) })
-	p.running.Go(func() { logs.Run(p.ctx) })
-	for _, other := range n.w.nodes {
-		if peer := other.current(); peer != nil && peer.localID(n) != 0 && other != n {
-			peer.Linked(peer.localID(n))
-		}
-	}
-}
-
-// localID returns how a process knows another operator, or zero if it does not link to that operator.
-func (p *process) localID(other *node) id {
-	return p.ShareDB.Contents().LocalIDs()[other.record.Identity]
-}
-
-// kill cuts the power. The old process keeps the old vault, so nothing that it goes on to do there is seen.
-func (n *node) kill() {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.process != nil {
-		n.process.stop()
-		n.process = nil
-		n.disk = n.disk.Clone()
-		n.disk.PowerCut(mathrand.New(mathrand.NewPCG(uint64(n.record.ID), 1)))
-	}
-}
-
-// backup returns a function that restarts the operator with the vault that it has now.
-func (n *node) backup() (restore func()) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	old := n.disk.Durable()
-	return func() {
-		n.kill()
-		n.disk = old
-		n.start()
-	}
-}
-
-func (n *node) stored() *sharedb.Contents {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return must(sharedb.Open(n.disk.Durable(), password)).Contents()
-}
-
-func (n *node) change(change func(*sharedb.Contents)) {
-	n.w.ok(n.current().ShareDB.Update(func(c *sharedb.Contents) bool {
-		change(c)
-		return true
-	}))
-}
-
-// call connects a caller. The world's hook sees only the pool's calls.
-func (n *node) call(key manifest.Key, byPool bool) (net.Conn, error) {
-	p := n.current()
-	if p == nil || !p.Admits(key[:]) {
-		return nil, errors.New("connection refused")
-	}
-	ours, theirs := net.Pipe()
-	stop := context.AfterFunc(p.ctx, func() { _ = theirs.Close() })
-	var served net.Conn = tapped{theirs, n, true, byPool}
-	if trick := n.cheats.Load(); trick != nil && byPool {
-		lies := func() []string { return []string{"equivocate"} }
-		served = cheat.Conn(served, p.Manager, slices.Index(cheat.Tricks(), *trick), lies, slog.New(slog.DiscardHandler))
-	}
-	go func() {
-		defer stop()
-		_ = p.ServePool(&keyapi.Conn{Conn: served}, key)
-		_ = served.Close()
-	}()
-	return tapped{ours, n, false, byPool}, nil
-}
-
-// tapped shows each whole message to the world's hook before it is sent.
-type tapped struct {
-	net.Conn
-	n              *node
-	toPool, hooked bool
-}
-
-func (c tapped) Write(b []byte) (int, error) {
-	c.n.w.mu.Lock()
-	hook := c.n.w.onBytes
-	c.n.w.mu.Unlock()
-	if hook != nil && c.hooked {
-		if err := hook(c.n.record.ID, c.toPool, b); err != nil {
-			return 0, err
-		}
-	}
-	return c.Conn.Write(b)
-}
-
-// A node is its key manager's host.
-
-func (n *node) Send(to id, frame []byte) {
-	if p := n.current(); p != nil {
-		receiver := n.w.nodes[p.ShareDB.Contents().Peers[to].ID]
-		if receiver == nil {
-			return
-		}
-		if theirs := receiver.current(); theirs != nil && theirs.localID(n) != 0 {
-			theirs.Frame(theirs.localID(n), frame)
-		}
-	}
-}
-
-func (n *node) Chain() *duty.Chain                                { return n.w.chain }
-func (n *node) Now() time.Time                                    { return time.Now() }
-func (n *node) NoLiveness() bool                                  { return false }
-func (n *node) ExpectHandovers()                                  {}
-func (n *node) Placed() bool                                      { return true }
-func (n *node) Fenced() []duty.ValidatorIndex                     { return nil }
-func (n *node) PeerStats(manifest.Digest) map[id]keyapi.PeerStats { return nil }
-
-func (n *node) Unlinked() (unlinked []id) {
-	for m, other := range n.w.nodes {
-		if p := n.current(); other.current() == nil && p != nil {
-			unlinked = append(unlinked, cmp.Or(p.localID(other), m))
-		}
-	}
-	return unlinked
-}
-
-func (n *node) NodeSource() (epoch, source duty.Epoch, err error) {
-	return n.w.epoch(), n.w.epoch() - 1, nil
-}
-
-func (n *node) CheckSigningLimit(*cluster.Validator, duty.Watermark) error {
-	if n.fenced.Load() {
-		return errors.New("we cannot rule out a vote with a later source")
-	}
-	return nil
-}
-
-func (n *node) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
-	return n.CheckSigningLimit(v, limit)
 }

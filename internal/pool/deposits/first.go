@@ -15,6 +15,7 @@ import (
 type First struct {
 	// Certificate must be of a final switch. Each of its members must hold its share.
 	Certificate *manifest.Certificate
+	Receipts []manifest.Signature // every member's
 
 	Data   deposit.Data
 	Err    error
@@ -24,9 +25,10 @@ type First struct {
 // SignFirst has the members sign some first deposits.
 func SignFirst(conns *calls.Conns, network duty.Network, all []*First) {
 	signings := map[*First]*calls.Signing{}
-	calls.Ask(conns, keyapi.SignDeposit, all, func(f *First, ask calls.Asker[keyapi.SharingName, []byte]) {
+	calls.Ask(conns, keyapi.SignDeposit, all, func(f *First, ask calls.Asker[keyapi.SwitchRequest, []byte]) {
 		signings[f] = &calls.Signing{Sharing: &f.Certificate.Sharing}
-		calls.AskMembers(signings[f], ask, keyapi.SharingName{PublicKey: f.Certificate.PublicKey, Digest: f.Certificate.Digest()})
+		name := keyapi.SharingName{PublicKey: f.Certificate.PublicKey, Digest: f.Certificate.Digest()}
+		calls.AskMembers(signings[f], ask, keyapi.SwitchRequest{SharingName: name, Receipts: f.Receipts})
 	})
 	fanout.Cores(len(all), func(i int) {
 		f := all[i]

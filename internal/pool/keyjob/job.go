@@ -67,6 +67,18 @@ type Job struct {
 	released bool // its proof has left this machine, so the switch may yet land
 }
 
+// AllReceipts returns every member's receipt for a job that is Done, or nil. A resharing's certificate has none, so only
+// the command that has dealt it knows them.
+func (j *Job) AllReceipts() []manifest.Signature {
+	switch {
+	case j.Certificate.FullyHeld():
+		return j.Certificate.Receipts
+	case j.sharing == nil || j.sharing.Digest() != j.Certificate.Digest() || slices.Contains(j.receipts, manifest.Signature{}):
+		return nil
+	}
+	return j.receipts
+}
+
 func ordered(v *poolstate.Validator) *Job {
 	return &Job{Ticket: v.Ticket, Generation: v.Open.Generation, Kind: v.Open.Kind, order: *v.Open}
 }

@@ -59,7 +59,8 @@ type Runner struct {
 	Progress func(step string, done, total int)
 
 	done, total int
-	jobs        []*Job                         // the last of each validator
+	jobs        []*Job // the last of each validator
+	blamed      map[cluster.OperatorID]bool
 	at          map[manifest.Digest]int        // where jobs has each ticket
 	failures    map[cluster.OperatorID][]error // of each operator's connections, since its last good one
 	lagging     map[cluster.OperatorID]bool    // those whose nodes we have waited for in vain
@@ -70,6 +71,7 @@ type Runner struct {
 func (r *Runner) Begin(silent map[cluster.OperatorID]error) *Runner {
 	r.at, r.failures = map[manifest.Digest]int{}, map[cluster.OperatorID][]error{}
 	r.lagging, r.evidence = map[cluster.OperatorID]bool{}, map[cluster.OperatorID]string{}
+	r.blamed = map[cluster.OperatorID]bool{}
 	for id, err := range silent {
 		r.failures[id] = []error{err}
 	}
@@ -88,15 +90,15 @@ func (r *Runner) Last(ticket manifest.Digest) *Job {
 	return r.jobs[at]
 }
 
-// AtFault returns the operators that any job blames.
+// AtFault returns the operators that a job blames, or has blamed at an earlier call. None drops out, so a command that
+// exchanges them comes to an end.
 func (r *Runner) AtFault() []cluster.OperatorID {
-	blamed := map[cluster.OperatorID]bool{}
 	for _, j := range r.jobs {
 		for _, fault := range j.Faults {
-			blamed[fault.Operator] = true
+			r.blamed[fault.Operator] = true
 		}
 	}
-	return slices.Sorted(maps.Keys(blamed))
+	return slices.Sorted(maps.Keys(r.blamed))
 }
 
 // Add makes each of some jobs the last of its validator, and runs none.

@@ -1,11 +1,14 @@
 package logcopy
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
+	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
@@ -31,13 +34,27 @@ func (c *Copy) Records(upTo *poolstate.State) ([]lane.Record, error) {
 			return nil, err
 		}
 		if c.folder.Store.Warning() != spoiled {
-			return nil, c.refold(i + 1)
+			if records[i].Body, err = c.fetchAgain(records[i].Header, i+1); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return records, nil
 }
 
-// refold drops the snapshot, so that the next command fetches a body that the store has spoiled.
+// fetchAgain replaces a body that the store has spoiled.
+func (c *Copy) fetchAgain(h anchor.Header, record int) ([]byte, error) {
+	const patience = time.Minute
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	body, err := lane.FetchBody(ctx, c.final.Lane.ID, h, c.ownSources()...)
+	if err != nil {
+		return nil, c.refold(record)
+	}
+	return body, c.folder.Store.SaveBody(h, body)
+}
+
+// refold drops the snapshot, so that the next command asks the operators too for a body.
 func (c *Copy) refold(record int) error {
 	c.snapshotAt = c.final.Records
 	err := fmt.Errorf("the store has a false body for record %d: run this again, to fetch the true one", record)

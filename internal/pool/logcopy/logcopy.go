@@ -1,7 +1,7 @@
 // Package logcopy is a command's copy of the pool's log: the state at the chain's final block, and at its head.
 //
-// The execution node gives the lane's word, and that authenticates records from anywhere: the store, the node, or an
-// operator. A command folds only the records after its folder's snapshot, and each of them once.
+// The execution node gives the lane's word, and that authenticates records from anywhere: the store, the node, the
+// cluster file or an operator. A command folds only the records after its folder's snapshot, and each of them once.
 package logcopy
 
 import (
@@ -23,6 +23,7 @@ import (
 // Copy follows one pool's lane. It is not safe for concurrent use.
 type Copy struct {
 	folder *folder.Folder
+	node   *execution.Client // of the last reading
 
 	list  lane.List // the headers up to the head
 	final *poolstate.State
@@ -142,6 +143,7 @@ func (c *Copy) Sync(ctx context.Context, node *execution.Client, others Sources)
 		c.failure = ErrNoNode
 		return c.failure
 	}
+	c.node = node
 	const tries = 3 // a reorg can come between two requests
 	for range tries {
 		before := c.Head()
@@ -157,6 +159,14 @@ func (c *Copy) Sync(ctx context.Context, node *execution.Client, others Sources)
 
 // Sources returns the operators that may have records, as far as the head knows them.
 type Sources func() []lane.Source
+
+// ownSources returns those that take no operator.
+func (c *Copy) ownSources() []lane.Source {
+	if c.node == nil {
+		return []lane.Source{publishedIn(c.folder)}
+	}
+	return []lane.Source{c.node, publishedIn(c.folder)}
+}
 
 var errFetch = errors.New("neither the execution node nor an operator has the records")
 
@@ -180,7 +190,7 @@ func (c *Copy) sync(ctx context.Context, node *execution.Client, others Sources)
 		return err
 	}
 
-	sources := func() []lane.Source { return append([]lane.Source{node}, others()...) }
+	sources := func() []lane.Source { return append(c.ownSources(), others()...) }
 	list := c.list
 	if !list.Has(head.Tip) {
 		if list, err = list.Fetch(ctx, id, head.Tip, sources()...); err != nil {

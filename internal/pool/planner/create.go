@@ -79,13 +79,14 @@ func (p Pool) Create(terms mandate.Create) (_ mandate.Order, err error) {
 }
 
 // MayGiveUp reports whether a new key cannot be finished now, and shows no sign of a deposit. The caller must know of none
-// either. A deposit needs every member's share, but one member's word or silence is enough only in the folder that has
-// dealt the key: any other cannot know whether that one has written the deposit.
+// either. The word of f members is never enough. A deposit needs every member's share, so one's silence is, but only in
+// the folder that has dealt the key: any other cannot know whether that one has written the deposit.
 func MayGiveUp(k *survey.Key, dealtHere bool) bool {
 	if k.Imported() || k.Last() > 0 || k.Open != nil || k.IsOnChain() {
 		return false
 	}
 	holders, shareless := k.Holders(0)
-	isShort := holders < len(k.Members()) && holders+shareless >= survey.Threshold(k.Members())
+	answers := holders + shareless
+	isShort := answers < len(k.Members()) && answers >= survey.Threshold(k.Members())
 	return shareless > cluster.Tolerated(len(k.Members())) || isShort && dealtHere
 }

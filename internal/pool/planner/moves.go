@@ -100,6 +100,7 @@ func (p Pool) Moves(
 	candidates := p.Candidates()
 	var takenBack, moves []mandate.Move
 	var undealt []*validator
+	var unplaced error
 	for _, ticket := range scope {
 		v := p.Log.Validator(ticket)
 		if v == nil || v.HasLeft() {
@@ -113,6 +114,9 @@ func (p Pool) Moves(
 		switch {
 		case err != nil:
 			refusals = append(refusals, Refusal{ticket, err})
+			if p.Admit(v) == nil {
+				unplaced = err
+			}
 		case members == nil || survey.HasMandate(v) && slices.Equal(v.Open.Members, members):
 		case v.GivenUp: // the log takes it back only before a member is retired
 			takenBack = append(takenBack, v.MoveTo(members))
@@ -123,6 +127,11 @@ func (p Pool) Moves(
 	orders = []mandate.Order{{Reshare: takenBack}}
 	if request.Leaver == 0 {
 		return append(orders, mandate.Order{Reshare: moves}), refusals, nil
+	}
+	// A retirement with nobody to take a seat would only keep the leaver's validators from being refreshed.
+	if unplaced != nil && len(takenBack)+len(moves) == 0 && !p.Log.Retired[request.Leaver] {
+		return nil, nil, fmt.Errorf("nothing was changed: %w. Admit another operator with `splitkey pool add`, and see that it "+
+			"runs. It counts once the pool's delay has passed; `splitkey pool invite` gets its record", unplaced)
 	}
 	for _, v := range undealt {
 		members, err := request.Choose(v, candidates)

@@ -29,12 +29,18 @@ func (s *Store) SaveRecords(first int, records []lane.Record) error {
 	for i, record := range records {
 		statements = append(statements, do(`INSERT INTO headers VALUES ($1, $2)`, first+i, []byte(codec.Marshal(record.Header))))
 		if record.Body != nil {
-			statements = append(statements, do(`INSERT INTO bodies VALUES ($1, $2) ON CONFLICT (hash) DO UPDATE SET body = $2`,
-				record.Header.BodyHash[:], record.Body))
+			statements = append(statements, saveBody(record.Header, record.Body))
 		}
 	}
 	return s.change(statements...)
 }
+
+func saveBody(h anchor.Header, body []byte) statement {
+	return do(`INSERT INTO bodies VALUES ($1, $2) ON CONFLICT (hash) DO UPDATE SET body = $2`, h.BodyHash[:], body)
+}
+
+// SaveBody replaces a record's body.
+func (s *Store) SaveBody(h anchor.Header, body []byte) error { return s.change(saveBody(h, body)) }
 
 // Body returns a record's body, or nil if the store has none that matches the header.
 func (s *Store) Body(h anchor.Header) (body []byte, _ error) {

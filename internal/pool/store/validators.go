@@ -25,11 +25,18 @@ func (s *Store) Certificates(tickets []manifest.Digest) (all []manifest.Certific
 			places, arguments = append(places, fmt.Sprint("$", i+1)), append(arguments, chunk[i][:])
 		}
 		query := `SELECT record FROM certificates WHERE ticket IN (` + strings.Join(places, ", ") + `)`
-		some, err := records(s, manifest.CertificateFormat, do(query, arguments...))
+		var encoded []byte
+		err := s.eachRow(do(query, arguments...), []any{&encoded}, func() error {
+			if c, err := manifest.CertificateFormat.Decode(encoded); err == nil {
+				all = append(all, *c)
+			} else {
+				s.NoteFalse(1) // the members have it too
+			}
+			return nil
+		})
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, some...)
 	}
 	return all, nil
 }

@@ -1,0 +1,136 @@
+package coordinator_test
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
+)
+
+// crash happens at a given step of one party. A step is a message to or from the pool, or an operation on an operator's
+// vault, or the pool's report of progress.
+type crash struct {
+	victim id // 0 is the pool, whose messages count if they are with operator 1
+	step   int
+}
+
+// during runs a command through the crash, brings everyone back, and reports whether the command got that far.
+func (c crash) during(w *world, command func(context.Context)) (happened bool) {
+	var mu sync.Mutex
+	ctx, kill := context.WithCancel(w.Context())
+	defer kill()
+	target := w.nodes[max(c.victim, 1)]
+	left := c.step
+	step := func(of id) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if of == target.record.ID && !happened {
+			left--
+			if happened = left < 0; happened && c.victim == 0 {
+				w.takeImage()
+				kill()
+			} else if happened {
+				target.kill()
+			}
+		}
+		return ctx.Err()
+	}
+	w.hook(func(of id, _ bool, _ []byte) error { return step(of) })
+	if c.victim != 0 {
+		target.disk.SetHook(func(memdisk.Op) error { return step(c.victim) })
+	} else {
+		w.pool.Progress = func(string, int, int) { _ = step(1) }
+	}
+	command(ctx)
+	w.hook(nil)
+	mu.Lock()
+	left = math.MaxInt
+	mu.Unlock()
+	if happened && c.victim != 0 {
+		target.start()
+	} else if happened {
+		w.restoreImage()
+	}
+	return happened
+}
+
+func everyCrash(t *testing.T, operators int, victims []id, try func(*world, crash) bool) {
+	t.Parallel()
+	for _, victim := range victims {
+		t.Run(fmt.Sprint("victim ", victim), func(t *testing.T) {
+			t.Parallel()
+			step := 0
+			for more := true; more && !t.Failed(); step++ {
+				t.Run(fmt.Sprint("step ", step), func(t *testing.T) {
+					shape{operators: operators, capacity: 1}.runAlone(t, func(w *world) {
+						more = try(w, crash{victim, step})
+					})
+				})
+			}
+			if step < 12 {
+				t.Errorf("a command has only %d steps", step)
+			}
+		})
+	}
+}
+
+func TestNoCrashYieldsADepositForAKeyThatCannotSign(t *testing.T) {
+	everyCrash(t, 4, []id{0, 2}, func(w *world, c crash) bool {
+		w.plan(four)
+		check := func() {
+			for _, d := range w.deposits("pool") {
+				if c := w.validators()[0]; d.PublicKey != c.PublicKey || len(w.signers(c)) != 4 {
+					w.Fatalf("a deposit is out, and only %v hold its key", w.signers(c))
+				}
+			}
+		}
+		happened := c.during(w, func(ctx context.Context) {
+			_, _ = w.pool.Create(ctx)
+			check()
+		})
+		w.done(w.pool.Create(w.Context()))
+		check()
+		if len(w.deposits("pool")) != 1 {
+			w.Fatalf("%d deposits", len(w.deposits("pool")))
+		}
+		synctest.Wait()
+		for _, n := range w.nodes {
+			if c := n.stored(); len(c.Pending) != 0 || len(c.Validators) != 1 {
+				w.Errorf("operator %d is left with %d validators and %d pending",
+					n.record.ID, len(c.Validators), len(c.Pending))
+			}
+		}
+		return happened
+	})
+}
+
+func TestNoCrashLosesAShareThatIsInUse(t *testing.T) {
+	everyCrash(t, 5, []id{0, 2, 4, 5}, func(w *world, c crash) bool {
+		old := w.create(four)[0]
+		happened := c.during(w, func(ctx context.Context) { _, _ = w.pool.Replace(ctx, 4, 5) })
+		if got := w.signers(old); len(got) != 4 {
+			w.Fatalf("before the handover only %v hold the old shares", got)
+		}
+		w.done(w.pool.Replace(w.Context(), 4, 5))
+		next := w.validators()[0]
+		receipts := slices.DeleteFunc(slices.Clone(next.Receipts), func(s manifest.Signature) bool {
+			return s == manifest.Signature{}
+		})
+		if got := w.signers(next); next.Generation != 1 || len(got) < max(3, len(receipts)) {
+			w.Fatalf("%v hold generation %d, and %d signed for it", got, next.Generation, len(receipts))
+		}
+		w.pass(1)
+		for _, member := range four {
+			if limit, stops := w.nodes[member].limit(old); !stops || !next.LowWatermark.Covers(limit) {
+				w.Errorf("operator %d does not stop where the new members begin", member)
+			}
+		}
+		return happened
+	})
+}

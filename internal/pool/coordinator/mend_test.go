@@ -1,0 +1,268 @@
+package coordinator_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/mender"
+	"github.com/splitkey/splitkey/internal/pool/report"
+)
+
+const (
+	rulesTime  = 2 * epochLength
+	rulesPause = 10 * epochLength
+)
+
+// underRule runs a test in a pool of ten, with one validator and a standing rule whose spares are 9 and 10.
+func underRule(t *testing.T, members []id, test func(*world)) {
+	inWorld(t, 10, func(w *world) {
+		w.create(members)
+		w.setRule(9, 10)
+		w.copyFolder("service", folder.KeyFile, folder.StoreFile)
+		test(w)
+	})
+}
+
+func (w *world) setRule(spares ...id) {
+	w.ok(w.pool.SetRule(w.Context(), mandate.StandingRule{Spares: spares, After: rulesTime, Pause: rulesPause}))
+}
+
+// runMender runs a mender, with no guardian, for some epochs. It returns all that the mender has said.
+func (w *world) runMender(epochs time.Duration) string {
+	open := func(ctx context.Context, access folder.Access) (*coordinator.Pool, error) {
+		p, err := coordinator.OpenWith(ctx, w.path("service"), access)
+		if err == nil {
+			p.Beacon, p.Execution, p.Dial = w, w.ledger.Connect(w.Context(), poolsNode), w.dial
+		}
+		return p, err
+	}
+	var said []string
+	m := &mender.Mender{
+		Reader: must(open(w.Context(), folder.Access{ReadOnly: true})),
+		Open: func(ctx context.Context) (*coordinator.Pool, error) {
+			return open(ctx, folder.Access{Password: password, Cost: vault.Light})
+		},
+		Say: func(line string) { said = append(said, line) },
+	}
+	ctx, cancel := context.WithTimeout(w.Context(), epochs*epochLength)
+	defer cancel()
+	m.Run(ctx)
+	w.ok(m.Reader.Close())
+	return strings.Join(slices.Concat(said, m.Lines()), "\n")
+}
+
+func (w *world) says(said, want string) {
+	w.Helper()
+	if !strings.Contains(said, want) {
+		w.Errorf("the mender did not say %q, but:\n%s", want, said)
+	}
+}
+
+// theValidator returns the one validator, by the operators' log.
+func (w *world) theValidator() *poolstate.Validator {
+	w.ok(w.pool.ReadLog(w.Context()))
+	return w.pool.State().InOrder()[0]
+}
+
+// isWith fails unless the one validator has no open move, and exactly these members, which all hold their shares.
+func (w *world) isWith(members ...id) {
+	w.Helper()
+	v := w.theValidator()
+	if v.Open != nil || !slices.Equal(v.Newest().Members, members) {
+		w.Fatalf("it is with %v, and has the open move %+v; want %v", v.Newest().Members, v.Open, members)
+	}
+	c := &w.nodes[members[0]].stored().Validators[v.PublicKey].Newest().Certificate
+	if signers := w.signers(c); !slices.Equal(signers, members) {
+		w.Fatalf("of generation %d, only %v hold shares", c.Generation, signers)
+	}
+}
+
+func (w *world) cutOff(operator id, from ...id) {
+	var bits uint32
+	for _, other := range from {
+		bits |= 1 << other
+	}
+	w.nodes[operator].cutFrom.Store(bits)
+}
+
+func (w *world) mendEight() *report.Outcome { return must(w.pool.Mend(w.Context(), 8)) }
+
+var lastFour = []id{5, 6, 7, 8}
+
+func TestAMenderReplacesTheDeadAfterTheRulesTime(t *testing.T) {
+	underRule(t, lastFour, func(w *world) {
+		w.setRule(9)
+		w.nodes[8].kill()
+		w.says(w.runMender(1), "op8 seems dead. In 1 of its committees, its replacement is due in")
+		w.isWith(lastFour...)
+		said := w.runMender(3 + poolstate.Lead)
+		w.says(said, "The mender has replaced op8 in 1 committees")
+		w.says(said, "run `splitkey pool replace op8`")
+		w.isWith(5, 6, 7, 9)
+	})
+}
+
+func TestAMenderReplacesAProvedCheatOneLeaverInAPause(t *testing.T) {
+	underRule(t, seven, func(w *world) {
+		for _, n := range w.nodes {
+			n.caught.Store(6)
+		}
+		w.pass(1)
+		for _, n := range w.nodes {
+			n.caught.Store(7) // the host has forgotten 6
+		}
+		said := w.runMender(5)
+		w.says(said, "has replaced op6")
+		w.says(said, "op7 was caught cheating. In 1 of its committees, its replacement waits")
+		w.says(w.runMender(10+poolstate.Lead), "has replaced op7")
+		w.isWith(1, 2, 3, 4, 5, 9, 10)
+	})
+}
+
+func TestAMenderReplacesNobodyInAnOutageThatTheMembersCannotSee(t *testing.T) {
+	underRule(t, lastFour, func(w *world) {
+		w.setRule(1, 9, 10)
+		for _, m := range []id{8, 9, 10} {
+			w.nodes[m].kill()
+		}
+		w.says(w.runMender(5), "3 of 7 operators do not answer. That is an outage")
+		w.isWith(lastFour...)
+	})
+}
+
+// Operator 5 lies, and 6 is honest but has lost its link to 8.
+func TestALiarAndABrokenLinkPushNobodyOut(t *testing.T) {
+	underRule(t, lastFour, func(w *world) {
+		w.cutOff(5, 8)
+		w.cutOff(6, 8)
+		w.says(w.runMender(4), "too few members say so")
+		w.fails("too few of its members accuse op8", w.mendEight())
+
+		w.isWith(lastFour...)
+
+		// One liar alone does not even get a name into the report.
+		w.cutOff(6)
+		if said := w.runMender(1); strings.Contains(said, "op8") {
+			w.Errorf("the mender believes one member:\n%s", said)
+		}
+	})
+}
+
+func TestLiarsThatAreOverFOfOneCommitteeGetNoNameIntoTheReport(t *testing.T) {
+	underRule(t, lastFour, func(w *world) {
+		w.create([]id{1, 2, 3, 8})
+		w.nodes[5].caught.Store(8)
+		w.nodes[6].caught.Store(8)
+		if said := w.runMender(1); strings.Contains(said, "op8") {
+			w.Errorf("the mender believes the liars:\n%s", said)
+		}
+	})
+}
+
+func TestNobodyDealsOnceTheLeaverIsBack(t *testing.T) {
+	for _, step := range []string{keyapi.Open.Name, keyapi.Deal.Name} {
+		t.Run(step, func(t *testing.T) {
+			underRule(t, lastFour, func(w *world) {
+				w.nodes[8].kill()
+				w.pass(3)
+				var back sync.Once
+				w.hook(func(_ id, toPool bool, b []byte) error {
+					if !toPool && asksFor(b, step) {
+						back.Do(w.nodes[8].start)
+					}
+					return nil
+				})
+				outcome := w.mendEight()
+				w.hook(nil)
+				if outcome.Done > 0 || len(w.theValidator().Generations) > 1 {
+					w.Fatalf("the members have dealt: %v", outcome)
+				}
+				w.says(w.runMender(1), "closes its open moves")
+				w.isWith(lastFour...)
+			})
+		})
+	}
+}
+
+func TestASpareThatDiesIsPassedOverOrReplaced(t *testing.T) {
+	underRule(t, lastFour, func(w *world) {
+		w.nodes[8].kill()
+		w.pass(3)
+		var first id
+		var dies sync.Once
+		w.hook(func(of id, toPool bool, b []byte) error {
+			if of >= 9 && !toPool && asksFor(b, keyapi.Open.Name) {
+				dies.Do(func() {
+					first = of
+					w.nodes[of].kill()
+				})
+			}
+			return nil
+		})
+		w.done(w.mendEight(), nil)
+		w.hook(nil)
+		w.isWith(5, 6, 7, 19-first)
+
+		w.nodes[first].start()
+		w.nodes[19-first].kill()
+		w.runMender(13 + poolstate.Lead)
+		w.isWith(5, 6, 7, first)
+
+		w.nodes[7].kill()
+		w.says(w.runMender(13), "op7 seems dead. In 1 of its committees, the rule has filled as many seats as it may")
+	})
+}
+
+func TestAPersonsReplaceWinsOrFollowsAMending(t *testing.T) {
+	t.Run("the rule's move is open", func(t *testing.T) {
+		underRule(t, lastFour, func(w *world) {
+			w.nodes[8].kill()
+			w.pass(3)
+			w.cutAt(keyapi.Open.Name, []id{5}, func() { w.mendEight() })
+			w.nodes[8].start()
+			w.done(w.pool.Replace(w.Context(), 8, 1))
+			w.isWith(1, 5, 6, 7)
+		})
+	})
+	t.Run("both run at once", func(t *testing.T) {
+		underRule(t, lastFour, func(w *world) {
+			w.nodes[8].kill()
+			w.pass(3)
+			var running sync.WaitGroup
+			running.Go(func() { w.runMender(3) })
+			_, _ = w.pool.Replace(w.Context(), 8, 1) // the loser of the race may fail, and is then run again
+			running.Wait()
+			w.done(w.pool.Replace(w.Context(), 8, 1))
+			v := w.theValidator()
+			w.oneCommittee(v.PublicKey)
+			w.isWith(v.Generations[1].Members...)
+		})
+	})
+}
+
+func TestAMenderSeatsNoSpareThatItsMembersHaveCaughtCheating(t *testing.T) {
+	underRule(t, lastFour, func(w *world) {
+		w.create([]id{1, 2, 3, 9})
+		w.setRule(9)
+		w.nodes[8].kill()
+		w.pass(2)
+		for _, m := range []id{1, 2, 3} {
+			w.nodes[m].caught.Store(9)
+		}
+		time.Sleep(2 * slotLength)
+		said := w.runMender(1)
+		w.says(said, "op9 was caught cheating")
+		w.says(said, "no spare")
+		w.isWith(lastFour...)
+	})
+}
