@@ -759,3 +759,14 @@ No second reader has checked these yet. [The progress page](chain-log-progress.m
 |---|---|
 | `TestNoScheduleDecidesTwoEntries` and the other tests of the witnesses' vote are gone | Nobody votes. `TestNoOrderOfRecords…` in `keys/poolstate` search what a reorg or a copy can do in its place |
 | `TestAnOfflineGuardianRemembersItsTakeoversAndSeesRiskedKeys` is gone | There are no takeovers, and no risked keys |
+
+### The chain's log: starts and restores
+
+No second reader has checked these yet. [The progress page](chain-log-progress.md#reading-the-chain) lists each test that moved or went.
+
+| Change | Why |
+|---|---|
+| The marked tests of S26, and the other tests of restored members in `lab/virtual`, are now `TestRestore` | There are no witnesses. Nobody is left to tell the restored members, and the old generation may cast no vote. With the start check taken out, 12 of its 21 cases fail. In the others the vault follows the log in time |
+| The marked tests of M20 are now `TestRestartsNeedNoPerson` | There are no takeovers. Two of four restart, and every duty must land from two slots later, where the old tests allowed 22 or more |
+| `TestDrawnOldDisksSignBesideNobody` runs 240 slots for 100, and draws anew | A switch takes four epochs |
+| `TestAPoolOfFourWithOneDeadRestartsFromCold` restarts 24 slots later | The same, for its refresh. Its limits are as they were |
