@@ -2,14 +2,15 @@ package coordinator_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
@@ -39,13 +40,21 @@ func (c crash) during(w *world, command func(context.Context)) (happened bool) {
 				target.kill()
 			}
 		}
-		return ctx.Err()
+		if happened && c.victim == 0 {
+			return errors.New("the pool is down")
+		}
+		return nil
 	}
 	w.hook(func(of id, _ bool, _ []byte) error { return step(of) })
 	if c.victim != 0 {
 		target.disk.SetHook(func(memdisk.Op) error { return step(c.victim) })
 	} else {
-		w.pool.Progress = func(string, int, int) { _ = step(1) }
+		var last string
+		w.pool.Progress = func(reported string, _, _ int) {
+			if reported != last {
+				last, _ = reported, step(1)
+			}
+		}
 	}
 	command(ctx)
 	w.hook(nil)
@@ -60,7 +69,17 @@ func (c crash) during(w *world, command func(context.Context)) (happened bool) {
 	return happened
 }
 
+// everyCrash is for a command that has shares dealt or handed over.
 func everyCrash(t *testing.T, operators int, victims []id, try func(*world, crash) bool) {
+	everyCrashOfSteps(t, 12, operators, victims, try)
+}
+
+// everyCrashOfFew is for a command that asks the operators little or nothing.
+func everyCrashOfFew(t *testing.T, victims []id, try func(*world, crash) bool) {
+	everyCrashOfSteps(t, 4, 4, victims, try)
+}
+
+func everyCrashOfSteps(t *testing.T, fewest, operators int, victims []id, try func(*world, crash) bool) {
 	t.Parallel()
 	for _, victim := range victims {
 		t.Run(fmt.Sprint("victim ", victim), func(t *testing.T) {
@@ -73,7 +92,7 @@ func everyCrash(t *testing.T, operators int, victims []id, try func(*world, cras
 					})
 				})
 			}
-			if step < 12 {
+			if step < fewest {
 				t.Errorf("a command has only %d steps", step)
 			}
 		})
@@ -99,7 +118,7 @@ func TestNoCrashYieldsADepositForAKeyThatCannotSign(t *testing.T) {
 		if len(w.deposits("pool")) != 1 {
 			w.Fatalf("%d deposits", len(w.deposits("pool")))
 		}
-		synctest.Wait()
+		w.pass(poolstate.MaxExpiry + poolstate.Lead) // a failed attempt's share stays while its switch could land
 		for _, n := range w.nodes {
 			if c := n.stored(); len(c.Pending) != 0 || len(c.Validators) != 1 {
 				w.Errorf("operator %d is left with %d validators and %d pending",

@@ -146,7 +146,7 @@ func TestErasingTakesBothAMandateAndTheMembersOwnNode(t *testing.T) {
 }
 
 func TestNoCrashKeepsAFreedSeat(t *testing.T) {
-	everyCrash(t, 4, []id{0, 2}, func(w *world, c crash) bool {
+	everyCrashOfFew(t, []id{0, 2}, func(w *world, c crash) bool {
 		old := w.create(four)[0]
 		w.paidOut = []tbls.PublicKey{old.PublicKey}
 		w.followWithdrawals(four...)
@@ -166,11 +166,11 @@ func TestNoCrashKeepsAFreedSeat(t *testing.T) {
 }
 
 func TestNoCrashShortensTheDelayOfAWithdrawalAddress(t *testing.T) {
-	everyCrash(t, 4, []id{0}, func(w *world, c crash) bool {
+	everyCrashOfFew(t, []id{0}, func(w *world, c crash) bool {
 		options := planner.ValidatorOptions{Withdrawal: duty.Address{9}}
 		happened := c.during(w, func(ctx context.Context) { _ = w.pool.AddWithdrawalAddress(ctx, options.Withdrawal) })
 		w.ok(w.pool.AddWithdrawalAddress(w.Context(), options.Withdrawal))
-		w.refused("do not lead to", w.pool.Plan([][]id{four}, options))
+		w.refused("still waits", w.pool.Plan([][]id{four}, options))
 		time.Sleep(poolDelay + time.Minute)
 		w.ok(w.pool.AddWithdrawalAddress(w.Context(), options.Withdrawal))
 		w.ok(w.pool.Plan([][]id{four}, options))

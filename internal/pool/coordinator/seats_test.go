@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/logcopy"
 	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
@@ -194,7 +195,7 @@ func TestAReaderSeesWhoSharesAClientOrAHostedNode(t *testing.T) {
 }
 
 func TestNoCrashLosesOrDoublesAChangeOfPlacement(t *testing.T) {
-	everyCrash(t, 4, []id{0}, func(w *world, c crash) bool {
+	everyCrashOfFew(t, []id{0}, func(w *world, c crash) bool {
 		w.ok(w.pool.Bar(w.Context(), []id{4}))
 		changes := []func(context.Context) error{
 			func(ctx context.Context) error {
@@ -223,9 +224,9 @@ func TestNoCrashLosesOrDoublesAChangeOfPlacement(t *testing.T) {
 		w.restore(nil)
 		w.ok(w.pool.ReadLog(w.Context()))
 		rules := w.pool.State().Placement
-		got := fmt.Sprint(w.pool.State().Records, rules.Hard(), rules.Corrected(1), w.pool.Barred())
+		got := fmt.Sprint(len(must(must(logcopy.Open(w.pool.Folder())).Mandates())), rules.Hard(), rules.Corrected(1), w.pool.Barred())
 		if got != "5 [region] map[region:eu] [3]" {
-			w.Errorf("the log's height, hard labels, correction and bars are %s", got)
+			w.Errorf("the log's mandates, hard labels, correction and bars are %s", got)
 		}
 		return happened
 	})

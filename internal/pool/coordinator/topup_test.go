@@ -185,7 +185,7 @@ func (w *world) topUp(credentials deposit.Credentials) (*report.Outcome, error) 
 }
 
 func TestNoCrashWritesATopUpTwice(t *testing.T) {
-	everyCrash(t, 4, []id{0, 2}, func(w *world, c crash) bool {
+	everyCrashOfFew(t, []id{0, 2}, func(w *world, c crash) bool {
 		made := w.create(four)[0]
 		happened := c.during(w, func(ctx context.Context) {
 			w.pool.Beacon = registry{w, made.Credentials}

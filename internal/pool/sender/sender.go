@@ -239,3 +239,6 @@ func (s *Sender) Export(ctx context.Context, expiry duty.Epoch, calls ...anchor.
 
 // HasSent reports whether the node may have got any of this command's records.
 func (s *Sender) HasSent() bool { return len(s.records) > 0 }
+
+// LastCounts reports whether the command has sent a record, and has not given the last one up.
+func (s *Sender) LastCounts() bool { return s.HasSent() && s.records[len(s.records)-1].Err == nil }
