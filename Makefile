@@ -138,10 +138,10 @@ rebalance: build ## plan 40,000 validators in three regions, and rebalance them 
 histories: ## the pool and the key managers in HISTORIES drawn histories of all kinds: four CPU-hours, so PART=3/20 runs one part
 	internal/lab/histories/sweep.sh 2000001 $(HISTORIES) $(PART)
 
-leaving-histories: ## as many of one kind, with no clearing: validators are stopped and freed
+leaving-histories: ## as many of one kind: validators are stopped and freed
 	LEAVING=true OUT=runs/leaving-histories internal/lab/histories/sweep.sh 1 $(HISTORIES) $(PART)
 
-rule-histories: ## as many of one kind, with no clearing: a standing rule, a mender and a thief of the hot key
+rule-histories: ## as many of one kind: a standing rule, a mender and a thief of the hot key
 	OUT=runs/rule-histories internal/lab/histories/sweep.sh 1000001 $(HISTORIES) $(PART)
 
 seeds: build ## the deterministic simulation, on the first SEEDS seeds of every range

@@ -30,44 +30,29 @@ const (
 	caseStoreLost    = "pool: a copy loses its store"
 	casePoolPauses   = "pool: a command stands still"
 
-	caseRivalEntries    = "log: two entries are proposed for one place"
-	caseSameRound       = "log: two entries are proposed in one round"
-	caseDropped         = "log: a takeover drops a sharing or a watermark"
-	caseLockFinished    = "log: a writer finishes a lock"
-	caseWitnessRestored = "log: a witness loses votes in a restore"
-	caseVotesAgain      = "log: a witness is asked to vote again after losing its vote"
-	caseNewWitnesses    = "log: the witnesses change"
-	caseLaterWatermark  = "log: a sharing gets a later watermark"
-	caseDealtAgain      = "log: a generation is dealt again"
-	caseTakeover        = "log: a takeover is finished"
+	caseVoidRecord = "log: a record is void"
+	caseDropped    = "log: a reorg drops a switch"
 
-	caseCheatVotes      = "cheat: votes against the rules"
-	caseCheatHidesLock  = "cheat: hides its lock"
 	caseCheatHandsOver  = "cheat: hands over against the rules"
 	caseCheatMisreports = "cheat: lies about what it holds"
 
-	caseGone              = "operator: is gone for good"
-	caseWrongClock        = "operator: has a wrong clock"
-	caseClockAndNode      = "operator: has a wrong clock, and its node agrees"
-	caseShareRestoredAway = "operator: loses a share in a restore"
-	caseLimitForgotten    = "operator: loses a signing limit in a restore"
-	caseHandoverRefused   = "operator: refuses to hand over"
-	caseErased            = "operator: erases an old share"
-	caseLinksCut          = "operator: hears no other"
-	caseNoFinality        = "chain: has no finality"
+	caseGone               = "operator: is gone for good"
+	caseWrongClock         = "operator: has a wrong clock"
+	caseClockAndNode       = "operator: has a wrong clock, and its node agrees"
+	caseShareRestoredAway  = "operator: loses a share in a restore"
+	caseLimitForgotten     = "operator: loses a signing limit in a restore"
+	caseHandoverRefused    = "operator: says why it does not hand over"
+	caseErased             = "operator: erases an old share"
+	caseExecutionNode      = "operator: has a faulty execution node"
+	caseFailsAfterHandover = "operator: fails just after its handover"
+	caseLinksCut           = "operator: hears no other"
+	caseNoFinality         = "chain: has no finality"
 
 	caseResharedSigns = "key: signs after a resharing"
 	caseOwed          = "key: must sign once the faults end"
 	caseNeedsCommands = "key: is stopped until commands bring it back"
 	caseStranded      = "key: has lost over f listed members, and exits"
 	caseLostToFaults  = "key: has lost its threshold to faults"
-)
-
-// The cases that lie outside the promises. They are counted, and need not come up.
-const (
-	caseLogEnded      = "outside: under three serving operators are left, so the log has ended"
-	caseImportedTwice = "outside: a takeover drops an import, and the key gets a second committee"
-	caseTooManyForgot = "outside: over f former members cheat or lose their limits, and could sign on"
 )
 
 const (
@@ -87,9 +72,8 @@ func requiredCases() []string {
 	}
 	cases := []string{
 		caseTwoCopies, caseThreeCopies, casePoolRestored, caseStoreLost, casePoolPauses,
-		caseRivalEntries, caseLockFinished, caseWitnessRestored, caseVotesAgain, caseNewWitnesses, caseLaterWatermark,
-		caseDealtAgain, caseTakeover, caseSameRound, caseDropped,
-		caseCheatVotes, caseCheatHidesLock, caseCheatHandsOver, caseCheatMisreports,
+		caseStoreDamaged, caseVoidRecord, caseDropped, caseExecutionNode, caseFailsAfterHandover,
+		caseCheatHandsOver, caseCheatMisreports,
 		caseGone, caseWrongClock, caseClockAndNode, caseShareRestoredAway, caseLimitForgotten, caseHandoverRefused,
 		caseErased, caseLinksCut, caseNoFinality,
 		caseResharedSigns, caseOwed, caseNeedsCommands, caseStranded, caseLostToFaults,
@@ -165,8 +149,8 @@ func TestTally(t *testing.T) {
 	if last >= firstRuledSeed {
 		required = append(required, ruleCases...)
 	}
-	if last >= firstFullSeed {
-		required = append(required, caseCommitteeRestored, caseStoreDamaged, caseHistoryExported)
+	if last >= firstMixedSeed {
+		required = append(required, caseCommitteeRestored, caseHistoryExported)
 	}
 	for _, name := range required {
 		if counts[name] == 0 {

@@ -9,15 +9,20 @@ import (
 	"strings"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/vault"
+	poolfolder "github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
+
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 // mostKeys bounds the keys that a history generates, and so its cost.
 const mostKeys = 3
+
+// longestCommand is how long a staker lets a command wait, as for finality.
+const longestCommand = 12 * epochLength
 
 // poolCopy is one copy of the pool's folder.
 type poolCopy struct {
@@ -29,13 +34,13 @@ type poolCopy struct {
 // task is what a staker asks of the pool.
 type task struct {
 	name string
-	do   func(context.Context, *coordinator.Pool) (*coordinator.Outcome, error)
+	do   func(context.Context, *coordinator.Pool) (*report.Outcome, error)
 }
 
 // taskKinds draws each kind of task as often as it is listed.
 var taskKinds = []string{
 	"create", "import", "replace", "replace", "replace", "replace", "refresh", "refresh", "refresh", "refresh",
-	"resize", "resume", "discard", "witnesses", "add", "vouch",
+	"resize", "resume", "discard", "add", "vouch",
 }
 
 func (w *world) drawTask(kind string, d dice) task {
@@ -58,17 +63,8 @@ func (w *world) drawTask(kind string, d dice) task {
 		return resize(size)
 	case "discard":
 		return discard
-	case "witnesses":
-		witnesses := some(d, size, w.ids())
-		return plain(fmt.Sprint("witnesses ", witnesses), func(ctx context.Context, p *coordinator.Pool) error {
-			return p.SetWitnesses(ctx, witnesses)
-		})
 	case "add":
 		return add(w.operators)
-	case "takeover":
-		return takeOver(uint64(d.IntN(5)))
-	case "dropped":
-		return applyDropped
 	case "stop":
 		return w.stop(some(d, 1+d.IntN(len(w.wholeKeys)), w.wholeKeys))
 	case "free":
@@ -89,20 +85,20 @@ func (w *world) drawTask(kind string, d dice) task {
 
 // plain is a task with no outcome.
 func plain(name string, do func(context.Context, *coordinator.Pool) error) task {
-	return task{name, func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	return task{name, func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		return nil, do(ctx, p)
 	}}
 }
 
 func create(size, count int) task {
 	return task{fmt.Sprintf("create %d of %d", count, size),
-		func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			if err := p.ReadLog(ctx); err != nil {
 				return nil, err
 			}
-			committees, err := p.ChooseCommittees([]int{size, size}[:count])
-			if err == nil && len(p.State().Validators) < mostKeys {
-				_ = p.Plan(committees, coordinator.ValidatorOptions{}) // refused while an earlier plan waits
+			committees, err := p.ChooseCommittees(ctx, []int{size, size}[:count], nil)
+			if err == nil && p.State().Count() < mostKeys {
+				_ = p.Plan(committees, planner.ValidatorOptions{}) // refused while an earlier plan waits
 			}
 			return p.Create(ctx)
 		}}
@@ -110,21 +106,21 @@ func create(size, count int) task {
 
 func importKeys(size int, keys []coordinator.WholeKey) task {
 	return task{fmt.Sprintf("import %d to %d", len(keys), size),
-		func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-			return p.Import(ctx, keys, size, 0, coordinator.ValidatorOptions{})
+		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			return p.Import(ctx, keys, size, 0, planner.ValidatorOptions{})
 		}}
 }
 
 func resize(size int) task {
 	return task{fmt.Sprint("resize ", size),
-		func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Resize(ctx, nil, size)
 		}}
 }
 
 func replace(leaver id, with ...id) task {
 	return task{fmt.Sprint("replace ", leaver, " with ", with),
-		func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Replace(ctx, leaver, with...)
 		}}
 }
@@ -140,29 +136,11 @@ func add(operators []*operator) task {
 	})
 }
 
-// takeOver drops the log's last entries, although the command warns against that.
-func takeOver(dropped uint64) task {
-	return plain(fmt.Sprint("takeover that drops ", dropped), func(ctx context.Context, p *coordinator.Pool) error {
-		if err := p.ReadLog(ctx); err != nil {
-			return err
-		}
-		finished, err := p.TakeOver(ctx, coordinator.TakeoverOptions{
-			Keep:    new(p.State().Height - min(dropped, p.State().Height)),
-			Cost:    vault.Light,
-			Confirm: func([]poollog.Decided) error { return nil },
-		})
-		if err == nil && !finished {
-			err = errors.New("the takeover still waits")
-		}
-		return err
-	})
-}
-
 var (
-	refresh = task{"refresh", func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	refresh = task{"refresh", func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		return p.Refresh(ctx, nil)
 	}}
-	resume = task{"resume", func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	resume = task{"resume", func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		return p.Resume(ctx)
 	}}
 	discard = plain("discard", func(ctx context.Context, p *coordinator.Pool) error {
@@ -181,10 +159,11 @@ type command struct {
 	w    *world
 	copy *poolCopy
 	node *beaconNode
+	// caller is set, and copy is not, for the calls that one operator makes to others.
+	caller *process
 
 	without  []id
 	latency  time.Duration // the longest that a request takes
-	inStep   bool          // only votes take time, so that commands which start together choose the same round
 	wireSeed uint64
 	traps    []*trap
 	pauseAt  int // the stage before which the pool's machine stands still, counted from 1
@@ -246,7 +225,7 @@ func (c *command) crash() {
 // run opens the copy, as a process would, and returns why the task has failed in whole or in part.
 func (c *command) run() error {
 	w := c.w
-	ctx, cancel := context.WithCancel(w.ctx)
+	ctx, cancel := context.WithTimeout(w.ctx, longestCommand)
 	defer cancel()
 	var folder string
 	w.locked(func() {
@@ -272,7 +251,7 @@ func (c *command) run() error {
 	check(p.UnlockGuardian(w.guardianFile(), password))
 	p.Beacon = c.node
 	p.Dial = c.dial
-	p.Without = c.without
+	p.Execution = w.ledger.Connect(ctx, poolsNode)
 	stage := 0
 	p.Progress = func(name string, _, _ int) {
 		stage++
@@ -285,8 +264,7 @@ func (c *command) run() error {
 		}
 	}
 
-	outcome, err := c.do(ctx, p)
-	state := p.State()
+	outcome, err := c.do(ctx, p.With(coordinator.Options{Without: c.without}))
 	check(p.Close())
 	c.movedStore = c.movesStoreAway(folder, err)
 	var details string
@@ -297,7 +275,6 @@ func (c *command) run() error {
 	w.locked(func() {
 		c.ended = true
 		c.copy.busy = false
-		w.noteCopy(state)
 		if c.crashed {
 			return
 		}
@@ -314,7 +291,7 @@ func (c *command) movesStoreAway(folder string, err error) bool {
 	if err == nil || !strings.Contains(err.Error(), "move it away") || os.Remove(filepath.Join(folder, damageMark)) != nil {
 		return false
 	}
-	check(os.Remove(filepath.Join(folder, coordinator.StoreFile)))
+	check(os.Remove(filepath.Join(folder, poolfolder.StoreFile)))
 	return true
 }
 

@@ -1,12 +1,12 @@
-// Package histories runs the real pool, key managers and log keepers through drawn histories of commands and faults,
-// in virtual time. It has only tests. `make histories` runs 10,000 of them.
+// Package histories runs the real pool, key managers, log keepers and start checks through drawn histories of commands
+// and faults, in virtual time and on a simulated ledger. It has only tests. `make histories` runs 10,000 of them.
 //
 // A history is a few acts. In each act some faults begin or end, and then up to three copies of the pool's folder run
 // a command each, at the same time. After the last act the faults end, and a staker mends what commands can mend.
 //
-// Three promises are checked, from the operators' disks and from the messages between pool and operators:
+// Three promises are checked, from the operators' disks and from the messages to and between them:
 //
-//  1. No key has two signing committees. Nor do the witnesses decide two entries in one place of the log.
+//  1. No key has two signing committees, however many disks go back. Nothing is excused.
 //  2. No key that has a threshold of live shares loses that threshold through a command.
 //  3. Once the faults end, commands alone bring back every such key, unless over f of its listed members are gone.
 //
@@ -15,14 +15,10 @@
 // both the guardian and the member's own node say so. And once the faults end, the owner of a stopped key gets a history.
 //
 // TestHistoriesOfImports imports keys again and again, each time with more of their histories. Its flag
-// -import-histories says how many to run. There nothing signs under the history of an import that was done, unless over
-// f members cheat or are restored. And a member gets each later import, from `pool resume` or from its fellows.
+// -import-histories says how many to run. There nothing signs under the history of an import that was done.
+// And a member gets each later import, from `pool resume` or from its fellows.
 //
 // From seed 2,000,001, where `make histories` begins, TestHistories gives all kinds their turns (kinds_test.go).
-// The operators then have the clearing of package recovery, and the witnesses catch up. Any number of whole disks go
-// back, and the pool's store is damaged. Only twins_test.go excuses a second committee there.
-// The lower seeds stay as they were, since mutants name them. But for those of TestHistoriesOfRestores they have no
-// clearing, and so excuse a generation of which over f members have lost their signing limits.
 //
 // From seed 1,000,001 to 2,000,000 the pool also has a standing rule, a mender and a thief of the hot key.
 // `make rule-histories` runs those. They add a promise:

@@ -14,18 +14,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	poolfolder "github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the seed of the first history")
 	histories = flag.Uint64("histories", 3, "how many histories to run")
-	// The next three are off so that a seed draws its usual history, and prints little. Turn on -story to read a
-	// history that passes, and the other two to try takeovers more often and harder, after changing them. Their gain
-	// was not measured: journal/evidence/pool-histories.md.
-	tellAll   = flag.Bool("story", false, "print the story of a history that passes, too")
-	takeovers = flag.Bool("takeovers", false, "give every history a takeover, and not one in eight")
-	earlyMend = flag.Bool("mend-early", false, "run apply --dropped after the takeover, while there are faults")
+	// Off so that a sweep prints little. Turn it on to read a history that passes.
+	tellAll = flag.Bool("story", false, "print the story of a history that passes, too")
 )
 
 func TestHistories(t *testing.T) {
@@ -55,15 +51,7 @@ func runHistory(t *testing.T, seed uint64) {
 		w.sleep(d.upTo(5 * epochLength))
 		beginning = ""
 	}
-	withTakeover := d.split().oneIn(8) || *takeovers
-	for i := range 3 + d.IntN(5) {
-		if withTakeover && i == 2 {
-			w.locked(func() { w.takeoverBegun = true })
-			w.act("takeover", d.split())
-			if *earlyMend {
-				w.act("dropped", d.split())
-			}
-		}
+	for range 3 + d.IntN(5) {
 		if w.isRuled() && beginning == "" {
 			beginning = w.prepareRuledAct(d.split())
 		}
@@ -104,14 +92,12 @@ func (w *world) act(kind string, d dice) {
 			commands = append(commands, c)
 		}
 	})
+	if d.oneIn(4) {
+		w.reorgSoon(d.split())
+	}
 	var running sync.WaitGroup
-	inStep := d.oneIn(5)
 	for _, c := range commands {
 		start := d.upTo(pick(d, time.Millisecond, 200*time.Millisecond, 2*time.Second, 2*slotLength))
-		if inStep {
-			c.inStep = true
-			start = 0
-		}
 		running.Go(func() {
 			w.sleep(start)
 			_ = c.run() // a command may fail while there are faults
@@ -140,6 +126,9 @@ func (w *world) changeOperators(d dice) {
 			o.clock.Store(0)
 			o.node.lie = ""
 		}
+		if d.oneIn(2) {
+			w.mendExecutionNode(o)
+		}
 	}
 	if d.oneIn(pickIf(w.linksCut, 2, 8)) {
 		w.linksCut = !w.linksCut
@@ -147,7 +136,7 @@ func (w *world) changeOperators(d dice) {
 		w.cameUp(caseLinksCut)
 	}
 	if d.oneIn(pickIf(w.noFinality, 4, 12)) {
-		w.noFinality = !w.noFinality
+		w.setFinality(w.noFinality)
 		w.tell("the chain has no finality: %v", w.noFinality)
 		w.cameUp(caseNoFinality)
 	}
@@ -165,6 +154,11 @@ func (w *world) changeOperators(d dice) {
 			o.clock.Store(int64(nodeOffsets[o.node.lie]))
 			w.tell("%v's clock agrees with its node", o)
 			w.cameUp(caseClockAndNode)
+		}
+	}
+	if d.oneIn(5) {
+		for _, o := range some(d, pick(d, 1, 1, 2, 4), w.operators) {
+			w.harmExecutionNode(o, d)
 		}
 	}
 	if d.oneIn(10) {
@@ -204,14 +198,12 @@ func (w *world) changeCopies(d dice) {
 			w.tell("%s loses its store", on.name)
 			w.cameUp(caseStoreLost)
 			left := readFiles(on.folder)
-			delete(left, coordinator.StoreFile)
+			delete(left, poolfolder.StoreFile)
 			delete(left, damageMark)
-			delete(left, coordinator.ClusterFile) // which has the log too
+			delete(left, poolfolder.ClusterFile) // which has the log too
 			on.folder = w.newFolder(left)
 		case 2:
-			if w.isFull() {
-				w.damageStore(on, d)
-			}
+			w.damageStore(on, d)
 		}
 	}
 }

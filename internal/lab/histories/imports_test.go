@@ -10,6 +10,8 @@ import (
 	"testing/cryptotest"
 	"testing/synctest"
 
+	"github.com/splitkey/splitkey/internal/pool/report"
+
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -43,7 +45,7 @@ func runImportHistory(t *testing.T, seed uint64) {
 		}
 	}
 	w.locked(func() { w.endFaults(d.split()) })
-	w.sleep(2 * epochLength)
+	w.sleep(settlingTime)
 	w.checkMembersAgree()
 	w.sleep(furthestVote * epochLength)
 	w.mend(d.split())
@@ -56,7 +58,7 @@ func runImportHistory(t *testing.T, seed uint64) {
 }
 
 // furthestVote is how many epochs ahead an old client's clock may have been.
-const furthestVote = 6
+const furthestVote = 12
 
 func (w *world) findMoreHistory(d dice) {
 	for i := range w.wholeKeys {
@@ -70,29 +72,19 @@ func (w *world) findMoreHistory(d dice) {
 // doneImport is a key whose import has said that it is done.
 type doneImport struct {
 	coordinator.WholeKey
-	epoch    duty.Epoch
-	logged   duty.Watermark // its certificate's
-	restores []int          // of each operator, before the command began
+	epoch duty.Epoch
 }
 
 // importAgain notes the keys if it succeeds. The caller holds the world's lock.
 func (w *world) importAgain(size int) task {
 	keys := slices.Clone(w.wholeKeys)
-	var restores []int
-	for _, o := range w.operators {
-		restores = append(restores, o.restores)
-	}
 	t := importKeys(size, keys)
-	return task{t.name, func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+	return task{t.name, func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		outcome, err := t.do(ctx, p)
 		if err == nil && outcome.Err() == nil {
 			w.locked(func() {
 				for _, key := range keys {
-					done := doneImport{WholeKey: key, epoch: w.epoch(), restores: restores}
-					if imports := p.State().Imports(manifest.ImportTicket(key.Secret.PublicKey())); len(imports) > 0 {
-						done.logged = imports[len(imports)-1].LowWatermark
-					}
-					w.doneImports = append(w.doneImports, done)
+					w.doneImports = append(w.doneImports, doneImport{key, w.epoch()})
 				}
 			})
 		}
@@ -100,23 +92,12 @@ func (w *world) importAgain(size int) task {
 	}}
 }
 
-// checkHistoriesHold fails if a committee could sign under the history of an import that was done, unless over f of
-// its members cheat, or have been restored since and need no clearing.
+// checkHistoriesHold fails if a committee could sign under the history of an import that was done.
 func (w *world) checkHistoriesHold() {
 	for _, done := range w.doneImports {
-		key := done.Secret.PublicKey()
-		faulty := 0
-		first := w.keys.byKey[key][0].Members
-		for _, member := range first.IDs() {
-			if o := w.operator(member); o.cheat || w.lacksClearing && o.restores > done.restores[member-1] {
-				faulty++
-			}
-		}
-		for epoch := done.epoch + 1; epoch < done.History.Target && faulty <= first.F(); epoch++ {
-			for _, s := range w.signingIn(key, epoch) {
-				if !w.signsBlindly(s, epoch, done.logged) {
-					w.fail("history lost: %v could sign in epoch %d, under the history %+v", s, epoch, done.History)
-				}
+		for epoch := done.epoch + 1; epoch < done.History.Target; epoch++ {
+			for _, s := range w.signingIn(done.Secret.PublicKey(), epoch) {
+				w.fail("history lost: %v could sign in epoch %d, under the history %+v", s, epoch, done.History)
 			}
 		}
 	}
@@ -129,8 +110,8 @@ func (w *world) resumeImports(d dice) {
 	w.locked(func() { up = w.honestProcesses() })
 	var certificates []*manifest.Certificate
 	err := w.newCommand(pick(d, w.copies...), task{"resume",
-		func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
-			defer func() { certificates = p.Validators() }()
+		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			defer func() { certificates, _ = p.Validators() }()
 			return p.Resume(ctx)
 		}}, d).run()
 	w.locked(func() {
@@ -153,7 +134,7 @@ func (w *world) checkMembersAgree() {
 		for key, v := range fellow.manager.ShareDB.Contents().Validators {
 			c := &v.Newest().Certificate
 			for _, p := range up {
-				if hasEarlierImport(p, c) && p.manager.Logs.State(c.Pool).Backs(c) == nil {
+				if hasEarlierImport(p, c) && p.logs.Final(c.Pool).Backs(c) == nil {
 					w.locked(func() { w.fail("history lost: %v has an earlier import of %s than %v", p, short(key), fellow) })
 				}
 			}
@@ -170,11 +151,8 @@ func (w *world) honestProcesses() (up []*process) {
 	return up
 }
 
-// hasEarlierImport reports whether a member's newest certificate is of the same sharing, with a lower watermark.
+// hasEarlierImport reports whether one of a certificate's members has only an earlier generation of its key.
 func hasEarlierImport(p *process, c *manifest.Certificate) bool {
 	v, known := p.manager.ShareDB.Contents().Validators[c.PublicKey]
-	if !known || c.Generation > 0 || v.Newest().Digest() != c.Digest() {
-		return false
-	}
-	return v.Newest().LowWatermark != c.LowWatermark && c.LowWatermark.Covers(v.Newest().LowWatermark)
+	return known && c.Members.Has(p.record.ID) && v.Newest().Generation < c.Generation
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
@@ -21,11 +20,9 @@ type keyWatch struct {
 	live map[tbls.PublicKey]*sharing
 	// forgot has the members that a restore has robbed of a generation's signing limit.
 	forgot map[sharedb.GenerationName][]id
-	// planners has the processes that have written each plan.
-	planners map[planName][]*fence
 }
 
-// promise is a handover that the pool has asked a member for, or that it has made at a fellow's request.
+// promise is a handover that a member has made.
 type promise struct {
 	of    sharedb.GenerationName
 	limit duty.Watermark
@@ -37,7 +34,6 @@ func newKeyWatch() keyWatch {
 		byKey:    map[tbls.PublicKey][]*sharing{},
 		live:     map[tbls.PublicKey]*sharing{},
 		forgot:   map[sharedb.GenerationName][]id{},
-		planners: map[planName][]*fence{},
 	}
 }
 
@@ -46,9 +42,9 @@ type sharing struct {
 	digest        manifest.Digest
 	everHeld      map[id]bool
 	everCertified map[id]bool
-	lowWatermarks map[duty.Watermark]bool        // with which honest members have had it in service
-	signers       map[duty.Epoch]map[id][]*fence // the honest members that could sign an epoch's vote at any time in it
-	told          map[duty.Epoch]*operator       // a member whose limit from a certificate has let it sign an epoch's vote
+	lowWatermarks map[duty.Watermark]bool    // with which honest members have had it in service
+	signers       map[duty.Epoch]map[id]bool // the honest members that could sign an epoch's vote at any time in it
+	told          map[duty.Epoch]*operator   // a member whose limit from a certificate has let it sign an epoch's vote
 }
 
 func (s *sharing) threshold() int { return 2*f(len(s.Members)) + 1 }
@@ -63,7 +59,7 @@ func short(key tbls.PublicKey) string { return fmt.Sprintf("key %.3x", key[:]) }
 type holding struct {
 	shares    map[*sharing]bool
 	certified map[*sharing]bool // with or without a share
-	inService map[*sharing]cluster.GenerationBounds
+	inService map[*sharing]*cluster.Validator
 	peers     map[manifest.Key]id
 }
 
@@ -72,7 +68,7 @@ func (k *keyWatch) sharingOf(s *manifest.Sharing) *sharing {
 	if k.sharings[digest] == nil {
 		k.sharings[digest] = &sharing{
 			Sharing: *s, digest: digest, everHeld: map[id]bool{}, everCertified: map[id]bool{},
-			lowWatermarks: map[duty.Watermark]bool{}, signers: map[duty.Epoch]map[id][]*fence{},
+			lowWatermarks: map[duty.Watermark]bool{}, signers: map[duty.Epoch]map[id]bool{},
 			told: map[duty.Epoch]*operator{},
 		}
 		k.byKey[s.PublicKey] = append(k.byKey[s.PublicKey], k.sharings[digest])
@@ -83,7 +79,7 @@ func (k *keyWatch) sharingOf(s *manifest.Sharing) *sharing {
 // see notes what an operator's vault holds now.
 func (o *operator) see(c *sharedb.Contents) {
 	k := &o.w.keys
-	h := holding{map[*sharing]bool{}, map[*sharing]bool{}, map[*sharing]cluster.GenerationBounds{}, c.LocalIDs()}
+	h := holding{map[*sharing]bool{}, map[*sharing]bool{}, map[*sharing]*cluster.Validator{}, c.LocalIDs()}
 	for _, pending := range c.Pending {
 		h.shares[k.sharingOf(&pending.Sharing)] = true
 	}
@@ -104,7 +100,7 @@ func (o *operator) see(c *sharedb.Contents) {
 	for _, v := range served.Validators() {
 		for _, s := range k.byKey[v.PublicKey] {
 			if slices.Equal(s.Shares, v.Shares) {
-				h.inService[s] = v.GenerationBounds
+				h.inService[s] = v
 			}
 		}
 	}
@@ -121,6 +117,7 @@ func (w *world) look() {
 	if w.ctx.Err() != nil {
 		return
 	}
+	w.readLog()
 	for _, o := range w.operators {
 		if o.process == nil || o.process.manager.ShareDB.Contents() == o.contents {
 			continue
@@ -220,31 +217,28 @@ func (w *world) noteSigners() {
 		if o.process == nil || o.cheat {
 			continue
 		}
-		for s, bounds := range o.holding.inService {
+		for s, v := range o.holding.inService {
+			bounds := v.GenerationBounds
 			s.lowWatermarks[bounds.LowWatermark] = true
 			if w.allows(bounds) && o.wasTold(s, bounds) {
 				s.told[epoch] = o
 			}
-			if !w.allows(bounds) || !o.process.passesFence(s, bounds) {
+			if !w.allows(bounds) || !o.process.passesFence(v) {
 				continue
 			}
 			if s.signers[epoch] == nil {
-				s.signers[epoch] = map[id][]*fence{}
+				s.signers[epoch] = map[id]bool{}
 			}
-			for _, by := range o.process.clearedBy(s, bounds) {
-				if fences := s.signers[epoch][o.record.ID]; !slices.Contains(fences, by) {
-					s.signers[epoch][o.record.ID] = append(fences, by)
-				}
-			}
+			s.signers[epoch][o.record.ID] = true
 		}
 	}
 }
 
 // wasTold reports whether a member has its limit from a certificate, and not from a handover of its own. That limit must
-// hold without the clearing, which a member's fellows or a vouch can give it too.
+// hold without the start check, which a member's fellows or a vouch can give it too.
 func (o *operator) wasTold(s *sharing, bounds cluster.GenerationBounds) bool {
 	own := promise{sharedb.NameOf(&s.Sharing), bounds.SigningLimit}
-	return o.w.isFull() && bounds.HasSigningLimit() && !slices.Contains(o.promises, own)
+	return bounds.HasSigningLimit() && !slices.Contains(o.promises, own)
 }
 
 // checkTold holds each such member to every successor's watermark, even if its fellows have stopped.
@@ -281,26 +275,16 @@ func (w *world) signingIn(key tbls.PublicKey, epoch duty.Epoch) (signing []*shar
 	return signing
 }
 
-// checkOneCommittee is the first promise. A generation has one list of members. And every vote that one generation
+// checkOneCommittee is the first promise. A generation has one certified sharing. And every vote that one generation
 // could sign lies under each low watermark with which a later generation has been in service.
 func (w *world) checkOneCommittee() {
 	for key, sharings := range w.keys.byKey {
-		dropped := w.log.dropped(key)
-		if len(dropped) > 0 {
-			w.cameUp(caseDropped)
-		}
 		neverCertified := func(s *sharing) bool { return len(s.everCertified) == 0 }
 		certified := slices.DeleteFunc(slices.Clone(sharings), neverCertified)
-		imports := slices.DeleteFunc(slices.Clone(certified), func(s *sharing) bool { return s.Generation > 0 })
-		importDropped := slices.ContainsFunc(dropped, func(o poollog.Outcome) bool { return o.Generation == 0 })
-		if len(imports) > 1 && importDropped && !w.droppedAtHand && !w.isFull() {
-			w.cameUp(caseImportedTwice)
-			continue
-		}
 		for _, a := range certified {
 			for _, b := range certified {
-				if a.Generation == b.Generation && !a.Members.Equal(b.Members) {
-					w.failTwoLists(a, b, len(dropped) > 0)
+				if a.Generation == b.Generation && a != b {
+					w.fail("two committees: both %v and %v are certified", a, b)
 				}
 			}
 		}
@@ -315,19 +299,6 @@ func (w *world) checkOneCommittee() {
 	}
 }
 
-// failTwoLists excuses nothing while the log is whole. After a takeover only the former members' limits keep a
-// generation to one list, so over f of them must not have lost theirs.
-func (w *world) failTwoLists(a, b *sharing, afterTakeover bool) {
-	if afterTakeover && w.faultyMembers(a.Former, sharedb.NameBefore(&a.Sharing)) > f(len(a.Former)) {
-		w.cameUp(caseTooManyForgot)
-		return
-	}
-	if afterTakeover && w.isFull() && w.excusesSecondList(a.PublicKey) {
-		return
-	}
-	w.fail("two committees: both %v and %v are certified", a, b)
-}
-
 func (w *world) checkUnderSuccessors(old *sharing, epoch duty.Epoch) {
 	if old.Generation > 0 {
 		w.cameUp(caseResharedSigns)
@@ -337,43 +308,28 @@ func (w *world) checkUnderSuccessors(old *sharing, epoch duty.Epoch) {
 			if next.Generation <= old.Generation || epoch < low.Target && w.sources[epoch] <= low.Source {
 				continue
 			}
-			if w.faultyMembers(old.Members, sharedb.NameOf(&old.Sharing)) > f(len(old.Members)) {
-				w.cameUp(caseTooManyForgot)
-				continue
-			}
-			if w.signsBlindly(old, epoch, low) {
-				continue
-			}
 			w.fail("two committees: %v could sign in epoch %d with source %d, and %v signs over %+v",
 				old, epoch, w.sources[epoch], next, low)
 		}
 	}
 }
 
-// faultyMembers counts the members of a generation that cheat, or have lost its signing limit in a restore and
-// need no clearing.
-func (w *world) faultyMembers(members manifest.Committee, name sharedb.GenerationName) (faulty int) {
-	for _, member := range members.IDs() {
-		if w.operator(member).cheat || w.lacksClearing && slices.Contains(w.keys.forgot[name], member) {
-			faulty++
-		}
+// noteHandover checks that an honest member has stored the limit that it promises in an answer.
+// It reports whether the answer has a handover of that member.
+func (w *world) noteHandover(p *process, q keyapi.SwitchQuestion, progress keyapi.SwitchProgress) bool {
+	if progress.Waits != "" {
+		w.cameUp(caseHandoverRefused)
 	}
-	return faulty
-}
-
-// noteHandovers checks that an honest member has stored the limit that it promises.
-func (w *world) noteHandovers(p *process, request *keyapi.Request, response *keyapi.Response) {
-	for i, question := range request.Questions {
-		r := decode[keyapi.HandoverRequest](question)
-		if response.Results[i].Refusal != "" {
-			w.cameUp(caseHandoverRefused)
-			continue
-		}
-		w.tell("%v hands %s over to generation %d at %v",
-			p, short(r.Sharing.PublicKey), r.Sharing.Generation, r.Watermark)
-		limit, stored := p.manager.ShareDB.Contents().Limits[sharedb.NameBefore(&r.Sharing)]
-		if !stored || !r.Watermark.Covers(limit.Watermark) {
-			w.fail("two committees: %v promises a signing limit that it has not stored", p)
-		}
+	if !slices.ContainsFunc(progress.Handovers, func(h manifest.Handover) bool { return h.From == p.record.ID }) {
+		return false
 	}
+	log := w.log.latest
+	v := log.Validator(q.Ticket)
+	limit, stored := p.manager.ShareDB.Contents().Limit(
+		sharedb.GenerationName{Pool: log.Pool, PublicKey: v.PublicKey, Generation: q.Generation - 1})
+	// A member that has been restored since may hear its own handover from a fellow.
+	if !p.restored && (!stored || !log.Watermark(progress.From).Covers(limit.Watermark)) {
+		w.fail("two committees: %v promises a signing limit that it has not stored", p)
+	}
+	return true
 }

@@ -11,11 +11,17 @@ import (
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
+	"time"
+
+	poolfolder "github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/report"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/mandatefile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
@@ -27,7 +33,6 @@ const (
 	caseHistoryExported = "leaving: a history is exported"
 	caseStopAfterMove   = "leaving: a reshared key is stopped"
 	caseStopStalls      = "leaving: a stop is in the log, and its command gets no history"
-	caseStopDropped     = "leaving: a takeover drops a stop"
 	caseStopRestored    = "leaving: a member of a stopped key loses its limit"
 	caseFreedErased     = "leaving: a member erases a key that is paid out"
 	caseFalseWithdrawal = "leaving: a node shows an active key as paid out"
@@ -75,12 +80,7 @@ func runLeavingHistory(t *testing.T, seed uint64) {
 	}
 	w.sleep(2*epochLength + d.upTo(4*epochLength))
 
-	withTakeover := d.oneIn(6) || *takeovers
-	for i := range 3 + d.IntN(4) {
-		if withTakeover && i == 2 {
-			w.locked(func() { w.takeoverBegun = true })
-			w.act("takeover", d.split())
-		}
+	for range 3 + d.IntN(4) {
 		if d.oneIn(6) {
 			w.locked(func() { w.payOutOne(d) })
 		}
@@ -100,7 +100,7 @@ func runLeavingHistory(t *testing.T, seed uint64) {
 
 func leavingCases() []string {
 	return []string{
-		caseHistoryExported, caseStopAfterMove, caseStopStalls, caseStopDropped, caseStopRestored,
+		caseHistoryExported, caseStopAfterMove, caseStopStalls, caseStopRestored,
 		caseFreedErased, caseFalseWithdrawal, caseFreedActive, caseCheatHandsOver, caseHandoverRefused,
 		caseOfSuccess("stop"), caseOfSuccess("free"),
 	}
@@ -142,7 +142,7 @@ func (w *world) stop(keys []coordinator.WholeKey) task {
 		secrets = append(secrets, key.Secret)
 	}
 	return task{fmt.Sprint("stop ", len(keys)),
-		func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			histories, outcome, err := p.Stop(ctx, secrets)
 			w.locked(func() {
 				for _, secret := range secrets {
@@ -156,7 +156,7 @@ func (w *world) stop(keys []coordinator.WholeKey) task {
 func (w *world) noteStop(key tbls.PublicKey, histories map[tbls.PublicKey]duty.Watermark) {
 	watermark, exported := histories[key]
 	if !exported {
-		if w.everLogged(key, (*poollog.Validator).Stopped) {
+		if w.everLogged(key, (*poolstate.Validator).Stopped) {
 			w.cameUp(caseStopStalls)
 		}
 		return
@@ -174,24 +174,24 @@ var free = plain("free", func(ctx context.Context, p *coordinator.Pool) error {
 // freeBlindly is a guardian that frees a validator without a look at the chain.
 func (w *world) freeBlindly(choice int) task {
 	return plain("blindly free", func(ctx context.Context, p *coordinator.Pool) error {
-		if err := p.ReadLog(ctx); err != nil || len(p.Validators()) == 0 {
+		if err := p.ReadLog(ctx); err != nil || p.State().Count() == 0 {
 			return err
 		}
-		c := p.Validators()[choice%len(p.Validators())]
-		order := poollog.Order{Free: []poollog.Named{{Ticket: c.Ticket, PublicKey: c.PublicKey}}}
-		mandates, err := poollog.Draft(p.State(), order)
+		v := p.State().InOrder()[choice%p.State().Count()]
+		drafts, err := p.State().Draft(time.Now(), mandate.Order{Free: []mandate.Named{v.Named()}})
 		if err != nil {
 			return err
 		}
-		poollog.SignAll(mandates, must(coordinator.LoadGuardianKey(w.guardianFile(), password)))
-		return p.Apply(ctx, mandates)
+		file := mandatefile.New(p.State(), drafts, nil)
+		check(file.Sign(must(poolfolder.LoadGuardianKey(w.guardianFile(), password))))
+		return p.Apply(ctx, file)
 	})
 }
 
-// everLogged reports whether something held of a key after any decided entry, dropped or not.
-func (w *world) everLogged(key tbls.PublicKey, holds func(*poollog.Validator) bool) bool {
-	for _, state := range w.log.states {
-		for _, v := range state.Validators {
+// everLogged reports whether something held of a key after any record, though a reorg may have dropped that.
+func (w *world) everLogged(key tbls.PublicKey, holds func(*poolstate.Validator) bool) bool {
+	for _, state := range w.log.ever {
+		for v := range state.Validators() {
 			if v.PublicKey == key && holds(v) {
 				return true
 			}
@@ -200,11 +200,11 @@ func (w *world) everLogged(key tbls.PublicKey, holds func(*poollog.Validator) bo
 	return false
 }
 
-func isFreed(v *poollog.Validator) bool { return v.Freed }
+func isFreed(v *poolstate.Validator) bool { return v.Freed }
 
 // mayHaveLeft reports whether the pool need no longer bring a key back.
 func (w *world) mayHaveLeft(key tbls.PublicKey) bool {
-	return w.everLogged(key, (*poollog.Validator).HasLeft)
+	return slices.ContainsFunc(w.log.latest.InOrder(), func(v *poolstate.Validator) bool { return v.PublicKey == key && v.HasLeft() })
 }
 
 // mayBeErased reports whether a key may lose its threshold of shares. That takes the certificate of its stop, or else
@@ -232,15 +232,14 @@ func (w *world) checkErasures(o *operator, before *sharedb.Contents) {
 }
 
 // finishStops is the third promise for a stop. Once the faults end, the owner gets its history, unless over f of the
-// last members are gone or a takeover has dropped entries of the key.
+// last members are gone.
 func (w *world) finishStops(d dice) {
 	for _, whole := range w.wholeKeys {
 		key := whole.Secret.PublicKey()
 		owed := false
 		w.locked(func() {
-			v := w.log.latest.Validators[manifest.ImportTicket(key)]
-			owed = v != nil && v.Stopped() && !w.cases[caseLogEnded] && len(w.log.dropped(key)) == 0 &&
-				!w.overFGone(v.Generations[len(v.Generations)-2].Members)
+			v := w.log.latest.Validator(manifest.ImportTicket(key))
+			owed = v != nil && v.Stopped() && !w.overFGone(v.Generations[len(v.Generations)-2].Members)
 		})
 		var err error
 		for round := 0; owed && round < mostRounds; round++ {
@@ -260,7 +259,7 @@ func (w *world) checkExports() {
 		if w.everLogged(key, isFreed) && !w.leaving.paidOut[key] {
 			w.cameUp(caseFreedActive)
 		}
-		if len(w.leaving.exported[key]) == 0 || w.cases[caseImportedTwice] {
+		if len(w.leaving.exported[key]) == 0 {
 			continue
 		}
 		for _, s := range sharings {
@@ -286,20 +285,10 @@ func (w *world) noteCasesOfStop(s *sharing) {
 	if len(w.keys.forgot[sharedb.NameBefore(&s.Sharing)]) > 0 {
 		w.cameUp(caseStopRestored)
 	}
-	if slices.ContainsFunc(w.log.dropped(s.PublicKey), func(o poollog.Outcome) bool { return o.Sharing == s.digest }) {
-		w.cameUp(caseStopDropped)
-	}
 }
 
 func (w *world) checkUnderHistory(old *sharing, epoch, source duty.Epoch, history export) {
 	if epoch < history.watermark.Target && source <= history.watermark.Source {
-		return
-	}
-	if w.faultyMembers(old.Members, sharedb.NameOf(&old.Sharing)) > f(len(old.Members)) {
-		w.cameUp(caseTooManyForgot)
-		return
-	}
-	if w.signsBlindly(old, epoch, history.watermark) {
 		return
 	}
 	w.fail("two committees: %v could sign in epoch %d with source %d, and in epoch %d its owner got the history %+v",

@@ -8,12 +8,15 @@ import (
 	"testing"
 	"time"
 
+	poolfolder "github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/report"
+
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 // In these histories whole committees go back to old disks, as a rule right after a command, and while others are off.
-// A member may be a witness too. All operators are backed up at once, so a backup's number names a moment.
+// All operators are backed up at once, so a backup's number names a moment.
 
 const (
 	caseCommitteeRestored = "old disks: a threshold of a generation's members is restored at once"
@@ -54,12 +57,11 @@ func runOldDisksHistory(t *testing.T, seed uint64) {
 			run("resume")
 			commands = 2
 		case 6:
+			w.reorgSoon(d.split())
 			run(pick(d, "move", "import", "import-again", "stop"))
-			w.locked(func() { w.takeoverBegun = true })
-			run("takeover")
-			run(pick(d, "dropped", "import", "move"))
+			run(pick(d, "resume", "import", "move"))
 		default:
-			run(pick(d, "stop", "witnesses", "resume", "replace", "import-again"))
+			run(pick(d, "stop", "resume", "replace", "import-again"))
 		}
 		w.restoreCommittee(generations, commands, d.split())
 	}
@@ -88,27 +90,22 @@ func (w *world) runBetweenBackups(kind string, d dice) {
 			c.without = w.ids()
 		}
 	})
-	err := c.run()
-	if err != nil && lostTheirFiles.MatchString(err.Error()) && d.oneIn(2) {
-		run := func(t task) error { return w.newCommand(c.copy, t, d).run() }
-		w.locked(func() { w.takeoverBegun = true })
-		if w.followAdvice(run, err) == nil {
-			_ = run(c.task)
-		}
-	}
+	_ = c.run() // it may fail
 }
 
 // moveAll gives every validator the same members.
 func moveAll(members []id) task {
 	members = slices.Sorted(slices.Values(members))
 	return task{fmt.Sprint("move to ", members),
-		func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			if err := p.ReadLog(ctx); err != nil {
 				return nil, err
 			}
 			var keys []tbls.PublicKey
-			for _, c := range p.Validators() {
-				keys = append(keys, c.PublicKey)
+			for _, c := range p.State().InOrder() {
+				if c.Newest() != nil && !c.HasLeft() {
+					keys = append(keys, c.PublicKey)
+				}
 			}
 			return p.Move(ctx, keys, members)
 		}}
@@ -124,7 +121,7 @@ func (w *world) membersBack(generations int, d dice) (members []id) {
 	return members
 }
 
-// loseNewShares takes the last command's shares from over f members, so that the generation must be dealt again.
+// loseNewShares takes the last command's shares from over f members, so that the key must be dealt again.
 func (w *world) loseNewShares(d dice) {
 	w.locked(func() {
 		members := w.membersBack(0, d)
@@ -180,12 +177,12 @@ const damageMark = "store-is-damaged"
 // damageStore flips some bytes of a copy's store, or cuts its end off.
 func (w *world) damageStore(on *poolCopy, d dice) {
 	contents := readFiles(on.folder)
-	store := contents[coordinator.StoreFile]
+	store := contents[poolfolder.StoreFile]
 	if len(store) == 0 {
 		return
 	}
 	if d.oneIn(4) {
-		contents[coordinator.StoreFile] = store[:d.IntN(len(store))]
+		contents[poolfolder.StoreFile] = store[:d.IntN(len(store))]
 	}
 	// Most of the file is empty pages.
 	for flips, tries := pick(d, 1, 3, 20), 10_000; flips > 0 && tries > 0; tries-- {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,27 +19,31 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/node/doppelganger"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
+	"github.com/splitkey/splitkey/internal/node/sharesync"
+	"github.com/splitkey/splitkey/internal/node/startcheck"
 )
 
 var noLog = slog.New(slog.DiscardHandler)
 
 // operator is an operator's machine. The caller of its methods holds the world's lock.
 type operator struct {
-	w        *world
-	dice     dice
-	record   manifest.OperatorRecord
-	identity ed25519.PrivateKey
-	cheat    bool
-	node     *beaconNode
-	clock    atomic.Int64 // how far it is ahead, as a time.Duration
+	w          *world
+	dice       dice
+	record     manifest.OperatorRecord
+	identity   ed25519.PrivateKey
+	cheat      bool
+	node       *beaconNode
+	readsBadly bool         // its execution node has a fault
+	clock      atomic.Int64 // how far it is ahead, as a time.Duration
 
 	disk     *memdisk.Disk // has the vault
 	folder   string        // has the pool's definition and log
 	backups  []backup
 	promises []promise // those that its present vault may have
-	restores int       // how often it has been restored
+	restored bool      // its vault has gone back at some time
 	process  *process  // nil while it is down
 	gone     bool      // for good
 
@@ -49,7 +54,6 @@ type operator struct {
 type backup struct {
 	disk     *memdisk.Disk
 	files    files
-	votes    int // how many votes all witnesses had been asked for
 	takenIn  duty.Epoch
 	promises []promise
 }
@@ -77,22 +81,29 @@ func (o *operator) start() {
 	w := o.w
 	p := &process{operator: o, links: map[*operator]*process{}}
 	p.ctx, p.stop = context.WithCancel(w.ctx)
+	p.calls = w.newCommand(nil, task{}, o.dice)
+	p.calls.caller = p
 	logs := logkeeper.New(logkeeper.Config{
-		Folder: o.folder, Self: o.record, Identity: o.identity, Now: p.Now, Chain: p.Chain, Peers: p, Log: noLog,
+		Folder: o.folder, Self: o.record, Identity: o.identity, Now: p.Now, Log: noLog,
+		Spec: func() duty.ChainSpec { return w.spec },
+		Dial: func(_ context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (net.Conn, error) {
+			return p.calls.connect(to, key)
+		},
 	})
+	logs.SetNodes(w.ledger.Connect(p.ctx, uint32(o.record.ID)))
 	db := must(sharedb.Open(o.disk, password))
-	p.manager = keymanager.New(keymanager.Config{ShareDB: db, Logs: logs, Host: p, HeardLog: logs.State})
+	p.logs, p.manager = logs, keymanager.New(keymanager.Config{ShareDB: db, Logs: logs, Host: p, Log: noLog})
 	o.process = p
-	if !w.lacksClearing {
-		p.startClearing()
+	p.startFence()
+	follower := &sharesync.ChainFollower{
+		ShareDB: db, Node: o.node, Proofs: p.manager.Syncer(), Chain: w.chain, Now: p.Now, Log: noLog,
+		Trouble: func(error) {}, LookedUp: func(bool) {},
+		Checks: &doppelganger.Checker{
+			ShareDB: db, Node: o.node, MayPass: doppelganger.ByLogs(p.manager.Env), Chain: w.chain, Now: p.Now, Log: noLog,
+		},
 	}
-	follower := &keymanager.ChainFollower{
-		ShareDB: db, Node: o.node, Proofs: p.manager, Chain: w.chain, Now: p.Now, Log: noLog, Trouble: func(error) {},
-		LogOf: p.manager.HeardLog, DroppedImports: logs.DroppedImports, CheckNoOtherPoolHas: p.manager.CheckNoOtherPoolHas,
-		HeardIn: func(manifest.Digest, duty.Epoch) bool { return true },
-	}
-	withdrawals := &keymanager.WithdrawalFollower{
-		ShareDB: db, Withdrawn: o.node.Withdrawn, LogOf: logs.State, Chain: w.chain, Now: p.Now, Log: noLog,
+	withdrawals := &sharesync.WithdrawalFollower{
+		ShareDB: db, Withdrawn: o.node.Withdrawn, LogOf: logs.Final, Chain: w.chain, Now: p.Now, Log: noLog,
 	}
 	w.running.Go(func() { withdrawals.Run(p.ctx) })
 	changed := make(chan struct{}, 1)
@@ -144,7 +155,7 @@ func (o *operator) startAfter(down time.Duration) {
 }
 
 func (o *operator) backUp() {
-	o.backups = append(o.backups, backup{o.disk.Durable(), readFiles(o.folder), len(o.w.log.asked), o.w.epoch(), slices.Clip(o.promises)})
+	o.backups = append(o.backups, backup{o.disk.Durable(), readFiles(o.folder), o.w.epoch(), slices.Clip(o.promises)})
 }
 
 // restore puts back an old vault, or an old log, or both.
@@ -158,19 +169,16 @@ func (o *operator) restore() {
 	o.startLater()
 }
 
-// restoreFrom leaves the log as it is if over f witnesses would then have lost their votes on one entry.
-// From firstFullSeed on, a whole disk goes back whatever that costs.
 func (o *operator) restoreFrom(b backup, what string) {
 	w := o.w
 	o.crash()
-	o.restores++
-	if what != "vault" && w.forgetVotes(o, b.votes, what == "both" && w.isFull()) {
+	if what != "vault" {
 		w.tell("%v gets back its log of epoch %d", o, b.takenIn)
 		o.folder = w.newFolder(b.files)
 	}
 	if what != "log" {
 		w.tell("%v gets back its vault of epoch %d", o, b.takenIn)
-		o.disk, o.promises = b.disk.Clone(), b.promises
+		o.disk, o.promises, o.restored = b.disk.Clone(), b.promises, true
 		w.harm(o, func() { o.see(must(sharedb.Open(o.disk, password)).Contents()) })
 	}
 }
@@ -195,14 +203,20 @@ func (w *world) living() (living []*operator) {
 	return living
 }
 
-// process is one run of an operator. It is the key manager's Host, and the log keeper's Peers.
+// process is one run of an operator. It is the key manager's Host.
 type process struct {
 	*operator
 	manager *keymanager.Manager
 	ctx     context.Context
 	stop    context.CancelFunc
 	links   map[*operator]*process
-	fence   *fence // nil if the world lacks the clearing
+	logs    *logkeeper.Keeper
+	fence   *fence
+	calls   *command // carries its calls to other operators
+}
+
+func (w *world) isCut(a, b *operator) bool {
+	return w.linksCut || w.rule.cut[pair{a.record.ID, b.record.ID}]
 }
 
 // relink brings links up and down. A link needs both ends to run, and to have each other's records.
@@ -214,12 +228,12 @@ func (w *world) relink() {
 		for _, peer := range w.operators {
 			local := o.holding.peers[peer.record.Identity]
 			acquainted := peer != o && local != 0 && peer.holding.peers[o.record.Identity] != 0
-			if !acquainted || peer.process == nil || w.linksCut || w.rule.cut[pair{o.record.ID, peer.record.ID}] {
+			if !acquainted || peer.process == nil || w.isCut(o, peer) {
 				delete(o.process.links, peer)
 			} else if o.process.links[peer] != peer.process {
 				o.process.links[peer] = peer.process
 				o.process.manager.Linked(local)
-				o.process.manager.Logs.Linked(local)
+				o.process.fence.checker.Linked(local)
 			}
 		}
 	}
@@ -242,8 +256,8 @@ func (p *process) Send(to id, frame []byte) {
 			continue
 		}
 		from := peer.holding.peers[p.record.Identity]
-		if frame[0] == logkeeper.Tag {
-			receiver.manager.Logs.Frame(from, frame)
+		if frame[0] == startcheck.Tag {
+			receiver.fence.checker.Frame(from, frame)
 		} else {
 			receiver.manager.Frame(from, frame)
 		}
@@ -287,7 +301,7 @@ func (p *process) CheckSigningLimit(_ *cluster.Validator, limit duty.Watermark) 
 	return nil
 }
 
-// SetSigningLimit is called only for a handover of the operator's own, and also for one that a fellow has passed on.
+// SetSigningLimit is called only for a handover of the operator's own.
 func (p *process) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
 	if err := p.CheckSigningLimit(v, limit); err != nil {
 		return err

@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/report"
+
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/mender"
 )
@@ -22,7 +25,7 @@ const (
 
 // The cases that a sweep of those seeds must also meet.
 const (
-	caseMendingOpened   = "rule: a mending is decided"
+	caseMendingOpened   = "rule: a mending is logged"
 	caseMendingDealt    = "rule: a mended seat gets its sharing"
 	caseMendingClosed   = "rule: the mender closes its moves"
 	caseMendingReopened = "rule: a seat gets another spare"
@@ -122,7 +125,7 @@ func (w *world) makeLookDead(victim *operator, members []id, d dice) {
 }
 
 func (w *world) drawRule(d dice) task {
-	rule := poollog.StandingRule{After: rulesTime, Pause: rulesPause}
+	rule := mandate.StandingRule{After: rulesTime, Pause: rulesPause}
 	if !d.oneIn(6) {
 		rule.Spares = some(d, len(w.operators)-d.IntN(3), w.ids())
 	}
@@ -140,28 +143,32 @@ var mendOnce = plain("mend", func(ctx context.Context, p *coordinator.Pool) erro
 	if err := p.ReadLog(ctx); err != nil {
 		return err
 	}
-	report, err := mender.Look(ctx, p)
+	look, err := p.Look(ctx)
 	if err != nil {
 		return err
 	}
-	return mender.Mend(ctx, p, report, func(string) {})
+	assessed, err := mender.Assess(look)
+	if err != nil {
+		return err
+	}
+	return mender.Mend(ctx, p, assessed, func(string) {})
 })
 
 // force is a thief of the hot key, who tries to replace an operator whatever the members say of it.
 func force(leaver id) task {
 	return task{fmt.Sprint("force out ", leaver),
-		func(ctx context.Context, p *coordinator.Pool) (*coordinator.Outcome, error) {
+		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Mend(ctx, leaver)
 		}}
 }
 
-// checkRule is the fourth promise, for one decided entry.
-func (w *world) checkRule(before, after *poollog.State, entry *poollog.Entry) {
+// checkRule is the fourth promise, for one record that counts.
+func (w *world) checkRule(before, after *poolstate.State, entry *poolstate.Entry) {
 	if before.Rule != nil && after.Rule == nil {
 		w.cameUp(caseRuleEnded)
 	}
-	for ticket, v := range after.Validators {
-		old := before.Validators[ticket]
+	for v := range after.Validators() {
+		old := before.Validator(v.Ticket)
 		switch {
 		case old == nil || !old.Open.ByRule() || old.Open == v.Open:
 		case len(v.Generations) > len(old.Generations):
@@ -189,11 +196,11 @@ func (w *world) checkRule(before, after *poollog.State, entry *poollog.Entry) {
 	}
 	w.noteLinks()
 	for _, seat := range mending.Seats {
-		w.checkMendedSeat(before.Validators[seat.Ticket], mending, seat)
+		w.checkMendedSeat(before.Validator(seat.Ticket), mending, seat)
 	}
 }
 
-func (w *world) checkMendedSeat(v *poollog.Validator, mending *poollog.Mending, seat poollog.MendedSeat) {
+func (w *world) checkMendedSeat(v *poolstate.Validator, mending *poolstate.Mending, seat poolstate.MendedSeat) {
 	honest := 0
 	for _, accuser := range seat.Accusers {
 		switch {

@@ -38,12 +38,11 @@ const (
 
 var (
 	// steps has every step of the commands that a history draws.
-	steps = slices.Concat(voteSteps, vaultSteps, []string{
-		keyapi.Greet.Name, keyapi.Standing.Name, keyapi.Fetch.Name, keyapi.Offer.Name, keyapi.Survey.Name,
-		keyapi.Show.Name, keyapi.Meet.Name, keyapi.Open.Name, keyapi.Deal.Name, keyapi.Receive.Name, keyapi.Prove.Name,
+	steps = slices.Concat(vaultSteps, []string{
+		keyapi.Greet.Name, keyapi.Survey.Name, keyapi.Show.Name, keyapi.Rehearse.Name, keyapi.Open.Name, keyapi.Deal.Name,
+		keyapi.Receive.Name, keyapi.ProveSwitch.Name, keyapi.ShowSwitch.Name, keyapi.SignDeposit.Name,
 	})
-	voteSteps  = []string{keyapi.PrepareEntry.Name, keyapi.CommitEntry.Name}
-	vaultSteps = []string{keyapi.Store.Name, keyapi.Handover.Name, keyapi.Commit.Name}
+	vaultSteps = []string{keyapi.Store.Name, keyapi.Commit.Name}
 )
 
 // drawTrap prefers the steps in which an operator promises something.
@@ -52,11 +51,8 @@ func drawTrap(d dice) *trap {
 		kind: pick(d, poolCrash, poolCrash, poolCrash, operatorCrash, operatorCrash, restore, restore,
 			partition, partition, lateRequest, pick(d, lateRequest, departure)),
 		when: pick(d, before, after),
-		step: pick(d, pick(d, steps, steps, voteSteps, vaultSteps, vaultSteps)...),
+		step: pick(d, pick(d, steps, steps, vaultSteps)...),
 		skip: d.IntN(4),
-	}
-	if slices.Contains(voteSteps, t.step) || t.step == keyapi.Offer.Name {
-		t.skip = d.IntN(12) // a command appends several entries
 	}
 	switch {
 	case t.kind == restore || t.kind == departure:
@@ -141,4 +137,21 @@ func (x *wire) crashWhileWriting(t *trap) {
 		})
 		return nil
 	})
+}
+
+// failAfterHandover may strike a member whose handover has just reached somebody. No command's trap could, since the
+// members hand over by themselves.
+func (x *wire) failAfterHandover() {
+	o := x.process.operator
+	if x.w.calm || o.process != x.process || !x.dice.oneIn(60) {
+		return
+	}
+	x.w.tell("%v fails just after its handover", o)
+	x.w.cameUp(caseFailsAfterHandover)
+	if x.dice.oneIn(2) {
+		o.restore()
+		return
+	}
+	o.crash()
+	o.startLater()
 }

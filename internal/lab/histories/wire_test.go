@@ -16,11 +16,10 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/cheat"
 )
 
-// wire carries one connection between a command and an operator. It delays each request, springs the command's traps,
+// wire carries one connection from a command, or from another operator, to an operator. It delays each request, springs the command's traps,
 // tells a cheat's lies, and shows the world what was asked and answered.
 type wire struct {
 	*command
@@ -30,15 +29,18 @@ type wire struct {
 	toOperator net.Conn
 }
 
-func (c *command) dial(
-	_ context.Context, record manifest.OperatorRecord, key ed25519.PrivateKey,
-) (*keyapi.Conn, error) {
+func (c *command) dial(_ context.Context, record manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
+	conn, err := c.connect(record, key)
+	return &keyapi.Conn{Conn: conn}, err
+}
+
+func (c *command) connect(record manifest.OperatorRecord, key ed25519.PrivateKey) (net.Conn, error) {
 	w := c.w
 	var p *process
 	var d dice
 	var cheats bool
 	w.locked(func() {
-		if !c.crashed && !c.cutOff[record.ID] {
+		if c.reaches(w.operator(record.ID)) {
 			p = w.operator(record.ID).process
 		}
 		cheats = w.operator(record.ID).cheatsNow()
@@ -72,7 +74,7 @@ func (c *command) dial(
 		for line.carryOne() == nil {
 		}
 	})
-	return &keyapi.Conn{Conn: poolsEnd}, nil
+	return poolsEnd, nil
 }
 
 var errLost = errors.New("the message is lost")
@@ -95,15 +97,12 @@ func (x *wire) carryOne() error {
 	if lost {
 		return errLost
 	}
-	if !x.inStep || slices.Contains(voteSteps, request.Step) {
-		w.sleep(x.dice.upTo(x.latency))
-	}
+	w.sleep(x.dice.upTo(x.latency))
 	if sprung != nil && sprung.kind == lateRequest {
 		w.sleep(x.dice.upTo(pick(x.dice, 3*time.Second, 20*time.Second, 2*epochLength)))
 	}
 	w.locked(func() {
 		lost = x.spring(sprung, before) || x.process.ctx.Err() != nil || x.crashed && x.dice.oneIn(2)
-		w.noteRequest(x.process.operator, request)
 	})
 	if lost {
 		return errLost
@@ -118,6 +117,7 @@ func (x *wire) carryOne() error {
 		return err
 	}
 
+	var handedOver bool
 	w.locked(func() {
 		lost = x.process.ctx.Err() != nil
 		if lost {
@@ -125,8 +125,9 @@ func (x *wire) carryOne() error {
 		}
 		if x.process.cheatsNow() {
 			x.lie(request, response)
+		} else if !x.process.cheat && request.Step == keyapi.ShowSwitch.Name {
+			handedOver = x.noteHandovers(request, response)
 		}
-		w.noteResponse(x.process, request, response)
 		lost = x.spring(sprung, after) || x.isCut()
 	})
 	if lost {
@@ -135,11 +136,33 @@ func (x *wire) carryOne() error {
 	if err := send(x.toPool, keyapi.ResponseFormat, response); err != nil {
 		return err
 	}
-	w.locked(func() { x.spring(sprung, answered) })
+	w.locked(func() {
+		x.spring(sprung, answered)
+		if handedOver {
+			x.failAfterHandover()
+		}
+	})
 	return nil
 }
 
-func (x *wire) isCut() bool { return x.crashed || x.cutOff[x.process.record.ID] }
+func (c *command) reaches(o *operator) bool {
+	if c.caller != nil {
+		return c.caller.ctx.Err() == nil && !c.w.isCut(c.caller.operator, o)
+	}
+	return !c.crashed && !c.cutOff[o.record.ID]
+}
+
+func (x *wire) isCut() bool { return !x.reaches(x.process.operator) }
+
+func (x *wire) noteHandovers(request *keyapi.Request, response *keyapi.Response) (handedOver bool) {
+	for i, result := range response.Results {
+		if result.Refusal == "" {
+			question := decode[keyapi.SwitchQuestion](request.Questions[i])
+			handedOver = x.w.noteHandover(x.process, question, decode[keyapi.SwitchProgress](result.Answer)) || handedOver
+		}
+	}
+	return handedOver
+}
 
 func receive[T any](conn net.Conn, format codec.Format[T]) (*T, error) {
 	var size uint32
@@ -171,23 +194,16 @@ func (x *wire) lie(request *keyapi.Request, response *keyapi.Response) {
 	o := x.process.operator
 	for i, question := range request.Questions {
 		result := &response.Results[i]
-		refused := result.Refusal != ""
-		b, isVote := ballotOf(request)
 		switch {
-		case isVote && refused && w.mayFail(o, b.entry.Previous):
-			w.cameUp(caseCheatVotes)
-			*result = answer(poollog.SignVote(o.record.ID, o.identity, b.phase, b.round, b.entry.Digest()))
-		case request.Step == keyapi.Standing.Name && !refused:
-			standing := decode[poollog.Standing](result.Answer)
-			if standing.Lock != nil && w.mayFail(o, standing.Head.Entry) {
-				w.cameUp(caseCheatHidesLock)
-				standing.Lock = nil
-				*result = answer(standing)
+		case request.Step == keyapi.ShowSwitch.Name && x.dice.oneIn(2):
+			q := decode[keyapi.SwitchQuestion](question)
+			if g := w.log.latest.Validator(q.Ticket).Generation(q.Generation); g != nil {
+				w.cameUp(caseCheatHandsOver)
+				next := w.epoch() + 1
+				statement := manifest.HandoverStatement{Sharing: g.Sharing, Watermark: w.log.latest.Watermark(next)}
+				handovers := []manifest.Handover{statement.Sign(o.record.ID, o.identity)}
+				*result = answer(keyapi.SwitchProgress{Word: g.Word, From: next, Handovers: handovers})
 			}
-		case request.Step == keyapi.Handover.Name && refused && x.dice.oneIn(2):
-			w.cameUp(caseCheatHandsOver)
-			r := decode[keyapi.HandoverRequest](question)
-			*result = answer(r.Sharing.SignHandover(o.record.ID, o.identity, r.Watermark))
 		case request.Step == keyapi.Survey.Name && x.dice.oneIn(2):
 			w.cameUp(caseCheatMisreports)
 			var claimed keyapi.Holding

@@ -13,13 +13,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/lab/ledger"
+	poolfolder "github.com/splitkey/splitkey/internal/pool/folder"
+
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -27,7 +30,7 @@ type id = cluster.OperatorID
 
 const (
 	slotLength    = 12 * time.Second
-	slotsPerEpoch = 8
+	slotsPerEpoch = 4
 	epochLength   = slotsPerEpoch * slotLength
 	firstEpoch    = 10
 	poolDelay     = 30 * time.Second // short enough for a command to wait it out
@@ -43,7 +46,9 @@ type world struct {
 	t       *testing.T
 	seed    uint64
 	dir     string
+	spec    duty.ChainSpec
 	chain   *duty.Chain
+	ledger  *ledger.Ledger
 	ctx     context.Context
 	running sync.WaitGroup
 	// planning is set while a fence writes to a disk, under the lock that a trap would need.
@@ -55,24 +60,20 @@ type world struct {
 	copies    []*poolCopy
 
 	// mu guards the fields below, and all that changes in an operator or a command. Nobody sleeps with it.
-	mu            sync.Mutex
-	calm          bool // the faults have ended
-	linksCut      bool // no operator hears another
-	noFinality    bool
-	sources       map[duty.Epoch]duty.Epoch // the source of each epoch's votes
-	indices       map[tbls.PublicKey]duty.ValidatorIndex
-	takeoverBegun bool
-	lacksClearing bool // as in the lower seeds, where nothing stops a member that has lost its limit
-	risked        []tbls.PublicKey
-	droppedAtHand bool // no fault hides a dropped entry from a command
-	poolBackups   []files
-	folders       int
-	log           logWatch
-	keys          keyWatch
-	leaving       leavingWatch
-	rule          ruleWatch
-	doneImports   []doneImport
-	victim        id // the operator that was last made to look dead
+	mu          sync.Mutex
+	calm        bool // the faults have ended
+	linksCut    bool // no operator hears another
+	noFinality  bool
+	sources     map[duty.Epoch]duty.Epoch // the source of each epoch's votes
+	indices     map[tbls.PublicKey]duty.ValidatorIndex
+	poolBackups []files
+	folders     int
+	log         logWatch
+	keys        keyWatch
+	leaving     leavingWatch
+	rule        ruleWatch
+	doneImports []doneImport
+	victim      id // the operator that was last made to look dead
 
 	story    []string
 	cases    map[string]bool
@@ -125,9 +126,10 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, d dice) *world {
 	w := &world{
 		t: t, seed: seed, dir: t.TempDir(), ctx: ctx, chain: duty.NewChain(network, spec),
 		sources: map[duty.Epoch]duty.Epoch{}, indices: map[tbls.PublicKey]duty.ValidatorIndex{},
-		keys: newKeyWatch(), rule: newRuleWatch(), cases: map[string]bool{}, lacksClearing: seed < firstFullSeed,
+		keys: newKeyWatch(), rule: newRuleWatch(), cases: map[string]bool{}, spec: spec, ledger: ledger.New(ledger.Config{}),
 		leaving: leavingWatch{exported: map[tbls.PublicKey][]export{}, paidOut: map[tbls.PublicKey]bool{}},
 	}
+	w.ledger.Begin(spec, ledger.Steady(spec))
 	count := pick(d, 5, 5, 6, 6, 6, 7, 8, 9)
 	cheats := d.IntN(2)
 	w.sizes = []int{4}
@@ -148,18 +150,17 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, d dice) *world {
 		o.cheat = true
 		w.tell("%v is a cheat", o)
 	}
-	witnesses := slices.Sorted(slices.Values(some(d, pick(d, w.sizes...), w.ids())))
-	w.tell("%d operators, with the witnesses %v", count, witnesses)
+	w.tell("%d operators", count)
 
 	first := w.newFolder(nil)
-	definition := must(coordinator.Init(first, coordinator.InitOptions{
+	definition := must(poolfolder.Init(first, poolfolder.InitOptions{
 		Definition: manifest.PoolDefinition{
 			Name: "pool", Network: network, ChainSpec: spec, Withdrawal: duty.Address{1}, Delay: poolDelay,
-			Operators: records, Witnesses: witnesses, Policy: manifest.Policy{FeeRecipient: duty.Address{2}},
+			Operators: records, Policy: manifest.Policy{FeeRecipient: duty.Address{2}},
 		},
 		GuardianFile: w.guardianFile(), Password: password, GuardianPassword: password, Cost: vault.Light,
 	}))
-	w.log = newLogWatch(poollog.NewState(definition))
+	w.log = newLogWatch(must(poolstate.New(definition, spec.GenesisTime)))
 	w.poolBackups = []files{readFiles(first)}
 	for _, name := range []string{"A", "B", "C"} {
 		w.copies = append(w.copies, &poolCopy{name: name, folder: w.newFolder(w.poolBackups[0])})
@@ -245,7 +246,7 @@ func (w *world) cameUp(name string) { w.cases[name] = true }
 
 func (w *world) fail(format string, args ...any) {
 	failure := fmt.Sprintf(format, args...)
-	if !slices.Contains(w.failures, failure) && !w.cases[caseForked] {
+	if !slices.Contains(w.failures, failure) {
 		w.failures = append(w.failures, failure)
 		w.tell("FAILURE: %s", failure)
 	}
@@ -254,11 +255,10 @@ func (w *world) fail(format string, args ...any) {
 // files is the contents of a folder, by path.
 type files map[string][]byte
 
-// readFiles copies a folder in which a process may still write. It reads a witness's notes before its entries, which
-// is the reverse of the order in which those are written.
+// readFiles copies a folder in which a process may still write.
 func readFiles(dir string) files {
 	read := files{}
-	for _, entry := range slices.Backward(must(os.ReadDir(dir))) {
+	for _, entry := range must(os.ReadDir(dir)) {
 		path := filepath.Join(dir, entry.Name())
 		if entry.IsDir() {
 			for name, data := range readFiles(path) {

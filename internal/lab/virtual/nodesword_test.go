@@ -1,6 +1,8 @@
 package virtual_test
 
 import (
+	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -10,6 +12,8 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // Each test of this file is a case in which one node's word once slashed a validator, or stopped it for good.
@@ -129,6 +133,95 @@ func TestAFarJustifiedEpochDuringARefreshStopsNoValidator(t *testing.T) {
 		}))
 		defer remove()
 		n.Pool.Do(refreshAll) // the watermark comes from the switch's block, and not from the pool's node
+		n.ExpectAllLanded(0, 48)
+	})
+}
+
+func TestAnUnusedIndexIsLookedUpAgain(t *testing.T) {
+	t.Parallel()
+	var removers []func()
+	options := virtual.Options{Scenario: shortEpochs, Allow: mayMissDuties, Before: func(n *virtual.Network) {
+		for _, o := range n.Operators(1, 2) {
+			removers = append(removers, o.Nodes[0].Use(virtual.Edit("/validators", func(answer virtual.Object) {
+				for _, entry := range answer["data"].([]any) {
+					addTo(entry.(virtual.Object), "index", 5000)
+				}
+			})))
+		}
+	}}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(4)
+		for _, remove := range removers {
+			remove()
+		}
+		n.ExpectAllLanded(16, 48)
+	})
+}
+
+// The spare announces a block before the healthy first node does, and then gives data that would spoil the epoch.
+func TestASpareThatIsFirstWithTheBlockCostsNothing(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{slots_per_epoch: 8, slots: 16, block_ms: [500, 500]}", Nodes: 2}
+	options.Before = func(n *virtual.Network) {
+		for _, o := range n.Operators() {
+			o.Nodes[0].Use(slowEvents)
+			o.Nodes[1].Use(virtual.Edit("/attestation_data", func(answer virtual.Object) {
+				addTo(dataOf(answer)["source"].(virtual.Object), "epoch", -1)
+			}))
+		}
+	}
+	virtual.Run(t, options, func(n *virtual.Network) { n.ExpectAllLanded(0, 16) })
+}
+
+// Most slots are empty, so the first node's head is often old. The spare claims a newer head, and names an old source.
+func TestASpareThatLiesThroughARunOfEmptySlotsCostsNothing(t *testing.T) {
+	t.Parallel()
+	const scenario = "{slots_per_epoch: 8, slots: 48, validators: 16, proposal_share: 0, empty_share: 0.7}"
+	virtual.Run(t, virtual.Options{Scenario: scenario, Nodes: 2}, func(n *virtual.Network) {
+		for _, o := range n.Operators() {
+			o.Nodes[1].Use(virtual.Edit("/node/syncing", func(answer virtual.Object) {
+				addTo(dataOf(answer), "head_slot", 1000)
+			}))
+			o.Nodes[1].Use(virtual.Edit("/attestation_data", func(answer virtual.Object) {
+				addTo(dataOf(answer)["source"].(virtual.Object), "epoch", -1)
+			}))
+		}
+		n.ExpectAllLanded(0, 48)
+	})
+}
+
+func TestAWrongIndexFromThePoolsNodeMakesNoExit(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: "slots: 2"}, func(n *virtual.Network) {
+		n.RunTo(0.7)
+		n.Pool.Node.Use(virtual.Edit("/validators", func(answer virtual.Object) {
+			addTo(answer["data"].([]any)[0].(virtual.Object), "index", 5000)
+		}))
+		_, _ = n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			exits, outcome, err := p.SignExits(ctx, n.Pool.Keys()[:1])
+			if len(exits) > 0 || !strings.Contains(fmt.Sprint(outcome), "by the pool's") {
+				n.T.Errorf("the exits are %+v, and the outcome: %v", exits, outcome)
+			}
+			return outcome, err
+		})
+	})
+}
+
+func TestASparesUnknownForkCostsNothingAliveOrDead(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: shortEpochs, Nodes: 2, Before: func(n *virtual.Network) {
+		for _, o := range n.Operators() {
+			o.Nodes[1].Use(virtual.Edit("/fork_schedule", func(answer virtual.Object) {
+				unknown := virtual.Object{"current_version": "0x99000000", "epoch": fmt.Sprint(n.Epoch())}
+				answer["data"] = append(answer["data"].([]any), unknown)
+			}))
+		}
+	}}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(12.5)
+		for _, o := range n.Operators() {
+			o.Nodes[1].Stop()
+		}
 		n.ExpectAllLanded(0, 48)
 	})
 }

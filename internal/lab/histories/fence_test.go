@@ -1,0 +1,48 @@
+package histories
+
+import (
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/startcheck"
+)
+
+// fence is a process's start check, with a real guard. No fellow's plan clears it, which only makes it sign less.
+type fence struct {
+	checker *startcheck.Checker
+	guard   *slashing.Guard
+	start   duty.Epoch
+}
+
+func (p *process) startFence() {
+	w := p.w
+	p.fence = &fence{guard: slashing.NewGuard(must(slashing.Open(p.disk, slashing.Owner{})), w.chain), start: w.epoch()}
+	p.fence.checker = startcheck.New(startcheck.Config{
+		Logs: p.logs, Vault: p.manager.ShareDB.Contents, Send: p.Send, Log: noLog,
+		VersionOf: func(id) int { return p2p.Version },
+		Viewed: func(view recovery.View) {
+			w.locked(func() {
+				p.fence.guard.SetView(view.Pool, view.View)
+				w.look()
+			})
+		},
+	})
+	p.fence.checker.Check(recovery.Start{Number: 1, Epoch: p.fence.start})
+	w.running.Go(func() { p.fence.checker.Run(p.ctx) })
+}
+
+// passesFence writes this epoch's plan if it may, and reports whether the process could sign for a validator now.
+func (p *process) passesFence(v *cluster.Validator) bool {
+	guard, epoch := p.fence.guard, p.w.epoch()
+	guard.Enter(epoch)
+	plan := slashing.Plan{Slot: p.w.chain.FirstSlot(epoch), Source: p.w.source()}
+	p.w.planning.Store(true)
+	defer p.w.planning.Store(false)
+	if epoch > p.fence.start && guard.WritePlan(v, plan) && guard.Commit() != nil {
+		p.w.fail("%v cannot save a plan", p)
+	}
+	_, planned := guard.Plan(v, epoch)
+	return planned || guard.Cleared(v)
+}
