@@ -44,7 +44,7 @@ func (s *shell) awaitLog(operator, text string) {
 
 func TestEverybodyIsToldThatANodeRefusesLiveness(t *testing.T) {
 	keystore, err := os.ReadFile(filepath.Join(vectors.Dir(t, "eip2335"), "test0.json"))
-	s := newShell(t)
+	s := newShellWithSlots(t, time.Second)
 	s.must(err)
 	direct, teku := s.beacon, s.startTeku(tekuproxy.Options{})
 	s.beacon = teku
@@ -71,7 +71,7 @@ func TestEverybodyIsToldThatANodeRefusesLiveness(t *testing.T) {
 
 // The shell fails any command that prints the secret.
 func TestEveryCommandReachesAHostedNode(t *testing.T) {
-	s := newShell(t)
+	s := newShellWithSlots(t, time.Second)
 	hosted := s.startTeku(tekuproxy.Options{Liveness: true, Token: secret})
 	s.fails(initOperator("x")+" --beacon "+hosted+" --beacon "+hosted+"#"+secret, "#headers=")
 	s.beacon = hosted

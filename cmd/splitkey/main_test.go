@@ -141,7 +141,7 @@ func TestARecordAfterARestoreReachesThePool(t *testing.T) {
 func TestVerifyRefusesWhatWasNotSigned(t *testing.T) {
 	s := newShell(t)
 	s.ok(s.initPool("p"), "")
-	s.fails("pool create --dir p", "may be behind") // no operator runs, and it still writes the cluster file
+	s.ok("pool create --dir p", "No planned validator") // it still writes the cluster file
 	s.ok("verify p/cluster.json", "is valid")
 	s.write("forged.json", strings.Replace(s.read("p/cluster.json"), "0x5aae", "0x6aae", 1))
 	s.fails("verify forged.json", "not as its pool signed it")

@@ -98,10 +98,6 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 	s.fails("pool plan --dir p --validators 2 --amount 64", "from 1 to 32 ETH")
 	s.ok("pool plan --dir p --validators 2 --amount 64 --compounding", "Planned 2 validators of 64 ETH")
 	s.fails("pool plan --dir p --validators 2", "not made yet")
-	s.fails("pool create --dir p"+guardian, "has not heard from d")
-	s.ok("pool status --dir p", "WAITS TO HEAR FROM d")
-	s.fails("pool gone --dir p a"+guardian, "a answers")
-	s.ok("pool gone --dir p d"+guardian, "can decide without d")
 	s.fails("pool create --dir p"+guardian, "operator d, in 2 validators: the connection to it failed")
 	if _, err := os.Stat("p/deposits"); err == nil {
 		t.Error("there are deposits")
@@ -110,7 +106,6 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 	s.ok("pool discard --dir p"+guardian, "planned for 2 validators")
 
 	const replace = "pool replace --dir p"
-	s.fails(replace+" d"+guardian, "Admit another operator")
 	s.ok("pool add --dir p e/record.json"+guardian, "has 5 operators")
 	s.refuses(replace, []mistake{
 		{"d", "Run this again with --guardian"},
@@ -134,8 +129,7 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 	s.fails("pool import --dir p password", "history")
 	s.fails("pool import --dir p password --no-history --keystore-password-file second", "no EIP-2335 keystore")
 	s.fails("pool vouch --dir p"+guardian, "SLASHED")
-	s.fails("pool takeover --dir p"+guardian, "SLASHED")
-	s.fails("pool takeover --dir p --keep 99 --yes"+guardian, "no entry 99")
+	s.fails("pool migrate --dir p"+guardian, "nothing to migrate")
 	s.fails("pool cancel --dir p abc"+guardian, "no mandate")
 	s.fails("pool delay --dir p soon"+guardian, "no duration")
 	s.fails("pool policy --dir p --builder "+tbls.PublicKey{}.String(), "only a fee recipient and graffiti")
@@ -194,7 +188,7 @@ func TestAMandateTravelsToTheGuardiansAndBack(t *testing.T) {
 		{"edited.json", "0 of the 2 signatures"},
 		{"torn.json", "torn.json"},
 		{"p/definition.json", "is needed here"},
-		{"", "either a file"},
+		{"", "MANDATES.json"},
 	})
 	s.ok(s.initPool("q"), "")
 	s.fails("pool apply --dir q m.json", "for another pool")
@@ -244,20 +238,15 @@ func TestAPoolIsToldWhatItsCommandsLeave(t *testing.T) {
 
 	s.ok("pool delay --dir p 1h"+guardian, "The delay is 1h")
 	s.newOperator("f")
-	s.ok("pool add --dir p f/record.json"+guardian, "to admit f; its delay ends in 1h")
+	s.ok("pool add --dir p f/record.json"+guardian, "to admit f; its delay ends in")
 	s.ok("pool status --dir p --json", `"order":"admit f"`)
 	s.ok("pool cancel --dir p --all"+guardian, "to admit f, is cancelled for good")
 	s.ok("pool cancel --dir p --all"+guardian, "No mandate waits")
 
 	s.must(os.Remove("p/pool.vault"))
-	s.fails("pool status --dir p", "The log ends with entry")
+	s.fails("pool status --dir p", "The log has")
 	s.ok("pool hot-key --dir p"+guardian, "The hot key is now")
 	s.ok("pool status --dir p", "2 of 2 validators can sign")
-
-	s.ok("pool takeover --dir p --yes"+guardian, "to take the log over")
-	s.ok("pool status --dir p", "CHANGES WAIT")
-	s.fails("pool delay --dir p 2h"+guardian, "a takeover waits")
-	s.ok("pool cancel --dir p --all"+guardian, "is cancelled for good")
 	s.ok("pool delay --dir p 2h"+guardian, "The delay is 2h")
 }
 

@@ -25,9 +25,9 @@ func TestAFirstHotKeyInAFolderTakesNoShortPassword(t *testing.T) {
 	s.ok(s.initPool("p"), "")
 	s.must(os.Remove("p/pool.vault"))
 	s.write("short", "x")
-	for _, command := range []string{"hot-key", "takeover"} {
-		s.fails("pool "+command+" --dir p --password-file short", "too short")
-	}
+	s.fails("pool hot-key --dir p --password-file short", "wrong password") // the payer's vault shows the slip
+	s.must(os.Remove("p/payer.vault"))
+	s.fails("pool hot-key --dir p --password-file short", "too short")
 }
 
 // Init writes the settings, the vault and the record, in that order.

@@ -37,7 +37,8 @@ type shell struct {
 	beacon string
 }
 
-func newShell(t *testing.T) *shell { return newShellWithSlots(t, 10*time.Second) }
+// newShell has short slots, since most of a pool's commands wait for finality.
+func newShell(t *testing.T) *shell { return newShellWithSlots(t, 250*time.Millisecond) }
 
 func newShellWithSlots(t *testing.T, slot time.Duration) *shell {
 	t.Chdir(t.TempDir())

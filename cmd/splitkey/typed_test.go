@@ -92,7 +92,7 @@ func TestAKeyInANodesQueryIsSentAndNeverShown(t *testing.T) {
 	})
 	s.fails(strings.Replace(initOperator("a"), "BEACON", hosted+"?key=x-"+secret, 1), "key=x-*******-*******")
 	s.ok(strings.Replace(initOperator("a"), "BEACON", hosted+"/?key="+secret+",BEACON,", 1), "Made operator a")
-	if said := s.run("doctor --quick --dir a", "", false); strings.Count(said, "is in sync") != 2 {
+	if said := s.run("doctor --quick --dir a", "", false); strings.Count(said, "is in sync") != 2 || strings.Contains(said, "status 403") {
 		t.Errorf("want two nodes in sync:\n%s", said)
 	}
 }

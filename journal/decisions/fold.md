@@ -35,6 +35,19 @@ Other ways to keep an allowance were weighed. If it starts anew with each hot ke
 | The old fold | kept, with its checks, on the new fold's terms | It could have trusted the witnesses and only applied effects. But it must accept exactly what earlier builds did, and `splitkey verify` uses it offline. It shrank from 5,408 lines to about 2,200 |
 | Unproved histories at a migration | the closing mandate names the last epoch that counts, and the overruled keys | The old rule went by the command's clock, which a fold cannot have |
 
+## The migration's command
+
+`pool migrate` has no state of its own: each run reads the old log, and does the step that is due.
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| Who logs the closing mandate | the earlier release | This build would have to keep the whole vote for one entry. The price: a log whose witnesses upgrade too soon cannot be closed |
+| A member's word that it has handed over | a refusal from over f, and otherwise a doubt that the guardian can accept | One liar could block a migration for good |
+| Dropped entries | a doubt for each key whose sharing or watermark is not back | Operators keep them for ever, and some can never come back |
+| Keeping the earlier release out of the folder | a file under a name that it refuses | It calls a store of another version damaged, and a store can be deleted and fetched again |
+
+Wrong guess: a mutex around each fetch of the old log. Virtual time stands still while a goroutine waits for one, so the test hung.
+
 ## Cost
 
 `go test ./internal/keys/poolstate -run '^$' -bench Fold -benchtime 1x -timeout 1h`, once, on one core of an AMD EPYC that other work shared. Keys are created in records of 256.

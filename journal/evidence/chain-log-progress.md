@@ -2,14 +2,17 @@
 
 ## The fold
 
-`keys/mandate`, `keys/poolstate`, `keys/mandatefile`, `keys/manifest`, `keys/clusterfile`, `keys/poollog`, `lab/testpool`, `lab/oldlog` and `model/chainlog`.
+`keys/mandate`, `keys/poolstate`, `keys/mandatefile`, `keys/manifest`, `keys/clusterfile`, `keys/poollog`, `lab/testpool`, `lab/oldlog`, `pool/migration` and `model/chainlog`.
 
-**Done.** The fold, its snapshot, the files, the old fold with its closing, and the pages on formats. [The decisions](../decisions/fold.md) have the departures from the design, and the costs.
+**Done.** The fold, its snapshot, the files, the old fold with its closing, `pool migrate`, and the pages on formats. [The decisions](../decisions/fold.md) have the departures from the design, and the costs.
 
 **Left.**
 
 - `model/pool` and `model/clearing` still describe the witnesses.
-- No stored test has the earlier release log a closing mandate. Its real programs did so once, with four keys, and the lane began from their `cluster.json`.
+- No stored test runs the earlier release's programs in a migration, and none kills a step of it. One run by a script did: five real operators of 943b0e31 with four keys were upgraded one at a time, the lane was opened, and every key was reshared.
+  No attestation or block was missed from the first `pool migrate` on. `lab/released` migrates both releases' folders in virtual time, with a closing entry that it signs itself.
+- **A log cannot be closed once over f of its witnesses have upgraded**, and their vaults cannot go back. Such a pool signs on, and can move no key. Nothing stops a witness from upgrading too soon.
+- The commands of a pool that is not closed yet all fail, `pool status` and `pool exit` too. The earlier release's still work then.
 - A log copy in a file cannot show that its records are the chain's. `splitkey verify` prints the word, and reads no node.
 
 **Tests.** None waits for porting.

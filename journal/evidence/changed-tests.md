@@ -759,6 +759,10 @@ No second reader has checked these yet. [The progress page](chain-log-progress.m
 |---|---|
 | `TestNoScheduleDecidesTwoEntries` and the other tests of the witnesses' vote are gone | Nobody votes. `TestNoOrderOfRecords…` in `keys/poolstate` search what a reorg or a copy can do in its place |
 | `TestAnOfflineGuardianRemembersItsTakeoversAndSeesRiskedKeys` is gone | There are no takeovers, and no risked keys |
+| The shell of `cmd/splitkey` has slots of 250 ms, or of 1 s where `doctor` must pass; they were 10 s | Commands now wait for finality |
+| `TestNoCommandThatReachesNobodySucceeds` and `TestADraftFromALogThatMayBeBehindSaysSo` lose their execution node, and no longer their operators | The log comes from that node. The commands are the same, but the draft is now an exit's: no other is made from an old log |
+| `TestAPoolsMistakesLoseNothing` and `TestAPoolIsToldWhatItsCommandsLeave` lose their lines on witnesses and takeovers | Those commands are gone |
+| `lab/released` closes each old log and opens the lane before its resharing | No key moves before that. Its checks of the duties are the same |
 
 ### The chain's log: starts and restores
 

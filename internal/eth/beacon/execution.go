@@ -22,7 +22,7 @@ type Endpoint struct {
 // ParseEndpoint reads a node's URL, and the file of headers that the URL may name. No error quotes either.
 func ParseEndpoint(text string) (Endpoint, error) {
 	a, err := parseAddress(text)
-	return Endpoint{a.name, hostOf(a.name), a.base, a.headers, a.mask}, err
+	return Endpoint{a.name, hostOf(a.name), a.urlOf(""), a.headers, a.mask}, err
 }
 
 // ChainID returns the id of a network's execution chain, from the first node that is not on another network.

@@ -33,10 +33,15 @@ func Begin(definition manifest.PoolDefinition, genesis uint32, entries []Decided
 	var validators []*poolstate.Validator
 	for _, v := range old.Validators {
 		if len(v.Generations) > 0 {
-			validators = append(validators, old.carry(v, old.OwnersHistory(v.Ticket, old.furthest(closing, v.Ticket))))
+			validators = append(validators, old.carry(v, old.KeptHistory(closing, v.Ticket)))
 		}
 	}
 	return poolstate.Resume(definition, genesis, terms, validators), nil
+}
+
+// KeptHistory returns the history with which a closing mandate leaves an imported key. With nil, only proved ones count.
+func (s *State) KeptHistory(closing *Mandate, ticket manifest.Digest) duty.Watermark {
+	return s.OwnersHistory(ticket, s.furthest(closing, ticket))
 }
 
 // furthest returns the watermark under which a ticket's unproved histories stay. The mandate may be nil.

@@ -146,6 +146,16 @@ func (s *State) Seats(id cluster.OperatorID) iter.Seq[*Validator] {
 	}
 }
 
+// Has reports whether the log has an outcome's sharing, with its watermark.
+func (s *State) Has(o Outcome) bool {
+	v := s.Validators[o.Ticket]
+	if v == nil || uint64(o.Generation) >= uint64(len(v.Generations)) {
+		return false
+	}
+	logged := v.Generations[o.Generation].Sharing(o.Sharing)
+	return logged != nil && slices.Contains(logged.Watermarks, o.Watermark)
+}
+
 // Sharing returns the generation's sharing with this digest, or nil.
 func (g *Generation) Sharing(digest manifest.Digest) *LoggedSharing {
 	for i := range g.Sharings {

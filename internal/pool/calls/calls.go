@@ -39,6 +39,8 @@ type Caller struct {
 	Operators manifest.Roster // their latest records
 	Dial      Dial
 	Timeout   time.Duration
+	// TakesOutdated lets Conns ask an operator of the release before the chain's log. Only a migration does.
+	TakesOutdated bool
 }
 
 // Call connects to an operator, and greets it. ctx bounds only that.
@@ -113,14 +115,11 @@ func (c *Conns) connect(id cluster.OperatorID) (*keyapi.Conn, error) {
 		return nil, explain(err)
 	}
 	context.AfterFunc(c.ctx, func() { _ = conn.Close() })
-	if welcome.Version < firstChainVersion {
+	if welcome.Version < keyapi.FirstOnChain && !c.TakesOutdated {
 		return nil, ErrOutdated
 	}
 	return conn, nil
 }
-
-// firstChainVersion is the first version of the steps in which the chain orders the log.
-const firstChainVersion = 5
 
 func explain(err error) error {
 	switch {

@@ -57,7 +57,7 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options planner.Validator
 
 // EarlierDeposits returns the path of the latest file of deposits from before the last command, or "".
 func (p *Pool) EarlierDeposits() string {
-	if p.last == nil || p.last.ledger == nil {
+	if p.last == nil || p.last.openLedger() != nil { // the command itself says what is wrong with the deposits
 		return ""
 	}
 	return p.last.ledger.Earlier()

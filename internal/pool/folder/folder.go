@@ -63,14 +63,31 @@ type Folder struct {
 
 // Check fails if a folder is that of a pool from before the log. Such a folder is left as it is.
 func Check(dir string) error {
-	for _, name := range []string{"charter.json", "book.json", "registry.json"} {
+	for _, name := range []string{"charter.json", "book.json", markFile} {
 		path := filepath.Join(dir, name)
+		if text, err := os.ReadFile(path); err == nil && string(text) == migratedMark {
+			continue
+		}
 		if exists(path) {
 			return fmt.Errorf("%s is from an older build, whose pools had no log; nothing was changed: "+
 				"run the build that wrote it, or make a new pool in another folder", path)
 		}
 	}
 	return nil
+}
+
+// The release before the chain's log refuses a folder that has markFile. It would go on writing to the old log.
+const (
+	markFile     = "registry.json"
+	migratedMark = `"This pool's log is on the chain. This file keeps earlier releases out of the folder."` + "\n"
+)
+
+// MarkMigrated keeps the earlier release's commands out of the folder.
+func (f *Folder) MarkMigrated() error {
+	if f.ReadOnly() || exists(f.Path(markFile)) {
+		return nil
+	}
+	return disk.Save(f.Path(markFile), []byte(migratedMark))
 }
 
 func exists(path string) bool {

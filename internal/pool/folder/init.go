@@ -2,6 +2,7 @@ package folder
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -23,6 +24,8 @@ type InitOptions struct {
 	// Files are further files for the folder, by name. The pool exists only once they do.
 	Files map[string][]byte
 }
+
+const fewestOperators = 4
 
 // newGuardianPrefix begins the name of an empty file, which Init keeps in the folder while it works.
 // The name ends with the key of the guardian that Init makes, so that a second Init can tell it from another pool's.
@@ -81,6 +84,9 @@ func Init(dir string, options InitOptions) (manifest.PoolDefinition, error) {
 	}
 
 	definition := options.Definition
+	if len(definition.Operators) < fewestOperators {
+		return none, errors.New("a pool needs four operators, which is the smallest committee")
+	}
 	sign := func(hotKey, guardian ed25519.PrivateKey) (manifest.PoolDefinition, error) {
 		if options.GuardianFile != "" {
 			definition.Guardian = manifest.Guardian{Threshold: 1, Keys: []manifest.Key{manifest.KeyOf(guardian)}}

@@ -159,6 +159,11 @@ func (f *Folder) MakeNextKey(cost vault.Cost) (manifest.Key, error) {
 	if err := disk.CheckReplaceable(f.Path(KeyFile)); err != nil { // or the key could not become the hot key
 		return manifest.Key{}, err
 	}
+	if f.hotKey == nil && f.nextKey == nil && exists(f.Path(PayerFile)) { // no other vault has tried the password
+		if _, err := f.PayerSecret(); err != nil {
+			return manifest.Key{}, err
+		}
+	}
 	if f.nextKey != nil {
 		if err := f.rename(NextKeyFile, draftedKeyFile(manifest.KeyOf(f.nextKey))); err != nil {
 			return manifest.Key{}, err

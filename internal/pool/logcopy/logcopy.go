@@ -30,6 +30,7 @@ type Copy struct {
 	voids map[anchor.Word]error // why a record that we have folded is void, by the word after it
 
 	headBlock, finalBlock execution.Block // zero before the first reading
+	readAt                time.Time       // when the head was read
 	failure               error           // of the last reading
 	snapshotAt            uint64          // how many records the folder's snapshot has
 }
@@ -47,6 +48,9 @@ func Open(f *folder.Folder) (*Copy, error) {
 	c := &Copy{folder: f, failure: errUnread}
 	return c, c.load()
 }
+
+// Reload reads the folder again, once its store has another old log.
+func (c *Copy) Reload() error { return c.load() }
 
 func (c *Copy) load() error {
 	headers, err := c.folder.Store.Headers()
@@ -115,12 +119,12 @@ func (c *Copy) FinalEpoch() duty.Epoch { return c.clock().Reach(c.finalBlock.Tim
 // ErrMayBeBehind says that a command could not learn the pool's state, and went by an older one.
 var ErrMayBeBehind = errors.New("this folder's log may be behind")
 
-// CheckCurrent fails unless the last reading has succeeded, and its head is of this epoch or the last.
+// CheckCurrent fails unless the last reading has succeeded, and its head was of that epoch or the one before.
 func (c *Copy) CheckCurrent() error {
 	if c.failure != nil {
 		return fmt.Errorf("%w: %w", ErrMayBeBehind, c.failure)
 	}
-	if head, present := c.final.EpochAt(c.HeadTime()), c.final.EpochAt(time.Now()); head+1 < present {
+	if head, present := c.final.EpochAt(c.HeadTime()), c.final.EpochAt(c.readAt); head+1 < present {
 		return fmt.Errorf("%w: the execution node's head is of epoch %d, and this is epoch %d: "+
 			"let it catch up, or name another with --execution", ErrMayBeBehind, head, present)
 	}
@@ -194,7 +198,7 @@ func (c *Copy) sync(ctx context.Context, node *execution.Client, others Sources)
 			"another with --execution. If this folder was misled, remove %s", node.Name(), c.folder.Path(folder.StateFile))
 	}
 	c.ahead = slices.DeleteFunc(c.ahead, func(s step) bool { return !list.Has(tipOf(s.state)) })
-	c.list, c.headBlock = list, head.Block
+	c.list, c.headBlock, c.readAt = list, head.Block, time.Now()
 	if err := c.extend(ctx, sources); err != nil {
 		return err
 	}
