@@ -6,6 +6,7 @@ committee_sizes: {4: 1, 7: 1}
 committees: 4
 slots: 1056
 ethereum_times: true
+dialects: [lighthouse, teku, nimbus, prysm, grandine]
 gloas_epoch: 0
 block_ms: [1000, 3500]
 block_kb: 4

@@ -750,3 +750,18 @@ No second reader has checked these yet.
 | `TestARelayThatReturnsNoMarksOrLosesThemIsStillWrittenTo` wants a wait of one lost mark before the first echo | It wanted none, for the sake of v0.1.0's relays |
 | The test of `pool sign` loses its line with `--unproved` | The flag is gone. The refusal is still checked |
 | The next release of `e2e/upgrade_test.go` adds its own hooks | It had replaced those of version 9. Its edits to the frame and the store are the same |
+
+## With the clients' dialects
+
+Not yet checked by anybody else.
+
+| Change | Why |
+|---|---|
+| The audit's deadline for a payload attestation, and `attestPayload`'s | 9 s as before, if 2f + 1 healthy members' nodes had the payload. Otherwise the slot's end, since such a vote may not be cast before 9 s. `attestPayload` now also fails one that comes sooner |
+| The simulation's deadline for a payload attestation | The slot's end for every vote. Looser for a vote with both claims, which the two above still hold to 9 s |
+| `TestTimesChangeAtTheFork` | The window ends with the slot, and the blobs are due at 9 s |
+| `TestHeadV2IsReadAndAnUnknownStatusEndsTheStream` becomes `...IsNone` | The rule has changed |
+| `TestListsFollowTheForkAndTheDependentRoots` | The fork's payload committees have the Beacon API's root. Two steps more hold the later ones to the old rule |
+| The blocks of `splitoffers_test.go` and `badblock_test.go` get a payload hash | They had their parent's, which the chain refuses. Faults, times and checks are the same |
+| `gloas.yaml`, `split-payloads.yaml` and `take-fees.yaml` run on the five clients' dialects | `gloas-small.yaml` keeps the older three |
+| Two tests of an unknown dialect name `latin`, not `teku`; three mutants follow a changed line | The same checks and bugs |

@@ -92,7 +92,10 @@ type buildersFlag struct {
 func (b buildersFlag) Set(text string) error {
 	err := b.urlsFlag.Set(text)
 	*b.list = duty.BuilderList(strings.Join(*b.into, " "))
-	return err
+	if err != nil {
+		return err
+	}
+	return b.list.CheckNew()
 }
 
 // urlsFlag takes a list of URLs, and may be repeated.

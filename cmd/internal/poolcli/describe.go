@@ -104,14 +104,14 @@ func keysOf(tickets []manifest.Digest, log *poollog.State) (lines []string) {
 	return lines
 }
 
-// urlQuery may hold an access key. The guardian must see the rest of a builder's URL, since it signs for that builder.
-var urlQuery = regexp.MustCompile(`\?\S+`)
+// urlQuery finds a query or auth data, either of which may hold an access key. The guardian must see the rest of a builder's URL, since it signs for that builder.
+var urlQuery = regexp.MustCompile(`(\?|#auth=)\S+`)
 
 func describePolicy(policy manifest.Policy) string {
 	text := fmt.Sprintf("fee recipient %v, graffiti %q, builder %v",
 		policy.FeeRecipient, policy.Graffiti, policy.Builder)
 	if policy.Builders != "" {
-		text += fmt.Sprintf(", builders %q", strings.Fields(urlQuery.ReplaceAllString(string(policy.Builders), "?***")))
+		text += fmt.Sprintf(", builders %q", strings.Fields(urlQuery.ReplaceAllString(string(policy.Builders), "$1***")))
 	}
 	if policy.MinBidGwei != 0 {
 		text += fmt.Sprintf(", least bid %d Gwei", policy.MinBidGwei)

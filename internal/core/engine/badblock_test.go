@@ -22,6 +22,7 @@ import (
 // A spoilt block comes with a payload too, which its outline does not show.
 func largeBidBlock(t *testing.T, q duty.Query, by cluster.OperatorID, spoilt bool) *duty.BidBlock {
 	bid := &gloas.ExecutionPayloadBid{Slot: phase0.Slot(q.Slot), FeeRecipient: bellatrix.ExecutionAddress(q.FeeRecipient)}
+	bid.BlockHash = phase0.Hash32{1}
 	long := &gloas.IndexedAttestation{AttestingIndices: make([]uint64, 20_000)}
 	contents := &apigloas.BlockContents{
 		Block: &gloas.BeaconBlock{Slot: bid.Slot, Body: &gloas.BeaconBlockBody{

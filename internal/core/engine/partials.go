@@ -238,7 +238,7 @@ func (e *Engine) useSignature(t *task, set *partialSet) {
 	case t.id.Kind == duty.KindEarlySelection:
 		e.onEarlySelection(set.duty, *set.signature)
 	case t.id.Kind == duty.KindBuilderAuth:
-		e.keepAuth(set.duty, t.message.(duty.BuilderAuth), *set.signature)
+		e.keepAuth(t, set.duty, *set.signature)
 	default:
 		e.wakeAt(e.now.Wall) // another duty needs this signature
 	}

@@ -39,8 +39,13 @@ func (e *Engine) listedBuilders(d duty.Duty) []duty.ListedBuilder {
 	return config.Builders.Builders()
 }
 
-func (e *Engine) keepAuth(d duty.Duty, auth duty.BuilderAuth, signature tbls.Signature) {
+// keepAuth also has the auth submitted, with what the pool lets that builder pay outside the chain.
+func (e *Engine) keepAuth(t *task, d duty.Duty, signature tbls.Signature) {
+	auth := t.message.(duty.BuilderAuth)
 	e.auths[builderTurn{turn{auth.Slot, d.Validator}, auth.Data}] = signature
+	if listed := e.listedBuilders(d); d.CommitteeIndex < uint64(len(listed)) {
+		e.do(Submit{duty.Signed{Duty: d, Message: auth, Signature: signature, Builder: &listed[d.CommitteeIndex]}})
+	}
 }
 
 // buildersToAsk returns the builders for which a proposal has an auth, or nil.
@@ -48,7 +53,7 @@ func (e *Engine) keepAuth(d duty.Duty, auth duty.BuilderAuth, signature tbls.Sig
 func (e *Engine) buildersToAsk(proposal duty.Duty) *[]duty.AskedBuilder {
 	var asked []duty.AskedBuilder
 	for _, builder := range e.listedBuilders(proposal) {
-		auth := duty.BuilderAuthFor(builder.URL, proposal.Slot)
+		auth := builder.Auth(proposal.Slot)
 		signature, signed := e.auths[builderTurn{turn{proposal.Slot, proposal.Validator}, auth.Data}]
 		if signed {
 			asked = append(asked, duty.AskedBuilder{ListedBuilder: builder, Signature: signature})

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -21,9 +22,13 @@ type State struct {
 	AwaitsNodes bool `json:"-"`
 	// DutiesUnknown says that no beacon node has named this epoch's attesters,
 	// its proposers or, after its first slot, its source.
-	DutiesUnknown bool     `json:"duties_unknown"`
-	StoreFailing  bool     `json:"store_failing"`
-	Counters      Counters `json:"counters"`
+	DutiesUnknown bool `json:"duties_unknown"`
+	// MissingLists names the lists of this epoch that no beacon node has given, if the attestations can go on.
+	MissingLists string `json:"missing_lists,omitempty"`
+	// PoorBlocks counts the last proposals in a row at which another member had a builder's bid, and our node nothing like it.
+	PoorBlocks   int      `json:"poor_blocks,omitempty"`
+	StoreFailing bool     `json:"store_failing"`
+	Counters     Counters `json:"counters"`
 }
 
 // Counters count from the engine's start.
@@ -51,6 +56,7 @@ func (e *Engine) State() State {
 		PeersAheadMS: e.peersAhead.Milliseconds(),
 		StoreFailing: e.storeFailing,
 		Counters:     e.counters,
+		PoorBlocks:   e.poorBlocks,
 	}
 	if e.slot != nil {
 		s.Slot = e.slot.number
@@ -59,11 +65,32 @@ func (e *Engine) State() State {
 		_, told = e.recovery.Until(s.Slot)
 		s.AwaitsNodes = s.Placed && !s.ClockWrong && s.Slot > s.StartSlot && !told
 		epoch := e.Chain.EpochOf(s.Slot)
-		listed := e.listed[dutyList{duty.KindAttestation, epoch}] && e.listed[dutyList{duty.KindProposal, epoch}]
 		sourceLate := e.recovery.WantsSource() && s.Fenced == 0 && s.Slot > e.Chain.FirstSlot(epoch)
-		s.DutiesUnknown = len(e.Cluster.Validators()) > 0 && (!listed || sourceLate)
+		attests := e.listed[dutyList{duty.KindAttestation, epoch}] && !sourceLate
+		serves := len(e.Cluster.Validators()) > 0
+		s.DutiesUnknown = serves && (!attests || !e.listed[dutyList{duty.KindProposal, epoch}])
+		if serves && attests {
+			s.MissingLists = e.missingLists(epoch, s.StartSlot)
+		}
 	}
 	return s
+}
+
+// missingLists names the lists that the present epoch lacks, other than that of its attesters.
+func (e *Engine) missingLists(epoch duty.Epoch, start duty.Slot) string {
+	var names []string
+	if !e.listed[dutyList{duty.KindProposal, epoch}] {
+		names = append(names, "proposers")
+	}
+	overdue := e.slot.number > max(start, e.Chain.FirstSlot(epoch)) // the rest may only just have been asked for
+	if overdue && e.Chain.SyncCommitteeSize > 0 && !e.listed[dutyList{duty.KindSyncMessage, epoch}] {
+		names = append(names, "sync committee")
+	}
+	votesOnPayloads := e.Chain.RulesIn(epoch).Has(duty.KindPayloadAttestation)
+	if overdue && votesOnPayloads && !e.listed[dutyList{duty.KindPayloadAttestation, epoch}] {
+		names = append(names, "payload committees")
+	}
+	return strings.Join(names, " or ")
 }
 
 // dutyList names one kind's duties in one epoch.

@@ -23,6 +23,7 @@ type stepper struct {
 
 	badBlockIn map[cluster.OperatorID]duty.Slot // when each peer last proposed a Gloas block that no honest one would
 	refusedIn  map[cluster.OperatorID]duty.Slot // when our node last refused a peer's block, once it was signed
+	boastedIn  map[cluster.OperatorID]duty.Slot // when each last reported a lone bid, and did not show it
 
 	doubtUntil duty.Slot // before this slot, a peer may not have heard of the shares that we have just taken up
 }

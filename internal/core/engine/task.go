@@ -113,6 +113,7 @@ func (e *Engine) advance(t *task) {
 	switch t.id.Kind {
 	case duty.KindProposal:
 		e.noteAuthor(t)
+		e.reviewBids(t)
 		e.advanceEnvelope(t)
 	case duty.KindEnvelope:
 		e.publishEnvelope(t)

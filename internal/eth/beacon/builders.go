@@ -2,9 +2,9 @@ package beacon
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/big"
-	"time"
 
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
@@ -27,7 +27,6 @@ const (
 )
 
 // builderConfigFor says which bids a node should weigh.
-// A payment that the chain does not enforce counts only from a builder whose key the policy names.
 func builderConfigFor(q duty.Query) *gloas.BuilderConfig {
 	if !q.Builder {
 		return &gloas.BuilderConfig{} // with no boost, the node takes its own payload, whatever a builder bids
@@ -38,18 +37,50 @@ func builderConfigFor(q duty.Query) *gloas.BuilderConfig {
 	}
 	for _, builder := range *q.Builders {
 		entry := &gloas.BuilderEntry{
-			URL:                []byte(builder.URL),
-			Auth:               signedAuth(duty.BuilderAuthFor(builder.URL, q.Slot), builder.Signature),
-			MinBid:             config.MinBid,
-			BuilderBoostFactor: evenBoost,
+			URL:                 []byte(builder.URL),
+			Auth:                signedAuth(builder.Auth(q.Slot), builder.Signature),
+			MaxExecutionPayment: paymentCap(builder.ListedBuilder),
+			MinBid:              config.MinBid,
+			BuilderBoostFactor:  evenBoost,
 		}
 		if builder.Key != (tbls.PublicKey{}) {
 			entry.BuilderPubkeys = []phase0.BLSPubKey{phase0.BLSPubKey(builder.Key)}
-			entry.MaxExecutionPayment = anyPayment
 		}
 		config.Builders = append(config.Builders, entry)
 	}
 	return config
+}
+
+// paymentCap returns how much of a builder's execution payment counts.
+// The chain does not enforce that payment, so it counts only from a builder whose key the policy names.
+func paymentCap(builder duty.ListedBuilder) phase0.Gwei {
+	if builder.Key == (tbls.PublicKey{}) {
+		return 0
+	}
+	return anyPayment
+}
+
+// tellBuilder has every node tell a builder our cap on its execution payment. Nothing else does.
+// A builder that has not been told may pay in that form, and its bid then counts for little.
+func (c *Client) tellBuilder(ctx context.Context, s duty.Signed, fork string) error {
+	auth, isAuth := s.Message.(duty.BuilderAuth)
+	if !isAuth || s.Builder == nil {
+		return errors.New("the builder auth is for no builder")
+	}
+	r := request{path: builderPreferencesPath, fork: fork, body: encode([]object{{
+		"proposer_pubkey":       c.validators.Load().find(s.Duty.Validator).PublicKey,
+		"url":                   s.Builder.URL,
+		"auth":                  signedAuth(auth, s.Signature),
+		"max_execution_payment": number(uint64(paymentCap(*s.Builder))),
+	}})}
+	return c.tell(ctx, func(ctx context.Context, n *node) error {
+		err := n.post(ctx, r)
+		c.noteBuilder(n, s.Builder.URL, err)
+		if _, answered := errors.AsType[*refusal](err); answered {
+			return nil // the builder is told again before the proposal, and the node's health has the refusal
+		}
+		return err
+	})
 }
 
 func signedAuth(auth duty.BuilderAuth, signature tbls.Signature) *gloas.SignedBuilderRequestAuth {
@@ -76,26 +107,71 @@ func gweiOf(wei string) uint64 {
 	return amount.Uint64()
 }
 
-// fetchWithBuilders asks for a block and for the active builders at once.
-// The block waits only briefly for the list, and does without it if no node gives one.
+// fetchWithBuilders asks for a block, for the active builders and for their debts at once.
+// The block waits only briefly for the others, and does without what no node gives.
 func (c *Client) fetchWithBuilders(ctx context.Context, q duty.Query) (duty.Value, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	listed := make(chan duty.StakedBuilders, 1)
-	go func() {
-		staked, _ := askPatiently(ctx, c, stakedBuilders)
-		listed <- staked
-	}()
+	listed := askAside(ctx, c, stakedBuilders)
+	debts := []<-chan []debt{askAside(ctx, c, pendingPayments), askAside(ctx, c, pendingWithdrawals)}
 	value, err := c.fetch(ctx, q)
 	block, hasBid := value.(*duty.BidBlock)
 	if err != nil || !hasBid {
 		return value, err
 	}
-	select {
-	case block.Staked = <-listed:
-	case <-time.After(c.chain.Load().Span(duty.HedgeDelay)):
+	patience, stop := context.WithTimeout(ctx, c.chain.Load().Span(duty.HedgeDelay))
+	defer stop()
+	block.Staked = await(patience, listed)
+	for _, list := range debts {
+		for _, d := range await(patience, list) {
+			if builder, active := block.Staked[gloas.BuilderIndex(d.Builder)]; active {
+				builder.OwedGwei += min(d.Gwei, math.MaxUint64-builder.OwedGwei)
+				block.Staked[gloas.BuilderIndex(d.Builder)] = builder
+			}
+		}
 	}
 	return block, nil
+}
+
+// askAside gives the zero value if no node answers.
+func askAside[T any](ctx context.Context, c *Client, q question[T]) <-chan T {
+	answer := make(chan T, 1)
+	go func() {
+		value, _ := askPatiently(ctx, c, q)
+		answer <- value
+	}()
+	return answer
+}
+
+// await returns the zero value if ctx ends before the answer has come.
+func await[T any](ctx context.Context, answer <-chan T) (value T) {
+	select {
+	case value = <-answer:
+	case <-ctx.Done():
+		if len(answer) > 0 {
+			value = <-answer
+		}
+	}
+	return value
+}
+
+// debt is what a builder has yet to pay for one bid.
+type debt struct {
+	Builder uint64 `json:"builder_index,string"`
+	Gwei    uint64 `json:"amount,string"`
+}
+
+func pendingWithdrawals(ctx context.Context, n *node) ([]debt, error) {
+	return callForData[[]debt](ctx, n, request{path: "/eth/v1/beacon/states/head/builder_pending_withdrawals"})
+}
+
+func pendingPayments(ctx context.Context, n *node) (debts []debt, _ error) {
+	r := request{path: "/eth/v1/beacon/states/head/builder_pending_payments"}
+	payments, err := callForData[[]struct{ Withdrawal debt }](ctx, n, r)
+	for _, payment := range payments {
+		debts = append(debts, payment.Withdrawal)
+	}
+	return debts, err
 }
 
 func stakedBuilders(ctx context.Context, n *node) (duty.StakedBuilders, error) {

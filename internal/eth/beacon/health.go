@@ -167,6 +167,9 @@ type Health struct {
 	// NoExecution says that the node has lost its execution client. We go by it only if no node has a newer head.
 	NoExecution bool `json:"no_execution,omitempty"`
 
+	// NoBuilder has the node's refusal, if it has lately passed nothing on to a builder, though it was asked to.
+	NoBuilder string `json:"no_builder,omitempty"`
+
 	NoLiveness bool   `json:"no_liveness,omitempty"` // the node refuses liveness requests
 	Events     Events `json:"events,omitempty"`
 
@@ -203,6 +206,7 @@ func (c *Client) Health() []Health {
 		all[i].Local = h.local
 		all[i].NoExecution = h.noExecution
 		if chain := c.chain.Load(); chain != nil {
+			all[i].NoBuilder = n.noBuilder(c.presentEpoch())
 			all[i].OtherForks = n.checkSameForks(chain, chain.EpochOf(h.head)) != nil
 		}
 		all[i].DateCached = h.dateCached && !n.clockOff

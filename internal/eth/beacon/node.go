@@ -47,6 +47,7 @@ type node struct {
 	mu sync.Mutex
 	health
 	software      software
+	builderWords  map[string]builderWord // by the builder's URL, which is empty for the node's own relays
 	registrations map[duty.ValidatorIndex][]registration
 }
 
@@ -55,6 +56,7 @@ func newNode(id int, at address, seams Seams, backInSync chan struct{}) *node {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	n := &node{address: at, id: id, monotonic: seams.Monotonic, backInSync: backInSync}
+	n.builderWords = map[string]builderWord{}
 	n.registrations = map[duty.ValidatorIndex][]registration{}
 	n.http = &http.Client{
 		Transport: &http.Transport{
@@ -178,8 +180,8 @@ func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
 		err = ErrTooLate // which need not be the node's fault
 	}
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
-		err = withURL.Err                                              // the URL may hold an access token
-		relayIsSlow := r.path == registrationsPath && ctx.Err() != nil // the node answers only once its relays have
+		err = withURL.Err                                      // the URL may hold an access token
+		relayIsSlow := passesToBuilders(r) && ctx.Err() != nil // the node answers only once its relays have
 		if !errors.Is(context.Cause(ctx), context.Canceled) && !relayIsSlow {
 			n.distrust(n.failed(r, err))
 		}

@@ -29,14 +29,14 @@ var builderAuthTraits = traits{
 	},
 	parseMessage: parseBuilderAuth,
 	onlyMessage: func(_ *Chain, d Duty, config ProposerConfig) Message {
-		return BuilderAuthFor(config.Builders.Builders()[d.CommitteeIndex].URL, d.ProposalSlot)
+		return config.Builders.Builders()[d.CommitteeIndex].Auth(d.ProposalSlot)
 	},
 }
 
 // AskedBuilder is a builder that a beacon node may ask for a bid, in the name of one slot's proposer.
 type AskedBuilder struct {
 	ListedBuilder
-	Signature tbls.Signature // on BuilderAuthFor(URL, the slot)
+	Signature tbls.Signature // on its Auth for the slot
 }
 
 // BuilderAuth is the builder specification's BuilderRequestAuth.

@@ -1,6 +1,7 @@
 package duty
 
 import (
+	"encoding/hex"
 	"fmt"
 	"net/url"
 	"strings"
@@ -20,12 +21,25 @@ const (
 //
 // A URL may have the builder's public key before its host, as in https://0xKEY@builder.example.org.
 // The pool then trusts that builder to make the payments that the chain does not enforce.
+// A URL may end in #auth= and the data that the builder expects in an auth, as text or as 0x and hex digits.
 type BuilderList string
 
 // ListedBuilder is one builder of a BuilderList.
 type ListedBuilder struct {
-	URL string         // without the key
-	Key tbls.PublicKey // zero unless the pool trusts the builder
+	URL      string         // without the key and the auth data
+	Key      tbls.PublicKey // zero unless the pool trusts the builder
+	AuthData string         // empty for the default
+}
+
+// authMark comes between a builder's URL and its auth data.
+const authMark = "#auth="
+
+// Auth returns the auth that the builder expects of a slot's proposer.
+func (b ListedBuilder) Auth(s Slot) BuilderAuth {
+	if b.AuthData == "" {
+		return BuilderAuthFor(b.URL, s)
+	}
+	return BuilderAuth{Data: b.AuthData, Slot: s}
 }
 
 // Builders returns the builders in their order.
@@ -61,9 +75,39 @@ func (l BuilderList) Check() error {
 	return nil
 }
 
+// CheckNew is Check for a list that a person has just typed. It also refuses a builder that would take no auth of ours.
+// A signed policy may name one, and then only that builder's bids are lost.
+func (l BuilderList) CheckNew() error {
+	if err := l.Check(); err != nil {
+		return err
+	}
+	for _, text := range strings.Fields(string(l)) {
+		address, data, hasData := strings.Cut(text, authMark)
+		_, err := authDataOf(data)
+		switch {
+		case hasData && (err != nil || data == "" || data == "0x"):
+			return fmt.Errorf("after %s give text, or 0x and an even number of hex digits, not %.60q", authMark, data)
+		case BuilderAuthFor(address, 0).Data == "":
+			return fmt.Errorf("the host in %.60q is not ASCII; give its punycode form, which has xn--", address)
+		}
+	}
+	return nil
+}
+
+func authDataOf(text string) (string, error) {
+	digits, isHex := strings.CutPrefix(text, "0x")
+	if !isHex {
+		return text, nil
+	}
+	data, err := hex.DecodeString(digits)
+	return string(data), err
+}
+
 func parseListedBuilder(text string) (ListedBuilder, error) {
-	builder := ListedBuilder{URL: text}
-	parsed, err := url.Parse(text)
+	address, data, _ := strings.Cut(text, authMark)
+	builder := ListedBuilder{URL: address}
+	builder.AuthData, _ = authDataOf(data) // see CheckNew
+	parsed, err := url.Parse(address)
 	isWeb := err == nil && (parsed.Scheme == "https" || parsed.Scheme == "http") && parsed.Hostname() != ""
 	if !isWeb || len(text) > maxBuilderURL {
 		return builder, fmt.Errorf("%.60q is not a builder's URL; give one such as https://builder.example.org, "+

@@ -236,6 +236,7 @@ type Signed struct {
 	Message   Message
 	Value     Value // nil for a kind that is not agreed on, but for an envelope
 	Signature tbls.Signature
+	Builder   *ListedBuilder // whom a builder auth is for
 
 	// Timeless has it submitted even after the duty's deadline. The honest engine never asks for that.
 	Timeless bool

@@ -1,6 +1,7 @@
 package duty
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -24,6 +25,13 @@ var ErrUnchecked = errors.New("our beacon node cannot check the bid")
 type StakedBuilder struct {
 	Key         tbls.PublicKey
 	BalanceGwei uint64
+	OwedGwei    uint64 // for its earlier bids; 0 if the node has not said
+}
+
+// covers reports whether the builder's stake is enough for one more bid.
+func (b StakedBuilder) covers(gwei uint64) bool {
+	free := b.BalanceGwei - min(b.OwedGwei, b.BalanceGwei)
+	return free >= builderReserve && gwei <= free-builderReserve
 }
 
 // StakedBuilders holds all active builders. It is nil if the node has not listed them.
@@ -77,11 +85,27 @@ func (o *BidOutline) CheckBid(c *Chain, own *BidBlock, trusted BuilderList) erro
 	case sameParent && o.bid.PrevRandao != own.Bid().PrevRandao:
 		return errors.New("the bid has another RANDAO mix than its parent")
 	}
-	if err := o.checkBuilder(c, own.Staked, trusted); err != nil {
+	if err := cmp.Or(o.CheckForm(c, own), o.checkBuilder(c, own.Staked, trusted)); err != nil {
 		return err
 	}
 	if !sameParent || o.bid.ParentBlockHash != own.Bid().ParentBlockHash {
 		return fmt.Errorf("%w: it builds on another block or payload", ErrUnchecked)
+	}
+	return nil
+}
+
+// CheckForm returns why the chain would refuse the bid whoever made it, self-built or not.
+// own is the block of our own node, or nil. That node may know of a higher limit on blobs than we do.
+func (o *BidOutline) CheckForm(c *Chain, own *BidBlock) error {
+	limit := c.MaxBlobs(c.EpochOf(o.header.Slot))
+	if own != nil {
+		limit = max(limit, uint64(len(own.Bid().BlobKZGCommitments)))
+	}
+	if blobs := uint64(len(o.bid.BlobKZGCommitments)); blobs > limit {
+		return fmt.Errorf("the bid has %d blobs, and the chain takes %d", blobs, limit)
+	}
+	if o.bid.BlockHash == o.bid.ParentBlockHash {
+		return errors.New("the bid's payload has the hash of its parent")
 	}
 	return nil
 }
@@ -96,7 +120,6 @@ func (o *BidOutline) StraysFrom(target uint64, own *BidBlock) bool {
 	return distance(o.bid.GasLimit) > distance(own.Bid().GasLimit)
 }
 
-// checkBuilder cannot see what a builder still owes for its earlier bids: the Beacon API does not say.
 func (o *BidOutline) checkBuilder(c *Chain, staked StakedBuilders, trusted BuilderList) error {
 	if o.SelfBuilt() {
 		return nil
@@ -118,7 +141,7 @@ func (o *BidOutline) checkBuilder(c *Chain, staked StakedBuilders, trusted Build
 	switch {
 	case !active:
 		return fmt.Errorf("the bid is of builder %d, which is not active", index)
-	case builder.BalanceGwei < builderReserve || uint64(o.bid.Value) > builder.BalanceGwei-builderReserve:
+	case !builder.covers(uint64(o.bid.Value)):
 		return fmt.Errorf("builder %d cannot cover its bid of %d Gwei", index, o.bid.Value)
 	case !signedBy(builder.Key):
 		return fmt.Errorf("the bid is not signed by builder %d", index)

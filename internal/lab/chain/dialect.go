@@ -117,7 +117,7 @@ func (s *server) answersRepeats() bool {
 	return false
 }
 
-// importedEnvelope knows only the latest envelope of ours, by its block's root.
+// importedEnvelope knows only the latest envelope of ours, by its block's root. It gives that in Gloas's form under every fork.
 func (s *server) importedEnvelope(c *call) error {
 	s.gossip.mu.Lock()
 	block, envelope := s.gossip.block, s.gossip.envelope

@@ -104,6 +104,7 @@ func (d *Driver) step(event engine.Event) {
 	}
 	d.askWitnesses()
 	d.submits.flush()
+	d.auths.flush()
 	d.subscriptions.flush()
 	d.platform.SetAlarm(d.machine.Wake().Sub(now.Wall)-(d.platform.Now().Mono-now.Mono), d.tick)
 	d.stateMu.Lock()
@@ -135,7 +136,11 @@ func (d *Driver) perform(action engine.Action) {
 		d.bulks.push(a)
 	case engine.Submit:
 		d.combines.drop(func(job engine.Combine) bool { return job.Duty == a.Duty }) // the last partial came after all
-		d.submits.add(a.Signed)
+		if a.Duty.Kind == duty.KindBuilderAuth {
+			d.auths.add(a.Signed)
+		} else {
+			d.submits.add(a.Signed)
+		}
 	case engine.Subscribe:
 		d.subscriptions.add(a.Duty)
 	case engine.LimitAnswer:

@@ -26,6 +26,7 @@ type queues struct {
 	bulks         *queue[engine.ParseBulk]
 	reseats       *queue[struct{}]
 	submits       outbox[duty.Signed]
+	auths         outbox[duty.Signed] // apart, since a builder may be slow, and no duty waits for it
 	subscriptions outbox[duty.Duty]
 }
 
@@ -48,6 +49,7 @@ func (d *Driver) makeQueues() {
 		bulks:         newQueue(d.platform, 1, d.parseBulk),
 		reseats:       newQueue(d.platform, wholeQueue, d.reseat),
 		submits:       outbox[duty.Signed]{driver: d, due: d.lastDue, send: d.submit},
+		auths:         outbox[duty.Signed]{driver: d, due: d.lastDue, send: d.cfg.Beacon.Submit},
 		subscriptions: outbox[duty.Duty]{driver: d, due: d.firstVotesDue, send: d.cfg.Beacon.Subscribe},
 	}
 	d.combines.yields = func() bool { return d.writes.backlog() >= signingBacklog }

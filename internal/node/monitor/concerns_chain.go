@@ -61,11 +61,20 @@ func indexUnknown(r *review) []Concern {
 }
 
 func dutiesUnknown(r *review) []Concern {
-	if r.Omitted > 0 && r.NoAttesters && !r.DutiesUnknown {
+	unknown := r.DutiesUnknown && r.MissingLists == "" // or else the attestations go on
+	if r.Omitted > 0 && r.NoAttesters && !unknown {
 		return r.omission()
 	}
-	unknown := r.DutiesUnknown && r.Chain.CheckFork(r.epoch()) == nil // at an unknown fork, no node is to blame
+	unknown = unknown && r.Chain.CheckFork(r.epoch()) == nil // at an unknown fork, no node is to blame
 	return when(unknown, mendNode, "no beacon node has named the duties and the source of epoch %d", r.epoch())
+}
+
+// listMissing stays silent beside a halt, under which no list is of use.
+func listMissing(r *review) []Concern {
+	const fix = "See in the log what the node answers to /eth/v1/validator/duties. Mend the node or its proxy, or add a spare."
+	return when(r.MissingLists != "" && !r.halted(), fix,
+		"no beacon node has named the %s of epoch %d, so those duties are missed; the attestations go on",
+		r.MissingLists, r.epoch())
 }
 
 // someDutiesUnknown stays silent beside a halt, which an empty list is.
@@ -127,6 +136,25 @@ func OtherForks(node string) Concern {
 	concern := aboutNode(node, what, "Upgrade whichever node is out of date.")
 	concern.Name = "node_forks_differ"
 	return concern
+}
+
+// poorBlocksToWarn lets one proposal pass at which a builder was too slow for our node.
+const poorBlocksToWarn = 2
+
+func nodeLacksBuilders(r *review) (concerns []Concern) {
+	const fix = "Before Gloas, connect the node to a relay. From Gloas on, let it reach the builders in the pool's policy."
+	for _, node := range r.Beacons {
+		if node.NoBuilder != "" {
+			what := "reaches no builder, though a pool wants builders' blocks: " + node.NoBuilder
+			concerns = append(concerns, aboutNode(node.Address, what, fix))
+		}
+	}
+	first := slices.IndexFunc(r.Beacons, beacon.Health.Usable)
+	if r.PoorBlocks >= poorBlocksToWarn && first >= 0 && r.Beacons[first].NoBuilder == "" {
+		what := fmt.Sprintf("lacked the builder's bid that another member had, at our last %d proposals with one", r.PoorBlocks)
+		concerns = append(concerns, aboutNode(r.Beacons[first].Address, what, fix))
+	}
+	return concerns
 }
 
 func lateEvents(r *review) (concerns []Concern) {

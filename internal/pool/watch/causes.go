@@ -90,6 +90,10 @@ var (
 		fix: "Ask each owner to mend the node, or to add a spare. " +
 			"If many fail at once, look for a client or provider that they share.",
 	})
+	noDuties = define(kind{
+		cause: "no_duties", severity: Warning, effect: blocking, title: "Operators do not know their duties",
+		text: "gets no attesters, or no source for their votes, from its beacon node", fix: askOwner,
+	})
 	clockWrong = define(kind{
 		cause: "clock_wrong", severity: Warning, effect: blocking, title: "Operators have a wrong clock",
 		text: "has a clock that disagrees with its beacon node's", fix: askOwner,
@@ -214,6 +218,11 @@ var (
 		cause: "fork_ahead", severity: Warning, title: "Operators will stop at a coming fork",
 		text: "runs a release that does not sign for the next epoch's fork", fix: "Ask each owner to upgrade before then.",
 	})
+	listMissing = define(kind{
+		cause: "list_missing", severity: Warning, title: "Operators lack a list of duties",
+		text: "attests, but its beacon node does not name the proposers, the sync committee or the payload committees",
+		fix:  askOwner,
+	})
 	runsTwice = define(kind{
 		cause: "runs_twice", severity: Warning, title: "Operators run twice",
 		text: "says that two processes hold its identity", fix: "Have the owner stop one of the two at once.",
@@ -311,14 +320,14 @@ func (f Finding) Repeats() bool {
 // haltKinds reads the names of an operator's halts. Any other name means halted.
 // The two that are nil follow from the links and the other members, which we judge ourselves.
 var haltKinds = map[string]*kind{
-	"no_chain": noBeaconNode, "no_beacon_node": noBeaconNode, "duties_unknown": noBeaconNode,
+	"no_chain": noBeaconNode, "no_beacon_node": noBeaconNode, "duties_unknown": noDuties,
 	"clock_wrong": clockWrong, "store_failing": diskFails, "store_slow": diskFails,
 	"unknown_fork": atUnknownFork, "starting": starting,
 	"no_links": nil, "alone": nil,
 }
 
 // problemKinds reads the names of an operator's other problems. We see the rest in its seats.
-var problemKinds = map[string]*kind{"unknown_fork": forkAhead, "runs_twice": runsTwice}
+var problemKinds = map[string]*kind{"unknown_fork": forkAhead, "runs_twice": runsTwice, "list_missing": listMissing}
 
 var seatKinds = map[coordinator.SeatState]*kind{
 	coordinator.SeatSilent:               silent,

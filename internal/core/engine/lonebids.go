@@ -1,0 +1,140 @@
+package engine
+
+import (
+	"errors"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file lets the best bid win where some members' nodes reach no builder.
+//
+// Such a node answers first, since it waits for no builder. So the members wait for the offers of all that are alive.
+//
+// Then f members or fewer may hold a bid that is far better than any other block: a lone bid. Nothing proves that
+// offer, but its member can show the bid when it leads. So the others refuse poorer blocks until that member has had
+// its turn, or until it is late. A false offer costs rounds, and never the rules on a block. It is not believed again.
+
+// loneBidPercent is how much less than a lone bid a block must earn, for the bid to be worth several rounds.
+const loneBidPercent = 25
+
+var errLoneBid = errors.New("a member that has yet to lead was offered far more than the block earns")
+
+// awaitsOffers reports whether a member that seems alive has yet to tell its offer.
+// Once half of the time had gone before we asked our own node, no offer is worth that wait.
+func (a *agreement) awaitsOffers() bool {
+	if asked := a.proposalTimer.asked; a.pace.due.Sub(asked) <= asked.Sub(a.pace.opens) {
+		return false
+	}
+	alive := a.heardInSlot()
+	for place, offer := range a.appraiser.offers {
+		if offer == nil && alive.has(place) && !a.distrusts(a.committee.Members[place]) {
+			return true
+		}
+	}
+	return false
+}
+
+// buildersAnswered returns by when the nodes that ask builders have answered, or should have. It is zero if none does.
+// A builder has 500 ms, and the node gets a quarter of the proposal's time: 750 ms on Ethereum.
+// It gets a round trip less, since a far committee needs that time to get past a faulty leader.
+func (a *agreement) buildersAnswered() time.Time {
+	if a.appraiser == nil {
+		return time.Time{}
+	}
+	asked := a.proposalTimer.asked
+	latest := asked.Add(a.pace.due.Sub(asked)/4 - a.farTrip())
+	if a.awaitsOffers() {
+		return latest
+	}
+	return earlier(a.appraiser.lastOffer.Add(-a.farTrip()/2), latest)
+}
+
+// followTurns notes who leads, and whose lone bids we would still wait for: theirs whose first turn is not over.
+// All the rounds up to that turn must fit into a quarter of the time, or a faulty leader could then lose the block.
+func (a *agreement) followTurns() {
+	known := &a.appraiser.known
+	known.leader, known.heeded = int(a.voters.Leader(a.round())), 0
+	spare := a.pace.due.Sub(a.proposalTimer.asked) / 4
+	lastRound := 0
+	if trip := a.farTrip(); trip > 0 && a.othersBuilt().Before(a.pace.due.Add(-2*spare)) {
+		lastRound = min(len(a.committee.Members), 1+int(spare/trip))
+	}
+	for round := a.round(); int(round) <= lastRound; round++ {
+		place := int(a.voters.Leader(round))
+		if member := a.committee.Members[place]; !a.distrusts(member) && !a.stillHolds(a.boastedIn[member]) {
+			known.heeded = known.heeded.with(place)
+		}
+	}
+}
+
+// waitsForLoneBid reports whether we refuse a block for the sake of a member that has yet to show a far better bid.
+func (p *appraiser) waitsForLoneBid(proposed duty.Offer) (waits bool) {
+	// The block may be the only honest one that can pass. So we let it go only if a quorum's own would pass too.
+	f := p.committee.F()
+	if p.known.late || p.countOffers(func(o duty.Offer) bool { return p.betterOffers(o) <= f }) <= 2*f {
+		return false
+	}
+	for place, offer := range p.offers {
+		if offer == nil || !p.known.heeded.has(place) {
+			continue
+		}
+		// We may count less of the leader's bid than it does, if our node has not listed the builders.
+		ownBid := place == p.known.leader && !proposed.SelfBuilt && p.known.own.Staked == nil
+		if !ownBid && p.dwarfs(*offer, proposed) {
+			p.putOffFor = p.putOffFor.with(place)
+			waits = true
+		}
+	}
+	return waits
+}
+
+// dwarfs reports whether an offer is a builder's bid that is far better than a block.
+// Nobody can check what a self-built block earns, so we go by the best that any member reports of its own.
+func (p *appraiser) dwarfs(offer, block duty.Offer) bool {
+	earns := block.Gwei
+	for _, other := range p.offers {
+		if block.SelfBuilt && other != nil && other.SelfBuilt {
+			earns = max(earns, other.Gwei)
+		}
+	}
+	return !offer.SelfBuilt && offer.Outbids(duty.Offer{Gwei: earns}, loneBidPercent)
+}
+
+// noteBoasts remembers each member for whose lone bid we put a block off, and whose turn then brought nothing like it.
+func (p *appraiser) noteBoasts(decided duty.Offer) {
+	for place, offer := range p.offers {
+		hasLed := !p.known.heeded.has(place) || place == p.known.leader
+		if p.putOffFor.has(place) && hasLed && p.dwarfs(*offer, decided) {
+			p.boastedIn[p.committee.Members[place]] = p.id.Slot
+		}
+	}
+}
+
+// reviewBids learns from a decided block, once: whose offer was false, and whether our own node gets builders' bids.
+func (e *Engine) reviewBids(t *task) {
+	if !t.query.Builder || t.own == nil || e.reviewedIn == t.id.Slot {
+		return
+	}
+	e.reviewedIn = t.id.Slot
+	var builders, poor bool // the decided block is a builder's, and ours was nothing like it
+	switch decided := t.value.(type) {
+	case duty.BlockOutline:
+		_, ownIsBlinded := t.own.(*duty.BlindedBlock)
+		builders, poor = decided.Blinded, !ownIsBlinded
+	case *duty.BidOutline:
+		p := t.agreement.appraiser
+		if p == nil || p.known.own == nil {
+			return
+		}
+		offer := p.offerOf(decided)
+		p.noteBoasts(offer)
+		builders, poor = !offer.SelfBuilt, offer.Outbids(duty.Offer{Gwei: p.known.own.Offer(p.trusted).Gwei}, loneBidPercent)
+	}
+	switch {
+	case builders && poor:
+		e.poorBlocks++
+	case builders:
+		e.poorBlocks = 0
+	}
+}
