@@ -18,6 +18,9 @@ func interopCommand() *cobra.Command {
 	cmd.Flags().StringVar(&o.Dir, "out", "", "a new folder for the chain, the operators and the logs")
 	cmd.Flags().IntVar(&o.Epochs, "epochs", 6, "how long to run; under 4 shows all but finality")
 	cmd.Flags().DurationVar(&o.Slot, "slot", 3*time.Second, "the length of a slot, in whole seconds")
+	// Crosses the fork on a real chain. Off, since it needs Prysm v7.5 and a geth with Amsterdam, and has never been
+	// run. Turn it on where you have both. See journal/decisions/real-clients.md.
+	cmd.Flags().IntVar(&o.GloasEpoch, "gloas-epoch", 0, "fork to Gloas in this epoch; 0 for never")
 	// Tells the machine's misses from ours: in one epoch Prysm's client landed 100%. Off, since it tests none of our
 	// code. Turn it on if a run misses duties. See journal/evidence/interop.md.
 	cmd.Flags().BoolVar(&o.Control, "control", false, "give our keys to Prysm's client instead, to see what this machine allows at best")

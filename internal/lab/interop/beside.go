@@ -39,7 +39,7 @@ var (
 // Each of four members has a beacon node of its own, which gets its blocks late from the home node.
 // One plain client shares a member's node. Another has a fifth node, which is exactly as late as that one.
 func runBesidePlainClients(ctx context.Context, o Options, s *site) ([]finding, error) {
-	net, err := startHome(ctx, s, o.Slot, int(alone.end))
+	net, err := startHome(ctx, s, o, int(alone.end))
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func runBesidePlainClients(ctx context.Context, o Options, s *site) ([]finding, 
 	}
 	for h, at := range map[holding]node{atHome: net.home, sharing: nodes[sharingMember], alone: nodes[committeeSize]} {
 		name := fmt.Sprint("client-", h.first)
-		if _, err := net.startClient(name, at, int(h.first), int(h.end), otherFeeRecipient); err != nil {
+		if _, err := net.startClient(ctx, name, at, h.first, h.end, otherFeeRecipient); err != nil {
 			return nil, err
 		}
 	}

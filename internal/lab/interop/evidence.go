@@ -64,13 +64,20 @@ type block struct {
 		Sync         struct {
 			Bits record.Hex `json:"sync_committee_bits"`
 		} `json:"sync_aggregate"`
-		Payload struct {
-			FeeRecipient string `json:"fee_recipient"`
-			Transactions []record.Hex
-		} `json:"execution_payload"`
+		Payload payload `json:"execution_payload"`
+		Bid     *struct {
+			Message struct {
+				Blobs []record.Hex `json:"blob_kzg_commitments"`
+			}
+		} `json:"signed_execution_payload_bid"` // from Gloas on, in place of the payload and the blobs
 		Blobs []record.Hex `json:"blob_kzg_commitments"`
 		Exits []exit       `json:"voluntary_exits"`
 	}
+}
+
+type payload struct {
+	FeeRecipient string `json:"fee_recipient"`
+	Transactions []record.Hex
 }
 
 // An attestation's bits are those of its slot's committee: so few validators make only one.
@@ -164,6 +171,12 @@ func (e *evidence) gatherBlocks(ctx context.Context, at node) error {
 		}
 		if err := at.get(ctx, "/eth/v2/beacon/blocks/"+id, &signed); err != nil || signed.Message.Slot == 0 {
 			return err
+		}
+		if body := &signed.Message.Body; body.Bid != nil && signed.Message.Proposer.ours() {
+			// A block of ours whose envelope the node lacks pays nobody, and is judged so.
+			var envelope struct{ Message struct{ Payload payload } }
+			_ = at.get(ctx, fmt.Sprint("/eth/v1/beacon/execution_payload_envelopes/", signed.Message.Slot), &envelope)
+			body.Payload, body.Blobs = envelope.Message.Payload, body.Bid.Message.Blobs
 		}
 		e.blocks[signed.Message.Slot], id = signed.Message.block, signed.Message.Parent
 	}

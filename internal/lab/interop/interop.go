@@ -38,6 +38,8 @@ type Options struct {
 	Splitkey string // the program
 	Epochs   int
 	Slot     time.Duration
+	// GloasEpoch, unless it is 0, is when the private chain forks to Gloas.
+	GloasEpoch int
 	// Control gives our keys to a second Prysm client instead, to show what this machine allows at best.
 	Control bool
 	// Simulated runs Prysm's client against the simulated chain, and nothing else.
@@ -77,6 +79,9 @@ func Run(ctx context.Context, o Options) (passed bool, err error) {
 	if len(o.Lags) > 0 && (len(o.Lags) != committeeSize || o.Epochs < 3) {
 		return false, fmt.Errorf("give %d lags, one for each member, and run three epochs or more", committeeSize)
 	}
+	if o.GloasEpoch < 0 || o.GloasEpoch >= o.Epochs || o.GloasEpoch > 0 && (o.Simulated || o.Leave) {
+		return false, errors.New("give Gloas an epoch within the run, and neither --simulated nor --leave")
+	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	s, err := newSite(o, fail)
@@ -106,7 +111,7 @@ func Run(ctx context.Context, o Options) (passed bool, err error) {
 }
 
 func run(ctx context.Context, o Options, s *site) ([]finding, error) {
-	net, err := startNetwork(ctx, s, o.Slot)
+	net, err := startNetwork(ctx, s, o)
 	if err != nil {
 		return nil, err
 	}
@@ -184,8 +189,8 @@ func (n *network) follow(ctx context.Context, at node, last duty.Slot) error {
 // control is Prysm's client with our keys, on the operators' node.
 type control struct{ net *network }
 
-func (c control) start(context.Context) error {
-	_, err := c.net.startClient("control", c.net.home, 0, ourValidators, ourFeeRecipient)
+func (c control) start(ctx context.Context) error {
+	_, err := c.net.startClient(ctx, "control", c.net.home, 0, ourValidators, ourFeeRecipient)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package interop
 
 import (
+	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/pbkdf2"
@@ -8,8 +9,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"math/big"
+	"os"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -56,4 +59,42 @@ func KeystoreOf(key *tbls.SecretKey, password string) (any, error) {
 			"cipher":   module("aes-128-ctr", object{"iv": hex.EncodeToString(iv)}, secret),
 		},
 	}, nil
+}
+
+// writeKeystores puts the genesis validators from first up to end into a folder, and returns the files' names.
+func (s *site) writeKeystores(dir string, first, end index) (names []string, _ error) {
+	for i := first; i < end; i++ {
+		key, err := genesisKey(i)
+		if err != nil {
+			return nil, err
+		}
+		keystore, err := KeystoreOf(key, password)
+		if err != nil {
+			return nil, err
+		}
+		name := fmt.Sprintf("%s/%d.json", dir, i)
+		if err := s.writeJSON(name, keystore); err != nil {
+			return nil, err
+		}
+		names = append(names, name)
+	}
+	return names, nil
+}
+
+// startValidator has Prysm's validator client run the genesis validators from first up to end.
+// The client takes keys only from a wallet, which is made at the first start under a name.
+func (s *site) startValidator(ctx context.Context, name string, first, end index, flags ...string) (*service, error) {
+	wallet, keys, passwordFile := name+"-wallet", name+"-keystores", name+"-password"
+	walletFlags := []string{"--wallet-dir=" + wallet, "--wallet-password-file=" + passwordFile}
+	if _, err := os.Stat(s.path(wallet)); err != nil {
+		_, err := s.writeKeystores(keys, first, end)
+		if err := errors.Join(err, s.write(passwordFile, []byte(password))); err != nil {
+			return nil, err
+		}
+		args := []string{"accounts", "import", "--keys-dir=" + keys, "--account-password-file=" + passwordFile, "--accept-terms-of-use"}
+		if err := s.run(ctx, wallet, "validator", append(args, walletFlags...)...); err != nil {
+			return nil, err
+		}
+	}
+	return s.start(name, "validator", slices.Concat(flags, walletFlags, prysmFlags, []string{"--datadir=" + name, "--disable-monitoring"})...)
 }

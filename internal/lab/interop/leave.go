@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -81,7 +80,7 @@ func runLeaving(ctx context.Context, o Options, s *site) ([]finding, error) {
 // arrive moves the validators from a first client of Prysm's to a new pool.
 func (l leaving) arrive(ctx context.Context) error {
 	const first = "first-client"
-	client, err := l.startRESTClient(first, l.api)
+	client, err := l.startRESTClient(ctx, first, l.api)
 	if err != nil {
 		return err
 	}
@@ -104,7 +103,7 @@ func (l leaving) arrive(ctx context.Context) error {
 // makeEmptyDatabase starts the new client once with no beacon node, so that it can sign nothing.
 // Prysm imports a history only into a database that exists.
 func (l leaving) makeEmptyDatabase(ctx context.Context) error {
-	client, err := l.startRESTClient(clientName, l.site.nextPort())
+	client, err := l.startRESTClient(ctx, clientName, l.site.nextPort())
 	if err != nil {
 		return err
 	}
@@ -130,7 +129,7 @@ func (l leaving) leave(ctx context.Context) (*service, error) {
 	if err := l.history(ctx, clientName, "import", "--slashing-protection-json-file="+exportedHistory); err != nil {
 		return nil, err
 	}
-	return l.startRESTClient(clientName, l.api)
+	return l.startRESTClient(ctx, clientName, l.api)
 }
 
 func (l leaving) history(ctx context.Context, client, verb, flag string) error {
@@ -138,13 +137,9 @@ func (l leaving) history(ctx context.Context, client, verb, flag string) error {
 		"--accept-terms-of-use")
 }
 
-func (l leaving) startRESTClient(name string, node port) (*service, error) {
-	flags := []string{
-		"--datadir=" + name, "--enable-beacon-rest-api", "--beacon-rest-api-provider=" + node.url(),
-		"--disable-monitoring", "--interop-num-validators=" + strconv.Itoa(leavers),
-		"--suggested-fee-recipient=" + otherFeeRecipient,
-	}
-	return l.site.start(name, "validator", append(flags, prysmFlags...)...)
+func (l leaving) startRESTClient(ctx context.Context, name string, node port) (*service, error) {
+	return l.site.startValidator(ctx, name, 0, leavers,
+		"--enable-beacon-rest-api", "--beacon-rest-api-provider="+node.url(), "--suggested-fee-recipient="+otherFeeRecipient)
 }
 
 // awaitAttestations waits until every validator has landed so many more.

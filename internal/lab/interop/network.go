@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strconv"
 	"strings"
@@ -55,6 +56,16 @@ DEPOSIT_NETWORK_ID: %[2]d
 DEPOSIT_CONTRACT_ADDRESS: 0x4242424242424242424242424242424242424242
 `
 
+// chainConfigFor returns the configuration of a run's chain. prysmctl gives geth the time of its fork from that.
+func chainConfigFor(o Options) []byte {
+	config := fmt.Appendf(nil, chainConfig, o.Slot/time.Second, chainID)
+	gloas := uint64(math.MaxUint64) // or else the chain would have mainnet's epoch
+	if o.GloasEpoch > 0 {
+		gloas = uint64(o.GloasEpoch)
+	}
+	return fmt.Appendf(config, "GLOAS_FORK_EPOCH: %d\n", gloas)
+}
+
 // gethConfig keeps geth off the network, which no flag does.
 const gethConfig = "[Node.P2P]\nListenAddr = \"\"\nNoDiscovery = true\nMaxPeers = 0\n"
 
@@ -82,17 +93,17 @@ func homeAddress(host string, gossip port) string {
 }
 
 // startHome makes a chain of so many validators, and starts its first node.
-func startHome(ctx context.Context, s *site, slot time.Duration, validators int) (n *network, err error) {
-	n = &network{site: s, genesis: time.Now().Add(genesisDelay).Truncate(time.Second), slot: slot}
-	if err := n.writeGenesis(ctx, validators); err != nil {
+func startHome(ctx context.Context, s *site, o Options, validators int) (n *network, err error) {
+	n = &network{site: s, genesis: time.Now().Add(genesisDelay).Truncate(time.Second), slot: o.Slot}
+	if err := n.writeGenesis(ctx, chainConfigFor(o), validators); err != nil {
 		return nil, err
 	}
 	n.home, err = n.startNode(ctx, "home", hearAll, "--p2p-priv-key=home.key")
 	return n, err
 }
 
-func startNetwork(ctx context.Context, s *site, slot time.Duration) (*network, error) {
-	n, err := startHome(ctx, s, slot, validators)
+func startNetwork(ctx context.Context, s *site, o Options) (*network, error) {
+	n, err := startHome(ctx, s, o, validators)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +115,7 @@ func startNetwork(ctx context.Context, s *site, slot time.Duration) (*network, e
 	if n.witness, err = n.startNode(ctx, "witness", callHome); err != nil {
 		return nil, err
 	}
-	if n.client, err = n.startClient(clientName, n.judge, ourValidators, validators-absentees, otherFeeRecipient); err != nil {
+	if n.client, err = n.startClient(ctx, clientName, n.judge, ourValidators, validators-absentees, otherFeeRecipient); err != nil {
 		return nil, err
 	}
 	s.say("Three nodes of Prysm and geth are up; their logs are in %s", s.path("logs"))
@@ -112,9 +123,9 @@ func startNetwork(ctx context.Context, s *site, slot time.Duration) (*network, e
 }
 
 // writeGenesis runs prysmctl twice: for geth's genesis, and for the beacon chain's once our accounts are in that.
-func (n *network) writeGenesis(ctx context.Context, validators int) error {
+func (n *network) writeGenesis(ctx context.Context, config []byte, validators int) error {
 	s := n.site
-	err := errors.Join(s.write("config.yml", fmt.Appendf(nil, chainConfig, n.slot/time.Second, chainID)),
+	err := errors.Join(s.write("config.yml", config),
 		s.write("geth.toml", []byte(gethConfig)), s.write("jwt.hex", []byte(strings.Repeat("5a", 32))), s.write("home.key", []byte(homePeerKey)))
 	if err != nil {
 		return err
@@ -176,11 +187,9 @@ func (n *network) startNode(ctx context.Context, name string, flags ...string) (
 }
 
 // startClient has Prysm's validator client run the validators from first up to end.
-func (n *network) startClient(name string, at node, first, end int, feeRecipient string) (*service, error) {
-	flags := []string{"--datadir=" + name, "--beacon-rpc-provider=" + at.grpc.address(), "--suggested-fee-recipient=" + feeRecipient,
-		"--interop-start-index=" + strconv.Itoa(first), "--interop-num-validators=" + strconv.Itoa(end-first),
-		"--disable-monitoring", "--verbosity=warn"}
-	return n.site.start(name, "validator", append(flags, prysmFlags...)...)
+func (n *network) startClient(ctx context.Context, name string, at node, first, end index, feeRecipient string) (*service, error) {
+	return n.site.startValidator(ctx, name, first, end,
+		"--beacon-rpc-provider="+at.grpc.address(), "--suggested-fee-recipient="+feeRecipient, "--verbosity=warn")
 }
 
 // reach waits for the middle of a slot.

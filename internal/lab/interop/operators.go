@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -134,22 +135,11 @@ func (o *operators) mandate(ctx context.Context, args ...string) error {
 
 // importKeys moves the genesis validators from first up to end onto committees.
 func (o *operators) importKeys(ctx context.Context, first, end index, flags ...string) error {
-	args := append([]string{"pool", "import", "--keystore-password-file=password"}, flags...)
-	for i := first; i < end; i++ {
-		key, err := genesisKey(i)
-		if err != nil {
-			return err
-		}
-		keystore, err := KeystoreOf(key, password)
-		if err != nil {
-			return err
-		}
-		name := fmt.Sprintf("keystores/%d.json", i)
-		if err := o.site.writeJSON(name, keystore); err != nil {
-			return err
-		}
-		args = append(args, name)
+	keystores, err := o.site.writeKeystores("keystores", first, end)
+	if err != nil {
+		return err
 	}
+	args := slices.Concat([]string{"pool", "import", "--keystore-password-file=password"}, flags, keystores)
 	return o.mandate(ctx, args...)
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -74,10 +73,8 @@ func runSimulated(ctx context.Context, o Options, s *site) ([]finding, error) {
 		return nil, err
 	}
 	lab := chain.NewClient(api.address())
-	client, err := s.start(clientName, "validator", append([]string{
-		"--datadir=" + clientName, "--enable-beacon-rest-api", "--beacon-rest-api-provider=" + api.url(), "--disable-monitoring",
-		"--interop-num-validators=" + strconv.Itoa(simulatedValidators), "--enable-builder", "--suggested-fee-recipient=" + otherFeeRecipient,
-	}, prysmFlags...)...)
+	client, err := s.startValidator(ctx, clientName, 0, simulatedValidators, "--enable-beacon-rest-api",
+		"--beacon-rest-api-provider="+api.url(), "--enable-builder", "--suggested-fee-recipient="+otherFeeRecipient)
 	if err != nil {
 		return nil, err
 	}

@@ -34,7 +34,7 @@ func newSite(o Options, fail func(error)) (*site, error) {
 		}
 	}
 	if missing != nil {
-		return nil, fmt.Errorf("not on PATH: %s; install Prysm v7 (beacon-chain, validator, prysmctl) and geth v1.17", strings.Join(missing, ", "))
+		return nil, fmt.Errorf("not on PATH: %s; install Prysm v7.1 or later (beacon-chain, validator, prysmctl) and geth v1.17 or later", strings.Join(missing, ", "))
 	}
 	dir, err := filepath.Abs(o.Dir)
 	if err != nil {
