@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test packages sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models mutants mutants-compile contracts fuzz release release-twice release-test clean
+.PHONY: build help demo test packages virtual-tests sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models mutants mutants-compile contracts fuzz release release-twice release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -37,8 +37,17 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSeco
 	TheBriefsShare FoundScenarios OneMemberCannotUseUpAnothers ASecondPoolCannotKeepANewValidator AStartDoesNotWaitFor \
 	ARefreshDoesNotBringAnEnded AMemberThatHasStoppedServing OneMemberDoesNotBlockItsOwn OldSharesStopOnce \
 	AKeyWhoseImportWasDropped AMemberWhoseNodeIsUpgradedLate OneRelayCannotKeep ASecondPoolCannotSwell MembersWithOldLogs \
-	ALiarThatRepeatsPackets RestoredMembersHandNothing DrawnOldDisks DrawnVerdicts OneHistoryOfEachKind EachReleasesFolders
-SWEEPS := ^Test($(subst $() ,|,$(strip $(sweep-names))))
+	ALiarThatRepeatsPackets RestoredMembersHandNothing DrawnOldDisks DrawnVerdicts OneHistoryOfEachKind EachReleasesFolders \
+	EachLieIsBeatenThoughTheHeads
+tests-named = ^Test($(subst $() ,|,$(strip $(1))))
+SWEEPS := $(call tests-named,$(sweep-names))
+
+# A test of whole operators in virtual time takes seconds, and there are hundreds. `make test` runs these, and `make virtual-tests` the others.
+first-virtual-names := ACalmNetworkLands AMemberWithAnOldStore TwoClocksThatAreAMinute AnOperatorRefusesANodeOfAnother \
+	ASpareNodeTakesOver ThePoolReplacesADeadOperator AScenariosEventsAreCarriedOut EveryDutyCrossesTheGloasFork \
+	OldDiskImagesDoNotSign AKeySignsAgainAfterARestore AStoppedValidatorAttests AnExitOfFuluAndAnExitOfGloas \
+	ARelayedLinkBecomesDirect SettingsChangeWithNoRestart EveryConcernHasAFault
+FIRST_VIRTUAL := $(call tests-named,$(first-virtual-names))
 
 # go-test NAME,ARGUMENTS shows each package's result as it comes, and keeps the events for the summary.
 # Between begin-tests and end-tests a failure stops nothing, and fails the target at the end.
@@ -48,9 +57,10 @@ go-test     = go test -json $(2) | tee $(TEST_LOGS)/$(1).json | $(TEST_LOGS)/tes
 end-tests   = $(TEST_LOGS)/testsummary $(TEST_LOGS)/*.json && exit $$status
 
 # A larger heap spares the compiler and the tests much of their garbage collection.
-test-packages = GOGC=300 $(call go-test,packages,-timeout 30m -parallel 8 -skip '$(SWEEPS)' ./cmd/... ./internal/...)
+test-packages = GOGC=300 $(call go-test,packages,-timeout 30m -parallel 8 -skip '$(SWEEPS)' $$(go list ./cmd/... ./internal/... | grep -v '/lab/virtual$$')); \
+	GOGC=300 $(call go-test,virtual,-timeout 30m -run '$(FIRST_VIRTUAL)' ./internal/lab/virtual)
 
-test: ## unit tests, the simulation, whole operators in virtual time, and a few scenarios as real processes
+test: ## unit tests, the simulation, and a few tests of whole operators, in virtual time and as real processes
 	@$(begin-tests); \
 	$(test-packages); \
 	echo "A few scenarios follow, in real time: about a minute."; \
@@ -59,6 +69,9 @@ test: ## unit tests, the simulation, whole operators in virtual time, and a few 
 
 packages: ## the part of `make test` that starts no real operator
 	@$(begin-tests); $(test-packages); $(end-tests)
+
+virtual-tests: ## the tests of whole operators in virtual time that `make test` and `make sweeps` leave out: twelve minutes of one core
+	@$(begin-tests); $(call go-test,virtual,-timeout 1h -skip '$(SWEEPS)|$(FIRST_VIRTUAL)' ./internal/lab/virtual); $(end-tests)
 
 sweeps: ## the tests that try many seeds, or a crash at every step, and other slow ones: a quarter of an hour of one core
 	@$(begin-tests); \
