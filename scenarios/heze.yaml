@@ -18,7 +18,7 @@ proposal_share: 0.6
 block_kb: 4
 blobs: 1
 build_ms: 300
-dialects: [distance, zero, caching]
+dialects: [lighthouse, teku, nimbus, prysm, grandine]
 aggregation: true
 sync_committee: 2
 preparation: true

@@ -15,6 +15,7 @@ type dialect struct {
 
 	zeroDistance    bool // its sync_distance is 0 whenever it is in sync
 	deniesExecution bool // it says el_offline while all is well
+	listsUpToGloas  bool // its fork_schedule has no later fork, though its spec has
 
 	needsCommitteeIndex bool // in a request for attestation data, under every fork
 	keepsVotes          bool // it gives a slot's first attestation data again, whatever has happened since
@@ -57,7 +58,8 @@ var dialects = map[string]dialect{
 		},
 	},
 	scenario.DialectNimbus: {
-		version: "Nimbus/v26.12.1", zeroDistance: true, passesOnEarlyEnvelopes: true, retired: stillServed,
+		version: "Nimbus/v26.12.1", zeroDistance: true, passesOnEarlyEnvelopes: true, listsUpToGloas: true,
+		retired:       stillServed,
 		envelopeAgain: &apiError{Code: http.StatusBadRequest, Message: "the envelope failed validation"},
 	},
 	scenario.DialectPrysm: {

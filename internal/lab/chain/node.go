@@ -122,9 +122,13 @@ func (s *server) spec(c *call) error {
 }
 
 func (s *server) forkSchedule(c *call) error {
-	schedule := make([]object, len(s.network.Forks))
+	var schedule []object
 	for i, f := range s.network.Forks {
-		schedule[i] = object{"previous_version": s.network.Forks[max(i-1, 0)].Version, "current_version": f.Version, "epoch": fmt.Sprint(f.Epoch)}
+		previous := s.network.Forks[max(i-1, 0)]
+		if previous.Name == ethspec.Gloas && c.view.dialect().listsUpToGloas {
+			break
+		}
+		schedule = append(schedule, object{"previous_version": previous.Version, "current_version": f.Version, "epoch": fmt.Sprint(f.Epoch)})
 	}
 	return c.sendData(schedule)
 }

@@ -15,6 +15,14 @@ import (
 // Payloads come late or never, and nodes see them apart. So members differ on the index of an attestation.
 const firstGloasSeed = 9_000_000_000
 
+// The seeds from firstHezeSeed on are like those, and Heze comes with Gloas or up to two epochs later.
+const firstHezeSeed = 11_000_000_000
+
+func addHeze(s *scenario.Scenario) {
+	random := rand.New(scenario.Stream(s.Seed, "heze"))
+	s.HezeEpoch = new(*s.GloasEpoch + pick(random, 0, 1, 1, 2))
+}
+
 // addGloas draws the fork's epoch, the payloads and the bids. It has a stream of its own.
 func addGloas(s *scenario.Scenario) {
 	random := rand.New(scenario.Stream(s.Seed, "gloas"))

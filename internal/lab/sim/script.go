@@ -57,6 +57,9 @@ func (s *script) String() string {
 		text += fmt.Sprintf(", Gloas from epoch %d, payloads after %v ms and spread over %d ms",
 			*s.plan.GloasEpoch, *s.plan.PayloadMS, s.plan.PayloadSpreadMS)
 	}
+	if s.plan.HezeEpoch != nil {
+		text += fmt.Sprintf(", Heze from epoch %d", *s.plan.HezeEpoch)
+	}
 	return text
 }
 
@@ -118,7 +121,7 @@ func drawScript(seed uint64) *script {
 // The seeds come in ranges of one length, and each range draws its own kinds of trouble.
 const (
 	rangeLength = 1_000_000_000
-	ranges      = firstBulkSeed/rangeLength + 1
+	ranges      = firstHezeSeed/rangeLength + 1
 )
 
 // inRange reports whether a seed is in the range that begins at first.
@@ -176,6 +179,10 @@ func (a *scriptWriter) drawScenario(seed uint64) *scenario.Scenario {
 	} else if inRange(seed, firstGloasSeed) {
 		addEthereum(s)
 		addGloas(s)
+	} else if inRange(seed, firstHezeSeed) {
+		addEthereum(s)
+		addGloas(s)
+		addHeze(s)
 	} else if inRange(seed, firstBulkSeed) {
 		addBulk(s)
 	} else if inRange(seed, firstTargetSeed) {

@@ -125,6 +125,11 @@ func TestPromisesHoldAcrossTheGloasFork(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldAcrossTheHezeFork(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, firstHezeSeed, 2, 1)
+}
+
 // In these seeds a member whose clock was far ahead once asked a caching node too early. The node kept that answer.
 func TestAWrongClockDoesNotSpoilACachingNode(t *testing.T) {
 	t.Parallel()
@@ -137,7 +142,7 @@ func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{
 		0, firstBusySeed, firstHandoverSeed, firstClockSeed, firstRestoreSeed, firstTargetSeed, firstEthereumSeed,
-		firstFinalitySeed, firstUptimeSeed, firstGloasSeed, firstBulkSeed,
+		firstFinalitySeed, firstUptimeSeed, firstGloasSeed, firstBulkSeed, firstHezeSeed,
 	} {
 		if last, wrapped := seed(uint64(i)), seed(uint64(i)+ranges); last != first+rangeLength-1 || wrapped != first {
 			t.Errorf("the range from %d gets seeds %d and %d, not its last and then its first", first, last, wrapped)
