@@ -46,9 +46,23 @@ The rule can go with the first release that need not run beside one with no sche
 Nimbus leaves Heze out of `fork_schedule`. So every `NAME_FORK_EPOCH` of `config/spec` counts too, unless a later fork is listed.
 That also gives the warning for a fork whose name we have never seen.
 
+## Runs
+
+All as real processes on the simulated chain, once each.
+
+| Run | Result |
+|---|---|
+| `scenarios/heze.yaml` | every duty of every kind landed, such as 64 attestations, 20 proposals and 7 envelopes |
+| `scenarios/bench/heze-large.yaml` | [the figures](../../docs/gloas.md#crossing-both-forks). The 40 missed attestations lie in slots 8 to 22 and 26 to 30. The last group follows a restart that is at no fork |
+| Four operators of `943b0e31`, upgraded one by one in slots 2, 10, 20 and 34, with Gloas from slot 8 | 48 of 48 attestations, 39 of 39 proposals and 32 of 32 preferences landed. Every set was for 60 million until the last upgrade. The six proposals that were prepared across it got both, and the later ones only 200 million |
+
+The simulation's first 150 seeds from 11,000,000,000 all passed.
+
 ## Wrong guesses
 
 - That a node's schedule could be held against ours from its head on. A node that has named no head is at epoch 0, where the
   built-in schedule has no forks, so every healthy mainnet node would have been named. The comparison now starts at our first fork.
 - That the test of a node that is upgraded late still tested that. It hid Gloas only from `fork_schedule`, so it passed with
   an operator that knew the fork all along.
+- That `devnet` starts `splitkey` for its operators. It starts itself, so the first run beside the older release had no older member.
+  It showed only 200 million, and was stopped.
