@@ -139,8 +139,9 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions)
 	for _, w := range p.Waiting() {
 		if asked := w.Mandate.WithdrawalAddress; asked != nil && *asked == options.Withdrawal &&
 			!slices.Contains(p.State().WithdrawalAddresses(), *asked) {
-			return fmt.Errorf("the withdrawal address %v still waits for the pool's delay, for %v more: "+
-				"then run this again", *asked, w.Left.Round(time.Second))
+			return fmt.Errorf("the withdrawal address %v still waits for the pool's delay, for %v more. "+
+				"New validators' credentials do not lead to it before then: run this again afterwards",
+				*asked, w.Left.Round(time.Second))
 		}
 	}
 	order.Credentials, err = deposit.NewCredentials(prefix, cmp.Or(options.Withdrawal, p.Definition().Withdrawal))
