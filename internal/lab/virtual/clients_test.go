@@ -15,6 +15,8 @@ import (
 
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 
+	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/builders"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/doctor"
 	"github.com/splitkey/splitkey/internal/node/monitor"
@@ -341,4 +343,25 @@ func TestAFalseOfferHoldsBlocksUpOnlyOnce(t *testing.T) {
 			n.T.Errorf("%d rounds were given up in slot 1, and %d since", before, rounds)
 		}
 	})
+}
+
+// Only operator 1's node takes bids. The others' nodes know that every builder owes its whole stake.
+func TestABidThatItsBuildersDebtsLeaveUncoveredIsRefused(t *testing.T) {
+	t.Parallel()
+	for list, form := range map[string]string{"builder_pending_payments": `{"withdrawal":%s}`, "builder_pending_withdrawals": "%s"} {
+		var debts []string
+		for builder := range builders.Count {
+			debts = append(debts, fmt.Sprintf(form, fmt.Sprintf(`{"builder_index":"%d","amount":"%d"}`, builder, builders.BalanceGwei)))
+		}
+		options := virtual.Options{Scenario: "{slots: 5, gloas_epoch: 0, " + everySlotHasABid + "}", Allow: []audit.Rule{audit.LostFees}}
+		options.Before = func(n *virtual.Network) {
+			for _, o := range n.Operators(2, 3, 4) {
+				withoutBuilders(o.Nodes[0])
+				o.Nodes[0].Use(answerWith(list, http.StatusOK, `{"data":[`+strings.Join(debts, ",")+"]}"))
+			}
+		}
+		if report := virtual.Run(t, options, nil).Report; report.LandedProposals != 5 || report.Gloas.BuilderBlocks != 0 {
+			t.Errorf("%s: %d blocks landed, %d with a bid", list, report.LandedProposals, report.Gloas.BuilderBlocks)
+		}
+	}
 }
