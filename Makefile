@@ -73,7 +73,7 @@ packages: ## the part of `make test` that starts no real operator
 virtual-tests: ## the tests of whole operators in virtual time that `make test` and `make sweeps` leave out: twelve minutes of one core
 	@$(begin-tests); $(call go-test,virtual,-timeout 1h -skip '$(SWEEPS)|$(FIRST_VIRTUAL)' ./internal/lab/virtual); $(end-tests)
 
-sweeps: ## the tests that try many seeds, or a crash at every step, and other slow ones: a quarter of an hour of one core
+sweeps: ## the tests that try many seeds, or a crash at every step, and other slow ones: half an hour of one core
 	@$(begin-tests); \
 	$(call go-test,fields,-timeout 30m ./internal/lab/virtual -run '^TestWrongFields$$' -wrong-fields-sample 8); \
 	$(call go-test,sweeps,-timeout 30m -run '$(SWEEPS)' ./cmd/... ./internal/...); \
@@ -96,7 +96,7 @@ scenarios: ## every test with real processes, as many at once as the cores can c
 	$(foreach part,$(PARTS),$(call go-test,$(part),-timeout 3h -count=1 ./e2e/ $(part-$(part)));) \
 	$(end-tests)
 
-virtual-scenarios: ## the fault scenarios again, as whole operators in virtual time: five minutes of one core
+virtual-scenarios: ## the fault scenarios again, as whole operators in virtual time: a quarter of an hour of one core
 	@$(begin-tests); \
 	$(call go-test,faults,-count=1 -timeout 1h ./internal/lab/virtual -run ScenarioFiles -scenarios 'scenarios/faults/*.yaml'); \
 	$(end-tests)
