@@ -42,11 +42,15 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSeco
 tests-named = ^Test($(subst $() ,|,$(strip $(1))))
 SWEEPS := $(call tests-named,$(sweep-names))
 
-# A test of whole operators in virtual time takes seconds, and there are hundreds. `make test` runs these, and `make virtual-tests` the others.
+# These packages run whole operators or key managers in virtual time, in hundreds of tests that each take a second or so.
+# `make test` runs the tests that are named here, and `make virtual-tests` the others.
+VIRTUAL := ./internal/lab/virtual ./internal/pool/coordinator ./internal/lab/histories
 first-virtual-names := ACalmNetworkLands AMemberWithAnOldStore TwoClocksThatAreAMinute AnOperatorRefusesANodeOfAnother \
 	ASpareNodeTakesOver ThePoolReplacesADeadOperator AScenariosEventsAreCarriedOut EveryDutyCrossesTheGloasFork \
 	OldDiskImagesDoNotSign AKeySignsAgainAfterARestore AStoppedValidatorAttests AnExitOfFuluAndAnExitOfGloas \
-	ARelayedLinkBecomesDirect SettingsChangeWithNoRestart EveryConcernHasAFault
+	ARelayedLinkBecomesDirect SettingsChangeWithNoRestart EveryConcernHasAFault \
+	ALifeFromPlanToExit Import$$ BadInputLosesNothing SamplesAreRead StepsOutOfOrder AStopNeedsTheWholeKey ATopUpGoesTo \
+	AGuardianOfTwoOfThree AMenderReplacesTheDeadAfter AnOlderOrLostStore ADealerOfBadShares HistoriesOfLeaving$$
 FIRST_VIRTUAL := $(call tests-named,$(first-virtual-names))
 
 # go-test NAME,ARGUMENTS shows each package's result as it comes, and keeps the events for the summary.
@@ -56,22 +60,27 @@ begin-tests = rm -rf $(TEST_LOGS) && go build -o $(TEST_LOGS)/ ./internal/lab/te
 go-test     = go test -json $(2) | tee $(TEST_LOGS)/$(1).json | $(TEST_LOGS)/testsummary || status=1
 end-tests   = $(TEST_LOGS)/testsummary $(TEST_LOGS)/*.json && exit $$status
 
-# A larger heap spares the compiler and the tests much of their garbage collection.
-test-packages = GOGC=300 $(call go-test,packages,-timeout 30m -parallel 8 -skip '$(SWEEPS)' $$(go list ./cmd/... ./internal/... | grep -v '/lab/virtual$$')); \
-	GOGC=300 $(call go-test,virtual,-timeout 30m -run '$(FIRST_VIRTUAL)' ./internal/lab/virtual)
+# A larger heap spares the compiler and the tests much of their garbage collection. `make lint` runs go vet.
+# Many tests wait, so even two cores take four packages at once.
+quickly       = -timeout 30m -vet=off -parallel 8 -p $$(($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2))
+not-virtual   = $$(go list ./cmd/... ./internal/... | grep -vxF "$$(go list $(VIRTUAL))")
+test-packages = export GOGC=300; \
+	$(call go-test,packages,$(quickly) -skip '$(SWEEPS)' $(not-virtual)); \
+	$(call go-test,virtual,$(quickly) -run '$(FIRST_VIRTUAL)' $(VIRTUAL)); \
+	unset GOGC
 
 test: ## unit tests, the simulation, and a few tests of whole operators, in virtual time and as real processes
 	@$(begin-tests); \
 	$(test-packages); \
 	echo "A few scenarios follow, in real time: about a minute."; \
-	$(call go-test,e2e,-timeout 30m -count=1 ./e2e/ -run '$(FIRST_E2E)'); \
+	$(call go-test,e2e,-timeout 30m -vet=off -count=1 ./e2e/ -run '$(FIRST_E2E)'); \
 	$(end-tests)
 
 packages: ## the part of `make test` that starts no real operator
 	@$(begin-tests); $(test-packages); $(end-tests)
 
-virtual-tests: ## the tests of whole operators in virtual time that `make test` and `make sweeps` leave out: twelve minutes of one core
-	@$(begin-tests); $(call go-test,virtual,-timeout 1h -skip '$(SWEEPS)|$(FIRST_VIRTUAL)' ./internal/lab/virtual); $(end-tests)
+virtual-tests: ## the tests of whole operators in virtual time that `make test` and `make sweeps` leave out: a quarter of an hour of one core
+	@$(begin-tests); $(call go-test,virtual,-timeout 1h -skip '$(SWEEPS)|$(FIRST_VIRTUAL)' $(VIRTUAL)); $(end-tests)
 
 sweeps: ## the tests that try many seeds, or a crash at every step, and other slow ones: half an hour of one core
 	@$(begin-tests); \
