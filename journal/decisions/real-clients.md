@@ -48,3 +48,4 @@ The same four lose their block with and without these rules, all at 140 ms: see 
 - Before Gloas the first leader's block still wins. A blinded block proves no value.
 - Prysm ignores `prepare_beacon_proposer` under Gloas. If it lacks a slot's preferences, it builds a block that we refuse.
 - `devnet interop --gloas-epoch` has never been run: no Prysm with the final Gloas could be built.
+  The wallet was run with the client of Prysm v7.1.6, by `--simulated` and `--leave`, which both passed. The private chain was not run again.
