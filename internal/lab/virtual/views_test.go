@@ -339,6 +339,21 @@ var viewedFaults = []viewedFault{
 			}
 		},
 		concerns: "!engine_stuck",
+	}, {
+		name: "no node lists the sync committee", keys: "sync_committee: 1", at: 13.5,
+		before: func(_ *virtual.Network, o *virtual.Operator) {
+			o.CountAsFaulty()
+			for _, node := range o.Nodes {
+				node.Use(answerWith("/duties/sync", http.StatusInternalServerError, "state not found"))
+			}
+		},
+		concerns: "!list_missing", says: "sync committee",
+	}, {
+		name: "a node with no builder", keys: "builder_share: 1", at: 10.5,
+		before: func(_ *virtual.Network, o *virtual.Operator) {
+			o.Nodes[0].Use(answerWith("/register_validator", http.StatusBadRequest, "builder endpoint not configured"))
+		},
+		concerns: "node_lacks_builders", node: firstNode,
 	},
 }
 
