@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"context"
 	"net/netip"
 	"testing"
 	"testing/synctest"
@@ -23,7 +22,7 @@ func TestExecutionAPIFollowsTheScenario(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx := t.Context()
 		host := new(memnet.Network).Host(netip.MustParseAddr("10.0.0.1"))
-		context.AfterFunc(ctx, host.Close)
+		t.Cleanup(host.Close) // after the chain has ended, or it would find its listener closed
 		b := newTestbedOn(t, text, ok(host.Listen("10.0.0.1:5052")))
 		b.Client = b.Over(host)
 		var nodes []*execution.Client
