@@ -188,6 +188,7 @@ go-models:
 
 contracts: ## the contracts compile to the bytecode that we embed, and their twin agrees with geth; needs npm
 	cd contracts && npm ci --ignore-scripts --no-audit --no-fund && node build.js --check
+	cd contracts/twin && go mod tidy -diff # a change of the main module's go.mod can leave this one behind
 	cd contracts/twin && go run $(LINTER) run --allow-parallel-runners
 	cd contracts/twin && go test -count=1 -v ./...
 
