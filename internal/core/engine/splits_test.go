@@ -93,3 +93,25 @@ func TestAMemberThatOpensLateStillVotesOnThePayload(t *testing.T) {
 		}
 	}
 }
+
+// The last member's node answers when the blobs are due, and the others have voted. Only its vote can prove the payload.
+func TestAMemberWhoseNodeAnswersLateStillVotesOnThePayload(t *testing.T) {
+	t.Parallel()
+	const s = firstSlot + 1
+	g := newGloasNetwork(t, 4, firstSlot)
+	answered := g.chain.BlobsDue(s).Add(100 * time.Millisecond)
+	g.intercept = func(m *member, action engine.Action) bool {
+		fetch, is := action.(engine.Fetch)
+		if !is || fetch.Query.Kind != duty.KindPayloadAttestation || m.Self != 4 || !g.now.Before(answered) {
+			return g.serve(m, action)
+		}
+		g.delayed[answered] = append(g.delayed[answered], func() { g.serve(m, action) })
+		return true
+	}
+	g.attestPayload(s, []sight{payloadOnly, blockOnly, payloadAndBlobs, payloadAndBlobs})
+	for _, landed := range g.submissionsOf(duty.KindPayloadAttestation, s) {
+		if landed.Message != payloadAndBlobs.vote(s) {
+			t.Errorf("%+v landed, though f+1 members have the payload and its blobs", landed.Message)
+		}
+	}
+}
