@@ -40,7 +40,6 @@ One run with real processes had a pool of `943b0e31` log a closing mandate. With
 - On a real chain before genesis, geth has no finalised block. So a start gets its first view in slot 0. `make interop` has not been run.
 - The simulated chain withholds no payload under Gloas.
 - Only a person can delete records that a lying node gave as final.
-- The release before sends frames of version 9 that it queued while a link was down. They are dropped, with a warning that names an honest peer.
 - The README's known issues, the changelog and the glossary still describe the witnesses.
 
 **Tests.**

@@ -40,8 +40,9 @@ func (p Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions, 
 	for _, w := range p.Log.Waiting {
 		asked := w.Mandate.WithdrawalAddress
 		if asked != nil && *asked == options.Withdrawal && !slices.Contains(p.Log.WithdrawalAddresses(), *asked) {
-			return order, fmt.Errorf("the withdrawal address %v still waits for the pool's delay, for %v more: "+
-				"then run this again", *asked, max(0, p.Log.RipeAt(w).Sub(now)).Round(time.Second))
+			return order, fmt.Errorf("the withdrawal address %v still waits for the pool's delay, for %v more. "+
+				"New validators' credentials do not lead to it before then: run this again afterwards",
+				*asked, max(0, p.Log.RipeAt(w).Sub(now)).Round(time.Second))
 		}
 	}
 	prefix := byte(deposit.Execution)
