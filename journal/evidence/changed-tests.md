@@ -774,3 +774,18 @@ No second reader has checked these yet. [The progress page](chain-log-progress.m
 | The marked tests of M20 are now `TestRestartsNeedNoPerson` | There are no takeovers. Two of four restart, and every duty must land from two slots later, where the old tests allowed 22 or more |
 | `TestDrawnOldDisksSignBesideNobody` runs 240 slots for 100, and draws anew | A switch takes four epochs |
 | `TestAPoolOfFourWithOneDeadRestartsFromCold` restarts 24 slots later | The same, for its refresh. Its limits are as they were |
+
+## With the clients' dialects
+
+Not yet checked by anybody else.
+
+| Change | Why |
+|---|---|
+| The audit's deadline for a payload attestation, and `attestPayload`'s | 9 s as before, if 2f + 1 healthy members' nodes had the payload. Otherwise the slot's end, since such a vote may not be cast before 9 s. `attestPayload` now also fails one that comes sooner |
+| The simulation's deadline for a payload attestation | The slot's end for every vote. Looser for a vote with both claims, which the two above still hold to 9 s |
+| `TestTimesChangeAtTheFork` | The window ends with the slot, and the blobs are due at 9 s |
+| `TestHeadV2IsReadAndAnUnknownStatusEndsTheStream` becomes `...IsNone` | The rule has changed |
+| `TestListsFollowTheForkAndTheDependentRoots` | The fork's payload committees have the Beacon API's root. Two steps more hold the later ones to the old rule |
+| The blocks of `splitoffers_test.go` and `badblock_test.go` get a payload hash | They had their parent's, which the chain refuses. Faults, times and checks are the same |
+| `gloas.yaml`, `split-payloads.yaml` and `take-fees.yaml` run on the five clients' dialects | `gloas-small.yaml` keeps the older three |
+| Two tests of an unknown dialect name `latin`, not `teku`; three mutants follow a changed line | The same checks and bugs |
