@@ -11,7 +11,8 @@
 - `model/pool` and `model/clearing` still describe the witnesses.
 - No stored test runs the earlier release's programs in a migration, and none kills a step of it. One run by a script did: five real operators of 943b0e31 with four keys were upgraded one at a time, the lane was opened, and every key was reshared.
   No attestation or block was missed from the first `pool migrate` on. `lab/released` migrates both releases' folders in virtual time, with a closing entry that it signs itself.
-- **A log cannot be closed once over f of its witnesses have upgraded**, and their vaults cannot go back. Such a pool signs on, and can move no key. Nothing stops a witness from upgrading too soon.
+- **A log cannot be closed once over f of its witnesses have upgraded**, and their vaults cannot go back. Such a pool signs on, and its commands can neither move nor exit a key. Nothing stops a witness from upgrading too soon.
+  A way out, not searched: once 2f + 1 witnesses have upgraded, nothing else can be decided. Each could then sign one commit, for a closing entry on its own head, and remember it. Refusing to start such a witness would cost duties, and would also stop a restored one.
 - The commands of a pool that is not closed yet all fail, `pool status` and `pool exit` too. The earlier release's still work then.
 - A log copy in a file cannot show that its records are the chain's. `splitkey verify` prints the word, and reads no node.
 
