@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test packages sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models mutants mutants-compile contracts fuzz release release-twice release-test clean
+.PHONY: build help demo test packages virtual-tests sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models mutants mutants-compile contracts fuzz release release-twice release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -36,9 +36,22 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSeco
 	ASnapshotOfAProcessThatCarriedOn FarCommittees TheTableTakesConstantTime NoLeaderTakesTheFees SeedsThat \
 	TheBriefsShare FoundScenarios OneMemberCannotUseUpAnothers ASecondPoolCannotKeepANewValidator AStartDoesNotWaitFor \
 	ARefreshDoesNotBringAnEnded AMemberThatHasStoppedServing OneMemberDoesNotBlockItsOwn OldSharesStopOnce \
-	AMemberWhoseNodeIsUpgradedLate OneRelayCannotKeep ASecondPoolCannotSwell MembersWithOldLogs \
-	ALiarThatRepeatsPackets DrawnOldDisks DrawnVerdicts OneHistoryOfEachKind EachReleasesFolders
-SWEEPS := ^Test($(subst $() ,|,$(strip $(sweep-names))))
+	AMemberWhoseNodeIsUpgradedLate OneRelayCannotKeep ASecondPoolCannotSwell \
+	ALiarThatRepeatsPackets DrawnOldDisks DrawnVerdicts OneHistoryOfEachKind EachReleasesFolders \
+	EachLieIsBeatenThoughTheHeads
+tests-named = ^Test($(subst $() ,|,$(strip $(1))))
+SWEEPS := $(call tests-named,$(sweep-names))
+
+# These packages run whole operators or key managers in virtual time, in hundreds of tests that each take a second or so.
+# `make test` runs the tests that are named here, and `make virtual-tests` the others.
+VIRTUAL := ./internal/lab/virtual ./internal/pool/coordinator ./internal/lab/histories
+first-virtual-names := ACalmNetworkLands AMemberWithAnOldStore TwoClocksThatAreAMinute AnOperatorRefusesANodeOfAnother \
+	ASpareNodeTakesOver ThePoolReplacesADeadOperator AScenariosEventsAreCarriedOut EveryDutyCrossesTheGloasFork \
+	MembersThatKnowNoPool AKeySignsAgainAfterARestore AStoppedValidatorAttests AnExitOfFuluAndAnExitOfGloas \
+	ARelayedLinkBecomesDirect SettingsChangeWithNoRestart EveryConcernHasAFault \
+	ALifeFromPlanToExit Import$$ BadInputLosesNothing SamplesAreRead StepsOutOfOrder AStopNeedsTheWholeKey ATopUpGoesTo \
+	AGuardianOfTwoOfThree AMenderReplacesTheDeadAfter AnOlderOrLostStore ADealerOfBadShares HistoriesOfLeaving$$
+FIRST_VIRTUAL := $(call tests-named,$(first-virtual-names))
 
 # go-test NAME,ARGUMENTS shows each package's result as it comes, and keeps the events for the summary.
 # Between begin-tests and end-tests a failure stops nothing, and fails the target at the end.
@@ -47,20 +60,29 @@ begin-tests = rm -rf $(TEST_LOGS) && go build -o $(TEST_LOGS)/ ./internal/lab/te
 go-test     = go test -json $(2) | tee $(TEST_LOGS)/$(1).json | $(TEST_LOGS)/testsummary || status=1
 end-tests   = $(TEST_LOGS)/testsummary $(TEST_LOGS)/*.json && exit $$status
 
-# A larger heap spares the compiler and the tests much of their garbage collection.
-test-packages = GOGC=300 $(call go-test,packages,-timeout 30m -parallel 8 -skip '$(SWEEPS)' ./cmd/... ./internal/...)
+# A larger heap spares the compiler and the tests much of their garbage collection. `make lint` runs go vet.
+# Many tests wait, so even two cores take four packages at once.
+quickly       = -timeout 30m -vet=off -parallel 8 -p $$(($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2))
+not-virtual   = $$(go list ./cmd/... ./internal/... | grep -vxF "$$(go list $(VIRTUAL))")
+test-packages = export GOGC=300; \
+	$(call go-test,packages,$(quickly) -skip '$(SWEEPS)' $(not-virtual)); \
+	$(call go-test,virtual,$(quickly) -run '$(FIRST_VIRTUAL)' $(VIRTUAL)); \
+	unset GOGC
 
-test: ## unit tests, the simulation, whole operators in virtual time, and a few scenarios as real processes
+test: ## unit tests, the simulation, and a few tests of whole operators, in virtual time and as real processes
 	@$(begin-tests); \
 	$(test-packages); \
 	echo "A few scenarios follow, in real time: about a minute."; \
-	$(call go-test,e2e,-timeout 30m -count=1 ./e2e/ -run '$(FIRST_E2E)'); \
+	$(call go-test,e2e,-timeout 30m -vet=off -count=1 ./e2e/ -run '$(FIRST_E2E)'); \
 	$(end-tests)
 
 packages: ## the part of `make test` that starts no real operator
 	@$(begin-tests); $(test-packages); $(end-tests)
 
-sweeps: ## the tests that try many seeds, or a crash at every step, and other slow ones: a quarter of an hour of one core
+virtual-tests: ## the tests of whole operators in virtual time that `make test` and `make sweeps` leave out: a quarter of an hour of one core
+	@$(begin-tests); $(call go-test,virtual,-timeout 1h -skip '$(SWEEPS)|$(FIRST_VIRTUAL)' $(VIRTUAL)); $(end-tests)
+
+sweeps: ## the tests that try many seeds, or a crash at every step, and other slow ones: half an hour of one core
 	@$(begin-tests); \
 	$(call go-test,fields,-timeout 30m ./internal/lab/virtual -run '^TestWrongFields$$' -wrong-fields-sample 8); \
 	$(call go-test,sweeps,-timeout 30m -run '$(SWEEPS)' ./cmd/... ./internal/...); \
@@ -83,7 +105,7 @@ scenarios: ## every test with real processes, as many at once as the cores can c
 	$(foreach part,$(PARTS),$(call go-test,$(part),-timeout 3h -count=1 ./e2e/ $(part-$(part)));) \
 	$(end-tests)
 
-virtual-scenarios: ## the fault scenarios again, as whole operators in virtual time: five minutes of one core
+virtual-scenarios: ## the fault scenarios again, as whole operators in virtual time: a quarter of an hour of one core
 	@$(begin-tests); \
 	$(call go-test,faults,-count=1 -timeout 1h ./internal/lab/virtual -run ScenarioFiles -scenarios 'scenarios/faults/*.yaml'); \
 	$(end-tests)
@@ -166,6 +188,7 @@ go-models:
 
 contracts: ## the contracts compile to the bytecode that we embed, and their twin agrees with geth; needs npm
 	cd contracts && npm ci --ignore-scripts --no-audit --no-fund && node build.js --check
+	cd contracts/twin && go mod tidy -diff # a change of the main module's go.mod can leave this one behind
 	cd contracts/twin && go run $(LINTER) run --allow-parallel-runners
 	cd contracts/twin && go test -count=1 -v ./...
 

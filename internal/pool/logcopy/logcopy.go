@@ -1,7 +1,7 @@
 // Package logcopy is a command's copy of the pool's log: the state at the chain's final block, and at its head.
 //
-// The execution node gives the lane's word, and that authenticates records from anywhere: the store, the node, or an
-// operator. A command folds only the records after its folder's snapshot, and each of them once.
+// The execution node gives the lane's word, and that authenticates records from anywhere: the store, the node, the
+// cluster file or an operator. A command folds only the records after its folder's snapshot, and each of them once.
 package logcopy
 
 import (
@@ -23,6 +23,7 @@ import (
 // Copy follows one pool's lane. It is not safe for concurrent use.
 type Copy struct {
 	folder *folder.Folder
+	node   *execution.Client // of the last reading
 
 	list  lane.List // the headers up to the head
 	final *poolstate.State
@@ -30,6 +31,7 @@ type Copy struct {
 	voids map[anchor.Word]error // why a record that we have folded is void, by the word after it
 
 	headBlock, finalBlock execution.Block // zero before the first reading
+	readAt                time.Time       // when the head was read
 	failure               error           // of the last reading
 	snapshotAt            uint64          // how many records the folder's snapshot has
 }
@@ -47,6 +49,9 @@ func Open(f *folder.Folder) (*Copy, error) {
 	c := &Copy{folder: f, failure: errUnread}
 	return c, c.load()
 }
+
+// Reload reads the folder again, once its store has another old log.
+func (c *Copy) Reload() error { return c.load() }
 
 func (c *Copy) load() error {
 	headers, err := c.folder.Store.Headers()
@@ -115,12 +120,12 @@ func (c *Copy) FinalEpoch() duty.Epoch { return c.clock().Reach(c.finalBlock.Tim
 // ErrMayBeBehind says that a command could not learn the pool's state, and went by an older one.
 var ErrMayBeBehind = errors.New("this folder's log may be behind")
 
-// CheckCurrent fails unless the last reading has succeeded, and its head is of this epoch or the last.
+// CheckCurrent fails unless the last reading has succeeded, and its head was of that epoch or the one before.
 func (c *Copy) CheckCurrent() error {
 	if c.failure != nil {
 		return fmt.Errorf("%w: %w", ErrMayBeBehind, c.failure)
 	}
-	if head, present := c.final.EpochAt(c.HeadTime()), c.final.EpochAt(time.Now()); head+1 < present {
+	if head, present := c.final.EpochAt(c.HeadTime()), c.final.EpochAt(c.readAt); head+1 < present {
 		return fmt.Errorf("%w: the execution node's head is of epoch %d, and this is epoch %d: "+
 			"let it catch up, or name another with --execution", ErrMayBeBehind, head, present)
 	}
@@ -142,6 +147,7 @@ func (c *Copy) Sync(ctx context.Context, node *execution.Client, others Sources)
 		c.failure = ErrNoNode
 		return c.failure
 	}
+	c.node = node
 	const tries = 3 // a reorg can come between two requests
 	for range tries {
 		before := c.Head()
@@ -157,6 +163,14 @@ func (c *Copy) Sync(ctx context.Context, node *execution.Client, others Sources)
 
 // Sources returns the operators that may have records, as far as the head knows them.
 type Sources func() []lane.Source
+
+// ownSources returns those that take no operator.
+func (c *Copy) ownSources() []lane.Source {
+	if c.node == nil {
+		return []lane.Source{publishedIn(c.folder)}
+	}
+	return []lane.Source{c.node, publishedIn(c.folder)}
+}
 
 var errFetch = errors.New("neither the execution node nor an operator has the records")
 
@@ -180,7 +194,7 @@ func (c *Copy) sync(ctx context.Context, node *execution.Client, others Sources)
 		return err
 	}
 
-	sources := func() []lane.Source { return append([]lane.Source{node}, others()...) }
+	sources := func() []lane.Source { return append(c.ownSources(), others()...) }
 	list := c.list
 	if !list.Has(head.Tip) {
 		if list, err = list.Fetch(ctx, id, head.Tip, sources()...); err != nil {
@@ -194,7 +208,7 @@ func (c *Copy) sync(ctx context.Context, node *execution.Client, others Sources)
 			"another with --execution. If this folder was misled, remove %s", node.Name(), c.folder.Path(folder.StateFile))
 	}
 	c.ahead = slices.DeleteFunc(c.ahead, func(s step) bool { return !list.Has(tipOf(s.state)) })
-	c.list, c.headBlock = list, head.Block
+	c.list, c.headBlock, c.readAt = list, head.Block, time.Now()
 	if err := c.extend(ctx, sources); err != nil {
 		return err
 	}
