@@ -2,14 +2,18 @@
 
 ## The fold
 
-`keys/mandate`, `keys/poolstate`, `keys/mandatefile`, `keys/manifest`, `keys/clusterfile`, `keys/poollog`, `lab/testpool`, `lab/oldlog` and `model/chainlog`.
+`keys/mandate`, `keys/poolstate`, `keys/mandatefile`, `keys/manifest`, `keys/clusterfile`, `keys/poollog`, `lab/testpool`, `lab/oldlog`, `pool/migration` and `model/chainlog`.
 
-**Done.** The fold, its snapshot, the files, the old fold with its closing, and the pages on formats. [The decisions](../decisions/fold.md) have the departures from the design, and the costs.
+**Done.** The fold, its snapshot, the files, the old fold with its closing, `pool migrate`, and the pages on formats. [The decisions](../decisions/fold.md) have the departures from the design, and the costs.
 
 **Left.**
 
 - `model/pool` and `model/clearing` still describe the witnesses.
-- No stored test has the earlier release log a closing mandate. Its real programs did so once, with four keys, and the lane began from their `cluster.json`.
+- No stored test runs the earlier release's programs in a migration, and none kills a step of it. One run by a script did: five real operators of 943b0e31 with four keys were upgraded one at a time, the lane was opened, and every key was reshared.
+  No attestation or block was missed from the first `pool migrate` on. `lab/released` migrates both releases' folders in virtual time, with a closing entry that it signs itself.
+- **A log cannot be closed once over f of its witnesses have upgraded**, and their vaults cannot go back. Such a pool signs on, and its commands can neither move nor exit a key. Nothing stops a witness from upgrading too soon.
+  A way out, not searched: once 2f + 1 witnesses have upgraded, nothing else can be decided. Each could then sign one commit, for a closing entry on its own head, and remember it. Refusing to start such a witness would cost duties, and would also stop a restored one.
+- The commands of a pool that is not closed yet all fail, `pool status` and `pool exit` too. The earlier release's still work then.
 - A log copy in a file cannot show that its records are the chain's. `splitkey verify` prints the word, and reads no node.
 
 **Tests.** None waits for porting.
@@ -40,7 +44,6 @@ One run with real processes had a pool of `943b0e31` log a closing mandate. With
 - On a real chain before genesis, geth has no finalised block. So a start gets its first view in slot 0. `make interop` has not been run.
 - The simulated chain withholds no payload under Gloas.
 - Only a person can delete records that a lying node gave as final.
-- The release before sends frames of version 9 that it queued while a link was down. They are dropped, with a warning that names an honest peer.
 - The README's known issues, the changelog and the glossary still describe the witnesses.
 
 **Tests.**
