@@ -255,3 +255,14 @@ func TestOneLiarBlocksNoReplacementWhileTheOldSharesLive(t *testing.T) {
 		}
 	})
 }
+
+func TestAShownCertificateIsVerified(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		secret, _ := w.importedAndSigning()
+		history := must(w.stopKey(secret))
+		w.restore(nil)
+		falsify(w, four, keyapi.Show, func(_ id, _ keyapi.SharingName, s *keyapi.Shown) { s.Certificate.Handovers = nil })
+		exported := map[tbls.PublicKey]duty.Watermark{secret.PublicKey(): history}
+		w.equal("a stop with no handover counts", must(w.pool.HasExported(w.Context(), exported)), false)
+	})
+}

@@ -169,7 +169,10 @@ func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 	if err != nil || count == 0 {
 		return planned, err
 	}
-	return planned + count, c.publish()
+	if c.isWorthPublishing(count) {
+		err = c.publish()
+	}
+	return planned + count, err
 }
 
 // lostKeys returns the tickets of those of some validators that may be given up.

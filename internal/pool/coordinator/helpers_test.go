@@ -239,7 +239,7 @@ func (w *world) restoreImage() {
 }
 
 // signOffline stands for `pool sign`, with the draft of a command that lacked the guardian.
-func (w *world) signOffline(err error) *mandatefile.File {
+func (w *world) signOffline(err error, keys ...string) *mandatefile.File {
 	w.Helper()
 	unsigned, isUnsigned := errors.AsType[*coordinator.UnsignedError](err)
 	if !isUnsigned {
@@ -247,7 +247,12 @@ func (w *world) signOffline(err error) *mandatefile.File {
 	}
 	w.ok(manifest.Save(w.path("draft.json"), unsigned.File))
 	file := must(mandatefile.Load(w.path("draft.json")))
-	w.ok(file.Sign(must(folder.LoadGuardianKey(w.path("guardian"), password))))
+	if keys == nil {
+		keys = []string{"guardian"}
+	}
+	for _, key := range keys {
+		w.ok(file.Sign(must(folder.LoadGuardianKey(w.path(key), password))))
+	}
 	return file
 }
 

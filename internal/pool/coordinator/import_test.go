@@ -163,3 +163,16 @@ func TestAnUnfinishedStopGivesNoHistory(t *testing.T) {
 		w.equal("done and histories", []int{w.done(o, err).Done, len(histories)}, []int{1, 1})
 	})
 }
+
+// The other copy finishes its import while this one is about to deal.
+func TestAnImportThatLosesARaceKeepsItsHistory(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := wholeKeys(1)
+		other := w.open(w.copyFolder("second", folder.KeyFile, folder.StoreFile))
+		w.at("dealing", 1, func() { w.done(other.Import(w.Context(), keys, 4, 0, planner.ValidatorOptions{})) })
+		fuller := []coordinator.WholeKey{{Secret: keys[0].Secret, History: duty.Watermark{Source: 39, Target: 41}}}
+		w.fails("", must(w.importKeys(fuller)))
+		w.done(w.importKeys(fuller))
+		w.equal("it has its history", w.certificates()[0].Floor().Covers(fuller[0].History), true)
+	})
+}

@@ -174,6 +174,9 @@ func (c tapped) Write(b []byte) (int, error) {
 			return 0, err
 		}
 	}
+	if !c.hooked {
+		c.n.w.heard(thePool, b) // anybody may make the calls that operators make
+	}
 	return c.Conn.Write(b)
 }
 
@@ -186,6 +189,7 @@ func (n *node) Send(to id, frame []byte) {
 			return
 		}
 		if theirs := receiver.current(); theirs != nil && theirs.localID(n) != 0 {
+			n.w.heard(receiver.record.ID, frame)
 			theirs.Frame(theirs.localID(n), frame)
 		}
 	}

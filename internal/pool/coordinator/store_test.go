@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -258,5 +259,49 @@ func TestAReaderThatIsCutOffAtAnyStepChangesNothing(t *testing.T) {
 		if steps < 12 {
 			t.Errorf("a status has only %d steps", steps)
 		}
+	})
+}
+
+func TestASmallChangeLeavesALargePoolsClusterFileAsItIs(t *testing.T) {
+	shape{operators: 4, capacity: 20}.run(t, func(w *world) {
+		w.pool.AlwaysPublished = 4
+		key := w.create(slices.Repeat([][]id{four}, 17)...)[0].PublicKey
+		w.equal("it says so", w.done(w.pool.Refresh(w.Context(), []tbls.PublicKey{key})).Unpublished, true)
+		w.equal("the file's generation", w.certificates()[0].Generation, 0)
+		w.done(w.pool.Resume(w.Context()))
+		w.equal("after resume", w.certificates()[0].Generation, 1)
+		w.equal("validators, beside a deposit", len(w.create(four)), 18)
+	})
+}
+
+// refuseCertificates stands in for a full disk.
+func (w *world) refuseCertificates() {
+	db := must(sql.Open("sqlite", w.path("pool", folder.StoreFile)))
+	must(db.Exec(`CREATE TRIGGER full BEFORE INSERT ON certificates BEGIN SELECT RAISE(ABORT, 'disk is full'); END`))
+	w.ok(db.Close())
+}
+
+func TestAResharingIsCommittedThoughItsCertificateCannotBeStored(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.create(four)
+		w.refuseCertificates()
+		w.refused("disk is full", errorOf(w.pool.Refresh(w.Context(), nil)))
+		w.pass(1)
+		key := w.validators()[0].PublicKey
+		for _, m := range four {
+			if held := w.nodes[m].stored().Validators[key].Newest(); held.Generation != 1 {
+				w.Errorf("operator %d has generation %d", m, held.Generation)
+			}
+		}
+	})
+}
+
+func TestANewKeyWhoseCertificateCannotBeStoredIsNotDone(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.plan(four)
+		w.refuseCertificates()
+		o, err := w.pool.Create(w.Context())
+		w.refused("disk is full", err)
+		w.equal("done and deposits", []int{o.Done, len(w.deposits("pool"))}, []int{0, 0})
 	})
 }

@@ -61,6 +61,7 @@ type world struct {
 
 	mu      sync.Mutex
 	onBytes func(of id, toPool bool, b []byte) error
+	onHeard func(to id, b []byte)
 	onChain map[tbls.PublicKey]beacon.ValidatorState // where a key is not simply known
 	paidOut []tbls.PublicKey
 }
@@ -190,6 +191,22 @@ func (w *world) hook(onBytes func(of id, toPool bool, b []byte) error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.onBytes = onBytes
+}
+
+// overhear shows all that operators send each other.
+func (w *world) overhear(onHeard func(to id, b []byte)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.onHeard = onHeard
+}
+
+func (w *world) heard(to id, b []byte) {
+	w.mu.Lock()
+	onHeard := w.onHeard
+	w.mu.Unlock()
+	if onHeard != nil {
+		onHeard(to, b)
+	}
 }
 
 func (w *world) slot() duty.Slot {

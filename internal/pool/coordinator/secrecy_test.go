@@ -20,7 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 const thePool id = 0
@@ -42,12 +42,12 @@ type gathering struct {
 }
 
 func (g *gathering) listen(w *world) {
-	w.hooks(func(_, to id, frame []byte) []byte {
+	w.overhear(func(to id, frame []byte) {
 		g.Lock()
 		defer g.Unlock()
 		g.heard[to] = append(g.heard[to], frame...)
-		return frame
-	}, func(_ id, _ bool, b []byte) error {
+	})
+	w.hook(func(_ id, _ bool, b []byte) error {
 		g.Lock()
 		defer g.Unlock()
 		g.heard[thePool] = append(g.heard[thePool], b...) // both ways, and the pool is in every gang
@@ -100,7 +100,7 @@ func (g *gathering) learnDeals(w *world) {
 func (g *gathering) look(w *world) {
 	g.Lock()
 	defer g.Unlock()
-	c := w.pool.Validators()[0]
+	c := w.validators()[0]
 	g.polynomials[c.Shares[0]] = polynomial{0, append([]tbls.PublicKey{c.PublicKey}, c.Shares...)}
 	for party, n := range w.nodes {
 		for _, share := range n.shares(c.PublicKey) {
@@ -218,11 +218,11 @@ func checkSecrecy(w *world, members []id) {
 	g.listen(w)
 	g.learnDeals(w)
 	w.create(members)
-	for _, change := range []func() (*coordinator.Outcome, error){
-		func() (*coordinator.Outcome, error) { return w.pool.Replace(t.Context(), id(len(members)), 8) },
-		func() (*coordinator.Outcome, error) { return w.pool.Refresh(t.Context(), nil) },
-		func() (*coordinator.Outcome, error) { return w.pool.Resize(t.Context(), nil, 11-len(members)) },
-		func() (*coordinator.Outcome, error) { _, o, err := w.pool.SignExits(t.Context(), nil); return o, err },
+	for _, change := range []func() (*report.Outcome, error){
+		func() (*report.Outcome, error) { return w.pool.Replace(t.Context(), id(len(members)), 8) },
+		func() (*report.Outcome, error) { return w.pool.Refresh(t.Context(), nil) },
+		func() (*report.Outcome, error) { return w.pool.Resize(t.Context(), nil, 11-len(members)) },
+		func() (*report.Outcome, error) { _, o, err := w.pool.SignExits(t.Context(), nil); return o, err },
 	} {
 		g.look(w)
 		w.pass(1)
@@ -230,7 +230,8 @@ func checkSecrecy(w *world, members []id) {
 	}
 	must(w.pool.Summary(t.Context()))
 	g.look(w)
-	w.hooks(nil, nil)
+	w.hook(nil)
+	w.overhear(nil)
 	g.Lock()
 	defer g.Unlock()
 	if len(g.boxes) == 0 {
