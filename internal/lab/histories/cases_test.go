@@ -28,6 +28,7 @@ const (
 	caseThreeCopies  = "pool: three copies run at once"
 	casePoolRestored = "pool: a copy is restored from a backup"
 	caseStoreLost    = "pool: a copy loses its store"
+	casePoolKilled   = "pool: a command is killed at any time"
 	casePoolPauses   = "pool: a command stands still"
 
 	caseVoidRecord = "log: a record is void"
@@ -45,6 +46,7 @@ const (
 	caseErased             = "operator: erases an old share"
 	caseExecutionNode      = "operator: has a faulty execution node"
 	caseFailsAfterHandover = "operator: fails just after its handover"
+	caseFailsBeforeLimit   = "operator: crashes while it saves a signing limit"
 	caseLinksCut           = "operator: hears no other"
 	caseNoFinality         = "chain: has no finality"
 
@@ -71,8 +73,9 @@ func requiredCases() []string {
 		return leavingCases()
 	}
 	cases := []string{
-		caseTwoCopies, caseThreeCopies, casePoolRestored, caseStoreLost, casePoolPauses,
-		caseStoreDamaged, caseVoidRecord, caseDropped, caseExecutionNode, caseFailsAfterHandover,
+		caseTwoCopies, caseThreeCopies, casePoolRestored, caseStoreLost, casePoolPauses, casePoolKilled,
+		caseDoneChecked, caseDepositChecked,
+		caseStoreDamaged, caseVoidRecord, caseDropped, caseExecutionNode, caseFailsAfterHandover, caseFailsBeforeLimit,
 		caseCheatHandsOver, caseCheatMisreports,
 		caseGone, caseWrongClock, caseClockAndNode, caseShareRestoredAway, caseLimitForgotten, caseHandoverRefused,
 		caseErased, caseLinksCut, caseNoFinality,
@@ -151,6 +154,7 @@ func TestTally(t *testing.T) {
 	}
 	if last >= firstMixedSeed {
 		required = append(required, caseCommitteeRestored, caseHistoryExported)
+		required = slices.Concat(required, chainCases, thiefsCases())
 	}
 	for _, name := range required {
 		if counts[name] == 0 {

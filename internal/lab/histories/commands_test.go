@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -29,12 +31,14 @@ type poolCopy struct {
 	name   string
 	folder string
 	busy   bool
+	stolen bool // its holder has no guardian key
 }
 
 // task is what a staker asks of the pool.
 type task struct {
 	name string
 	do   func(context.Context, *coordinator.Pool) (*report.Outcome, error)
+	aim  *aim // nil if only the promises on keys judge it
 }
 
 // taskKinds draws each kind of task as often as it is listed.
@@ -77,6 +81,8 @@ func (w *world) drawTask(kind string, d dice) task {
 		return mendOnce
 	case "force":
 		return force(pick(d, w.victim, w.victim, pick(d, w.ids()...)))
+	case "hot-key":
+		return newHotKey
 	case "vouch":
 		return vouch
 	}
@@ -85,14 +91,14 @@ func (w *world) drawTask(kind string, d dice) task {
 
 // plain is a task with no outcome.
 func plain(name string, do func(context.Context, *coordinator.Pool) error) task {
-	return task{name, func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	return task{name: name, do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		return nil, do(ctx, p)
 	}}
 }
 
 func create(size, count int) task {
-	return task{fmt.Sprintf("create %d of %d", count, size),
-		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	return task{name: fmt.Sprintf("create %d of %d", count, size),
+		do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			if err := p.ReadLog(ctx); err != nil {
 				return nil, err
 			}
@@ -105,24 +111,24 @@ func create(size, count int) task {
 }
 
 func importKeys(size int, keys []coordinator.WholeKey) task {
-	return task{fmt.Sprintf("import %d to %d", len(keys), size),
-		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	return task{name: fmt.Sprintf("import %d to %d", len(keys), size),
+		do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Import(ctx, keys, size, 0, planner.ValidatorOptions{})
-		}}
+		}}.aiming(aimOfImport(keys))
 }
 
 func resize(size int) task {
-	return task{fmt.Sprint("resize ", size),
-		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	return task{name: fmt.Sprint("resize ", size),
+		do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Resize(ctx, nil, size)
-		}}
+		}}.aiming(aimOfMembers(func(members []id) bool { return len(members) == size }))
 }
 
 func replace(leaver id, with ...id) task {
-	return task{fmt.Sprint("replace ", leaver, " with ", with),
-		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	return task{name: fmt.Sprint("replace ", leaver, " with ", with),
+		do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Replace(ctx, leaver, with...)
-		}}
+		}}.aiming(aimOfMembers(func(members []id) bool { return !slices.Contains(members, leaver) }))
 }
 
 // add admits those of some operators that the pool has retired.
@@ -137,10 +143,10 @@ func add(operators []*operator) task {
 }
 
 var (
-	refresh = task{"refresh", func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	refresh = task{name: "refresh", do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		return p.Refresh(ctx, nil)
 	}}
-	resume = task{"resume", func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	resume = task{name: "resume", do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		return p.Resume(ctx)
 	}}
 	discard = plain("discard", func(ctx context.Context, p *coordinator.Pool) error {
@@ -162,12 +168,13 @@ type command struct {
 	// caller is set, and copy is not, for the calls that one operator makes to others.
 	caller *process
 
-	without  []id
-	latency  time.Duration // the longest that a request takes
-	wireSeed uint64
-	traps    []*trap
-	pauseAt  int // the stage before which the pool's machine stands still, counted from 1
-	pause    time.Duration
+	without   []id
+	latency   time.Duration // the longest that a request takes
+	wireSeed  uint64
+	traps     []*trap
+	pauseAt   int // the stage before which the pool's machine stands still, counted from 1
+	pause     time.Duration
+	killAfter time.Duration // zero for a command that is not killed by the clock
 
 	cutOff  map[id]bool // the operators that it cannot reach
 	dialled map[id]uint64
@@ -200,6 +207,9 @@ func (c *command) drawFaults(d dice) {
 		c.pauseAt = 1 + d.IntN(12)
 		c.pause = d.upTo(pick(d, slotLength, 3*epochLength))
 	}
+	if d.oneIn(6) {
+		c.killAfter = 1 + d.upTo(5*epochLength)
+	}
 	if d.oneIn(3) {
 		c.without = c.w.ids() // the staker accepts a committee with no share to spare
 	}
@@ -222,15 +232,27 @@ func (c *command) crash() {
 	}
 }
 
+// kill can strike while a command waits for the chain, where no trap does.
+func (c *command) kill() {
+	c.w.locked(func() {
+		if !c.ended && !c.crashed {
+			c.w.tell("%s is killed", c.copy.name)
+			c.w.cameUp(casePoolKilled)
+			c.crash()
+		}
+	})
+}
+
 // run opens the copy, as a process would, and returns why the task has failed in whole or in part.
 func (c *command) run() error {
 	w := c.w
 	ctx, cancel := context.WithTimeout(w.ctx, longestCommand)
 	defer cancel()
 	var folder string
+	var began *poolstate.State
 	w.locked(func() {
 		c.cancel = cancel
-		folder = c.copy.folder
+		folder, began = c.copy.folder, w.finalLog()
 		c.noteRivals()
 		w.tell("%s begins: %s", c.copy.name, c.name)
 		if c.node.lie != "" {
@@ -248,7 +270,9 @@ func (c *command) run() error {
 		})
 		return err
 	}
-	check(p.UnlockGuardian(w.guardianFile(), password))
+	if !c.copy.stolen {
+		check(p.UnlockGuardian(w.guardianFile(), password))
+	}
 	p.Beacon = c.node
 	p.Dial = c.dial
 	p.Execution = w.ledger.Connect(ctx, poolsNode)
@@ -264,6 +288,10 @@ func (c *command) run() error {
 		}
 	}
 
+	if c.killAfter > 0 {
+		defer time.AfterFunc(c.killAfter, c.kill).Stop()
+	}
+
 	outcome, err := c.do(ctx, p.With(coordinator.Options{Without: c.without}))
 	check(p.Close())
 	c.movedStore = c.movesStoreAway(folder, err)
@@ -275,12 +303,15 @@ func (c *command) run() error {
 	w.locked(func() {
 		c.ended = true
 		c.copy.busy = false
+		w.look()
+		c.checkDeposits(outcome)
 		if c.crashed {
 			return
 		}
 		w.tell("%s ends: %v\n%s", c.copy.name, err, details)
 		if err == nil {
 			w.cameUp(caseOfSuccess(c.name))
+			c.checkDone(began)
 		}
 	})
 	return err

@@ -92,9 +92,7 @@ func (w *world) act(kind string, d dice) {
 			commands = append(commands, c)
 		}
 	})
-	if d.oneIn(4) {
-		w.reorgSoon(d.split())
-	}
+	w.disturbChain(d.split())
 	var running sync.WaitGroup
 	for _, c := range commands {
 		start := d.upTo(pick(d, time.Millisecond, 200*time.Millisecond, 2*time.Second, 2*slotLength))

@@ -79,7 +79,7 @@ type doneImport struct {
 func (w *world) importAgain(size int) task {
 	keys := slices.Clone(w.wholeKeys)
 	t := importKeys(size, keys)
-	return task{t.name, func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	return task{name: t.name, aim: t.aim, do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		outcome, err := t.do(ctx, p)
 		if err == nil && outcome.Err() == nil {
 			w.locked(func() {
@@ -109,8 +109,8 @@ func (w *world) resumeImports(d dice) {
 	var up []*process
 	w.locked(func() { up = w.honestProcesses() })
 	var certificates []*manifest.Certificate
-	err := w.newCommand(pick(d, w.copies...), task{"resume",
-		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	err := w.newCommand(pick(d, w.copies...), task{name: "resume",
+		do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			defer func() { certificates, _ = p.Validators() }()
 			return p.Resume(ctx)
 		}}, d).run()

@@ -107,6 +107,9 @@ func (o *operator) see(c *sharedb.Contents) {
 	for s := range h.shares {
 		s.everHeld[o.record.ID] = true
 	}
+	for name := range c.Limits {
+		o.everLimited[limitName{name.PublicKey, name.Generation}] = true
+	}
 	o.contents = c
 	o.holding = h
 }

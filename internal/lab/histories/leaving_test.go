@@ -141,8 +141,8 @@ func (w *world) stop(keys []coordinator.WholeKey) task {
 	for _, key := range keys {
 		secrets = append(secrets, key.Secret)
 	}
-	return task{fmt.Sprint("stop ", len(keys)),
-		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	return task{name: fmt.Sprint("stop ", len(keys)),
+		do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			histories, outcome, err := p.Stop(ctx, secrets)
 			w.locked(func() {
 				for _, secret := range secrets {

@@ -2,11 +2,9 @@ package histories
 
 import (
 	"reflect"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
@@ -19,6 +17,8 @@ const poolsNode = 100
 // logWatch follows the pool's lane at the true chain's head.
 type logWatch struct {
 	records  []ledger.Record
+	counts   []bool             // by record
+	seen     []ledger.Record    // those that a reorg has dropped too
 	states   []*poolstate.State // after no record, after one, and so on
 	latest   *poolstate.State
 	ever     []*poolstate.State // those that a reorg has dropped too
@@ -40,12 +40,14 @@ func (w *world) readLog() {
 	if same == len(records) && same == len(l.records) {
 		return
 	}
-	l.records, l.states = records, l.states[:same+1]
+	l.records, l.states, l.counts = records, l.states[:same+1], l.counts[:same]
 	for _, record := range records[same:] {
 		before := l.states[len(l.states)-1]
 		after, outcome, err := before.Apply(lane.Record{Header: record.Header, Body: record.Body})
 		check(err)
 		l.states, l.ever = append(l.states, after), append(l.ever, after)
+		w.checkWriter(before, record, outcome.Void == nil)
+		l.counts, l.seen = append(l.counts, outcome.Void == nil), append(l.seen, record)
 		if outcome.Void != nil {
 			w.tell("record %d is void: %v", after.Records, outcome.Void)
 			w.cameUp(caseVoidRecord)
@@ -87,25 +89,6 @@ func (w *world) reorgSoon(d dice) {
 		w.sleep(d.upTo(2 * epochLength))
 		w.locked(func() { w.reorg(d) })
 	})
-}
-
-// harmExecutionNode leaves out a node that calls a false branch final, whose operator would count as faulty.
-func (w *world) harmExecutionNode(o *operator, d dice) {
-	now := w.slotAt(time.Now())
-	fault := pick(d, ledger.Fault{Down: true}, ledger.Fault{Lag: 1 + duty.Slot(d.IntN(3*slotsPerEpoch))},
-		ledger.Fault{StuckAt: now}, ledger.Fault{ForkAfter: now}, ledger.Fault{NoHistory: true})
-	w.ledger.SetFault(uint32(o.record.ID), fault)
-	o.readsBadly = true
-	w.tell("%v's execution node has the fault %+v", o, fault)
-	w.cameUp(caseExecutionNode)
-}
-
-func (w *world) mendExecutionNode(o *operator) {
-	if o.readsBadly {
-		w.tell("%v's execution node is sound again", o)
-	}
-	w.ledger.SetFault(uint32(o.record.ID), ledger.Fault{})
-	o.readsBadly = false
 }
 
 func (w *world) setFinality(has bool) {

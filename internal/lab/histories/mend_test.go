@@ -30,7 +30,7 @@ func (w *world) endFaults(d dice) {
 	w.calm = true
 	w.linksCut = false
 	clear(w.rule.cut)
-	w.setFinality(true)
+	w.mendChain()
 	for _, o := range w.operators {
 		o.clock.Store(0)
 		o.node.lie = ""
@@ -49,7 +49,7 @@ func (w *world) mend(d dice) {
 		gone = slices.DeleteFunc(w.ids(), func(of id) bool { return !w.operator(of).gone })
 	})
 	on := pick(d, w.copies...)
-	run := func(t task) error {
+	runOnce := func(t task) error {
 		c := w.newCommand(on, t, d)
 		c.without = gone
 		err := c.run()
@@ -60,6 +60,7 @@ func (w *world) mend(d dice) {
 		}
 		return err
 	}
+	run := func(t task) error { return withHotKey(t, runOnce) }
 	stopped := func() (keys []tbls.PublicKey) {
 		w.locked(func() {
 			keys = slices.DeleteFunc(slices.Clone(owed), w.signsForGood)
@@ -68,6 +69,8 @@ func (w *world) mend(d dice) {
 		return keys
 	}
 
+	w.sleep(3 * epochLength) // until the true chain has finalised past each fork
+	w.deleteContradictedRecords()
 	// A switch and its doppelganger check need no command.
 	w.sleep(settlingTime)
 	if err := run(vouch); err != nil {
@@ -179,13 +182,13 @@ func (w *world) overFGone(members []id) bool {
 	return gone > f(len(members))
 }
 
-// signsForGood reports whether a threshold of a key's members may sign now, with no limit ahead.
+// signsForGood reports whether a threshold of a key's members are cleared and may sign now, with no limit ahead.
 func (w *world) signsForGood(key tbls.PublicKey) bool {
 	return slices.ContainsFunc(w.keys.byKey[key], func(s *sharing) bool {
 		signers := 0
 		for _, o := range w.living() {
 			v := o.holding.inService[s]
-			if v != nil && w.allows(v.GenerationBounds) && !v.HasSigningLimit() {
+			if v != nil && w.allows(v.GenerationBounds) && !v.HasSigningLimit() && o.process.fence.guard.Cleared(v) {
 				signers++
 			}
 		}
@@ -216,7 +219,7 @@ func (w *world) describe(key tbls.PublicKey) (text string) {
 }
 
 func refreshSome(keys []tbls.PublicKey) task {
-	return task{"refresh", func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	return task{name: "refresh", do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		if len(keys) == 0 {
 			return nil, nil
 		}
@@ -225,7 +228,7 @@ func refreshSome(keys []tbls.PublicKey) task {
 }
 
 func exit(key tbls.PublicKey) task {
-	return task{"exit", func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	return task{name: "exit", do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		_, outcome, err := p.SignExits(ctx, []tbls.PublicKey{key})
 		return outcome, err
 	}}

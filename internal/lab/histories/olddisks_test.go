@@ -86,6 +86,7 @@ func (w *world) runBetweenBackups(kind string, d dice) {
 		c = w.newCommand(pick(d, w.copies...), w.drawTask(kind, d), d)
 		if d.oneIn(4) {
 			c.drawFaults(d)
+			w.disturbChain(d.split())
 		} else {
 			c.without = w.ids()
 		}
@@ -96,8 +97,8 @@ func (w *world) runBetweenBackups(kind string, d dice) {
 // moveAll gives every validator the same members.
 func moveAll(members []id) task {
 	members = slices.Sorted(slices.Values(members))
-	return task{fmt.Sprint("move to ", members),
-		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	return task{name: fmt.Sprint("move to ", members),
+		do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			if err := p.ReadLog(ctx); err != nil {
 				return nil, err
 			}
@@ -108,7 +109,7 @@ func moveAll(members []id) task {
 				}
 			}
 			return p.Move(ctx, keys, members)
-		}}
+		}}.aiming(aimOfMembers(func(got []id) bool { return slices.Equal(got, members) }))
 }
 
 // membersBack returns the members of some key, so many generations before its last.
@@ -148,7 +149,7 @@ func (w *world) restoreCommittee(generations, commands int, d dice) {
 		w.linksCut = d.oneIn(4)
 		w.tell("the links between operators are cut: %v", w.linksCut)
 		off := pick(d, 0, 0, 1, 3) // of four
-		what := pick(d, "both", "both", "both", "vault")
+		what := pick(d, "machine", "machine", "both", "vault")
 		for _, o := range w.living() {
 			switch {
 			case slices.Contains(restored, o.record.ID):
@@ -167,6 +168,11 @@ func (w *world) restoreCommittee(generations, commands int, d dice) {
 	w.sleep(d.upTo(4 * epochLength))
 	w.locked(func() {
 		w.linksCut = false
+		for _, o := range w.operators {
+			if !d.oneIn(8) {
+				w.mendExecutionNode(o)
+			}
+		}
 		w.look()
 	})
 }

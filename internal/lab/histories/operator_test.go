@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/node/doppelganger"
@@ -36,6 +37,8 @@ type operator struct {
 	identity   ed25519.PrivateKey
 	cheat      bool
 	node       *beaconNode
+	deceivable bool         // its execution node may lie, or show a busy fork
+	liedTo     bool         // its execution node has at some time called a fork final
 	readsBadly bool         // its execution node has a fault
 	clock      atomic.Int64 // how far it is ahead, as a time.Duration
 
@@ -47,6 +50,8 @@ type operator struct {
 	process  *process  // nil while it is down
 	gone     bool      // for good
 
+	everLimited map[limitName]bool // the generations for which any of its vaults has had a signing limit
+
 	contents *sharedb.Contents // the vault, when the world last looked
 	holding  holding
 }
@@ -54,12 +59,13 @@ type operator struct {
 type backup struct {
 	disk     *memdisk.Disk
 	files    files
+	slot     duty.Slot
 	takenIn  duty.Epoch
 	promises []promise
 }
 
 func (w *world) newOperator(number id, spec duty.ChainSpec, d dice) *operator {
-	o := &operator{w: w, dice: d, disk: memdisk.New(), folder: w.newFolder(nil)}
+	o := &operator{w: w, dice: d, disk: memdisk.New(), folder: w.newFolder(nil), everLimited: map[limitName]bool{}}
 	o.node = &beaconNode{w: w, whose: anOperators}
 	_, o.identity, _ = ed25519.GenerateKey(nil) // never fails
 	o.record = must(manifest.OperatorRecord{
@@ -155,23 +161,26 @@ func (o *operator) startAfter(down time.Duration) {
 }
 
 func (o *operator) backUp() {
-	o.backups = append(o.backups, backup{o.disk.Durable(), readFiles(o.folder), o.w.epoch(), slices.Clip(o.promises)})
+	o.backups = append(o.backups, backup{o.disk.Durable(), readFiles(o.folder), o.w.slot(), o.w.epoch(), slices.Clip(o.promises)})
 }
 
-// restore puts back an old vault, or an old log, or both.
+// restore puts back an old vault, or an old log, or both, or the whole machine with its execution node.
 func (o *operator) restore() {
 	if o.gone {
 		return
 	}
 	o.crash()
 	b := o.backups[max(o.dice.IntN(len(o.backups)), o.dice.IntN(len(o.backups)))]
-	o.restoreFrom(b, pick(o.dice, "vault", "log", "both", "both"))
+	o.restoreFrom(b, pick(o.dice, "vault", "log", "both", "machine"))
 	o.startLater()
 }
 
 func (o *operator) restoreFrom(b backup, what string) {
 	w := o.w
 	o.crash()
+	if what == "machine" {
+		o.restoreNode(b)
+	}
 	if what != "vault" {
 		w.tell("%v gets back its log of epoch %d", o, b.takenIn)
 		o.folder = w.newFolder(b.files)
@@ -206,13 +215,14 @@ func (w *world) living() (living []*operator) {
 // process is one run of an operator. It is the key manager's Host.
 type process struct {
 	*operator
-	manager *keymanager.Manager
-	ctx     context.Context
-	stop    context.CancelFunc
-	links   map[*operator]*process
-	logs    *logkeeper.Keeper
-	fence   *fence
-	calls   *command // carries its calls to other operators
+	manager   *keymanager.Manager
+	ctx       context.Context
+	stop      context.CancelFunc
+	links     map[*operator]*process
+	logs      *logkeeper.Keeper
+	fence     *fence
+	lastFinal *poolstate.State // as checkReaders has last seen it
+	calls     *command         // carries its calls to other operators
 }
 
 func (w *world) isCut(a, b *operator) bool {
@@ -257,7 +267,9 @@ func (p *process) Send(to id, frame []byte) {
 		}
 		from := peer.holding.peers[p.record.Identity]
 		if frame[0] == startcheck.Tag {
-			receiver.fence.checker.Frame(from, frame)
+			if !peer.cheatsNow() || !p.echoView(to, frame) {
+				receiver.fence.checker.Frame(from, frame)
+			}
 		} else {
 			receiver.manager.Frame(from, frame)
 		}
@@ -311,6 +323,7 @@ func (p *process) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) er
 	if p.ctx.Err() == nil {
 		name := sharedb.GenerationName{Pool: v.Pool, PublicKey: v.PublicKey, Generation: v.Generation}
 		p.promises = append(p.promises, promise{name, limit})
+		p.failBeforeLimit()
 	}
 	return nil
 }

@@ -51,8 +51,8 @@ func runReorgHistory(t *testing.T, seed uint64) {
 
 func importTo(members []id, keys []coordinator.WholeKey) task {
 	members = slices.Sorted(slices.Values(members))
-	return task{fmt.Sprintf("import %d to %v", len(keys), members),
-		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	return task{name: fmt.Sprintf("import %d to %v", len(keys), members),
+		do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Import(ctx, keys, len(members), 0, planner.ValidatorOptions{Committee: members})
-		}}
+		}}.aiming(aimOfImport(keys))
 }

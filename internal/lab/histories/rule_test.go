@@ -156,8 +156,8 @@ var mendOnce = plain("mend", func(ctx context.Context, p *coordinator.Pool) erro
 
 // force is a thief of the hot key, who tries to replace an operator whatever the members say of it.
 func force(leaver id) task {
-	return task{fmt.Sprint("force out ", leaver),
-		func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	return task{name: fmt.Sprint("force out ", leaver),
+		do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Mend(ctx, leaver)
 		}}
 }

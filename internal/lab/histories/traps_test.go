@@ -90,7 +90,7 @@ func (x *wire) spring(t *trap, now moment) (lost bool) {
 		return false
 	}
 	if t.when == writing && now == before {
-		x.crashWhileWriting(t)
+		x.process.crashWhileWriting(x.dice, func() { x.note(t) })
 	}
 	if t.when != now {
 		return false
@@ -119,17 +119,16 @@ func (x *wire) note(t *trap) {
 	x.w.cameUp(t.String())
 }
 
-// crashWhileWriting cuts the power before one of the next operations on the operator's disk.
-func (x *wire) crashWhileWriting(t *trap) {
-	o := x.process.operator
-	left := x.dice.IntN(6)
+// crashWhileWriting cuts the power before one of the next operations on the operator's disk, and calls note first.
+func (p *process) crashWhileWriting(d dice, note func()) {
+	o, left := p.operator, d.IntN(6)
 	o.disk.SetHook(func(memdisk.Op) error {
-		if x.w.planning.Load() {
+		if o.w.planning.Load() {
 			return nil
 		}
-		x.w.locked(func() {
-			if left == 0 && o.process == x.process && !x.w.calm {
-				x.note(t)
+		o.w.locked(func() {
+			if left == 0 && o.process == p && !o.w.calm {
+				note()
 				o.crash()
 				o.startLater()
 			}
@@ -137,6 +136,16 @@ func (x *wire) crashWhileWriting(t *trap) {
 		})
 		return nil
 	})
+}
+
+// failBeforeLimit may strike a member that is about to save a signing limit.
+func (p *process) failBeforeLimit() {
+	if p.dice.oneIn(20) {
+		p.crashWhileWriting(p.dice, func() {
+			p.w.tell("%v crashes while it saves a signing limit", p)
+			p.w.cameUp(caseFailsBeforeLimit)
+		})
+	}
 }
 
 // failAfterHandover may strike a member whose handover has just reached somebody. No command's trap could, since the

@@ -128,6 +128,9 @@ func (x *wire) carryOne() error {
 		} else if !x.process.cheat && request.Step == keyapi.ShowSwitch.Name {
 			handedOver = x.noteHandovers(request, response)
 		}
+		if x.copy != nil && x.copy.stolen && request.Step == keyapi.ProveSwitch.Name && response.Results[0].Refusal == "" {
+			w.cameUp(caseThiefSwitches)
+		}
 		lost = x.spring(sprung, after) || x.isCut()
 	})
 	if lost {

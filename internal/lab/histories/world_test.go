@@ -72,6 +72,7 @@ type world struct {
 	keys        keyWatch
 	leaving     leavingWatch
 	rule        ruleWatch
+	thief       thiefWatch
 	doneImports []doneImport
 	victim      id // the operator that was last made to look dead
 
@@ -127,6 +128,7 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, d dice) *world {
 		t: t, seed: seed, dir: t.TempDir(), ctx: ctx, chain: duty.NewChain(network, spec),
 		sources: map[duty.Epoch]duty.Epoch{}, indices: map[tbls.PublicKey]duty.ValidatorIndex{},
 		keys: newKeyWatch(), rule: newRuleWatch(), cases: map[string]bool{}, spec: spec, ledger: ledger.New(ledger.Config{}),
+		thief:   thiefWatch{forged: map[string]string{}, copied: map[string]bool{}},
 		leaving: leavingWatch{exported: map[tbls.PublicKey][]export{}, paidOut: map[tbls.PublicKey]bool{}},
 	}
 	w.ledger.Begin(spec, ledger.Steady(spec))
@@ -151,6 +153,7 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, d dice) *world {
 		w.tell("%v is a cheat", o)
 	}
 	w.tell("%d operators", count)
+	w.chooseDeceived(d.split())
 
 	first := w.newFolder(nil)
 	definition := must(poolfolder.Init(first, poolfolder.InitOptions{
@@ -216,6 +219,7 @@ func (w *world) sleepToNextEpoch() {
 func (w *world) lookInEachEpoch() {
 	for w.ctx.Err() == nil {
 		w.locked(w.look)
+		w.checkReaders()
 		w.sleepToNextEpoch()
 	}
 }
