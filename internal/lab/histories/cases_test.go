@@ -52,6 +52,9 @@ const (
 
 	caseResharedSigns = "key: signs after a resharing"
 	caseOwed          = "key: must sign once the faults end"
+	caseOwedByImport  = "key: has lost its shares, and must sign after another import"
+	caseSwitchEnded   = "key: has the certificate of its last switch once the faults end"
+	caseNothingHangs  = "pool: must have nothing open in the end"
 	caseNeedsCommands = "key: is stopped until commands bring it back"
 	caseStranded      = "key: has lost over f listed members, and exits"
 	caseLostToFaults  = "key: has lost its threshold to faults"
@@ -80,6 +83,7 @@ func requiredCases() []string {
 		caseGone, caseWrongClock, caseClockAndNode, caseShareRestoredAway, caseLimitForgotten, caseHandoverRefused,
 		caseErased, caseLinksCut, caseNoFinality,
 		caseResharedSigns, caseOwed, caseNeedsCommands, caseStranded, caseLostToFaults,
+		caseOwedByImport, caseSwitchEnded, caseNothingHangs,
 	}
 	for _, kind := range taskKinds {
 		cases = append(cases, caseOfSuccess(kind))

@@ -335,6 +335,6 @@ func (c *command) noteRivals() {
 	}
 	c.copy.busy = true
 	if rivals > 0 {
-		c.w.cameUp([]string{caseTwoCopies, caseThreeCopies}[rivals-1])
+		c.w.cameUp([]string{caseTwoCopies, caseThreeCopies}[min(rivals, 2)-1])
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -73,6 +74,7 @@ func (w *world) mend(d dice) {
 	w.deleteContradictedRecords()
 	// A switch and its doppelganger check need no command.
 	w.sleep(settlingTime)
+	w.locked(w.checkSwitchesEnd)
 	if err := run(vouch); err != nil {
 		w.locked(func() { w.fail("stopped: the log takes no record: %v", err) })
 	}
@@ -112,6 +114,7 @@ func (w *world) mend(d dice) {
 			w.locked(func() { w.failStopped(key, fmt.Sprint("it cannot even exit: ", err)) })
 		}
 	}
+	w.checkNothingHangs(run)
 }
 
 // carryOutOpenStops does what `pool resume` tells the owner to, for those of some keys whose stop is open.
@@ -133,7 +136,7 @@ func (w *world) failStopped(key tbls.PublicKey, why string) {
 }
 
 // sortKeys returns the keys that must sign again, and those that must at least be able to exit. Both have been in a
-// committee's hands, and have a threshold of live shares.
+// committee's hands, and have a threshold of live shares or an owner with the whole key.
 func (w *world) sortKeys() (owed, stranded []tbls.PublicKey) {
 	for _, key := range slices.SortedFunc(maps.Keys(w.log.sharings), tbls.PublicKey.Compare) {
 		sharings := w.keys.byKey[key]
@@ -142,6 +145,9 @@ func (w *world) sortKeys() (owed, stranded []tbls.PublicKey) {
 		}
 		live := slices.DeleteFunc(slices.Clone(sharings), func(s *sharing) bool { return !w.isLive(s) })
 		switch {
+		case len(live) == 0 && w.canBeImportedAgain(key):
+			w.cameUp(caseOwedByImport)
+			owed = append(owed, key)
 		case len(live) == 0:
 			w.cameUp(caseLostToFaults)
 		case slices.ContainsFunc(live, w.hasMembers):
@@ -153,6 +159,49 @@ func (w *world) sortKeys() (owed, stranded []tbls.PublicKey) {
 		}
 	}
 	return owed, stranded
+}
+
+func (w *world) canBeImportedAgain(key tbls.PublicKey) bool {
+	v := w.log.latest.Validator(manifest.ImportTicket(key))
+	return v != nil && !slices.ContainsFunc(v.Generations, func(g poolstate.Generation) bool { return w.overFGone(g.Members) })
+}
+
+// checkSwitchesEnd is for a time when the faults have long ended, and no command has run since. The members alone must
+// have finished each switch for which they have the shares.
+func (w *world) checkSwitchesEnd() {
+	for v := range w.finalLog().Validators() {
+		last := v.Newest()
+		if len(v.Generations) < 2 || v.Freed || slices.ContainsFunc(v.Generations, func(g poolstate.Generation) bool { return w.overFGone(g.Members) }) {
+			continue
+		}
+		s := w.keys.sharings[last.Sharing]
+		switch {
+		case s != nil && w.hasCertificate(s):
+			w.cameUp(caseSwitchEnded)
+		case v.Stopped() || s != nil && w.isLive(s):
+			w.failStopped(v.PublicKey, "its members do not finish its last switch")
+		}
+	}
+}
+
+// checkNothingHangs has the staker finish or give up all that is open, in a pool that has lost no operator and no key.
+func (w *world) checkNothingHangs(run func(task) error) {
+	var whole bool
+	w.locked(func() { whole = len(w.living()) == len(w.operators) && !w.cases[caseLostToFaults] })
+	if !whole {
+		return
+	}
+	err := run(resume)
+	if err != nil {
+		_ = run(discard) // the next command shows whether that has worked
+		err = run(resume)
+	}
+	w.locked(func() {
+		w.cameUp(caseNothingHangs)
+		if err != nil {
+			w.fail("stopped: with no fault left, `pool resume` fails even after `pool discard`: %v", err)
+		}
+	})
 }
 
 func (w *world) hasCertificate(s *sharing) bool {
