@@ -2,6 +2,7 @@ package virtual_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
@@ -132,6 +134,11 @@ func TestAFarJustifiedEpochDuringARefreshStopsNoValidator(t *testing.T) {
 			addTo(dataOf(answer)["current_justified"].(virtual.Object), "epoch", 1_000_000)
 		}))
 		defer remove()
+		history := duty.Watermark{Source: n.Epoch() - 2, Target: n.Epoch()}
+		_, err := n.Pool.Try(importWith(must(tbls.GenerateKey(rand.Reader)), history))
+		if err == nil || !strings.Contains(err.Error(), "cannot be justified") {
+			n.T.Errorf("an import ended in: %v", err)
+		}
 		n.Pool.Do(refreshAll) // the watermark comes from the switch's block, and not from the pool's node
 		n.ExpectAllLanded(0, 48)
 	})

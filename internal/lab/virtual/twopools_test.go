@@ -38,7 +38,7 @@ func TestAnOperatorRefusesAKeyThatAnotherOfItsPoolsHas(t *testing.T) {
 				n.RunTo(0.7)
 				secret := keyOnTheChain(n)
 				importThere(serveSecondPool(n), secret)
-				outcome, err := n.Pool.Try(importToFour(secret, duty.Watermark{}))
+				outcome, err := n.Pool.Try(importToFour(secret))
 				if err != nil || !strings.Contains(outcome.String(), says) || strings.Contains(outcome.String(), "may sign") {
 					n.T.Errorf("the import says: %v %v", outcome, err)
 				}
@@ -61,7 +61,7 @@ func TestNoCheckEndsWhileAnotherPoolProvesAnImportOfTheKey(t *testing.T) {
 					prover = keyOnTheChain(n)
 				}
 				dealt := second.deal(secret, 5, 6, 7, 8)
-				n.Pool.DieAtSwitch(importToFour(secret, duty.Watermark{}))
+				n.Pool.DieAtSwitch(importToFour(secret))
 				dealt.Whole = prover
 				if void := second.logSwitch(dealt); (void == nil) != byOwner {
 					n.T.Fatalf("the second pool's switch: %v", void)
@@ -98,7 +98,7 @@ func TestTwoPoolsThatCannotSeeEachOtherDoNotBothClearAKey(t *testing.T) {
 			second.ok(os.Remove(ours[0]))
 		}
 		dealt := second.deal(secret, 5, 6, 7, 8)
-		n.Pool.DieAtSwitch(importToFour(secret, duty.Watermark{}))
+		n.Pool.DieAtSwitch(importToFour(secret))
 		second.ok(second.logSwitch(dealt))
 		n.Pool.Do(resume)
 		second.commit(dealt, 5, 6, 7)

@@ -9,11 +9,15 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/samples"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/node/keyenv"
 )
 
@@ -84,5 +88,34 @@ func TestFramesOverTheAllowanceAreCounted(t *testing.T) {
 	}
 	if !strings.Contains(log.String(), "from operator 7") {
 		t.Errorf("the log says %q", log)
+	}
+}
+
+// sentFrames is a host that only keeps what is sent.
+type sentFrames struct {
+	keyenv.Host
+	messages []*message
+}
+
+func (h *sentFrames) Send(_ cluster.OperatorID, frame []byte) {
+	msg, _ := MessageFormat.Decode(frame[1:])
+	h.messages = append(h.messages, msg)
+}
+
+// Under the old log, a second import kept the sharing and raised only its watermark.
+func TestAPeerWithAnEarlierImportOfOneSharingGetsTheLaterCertificate(t *testing.T) {
+	definition := testpool.Definition(4, func(d *manifest.PoolDefinition) { d.Witnesses = testpool.IDs(1, 4) })
+	later := oldlog.New(definition).Import(testpool.Secret(1), testpool.IDs(1, 4), duty.Watermark{Source: 8, Target: 20})
+	y, _ := syncerOf(t, *later)
+	host := new(sentFrames)
+	y.Host = host
+	c := y.ShareDB.Contents()
+	c.Peers = map[cluster.OperatorID]manifest.OperatorRecord{2: testpool.Record(2)}
+
+	theirs := generationCountOf(c, later.PublicKey)
+	theirs.Import.LowWatermark.Target--
+	y.compareGenerations(c, 2, []generationCount{theirs})
+	if len(host.messages) != 1 || len(host.messages[0].Certificates) != 1 {
+		t.Errorf("we send %+v", host.messages)
 	}
 }
