@@ -1,6 +1,6 @@
 # M63: If over f former members miss the epoch before a watermark, only a command can finish the resharing
 
-**Status.** Open. It is what the fixes of [M1](M1.md) and [M45](M45.md) have left.
+**Status.** Fixed by [the chain's log](../decisions/members-handover.md): members sign the next epoch's watermark in every epoch, with no command. The rest of this page is about the witnesses' log.
 
 **How it showed.** In virtual time a command dies with its sharings in the log. Two members of four are down until the watermark's epoch has begun, and come back with their disks. No later duty lands.
 By our reading the same follows if some have handed over, and over f have refused until then. One liar beside a dead leaver [can bring that about](../evidence/mending-review.md#the-six-missed-duties).
@@ -30,6 +30,6 @@ One fixed round for each epoch might bound that. It would change the vote and it
 
 For the second, a start could leave locks out of the count. That would let a plan end the doubt about a lost lock, and was neither modelled nor tried.
 
-**Tests.** Marked as expected to fail: `TestTwoMembersThatAreAwayOverAnOpenWatermarkStopNoCommittee`, `TestTwoRestartsInTheEpochOfAFailedResharingStopNoCommittee` and `TestTwoRestartsLongAfterAWatermarkWasLockedStopNoCommittee` (`internal/lab/virtual`).
+**Tests.** `TestTwoMembersThatAreAwayOverAnOpenWatermarkStopNoCommittee` and `TestTwoRestartsStopNoCommitteeWhoseSwitchIsOpen` (`internal/lab/virtual`), unmarked.
 
 **Attacked.** The argument holds only where fewer than 2f + 1 members have stored the limit. The other case needed no later watermark, and is fixed as [M92](M92.md).

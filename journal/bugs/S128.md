@@ -1,6 +1,6 @@
 # S128: a second import was called done while its history had no proof, and a rerun never gave it one
 
-**Status.** Fixed for every import that succeeds. What is left is open, and listed under the README's [known issues](../../README.md#known-issues). These were the limits of [S126](S126.md).
+**Status.** Fixed by [the chain's log](../decisions/members-handover.md): a history is in its switch, which counts only with the key's proof. `TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory` is unmarked. The rest of this page is about the witnesses' log, and the limits of [S126](S126.md).
 
 **Found by** a reader of that fix, and then shown by a test.
 

@@ -64,3 +64,30 @@ One run with real processes had a pool of `943b0e31` log a closing mandate. With
 | `lab/sim`, and the rigs of `core/engine` and `lab/adversary` | get a view in the place of a testimony |
 
 Each control of the model for readings and views has a mutant, named `view-*`. The mutants of the witnesses in these packages went with their subjects, and so did `ended-check-ignores-a-proved-history` and `adopted-plan-clears`.
+
+## An operator's side of a key's life
+
+`node/keymanager`, `node/dealing`, `node/handover`, `node/doppelganger`, `node/sharesync`, `node/keyenv`, `keys/keyapi`, `keys/dkg`, `keys/sharedb`, `lab/cheat`, `lab/devnet` and `lab/virtual`.
+[The decisions](../decisions/members-handover.md) have the departures from the design.
+
+**Done.** Dealing on a head's order, proofs of switches, pending shares, handovers and certificates with no command, erasure, each import's check, exits, top-ups, accusations, policies and freeing. A vault of version 2 opens whole.
+`TestAPoolCreatesImportsRestartsReplacesAndStopsByTheChain` runs a pool's whole life in virtual time. `scenarios/tiny.yaml` holds with real processes, and makes its keys on the ledger.
+
+**Left.**
+
+- [S54](../bugs/S54.md) still shows. No member reads the claims.
+- Peers of `943b0e31` do not answer `ShowSwitch`. So a switch needs 2f + 1 upgraded members in both committees.
+- In `docs/safety.md`, the row on starts in "What the rules cost" and the section "The pool's log" still describe the witnesses.
+- Of the fault scenarios, only `tiny` was run with real processes for this section. `make day` and `make wrong-fields` were not run.
+
+**Tests.** None waits for porting. [The changed fault tests](changed-tests.md#the-chains-log-handovers-and-imports) have a table of their own.
+
+| Before | Now |
+|---|---|
+| `node/keymanager`'s tests | written anew by subject: `dealing`, `handover`, `imports`, `ending`, `room`, `policies`, `authority`, `accuse` and `leaving`. Those of the follower and the peers are in `node/sharesync` |
+| its tests of takeovers, slow logs, echoes, unnamed verdicts and postponed checks; `keys/sharedb`'s cases of takeovers | gone with their subjects |
+| its tests of handovers that are passed on | `TestALateHandoverOfLiarsStopsAllOrNone` and its neighbours |
+| `lab/virtual`: `begunrival`, `doubtedrefresh`, `droppedhandover`, `droppedhistory`, `droppedimport`, `missedtakeover`, `reopened`, `returnedimport`, `returnedrestored`, `unseen`, `unseenhistory`, and the takeovers of `firstshares`, `losthistory` and `lostwatermark` | gone with takeovers. `TestNobodyHandsOverForASwitchThatAReorgHasDropped` has the chain's way to lose a record |
+| `flood_test`, `framed_test`, `TestMembersRefuseAFarSigningLimit` | gone: a mandate needs no pass to reach the log, a pool cannot fork its log, and the pool names no watermark |
+
+Of the mutants in these packages, 13 went with their subjects, and so did four whose tests in `lab/virtual` are gone. Each control of the model that an operator's dealing or handover decides has one.

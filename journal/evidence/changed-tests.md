@@ -775,6 +775,28 @@ No second reader has checked these yet. [The progress page](chain-log-progress.m
 | `TestDrawnOldDisksSignBesideNobody` runs 240 slots for 100, and draws anew | A switch takes four epochs |
 | `TestAPoolOfFourWithOneDeadRestartsFromCold` restarts 24 slots later | The same, for its refresh. Its limits are as they were |
 
+### The chain's log: handovers and imports
+
+No second reader has checked these yet. All are in `lab/virtual`, unless the row says otherwise. [The progress page](chain-log-progress.md#an-operators-side-of-a-keys-life) lists the tests that went with their subjects.
+
+| Change | Why |
+|---|---|
+| `openresharing`, `passedon`, `poolcrash`, the old `handover_test`, and two tests of `commands_test` are now `handover_test` | No command asks for a handover. In each test the pool dies once a block has the switch. M63's three marked tests are two unmarked ones, and restarts are tried at ten moments |
+| Two of four are kept from handing over by their nodes, not by their clocks | Wrong clocks now fail the proofs of shares, so that nobody hands over |
+| `TestARestartDuringAHandoverStopsNoValidator` has six cases for two | Five allow no miss from the first epoch on. The sixth is back 6 s before the epoch's end, later than any old case, and may miss one epoch. Duties during the absence are not judged |
+| `laterimport`'s first test, `losthistory`, `unheardimport`, `latecertificate` and `restoredcleared` are now `secondimport_test` | A second import is a switch. S128's case is unmarked. The cases of unproved imports and of absent witnesses are gone. Where members lose the second import's shares, the owner imports again. `lostwatermark`'s two other tests gave way to `TestRestore` |
+| `TestAnImportThatComesAfterItsStopStillNeedsItsCheck` has new cases | A stop needs the import's certificate first. The liar now sends it to members that are restored |
+| `TestAnImportedKeySignsAgainFromItsFirstShares` lets the repeated import fail | It deals nothing, and `pool resume` brings the key back, as before. The first shares must still not sign |
+| `TestAReplacementBesideADeadAndAFencedMemberStopsNothingMore` regains finality before its second replacement, and cuts the first short | **Weaker.** A switch cannot take effect without finality |
+| The dawdler delays every answer | It has no log to lie about |
+| The thief of the hot key can no longer stop the validators, so every duty must land. The thief of both keys waits for finality, with a delay of 5 minutes for 3 | Members finish its switch. An admission counts once it is final |
+| `blankpeer`: a reorg drops the import, where a takeover dropped the admission. `twopools`: S54's members each serve one pool | No import is unproved |
+| `dealtagain` is `latergeneration`, and `judged_lab` wants generations 1 and 2 | No generation is dealt twice |
+| The two tests of an import's lowest source are one, by the check's epoch. The far justified epoch fails an import, and no refresh | The pool's node names no source |
+| `TestWrongFields`: all lies begin 12 slots later, and the commands run beside the script | So the lies still meet the check and the handover |
+| Later steps, more slots or shorter epochs, with the same limits: `backup`, `blindcheck`, `canstoppeers`, `commands`, `endedgeneration`, `example`, `firstvote`, `importedhistory`, `laterbackup`, `lateupgrade`, `leaving`, `nat`, `policy`, `setbacks`, `stalecleared`, `swollenvault` | A command returns only after finality. `verdicts` cuts the pool off at the switch's proof, where it did so at the handover |
+| `lab/histories`: reorgs and faulty execution nodes stand for takeovers and lost votes. Every seed has the start check, and nothing is excused | The seeds that once failed draw other histories now, so their tests are gone |
+
 ## With the clients' dialects
 
 Not yet checked by anybody else.
