@@ -28,6 +28,7 @@ const (
 	caseThreeCopies  = "pool: three copies run at once"
 	casePoolRestored = "pool: a copy is restored from a backup"
 	caseStoreLost    = "pool: a copy loses its store"
+	casePoolKilled   = "pool: a command is killed at any time"
 	casePoolPauses   = "pool: a command stands still"
 
 	caseVoidRecord = "log: a record is void"
@@ -45,11 +46,15 @@ const (
 	caseErased             = "operator: erases an old share"
 	caseExecutionNode      = "operator: has a faulty execution node"
 	caseFailsAfterHandover = "operator: fails just after its handover"
+	caseFailsBeforeLimit   = "operator: crashes while it saves a signing limit"
 	caseLinksCut           = "operator: hears no other"
 	caseNoFinality         = "chain: has no finality"
 
 	caseResharedSigns = "key: signs after a resharing"
 	caseOwed          = "key: must sign once the faults end"
+	caseOwedByImport  = "key: has lost its shares, and must sign after another import"
+	caseSwitchEnded   = "key: has the certificate of its last switch once the faults end"
+	caseNothingHangs  = "pool: must have nothing open in the end"
 	caseNeedsCommands = "key: is stopped until commands bring it back"
 	caseStranded      = "key: has lost over f listed members, and exits"
 	caseLostToFaults  = "key: has lost its threshold to faults"
@@ -71,12 +76,14 @@ func requiredCases() []string {
 		return leavingCases()
 	}
 	cases := []string{
-		caseTwoCopies, caseThreeCopies, casePoolRestored, caseStoreLost, casePoolPauses,
-		caseStoreDamaged, caseVoidRecord, caseDropped, caseExecutionNode, caseFailsAfterHandover,
+		caseTwoCopies, caseThreeCopies, casePoolRestored, caseStoreLost, casePoolPauses, casePoolKilled,
+		caseDoneChecked, caseDepositChecked,
+		caseStoreDamaged, caseVoidRecord, caseDropped, caseExecutionNode, caseFailsAfterHandover, caseFailsBeforeLimit,
 		caseCheatHandsOver, caseCheatMisreports,
 		caseGone, caseWrongClock, caseClockAndNode, caseShareRestoredAway, caseLimitForgotten, caseHandoverRefused,
 		caseErased, caseLinksCut, caseNoFinality,
 		caseResharedSigns, caseOwed, caseNeedsCommands, caseStranded, caseLostToFaults,
+		caseOwedByImport, caseSwitchEnded, caseNothingHangs,
 	}
 	for _, kind := range taskKinds {
 		cases = append(cases, caseOfSuccess(kind))
@@ -151,6 +158,7 @@ func TestTally(t *testing.T) {
 	}
 	if last >= firstMixedSeed {
 		required = append(required, caseCommitteeRestored, caseHistoryExported)
+		required = slices.Concat(required, chainCases, thiefsCases())
 	}
 	for _, name := range required {
 		if counts[name] == 0 {

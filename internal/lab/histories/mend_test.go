@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -30,7 +31,7 @@ func (w *world) endFaults(d dice) {
 	w.calm = true
 	w.linksCut = false
 	clear(w.rule.cut)
-	w.setFinality(true)
+	w.mendChain()
 	for _, o := range w.operators {
 		o.clock.Store(0)
 		o.node.lie = ""
@@ -49,7 +50,7 @@ func (w *world) mend(d dice) {
 		gone = slices.DeleteFunc(w.ids(), func(of id) bool { return !w.operator(of).gone })
 	})
 	on := pick(d, w.copies...)
-	run := func(t task) error {
+	runOnce := func(t task) error {
 		c := w.newCommand(on, t, d)
 		c.without = gone
 		err := c.run()
@@ -60,6 +61,7 @@ func (w *world) mend(d dice) {
 		}
 		return err
 	}
+	run := func(t task) error { return withHotKey(t, runOnce) }
 	stopped := func() (keys []tbls.PublicKey) {
 		w.locked(func() {
 			keys = slices.DeleteFunc(slices.Clone(owed), w.signsForGood)
@@ -68,8 +70,11 @@ func (w *world) mend(d dice) {
 		return keys
 	}
 
+	w.sleep(3 * epochLength) // until the true chain has finalised past each fork
+	w.deleteContradictedRecords()
 	// A switch and its doppelganger check need no command.
 	w.sleep(settlingTime)
+	w.locked(w.checkSwitchesEnd)
 	if err := run(vouch); err != nil {
 		w.locked(func() { w.fail("stopped: the log takes no record: %v", err) })
 	}
@@ -109,6 +114,7 @@ func (w *world) mend(d dice) {
 			w.locked(func() { w.failStopped(key, fmt.Sprint("it cannot even exit: ", err)) })
 		}
 	}
+	w.checkNothingHangs(run)
 }
 
 // carryOutOpenStops does what `pool resume` tells the owner to, for those of some keys whose stop is open.
@@ -130,7 +136,7 @@ func (w *world) failStopped(key tbls.PublicKey, why string) {
 }
 
 // sortKeys returns the keys that must sign again, and those that must at least be able to exit. Both have been in a
-// committee's hands, and have a threshold of live shares.
+// committee's hands, and have a threshold of live shares or an owner with the whole key.
 func (w *world) sortKeys() (owed, stranded []tbls.PublicKey) {
 	for _, key := range slices.SortedFunc(maps.Keys(w.log.sharings), tbls.PublicKey.Compare) {
 		sharings := w.keys.byKey[key]
@@ -139,6 +145,9 @@ func (w *world) sortKeys() (owed, stranded []tbls.PublicKey) {
 		}
 		live := slices.DeleteFunc(slices.Clone(sharings), func(s *sharing) bool { return !w.isLive(s) })
 		switch {
+		case len(live) == 0 && w.canBeImportedAgain(key):
+			w.cameUp(caseOwedByImport)
+			owed = append(owed, key)
 		case len(live) == 0:
 			w.cameUp(caseLostToFaults)
 		case slices.ContainsFunc(live, w.hasMembers):
@@ -150,6 +159,49 @@ func (w *world) sortKeys() (owed, stranded []tbls.PublicKey) {
 		}
 	}
 	return owed, stranded
+}
+
+func (w *world) canBeImportedAgain(key tbls.PublicKey) bool {
+	v := w.log.latest.Validator(manifest.ImportTicket(key))
+	return v != nil && !slices.ContainsFunc(v.Generations, func(g poolstate.Generation) bool { return w.overFGone(g.Members) })
+}
+
+// checkSwitchesEnd is for a time when the faults have long ended, and no command has run since. The members alone must
+// have finished each switch for which they have the shares.
+func (w *world) checkSwitchesEnd() {
+	for v := range w.finalLog().Validators() {
+		last := v.Newest()
+		if len(v.Generations) < 2 || v.Freed || slices.ContainsFunc(v.Generations, func(g poolstate.Generation) bool { return w.overFGone(g.Members) }) {
+			continue
+		}
+		s := w.keys.sharings[last.Sharing]
+		switch {
+		case s != nil && w.hasCertificate(s):
+			w.cameUp(caseSwitchEnded)
+		case v.Stopped() || s != nil && w.isLive(s):
+			w.failStopped(v.PublicKey, "its members do not finish its last switch")
+		}
+	}
+}
+
+// checkNothingHangs has the staker finish or give up all that is open, in a pool that has lost no operator and no key.
+func (w *world) checkNothingHangs(run func(task) error) {
+	var whole bool
+	w.locked(func() { whole = len(w.living()) == len(w.operators) && !w.cases[caseLostToFaults] })
+	if !whole {
+		return
+	}
+	err := run(resume)
+	if err != nil {
+		_ = run(discard) // the next command shows whether that has worked
+		err = run(resume)
+	}
+	w.locked(func() {
+		w.cameUp(caseNothingHangs)
+		if err != nil {
+			w.fail("stopped: with no fault left, `pool resume` fails even after `pool discard`: %v", err)
+		}
+	})
 }
 
 func (w *world) hasCertificate(s *sharing) bool {
@@ -179,13 +231,13 @@ func (w *world) overFGone(members []id) bool {
 	return gone > f(len(members))
 }
 
-// signsForGood reports whether a threshold of a key's members may sign now, with no limit ahead.
+// signsForGood reports whether a threshold of a key's members are cleared and may sign now, with no limit ahead.
 func (w *world) signsForGood(key tbls.PublicKey) bool {
 	return slices.ContainsFunc(w.keys.byKey[key], func(s *sharing) bool {
 		signers := 0
 		for _, o := range w.living() {
 			v := o.holding.inService[s]
-			if v != nil && w.allows(v.GenerationBounds) && !v.HasSigningLimit() {
+			if v != nil && w.allows(v.GenerationBounds) && !v.HasSigningLimit() && o.process.fence.guard.Cleared(v) {
 				signers++
 			}
 		}
@@ -216,7 +268,7 @@ func (w *world) describe(key tbls.PublicKey) (text string) {
 }
 
 func refreshSome(keys []tbls.PublicKey) task {
-	return task{"refresh", func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	return task{name: "refresh", do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		if len(keys) == 0 {
 			return nil, nil
 		}
@@ -225,7 +277,7 @@ func refreshSome(keys []tbls.PublicKey) task {
 }
 
 func exit(key tbls.PublicKey) task {
-	return task{"exit", func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+	return task{name: "exit", do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		_, outcome, err := p.SignExits(ctx, []tbls.PublicKey{key})
 		return outcome, err
 	}}
