@@ -49,7 +49,7 @@ first-virtual-names := ACalmNetworkLands AMemberWithAnOldStore TwoClocksThatAreA
 	ASpareNodeTakesOver ThePoolReplacesADeadOperator AScenariosEventsAreCarriedOut EveryDutyCrossesTheGloasFork \
 	MembersThatKnowNoPool AKeySignsAgainAfterARestore AStoppedValidatorAttests AnExitOfFuluAndAnExitOfGloas \
 	ARelayedLinkBecomesDirect SettingsChangeWithNoRestart EveryConcernHasAFault \
-	ALifeFromPlanToExit Import$$ BadInputLosesNothing SamplesAreRead StepsOutOfOrder AStopNeedsTheWholeKey ATopUpGoesTo \
+	ALifeFromPlanToExit Import$$ BadInputLosesNothing SamplesAreRead StepsOutOfOrder Stop$$ ATopUpGoesTo \
 	AGuardianOfTwoOfThree AMenderReplacesTheDeadAfter AnOlderOrLostStore ADealerOfBadShares HistoriesOfLeaving$$
 FIRST_VIRTUAL := $(call tests-named,$(first-virtual-names))
 

@@ -91,3 +91,33 @@ Each control of the model for readings and views has a mutant, named `view-*`. T
 | `flood_test`, `framed_test`, `TestMembersRefuseAFarSigningLimit` | gone: a mandate needs no pass to reach the log, a pool cannot fork its log, and the pool names no watermark |
 
 Of the mutants in these packages, 13 went with their subjects, and so did four whose tests in `lab/virtual` are gone. Each control of the model that an operator's dealing or handover decides has one.
+
+## A pool's commands
+
+`pool/*` but for `migration` and `claims`, `cmd/internal/poolcli`, `docs/pool.md`, and the pool's tests in `e2e`. [The decisions](../decisions/pool-on-the-chain.md) have the departures from the design.
+
+**Done.** Every command runs on the chain's log, with its quote, its waits, resending after a reorg, and a file for another wallet. `pool payer` and `pool deploy` are new.
+
+**Left.**
+
+- No command's cost was measured on a large pool. Each still reads the snapshot and all headers, and `pool apply`, a draft for an offline guardian and `cluster.json` read every body.
+- `pool serve` and the mender keep the execution node that answered first, and go to no spare.
+- No command takes ether out of the payer's account.
+- A body whose row is deleted from the store, behind the snapshot, is missing from `cluster.json`. A spoilt one is fetched again.
+- An `unfinished-policy/` file of the earlier release is not read.
+- A given-up key shows in a folder that has lost its deposits only once over f members have found it on the chain.
+- The walk-through of `docs/pool.md` takes over 11 minutes, since each change waits for finality.
+
+**Tests.** The old files of `pool/coordinator` are in `943b0e31`.
+
+| Before | Now |
+|---|---|
+| 64 files on takeovers, dropped entries, hearings, witnesses, notes of imports and unproved histories; all of `pool/logwriter`; `poolcli`'s tests of `--risk-slashing`, of takeovers in a draft and of certifying again; `e2e/takeover_test` and `refresh-after-lost-witnesses.sh` | gone with their subjects |
+| `firstshares`, `heldimport`, `laterstart`, `loggedhistory`, `losthistory`, `oldimports`, `ownershistory`, `silenthistory`, `stuck`, `forgedstore`, `chosendigest`, `thiefstop`, `unuseddraft`; the cases of other files in which the hot key logs a sharing or a watermark with no proof | gone: a switch has a proof, and a second import is a generation. `TestASecondImport` has what is left of them |
+| `rival`, `secondlist`, `slowreader`, `uselessanswers`, `unlisted`, `outdated`, `crowd` | gone with the witnesses and the notices. An exit beside an unfinished stop is in `TestAnUnfinishedStopGivesNoHistory` |
+| the cases of `pace`, `pooldeath`, `reshare`, `restore`, `mend` and `leaving` in which the command collects handovers | gone, since the members do that. `TestAStalledHandover…` and `TestTheMembersFinishASwitchWithNoCommand` take their place |
+| the cases of `mend`, `leaving` and `moves` that ask one member with no command | `node/keymanager` tests these rules. Nobody has compared the two lists case by case |
+| policies and their series, top-ups, exits, notes, the store, restores, moves, seats, Byzantine members, crashes at every step, random histories, the mender, stops, secrecy, limits, hostile fields | ported. They found the six bugs that the commit "Port the pool's tests, and mend what they found" lists, and that a second run did not wait for a killed run's record |
+| `AStolenHotKeyMovesNoShare…`, `AThiefsKeyDoesNotPassForTheImport`, `AThiefsAttemptsDoNotBlockANewcomer`, `AnotherPoolCannotTakeAnOperatorsID`, `OtherMembersUnderAMandatesTicket…`, `AnOperatorKeepsToItsOwnConditions`, `OneTicketDoesNotBypassTheCapacity`, `ARestoredMemberObeysNoReplacedGuardian`, `TheAdviceOnAnotherPoolsPendingShare…`, `TheLargestHonestMessagesFit`, `ARefreshOutwaitsMembersThatHaveJustStarted`, `AMemberWithNoBeaconNode…`, `APoolKeepsItsChainSpec…`, `ASeatlessByzantineOperatorIsAskedLittle`, `AFalseAnswerDoesNotBlockAnImportForGood`, `TheNewHotKeyDoesNotWaitBehind…`, `AFalseEntryLeavesTheStoreWithAWarning` | **not ported** |
+
+Of the mutants in the old coordinator and `logwriter`, 42 are deleted. Most went with their subjects. `leave-any-command-stops`, `leave-history-from-the-log`, `leave-open-stop-stalls` and `pool-forgets-its-genesis` have no successor yet.

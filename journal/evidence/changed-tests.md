@@ -797,6 +797,27 @@ No second reader has checked these yet. All are in `lab/virtual`, unless the row
 | Later steps, more slots or shorter epochs, with the same limits: `backup`, `blindcheck`, `canstoppeers`, `commands`, `endedgeneration`, `example`, `firstvote`, `importedhistory`, `laterbackup`, `lateupgrade`, `leaving`, `nat`, `policy`, `setbacks`, `stalecleared`, `swollenvault` | A command returns only after finality. `verdicts` cuts the pool off at the switch's proof, where it did so at the handover |
 | `lab/histories`: reorgs and faulty execution nodes stand for takeovers and lost votes. Every seed has the start check, and nothing is excused | The seeds that once failed draw other histories now, so their tests are gone |
 
+### The chain's log: a pool's commands
+
+No second reader has checked these yet. [The progress page](chain-log-progress.md#a-pools-commands) lists the tests that went.
+
+| Change | Why |
+|---|---|
+| The tests `NoCrash…` also kill the pool at each new step that it reports, and take an image of its whole folder | A command now spends most of its steps on the chain, with no message to an operator |
+| Those of a top-up, a freeing, a placement and a withdrawal address need 4 steps for 12. The last two kill only the pool | They ask the operators little or nothing |
+| `NoCrashLosesOrDoublesAChangeOfPlacement` counts mandates for entries | A second run may add a void copy of a record |
+| `NoCrashYieldsADeposit…` looks for pending shares 20 epochs later | A member keeps one while its switch could land |
+| The mender's tests run four epochs longer where a resharing must end | A switch takes four epochs |
+| Tests that cut the step `commit` of a new key cut `sign-deposit`, or kill a member while the command waits for finality | The members put their shares into service by themselves |
+| `RandomHistories` cuts `prove-switch`, `sign-deposit` and `show` for `handover` and `commit` | The same |
+| `OneLiarBlocksNoReplacement…` and `AKeyWhoseOnlyThreshold…` need one command for several | The earlier generation deals in the same command |
+| `AStopWaitsForMembersBehindTheFence` ends with an open stop, where nothing was ordered | The rehearsal comes after the mandate. Nothing is switched or limited, as before |
+| `AFundedKeyThatWasGivenUp…` has the members know the key's index | Every new key gets a certificate now, so that shows no deposit |
+| `ADepositThatMayHaveBeenSent…` counts batches for fresh deposits | A deposit that was written once is never fresh again |
+| `HostileFields` sends hostile records for entries and votes, and no frames of the log keeper | Those frames are gone. The start check's frames are not sent |
+| `e2e`: `TestAPassGetsThroughAFlood` is `TestTheGuardianNeedsNoOperatorInAFlood` | There are no passes. The flood asks for readings in place of offering entries |
+| `e2e`: the tests of a killed PostgreSQL count mandates on the chain; a walk-through may take 20 minutes for 8 | The store has only final records, and each change waits for finality |
+
 ## With the clients' dialects
 
 Not yet checked by anybody else.

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"sync"
@@ -19,16 +20,16 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/node/keymanager"
-	"github.com/splitkey/splitkey/internal/node/logkeeper"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/node/sharesync"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/planner"
 )
 
 var (
@@ -36,7 +37,7 @@ var (
 	hostileSeed = flag.Uint64("hostile-seed", 0, "the first of those seeds; zero draws one")
 )
 
-// A pool goes through its commands. Meanwhile its operators get well-formed, signed requests and frames of every kind,
+// A pool goes through its commands. Meanwhile its operators get well-formed, signed requests, frames and records of every kind,
 // with hostile fields. They must answer or hang up, and come up again with their shares and logs.
 //
 // The seeds take the attackers in turn. All but the last must leave alone a validator that no mandate names.
@@ -45,7 +46,7 @@ func TestHostileFieldsEndNoOperator(t *testing.T) {
 	t.Parallel()
 	run := func(seed uint64) bool {
 		return t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			shape{operators: 5, capacity: 100, strangers: 1}.run(t, func(w *world) { newAttack(w, seed).play() })
+			shape{operators: 5, capacity: 100, strangers: 1}.runAlone(t, func(w *world) { newAttack(w, seed).play() })
 		})
 	}
 	if *hostileFor == 0 {
@@ -81,7 +82,7 @@ func frameKind[T any](tag byte, format codec.Format[T]) hostileKind {
 // The attackers. Each is also the hostile member.
 const (
 	hotKeyThief = iota
-	secondPool  // with its own guardian, and all the votes in its own log
+	secondPool  // with its own guardian
 	everyKey
 	attackers
 )
@@ -102,8 +103,7 @@ type attack struct {
 
 func newAttack(w *world, seed uint64) *attack {
 	a := &attack{world: w, attacker: seed % attackers}
-	a.kinds = append(a.kinds,
-		frameKind(keymanager.Tag, keymanager.MessageFormat), frameKind(logkeeper.Tag, logkeeper.MessageFormat))
+	a.kinds = append(a.kinds, frameKind(sharesync.Tag, sharesync.MessageFormat))
 	for _, step := range keyapi.Steps() {
 		a.kinds = append(a.kinds, hostileKind{Declared: step})
 	}
@@ -118,29 +118,32 @@ func newAttack(w *world, seed uint64) *attack {
 func (a *attack) begin() tbls.PublicKey {
 	create := func() *manifest.Certificate {
 		a.tap(0)
-		a.ok(a.pool.Plan([][]id{four}, coordinator.ValidatorOptions{Compounding: true}))
+		a.ok(a.pool.Plan([][]id{four}, planner.ValidatorOptions{Compounding: true}))
 		a.done(a.pool.Create(a.Context()))
-		return a.pool.Validators()[len(a.pool.Validators())-1]
+		return a.validators()[len(a.validators())-1]
 	}
 	if a.attacker != everyKey {
 		a.spared = create()
 	}
+	guardian := "guardian"
 	if a.attacker == secondPool {
-		a.serve(a.initPool("second", a.records(1, 2, 3, 4, 5)))
-		time.Sleep(poollog.MaxLead)
-		a.pool = a.open("second")
+		definition := a.initPool("second", "second.guardian", []id{1, 2, 3, 4, 5})
+		for _, n := range a.nodes {
+			a.ok(manifest.Save(filepath.Join(n.folder, "second.json"), definition))
+		}
+		a.pass(2)
+		a.pool, guardian = a.openOffline("second"), "second.guardian"
+		a.ok(a.pool.UnlockGuardian(a.path(guardian), password))
 	}
 	state := a.pool.State()
 	a.poolID, a.hotKey = state.Pool, state.HotKey.Key
 	if a.attacker != hotKeyThief {
-		a.forger.guardian = must(coordinator.LoadGuardianKey(a.path(state.Definition.Name+".guardian"), password))
-		a.forger.voters = map[id]ed25519.PrivateKey{}
-		for m, n := range a.nodes {
-			a.forger.voters[m] = n.identity
-		}
+		a.forger.guardian = must(folder.LoadGuardianKey(a.path(guardian), password))
 	}
 	if a.attacker == everyKey {
-		a.forger.identities = a.forger.voters
+		for m, n := range a.nodes {
+			a.forger.identities[m] = n.identity
+		}
 	}
 	return create().PublicKey
 }
@@ -160,7 +163,7 @@ func (a *attack) learn(kind hostileKind, encoded codec.Raw) {
 }
 
 // forge returns a hostile value: a bent copy of an honest one, or with none given, a drawn one.
-func (a *attack) forge(kind hostileKind, honest codec.Raw, state *poollog.State, sender id) codec.Raw {
+func (a *attack) forge(kind hostileKind, honest codec.Raw, state *poolstate.State, sender id) codec.Raw {
 	a.drawing.Lock()
 	defer a.drawing.Unlock()
 	for {
@@ -181,7 +184,7 @@ func (a *attack) forge(kind hostileKind, honest codec.Raw, state *poollog.State,
 	}
 }
 
-func (a *attack) stateAt(n *node) *poollog.State { return n.current().Logs.State(a.poolID) }
+func (a *attack) stateAt(n *node) *poolstate.State { return n.current().Logs.Head(a.poolID) }
 
 // ask sends one request, and reports whether the connection is still open.
 func (a *attack) ask(conn *keyapi.Conn, kind hostileKind, questions ...codec.Raw) bool {
@@ -198,7 +201,7 @@ func (a *attack) ask(conn *keyapi.Conn, kind hostileKind, questions ...codec.Raw
 	return err == nil
 }
 
-// volley sends some hostile values of every kind to an operator. Entries and frames have the most fields.
+// volley sends some hostile values of every kind to an operator. Frames have the most fields.
 func (a *attack) volley() {
 	victim := id(1 + a.intN(5))
 	n := a.nodes[victim]
@@ -207,9 +210,7 @@ func (a *attack) volley() {
 	a.drawing.Unlock()
 	for _, kind := range a.kinds {
 		count := 2
-		if kind.Name == keyapi.Offer.Name {
-			count = 30
-		} else if kind.header != nil {
+		if kind.header != nil {
 			count = 100
 		}
 		for range count {
@@ -219,22 +220,50 @@ func (a *attack) volley() {
 			}
 			value := a.forge(kind, nil, a.stateAt(n), sender)
 			if kind.header != nil {
-				n.receive(a.nodes[sender], slices.Concat(kind.header, value))
+				if from := n.current().localID(a.nodes[sender]); from != 0 {
+					n.current().Frame(from, slices.Concat(kind.header, value))
+				}
 				synctest.Wait()
 				continue
 			}
 			caller := a.hotKey
-			if kind.Name == keyapi.TellVote.Name || a.intN(8) == 0 || !n.current().Admits(caller[:]) {
+			if a.intN(8) == 0 || !n.current().Admits(caller[:]) {
 				caller = a.nodes[sender].record.Identity
 			}
 			a.request(n, caller, kind, slices.Repeat([]codec.Raw{value}, 1+a.intN(8)/7))
 		}
 	}
-	time.Sleep(2 * time.Second) // the peers hear of what it has taken
+	a.sendRecords(a.stateAt(n))
+	time.Sleep(2 * slotLength) // the peers hear of what it has taken
+}
+
+// sendRecords puts hostile entries on the lane, under the hot key's seal. Each is a bent copy of one that it has.
+func (a *attack) sendRecords(state *poolstate.State) {
+	kind := hostileKind{Declared: keyapi.Declared{
+		Question: reflect.TypeFor[poolstate.Entry](),
+		Read: func(encoded codec.Raw) (any, error) {
+			entry, err := codec.Unmarshal[poolstate.Entry](encoded)
+			return &entry, err
+		},
+	}}
+	var honest []codec.Raw
+	for _, record := range a.ledger.Records(state.Lane.ID) {
+		if entry, err := poolstate.ReadEntry(state.Lane, record.Body); err == nil {
+			honest = append(honest, codec.Marshal(*entry))
+			a.learn(kind, honest[len(honest)-1])
+		}
+	}
+	for range 30 {
+		entry := must(kind.Read(a.forge(kind, honest[a.intN(len(honest))], state, hostileMember))).(*poolstate.Entry)
+		if record, err := entry.Write(state.Lane, a.pool.Folder().HotKey()); err == nil {
+			a.ledger.Submit(record.Call())
+		}
+	}
 }
 
 func (a *attack) request(n *node, caller manifest.Key, kind hostileKind, questions []codec.Raw) {
-	conn, err := n.call(caller)
+	raw, err := n.call(caller, false)
+	conn := &keyapi.Conn{Conn: raw}
 	if err != nil {
 		return // a hostile guardian has retired that operator
 	}
@@ -281,14 +310,13 @@ func (a *attack) tap(victim id) {
 }
 
 func (a *attack) play() {
-	a.hooks(func(_, _ id, frame []byte) []byte {
+	a.overhear(func(to id, frame []byte) {
 		for _, kind := range a.kinds {
-			if kind.header != nil && kind.header[0] == frame[0] && a.intN(8) == 0 {
+			if to != thePool && kind.header != nil && kind.header[0] == frame[0] && a.intN(8) == 0 {
 				a.learn(kind, frame[len(kind.header):])
 			}
 		}
-		return frame
-	}, nil)
+	})
 	commands := a.commands([]tbls.PublicKey{a.begin()})
 	// What a hostile guardian orders soon makes commands fail. So its attack may begin late.
 	first := 0
@@ -311,25 +339,21 @@ func (a *attack) play() {
 
 // commands may each fail, under the attack.
 func (a *attack) commands(key []tbls.PublicKey) []func() {
-	p, ctx, whole := a.pool, a.Context(), oneKey()
-	agree := func([]poollog.Decided) error { return nil }
-	takeover := coordinator.TakeoverOptions{Witnesses: four, Cost: vault.Light, Confirm: agree, Keep: new(uint64(4))}
-	again := coordinator.TakeoverOptions{Cost: vault.Light, Confirm: agree}
+	p, ctx, whole := a.pool, a.Context(), wholeKeys(1)
 	return []func(){
 		func() { _, _ = p.Refresh(ctx, key) },
-		func() { _, _ = a.importKeys(whole, 0) },
-		func() { _, _ = a.importKeys(whole, a.epoch()+4) },
+		func() { _, _ = a.importKeys(whole) },
+		func() { _, _ = p.Import(ctx, whole, 4, a.epoch()+8, planner.ValidatorOptions{}) },
 		func() { p.Beacon = activeChain{a.world}; _, _, _ = p.TopUp(ctx, key, 1e9); p.Beacon = a.world },
 		func() { _, _ = p.SetPolicy(ctx, 0, func(to *manifest.Policy) { to.FeeRecipient = duty.Address{3} }) },
-		func() { _ = p.SetRule(ctx, poollog.StandingRule{Spares: []id{5}, After: rulesTime, Pause: rulesPause}) },
+		func() { _ = p.SetRule(ctx, mandate.StandingRule{Spares: []id{5}, After: rulesTime, Pause: rulesPause}) },
 		func() { a.pass(1); _, _ = p.Move(ctx, key, []id{1, 2, 3, 5}) },
 		func() { _ = p.Add(ctx, a.records(6)...) },
 		func() { _, _, _ = p.SignExits(ctx, key) },
-		func() { a.pass(4); a.clearDoppelgangerChecks(); _, _ = a.stop(whole[0].Secret) },
+		func() { a.pass(4); a.passChecks(); _, _ = a.stopKey(whole[0].Secret) },
 		func() { a.pass(1); a.eraseOldShares() },
 		a.mend,
-		func() { _, _ = p.TakeOver(ctx, takeover) },
-		func() { time.Sleep(poolDelay); _, _ = p.TakeOver(ctx, again) },
+		func() { time.Sleep(poolDelay); _ = p.ReadAndConfirm(ctx) },
 		func() { _, _ = p.Resume(ctx); _, _ = p.Summary(ctx) },
 	}
 }
@@ -367,14 +391,16 @@ func (a *attack) restartAll() {
 	for _, m := range a.everyone() {
 		synctest.Wait()
 		n := a.nodes[m]
-		had, logged := n.current().ShareDB.Contents(), a.stateAt(n)
-		n.restart()
+		had, logged := n.current().ShareDB.Contents(), n.current().Logs.Final(a.poolID)
+		n.kill()
+		n.start()
+		synctest.Wait()
 		has := n.current().ShareDB.Contents()
 		if _, _, err := has.InService(); err != nil {
 			a.Errorf("operator %d cannot serve its shares: %v", m, err)
 		}
-		if state := a.stateAt(n); state == nil || state.Height < logged.Height && state.Takeover == logged.Takeover {
-			a.Fatalf("operator %d had %d entries, and starts with %+v", m, logged.Height, state)
+		if state := a.stateAt(n); state == nil || state.Records < logged.Records {
+			a.Fatalf("operator %d had %d records, and starts with %+v", m, logged.Records, state)
 		}
 		var sharings []*manifest.Sharing
 		for v := range maps.Values(had.Validators) {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
-	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 // forger makes hostile values of any type that has an encoding, and signs them. It goes by the types' layouts.
@@ -23,7 +23,6 @@ type forger struct {
 	seen       map[reflect.Type][]reflect.Value // of honest traffic; they never change
 	fields     map[reflect.Type]int
 	identities map[id]ed25519.PrivateKey // those that it holds
-	voters     map[id]ed25519.PrivateKey // those that it uses only to vote
 	guardian   ed25519.PrivateKey        // nil if it holds none
 }
 
@@ -161,7 +160,7 @@ func (f *forger) bend(v reflect.Value) {
 		if f.IntN(6) == 0 { // shorter, or with the first item again, perhaps more often than any list may have it
 			again := partsOf(v)[:f.IntN(2)]
 			if f.IntN(64) == 0 {
-				again = slices.Repeat(again, poollog.MaxItems/v.Len())
+				again = slices.Repeat(again, mandate.MaxItems/v.Len())
 			}
 			v.Set(reflect.Append(v.Slice(0, v.Len()-f.IntN(2)), again...))
 			return
@@ -202,21 +201,6 @@ func digestOf(statement any) (manifest.Digest, bool) {
 	return manifest.Digest{}, false
 }
 
-func (f *forger) vote(q *poollog.Quorum, phase poollog.Phase, e *poollog.Entry, witnesses manifest.Committee) {
-	if q == nil || f.voters == nil {
-		return
-	}
-	if e.Takeover() != nil {
-		phase, q.Round = poollog.Endorse, 0
-	}
-	q.Votes = nil
-	for _, witness := range witnesses.IDs() {
-		if f.voters[witness] != nil {
-			q.Votes = append(q.Votes, poollog.SignVote(witness, f.voters[witness], phase, q.Round, e.Digest()))
-		}
-	}
-}
-
 func (f *forger) receipts(s *manifest.Sharing, there []manifest.Signature) (receipts []manifest.Signature) {
 	there = append(there, make([]manifest.Signature, len(s.Members))...)
 	for place, member := range s.Members {
@@ -225,9 +209,9 @@ func (f *forger) receipts(s *manifest.Sharing, there []manifest.Signature) (rece
 	return receipts
 }
 
-// sign signs all statements in v again, from the inside out, with the keys that we hold. It mostly puts entries and
-// mandates in their place after a log's state. A statement that names no signer is the sender's.
-func (f *forger) sign(v reflect.Value, state *poollog.State, sender id) {
+// sign signs all statements in v again, from the inside out, with the keys that we hold. It mostly makes entries and
+// mandates fit a log's state. A statement that names no signer is the sender's.
+func (f *forger) sign(v reflect.Value, state *poolstate.State, sender id) {
 	for _, part := range partsOf(v) {
 		f.sign(part, state, sender)
 	}
@@ -238,7 +222,7 @@ func (f *forger) sign(v reflect.Value, state *poollog.State, sender id) {
 		pool.Set(reflect.ValueOf(state.Pool))
 	}
 	switch s := v.Addr().Interface().(type) {
-	case *poollog.Mandate:
+	case *mandate.Mandate:
 		if f.guardian != nil {
 			s.Signatures = nil
 			if s.IsChained() {
@@ -246,24 +230,13 @@ func (f *forger) sign(v reflect.Value, state *poollog.State, sender id) {
 			}
 			s.Sign(f.guardian)
 		}
-	case *poollog.Entry:
-		s.Height, s.Previous = state.Height+1, state.Entry
-		if s.Takeover() != nil {
-			*s = poollog.TakeoverEntry(*s.Mandate)
-		}
-	case *poollog.Decided:
-		f.vote(&s.Quorum, poollog.Commit, &s.Entry, state.Witnesses)
-	case *poollog.Lock:
-		f.vote(&s.Prepares, poollog.Prepare, &s.Entry, state.Witnesses)
-	case *poollog.Proposal:
-		f.vote(s.Prepares, poollog.Prepare, &s.Entry, state.Witnesses)
-	case *keyapi.HandoverRequest:
-		s.Receipts = f.receipts(&s.Sharing, s.Receipts)
+	case *poolstate.Entry:
+		s.Expiry = state.Expiry(time.Now())
 	case *manifest.Certificate:
 		s.Receipts = f.receipts(&s.Sharing, s.Receipts)
 		for i, h := range s.Handovers {
 			if f.identities[h.From] != nil {
-				s.Handovers[i] = s.SignHandover(h.From, f.identities[h.From], s.LowWatermark)
+				s.Handovers[i] = manifest.HandoverStatement{Sharing: s.Digest(), Watermark: s.LowWatermark}.Sign(h.From, f.identities[h.From])
 			}
 		}
 	case *dkg.SealedDeal:
