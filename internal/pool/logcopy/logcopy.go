@@ -25,10 +25,11 @@ type Copy struct {
 	folder *folder.Folder
 	node   *execution.Client // of the last reading
 
-	list  lane.List // the headers up to the head
-	final *poolstate.State
-	ahead []step                // the records after the final ones
-	voids map[anchor.Word]error // why a record that we have folded is void, by the word after it
+	list   lane.List // the headers up to the head
+	stored lane.List // those in the store
+	final  *poolstate.State
+	ahead  []step                // the records after the final ones
+	voids  map[anchor.Word]error // why a record that we have folded is void, by the word after it
 
 	headBlock, finalBlock execution.Block // zero before the first reading
 	readAt                time.Time       // when the head was read
@@ -38,8 +39,9 @@ type Copy struct {
 
 // step is a record, and the state after it.
 type step struct {
-	record lane.Record
-	state  *poolstate.State
+	record    lane.Record
+	state     *poolstate.State
+	isFetched bool // the store lacks its body
 }
 
 var errUnread = errors.New("the chain was not asked")
@@ -59,6 +61,7 @@ func (c *Copy) load() error {
 		return err
 	}
 	c.list, c.ahead, c.voids = lane.List{}.Append(headers...), nil, map[anchor.Word]error{}
+	c.stored = c.list
 	if c.final = c.loadSnapshot(); c.final == nil || !c.list.Has(tipOf(c.final)) {
 		if c.final, err = c.origin(); err != nil {
 			return err
@@ -234,11 +237,12 @@ func (c *Copy) extend(ctx context.Context, sources func() []lane.Source) (err er
 	var known []lane.Source // FetchBody keeps the one that answers in front
 	for state := c.Head(); state.Records < uint64(c.list.Len()); {
 		record := lane.Record{Header: c.list.Header(int(state.Records))}
+		isFetched := false
 		if state.Wants(record.Header) {
 			if record.Body, err = c.folder.Store.Body(record.Header); err != nil {
 				return err
 			}
-			if record.Body == nil && sources != nil {
+			if isFetched = record.Body == nil && sources != nil; isFetched {
 				if known == nil {
 					known = sources()
 				}
@@ -257,7 +261,7 @@ func (c *Copy) extend(ctx context.Context, sources func() []lane.Source) (err er
 		if len(next.Operators) != len(state.Operators) {
 			known = nil
 		}
-		c.ahead, state = append(c.ahead, step{record, next}), next
+		c.ahead, state = append(c.ahead, step{record, next, isFetched}), next
 	}
 	return nil
 }
@@ -275,12 +279,21 @@ func (c *Copy) finalise(final lane.List) error {
 	if count <= 0 {
 		return nil
 	}
-	var records []lane.Record
-	for _, s := range c.ahead[:count] {
-		records = append(records, s.record)
+	// A folder with no snapshot folds records that the store has already, and another folder may share that store.
+	first, common := int(c.final.Records), c.stored.Common(final)
+	unsaved := c.ahead[:count]
+	for len(unsaved) > 0 && first < common && !unsaved[0].isFetched {
+		first, unsaved = first+1, unsaved[1:]
 	}
-	if err := c.folder.Store.SaveRecords(int(c.final.Records), records); err != nil {
-		return err
+	if len(unsaved) > 0 {
+		var records []lane.Record
+		for _, s := range unsaved {
+			records = append(records, s.record)
+		}
+		if err := c.folder.Store.SaveRecords(first, records); err != nil {
+			return err
+		}
+		c.stored = final
 	}
 	c.final, c.ahead = c.ahead[count-1].state, slices.Clone(c.ahead[count:])
 	return nil
