@@ -91,8 +91,8 @@ type sharedPool struct {
 	definition manifest.PoolDefinition
 }
 
-func startSharedPool(t *testing.T) *sharedPool {
-	s := &sharedPool{server: startPostgres(t), copies: startCopies(t, 30)}
+func startSharedPool(t *testing.T, slots int) *sharedPool {
+	s := &sharedPool{server: startPostgres(t), copies: startCopies(t, slots)}
 	s.flags = append(s.flags, "--store", s.server.url)
 	for len(s.folders) < 4 {
 		folder := t.TempDir()
@@ -159,7 +159,7 @@ func (s *sharedPool) claim(folder string, args ...string) (mandates int, failed 
 
 func TestFourCommandsRaceOnAStoreThatIsKilled(t *testing.T) {
 	t.Parallel()
-	s := startSharedPool(t)
+	s := startSharedPool(t, 30)
 	// The second command to append hangs as it saves its record. The last two still wait for their turns.
 	s.beforeEachWrite(`IF nextval('public.writes') = 2 THEN PERFORM pg_sleep(60); END IF;`, "headers")
 	claims := make([]int, len(s.folders))
@@ -200,7 +200,7 @@ func TestFourCommandsRaceOnAStoreThatIsKilled(t *testing.T) {
 
 func TestAResharingSurvivesTheLossOfItsStoreAtEveryWrite(t *testing.T) {
 	t.Parallel()
-	s := startSharedPool(t)
+	s := startSharedPool(t, 110) // each write's resharing takes four epochs
 	validators := s.cluster().Validators
 	isResharing := func(m *mandate.Mandate) bool { return m.Reshare != nil }
 	claimed := 0

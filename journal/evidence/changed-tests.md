@@ -816,7 +816,7 @@ No second reader has checked these yet. [The progress page](chain-log-progress.m
 | `ADepositThatMayHaveBeenSent…` counts batches for fresh deposits | A deposit that was written once is never fresh again |
 | `HostileFields` sends hostile records for entries and votes, and no frames of the log keeper | Those frames are gone. The start check's frames are not sent |
 | `e2e`: `TestAPassGetsThroughAFlood` is `TestTheGuardianNeedsNoOperatorInAFlood` | There are no passes. The flood asks for readings in place of offering entries |
-| `e2e`: the tests of a killed PostgreSQL count mandates on the chain; a walk-through may take 20 minutes for 8 | The store has only final records, and each change waits for finality |
+| `e2e`: the tests of a killed PostgreSQL count mandates on the chain, and the resharing's runs 110 slots for 30; a walk-through may take 20 minutes for 8 | The store has only final records, and each change waits for finality |
 
 ## With the clients' dialects
 

@@ -145,7 +145,7 @@ func (n *node) call(key manifest.Key, byPool bool) (net.Conn, error) {
 	}
 	ours, theirs := net.Pipe()
 	stop := context.AfterFunc(p.ctx, func() { _ = theirs.Close() })
-	var served net.Conn = tapped{theirs, n, true, byPool}
+	var served net.Conn = tapped{theirs, n, p, true, byPool}
 	if trick := n.cheats.Load(); trick != nil && byPool {
 		lies := func() []string { return []string{"equivocate"} }
 		served = cheat.Conn(served, p.Manager, slices.Index(cheat.Tricks(), *trick), lies, slog.New(slog.DiscardHandler))
@@ -155,13 +155,14 @@ func (n *node) call(key manifest.Key, byPool bool) (net.Conn, error) {
 		_ = p.ServePool(&keyapi.Conn{Conn: served}, key)
 		_ = served.Close()
 	}()
-	return tapped{ours, n, false, byPool}, nil
+	return tapped{ours, n, p, false, byPool}, nil
 }
 
 // tapped shows each whole message to the world's hook before it is sent.
 type tapped struct {
 	net.Conn
 	n              *node
+	p              *process
 	toPool, hooked bool
 }
 
@@ -173,6 +174,9 @@ func (c tapped) Write(b []byte) (int, error) {
 		if err := hook(c.n.record.ID, c.toPool, b); err != nil {
 			return 0, err
 		}
+	}
+	if c.toPool && c.p.ctx.Err() != nil { // it may have gone on to save this on a disk that is gone
+		return 0, errors.New("its power is cut")
 	}
 	if !c.hooked {
 		c.n.w.heard(thePool, b) // anybody may make the calls that operators make
