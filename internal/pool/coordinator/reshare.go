@@ -283,7 +283,7 @@ func (m *mover) send(request planner.Request) (deferred []manifest.Digest, _ err
 		if err != nil {
 			return nil, err
 		}
-		jobs := m.untriedMoves(scope)
+		jobs := m.untriedMoves(m.asAsked(request, scope, refusals))
 		if err := m.runner.Switch(m.ctx, jobs...); err != nil || len(jobs) == 0 {
 			return deferred, err
 		}
@@ -292,6 +292,29 @@ func (m *mover) send(request planner.Request) (deferred []manifest.Digest, _ err
 			scope = append(scope, j.Ticket)
 		}
 	}
+}
+
+var errOverruled = errors.New("another copy of the pool has withdrawn its mandate, or has named other members")
+
+// asAsked returns those of some validators for which the log has what a request asks for. Any other may have an open move
+// too, which is an earlier command's or a rival's. To deal that would seat the wrong members, and call them done.
+func (m *mover) asAsked(request planner.Request, scope []manifest.Digest, refusals []planner.Refusal) (tickets []manifest.Digest) {
+	refused := map[manifest.Digest]bool{}
+	for _, refusal := range refusals {
+		refused[refusal.Ticket] = true
+	}
+	candidates := m.planner().Candidates()
+	for _, v := range m.current(scope) {
+		if refused[v.Ticket] || v.Newest() == nil || v.HasLeft() {
+			continue
+		}
+		if members, err := request.Choose(v, candidates); members != nil || err != nil {
+			m.runner.Add(keyjob.Refused(v.Ticket, errOverruled))
+			continue
+		}
+		tickets = append(tickets, v.Ticket)
+	}
+	return tickets
 }
 
 // untriedMoves returns a job for each open resharing that this command has not tried to deal.

@@ -1,0 +1,47 @@
+package coordinator_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+)
+
+func TestARefusedMoveDoesNotDealTheOneThatIsOpen(t *testing.T) {
+	inWorld(t, 6, func(w *world) {
+		w.create(four)
+		w.done(w.pool.Replace(w.Context(), 6))
+		w.cutAt(keyapi.Deal.Name, nil, func() { _, _ = w.pool.Replace(w.Context(), 4, 5) })
+		w.equal("the open move", w.pool.State().InOrder()[0].Open.Members, []id{1, 2, 3, 5})
+
+		if o := must(w.pool.Move(w.Context(), nil, []id{1, 2, 3, 6})); o.Err() == nil {
+			w.Errorf("a move to a retired operator is done: %v", o)
+		}
+		if o := must(w.pool.Resize(w.Context(), nil, 7)); o.Err() == nil {
+			w.Errorf("four operators make a committee of seven: %v", o)
+		}
+		w.equal("the members", w.pool.State().InOrder()[0].Members(), four)
+	})
+}
+
+func TestAMoveThatARivalOverrulesInTheSameBlockIsNotDone(t *testing.T) {
+	inWorld(t, 6, func(w *world) {
+		w.create(four)
+		ours, theirs := []id{1, 2, 3, 5}, []id{1, 2, 3, 6}
+		state := w.pool.State()
+		moveTo := func(members []id) mandate.Order {
+			return mandate.Order{Reshare: []mandate.Move{state.InOrder()[0].MoveTo(members)}}
+		}
+		rivals := must(state.Draft(time.Now(), moveTo(ours), moveTo(theirs)))[1]
+		rivals.Sign(must(folder.LoadGuardianKey(w.path("guardian"), password)))
+		entry := poolstate.Entry{Expiry: state.Expiry(time.Now()), Mandate: &rivals}
+		record := must(entry.Write(state.Lane, w.pool.Folder().HotKey()))
+		time.AfterFunc(slotLength/2, func() { w.ledger.Submit(record.Call()) })
+
+		w.fails("has named other members", must(w.pool.Move(w.Context(), nil, ours)))
+		w.equal("the members", w.pool.State().InOrder()[0].Members(), four)
+	})
+}
