@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"database/sql"
 	"errors"
@@ -215,4 +216,12 @@ func TestAStoreThatHidesOrForgesRecordsMisleadsNoCommand(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASecondRunWaitsForTheRecordOfTheKilledOne(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.killedAt("waiting for a block", 1, func(ctx context.Context) { _ = w.pool.SetDelay(ctx, 2*poolDelay) })
+		w.ok(w.pool.SetDelay(w.Context(), 2*poolDelay))
+		w.equal("records, and the final delay", []any{w.laneLength(), w.pool.FinalState().Delay}, []any{2, 2 * poolDelay})
+	})
 }

@@ -102,15 +102,17 @@ func TestAForgedCertificateInTheStoreExportsNoHistory(t *testing.T) {
 				forged := manifest.Certificate{Sharing: state.StopSharing(v), History: v.History()}
 				forged.LowWatermark = state.Watermark(v.Newest().FirstEpoch)
 				if madeUp {
-					_, stranger, _ := ed25519.GenerateKey(nil)
+					var strangers []ed25519.PrivateKey
 					forged.Former = slices.Clone(forged.Former)
 					for place := range forged.Former {
-						forged.Former[place].Identity = manifest.KeyOf(stranger)
+						public, stranger, _ := ed25519.GenerateKey(nil)
+						forged.Former[place].Identity, strangers = manifest.Key(public), append(strangers, stranger)
 					}
-					for _, m := range forged.Former {
+					for place, m := range forged.Former {
 						statement := manifest.HandoverStatement{Sharing: forged.Digest(), Watermark: forged.LowWatermark}
-						forged.Handovers = append(forged.Handovers, statement.Sign(m.ID, stranger))
+						forged.Handovers = append(forged.Handovers, statement.Sign(m.ID, strangers[place]))
 					}
+					w.ok(forged.Verify())
 				}
 				w.tamper(func(s *store.Store) { w.ok(s.SaveCertificates([]*manifest.Certificate{&forged})) })
 				history, _ := w.stopKey(secret)
