@@ -7,6 +7,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
@@ -43,5 +44,20 @@ func TestAMoveThatARivalOverrulesInTheSameBlockIsNotDone(t *testing.T) {
 
 		w.fails("has named other members", must(w.pool.Move(w.Context(), nil, ours)))
 		w.equal("the members", w.pool.State().InOrder()[0].Members(), four)
+	})
+}
+
+func TestAReplacementWhoseSharesAreLostBeforeTheHandoverIsDealtAgain(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.create(four)
+		w.at("waiting for finality", 1, func() {
+			for _, m := range []id{1, 5} {
+				w.nodes[m].change(func(c *sharedb.Contents) { clear(c.Pending) })
+			}
+		})
+		w.fails("have not handed it over", must(w.pool.Replace(w.Context(), 4, 5)))
+
+		w.done(w.pool.Replace(w.Context(), 4, 5))
+		w.equal("the holders", w.holders(w.validators()[0]), []id{1, 2, 3, 5})
 	})
 }

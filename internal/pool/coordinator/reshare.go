@@ -42,7 +42,7 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 	m.excluded = filter(slices.Collect(maps.Keys(c.State().Operators)), func(id cluster.OperatorID) bool {
 		return id == leaver || len(with) > 0 && !slices.Contains(with, id)
 	})
-	return m.move(planner.Replace(leaver))
+	return m.move(planner.Replace(leaver).EvenIfLogged(m.keys))
 }
 
 // Resize reshares these validators, or all if keys is empty, to committees of the given size.
@@ -54,7 +54,7 @@ func (p *Pool) Resize(ctx context.Context, keys []tbls.PublicKey, size int) (*re
 	if err != nil {
 		return nil, err
 	}
-	return m.move(planner.Resize(size))
+	return m.move(planner.Resize(size).EvenIfLogged(m.keys))
 }
 
 // Move reshares these validators, or all if keys is empty, to exactly these members.
@@ -63,7 +63,7 @@ func (p *Pool) Move(ctx context.Context, keys []tbls.PublicKey, members []cluste
 	if err != nil {
 		return nil, err
 	}
-	return m.move(planner.MoveTo(members))
+	return m.move(planner.MoveTo(members).EvenIfLogged(m.keys))
 }
 
 // Refresh reshares these validators, or all if keys is empty, to the same members. The old shares do not combine with

@@ -91,6 +91,20 @@ func Resume(surveyed survey.Snapshot) Request {
 	}}
 }
 
+// EvenIfLogged also asks for new shares where the log has the wanted members, but their shares were lost before the handover.
+// That switch never takes effect, so the former members still have the key.
+func (r Request) EvenIfLogged(surveyed survey.Snapshot) Request {
+	choose, dealAgain := r.Choose, Resume(surveyed).Choose
+	r.Choose = func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error) {
+		members, err := choose(v, candidates)
+		if k := surveyed[v.Ticket]; members != nil || err != nil || k == nil || k.Certificate(k.Last()) != nil {
+			return members, err
+		}
+		return dealAgain(v, candidates)
+	}
+	return r
+}
+
 // Moves returns the orders that a request still needs for some validators, and why others cannot be moved.
 // failed has the tickets whose open moves this command has tried in vain. Their excluded newcomers are exchanged,
 // because a dead or Byzantine operator stays the least loaded, and every command would choose it again.
