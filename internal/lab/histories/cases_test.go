@@ -157,7 +157,7 @@ func TestTally(t *testing.T) {
 		required = append(required, ruleCases...)
 	}
 	if last >= firstMixedSeed {
-		required = append(required, caseCommitteeRestored, caseHistoryExported)
+		required = append(required, caseCommitteeRestored, caseStraggler, caseHandoverDelayed, caseHistoryExported)
 		required = slices.Concat(required, chainCases, thiefsCases())
 	}
 	for _, name := range required {

@@ -20,6 +20,8 @@ type keyWatch struct {
 	live map[tbls.PublicKey]*sharing
 	// forgot has the members that a restore has robbed of a generation's signing limit.
 	forgot map[sharedb.GenerationName][]id
+	// handedOver has the honest members whose handover somebody has heard.
+	handedOver map[promise][]id
 }
 
 // promise is a handover that a member has made.
@@ -30,10 +32,11 @@ type promise struct {
 
 func newKeyWatch() keyWatch {
 	return keyWatch{
-		sharings: map[manifest.Digest]*sharing{},
-		byKey:    map[tbls.PublicKey][]*sharing{},
-		live:     map[tbls.PublicKey]*sharing{},
-		forgot:   map[sharedb.GenerationName][]id{},
+		sharings:   map[manifest.Digest]*sharing{},
+		byKey:      map[tbls.PublicKey][]*sharing{},
+		live:       map[tbls.PublicKey]*sharing{},
+		handedOver: map[promise][]id{},
+		forgot:     map[sharedb.GenerationName][]id{},
 	}
 }
 
@@ -138,6 +141,9 @@ func (w *world) look() {
 		for s := range o.holding.certified {
 			if !before.certified[s] {
 				w.tell("%v has the certificate of %v", o, s)
+				if _, err := w.finalLog().Find(&s.Sharing); err != nil {
+					w.fail("two committees: %v has a certificate of %v, which a reorg can still replace", o, s)
+				}
 			}
 		}
 	}
@@ -297,6 +303,7 @@ func (w *world) checkOneCommittee() {
 		for epoch := range w.sources {
 			for _, old := range w.signingIn(key, epoch) {
 				w.checkUnderSuccessors(old, epoch)
+				w.checkUnderHandovers(old, epoch)
 			}
 		}
 	}
@@ -317,6 +324,22 @@ func (w *world) checkUnderSuccessors(old *sharing, epoch duty.Epoch) {
 	}
 }
 
+// checkUnderHandovers holds a generation to each certificate that the cheats could complete, and show at any time.
+func (w *world) checkUnderHandovers(old *sharing, epoch duty.Epoch) {
+	for made, honest := range w.keys.handedOver {
+		if made.of.PublicKey != old.PublicKey || made.of.Generation < old.Generation ||
+			epoch < made.limit.Target && w.sources[epoch] <= made.limit.Source {
+			continue
+		}
+		former := w.log.latest.Validator(old.Ticket).Generation(made.of.Generation).Members
+		cheats := slices.DeleteFunc(slices.Clone(former), func(member id) bool { return !w.operator(member).cheat })
+		if len(honest)+len(cheats) > 2*f(len(former)) {
+			w.fail("two committees: %v could sign in epoch %d with source %d, and %v have handed generation %d over at %+v",
+				old, epoch, w.sources[epoch], honest, made.of.Generation, made.limit)
+		}
+	}
+}
+
 // noteHandover checks that an honest member has stored the limit that it promises in an answer.
 // It reports whether the answer has a handover of that member.
 func (w *world) noteHandover(p *process, q keyapi.SwitchQuestion, progress keyapi.SwitchProgress) bool {
@@ -328,10 +351,11 @@ func (w *world) noteHandover(p *process, q keyapi.SwitchQuestion, progress keyap
 	}
 	log := w.log.latest
 	v := log.Validator(q.Ticket)
-	limit, stored := p.manager.ShareDB.Contents().Limit(
-		sharedb.GenerationName{Pool: log.Pool, PublicKey: v.PublicKey, Generation: q.Generation - 1})
+	made := promise{sharedb.GenerationName{Pool: log.Pool, PublicKey: v.PublicKey, Generation: q.Generation - 1}, log.Watermark(progress.From)}
+	w.keys.handedOver[made] = cluster.Union(w.keys.handedOver[made], []id{p.record.ID})
+	limit, stored := p.manager.ShareDB.Contents().Limit(made.of)
 	// A member that has been restored since may hear its own handover from a fellow.
-	if !p.restored && (!stored || !log.Watermark(progress.From).Covers(limit.Watermark)) {
+	if !p.restored && (!stored || !made.limit.Covers(limit.Watermark)) {
 		w.fail("two committees: %v promises a signing limit that it has not stored", p)
 	}
 	return true

@@ -12,6 +12,8 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/report"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
@@ -20,6 +22,8 @@ import (
 
 const (
 	caseCommitteeRestored = "old disks: a threshold of a generation's members is restored at once"
+	caseStraggler         = "old disks: a member runs on, and misses all that happens"
+	caseHandoverDelayed   = "old disks: a final switch waits long for its handover"
 	caseStoreDamaged      = "pool: a copy's store is damaged"
 )
 
@@ -42,7 +46,10 @@ func runOldDisksHistory(t *testing.T, seed uint64) {
 	}
 	for range 2 + d.IntN(3) {
 		generations, commands := 1, 1 // by how many the disks go back, as a rule
-		switch d.IntN(8) {
+		if d.oneIn(3) {
+			w.locked(func() { w.isolateMember(d) })
+		}
+		switch d.IntN(9) {
 		case 0, 1:
 			run("move")
 		case 2, 3:
@@ -60,6 +67,8 @@ func runOldDisksHistory(t *testing.T, seed uint64) {
 			w.reorgSoon(d.split())
 			run(pick(d, "move", "import", "import-again", "stop"))
 			run(pick(d, "resume", "import", "move"))
+		case 7:
+			w.delayHandover(func() { run(pick(d, "refresh", "refresh", "stop")) }, d.split())
 		default:
 			run(pick(d, "stop", "resume", "replace", "import-again"))
 		}
@@ -84,6 +93,7 @@ func (w *world) runBetweenBackups(kind string, d dice) {
 		}
 		w.changeCopies(d.split())
 		c = w.newCommand(pick(d, w.copies...), w.drawTask(kind, d), d)
+		c.cutOff[w.straggler] = true
 		if d.oneIn(4) {
 			c.drawFaults(d)
 			w.disturbChain(d.split())
@@ -122,6 +132,51 @@ func (w *world) membersBack(generations int, d dice) (members []id) {
 	return members
 }
 
+// delayHandover keeps the members apart during a command, and at times until its record's expiry has passed. Meanwhile some
+// nodes name old sources, so that only a few members hand over once the links are back.
+func (w *world) delayHandover(command func(), d dice) {
+	w.locked(func() {
+		w.tell("the links between operators are cut: true")
+		w.cameUp(caseHandoverDelayed)
+		w.linksCut = true
+		for _, o := range some(d, d.IntN(len(w.operators)), w.operators) {
+			o.node.lie = oldSource
+		}
+	})
+	command()
+	w.sleep(pick[time.Duration](d, 0, poolstate.MaxExpiry) * epochLength)
+	w.locked(func() {
+		w.tell("the links between operators are cut: false")
+		w.linksCut = false
+		w.look()
+	})
+	w.sleep(d.upTo(3 * epochLength))
+	w.locked(func() {
+		for _, o := range w.operators {
+			o.node.lie = ""
+		}
+	})
+}
+
+// isolateMember has a member run on with no news from anybody, until the next restore is over. It is cleared and has no
+// limit, so beside a cheat it takes only one restored member that wrongly believes its node.
+func (w *world) isolateMember(d dice) {
+	members := slices.DeleteFunc(slices.Clone(w.membersBack(0, d)), func(member id) bool {
+		return w.operator(member).cheat || w.operator(member).deceivable
+	})
+	if len(members) == 0 {
+		return
+	}
+	w.straggler = pick(d, members...)
+	w.tell("op%d hears nothing from now on", w.straggler)
+	w.cameUp(caseStraggler)
+	w.operator(w.straggler).setExecutionFault(ledger.Fault{StuckAt: w.slot()})
+	for _, other := range w.ids() {
+		w.rule.cut[pair{other, w.straggler}], w.rule.cut[pair{w.straggler, other}] = true, true
+	}
+	w.look()
+}
+
 // loseNewShares takes the last command's shares from over f members, so that the key must be dealt again.
 func (w *world) loseNewShares(d dice) {
 	w.locked(func() {
@@ -152,6 +207,7 @@ func (w *world) restoreCommittee(generations, commands int, d dice) {
 		what := pick(d, "machine", "machine", "both", "vault")
 		for _, o := range w.living() {
 			switch {
+			case o.record.ID == w.straggler:
 			case slices.Contains(restored, o.record.ID):
 				o.restoreFrom(o.backups[moment], what)
 				o.startAfter(d.upTo(time.Second))
@@ -167,7 +223,8 @@ func (w *world) restoreCommittee(generations, commands int, d dice) {
 	})
 	w.sleep(d.upTo(4 * epochLength))
 	w.locked(func() {
-		w.linksCut = false
+		w.linksCut, w.straggler = false, 0
+		clear(w.rule.cut)
 		for _, o := range w.operators {
 			if !d.oneIn(8) {
 				w.mendExecutionNode(o)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/report"
@@ -100,7 +101,7 @@ func (w *world) prepareRuledAct(d dice) string {
 			w.makeLookDead(w.operator(pick(d, members...)), members, d)
 		}
 	})
-	w.sleep(rulesTime*3/4 + d.upTo(2*rulesTime))
+	w.sleep(rulesTime/2 + d.upTo(2*rulesTime))
 	return pick(d, "mend", "mend", "mend", "mend", "force", "force", "force", "replace", "refresh", "rule", "")
 }
 
@@ -160,6 +161,17 @@ func force(leaver id) task {
 		do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			return p.Mend(ctx, leaver)
 		}}
+}
+
+// checkAccusations judges an honest member as it signs. By the time of a record, the leaver may have been away for longer.
+func (w *world) checkAccusations(p *process, request *keyapi.Request, response *keyapi.Response) {
+	w.noteLinks()
+	for i, result := range response.Results {
+		a := decode[poolstate.Accusation](request.Questions[i])
+		if result.Refusal == "" && w.rule.lastDeadAt[pair{p.record.ID, a.Leaver}].Before(a.At.Time()) {
+			w.fail("pushed out: %v accuses op%d, which it has not missed for the rule's time", p, a.Leaver)
+		}
+	}
 }
 
 // checkRule is the fourth promise, for one record that counts.

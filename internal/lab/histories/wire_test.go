@@ -127,6 +127,8 @@ func (x *wire) carryOne() error {
 			x.lie(request, response)
 		} else if !x.process.cheat && request.Step == keyapi.ShowSwitch.Name {
 			handedOver = x.noteHandovers(request, response)
+		} else if !x.process.cheat && request.Step == keyapi.Accuse.Name {
+			w.checkAccusations(x.process, request, response)
 		}
 		if x.copy != nil && x.copy.stolen && request.Step == keyapi.ProveSwitch.Name && response.Results[0].Refusal == "" {
 			w.cameUp(caseThiefSwitches)
