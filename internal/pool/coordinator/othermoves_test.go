@@ -61,3 +61,16 @@ func TestAReplacementWhoseSharesAreLostBeforeTheHandoverIsDealtAgain(t *testing.
 		w.equal("the holders", w.holders(w.validators()[0]), []id{1, 2, 3, 5})
 	})
 }
+
+func TestAnOpenImportStandsForNoMove(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		keys, others := w.imported(), []id{1, 2, 3, 5}
+		w.cutAt(keyapi.Deal.Name, nil, func() { _, _ = w.pool.Move(w.Context(), nil, others) })
+		keys[0].History.Target = w.epoch() + 3
+		w.cutAt(keyapi.Store.Name, nil, func() { _, _ = w.importKeys(keys) })
+		w.equal("the open import", w.pool.State().InOrder()[0].Open.Members, others)
+
+		w.fails("its import is unfinished", must(w.pool.Move(w.Context(), nil, others)))
+		w.fails("its import is unfinished", w.refresh())
+	})
+}

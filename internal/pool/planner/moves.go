@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -166,7 +167,16 @@ func (p Pool) Moves(
 func (p Pool) nextMembers(request Request, v *validator, candidates []placement.Operator, failed bool) ([]cluster.OperatorID, error) {
 	if refusal := p.Admit(v); refusal != nil {
 		// The choice is tried on a copy, so that a refused validator takes no room.
-		if members, err := request.Choose(v, slices.Clone(candidates)); members == nil && err == nil {
+		isMet := func(v *validator) bool {
+			members, err := request.Choose(v, slices.Clone(candidates))
+			return members == nil && err == nil
+		}
+		// Only the whole key can carry an open import out, so that must not stand for what the request asks.
+		asItIs := *v
+		if errors.Is(refusal, ErrOpenImport) {
+			asItIs.Open = nil
+		}
+		if isMet(v) && isMet(&asItIs) {
 			return nil, nil
 		}
 		return nil, refusal
