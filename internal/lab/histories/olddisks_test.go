@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -132,30 +133,28 @@ func (w *world) membersBack(generations int, d dice) (members []id) {
 	return members
 }
 
-// delayHandover keeps the members apart during a command, and at times until its record's expiry has passed. Meanwhile some
-// nodes name old sources, so that only a few members hand over once the links are back.
+// delayHandover has nodes name old sources once a command has sent its switch. So too few members hand over, epoch after
+// epoch, and at times until the record's expiry has passed.
 func (w *world) delayHandover(command func(), d dice) {
-	w.locked(func() {
-		w.tell("the links between operators are cut: true")
-		w.cameUp(caseHandoverDelayed)
-		w.linksCut = true
-		for _, o := range some(d, d.IntN(len(w.operators)), w.operators) {
-			o.node.lie = oldSource
-		}
+	liars := some(d, len(w.operators)-d.IntN(4), w.operators)
+	setLie := func(l lie) {
+		w.locked(func() {
+			w.tell("the nodes of %v lie: %q", liars, l)
+			for _, o := range liars {
+				o.node.lie = l
+			}
+			w.cameUp(caseHandoverDelayed)
+		})
+	}
+	var lying sync.WaitGroup
+	lying.Go(func() {
+		w.sleep(2 * epochLength)
+		setLie(oldSource)
 	})
 	command()
+	lying.Wait()
 	w.sleep(pick[time.Duration](d, 0, poolstate.MaxExpiry) * epochLength)
-	w.locked(func() {
-		w.tell("the links between operators are cut: false")
-		w.linksCut = false
-		w.look()
-	})
-	w.sleep(d.upTo(3 * epochLength))
-	w.locked(func() {
-		for _, o := range w.operators {
-			o.node.lie = ""
-		}
-	})
+	setLie("")
 }
 
 // isolateMember has a member run on with no news from anybody, until the next restore is over. It is cleared and has no

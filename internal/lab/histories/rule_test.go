@@ -101,7 +101,11 @@ func (w *world) prepareRuledAct(d dice) string {
 			w.makeLookDead(w.operator(pick(d, members...)), members, d)
 		}
 	})
-	w.sleep(rulesTime/2 + d.upTo(2*rulesTime))
+	w.sleep(d.upTo(pick(d, rulesTime, 2*rulesTime)))
+	if d.oneIn(2) { // with no fault of its own, and often too early
+		_ = w.newCommand(pick(d, w.copies...), force(w.victim), d).run()
+	}
+	w.sleep(rulesTime/2 + d.upTo(rulesTime))
 	return pick(d, "mend", "mend", "mend", "mend", "force", "force", "force", "replace", "refresh", "rule", "")
 }
 
