@@ -93,7 +93,7 @@ func (c *copies) committeesOf(key tbls.PublicKey) map[string]int {
 
 func TestTwoCopiesOfAPoolImportAtOnce(t *testing.T) {
 	t.Parallel()
-	c := startCopies(t, 8)
+	c := startCopies(t, 20)
 	dir := t.TempDir()
 	c.must(disk.Save(filepath.Join(dir, "password"), []byte(stagePassword)))
 	args := []string{"import", "--no-history", "--keystore-password-file", filepath.Join(dir, "password")}
@@ -123,7 +123,7 @@ func TestTwoCopiesOfAPoolImportAtOnce(t *testing.T) {
 
 func TestTwoCopiesOfAPoolReplaceAtOnce(t *testing.T) {
 	t.Parallel()
-	c := startCopies(t, 18)
+	c := startCopies(t, 28)
 	before := c.cluster()
 	c.race("replace", "operator-1")
 	c.held()

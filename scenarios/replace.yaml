@@ -3,7 +3,7 @@ name: replace
 validators: 40
 operators: 10
 committee_sizes: {4: 1, 7: 1}
-slots: 28
+slots: 40
 slot_ms: 2000
 slots_per_epoch: 2
 deadline_ms: 1500
