@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
@@ -72,5 +73,16 @@ func TestAnOpenImportStandsForNoMove(t *testing.T) {
 
 		w.fails("its import is unfinished", must(w.pool.Move(w.Context(), nil, others)))
 		w.fails("its import is unfinished", w.refresh())
+	})
+}
+
+func TestAStopEndsAlthoughEveryMemberHasLostTheKey(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		secret := w.imported()[0].Secret
+		w.at("waiting for finality", 1, func() { w.loseShares(four...) })
+
+		histories, o, err := w.pool.Stop(w.Context(), []*tbls.SecretKey{secret})
+		w.done(o, err)
+		w.equal("the history's epoch", histories[secret.PublicKey()].Target, w.pool.State().InOrder()[0].Newest().FirstEpoch)
 	})
 }

@@ -119,6 +119,7 @@ func (r *Runner) look(ctx context.Context, jobs []*Job, began time.Time, round i
 	}
 	lacking := slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool { return j.Certificate != nil })
 	r.fetchCertificates(conns, lacking, round, isLast)
+	r.certifyStops(conns, lacking)
 	var found []*manifest.Certificate
 	for _, j := range lacking {
 		if j.Certificate != nil {
@@ -152,6 +153,29 @@ func (r *Runner) fetchCertificates(conns *calls.Conns, jobs []*Job, round int, a
 			})
 		}
 	})
+}
+
+// certifyStops puts the certificate of a stop together from its handovers. Members that have all lost their vaults still
+// hand over, but a vault keeps no certificate of a key that it does not know, and a stop has no new members to keep one.
+func (r *Runner) certifyStops(conns *calls.Conns, jobs []*Job) {
+	final := r.Log.Final()
+	jobs = slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool {
+		return j.Kind != poolstate.Stop || j.Generation == 0 || j.Certificate != nil
+	})
+	calls.Ask(conns, keyapi.ShowSwitch, jobs, func(j *Job, ask calls.Asker[keyapi.SwitchQuestion, keyapi.SwitchProgress]) {
+		sharing := final.StopSharing(final.Validator(j.Ticket))
+		for _, id := range r.parties(j) {
+			ask(id, j.switchQuestion(), func(progress keyapi.SwitchProgress, _ error) {
+				if j.Certificate == nil && len(progress.Handovers) >= sharing.Former.Threshold() {
+					j.Certificate, _ = final.Certify(sharing, nil, progress.Handovers, progress.From) // another party may have sound ones
+				}
+			})
+		}
+	})
+}
+
+func (j *Job) switchQuestion() keyapi.SwitchQuestion {
+	return keyapi.SwitchQuestion{GenerationName: keyapi.GenerationName{Ticket: j.Ticket, Generation: j.Generation}}
 }
 
 // commit hands each certificate to its members and former members, and ends the jobs whose members hold enough shares.
@@ -209,9 +233,8 @@ func (r *Runner) explainOverdue(conns *calls.Conns, jobs []*Job) {
 		if j.Generation == 0 {
 			j.Err = errors.New("its switch is final, and no member shows its certificate")
 		}
-		question := keyapi.SwitchQuestion{GenerationName: keyapi.GenerationName{Ticket: j.Ticket, Generation: j.Generation}}
 		for _, id := range r.parties(j) {
-			ask(id, question, func(progress keyapi.SwitchProgress, err error) {
+			ask(id, j.switchQuestion(), func(progress keyapi.SwitchProgress, err error) {
 				if err = cmp.Or(err, keyapi.Result[keyapi.None]{Refusal: progress.Waits}.Err()); err != nil {
 					j.blame(id, err)
 				}
