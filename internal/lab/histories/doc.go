@@ -4,27 +4,36 @@
 // A history is a few acts. In each act some faults begin or end, and then up to three copies of the pool's folder run
 // a command each, at the same time. After the last act the faults end, and a staker mends what commands can mend.
 //
-// Three promises are checked, from the operators' disks and from the messages to and between them:
+// Any number of machines may go back, with their execution nodes, which then stand still or follow a fork with few blocks.
+// At most f members cheat. The cheats, and those whose nodes lie or show a busy fork, are 2f together.
 //
-//  1. No key has two signing committees, however many disks go back. Nothing is excused.
-//  2. No key that has a threshold of live shares loses that threshold through a command.
-//  3. Once the faults end, commands alone bring back every such key, unless over f of its listed members are gone.
+// These promises are checked, from the true chain, the operators' disks and the messages to and between them.
+// A failure begins with the words in brackets.
+//
+//  1. No key has two signing committees, however many disks go back. Nothing is excused. [two committees]
+//  2. No key that has a threshold of live shares loses that threshold through a command. [lost]
+//  3. Once the faults end, the members finish each switch, and commands alone bring back every such key and every imported
+//     one, unless over f of its listed members are gone. [stopped]
+//  4. The standing rule takes a seat only from an operator that over f honest members have missed for the rule's time.
+//     It keeps its pause, and fills at most f seats of a committee. [pushed out]
+//  5. No record counts that a stranger has sealed, that a thief of the hot key has made up, or that has counted before.
+//     Nor does one by a hot key that the guardian has replaced. [forged]
+//  6. A move or an import that succeeds is final and handed over. A deposit is written only for a final sharing that every
+//     member has stored. [not done]
+//  7. What an operator has as final is what the chain's final records fold to, unless its node has lied. [two logs]
 //
 // TestHistoriesOfLeaving draws stops and freeings too, with one beacon node that shows every validator as paid out.
 // There an owner with an exported history counts as a committee. A member may erase a key only after its stop, or if
 // both the guardian and the member's own node say so. And once the faults end, the owner of a stopped key gets a history.
 //
 // TestHistoriesOfImports imports keys again and again, each time with more of their histories. Its flag
-// -import-histories says how many to run. There nothing signs under the history of an import that was done.
+// -import-histories says how many to run. There nothing signs under the history of an import that was done. [history lost]
 // And a member gets each later import, from `pool resume` or from its fellows.
 //
 // From seed 2,000,001, where `make histories` begins, TestHistories gives all kinds their turns (kinds_test.go).
 //
 // From seed 1,000,001 to 2,000,000 the pool also has a standing rule, a mender and a thief of the hot key.
-// `make rule-histories` runs those. They add a promise:
-//
-//  4. The rule takes a seat only from an operator that over f honest members have missed for the rule's time.
-//     It keeps its pause, and fills at most f seats of a committee.
+// `make rule-histories` runs those.
 //
 // The operators have no engine, so a history shows who may sign and not who does. Package lab/virtual tests commands
 // beside duties.

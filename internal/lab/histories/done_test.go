@@ -78,7 +78,7 @@ func (c *command) checkDone(began *poolstate.State) {
 		if c.aim.concerns == nil && (earlier.Newest() == nil || !earlier.HasSeats() || !now.HasSeats()) {
 			continue
 		}
-		achieved := false
+		achieved := c.aim.concerns == nil && w.holdsEitherWay(v, c.aim)
 		for number := max(1, earlier.NextGeneration()) - 1; number < v.NextGeneration(); number++ {
 			g := v.Generation(number)
 			achieved = achieved || c.aim.holds(v, g) && (number == 0 || w.isHandedOver(v, number))
@@ -88,6 +88,16 @@ func (c *command) checkDone(began *poolstate.State) {
 		}
 		w.cameUp(caseDoneChecked)
 	}
+}
+
+// holdsEitherWay reports whether an aim holds of the generation that has the key, and of each that still waits for it.
+func (w *world) holdsEitherWay(v *poolstate.Validator, a *aim) bool {
+	for number := v.NextGeneration() - 1; a.holds(v, v.Generation(number)); number-- {
+		if number == 0 || w.isHandedOver(v, number) {
+			return true
+		}
+	}
+	return false
 }
 
 // isHandedOver reports whether a threshold of the former members cheat, or have at some time stored their limits.

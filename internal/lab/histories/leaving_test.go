@@ -34,6 +34,7 @@ const (
 	caseStopAfterMove   = "leaving: a reshared key is stopped"
 	caseStopStalls      = "leaving: a stop is in the log, and its command gets no history"
 	caseStopRestored    = "leaving: a member of a stopped key loses its limit"
+	caseStopForgotten   = "leaving: no vault knows a stopped key"
 	caseFreedErased     = "leaving: a member erases a key that is paid out"
 	caseFalseWithdrawal = "leaving: a node shows an active key as paid out"
 	caseFreedActive     = "leaving: the guardian frees an active key"
@@ -88,7 +89,6 @@ func runLeavingHistory(t *testing.T, seed uint64) {
 		w.act(kind, d.split())
 	}
 	w.mend(d.split())
-	w.finishStops(d.split())
 	w.sleep(2 * epochLength)
 
 	end()
@@ -233,7 +233,7 @@ func (w *world) checkErasures(o *operator, before *sharedb.Contents) {
 
 // finishStops is the third promise for a stop. Once the faults end, the owner gets its history, unless over f of the
 // last members are gone.
-func (w *world) finishStops(d dice) {
+func (w *world) finishStops(run func(task) error) {
 	for _, whole := range w.wholeKeys {
 		key := whole.Secret.PublicKey()
 		owed := false
@@ -243,7 +243,7 @@ func (w *world) finishStops(d dice) {
 		})
 		var err error
 		for round := 0; owed && round < mostRounds; round++ {
-			err = w.newCommand(pick(d, w.copies...), w.stop([]coordinator.WholeKey{whole}), d).run()
+			err = run(w.stop([]coordinator.WholeKey{whole}))
 			owed = err != nil
 			w.sleepToNextEpoch()
 		}

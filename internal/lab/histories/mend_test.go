@@ -114,6 +114,7 @@ func (w *world) mend(d dice) {
 			w.locked(func() { w.failStopped(key, fmt.Sprint("it cannot even exit: ", err)) })
 		}
 	}
+	w.finishStops(run)
 	w.checkNothingHangs(run)
 }
 
@@ -178,10 +179,20 @@ func (w *world) checkSwitchesEnd() {
 		switch {
 		case s != nil && w.hasCertificate(s):
 			w.cameUp(caseSwitchEnded)
+		case v.Stopped() && w.isHandedOver(v, v.NextGeneration()-1) && !w.anyVaultKnows(v.PublicKey):
+			// A vault keeps no certificate of a key that it does not know, so `pool stop` must put it together.
+			w.cameUp(caseStopForgotten)
 		case v.Stopped() || s != nil && w.isLive(s):
 			w.failStopped(v.PublicKey, "its members do not finish its last switch")
 		}
 	}
+}
+
+func (w *world) anyVaultKnows(key tbls.PublicKey) bool {
+	return slices.ContainsFunc(w.living(), func(o *operator) bool {
+		_, known := o.contents.Validators[key]
+		return known
+	})
 }
 
 // checkNothingHangs has the staker finish or give up all that is open, in a pool that has lost no operator and no key.
