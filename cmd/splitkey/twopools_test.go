@@ -2,76 +2,76 @@ package main
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/interop"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
-// The pools have no operator in common, so nobody else could refuse.
+// twoPools forms the pools p and q, which have no operator in common, so that no member could refuse a second import.
+// It writes a keystore in the folder keys, and returns its key.
+func (s *shell) twoPools() tbls.PublicKey {
+	s.runOperators("a", "b", "c", "d", "e", "f", "g", "h")
+	s.formPool("p", "a", "b", "c", "d")
+	s.formPool("q", "e", "f", "g", "h")
+	key, err := tbls.GenerateKey(rand.Reader)
+	s.must(err)
+	keystore, err := interop.KeystoreOf(key, "the keystore's")
+	s.must(err)
+	s.must(os.Mkdir("keys", 0o700))
+	s.must(manifest.Save("keys/keystore.json", keystore))
+	s.write("keystore-password", "the keystore's")
+	return key.PublicKey()
+}
+
+func keystoreIn(pool string) string {
+	return " keys/keystore.json --keystore-password-file keystore-password --dir " + pool + guardianOf(pool)
+}
+
 func TestOneKeystoreIsNotImportedIntoTwoPools(t *testing.T) {
 	s := newShell(t)
-	s.runOperators("a", "b", "c", "d", "e", "f", "g", "h")
-	s.formPool("p", "a", "b", "c", "d")
-	s.formPool("q", "e", "f", "g", "h")
-	key, err := tbls.GenerateKey(rand.Reader)
-	s.must(err)
-	keystore, err := interop.KeystoreOf(key, "the keystore's")
-	s.must(err)
-	s.must(manifest.Save("keystore.json", keystore))
-	s.write("keystore-password", "the keystore's")
-	in := func(pool string) string {
-		return " keystore.json --keystore-password-file keystore-password --dir " + pool + guardianOf(pool)
+	key := s.twoPools()
+	s.ok("pool import --no-history"+keystoreIn("p"), "Imported 1 validator")
+	if files, err := os.ReadDir("keys"); err != nil || len(files) != 1 {
+		t.Fatalf("the keystore's folder has %v: %v", files, err)
 	}
+	s.fails("pool import --no-history"+keystoreIn("q"), "another pool has claimed it")
+	s.ok("pool import --no-history"+keystoreIn("p"), "")
 
-	s.ok("pool import --no-history"+in("p"), "Imported 1 validator")
-	s.fails("pool import --no-history"+in("q"), "was given to another pool")
-	s.ok("pool import --no-history"+in("p"), "")
-
-	notes, err := filepath.Glob(".splitkey-import-*")
-	if err != nil || len(notes) != 1 {
-		t.Fatalf("the notes are %v: %v", notes, err)
-	}
-	s.must(os.Remove(notes[0]))
-	s.ok("pool import --no-history"+in("q"), "Imported 1 validator")
+	risking := "pool import --no-history --risk-slashing stuck" + keystoreIn("q")
+	s.fails(risking, "--risk-slashing")
+	s.write("stuck", "all\n")
+	s.fails(risking, "nothing but validators' public keys")
+	stranger, err := tbls.GenerateKey(rand.Reader)
+	s.must(err)
+	s.write("stuck", fmt.Sprintln(stranger.PublicKey()))
+	s.fails(risking, "which none of the keystores has")
+	s.write("stuck", fmt.Sprintf("\ufeff%v\r\n", key))
+	s.ok(risking, "Imported 1 validator")
 }
 
-// fullFolder returns a folder in which the file "k" fits, and no note: its path is nearly as long as a path can be.
-// That holds for root too, unlike a mode.
-func (s *shell) fullFolder() string {
-	folder := "."
-	for name := strings.Repeat("d", 20); os.MkdirAll(filepath.Join(folder, name, name), 0o700) == nil; {
-		folder = filepath.Join(folder, name)
-	}
-	return folder
-}
-
-func TestAKeystoreInAFolderThatTakesNoNoteIsNotImportedIntoTwoPools(t *testing.T) {
+// A key that the earlier release has imported has no claim.
+func TestTheNoteOfAnEarlierImportKeepsAKeyOutOfASecondPool(t *testing.T) {
 	s := newShell(t)
-	s.runOperators("a", "b", "c", "d", "e", "f", "g", "h")
-	s.formPool("p", "a", "b", "c", "d")
-	s.formPool("q", "e", "f", "g", "h")
-	key, err := tbls.GenerateKey(rand.Reader)
-	s.must(err)
-	keystore, err := interop.KeystoreOf(key, "the keystore's")
-	s.must(err)
-	path := filepath.Join(s.fullFolder(), "k")
-	s.must(manifest.Save("k", keystore))
-	s.must(os.Rename("k", path))
-	s.write("keystore-password", "the keystore's")
-	into := func(pool string) string {
-		return "pool import --no-history " + path + " --keystore-password-file keystore-password --dir " + pool + guardianOf(pool)
-	}
-
+	key := s.twoPools()
 	t.Setenv("XDG_CONFIG_HOME", "")
-	t.Setenv("HOME", "")
-	s.fails(into("p"), "the import must be noted")
 	t.Setenv("HOME", t.TempDir())
-	s.ok(into("p"), "Imported 1 validator")
-	s.fails(into("q"), "was given to another pool")
-	s.ok(into("p"), "")
+	settings, err := os.UserConfigDir()
+	s.must(err)
+	definition, err := manifest.LoadPoolDefinition(filepath.Join("p", folder.DefinitionFile))
+	s.must(err)
+	pool := definition.ID()
+	for _, dir := range []string{"keys", filepath.Join(settings, "splitkey")} {
+		note := filepath.Join(dir, fmt.Sprintf(".splitkey-import-%x.%x", key[:12], pool[:12]))
+		s.must(os.MkdirAll(dir, 0o700))
+		s.write(note, "")
+		s.fails("pool import --no-history"+keystoreIn("q"), "was given to another pool")
+		s.ok("pool import --no-history"+keystoreIn("p"), "")
+		s.must(os.Remove(note))
+	}
 }

@@ -1,14 +1,17 @@
 package poolcli
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -28,6 +31,8 @@ that they see live on the chain. The check is a last defence, not a sure one.
 If the operators have refused the key, stop the other client and import the key again.
 An import that fails or is interrupted may still sign: finish it, or use ` + "`splitkey pool stop`" + `, before any other
 client runs the key.
+The command first claims each new key on the chain, and deals once that is final. So no other pool can import the key
+until ` + "`splitkey pool stop`" + ` has released it here.
 ` + aboutKeystoreFolders,
 		Example: "  splitkey pool import validator_keys/keystore-*.json --history history.json\n" +
 			"  splitkey pool import validators --keystore-password-file secrets --history history.json",
@@ -44,6 +49,11 @@ client runs the key.
 	first := cmd.Flags().Uint64("first-epoch", 0,
 		"the first epoch in which they may sign (default: as soon as the doppelganger check has passed)")
 	size := cmd.Flags().Int("size", 4, "the size of their committees: 4, 7, 10 or 13")
+	// Takes keys from a pool that can no longer release them. Off, since a key that the other pool still signs for gets
+	// slashed. Set it only if that pool's shares are gone for good. Its gain was not measured: journal/decisions/claims.md.
+	stuck := cmd.Flags().String("risk-slashing", "",
+		"a `FILE` of validators' keys whose claims are stuck with a pool that you know can never sign for them; "+
+			"each of which that is wrong gets SLASHED")
 	validatorOptionFlags(cmd, &options)
 	names := committeeFlag(cmd)
 	cmd.MarkFlagsOneRequired("history", "no-history")
@@ -59,7 +69,7 @@ client runs the key.
 			if err != nil {
 				return err
 			}
-			if err := p.Folder().NoteKeystores(keystores, publicKeysOf(keys)); err != nil {
+			if err := cmp.Or(markStuckClaims(keys, *stuck), p.Folder().CheckKeystores(keystores, publicKeysOf(keys))); err != nil {
 				return err
 			}
 			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), options)
@@ -79,6 +89,33 @@ client runs the key.
 		})
 	}
 	return cmd
+}
+
+// markStuckClaims marks the keys that the file of --risk-slashing lists, if there is one.
+func markStuckClaims(keys []coordinator.WholeKey, path string) error {
+	if path == "" {
+		return nil
+	}
+	text, err := typed.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("--risk-slashing: %w", err)
+	}
+	listed, err := parseKeys([]string{string(text)})
+	if err != nil {
+		return fmt.Errorf("%s must hold nothing but validators' public keys, one on each line", path)
+	}
+	unmatched := map[tbls.PublicKey]bool{}
+	for _, key := range listed {
+		unmatched[key] = true
+	}
+	for i, key := range publicKeysOf(keys) {
+		keys[i].StuckClaim = unmatched[key]
+		delete(unmatched, key)
+	}
+	if at := slices.IndexFunc(listed, func(key tbls.PublicKey) bool { return unmatched[key] }); at >= 0 {
+		return fmt.Errorf("%s lists %v, which none of the keystores has; nothing was changed", path, listed[at])
+	}
+	return nil
 }
 
 func sayImported(cmd *cobra.Command, validators string, outcome *report.Outcome) {

@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
 	"github.com/splitkey/splitkey/internal/pool/report"
 )
@@ -35,7 +36,8 @@ The history is in the format of EIP-3076, and covers all that the pool has signe
 Import it into the new client, and then start that client at once: it need not wait for the epoch.
 Prysm imports only into a database that exists: make that first, by a start with no beacon node.
 NEVER RUN A KEY THAT THE HISTORY DOES NOT LIST. After any failure, run this command again.
-This pool cannot take a stopped key back.
+Last, the command releases each key's claim, so that another pool can import it. This pool cannot take it back.
+It also stops a key whose import has ended after its claim, and before any member could sign. That one gets no history.
 ` + aboutKeystoreFolders,
 		Example: "  splitkey pool stop keystore-*.json --export history.json --guardian /media/usb/guardian.vault",
 		Args:    cli.WithUsage(cobra.MinimumNArgs(1)),
@@ -127,18 +129,43 @@ func (p openPool) stop(
 			return fmt.Errorf("the history is not saved; run this again with another --export: %w", saveErr)
 		}
 	}
-	err = p.report(outcome, err, func(validators string) {
-		cli.Say(p.cmd, "Stopped %s. The pool signs nothing from epoch %d on.", validators, outcome.Epoch)
-		cli.Say(p.cmd, "Import %s into the new client, and only then start that client.", path)
-	}, "")
-	for i, secret := range secrets {
-		if _, isStopped := stopped[secret.PublicKey()]; isStopped {
-			p.Folder().ForgetKeystore(keystores[i], secret.PublicKey())
-		} else if outcome != nil {
-			p.cmd.PrintErrf("DO NOT RUN %v ELSEWHERE: the pool may still sign for it.\n", secret.PublicKey())
-		}
+	if outcome == nil {
+		return err
 	}
-	return err
+	hasFailed := err != nil
+	err = p.report(outcome, err, func(string) {
+		if len(stopped) > 0 {
+			cli.Say(p.cmd, "Stopped %s. The pool signs nothing from epoch %d on.", cli.Counted(len(stopped), "validator"), outcome.Epoch)
+			cli.Say(p.cmd, "Import %s into the new client, and only then start that client.", path)
+		}
+	}, "")
+	var ended []*tbls.SecretKey
+	for i, secret := range secrets {
+		key := secret.PublicKey()
+		if p.FinalState().Validator(manifest.ImportTicket(key)).StoppedUnused() {
+			cli.Say(p.cmd, "This pool never signed for %v, and now never will. Its history from before the import still holds.", key)
+		} else if _, isStopped := stopped[key]; !isStopped {
+			p.cmd.PrintErrf("DO NOT RUN %v ELSEWHERE: the pool may still sign for it.\n", key)
+			continue
+		}
+		p.Folder().ForgetKeystore(keystores[i], key)
+		ended = append(ended, secret)
+	}
+	if hasFailed || len(ended) == 0 {
+		return err
+	}
+	return errors.Join(err, p.releaseClaims(ctx, ended))
+}
+
+func (p openPool) releaseClaims(ctx context.Context, secrets []*tbls.SecretKey) error {
+	released, err := p.ReleaseClaims(ctx, secrets)
+	if err != nil {
+		return fmt.Errorf("the keys are stopped, but another pool can import them only once this command has released their claims: %w", err)
+	}
+	if released > 0 {
+		cli.Say(p.cmd, "Released %s: another pool can import those keys.", cli.Counted(released, "claim"))
+	}
+	return nil
 }
 
 const aboutFreeing = `A member erases its share once its own beacon nodes have finalised the validator's withdrawal too.

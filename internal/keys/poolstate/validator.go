@@ -155,6 +155,10 @@ func (v *Validator) Stopping() bool { return v.Open != nil && v.Open.Kind == Sto
 // The last members may still sign until the stop has its certificate.
 func (v *Validator) Stopped() bool { return v.Newest() != nil && v.Newest().Kind == Stop }
 
+// StoppedUnused reports whether a stop has come before any import. Such a key never had members, so its stop gets no
+// certificate. The validator may be nil.
+func (v *Validator) StoppedUnused() bool { return v.Stopped() && len(v.Generations) == 1 }
+
 // HasLeft reports whether a validator is stopped or freed, and so has no seats.
 func (v *Validator) HasLeft() bool { return v.Stopped() || v.Freed }
 

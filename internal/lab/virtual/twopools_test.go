@@ -1,17 +1,25 @@
 package virtual_test
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // The set-up is in secondimport_test.go and secondpool_test.go. Our pool imports a key to operators 1 to 4.
@@ -78,38 +86,63 @@ func TestNoCheckEndsWhileAnotherPoolProvesAnImportOfTheKey(t *testing.T) {
 	}
 }
 
-// No member serves both pools, so none has more reason to wait than if the other pool did not exist.
+// otherPool makes a pool of operators 5 to 8, which then serve no other, and opens it with its guardian.
+func otherPool(n *virtual.Network) *coordinator.Pool {
+	ours, dir, password := n.Pool.Log().Definition, n.T.TempDir(), vault.PasswordOf("the other pool's")
+	guardian := filepath.Join(n.T.TempDir(), "guardian")
+	definition := must(folder.Init(dir, folder.InitOptions{
+		Definition: manifest.PoolDefinition{
+			Name: "other", Network: ours.Network, ChainSpec: must(operator.LoadRecord(n.Operator(5).Dir)).ChainSpec(), Withdrawal: ours.Withdrawal,
+			Operators: ours.Operators[4:], Policy: ours.Policy,
+		},
+		GuardianFile: guardian, Password: password, GuardianPassword: password, Cost: vault.Light,
+	}))
+	for _, o := range n.Operators(5, 6, 7, 8) {
+		served := must(filepath.Glob(filepath.Join(o.Dir, operator.PoolsDir, "*.json")))
+		if err := errors.Join(os.Remove(served[0]), manifest.Save(secondPoolsFile(o), definition)); err != nil {
+			n.T.Fatal(err)
+		}
+	}
+	n.RunFor(2 * time.Second)
+	p := must(coordinator.Open(dir, password))
+	if err := p.UnlockGuardian(guardian, password); err != nil {
+		n.T.Fatal(err)
+	}
+	return p
+}
+
+// No member serves both pools, so none has more reason to wait than if the other pool did not exist. Only the claim
+// stands between the two commands.
 func TestTwoPoolsThatCannotSeeEachOtherDoNotBothClearAKey(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S54", "both committees may sign")
 	options := twoCommittees()
-	options.Scenario = "{operators: 8, validators: 1, slots_per_epoch: 8, slots: 64, proposal_share: 0}" // both switches in one epoch
+	options.Scenario = "{operators: 8, validators: 1, slots_per_epoch: 8, slots: 96, proposal_share: 0}" // both mandates in one epoch
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(0.7)
-		secret := keyOnTheChain(n)
-		second := serveSecondPool(n)
-		for _, o := range n.Operators(firstFour...) {
-			second.ok(os.Remove(secondPoolsFile(o)))
-		}
-		for _, o := range n.Operators(5, 6, 7, 8) {
-			ours := slices.DeleteFunc(must(filepath.Glob(filepath.Join(o.Dir, operator.PoolsDir, "*.json"))),
-				func(path string) bool { return path == secondPoolsFile(o) })
-			second.ok(os.Remove(ours[0]))
-		}
-		dealt := second.deal(secret, 5, 6, 7, 8)
-		n.Pool.DieAtSwitch(importToFour(secret))
-		second.ok(second.logSwitch(dealt))
-		n.Pool.Do(resume)
-		second.commit(dealt, 5, 6, 7)
-		n.RunTo(60)
-		cleared := 0
-		for _, o := range n.Operators(1, 2, 3, 5, 6, 7) {
-			if o.Shares().Validators[secret.PublicKey()].Current().Doppelganger.State == sharedb.DoppelgangerPassed {
-				cleared++
+		secret, other := keyOnTheChain(n), otherPool(n)
+		defer func() { _ = other.Close() }()
+		var ours, theirs *report.Outcome
+		must(n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (_ *report.Outcome, err error) {
+			other.Sockets, other.Beacon, other.Execution = p.Sockets, p.Beacon, p.Execution
+			var both sync.WaitGroup
+			defer both.Wait()
+			both.Go(func() { theirs = must(importWith(secret, duty.Watermark{})(ctx, other)) })
+			ours, err = importToFour(secret)(ctx, p)
+			return ours, err
+		}))
+		n.RunTo(92)
+		cleared := map[bool]int{}
+		for _, o := range n.Operators() {
+			if v, has := o.Shares().Validators[secret.PublicKey()]; has && v.Current().Doppelganger.State == sharedb.DoppelgangerPassed {
+				cleared[o.ID <= 4]++
 			}
 		}
-		if cleared == 6 {
-			n.T.Errorf("both committees may sign in epoch %d", n.Epoch())
+		if len(cleared) != 1 || cleared[ours.Done == 1] != 4 || len(votesOfTheImport(n)) == 0 {
+			n.T.Errorf("%d and %d members may sign in epoch %d, and the key has %d votes",
+				cleared[true], cleared[false], n.Epoch(), len(votesOfTheImport(n)))
+		}
+		if said := ours.String() + theirs.String(); ours.Done+theirs.Done != 1 || !strings.Contains(said, "another pool has claimed it") {
+			n.T.Errorf("the commands say: %s", said)
 		}
 	})
 }

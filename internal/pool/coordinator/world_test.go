@@ -77,6 +77,7 @@ type shape struct {
 	operators, strangers int
 	capacity             int // 10 by default
 	undeployed           bool
+	stateDepth           uint64 // how many blocks' state an execution node keeps; the ledger's default if zero
 }
 
 // inWorld runs a test beside others, in a world of some operators.
@@ -100,7 +101,7 @@ func (s shape) runAlone(t *testing.T, test func(*world)) {
 			AggregateDue:   duty.UsualAggregateDue,
 		}
 		w.chain = duty.NewChain(network, w.spec)
-		w.ledger = ledger.New(ledger.Config{Undeployed: s.undeployed})
+		w.ledger = ledger.New(ledger.Config{Undeployed: s.undeployed, StateDepth: s.stateDepth})
 		w.ledger.Begin(w.spec, ledger.Steady(w.spec))
 		for m := id(1); int(m) <= s.operators+s.strangers; m++ {
 			w.nodes[m] = w.newNode(m, cmp.Or(s.capacity, 10))

@@ -15,7 +15,7 @@ import (
 type First struct {
 	// Certificate must be of a final switch. Each of its members must hold its share.
 	Certificate *manifest.Certificate
-	Receipts []manifest.Signature // every member's
+	Receipts    []manifest.Signature // every member's
 
 	Data   deposit.Data
 	Err    error

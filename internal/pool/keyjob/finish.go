@@ -33,6 +33,11 @@ func (r *Runner) Finish(ctx context.Context) (err error) {
 	if err := r.Sender.Until(ctx, r.countFinal); err != nil {
 		return err
 	}
+	for _, j := range inPhase(r.jobs, Logged) {
+		if j.StopsUnused() {
+			j.Phase = Done
+		}
+	}
 	waiting := inPhase(r.jobs, Logged)
 	r.done, r.total = 0, len(waiting)
 	began, forgiven := time.Now(), time.Now()

@@ -50,7 +50,7 @@ type Job struct {
 	Err    error
 	Faults []dkg.Fault
 
-	Certificate *manifest.Certificate // once it is Done
+	Certificate *manifest.Certificate // once it is Done, unless it StopsUnused
 	Holders     []cluster.OperatorID  // the members that have then confirmed their shares
 
 	order   poolstate.OpenMove
@@ -125,6 +125,9 @@ func Finish(k *survey.Key) *Job {
 
 // Refused returns a job that has failed before it began.
 func Refused(ticket manifest.Digest, why error) *Job { return &Job{Ticket: ticket, Err: why} }
+
+// StopsUnused reports whether the job stops a key that the pool never had. That is Done as soon as it is final.
+func (j *Job) StopsUnused() bool { return j.Kind == poolstate.Stop && j.Generation == 0 }
 
 // MadeNow reports whether this command has made the job's key, so that its deposit cannot have been sent.
 func (j *Job) MadeNow() bool {

@@ -328,6 +328,7 @@ func (r *Runner) Outcome() *report.Outcome {
 		outcome.Add(j.Err, j.Faults, operators)
 		v := head.Validator(j.Ticket)
 		switch {
+		case j.Err == nil && j.StopsUnused():
 		case j.Err == nil:
 			first := survey.SignsFrom(v.Generation(j.Generation), j.Generation, j.Certificate.LowWatermark.Target)
 			outcome.Epoch = max(outcome.Epoch, first)

@@ -114,15 +114,19 @@ func (p Pool) needsNewImport(v *validator, leftOut []cluster.OperatorID) bool {
 
 // Stop returns the stop that the log lacks for a key, or none. A stop cannot be undone, and the members that hand over
 // stop signing. So Stop refuses one that it expects to stall.
-func (p Pool) Stop(key tbls.PublicKey) ([]mandate.Move, error) {
-	v := p.Log.Validator(manifest.ImportTicket(key))
+// A key that the pool never had gets a stop if the pool has claimed it, since only that ends the claim.
+func (p Pool) Stop(key tbls.PublicKey, isClaimed bool) ([]mandate.Move, error) {
+	ticket := manifest.ImportTicket(key)
+	v := p.Log.Validator(ticket)
 	switch {
+	case v != nil && v.Freed:
+		return nil, errors.New("the pool has freed it")
+	case v != nil && (v.Stopped() || v.Stopping()):
+		return nil, nil
+	case v.Newest() == nil && isClaimed:
+		return []mandate.Move{{Ticket: ticket, Key: mandate.BLS(key)}}, nil
 	case v.Newest() == nil:
 		return nil, errors.New("this pool has not imported it")
-	case v.Freed:
-		return nil, errors.New("the pool has freed it")
-	case v.Stopped() || v.Stopping():
-		return nil, nil
 	}
 	unable := slices.DeleteFunc(slices.Clone(v.Members()), func(id cluster.OperatorID) bool {
 		k := p.Keys[v.Ticket]

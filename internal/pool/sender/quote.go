@@ -43,10 +43,11 @@ func (s *Sender) quoteWithSwitches(ctx context.Context, calls []anchor.Call, swi
 	for left := switches; left > 0; left -= mandate.MaxItems {
 		calls = append(calls, s.placeholder(min(left, mandate.MaxItems)))
 	}
-	if err := s.Quote(ctx, calls...); err != nil {
+	if err := s.Quote(ctx, slices.Concat(calls, s.foreseen)...); err != nil {
 		return err
 	}
 	s.quoted += switches
+	s.foreseen, s.covered = nil, s.covered+len(s.foreseen)
 	return nil
 }
 

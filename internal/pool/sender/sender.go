@@ -61,6 +61,8 @@ type Sender struct {
 	records  []*Record     // all that were sent, in order
 	exported []anchor.Call // likewise
 	quoted   int           // how many switches a quote has covered, and are yet to be sent
+	foreseen []anchor.Call // what the next quote must cover too
+	covered  int           // how many of those a quote has covered
 }
 
 // Record is an entry on its way to finality.

@@ -143,7 +143,7 @@ func (k *Key) Dealers() (dealers []*manifest.Certificate) {
 
 // AwaitsCertificate reports whether the newest generation has no certificate, and may yet get one.
 func (k *Key) AwaitsCertificate() bool {
-	return k.Certificate(k.Last()) == nil && (k.Stopped() || !k.HasLost(k.Last()))
+	return k.Certificate(k.Last()) == nil && !k.StoppedUnused() && (k.Stopped() || !k.HasLost(k.Last()))
 }
 
 // LacksCommit reports whether a member holds a share of the newest generation, and has not got its certificate.

@@ -1,0 +1,111 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/claims"
+)
+
+// claiming is the claims that an import needs.
+type claiming struct {
+	book *claims.Book
+	keys []*claims.Key
+}
+
+// planClaims comes before an import's mandate, and refuses the whole import if another pool has claimed one of its keys.
+// A key that the final log has already needs no claim: it has one, or is from before claims.
+func (c *command) planClaims(all []importing) (claiming, error) {
+	var secrets []*tbls.SecretKey
+	for _, key := range all {
+		secrets = append(secrets, key.secret)
+	}
+	book, keys, err := claims.Open(c.ctx, c.sender, secrets)
+	if err != nil {
+		return claiming{}, err
+	}
+	plan := claiming{book: book}
+	for i, k := range keys {
+		isStuck := all[i].stuckClaim && k.CallStuck()
+		if k.Taken() {
+			return plan, fmt.Errorf("validator %v: %w, so nothing was imported. Take it back there with `splitkey pool stop`, "+
+				"which releases the claim. Only if that pool is lost for good, see --risk-slashing", k.Public, claims.ErrTaken)
+		}
+		if isStuck || c.FinalState().Validator(all[i].ticket).Newest() == nil {
+			plan.keys = append(plan.keys, k)
+		}
+	}
+	book.Foresee(claims.Take, plan.keys)
+	return plan, nil
+}
+
+// takeClaims waits until an import's claims are final. It returns the refusal of each key that another pool has got first.
+// It follows the mandate, so that no key is bound to a pool whose guardian does not want it.
+func (c *command) takeClaims(plan claiming) (map[tbls.PublicKey]error, error) {
+	if err := plan.book.Reach(c.ctx, claims.Take, plan.keys); err != nil {
+		return nil, err
+	}
+	lost := map[tbls.PublicKey]error{}
+	for _, k := range plan.keys {
+		if !k.Ours() {
+			lost[k.Public] = fmt.Errorf("%w. It was not dealt here: withdraw its mandate with `splitkey pool discard`", claims.ErrTaken)
+		}
+	}
+	return lost, c.sender.Land(c.ctx) // a reorg may have dropped the mandate meanwhile
+}
+
+// heldClaims returns those of some keys that this pool has claimed, and has the next quote cover their release.
+func (c *command) heldClaims(secrets []*tbls.SecretKey) (map[tbls.PublicKey]bool, error) {
+	book, keys, err := claims.Open(c.ctx, c.sender, secrets)
+	if err != nil {
+		return nil, err
+	}
+	book.Foresee(claims.Release, keys)
+	held := map[tbls.PublicKey]bool{}
+	for _, k := range keys {
+		held[k.Public] = k.Ours()
+	}
+	return held, nil
+}
+
+// ReleaseClaims lets other pools import those of some keys for which this pool can never sign again, and waits until that
+// is final. It passes over the others, and returns how many claims the pool held of the former.
+//
+// It follows Stop, and is no part of that, so that the owner gets the keys' history with no further wait.
+func (p *Pool) ReleaseClaims(ctx context.Context, secrets []*tbls.SecretKey) (released int, _ error) {
+	c := p.newCommand(ctx)
+	if err := c.read(); err != nil {
+		return 0, err
+	}
+	var tickets []manifest.Digest
+	for _, secret := range secrets {
+		tickets = append(tickets, manifest.ImportTicket(secret.PublicKey()))
+	}
+	if err := c.survey(c.current(tickets)); err != nil {
+		return 0, err
+	}
+	secrets = slices.DeleteFunc(slices.Clone(secrets), func(secret *tbls.SecretKey) bool {
+		return !c.hasEnded(manifest.ImportTicket(secret.PublicKey()))
+	})
+	book, keys, err := claims.Open(ctx, c.sender, secrets)
+	if err != nil {
+		return 0, err
+	}
+	released = len(filter(keys, (*claims.Key).Ours))
+	// Another pool can have claimed a key only after our release, and waits for finality itself.
+	return released, book.Reach(ctx, claims.Release, filter(keys, func(k *claims.Key) bool { return !k.Taken() }))
+}
+
+// hasEnded reports whether a surveyed key's stop is final, and has its certificate if the pool ever had the key.
+// The fold takes no import after a stop, so a command that still goes by the claim can do nothing with it.
+func (c *command) hasEnded(ticket manifest.Digest) bool {
+	v := c.FinalState().Validator(ticket)
+	if v == nil || !v.Stopped() {
+		return false
+	}
+	_, isCertified := c.keys[ticket].StopHistory()
+	return v.StoppedUnused() || isCertified
+}
