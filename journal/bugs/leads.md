@@ -46,7 +46,7 @@ What was read or seen once at c99aaf23, and not reproduced then. Each became a b
 |---|---|---|
 | The help of `--without` does not say that it gives the guardian's word | True, and mended | It now says so |
 | A member that lacks a share and is there on and off escapes `absent` | [W36](W36.md), fixed | `TestAMissingShareExplainsNoAbsenceFromAnotherValidator` |
-| Two pools importing one key | [S53](S53.md), fixed, and [S54](S54.md), open | `TestAnOperatorRefusesAKeyThatAnotherOfItsPoolsHas` |
+| Two pools importing one key | [S53](S53.md) and [S54](S54.md), fixed | `TestAnOperatorRefusesAKeyThatAnotherOfItsPoolsHas` |
 | `no_agreement` shows during ordinary handovers of a mending | Not seen in one, nor in [the drawn runs](../evidence/drawn-verdicts.md). By reading it takes undecided attestations in two epochs with none decided between, first slots apart. It could outlast its committee by an epoch, which [W63](W63.md) ends | `TestNoMemberClaimsASetbackWhileADeadOneIsReplaced`, and a row of `TestEachConcernShowsAloneAndEverywhere` |
 | History 2,001,551 fails with two committees | [S26](S26.md), which the judge failed to excuse: [J9](J9.md), fixed | Traced by running |
 | History 2,005,253 fails with a member that "was told" | The judge's mistake: [J9](J9.md), fixed | Traced by running |

@@ -75,7 +75,6 @@ Each control of the model for readings and views has a mutant, named `view-*`. T
 
 **Left.**
 
-- [S54](../bugs/S54.md) still shows. No member reads the claims.
 - Peers of `943b0e31` do not answer `ShowSwitch`. So a switch needs 2f + 1 upgraded members in both committees.
 - In `docs/safety.md`, the row on starts in "What the rules cost" and the section "The pool's log" still describe the witnesses.
 - Of the fault scenarios, only `tiny` was run with real processes for this section. `make day` and `make wrong-fields` were not run.
@@ -91,6 +90,21 @@ Each control of the model for readings and views has a mutant, named `view-*`. T
 | `flood_test`, `framed_test`, `TestMembersRefuseAFarSigningLimit` | gone: a mandate needs no pass to reach the log, a pool cannot fork its log, and the pool names no watermark |
 
 Of the mutants in these packages, 13 went with their subjects, and so did four whose tests in `lab/virtual` are gone. Each control of the model that an operator's dealing or handover decides has one.
+
+## Claims
+
+`pool/claims`, `coordinator/claims.go`, and the stop of a key that the pool never had. [The decisions](../decisions/claims.md) have the choices.
+
+**Done.** `pool import` claims each new key, `pool stop` releases it, and `pool import --risk-slashing` releases a stuck one. Each control of the model has a mutant, named `claim-*`.
+
+**Left.**
+
+- No claim has been sent to a real node by a command, and the time of a large import was not measured.
+- `pool status` does not show a claim that is held and not released.
+- With `--transactions`, an import takes one more run, since the mandate and the claims go into two files.
+- The mutant of the contract's count lies in the Go twin, and none in the Solidity.
+
+**Tests.** [The changed fault tests](changed-tests.md#claims) have a table of their own.
 
 ## A pool's commands
 

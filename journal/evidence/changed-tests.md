@@ -832,3 +832,14 @@ Not yet checked by anybody else.
 | The blocks of `splitoffers_test.go` and `badblock_test.go` get a payload hash | They had their parent's, which the chain refuses. Faults, times and checks are the same |
 | `gloas.yaml`, `split-payloads.yaml` and `take-fees.yaml` run on the five clients' dialects | `gloas-small.yaml` keeps the older three |
 | Two tests of an unknown dialect name `latin`, not `teku`; three mutants follow a changed line | The same checks and bugs |
+
+## Claims
+
+Not yet checked by anybody else.
+
+| Change | Why |
+|---|---|
+| `TestTwoPoolsThatCannotSeeEachOtherDoNotBothClearAKey`, unmarked | Its second pool wrote its lane with code of its own, which takes no claim. Now two real commands run at once, with no member in common. Exactly one committee must pass its check, the key must vote, and the loser must say why. It runs 32 slots longer |
+| `TestOneKeystoreIsNotImportedIntoTwoPools` | The claim refuses, in the note's place. `--risk-slashing` ends that, in place of deleting the note |
+| `TestAKeystoreInAFolderThatTakesNoNoteIsNotImportedIntoTwoPools` | No note is written. The test above sees that the folder stays as it is, and `TestTheNoteOfAnEarlierImportKeepsAKeyOutOfASecondPool` has a note in each place |
+| `TestAnImportSignsFromTheEpochThatIsAsked` | The earliest epoch is three later, for the claim's finality. It now asks for just that epoch |

@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/claims"
 )
 
@@ -40,6 +42,15 @@ func (c *command) planClaims(all []importing) (claiming, error) {
 	}
 	book.Foresee(claims.Take, plan.keys)
 	return plan, nil
+}
+
+// claimWait returns how many epochs a key's claim takes to become final, on a healthy chain. It is zero for a key that
+// an earlier run has ordered, so that the same command can finish that.
+func (c *command) claimWait(ticket manifest.Digest) duty.Epoch {
+	if c.State().Validator(ticket) != nil {
+		return 0
+	}
+	return poolstate.Lead - 1
 }
 
 // takeClaims waits until an import's claims are final. It returns the refusal of each key that another pool has got first.

@@ -39,11 +39,11 @@ func TestAnImportSignsFromTheEpochThatIsAsked(t *testing.T) {
 		from := func(first duty.Epoch) (*report.Outcome, error) {
 			return w.pool.Import(w.Context(), keys, 4, first, planner.ValidatorOptions{})
 		}
-		w.refused("can be 15 at the earliest", errorOf(from(14)))
+		w.refused("can be 18 at the earliest", errorOf(from(17)))
 		w.refused("over 2000 epochs ahead", errorOf(from(9000)))
-		w.equal("epoch", w.done(from(16)).Epoch, 16)
-		w.equal("the same command again", w.done(from(16)).Unchanged, 1)
-		w.equal("the status", w.status().Validators[0].FromEpoch, 16)
+		w.equal("epoch", w.done(from(18)).Epoch, 18)
+		w.equal("the same command again", w.done(from(18)).Unchanged, 1)
+		w.equal("the status", w.status().Validators[0].FromEpoch, 18)
 	})
 }
 

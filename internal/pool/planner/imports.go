@@ -33,7 +33,8 @@ func (now Present) Epoch() duty.Epoch { return now.EpochOf(now.Slot) }
 // ImportHistory returns the history that an import's switch carries, and the part of it that the owner has asked for.
 // The doppelganger check begins after that history, and once the switch is final. So the history ends just early enough
 // for the key to sign from the epoch first, or as soon as it can if that is zero.
-func ImportHistory(now Present, given duty.Watermark, first duty.Epoch) (history, asked duty.Watermark, _ error) {
+// wait is how many epochs will pass before the key is dealt.
+func ImportHistory(now Present, given duty.Watermark, first, wait duty.Epoch) (history, asked duty.Watermark, _ error) {
 	const check = sharedb.DoppelgangerEpochs + 1 // from the history's epoch to the first
 	last := now.Epoch() + mostLead
 	// This comes first, so that no sum below can overflow.
@@ -50,9 +51,9 @@ func ImportHistory(now Present, given duty.Watermark, first duty.Epoch) (history
 	}
 	end := max(now.Epoch()+poolstate.Lead-2, given.Target, now.EpochOf(given.Slot))
 	if asked = given; first != 0 {
-		if first < end+check {
+		if earliest := max(end, now.Epoch()+wait+poolstate.Lead-2) + check; first < earliest {
 			return history, asked, fmt.Errorf("its first epoch can be %d at the earliest: the import must become final, "+
-				"and the doppelganger check takes %d epochs", end+check, sharedb.DoppelgangerEpochs)
+				"and the doppelganger check takes %d epochs", earliest, sharedb.DoppelgangerEpochs)
 		}
 		end = first - check
 		asked = given.Max(duty.Watermark{Target: end})
