@@ -189,6 +189,14 @@ func (l *Ledger) SetFunds(account duty.Address, wei *big.Int) {
 	l.funds[account] = wei
 }
 
+// SetClaim gives a claim key a claim in every block, as if that were from before genesis.
+func (l *Ledger) SetClaim(key duty.Address, claim anchor.Claim) {
+	defer l.enter()()
+	for _, b := range l.byHash {
+		b.state.claims[key] = claim
+	}
+}
+
 // SetFault gives a node a fault. The zero Fault mends the node.
 func (l *Ledger) SetFault(node uint32, f Fault) {
 	defer l.enter()()

@@ -119,7 +119,7 @@ func TestTwoPoolsThatCannotSeeEachOtherDoNotBothClearAKey(t *testing.T) {
 	options.Scenario = "{operators: 8, validators: 1, slots_per_epoch: 8, slots: 96, proposal_share: 0}" // both mandates in one epoch
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(0.7)
-		secret, other := keyOnTheChain(n), otherPool(n)
+		secret, other := unclaimedKey(n), otherPool(n)
 		defer func() { _ = other.Close() }()
 		var ours, theirs *report.Outcome
 		must(n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (_ *report.Outcome, err error) {

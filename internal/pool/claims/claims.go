@@ -23,6 +23,9 @@ import (
 // ErrTaken says that another pool holds a key's claim.
 var ErrTaken = errors.New("another pool has claimed it, and A KEY THAT IS IN TWO POOLS GETS SLASHED")
 
+// HolderOf returns how a claim names the pool that has a lane. The pool's id would open its log to everybody.
+func HolderOf(lane anchor.Lane) anchor.Holder { return anchor.Holder(lane[:]) }
+
 // Key is one validator's claim, as the head had it at the last reading.
 type Key struct {
 	Public tbls.PublicKey
@@ -78,12 +81,12 @@ type Book struct {
 	chainID uint64
 }
 
-// Open reads the claims of some whole keys, and returns them in that order. The holder of a claim is a pool's lane.
+// Open reads the claims of some whole keys, and returns them in that order.
 func Open(ctx context.Context, s *sender.Sender, secrets []*tbls.SecretKey) (_ *Book, keys []*Key, err error) {
-	lane := s.Log.Head().Lane.ID
+	ours := HolderOf(s.Log.Head().Lane.ID)
 	for _, secret := range secrets {
 		whole := secret.Bytes()
-		keys = append(keys, &Key{Public: secret.PublicKey(), signer: wallet.ClaimKey(whole[:]), ours: anchor.Holder(lane[:])})
+		keys = append(keys, &Key{Public: secret.PublicKey(), signer: wallet.ClaimKey(whole[:]), ours: ours})
 		clear(whole[:])
 	}
 	b := &Book{sender: s}
