@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -91,6 +92,20 @@ func Resume(surveyed survey.Snapshot) Request {
 	}}
 }
 
+// EvenIfLogged also asks for new shares where the log has the wanted members, but their shares were lost before the handover.
+// That switch never takes effect, so the former members still have the key.
+func (r Request) EvenIfLogged(surveyed survey.Snapshot) Request {
+	choose, dealAgain := r.Choose, Resume(surveyed).Choose
+	r.Choose = func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error) {
+		members, err := choose(v, candidates)
+		if k := surveyed[v.Ticket]; members != nil || err != nil || k == nil || k.Certificate(k.Last()) != nil {
+			return members, err
+		}
+		return dealAgain(v, candidates)
+	}
+	return r
+}
+
 // Moves returns the orders that a request still needs for some validators, and why others cannot be moved.
 // failed has the tickets whose open moves this command has tried in vain. Their excluded newcomers are exchanged,
 // because a dead or Byzantine operator stays the least loaded, and every command would choose it again.
@@ -152,7 +167,16 @@ func (p Pool) Moves(
 func (p Pool) nextMembers(request Request, v *validator, candidates []placement.Operator, failed bool) ([]cluster.OperatorID, error) {
 	if refusal := p.Admit(v); refusal != nil {
 		// The choice is tried on a copy, so that a refused validator takes no room.
-		if members, err := request.Choose(v, slices.Clone(candidates)); members == nil && err == nil {
+		isMet := func(v *validator) bool {
+			members, err := request.Choose(v, slices.Clone(candidates))
+			return members == nil && err == nil
+		}
+		// Only the whole key can carry an open import out, so that must not stand for what the request asks.
+		asItIs := *v
+		if errors.Is(refusal, ErrOpenImport) {
+			asItIs.Open = nil
+		}
+		if isMet(v) && isMet(&asItIs) {
 			return nil, nil
 		}
 		return nil, refusal
