@@ -1,10 +1,15 @@
 package main
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -73,5 +78,28 @@ func TestTheNoteOfAnEarlierImportKeepsAKeyOutOfASecondPool(t *testing.T) {
 		s.fails("pool import --no-history"+keystoreIn("q"), "was given to another pool")
 		s.ok("pool import --no-history"+keystoreIn("p"), "")
 		s.must(os.Remove(note))
+	}
+}
+
+func TestAStopReleasesAKeyForAnotherPool(t *testing.T) {
+	s := newShell(t)
+	s.twoPools()
+	s.ok("pool import --no-history"+keystoreIn("p"), "Imported 1 validator")
+	s.ok("pool stop --yes --export stopped.json"+keystoreIn("p"), "Released 1 claim")
+
+	// The second import ends after its mandate and its claim, since the node takes no third transaction.
+	var sent atomic.Int32
+	node := s.proxy(func(w http.ResponseWriter, r *http.Request) (answered bool) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		if answered = bytes.Contains(body, []byte("eth_sendRawTransaction")) && sent.Add(1) > 2; answered {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return answered
+	})
+	s.fails("pool import --history stopped.json --execution "+node+keystoreIn("q"), "cannot send the switches")
+	said := s.run("pool stop --yes --export unused.json"+keystoreIn("q"), "This pool never signed for", false)
+	if _, err := os.Stat("unused.json"); err == nil || !strings.Contains(said, "Released 1 claim") || strings.Contains(said, "Stopped") {
+		t.Errorf("the stop of an unused claim has written a history (%v), or says: %s", err, said)
 	}
 }

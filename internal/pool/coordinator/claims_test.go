@@ -173,6 +173,17 @@ func TestAClaimThatAReorgGivesToAnotherPoolDealsNothing(t *testing.T) {
 	})
 }
 
+// A command that has lost a race can still have its transaction included, at any time.
+func TestALateClaimTakesNoKeyFromItsPool(t *testing.T) {
+	withRival(t, func(r rivals) {
+		r.done(r.importInto(r.Context(), r.pool))
+		r.ok(r.other.ReadLog(r.Context()))
+		r.write(claimOf(r.other, 1))
+		r.pass(4)
+		r.refused(isTaken, errorOf(r.importInto(r.Context(), r.other)))
+	})
+}
+
 func TestAClaimThatAReorgDropsIsSentAgain(t *testing.T) {
 	withRival(t, func(r rivals) {
 		r.at(claimWait, 2, func() { r.ledger.Reorg(4, true) })
@@ -204,10 +215,9 @@ func TestAnImportThatIsKilledAtItsClaimGoesOn(t *testing.T) {
 func TestAClaimBecomesFinalOnANodeThatKeepsFewStates(t *testing.T) {
 	shape{operators: 4, stateDepth: 3}.run(t, func(w *world) {
 		r := rivals{world: w, keys: wholeKeys(1)}
-		var landed duty.Epoch
-		r.at(claimWait, 1, func() { landed = r.epoch() })
+		began := r.epoch()
 		r.hook(func(_ id, toPool bool, b []byte) error {
-			if !toPool && asksFor(b, keyapi.Open.Name) && r.epoch() < landed+2 {
+			if !toPool && asksFor(b, keyapi.Open.Name) && r.epoch() < began+3 {
 				r.Error("the key is dealt before its claim is final")
 			}
 			return nil
