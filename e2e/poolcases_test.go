@@ -332,6 +332,7 @@ func (w *watched) checkHistoryAgainstChain() {
 
 func (w *watched) importKey() *tbls.SecretKey {
 	secret := must(tbls.GenerateKey(rand.Reader))
+	w.Pool.GiveClaim(secret)
 	w.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		return p.Import(ctx, []coordinator.WholeKey{{Secret: secret}}, 4, 0, planner.ValidatorOptions{})
 	})

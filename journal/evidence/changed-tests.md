@@ -843,4 +843,4 @@ Not yet checked by anybody else.
 | `TestOneKeystoreIsNotImportedIntoTwoPools` | The claim refuses, in the note's place. `--risk-slashing` ends that, in place of deleting the note |
 | `TestAKeystoreInAFolderThatTakesNoNoteIsNotImportedIntoTwoPools` | No note is written. The test above sees that the folder stays as it is, and `TestTheNoteOfAnEarlierImportKeepsAKeyOutOfASecondPool` has a note in each place |
 | `TestAnImportSignsFromTheEpochThatIsAsked` | The earliest epoch is three later, for the claim's finality. It now asks for just that epoch |
-| `keyOnTheChain` in `lab/virtual` gives a key that the pool has claimed before genesis | So each test of an import keeps its times and faults. With a claim to wait for, five ran out of slots, and others might have missed their moment unseen. The tests of two pools, of stops and of a pool's whole life take real claims |
+| `keyOnTheChain` in `lab/virtual`, and `importKey` in `e2e`, give a key that the pool has claimed before genesis | So each test of an import keeps its times and faults. With a claim to wait for, five ran out of slots, and others might have missed their moment unseen. The tests of two pools, of stops and of a pool's whole life take real claims |

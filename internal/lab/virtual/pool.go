@@ -12,8 +12,10 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/wallet"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/lane"
@@ -22,6 +24,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/devnet"
 	"github.com/splitkey/splitkey/internal/lab/memnet"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/pool/claims"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/report"
@@ -174,6 +177,12 @@ func (n *Network) LogOf(definition manifest.PoolDefinition) *poolstate.State {
 	state, err := log.Fold()
 	n.must(err)
 	return state
+}
+
+// GiveClaim has the pool hold a key's claim since before genesis, so that an import deals the key at once.
+func (pool *Pool) GiveClaim(secret *tbls.SecretKey) {
+	whole := secret.Bytes()
+	pool.network.Ledger.SetClaim(wallet.ClaimKey(whole[:]).Address(), anchor.Claim{}.Next(claims.HolderOf(pool.Log().Lane.ID)))
 }
 
 // DieAtSwitch runs a command, and ends it as soon as a block has its first switch. So only the members can finish that.
