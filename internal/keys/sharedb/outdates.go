@@ -1,14 +1,11 @@
 package sharedb
 
-import (
-	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poolstate"
-)
+import "github.com/splitkey/splitkey/internal/keys/manifest"
 
 // Outdates reports whether nothing is lost if these contents take the place of a copy: each share of the copy is here
 // too, or is known to be of no more use, and so is each of its limits and imported histories.
 // The final logs are by the pool's id, and may be missing.
-func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]*poolstate.State) bool {
+func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]Log) bool {
 	for name, theirs := range other.Limits {
 		ours, stored := c.Limits[name]
 		if !c.needsNoLimit(name) && (!stored || !theirs.Watermark.Covers(ours.Watermark)) {
@@ -24,7 +21,7 @@ func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]*poolstate
 		for i := range v.Generations {
 			theirs := &v.Generations[i]
 			if theirs.Share != nil && !c.keeps(theirs) && !c.hasErased(theirs) &&
-				!isFreed(logs[theirs.Pool], &theirs.Sharing) {
+				!isFreed(logs[theirs.Pool].Final, &theirs.Sharing) {
 				return false
 			}
 		}
@@ -59,12 +56,14 @@ func (c *Contents) hasErased(s *CertifiedShare) bool {
 	return oldest.Rank > 0 && (oldest.Generation > s.Generation || s.Rank > 0 && oldestFirst(*s, oldest) < 0)
 }
 
-func (c *Contents) outdatesPending(p *PendingShare, log *poolstate.State) bool {
+func (c *Contents) outdatesPending(p *PendingShare, log Log) bool {
 	if _, share := c.ShareOf(p.PublicKey, p.Digest()); share != nil {
 		return true
 	}
 	if v, known := c.Validators[p.PublicKey]; known && v.Generations[0].replaces(p) {
 		return true
 	}
-	return p.HasExpired(Log{Reach: c.Pools[p.Pool].CopiedAt, Final: log}) || isFreed(log, &p.Sharing)
+	// The log's files may be behind the vault, and then lack a switch that the chain has.
+	log.Reach = min(log.Reach, c.Pools[p.Pool].CopiedAt)
+	return p.HasExpired(log) || isFreed(log.Final, &p.Sharing)
 }

@@ -34,36 +34,38 @@ func TestOnlyALaterVaultOutdatesACopy(t *testing.T) {
 	history := func(c *Contents) { c.Histories[key] = duty.Watermark{Target: 9} }
 	superseded := func(c *Contents) { c.Validators[key].Newest().Superseded = true }
 	copiedAt := func(reach duty.Epoch) part { return func(c *Contents) { c.noteCopied(manifest.Digest{}, reach) } }
-	empty := &poolstate.State{}
-	freed := poolstate.Resume(manifest.PoolDefinition{}, 0, poolstate.Terms{}, []*poolstate.Validator{{Freed: true}})
+	var none Log
+	empty := func(reach duty.Epoch) Log { return Log{Final: &poolstate.State{}, Reach: reach} }
+	freed := Log{Final: poolstate.Resume(manifest.PoolDefinition{}, 0, poolstate.Terms{}, []*poolstate.Validator{{Freed: true}})}
 
 	for name, c := range map[string]struct {
 		vault, file []part
-		log         *poolstate.State
+		log         Log
 		outdates    bool
 	}{
-		"the same":                                {[]part{share(0, 1)}, []part{share(0, 1)}, nil, true},
-		"a validator that came later":             {nil, []part{share(0, 1)}, nil, false},
+		"the same":                                {[]part{share(0, 1)}, []part{share(0, 1)}, none, true},
+		"a validator that came later":             {nil, []part{share(0, 1)}, none, false},
 		"a validator that was freed":              {nil, []part{share(0, 1)}, freed, true},
-		"an erased share":                         {[]part{share(1, 1)}, []part{share(0, 1)}, nil, true},
-		"a validator that has left":               {[]part{certified(1, 1, nil)}, []part{share(0, 1)}, nil, true},
-		"only the certificate":                    {[]part{certified(1, 1, nil)}, []part{share(1, 1)}, nil, false},
-		"a share between two":                     {[]part{share(0, 1), certified(2, 1, nil)}, []part{share(1, 1)}, nil, false},
-		"an earlier dealing":                      {[]part{share(1, 2)}, []part{share(1, 1)}, nil, true},
-		"a later dealing":                         {[]part{share(1, 1)}, []part{share(1, 2)}, nil, false},
-		"a higher low watermark":                  {[]part{share(0, 1)}, []part{share(0, 1), raised}, nil, false},
-		"a pending share":                         {[]part{share(0, 1)}, []part{pending}, nil, false},
-		"a pending share, certified":              {[]part{share(1, 1)}, []part{pending}, nil, true},
-		"a pending share, replaced":               {[]part{share(2, 1)}, []part{pending}, nil, true},
-		"a pending share that has expired":        {[]part{copiedAt(8)}, []part{pending}, empty, true},
-		"a pending share that may get its switch": {[]part{copiedAt(7)}, []part{pending}, empty, false},
-		"an imported history":                     {nil, []part{history}, nil, false},
-		"a share that was superseded":             {[]part{share(0, 1)}, []part{share(0, 1), superseded}, nil, false},
-		"a share that is superseded":              {[]part{share(0, 1), superseded}, []part{share(0, 1)}, nil, true},
-		"a successor that was dropped":            {[]part{certified(1, 0, nil)}, []part{share(0, 1)}, nil, false},
-		"a limit":                                 {nil, []part{limit(5)}, nil, false},
-		"a lower limit":                           {[]part{limit(6)}, []part{limit(5)}, nil, false},
-		"a higher limit":                          {[]part{limit(4)}, []part{limit(5)}, nil, true},
+		"an erased share":                         {[]part{share(1, 1)}, []part{share(0, 1)}, none, true},
+		"a validator that has left":               {[]part{certified(1, 1, nil)}, []part{share(0, 1)}, none, true},
+		"only the certificate":                    {[]part{certified(1, 1, nil)}, []part{share(1, 1)}, none, false},
+		"a share between two":                     {[]part{share(0, 1), certified(2, 1, nil)}, []part{share(1, 1)}, none, false},
+		"an earlier dealing":                      {[]part{share(1, 2)}, []part{share(1, 1)}, none, true},
+		"a later dealing":                         {[]part{share(1, 1)}, []part{share(1, 2)}, none, false},
+		"a higher low watermark":                  {[]part{share(0, 1)}, []part{share(0, 1), raised}, none, false},
+		"a pending share":                         {[]part{share(0, 1)}, []part{pending}, none, false},
+		"a pending share, certified":              {[]part{share(1, 1)}, []part{pending}, none, true},
+		"a pending share, replaced":               {[]part{share(2, 1)}, []part{pending}, none, true},
+		"a pending share that has expired":        {[]part{copiedAt(8)}, []part{pending}, empty(8), true},
+		"a pending share that may get its switch": {[]part{copiedAt(7)}, []part{pending}, empty(8), false},
+		"a switch that the stored log may lack":   {[]part{copiedAt(8)}, []part{pending}, empty(7), false},
+		"an imported history":                     {nil, []part{history}, none, false},
+		"a share that was superseded":             {[]part{share(0, 1)}, []part{share(0, 1), superseded}, none, false},
+		"a share that is superseded":              {[]part{share(0, 1), superseded}, []part{share(0, 1)}, none, true},
+		"a successor that was dropped":            {[]part{certified(1, 0, nil)}, []part{share(0, 1)}, none, false},
+		"a limit":                                 {nil, []part{limit(5)}, none, false},
+		"a lower limit":                           {[]part{limit(6)}, []part{limit(5)}, none, false},
+		"a higher limit":                          {[]part{limit(4)}, []part{limit(5)}, none, true},
 	} {
 		build := func(parts []part) *Contents {
 			contents := NewContents(nil, manifest.OperatorRecord{})
@@ -72,7 +74,7 @@ func TestOnlyALaterVaultOutdatesACopy(t *testing.T) {
 			}
 			return contents
 		}
-		logs := map[manifest.Digest]*poolstate.State{{}: c.log}
+		logs := map[manifest.Digest]Log{{}: c.log}
 		if got := build(c.vault).Outdates(build(c.file), logs); got != c.outdates {
 			t.Errorf("%s: the vault outdates the file: %v", name, got)
 		}

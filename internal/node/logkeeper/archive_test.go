@@ -37,8 +37,12 @@ func (w *world) order(mandates int) {
 
 func (w *world) expectStored(k *running) {
 	w.Helper()
-	if stored := StoredStates(k.Folder, 0)[poolID]; stored == nil || !bytes.Equal(stored.Snapshot(), w.State.Snapshot()) {
+	stored := StoredLogs(k.Folder, 0)[poolID]
+	if stored.Final == nil || !bytes.Equal(stored.Final.Snapshot(), w.State.Snapshot()) {
 		w.Error("the files do not fold to the pool's state")
+	}
+	if reach, _ := k.Reach(poolID); stored.Reach != reach {
+		w.Errorf("the files reach epoch %d, and the keeper epoch %d", stored.Reach, reach)
 	}
 }
 

@@ -4,37 +4,51 @@ import (
 	"errors"
 	"path/filepath"
 
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
-// StoredStates returns what the final records in a Keeper's folder fold to, by the pool's id. It changes nothing, so a
-// Keeper may be running. A log that cannot be read is left out. The genesis time is the one that the operator has confirmed.
-func StoredStates(folder string, genesis uint32) map[manifest.Digest]*poolstate.State {
-	states := map[manifest.Digest]*poolstate.State{}
-	for _, path := range manifest.Files(folder) {
-		if state, err := StoredState(path, genesis); err == nil {
-			states[state.Pool] = state
-		}
-	}
-	return states
+// Stored is what a pool's files say of its log.
+type Stored struct {
+	Final *poolstate.State
+	Reach duty.Epoch // as Keeper.Reach, or zero if the files do not tell
 }
 
-// StoredState is StoredStates for the log beside one pool's definition. A damaged end counts as not there.
+// StoredLogs returns what the final records in a Keeper's folder fold to, by the pool's id. It changes nothing, so a
+// Keeper may be running. A log that cannot be read is left out. The genesis time is the one that the operator has confirmed.
+func StoredLogs(folder string, genesis uint32) map[manifest.Digest]Stored {
+	logs := map[manifest.Digest]Stored{}
+	for _, path := range manifest.Files(folder) {
+		if log, err := storedLog(path, genesis); err == nil {
+			logs[log.Final.Pool] = log
+		}
+	}
+	return logs
+}
+
+// StoredState is StoredLogs for the log beside one pool's definition. A damaged end counts as not there.
 func StoredState(definitionPath string, genesis uint32) (*poolstate.State, error) {
+	log, err := storedLog(definitionPath, genesis)
+	return log.Final, err
+}
+
+func storedLog(definitionPath string, genesis uint32) (Stored, error) {
 	definition, err := manifest.LoadPoolDefinition(definitionPath)
 	if err != nil {
-		return nil, err
+		return Stored{}, err
 	}
 	a := newArchive(filepath.Dir(definitionPath), definition.ID())
-	state, _, err := a.begin(definition, genesis)
-	if (err == nil || errors.Is(err, errDamaged)) && state.HasLane() {
-		var final copied
-		final, err = a.load(state)
-		state = final.state
+	r := readings{clock: anchor.NewClock(definition.SpecWithGenesis(genesis))}
+	r.final.state, _, err = a.begin(definition, genesis)
+	if (err == nil || errors.Is(err, errDamaged)) && r.final.state.HasLane() {
+		r.final, err = a.load(r.final.state)
+		r.mark, r.isFinal = a.loadMark(r.final)
 	}
 	if err != nil && !errors.Is(err, errDamaged) {
-		return nil, err
+		return Stored{}, err
 	}
-	return state, nil
+	reach, _ := r.reach()
+	return Stored{r.final.state, reach}, nil
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 )
@@ -36,7 +35,11 @@ func BackUp(dir, path string, password vault.Password) (Backup, error) {
 	if err != nil {
 		return Backup{}, err
 	}
-	logs := logkeeper.StoredStates(filepath.Join(dir, PoolsDir), LatestRecord(dir, db.Contents()).ChainSpec().GenesisTime)
+	logs := map[manifest.Digest]sharedb.Log{}
+	genesis := LatestRecord(dir, db.Contents()).ChainSpec().GenesisTime
+	for pool, stored := range logkeeper.StoredLogs(filepath.Join(dir, PoolsDir), genesis) {
+		logs[pool] = sharedb.Log{Final: stored.Final, Reach: stored.Reach}
+	}
 	original := filepath.Join(dir, sharedb.File)
 	if err := checkReplaceable(path, original, password, db.Contents(), logs); err != nil {
 		return Backup{}, fmt.Errorf("%s was left as it is: %w; name another file", path, err)
@@ -58,7 +61,7 @@ func BackUp(dir, path string, password vault.Password) (Backup, error) {
 		backup.Unnoted = errors.Join(errors.New("the vault has got another password meanwhile"), forgetBackup(dir))
 	}
 	for _, log := range logs {
-		backup.Lacking += copied.Lacking(log)
+		backup.Lacking += copied.Lacking(log.Final)
 	}
 	return backup, nil
 }
@@ -73,7 +76,7 @@ func hasAnotherPassword(path string, sealed []byte, password vault.Password) boo
 }
 
 func checkReplaceable(
-	path, original string, password vault.Password, present *sharedb.Contents, logs map[manifest.Digest]*poolstate.State,
+	path, original string, password vault.Password, present *sharedb.Contents, logs map[manifest.Digest]sharedb.Log,
 ) error {
 	if err := disk.CheckReplaceable(path); err != nil {
 		return err
