@@ -275,6 +275,8 @@ func TestALaneOpensOnlyOnceNoWitnessCanRunTheEarlierRelease(t *testing.T) {
 	// An old command has imported the key again, after the closing.
 	f.Append(poollog.Change{Watermarks: []poollog.Outcome{poollog.OutcomeOf(&f.first.Sharing, testpool.Watermark(500))}})
 	opening(Choices{Gone: ids{4}}, "after the log was closed")
+	// Only the earlier release serves such an entry, so the guardian must hear of it before the last witness upgrades.
+	opening(Choices{}, "after the log was closed")
 	opening(Choices{Gone: ids{4}, Accepted: []tbls.PublicKey{key}}, "")
 	if old, silent := f.read().Outdated(); !slices.Equal(old, testpool.IDs(5, 8)) || !slices.Equal(silent, ids{4}) {
 		t.Errorf("%v are outdated, and %v silent", old, silent)

@@ -50,14 +50,21 @@ func (l *OldLog) Opening(choices Choices) (mandate.Order, error) {
 		lacking = append(lacking, "these do not answer: "+strings.Join(l.Names(silent), ", ")+
 			" (name one with --gone only if it will never run the earlier release again)")
 	}
+	doubted := choices.check(l.laterDoubts())
 	if len(lacking) > 0 {
-		return mandate.Order{}, fmt.Errorf("%w; %s", ErrNotUpgraded, strings.Join(lacking, "; "))
+		return mandate.Order{}, errors.Join(fmt.Errorf("%w; %s", ErrNotUpgraded, strings.Join(lacking, "; ")), doubted)
 	}
-	var doubts []Doubt
+	return mandate.Order{OpenLane: &mandate.OpenLane{Gone: gone}}, doubted
+}
+
+// laterDoubts has the keys that an entry names after the closing. No upgraded operator serves such an entry, so these
+// must be told while the witnesses have yet to upgrade.
+func (l *OldLog) laterDoubts() (doubts []Doubt) {
 	for _, entry := range l.Later {
 		for _, o := range slices.Concat(entry.Sharings, entry.Watermarks) {
-			doubts = append(doubts, Doubt{o.PublicKey, fmt.Sprintf("entry %d names it after the log was closed, and the lane lacks that", entry.Height)})
+			doubts = append(doubts, Doubt{o.PublicKey, fmt.Sprintf("entry %d names it after the log was closed, and the lane lacks that. "+
+				"A witness that has seen that entry gives and takes no view of a start", entry.Height)})
 		}
 	}
-	return mandate.Order{OpenLane: &mandate.OpenLane{Gone: gone}}, choices.check(doubts)
+	return doubts
 }
