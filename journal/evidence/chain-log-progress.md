@@ -13,6 +13,7 @@
   No attestation or block was missed from the first `pool migrate` on. `lab/released` migrates both releases' folders in virtual time, with a closing entry that it signs itself.
 - **A log cannot be closed once over f of its witnesses have upgraded**, and their vaults cannot go back. Such a pool signs on, and its commands can neither move nor exit a key. Nothing stops a witness from upgrading too soon.
   A way out, not searched: once 2f + 1 witnesses have upgraded, nothing else can be decided. Each could then sign one commit, for a closing entry on its own head, and remember it. Refusing to start such a witness would cost duties, and would also stop a restored one.
+- **One entry after the closing leaves each witness that has seen it with no view of a start, for good.** [The first attack](chain-log-first-attack.md) has that, and its other open findings.
 - The commands of a pool that is not closed yet all fail, `pool status` and `pool exit` too. The earlier release's still work then.
 - A log copy in a file cannot show that its records are the chain's. `splitkey verify` prints the word, and reads no node.
 

@@ -26,7 +26,7 @@ const (
 
 var (
 	// ErrContradiction means that a node's final records are not those that we had as final. Finality is never
-	// reverted, so the node lies now or has lied before. We keep our records, and rest nothing on either.
+	// reverted, so the node lies now or has lied before. We keep our records, and give no reach or view.
 	ErrContradiction = errors.New("its finalised chain contradicts the records that we had as final")
 	// ErrNoNode means that there is no execution node to ask.
 	ErrNoNode = errors.New("there is no execution node")
