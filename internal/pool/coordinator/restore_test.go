@@ -20,6 +20,16 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
+// publishedButForHandovers returns the verified cluster file with no handovers. Each member's certificate has the first
+// 2f + 1 that it has got, and the pool takes any member's.
+func (w *world) publishedButForHandovers() []byte {
+	file := w.clusterFile()
+	for _, c := range file.Validators {
+		c.Handovers = nil
+	}
+	return file.Text()
+}
+
 func TestAnOlderOrLostStoreIsFetchedAgain(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		stores := [][]byte{nil, w.store()}
@@ -32,7 +42,7 @@ func TestAnOlderOrLostStoreIsFetchedAgain(t *testing.T) {
 		w.done(w.pool.Replace(w.Context(), 4, 5))
 		w.create([]id{1, 2, 3, 5})
 		w.done(w.pool.Import(w.Context(), wholeKeys(1), 4, 0, planner.ValidatorOptions{}))
-		want := w.clusterFile().Text()
+		want := w.publishedButForHandovers()
 		for i, store := range stores {
 			w.restore(store)
 			if count := must(w.pool.Discard(w.Context())); count > 0 {
@@ -40,7 +50,7 @@ func TestAnOlderOrLostStoreIsFetchedAgain(t *testing.T) {
 			}
 			w.done(w.pool.Create(w.Context()))
 			w.done(w.pool.Replace(w.Context(), 4, 5))
-			if !bytes.Equal(w.clusterFile().Text(), want) || len(w.deposits("pool")) != 2 {
+			if !bytes.Equal(w.publishedButForHandovers(), want) || len(w.deposits("pool")) != 2 {
 				w.Errorf("with store %d the cluster file differs, or the deposits are %d", i, len(w.deposits("pool")))
 			}
 			w.allCanExit(3)
