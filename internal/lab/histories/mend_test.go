@@ -99,6 +99,9 @@ func (w *world) mend(d dice) {
 		if round == 1 {
 			_ = run(add(w.operators)) // a key is dealt only to operators that are admitted
 		}
+		if round == 2 && len(gone) > 0 {
+			_ = run(discard) // as a command says to, if an open move names a newcomer that is gone
+		}
 		if round > 0 {
 			_ = run(refreshSome(stopped()))
 		}

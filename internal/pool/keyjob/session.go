@@ -130,7 +130,7 @@ func (s *session) markAbsent(m manifest.Member, err error) {
 	case s.Generation == 0:
 		s.job.Err = errors.New("a member does not take part: bring it back, or replace it")
 	default:
-		s.job.Err = errors.New("a new member does not take part")
+		s.job.Err = errors.New("a new member does not take part: bring it back, or give the move up with `splitkey pool discard`")
 	}
 }
 
