@@ -239,7 +239,7 @@ func (w *world) finishStops(run func(task) error) {
 		owed := false
 		w.locked(func() {
 			v := w.log.latest.Validator(manifest.ImportTicket(key))
-			owed = v != nil && v.Stopped() && !w.overFGone(v.Generations[len(v.Generations)-2].Members)
+			owed = v != nil && v.Stopped() && (len(v.Generations) == 1 || !w.overFGone(v.Generations[len(v.Generations)-2].Members))
 		})
 		var err error
 		for round := 0; owed && round < mostRounds; round++ {

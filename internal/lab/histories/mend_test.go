@@ -207,13 +207,14 @@ func (w *world) checkNothingHangs(run func(task) error) {
 	}
 	err := run(resume)
 	if err != nil {
-		_ = run(discard) // the next command shows whether that has worked
+		// These are what its errors say to run. The last command shows whether they have worked.
+		_, _ = run(discard), run(refresh)
 		err = run(resume)
 	}
 	w.locked(func() {
 		w.cameUp(caseNothingHangs)
 		if err != nil {
-			w.fail("stopped: with no fault left, `pool resume` fails even after `pool discard`: %v", err)
+			w.fail("stopped: with no fault left, `pool resume` fails even after `pool discard` and `pool refresh`: %v", err)
 		}
 	})
 }

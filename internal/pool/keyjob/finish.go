@@ -226,6 +226,9 @@ func (r *Runner) checkHolders(j *Job) error {
 	case j.Kind == poolstate.Import:
 		return errors.New("too few of its members have confirmed that they hold a share: " +
 			"bring the silent ones back, or import it again with --without for each that is dead")
+	case len(j.Holders) >= members.Threshold():
+		return errors.New("too few of its members have confirmed that they hold a share: " +
+			"bring the silent ones back, or run `splitkey pool refresh` if one has lost its share")
 	}
 	return errors.New("too few of its members have confirmed that they hold a share")
 }
