@@ -211,13 +211,22 @@ func (k *killing) checkDisks(b blow) {
 			if err := c.Verify(); err != nil {
 				k.Fatalf("after %+v: a deposit is out for a key with no certificate: %v", b, err)
 			}
+			holders := 0
 			for place, m := range c.Members {
 				vault, confirmed := vaults[m.ID], c.Generation == 0 // a deposit takes more than a pending share
-				if c.Receipts[place] != (manifest.Signature{}) &&
-					!holds(vault, d.PublicKey, c.Shares[place:place+1]) || confirmed && vault.Validators[d.PublicKey].Generations == nil {
+				// A certificate that the members have made among themselves has no receipts.
+				promised := confirmed || len(c.Receipts) > 0 && c.Receipts[place] != (manifest.Signature{})
+				held := holds(vault, d.PublicKey, c.Shares[place:place+1])
+				if held {
+					holders++
+				}
+				if promised && !held || confirmed && vault.Validators[d.PublicKey].Generations == nil {
 					k.Fatalf("after %+v: a deposit is out, and operator %d lacks its share of generation %d",
 						b, m.ID, c.Generation)
 				}
+			}
+			if holders < c.Members.Threshold() {
+				k.Fatalf("after %+v: a deposit is out, and generation %d has %d shares", b, c.Generation, holders)
 			}
 		}
 	}

@@ -72,13 +72,14 @@ Each control of the model for readings and views has a mutant, named `view-*`. T
 
 **Done.** Dealing on a head's order, proofs of switches, pending shares, handovers and certificates with no command, erasure, each import's check, exits, top-ups, accusations, policies and freeing. A vault of version 2 opens whole.
 `TestAPoolCreatesImportsRestartsReplacesAndStopsByTheChain` runs a pool's whole life in virtual time. `scenarios/tiny.yaml` holds with real processes, and makes its keys on the ledger.
+So do the tests of `e2e` that replace a dead operator, race two copies, and mend a cheat's seats. A third of the turns of `TestKillsAtEveryStepOfADKG` pass, with 42 kills.
 
 **Left.**
 
 - [S54](../bugs/S54.md) still shows. No member reads the claims.
 - Peers of `943b0e31` do not answer `ShowSwitch`. So a switch needs 2f + 1 upgraded members in both committees.
 - In `docs/safety.md`, the row on starts in "What the rules cost" and the section "The pool's log" still describe the witnesses.
-- Of the fault scenarios, only `tiny` was run with real processes for this section. `make day` and `make wrong-fields` were not run.
+- Not run for this section: the scenarios but `tiny`, the two runs of `e2e/mend_test.go` with 30 operators, two thirds of the turns of `TestKillsAtEveryStepOfADKG`, `make day` and `make wrong-fields`.
 
 **Tests.** None waits for porting. [The changed fault tests](changed-tests.md#the-chains-log-handovers-and-imports) have a table of their own.
 

@@ -795,6 +795,8 @@ No second reader has checked these yet. All are in `lab/virtual`, unless the row
 | The two tests of an import's lowest source are one, by the check's epoch. The far justified epoch fails an import, and no refresh | The pool's node names no source |
 | `TestWrongFields`: all lies begin 12 slots later, and the commands run beside the script | So the lies still meet the check and the handover |
 | Later steps, more slots or shorter epochs, with the same limits: `backup`, `blindcheck`, `canstoppeers`, `commands`, `endedgeneration`, `example`, `firstvote`, `importedhistory`, `laterbackup`, `lateupgrade`, `leaving`, `nat`, `policy`, `setbacks`, `stalecleared`, `swollenvault` | A command returns only after finality. `verdicts` cuts the pool off at the switch's proof, where it did so at the handover |
+| `e2e`: `scenarios/replace.yaml` has 40 slots for 28, and the runs of two copies 20 and 28 for 8 and 18 | Their commands wait for finality. Faults and limits are the same |
+| `e2e`: `TestKillsAtEveryStepOfADKG` wants a threshold of shares for a certificate with no receipts | **Weaker there**, where it wanted a share for each receipt: members make such certificates, and the test crashed on one. A first generation still needs every share |
 | `lab/histories`: reorgs and faulty execution nodes stand for takeovers and lost votes. Every seed has the start check, and nothing is excused | The seeds that once failed draw other histories now, so their tests are gone |
 
 ### The chain's log: a pool's commands
