@@ -13,6 +13,7 @@
   No attestation or block was missed from the first `pool migrate` on. `lab/released` migrates both releases' folders in virtual time, with a closing entry that it signs itself.
 - **A log cannot be closed once over f of its witnesses have upgraded**, and their vaults cannot go back. Such a pool signs on, and its commands can neither move nor exit a key. Nothing stops a witness from upgrading too soon.
   A way out, not searched: once 2f + 1 witnesses have upgraded, nothing else can be decided. Each could then sign one commit, for a closing entry on its own head, and remember it. Refusing to start such a witness would cost duties, and would also stop a restored one.
+- **One entry after the closing leaves each witness that has seen it with no view of a start, for good.** [The first attack](chain-log-first-attack.md) has that, and its other open findings.
 - The commands of a pool that is not closed yet all fail, `pool status` and `pool exit` too. The earlier release's still work then.
 - A log copy in a file cannot show that its records are the chain's. `splitkey verify` prints the word, and reads no node.
 
@@ -76,7 +77,6 @@ So do the tests of `e2e` that replace a dead operator, race two copies, and mend
 
 **Left.**
 
-- [S54](../bugs/S54.md) still shows. No member reads the claims.
 - Peers of `943b0e31` do not answer `ShowSwitch`. So a switch needs 2f + 1 upgraded members in both committees.
 - In `docs/safety.md`, the row on starts in "What the rules cost" and the section "The pool's log" still describe the witnesses.
 - Not run for this section: the scenarios but `tiny`, the two runs of `e2e/mend_test.go` with 30 operators, two thirds of the turns of `TestKillsAtEveryStepOfADKG`, `make day` and `make wrong-fields`.
@@ -92,6 +92,21 @@ So do the tests of `e2e` that replace a dead operator, race two copies, and mend
 | `flood_test`, `framed_test`, `TestMembersRefuseAFarSigningLimit` | gone: a mandate needs no pass to reach the log, a pool cannot fork its log, and the pool names no watermark |
 
 Of the mutants in these packages, 13 went with their subjects, and so did four whose tests in `lab/virtual` are gone. Each control of the model that an operator's dealing or handover decides has one.
+
+## Claims
+
+`pool/claims`, `coordinator/claims.go`, and the stop of a key that the pool never had. [The decisions](../decisions/claims.md) have the choices.
+
+**Done.** `pool import` claims each new key, `pool stop` releases it, and `pool import --risk-slashing` releases a stuck one. Each control of the model has a mutant, named `claim-*`.
+
+**Left.**
+
+- No claim has been sent to a real node by a command, and the time of a large import was not measured.
+- `pool status` does not show a claim that is held and not released.
+- With `--transactions`, an import takes one more run, since the mandate and the claims go into two files.
+- The mutant of the contract's count lies in the Go twin, and none in the Solidity.
+
+**Tests.** [The changed fault tests](changed-tests.md#claims) have a table of their own.
 
 ## A pool's commands
 

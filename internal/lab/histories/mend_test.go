@@ -99,6 +99,9 @@ func (w *world) mend(d dice) {
 		if round == 1 {
 			_ = run(add(w.operators)) // a key is dealt only to operators that are admitted
 		}
+		if round == 2 && len(gone) > 0 {
+			_ = run(discard) // as a command says to, if an open move names a newcomer that is gone
+		}
 		if round > 0 {
 			_ = run(refreshSome(stopped()))
 		}
@@ -114,6 +117,7 @@ func (w *world) mend(d dice) {
 			w.locked(func() { w.failStopped(key, fmt.Sprint("it cannot even exit: ", err)) })
 		}
 	}
+	w.finishStops(run)
 	w.checkNothingHangs(run)
 }
 
@@ -178,10 +182,20 @@ func (w *world) checkSwitchesEnd() {
 		switch {
 		case s != nil && w.hasCertificate(s):
 			w.cameUp(caseSwitchEnded)
+		case v.Stopped() && w.isHandedOver(v, v.NextGeneration()-1) && !w.anyVaultKnows(v.PublicKey):
+			// A vault keeps no certificate of a key that it does not know, so `pool stop` must put it together.
+			w.cameUp(caseStopForgotten)
 		case v.Stopped() || s != nil && w.isLive(s):
 			w.failStopped(v.PublicKey, "its members do not finish its last switch")
 		}
 	}
+}
+
+func (w *world) anyVaultKnows(key tbls.PublicKey) bool {
+	return slices.ContainsFunc(w.living(), func(o *operator) bool {
+		_, known := o.contents.Validators[key]
+		return known
+	})
 }
 
 // checkNothingHangs has the staker finish or give up all that is open, in a pool that has lost no operator and no key.

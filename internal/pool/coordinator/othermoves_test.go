@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
@@ -59,5 +60,29 @@ func TestAReplacementWhoseSharesAreLostBeforeTheHandoverIsDealtAgain(t *testing.
 
 		w.done(w.pool.Replace(w.Context(), 4, 5))
 		w.equal("the holders", w.holders(w.validators()[0]), []id{1, 2, 3, 5})
+	})
+}
+
+func TestAnOpenImportStandsForNoMove(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		keys, others := w.imported(), []id{1, 2, 3, 5}
+		w.cutAt(keyapi.Deal.Name, nil, func() { _, _ = w.pool.Move(w.Context(), nil, others) })
+		keys[0].History.Target = w.epoch() + 3
+		w.cutAt(keyapi.Store.Name, nil, func() { _, _ = w.importKeys(keys) })
+		w.equal("the open import", w.pool.State().InOrder()[0].Open.Members, others)
+
+		w.fails("its import is unfinished", must(w.pool.Move(w.Context(), nil, others)))
+		w.fails("its import is unfinished", w.refresh())
+	})
+}
+
+func TestAStopEndsAlthoughEveryMemberHasLostTheKey(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		secret := w.imported()[0].Secret
+		w.at("waiting for finality", 1, func() { w.loseShares(four...) })
+
+		histories, o, err := w.pool.Stop(w.Context(), []*tbls.SecretKey{secret})
+		w.done(o, err)
+		w.equal("the history's epoch", histories[secret.PublicKey()].Target, w.pool.State().InOrder()[0].Newest().FirstEpoch)
 	})
 }
