@@ -99,6 +99,9 @@ func (w *world) mend(d dice) {
 		if round == 1 {
 			_ = run(add(w.operators)) // a key is dealt only to operators that are admitted
 		}
+		if round == 2 && len(gone) > 0 {
+			_ = run(discard) // as a command says to, if an open move names a newcomer that is gone
+		}
 		if round > 0 {
 			_ = run(refreshSome(stopped()))
 		}
@@ -204,13 +207,14 @@ func (w *world) checkNothingHangs(run func(task) error) {
 	}
 	err := run(resume)
 	if err != nil {
-		_ = run(discard) // the next command shows whether that has worked
+		// These are what its errors say to run. The last command shows whether they have worked.
+		_, _ = run(discard), run(refresh)
 		err = run(resume)
 	}
 	w.locked(func() {
 		w.cameUp(caseNothingHangs)
 		if err != nil {
-			w.fail("stopped: with no fault left, `pool resume` fails even after `pool discard`: %v", err)
+			w.fail("stopped: with no fault left, `pool resume` fails even after `pool discard` and `pool refresh`: %v", err)
 		}
 	})
 }
