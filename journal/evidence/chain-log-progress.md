@@ -137,3 +137,55 @@ Of the mutants in these packages, 13 went with their subjects, and so did four w
 | `AStolenHotKeyMovesNoShare…`, `AThiefsKeyDoesNotPassForTheImport`, `AThiefsAttemptsDoNotBlockANewcomer`, `AnotherPoolCannotTakeAnOperatorsID`, `OtherMembersUnderAMandatesTicket…`, `AnOperatorKeepsToItsOwnConditions`, `OneTicketDoesNotBypassTheCapacity`, `ARestoredMemberObeysNoReplacedGuardian`, `TheAdviceOnAnotherPoolsPendingShare…`, `TheLargestHonestMessagesFit`, `ARefreshOutwaitsMembersThatHaveJustStarted`, `AMemberWithNoBeaconNode…`, `APoolKeepsItsChainSpec…`, `ASeatlessByzantineOperatorIsAskedLittle`, `AFalseAnswerDoesNotBlockAnImportForGood`, `TheNewHotKeyDoesNotWaitBehind…`, `AFalseEntryLeavesTheStoreWithAWarning` | **not ported** |
 
 Of the mutants in the old coordinator and `logwriter`, 42 are deleted. Most went with their subjects. `leave-any-command-stops`, `leave-history-from-the-log`, `leave-open-stop-stalls` and `pool-forgets-its-genesis` have no successor yet.
+
+## The drawn histories
+
+[`lab/histories`](../../internal/lab/histories/doc.go), whose package comment lists the promises.
+
+**Done.** The histories run the real commands, key managers, log keepers and start checks on the simulated ledger. Beside the earlier faults they draw:
+
+| | |
+|---|---|
+| Machines | Any number go back with their execution nodes, which stand still or follow a sparse fork. One member may run on with no news at all. Members crash while they save a limit, or just after a handover |
+| Liars | At most f cheats, which hand over against the rules and give each member its own view back. With those whose nodes lie or show a busy fork they are 2f |
+| The chain | Reorgs, no finality, no blocks, censored transactions, and faults of the pool's own node |
+| Writers | Up to three copies of the folder, each killed at any step or time. A thief with the hot key races them, and forges and replays records. The guardian names a new key. Strangers write, copy and name the hot key in their seals |
+
+**Seeds.** About 2,200 histories ran, at 1 to 1.5 s of one core each, with the draws and judges growing meanwhile. None gave a key two committees, lost a key through a command, or let a key sign under an import's history.
+The last 528 began at seed 2,060,001, on the code of `e6ee675d` before its merge, and none failed. **The 10,000 that `make histories` asks for have not been run.**
+Nine of the cases that its tally requires did not come up in those 528: five crashes at single steps, and four of the standing rule.
+
+**Bugs found.** All are fixed. The first four have tests in `pool/coordinator/othermoves_test.go`, which fail without their fixes. Seeds are as first seen: the draws have changed since.
+
+| Seed | Bug |
+|---|---|
+| 2,002,193 | A `move` or `resize` that the planner refused dealt whichever move was open, and succeeded. So did one whose mandate a rival replaced in the same block |
+| 2,010,007 | If new shares were lost before their handover, `replace`, `move` and `resize` succeeded with nothing done, while the former members kept the key |
+| 2,020,114 | `replace`, `move` and `refresh` took an unfinished import for their own change, and succeeded |
+| 2,000,027 | If every member had lost a key, its stop never got a certificate. The owner got no history, and could not import the key again |
+| 2,030,381 and 2,050,190 | Two errors repeated for ever and named no cure: for a newcomer that is gone, and for a new key that lacks one share |
+
+**Planted bugs.** Sixteen mutants name a history, and each kind of failure has one.
+
+| Failure | Mutants |
+|---|---|
+| two committees | `view-from-any-reading`, `view-from-a-sparse-head`, `handover-before-the-limit`, `leave-stop-stores-no-limit`, `stored-limit-not-in-service`, `low-watermark-not-in-service`, `first-certificate-on-the-head` |
+| lost | `erases-without-proofs`, `leave-erase-on-the-mandate`, `leave-erase-on-the-node` |
+| history lost | `import-drops-the-given-history` |
+| stopped | `handover-for-one-watermark` |
+| not done | `failed-job-counts-as-done` |
+| forged | `fold-no-proof` |
+| two logs | `head-taken-for-final` |
+| pushed out | `rule-accuses-at-once` |
+
+Seven others survived 40 histories each, and only their own tests catch them: `view-of-few-members`, `view-any-answer-agrees`, `refused-limit-ignored`, `stored-limit-rises`, `logged-pending-share-dropped`, `fold-any-seal` and `fold-counts-again`.
+So the draws seldom reach a state in which only the agreement of 2f views prevents a second committee.
+No planted bug has tripped the checks of deposits, of two certified sharings of one generation, of a certificate that cheats could complete, or of a replaced hot key.
+
+**Not drawn.**
+
+- The engine, and so a start that is cleared by plans or by a vouch.
+- A fork that has records of its own, so no lying node shows a switch that the chain never had.
+- A thief of the guardian, and one that uses up the hot key's allowance.
+- A second pool, and so a contest for a claim.
+- The migration, peers of the earlier release, and exits and top-ups during faults.

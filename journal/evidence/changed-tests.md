@@ -821,6 +821,19 @@ No second reader has checked these yet. [The progress page](chain-log-progress.m
 | `e2e`: `TestAPassGetsThroughAFlood` is `TestTheGuardianNeedsNoOperatorInAFlood` | There are no passes. The flood asks for readings in place of offering entries |
 | `e2e`: the tests of a killed PostgreSQL count mandates on the chain, and the resharing's runs 110 slots for 30; a walk-through may take 20 minutes for 8 | The store has only final records, and each change waits for finality |
 
+### The chain's log: the drawn histories
+
+No second reader has checked these yet.
+
+| Change | Why |
+|---|---|
+| After `pool resume`, a member may lack the latest certificate if it cannot sign with an earlier generation, or if its execution node is faulty and the command names it | **Looser.** Members fetch certificates themselves, and take none that their own nodes do not back. No history is excused, and once the faults end each member must still have it |
+| The staker who mends also runs `pool discard` if an operator is gone | A move to a newcomer that is gone stays open. The command now says so |
+| A key counts as back only once a threshold of its members are cleared. Every history finishes its stops, and an imported key that has lost its shares must come back | Stricter |
+| Nodes that show a busy fork or lie are 2f with the cheats, where any number could show a busy fork | That is the design's assumption. Any number may still lag, stand still or follow a sparse fork |
+| Two new judges were mended: a replacement that concerns neither generation of a stalled switch is done, and a new key that lacks one share takes `pool refresh` | The judges were wrong. The second error now names that cure |
+| `refused-limit-ignored`, `stored-limit-rises` and `logged-pending-share-dropped` name no history | **Weaker.** 40 histories did not catch each, on an earlier form of the draws. Their tests still do |
+
 ## With the clients' dialects
 
 Not yet checked by anybody else.
