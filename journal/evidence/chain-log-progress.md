@@ -1,5 +1,20 @@
 # The cut-over to the chain's log: what is done, and what is left
 
+## Take these first
+
+This line has never passed `.ci/run`, and lacks the main line's last fixes of input, Gloas and Heze.
+
+1. The migration has two open faults, neither with a marked test: over f witnesses that upgrade before the closing, and an old entry after the closing. Both are under "The fold".
+2. An import from the old log that is still under its check at the upgrade has lost the excuse of the old client's last vote. `model/lastvote` does not describe this line's rule.
+3. `TestThePoolSeesEachCase/slashed` fails. `TestNoCrashKeepsAFreedSeat` and `TestNoCrashExportsAHistoryThatTheMembersDoNotKeep` each failed once under load, and were not traced.
+4. No changed test of this line has had a second reader. These became **looser**, and each must be made as strict again or be shown to have been wrong:
+   - `TestAnOlderOrLostStoreIsFetchedAgain` ignores handovers, after it had failed now and then;
+   - the replacement beside a fence regains finality before its second replacement;
+   - the kills want a threshold of shares where a certificate has no receipts, and the crash sweeps of four short commands want 4 steps for 12;
+   - a member that is back 6 s before an epoch's end may miss an epoch;
+   - after `pool resume`, the histories let some members lack the latest certificate, and they bound the nodes on busy forks.
+5. Seven planted bugs survive 40 histories each, among them both that weaken the agreement on a view.
+
 ## The fold
 
 `keys/mandate`, `keys/poolstate`, `keys/mandatefile`, `keys/manifest`, `keys/clusterfile`, `keys/poollog`, `lab/testpool`, `lab/oldlog`, `pool/migration` and `model/chainlog`.
@@ -152,7 +167,7 @@ Of the mutants in the old coordinator and `logwriter`, 42 are deleted. Most went
 | Writers | Up to three copies of the folder, each killed at any step or time. A thief with the hot key races them, and forges and replays records. The guardian names a new key. Strangers write, copy and name the hot key in their seals |
 
 **Seeds.** About 2,200 histories ran, at 1 to 1.5 s of one core each, with the draws and judges growing meanwhile. None gave a key two committees, lost a key through a command, or let a key sign under an import's history.
-The last 528 began at seed 2,060,001, on the code of `e6ee675d` before its merge, and none failed. **The 10,000 that `make histories` asks for have not been run.**
+The last 528 began at seed 2,060,001, on the code of `0ca7e3a9` before its merge, and none failed. **The 10,000 that `make histories` asks for have not been run.**
 Nine of the cases that its tally requires did not come up in those 528: five crashes at single steps, and four of the standing rule.
 
 **Bugs found.** All are fixed. The first four have tests in `pool/coordinator/othermoves_test.go`, which fail without their fixes. Seeds are as first seen: the draws have changed since.
