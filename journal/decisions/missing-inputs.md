@@ -37,5 +37,6 @@ A node that counts a vote in the epoch of its block shows the last vote in the c
 | Begin every check an epoch later | every import waits 6.4 minutes more. Fault tests keep their clocks while the import's moves, so some that still pass might test nothing | at least 11, most by their timing; one ended its package's run |
 | A sighting in the first epoch postpones the check (chosen) | only that import waits. The low watermark's source is one higher | 7, each by that source's value |
 
-Both tell of a client that still runs an epoch later than before. The first form of the second option let f + 1 verdicts end a postponed check. A liar and one member with a blind node could then clear a member that had seen the client run. So a postponed check takes no verdict until the member has seen a quiet epoch itself.
-[The model](../../model/lastvote/lastvote_test.go) has 320,489 states, and four controls that fail. It was written just after the code, and before either was merged.
+Both tell of a client that still runs an epoch later than before. The first form of the second option let f + 1 verdicts end a postponed check. A liar and one member with a blind node could then clear a member that had seen the client run. So a postponed check took no verdict until the member had seen a quiet epoch itself.
+That left the same hole one step on, as [a second reading](../evidence/input-and-start-attack.md) found: a member that missed the second epoch detected a later vote, which f + 1 verdicts overrule. Now the first sighting stands until a quiet epoch, and yields only to 2f + 1 verdicts, whose givers sign anyway.
+[The model](../../model/lastvote/lastvote_test.go) has 418,793 states, and six controls that fail. It was written just after the code, and at first let no verdict end a detection, which hid that hole.

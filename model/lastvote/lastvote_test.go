@@ -2,7 +2,8 @@
 //
 // An import is made in epoch 0. Its check counts epochs 1 and 2, and the key may sign from epoch 3. Of four members one
 // lies, and says at once that its check has passed. In each epoch, every honest member may ask its node about the epoch
-// before, or be away, and may take the verdicts of f+1 others before or after that.
+// before, or be away, and may take the verdicts of others before or after that. It takes those of f+1 even after a
+// detection from epoch 3 on, since that vote may be its own committee's. While a sighting stands, it needs 2f+1.
 package lastvote
 
 import (
@@ -30,12 +31,16 @@ type rules struct {
 	noExcuse      bool // any sighting is final
 	excusesAll    bool // a sighting in any epoch only postpones the check
 	lowSource     bool // the low watermark's source is that of a vote in epoch 0
-	takesVerdicts bool // others' verdicts end a postponed check
+	takesVerdicts bool // the verdicts of f+1 others end a postponed check
+	forgets       bool // a detection makes a member forget that its check was postponed
+	deaf          bool // no number of verdicts outweighs a sighting
 }
 
 type member struct {
 	quiet                       int // epochs in a row
 	postponed, detected, passed bool
+	final                       bool // it has detected a vote from before the committee's first epoch
+	needed                      bool // when it passed, the others could not sign without it
 	sawFirst                    bool // its node has shown the key live in the first epoch
 	attentive                   bool // it has asked about every epoch so far
 }
@@ -63,31 +68,44 @@ func (w world) ask(m member, n node, epoch int) member {
 	case live && !w.noExcuse && (epoch == firstChecked || w.excusesAll):
 		m.postponed, m.quiet = true, 0
 	case live:
-		m.detected = true
+		m.detected, m.final = true, epoch < firstEpoch
+		m.postponed = m.postponed && !w.forgets
 	default:
 		m.postponed = false
 		m.quiet++
 		m.passed = m.quiet == 2
+		m.needed = m.passed
 	}
 	return m
 }
 
+// passed counts the honest members that sign. With the liar, one makes f+1, and two make a threshold.
+func (s state) passed() int {
+	return len(slices.DeleteFunc(s.members[:], func(m member) bool { return !m.passed }))
+}
+
+func (w world) takes(m member, passed int) bool {
+	if m.postponed && !w.takesVerdicts {
+		return passed >= 2 && !m.final && !w.deaf
+	}
+	return passed >= 1 && !m.final
+}
+
 func (w world) steps(s state) (next []state) {
-	anyPassed := slices.ContainsFunc(s.members[:], func(m member) bool { return m.passed })
 	later := state{epoch: s.epoch + 1, members: s.members}
 	for i, m := range s.members {
-		if m.passed || m.detected {
+		if m.passed {
 			continue
 		}
-		if !s.asked[i] {
+		if !s.asked[i] && !m.detected {
 			after := s
 			after.members[i], after.asked[i] = w.ask(m, w.nodes[i], s.epoch-1), true
 			next = append(next, after)
 			later.members[i].quiet, later.members[i].attentive = 0, false
 		}
-		if anyPassed && (!m.postponed || w.takesVerdicts) { // with the liar's, that is f+1 verdicts
+		if w.takes(m, s.passed()) {
 			after := s
-			after.members[i].passed = true
+			after.members[i].passed, after.members[i].needed = true, s.passed() < 2
 			next = append(next, after)
 		}
 	}
@@ -103,12 +121,16 @@ func (w world) broken(s state) (broken []string) {
 		lowestSource--
 	}
 	for _, m := range s.members {
-		// A member that has seen the key live does not sign beside that client, nor around the vote that it has seen.
-		if m.passed && m.sawFirst && w.lastVote == runsOn {
+		// A member that has seen the key live does not make up a threshold beside that client, nor sign around the vote
+		// that it has seen.
+		if m.needed && m.sawFirst && w.lastVote == runsOn {
 			broken = append(broken, "sighting_holds")
 		}
-		if m.passed && m.sawFirst && m.attentive && w.lastVote < runsOn && lowestSource < w.lastVote-1 && w.lastVote < firstEpoch {
+		if m.needed && m.sawFirst && m.attentive && w.lastVote < runsOn && lowestSource < w.lastVote-1 && w.lastVote < firstEpoch {
 			broken = append(broken, "no_surround")
+		}
+		if !m.passed && w.lastVote == 0 && s.passed() == 2 && !w.takes(m, 2) {
+			broken = append(broken, "can_join")
 		}
 		if m.detected && w.lastVote == 0 {
 			broken = append(broken, "no_false_alarm")
@@ -152,6 +174,8 @@ func TestControls(t *testing.T) {
 		{excusesAll: true}:    "no_surround",
 		{lowSource: true}:     "no_surround",
 		{takesVerdicts: true}: "sighting_holds",
+		{forgets: true}:       "sighting_holds",
+		{deaf: true}:          "can_join",
 	} {
 		if broken, _ := search(control); !broken[property] {
 			t.Errorf("%+v breaks %v, want %s", control, broken, property)

@@ -108,7 +108,7 @@ func (f *ChainFollower) checkDoppelgangers(ctx context.Context) error {
 			continue
 		}
 		if isLive {
-			verdicts[key] = sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: last}
+			verdicts[key] = v.Detection(last)
 			continue
 		}
 		seen := f.observations[key].quietIn(last)

@@ -357,3 +357,19 @@ func TestASightingInTheFirstEpochOnlyPostponesACheck(t *testing.T) {
 		})
 	}
 }
+
+// The member misses the one epoch in which a vote can only be another client's. It must not forget what it has seen.
+func TestAPostponedCheckKeepsItsSightingOverARestart(t *testing.T) {
+	r := underDoppelgangerCheck(t, "active_ongoing")
+	r.liveIn = map[duty.Epoch]bool{5: true, 6: true, 7: true}
+	if err := r.follower.ShareDB.Update(func(contents *sharedb.Contents) bool {
+		contents.Change(key, func(v *sharedb.ValidatorShares) { v.Generations[0].LowWatermark.Source = 4 })
+		return true
+	}); err != nil {
+		t.Fatal(err)
+	}
+	r.poll(60, 69)
+	r.restart()
+	r.poll(72, 72)
+	r.verdictIn(80, sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: 5})
+}

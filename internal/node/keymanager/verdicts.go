@@ -29,6 +29,12 @@ func (w verdict) isAwaited(c *sharedb.Contents) bool {
 		w.on != manifest.ImportName{} && w.on == v.Newest().ImportName()
 }
 
+// sharedVerdict is a verdict that so many members have given.
+type sharedVerdict struct {
+	verdict
+	givers int
+}
+
 // clearers are the members that have cleared one import.
 type clearers struct {
 	of      manifest.ImportName
@@ -70,8 +76,8 @@ func (m *Manager) verdictsIn(c *sharedb.Contents, msg *message) (verdicts []verd
 	return verdicts
 }
 
-// countCleared notes one member's verdicts, and returns those that f+1 members have now given.
-func (m *Manager) countCleared(c *sharedb.Contents, from cluster.OperatorID, verdicts []verdict) (cleared []verdict) {
+// countCleared notes one member's verdicts, and returns those that enough members have now given.
+func (m *Manager) countCleared(c *sharedb.Contents, from cluster.OperatorID, verdicts []verdict) (cleared []sharedVerdict) {
 	for _, w := range verdicts {
 		if !w.isAwaited(c) {
 			continue
@@ -84,17 +90,17 @@ func (m *Manager) countCleared(c *sharedb.Contents, from cluster.OperatorID, ver
 			m.clearedBy[w.key] = clearers{w.on, map[cluster.OperatorID]bool{}}
 		}
 		m.clearedBy[w.key].members[from] = true
-		if len(m.clearedBy[w.key].members) > members.F() {
-			cleared = append(cleared, w)
+		if givers := len(m.clearedBy[w.key].members); givers >= c.Validators[w.key].VerdictsToPass() {
+			cleared = append(cleared, sharedVerdict{w, givers})
 			delete(m.clearedBy, w.key)
 		}
 	}
 	return cleared
 }
 
-func (m *Manager) endDoppelgangerCheck(verdicts []verdict) {
+func (m *Manager) endDoppelgangerCheck(verdicts []sharedVerdict) {
 	before := m.ShareDB.Contents()
-	verdicts = slices.DeleteFunc(verdicts, func(w verdict) bool {
+	verdicts = slices.DeleteFunc(verdicts, func(w sharedVerdict) bool {
 		return !w.isAwaited(before) || m.CheckNoOtherPoolHas(before.Validators[w.key].Newest().Pool, w.key) != nil
 	})
 	if len(verdicts) == 0 {
@@ -106,9 +112,8 @@ func (m *Manager) endDoppelgangerCheck(verdicts []verdict) {
 				continue
 			}
 			v := c.Validators[w.key]
-			// A vote that we saw before the committee's first epoch came from a real doppelganger, so no peer can overrule it.
-			seenLive := v.Doppelganger.State == sharedb.DoppelgangerDetected && v.Doppelganger.Epoch < w.on.LowWatermark.Target
-			if !seenLive && !v.CheckIsPostponed() && !mayLackHistory(m.HeardLog(v.Newest().Pool), m.Logs.DroppedImports, v) {
+			enough := w.givers >= v.VerdictsToPass() // we may have seen the key live since
+			if enough && !mayLackHistory(m.HeardLog(v.Newest().Pool), m.Logs.DroppedImports, v) {
 				c.Change(w.key, func(v *sharedb.ValidatorShares) { v.Doppelganger = sharedb.PassedCheck() })
 				changed = true
 			}

@@ -91,3 +91,38 @@ func TestNoVerdictEndsAPostponedCheck(t *testing.T) {
 		}
 	})
 }
+
+// A threshold of others signs with or without us, so the votes that we see may be theirs.
+func TestOnlyAThresholdOfVerdictsOutweighsASighting(t *testing.T) {
+	detectedIn := func(e duty.Epoch) sharedb.DoppelgangerCheck {
+		return sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: e}
+	}
+	for name, c := range map[string]struct {
+		check  sharedb.DoppelgangerCheck
+		clears bool
+	}{
+		"postponed":                {sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerChecking, Epoch: 999}, true},
+		"seen again from our turn": {detectedIn(998), true},
+		"seen in the second epoch": {detectedIn(999), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(first *pool) {
+				victim := first.op[2]
+				p := first.secondPoolOf(victim)
+				cert := p.importAlone(2, first.watermarkAt(997, 1000))
+				first.ok(victim.db.Update(func(contents *sharedb.Contents) bool {
+					contents.Change(cert.PublicKey, func(v *sharedb.ValidatorShares) { v.Doppelganger = c.check })
+					return true
+				}))
+				for _, own := range []id{11, 12, 12, 13} {
+					p.frameFrom(own, victim, clearedFrame(cert.PublicKey, cert.ImportName()))
+					time.Sleep(time.Second)
+					check := victim.stored().Validators[cert.PublicKey].Doppelganger
+					if (check == sharedb.PassedCheck()) != (c.clears && own == 13) {
+						first.Errorf("after the verdict of %d the check is %+v", own, check)
+					}
+				}
+			})
+		})
+	}
+}
