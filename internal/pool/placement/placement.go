@@ -27,6 +27,7 @@ type Operator struct {
 
 	// While ChooseCommittees runs: how many seats it has given this operator, and how many are its part of the request.
 	gained, quota int
+	hasQuota      bool
 }
 
 func (o Operator) String() string { return cmp.Or(o.Name, fmt.Sprint(o.ID)) }
@@ -39,26 +40,44 @@ func (o Operator) rank() int {
 	if o.freeSeats() == 0 {
 		return math.MaxInt32 + o.Seats - o.Capacity
 	}
-	if o.quota > 0 && o.gained >= o.quota {
+	if o.hasQuota && o.gained >= o.quota {
 		return math.MaxInt32/2 + o.gained
 	}
 	return o.Seats
 }
 
-// quota is how many seats of one request an operator gets while others will do: twice an even share, and in a small pool
-// no more than halfway from an even share to all. Otherwise an empty operator would sit in every new committee, and its
-// one failure put them all on the brink. Rebalancing evens out the rest.
-func quota(sizes []int, operators int) int {
-	even := (sum(sizes) + operators - 1) / max(operators, 1)
-	return min(2*even, (even+len(sizes)+1)/2)
+// farBehind is how many seats under the median an operator is when small requests would choose it time after time.
+const farBehind = 16
+
+// setQuotas says how many seats of one request an operator gets while others will do: twice an even share, and in a small
+// pool no more than halfway from an even share to all. Otherwise an empty operator would sit in every new committee, and
+// its one failure put them all on the brink. Rebalancing evens out the rest.
+func setQuotas(ops []Operator, sizes []int, rng *rand.Rand) {
+	if len(ops) == 0 {
+		return
+	}
+	seats := make([]int, len(ops))
+	for i, o := range ops {
+		seats[i] = o.Seats
+	}
+	slices.Sort(seats)
+	share := float64(sum(sizes)) / float64(len(ops))
+	exact := min(2*share, (share+float64(len(sizes)))/2)
+	even := int(math.Ceil(share))
+	for i := range ops {
+		o := &ops[i]
+		o.quota, o.hasQuota = min(2*even, (even+len(sizes)+1)/2), true
+		// A small request's quota is mostly rounding, so by chance it is rounded down. Many then add up to one large one.
+		if o.quota <= farBehind && o.Seats+farBehind < seats[len(seats)/2] {
+			o.quota = int(exact + rng.Float64())
+		}
+	}
 }
 
 // ChooseCommittees returns a committee, sorted, for each of the sizes. It does not change ops.
 func ChooseCommittees(ops []Operator, sizes []int, rng *rand.Rand) ([][]cluster.OperatorID, error) {
 	withRoom := slices.DeleteFunc(slices.Clone(ops), func(o Operator) bool { return o.freeSeats() == 0 })
-	for i, most := 0, quota(sizes, len(withRoom)); i < len(withRoom); i++ {
-		withRoom[i].quota = most
-	}
+	setQuotas(withRoom, sizes, rng)
 	r := newRoster(slices.Clone(withRoom))
 	if err := r.checkFeasible(sizes); err != nil {
 		return nil, err

@@ -228,3 +228,26 @@ func TestAnEmptyOperatorGetsAPartOfOneRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyOperatorGetsAPartOfManySmallRequests(t *testing.T) {
+	for operators, want := range map[int]int{8: 765, 160: 51} {
+		ops, rng := market(seeded(1), operators, 5000), seeded(1)
+		for i := range ops[1:] {
+			ops[1+i].Seats = 2000
+		}
+		for range 1020 {
+			committees, err := ChooseCommittees(ops, []int{4}, rng)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for i := range ops {
+				if slices.Contains(committees[0], ops[i].ID) {
+					ops[i].Seats++
+				}
+			}
+		}
+		if got := ops[0].Seats; got < want*9/10-15 || got > want*11/10+15 {
+			t.Errorf("of %d operators, the empty one must get about %d seats, and has %d", operators, want, got)
+		}
+	}
+}
