@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
@@ -80,6 +81,7 @@ func newCommand() *cobra.Command {
 			return nil
 		}
 	}
+	cli.ReadFlagsAsTyped(root)
 	return root
 }
 

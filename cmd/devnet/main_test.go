@@ -81,3 +81,17 @@ func TestAChainByItself(t *testing.T) {
 		t.Error("the chain did not end well")
 	}
 }
+
+func TestNumbersAreDecimal(t *testing.T) {
+	root := newCommand()
+	soak, _, err := root.Find([]string{"soak"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := soak.ParseFlags([]string{"--from", "010"}); err != nil || soak.Flag("from").Value.String() != "10" {
+		t.Errorf("010 is read as %v: %v", soak.Flag("from").Value, err)
+	}
+	if soak.ParseFlags([]string{"--seeds", "0x10"}) == nil {
+		t.Error("0x10 is taken")
+	}
+}

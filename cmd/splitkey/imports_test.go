@@ -38,7 +38,7 @@ func TestImportsPointDownTheArchitecturesList(t *testing.T) {
 // mayImport says what each folder may import besides itself. Neither node nor pool knows the other.
 // cmd/splitkey links none of the lab, and none of the pool: so an operator's memory does not pay for SQLite.
 var mayImport = map[string][]string{
-	"cmd/devnet":           {"lab", "node", "pool", "keys", "core", "eth", "base"},
+	"cmd/devnet":           {"cmd/internal/cli", "lab", "node", "pool", "keys", "core", "eth", "base"},
 	"cmd/splitkey":         {"cmd/internal/cli", "node", "keys", "core", "eth", "base"},
 	"cmd/splitkey-pool":    {"cmd/internal/poolcli", "cmd/internal/cli"},
 	"cmd/internal/poolcli": {"cmd/internal/cli", "pool", "keys", "core", "eth", "base"},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 func recordFlags(cmd *cobra.Command, record *manifest.OperatorRecord) {
 	cmd.Flags().StringVar(&record.Address, "address", "", "the `HOST:PORT` at which other operators and pools reach "+
 		"this one. The usual port is "+manifest.DefaultPort+". If NAT shuts it, other operators relay")
-	cmd.Flags().StringArrayVar(&record.MoreAddresses, "other-address", nil,
+	cmd.Flags().StringSliceVar(&record.MoreAddresses, "other-address", nil,
 		"another `HOST:PORT`, such as one of IPv6, which is tried after --address; repeat the flag for more")
 	cmd.Flags().IntVar(&record.Capacity, "capacity", 0, "the most validators to serve, for all pools together")
 	cmd.Flags().StringToStringVar(&record.Labels, "label", nil, "a `NAME=VALUE` for something that can make several "+
@@ -31,7 +32,7 @@ func recordCommand(o *options) *cobra.Command {
 		Short: "Change the addresses, capacity or labels in the operator record",
 		Long: `Sign the operator record with the next sequence number, and write it to record.json.
 The operator must be stopped.
-The addresses that are given replace all former ones.
+What the flags do not name is kept. --other-address replaces all former other addresses.
 New addresses reach the other operators and the pools by themselves, once the operator runs again.
 For a new capacity or label, hand the new file to your pools.
 A label with no value is removed. With no flag, the record is written again as it is.`,
@@ -42,9 +43,17 @@ A label with no value is removed. With no flag, the record is written again as i
 	recordFlags(cmd, &asked)
 	cmd.Flags().IntVar(&asked.Sequence, "sequence", 0,
 		"raise the sequence number to this, if a pool has a later record than this folder")
+	// Leaves one address. Off, since a change of the first address says nothing of the others. Turn it on if they have
+	// gone too. Its gain was not measured: journal/decisions/typed-input.md.
+	noOthers := cmd.Flags().Bool("no-other-addresses", false, "drop every address but that of --address")
+	cmd.MarkFlagsMutuallyExclusive("other-address", "no-other-addresses")
 	amend := func(record manifest.OperatorRecord) manifest.OperatorRecord {
-		if asked.Address != "" || len(asked.MoreAddresses) > 0 {
-			addresses := append([]string{cmp.Or(asked.Address, record.Address)}, asked.MoreAddresses...)
+		if asked.Address != "" || len(asked.MoreAddresses) > 0 || *noOthers {
+			first, others := cmp.Or(asked.Address, record.Address), asked.MoreAddresses
+			if len(others) == 0 && !*noOthers {
+				others = slices.DeleteFunc(slices.Clone(record.MoreAddresses), func(a string) bool { return a == first })
+			}
+			addresses := append([]string{first}, others...)
 			// Even the same addresses count as a move: this folder may be a backup, and know nothing of a later one.
 			record = record.MovedTo(addresses, time.Now())
 		}

@@ -45,6 +45,8 @@ func TestAPoolsCommandKeepsWhatItDoesNotName(t *testing.T) {
 	s.ok(policy+" --gas-limit 0200000000 --builder-urls https://a.example,https://b.example/?key="+secret,
 		`builders ["https://a.example" "https://b.example/?***"], gas limit 200000000`)
 
+	s.ok("pool witnesses a,b, c;d --dir p"+guardianOf("p"), "")
+
 	rule := "pool rule --dir p" + guardianOf("p")
 	s.fails(rule+" --after 9h", "name the spares")
 	s.ok(rule+" --spares a --after 9h --pause 50h", "")
@@ -121,5 +123,46 @@ func TestSettingsAsPeopleTypeThem(t *testing.T) {
 		if saved := s.read("a/config.yaml"); !strings.Contains(saved, want) {
 			t.Errorf("want %q in:\n%s", want, saved)
 		}
+	}
+}
+
+func TestARecordKeepsTheAddressesThatItsCommandDoesNotName(t *testing.T) {
+	s := newShell(t)
+	s.newOperator("a")
+	const record = "record --dir a "
+	s.ok(record+"--other-address 127.0.0.1:2,127.0.0.1:3", ": 127.0.0.1:1 and 127.0.0.1:2 and 127.0.0.1:3, ")
+	s.ok(record+"--address 127.0.0.1:4", ": 127.0.0.1:4 and 127.0.0.1:2 and 127.0.0.1:3, ")
+	s.ok(record+"--address 127.0.0.1:3", ": 127.0.0.1:3 and 127.0.0.1:2, ")
+	s.fails(record+"--other-address 127.0.0.1:2,127.0.0.1:0x10", "no decimal number")
+	s.fails(record+"--other-address ,", "give an address")
+	s.ok(record+"--no-other-addresses", ": 127.0.0.1:3, ")
+}
+
+func TestANewGuardianKeepsAThresholdThatWasChosen(t *testing.T) {
+	s := newShell(t)
+	s.runOperators("a", "b", "c", "d")
+	var keys []string
+	for _, holder := range strings.Fields("g1 g2 g3 g4") {
+		keys = append(keys, strings.Fields(s.run("pool guardian-key"+guardianOf(holder), "0x", false))[0])
+	}
+	list := func(keys []string) string { return strings.Join(keys, ",") }
+	s.ok(initPoolOf("p", "a", "b", "c", "d")+" --guardian-threshold 3 --guardian-key "+list(keys[:3]), "")
+	s.serve("p", "a", "b", "c", "d")
+	s.fails("pool guardian --dir p --keys "+list(keys), "give --threshold")
+	s.fails("pool guardian --dir p --draft d.json --keys "+list(keys[1:]), "pool sign")
+	s.ok("pool sign d.json --yes"+guardianOf("g1"), "3 of")
+}
+
+func TestDoctorCallsNoSizeGoodThatDidNotReachTheNode(t *testing.T) {
+	s := newShell(t)
+	s.newOperator("a")
+	for _, status := range []int{http.StatusForbidden, http.StatusBadGateway} {
+		t.Setenv("SPLITKEY_BEACON", s.gate(func(r *http.Request) (int, string) {
+			if r.ContentLength > 1<<20 {
+				return status, ""
+			}
+			return 0, ""
+		}))
+		s.ok("doctor --quick --dir a", "did not get through")
 	}
 }

@@ -17,9 +17,9 @@ A byte order mark became part of a password. A hosted node's URL, a client's fol
 
 **An empty operator in a large request.** The least loaded operator got each seat, so a newcomer sat in all 1,020 committees of one import. A hard cap would make plans fail that labels force.
 So an operator that has had its quota only goes to the back of the queue. Twice an even share was the first idea, but with eight operators that is still every committee.
-The quota is therefore also at most halfway from an even share to all: 52 of 1,020 with 160 operators, and 765 with eight. Many small requests in a row still each choose the newcomer.
+The quota is therefore also at most halfway from an even share to all: 52 of 1,020 with 160 operators, and 765 with eight. Many small requests in a row each chose the newcomer all the same, since each quota was rounded up to one. For an operator more than 16 seats under the median, a small quota is now rounded by chance. To do so for all would unbalance an even pool.
 
 **Deposits in the queue.** The API gives the whole of `pending_deposits` or nothing. It is read only while a key has no account. A deposit can be credited between the two readings, so keys that are in neither are looked up once more.
 If the queue cannot be read, the status is unknown: "not deposited" would invite a second payment.
 
-**Left as it is.** `splitkey record --address` replaces all addresses, as its help says: after a move the old ones are wrong. `pool guardian` names a whole guardian, with its threshold.
+**First left as they were.** `splitkey record --address` replaced all addresses, as its help said, and `pool guardian` reset the threshold. Both now keep what they do not name. A stale address costs a caller a quarter of a second, while a dropped one can cut peers off. And one new key turned a guardian of 3 of 3 into 2 of 3.

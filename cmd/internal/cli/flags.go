@@ -81,8 +81,7 @@ func (f *typedFlag) takesSeveral() bool {
 // tidy returns a value in the one form that the flag library reads rightly.
 func (f *typedFlag) tidy(text string) (string, error) {
 	if name, _ := pflag.UnquoteUsage(f.flag); name == "HOST:PORT" {
-		text = strings.TrimSpace(text)
-		return text, typed.CheckPort(text)
+		return f.tidyAddresses(text)
 	}
 	switch kind := f.Type(); kind {
 	case "stringSlice":
@@ -115,6 +114,21 @@ func (f *typedFlag) tidy(text string) (string, error) {
 		}
 		return text, nil
 	}
+}
+
+func (f *typedFlag) tidyAddresses(text string) (string, error) {
+	addresses := []string{strings.TrimSpace(text)}
+	if f.takesSeveral() {
+		if addresses = typed.List(text); len(addresses) == 0 {
+			return "", errors.New("give an address")
+		}
+	}
+	for _, address := range addresses {
+		if err := typed.CheckPort(address); err != nil {
+			return "", err
+		}
+	}
+	return strings.Join(addresses, ","), nil
 }
 
 var spacedPairs = regexp.MustCompile(`\s*([,=])\s*`)

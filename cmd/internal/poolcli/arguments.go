@@ -32,6 +32,14 @@ func validatorArgs(cmd *cobra.Command) *[]tbls.PublicKey {
 	return keys
 }
 
+// listedIn returns the names in some arguments. Those that hold none stay, to be refused: no names may mean all.
+func listedIn(args []string) []string {
+	if words := typed.List(args...); len(words) > 0 {
+		return words
+	}
+	return args
+}
+
 func parseKeys(args []string) ([]tbls.PublicKey, error) {
 	words := typed.List(args...)
 	if len(args) > 0 && len(words) == 0 { // no keys would mean the whole pool

@@ -101,7 +101,7 @@ This takes the guardian, but no vote and no hot key. It succeeds once enough wit
 		}
 		o.needsNoWitness = !*all // a cancellation fails by itself if too few hear it
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			cancelled, err := p.Cancel(ctx, ids)
+			cancelled, err := p.Cancel(ctx, listedIn(ids))
 			for _, w := range cancelled {
 				p.sayCancelled(w)
 			}

@@ -73,6 +73,7 @@ func guardianCommand(o *poolOptions) *cobra.Command {
 		Use:   "guardian",
 		Short: "Replace the guardian's keys, after the pool's delay",
 		Long: `The present guardian names the next. Keep the present keys until "pool status" shows that nothing waits.
+With no --threshold, one that is not just over half stays as it is. For another number of keys it must be given.
 A checksum catches a mistyped key. But first have each holder run "pool guardian-key" on its file once more:
 a guardian whose keys nobody can open can never be replaced, and no validator could exit.`,
 		Example: "  splitkey pool guardian --keys 0x...,0x...,0x... " +
@@ -88,6 +89,9 @@ a guardian whose keys nobody can open can never be replaced, and no validator co
 			return err
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			if err := p.keepThreshold(ctx, &guardian); err != nil {
+				return err
+			}
 			if err := p.SetGuardian(ctx, guardian); err != nil {
 				return err
 			}
@@ -98,6 +102,24 @@ a guardian whose keys nobody can open can never be replaced, and no validator co
 		})
 	}
 	return cmd
+}
+
+// keepThreshold lets no default replace a threshold that somebody has chosen.
+func (p openPool) keepThreshold(ctx context.Context, next *manifest.Guardian) error {
+	if p.cmd.Flags().Changed("threshold") {
+		return nil
+	}
+	if err := p.ReadAndConfirm(ctx); err != nil {
+		return err
+	}
+	switch present := p.State().Guardian; {
+	case len(present.Keys) == len(next.Keys):
+		next.Threshold = present.Threshold
+	case present.Threshold != len(present.Keys)/2+1:
+		return fmt.Errorf("the present guardian is %d of %d keys, so give --threshold for the %d new ones",
+			present.Threshold, len(present.Keys), len(next.Keys))
+	}
+	return nil
 }
 
 func hotKeyCommand(o *poolOptions) *cobra.Command {

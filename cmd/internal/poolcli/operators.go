@@ -72,7 +72,7 @@ an entry, and the log would fork. The mandate changes nothing in the log, and co
 	}
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
-		return o.withOperators(cmd, names, func(ctx context.Context, p openPool, ids []cluster.OperatorID) error {
+		return o.withOperators(cmd, listedIn(names), func(ctx context.Context, p openPool, ids []cluster.OperatorID) error {
 			if err := p.SayGone(ctx, ids); err != nil {
 				return err
 			}
@@ -92,7 +92,7 @@ like a committee. The present witnesses decide the change. If over a third of th
 	}
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
-		return o.withOperators(cmd, names, func(ctx context.Context, p openPool, ids []cluster.OperatorID) error {
+		return o.withOperators(cmd, listedIn(names), func(ctx context.Context, p openPool, ids []cluster.OperatorID) error {
 			if err := p.SetWitnesses(ctx, ids); err != nil {
 				return err
 			}

@@ -197,7 +197,7 @@ A bar, and lifting it, each take a mandate and no delay. A proved cheat is barre
 	lift := cmd.Flags().Bool("lift", false, "let them gain seats again, and set aside any evidence against them")
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
-		return o.withOperators(cmd, names, func(ctx context.Context, p openPool, ids []cluster.OperatorID) error {
+		return o.withOperators(cmd, listedIn(names), func(ctx context.Context, p openPool, ids []cluster.OperatorID) error {
 			change := p.Bar
 			if *lift {
 				change = p.LiftBar

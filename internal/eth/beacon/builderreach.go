@@ -42,7 +42,8 @@ func (c *Client) noteBuilder(n *node, builder string, err error) {
 		word.until = now + registrationWordEpochs
 	}
 	if answered {
-		word.refusal = refused
+		secrets, _ := parseAddress(builder) // the status shows the answer, which may repeat a key in the builder's URL
+		word.refusal = &refusal{refused.status, secrets.mask(refused.text)}
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -39,6 +40,7 @@ func Parse(text []byte) (*Scenario, error) {
 	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
 		return nil, errors.New("a file holds one scenario: remove what follows the first YAML document")
 	}
+	dropLeadingZeros(&document)
 	s := Default()
 	if err := s.read(document.Content[0]); err != nil {
 		return nil, err
@@ -47,6 +49,18 @@ func Parse(text []byte) (*Scenario, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+var leadingZeros = regexp.MustCompile(`^([-+]?)0+([0-9]+)$`)
+
+// dropLeadingZeros keeps the library from reading 010 as eight.
+func dropLeadingZeros(node *yaml.Node) {
+	if node.ShortTag() == "!!int" {
+		node.Value = leadingZeros.ReplaceAllString(node.Value, "$1$2")
+	}
+	for _, inner := range node.Content {
+		dropLeadingZeros(inner)
+	}
 }
 
 // Marshal returns the scenario as YAML, with the seed and every default spelt out.

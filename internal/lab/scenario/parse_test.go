@@ -189,3 +189,10 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestALeadingZeroMeansNothing(t *testing.T) {
+	s, err := Parse([]byte("{slots: 0100, operators: 010, events: [{at: 010, do: kill, who: {ids: [010]}}]}"))
+	if err != nil || s.Slots != 100 || s.Operators != 10 || s.Events[0].Who.IDs[0] != 10 {
+		t.Errorf("%+v: %v", s, err)
+	}
+}

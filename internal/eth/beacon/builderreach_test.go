@@ -1,0 +1,17 @@
+package beacon
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+)
+
+func TestANodesRefusalShowsNoKeyOfABuilder(t *testing.T) {
+	const builder = "https://builder.example/?key=hunter2"
+	c := replay(t)
+	n := c.nodes()[0]
+	c.noteBuilder(n, builder, &refusal{http.StatusBadRequest, []byte("cannot reach " + builder)})
+	if answer := n.noBuilder(0); strings.Contains(answer, "hunter2") || !strings.Contains(answer, "builder.example") {
+		t.Errorf("the status shows %q", answer)
+	}
+}
