@@ -8,6 +8,9 @@ With 5 of 13 witnesses dead, `scenarios/bench/witnesses-away.yaml` lands 396 of 
 
 **Cause.** A takeover may have dropped a watermark, so it puts every earlier share in doubt. Only 2f + 1 other members that plan end a doubt, or stand in for the witnesses, and two uncleared members of four leave only two.
 
+**Lost logs.** A witness that knows of a loss counts as away. Two of four that lose their logs at once cannot catch up without the guardian's `pool gone`. If they are members too, their committee stops until then, where 943b0e31 signed on.
+To count them once all witnesses answer would leave an entry with one holder, who may be the liar. `TestTwoLostLogsStopNoCommittee` is marked as expected to fail.
+
 **What was tried for the takeover.** In 3a9934b6, a member that was cleared while its log had a takeover said so in its vault, and that takeover then raised no doubt.
 That ended the wait, and held in the model, which assumes that f + 1 old witnesses have heard of a takeover or are silent. A takeover needs no word of theirs, and without it the rule got validators slashed: [S48](S48.md). So it was taken out again.
 

@@ -238,7 +238,7 @@ func (w Witness) CatchUp(brought Answers) error {
 		errs = append(errs, w.takeGone(brought.Gone))
 	}
 	w.weighBlanks()
-	return errors.Join(errs...)
+	return errors.Join(append(errs, w.noteCaughtUp())...)
 }
 
 func (w Witness) takeAnswer(a *Answer) error {

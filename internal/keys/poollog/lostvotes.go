@@ -21,9 +21,22 @@ var errLostEntries = errors.New("our log has lost entries, so we neither vote no
 	"again; if nobody has them, run `splitkey pool takeover`")
 
 // isBlank is false once we have caught up, since that makes good whatever we have lost.
-func (w Witness) isBlank() bool {
-	notes := &w.Log.notes
-	return !w.Start.caughtUp && (notes.Ballot.Head.Entry == manifest.Digest{} || notes.OnlyTaken)
+func (w Witness) isBlank() bool { return !w.Start.caughtUp && w.Log.notes.holdNoVote() }
+
+func (n *Notes) holdNoVote() bool { return n.Ballot.Head.Entry == manifest.Digest{} || n.OnlyTaken }
+
+// noteCaughtUp saves that a loss is made good, as our next vote would. An idle pool may ask for none in months, and we
+// would count as lost again at each start.
+func (w Witness) noteCaughtUp() error {
+	l := w.Log
+	if !w.Start.caughtUp || !l.notes.holdNoVote() || !slices.Contains(l.state.deciders, w.Self) || w.hasLostEntries() {
+		return nil
+	}
+	notes := l.notes.clone()
+	if notes.OnlyTaken = false; notes.Ballot.Head.Entry == (manifest.Digest{}) {
+		notes.Ballot.Head = Head{Takeover: l.state.Takeover, Height: l.state.Height, Entry: l.state.Entry}
+	}
+	return l.saveNotes(notes)
 }
 
 // hasLostEntries reports whether our ballot or the vault shows that we have had a later log.

@@ -57,7 +57,8 @@ func (a *Asker) WhyUnheard(pool manifest.Digest) error {
 		return errors.New("our log of the pool is full, so we cannot tell what it lacks: " +
 			"we must raise our setting pool_log_mib, and restart")
 	case len(w.Lost) > 0:
-		return fmt.Errorf("the pool's witnesses %s have lost entries or votes: run `splitkey pool resume`", strings.Join(w.Lost, ", "))
+		return fmt.Errorf("the pool's witnesses %s have lost entries or votes: `splitkey pool status` says what they wait for",
+			strings.Join(w.Lost, ", "))
 	case w.Lacking == 0 && len(w.Silent) == 0:
 		return errors.New("the pool's witnesses have shown us less of its log than we have had: run `splitkey pool resume`")
 	}

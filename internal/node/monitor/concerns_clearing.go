@@ -22,7 +22,8 @@ func (r *review) clearingFix() string {
 			fixes = append(fixes, fmt.Sprintf("Its log of pool %s is full: raise the setting pool_log_mib, and restart.", w.Pool))
 		} else if len(w.Lost) > 0 {
 			fixes = append(fixes, fmt.Sprintf("Pool %s must have %d more of these witnesses answer: %s. Of those, %s have lost "+
-				"entries or votes, and count once they have caught up: ask the pool to run `splitkey pool resume`.",
+				"entries or votes, and count once they have caught up. If that lasts, the pool's `splitkey pool status` says "+
+				"what they wait for. As a rule its guardian must then name them to `splitkey pool gone`.",
 				w.Pool, w.Lacking, strings.Join(w.Silent, ", "), strings.Join(w.Lost, ", ")))
 		} else if w.Lacking > 0 {
 			fixes = append(fixes, fmt.Sprintf("Pool %s must have %d more of these witnesses answer: %s. Ask them to come back.",

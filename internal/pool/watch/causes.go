@@ -169,7 +169,8 @@ var (
 		cause: "uncleared", severity: Warning, effect: blocking, title: "Members wait to be cleared after a start",
 		text: "has not ruled out that its disk is from before a resharing, a stop or a takeover, and does not attest",
 		fix: "Bring back any witnesses that are down, and run `splitkey pool resume`. After a takeover, run " +
-			"`splitkey pool refresh`. Neither finality nor a vouch of the pool clears a member.",
+			"`splitkey pool refresh`. If witnesses have lost their logs, see `splitkey pool gone --help`. " +
+			"Neither finality nor a vouch of the pool clears a member.",
 	})
 	unindexed = define(kind{
 		cause: "no_index", severity: Warning, effect: blocking, title: "Members do not know that validators are active",
