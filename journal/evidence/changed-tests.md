@@ -734,6 +734,25 @@ See [missing-inputs](../decisions/missing-inputs.md). No timing, workload or see
 | The rigs of `slashing`, `recovery`, `engine`, `adversary` and `sim` have witnesses that answer, and those of the key manager name each input | Their keys had no pool, and so skipped the clearing |
 | The log keeper's `court` gives its witnesses a ballot before a hearing | Its entries are signed with no vote, which now reads as a loss |
 
+A second reader, who wrote none of these, has read them and three changes that came with [typed input](../decisions/typed-input.md).
+
+| Change | Verdict |
+|---|---|
+| The seven sources | As strict. Each is still an exact value, and a higher source forbids more. In `TestAnImportThatLosesARaceKeepsItsHistory` the 20 follows only from the loser's history: without it the source is 10. The thief's copy must match the owner's watermark, which both of its tests check |
+| The rigs with witnesses | As strict. Those keys were cleared with no hearing, and no assertion has changed. The tests of the clearing use a pool for which the rig of `recovery` does not answer. The key manager's rigs show an empty log where they showed none, and each missing input has a new test |
+| The `court`'s ballots | As strict for the old tests, and its `forgetful` witnesses cover the case that the ballots hide. But no test restarted a witness that had caught up, and that [hid a bug](input-and-start-attack.md) |
+| `TestBadAddress` no longer refuses `?a=b`, and refuses `#a=b` and a comma in the host | As strict. A query is now valid, and `TestAKeyInANodesQueryIsSentAndNeverShown` covers it |
+| `TestADraftFromALogThatMayBeBehindSaysSo` asks for epoch 999,999 in place of 99,999,999 | As strict. The old epoch is refused before any draft. The test needs only one in the future, and expects the same words |
+| `TestAPolicyIsOrderedOnceAndHoldsFromItsEpoch` calls `ChangeOwnPolicy` | As strict. The validator has no policy of its own before, so the order and the checks are the same |
+
+### With the attack on input and starts
+
+No second reader has checked this yet.
+
+| Change | Why |
+|---|---|
+| In `model/lastvote`, verdicts can end a detection from the committee's first epoch on, as in the product. `sighting_holds` and `no_surround` now hold of a member without which the others could not sign, and no longer of one that joins a threshold | The model let no verdict end a detection, which hid a hole. A member that joins 2f + 1 signers changes no signature. The four old controls still fail, and so do two new ones |
+
 ### A faster CI, and no code for v0.1.0's programs
 
 No second reader has checked these yet.

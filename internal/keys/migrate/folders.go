@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -28,12 +30,16 @@ type Keystore struct {
 // FindKeystores reads the keystores that some paths name or hold, and finds each one's password among some others.
 // Both kinds of path may be files, or folders as Lighthouse, Lodestar, Nimbus, Prysm and Teku lay them out.
 func FindKeystores(paths, passwordPaths []string) (keystores []Keystore, _ error) {
+	listed := map[string]definition{}
 	for _, path := range paths {
-		found, err := keystoresAt(path)
+		found, err := keystoresAt(path, listed)
 		if err != nil {
 			return nil, err
 		}
 		keystores = append(keystores, found...)
+	}
+	if err := applyDefinitions(keystores, listed); err != nil {
+		return nil, err
 	}
 	return keystores, pairPasswords(keystores, passwordPaths)
 }
@@ -75,7 +81,8 @@ func readKeystore(path string) (Keystore, error) {
 	return Keystore{Path: path, Contents: contents, publicKey: fmt.Sprintf("%x", []byte(f.Pubkey))}, nil
 }
 
-func keystoresAt(path string) (keystores []Keystore, _ error) {
+// keystoresAt adds to listed what it finds of Lighthouse's list.
+func keystoresAt(path string, listed map[string]definition) (keystores []Keystore, _ error) {
 	if !isFolder(path) {
 		keystore, err := readKeystore(path)
 		return []Keystore{keystore}, err
@@ -84,7 +91,6 @@ func keystoresAt(path string) (keystores []Keystore, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	listed := map[string]definition{}
 	for _, file := range files {
 		switch name := strings.ToLower(filepath.Base(file)); {
 		case name == definitionsFile:
@@ -104,7 +110,7 @@ func keystoresAt(path string) (keystores []Keystore, _ error) {
 	if len(keystores) == 0 {
 		return nil, fmt.Errorf("%s holds no EIP-2335 keystore", path)
 	}
-	return keystores, applyDefinitions(keystores, listed)
+	return keystores, nil
 }
 
 // isOtherJSON reports whether a file is sound and no keystore, as deposit data is. A broken file may have been one.
@@ -119,6 +125,7 @@ const definitionsFile = "validator_definitions.yml"
 
 type definition struct {
 	Enabled      bool    `yaml:"enabled"`
+	Type         string  `yaml:"type"`
 	PublicKey    string  `yaml:"voting_public_key"`
 	Password     *string `yaml:"voting_keystore_password"`
 	PasswordFile string  `yaml:"voting_keystore_password_path"`
@@ -140,7 +147,10 @@ func readDefinitions(path string, into map[string]definition) error {
 	return nil
 }
 
+// applyDefinitions also refuses to leave out a key that Lighthouse runs from another folder. Its owner stops that client
+// for good, and nobody would sign for the key.
 func applyDefinitions(keystores []Keystore, listed map[string]definition) error {
+	found := map[string]bool{}
 	for i := range keystores {
 		keystore := &keystores[i]
 		d, isListed := listed[keystore.publicKey]
@@ -151,6 +161,13 @@ func applyDefinitions(keystores []Keystore, listed map[string]definition) error 
 		keystore.PasswordFile = d.PasswordFile
 		if d.Password != nil {
 			keystore.Password = new(vault.PasswordOf(*d.Password))
+		}
+		found[keystore.publicKey] = true
+	}
+	for _, key := range slices.Sorted(maps.Keys(listed)) {
+		if d := listed[key]; d.Enabled && d.Type != "web3signer" && !found[key] {
+			return fmt.Errorf("%s says that Lighthouse also runs the key 0x%.96s, whose keystore lies elsewhere: "+
+				"name that too, or name the keystores that you mean and not their folder", definitionsFile, key)
 		}
 	}
 	return nil

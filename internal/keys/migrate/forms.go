@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/sparsejson"
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -70,7 +71,7 @@ func checkAnswer(data []byte) error {
 		return errors.New("it has slashing_protection, but is no answer of the Keymanager API: give that field alone")
 	}
 	for i, key := range answer.Data {
-		if key.Status == "error" {
+		if strings.EqualFold(key.Status, "error") {
 			return fmt.Errorf("the client says in it that it could not delete key %d, SO IT MAY STILL SIGN: "+
 				"stop that client, and export its history again", i+1)
 		}

@@ -32,6 +32,7 @@ func TestAHistoryInOtherToolsForms(t *testing.T) {
 		strings.NewReplacer(`"5"`, "5", `"7"`, "7", `"8"`, "8", `"9"`, "9").Replace(good): "",
 		strings.Replace(good, `"pubkey":"0x`, `"pubkey":"`, 1):                            "",
 
+		answer("ERROR", quoted):                                "MAY STILL SIGN",
 		answer("error", quoted):                                "MAY STILL SIGN",
 		answer("deleted", good+`,"slashing_protection":`+good): "twice",
 		`{"slashing_protection":` + good + "," + good[1:]:      "that field alone",
@@ -109,16 +110,18 @@ func TestKeystoresInClientsFolders(t *testing.T) {
 	}{
 		"by public key": {files{"v/$A/keystore.json": a, "v/$B/voting-keystore.json": "\ufeff" + b, "s/$A": "pa", "s/$B": "pb\r\n",
 			"v/deposit_data.json": "[{}]", "v/slashing_protection.sqlite": "x"}, "v", "s", ""},
-		"by file name":  {files{"k/1/x.json": a, "k/2/x.json": b, "p/1/x.txt": "pa", "p/2/x.txt": "pb"}, "k", "p", ""},
-		"in one folder": {files{"k/a.json": a, "k/b.json": b, "k/a.txt": "pa", "k/b.txt": "pb", "k/a.json.lock": ""}, "k", "k", ""},
-		"in order":      {files{"a.json": a, "b.json": b, "x": "pa", "y": "pb"}, "b.json a.json", "y x", ""},
-		"listed":        {files{"v/a.json": a, "v/b.json": b, "s": "pb", "v/" + definitionsFile: list}, "v", "", ""},
+		"by file name":    {files{"k/1/x.json": a, "k/2/x.json": b, "p/1/x.txt": "pa", "p/2/x.txt": "pb"}, "k", "p", ""},
+		"in one folder":   {files{"k/a.json": a, "k/b.json": b, "k/a.txt": "pa", "k/b.txt": "pb", "k/a.json.lock": ""}, "k", "k", ""},
+		"in order":        {files{"a.json": a, "b.json": b, "x": "pa", "y": "pb"}, "b.json a.json", "y x", ""},
+		"listed":          {files{"v/a.json": a, "v/b.json": b, "s": "pb", "v/" + definitionsFile: list}, "v", "", ""},
+		"one named apart": {files{"v/a.json": a, "b.json": b, "s": "pb", "v/" + definitionsFile: list}, "v b.json", "", ""},
 
-		"disabled": {files{"v/a.json": a, "v/" + definitionsFile: strings.ReplaceAll(list, "true", "false")}, "v", "", "disabled"},
-		"too many": {files{"a.json": a, "x": "pa", "y": "pb"}, "a.json", "x y", "as many files as keystores"},
-		"lacking":  {files{"a.json": a, "b.json": b, "s/$A": "pa"}, "a.json b.json", "s", "for b.json"},
-		"broken":   {files{"v/a.json": a, "v/b.json": b[:99]}, "v", "", "cut short"},
-		"none":     {files{"v/x": ""}, "v", "", "holds no"},
+		"one lies elsewhere": {files{"v/a.json": a, "v/" + definitionsFile: list}, "v", "", "also runs the key"},
+		"disabled":           {files{"v/a.json": a, "v/" + definitionsFile: strings.ReplaceAll(list, "true", "false")}, "v", "", "disabled"},
+		"too many":           {files{"a.json": a, "x": "pa", "y": "pb"}, "a.json", "x y", "as many files as keystores"},
+		"lacking":            {files{"a.json": a, "b.json": b, "s/$A": "pa"}, "a.json b.json", "s", "for b.json"},
+		"broken":             {files{"v/a.json": a, "v/b.json": b[:99]}, "v", "", "cut short"},
+		"none":               {files{"v/x": ""}, "v", "", "holds no"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Chdir(t.TempDir())
