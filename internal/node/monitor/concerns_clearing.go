@@ -23,7 +23,8 @@ func (r *review) clearingFix() string {
 		} else if len(w.Lost) > 0 {
 			fixes = append(fixes, fmt.Sprintf("Pool %s must have %d more of these witnesses answer: %s. Of those, %s have lost "+
 				"entries or votes, and count once they have caught up. If that lasts, the pool's `splitkey pool status` says "+
-				"what they wait for. As a rule its guardian must then name them to `splitkey pool gone`.",
+				"what they wait for. As a rule its guardian must then run `splitkey pool gone`, with their names, "+
+				"or with that of a witness that is dead.",
 				w.Pool, w.Lacking, strings.Join(w.Silent, ", "), strings.Join(w.Lost, ", ")))
 		} else if w.Lacking > 0 {
 			fixes = append(fixes, fmt.Sprintf("Pool %s must have %d more of these witnesses answer: %s. Ask them to come back.",
