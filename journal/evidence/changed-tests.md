@@ -763,6 +763,10 @@ No second reader has checked these yet.
 | `takeTurn` gives room to the longest waiting test, and `-parallel` no longer caps the tests at 32 | The room is the same, so up to 55 small scenarios can now run at once |
 | Five mutants begin their histories at the seed that last caught them | The same bugs and promises. The search still goes on to later seeds |
 | A mutant's control is the shared build with nothing planted, and runs once for each test | It was the plain build, which `make test` and `make sweeps` still run |
+| `a-start-clears` has a new first seed | The same bug and check. Its old seed no longer showed it |
+| `joins-before-its-payload-vote` names the new `TestAMemberWhoseNodeAnswersLateStillVotesOnThePayload` | It survived its old test, which stays, once members waited for the blobs |
+| `TestExecutionAPIFollowsTheScenario` closes its host after the chain has ended | Its clean-up raced. No step or check has changed |
+| `TestEachFaultShowsInEachView` gains two rows | Stricter |
 | The log keeper's `court` locks `up` | The fixture raced. No step or check has changed |
 | `TestPartialsOfVersion9AreReadAndWritten`, `TestPlanFramesOfVersion9AreReadAndWrittenAndKnownAsSuch` and `TestFellowsOfAReleaseWithNoClearingCountOnlyOnceWeAreCleared` are gone; `TestAnOperatorTellsItsLinksWhichFramesAreOverdue` loses its frame of version 9 | No peer of version 9 can link |
 | `TestAnOperatorCannotHoldUpVotesOnAHiddenOnesDownlink` is gone | Its receiver played v0.1.0. `TestAnOperatorCannotFillAHiddenOperatorsDownlink` and `TestVotesCrossAThinDownlinkThroughoutAFlood` have real receivers |
