@@ -112,8 +112,13 @@ func gweiOf(wei string) uint64 {
 func (c *Client) fetchWithBuilders(ctx context.Context, q duty.Query) (duty.Value, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	listed := askAside(ctx, c, stakedBuilders)
-	debts := []<-chan []debt{askAside(ctx, c, pendingPayments), askAside(ctx, c, pendingWithdrawals)}
+	listed := aside(func() (duty.StakedBuilders, error) { return askPatiently(ctx, c, stakedBuilders) })
+	// Nimbus lists no debts. A spare does not stand in for it, since false debts would have us refuse every bid.
+	preferred := c.preferred()
+	debts := []<-chan []debt{
+		aside(func() ([]debt, error) { return pendingPayments(ctx, preferred) }),
+		aside(func() ([]debt, error) { return pendingWithdrawals(ctx, preferred) }),
+	}
 	value, err := c.fetch(ctx, q)
 	block, hasBid := value.(*duty.BidBlock)
 	if err != nil || !hasBid {
@@ -133,11 +138,11 @@ func (c *Client) fetchWithBuilders(ctx context.Context, q duty.Query) (duty.Valu
 	return block, nil
 }
 
-// askAside gives the zero value if no node answers.
-func askAside[T any](ctx context.Context, c *Client, q question[T]) <-chan T {
+// aside asks in the background, and drops the error.
+func aside[T any](ask func() (T, error)) <-chan T {
 	answer := make(chan T, 1)
 	go func() {
-		value, _ := askPatiently(ctx, c, q)
+		value, _ := ask()
 		answer <- value
 	}()
 	return answer

@@ -68,8 +68,20 @@ func (n *node) client(ctx context.Context) string {
 	client := clientOf(answer.Version)
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if known.client != "" && client != known.client {
+		n.health.hadExecution, n.health.noExecution = false, false // that was another client's word
+	}
 	n.software.client = client
 	return client
+}
+
+// identify asks a node for its client, which may have changed since we were last in contact.
+// Whether we believe its el_offline depends on that.
+func (n *node) identify(ctx context.Context) {
+	n.mu.Lock()
+	n.software.validUntil = 0
+	n.mu.Unlock()
+	n.client(ctx)
 }
 
 func clientOf(version string) string {

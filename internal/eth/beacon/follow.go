@@ -78,6 +78,9 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 			wait.Signal(f.prepareAgain)
 		case <-alarm.C:
 		}
+		if len(f.streams) > 1 {
+			c.chooseForks() // which depends on how old the nodes' heads are
+		}
 		f.passOnHead()
 		alarm.Reset(f.refresh(ctx))
 	}
@@ -142,6 +145,7 @@ func (f *follower) trouble(ctx context.Context, err error) {
 func (f *follower) onConnect(ctx context.Context, n *node) {
 	f.lists.Forget()
 	wait.Signal(f.prepareAgain)
+	f.workers.Go(func() { n.identify(ctx) })
 	f.workers.Go(func() {
 		bounded, cancel := context.WithTimeout(ctx, f.timeout)
 		defer cancel()

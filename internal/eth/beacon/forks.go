@@ -71,7 +71,7 @@ func withBuiltInForks(claim Claim) []duty.Fork {
 
 // chooseForks gives the chain the schedule of the first node with which we are in contact, beside the built-in one.
 // So a spare's forks count only while every node before it is silent or refused, and a silent node's are forgotten.
-// A node that lacks a built-in fork is out of date, and goes last.
+// A node that lacks a built-in fork is out of date, and goes last. So does one that a fork has left behind.
 // While no node is in contact, nothing is signed, and the last schedule stays.
 func (c *Client) chooseForks() {
 	c.mu.Lock()
@@ -92,8 +92,24 @@ func (c *Client) chooseForks() {
 		return !slices.ContainsFunc(known.Forks, func(f duty.Fork) bool { return h.forkAt(chain, f.Epoch).Version != f.Version })
 	}
 	chosen := inContact[max(0, slices.IndexFunc(inContact, upToDate))]
+	present, _ := chain.SlotAt((*c.wall.Load())())
+	if i := slices.IndexFunc(inContact, func(h health) bool { return h.leftBehind(chosen, chain, present) }); i >= 0 {
+		chosen = inContact[i]
+	}
 	chain.SetForks(withBuiltInForks(Claim{Network: network, forks: chosen.forks}))
 	chain.SetBlobLimits(chosen.blobLimits)
+}
+
+// leftBehind reports whether a node has crossed a fork that we sign for, and another was not upgraded for it.
+// The other node then lists only the earlier forks, and takes no more blocks. While it does take them, the fork has not come.
+func (h health) leftBehind(other health, ours *duty.Chain, present duty.Slot) bool {
+	shared := len(other.forks)
+	if len(h.forks) <= shared || !slices.Equal(h.forks[:shared], other.forks) {
+		return false
+	}
+	reached := h.forkAt(ours, ours.EpochOf(min(h.head, present)))
+	isStuck := other.inSyncBefore != 0 && !other.hasRecentHead(present) || other.outOfSync
+	return reached.Name != "" && slices.Contains(h.forks[shared:], reached) && isStuck
 }
 
 // forkAt returns the fork that holds in an epoch by the node's own schedule.

@@ -99,7 +99,8 @@ func parsePayloadAttestation(answer queryAnswer) (duty.Value, error) {
 	if err := json.Unmarshal(answer.body, &stated); err != nil {
 		return nil, err
 	}
-	if !strings.EqualFold(stated.Version, answer.fork) {
+	// Heze has not changed this container, and Prysm goes on calling it Gloas's.
+	if !strings.EqualFold(stated.Version, answer.fork) && !strings.EqualFold(stated.Version, duty.Gloas) {
 		return nil, fmt.Errorf("the payload attestation is of fork %.20q, not %s", stated.Version, answer.fork)
 	}
 	if stated.Data.Present == nil || stated.Data.Available == nil {

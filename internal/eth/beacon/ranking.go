@@ -18,6 +18,8 @@ import (
 // More empty slots in a row than this are rare.
 const maxHeadAge = 3
 
+func (h health) hasRecentHead(present duty.Slot) bool { return h.head+maxHeadAge >= present }
+
 // ranked returns the nodes in the order in which they are asked. First come the healthy nodes, as they are listed.
 // Then come those that answer but have an old head or no execution client, by their heads. Last come those that fail.
 func (c *Client) ranked() []*node {
@@ -35,7 +37,7 @@ func (c *Client) ranked() []*node {
 			merit[n] = -1
 		case seen.noExecution:
 			merit[n] = int64(seen.head)
-		case unheard || seen.head+maxHeadAge >= present:
+		case unheard || seen.hasRecentHead(present):
 			merit[n] = math.MaxInt64
 		default:
 			merit[n] = int64(seen.head)

@@ -14,6 +14,9 @@ import (
 
 // noDebts answers for what the builders owe. Ours pay at once.
 func (s *server) noDebts(c *call) error {
+	if c.view.dialect().listsNoDebts {
+		return &apiError{Code: http.StatusNotFound, Message: "no such route"}
+	}
 	if !s.world.underGloas(c.view.headSlot()) {
 		return errBeforeGloas
 	}

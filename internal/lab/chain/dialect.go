@@ -21,6 +21,8 @@ type dialect struct {
 	keepsVotes          bool // it gives a slot's first attestation data again, whatever has happened since
 	keepsPayloadVotes   bool // likewise for payload attestations
 	holdsPayloadVotes   bool // until the blobs are due, it answers 503 unless both they and the payload have come
+	votesAsGloas        bool // it names Gloas as the version of payload attestation data, under every fork
+	listsNoDebts        bool // it has no routes for what builders owe
 	saysPending         bool // of some heads, as the status of their payload
 
 	blockAgain, envelopeAgain *apiError // its answer to one that it has already; nil for a plain success
@@ -59,11 +61,12 @@ var dialects = map[string]dialect{
 	},
 	scenario.DialectNimbus: {
 		version: "Nimbus/v26.12.1", zeroDistance: true, passesOnEarlyEnvelopes: true, listsUpToGloas: true,
-		retired:       stillServed,
+		listsNoDebts: true, retired: stillServed,
 		envelopeAgain: &apiError{Code: http.StatusBadRequest, Message: "the envelope failed validation"},
 	},
 	scenario.DialectPrysm: {
-		version: "Prysm/v7.5.0", deniesExecution: true, keepsVotes: true, holdsPayloadVotes: true, retired: ignored,
+		version: "Prysm/v7.5.0", deniesExecution: true, keepsVotes: true, holdsPayloadVotes: true, votesAsGloas: true,
+		retired: ignored,
 	},
 	scenario.DialectGrandine: {
 		version: "Grandine/3.0.0", zeroDistance: true, retired: stillServed,

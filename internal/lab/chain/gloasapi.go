@@ -104,8 +104,12 @@ func (s *server) payloadAttestationData(c *call) error {
 		c.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	c.Header().Set(versionHeader, s.forkName(slot))
-	return c.sendEncoded(data, object{"version": s.forkName(slot)})
+	fork := s.forkName(slot)
+	if c.view.dialect().votesAsGloas {
+		fork = ethspec.Gloas
+	}
+	c.Header().Set(versionHeader, fork)
+	return c.sendEncoded(data, object{"version": fork})
 }
 
 // sendEncoded sends data as SSZ if the client asks for that, and else as JSON among some other fields.

@@ -40,6 +40,17 @@ func TestEveryDutyCrossesGloasAndHezeWithALiarAndRestarts(t *testing.T) {
 	}
 }
 
+// Prysm names Gloas as the version of its payload attestation data under Heze too.
+func TestACommitteeOnPrysmVotesOnPayloadsUnderHeze(t *testing.T) {
+	t.Parallel()
+	const scenario = `{slots: 8, slots_per_epoch: 4, validators: 4, gloas_epoch: 0, heze_epoch: 1, ethereum_times: true,
+proposal_share: 0, payload_committee: 1, dialects: [prysm]}`
+	votes := virtual.Run(t, virtual.Options{Scenario: scenario}, nil).Report.Gloas.PayloadAttestations
+	if votes.Eligible == 0 || votes.LandedEligible < votes.Eligible {
+		t.Errorf("%+v", votes)
+	}
+}
+
 // Heze begins with Gloas here, so the chain goes from Fulu straight to it.
 func TestHezeBlocksLandThroughNodesThatSpeakOnlyJSON(t *testing.T) {
 	t.Parallel()
