@@ -12,8 +12,11 @@ import (
 // Such a node answers first, since it waits for no builder. So the members wait for the offers of all that are alive.
 //
 // Then f members or fewer may hold a bid that is far better than any other block: a lone bid. Nothing proves that
-// offer, but its member can show the bid when it leads. So the others refuse poorer blocks until that member has had
-// its turn, or until it is late. A false offer costs rounds, and never the rules on a block. It is not believed again.
+// offer, but its member can show the bid when it leads. So each leader with a poorer block passes, until that member has
+// had its turn, or until it is late. A false offer costs rounds, and never the rules on a block. It is not believed again.
+//
+// A liar can report a lone bid to some members only. If each went by its own offers, no round would have a quorum or end.
+// So the leader decides for all: the others hold their votes just long enough to see it pass, and then follow it.
 
 // loneBidPercent is how much less than a lone bid a block must earn, for the bid to be worth several rounds.
 const loneBidPercent = 25
@@ -66,13 +69,33 @@ func (a *agreement) followTurns() {
 			known.heeded = known.heeded.with(place)
 		}
 	}
+	due, proposed := a.passDue()
+	known.insisted = proposed && !a.leads() && a.reached(due)
+}
+
+// passDue returns by when the present leader has passed, if it has heard of a lone bid that we have heard of.
+func (a *agreement) passDue() (_ time.Time, proposed bool) {
+	timer := &a.proposalTimer
+	proposed = timer.round == a.round() && !timer.proposed.IsZero()
+	return later(timer.proposed, a.appraiser.lastOffer).Add(a.farTrip() + proposalMargin(a.pace)), proposed
+}
+
+// leaderPassed reports whether the present leader has left its round by choice, and not for a timeout.
+// Liars could end such a round anyway, since their round changes and the leader's make f+1.
+func (a *agreement) leaderPassed() bool {
+	progress := a.consensus.Progress()
+	if a.appraiser == nil || !progress.Resigned || progress.Prepared {
+		return false
+	}
+	due, proposed := a.passDue()
+	return proposed && !a.reached(due)
 }
 
 // waitsForLoneBid reports whether we refuse a block for the sake of a member that has yet to show a far better bid.
 func (p *appraiser) waitsForLoneBid(proposed duty.Offer) (waits bool) {
 	// The block may be the only honest one that can pass. So we let it go only if a quorum's own would pass too.
 	f := p.committee.F()
-	if p.known.late || p.countOffers(func(o duty.Offer) bool { return p.betterOffers(o) <= f }) <= 2*f {
+	if p.known.late || p.known.insisted || p.countOffers(func(o duty.Offer) bool { return p.betterOffers(o) <= f }) <= 2*f {
 		return false
 	}
 	for place, offer := range p.offers {
