@@ -25,6 +25,7 @@ var beyondTheAudit = map[string]func(*run, record.Report){
 	"large-committees":         everyDutyLanded,
 	"rolling-restart":          everyDutyLanded,
 	"all-duties-across-a-fork": everyKindLanded,
+	"all-duties-across-heze":   everyKindOfGloasLanded,
 	"all-duties-crashes":       everyKindLanded,
 	"all-duties-liars":         everyKindLanded,
 	"too-many-dead": func(r *run, report record.Report) {
@@ -85,6 +86,13 @@ func everyKindLanded(r *run, report record.Report) {
 	x := report.Extras
 	if min(x.SyncMessages.LandedStressed, x.Aggregates.LandedStressed, x.Aggregates.Subscribed, x.SyncMessages.Subscribed, x.Registrations.LandedEligible, x.BlindedBlocks, x.Blobs) == 0 {
 		r.Errorf("some kind of duty was not put to the test: %+v", x)
+	}
+}
+
+func everyKindOfGloasLanded(r *run, report record.Report) {
+	g := report.Gloas
+	if min(g.Envelopes.Landed, g.PayloadAttestations.LandedEligible, g.Preferences.LandedEligible, g.BuilderBlocks) == 0 {
+		r.Errorf("some kind of duty was not put to the test: %+v", g)
 	}
 }
 
