@@ -21,10 +21,12 @@ const maxHeadAge = 3
 func (h health) hasRecentHead(present duty.Slot) bool { return h.head+maxHeadAge >= present }
 
 // ranked returns the nodes in the order in which they are asked. First come the healthy nodes, as they are listed.
-// Then come those that answer but have an old head or no execution client, by their heads. Last come those that fail.
+// Then come those that answer but have an old head or no execution client, by their heads.
+// Last come those that fail, or are at another fork.
 func (c *Client) ranked() []*node {
 	var present duty.Slot
-	if chain := c.chain.Load(); chain != nil {
+	chain := c.chain.Load()
+	if chain != nil {
 		present, _ = chain.SlotAt((*c.wall.Load())())
 	}
 	nodes := slices.Clone(c.nodes())
@@ -33,7 +35,7 @@ func (c *Client) ranked() []*node {
 		seen := n.snapshot()
 		unheard := seen.inSyncBefore == 0
 		switch {
-		case seen.problem != nil:
+		case seen.problem != nil, seen.admitted && len(nodes) > 1 && n.checkSameFork(chain, chain.EpochOf(present)) != nil:
 			merit[n] = -1
 		case seen.noExecution:
 			merit[n] = int64(seen.head)

@@ -2,6 +2,7 @@ package beacon
 
 import (
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -109,6 +110,24 @@ func TestANodeOnlyAddsToAKnownNetworksBlobSchedule(t *testing.T) {
 		chain := admitted(test.network, test.config).chain.Load()
 		if before, after := chain.MaxBlobs(599_999), chain.MaxBlobs(600_000); before != test.before || after != test.after {
 			t.Errorf("%+v: %d blobs, then %d", test, before, after)
+		}
+	}
+}
+
+// Proposers that were not upgraded keep the old chain alive, so such a node can have a new head. Its duties are not ours.
+func TestANodeOnTheOldChainGoesLast(t *testing.T) {
+	known, _ := duty.Network{GenesisValidatorsRoot: mainnetRoot()}.Known()
+	c := ok(New("http://a", "http://b"))
+	c.Require(known.Network, known.Spec)
+	chain := c.chain.Load()
+	fork := chain.FirstSlot(known.Forks[2].Epoch)
+	for slot, want := range map[duty.Slot]int{fork - 1: 0, fork: 1} {
+		c.wall.Store(new(func() time.Time { return chain.Start(slot) }))
+		c.nodes()[0].health = health{admitted: true, forks: known.Forks[:2], head: slot, inSyncBefore: slot + 1}
+		c.nodes()[1].health = health{admitted: true, forks: known.Forks, head: slot, inSyncBefore: slot + 1}
+		c.chooseForks()
+		if got := c.preferred(); got != c.nodes()[want] {
+			t.Errorf("in slot %d we go by %s", slot, got.name)
 		}
 	}
 }
