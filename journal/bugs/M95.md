@@ -5,6 +5,8 @@
 **How it showed.** One honest node of four took a bid, and two built blocks of 1 MiB. The first leader died as the slot began. With round trips of 280 ms the block was lost.
 That happened in 14 of [228 runs](M94.md), none of them with round trips of 100 ms. With no bidder, none of 66 lost it. Breaks P4 of [the promises](../evidence/promises.md). Nothing is slashable.
 
+Two liars of seven did the same with a false lone bid, on round trips of 180 ms and with builds of 800 ms: one of [1,512 runs](../evidence/clients-second-reading.md#the-lone-bid). That way in is newer than `943b0e31`.
+
 **Cause.** A member shares out the turns by the size of its own block. Those with large ones gave the third leader all that was left. The bidder left that round at 2 s, to make room for a small block.
 So neither round had a quorum. The dead member had signed the early reveal, so `tooFewRemain` did not take the others along.
 
@@ -13,4 +15,4 @@ It was left out: liars can make such reports, and `model/turns.pml` has no block
 
 **Lead.** Model those first. All members must end a turn at about the same time, or a member must be able to vote in a round that it has left.
 
-**Tests.** Marked as expected to fail: `TestMixedBlocksBesideADeadMemberLandOnFarLinks` (`internal/core/engine`).
+**Tests.** Marked as expected to fail: `TestMixedBlocksBesideADeadMemberLandOnFarLinks` and `TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid` (`internal/core/engine`).

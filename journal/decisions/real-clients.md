@@ -43,6 +43,8 @@ Wrong guesses, each found by a fault test that lost a block:
 The sweep is `takeStrayBids` in `internal/core/engine`, for 4 and 7 members, 0 to f bidders, every order of leaders, hops of 20, 50, 90 and 140 ms, and f members dead or lying: 232 runs.
 The same four lose their block with and without these rules, all at 140 ms: see [M95](../bugs/M95.md).
 
+[A later attack](../evidence/clients-second-reading.md#the-lone-bid) lost blocks with offers that differ by receiver. Since then the leader decides whether to pass.
+
 ## Not done
 
 - Before Gloas the first leader's block still wins. A blinded block proves no value.

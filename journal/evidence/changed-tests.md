@@ -776,7 +776,7 @@ No second reader has checked these yet.
 
 ## With the clients' dialects
 
-Not yet checked by anybody else.
+[A second reader](#the-tests-of-gloas-and-heze-read-again) has checked these.
 
 | Change | Why |
 |---|---|
@@ -788,3 +788,29 @@ Not yet checked by anybody else.
 | The blocks of `splitoffers_test.go` and `badblock_test.go` get a payload hash | They had their parent's, which the chain refuses. Faults, times and checks are the same |
 | `gloas.yaml`, `split-payloads.yaml` and `take-fees.yaml` run on the five clients' dialects | `gloas-small.yaml` keeps the older three |
 | Two tests of an unknown dialect name `latin`, not `teku`; three mutants follow a changed line | The same checks and bugs |
+
+## The tests of Gloas and Heze, read again
+
+A reader who had written none of it read the difference from `943b0e31` in the tests of `eth`, `core/engine`, `lab/chain` and `lab/virtual`, in the judges, in the scenarios and in the mutants of payloads and forks.
+No test was weakened to hide a failure.
+
+| Change | Verdict |
+|---|---|
+| The deadline of a payload vote in the audit, in `attestPayload` and in `TestTimesChangeAtTheFork` | Looser where the specification demands it, and stricter about early votes. A vote that 2f + 1 nodes support is still due at 9 s |
+| That deadline in the simulation | **Looser than it need be:** a full vote that lands after 9 s passes there. The audit and `attestPayload` catch it. Not restored |
+| `TestHeadV2IsReadAndAnUnknownStatusIsNone` | The rule has changed. It checks four events, where it had two |
+| `TestListsFollowTheForkAndTheDependentRoots` | Stricter. The root is that of the Beacon API's `ptc.yaml` |
+| `TestANodeCannotChangeAKnownNetworksForks`, `TestAKnownNetworkTakesOnlyLaterForksFromItsNode` | As strict. The unknown version and its epoch had become Gloas's. The second now shows that a node cannot move Gloas |
+| The payload hashes in `splitoffers_test.go` and `badblock_test.go` | As strict |
+| The tests against the Beacon API's description and the configuration | Stricter: newer files, the real method of the request for a block, and Heze |
+| `TestAMemberWhoseNodeIsUpgradedLateIsNoCheat` | As strict. It must hide the fork in both places to test anything |
+| Three scenarios on the clients' dialects | The same faults and loads. No client's dialect keeps a slot's first payload vote, so under Gloas it is `gloas-small.yaml` that still meets `caching` |
+| Mutants `no-empty-payload-vote`, `payload-voted-absent`, `payload-asked-early` and `silent-nodes-forks-stay` | The same bugs |
+
+That reader's own changes, which nobody else has checked:
+
+| Change | Why |
+|---|---|
+| `tellOffers` takes its liar's round change from `askForLastRound` | A new test shares it. The frame is the same |
+| Mutant `newest-head-is-believed` follows a changed line | The same bug, and it is still caught |
+| The dialect `nimbus` lists no debts, and `prysm` calls payload votes Gloas's | Their sources do |

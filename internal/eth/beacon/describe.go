@@ -69,7 +69,7 @@ func (n *node) client(ctx context.Context) string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if known.client != "" && client != known.client {
-		n.health.hadExecution, n.health.noExecution = false, false // that was another client's word
+		n.hadExecution, n.noExecution = false, false // that was another client's word
 	}
 	n.software.client = client
 	return client
