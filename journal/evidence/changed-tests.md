@@ -715,7 +715,7 @@ On bare sockets with a closed window and that option at 300 ms, a reader that ca
 
 ## Changed with Heze and the built-in schedules
 
-Nobody but their author has checked these yet.
+They were [read again](#the-tests-of-gloas-and-heze-read-again).
 
 | Test | Change |
 |---|---|
@@ -747,7 +747,7 @@ A second reader, who wrote none of these, has read them and three changes that c
 
 ### With the attack on input and starts
 
-No second reader has checked this yet.
+A second reader found it sound. The two properties are narrower, but only for a member that joins 2f + 1 others, who sign without it.
 
 | Change | Why |
 |---|---|
@@ -755,7 +755,8 @@ No second reader has checked this yet.
 
 ### A faster CI, and no code for v0.1.0's programs
 
-No second reader has checked these yet.
+A second reader has read the changes to the kills, the turns, the relays' tests and the Makefile, and found them as strict: the three stages strike every turn up to the last and three beyond, and `make virtual-tests` skips just what the other two targets run.
+The other rows were judged by this table alone.
 
 | Change | Why |
 |---|---|
@@ -797,7 +798,7 @@ No test was weakened to hide a failure.
 | Change | Verdict |
 |---|---|
 | The deadline of a payload vote in the audit, in `attestPayload` and in `TestTimesChangeAtTheFork` | Looser where the specification demands it, and stricter about early votes. A vote that 2f + 1 nodes support is still due at 9 s |
-| That deadline in the simulation | **Looser than it need be:** a full vote that lands after 9 s passes there. The audit and `attestPayload` catch it. Not restored |
+| That deadline in the simulation | **Looser than it need be:** a full vote that lands after 9 s passes there. The audit and `attestPayload` catch it. Restored since, for a vote of which every member's node had the payload in time; the first 100 seeds of each range pass |
 | `TestHeadV2IsReadAndAnUnknownStatusIsNone` | The rule has changed. It checks four events, where it had two |
 | `TestListsFollowTheForkAndTheDependentRoots` | Stricter. The root is that of the Beacon API's `ptc.yaml` |
 | `TestANodeCannotChangeAKnownNetworksForks`, `TestAKnownNetworkTakesOnlyLaterForksFromItsNode` | As strict. The unknown version and its epoch had become Gloas's. The second now shows that a node cannot move Gloas |
@@ -807,7 +808,7 @@ No test was weakened to hide a failure.
 | Three scenarios on the clients' dialects | The same faults and loads. No client's dialect keeps a slot's first payload vote, so under Gloas it is `gloas-small.yaml` that still meets `caching` |
 | Mutants `no-empty-payload-vote`, `payload-voted-absent`, `payload-asked-early` and `silent-nodes-forks-stay` | The same bugs |
 
-That reader's own changes, which nobody else has checked:
+That reader's own changes follow. Another has read the first two, and found them as strict.
 
 | Change | Why |
 |---|---|

@@ -64,7 +64,7 @@ func (s *simulation) observeExtra(done duty.Signed) {
 		s.world.Reveal(d.Slot, block, func() time.Duration { return s.now })
 		s.announce()
 	}
-	if origin.Add(s.now).After(s.dueAt(d.Kind, d.Slot)) {
+	if origin.Add(s.now).After(s.dueAt(d.Kind, d.Slot)) || d.Kind == duty.KindPayloadAttestation && s.payloadVoteIsLate(d) {
 		return
 	}
 	s.landed[taskOf(d)] = true

@@ -97,6 +97,17 @@ func (s *simulation) payloadAttestationsOwed(c record.Committee) (owed []duty.Du
 	return owed
 }
 
+// payloadVoteIsLate reports whether the blobs are due, and every member's node had the payload in time.
+// Only a member whose node lacks something may wait that long.
+func (s *simulation) payloadVoteIsLate(d duty.Duty) bool {
+	start, times := s.world.Start(d.Slot), s.timesOf(d.Slot)
+	lacksPayload := func(id uint32) bool {
+		data := s.world.View(id, start+milliseconds(times.PayloadDeadline)-maxSkew).PayloadAttestation(d.Slot)
+		return data == nil || !data.PayloadPresent
+	}
+	return s.now > start+milliseconds(times.PayloadAttestationDeadline) && !slices.ContainsFunc(s.membersFor(d), lacksPayload)
+}
+
 // owesPreferences reports whether a duty is a proposal under Gloas, which was known throughout the slot before.
 func (s *simulation) owesPreferences(d duty.Duty) bool {
 	known := d.Slot > s.world.FirstSlot() && !s.reshuffledSince(d.Slot-2, d.Slot)
