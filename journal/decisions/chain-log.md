@@ -85,3 +85,21 @@ Its switches are off by default, and each shows one rule:
 | `Lag`, `StuckAt` | that a stale reading clears no start |
 | `NoHistory` | that omitted events are noticed, and that peers can stand in |
 | `ForkAfter`, `Sparse`, `Finalizes` | a fork that finality has left, busy or not, and a node that lies |
+
+## The cut-over is not in this tree yet
+
+Nothing above changes what a pool does: the witnesses still order its log. The rest of the work (the fold, views, handovers, the pool's commands, claims and `pool migrate`) replaces them in one step, and must not ship before its migration is whole and has been attacked.
+
+| Option | Verdict |
+|---|---|
+| Both logs in one tree, behind a switch | Two ways to run a pool, and the old one's bugs stay |
+| The new packages in the tree, with no caller | The key manager, the vault and the commands change in place, so most of it cannot lie beside the old |
+| **A line of history of its own** | Chosen. The commit "Keep the cut-over to the chain's log in the history" has it as its second parent, and takes none of its files |
+
+On that line, `journal/evidence/chain-log-progress.md` lists what is done and what is left. A plain merge would undo that work, since the keeping commit looks like its removal. To go on with it:
+
+    keep=$(git log -1 --format=%H --grep="^Keep the cut-over to the chain's log")
+    git switch -c chainlog $keep^2
+    git merge $keep^1
+    git merge -s ours $keep
+    git merge main

@@ -57,6 +57,7 @@ Their profile is flat: BLS, Ed25519 and system calls each take under a fifth. `-
 |---|---|---|
 | `.ci/run`, clean clone, empty build cache | heavy | passed, 954 s |
 | the same, later | heavy; a load of up to 350 | **failed**, 1,017 s. Every real-time stage passed |
+| `.ci/run`, clean clone of `b4eb8c11`, warm cache | heavy | **failed**, 907 s, on one finding of the linter. Every test passed |
 | `make test`, with only `lab/virtual` cut; two runs | | 647 s and 621 s, too slow |
 | `make test` as it is, two runs | | **failed**, 420 s and 422 s: two new concerns had no row in `TestEveryConcernHasAFault` |
 | `make test`, five runs at once, each on two cores with an empty cache | heavy | all passed: 428, 429, 432, 428 and 422 s |
