@@ -10,7 +10,7 @@ With 5 of 13 witnesses dead, `scenarios/bench/witnesses-away.yaml` lands 396 of 
 
 **Lost logs.** A witness that knows of a loss counts as away. Two of four that lose their logs at once cannot catch up without the guardian's `pool gone`. If they are members too, their committee stops until then, where 943b0e31 signed on.
 To count them once all witnesses answer would leave an entry with one holder, who may be the liar. `TestTwoLostLogsStopNoCommittee` is marked as expected to fail.
-One lost log beside a dead witness does the same, as after a restore from the vault alone: real processes saw all 8 validators of a pool of four stop, and none with 943b0e31.
+One lost log beside a dead witness does the same, as after a restore from the vault alone: [the tenth check](../evidence/tenth-check.md) saw all 8 validators of a pool of four stop, and none with 943b0e31.
 There `pool gone` must name the dead witness. `TestALostLogBesideADeadWitnessStopsNoCommittee` is marked too.
 
 **What was tried for the takeover.** In 3a9934b6, a member that was cleared while its log had a takeover said so in its vault, and that takeover then raised no doubt.

@@ -2,7 +2,7 @@
 
 **2027-01-05 · commit c99aaf23 · holds**
 
-**Result:** Seventy promises, each with its source and a way to check it from outside. [The bugs](../README.md#bugs) cite them by number.
+**Result:** Seventy promises, and [sixteen more](#promised-since-the-second-release) of 2027-01-08, each with its source and a way to check it from outside. [The bugs](../README.md#bugs) cite them by number.
 
 They were listed by somebody who wrote none of the code. **Each broken promise is a bug, even if a document admits it.**
 Where a document narrows the brief or a standing rule, the brief's wording holds: see [the last section](#where-the-documents-narrow-or-contradict).
@@ -111,6 +111,29 @@ The scenario format is the customer's contract for scenarios and records. Other 
 | P68 | A thief of the hot key learns no share, exits no validator, changes no payee, and chooses no member but among a rule's spares. Another pool cannot sign with, move or exit this pool's validators. | SECURITY.md; safety.md | Send each step with that key, and read the answers |
 | P69 | Even the guardian gives no share to a new operator before the delay has passed, and withdraws to no other address. A waiting mandate shows in the status, and can be cancelled. | SECURITY.md; safety.md | Time the first deal against the mandate. Cancel during a flood, with a pass |
 | P70 | An operator serves only pools whose definition it has accepted, keeps to its capacity, and uses no node of another network or chain spec. | operator.md; safety.md; beacon-nodes.md | Offer each of those, and read the refusal |
+
+## Promised since the second release
+
+These were added on 2027-01-08, from what changed after `943b0e31`. Their lister wrote none of that code either.
+
+| Id | Promise | Source | How a record checks it |
+|---|---|---|---|
+| P71 | A witness that knows that it has lost entries or votes clears no member until it has caught up. The status names it, and what helps. | CHANGELOG; safety.md; runbook.md | Stop a key, restore its members and two witnesses' logs: no vote over the export. Follow the status's advice |
+| P72 | A sighting in the first epoch of a doppelganger check makes it longer, and refuses no key. A key that stays live never signs. | CHANGELOG; pool.md | Import just after `devnet elsewhere --stop`, and with no stop, while members restart |
+| P73 | A dealer's keys pass the same start rules as any other. | CHANGELOG; devnet.md | `witnesses-away` with both kinds of key. Exit codes against the release before |
+| P74 | A change of one field of a policy or a rule keeps the others. | CHANGELOG; pool.md | Set a validator's fee recipient, then its graffiti, and read its blocks |
+| P75 | Numbers are decimal. A zero address, a senseless limit, bid or epoch, and a second value for one account are refused, with no change. | CHANGELOG | The exit code, and the policy before and after |
+| P76 | Files with a byte order mark, URLs with a query, and each client's keystores and histories work as clean ones do. | CHANGELOG; pool.md | Start or import from them, and count the votes |
+| P77 | Every duty lands across Fulu, Gloas and Heze, while the operator runs or is down, also from a disk of an earlier fork. | gloas.md | P1 and P4 for each kind, across both forks |
+| P78 | That holds on the dialects of Lighthouse, Teku, Nimbus, Prysm and Grandine, mixed. What a node has already is no miss. | CHANGELOG; beacon-nodes.md | P77 with `dialects` |
+| P79 | A payload vote is true: it calls nothing absent that every honest member had in time, and nothing present that none had. | gloas.md | `extras.jsonl` against `payload_imports.jsonl` |
+| P80 | From Gloas on the gas target is 200,000,000, and 60,000,000 while a committee has a member of the release before. | gloas.md | The preferences in `extras.jsonl`, in a mixed fleet |
+| P81 | The best bid wins beside members whose nodes have no builder, and such a node is named. A bid with too many blobs, its parent's hash or too little stake is refused. | gloas.md; beacon-nodes.md | `blocks.jsonl` against `offers.jsonl` |
+| P82 | A fork that the build or a node lacks shows at once, with its date. Nothing is signed under an unknown one. | gloas.md | The status and the partials, with `unknown_fork_epoch` |
+| P83 | A spare serves as soon as the first node loses its execution client. A failing list of proposers stops no attestation. | CHANGELOG; beacon-nodes.md | Spoil those answers beside a dead member, and count the votes |
+| P84 | Duties and a pool's commands go on beside peers of `943b0e31`, and its folders open whole. | CHANGELOG; runbook.md | P1, P4 and P35 in a fleet that is half of each. A rolling upgrade |
+| P85 | One plan or import seats no empty operator in all its committees. `pool broadcast` can be run twice. | CHANGELOG; pool.md | The plan after an admission. Two broadcasts of one file |
+| P86 | `splitkey doctor` finds a proxy that refuses large blocks. | beacon-nodes.md | Put one before the node |
 
 ## Where the documents narrow or contradict
 
