@@ -715,7 +715,7 @@ On bare sockets with a closed window and that option at 300 ms, a reader that ca
 
 ## Changed with Heze and the built-in schedules
 
-Nobody but their author has checked these yet.
+They were [read again](#the-tests-of-gloas-and-heze-read-again).
 
 | Test | Change |
 |---|---|
@@ -734,9 +734,29 @@ See [missing-inputs](../decisions/missing-inputs.md). No timing, workload or see
 | The rigs of `slashing`, `recovery`, `engine`, `adversary` and `sim` have witnesses that answer, and those of the key manager name each input | Their keys had no pool, and so skipped the clearing |
 | The log keeper's `court` gives its witnesses a ballot before a hearing | Its entries are signed with no vote, which now reads as a loss |
 
+A second reader, who wrote none of these, has read them and three changes that came with [typed input](../decisions/typed-input.md).
+
+| Change | Verdict |
+|---|---|
+| The seven sources | As strict. Each is still an exact value, and a higher source forbids more. In `TestAnImportThatLosesARaceKeepsItsHistory` the 20 follows only from the loser's history: without it the source is 10. The thief's copy must match the owner's watermark, which both of its tests check |
+| The rigs with witnesses | As strict. Those keys were cleared with no hearing, and no assertion has changed. The tests of the clearing use a pool for which the rig of `recovery` does not answer. The key manager's rigs show an empty log where they showed none, and each missing input has a new test |
+| The `court`'s ballots | As strict for the old tests, and its `forgetful` witnesses cover the case that the ballots hide. But no test restarted a witness that had caught up, and that [hid a bug](input-and-start-attack.md) |
+| `TestBadAddress` no longer refuses `?a=b`, and refuses `#a=b` and a comma in the host | As strict. A query is now valid, and `TestAKeyInANodesQueryIsSentAndNeverShown` covers it |
+| `TestADraftFromALogThatMayBeBehindSaysSo` asks for epoch 999,999 in place of 99,999,999 | As strict. The old epoch is refused before any draft. The test needs only one in the future, and expects the same words |
+| `TestAPolicyIsOrderedOnceAndHoldsFromItsEpoch` calls `ChangeOwnPolicy` | As strict. The validator has no policy of its own before, so the order and the checks are the same |
+
+### With the attack on input and starts
+
+A second reader found it sound. The two properties are narrower, but only for a member that joins 2f + 1 others, who sign without it.
+
+| Change | Why |
+|---|---|
+| In `model/lastvote`, verdicts can end a detection from the committee's first epoch on, as in the product. `sighting_holds` and `no_surround` now hold of a member without which the others could not sign, and no longer of one that joins a threshold | The model let no verdict end a detection, which hid a hole. A member that joins 2f + 1 signers changes no signature. The four old controls still fail, and so do two new ones |
+
 ### A faster CI, and no code for v0.1.0's programs
 
-No second reader has checked these yet.
+A second reader has read the changes to the kills, the turns, the relays' tests and the Makefile, and found them as strict: the three stages strike every turn up to the last and three beyond, and `make virtual-tests` skips just what the other two targets run.
+The other rows were judged by this table alone.
 
 | Change | Why |
 |---|---|
@@ -744,6 +764,10 @@ No second reader has checked these yet.
 | `takeTurn` gives room to the longest waiting test, and `-parallel` no longer caps the tests at 32 | The room is the same, so up to 55 small scenarios can now run at once |
 | Five mutants begin their histories at the seed that last caught them | The same bugs and promises. The search still goes on to later seeds |
 | A mutant's control is the shared build with nothing planted, and runs once for each test | It was the plain build, which `make test` and `make sweeps` still run |
+| `a-start-clears` has a new first seed | The same bug and check. Its old seed no longer showed it |
+| `joins-before-its-payload-vote` names the new `TestAMemberWhoseNodeAnswersLateStillVotesOnThePayload` | It survived its old test, which stays, once members waited for the blobs |
+| `TestExecutionAPIFollowsTheScenario` closes its host after the chain has ended | Its clean-up raced. No step or check has changed |
+| `TestEachFaultShowsInEachView` gains two rows | Stricter |
 | The log keeper's `court` locks `up` | The fixture raced. No step or check has changed |
 | `TestPartialsOfVersion9AreReadAndWritten`, `TestPlanFramesOfVersion9AreReadAndWrittenAndKnownAsSuch` and `TestFellowsOfAReleaseWithNoClearingCountOnlyOnceWeAreCleared` are gone; `TestAnOperatorTellsItsLinksWhichFramesAreOverdue` loses its frame of version 9 | No peer of version 9 can link |
 | `TestAnOperatorCannotHoldUpVotesOnAHiddenOnesDownlink` is gone | Its receiver played v0.1.0. `TestAnOperatorCannotFillAHiddenOperatorsDownlink` and `TestVotesCrossAThinDownlinkThroughoutAFlood` have real receivers |
@@ -836,7 +860,7 @@ No second reader has checked these yet.
 
 ## With the clients' dialects
 
-Not yet checked by anybody else.
+[A second reader](#the-tests-of-gloas-and-heze-read-again) has checked these.
 
 | Change | Why |
 |---|---|
@@ -860,3 +884,28 @@ Not yet checked by anybody else.
 | `TestAKeystoreInAFolderThatTakesNoNoteIsNotImportedIntoTwoPools` | No note is written. The test above sees that the folder stays as it is, and `TestTheNoteOfAnEarlierImportKeepsAKeyOutOfASecondPool` has a note in each place |
 | `TestAnImportSignsFromTheEpochThatIsAsked` | The earliest epoch is three later, for the claim's finality. It now asks for just that epoch |
 | `keyOnTheChain` in `lab/virtual`, and `importKey` in `e2e`, give a key that the pool has claimed before genesis | So each test of an import keeps its times and faults. With a claim to wait for, five ran out of slots, and others might have missed their moment unseen. The tests of two pools, of stops and of a pool's whole life take real claims |
+## The tests of Gloas and Heze, read again
+
+A reader who had written none of it read the difference from `943b0e31` in the tests of `eth`, `core/engine`, `lab/chain` and `lab/virtual`, in the judges, in the scenarios and in the mutants of payloads and forks.
+No test was weakened to hide a failure.
+
+| Change | Verdict |
+|---|---|
+| The deadline of a payload vote in the audit, in `attestPayload` and in `TestTimesChangeAtTheFork` | Looser where the specification demands it, and stricter about early votes. A vote that 2f + 1 nodes support is still due at 9 s |
+| That deadline in the simulation | **Looser than it need be:** a full vote that lands after 9 s passes there. The audit and `attestPayload` catch it. Restored since, for a vote of which every member's node had the payload in time; the first 100 seeds of each range pass |
+| `TestHeadV2IsReadAndAnUnknownStatusIsNone` | The rule has changed. It checks four events, where it had two |
+| `TestListsFollowTheForkAndTheDependentRoots` | Stricter. The root is that of the Beacon API's `ptc.yaml` |
+| `TestANodeCannotChangeAKnownNetworksForks`, `TestAKnownNetworkTakesOnlyLaterForksFromItsNode` | As strict. The unknown version and its epoch had become Gloas's. The second now shows that a node cannot move Gloas |
+| The payload hashes in `splitoffers_test.go` and `badblock_test.go` | As strict |
+| The tests against the Beacon API's description and the configuration | Stricter: newer files, the real method of the request for a block, and Heze |
+| `TestAMemberWhoseNodeIsUpgradedLateIsNoCheat` | As strict. It must hide the fork in both places to test anything |
+| Three scenarios on the clients' dialects | The same faults and loads. No client's dialect keeps a slot's first payload vote, so under Gloas it is `gloas-small.yaml` that still meets `caching` |
+| Mutants `no-empty-payload-vote`, `payload-voted-absent`, `payload-asked-early` and `silent-nodes-forks-stay` | The same bugs |
+
+That reader's own changes follow. Another has read the first two, and found them as strict.
+
+| Change | Why |
+|---|---|
+| `tellOffers` takes its liar's round change from `askForLastRound` | A new test shares it. The frame is the same |
+| Mutant `newest-head-is-believed` follows a changed line | The same bug, and it is still caught |
+| The dialect `nimbus` lists no debts, and `prysm` calls payload votes Gloas's | Their sources do |

@@ -74,7 +74,7 @@ This takes the guardian, and no hot key. A cancellation holds as soon as a block
 			return errors.New("give either the ids of mandates or --all")
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			cancelled, err := p.Cancel(ctx, ids)
+			cancelled, err := p.Cancel(ctx, listedIn(ids))
 			for _, w := range cancelled {
 				cli.Say(cmd, "Mandate %s, to %s, is cancelled for good.", w.ID, cli.Printable(w.Order))
 			}
