@@ -2,8 +2,8 @@
 
 **2027-01-08 · from 943b0e31 · holds**
 
-**Result:** `.ci/run` took 954 s and 1,017 s on 32 cores that other work kept busy too, where it had taken 2,994 s and 3,077 s alone.
-It has not yet been timed on an idle machine. Its CPU and its longest lane add up to about 800 s. `make test` takes about seven minutes on two cores, where it took 942 s.
+**Result:** `.ci/run` takes 743 s on 32 idle cores with a warm build cache, where it had taken 2,994 s and 3,077 s. Beside other work it took 907 to 1,017 s.
+`make test` takes about seven minutes on two cores, where it took 942 s.
 
 ## The problem
 
@@ -58,6 +58,7 @@ Their profile is flat: BLS, Ed25519 and system calls each take under a fifth. `-
 | `.ci/run`, clean clone, empty build cache | heavy | passed, 954 s |
 | the same, later | heavy; a load of up to 350 | **failed**, 1,017 s. Every real-time stage passed |
 | `.ci/run`, clean clone of `b4eb8c11`, warm cache | heavy | **failed**, 907 s, on one finding of the linter. Every test passed |
+| `.ci/run`, clean clone of `ac8bd1d5`, warm cache | none | passed, 743 s |
 | `make test`, with only `lab/virtual` cut; two runs | | 647 s and 621 s, too slow |
 | `make test` as it is, two runs | | **failed**, 420 s and 422 s: two new concerns had no row in `TestEveryConcernHasAFault` |
 | `make test`, five runs at once, each on two cores with an empty cache | heavy | all passed: 428, 429, 432, 428 and 422 s |
