@@ -45,6 +45,7 @@ type Ledger struct {
 	clock     anchor.Clock
 	firstSlot duty.Slot // that can have a block
 	nextSlot  duty.Slot // the first for which no block was considered
+	lastReorg duty.Slot
 
 	chain   []*block // the canonical blocks, by number
 	orphans map[duty.Slot]*block
@@ -135,6 +136,10 @@ func (l *Ledger) Reorg(depth int, drop bool) (replaced int) {
 	keep := max(len(l.chain)-depth, int(l.view(Faultless).final.number)+1)
 	undone := l.chain[keep:]
 	l.chain = slices.Clone(l.chain[:keep])
+	l.lastReorg = l.tip().slot
+	for _, sparse := range []bool{false, true} {
+		l.forks[forkName{l.tip().hash, sparse, true}] = append([]*block{l.tip()}, undone...)
+	}
 	var again []*transaction
 	for _, b := range undone {
 		l.chain = append(l.chain, l.build(l.tip(), b.slot, nil))
@@ -147,6 +152,12 @@ func (l *Ledger) Reorg(depth int, drop bool) (replaced int) {
 		l.waiting = append(again, l.waiting...)
 	}
 	return len(undone)
+}
+
+// LastReorg returns the slot of the last block that the latest Reorg has kept. It is for Fault.Dropped.
+func (l *Ledger) LastReorg() duty.Slot {
+	defer l.enter()()
+	return l.lastReorg
 }
 
 // Hold has blocks pass over all transactions, or ends that.

@@ -21,6 +21,7 @@ type Fault struct {
 	ForkAfter duty.Slot
 	Sparse    bool // only every third slot of that branch has a block, as with a third of the stake
 	Finalizes bool // it lies that the branch is finalised
+	Dropped   bool // that branch begins with the blocks that a reorg has dropped there, and has their transactions
 }
 
 // view is the chain as one node has it.
@@ -35,6 +36,7 @@ type view struct {
 type forkName struct {
 	ancestor duty.Root
 	sparse   bool
+	dropped  bool
 }
 
 func (l *Ledger) view(node uint32) view {
@@ -53,7 +55,7 @@ func (l *Ledger) view(node uint32) view {
 
 	if forked && after < head {
 		v.canonical = through(l.chain, after)
-		v.branch = through(l.fork(v.canonical[len(v.canonical)-1], head, v.fault.Sparse), head)[1:]
+		v.branch = through(l.fork(v.canonical[len(v.canonical)-1], head, v.fault), head)[1:]
 		if !v.fault.Finalizes {
 			final = l.finalSlot(after)
 		}
@@ -72,9 +74,9 @@ func (l *Ledger) finalSlot(head duty.Slot) duty.Slot {
 }
 
 // fork returns an ancestor, and its branch up to a slot at least.
-func (l *Ledger) fork(ancestor *block, head duty.Slot, sparse bool) []*block {
-	name, step := forkName{ancestor.hash, sparse}, duty.Slot(1)
-	if sparse {
+func (l *Ledger) fork(ancestor *block, head duty.Slot, fault Fault) []*block {
+	name, step := forkName{ancestor.hash, fault.Sparse, fault.Dropped}, duty.Slot(1)
+	if fault.Sparse {
 		step = 3
 	}
 	branch := l.forks[name]

@@ -134,6 +134,33 @@ func TestTwoMembersThatAreAwayOverAnOpenWatermarkStopNoCommittee(t *testing.T) {
 	})
 }
 
+// Two members have restarted in the very epoch of the switch's block, before it.
+func TestTwoRestartsInTheEpochOfAFailedResharingStopNoCommittee(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, oneSpare(mayMissDuties...), func(n *virtual.Network) {
+		n.RunTo(4.2)
+		restartAll(n, 1, 2)
+		n.RunTo(5)
+		first := n.Pool.DieAtSwitch(refreshAll)
+		n.ExpectAllLanded(8, 48)
+		expectWatermark(n, n.Operator(1), 1, first)
+	})
+}
+
+// The members have proved a switch that no block ever gets. Two restart while it could still land.
+func TestTwoRestartsLongAfterASwitchWasLostStopNoCommittee(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, oneSpare(mayMissDuties...), func(n *virtual.Network) {
+		n.RunTo(1)
+		n.Pool.DieAtSwitch(refreshAll)
+		n.Ledger.Reorg(1, true)
+		n.ExpectAllLanded(0, 26)
+		restartAll(n, 1, 2)
+		n.ExpectAllLanded(28, 48)
+		expectWatermark(n, n.Operator(1), 0, 0)
+	})
+}
+
 func TestAMemberBeginsNoHandoverThatTooFewCouldFollow(t *testing.T) {
 	t.Parallel()
 	virtual.Run(t, oneSpare(mayMissDuties...), func(n *virtual.Network) {

@@ -98,9 +98,7 @@ func TestRestartsNeedNoPerson(t *testing.T) {
 				if o.Running() {
 					o.Kill()
 				}
-				for _, suffix := range []string{"*.records", "*.final", "*.state"} {
-					removeFromPools(n, o, suffix)
-				}
+				loseLog(n, o)
 			}
 			startAll(n, 3, 4)
 		}},
@@ -117,6 +115,37 @@ func TestRestartsNeedNoPerson(t *testing.T) {
 				n.ExpectAllLanded(28, 64)
 			})
 		})
+	}
+}
+
+// The pool has no other operators, and the keys have been refreshed.
+func TestLostLogsStopNoCommittee(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ dead, lose []uint32 }{
+		"two lose theirs":                 {lose: []uint32{1, 2}},
+		"one does, beside a dead member":  {dead: []uint32{4}, lose: []uint32{1}},
+		"all three do, beside a dead one": {dead: []uint32{4}, lose: []uint32{1, 2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			virtual.Run(t, virtual.Options{Scenario: "{validators: 4, slots_per_epoch: 4, slots: 40}", Allow: mayMissDuties}, func(n *virtual.Network) {
+				n.RunTo(2)
+				n.Pool.Do(refreshAll)
+				n.RunTo(22)
+				killAll(n, slices.Concat(c.dead, c.lose)...)
+				for _, o := range n.Operators(c.lose...) {
+					loseLog(n, o)
+				}
+				startAll(n, c.lose...)
+				n.ExpectAllLanded(24, 40)
+			})
+		})
+	}
+}
+
+func loseLog(n *virtual.Network, o *virtual.Operator) {
+	for _, suffix := range []string{"*.records", "*.final", "*.state"} {
+		removeFromPools(n, o, suffix)
 	}
 }
 
