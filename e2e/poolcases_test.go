@@ -134,8 +134,10 @@ var poolCases = []struct {
 		}
 	}},
 	{"slashed", "", func(w *watched) {
-		secret := w.importKey()
+		// It joins the chain first, since the import waits for finality, and only an active validator can be slashed.
+		secret := must(tbls.GenerateKey(rand.Reader))
 		index := must(w.Lab.Add(w.T.Context(), []tbls.PublicKey{secret.PublicKey()}))[0]
+		w.importSecret(secret)
 		w.RunTo(42)
 		w.voteTwice(secret, index)
 		w.RunTo(43) // the chain judges a slot's votes after its deadline
@@ -332,11 +334,15 @@ func (w *watched) checkHistoryAgainstChain() {
 
 func (w *watched) importKey() *tbls.SecretKey {
 	secret := must(tbls.GenerateKey(rand.Reader))
+	w.importSecret(secret)
+	return secret
+}
+
+func (w *watched) importSecret(secret *tbls.SecretKey) {
 	w.Pool.GiveClaim(secret)
 	w.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		return p.Import(ctx, []coordinator.WholeKey{{Secret: secret}}, 4, 0, planner.ValidatorOptions{})
 	})
-	return secret
 }
 
 // voteTwice is a client that has kept the whole key.

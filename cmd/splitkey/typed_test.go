@@ -41,11 +41,17 @@ func TestAPoolsCommandKeepsWhatItDoesNotName(t *testing.T) {
 		{"--graffiti x --from-epoch 1800000000", "not a slot or a time"},
 		{"--graffiti x --timeout 0s", "give from"},
 		{"--graffiti x ,", "is empty"},
+		{"--graffiti x --transactions=", "name a new file"},
+		{"--graffiti x --transactions password", "exists already"},
+		{"--graffiti x --transactions a.json --transactions b.json", "only one value"},
+		{"--graffiti x --max-gas-price 0", "give from"},
+		{"--graffiti x --max-gas-price 30000000000", "give from"},
 	})
 	s.ok(policy+" --gas-limit 0200000000 --builder-urls https://a.example,https://b.example/?key="+secret,
 		`builders ["https://a.example" "https://b.example/?***"], gas limit 200000000`)
 
-	s.ok("pool witnesses a,b, c;d --dir p"+guardianOf("p"), "")
+	s.ok("pool bar a,b, c;d --dir p"+guardianOf("p"), "a, b, c, d")
+	s.ok("pool bar --lift a,b --dir p"+guardianOf("p"), "")
 
 	rule := "pool rule --dir p" + guardianOf("p")
 	s.fails(rule+" --after 9h", "name the spares")

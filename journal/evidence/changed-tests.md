@@ -909,3 +909,11 @@ That reader's own changes follow. Another has read the first two, and found them
 | `tellOffers` takes its liar's round change from `askForLastRound` | A new test shares it. The frame is the same |
 | Mutant `newest-head-is-believed` follows a changed line | The same bug, and it is still caught |
 | The dialect `nimbus` lists no debts, and `prysm` calls payload votes Gloas's | Their sources do |
+
+## The pool's commands, after the merge
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestThePoolSeesEachCase/slashed` | The key joins the chain before its import, and not after | An import now returns after finality, so the validator was still pending when it voted twice, and no chain slashes a pending one. The slots and the expected report are the same |
+| `TestASmallChangeLeavesALargePoolsClusterFileAsItIs` | deleted | Its subject is gone: a pool of any size gets its cluster file written |
+| `TestAPoolsCommandKeepsWhatItDoesNotName` | A list as people type it goes to `pool bar`, since `pool witnesses` is gone | It now checks the names in the answer too |

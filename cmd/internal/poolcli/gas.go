@@ -2,7 +2,10 @@ package poolcli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,6 +32,15 @@ func (o *poolOptions) paymentFlags(cmd *cobra.Command) {
 	// journal/decisions/pool-on-the-chain.md.
 	cmd.Flags().StringVar(&o.payment.ExportTo, "transactions", "",
 		"send nothing, and write the transactions to this new `FILE` for another wallet; then run the command again")
+	cli.Check(cmd, "transactions", func() error {
+		if strings.TrimSpace(o.payment.ExportTo) == "" { // an unset variable must not have the folder's account pay
+			return errors.New("name a new file")
+		}
+		if _, err := os.Lstat(o.payment.ExportTo); err == nil { // before anything is dealt
+			return errors.New("it exists already, and was left as it is: name a new file")
+		}
+		return nil
+	})
 }
 
 func (o *poolOptions) gasPriceFlag(cmd *cobra.Command) {

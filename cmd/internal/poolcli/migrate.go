@@ -57,7 +57,7 @@ A folder that has lost its store also needs one run, to find the pool's log.`,
 			if !old.Closed {
 				return o.draftClosing(ctx, p, old, choices)
 			}
-			if choices.Gone, err = p.operatorIDs(*gone); err != nil {
+			if choices.Gone, err = p.operatorIDs(listedIn(*gone)); err != nil {
 				return err
 			}
 			return p.openLane(ctx, old, choices)

@@ -6,10 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
@@ -69,7 +69,7 @@ func isOfOldLog(path string) bool {
 	var header struct {
 		Kind string `json:"splitkey_format"`
 	}
-	text, err := os.ReadFile(path)
+	text, err := typed.ReadFile(path)
 	return err == nil && json.Unmarshal(text, &header) == nil && header.Kind == poollog.MandateFileFormat.Kind
 }
 

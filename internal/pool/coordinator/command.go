@@ -40,8 +40,6 @@ type command struct {
 	funded   map[manifest.Digest]bool
 	ledger   *deposits.Ledger // nil until it is needed
 	mandates []*sender.Record // those that must become final for the command to succeed
-
-	mustPublish bool // however large the pool is
 }
 
 // newCommand asks nobody yet.

@@ -41,10 +41,7 @@ func (c *command) conclude(r *keyjob.Runner, err error) (*report.Outcome, error)
 	outcome := r.Outcome()
 	outcome.NoDeposit = lacking
 	// The cluster file comes first, since `splitkey verify` needs it to check the deposits.
-	err = errors.Join(err, unsigned)
-	if outcome.Unpublished = len(signed) == 0 && !c.isWorthPublishing(len(r.Jobs())); !outcome.Unpublished {
-		err = errors.Join(err, c.publish())
-	}
+	err = errors.Join(err, unsigned, c.publish())
 	if c.ledger != nil {
 		err = errors.Join(err, c.ledger.Write(signed, outcome))
 	}
@@ -129,15 +126,6 @@ func (p *Pool) newestCertificates(
 		}
 	}
 	return all, err
-}
-
-// DefaultAlwaysPublished is the size of a pool whose cluster file has about 4 MB.
-const DefaultAlwaysPublished = 1024
-
-// isWorthPublishing reports whether the cluster file would cost about as much as the command has. It is written whole.
-func (c *command) isWorthPublishing(changed int) bool {
-	const largestRatio = 16
-	return c.mustPublish || c.State().Count() <= max(c.AlwaysPublished, largestRatio*max(len(c.keys), changed))
 }
 
 // publish writes the cluster file anew, from the final log. It asks the members only for the certificates that the store

@@ -127,7 +127,6 @@ func (p *Pool) Resume(ctx context.Context) (*report.Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.mustPublish = true
 	stops, err := c.unfinishedStops(anybody)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/mandatefile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
 
 // A change of policy takes several mandates if policies are scheduled. The first ends the schedule, and the others bring
@@ -37,20 +39,73 @@ func (p *Pool) keepSeries(mandates []mandate.Mandate) (covered []string, err err
 	return covered, manifest.Save(p.seriesPath(mandates), mandatefile.New(p.State(), mandates, nil))
 }
 
-// seriesPath names a series' file by a code that only the hot key can make.
-// Otherwise whoever can write the folder could put a signed but abandoned draft into a series.
 func (p *Pool) seriesPath(mandates []mandate.Mandate) string {
-	code := hmac.New(sha256.New, p.folder.HotKey())
-	code.Write([]byte("splitkey unfinished policy"))
+	var digests []manifest.Digest
 	for _, m := range mandates {
-		digest := m.Digest()
-		code.Write(digest[:])
+		digests = append(digests, m.Digest())
 	}
 	dir := unfinishedPolicyDir
 	if len(mandates) > 0 && mandates[0].OwnPolicy != nil {
 		dir = unfinishedOwnPolicyDir
 	}
-	return p.folder.Path(dir, fmt.Sprintf("%x.json", code.Sum(nil)))
+	return p.folder.Path(dir, p.seriesName(digests))
+}
+
+// seriesName names a series' file by a code that only the hot key can make.
+// Otherwise whoever can write the folder could put a signed but abandoned draft into a series.
+func (p *Pool) seriesName(mandates []manifest.Digest) string {
+	code := hmac.New(sha256.New, p.folder.HotKey())
+	code.Write([]byte("splitkey unfinished policy"))
+	for _, digest := range mandates {
+		code.Write(digest[:])
+	}
+	return fmt.Sprintf("%x.json", code.Sum(nil))
+}
+
+// keptSeries is a file of mandates for the pool's policy. They may be from before the pool's migration.
+type keptSeries struct {
+	mandates []manifest.Digest
+	policies []keptPolicy
+	isBroken bool // some mandate does not name the one before
+}
+
+type keptPolicy struct {
+	mandate.PoolPolicy
+	mandate  manifest.Digest
+	isSigned bool // by the present guardian
+}
+
+func (s *keptSeries) add(digest, previous manifest.Digest, policy *mandate.PoolPolicy, unsigned error) {
+	s.isBroken = s.isBroken || len(s.mandates) > 0 && previous != s.mandates[len(s.mandates)-1]
+	s.mandates = append(s.mandates, digest)
+	if policy != nil {
+		s.policies = append(s.policies, keptPolicy{*policy, digest, unsigned == nil})
+	}
+}
+
+func (p *Pool) loadSeries(path string) (series keptSeries, _ error) {
+	file, err := mandatefile.Load(path)
+	if errors.Is(err, mandatefile.ErrOfOldLog) {
+		return p.loadOldSeries(path)
+	}
+	if err != nil {
+		return series, err
+	}
+	for _, m := range file.Mandates {
+		series.add(m.Digest(), m.Previous, m.Policy, m.Verify(p.State().Pool, p.State().Guardian))
+	}
+	return series, nil
+}
+
+func (p *Pool) loadOldSeries(path string) (series keptSeries, _ error) {
+	file, err := poollog.LoadMandateFile(path)
+	if err != nil {
+		return series, err
+	}
+	for _, m := range file.Mandates {
+		series.add(m.Digest(), m.Previous, (*mandate.PoolPolicy)(m.Policy), m.Verify(p.State().Pool, p.State().Guardian))
+	}
+	return series, nil
 }
 
 // seriesCoveredBy returns the files that are of no use once some mandates are in the log: their own, and each series of
@@ -63,12 +118,10 @@ func (p *Pool) seriesCoveredBy(mandates []mandate.Mandate) (paths []string, _ er
 	if err != nil {
 		return nil, err
 	}
-	staysOwed := func(owed mandate.Mandate) bool {
-		return owed.Policy != nil && !logged[owed.Digest()] && !orderPolicyFrom(mandates, owed.Policy.From)
-	}
+	staysOwed := func(owed keptPolicy) bool { return !logged[owed.mandate] && !orderPolicyFrom(mandates, owed.From) }
 	for _, path := range manifest.Files(p.folder.Path(unfinishedPolicyDir)) {
-		file, err := mandatefile.Load(path)
-		if err == nil && !slices.ContainsFunc(file.Mandates, staysOwed) {
+		kept, err := p.loadSeries(path)
+		if err == nil && !slices.ContainsFunc(kept.policies, staysOwed) {
 			paths = append(paths, path)
 		}
 	}
@@ -86,31 +139,30 @@ func (p *Pool) forgetSeries() error { return os.RemoveAll(p.folder.Path(unfinish
 // If overtaken is set, somebody else has changed the policy since, so they may no longer be wanted as they are.
 // It is also set for a series that this hot key did not keep, and if the last series leaves out what an earlier one owes.
 func (p *Pool) OwedPolicies() (owed []mandate.PoolPolicy, overtaken bool, _ error) {
-	state := p.State()
 	logged, lastPolicy, err := p.policyHistory()
 	if err != nil {
 		return nil, false, err
 	}
-	var last []mandate.Mandate     // the series that nothing has overtaken
+	var last []keptPolicy          // the series that nothing has overtaken
 	var stale []mandate.PoolPolicy // what the others owe
 	for _, path := range manifest.Files(p.folder.Path(unfinishedPolicyDir)) {
-		file, err := mandatefile.Load(path)
+		kept, err := p.loadSeries(path)
 		if err != nil {
 			return nil, false, fmt.Errorf("%w; remove it, and read `splitkey pool policy`", err)
 		}
-		if !followEachOther(file.Mandates) {
+		if kept.isBroken {
 			return nil, false, fmt.Errorf("%s holds no series of mandates; remove it, and read `splitkey pool policy`", path)
 		}
-		series := filter(file.Mandates, func(m mandate.Mandate) bool { return m.Policy != nil })
-		inForce := slices.IndexFunc(series, func(m mandate.Mandate) bool { return !logged[m.Digest()] })
+		series := kept.policies
+		inForce := slices.IndexFunc(series, func(k keptPolicy) bool { return !logged[k.mandate] })
 		if inForce < 1 {
 			continue
 		}
-		isLast := series[inForce-1].Digest() == lastPolicy && path == p.seriesPath(file.Mandates)
+		isLast := series[inForce-1].mandate == lastPolicy && filepath.Base(path) == p.seriesName(kept.mandates)
 		var rest []mandate.PoolPolicy
-		for _, m := range series[inForce:] {
-			rest = append(rest, *m.Policy)
-			isLast = isLast && m.Verify(state.Pool, state.Guardian) == nil
+		for _, k := range series[inForce:] {
+			rest = append(rest, k.PoolPolicy)
+			isLast = isLast && k.isSigned
 		}
 		if isLast && last == nil {
 			last, owed = series, rest
@@ -118,7 +170,9 @@ func (p *Pool) OwedPolicies() (owed []mandate.PoolPolicy, overtaken bool, _ erro
 			stale = append(stale, rest...)
 		}
 	}
-	stale = filter(stale, func(policy mandate.PoolPolicy) bool { return !orderPolicyFrom(last, policy.From) })
+	stale = filter(stale, func(policy mandate.PoolPolicy) bool {
+		return !slices.ContainsFunc(last, func(k keptPolicy) bool { return k.From == policy.From })
+	})
 	return append(owed, stale...), len(stale) > 0, nil
 }
 
@@ -128,8 +182,17 @@ func (p *Pool) policyHistory() (logged map[manifest.Digest]bool, lastPolicy mani
 	if len(manifest.Files(p.folder.Path(unfinishedPolicyDir))) == 0 {
 		return nil, lastPolicy, nil
 	}
-	chain, err := p.log.Mandates()
+	old, err := p.log.OldLog()
+	if err != nil {
+		return nil, lastPolicy, err
+	}
 	logged = map[manifest.Digest]bool{}
+	for _, entry := range old {
+		if m := entry.Mandate; m != nil && m.Policy != nil {
+			logged[m.Digest()], lastPolicy = true, m.Digest()
+		}
+	}
+	chain, err := p.log.Mandates()
 	for _, m := range chain {
 		if logged[m.Digest()] = true; m.Policy != nil {
 			lastPolicy = m.Digest()

@@ -247,9 +247,6 @@ func (p *Pool) Free(ctx context.Context, keys []tbls.PublicKey) (freeing Freeing
 	if err != nil {
 		return Freeing{}, err
 	}
-	if !c.isWorthPublishing(len(freeing.Freed)) {
-		return freeing, nil
-	}
 	return freeing, c.publish()
 }
 

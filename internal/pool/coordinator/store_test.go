@@ -9,7 +9,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -262,23 +261,38 @@ func TestAReaderThatIsCutOffAtAnyStepChangesNothing(t *testing.T) {
 	})
 }
 
-func TestASmallChangeLeavesALargePoolsClusterFileAsItIs(t *testing.T) {
-	shape{operators: 4, capacity: 20}.run(t, func(w *world) {
-		w.pool.AlwaysPublished = 4
-		key := w.create(slices.Repeat([][]id{four}, 17)...)[0].PublicKey
-		w.equal("it says so", w.done(w.pool.Refresh(w.Context(), []tbls.PublicKey{key})).Unpublished, true)
-		w.equal("the file's generation", w.certificates()[0].Generation, 0)
-		w.done(w.pool.Resume(w.Context()))
-		w.equal("after resume", w.certificates()[0].Generation, 1)
-		w.equal("validators, beside a deposit", len(w.create(four)), 18)
-	})
+func (w *world) execute(statement string) {
+	db := must(sql.Open("sqlite", w.path("pool", folder.StoreFile)))
+	must(db.Exec(statement))
+	w.ok(db.Close())
+}
+
+func TestABodyThatTheStoreLosesBehindTheSnapshotIsFetchedAgain(t *testing.T) {
+	for name, fault := range map[string]ledger.Fault{"from the node": {}, "from the operators": {NoHistory: true}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 4, func(w *world) {
+				// A stranger's record has no body in any copy, and must not count as lost.
+				w.ledger.Submit(w.pool.State().Lane.Seal(w.nodes[1].identity, []byte("junk")).Call())
+				w.create(four)
+				w.reopen(folder.ClusterFile)
+				w.execute(`DELETE FROM bodies`)
+				w.ledger.SetFault(poolsNode, fault)
+				if fault.NoHistory {
+					w.refused("run this again", errorOf(w.pool.Resume(w.Context())))
+					w.reopen()
+				}
+				w.done(w.pool.Resume(w.Context()))
+				w.equal("validators in a file that verifies", len(w.certificates()), 1)
+				w.reopen(folder.ClusterFile)
+				w.done(w.pool.Resume(w.Context()))
+			})
+		})
+	}
 }
 
 // refuseCertificates stands in for a full disk.
 func (w *world) refuseCertificates() {
-	db := must(sql.Open("sqlite", w.path("pool", folder.StoreFile)))
-	must(db.Exec(`CREATE TRIGGER full BEFORE INSERT ON certificates BEGIN SELECT RAISE(ABORT, 'disk is full'); END`))
-	w.ok(db.Close())
+	w.execute(`CREATE TRIGGER full BEFORE INSERT ON certificates BEGIN SELECT RAISE(ABORT, 'disk is full'); END`)
 }
 
 func TestAResharingIsCommittedThoughItsCertificateCannotBeStored(t *testing.T) {

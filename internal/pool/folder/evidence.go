@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -77,7 +78,7 @@ func (f *Folder) Forgive(ids []cluster.OperatorID) error {
 		if !slices.Contains(ids, cheat.ID) {
 			return nil
 		}
-		text, err := os.ReadFile(path)
+		text, err := typed.ReadFile(path)
 		if err != nil {
 			return err
 		}

@@ -11,8 +11,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/store"
@@ -65,7 +67,7 @@ type Folder struct {
 func Check(dir string) error {
 	for _, name := range []string{"charter.json", "book.json", markFile} {
 		path := filepath.Join(dir, name)
-		if text, err := os.ReadFile(path); err == nil && string(text) == migratedMark {
+		if text, err := typed.ReadFile(path); err == nil && strings.TrimSpace(string(text)) == migratedMark {
 			continue
 		}
 		if exists(path) {
@@ -79,7 +81,7 @@ func Check(dir string) error {
 // The release before the chain's log refuses a folder that has markFile. It would go on writing to the old log.
 const (
 	markFile     = "registry.json"
-	migratedMark = `"This pool's log is on the chain. This file keeps earlier releases out of the folder."` + "\n"
+	migratedMark = `"This pool's log is on the chain. This file keeps earlier releases out of the folder."`
 )
 
 // MarkMigrated keeps the earlier release's commands out of the folder.
@@ -87,7 +89,7 @@ func (f *Folder) MarkMigrated() error {
 	if f.ReadOnly() || exists(f.Path(markFile)) {
 		return nil
 	}
-	return disk.Save(f.Path(markFile), []byte(migratedMark))
+	return disk.Save(f.Path(markFile), []byte(migratedMark+"\n"))
 }
 
 func exists(path string) bool {

@@ -11,8 +11,13 @@ import (
 func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.CheckText(t, evidenceFormat, samples.Fill[evidenceFile]())
 	samples.CheckText(t, dealtHereFormat, samples.Fill[dealtHere]())
+	samples.CheckText(t, dealtImportsFormat, samples.Fill[dealtImports]())
 	samples.CheckFilled(t, sealFormat)
 	key := ed25519.NewKeyFromSeed(samples.Check(t, signingKeyFormat, samples.Fill[signingKey]()).Seed[:])
+
+	old := samples.Fill[oldPlan]()
+	old.Signature = manifest.Sign(key, manifest.SignedDigest(oldPlanFormat, old))
+	samples.Check(t, oldPlanFormat, old)
 
 	p := samples.Fill[plan]()
 	p.Signature = manifest.Sign(key, manifest.SignedDigest(planFormat, p))

@@ -1,11 +1,13 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
@@ -21,20 +23,47 @@ type plan struct {
 	Original  codec.Original
 }
 
+var oldPlanFormat = codec.Define[oldPlan]("pool plan", 1)
+
+// oldPlan is a plan from before the pool's migration. A later plan hides it.
+type oldPlan struct {
+	Order     poollog.Create     `codec:"1,order"`
+	Signature manifest.Signature `codec:"2,signature,unsigned"`
+	Unknown   codec.Unknown
+	Original  codec.Original
+}
+
 // ErrForeignPlan says that the folder's hot key has not signed the stored plan.
 var ErrForeignPlan = errors.New("the plan was edited, or is from before the present hot key: " +
 	"give it up with `splitkey pool discard`")
 
 // Plan returns the stored plan, which has no keys if there is none. With ErrForeignPlan, it is fit only for counting.
 func (f *Folder) Plan() (mandate.Create, error) {
-	stored, err := store.Document(f.Store, planFormat)
+	stored, digest, err := f.storedPlan()
 	if stored == nil {
 		return mandate.Create{}, err
 	}
-	if f.hotKey == nil || !manifest.KeyOf(f.hotKey).Signed(manifest.SignedDigest(planFormat, *stored), stored.Signature) {
+	if f.hotKey == nil || !manifest.KeyOf(f.hotKey).Signed(digest, stored.Signature) {
 		return stored.Order, ErrForeignPlan
 	}
 	return stored.Order, nil
+}
+
+// storedPlan returns the plan in either format, or nil, and the digest that its signature covers.
+func (f *Folder) storedPlan() (*plan, manifest.Digest, error) {
+	stored, err := store.Document(f.Store, planFormat)
+	if stored != nil {
+		return stored, manifest.SignedDigest(planFormat, *stored), nil
+	}
+	old, oldErr := store.Document(f.Store, oldPlanFormat)
+	if err != nil || old == nil {
+		return nil, manifest.Digest{}, cmp.Or(err, oldErr)
+	}
+	order := mandate.Create{Scheme: mandate.SchemeBLS, Credentials: old.Order.Credentials, Gwei: old.Order.Gwei, Own: old.Order.Own}
+	for _, move := range old.Order.Moves {
+		order.Keys = append(order.Keys, mandate.NewKey{Ticket: move.Ticket, Members: move.Members})
+	}
+	return &plan{Order: order, Signature: old.Signature}, manifest.SignedDigest(oldPlanFormat, *old), nil
 }
 
 // SavePlan replaces the stored plan, and notes that its keys were planned here. The folder must have a hot key.
@@ -55,4 +84,6 @@ func (f *Folder) SavePlan(order mandate.Create) error {
 }
 
 // DropPlan removes the stored plan.
-func (f *Folder) DropPlan() error { return store.SaveDocument(f.Store, planFormat, nil) }
+func (f *Folder) DropPlan() error {
+	return cmp.Or(store.SaveDocument(f.Store, oldPlanFormat, nil), store.SaveDocument(f.Store, planFormat, nil))
+}

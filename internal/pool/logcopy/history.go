@@ -27,13 +27,15 @@ func (c *Copy) Records(upTo *poolstate.State) ([]lane.Record, error) {
 			records[i] = c.ahead[ahead].record
 			continue
 		}
-		var err error
-		spoiled := c.folder.Store.Warning()
 		records[i].Header = c.list.Header(i)
+		if _, isBodiless := slices.BinarySearch(c.bodiless, uint64(i+1)); isBodiless {
+			continue
+		}
+		var err error
 		if records[i].Body, err = c.folder.Store.Body(records[i].Header); err != nil {
 			return nil, err
 		}
-		if c.folder.Store.Warning() != spoiled {
+		if records[i].Body == nil {
 			if records[i].Body, err = c.fetchAgain(records[i].Header, i+1); err != nil {
 				return nil, err
 			}
@@ -42,7 +44,7 @@ func (c *Copy) Records(upTo *poolstate.State) ([]lane.Record, error) {
 	return records, nil
 }
 
-// fetchAgain replaces a body that the store has spoiled.
+// fetchAgain replaces a body that the store has lost or spoiled.
 func (c *Copy) fetchAgain(h anchor.Header, record int) ([]byte, error) {
 	const patience = time.Minute
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
@@ -57,7 +59,7 @@ func (c *Copy) fetchAgain(h anchor.Header, record int) ([]byte, error) {
 // refold drops the snapshot, so that the next command asks the operators too for a body.
 func (c *Copy) refold(record int) error {
 	c.snapshotAt = c.final.Records
-	err := fmt.Errorf("the store has a false body for record %d: run this again, to fetch the true one", record)
+	err := fmt.Errorf("the store lacks the true body of record %d: run this again, to fetch it", record)
 	if c.folder.ReadOnly() {
 		return err
 	}
@@ -86,7 +88,7 @@ func (c *Copy) Mandates() (chain []*mandate.Mandate, _ error) {
 
 // Portable returns the log up to a state, as a file carries it to a reader with no network.
 func (c *Copy) Portable(upTo *poolstate.State) (*clusterfile.Log, error) {
-	old, err := c.oldLog()
+	old, err := c.OldLog()
 	if err != nil {
 		return nil, err
 	}

@@ -30,6 +30,9 @@ type Copy struct {
 	final  *poolstate.State
 	ahead  []step                // the records after the final ones
 	voids  map[anchor.Word]error // why a record that we have folded is void, by the word after it
+	// bodiless numbers the final records that their headers have voided, from 1 and in order. Only the fold can tell them
+	// from records whose bodies the store has lost.
+	bodiless []uint64
 
 	headBlock, finalBlock execution.Block // zero before the first reading
 	readAt                time.Time       // when the head was read
@@ -62,7 +65,8 @@ func (c *Copy) load() error {
 	}
 	c.list, c.ahead, c.voids = lane.List{}.Append(headers...), nil, map[anchor.Word]error{}
 	c.stored = c.list
-	if c.final = c.loadSnapshot(); c.final == nil || !c.list.Has(tipOf(c.final)) {
+	if c.final, c.bodiless = c.loadSnapshot(); c.final == nil || !c.list.Has(tipOf(c.final)) {
+		c.bodiless = nil
 		if c.final, err = c.origin(); err != nil {
 			return err
 		}
@@ -77,15 +81,15 @@ func (c *Copy) load() error {
 
 // origin returns the state before the lane's first record.
 func (c *Copy) origin() (*poolstate.State, error) {
-	old, err := c.oldLog()
+	old, err := c.OldLog()
 	if err != nil {
 		return nil, err
 	}
 	return poollog.Begin(c.folder.Definition, c.folder.Genesis(), old)
 }
 
-// oldLog returns the entries that witnesses decided, if the pool is older than the chain's log.
-func (c *Copy) oldLog() ([]poollog.Decided, error) {
+// OldLog returns the entries that witnesses decided, if the pool is older than the chain's log.
+func (c *Copy) OldLog() ([]poollog.Decided, error) {
 	if !c.folder.Definition.HasOldLog() {
 		return nil, nil
 	}
@@ -294,6 +298,11 @@ func (c *Copy) finalise(final lane.List) error {
 			return err
 		}
 		c.stored = final
+	}
+	for _, s := range c.ahead[:count] {
+		if len(s.record.Body) == 0 {
+			c.bodiless = append(c.bodiless, s.state.Records)
+		}
 	}
 	c.final, c.ahead = c.ahead[count-1].state, slices.Clone(c.ahead[count:])
 	return nil

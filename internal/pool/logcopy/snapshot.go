@@ -18,35 +18,36 @@ var snapshotFormat = codec.Define[signedSnapshot]("signed pool state", 1)
 type signedSnapshot struct {
 	State     []byte             `codec:"1,state"`
 	Signature manifest.Signature `codec:"2,signature"`
+	Bodiless  []uint64           `codec:"3,bodiless"`
 }
 
 func (s *signedSnapshot) digest() manifest.Digest {
-	return manifest.Hash(snapshotFormat, signedSnapshot{State: s.State})
+	return manifest.Hash(snapshotFormat, signedSnapshot{State: s.State, Bodiless: s.Bodiless})
 }
 
 // loadSnapshot returns nil unless the folder has a sound snapshot. A folder that is only read has no key, and asks for
 // the signature of the hot key that the snapshot names.
-func (c *Copy) loadSnapshot() *poolstate.State {
+func (c *Copy) loadSnapshot() (_ *poolstate.State, bodiless []uint64) {
 	data, err := os.ReadFile(c.folder.Path(folder.StateFile))
 	if err != nil {
-		return nil
+		return nil, nil
 	}
 	saved, _, err := snapshotFormat.DecodeFirst(data)
 	if err != nil {
-		return nil
+		return nil, nil
 	}
 	state, err := poolstate.Restore(c.folder.Definition, c.folder.Genesis(), saved.State)
 	if err != nil {
-		return nil
+		return nil, nil
 	}
 	signer := state.HotKey.Key
 	if !c.folder.ReadOnly() && !c.folder.HasHotKey(signer) {
-		return nil
+		return nil, nil
 	}
 	if !signer.Signed(saved.digest(), saved.Signature) {
-		return nil
+		return nil, nil
 	}
-	return state
+	return state, saved.Bodiless
 }
 
 // SaveSnapshot spares the next command the fold of the records that are final now.
@@ -54,7 +55,7 @@ func (c *Copy) SaveSnapshot() error {
 	if c.final.Records == c.snapshotAt || !c.folder.HasHotKey(c.final.HotKey.Key) {
 		return nil
 	}
-	saved := signedSnapshot{State: c.final.Snapshot()}
+	saved := signedSnapshot{State: c.final.Snapshot(), Bodiless: c.bodiless}
 	saved.Signature = manifest.Sign(c.folder.HotKey(), saved.digest())
 	if err := disk.Save(c.folder.Path(folder.StateFile), snapshotFormat.Encode(&saved)); err != nil {
 		return err

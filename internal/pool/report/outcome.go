@@ -29,8 +29,6 @@ type Outcome struct {
 	Repeated  bool     // the log allowed some of the top-ups in Deposits before this command
 	NoDeposit int      // how many of those that are done were reshared, and still have no deposit here
 
-	Unpublished bool // the cluster file was left as it is, since the pool is large and the change is small
-
 	Unchanged int     // how many of those that are done were imported before, and have got no new doppelganger check
 	MaySign   MaySign // of the imports that failed
 }
@@ -115,9 +113,6 @@ func (o *Outcome) String() string {
 		fmt.Fprintf(&b, "The deposits in %s may have been sent already: "+
 			"look each key up on the chain, and in its queue of deposits, first.\n"+
 			"If the command that began them still runs, it will write them too: send only one of the files.\n", path)
-	}
-	if o.Unpublished && o.Done > 0 {
-		b.WriteString("cluster.json lacks this change, since the pool is large: `splitkey pool resume` writes it anew.\n")
 	}
 	if o.NoDeposit > 0 {
 		fmt.Fprintf(&b, "%d validators are reshared, but this folder has no deposit for them. If none was sent, bring "+

@@ -182,7 +182,7 @@ var (
 	silent = define(kind{
 		cause: "silent", severity: Warning, effect: doubtful, title: "Operators do not answer us",
 		text: "does not answer",
-		fix:  "Check this machine's network, and then call the owners. Under a flood, see `splitkey pool pass --help`.",
+		fix:  "Check this machine's network, and then call the owners.",
 	})
 	absent = define(kind{
 		cause: "absent", severity: Warning, effect: doubtful,

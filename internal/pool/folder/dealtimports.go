@@ -1,0 +1,61 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// If the witnesses and the store all went back to before an import, the old log lacks it, and so does the lane. Such a key
+// has no claim either. Only a note keeps it from a second committee: in the pool's folder, and beside each guardian key
+// that was at hand. Nothing writes one any more.
+
+const dealtImportsFile = "dealt-imports.json"
+
+var dealtImportsFormat = codec.Define[dealtImports]("imports dealt", 1)
+
+type dealtImports struct {
+	Imports []dealtImport `codec:"1,imports"`
+	Unknown codec.Unknown
+}
+
+type dealtImport struct {
+	Pool      manifest.Digest    `codec:"1,pool_id"`
+	PublicKey tbls.PublicKey     `codec:"2,pubkey"`
+	Members   manifest.Committee `codec:"3,members"`
+}
+
+// CheckNeverDealt fails if this pool has dealt, before its migration, one of some keys of which the log has no shares.
+func (f *Folder) CheckNeverDealt(keys map[tbls.PublicKey]bool, guardianFiles []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	paths := []string{f.Path(dealtImportsFile)}
+	for _, file := range guardianFiles {
+		if path, err := filepath.EvalSymlinks(file); err == nil {
+			paths = append(paths, path+"."+dealtImportsFile)
+		}
+	}
+	for _, path := range paths {
+		noted, err := manifest.Load(path, dealtImportsFormat)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("%w; remove it only if `splitkey pool status` lists every key that this pool has imported", err)
+		}
+		for _, dealt := range noted.Imports {
+			if dealt.Pool == f.Pool && keys[dealt.PublicKey] {
+				return fmt.Errorf("validator %v was dealt to the operators %v, as %s says, and the log lacks that. So nothing was "+
+					"imported: A KEY WITH TWO COMMITTEES GETS SLASHED. Only if you are sure that they have no shares of it, "+
+					"see --risk-slashing", dealt.PublicKey, dealt.Members.IDs(), path)
+			}
+		}
+	}
+	return nil
+}
