@@ -166,181 +166,40 @@ snapshot goal_unreached        -DGOAL
 # pool/README.md explains these.
 long_pool_searches='
 pool/leaving     holds
-pool/unseen      holds
-pool/vote        holds                  -DF=2 -DROUNDS=3
-pool/unseen      one_committee          -DLOSS_IS_AN_ANSWER
-pool/unseen      one_committee          -DNOTE_HIDES_THE_LIMIT
-pool/handover    holds                  -DDEALT_AGAIN -DEPOCHS=2
+pool/handover    holds                  -DLATE_SHARES -DEPOCHS=2
 pool/ending      holds
-pool/resharing   holds
-pool/takeover    holds
-pool/dropped     holds
-pool/resharing   holds                  -DWITNESSES_CLOCKS_WRONG -DEPOCHS=2
 pool/handover    holds
 pool/leaving     one_holder             -DSTOP_CLEARS_THE_CHECK
 pool/shares      holds                  -DMANY_LOSSES
-pool/imports     holds
 pool/handover    no_overlap             -DNO_FORMER_CERTIFICATE
 pool/handover    goal_unreached         -DGOAL_CERTIFICATE
 pool/leaving     goal_unreached         -DGOAL_RESTORED_AFTER_THE_STOP
 pool/handover    no_overlap             -DUNDER_FORMER_WATERMARK
 pool/handover    holds                  -DCLOSING -DEPOCHS=2
-pool/resharing   never_stuck            -DSECOND_LIST
-pool/unseen      one_committee          -DNAMING_LOCK_NOT_KEPT
-pool/unseen      goal_unreached         -DGOAL_IMPORT_BY_THE_RECORD
-pool/delay       holds                  -DRIVAL
-pool/resharing   holds                  -DTAKEN_OVER -DEPOCHS=2
-pool/delay       delay_is_served        -DSILENCE_CANCELS -DRIVAL
 pool/first_epoch nothing_planned_before -DZERO_AFTER_ONE_RESHARING
 pool/first_epoch nothing_planned_before -DFORK
-pool/vote        holds
 pool/first_epoch goal_unreached         -DGOAL_ZERO
 pool/shares      holds
-pool/resharing   goal_unreached         -DGOAL_EARLIER_WATERMARK -DTAKEN_OVER -DEPOCHS=2
 pool/first_epoch holds
 '
 
 pool_searches='
-pool/waiting     holds                  -DEARLIER_RULES
-pool/waiting     holds                  -DEARLIER_RULES -DLOSES_DROPPED -DRETURN_IS_MARKED
 pool/first       holds
 pool/shares      holds                  -DLIAR
-pool/waiting     holds
-pool/waiting     holds                  -DLOSES_DROPPED
-pool/quiet       holds
-pool/noted       holds
-pool/unfinished  holds
-pool/delay       holds
-pool/delay       holds                  -DTAKEOVER
-pool/delay       holds                  -DTHIEVES=1 -DQUORUM_CANCELS
-pool/delay       holds                  -DRIVAL -DTAKEOVER
 pool/mandates    holds                  -DMANDATES=4
 pool/seats       holds
-pool/hot_key     holds
-pool/vote        agreement              -DPREPARE_TWICE
-pool/vote        agreement              -DPREPARE_IN_EARLIER_ROUND
-pool/vote        agreement              -DCOMMIT_IN_EARLIER_ROUND
-pool/vote        agreement              -DFEW_PREPARES
-pool/vote        agreement              -DNO_LOCK
-pool/vote        agreement              -DANY_PREPARES_UNLOCK
-pool/vote        never_stuck            -DNEVER_UNLOCK
-pool/vote        agreement              -DFEW_COMMITS
-pool/vote        agreement              -DPREPARES_DECIDE
-pool/vote        agreement              -DCOMMITS_OF_ANY_ROUND
-pool/vote        never_stuck            -DWRITER_DOES_NOT_SPREAD
-pool/vote        never_stuck            -DWRITER_IGNORES_LOCKS
-pool/vote        never_stuck            -DWRITER_TAKES_ANY_LOCK
-pool/vote        never_stuck            -DJUDGE_AGAIN
-pool/vote        agreement              -DNEW_WITNESSES_DECIDE -DROUNDS=2
-pool/vote        never_stuck            -DFAR_ROUND
-pool/vote        agreement              -DLOST_VOTE -DROUNDS=2
-pool/vote        goal_unreached         -DGOAL_DECISION
-pool/vote        goal_unreached         -DGOAL_UNLOCK
-pool/vote        goal_unreached         -DGOAL_RIVAL_LOCKS
 pool/mandates    carried_out_once       -DUNCHAINED
 pool/mandates    guardian_saw_the_past  -DONLY_REPLAYS_REFUSED
 pool/mandates    mandate_stays_good     -DNAMES_THE_HEAD
 pool/mandates    carried_out_once       -DMOVE_STAYS_OPEN
-pool/mandates    one_list               -DSECOND_LIST
 pool/mandates    only_mandated_members  -DDEAL_UNMANDATED
-pool/mandates    thief_is_shut_out      -DHOT_KEY_NEEDS_ENTRY
-pool/mandates    thief_is_shut_out      -DLAST_HEARD_HOT_KEY
-pool/mandates    one_list               -DTAKEOVER_DROPS_THE_LIST
 pool/mandates    goal_unreached         -DGOAL_RIVAL_MANDATES
-pool/mandates    goal_unreached         -DGOAL_SECOND_SHARING
-pool/delay       delay_is_served        -DNO_WAIT
-pool/delay       delay_is_served        -DNO_WAIT -DTAKEOVER
-pool/delay       delay_is_served        -DAGE_FROM_THE_MANDATE
-pool/delay       delay_is_served        -DSHORTER_DELAY_AT_ONCE
-pool/delay       delay_is_served        -DSTRANGERS_AS_WITNESSES
-pool/delay       delay_is_served        -DTHIEVES=3
-pool/delay       pool_can_cancel        -DCANCELLATION_NEEDS_ENTRY
-pool/delay       cancellation_holds     -DVOTE_THOUGH_CANCELLED
-pool/delay       cancellation_holds     -DNEW_GUARDIAN_AT_ONCE
-pool/delay       cancellation_holds     -DUNSYNCED_CANCELLATION
-pool/delay       cancellation_holds     -DVOTERS_COUNT_AS_CANCELLED
-pool/delay       cancellation_holds     -DWAITS_OUTLAST_WITNESSES
-pool/delay       cancellation_holds     -DQUORUM_CANCELS
-pool/delay       delay_is_served        -DSTATUS_OF_OWN_BRANCH -DRIVAL
-pool/delay       delay_is_served        -DRETIRED_UNASKED -DRIVAL
-pool/delay       delay_is_served        -DRETIRED_UNASKED -DTAKEOVER
-pool/delay       pool_can_cancel        -DCANCELS_ON_OWN_BRANCH -DRIVAL
-pool/delay       pool_can_cancel        -DRETIRED_UNTOLD -DRIVAL
-pool/delay       goal_unreached         -DGOAL_EFFECT
-pool/delay       goal_unreached         -DGOAL_EFFECT -DTAKEOVER
-pool/delay       goal_unreached         -DGOAL_CANCELLED
-pool/delay       goal_unreached         -DGOAL_CANCELLED -DRIVAL
-pool/seats       never_stuck            -DONLY_ADMITTED_ENDORSE
-pool/seats       no_way_back            -DANY_RETIRED_ENDORSES
-pool/seats       no_way_back            -DWITNESSES_STAY_RETIRED
+pool/mandates    goal_unreached         -DGOAL_SECOND_SWITCH
 pool/seats       no_way_back            -DRETIRED_NEWCOMERS
 pool/seats       no_way_back            -DGIVEN_UP_KEY_RETURNS
-pool/seats       never_stuck            -DONLY_TWO_NEWEST_DEALT_AGAIN
-pool/seats       leavers_get_no_key     -DTHRESHOLD_MAY_HAVE_LEFT
-pool/seats       old_lists_stay_shut    -DOLD_LIST_WITH_LEAVERS
 pool/seats       no_way_back            -DMOVE_OUTLASTS_RETIREMENT
-pool/seats       no_way_back            -DPOSTPONED_OUTLASTS_RETIREMENT
-pool/seats       order_stands           -DDEALING_AGAIN_DISPLACES
-pool/seats       goal_unreached         -DGOAL_RETIRED_WITNESS
-pool/seats       goal_unreached         -DGOAL_OLD_GENERATION
-pool/seats       goal_unreached         -DGOAL_LEAVERS_ARE_DEALT
-pool/hot_key     thief_is_shut_out      -DVOID_NOTICE_FORGOTTEN
-pool/hot_key     straggler_catches_up   -DSTRAGGLER_VOIDS_TOO
-pool/hot_key     thief_is_shut_out      -DVAULT_NOTES_NOTHING
-pool/hot_key     straggler_catches_up   -DHOT_KEY_BEFORE_GUARDIAN
-pool/hot_key     thief_is_shut_out      -DWARNED_STRAGGLER
-pool/hot_key     goal_unreached         -DGOAL_NO_HOT_KEY
-pool/takeover    fork_is_ended          -DANY_NUMBER
-pool/takeover    retired_guardian_fails -DGUARDIAN_OF_THE_KEPT_ENTRY
-pool/takeover    old_log_stands_still   -DVOTE_WHILE_WAITING
-pool/takeover    never_stuck            -DOLD_WITNESSES_ENDORSE
-pool/takeover    goal_unreached         -DGOAL_FORK_ENDED
-pool/takeover    goal_unreached         -DGOAL_STRAGGLER_MISLED
-pool/dropped     withdrawal_holds       -DCHAIN_GOES_ON
-pool/dropped     withdrawal_holds       -DMOVES_STAY_OPEN
-pool/dropped     one_committee          -DONLY_WHAT_FITS_BLOCKS
-pool/dropped     eviction_holds         -DEVICTIONS_BLOCK_NOTHING
-pool/dropped     withdrawal_holds       -DPREPARES_ARE_A_LOCK
-pool/dropped     only_mandated_lists    -DSTORE_UNCHECKED
-pool/dropped     never_stuck            -DONLY_THE_SAME_GUARDIAN
-pool/dropped     proof_serves_once      -DANY_CHAINS_PROOF
-pool/dropped     goal_unreached         -DGOAL_BACK_AFTER_A_BAR
-pool/unseen      one_committee          -DFEW_WITNESSES
-pool/unseen      one_committee          -DRETIREMENT_ENDS_IT
-pool/unseen      one_committee          -DNEW_GUARDIAN_ENDS_IT
-pool/unseen      one_committee          -DHEARD_BY_ID
-pool/unseen      one_committee          -DRECORD_NAMES_NO_ENTRY
-pool/unseen      one_committee          -DSILENCE_IS_CLEARED
-pool/unseen      one_committee          -DLIMIT_IS_CLEARED
-pool/unseen      one_committee          -DFEW_MEMBERS
-pool/unseen      one_committee          -DOLD_TICKET_SERVES
-pool/unseen      one_committee          -DLOG_DATES_A_GENERATION
-pool/unseen      one_committee          -DRETURN_IS_EVIDENCE
-pool/unseen      one_committee          -DANY_SHARING_CLOSES_IT
-pool/unseen      never_stuck            -DNO_WORD
-pool/unseen      goal_unreached         -DGOAL_MOVE_WITH_NO_WITNESS
-pool/noted       one_committee          -DNOTE_BY_ID
-pool/noted       one_committee          -DOLD_NOTE_BY_ID
-pool/noted       one_committee          -DFEW_WITNESSES
-pool/noted       one_committee          -DSECOND_TAKEOVER_ENDS_IT
-pool/noted       one_committee          -DFOLDER_NOTES_NOTHING
-pool/noted       one_committee          -DSHOWN_IS_IGNORED
-pool/noted       one_committee          -DONLY_A_LATER_ONE_IS_SHOWN
-pool/noted       one_committee          -DONLY_A_DRAFT_IS_HELD
-pool/noted       one_committee          -DNOTHING_REMAINS
-pool/noted       never_stuck            -DONLY_BY_THE_KEPT_ENTRY
-pool/noted       goal_unreached         -DGOAL_TWIN_WITH_AN_IMPORT
-pool/noted       goal_unreached         -DGOAL_TWIN_WITH_NO_TAKEOVER
-pool/unfinished  one_committee          -DSECOND_TAKEOVER_ENDS_IT
-pool/unfinished  one_committee          -DSEEN_RIVAL_IS_IGNORED
-pool/unfinished  one_committee          -DSILENCE_IS_CLEARED
-pool/unfinished  one_committee          -DLOSS_IS_AN_ANSWER
-pool/unfinished  one_committee          -DDOUBT_IS_IGNORED
-pool/unfinished  one_committee          -DTHIEF_IS_A_COMMAND
-pool/unfinished  one_committee          -DORDER_BEFORE_GATE
-pool/unfinished  key_is_kept            -DOLD_PROOF_COUNTS
-pool/unfinished  key_is_kept            -DMANDATE_IS_ENOUGH
-pool/handover    no_overlap             -DNO_RULE_6
+pool/seats       goal_unreached         -DGOAL_RETIRED_KEEPS_A_SEAT
+pool/handover    no_overlap             -DANY_FIRST_LIMIT
 pool/handover    no_overlap             -DUNDER_STORED_LIMIT
 pool/handover    no_overlap             -DLIMIT_RISES
 pool/handover    no_overlap             -DLIMIT_FORGOTTEN
@@ -349,8 +208,8 @@ pool/handover    one_successor          -DSECOND_LIST
 pool/handover    one_successor          -DLIST_FORGOTTEN
 pool/handover    no_overlap             -DFEW_HANDOVERS
 pool/handover    no_overlap             -DMIXED_WATERMARKS
-pool/handover    no_overlap             -DSUPERSEDED_SIGNS -DDEALT_AGAIN -DEPOCHS=2
-pool/handover    no_overlap             -DSUPERSEDED_BY_A_LIMIT -DDEALT_AGAIN -DEPOCHS=2
+pool/handover    no_overlap             -DSUPERSEDED_SIGNS -DLATE_SHARES -DEPOCHS=2
+pool/handover    no_overlap             -DSUPERSEDED_BY_A_LIMIT -DLATE_SHARES -DEPOCHS=2
 pool/handover    one_successor          -DCLOSED_HANDS_OVER -DCLOSING -DEPOCHS=2
 pool/handover    no_overlap             -DCLOSED_SIGNS -DCLOSING -DEPOCHS=2
 pool/handover    goal_unreached         -DGOAL_LATER_WATERMARK
@@ -362,7 +221,7 @@ pool/ending      no_overlap             -DFRESH_SHARE_SIGNS
 pool/ending      no_overlap             -DANY_LIMIT_COVERS_A_FRESH_SHARE
 pool/ending      no_overlap             -DDOUBT_ENDS_WHEN_TOLD
 pool/ending      no_needless_stop       -DALWAYS_AT_ONCE
-pool/leaving     no_overlap             -DNO_RULE_6
+pool/leaving     no_overlap             -DANY_FIRST_LIMIT
 pool/leaving     no_overlap             -DFEW_HANDOVERS
 pool/leaving     no_overlap             -DHISTORY_FROM_THE_LOG
 pool/leaving     no_overlap             -DTWO_FAULTY
@@ -371,20 +230,6 @@ pool/leaving     key_survives           -DNO_OWNERS_PROOF
 pool/leaving     key_survives           -DERASE_ON_THE_HANDOVER
 pool/leaving     key_survives           -DERASE_ON_THE_MANDATE
 pool/leaving     key_survives           -DERASE_ON_THE_NODE
-pool/resharing   never_stuck            -DHANDOVER_UNLOGGED
-pool/resharing   never_stuck            -DNODE_UNASKED
-pool/resharing   never_stuck            -DCLOCK_UNASKED -DWITNESSES_CLOCKS_WRONG -DEPOCHS=2
-pool/resharing   no_needless_stop       -DREFUSER_DEALS
-pool/resharing   never_stuck            -DHANDOVER_NAMES_SHARING
-pool/resharing   never_stuck            -DONLY_THE_STORED_LIMIT
-pool/resharing   never_stuck            -DFAR_WATERMARK
-pool/resharing   one_watermark_an_epoch -DSAME_EPOCH_AGAIN
-pool/resharing   never_stuck            -DNO_SECOND_DEALING
-pool/resharing   never_stuck            -DONLY_NEWEST_DEALT_AGAIN
-pool/resharing   never_stuck            -DNO_VOUCH
-pool/resharing   never_stuck            -DTAKEOVER_DROPS_THE_LIST
-pool/resharing   goal_unreached         -DGOAL_STOPPED_AT_LIMIT
-pool/resharing   goal_unreached         -DGOAL_UNEQUAL_LIMITS
 pool/shares      stops_only_for_holders -DHANDOVER_ON_FEW_PROOFS -DLIAR
 pool/shares      stops_only_for_holders -DHANDOVER_ON_OLD_PROOFS
 pool/shares      stops_only_for_holders -DNO_RECEIPTS
@@ -406,36 +251,6 @@ pool/shares      goal_unreached         -DGOAL_ERASURE
 pool/first_epoch nothing_planned_before -DCERTIFICATES_OWN_EPOCH
 pool/first_epoch nothing_planned_before -DZERO_AFTER_TAKEOVER
 pool/first_epoch nothing_planned_before -DZERO_FOR_IMPORTS
-pool/imports     history_kept           -DONLY_WHAT_IS_SHOWN
-pool/imports     history_kept           -DUNPROVED_NEVER_COUNTS
-pool/imports     history_kept           -DPROOFS_AFTER_TAKEOVER
-pool/imports     history_kept           -DPROVE_ONLY_IF_ALL_ANSWER
-pool/imports     history_kept           -DEARLIER_BUILDS_READ_PROOFS
-pool/imports     history_kept           -DTHIEFS_COPY_WILL_DO
-pool/imports     history_kept           -DDROPPED_IS_FORGOTTEN
-pool/imports     history_kept           -DUNSEEN_IS_IGNORED
-pool/imports     moves_keep_it          -DHANDOVER_BY_CERTIFICATE
-pool/imports     votes_keep_it          -DSIGNS_BY_CERTIFICATE
-pool/imports     fuller_is_proved       -DFULLER_WAITS_FOR_ALL
-pool/imports     fuller_is_proved       -DUNPROVED_WILL_DO
-pool/imports     orders_keep_it         -DORDERS_NEED_A_PROOF
-pool/imports     thief_overruled        -DEVERY_ONE_COUNTS
-pool/imports     all_can_read           -DPROVE_AT_ONCE
-pool/imports     goal_unreached         -DGOAL_LAST_WORD
-pool/waiting     history_kept           -DEARLIER_RULES -DTAKEOVER_IS_IGNORED
-pool/waiting     history_kept           -DEARLIER_RULES -DONLY_THE_LOG
-pool/waiting     history_kept           -DEARLIER_RULES -DONLY_PROVED
-pool/waiting     history_kept           -DEARLIER_RULES -DRETURN_LOOKS_NEW
-pool/waiting     history_kept           -DEARLIER_RULES -DLOSES_DROPPED
-pool/waiting     history_kept           -DEARLIER_RULES -DLOSES_DROPPED -DRETURN_IS_MARKED -DEACH_WATERMARK
-pool/waiting     history_kept           -DWORD_OUTLASTS_TAKEOVER
-pool/waiting     history_kept           -DWORD_ON_OLD_IMPORT
-pool/waiting     goal_unreached         -DGOAL_ENDS -DLOSES_DROPPED
-pool/waiting     goal_unreached         -DGOAL_WORD -DLOSES_DROPPED
-pool/quiet       history_kept           -DHEARD_ONCE
-pool/quiet       history_kept           -DFEW_ANSWERS
-pool/quiet       history_kept           -DLOCK_IS_IGNORED
-pool/quiet       goal_unreached         -DGOAL_ENDS
 '
 
 deep_searches='
@@ -454,11 +269,8 @@ recovery holds                 -DPOOL_VOUCH -DVOUCH -DHANDOVER -DSLOTS=1 -DLAG=0
 recovery holds                 -DVOUCH -DLAG=0
 recovery holds                 -DKEEP_ADOPTED -DHANDOVER -DLIMIT_ROLLED_BACK -DIN_DOUBT -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery holds                 -DKEEP_ADOPTED -DPOOL_VOUCH -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
-pool/resharing   holds -DEPOCHS=4
 pool/handover    holds -DEPOCHS=4
 pool/first_epoch holds -DEPOCHS=6
-pool/delay       holds -DF=2
-pool/vote        holds -DROUNDS=5
 pool/handover    holds -DF=2 -DEPOCHS=2
 '
 

@@ -8,7 +8,7 @@
 
 **Cause.** A witness that answered with our log counted as saying that the takeover was never finished, though it also said that it had lost entries. [S39](S39.md)'s rule had not reached the notes.
 
-**Fix.** Such a witness counts as silent. `LOSS_IS_AN_ANSWER` of [`unfinished.pml`](../../model/pool/README.md#unfinishedpml) finds the bug.
+**Fix.** Such a witness counts as silent. `LOSS_IS_AN_ANSWER` of `unfinished.pml` finds the bug.
 
 **Cost.** Beside a noted takeover that was never finished, a witness that has lost other entries counts only once it has them again.
 

@@ -11,7 +11,7 @@ A thief logged a new watermark, collected the handovers, and the members erased 
 
 **Fix.** Rule 15 of the key manager. No member, cleared or not, hands over for a stop unless its log has the owner's proof for the present chain of mandates, which each takeover begins anew.
 `pool stop` orders such a stop again, once it has [the evidence](S114.md). The log has always taken a second stop of a stopped key, so no format changes.
-`OLD_PROOF_COUNTS` of [`unfinished.pml`](../../model/pool/README.md#unfinishedpml) finds the bug.
+`OLD_PROOF_COUNTS` of `unfinished.pml` finds the bug.
 
 **Tried first.** Asking that the members be cleared. That refused the owner's own `pool stop` too, and did nothing once they were.
 

@@ -10,7 +10,7 @@ By reading, a takeover that those operators have missed changes nothing for them
 **Cause.** The owner's proof was in the mandate, and counted until the member saw a takeover.
 
 **Fix.** Rule 16 of the key manager. Each request for a stop's handover has a proof by the whole key, which names the watermark. A member takes it only before that watermark's epoch begins.
-So no member hands over unless somebody has had the key since that watermark was chosen. `MANDATE_IS_ENOUGH` of [`unfinished.pml`](../../model/pool/README.md#unfinishedpml) finds the bug.
+So no member hands over unless somebody has had the key since that watermark was chosen. `MANDATE_IS_ENOUGH` of `unfinished.pml` finds the bug.
 
 **Cost.** The request has a new optional field, `owner_proof`. An earlier member ignores it. An earlier release's `pool stop` fails its rehearsal once over f members are upgraded, and the key signs on.
 At first it passed that, and a tester saw it stop only the members that were not upgraded, so that the key stood still with no history. The rehearsal now wants a proof too, for the zero watermark.

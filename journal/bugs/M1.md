@@ -9,7 +9,7 @@ Broke P4 and P50 of [the promises](../evidence/promises.md).
 
 **Cause.** Only the pool built the certificate, and `attempt.run` returned when `keepNewCertificates` failed.
 
-**Fix.** Rule 6 of [the model of clearing](../../model/clearing/README.md), in `keymanager/passon.go`. A member that has handed over sends the request and its handovers to the other former members, until it has the certificate.
+**Fix.** Rule 6 of the model of clearing, in `keymanager/passon.go`. A member that has handed over sends the request and its handovers to the other former members, until it has the certificate.
 They judge it with the code that judges the pool's request, and only in the epoch before the watermark. Whoever has 2f + 1 handovers makes the certificate, which spreads like any other.
 A tick is 1/32 of an epoch. A member with no limit refuses the pool in the last f + 1 ticks, and a fellow with k handovers in the last f + 1 - k. The pool leaves that time, and takes the next epoch if all have refused.
 Before and after it tries a later watermark, the pool asks the former members for a certificate, and takes the earliest. Otherwise it would publish a later epoch than they sign from.

@@ -11,7 +11,7 @@ A renewal alone mended that at first. Since [S118](S118.md) it takes a new deali
 **Fix.** While a key's newest certificate is its import's, the status asks for the import that the members wait for, and `pool import` renews it. `pool resume` then deals the lost generation again.
 
 - In the place of the dealing, the owner gives its *word since the takeover*: a proof by the whole key, on the new import and the takeover's number. It goes by the step `last-word`, and counts only for a key with a later generation.
-  The command first passes the gate that the dealing would have had to. The next takeover voids the word, and every other reason to wait still holds. [`waiting.pml`](../../model/pool/README.md#waitingpml) has the rule.
+  The command first passes the gate that the dealing would have had to. The next takeover voids the word, and every other reason to wait still holds. `waiting.pml` has the rule.
 - The same mistake was in a second place. Beside such a generation, an import did not cover the histories in the log and in the dropped entries. It now does.
 
 **Cost.** Such an import can fail with "no later start", wait for a logged history, or be held by the gate, as one of a key that was never reshared can.

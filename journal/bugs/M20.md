@@ -25,12 +25,12 @@ That ended the wait, and held in the model, which assumes that f + 1 old witness
 | Fellows pass their clearing on at once, in the start epoch | They may yet hand over, and complete an earlier image's certificate: the control `fellowsAtOnce` |
 | 2f witnesses will do | The control `fewAnswers` of `asking.go` |
 
-The twins rule out every other rule that goes by what the members hold, [as long as a handover can be quicker than a restart](../../model/clearing/README.md#what-no-rule-can-close).
+The twins rule out every other rule that goes by what the members hold, as long as a handover can be quicker than a restart.
 
 **The last lead.** Make handovers slow. A cleared member that misses the witnesses could promise, on its disk, to hand nothing over for an epoch or two, and a start in that time would need nobody.
 The promise must bind images that lack it. So no member could hand over for as long after any start or pause, and a dead member could not be replaced meanwhile.
 It would not help after a longer absence, or in the marked test, where the witnesses die as the members restart.
-It is [in the model](../../model/clearing/README.md#a-promise-to-hand-nothing-over) now. It is safe in 3,000 walks, but only with the wait after every start, and it breaks `pool_can_finish`.
+It is in the model now. It is safe in 3,000 walks, but only with the wait after every start, and it breaks `pool_can_finish`.
 So it was not built. A member that restarts or stalls once in two epochs could never hand over. A member that restarts during a resharing could not finish it, which is what [M45](M45.md) needs.
 And an earlier release keeps no such wait, so a folder that is started with one for a moment breaks the promise.
 

@@ -7,7 +7,7 @@ If the command had died, the wait had no end. In virtual time the pool is cut of
 Broke P4, P9, P15, P16 and P50 of [the promises](../evidence/promises.md).
 
 **Cause.** The log has a watermark from after the member's last plan. An earlier image of the member may have handed over at it, so the witnesses' answer does not clear it.
-No rule may let the old shares sign on: the witnesses show the same in [the model's twin](../../model/clearing/README.md#what-no-rule-can-close) of two restarts. So only the certificate ends the doubt, and only the pool made it.
+No rule may let the old shares sign on: the witnesses show the same in the model's twin of two restarts. So only the certificate ends the doubt, and only the pool made it.
 
 **Fix.** Rule 11 of the key manager, in `begin.go`. A member that is not cleared, and whose log has a watermark for the next epoch, asks the new members for their receipts and proofs, and judges that as the pool's request.
 Its fellows follow it by the fix of [M1](M1.md). It begins only while it has links to 2f of them, since a limit that too few follow would only stop the validator.

@@ -8,7 +8,7 @@ Breaks P9 and P49 of [the promises](../evidence/promises.md).
 
 **Cause.** A witness that has started may have lost a vote, so it hears 2f + 1 others first. With f dead it cannot. Only the guardian's word stands in for an answer, and the mender has no guardian.
 
-**Why it stays.** `TestVoteTwins` of [the model](../../model/clearing/README.md#what-no-rule-can-close) finds the twin of "B is dead, and A restarts".
+**Why it stays.** `TestVoteTwins` of the model finds the twin of "B is dead, and A restarts".
 A, B and a lying D decide an entry while C is cut off. B is then cut off, and A starts from an image of before. A and C hold just what they hold after the restart, and D acts as it would then.
 There is no twin if nobody lies, or if B answers. So a rule that votes after the restart forks the log with one liar and one restored disk, which it bears today. What was tried against that twin:
 
@@ -26,7 +26,7 @@ A pool with 7 or more witnesses is not stopped by one death and any restarts.
 Once A has excused B ([S21](S21.md)), it gives no vote without the echoes of both C and D, until both have confirmed a later telling or answered a new challenge.
 So if A excused a dead witness unasked, and its tellings named the excused, then C and D would have A's last vote on their disks. One of the two is honest and intact, and could show a restarted A whether it has lost any.
 
-**That lead was modelled, and not built.** It is `excused.go` of [the model](../../model/clearing/README.md#a-start-that-does-without-an-excused-witness). It holds beside a liar and any restores, if the answers to challenges are saved and the end of an excuse is told.
+**That lead was modelled, and not built.** It is `excused.go` of the model. It holds beside a liar and any restores, if the answers to challenges are saved and the end of an excuse is told.
 But it forks the log beside `pool gone`, with sound clocks and no snapshot, where today's rules hold:
 
 1. A excuses B, and tells C so. B comes back, and C is cut off.

@@ -7,7 +7,7 @@ If the pool has had a takeover, an upgraded member waits for `pool refresh`. Tha
 
 **Cause.** An upgraded witness hears 2f + 1 others before it votes, and v0.1.0 cannot answer its challenge.
 
-**Fix.** Rule 5 of [the model](../../model/clearing/README.md), and rule 8 of `keys/poollog` (`precedent.go`, there and in `logwriter`).
+**Fix.** Rule 5 of the model, and rule 8 of `keys/poollog` (`precedent.go`, there and in `logwriter`).
 A witness's prepare, in a round after our start, stands for its answer for that entry and round. It shows that the witness has left the earlier rounds, and has no lock against the entry.
 So a command first collects the prepares of those that can vote, and shows them to the rest. These then commit what they have prepared.
 

@@ -6,10 +6,10 @@
 By our reading the same follows if some have handed over, and over f have refused until then. One liar beside a dead leaver [can bring that about](../evidence/mending-review.md#the-six-missed-duties).
 Breaks P9 and P50 of [the promises](../evidence/promises.md).
 
-**Cause.** The old shares may not sign on, since a certificate may exist: see [the model's twins](../../model/clearing/README.md#what-no-rule-can-close). To sign the watermark late can slash, as the control `signsLate` shows.
+**Cause.** The old shares may not sign on, since a certificate may exist: see the model's twins. To sign the watermark late can slash, as the control `signsLate` shows.
 So the resharing needs a later watermark, and only the hot key can log one.
 
-**What was tried.** Three rules for a later watermark with no hot key, in [`later.go`](../../model/clearing/README.md#a-later-watermark-with-no-command).
+**What was tried.** Three rules for a later watermark with no hot key, in `later.go`.
 
 | Rule | Result |
 |---|---|

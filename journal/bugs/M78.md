@@ -16,7 +16,7 @@ So a witness that is asked to prepare, and has not caught up, calls those that i
 - We have taken its lock, and hold all its notices.
 - It does not say that it has lost anything, or that it is catching up itself.
 
-That is rule 5 of [the model](../../model/clearing/README.md), in `prepareBeside`. Every search of `vote.go` has it, with those of snapshots. The refusal also says to upgrade a command that has no `pool gone`.
+That is rule 5 of the model, in `prepareBeside`. Every search of `vote.go` has it, with those of snapshots. The refusal also says to upgrade a command that has no `pool gone`.
 
 **Cost.** Beside a dead witness, a witness that is catching up refuses a prepare up to 2 s later. No format or step has changed.
 

@@ -13,7 +13,7 @@ To count the late one's echo at once is the model's control `swaps`, and to end 
 
 **What was tried.** One rule was modelled, and not built. A snapshot from the first few seconds of an excuse has lost the rest of the pause.
 So after an excuse that has ended early, a later echo could count if its clock is within 10 s of ours, less the length of that excuse. That would bear a delay of some 5 s, and no longer one.
-It is `shortExcuses` in `pause.go` of [the model](../../model/clearing/README.md#an-excuse-that-leaves-no-doubt). With sound clocks it holds, in 6,852,185 states.
+It is `shortExcuses` in `pause.go` of the model. With sound clocks it holds, in 6,852,185 states.
 But today a snapshot from within an excuse needs no clock to be refused the late one's echo. With the rule it gives a second vote, if its clock has made up for 2 s of the pause or the late one's is that slow:
 
 1. The voter excuses B, and a snapshot is taken. The pause ends, and it votes with the other honest witness and the liar.

@@ -6,7 +6,7 @@
 
 **Cause.** A member keeps only its limit over a restart, and made the request anew only in the epoch before the watermark.
 
-**Fix.** It also makes it for a logged watermark that is its stored limit, with the present epoch's proofs. It then only repeats its promise, as rule 4 of [the model](../../model/clearing/README.md) has always let the pool ask of it.
+**Fix.** It also makes it for a logged watermark that is its stored limit, with the present epoch's proofs. It then only repeats its promise, as rule 4 of the model has always let the pool ask of it.
 A fellow with no such limit still follows nobody once that epoch has begun.
 
 **Cost.** While too few new members give their proofs, such a member calls each twice in a slot.

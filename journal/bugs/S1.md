@@ -1,6 +1,6 @@
 # S1: former members that came back from old disks signed beside their successors
 
-**Status.** Fixed, but for the case that [no rule can close](../../model/clearing/README.md#what-no-rule-can-close): over f witnesses have lost the entry or lie, and all who know better are off. That is open, as [S26](S26.md).
+**Status.** Fixed, but for the case that no rule can close: over f witnesses have lost the entry or lie, and all who know better are off. That is open, as [S26](S26.md).
 
 **Found by** the independent reviews and fault tests of `c99aaf23`.
 
@@ -8,7 +8,7 @@
 
 **Cause.** The signing limit is in the vault, and goes with a restore. A restored member heard of a resharing only from its old fellows. It ignored its own log, and asked no witness.
 
-**Fix.** Rules 1 to 4 of [model/clearing](../../model/clearing/README.md), which are rule 7 of `core/recovery`.
+**Fix.** Rules 1 to 4 of model/clearing, which are rule 7 of `core/recovery`.
 
 - After each start the guard writes no plan for a generation, and allows a block only under a found or adopted plan, until the generation is cleared.
 - `node/clearing` and `logkeeper/witnesses.go` call the witnesses, fetch their entries and notices, and count their locks. That clears all that is not in doubt, also a share that comes later.

@@ -16,7 +16,7 @@ The folder and the guardian had their notes, and nobody lied.
 
 **Fix.** S96 ends the first case. Once a pool knows of two takeovers, a change with no certificate needs evidence if entries may be unseen, or if a dropped sharing has other members.
 The evidence is that of a move: 2f + 1 former members are cleared, and have no signing limit. An import has none. A resharing that was dealt since the last takeover needs no more.
-[`unfinished.pml`](../../model/pool/README.md#unfinishedpml) has the rule.
+`unfinished.pml` has the rule.
 
 **Cost.** In such a pool, an interrupted import takes `--risk-slashing` again. So does a stop, or a resharing from before the last takeover, of which over f members have handed over or are not cleared.
 A stop or a logged change now also reads the dropped entries once more.

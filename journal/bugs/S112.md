@@ -10,7 +10,7 @@
 **Cause.** The log has an import that has come back only since the takeover, so it looked new. The model gave the member all dropped entries or none.
 
 **Fix.** A member does not end its check by itself for an import that is among its own dropped entries. The commands go by the same rule: the status asks for an import, and that gets a watermark of its own.
-`RETURN_LOOKS_NEW` of [`waiting.pml`](../../model/pool/README.md#waitingpml) finds the bug.
+`RETURN_LOOKS_NEW` of `waiting.pml` finds the bug.
 
 **Cost.** A key whose import is dropped during its check needs its keystore and another `pool import`, also after `pool apply --dropped`. No format changes. A command of an earlier build does not see that the members wait.
 

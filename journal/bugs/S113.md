@@ -10,7 +10,7 @@ They [began that handover themselves](M45.md), and the first list got its certif
 **Cause.** Only commands ask for evidence. Members that begin a handover, or follow a fellow's, ask no folder.
 
 **Fix.** Rule 14 of the key manager. With no command, a member hands over for a sharing from before the last takeover only if it is cleared, or has handed over already. That holds for a sharing that has come back too.
-So 2f + 1 such handovers are the evidence that a command would ask for. `DOUBT_IS_IGNORED` of [`unfinished.pml`](../../model/pool/README.md#unfinishedpml) finds the bug.
+So 2f + 1 such handovers are the evidence that a command would ask for. `DOUBT_IS_IGNORED` of `unfinished.pml` finds the bug.
 
 **Cost.** If a takeover comes while a resharing is open, former members that are not cleared wait for `pool resume`, as before the fixes of [M1](M1.md) and M45. So they do when that generation is dealt again. No format changes.
 

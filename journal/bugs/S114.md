@@ -15,7 +15,7 @@ The mandate that brings a dropped sharing back does not count, since it takes no
 - If a member refuses for that reason, a command that has passed the gate has the guardian order the same generation again, and withdraw that move at once (`coordinator/orderagain.go`). So nothing is dealt, and the former members need no shares.
 - Any other mandate for an unfinished generation would serve a thief as well. So S100's evidence is now also asked for before such a mandate is drafted.
 
-Both are mandates that every release reads, so no format changes. `THIEF_IS_A_COMMAND` and `ORDER_BEFORE_GATE` of [`unfinished.pml`](../../model/pool/README.md#unfinishedpml) find the bug.
+Both are mandates that every release reads, so no format changes. `THIEF_IS_A_COMMAND` and `ORDER_BEFORE_GATE` of `unfinished.pml` find the bug.
 
 **Tried first.** Holding every request to S113's rule. Then `--risk-slashing` finished nothing, and each restart beside a kept resharing needed a vouch.
 

@@ -10,7 +10,7 @@ The members voted in epoch 1004. Nobody lied or was restored. The command had fa
 **Cause.** A member needed the witnesses' answer since its last start, and no later one. So it ended the check on a copy of the log that was epochs old.
 
 **Fix.** A member ends a check by itself only once 2f + 1 witnesses have answered a hearing that began after its last quiet epoch (`clearing.Asker.HeardIn`). A lock on a second import counts, as at a start. Every earlier rule still applies.
-The verdicts of f + 1 members need no such hearing, since an honest one among them has had it. `HEARD_ONCE` of [`quiet.pml`](../../model/pool/README.md#quietpml) finds the bug.
+The verdicts of f + 1 members need no such hearing, since an honest one among them has had it. `HEARD_ONCE` of `quiet.pml` finds the bug.
 
 **Cost.** An imported key does not start while its members cannot reach 2f + 1 witnesses, and starts by itself once they can. The operator logs a warning after an epoch of that. `pool status` has no finding of its own for it.
 Otherwise a check ends one hearing later. By reading, that is one call to each witness and to some bystanders, and 0.3 s more if one is silent. A member makes at most one such hearing for a pool in an epoch.

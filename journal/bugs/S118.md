@@ -16,7 +16,7 @@ They end their check, and wait only behind the fence. After `pool refresh --risk
 - The dropped sharing closes an ordinary move, whose mandate does not name it.
 
 **Fix.** A member ends its check by itself only if its share was dealt since the last takeover. The share itself says so, in the vault and in each backup, so the rule needs neither the log's mark nor the dropped entries.
-[`waiting.pml`](../../model/pool/README.md#waitingpml) now has sharings, and holds with `LOSES_DROPPED`.
+`waiting.pml` now has sharings, and holds with `LOSES_DROPPED`.
 
 No later watermark can start such a sharing. So wherever `pool import` would have given it one, it deals a new sharing to the same members. It knows such a sharing by the log, by the dropped entries, or by the word of f + 1 members.
 It still refuses a later start to a committee that may sign, and still says so if a history came too late. If a takeover overtakes the command, it gives the members the history, and fails.

@@ -10,7 +10,7 @@ The fourth was back within seven seconds, and all had the entry before epoch 12.
 **Cause.** A watermark that turned up late counted only up to the start epoch. One for the next epoch was taken for a new one, although an earlier image can have promised just that one.
 
 **Fix.** Such a watermark is in doubt from its epoch on. If that has begun when it turns up, it takes the clearing back. Before its epoch it changes nothing, so a resharing right after a restart costs no duty.
-[The model](../../model/clearing/README.md#taking-a-clearing-back) finds the bug as `nextEpochIsNew`, and holds with the fix. The fix only refuses more.
+The model finds the bug as `nextEpochIsNew`, and holds with the fix. The fix only refuses more.
 
 **Cost.** A member cannot tell a new watermark from a lost one. Say it restarts, a command logs a watermark later in that epoch, and fails before anybody has handed over. The member then needs 2f + 1 fellows' plans.
 If over f members have restarted so, the validator stops until `pool resume` or the mender finishes the resharing, which takes 2f + 1 of the new members: see [M63](M63.md).

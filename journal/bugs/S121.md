@@ -11,7 +11,7 @@ The witnesses showed them the watermark, and they were cleared all the same. Who
 Only a running process took a clearing back, and the disk did not say what a plan's writer had known.
 
 **Fix.** Each stored plan says how many watermarks its writer knew of, up to the plan's epoch. If the witnesses show more, the plan ends no doubt. The number is in the plan itself, so no mix of old stores, vaults and logs parts the two.
-[The model](../../model/clearing/README.md#taking-a-clearing-back) finds the bug as `anyPlanEndsDoubt`, and holds with the fix. The fix only refuses more.
+The model finds the bug as `anyPlanEndsDoubt`, and holds with the fix. The fix only refuses more.
 
 **Cost.** A member that has planned past an open watermark without having its entry, and then restarts, needs 2f + 1 fellows' plans, or `pool resume`.
 That is every member, if the watermark was only locked: see [M63](M63.md). It is also each member that is upgraded beside an open watermark, since no earlier build has counted any.

@@ -9,7 +9,7 @@
 **Cause.** A member made its late doubts anew from the log as it stood. And a takeover puts a generation in doubt only if the witnesses show it at a start.
 
 **Fix.** Until its next start, a member keeps each watermark that its log has had. After that start, the takeover itself is in doubt.
-[The model](../../model/clearing/README.md#taking-a-clearing-back) finds the bug as `dropEndsDoubt`, and holds with the fix. The fix only refuses more.
+The model finds the bug as `dropEndsDoubt`, and holds with the fix. The fix only refuses more.
 
 **Cost.** A takeover no longer frees members that a thief has stopped with an old watermark. They wait for their fellows or for `pool refresh`, like those of [M20](M20.md).
 

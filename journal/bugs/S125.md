@@ -11,7 +11,7 @@ The other two then went back to backups from just after their checks, and the de
 
 **Fix.** A member raises its slashing store to each watermark that the owner has proved in the pool's log, if a certificate of its own lies under that (`keepHistories` in `node/clearing`).
 It does so before the witnesses' answers clear it, and whenever its log grows. So it takes no vault, and no format changes. Only the log of the key's own pool counts.
-`SIGNS_BY_CERTIFICATE` of [`imports.pml`](../../model/pool/README.md#importspml) finds the bug.
+`SIGNS_BY_CERTIFICATE` of `imports.pml` finds the bug.
 
 **Cost.** A key that signs already stops as soon as a second import's history is in the log, even if that command dies, until the chain has passed the history.
 

@@ -15,7 +15,7 @@ So neither a silent operator nor f liars keep the proof out. What members do wit
 Another key with over f such members cannot be reshared, stopped or imported again until they do.
 
 **Limits.** There is no proof while over f witnesses, or over f of the key's members, run v0.1.0. The import then fails: see [S128](S128.md).
-`FULLER_WAITS_FOR_ALL` of [`imports.pml`](../../model/pool/README.md#importspml) finds the bug. That model has no pool that is half upgraded.
+`FULLER_WAITS_FOR_ALL` of `imports.pml` finds the bug. That model has no pool that is half upgraded.
 
 **Attacked**, with real processes. The first fix had caused a worse bug. With three witnesses just upgraded and the fourth on v0.1.0, no entry with a proof can be decided, since the three need the fourth's vote.
 So a second import logged nothing and reached no member, and the key voted in epoch 1010, under a history up to 1030.

@@ -11,7 +11,7 @@ A rerun with all of them back logged nothing. So members that went back to a bac
 
 **Fix.** As its last step, the command logs its watermark again with a proof if the history lacks one, and else fails (`coordinator/fullerproof.go`).
 That also covers a watermark that an earlier build or a thief has logged. The failed import still gives the members its certificate, since to withhold that would guard less.
-`UNPROVED_WILL_DO` of [`imports.pml`](../../model/pool/README.md#importspml) finds the bug.
+`UNPROVED_WILL_DO` of `imports.pml` finds the bug.
 
 **Cost.** While over f of the key's members run v0.1.0, or the witnesses need the vote of one that does, an import that brings more history than an earlier one fails. So does one for whose proof a thief of the hot key has left no room.
 

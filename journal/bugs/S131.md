@@ -10,7 +10,7 @@ That copy ran the first import's command again, with no flag and no warning. The
 **Cause.** A further import took no mandate, and so passed no gate. Since [S118](S118.md) it takes one, but the gate passed it on the members' word that they had not handed the key over. That says nothing of its history.
 
 **Fix.** While the witnesses from before a takeover are unheard, that word no longer serves for an import of a key from before it. The gate asks again before such a move is dealt.
-`UNSEEN_IS_IGNORED` of [`imports.pml`](../../model/pool/README.md#importspml) finds the bug.
+`UNSEEN_IS_IGNORED` of `imports.pml` finds the bug.
 
 **Cost.** If those witnesses are lost for good, each import that deals such a key anew needs `--risk-slashing`, as a first import does. That includes one for lost shares.
 The refusal says that the command must then have the whole history. An import that deals nothing is not held up.

@@ -1,6 +1,6 @@
 # S17: restored members ended a doppelganger check before they had heard the witnesses
 
-**Status.** Fixed, but for the case that [no rule can close](../../model/clearing/README.md#what-no-rule-can-close), which is open as [S26](S26.md).
+**Status.** Fixed, but for the case that no rule can close, which is open as [S26](S26.md).
 
 **How it showed.** A second import succeeded. Three members then went back to disks from before it, and the fourth and the witnesses were away for five epochs. The witnesses came back, and the committee voted five epochs before the end of the key's history.
 

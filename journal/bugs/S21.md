@@ -8,7 +8,7 @@ By reading, a restart with a clock that is behind did the same.
 
 **Cause.** A witness went by its own clocks alone.
 
-**Fix.** Rule 5 of [the model](../../model/clearing/README.md), and rule 9 of `keys/poollog` (`telling.go`, there and in `logkeeper`).
+**Fix.** Rule 5 of the model, and rule 9 of `keys/poollog` (`telling.go`, there and in `logkeeper`).
 A witness saves a vote, calls the other witnesses with a signed telling of it, and gives it once 2f have answered. Each remembers its last telling, and shows its own clock.
 
 - A telling that the witness has forgotten proves that it is a snapshot. That takes no clock, and a liar cannot forge it.

@@ -8,7 +8,7 @@ So former members that went back to old disks under that release, and planned th
 **Cause.** A plan for an epoch is taken to show that the member was cleared then. v0.1.0 planned with no clearing, and nothing said who had written a plan.
 The model found three more ways for such a plan to count: as the plan that a start finds, as a fellow's report under rule 3, and as a fellow's confirmation.
 
-**Fix.** Rule 1 of [model/clearing](../../model/clearing/README.md): for a member that is not cleared, no plan of v0.1.0 counts.
+**Fix.** Rule 1 of model/clearing: for a member that is not cleared, no plan of v0.1.0 counts.
 
 - The store marks each plan that a cleared member writes. An unmarked one ends no doubt, and counts for its epoch only once the member is cleared.
 - Reports and confirmations have new tags in version 10 of the links. Under the old tags they still lower a lowest source, but their plans count only for a member that is cleared.

@@ -13,9 +13,9 @@ After a second import, three restored members voted six epochs before the end of
 - A hearing also calls up to 12 bystanders, drawn from the operators of the log, and gives them the same 300 ms as the last witnesses. An entry proves itself, so one is enough.
 - From then on the operator calls one about four times in an epoch.
 - As often, it calls one of its former fellows, and gives it the entries that it lacks. That is for a log that is too old to name the new members. It is a race with that member's next plan, and with any block before that.
-- A watermark from before the start that turns up later takes the clearing back, also on the disk. [The model](../../model/clearing/README.md#taking-a-clearing-back) says when that stops the committee. [S120](S120.md), [S121](S121.md) and [S122](S122.md) were ways round that.
+- A watermark from before the start that turns up later takes the clearing back, also on the disk. The model says when that stops the committee. [S120](S120.md), [S121](S121.md) and [S122](S122.md) were ways round that.
 
-**What is left** [no rule can close](../../model/clearing/README.md#what-no-rule-can-close). The model's `twins.go` finds a world with a certificate in which the three hold, in memory and on disk, just what they hold when one member is dead and three restart.
+**What is left** no rule can close. The model's `twins.go` finds a world with a certificate in which the three hold, in memory and on disk, just what they hold when one member is dead and three restart.
 To wait for the fourth would let one dead member stop its committee at the next restart. The twin is of a stop or a move. `TestTwinsOfASecondImport` finds that of a second import: with two restored, with one beside a liar, or with three if all four had stored it. It finds none with one restore fewer, or if the fourth answers.
 
 The chain was considered, and is not used. After the stop and the second import of the tests, nobody else votes, so it shows nothing.

@@ -7,7 +7,7 @@ All four witnesses answered, and `pool import` gave the key a second committee. 
 
 **Cause.** A witness caught up from 2f + 1 others, and an answer counted in full even if its maker could see that it had lost something.
 
-**Fix.** Rule 5 of [the model](../../model/clearing/README.md), and rule 10 of `keys/poollog` (`lostvotes.go`).
+**Fix.** Rule 5 of the model, and rule 10 of `keys/poollog` (`lostvotes.go`).
 
 - A witness's vault notes how far its log has come. While the log is behind that, it neither votes nor answers a witness.
 - A witness with no vote on its disk says so in its answer. If it was a witness for the log's last entry, it has lost its votes, or is one of at most f that never had any.

@@ -21,7 +21,7 @@ After a takeover, `pool sign` refuses a draft of an earlier release that gives s
 **What is left.** The whole folder is from before the takeover, and every operator that knows of it is silent or lies. And no guardian key with the note is at hand:
 it is from a backup too, or has no note of its own and was never at hand for a command that knew of the takeover ([S98](S98.md)); or the command takes no guardian, as the mender and `pool resume` do not.
 
-[`noted.pml`](../../model/pool/README.md#notedpml) has the twins. A command sees just the same if two operators are silent and the key was imported, as if two are silent and there was never a takeover.
+`noted.pml` has the twins. A command sees just the same if two operators are silent and the key was imported, as if two are silent and there was never a takeover.
 Any three operators can endorse a takeover, and one may lie. So a rule that closes this refuses every import while any two operators are silent, retired ones included. A large pool could never import.
 Nor does it reach witnesses whose admission the log lacks. The chain tells nothing either: a key that is imported has attested before, under its owner. Only the doppelganger check helps, while the first committee signs.
 

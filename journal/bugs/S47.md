@@ -7,7 +7,7 @@ They had started a fifth of a slot apart. The test that came with the fix starts
 
 **Cause.** Each member looks at its log once in a slot. The first took its clearing back, asked its fellows, and found three plans, which cleared it for good. Then the second did the same.
 
-**Fix.** A member whose clearing is taken back heeds no fellow's plan until the next epoch has ended. [The model](../../model/clearing/README.md#taking-a-clearing-back) finds this bug as `noHoldOff`, and holds with the fix.
+**Fix.** A member whose clearing is taken back heeds no fellow's plan until the next epoch has ended. The model finds this bug as `noHoldOff`, and holds with the fix.
 
 **Cost.** A member that alone has its clearing taken back sits out up to two epochs.
 

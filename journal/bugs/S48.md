@@ -11,7 +11,7 @@ They then started from the backups, and signed beside the new members. 5 validat
 
 **Cost.** Restarts in a takeover's epoch wait for `pool refresh` again: M20.
 
-**Limits.** By reading, an image from a later epoch signs in that history, with the note or without. That is outside [rule 2's assumption](../../model/clearing/README.md#what-is-assumed).
+**Limits.** By reading, an image from a later epoch signs in that history, with the note or without. That is outside rule 2's assumption.
 
 **Tests.** `TestImagesFromATakeoversEpochSignNothingBesideTheSuccessorsOnAnotherBranch` failed with the note.
 

@@ -22,6 +22,6 @@ An earlier trial had only the first. A takeover that was never finished, and who
 With an earlier build's note whose kept entry nobody shows, an import needs `--risk-slashing`, or a new takeover if the note is the later one.
 
 **Tests.** `TestOperatorsWithTheIDsOfANotedTakeoversWitnessesDoNotAnswerForThem`, and those of `coordinator/notedwitnesses_test.go`, with both kinds of note. These run no chain.
-[`noted.pml`](../../model/pool/README.md#notedpml) is the note's model.
+`noted.pml` is the note's model.
 
 **Attacked.** Its tests fail if the note's identities are replaced by our log's. By reading, a drafter that lies about identities gains nothing: it could as well leave the gate out, and a log that has the kept entry overrules the note.

@@ -8,7 +8,7 @@
 
 **Cause.** A witness took its disk for current. No disk can show that.
 
-**Fix.** Rule 5 of [the model](../../model/clearing/README.md), which now also has the places before and after the vote. It is rule 8 of `keys/poollog`, in `catchup.go`.
+**Fix.** Rule 5 of the model, which now also has the places before and after the vote. It is rule 8 of `keys/poollog`, in `catchup.go`.
 
 - At its start a witness signs a challenge, with a nonce and a round: its clock plus `MaxLead`. A step of its wall clock of over 2 s counts as a start, since a resumed snapshot shows as one.
 - Another witness enters that round for all places, and signs its head and its lock. The answer counts once the first has that head, and it takes the lock.

@@ -9,7 +9,7 @@ A thief of the hot key could also fill the sharing's 32 watermarks, so that the 
 
 **Cause.** Only the doppelganger check and `pool import` read the history in the log. A former member went by its own certificate, and no resharing read the dropped entries for a history.
 
-**Fix.** `moves_keep_it` of [`imports.pml`](../../model/pool/README.md#importspml).
+**Fix.** `moves_keep_it` of `imports.pml`.
 
 - A member deals and hands over only at a watermark that covers each proved one in its log.
 - The gate orders no resharing, stop or standing rule that could start under a proved watermark that only the dropped entries have.

@@ -9,7 +9,7 @@ It took a history that was still ahead of the chain at the resharing or the stop
 
 **Cause.** Without a proof, the log cannot tell that watermark from one that a thief of the hot key has logged ([M56](M56.md)). So no move was held to it.
 
-**Fix.** `orders_keep_it` of [`imports.pml`](../../model/pool/README.md#importspml). Each watermark that `pool import` would cover now counts, logged or dropped.
+**Fix.** `orders_keep_it` of `imports.pml`. Each watermark that `pool import` would cover now counts, logged or dropped.
 
 - The gate orders no first resharing, stop or standing rule under it.
 - `pool stop` neither carries out nor exports such a stop, also if it was ordered before.

@@ -15,7 +15,7 @@ A member that makes the request itself also reads its log anew after it has coll
 
 **Limits.** If over f of the old witnesses answer without the takeover, this is [S26](S26.md).
 
-**Tests.** `TestRestoredMembersHandNothingOverByAnEntryThatATakeoverHasDropped` (`internal/lab/virtual`), and `dropped.go` of [the model](../../model/clearing/README.md) with its control.
+**Tests.** `TestRestoredMembersHandNothingOverByAnEntryThatATakeoverHasDropped` (`internal/lab/virtual`), and `dropped.go` of the model with its control.
 
 **Attacked**, by reading only. It only refuses. No key is stranded for good: a takeover gives new witnesses to hear.
 It shares the doppelganger check's test, so a member also waits while a second import of any key was locked at its start, until the next entry. An open resharing then needs `pool resume` again.

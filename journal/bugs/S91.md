@@ -9,7 +9,7 @@ A takeover then dropped that entry, and they voted in epoch 1004. Nobody lied. T
 
 **Cause.** `mayLackHistory` saw only the present log, so the doppelganger check ended. Members that run through a takeover stay cleared.
 
-**Fix.** Two rules, both in [`waiting.pml`](../../model/pool/README.md#waitingpml).
+**Fix.** Two rules, both in `waiting.pml`.
 
 - A member does not end its check by itself if a takeover has followed its import, or has dropped it. That needs neither a proof nor the dropped entry. `pool status` asks for another import, which covers the dropped watermarks ([S75](S75.md)).
 - A member ends no check while its own dropped entries have a fuller import. Without this, the check ended once the first of two dropped imports was back, and the second not yet.

@@ -36,7 +36,7 @@ Each such move names the one sharing that may close it ([S46](../bugs/S46.md)).
 
 The status lists a dropped mandate until the log has a later one on the same keys, operators or setting.
 
-[`dropped.pml`](../../model/pool/README.md#droppedpml) has the log's rules and the gate's first two, and breaks a property without any one of them.
+`dropped.pml` has the log's rules and the gate's first two, and breaks a property without any one of them.
 
 ## Unseen entries
 
@@ -65,7 +65,7 @@ Where evidence lacks, the command writes the keys to a file and orders nothing. 
 |---|---|
 | Members that are not cleared refuse to hand over | Not built. It stops no import, strands a member that has lost its share, and its way out would take a new version of the mandate. Whether a handover was certified is a fact of the past, so asking once before the mandate is as good |
 | The guardian gives up named witnesses for good | Not built. Dead witnesses may have named others (S27), and one word would cover keys that nobody had thought of |
-| **Evidence, or the word for named keys** | Chosen. [`unseen.pml`](../../model/pool/README.md#unseenpml) breaks a property without any one of its parts |
+| **Evidence, or the word for named keys** | Chosen. `unseen.pml` breaks a property without any one of its parts |
 
 The price: a pool whose witnesses are lost for good needs the flag for every import. So does one whose heard witnesses have left, in each folder that has no hearing, or once it changes its hot key.
 

@@ -23,7 +23,6 @@ This line has never passed `.ci/run`, and lacks the main line's last fixes of in
 
 **Left.**
 
-- `model/pool` and `model/clearing` still describe the witnesses.
 - No stored test runs the earlier release's programs in a migration, and none kills a step of it. One run by a script did: five real operators of 943b0e31 with four keys were upgraded one at a time, the lane was opened, and every key was reshared.
   No attestation or block was missed from the first `pool migrate` on. `lab/released` migrates both releases' folders in virtual time, with a closing entry that it signs itself.
 - **A log cannot be closed once over f of its witnesses have upgraded**, and their vaults cannot go back. Such a pool signs on, and its commands can neither move nor exit a key. Nothing stops a witness from upgrading too soon.

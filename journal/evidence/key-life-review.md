@@ -28,6 +28,6 @@ The reader also marked what is left of [C8](../bugs/C8.md), and restored [one te
 
 - `--without` gives the guardian's word for a silent witness, and its help does not say so.
 - A witness that catches up takes entries and locks, but no notices. So beyond f faults, a restored one may obey a replaced hot key or miss a cancellation.
-- A witness that has not caught up still counts for a member's clearing. That is the first row of [what no rule can close](../../model/clearing/README.md#what-no-rule-can-close).
+- A witness that has not caught up still counts for a member's clearing. That is the first row of what no rule can close.
 
 **Not read:** the DKG's arithmetic, deposits and exits, the files of backups, the pool's store, and most of `pool apply --dropped`.

@@ -70,6 +70,6 @@ In slot 6 the runs look alike, so following the reorg is a double vote. For a so
 3. A start in the first slot takes the forecast's source as its lowest source. It writes the forecast as its plan once the epoch has begun.
 4. If a forecast has the highest source and names the first slot, that validator goes by the rules of c99aaf23.
 
-It was not searched together with [clearing](../../model/clearing/README.md), where a plan on the disk shows that its member was cleared.
+It was not searched together with clearing, where a plan on the disk shows that its member was cleared.
 In virtual time, with a run's first epoch exempted by hand, it landed every possible duty of M14's six scenarios.
 `scenarios/costs/finality-comes-and-goes.yaml` fell from 432 to 424 of 432. `scenarios/costs/away-two-slots.yaml` (174 of 414) and `scenarios/costs/restart-as-finality-stops.yaml` (175 of 423) did not change.

@@ -1,9 +1,10 @@
 /*
- * When an old share stops, once its member is told of a later generation: rule 9 in node/keymanager/doc.go.
+ * When an old share stops, once its member is told of a later generation: internal/keys/sharedb/ending.go.
  *
  * One generation has three honest members and a liar, so two honest members make a signature or a certificate.
  * Any number of members lose their limits, or their shares too, at any time. A member that has lost its limit signs
- * nothing until it is told: that part is ../clearing's. A teller picks any certificate that exists.
+ * nothing until it is told: ../chainlog shows that. A teller picks any certificate that exists.
+ * The successor may be from before a pool's migration. It may then have been dealt twice, or dropped by a takeover.
  * A watermark is an epoch here. handover.pml has the sources, and shows why no lower limit may be stored.
  */
 #include "common.h"

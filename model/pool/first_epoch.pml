@@ -4,6 +4,7 @@
  * A process does so if it started before the generation's first epoch, as its log gives that. ../recovery.pml shows
  * that this is safe if the generation planned nothing before that epoch, and that it slashes otherwise. This model
  * checks that condition for an imported key and two resharings, with later watermarks and with takeovers.
+ * Only a log from before a pool's migration has those, and its generations keep their first epochs.
  * A restored member may have any log that any operator ever had.
  */
 #include "common.h"
@@ -40,7 +41,7 @@ bool nothing_planned_before = true; /* No generation has planned before an epoch
 byte g, target, first, i;
 #define this generations[g]
 
-/* The witnesses check a resharing's watermark. An import's is guarded only by its owner's proof. */
+/* The old log checked a resharing's watermark. An import's is guarded only by its owner's proof. */
 inline appendWatermark() {
 	require(g <= listed);
 	require(g == 0 || target > max(generations[1].last, generations[2].last) && target <= epoch + 1);

@@ -1,14 +1,14 @@
 /*
- * A former member's rules for a handover, with no help from the log: rules 3, 5, 6 and 7 in node/keymanager/doc.go.
+ * A former member's rules for a handover, with no help from the log: internal/node/handover.
  *
- * A member may be shown any list of members and any watermark, at any time. So this covers every fork, every takeover
- * and every lie of the witnesses or the pool. One generation hands over, and two lists compete to succeed it.
+ * A member may be shown any list of members and any watermark, at any time. So this covers every fork,
+ * and every lie of a node or the pool. One generation hands over, and two lists compete to succeed it.
  * The result for one generation is the assumption for the next: all earlier signatures lie under its watermark.
  *
  * The state is that of the 2f+1 honest members. The f liars sign everything, so f+1 honest partials make a signature,
  * and f+1 honest handovers make a certificate. ../recovery.pml shows two things that are assumed here: a generation
- * does not conflict with itself, and a limit that passes rule 6 of recovery covers the member's own partials.
- * With DEALT_AGAIN, members get shares of this generation long after it has ended.
+ * does not conflict with itself, and a limit that recovery allows covers the member's own partials.
+ * With LATE_SHARES, members get shares of this generation long after it has ended.
  */
 #include "common.h"
 
@@ -48,7 +48,7 @@ typedef Member {
 	Mark partials; /* the lowest mark that its own partials lie under */
 	Mark limit;
 	byte list      /* the list that it has handed over to */
-#ifdef DEALT_AGAIN
+#ifdef LATE_SHARES
 	; bool superseded
 #endif
 #ifdef CLOSING
@@ -107,7 +107,7 @@ inline sign() {
 	pickMembers();
 	require(count == F + 1);
 	for (m : 0 .. HONEST - 1) { require(!has(chosen, m) || !isSet(me.limit) || covers(me.limit, mark)) }
-#if defined(DEALT_AGAIN) && !defined(SUPERSEDED_SIGNS)
+#if defined(LATE_SHARES) && !defined(SUPERSEDED_SIGNS)
 	for (m : 0 .. HONEST - 1) { require(!has(chosen, m) || !me.superseded) }
 #endif
 #if defined(CLOSING) && !defined(CLOSED_SIGNS)
@@ -122,7 +122,7 @@ inline sign() {
 	raise(signatures, mark)
 }
 
-/* Rules 3 and 5. The checks are the same with a share and without one. */
+/* The checks are the same with a share and without one. */
 inline handOver() {
 #if defined(CLOSING) && !defined(CLOSED_HANDS_OVER)
 	require(!me.closed);
@@ -143,7 +143,7 @@ inline handOver() {
 #endif
 		skip
 	:: !isSet(me.limit) ->
-#ifndef NO_RULE_6
+#ifndef ANY_FIRST_LIMIT
 		require(covers(mark, me.partials));
 #endif
 		copy(me.limit, mark)
@@ -155,7 +155,7 @@ inline handOver() {
 }
 
 /*
- * Rule 6. The pool asks one member for a handover, or enough members for a certificate. It keeps no handover from step
+ * One member hands over, or enough members for a certificate. Nobody keeps a handover from step
  * to step. That loses nothing, since a member signs again whatever it has once signed.
  */
 inline collect() {
@@ -200,9 +200,9 @@ inline learnCertificate() {
 	me.limit.target = (isSet(me.limit) -> min(me.limit.target, mark.target) : mark.target)
 }
 
-#ifdef DEALT_AGAIN
+#ifdef LATE_SHARES
 /*
- * The log has two later generations, which may be made up, and a member gets another share of this one.
+ * The log has two later generations, which may be made up, and a member's pending share of this one is certified.
  * Once a successor has a certificate, any number of members may have lost their limits by then.
  */
 inline getSupersededShare() {
@@ -235,7 +235,7 @@ inline checkCertificates() {
 
 /* A member that has a limit never reads its own partials again. Forgetting them merges states. */
 inline forget() {
-#if !defined(LIMIT_FORGOTTEN) && !defined(DEALT_AGAIN)
+#if !defined(LIMIT_FORGOTTEN) && !defined(LATE_SHARES)
 	for (m : 0 .. HONEST - 1) {
 		if
 		:: isSet(me.limit) -> clear(me.partials)
@@ -254,15 +254,15 @@ active proctype steps() {
 		:: isSet(own) -> sign()
 		:: collect()
 		:: learnCertificate()
-#ifdef DEALT_AGAIN
+#ifdef LATE_SHARES
 		:: getSupersededShare()
 #endif
 #ifdef CLOSING
-		/* Rule 13. The later generations that close this one may be made up, so that can come at any time. */
+		/* Later generations close this one, at any time. */
 		:: select (m : 0 .. HONEST - 1); me.closed = true; clear(me.limit); me.list = NO_LIST
 #endif
 #ifdef LIMIT_FORGOTTEN
-		/* The limit went with a sharing, an erased share or a dropped entry, or it was not synced. */
+		/* The limit went with a sharing or an erased share, or it was not synced. */
 		:: select (m : 0 .. HONEST - 1); clear(me.limit)
 #endif
 #ifdef LIST_FORGOTTEN

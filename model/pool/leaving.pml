@@ -3,8 +3,8 @@
  *
  * Four members hold one generation of an imported key. One of them may be faulty, in one of three ways: it lies, it
  * comes back from a backup without its limit, or its beacon node shows the validator as paid out. The pool's node may
- * always show that. The log may fork, so a member may be shown a stop, or a move to other members, with any watermark.
- * ../recovery.pml shows what is assumed here: rule 6 covers a member's own partials, whatever its disk has lost.
+ * always show that. A member may be shown a stop, or a move to other members, with any watermark.
+ * ../recovery.pml shows what is assumed here: a limit that recovery allows covers a member's own partials, whatever its disk has lost.
  */
 #include "common.h"
 
@@ -135,7 +135,7 @@ inline handOver() {
 	if
 	:: isSet(me.limit) -> require(covers(mark, me.limit))
 	:: else ->
-#ifndef NO_RULE_6
+#ifndef ANY_FIRST_LIMIT
 		require(covers(mark, me.partials));
 #endif
 		copy(me.limit, mark)
@@ -147,7 +147,7 @@ inline handOver() {
 #endif
 }
 
-/* The pool asks one member for a handover, or enough members for a certificate. */
+/* One member hands over, or enough members for a certificate. */
 inline collect() {
 	require(fault != NODE_LIES);
 	select (successor : NOBODY .. OTHERS);

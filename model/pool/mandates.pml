@@ -1,9 +1,9 @@
 /*
- * Mandates and the hot key, for one generation of one key: "Who signs" in internal/keys/poollog/doc.go.
+ * The chain of mandates, for one key: internal/keys/poolstate.
  *
- * vote.pml shows that there is one log, so an entry is one step here. The guardian is honest, but works from any copy
- * of the pool's folder, however stale. A thief has the hot key. It appends whatever the witnesses accept, and replays
- * every mandate and notice that was ever signed.
+ * The finalised chain gives one log, so a record is one step here. The guardian is honest, but works from any copy of
+ * the pool's folder, however stale. A thief has the hot key. It appends whatever the fold accepts, and replays every
+ * mandate that was ever signed.
  */
 #include "common.h"
 
@@ -11,47 +11,33 @@
 #define MANDATES 3
 #endif
 
-/* The guardian orders the generation to go to list 1 or list 2. The thief's own operators are list 3. */
-#define NO_LIST 0
+/* The guardian orders the key to go to list 1 or list 2. The thief's own operators are list 3. */
 #define THIEVES 3
-
-/* Hot keys are numbered by their notices. The thief has key 0 and key 1, and the pool has key 2. */
-#define SAFE_KEY 2
 
 typedef Mandate {
 	byte previous; /* the mandate that it names, or 0 for the pool's id */
 	byte seen;     /* the set of mandates that the guardian knew to come before it */
 	byte list;
-	bool stale;    /* an entry that is no mandate has been appended since it was signed */
-	byte sharings  /* how many sharings have carried it out */
+	bool stale;    /* a record that is no mandate has been appended since it was signed */
+	byte switches  /* how many switches have carried it out */
 }
 
 Mandate mandates[MANDATES + 1];
 byte signedMandates;
-byte newestKey;
 
 /* The log's state. */
 byte lastMandate;
-byte logged;     /* the set of mandates in the log */
-byte open;       /* the mandate whose move is open, or 0 */
-byte fixedList;
+byte logged;      /* the set of mandates in the log */
+byte open;        /* the mandate whose move is open, or 0 */
 byte loggedLists; /* the set of lists in all mandates that the log has had */
-byte sharedLists; /* the set of lists that have a sharing in the log */
-bool jammed;     /* the thief outbids every round */
 
-/* What one operator makes of the notices. Every operator does the same by itself. */
-byte hotKey;
-bool heardSafeKey;
-
-bool carried_out_once = true;     /* A mandate is logged once, and gives one sharing. */
+bool carried_out_once = true;      /* A mandate is logged once, and gives one switch. */
 bool guardian_saw_the_past = true; /* A mandate follows exactly the mandates that the guardian knew of. */
-bool mandate_stays_good = true;   /* The hot key alone cannot make a signed mandate stale. */
+bool mandate_stays_good = true;    /* The hot key alone cannot make a signed mandate stale. */
 bool only_mandated_members = true; /* No share is dealt to a list that no logged mandate names. */
-bool one_list = true;             /* The generation has one list of members. This covers creation and import. */
-bool thief_is_shut_out = true;    /* Once an operator has heard of the safe hot key, no stolen one works there. */
 
 /* Scratch values, which are 0 between steps. */
-byte m, list, key, i;
+byte m, list, i;
 
 /* The copy's log may end at any earlier mandate, and a chain of drafts names mandates that are not logged yet. */
 inline sign() {
@@ -79,9 +65,6 @@ inline appendMandate() {
 	select (m : 1 .. signedMandates);
 	check(mandate_stays_good, follows(m) || mandates[m].seen != logged);
 	require(follows(m));
-#ifndef SECOND_LIST
-	require(fixedList == NO_LIST || fixedList == mandates[m].list);
-#endif
 	check(carried_out_once, !has(logged, m));
 #ifndef UNCHAINED
 	check(guardian_saw_the_past, mandates[m].seen == logged);
@@ -103,40 +86,22 @@ inline deal() {
 	check(only_mandated_members, has(loggedLists, list))
 }
 
-/* The log holds only a digest, so the thief needs no deal for this. */
-inline appendSharing() {
+inline appendSwitch() {
 	open != 0 ->
-	fixedList = mandates[open].list;
-	add(sharedLists, fixedList);
-	mandates[open].sharings++;
-	check(carried_out_once, mandates[open].sharings == 1);
-	check(one_list, sharedLists == only(fixedList));
-#ifdef GOAL_SECOND_SHARING
-	for (i : 1 .. signedMandates) { goal(i != open && mandates[i].sharings > 0) }
+	mandates[open].switches++;
+	check(carried_out_once, mandates[open].switches == 1);
+#ifdef GOAL_SECOND_SWITCH
+	for (i : 1 .. signedMandates) { goal(i != open && mandates[i].switches > 0) }
 #endif
 #ifndef MOVE_STAYS_OPEN
 	open = 0;
 #endif
-	noteOtherEntry()
+	noteOtherRecord()
 }
 
-inline noteOtherEntry() {
+inline noteOtherRecord() {
 	for (i : 1 .. signedMandates) { mandates[i].stale = !has(logged, i) }
 	skip
-}
-
-inline hearHotKey() {
-	select (key : 0 .. newestKey);
-	heardSafeKey = heardSafeKey || key == SAFE_KEY;
-#if defined(HOT_KEY_NEEDS_ENTRY)
-	hotKey = (jammed -> hotKey : max(hotKey, key));
-#elif defined(LAST_HEARD_HOT_KEY)
-	hotKey = key;
-#else
-	hotKey = max(hotKey, key);
-#endif
-	jammed = jammed && hotKey != SAFE_KEY;
-	check(thief_is_shut_out, !heardSafeKey || hotKey == SAFE_KEY)
 }
 
 active proctype steps() {
@@ -146,16 +111,10 @@ active proctype steps() {
 		:: sign()
 		:: appendMandate()
 		:: deal()
-		:: appendSharing()
-		:: fixedList != NO_LIST -> noteOtherEntry() /* a later watermark */
-		:: newestKey < SAFE_KEY -> newestKey++
-		:: hearHotKey()
-#ifdef TAKEOVER_DROPS_THE_LIST
-		:: fixedList = NO_LIST
-#endif
-		:: hotKey != SAFE_KEY -> jammed = true
+		:: appendSwitch()
+		:: noteOtherRecord()
 		fi;
-done:		m = 0; list = 0; key = 0; i = 0
+done:		m = 0; list = 0; i = 0
 	}
 	od
 }

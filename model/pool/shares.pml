@@ -1,7 +1,8 @@
 /*
  * Proofs and erasure, with two sharings among the same four new members.
  *
- * Two copies of the pool may deal at once, and the generation may be dealt again. Any message may be lost.
+ * Two copies of the pool may deal at once, and a generation from before a pool's migration may have two certified
+ * sharings. Any message may be lost.
  * In each epoch one new member may lose its disk, or get an older one back. With LIAR, no disk is lost, but the fourth
  * new member proves every share and helps with none.
  * With MANY_LOSSES, any number lose their disks, but none between its second answer and the erasure that follows.
@@ -136,7 +137,7 @@ inline erase() {
 	erased = true
 }
 
-/* Rule 8 also guards a new member's share of the generation's earlier sharing. All members agree which that is. */
+/* The rule of erasure also guards a new member's share of the generation's earlier sharing. All members agree which that is. */
 inline dropOtherSharing() {
 	require(certified == (only(0) | only(1)) && has(me.holds, sharing));
 #ifndef EITHER_SHARING_REPLACES
