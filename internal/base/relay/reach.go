@@ -17,6 +17,8 @@ const MaxAddresses = 4
 const (
 	// checkers is how many operators we ask to call us.
 	checkers = 4
+	// One caller does not show that our port is open: it may be in our own house.
+	leastCallers = 2
 	// checkPause is the longest time between two checks.
 	checkPause = 10 * time.Minute
 	// doubtPause is the shortest time before a doubt brings the next check forward. A dead peer is a lasting doubt.
@@ -37,8 +39,8 @@ type AddressReach struct {
 	Callers int    `json:"callers"`
 }
 
-// open reports whether we can do without relays. One caller is not enough: it may be in our own house.
-func (r Reach) open() bool { return r.Callers >= max(2, r.Asked-1) }
+// open reports whether we can do without relays.
+func (r Reach) open() bool { return r.Callers >= max(leastCallers, r.Asked-1) }
 
 type nonce [16]byte
 
@@ -57,6 +59,7 @@ type reach struct {
 	moved     bool
 	last      Reach
 	awaited   map[nonce]*callback
+	outset    outset
 }
 
 // callback is one call that we have asked for.
@@ -74,8 +77,8 @@ func (r *reach) init() {
 	r.turn = make(chan struct{}, 1)
 }
 
-// Hidden implements p2p.Relays. In a pool, it is true until a check shows that others find us where they look.
-func (n *Node) Hidden() bool { return n.reach.hidden.Load() && n.roster.known.Load() }
+// Hidden implements p2p.Relays. In a pool, it is true until we see that others find us where they look.
+func (n *Node) Hidden() bool { return n.reach.hidden.Load() && n.roster.size.Load() > 0 }
 
 // Shut implements p2p.Relays.
 func (n *Node) Shut() bool { return n.reach.shut.Load() }
@@ -94,6 +97,7 @@ func (n *Node) SetAddresses(addresses []string, moved bool) {
 	defer r.mu.Unlock()
 	if !slices.Equal(addresses, r.addresses) {
 		r.last = Reach{}
+		clear(r.outset.callers)
 	}
 	n.scouting.isLocal.Store(isLoopback(addresses))
 	r.addresses = addresses
@@ -103,14 +107,16 @@ func (n *Node) SetAddresses(addresses []string, moved bool) {
 
 // reviewHidden needs n.reach.mu held.
 func (n *Node) reviewHidden() {
-	n.reach.hidden.Store(n.reach.moved || !n.reach.last.open())
-	n.reach.shut.Store(n.reach.last.Asked > 0 && !n.reach.last.open())
+	r := &n.reach
+	seemsOpen := r.last.open() || r.last.Asked == 0 && r.outset.found()
+	r.hidden.Store(r.moved || !seemsOpen)
+	r.shut.Store(r.last.Asked > 0 && !r.last.open())
 	wait.Signal(n.changed)
 }
 
-// keepChecking checks as soon as we know a pool, and then less and less often.
+// keepChecking checks soon after we know a pool, and then less and less often.
 func (n *Node) keepChecking() {
-	if !wait.ForSignal(n.ctx, n.reach.hasPool) {
+	if !wait.ForSignal(n.ctx, n.reach.hasPool) || !n.awaitCalm() {
 		return
 	}
 	pause, whileShut := n.Timeout, n.Timeout
@@ -143,8 +149,10 @@ func (n *Node) Check(ctx context.Context) Reach {
 	case <-ctx.Done():
 		return Reach{}
 	}
-	defer n.demandLines()()
-	n.await(ctx, r.changed, func() bool { return len(n.roster.Relays()) >= checkers || n.roster.isComplete() })
+	callersBefore := r.firstCallers()
+	n.setChecking(true)
+	defer n.setChecking(false)
+	n.await(ctx, r.changed, func() bool { return len(n.roster.Relays()) >= checkers || n.roster.allTried.Load() })
 	result := n.askForCallbacks()
 	n.await(ctx, r.called, r.allCame)
 
@@ -159,11 +167,17 @@ func (n *Node) Check(ctx context.Context) Reach {
 	}
 	result.Callers = len(callers)
 	r.awaited = nil
-	if result.Asked > 0 && ctx.Err() == nil {
+	onlyBusy := !result.open() && r.outset.found() && len(r.outset.callers) > callersBefore+result.Callers
+	if result.Asked > 0 && ctx.Err() == nil && !onlyBusy {
 		r.last = result
 		n.reviewHidden()
 	}
 	return result
+}
+
+func (n *Node) setChecking(checking bool) {
+	n.roster.checking.Store(checking)
+	wait.Signal(n.changed)
 }
 
 // await returns once done reports true, or after the time in which an operator should have answered.
@@ -231,7 +245,7 @@ func (n *Node) callBack(operator Key, request []byte) {
 	if len(request) <= len(nonce{}) {
 		return
 	}
-	conn, err := n.callAt(operator, string(request[len(nonce{}):]), func() {})
+	conn, err := n.callAt(n.ctx, operator, string(request[len(nonce{}):]), func() {})
 	if err != nil {
 		return
 	}

@@ -4,8 +4,8 @@
 // that cannot be called, or that has moved, keeps a line to the first few that answer (roster.go). So any two such
 // operators have several relays in common, and need no directory. Package tunnel makes a stream out of those lines.
 //
-// An operator learns whether it can be called by asking other operators to call it (reach.go). If it can, it keeps no
-// lines, and pays nothing. journal/decisions/relays.md has the reasons and the numbers.
+// An operator learns whether it can be called by asking other operators to call it (reach.go, outset.go). If it can,
+// it keeps no lines, and pays nothing. journal/decisions/relays.md has the reasons and the numbers.
 package relay
 
 import (
@@ -56,6 +56,7 @@ type Config struct {
 	Caller  p2p.Caller
 	Sockets sockets.Network
 	Timeout time.Duration // the time scale of waits and retries
+	Peers   int           // how many the operator is about to link to
 	Notes   Notes
 	Log     *slog.Logger // nil discards
 	// Admits reports whether a key is that of an operator or a pool that we work with. It is nil for a pool.
@@ -91,6 +92,7 @@ func Start(cfg Config) *Node {
 	n.server = newServer()
 	n.roster.init()
 	n.reach.init()
+	n.beginOutset()
 	n.tunnels = tunnel.NewEndpoint(tunnel.Config{
 		Identity: cfg.Caller.Key,
 		Process:  n.self.Process,
@@ -120,6 +122,9 @@ func (n *Node) Accept() (net.Conn, error) { return n.tunnels.Accept() }
 
 // Dial implements p2p.Relays.
 func (n *Node) Dial(ctx context.Context, identity ed25519.PublicKey) (net.Conn, error) {
+	if err := n.awaitHold(ctx); err != nil {
+		return nil, err
+	}
 	// The next dial may follow soon, and should not have to open the lines again.
 	const lingerTimeouts = 4
 	release := n.demandLines()

@@ -81,12 +81,12 @@ func must[T any](value T, err error) T {
 
 func (w *world) key(i int) Key { return w.pool.Operators[i].Key }
 
-// start runs an operator that has no peers. It takes its tunnels itself only if it is behind NAT.
-func (w *world) start(i int, behindNAT bool) *Node {
+// start runs an operator. One behind NAT has no links, and takes its tunnels itself.
+func (w *world) start(i int, behindNAT bool, peers ...int) *Node {
 	own := w.keys[w.key(i)]
 	admits := func(key Key) bool { return w.keys[key] != nil }
 	n := Start(Config{
-		Caller: p2p.Caller{Key: own}, Sockets: w.hosts[i], Timeout: testTimeout, Notes: quiet{}, Admits: admits,
+		Caller: p2p.Caller{Key: own}, Sockets: w.hosts[i], Timeout: testTimeout, Notes: quiet{}, Admits: admits, Peers: len(peers),
 	})
 	n.SetAddresses(w.pool.Operators[i].Addresses, false)
 	n.SetPools([]Pool{w.pool})
@@ -95,6 +95,10 @@ func (w *world) start(i int, behindNAT bool) *Node {
 		w.wires.Shut(ipOf(i), false)
 		config := p2p.Config{
 			Self: p2p.ID(i + 1), Identity: own, Listen: ":7535", Sockets: w.hosts[i], Timeout: testTimeout, Relays: n,
+		}
+		for _, k := range peers {
+			peer := w.pool.Operators[k]
+			config.Peers = append(config.Peers, p2p.Peer{ID: p2p.ID(k + 1), Address: peer.Addresses[0], Identity: peer.Key[:]})
 		}
 		w.stops = append(w.stops, must(p2p.Open(config, quiet{})).Close)
 	}

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -50,9 +51,11 @@ type ranking struct {
 // roster is the operators that we could use as relays, and our lines to some of them.
 type roster struct {
 	live     atomic.Pointer[liveLines] // never changed in place
-	demands  atomic.Int64              // dials and checks that need lines now
-	known    atomic.Bool               // there are candidates
-	complete atomic.Bool               // every candidate that we need has been tried
+	demands  atomic.Int64              // dials that need lines now
+	checking atomic.Bool               // a test of our port needs lines now, to any operators
+	size     atomic.Int64              // how many candidates there are
+	allTried atomic.Bool               // every candidate that we need has been tried
+	complete atomic.Bool               // that, and we need the relays that all operators have in common
 	rotates  atomic.Bool               // see rotateNow
 
 	sent, received ledger
@@ -60,6 +63,7 @@ type roster struct {
 	mu         sync.Mutex
 	rankings   []ranking // two or three for each pool
 	rotations  []*rotation
+	checkers   ranking   // in an order of our own, so that a pool's tests do not all fall on its first relays
 	needSince  time.Time // zero while we have no need of lines
 	candidates map[Key]*candidate
 	readers    []Key
@@ -78,6 +82,7 @@ type candidate struct {
 	line      *line
 	pace      *rate.Limiter // it outlasts a line, as our budget at the relay does; never replaced
 	dialling  bool
+	giveUp    func()    // ends the latest dial
 	graceEnds time.Time // while dialling
 	tried     bool      // since we last had no need of lines
 	hasWorked bool
@@ -162,7 +167,10 @@ func (n *Node) SetPools(pools []Pool) {
 		}
 		r.rotations = append(r.rotations, newRotation(pool.ID, byRank))
 	}
-	r.known.Store(len(r.candidates) > 0)
+	drawn := slices.Collect(maps.Values(r.candidates))
+	rand.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
+	r.checkers = ranking{candidates: drawn, wanted: checkers}
+	r.size.Store(int64(len(drawn)))
 	for key, c := range before {
 		if r.candidates[key] == nil && c.line != nil {
 			c.line.hangUp()
@@ -170,7 +178,7 @@ func (n *Node) SetPools(pools []Pool) {
 	}
 	r.mu.Unlock()
 	wait.Signal(n.changed)
-	if r.known.Load() {
+	if len(drawn) > 0 {
 		wait.Signal(n.reach.hasPool)
 	}
 }
@@ -192,12 +200,13 @@ func (n *Node) keepLines() {
 	var pingedAt time.Time
 	for {
 		var again <-chan time.Time
-		if n.Hidden() || n.roster.demands.Load() > 0 || n.tunnels.Tunnels() > 0 {
+		relaying := n.Hidden() && n.reach.heldBack() == nil || n.roster.demands.Load() > 0 || n.tunnels.Tunnels() > 0
+		if relaying || n.roster.checking.Load() {
 			if time.Since(pingedAt) >= n.Timeout {
 				pingedAt = time.Now()
 				n.pingRelays()
 			}
-			next := n.openLines(pingedAt.Add(n.Timeout))
+			next := n.openLines(pingedAt.Add(n.Timeout), relaying)
 			if !next.IsZero() {
 				again = time.After(time.Until(next))
 			}
@@ -217,6 +226,7 @@ func (r *roster) closeLines() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.complete.Store(false)
+	r.allTried.Store(false)
 	r.rotates.Store(false)
 	r.needSince = time.Time{}
 	for _, c := range r.candidates {
@@ -224,16 +234,18 @@ func (r *roster) closeLines() {
 		c.retryAt = time.Time{}
 		if c.line != nil {
 			c.line.hangUp()
+		} else if c.dialling {
+			c.giveUp()
 		}
 	}
 }
 
 // openLines dials the candidates that we need. It returns when to look again, which is no later than next, or zero if
-// there are no candidates.
+// there are no candidates. Unless we are relaying, we need only those that test our port.
 //
 // For each candidate that fails or is slow, one more is dialled beside its replacement. So the search doubles its pace
 // while it finds nobody, and a pool with two reachable operators among hundreds is searched in two seconds.
-func (n *Node) openLines(next time.Time) time.Time {
+func (n *Node) openLines(next time.Time, relaying bool) time.Time {
 	r := &n.roster
 	now := time.Now()
 	soonest := func(moment time.Time) {
@@ -243,7 +255,11 @@ func (n *Node) openLines(next time.Time) time.Time {
 	}
 	r.mu.Lock()
 	complete := true
-	for _, ranking := range r.rankingsAt(now) {
+	rankings := []ranking{r.checkers}
+	if relaying {
+		rankings = r.rankingsAt(now)
+	}
+	for _, ranking := range rankings {
 		wanted := ranking.wanted
 		var live, slow, hopeful, passed int
 		for _, c := range ranking.candidates {
@@ -259,7 +275,12 @@ func (n *Node) openLines(next time.Time) time.Time {
 				c.dialling = true
 				c.graceEnds = now.Add(connectGrace)
 				operator := c.Operator
-				n.workers.Go(func() { n.runLine(c, operator) })
+				dialling, giveUp := context.WithCancel(n.ctx)
+				c.giveUp = giveUp
+				n.workers.Go(func() {
+					defer giveUp()
+					n.runLine(dialling, c, operator)
+				})
 			}
 			complete = complete && c.tried
 			switch {
@@ -287,17 +308,19 @@ func (n *Node) openLines(next time.Time) time.Time {
 		next = time.Time{}
 	}
 	r.mu.Unlock()
-	if r.complete.Swap(complete) != complete {
-		n.tunnels.RelaysChanged()
+	if r.allTried.Swap(complete) != complete {
 		wait.Signal(n.reach.changed)
+	}
+	if complete = complete && relaying; r.complete.Swap(complete) != complete {
+		n.tunnels.RelaysChanged()
 	}
 	return next
 }
 
-// runLine dials a candidate, and reads its line until that ends.
-func (n *Node) runLine(c *candidate, operator Operator) {
+// runLine dials a candidate, and reads its line until that ends. ctx bounds the dial only.
+func (n *Node) runLine(ctx context.Context, c *candidate, operator Operator) {
 	r := &n.roster
-	conn, err := n.callRelay(operator, func() {
+	conn, err := n.callRelay(ctx, operator, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		c.graceEnds = time.Now().Add(handshakeGrace)
@@ -320,10 +343,10 @@ func (n *Node) runLine(c *candidate, operator Operator) {
 }
 
 // callRelay tries an operator's addresses in turn, and calls connected whenever one takes the connection.
-func (n *Node) callRelay(operator Operator, connected func()) (*tls.Conn, error) {
+func (n *Node) callRelay(ctx context.Context, operator Operator, connected func()) (*tls.Conn, error) {
 	failure := errors.New("it has no address")
 	for _, address := range operator.Addresses {
-		conn, err := n.callAt(operator.Key, address, connected)
+		conn, err := n.callAt(ctx, operator.Key, address, connected)
 		if err == nil {
 			return conn, nil
 		}
@@ -332,15 +355,15 @@ func (n *Node) callRelay(operator Operator, connected func()) (*tls.Conn, error)
 	return nil, failure
 }
 
-func (n *Node) callAt(key Key, address string, connected func()) (*tls.Conn, error) {
-	connecting, cancel := context.WithTimeout(n.ctx, max(n.Timeout, time.Second))
+func (n *Node) callAt(ctx context.Context, key Key, address string, connected func()) (*tls.Conn, error) {
+	connecting, cancel := context.WithTimeout(ctx, max(n.Timeout, time.Second))
 	defer cancel()
 	raw, err := n.Sockets.Dial(connecting, address)
 	if err != nil {
 		return nil, err
 	}
 	connected()
-	introducing, cancel := context.WithTimeout(n.ctx, n.silenceTime())
+	introducing, cancel := context.WithTimeout(ctx, n.silenceTime())
 	defer cancel()
 	caller := n.Caller
 	caller.Protocol = p2p.RelayProtocol

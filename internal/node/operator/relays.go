@@ -40,6 +40,7 @@ func (o *operator) openRelays() (io.Closer, error) {
 		Caller:  p2p.Caller{Key: contents.Identity, Network: o.record.Network.GenesisValidatorsRoot},
 		Sockets: o.seams.Sockets,
 		Timeout: o.config.linkTimeout(),
+		Peers:   len(contents.Peers),
 		Notes:   o.addresses,
 		Log:     o.log.Logger,
 		Admits:  func(key relay.Key) bool { return o.logs.Lists(key) || o.logs.Admits(key) },

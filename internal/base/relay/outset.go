@@ -1,0 +1,121 @@
+package relay
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+)
+
+// Until its first test, an operator does not know whether it can be called. In a small pool it uses relays meanwhile.
+// A large pool that starts at once cannot afford that: everybody would seek every peer through the same few relays, which
+// starves the direct links, fails the tests, and so keeps everybody on the relays. There an untested operator first gives
+// the others time to call it, and goes by their calls until they have stopped coming.
+const (
+	// smallPool is the most other operators among which only a test counts. A few callers may be in our own house.
+	smallPool = 16
+	// We hold back from relays for one Config.Timeout for so many peers, and for maxHoldTimeouts at most.
+	peersPerTimeout = 256
+	maxHoldTimeouts = 2
+)
+
+// outset is what an operator goes by before its first test.
+type outset struct {
+	hold      time.Duration
+	holdEnded chan struct{} // nil if there is no hold
+	callers   map[Key]bool  // guarded by the mutex of the reach
+}
+
+// found reports whether others have found us where they look.
+func (o *outset) found() bool { return len(o.callers) >= leastCallers }
+
+func (n *Node) beginOutset() {
+	o := &n.reach.outset
+	o.callers = map[Key]bool{}
+	if n.Peers <= smallPool {
+		return
+	}
+	o.hold = min(n.Timeout*time.Duration(n.Peers)/peersPerTimeout, maxHoldTimeouts*n.Timeout)
+	o.holdEnded = make(chan struct{})
+	n.workers.Go(func() {
+		wait.Sleep(n.ctx, o.hold)
+		close(o.holdEnded)
+		wait.Signal(n.changed)
+	})
+}
+
+// Called implements p2p.Relays.
+func (n *Node) Called(by ed25519.PublicKey) {
+	if n.roster.size.Load() <= smallPool {
+		return
+	}
+	r := &n.reach
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.last.Asked == 0 && !r.outset.callers[Key(by)] {
+		r.outset.callers[Key(by)] = true
+		if len(r.outset.callers) == leastCallers {
+			n.reviewHidden()
+		}
+	}
+}
+
+// heldBack returns a channel that is closed once we may use relays on a mere guess, or nil if we need not wait for that.
+func (r *reach) heldBack() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.moved || r.last.Asked > 0 {
+		return nil
+	}
+	select {
+	case <-r.outset.holdEnded:
+		return nil
+	default:
+		return r.outset.holdEnded
+	}
+}
+
+var (
+	errHeldBack = errors.New("not tried so soon after our start")
+	errFound    = errors.New("not tried, since we can be called")
+)
+
+// awaitHold returns why a link must not go through relays, or nil.
+func (n *Node) awaitHold(ctx context.Context) error {
+	ended := n.reach.heldBack()
+	switch {
+	case ended == nil:
+		return nil
+	case !wait.ForSignal(ctx, ended):
+		return errHeldBack
+	case !n.Hidden():
+		return errFound
+	}
+	return nil
+}
+
+// awaitCalm holds the first test back while operators call us for the first time. Those are too busy to help with it.
+// It reports whether the Node still runs.
+func (n *Node) awaitCalm() bool {
+	r := &n.reach
+	r.mu.Lock()
+	pause := r.outset.hold / 2 // so that the test can end within the hold
+	r.mu.Unlock()
+	for before := 0; wait.Sleep(n.ctx, jitter(pause)); pause = n.silenceTime() {
+		callers := r.firstCallers()
+		if callers < leastCallers || callers == before {
+			return true
+		}
+		before = callers
+	}
+	return false
+}
+
+// firstCallers counts the operators that have called us before our first test.
+func (r *reach) firstCallers() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.outset.callers)
+}

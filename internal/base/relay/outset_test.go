@@ -1,0 +1,65 @@
+package relay
+
+import (
+	"testing"
+	"time"
+)
+
+// numbers returns those from first to last.
+func numbers(first, last int) (all []int) {
+	for i := first; i <= last; i++ {
+		all = append(all, i)
+	}
+	return all
+}
+
+// Most peers never start, so each operator has many that it could seek through relays.
+func TestAPoolThatStartsAtOnceLeavesItsFirstRelaysAlone(t *testing.T) {
+	const started, operators = 30, 100
+	inWorld(t, operators, func(w *world) {
+		everybody := w.pool.Operators
+		var nodes []*Node
+		for i := range started {
+			nodes = append(nodes, w.start(i, false, numbers(0, operators-1)...))
+			nodes[i].SetPools([]Pool{{Operators: everybody[:started]}})
+			time.Sleep(5 * time.Millisecond)
+		}
+		for range 300 {
+			if lines := nodes[0].Status().Lines; lines > started/2 {
+				t.Fatalf("the first relay has %d lines", lines)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		for i, n := range nodes {
+			if status := n.Status(); !status.open() {
+				t.Errorf("operator %d has not found its port open: %+v", i, status)
+			}
+		}
+	})
+}
+
+func TestOperatorsBehindNATWithManyPeersMeetAfterTheirHold(t *testing.T) {
+	inWorld(t, 600, func(w *world) {
+		w.startRelays(0, 1)
+		peers := numbers(0, 599)
+		if took := w.meet(w.start(2, true, peers...), w.start(3, true, peers...)); took > 2*testTimeout+100*time.Millisecond {
+			t.Errorf("they met after %v", took)
+		}
+	})
+}
+
+func TestCallersFromOurOwnHouseCountOnlyUntilTheFirstTest(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		w.startRelays(0, 1, 2, 3)
+		n := w.start(4, true, numbers(0, 29)...)
+		for range 30 {
+			for _, housemate := range []Key{w.key(5), w.key(6)} {
+				n.Called(housemate[:])
+			}
+			time.Sleep(testTimeout / 4)
+		}
+		if !n.Hidden() || len(n.Status().Relays) != 4 {
+			t.Errorf("it takes its port for open: %+v", n.Status())
+		}
+	})
+}
