@@ -119,7 +119,7 @@ func (m *member) awaitFolder(ctx context.Context) error {
 
 // CopyForTwin copies an operator's folder to dir, and moves the copy to ports of its own.
 func CopyForTwin(original, dir string) error {
-	for _, folder := range []string{".", operator.DataDir} {
+	for _, folder := range []string{".", operator.DataDir, operator.PoolsDir} {
 		if err := copyFolder(filepath.Join(original, folder), filepath.Join(dir, folder)); err != nil {
 			return err
 		}

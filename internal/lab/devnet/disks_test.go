@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -35,4 +36,14 @@ func TestAKeyWithNoIndexIsNotTakenForValidatorZero(t *testing.T) {
 	if got := ok(lookAtStore(dir, 1)).Watermarks; !slices.Equal(got, want) {
 		t.Errorf("the look has %+v, want %+v", got, want)
 	}
+}
+
+// A twin that serves no pool never passes its start check, and so would test nothing.
+func TestATwinServesTheSamePools(t *testing.T) {
+	original, twin := t.TempDir(), t.TempDir()
+	definition := filepath.Join(operator.PoolsDir, "devnet.json")
+	config := operator.Config{Listen: ":7535", Beacon: operator.URLs{"http://127.0.0.1:1"}}
+	must(t, config.Save(filepath.Join(original, operator.ConfigFile)), disk.Save(filepath.Join(original, definition), []byte("{}")))
+	must(t, CopyForTwin(original, twin))
+	ok(os.Stat(filepath.Join(twin, definition)))
 }
