@@ -62,7 +62,7 @@ func (s *State) Try(entry *Entry, now time.Time) (*State, error) {
 	if err := entry.checkShape(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
-	if err := trial.apply(entry, true); err != nil {
+	if err := trial.apply(entry, true, verifyAfresh); err != nil {
 		return nil, err
 	}
 	return trial, nil

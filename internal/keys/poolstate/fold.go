@@ -33,6 +33,17 @@ func (s *State) Wants(h anchor.Header) bool {
 // Apply returns the state after the lane's next record, which counts whole or is void.
 // It fails only if this reader cannot judge the record: with ErrVersion, ErrOldLog, ErrNoGenesis or ErrNoBody.
 func (s *State) Apply(record lane.Record) (*State, Outcome, error) {
+	return s.ApplyWith(record, verifyAfresh)
+}
+
+func verifyAfresh(verify func() bool) bool { return verify() }
+
+// ProofCheck returns what verify returns: whether the proof of a record's switches holds. That is nearly all the cost of
+// a fold, and depends only on the lane up to that record. So a reader that has verified it once need not do so again.
+type ProofCheck func(verify func() bool) bool
+
+// ApplyWith is Apply for a reader that remembers its verdicts on proofs.
+func (s *State) ApplyWith(record lane.Record, check ProofCheck) (*State, Outcome, error) {
 	h := record.Header
 	if err := s.checkReadable(); err != nil {
 		return nil, Outcome{}, err
@@ -58,7 +69,7 @@ func (s *State) Apply(record lane.Record) (*State, Outcome, error) {
 		return passed, Outcome{Void: fmt.Errorf("%w: %w", ErrUnreadable, err)}, nil
 	}
 	next := passed.clone()
-	if void := next.apply(entry, byHotKey); void != nil {
+	if void := next.apply(entry, byHotKey, check); void != nil {
 		return passed, Outcome{entry, void}, nil
 	}
 	next.counted = s.counted.with(manifest.Digest(h.BodyHash), struct{}{})
@@ -115,7 +126,7 @@ func (s *State) judgeHeader(h anchor.Header) (byHotKey bool, void error) {
 }
 
 // apply changes the state by a well-formed entry. After an error the state must be thrown away.
-func (s *State) apply(entry *Entry, byHotKey bool) error {
+func (s *State) apply(entry *Entry, byHotKey bool, check ProofCheck) error {
 	if byHotKey {
 		if err := s.CheckExpiry(entry.Expiry, s.Time.Time()); err != nil {
 			return err
@@ -131,5 +142,5 @@ func (s *State) apply(entry *Entry, byHotKey bool) error {
 	case entry.Mending != nil:
 		return s.mend(entry.Mending)
 	}
-	return s.applySwitches(entry.Switches, entry.Expiry)
+	return s.applySwitches(entry.Switches, entry.Expiry, check)
 }

@@ -74,6 +74,17 @@ func Restore(definition manifest.PoolDefinition, genesis uint32, data []byte) (*
 	return s, nil
 }
 
+// Rebased returns what a snapshot of the state would restore to, under the genesis time of the pool's first state.
+// It returns nil if a record may depend on that time.
+func (s *State) Rebased(first *State) *State {
+	if s.Time != 0 || s.Pool != first.Pool || s.Definition.HasOldLog() {
+		return nil
+	}
+	next := s.clone()
+	next.spec, next.chain = first.spec, first.chain
+	return next
+}
+
 var errDamagedSnapshot = errors.New("the snapshot is damaged")
 
 func keysOf(members set) (keys []manifest.Digest) {

@@ -115,7 +115,7 @@ func (s *State) checkSwitch(sw Switch) (*Validator, error) {
 }
 
 // applySwitches leaves the proof for the end, since that costs a pairing for each key.
-func (s *State) applySwitches(switches *Switches, expiry duty.Epoch) error {
+func (s *State) applySwitches(switches *Switches, expiry duty.Epoch, check ProofCheck) error {
 	if count := len(switches.List); count == 0 || count > mandate.MaxItems {
 		return fmt.Errorf("a record has 1 to %d switches, and this has %d", mandate.MaxItems, count)
 	}
@@ -128,13 +128,16 @@ func (s *State) applySwitches(switches *Switches, expiry duty.Epoch) error {
 		orders = append(orders, v.Open.Mandate)
 		s.begin(s.edit(v), sw)
 	}
-	var keys []tbls.PublicKey
-	var messages []*tbls.Digest
-	for i, sw := range switches.List {
-		keys = append(keys, sw.Key.BLS)
-		messages = append(messages, s.proofMessage(orders[i], sw, expiry))
-	}
-	if !tbls.VerifyAggregate(keys, messages, switches.Proof.BLS) {
+	holds := check(func() bool {
+		var keys []tbls.PublicKey
+		var messages []*tbls.Digest
+		for i, sw := range switches.List {
+			keys = append(keys, sw.Key.BLS)
+			messages = append(messages, s.proofMessage(orders[i], sw, expiry))
+		}
+		return tbls.VerifyAggregate(keys, messages, switches.Proof.BLS)
+	})
+	if !holds {
 		return ErrBadProof
 	}
 	return switches.Proof.Scheme.Check(mandate.SchemeBLS)

@@ -29,6 +29,7 @@ type briefing struct {
 	Zero       time.Time          // when measured slot 0 begins, if the host knows yet
 	Record     string             // the folder for its partials; empty to leave them out
 	Sent       string             // the folder for the partials that it sends; empty to leave them out
+	Verdicts   string             // the folder of sharedVerdicts; empty to verify each proof itself
 	SyncedCopy faults.SyncedCopy  // empty for a twin, which no kill touches
 	Adversary  *adversaryBriefing // for a Byzantine operator
 }
@@ -36,7 +37,7 @@ type briefing struct {
 // needsSeams reports whether an operator cannot run as the plain `splitkey run`.
 func (s *setup) needsSeams(id uint32) bool {
 	timetable := s.timetable(id)
-	return !s.NoPartials || timetable.Network.MaxRTTMS() > 0 || len(timetable.Faults) > 0
+	return !s.NoPartials || timetable.Network.MaxRTTMS() > 0 || len(timetable.Faults) > 0 || s.sharesVerdicts()
 }
 
 // timetable returns what the seams of an operator must do. Where real packets carry the network's delays and faults,
@@ -60,6 +61,9 @@ func (h *host) briefing(id uint32, syncedCopy faults.SyncedCopy) briefing {
 	}
 	if !h.setup.NoPartials {
 		b.Record = h.Record
+	}
+	if h.setup.sharesVerdicts() && h.zero.IsZero() {
+		b.Verdicts = h.path(scratchDir, "verdicts")
 	}
 	if h.setup.stampsPartials() {
 		b.Sent = h.path(sentDir)
@@ -115,6 +119,9 @@ func (b *briefing) seams(base operator.Seams, log *slog.Logger, fail func(error)
 	}
 	seams.Links = b.Timetable.Links(p2p.Open)
 	seams.Call = b.Timetable.Call
+	if b.Verdicts != "" {
+		seams.Proof = sharedVerdicts(b.Verdicts).check
+	}
 	if b.Record != "" {
 		keep, err := b.keepPartials(b.Record, fail)
 		if err != nil {

@@ -24,6 +24,7 @@ var (
 type storedRecord struct {
 	Lane   anchor.Lane `codec:"1,lane"`
 	Record lane.Record `codec:"2,record"`
+	Proved bool        `codec:"3,proved"` // we have verified the proof of its switches, after just the records before it
 }
 
 // finalMark says that a lane had just these records as of a finalised block.
@@ -33,7 +34,8 @@ type finalMark struct {
 	Time uint64      `codec:"3,block_time"`
 }
 
-// snapshotEvery is how many bytes of records a start may have to fold, unless the snapshot is 64 times as large.
+// snapshotEvery is how many bytes of records a start may have to fold, unless the snapshot is over twice as large.
+// That fold verifies no proof again.
 const snapshotEvery = 64 << 10
 
 // archive is one pool's files, and the bodies that are in none. All of it can be fetched again. So a failed save stops
@@ -47,6 +49,8 @@ type archive struct {
 	savedMark     finalMark
 	snapshotAt    int64 // where the file of records ended when the snapshot was made
 	snapshotBytes int64
+	proved        map[anchor.Word]bool // the records not yet saved whose proofs hold, by the word after each
+	folded        *poolstate.State     // if set, the next load tries it before the snapshot
 
 	mu      sync.Mutex
 	end     int64               // of the last saved record
@@ -61,7 +65,7 @@ func newArchive(folder string, pool manifest.Digest) *archive {
 	}
 	return &archive{
 		records: file("records"), mark: file("final"), snapshot: file("state"), oldLog: file("log"),
-		offsets: map[duty.Root]int64{}, loose: map[duty.Root][]byte{},
+		offsets: map[duty.Root]int64{}, loose: map[duty.Root][]byte{}, proved: map[anchor.Word]bool{},
 	}
 }
 
@@ -89,14 +93,24 @@ func (a *archive) load(first *poolstate.State) (copied, error) {
 	a.snapshotAt = ends[state.Records]
 	var unfolded error
 	for state.Records < uint64(list.Len()) && unfolded == nil {
-		var record lane.Record
-		if record, unfolded = a.read(ends[state.Records]); unfolded == nil {
-			state, unfolded = state.Fold(record)
-		}
+		state, unfolded = a.foldSaved(state, ends[state.Records])
 	}
 	a.saved, a.end = int(state.Records), ends[state.Records]
 	maps.DeleteFunc(a.offsets, func(_ duty.Root, at int64) bool { return at >= a.end })
 	return copied{list.Prefix(a.saved), state}, errors.Join(unread, unfolded)
+}
+
+// foldSaved folds the record at an offset. With an error it returns the state that it was given.
+func (a *archive) foldSaved(state *poolstate.State, at int64) (*poolstate.State, error) {
+	stored, err := a.read(at)
+	if err != nil {
+		return state, err
+	}
+	next, _, err := state.ApplyWith(stored.Record, func(verify func() bool) bool { return stored.Proved || verify() })
+	if err != nil {
+		return state, fmt.Errorf("record %d: %w", state.Records+1, err)
+	}
+	return next, nil
 }
 
 // reset has the next save begin the files anew.
@@ -115,6 +129,12 @@ func (a *archive) markDamaged() {
 
 // restore returns our snapshot if a list leads to it, and else the first state.
 func (a *archive) restore(first *poolstate.State, list lane.List) *poolstate.State {
+	if folded := a.folded; folded != nil {
+		a.folded = nil
+		if state := folded.Rebased(first); state != nil && list.Has(anchor.Tip{Word: state.Word, Count: state.Records}) {
+			return state
+		}
+	}
 	data, _ := a.snapshot.read(0) // without one, all is folded again
 	state, err := poolstate.Restore(*first.Definition, first.Genesis(), data)
 	if err != nil || state.Lane != first.Lane || !list.Has(anchor.Tip{Word: state.Word, Count: state.Records}) {
@@ -135,16 +155,16 @@ func (a *archive) loadMark(final copied) (_ finalMark, found bool) {
 	return *mark, true
 }
 
-func (a *archive) read(at int64) (lane.Record, error) {
+func (a *archive) read(at int64) (storedRecord, error) {
 	item, err := a.records.read(at)
 	if err != nil {
-		return lane.Record{}, err
+		return storedRecord{}, err
 	}
 	stored, err := RecordFormat.Decode(item)
 	if err != nil {
-		return lane.Record{}, errDamaged
+		return storedRecord{}, errDamaged
 	}
-	return stored.Record, nil
+	return *stored, nil
 }
 
 var errNoBody = errors.New("we lack that record's body")
@@ -160,12 +180,12 @@ func (a *archive) body(hash duty.Root) ([]byte, error) {
 	if !isSaved {
 		return nil, errNoBody
 	}
-	record, err := a.read(at)
-	if err == nil && record.Header.BodyHash != hash {
+	stored, err := a.read(at)
+	if err == nil && stored.Record.Header.BodyHash != hash {
 		err = errDamaged
 	}
 	a.damaged = a.damaged || errors.Is(err, errDamaged)
-	return record.Body, err
+	return stored.Record.Body, err
 }
 
 // hold keeps a body in memory until its record is saved, or has left the chain.
@@ -198,7 +218,7 @@ func (a *archive) save(r *readings) error {
 		}
 		a.savedMark = r.mark
 	}
-	if a.end-a.snapshotAt >= max(snapshotEvery, a.snapshotBytes/64) {
+	if a.end-a.snapshotAt >= max(snapshotEvery, a.snapshotBytes/2) {
 		snapshot := r.final.state.Snapshot()
 		if err := a.snapshot.save(snapshot); err != nil {
 			return err
@@ -222,7 +242,8 @@ func (a *archive) saveRecords(final copied) error {
 		if body, err := a.body(record.Header.BodyHash); err == nil { // a stranger's body was never fetched
 			record.Body, offsets[record.Header.BodyHash] = body, a.end+int64(len(frames))
 		}
-		frames = appendFrame(frames, RecordFormat.Encode(&storedRecord{final.state.Lane.ID, record}))
+		stored := storedRecord{final.state.Lane.ID, record, a.proved[final.list.TipAt(i+1).Word]}
+		frames = appendFrame(frames, RecordFormat.Encode(&stored))
 	}
 	if len(frames) == 0 {
 		return nil
@@ -237,15 +258,18 @@ func (a *archive) saveRecords(final copied) error {
 	return nil
 }
 
-// dropLoose keeps only the bodies of a list's records that are not saved.
+// dropLoose keeps only the bodies and verdicts of a list's records that are not saved.
 func (a *archive) dropLoose(list lane.List) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	kept := map[duty.Root][]byte{}
+	kept, proved := map[duty.Root][]byte{}, map[anchor.Word]bool{}
 	for i := a.saved; i < list.Len(); i++ {
+		if word := list.TipAt(i + 1).Word; a.proved[word] {
+			proved[word] = true
+		}
 		if body, isLoose := a.loose[list.Header(i).BodyHash]; isLoose {
 			kept[list.Header(i).BodyHash] = body
 		}
 	}
-	a.loose = kept
+	a.loose, a.proved = kept, proved
 }

@@ -149,7 +149,7 @@ func FuzzFiles(f *testing.F) {
 	p := newTestPool()
 	first := p.State
 	must(f, p.Order(testpool.Create(members, testpool.Ticket(0))))
-	f.Add(RecordFormat.Encode(&storedRecord{first.Lane.ID, p.Records[0]}))
+	f.Add(RecordFormat.Encode(&storedRecord{Lane: first.Lane.ID, Record: p.Records[0]}))
 	f.Add(MarkFormat.Encode(&finalMark{Lane: first.Lane.ID}))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0})
 	a := newArchive(f.TempDir(), poolID)

@@ -39,6 +39,7 @@ func (p *pool) update(ctx context.Context) {
 	r := *p.published.Load()
 	spec := p.keeper.Spec()
 	if p.definition.SpecWithGenesis(spec.GenesisTime).GenesisTime != r.final.state.Genesis() {
+		p.archive.folded = r.final.state
 		r = p.load()
 	}
 	if !r.final.state.HasLane() && p.fetchOldLog(ctx, r.final.state) {
@@ -267,7 +268,11 @@ func (p *pool) foldNext(ctx context.Context, r *readings, list lane.List, source
 	if err != nil {
 		return err
 	}
-	state, outcome, err := r.head.state.Apply(record)
+	word := list.TipAt(next + 1).Word
+	state, outcome, err := r.head.state.ApplyWith(record, func(verify func() bool) bool {
+		p.archive.proved[word] = p.keeper.OnProof(Proof{r.first.Lane.ID, word, record.Header.Time}, verify)
+		return p.archive.proved[word]
+	})
 	if err != nil {
 		return err
 	}

@@ -25,12 +25,20 @@ type poolFiles struct {
 }
 
 // DamagedPoolFiles returns why each file among the pools' definitions does not load.
-func DamagedPoolFiles(dir string) (damage []string) {
+func DamagedPoolFiles(dir string) []string {
+	return damagedPoolFiles(dir, func(string) bool { return false })
+}
+
+// damagedPoolFiles skips the files that are known to be sound. To load one takes a signature check for each operator.
+func damagedPoolFiles(dir string, isSound func(path string) bool) (damage []string) {
 	pools := filepath.Join(dir, PoolsDir)
 	if _, err := os.ReadDir(pools); err != nil && !os.IsNotExist(err) {
 		return []string{err.Error()}
 	}
 	for _, path := range manifest.Files(pools) {
+		if isSound(path) {
+			continue
+		}
 		if _, err := manifest.LoadPoolDefinition(path); err != nil {
 			damage = append(damage, err.Error())
 		}
@@ -69,7 +77,7 @@ func (o *operator) checkPoolFiles() []string {
 	}
 	known := p.damage
 	p.listing = listing
-	p.damage = DamagedPoolFiles(o.dir)
+	p.damage = damagedPoolFiles(o.dir, func(path string) bool { return canOpen(path) && o.logs.Serves(path) })
 	for _, damage := range p.damage {
 		if !slices.Contains(known, damage) {
 			concern := monitor.DamagedPoolFile(damage)

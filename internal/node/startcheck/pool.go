@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 )
 
@@ -31,6 +32,10 @@ type pool struct {
 	open map[cluster.OperatorID]question
 	// tried has the peers for which our node was asked since the last reading. So a peer cannot keep the node busy.
 	tried map[cluster.OperatorID]bool
+
+	peers      map[cluster.OperatorID]string // as of these two
+	peersState *poolstate.State
+	peersVault *sharedb.Contents
 }
 
 // inbox is what has come since the pool's goroutine last looked.
@@ -94,6 +99,9 @@ func (p *pool) run(ctx context.Context) {
 // peersIn returns the names of our peers that are a pool's operators, by local id. No other peer learns the pool's id.
 func (p *pool) peersIn(state *poolstate.State) map[cluster.OperatorID]string {
 	vault := p.Vault()
+	if state == p.peersState && vault == p.peersVault {
+		return p.peers
+	}
 	ids := vault.LocalIDs()
 	peers := map[cluster.OperatorID]string{}
 	for _, record := range state.Operators {
@@ -101,6 +109,7 @@ func (p *pool) peersIn(state *poolstate.State) map[cluster.OperatorID]string {
 			peers[id] = record.Name
 		}
 	}
+	p.peers, p.peersState, p.peersVault = peers, state, vault
 	return peers
 }
 
@@ -109,12 +118,17 @@ func (p *pool) answerPeers(ctx context.Context, peers map[cluster.OperatorID]str
 	if read {
 		clear(p.tried)
 	}
+	notFinal := map[duty.Epoch]bool{}
 	for peer, q := range p.open {
 		if _, listed := peers[peer]; !listed {
 			delete(p.open, peer)
 			continue
 		}
+		if p.tried[peer] && notFinal[q.Start] {
+			continue
+		}
 		view, err := p.vetted(p.Logs.FinalView(p.id, q.Start))
+		notFinal[q.Start] = err != nil
 		if err != nil && !p.tried[peer] {
 			p.tried[peer] = true
 			view, err = p.vetted(p.Logs.View(ctx, p.id, q.Start))

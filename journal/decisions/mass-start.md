@@ -1,0 +1,33 @@
+# A large pool that starts at once
+
+**2027-01-08 · holds**
+
+## Relays
+
+**Problem.** Once a dealer's operators served a pool, storm.yaml never linked. An operator took itself for hidden until its first test.
+So it sought each peer that was not up yet through all of its relays, and each refused or slow candidate widened its search for relays.
+With 260 operators on 8 cores there were 176,000 sockets after 30 s, where the links need some 60,000. No operator had all its links.
+
+| Option | Against it |
+|---|---|
+| Not hidden until a test says so | A test takes two link timeouts and a second to fail. A member behind NAT would be back that much later after each restart |
+| Hold back by the pool's size | Built first. An operator at home, with few peers in a large pool, waited 4 s for nothing |
+| Hold back while many handshakes run | A second pool's made-up peers could stall handshakes, and so keep an operator off its relays for good |
+| **Hold back by the number of peers, go by the calls that arrive, and test later** | An operator behind NAT with 256 peers reaches the other hidden ones 2 s later. With two callers in its own house, it does so only after its first test |
+
+A test also opened lines to all of the pool's first relays, 25 among 600. It now draws four operators.
+
+## Proofs
+
+**Problem.** A reader pays 0.57 ms for each key's proof. With keys from a DKG, storm.yaml's 600 operators would pay 3.8 hours of CPU between them.
+Each start also verified the records after the snapshot again, and the news of the genesis time loaded everything anew.
+
+| Option | Against it |
+|---|---|
+| Verify only the records with a seat of ours | One aggregate covers 256 keys, and so seats of most operators. A proof for each key costs 96 more bytes on the chain. And a void record changes what later records mean, so readers would no longer fold alike |
+| Take a snapshot from peers | Nothing in it can be verified, and it could hide a stop |
+| **Verify each proof once, and store the verdict with the record** | It trusts our own file, as the snapshot does. A newcomer still pays for the whole log |
+| **In the lab, share verdicts on one host before genesis** | The set-up of a large run no longer shows that cost. The measured slots do |
+
+With stored verdicts a snapshot is worth less, so it is written once the records after it reach half its size, where that was a sixty-fourth.
+A dealer's keys are in no record, so its runs fold an empty lane.
