@@ -14,8 +14,6 @@ import (
 
 // ClientHandler receives callers that are no operators, such as a pool, on the port of the links.
 type ClientHandler interface {
-	// ShowPass comes before Admits, if the knock has brought a pass. Anybody can send one, so a refusal must be cheap.
-	ShowPass(key ed25519.PublicKey, pass []byte)
 	// Admits is asked for any key that has signed a knock. Anybody can make a key, so a refusal must be cheap.
 	Admits(key ed25519.PublicKey) bool
 	// Serve has the connection, with no deadline, until Serve returns or the Links are closed.
@@ -91,9 +89,6 @@ func (n *network) admitsClient(key ed25519.PublicKey) bool {
 // receiveClient returns when the client has been served.
 func (n *network) receiveClient(s *socket, exchange *proofs) error {
 	key := ed25519.PublicKey(exchange.other.key[:])
-	if n.clients != nil && len(exchange.pass) > 0 {
-		n.clients.ShowPass(key, exchange.pass)
-	}
 	if !n.admitsClient(key) {
 		_, _ = s.Write([]byte{turnedAway}) // only so that it can tell its user why
 		return fmt.Errorf("%w: we serve no pool with the key %#x", errRefused, []byte(key))
@@ -139,7 +134,6 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 // Caller is a client of operators.
 type Caller struct {
 	Key      ed25519.PrivateKey
-	Pass     []byte // up to 255 bytes, which say why an operator should admit the key
 	Network  [32]byte
 	Protocol string // empty, or RelayProtocol
 	Greeted  func() // if set, it is called once the other side has said the hello of our network
@@ -179,9 +173,7 @@ func (c Caller) Introduce(ctx context.Context, raw net.Conn, identity ed25519.Pu
 	defer cancel()
 	keep := context.AfterFunc(limited, func() { _ = raw.Close() })
 	conn := tls.Client(raw, pin(config, identity))
-	err = introduce(conn, identity, &proofs{
-		conn: raw, identity: c.Key, own: clientHello(c.Network, c.Key), pass: c.Pass,
-	}, c.Greeted)
+	err = introduce(conn, identity, &proofs{conn: raw, identity: c.Key, own: clientHello(c.Network, c.Key)}, c.Greeted)
 	if !keep() {
 		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, raw.RemoteAddr(), limited.Err())
 	}

@@ -16,7 +16,6 @@ import (
 type parrot struct{ client, other ed25519.PublicKey }
 
 func (e parrot) Admits(key ed25519.PublicKey) bool       { return e.client.Equal(key) || e.other.Equal(key) }
-func (parrot) ShowPass(ed25519.PublicKey, []byte)        {}
 func (parrot) Serve(conn *tls.Conn, _ ed25519.PublicKey) { _, _ = io.Copy(conn, conn) }
 
 func hostOfSeven(t *testing.T) *node {

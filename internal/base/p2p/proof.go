@@ -14,7 +14,7 @@ import (
 //	callee → caller   hello, verdict, nonce, answer
 //	caller → callee   confirmation, and then TLS
 //
-// A client puts its pass between its hello and its nonce: one byte for the length, which may be zero, and the pass.
+// Between its hello and its nonce, a client puts a length in one byte, and so many bytes that the callee skips. Ours put none.
 //
 // The knock comes with the caller's first bytes, so a real caller never waits among strangers.
 // An eavesdropper can repeat a knock, so a knock earns only a place to wait in: see knock.go.
@@ -45,7 +45,6 @@ type proofs struct {
 	identity   ed25519.PrivateKey
 	own, other hello  // before its knock, a caller knows only the other side's key
 	nonces     []byte // the caller's, and then the callee's
-	pass       []byte // a client's, if it has one
 }
 
 // signed returns what a step's signature covers. The prefix keeps it apart from all else that an identity signs.
@@ -64,7 +63,7 @@ func (p *proofs) prove(s step, prefix ...byte) error {
 // check reads the other side's part of a step, and verifies it with the key in that side's hello.
 func (p *proofs) check(s step) error {
 	if s == stepKnock && p.other.isClient() {
-		if err := p.readPass(); err != nil {
+		if err := p.skipExtra(); err != nil {
 			return err
 		}
 	}
@@ -84,13 +83,12 @@ func (p *proofs) check(s step) error {
 	return nil
 }
 
-func (p *proofs) readPass() error {
+func (p *proofs) skipExtra() error {
 	var length [1]byte
 	if _, err := io.ReadFull(p.conn, length[:]); err != nil {
 		return err
 	}
-	p.pass = make([]byte, length[0])
-	_, err := io.ReadFull(p.conn, p.pass)
+	_, err := io.ReadFull(p.conn, make([]byte, length[0]))
 	return err
 }
 
@@ -99,7 +97,7 @@ func (p *proofs) knock(callee ed25519.PublicKey) (_ hello, err error) {
 	p.other.key = [ed25519.PublicKeySize]byte(callee)
 	opening := p.own.bytes()
 	if p.own.isClient() {
-		opening = slices.Concat(opening, []byte{byte(len(p.pass))}, p.pass)
+		opening = append(opening, 0)
 	}
 	if err := p.prove(stepKnock, opening...); err != nil {
 		return hello{}, err

@@ -44,7 +44,7 @@ func forge(h hello) []byte {
 	var first bytes.Buffer
 	opening := h.bytes()
 	if h.isClient() {
-		opening = append(opening, 0) // no pass
+		opening = append(opening, 0) // no extra bytes
 	}
 	must(0, (&proofs{conn: &first, identity: key(9), own: h}).prove(stepKnock, opening...))
 	return first.Bytes()

@@ -68,16 +68,6 @@ func SumSecrets(keys []*SecretKey) (*SecretKey, error) {
 	return secretOf(sum)
 }
 
-// SumPublicKeys returns the public key of what SumSecrets returns.
-func SumPublicKeys(keys []PublicKey) (PublicKey, error) {
-	points, err := readKeys(keys)
-	var sum blst.P1
-	for i := range points {
-		sum.AddAssign(&points[i])
-	}
-	return PublicKey(sum.Compress()), err
-}
-
 // CombineSecrets is CombineKeys for the secrets.
 func CombineSecrets(xs []int, keys []*SecretKey) (*SecretKey, error) {
 	weights, denominator, err := lagrange(xs)

@@ -12,7 +12,7 @@ import (
 // The steps that read an operator's copy of the lane. Anybody who knows the pool's id may ask for them, and package
 // node/logkeeper answers. A request has one question.
 var (
-	// ReadLog says how far the operator has read. For the hot key or a pass, it reads its execution node first.
+	// ReadLog says how far the operator has read. For the hot key, it reads its execution node first.
 	ReadLog      = declare[None, Readings]("read-log", maxEach)
 	FetchHeaders = declare[HeadersWanted, anchor.Run]("fetch-headers", maxWithEntries)
 	FetchBody    = declare[duty.Root, []byte]("fetch-body", maxWithEntries) // by its hash

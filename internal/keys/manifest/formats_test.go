@@ -114,7 +114,6 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.CheckFilled(t, oldHandoverFormat)
 	samples.CheckFilled(t, importWatermarkFormat)
 	samples.CheckFilled(t, shareProofFormat)
-	samples.CheckFilled(t, passFormat)
 	samples.CheckFilled(t, importTicketFormat)
 	ticket := ImportTicket(tbls.PublicKey{1})
 	samples.Same(t, "import-ticket.digest", ticket[:])

@@ -62,8 +62,3 @@ func checkHandover(former Committee, h Handover, statement Digest) error {
 func (s *Sharing) SignHandover(from cluster.OperatorID, identity ed25519.PrivateKey, at duty.Watermark) Handover {
 	return HandoverStatement{s.Digest(), at}.Sign(from, identity)
 }
-
-// CheckHandover fails unless a former member has signed a handover to the sharing, at exactly this watermark.
-func (s *Sharing) CheckHandover(h Handover, at duty.Watermark) error {
-	return HandoverStatement{s.Digest(), at}.Check(s.Former, h)
-}

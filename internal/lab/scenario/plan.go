@@ -67,9 +67,6 @@ func (p *Plan) checkReachable() error {
 	return nil
 }
 
-// NeedsRelays reports whether some operators may be unable to call each other.
-func (p *Plan) NeedsRelays() bool { return len(p.Faults.Doing(NAT)) > 0 || len(p.Moves()) > 0 }
-
 // Moves returns the kills after which an operator is at a new address.
 func (p *Plan) Moves() Faults { return p.Faults.Where(func(f Fault) bool { return f.Move }) }
 

@@ -112,7 +112,6 @@ func (m *member) Access(pool manifest.Digest, key manifest.Key) logkeeper.Access
 func (m *member) Changed() <-chan struct{}                        { return m.changed }
 func (*member) Refresh(context.Context, manifest.Digest)          {}
 func (*member) Admits(manifest.Key) bool                          { return true }
-func (*member) ShowPass(manifest.Key, manifest.Pass)              {}
 func (*member) Accept(conn net.Conn, _ manifest.Key) *keyapi.Conn { return &keyapi.Conn{Conn: conn} }
 
 func (*member) Serve(context.Context, *keyapi.Conn, keyapi.Request, manifest.Digest, manifest.Key) (bool, error) {
