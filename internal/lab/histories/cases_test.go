@@ -47,6 +47,7 @@ const (
 	caseExecutionNode      = "operator: has a faulty execution node"
 	caseFailsAfterHandover = "operator: fails just after its handover"
 	caseFailsBeforeLimit   = "operator: crashes while it saves a signing limit"
+	caseClearedByPlans     = "operator: is cleared by the plans of its fellows"
 	caseLinksCut           = "operator: hears no other"
 	caseNoFinality         = "chain: has no finality"
 
@@ -81,7 +82,7 @@ func requiredCases() []string {
 		caseStoreDamaged, caseVoidRecord, caseDropped, caseExecutionNode, caseFailsAfterHandover, caseFailsBeforeLimit,
 		caseCheatHandsOver, caseCheatMisreports,
 		caseGone, caseWrongClock, caseClockAndNode, caseShareRestoredAway, caseLimitForgotten, caseHandoverRefused,
-		caseErased, caseLinksCut, caseNoFinality,
+		caseErased, caseClearedByPlans, caseLinksCut, caseNoFinality,
 		caseResharedSigns, caseOwed, caseNeedsCommands, caseStranded, caseLostToFaults,
 		caseOwedByImport, caseSwitchEnded, caseNothingHangs,
 	}
@@ -158,7 +159,7 @@ func TestTally(t *testing.T) {
 	}
 	if last >= firstMixedSeed {
 		required = append(required, caseCommitteeRestored, caseStraggler, caseHandoverDelayed, caseHistoryExported)
-		required = slices.Concat(required, chainCases, thiefsCases())
+		required = slices.Concat(required, chainCases, thiefsCases(), edgeCases, twoPoolsCases)
 	}
 	for _, name := range required {
 		if counts[name] == 0 {

@@ -14,20 +14,21 @@ import (
 // This file has the faults of the execution chain and its nodes, and a cheat's lies about the chain.
 
 const (
-	caseNodeRestored   = "old disks: a machine is restored with its execution node"
-	caseOnDeadFork     = "old disks: a restored node follows a fork with few blocks"
-	caseBusyFork       = "execution: a node follows a busy fork"
-	caseFalseFinality  = "execution: a node calls its fork final"
-	caseRecordsDeleted = "execution: an operator deletes the records that its node contradicts"
-	casePoolsNode      = "execution: the pool's node has a fault"
-	caseCensored       = "chain: blocks pass over all transactions"
-	caseNoBlocks       = "chain: has no blocks"
-	caseCheatEchoes    = "cheat: gives each member the view that it has already"
+	caseNodeRestored    = "old disks: a machine is restored with its execution node"
+	caseOnDeadFork      = "old disks: a restored node follows a fork with few blocks"
+	caseBusyFork        = "execution: a node follows a busy fork"
+	caseFalseFinality   = "execution: a node calls its fork final"
+	caseOnDroppedBranch = "execution: a node stays on a branch that a reorg has dropped, with its records"
+	caseRecordsDeleted  = "execution: an operator deletes the records that its node contradicts"
+	casePoolsNode       = "execution: the pool's node has a fault"
+	caseCensored        = "chain: blocks pass over all transactions"
+	caseNoBlocks        = "chain: has no blocks"
+	caseCheatEchoes     = "cheat: gives each member the view that it has already"
 )
 
 var chainCases = []string{
 	caseNodeRestored, caseOnDeadFork, caseBusyFork, caseFalseFinality, caseRecordsDeleted, casePoolsNode, caseCensored,
-	caseNoBlocks, caseCheatEchoes,
+	caseNoBlocks, caseCheatEchoes, caseOnDroppedBranch,
 }
 
 // chooseDeceived fixes whose execution nodes may lie, or show a busy fork. With the cheats they are 2f of the smallest
@@ -59,7 +60,7 @@ func (w *world) harmExecutionNode(o *operator, d dice) {
 
 func (o *operator) setExecutionFault(fault ledger.Fault) {
 	w := o.w
-	w.ledger.SetFault(uint32(o.record.ID), fault)
+	w.setFault(o.record.ID, fault)
 	o.readsBadly = true
 	w.tell("%v's execution node has the fault %+v", o, fault)
 	w.cameUp(caseExecutionNode)
@@ -75,7 +76,7 @@ func (w *world) mendExecutionNode(o *operator) {
 	if o.readsBadly {
 		w.tell("%v's execution node is sound again", o)
 	}
-	w.ledger.SetFault(uint32(o.record.ID), ledger.Fault{})
+	w.setFault(o.record.ID, ledger.Fault{})
 	o.readsBadly = false
 }
 
@@ -123,7 +124,7 @@ func (w *world) harmPoolsNode(d dice) {
 			fault = w.drawLesserFault(d)
 			w.tell("the pool's execution node has the fault %+v", fault)
 		}
-		w.ledger.SetFault(poolsNode, fault)
+		w.setFault(poolsNode, fault)
 	})
 }
 
@@ -173,7 +174,7 @@ func (w *world) mendChain() {
 	w.setFinality(true)
 	w.ledger.Miss(false)
 	w.ledger.Hold(false)
-	w.ledger.SetFault(poolsNode, ledger.Fault{})
+	w.setFault(poolsNode, ledger.Fault{})
 }
 
 // echoView answers a member's question for a view with that member's own, which is what best helps an old image to sign.

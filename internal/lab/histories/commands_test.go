@@ -71,6 +71,10 @@ func (w *world) drawTask(kind string, d dice) task {
 		return add(w.operators)
 	case "stop":
 		return w.stop(some(d, 1+d.IntN(len(w.wholeKeys)), w.wholeKeys))
+	case "release":
+		return release(w.wholeKeys)
+	case "stop-and-release":
+		return w.stop(w.wholeKeys).then(release(w.wholeKeys))
 	case "free":
 		return free
 	case "free-blindly":
@@ -83,10 +87,21 @@ func (w *world) drawTask(kind string, d dice) task {
 		return force(pick(d, w.victim, w.victim, pick(d, w.ids()...)))
 	case "hot-key":
 		return newHotKey
+	case "cancel":
+		return w.cancellation(manifest.Digest(d.noise(32)))
 	case "vouch":
 		return vouch
 	}
 	return resume
+}
+
+// then runs a second task after the first, however that has ended.
+func (t task) then(next task) task {
+	return task{name: t.name + " and " + next.name, do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+		outcome, err := t.do(ctx, p)
+		_, nextErr := next.do(ctx, p)
+		return outcome, errors.Join(err, nextErr)
+	}}
 }
 
 // plain is a task with no outcome.
@@ -275,7 +290,7 @@ func (c *command) run() error {
 	}
 	p.Beacon = c.node
 	p.Dial = c.dial
-	p.Execution = w.ledger.Connect(ctx, poolsNode)
+	p.Execution = w.connect(ctx, poolsNode)
 	stage := 0
 	p.Progress = func(name string, _, _ int) {
 		stage++

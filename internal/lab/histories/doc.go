@@ -6,6 +6,7 @@
 //
 // Any number of machines may go back, with their execution nodes, which then stand still or follow a fork with few blocks.
 // At most f members cheat. The cheats, and those whose nodes lie or show a busy fork, are 2f together.
+// A fork may have records of its own, which a reorg has dropped from the true chain.
 //
 // These promises are checked, from the true chain, the operators' disks and the messages to and between them.
 // A failure begins with the words in brackets.
@@ -29,6 +30,9 @@
 // TestHistoriesOfImports imports keys again and again, each time with more of their histories. Its flag
 // -import-histories says how many to run. There nothing signs under the history of an import that was done. [history lost]
 // And a member gets each later import, from `pool resume` or from its fellows.
+//
+// Some histories put all faulty members into one committee, and have them act together (edge_test.go). Others have two
+// pools contest one key (twopools_test.go).
 //
 // From seed 2,000,001, where `make histories` begins, TestHistories gives all kinds their turns (kinds_test.go).
 //

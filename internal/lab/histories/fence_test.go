@@ -9,7 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/node/startcheck"
 )
 
-// fence is a process's start check, with a real guard. No fellow's plan clears it, which only makes it sign less.
+// fence is a process's start check, with a real guard.
 type fence struct {
 	checker *startcheck.Checker
 	guard   *slashing.Guard
@@ -34,9 +34,13 @@ func (p *process) startFence() {
 }
 
 // passesFence writes this epoch's plan if it may, and reports whether the process could sign for a validator now.
-func (p *process) passesFence(v *cluster.Validator) bool {
+func (p *process) passesFence(s *sharing, v *cluster.Validator) bool {
 	guard, epoch := p.fence.guard, p.w.epoch()
 	guard.Enter(epoch)
+	if epoch > p.fence.start && !guard.Cleared(v) && p.fellowsWithPlans(s) >= s.threshold() {
+		p.w.cameUp(caseClearedByPlans)
+		guard.Clear(v)
+	}
 	plan := slashing.Plan{Slot: p.w.chain.FirstSlot(epoch), Source: p.w.source()}
 	p.w.planning.Store(true)
 	defer p.w.planning.Store(false)
@@ -45,4 +49,19 @@ func (p *process) passesFence(v *cluster.Validator) bool {
 	}
 	_, planned := guard.Plan(v, epoch)
 	return planned || guard.Cleared(v)
+}
+
+// fellowsWithPlans stands in for the engine's poll. It counts the other members that report a plan for this epoch.
+// A cheat always reports one.
+func (p *process) fellowsWithPlans(s *sharing) (reports int) {
+	for fellow, linked := range p.links {
+		planned := fellow.cheatsNow() && s.Members.Has(fellow.record.ID)
+		if v := fellow.holding.inService[s]; v != nil && !planned {
+			_, planned = linked.fence.guard.Plan(v, p.w.epoch())
+		}
+		if planned {
+			reports++
+		}
+	}
+	return reports
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
@@ -45,6 +46,7 @@ type sharing struct {
 	digest        manifest.Digest
 	everHeld      map[id]bool
 	everCertified map[id]bool
+	deceived      map[id]bool                // those that have certified it on the word of a lying node
 	lowWatermarks map[duty.Watermark]bool    // with which honest members have had it in service
 	signers       map[duty.Epoch]map[id]bool // the honest members that could sign an epoch's vote at any time in it
 	told          map[duty.Epoch]*operator   // a member whose limit from a certificate has let it sign an epoch's vote
@@ -72,7 +74,7 @@ func (k *keyWatch) sharingOf(s *manifest.Sharing) *sharing {
 		k.sharings[digest] = &sharing{
 			Sharing: *s, digest: digest, everHeld: map[id]bool{}, everCertified: map[id]bool{},
 			lowWatermarks: map[duty.Watermark]bool{}, signers: map[duty.Epoch]map[id]bool{},
-			told: map[duty.Epoch]*operator{},
+			told: map[duty.Epoch]*operator{}, deceived: map[id]bool{},
 		}
 		k.byKey[s.PublicKey] = append(k.byKey[s.PublicKey], k.sharings[digest])
 	}
@@ -132,6 +134,7 @@ func (w *world) look() {
 		vaultBefore := o.contents
 		o.see(o.process.manager.ShareDB.Contents())
 		w.checkErasures(o, vaultBefore)
+		w.checkPromisesKept(o, vaultBefore)
 		for s := range before.shares {
 			if !o.holding.shares[s] && w.isLogged(s) {
 				w.tell("%v erases its share of %v", o, s)
@@ -141,7 +144,9 @@ func (w *world) look() {
 		for s := range o.holding.certified {
 			if !before.certified[s] {
 				w.tell("%v has the certificate of %v", o, s)
-				if _, err := w.finalLog().Find(&s.Sharing); err != nil {
+				if _, err := w.finalLog().Find(&s.Sharing); err != nil && o.liedTo && s.Generation == 0 {
+					s.deceived[o.record.ID] = true // a first generation takes only the member's own reading
+				} else if err != nil {
 					w.fail("two committees: %v has a certificate of %v, which a reorg can still replace", o, s)
 				}
 			}
@@ -153,6 +158,35 @@ func (w *world) look() {
 	w.checkLive()
 }
 
+// checkPromisesKept holds a member to what it has told others. A handover is only for the chain's own switch, and
+// promises that its limit never rises. A receipt promises that the share stays while the log's last switch needs it.
+func (w *world) checkPromisesKept(o *operator, before *sharedb.Contents) {
+	for name, was := range before.Limits {
+		if now, kept := o.contents.Limits[name]; kept && !was.Watermark.Covers(now.Watermark) {
+			w.fail("two committees: %v raises its limit of %s from %+v to %+v", o, short(name.PublicKey), was.Watermark, now.Watermark)
+		}
+	}
+	for name, limit := range o.contents.Limits {
+		if _, had := before.Limits[name]; !had && !w.isFinalSuccessor(name, limit.Allows) {
+			w.fail("two committees: %v hands %s over for a switch that the chain has not finalised", o, short(name.PublicKey))
+		}
+	}
+	for digest := range before.Pending {
+		s := w.keys.sharings[digest]
+		logged := w.log.sharings[s.PublicKey]
+		if !o.holding.shares[s] && len(logged) > 0 && logged[len(logged)-1] == digest && !w.mayHaveLeft(s.PublicKey) {
+			w.fail("lost: %v drops its pending share of %v, which the log has", o, s)
+		}
+	}
+}
+
+func (w *world) isFinalSuccessor(of sharedb.GenerationName, is func(manifest.Digest) bool) bool {
+	return slices.ContainsFunc(w.finalLog().InOrder(), func(v *poolstate.Validator) bool {
+		next := v.Generation(of.Generation + 1)
+		return v.PublicKey == of.PublicKey && next != nil && is(next.Sharing)
+	})
+}
+
 func (w *world) isLogged(s *sharing) bool {
 	return slices.Contains(w.log.sharings[s.PublicKey], s.digest)
 }
@@ -162,7 +196,7 @@ func (w *world) isLogged(s *sharing) bool {
 func (w *world) isLive(s *sharing) bool {
 	holders := 0
 	for _, o := range w.operators {
-		if o.holding.shares[s] && !o.gone && !o.cheatsNow() {
+		if o.holding.shares[s] && !o.gone && (!o.cheat || w.calm) {
 			holders++
 		}
 	}
@@ -232,7 +266,7 @@ func (w *world) noteSigners() {
 			if w.allows(bounds) && o.wasTold(s, bounds) {
 				s.told[epoch] = o
 			}
-			if !w.allows(bounds) || !o.process.passesFence(v) {
+			if !w.allows(bounds) || !o.process.passesFence(s, v) {
 				continue
 			}
 			if s.signers[epoch] == nil {
@@ -284,12 +318,25 @@ func (w *world) signingIn(key tbls.PublicKey, epoch duty.Epoch) (signing []*shar
 	return signing
 }
 
+// countsAsCertified leaves out a first generation that only members with lying nodes have, if they are too few to sign.
+func (w *world) countsAsCertified(s *sharing) bool {
+	signers := w.cheatsWith(s)
+	for member := range s.everCertified {
+		if !s.deceived[member] {
+			return true
+		}
+		if !w.operator(member).cheat {
+			signers++
+		}
+	}
+	return signers >= s.threshold()
+}
+
 // checkOneCommittee is the first promise. A generation has one certified sharing. And every vote that one generation
 // could sign lies under each low watermark with which a later generation has been in service.
 func (w *world) checkOneCommittee() {
 	for key, sharings := range w.keys.byKey {
-		neverCertified := func(s *sharing) bool { return len(s.everCertified) == 0 }
-		certified := slices.DeleteFunc(slices.Clone(sharings), neverCertified)
+		certified := slices.DeleteFunc(slices.Clone(sharings), func(s *sharing) bool { return !w.countsAsCertified(s) })
 		for _, a := range certified {
 			for _, b := range certified {
 				if a.Generation == b.Generation && a != b {
@@ -357,6 +404,9 @@ func (w *world) noteHandover(p *process, q keyapi.SwitchQuestion, progress keyap
 	// A member that has been restored since may hear its own handover from a fellow.
 	if !p.restored && (!stored || !made.limit.Covers(limit.Watermark)) {
 		w.fail("two committees: %v promises a signing limit that it has not stored", p)
+	}
+	if !p.restored && !slices.Contains(p.promises, made) {
+		w.fail("two committees: %v promises a signing limit that its engine has not accepted", p)
 	}
 	return true
 }

@@ -18,14 +18,14 @@ func kindOf(seed uint64) kind {
 	}
 	oldDisks := kind{run: runOldDisksHistory}
 	turns := []kind{
-		oldDisks, {run: runHistory}, oldDisks, {run: runImportHistory}, {run: runThiefHistory},
-		{run: runLeavingHistory}, oldDisks, {run: runReorgHistory}, {run: runHistory}, {run: runHistory, ruled: true},
+		oldDisks, {run: runHistory}, {run: runEdgeHistory}, {run: runImportHistory}, {run: runThiefHistory},
+		{run: runLeavingHistory}, oldDisks, {run: runReorgHistory}, {run: runTwoPoolsHistory}, {run: runHistory, ruled: true},
 	}
 	return turns[(seed-firstMixedSeed)%uint64(len(turns))]
 }
 
 func TestOneHistoryOfEachKind(t *testing.T) {
-	for _, turn := range []uint64{0, 1, 3, 4, 5, 7, 9} {
+	for _, turn := range []uint64{0, 1, 2, 3, 4, 5, 7, 8, 9} {
 		runSeed(t, firstMixedSeed+turn)
 	}
 }

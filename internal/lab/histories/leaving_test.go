@@ -137,10 +137,7 @@ func (n *beaconNode) Withdrawn(_ context.Context, keys []tbls.PublicKey) ([]tbls
 
 // stop counts each history as exported, even if its command has crashed: the owner may have read it.
 func (w *world) stop(keys []coordinator.WholeKey) task {
-	var secrets []*tbls.SecretKey
-	for _, key := range keys {
-		secrets = append(secrets, key.Secret)
-	}
+	secrets := secretsOf(keys)
 	return task{name: fmt.Sprint("stop ", len(keys)),
 		do: func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			histories, outcome, err := p.Stop(ctx, secrets)
@@ -151,6 +148,13 @@ func (w *world) stop(keys []coordinator.WholeKey) task {
 			})
 			return outcome, err
 		}}
+}
+
+func secretsOf(keys []coordinator.WholeKey) (secrets []*tbls.SecretKey) {
+	for _, key := range keys {
+		secrets = append(secrets, key.Secret)
+	}
+	return secrets
 }
 
 func (w *world) noteStop(key tbls.PublicKey, histories map[tbls.PublicKey]duty.Watermark) {

@@ -2,6 +2,7 @@ package histories
 
 import (
 	"reflect"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -55,11 +56,19 @@ func (w *world) readLog() {
 		}
 		w.tell("record %d: %s", after.Records, outcome.Entry.Summary())
 		w.checkRule(before, after, outcome.Entry)
+		w.mimic(record, outcome.Entry)
 	}
+	before := l.sharings
 	l.latest, l.sharings = l.states[len(l.states)-1], map[tbls.PublicKey][]manifest.Digest{}
 	for v := range l.latest.Validators() {
 		for _, g := range v.Generations {
 			l.sharings[v.PublicKey] = append(l.sharings[v.PublicKey], g.Sharing)
+		}
+	}
+	for key, sharings := range before {
+		if !slices.Contains(l.sharings[key], sharings[len(sharings)-1]) {
+			w.cameUp(caseDropped)
+			w.keys.live[key] = w.newestLive(key)
 		}
 	}
 }
@@ -70,17 +79,28 @@ func (w *world) reorg(d dice) {
 		return
 	}
 	w.look()
-	before := w.log.sharings
+	records := w.log.records
 	drops := !d.oneIn(3)
 	replaced := w.ledger.Reorg(1+d.IntN(2*slotsPerEpoch), drops)
 	w.tell("a reorg replaces %d blocks, and drops their transactions: %v", replaced, drops)
 	w.readLog()
-	for key, sharings := range before {
-		if len(w.log.sharings[key]) < len(sharings) {
-			w.cameUp(caseDropped)
-			w.keys.live[key] = w.newestLive(key)
-		}
+	if d.oneIn(2) {
+		w.sealAsHotKey(records[min(len(records), len(w.log.records)):], d)
 	}
+	if replaced > 0 && d.oneIn(2) {
+		w.stayOnDroppedBranch(some(d, 1+d.IntN(len(w.operators)), w.operators), d)
+	}
+}
+
+// stayOnDroppedBranch has some operators' nodes miss the reorg that has just happened. So they show records that the
+// chain does not have.
+func (w *world) stayOnDroppedBranch(operators []*operator, d dice) {
+	for _, o := range operators {
+		o.setExecutionFault(ledger.Fault{
+			ForkAfter: w.ledger.LastReorg(), Dropped: true, Sparse: !o.deceivable, Finalizes: o.deceivable && !d.oneIn(4),
+		})
+	}
+	w.cameUp(caseOnDroppedBranch)
 }
 
 // reorgSoon is for the time in which a command that begins now has records that are not final.

@@ -30,8 +30,12 @@ func (w *world) endFaults(d dice) {
 	w.tell("the faults end")
 	w.calm = true
 	w.linksCut = false
-	clear(w.rule.cut)
 	w.mendChain()
+	w.mendOperators()
+}
+
+func (w *world) mendOperators() {
+	clear(w.rule.cut)
 	for _, o := range w.operators {
 		o.clock.Store(0)
 		o.node.lie = ""

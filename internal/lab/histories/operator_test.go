@@ -78,7 +78,7 @@ func (w *world) newOperator(number id, spec duty.ChainSpec, d dice) *operator {
 
 func (o *operator) String() string { return o.record.Name }
 
-func (o *operator) cheatsNow() bool { return o.cheat && !o.w.calm }
+func (o *operator) cheatsNow() bool { return o.cheat && !o.w.calm && !o.w.truce }
 
 func (o *operator) start() {
 	if o.process != nil || o.gone || o.w.ctx.Err() != nil {
@@ -96,7 +96,7 @@ func (o *operator) start() {
 			return p.calls.connect(to, key)
 		},
 	})
-	logs.SetNodes(w.ledger.Connect(p.ctx, uint32(o.record.ID)))
+	logs.SetNodes(w.connect(p.ctx, o.record.ID))
 	db := must(sharedb.Open(o.disk, password))
 	p.logs, p.manager = logs, keymanager.New(keymanager.Config{ShareDB: db, Logs: logs, Host: p, Log: noLog})
 	o.process = p

@@ -119,6 +119,7 @@ type thiefWatch struct {
 	key    ed25519.PrivateKey // nil if nobody has stolen it
 	forged map[string]string  // by body: the records that must never count
 	copied map[string]bool    // by body
+	mimics bool               // a stranger copies each record as soon as it counts
 }
 
 // forgeSoon has a stranger, or the thief, write a few records while the commands that begin now are running.
@@ -143,7 +144,7 @@ func (w *world) forge(d dice) {
 		if !slices.ContainsFunc(w.log.records, func(r ledger.Record) bool { return slices.Equal(r.Body, record.Body) }) {
 			w.thief.copied[string(record.Body)] = true
 		}
-		w.ledger.Submit(anchor.Append{Lane: w.log.latest.Lane.ID, Seal: record.Seal, Body: record.Body}.Call())
+		w.sendCopy(record)
 		return
 	}
 	who, sealer := "thief", w.thief.key
@@ -156,8 +157,7 @@ func (w *world) forge(d dice) {
 		return
 	}
 	if who == "stranger" && d.oneIn(2) {
-		copy(record.Seal[1:], w.log.latest.HotKey.Key[:]) // after the scheme's number
-		w.cameUp(caseFalseSeal)
+		w.nameHotKey(record)
 	}
 	w.tell("a %s writes %s", who, way.name)
 	w.cameUp(who + ": writes " + way.name)
@@ -165,6 +165,37 @@ func (w *world) forge(d dice) {
 		w.thief.forged[string(record.Body)] = "a " + who + " has written " + way.name
 	}
 	w.ledger.Submit(record.Call())
+}
+
+// mimic sends a record again at once, while its expiry still allows it.
+func (w *world) mimic(record ledger.Record, entry *poolstate.Entry) {
+	if w.thief.mimics && !w.calm {
+		w.tell("a stranger copies %s", entry.Summary())
+		w.sendCopy(record)
+	}
+}
+
+func (w *world) sendCopy(record ledger.Record) {
+	w.ledger.Submit(anchor.Append{Lane: w.log.latest.Lane.ID, Seal: record.Seal, Body: record.Body}.Call())
+}
+
+// sealAsHotKey has a stranger write the entries that a reorg has just dropped, under the hot key's name. They would count
+// but for their seals.
+func (w *world) sealAsHotKey(dropped []ledger.Record, d dice) {
+	state := w.log.latest
+	for _, old := range dropped {
+		if entry, err := poolstate.ReadEntry(state.Lane, old.Body); err == nil {
+			record := must(entry.Write(state.Lane, ed25519.NewKeyFromSeed(d.noise(ed25519.SeedSize))))
+			w.nameHotKey(&record)
+			w.thief.forged[string(record.Body)] = "a stranger has sealed " + entry.Summary()
+			w.ledger.Submit(record.Call())
+		}
+	}
+}
+
+func (w *world) nameHotKey(record *anchor.Append) {
+	copy(record.Seal[1:], w.log.latest.HotKey.Key[:]) // after the scheme's number
+	w.cameUp(caseFalseSeal)
 }
 
 // checkWriter is the fifth promise, for one record.
@@ -199,13 +230,14 @@ func runThiefHistory(t *testing.T, seed uint64) {
 	_ = w.newCommand(w.copies[0], w.drawTask(pick(d, "create", "import"), d), d).run()
 	w.sleep(d.upTo(5 * epochLength))
 	stolen := w.steal()
+	w.locked(func() { w.thief.mimics = true })
 
 	for range 3 + d.IntN(3) {
 		var thief sync.WaitGroup
 		thiefsDice := d.split()
 		w.forgeSoon(d.split())
 		thief.Go(func() { w.runThief(stolen, thiefsDice) })
-		w.act(pick(d, "move", "move", "refresh", "replace", "create", "import", "stop", "discard", "hot-key"), d.split())
+		w.act(pick(d, "move", "move", "refresh", "replace", "create", "import", "stop", "discard", "hot-key", "cancel", "vouch"), d.split())
 		thief.Wait()
 	}
 	w.mend(d.split())
@@ -251,6 +283,21 @@ var newHotKey = plain("hot-key", func(ctx context.Context, p *coordinator.Pool) 
 	_, err := p.ReplaceHotKey(ctx, vault.Light)
 	return err
 })
+
+// cancellation has the guardian cancel a mandate that it has signed and lost. No other entry would count twice but for the
+// rule that a body counts once.
+func (w *world) cancellation(lost manifest.Digest) task {
+	return plain("cancel", func(ctx context.Context, p *coordinator.Pool) error {
+		if err := p.ReadLog(ctx); err != nil {
+			return err
+		}
+		guardian := must(poolfolder.LoadGuardianKey(w.guardianFile(), password))
+		drafts := must(p.State().Draft(time.Now(), mandate.Order{Cancel: []manifest.Digest{lost}}))
+		drafts[0].Sign(guardian)
+		w.ledger.Submit(must((&poolstate.Entry{Mandate: &drafts[0]}).Write(p.State().Lane, guardian)).Call())
+		return nil
+	})
+}
 
 // withHotKey does as a command says to, if its folder lacks the hot key.
 func withHotKey(t task, run func(task) error) error {

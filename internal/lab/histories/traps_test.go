@@ -149,10 +149,10 @@ func (p *process) failBeforeLimit() {
 }
 
 // failAfterHandover may strike a member whose handover has just reached somebody. No command's trap could, since the
-// members hand over by themselves.
+// members hand over by themselves. In a truce a handover may be shown for many epochs, so each showing counts less.
 func (x *wire) failAfterHandover() {
 	o := x.process.operator
-	if x.w.calm || o.process != x.process || !x.dice.oneIn(60) {
+	if x.w.calm || o.process != x.process || !x.dice.oneIn(pickIf(x.w.truce, 1000, 60)) {
 		return
 	}
 	x.w.tell("%v fails just after its handover", o)

@@ -21,6 +21,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -43,12 +44,11 @@ var (
 
 // world is one history's operators, pool and chain.
 type world struct {
+	site
 	t       *testing.T
 	seed    uint64
 	dir     string
-	spec    duty.ChainSpec
 	chain   *duty.Chain
-	ledger  *ledger.Ledger
 	ctx     context.Context
 	running sync.WaitGroup
 	// planning is set while a fence writes to a disk, under the lock that a trap would need.
@@ -62,6 +62,7 @@ type world struct {
 	// mu guards the fields below, and all that changes in an operator or a command. Nobody sleeps with it.
 	mu          sync.Mutex
 	calm        bool // the faults have ended
+	truce       bool // the cheats follow the rules, to strike later
 	linksCut    bool // no operator hears another
 	noFinality  bool
 	sources     map[duty.Epoch]duty.Epoch // the source of each epoch's votes
@@ -115,8 +116,7 @@ func check(err error) {
 	}
 }
 
-// newWorld draws the operators, and makes their pool.
-// No committee can have over f cheats: with two, all have seven seats.
+// newWorld draws a chain, and a pool on it.
 func newWorld(ctx context.Context, t *testing.T, seed uint64, d dice) *world {
 	spec := duty.ChainSpec{
 		GenesisTime:    uint32(time.Now().Add(-firstEpoch*epochLength - d.upTo(epochLength)).Unix()),
@@ -125,14 +125,37 @@ func newWorld(ctx context.Context, t *testing.T, seed uint64, d dice) *world {
 		AttestationDue: duty.UsualAttestationDue,
 		AggregateDue:   duty.UsualAggregateDue,
 	}
+	chain := ledger.New(ledger.Config{})
+	chain.Begin(spec, ledger.Steady(spec))
+	return newWorldOn(ctx, t, seed, d, site{chain, spec, 0})
+}
+
+// site is a world's place on a chain, which it may share with another world.
+type site struct {
+	ledger    *ledger.Ledger
+	spec      duty.ChainSpec
+	firstNode uint32 // what is added to the numbers of its execution nodes
+}
+
+func (s site) setFault(node id, fault ledger.Fault) {
+	s.ledger.SetFault(s.firstNode+uint32(node), fault)
+}
+
+func (s site) connect(ctx context.Context, node id) *execution.Client {
+	return s.ledger.Connect(ctx, s.firstNode+uint32(node))
+}
+
+// newWorldOn draws the operators, and makes their pool.
+// No committee can have over f cheats: with two, all have seven seats.
+func newWorldOn(ctx context.Context, t *testing.T, seed uint64, d dice, on site) *world {
+	spec := on.spec
 	w := &world{
 		t: t, seed: seed, dir: t.TempDir(), ctx: ctx, chain: duty.NewChain(network, spec),
 		sources: map[duty.Epoch]duty.Epoch{}, indices: map[tbls.PublicKey]duty.ValidatorIndex{},
-		keys: newKeyWatch(), rule: newRuleWatch(), cases: map[string]bool{}, spec: spec, ledger: ledger.New(ledger.Config{}),
+		keys: newKeyWatch(), rule: newRuleWatch(), cases: map[string]bool{}, site: on,
 		thief:   thiefWatch{forged: map[string]string{}, copied: map[string]bool{}},
 		leaving: leavingWatch{exported: map[tbls.PublicKey][]export{}, paidOut: map[tbls.PublicKey]bool{}},
 	}
-	w.ledger.Begin(spec, ledger.Steady(spec))
 	count := pick(d, 5, 5, 6, 6, 6, 7, 8, 9)
 	cheats := d.IntN(2)
 	w.sizes = []int{4}
