@@ -917,3 +917,12 @@ That reader's own changes follow. Another has read the first two, and found them
 | `TestThePoolSeesEachCase/slashed` | The key joins the chain before its import, and not after | An import now returns after finality, so the validator was still pending when it voted twice, and no chain slashes a pending one. The slots and the expected report are the same |
 | `TestASmallChangeLeavesALargePoolsClusterFileAsItIs` | deleted | Its subject is gone: a pool of any size gets its cluster file written |
 | `TestAPoolsCommandKeepsWhatItDoesNotName` | A list as people type it goes to `pool bar`, since `pool witnesses` is gone | It now checks the names in the answer too |
+| `TestAThiefsAttemptsDoNotBlockANewcomer` | **Weaker, and the product with it.** After eight attempts by a thief of the hot key, the move fails until they expire or the guardian names a new hot key | A member must keep each share whose switch could still land. The test follows both cures that the error names |
+| `TestAStolenHotKeyMovesNoShare…`, `TestAThiefsKeyDoesNotPassForTheImport`, `TestOtherMembersUnderAMandatesTicket…`, `TestOneTicketDoesNotBypassTheCapacity` | The thief sends records to the chain, with the best proof that it can make. It asks for no handover, since no such step exists | Members still store no limit, take no certificate and sign no exit or deposit |
+| `TestARestoredMemberObeysNoReplacedGuardian` | The member's execution node is down, where its peers were cut off. A third case has that node as old as the vault | It first shows that the stolen keys work |
+| `TestTheNewHotKeyDoesNotWaitBehind…` | The resharing is open, and not stopped at its limit | A stopped one needs no command any more. An open one needs every step |
+| `TestTheAdviceOnAnotherPoolsPendingShare…` | The advice is now the claim's, `pool stop`. The takeover's case is gone | Following it still ends in an import to the same members |
+| `TestTheLargestHonestMessagesFit` | The largest mandate for exits is sent to a member, and not held to 16 KiB | It has 25,182 bytes, and members hung up on it. That step's limit is now 48 KiB |
+| `TestAMemberWithNoBeaconNode…` | It counts the waits until the proof, and not until the command's end | Members now try a handover again and again by themselves. The bound is the same |
+| `TestAPoolKeepsItsChainSpec…` | Operators are added and replaced, where witnesses were | The first operators decide the genesis time now |
+| `TestThePoolsStatusNamesTheCureForMembersInDoubt`, and the cause `policy_lacking` | Execution nodes are down, where there was a takeover or a cut | Each also checks that the named cure works |

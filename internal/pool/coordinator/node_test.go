@@ -32,6 +32,8 @@ type node struct {
 	cheats  atomic.Pointer[string] // one of cheat.Tricks
 	caught  atomic.Uint32          // the operator whose lie it has seen
 	cutFrom atomic.Uint32          // a bit for each operator to which it has no link
+	// unplacedFor is how many more times it says that its beacon node has not placed it in time.
+	unplacedFor atomic.Int64
 
 	w        *world
 	record   manifest.OperatorRecord
@@ -76,7 +78,7 @@ func (n *node) start() {
 		Folder: n.folder, Self: n.record, Identity: n.identity, Now: time.Now, Log: quiet,
 		Spec: func() duty.ChainSpec { return n.w.spec },
 		Dial: func(_ context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (net.Conn, error) {
-			return n.w.nodes[to.ID].call(manifest.KeyOf(key), false)
+			return n.w.nodeOf(to.Identity).call(manifest.KeyOf(key), false)
 		},
 	})
 	db := must(sharedb.Open(n.disk, password))
@@ -139,6 +141,9 @@ func (n *node) change(change func(*sharedb.Contents)) {
 
 // call connects a caller. The world's hook sees only the pool's calls.
 func (n *node) call(key manifest.Key, byPool bool) (net.Conn, error) {
+	if n == nil {
+		return nil, errors.New("no such host")
+	}
 	p := n.current()
 	if p == nil || !p.Admits(key[:]) {
 		return nil, errors.New("connection refused")
@@ -188,7 +193,7 @@ func (c tapped) Write(b []byte) (int, error) {
 
 func (n *node) Send(to id, frame []byte) {
 	if p := n.current(); p != nil {
-		receiver := n.w.nodes[p.ShareDB.Contents().Peers[to].ID]
+		receiver := n.w.nodeOf(p.ShareDB.Contents().Peers[to].Identity)
 		if receiver == nil {
 			return
 		}
@@ -203,7 +208,7 @@ func (n *node) Chain() *duty.Chain            { return n.w.chain }
 func (n *node) Now() time.Time                { return time.Now() }
 func (n *node) NoLiveness() bool              { return false }
 func (n *node) ExpectHandovers()              {}
-func (n *node) Placed() bool                  { return true }
+func (n *node) Placed() bool                  { return n.unplacedFor.Add(-1) < 0 }
 func (n *node) Fenced() []duty.ValidatorIndex { return nil }
 
 func (n *node) PeerStats(manifest.Digest) map[id]keyapi.PeerStats {

@@ -157,8 +157,18 @@ func (w *world) openWith(name string, access folder.Access) *coordinator.Pool {
 }
 
 func (w *world) dial(_ context.Context, record manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
-	conn, err := w.nodes[record.ID].call(manifest.KeyOf(key), true)
+	conn, err := w.nodeOf(record.Identity).call(manifest.KeyOf(key), true)
 	return &keyapi.Conn{Conn: conn}, err
+}
+
+// nodeOf goes by an identity, since two pools may give one id to two operators.
+func (w *world) nodeOf(identity manifest.Key) *node {
+	for _, n := range w.nodes {
+		if manifest.KeyOf(n.identity) == identity {
+			return n
+		}
+	}
+	return nil
 }
 
 func (w *world) openOffline(name string) *coordinator.Pool {
