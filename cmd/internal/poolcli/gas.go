@@ -1,9 +1,11 @@
 package poolcli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"os"
 	"strings"
 	"time"
@@ -69,16 +71,16 @@ func (o *poolOptions) connect(ctx context.Context, p *coordinator.Pool, node *be
 	if node != nil {
 		p.Beacon, config.ChainID = node, node.ChainID
 	}
-	urls := o.executionURLs()
-	for _, url := range urls {
+	for _, url := range o.executionURLs() {
 		client, err := execution.New(url, config)
 		if err != nil {
 			return err
 		}
-		if p.Execution == nil { // if none answers, the command says what is wrong with the first
-			p.Execution = client
-		}
-		if len(urls) > 1 && answers(ctx, client, o.timeout) {
+		p.Executions = append(p.Executions, client)
+	}
+	for _, client := range p.Executions {
+		p.Execution = cmp.Or(p.Execution, client) // if none answers, the command says what is wrong with the first
+		if len(p.Executions) > 1 && answers(ctx, client, o.timeout) {
 			p.Execution = client
 			break
 		}
@@ -103,27 +105,56 @@ func (o *poolOptions) sayCost(cmd *cobra.Command, cost sender.Cost) {
 }
 
 func payerCommand(o *poolOptions) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "payer",
-		Short: "Show the account that pays for the pool's gas, and its balance",
+		Short: "Show the account that pays for the pool's gas and its balance, or take its ether out",
 		Long: `Each change to a pool is a transaction. The account in the folder's ` + folder.PayerFile + ` pays for it.
-Send it only what a few changes cost: each command says that before it sends, and no command takes ether out again.
+Send it only what a few changes cost, since whoever has the folder and its password can spend that.
+Each command says its cost before it sends. --send-to takes the ether out again.
 The account can order nothing. To pay from another wallet, give a command --transactions.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			o.mayMakeKey, o.mayBeBehind = true, true
-			return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-				account, balance, err := p.Payer(ctx)
-				if account != (duty.Address{}) {
-					cli.Say(cmd, "The account %v pays for this folder's gas.", account)
-				}
-				if err == nil {
-					cli.Say(cmd, "It holds %s ETH.", wallet.Ether(balance))
-				}
-				return err
-			})
-		},
 	}
+	var to duty.Address
+	cmd.Flags().Var(addressFlag{&to}, "send-to", "send all of the account's ether to this `ADDRESS`")
+	// Lets a script run this. Off, since a transfer cannot be undone. Turn it on for an address that you have checked.
+	// Its gain was not measured: journal/decisions/pool-on-the-chain.md.
+	yes := cmd.Flags().Bool("yes", false, "do not ask before sending")
+	o.gasPriceFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		o.mayMakeKey, o.mayBeBehind = true, true
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			if to != (duty.Address{}) {
+				if err := p.emptyPayer(ctx, to, *yes); err != nil {
+					return err
+				}
+			}
+			account, balance, err := p.Payer(ctx)
+			if account != (duty.Address{}) {
+				cli.Say(cmd, "The account %v pays for this folder's gas.", account)
+			}
+			if err == nil {
+				cli.Say(cmd, "It holds %s ETH.", wallet.Ether(balance))
+			}
+			return err
+		})
+	}
+	return cmd
+}
+
+func (p openPool) emptyPayer(ctx context.Context, to duty.Address, yes bool) error {
+	sent, err := p.EmptyPayer(ctx, to, func(balance *big.Int) error {
+		if yes {
+			return nil
+		}
+		return cli.Confirm(p.cmd, fmt.Sprintf("send %s ETH, less the gas, to %v", wallet.Ether(balance), to), "send it")
+	})
+	if sent.Sign() > 0 {
+		cli.Say(p.cmd, "Sent %s ETH to %v. A block has that, and is not final yet.", wallet.Ether(sent), to)
+		cli.Say(p.cmd, "Until you fund the account again, a mender sends nothing, and `pool cancel` needs --transactions.")
+	} else if err == nil {
+		cli.Say(p.cmd, "Nothing was sent, since %v.", wallet.ErrNothingLeft)
+	}
+	return err
 }
 
 func deployCommand(o *poolOptions) *cobra.Command {

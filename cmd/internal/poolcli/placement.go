@@ -172,7 +172,7 @@ func (p openPool) sayShared(shared report.SharedCauses) {
 	p.sayCauses(shared.Causes)
 	if len(shared.Causes) == 0 {
 		cli.Say(p.cmd, "By the operators' word, no committee has more than f members with one label, "+
-			"beacon client or hosted node.")
+			"beacon or execution client, or hosted node.")
 	}
 	if len(shared.Unknown) > 0 {
 		cli.Say(p.cmd, "These members have named no beacon client, and may share more: %s.",

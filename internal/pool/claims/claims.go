@@ -36,6 +36,9 @@ type Key struct {
 	stuck  anchor.Claim // another pool's, which the owner has told us to release
 }
 
+// Address returns where the claim lies. Only the whole key derives that.
+func (k *Key) Address() duty.Address { return k.signer.Address() }
+
 // Ours reports whether this pool holds the claim.
 func (k *Key) Ours() bool { return k.claim.Holder == k.ours }
 

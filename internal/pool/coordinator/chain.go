@@ -121,6 +121,14 @@ func (p *Pool) Payer(ctx context.Context) (duty.Address, *big.Int, error) {
 	return payer.Address(), balance, err
 }
 
+// EmptyPayer sends the ether of that account to another, once confirm agrees. It returns how many wei it has sent.
+func (p *Pool) EmptyPayer(ctx context.Context, to duty.Address, confirm func(balance *big.Int) error) (*big.Int, error) {
+	if p.Execution == nil {
+		return new(big.Int), logcopy.ErrNoNode
+	}
+	return p.newCommand(ctx).sender.Sweep(ctx, to, confirm)
+}
+
 // Deploy puts the contracts at their fixed addresses, and waits until that is final, since operators read a contract
 // only at a final block. It returns how many the chain lacked. All pools of a network share them.
 func (p *Pool) Deploy(ctx context.Context) (deployed int, _ error) {

@@ -25,7 +25,7 @@ func (c *command) planClaims(all []importing) (claiming, error) {
 	for _, key := range all {
 		secrets = append(secrets, key.secret)
 	}
-	book, keys, err := claims.Open(c.ctx, c.sender, secrets)
+	book, keys, err := c.openClaims(secrets)
 	if err != nil {
 		return claiming{}, err
 	}
@@ -70,7 +70,7 @@ func (c *command) takeClaims(plan claiming) (map[tbls.PublicKey]error, error) {
 
 // heldClaims returns those of some keys that this pool has claimed, and has the next quote cover their release.
 func (c *command) heldClaims(secrets []*tbls.SecretKey) (map[tbls.PublicKey]bool, error) {
-	book, keys, err := claims.Open(c.ctx, c.sender, secrets)
+	book, keys, err := c.openClaims(secrets)
 	if err != nil {
 		return nil, err
 	}

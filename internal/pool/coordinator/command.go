@@ -69,7 +69,7 @@ func (c *command) readIfPossible() error {
 	return nil
 }
 
-func (c *command) sync(ctx context.Context) error {
+func (c *command) syncOnce(ctx context.Context) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	if err := c.log.Sync(ctx, c.Execution, func() []lane.Source { return c.sources(ctx) }); err != nil {

@@ -43,6 +43,7 @@ func (w *world) runMender(epochs time.Duration) string {
 		p, err := coordinator.OpenWith(ctx, w.path("service"), access)
 		if err == nil {
 			p.Beacon, p.Execution, p.Dial = w, w.ledger.Connect(w.Context(), poolsNode), w.dial
+			w.giveSpares(p, poolsNode+1)
 		}
 		return p, err
 	}

@@ -175,10 +175,10 @@ func TestAReaderSeesWhoSharesAClientOrAHostedNode(t *testing.T) {
 		w.pool = reader
 		falsify(w, four, keyapi.ListNodes, func(m id, _ keyapi.None, nodes *[]keyapi.BeaconNode) {
 			*nodes = map[id][]keyapi.BeaconNode{
-				1: {{Client: "prysm", Host: "infura.io"}, {Client: "teku"}},
-				2: {{Client: "prysm"}, {Client: "prysm", Host: "\x1b[2J"}},
+				1: {{Client: "prysm", Host: "infura.io"}, {Client: "teku"}, {Client: "geth", Execution: true}},
+				2: {{Client: "prysm"}, {Client: "prysm", Host: "\x1b[2J"}, {Client: "geth", Host: "infura.io", Execution: true}},
 				3: {{Client: "prysm", Host: "infura.io"}},
-				4: {{Client: "\x1b[2J", Host: "\x1b[2J"}},
+				4: {{Client: "\x1b[2J", Host: "\x1b[2J"}, {Client: "besu", Host: "infura.io", Execution: true}},
 			}[m]
 		})
 		w.ok(reader.ReadLog(w.Context()))
@@ -187,7 +187,10 @@ func TestAReaderSeesWhoSharesAClientOrAHostedNode(t *testing.T) {
 		for _, cause := range shared.Causes {
 			got = append(got, fmt.Sprint(cause.Cause, cause.Operators))
 		}
-		want := []string{"beacon client=prysm[1 2 3]", "hosted node=infura.io[1 3]", "provider=acme[1 2]"}
+		want := []string{
+			"beacon client=prysm[1 2 3]", "execution client=geth[1 2]", "hosted execution node=infura.io[2 4]",
+			"hosted node=infura.io[1 3]", "provider=acme[1 2]",
+		}
 		if !slices.Equal(got, want) || !slices.Equal(shared.Unknown, []id{4}) {
 			t.Errorf("got %q, and %v are unknown", got, shared.Unknown)
 		}

@@ -139,6 +139,11 @@ func (c *Copy) CheckCurrent() error {
 	return nil
 }
 
+// IsRecent reports whether a block is of this epoch, or of the one before.
+func (c *Copy) IsRecent(b execution.Block) bool {
+	return c.final.EpochAt(c.clock().Moment(b.Time))+1 >= c.final.EpochAt(time.Now())
+}
+
 // ErrNoNode says that a command has no execution node.
 var ErrNoNode = errors.New("this needs an execution node: name one with --execution")
 

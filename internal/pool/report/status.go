@@ -36,6 +36,8 @@ type LogSummary struct {
 	// Lagging answer, and lack records that have been final for over an epoch.
 	Lagging []cluster.OperatorID `json:"lagging,omitempty"`
 	Waiting []WaitingMandate     `json:"waiting,omitempty"`
+	// IdleClaims are the keys whose claims the pool holds, although it has stopped them, or has no shares of them.
+	IdleClaims []tbls.PublicKey `json:"idle_claims,omitempty"`
 }
 
 // WaitingMandate is a mandate that waits for the delay.

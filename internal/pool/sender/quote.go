@@ -67,11 +67,15 @@ func (s *Sender) Quote(ctx context.Context, calls ...anchor.Call) error {
 	if len(calls) == 0 {
 		return nil
 	}
-	w, err := s.Wallet()
+	_, err := s.Wallet()
 	if err != nil {
 		return err
 	}
-	quote, err := w.Quote(ctx, calls...)
+	var quote wallet.Quote
+	err = s.withSpare(ctx, func() (err error) {
+		quote, err = s.wallet.Quote(ctx, calls...)
+		return err
+	})
 	if errors.Is(err, wallet.ErrGasPrice) {
 		return fmt.Errorf("%w: wait, or raise --max-gas-price", err)
 	}

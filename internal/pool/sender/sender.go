@@ -149,7 +149,7 @@ func (s *Sender) SendSealed(ctx context.Context, sealed ...anchor.Append) ([]*Re
 	for i, r := range records {
 		s.Progress("sending the transactions", i, len(records))
 		if ahead := len(s.records) - window; ahead >= 0 {
-			if err := s.await(ctx, s.records[ahead]); err != nil {
+			if err := s.withSpare(ctx, func() error { return s.await(ctx, s.records[ahead]) }); err != nil {
 				return nil, err
 			}
 		}
@@ -191,11 +191,15 @@ func (s *Sender) unexpired(entry *poolstate.Entry) *poolstate.Entry {
 }
 
 func (s *Sender) broadcast(ctx context.Context, r *Record) error {
-	w, err := s.Wallet()
+	_, err := s.Wallet()
 	if err != nil {
 		return err
 	}
-	pending, err := w.Send(ctx, r.call)
+	var pending *wallet.Pending
+	err = s.withSpare(ctx, func() (err error) {
+		pending, err = s.wallet.Send(ctx, r.call)
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("cannot send %s: %w", r.entry.Summary(), err)
 	}
@@ -209,13 +213,18 @@ func (s *Sender) await(ctx context.Context, r *Record) error {
 	if r.Err != nil {
 		return nil
 	}
+	_, err := s.awaitAnEpoch(ctx, r.pending)
+	return err
+}
+
+func (s *Sender) awaitAnEpoch(ctx context.Context, pending *wallet.Pending) (hasLanded bool, _ error) {
 	bounded, cancel := context.WithTimeout(ctx, s.Log.Head().EpochLength())
 	defer cancel()
-	_, err := s.wallet.Await(bounded, r.pending)
+	_, err := s.wallet.Await(bounded, pending)
 	if bounded.Err() != nil {
-		return ctx.Err()
+		return false, ctx.Err()
 	}
-	return err
+	return err == nil, err
 }
 
 // Export adds calls to the file for another wallet, and returns an ExportedError.

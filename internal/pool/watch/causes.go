@@ -303,6 +303,11 @@ var (
 		cause: "departure", severity: Warning, title: "Validators have left the pool, but not cleanly",
 		fix: "Run `splitkey pool status`, which says what is left to do.",
 	})
+	claimHeld = define(kind{
+		cause: "claim_held", severity: Note, title: "The pool holds the claims of keys that it does not sign for",
+		fix: "No other pool can import them. Unless a command is at work on them, finish the import with `splitkey pool import`, " +
+			"or release the claim with `splitkey pool stop`.",
+	})
 	logBehind = define(kind{
 		cause: "log_behind", severity: Warning, title: "The pool's log may be behind",
 		fix: "Mend our execution node, or name another with --execution. Until then changes wait, and this report may lack validators.",

@@ -1,0 +1,76 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/big"
+
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+)
+
+// Through returns a wallet for the same account at another node. It can await what this one has sent.
+func (w *Wallet) Through(node *execution.Client) *Wallet { return New(node, w.key, w.options) }
+
+// ErrNothingLeft means that an account holds no more than a transfer would cost.
+var ErrNothingLeft = errors.New("the account holds no more than a transfer costs")
+
+// Sweep is a transfer of all that an account holds, or of as much as one call can carry.
+type Sweep struct {
+	Quote
+	transaction Transaction
+}
+
+// Wei returns what the receiver gets.
+func (s Sweep) Wei() *big.Int { return new(big.Int).SetUint64(s.transaction.Value) }
+
+// IsWhole reports whether the sweep leaves only what its gas has not used.
+func (s Sweep) IsWhole() bool { return s.transaction.Value < math.MaxUint64 }
+
+// PlanSweep sends nothing. The sweep takes the place of a transaction that waits, if it offers more for its gas.
+func (w *Wallet) PlanSweep(ctx context.Context, to duty.Address) (s Sweep, err error) {
+	t := Transaction{Call: anchor.Call{To: to, Value: 1}}
+	if s.Quote, err = w.Quote(ctx); err != nil {
+		return s, err
+	}
+	if s.Balance.Cmp(Cost(transferGas, s.GasPrice, 0)) <= 0 {
+		return s, ErrNothingLeft
+	}
+	if t.ChainID, err = w.node.ChainID(ctx); err != nil {
+		return s, err
+	}
+	if t.Nonce, err = w.node.Nonce(ctx, s.Account); err != nil {
+		return s, err
+	}
+	if t.Fees, _, err = w.fees(ctx); err != nil {
+		return s, err
+	}
+	if s.Gas, err = w.node.EstimateGas(ctx, s.Account, t.Call); err != nil { // a contract takes more, or refuses ether
+		return s, fmt.Errorf("%v may take no ether: %w", to, err)
+	}
+	t.Gas = gasLimit(s.Gas)
+	s.Likely, s.Needed = Cost(s.Gas, s.GasPrice, 0), Cost(t.Gas, t.Cap, 0)
+	rest := new(big.Int).Sub(s.Balance, s.Needed)
+	if rest.Sign() <= 0 {
+		return s, ErrNothingLeft
+	}
+	if t.Value = math.MaxUint64; rest.IsUint64() {
+		t.Value = rest.Uint64()
+	}
+	s.transaction = t
+	return s, nil
+}
+
+// Sweep sends a sweep, and waits until a block has it.
+func (w *Wallet) Sweep(ctx context.Context, s Sweep) (execution.Receipt, error) {
+	p := &Pending{latest: s.transaction}
+	if err := w.broadcast(ctx, p, s.transaction.Nonce, s.transaction.Fees); refused(err) {
+		return execution.Receipt{}, fmt.Errorf("%w; if an earlier transaction of the account still waits, run this again after its block", err)
+	} else if err != nil {
+		return execution.Receipt{}, err
+	}
+	return w.Await(ctx, p)
+}
