@@ -26,12 +26,12 @@ pool() {
 
 scenario() { awk -v key="$1:" '$1 == key {print $2}' "$dir/scenario.yaml"; }
 
-# The pool is older than the chain, and learns its genesis time from the witnesses' records.
+# The pool is older than the chain, and learns its genesis time from its founders' records.
 # On several machines those records are with the hosts, so this signs the same ones here.
 learn_genesis() {
 	local id fingerprint records=()
 	fingerprint=$("$bin/splitkey" chain-spec show "$beacon" | awk '/^chain spec/ {print $3}')
-	for id in $(jq '.witnesses[]' "$dir/pool/definition.json"); do
+	for id in $(jq '.operators[].id' "$dir/pool/definition.json"); do
 		"$bin/splitkey" chain-spec confirm --dir "$dir/operators/$id" --chain-spec "$fingerprint" >/dev/null
 		records+=("$dir/operators/$id/record.json")
 	done

@@ -49,15 +49,14 @@ func (r *Runner) Finish(ctx context.Context) (err error) {
 				r.failures[id] = failures[:1]
 			}
 		}
+		r.Progress(r.waitingFor(waiting), r.done, r.total)
 		if err := r.look(ctx, waiting, began, round); err != nil {
 			return err
 		}
 		waiting = inPhase(waiting, Logged)
-		if r.done = r.total - len(waiting); len(waiting) > 0 {
-			r.Progress(r.waitingFor(waiting), r.done, r.total)
-			if !wait.Sleep(ctx, max(r.Sender.Poll(), r.slotLength()/2)) {
-				return ctx.Err()
-			}
+		r.done = r.total - len(waiting)
+		if len(waiting) > 0 && !wait.Sleep(ctx, max(r.Sender.Poll(), r.slotLength()/2)) {
+			return ctx.Err()
 		}
 	}
 	return nil
@@ -96,17 +95,15 @@ func (r *Runner) waitingFor(jobs []*Job) string {
 
 // window returns when a job's certificate can come at the earliest, and when it is overdue. Former members try once in
 // each epoch, from the one before the first epoch. So each command sees one whole try, however late it is.
+// It gives up in the middle of an epoch: at the start, no member can say yet what holds up its new try.
 func (r *Runner) window(j *Job, began time.Time, timeout time.Duration) (due, overdue time.Time) {
 	final := r.Log.Final()
 	if j.Generation == 0 || j.Certificate != nil || final.Chain() == nil {
 		return began, began.Add(timeout + 2*r.slotLength())
 	}
-	first := final.Chain().Start(final.Chain().FirstSlot(r.generationOf(j).FirstEpoch))
-	overdue = first.Add(2 * final.EpochLength())
-	if late := began.Add(2 * final.EpochLength()); late.After(overdue) {
-		overdue = late
-	}
-	return first.Add(-final.EpochLength()), overdue
+	startOf := func(epoch duty.Epoch) time.Time { return final.Chain().Start(final.Chain().FirstSlot(epoch)) }
+	first := r.generationOf(j).FirstEpoch
+	return startOf(first - 1), startOf(max(first, final.EpochAt(began)) + 2).Add(final.EpochLength() / 2)
 }
 
 // look is one round of questions. A job that is overdue gets its last, from every party.
