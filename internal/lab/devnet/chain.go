@@ -32,6 +32,9 @@ const (
 	leastLead = 3 * time.Second
 	// leadPerValidator is added to that, since the lists of duties and the peers' answers grow with the network.
 	leadPerValidator = 40 * time.Microsecond
+	// After a DKG, each operator also goes through its copy of the pool's log a few times, with every validator in it.
+	leadPerLoggedKey = 500 * time.Nanosecond
+	mostLeadForLogs  = 20 * time.Second
 	// linger keeps the chain up while the operators stop.
 	linger = 300 * time.Millisecond
 )
@@ -94,6 +97,9 @@ func Chain(ctx context.Context, dir, recordDir string, out io.Writer) error {
 func runSlots(ctx context.Context, s *setup, client *chain.Client, out io.Writer) (result chainResult, err error) {
 	ready := time.Now()
 	lead := max(leastLead, millis(s.Plan.SlotMS)) + time.Duration(s.Plan.Validators)*leadPerValidator
+	if s.DKG {
+		lead += min(time.Duration(s.Plan.Operators*s.Plan.Validators)*leadPerLoggedKey, mostLeadForLogs)
+	}
 	zero, err := client.Start(ctx, ready.Add(lead))
 	if err != nil {
 		return result, err
