@@ -113,6 +113,7 @@ var stepSchemas = []stepSchema{
 	schemaOf(keyapi.FetchBody),
 	schemaOf(keyapi.FinalWord),
 	schemaOf(keyapi.Standing),
+	schemaOf(keyapi.Ending),
 	schemaOf(keyapi.Fetch),
 	schemaOf(keyapi.ListDropped),
 	schemaOf(keyapi.FetchDropped),

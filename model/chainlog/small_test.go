@@ -117,16 +117,25 @@ func TestMendings(t *testing.T) {
 	})
 }
 
-func TestClosings(t *testing.T) {
-	expectAll(t, movesOnTheLane, map[closings]string{
-		{withOpenMove: true}:   noOverlap,
-		{withRule: true}:       noOverlap,
-		{withDropped: true}:    noOverlap,
-		{unchained: true}:      noOverlap,
+func TestMigrations(t *testing.T) {
+	expectAll(t, movesOnTheLane, map[migrations]string{
+		{signsWhileOld: true}:  keepsEntries,
+		{fewEnds: true}:        keepsEntries,
+		{ownEnd: true}:         sameEnd,
+		{pastALock: true}:      noOverlap,
 		{viewsAnyLog: true}:    noOverlap,
-		{withWaiting: true}:    sameTerms,
-		{uncertified: true}:    nothingStranded,
+		{hearsNobody: true}:    noOverlap,
+		{ignoresLocks: true}:   noOverlap,
 		{dropsHistories: true}: keepsHistory,
 		{ignoresFloor: true}:   keepsHistory,
+		{strictVault: true}:    canRestart,
 	})
+	for m, wanted := range map[migrations]string{{}: holds, {closesByVote: true}: canMigrate} {
+		expectStuck(t, m, func(s migrationState) bool { return s.opened }, canMigrate, wanted)
+	}
+	for m, wanted := range map[migrations]string{
+		{}: holds, {noCommand: true}: holds, {noCommand: true, waitsToOpen: true}: canRestart,
+	} {
+		expectStuck(t, m, m.restarts, canRestart, wanted)
+	}
 }

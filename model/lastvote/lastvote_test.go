@@ -1,9 +1,12 @@
-// Package lastvote searches the rule that excuses a sighting in the first epoch of a doppelganger check.
+// Package lastvote searches when a doppelganger check begins, and whose verdicts can end it.
 //
-// An import is made in epoch 0. Its check counts epochs 1 and 2, and the key may sign from epoch 3. Of four members one
-// lies, and says at once that its check has passed. In each epoch, every honest member may ask its node about the epoch
-// before, or be away, and may take the verdicts of others before or after that. It takes those of f+1 even after a
-// detection from epoch 3 on, since that vote may be its own committee's. While a sighting stands, it needs 2f+1.
+// An import's history ends in epoch 0. Some nodes show a vote in the epoch after its own, so the check counts from epoch 2,
+// and the share signs no source under that of a vote in epoch 1. The committee's own votes begin in epoch 4, or in epoch 3
+// for an import of the witnesses' log, whose members may have passed with the earlier release.
+//
+// Of four members one lies, and says at once that its check has passed. In each epoch, every honest member may ask its
+// node about the epoch before, or be away, and may take the verdicts of f+1 others before or after that. It takes none
+// once it has seen a vote that cannot be its own committee's.
 package lastvote
 
 import (
@@ -12,9 +15,8 @@ import (
 )
 
 const (
-	firstChecked = 1
-	firstEpoch   = 3
-	lastEpoch    = 6
+	firstChecked = 2
+	lastEpoch    = 7
 	runsOn       = lastEpoch // the last vote of a client that nobody stops
 )
 
@@ -28,54 +30,41 @@ const (
 
 // rules are the product's when all fields are false.
 type rules struct {
-	noExcuse      bool // any sighting is final
-	excusesAll    bool // a sighting in any epoch only postpones the check
-	lowSource     bool // the low watermark's source is that of a vote in epoch 0
-	takesVerdicts bool // the verdicts of f+1 others end a postponed check
-	forgets       bool // a detection makes a member forget that its check was postponed
-	deaf          bool // no number of verdicts outweighs a sighting
+	earlyCheck bool // the check counts the epoch after the history's last
+	lowSource  bool // the least source is that of a vote in epoch 0
+	overrules  bool // verdicts end any detection
+	deaf       bool // verdicts end none
 }
 
 type member struct {
-	quiet                       int // epochs in a row
-	postponed, detected, passed bool
-	final                       bool // it has detected a vote from before the committee's first epoch
-	needed                      bool // when it passed, the others could not sign without it
-	sawFirst                    bool // its node has shown the key live in the first epoch
-	attentive                   bool // it has asked about every epoch so far
+	quiet            int // epochs in a row
+	detected, passed bool
+	sawAnother       bool // it has detected a vote from before the committee's first epoch
 }
 
 type world struct {
 	rules
 	lastVote int // the epoch of the old client's last vote, whose source is the epoch before
+	ownFrom  int
 	nodes    [3]node
 }
 
 type state struct {
-	epoch   int
-	members [3]member
-	asked   [3]bool
+	epoch     int
+	signsFrom int // the epoch in which the committee has begun, or zero
+	members   [3]member
+	asked     [3]bool
 }
 
-func (w world) shows(n node, epoch int) bool {
-	return n != blind && epoch <= w.lastVote || n == late && epoch == w.lastVote+1
-}
-
-func (w world) ask(m member, n node, epoch int) member {
-	live := w.shows(n, epoch)
-	m.sawFirst = m.sawFirst || live && epoch == firstChecked
-	switch {
-	case live && !w.noExcuse && (epoch == firstChecked || w.excusesAll):
-		m.postponed, m.quiet = true, 0
-	case live:
-		m.detected, m.final = true, epoch < firstEpoch
-		m.postponed = m.postponed && !w.forgets
-	default:
-		m.postponed = false
-		m.quiet++
-		m.passed = m.quiet == 2
-		m.needed = m.passed
+func (w world) ask(s state, m member, n node) member {
+	epoch := s.epoch - 1
+	voted := epoch <= w.lastVote || 0 < s.signsFrom && s.signsFrom <= epoch
+	if n != blind && voted || n == late && epoch == w.lastVote+1 {
+		m.detected, m.sawAnother = true, epoch < w.ownFrom
+		return m
 	}
+	m.quiet++
+	m.passed = m.quiet == 2
 	return m
 }
 
@@ -85,27 +74,27 @@ func (s state) passed() int {
 }
 
 func (w world) takes(m member, passed int) bool {
-	if m.postponed && !w.takesVerdicts {
-		return passed >= 2 && !m.final && !w.deaf
-	}
-	return passed >= 1 && !m.final
+	return passed >= 1 && (!m.sawAnother || w.overrules) && (!m.detected || !w.deaf)
 }
 
 func (w world) steps(s state) (next []state) {
-	later := state{epoch: s.epoch + 1, members: s.members}
+	later := state{epoch: s.epoch + 1, signsFrom: s.signsFrom, members: s.members}
+	if s.signsFrom == 0 && s.passed() >= 2 {
+		later.signsFrom = s.epoch
+	}
 	for i, m := range s.members {
 		if m.passed {
 			continue
 		}
 		if !s.asked[i] && !m.detected {
 			after := s
-			after.members[i], after.asked[i] = w.ask(m, w.nodes[i], s.epoch-1), true
+			after.members[i], after.asked[i] = w.ask(s, m, w.nodes[i]), true
 			next = append(next, after)
-			later.members[i].quiet, later.members[i].attentive = 0, false
+			later.members[i].quiet = 0
 		}
 		if w.takes(m, s.passed()) {
 			after := s
-			after.members[i].passed, after.members[i].needed = true, s.passed() < 2
+			after.members[i].passed = true
 			next = append(next, after)
 		}
 	}
@@ -116,23 +105,22 @@ func (w world) steps(s state) (next []state) {
 }
 
 func (w world) broken(s state) (broken []string) {
-	lowestSource := firstEpoch - 3
+	leastSource := firstChecked - 2
 	if w.lowSource {
-		lowestSource--
+		leastSource--
 	}
 	for _, m := range s.members {
-		// A member that has seen the key live does not make up a threshold beside that client, nor sign around the vote
-		// that it has seen.
-		if m.needed && m.sawFirst && w.lastVote == runsOn {
+		if m.passed && m.sawAnother {
 			broken = append(broken, "sighting_holds")
 		}
-		if m.needed && m.sawFirst && m.attentive && w.lastVote < runsOn && lowestSource < w.lastVote-1 && w.lastVote < firstEpoch {
+		// No check looks at these votes. A later one that a member misses is not covered.
+		if m.passed && w.lastVote < firstChecked && leastSource < w.lastVote-1 {
 			broken = append(broken, "no_surround")
 		}
 		if !m.passed && w.lastVote == 0 && s.passed() == 2 && !w.takes(m, 2) {
 			broken = append(broken, "can_join")
 		}
-		if m.detected && w.lastVote == 0 {
+		if m.detected && w.lastVote == 0 && s.signsFrom == 0 {
 			broken = append(broken, "no_false_alarm")
 		}
 	}
@@ -141,11 +129,14 @@ func (w world) broken(s state) (broken []string) {
 
 func search(r rules) (broken map[string]bool, states int) {
 	broken = map[string]bool{}
-	for _, lastVote := range []int{0, 1, 2, runsOn} {
-		for kinds := range 27 {
-			w := world{r, lastVote, [3]node{node(kinds % 3), node(kinds / 3 % 3), node(kinds / 9)}}
-			fresh := member{attentive: true}
-			queue := []state{{epoch: firstChecked + 1, members: [3]member{fresh, fresh, fresh}}}
+	first := state{epoch: firstChecked + 1}
+	if r.earlyCheck {
+		first.epoch--
+	}
+	for _, lastVote := range []int{0, 1, 2, 3, runsOn} {
+		for kinds := range 2 * 27 {
+			w := world{r, lastVote, 3 + kinds/27, [3]node{node(kinds % 3), node(kinds / 3 % 3), node(kinds / 9 % 3)}}
+			queue := []state{first}
 			for seen := map[state]bool{}; len(queue) > 0; queue = queue[1:] {
 				if s := queue[0]; !seen[s] {
 					seen[s] = true
@@ -170,12 +161,10 @@ func TestRules(t *testing.T) {
 
 func TestControls(t *testing.T) {
 	for control, property := range map[rules]string{
-		{noExcuse: true}:      "no_false_alarm",
-		{excusesAll: true}:    "no_surround",
-		{lowSource: true}:     "no_surround",
-		{takesVerdicts: true}: "sighting_holds",
-		{forgets: true}:       "sighting_holds",
-		{deaf: true}:          "can_join",
+		{earlyCheck: true}: "no_false_alarm",
+		{lowSource: true}:  "no_surround",
+		{overrules: true}:  "sighting_holds",
+		{deaf: true}:       "can_join",
 	} {
 		if broken, _ := search(control); !broken[property] {
 			t.Errorf("%+v breaks %v, want %s", control, broken, property)

@@ -89,8 +89,12 @@ func (n operatorNames) list(ids []cluster.OperatorID) string {
 
 func (p openPool) printLog(log report.LogSummary) {
 	names := p.names()
-	cli.Say(p.cmd, "The log has %s, of which %d are final. Its delay is %v.",
-		cli.Counted(int(log.Height), "record"), log.FinalHeight, p.State().Delay)
+	if old := p.Unmigrated(); old != nil {
+		p.sayUnmigrated(old)
+	} else {
+		cli.Say(p.cmd, "The log has %s, of which %d are final. Its delay is %v.",
+			cli.Counted(int(log.Height), "record"), log.FinalHeight, p.State().Delay)
+	}
 	if log.Unread != "" {
 		cli.Say(p.cmd, "CHANGES WAIT, and A MANDATE MAY WAIT UNSEEN: %s. Duties and exits go on.", cli.Printable(log.Unread))
 	}

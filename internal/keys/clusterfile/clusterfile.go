@@ -45,7 +45,7 @@ func fileFromV2(old fileV2) File {
 type Log struct {
 	Definition manifest.PoolDefinition `codec:"1,pool_definition"`
 	Genesis    uint32                  `codec:"2,genesis_time"` // counts only if the definition has none
-	Old        []poollog.Decided       `codec:"3,old_log"`      // up to the closing mandate
+	Old        []poollog.Decided       `codec:"3,old_log"`      // up to the entry that the lane's opening names
 	Records    []lane.Record           `codec:"4,records"`      // one that its header voids needs no body
 }
 

@@ -75,7 +75,10 @@ func TestAnAlteredFileOfTheOldLogIsRefused(t *testing.T) {
 			f.Old[0].Quorum = oldlog.Votes(poollog.Commit, 1, f.Old[0].Entry, 1, 2, 3)
 		},
 		"1 members have not signed": func(f *File) { f.Validators[0].Receipts[0] = manifest.Signature{} },
-		"not on the chain yet":      func(f *File) { f.Records = sample(unchanged).Records },
+		"they follow entry": func(f *File) {
+			other := oldlog.New(f.Definition)
+			f.Records = other.Open(other.Opening()).Records
+		},
 	} {
 		file := oldSample(t)
 		change(file)
@@ -113,11 +116,8 @@ func TestTheFileOfEachEarlierReleaseVerifies(t *testing.T) {
 	for _, commit := range released.Commits {
 		file := testpool.Must(Load(released.Unpack(t, commit).Path("pool", "cluster.json")))
 		state, err := file.Verify(func() {})
-		if err != nil || state.Count() != 5 || file.Lacks(state) != 0 || state.HasLane() {
+		if err != nil || state.Count() != 5 || file.Lacks(state) != 0 || state.Opened {
 			t.Fatalf("%s: %v", commit, err)
-		}
-		if err := testpool.Must(poollog.Fold(file.Definition, file.Old)).CheckClosable(nil); err != nil {
-			t.Errorf("%s: %v", commit, err)
 		}
 		expect(t, file, "") // as this build writes it
 	}

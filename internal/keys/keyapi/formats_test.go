@@ -30,6 +30,7 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, ReadLog)
 	checkStep(t, FetchHeaders)
 	checkStep(t, FetchBody)
+	checkStep(t, Ending)
 	checkStep(t, Rehearse)
 	checkStep(t, Open)
 	checkStep(t, Deal)

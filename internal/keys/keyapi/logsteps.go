@@ -6,9 +6,11 @@ import (
 )
 
 // The steps that read a pool's old log, for its migration. Anybody who knows the pool's id may ask them, with one question
-// in a request. An operator of this release answers only Fetch.
+// in a request. Only the earlier release answers Standing, and only this one Ending. So no earlier build
+// takes an upgraded operator for a witness that can vote.
 var (
 	Standing = declare[None, poollog.Standing]("standing", maxWithEntries)
+	Ending   = declare[None, poollog.Ending]("ending", maxWithEntries)
 	Fetch    = declare[poollog.Head, []poollog.Decided]("fetch", maxWithEntries) // what follows the caller's head
 
 	// The entries that takeovers have dropped from the operator's log, in the order of their heights.

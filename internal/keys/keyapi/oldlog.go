@@ -14,6 +14,17 @@ import (
 // mostOldLog is how many bytes of an old log one operator can make a caller hold.
 const mostOldLog = 1 << 30
 
+// AskEnding asks an operator of either release where its copy of the old log ends.
+func AskEnding(c *Conn, welcome Welcome, work time.Duration) (poollog.Ending, error) {
+	if welcome.Version >= FirstOnChain {
+		result, err := Ending.AskOne(c, None{}, work)
+		return result.Answer, cmp.Or(err, result.Err())
+	}
+	result, err := Standing.AskOne(c, None{}, work)
+	standing := result.Answer
+	return poollog.Ending{Head: standing.Head, Lock: standing.Lock, Lost: standing.Lost}, cmp.Or(err, result.Err())
+}
+
 // FetchOldLog returns an operator's copy of a pool's old log, and verifies only that its entries follow each other.
 // It fetches what follows the entries that the caller has, or the whole log if a takeover has dropped some of those.
 func FetchOldLog(c *Conn, definition manifest.PoolDefinition, have []poollog.Decided, work time.Duration) ([]poollog.Decided, error) {

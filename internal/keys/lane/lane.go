@@ -31,14 +31,9 @@ type Lane struct {
 	logKey [chacha20poly1305.KeySize]byte
 }
 
-// Of returns the lane of a pool that began on the chain. The pool's id hashes its network, and so does the lane.
-func Of(pool [32]byte) Lane { return derive(pool[:]) }
-
-// AfterLog returns the lane of a pool that began with a log off the chain, which ends in the closing entry.
-func AfterLog(pool, closing [32]byte) Lane { return derive(slices.Concat(pool[:], closing[:])) }
-
-func derive(secret []byte) Lane {
-	return Lane{ID: labelled("splitkey lane", secret), logKey: labelled("splitkey log key", secret)}
+// Of returns a pool's lane. The pool's id hashes its network, and so does the lane.
+func Of(pool [32]byte) Lane {
+	return Lane{ID: labelled("splitkey lane", pool[:]), logKey: labelled("splitkey log key", pool[:])}
 }
 
 func labelled(label string, parts ...[]byte) [32]byte {

@@ -42,11 +42,8 @@ func (o *Order) Summary() string {
 	case o.Rule != nil:
 		return fmt.Sprintf("let the hot key give operators %v the seats of a member that has been dead or a proved "+
 			"cheat for %v, one such member in %v", o.Rule.Spares, o.Rule.After, o.Rule.Pause)
-	case o.OpenLane != nil && len(o.OpenLane.Gone) == 0:
-		return "end the migration, since every former witness is upgraded"
 	case o.OpenLane != nil:
-		return fmt.Sprintf("end the migration, since operators %v are gone for good, and the other former witnesses "+
-			"are upgraded", o.OpenLane.Gone)
+		return o.OpenLane.summary()
 	case len(o.Admit) > 0:
 		var names []string
 		for _, record := range o.Admit {
@@ -89,4 +86,12 @@ func (c *PlacementChange) summary() string {
 		return "leave the placement as it is"
 	}
 	return strings.Join(parts, ", and ")
+}
+
+func (o *OpenLane) summary() string {
+	text := fmt.Sprintf("move the pool's log to the chain after the witnesses' entry %v, with the hot key %v", o.End, o.HotKey.Ed25519)
+	if len(o.Overruled) > 0 {
+		text += fmt.Sprintf(", and DROP the unproved histories of the tickets %v", o.Overruled)
+	}
+	return text
 }

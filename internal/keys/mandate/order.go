@@ -45,7 +45,7 @@ type Order struct {
 }
 
 // IsNotice reports whether the order names no previous mandate, and may be sealed by a guardian key.
-func (o *Order) IsNotice() bool { return o.HotKey != nil || len(o.Cancel) > 0 }
+func (o *Order) IsNotice() bool { return o.HotKey != nil || len(o.Cancel) > 0 || o.OpenLane != nil }
 
 // IsChained reports whether the order's mandate names the previous one.
 func (o *Order) IsChained() bool { return !o.IsNotice() && o.Exit == nil }
@@ -180,10 +180,22 @@ type StandingRule struct {
 	Pause time.Duration `codec:"3,pause_ns"`
 }
 
-// OpenLane ends a migration, so that the lane takes switches. By it the guardian says that no witness of the old log
-// runs the old program any more.
+// OpenLane migrates a pool that began with witnesses: the lane goes on from their log, up to one entry.
 type OpenLane struct {
-	Gone []cluster.OperatorID `codec:"1,gone"` // the witnesses that did not answer as upgraded, for the signer to see
+	End       manifest.Digest `codec:"1,last_entry"`
+	Witnesses []SignedEnd     `codec:"2,witnesses"` // at least 2f+1
+	HotKey    SigningKey      `codec:"3,hot_key"`
+
+	// These two judge the imports that were logged with no proof. Nothing in the log tells whether the key's owner chose
+	// such a history, or a thief of the hot key.
+	Furthest  duty.Epoch        `codec:"4,furthest_epoch"`    // that an import can have chosen so far
+	Overruled []manifest.Digest `codec:"5,overruled_tickets"` // of which only proved histories stay
+}
+
+// SignedEnd is a witness's word that it has upgraded, and that its copy of the old log ends in an entry.
+type SignedEnd struct {
+	Witness   cluster.OperatorID `codec:"1,witness"`
+	Signature manifest.Signature `codec:"2,signature"`
 }
 
 // Guardian names the keys that sign mandates from then on.

@@ -25,8 +25,6 @@ var format = codec.Define[File]("lane mandate file", 1)
 // File holds mandates for one pool. They are all exits, or none is.
 type File struct {
 	Mandates []mandate.Mandate `codec:"1,mandates"`
-	// Closing is the pool's [poolstate.Terms.Closing], from which a signer finds the lane. A false one only makes void seals.
-	Closing manifest.Digest `codec:"2,closing_entry"`
 	// Log is the pool's log up to the draft, if that reshares, withdraws or gives up. It shows who holds each key now.
 	Log *clusterfile.Log `codec:"3,log"`
 	// Notices has a record for each notice, with the signatures so far, under the seal of the last signer. So the
@@ -39,11 +37,6 @@ type File struct {
 type Sealed struct {
 	Seal []byte `codec:"1,seal"`
 	Body []byte `codec:"2,body"`
-}
-
-// New returns the file for some drafts of a pool. The log may be nil.
-func New(state *poolstate.State, drafts []mandate.Mandate, log *clusterfile.Log) *File {
-	return &File{Mandates: drafts, Closing: state.Closing, Log: log}
 }
 
 // ErrOfOldLog says that a file holds mandates for the log that witnesses decided.
@@ -91,13 +84,6 @@ func (f *File) checkShape() error {
 // Text returns the text form, which manifest.Save writes.
 func (f File) Text() []byte { return format.EncodeText(&f) }
 
-func (f *File) lane() lane.Lane {
-	if f.Closing == (manifest.Digest{}) {
-		return lane.Of(f.Mandates[0].Pool)
-	}
-	return lane.AfterLog(f.Mandates[0].Pool, f.Closing)
-}
-
 // Sign adds one guardian key's signature to each mandate, and seals each notice anew.
 func (f *File) Sign(guardian ed25519.PrivateKey) error {
 	mandate.SignAll(f.Mandates, guardian)
@@ -106,7 +92,7 @@ func (f *File) Sign(guardian ed25519.PrivateKey) error {
 		if !m.IsNotice() {
 			continue
 		}
-		record, err := (&poolstate.Entry{Mandate: &m}).Write(f.lane(), guardian)
+		record, err := (&poolstate.Entry{Mandate: &m}).Write(lane.Of(m.Pool), guardian)
 		if err != nil {
 			return err
 		}

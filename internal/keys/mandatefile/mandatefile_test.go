@@ -32,7 +32,7 @@ func TestAnOfflineGuardianReplacesALostHotKey(t *testing.T) {
 		d.Guardian = manifest.Guardian{Threshold: 2, Keys: []manifest.Key{manifest.KeyOf(keys[0]), manifest.KeyOf(keys[1])}}
 	})).InEpoch(10)
 	hotKey := manifest.KeyOf(testpool.Key("new"))
-	file := New(pool.State, testpool.Must(pool.State.Draft(pool.Now, pool.State.NewHotKey(hotKey, pool.Now))), nil)
+	file := &File{Mandates: testpool.Must(pool.State.Draft(pool.Now, pool.State.NewHotKey(hotKey, pool.Now)))}
 	if _, err := file.Record(pool.State.Lane, &file.Mandates[0]); err == nil {
 		t.Error("an unsigned file has a record")
 	}
@@ -80,7 +80,7 @@ func TestTheLogShowsWhoHoldsAKeyNow(t *testing.T) {
 	drafts := testpool.Must(pool.State.Draft(pool.Now, mandate.Order{Reshare: []mandate.Move{move}}))
 	withRecords := func(count int) *File {
 		log := &clusterfile.Log{Definition: *pool.State.Definition, Records: pool.Records[:count]}
-		return testpool.Must(carried(t, New(pool.State, drafts, log)))
+		return testpool.Must(carried(t, &File{Mandates: drafts, Log: log}))
 	}
 	if got := MembersBefore(testpool.Must(withRecords(4).StateBefore()), move); !slices.Equal(got, testpool.IDs(2, 5)) {
 		t.Errorf("the members are %v", got)
@@ -102,7 +102,7 @@ func FuzzMandateFile(f *testing.F) {
 	pool := testpool.New(testpool.Definition(4))
 	pool.Create(testpool.IDs(1, 4), 1)
 	drafts := testpool.Must(pool.State.Draft(pool.Now, mandate.Order{Cancel: []manifest.Digest{{1}}}))
-	f.Add(New(pool.State, drafts, &clusterfile.Log{Definition: *pool.State.Definition, Records: pool.Records}).Text())
+	f.Add(File{Mandates: drafts, Log: &clusterfile.Log{Definition: *pool.State.Definition, Records: pool.Records}}.Text())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		allocation.Check(t, data, func() { _, _ = format.DecodeText(data) })
 		file, err := format.DecodeText(data)
@@ -113,7 +113,7 @@ func FuzzMandateFile(f *testing.F) {
 		_ = file.Sign(testpool.GuardianKey)
 		for _, m := range file.Mandates {
 			_ = m.Summary()
-			_, _ = file.Record(file.lane(), &m)
+			_, _ = file.Record(pool.State.Lane, &m)
 		}
 	})
 }

@@ -10,5 +10,5 @@
 //   - An import's watermark needed no proof by the key's owner.
 //   - A [Takeover] continued the log after one of its entries, with other witnesses, and dropped all later entries.
 //
-// The log ends with a closing mandate, which the earlier release can still log: see [State.DraftClosing].
+// The log ends at the entry that the lane's opening names: see [Ending].
 package poollog

@@ -107,10 +107,12 @@ func (e measured) checkShape() error {
 type Phase uint8
 
 // The phases. A takeover is endorsed, in round 0, and every other entry is prepared and then committed.
+// An upgraded witness signs the end of its copy, in round 0.
 const (
 	Prepare Phase = 1
 	Commit  Phase = 2
 	Endorse Phase = 3
+	End     Phase = 4
 )
 
 type voteStatement struct {
@@ -125,7 +127,7 @@ type Vote struct {
 	Signature manifest.Signature `codec:"2,signature"`
 }
 
-// SignVote returns a witness's vote. Only tests need one.
+// SignVote returns a witness's vote.
 func SignVote(id cluster.OperatorID, key ed25519.PrivateKey, phase Phase, round Moment, entry manifest.Digest) Vote {
 	return Vote{id, manifest.Sign(key, manifest.Hash(voteFormat, voteStatement{phase, round, entry}))}
 }

@@ -10,7 +10,7 @@ import (
 // MandateFileFormat is that of a MandateFile.
 var MandateFileFormat = codec.Define[MandateFile]("mandate file", 1)
 
-// MandateFile carries the closing mandate to the guardian, and to the earlier release's `splitkey pool apply`.
+// MandateFile is a draft of the earlier release, or its note of a takeover.
 type MandateFile struct {
 	Mandates []Mandate `codec:"1,mandates"`
 	Unknown  codec.Unknown

@@ -24,6 +24,7 @@ func TestEveryStoredMandateAndEntryIsWrittenAsItWasRead(t *testing.T) {
 	checkWrittenAsRead(t, mandateFormat)
 	checkWrittenAsRead(t, entryFormat)
 	checkWrittenAsRead(t, DecidedFormat)
+	checkWrittenAsRead(t, NotesFormat)
 }
 
 func checkWrittenAsRead[T any](t *testing.T, format codec.Format[T]) {

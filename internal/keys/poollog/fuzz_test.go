@@ -7,7 +7,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	. "github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/samples"
@@ -71,9 +70,11 @@ func FuzzEntries(f *testing.F) {
 		}
 		_ = r.offer(oldlog.Decide(r.State, drawn.Change))
 		r.Entries = slices.Clip(r.Entries)
-		state := r.Close(Closing{Furthest: 100}).State
-		if _, err := poolstate.Restore(usualDefinition, 0, state.Snapshot()); err != nil || !state.HasLane() {
-			t.Errorf("a log that folds has no lane (error: %v)", err)
+		if _, err := Begin(usualDefinition, 0, r.Entries); err != nil {
+			t.Errorf("a log that folds begins no lane: %v", err)
+		}
+		if _, err := testpool.Must(Verify(usualDefinition, r.Entries)).Carry(r.Opening()); err != nil {
+			t.Errorf("a log that folds cannot be migrated: %v", err)
 		}
 	})
 }

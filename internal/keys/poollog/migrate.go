@@ -4,54 +4,50 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 // Begin returns the state from which any pool's lane is folded. The first two arguments are those of poolstate.New.
 //
-// A pool with an old log brings that log up to its closing mandate, and Begin checks each of those entries and their
-// votes. If they have no closing mandate, the state has no lane yet: see [poolstate.State.HasLane]. It then only says
-// who holds each key.
-//
-// Open moves, waiting mandates and a standing rule all end with the old log.
+// A pool with an old log brings its entries, and Begin checks each of those and their votes.
 func Begin(definition manifest.PoolDefinition, genesis uint32, entries []Decided) (*poolstate.State, error) {
 	if !definition.HasOldLog() {
 		return poolstate.New(definition, genesis)
 	}
-	entries, closed := UpToClosing(entries)
-	old, err := Fold(definition, entries)
+	log, err := Verify(definition, entries)
 	if err != nil {
 		return nil, err
 	}
-	terms := old.Terms
-	terms.Rule = nil
-	var closing *Mandate
-	if closed {
-		terms.Closing, closing = old.Entry, entries[len(entries)-1].Mandate
-	}
-	var validators []*poolstate.Validator
-	for _, v := range old.Validators {
+	return log.Begin(genesis, Notes{}), nil
+}
+
+// Begin returns the state before the lane's first record. Nothing of the notes outlasts the opening.
+// Open moves, waiting mandates and a standing rule all end with the old log.
+func (c Copy) Begin(genesis uint32, notes Notes) *poolstate.State {
+	terms := c.Terms
+	terms.Rule, terms.OldEnd, terms.HotKey = nil, c.Entry, notes.hotKey(c.State)
+	return poolstate.Unopened(*c.Definition, genesis, terms, c.carryAll(nil), c)
+}
+
+// carryAll returns the validators that have a key. The opening may be nil.
+func (s *State) carryAll(opening *mandate.OpenLane) (validators []*poolstate.Validator) {
+	for _, v := range s.Validators {
 		if len(v.Generations) > 0 {
-			validators = append(validators, old.carry(v, old.KeptHistory(closing, v.Ticket)))
+			validators = append(validators, s.carry(v, s.KeptHistory(opening, v.Ticket)))
 		}
 	}
-	return poolstate.Resume(definition, genesis, terms, validators), nil
+	return validators
 }
 
-// KeptHistory returns the history with which a closing mandate leaves an imported key. With nil, only proved ones count.
-func (s *State) KeptHistory(closing *Mandate, ticket manifest.Digest) duty.Watermark {
-	return s.OwnersHistory(ticket, s.furthest(closing, ticket))
-}
-
-// furthest returns the watermark under which a ticket's unproved histories stay. The mandate may be nil.
-func (s *State) furthest(closing *Mandate, ticket manifest.Digest) duty.Watermark {
-	last, closes := closing.Closes()
-	if !closes || closing.Overrules(ticket) {
-		return duty.Watermark{}
+// KeptHistory returns the history with which an opening leaves an imported key. With nil, only proved ones count.
+func (s *State) KeptHistory(opening *mandate.OpenLane, ticket manifest.Digest) duty.Watermark {
+	if opening == nil || slices.Contains(opening.Overruled, ticket) {
+		return s.OwnersHistory(ticket, duty.Watermark{})
 	}
-	slots := duty.Slot(s.Definition.ChainSpec.SlotsPerEpoch)
-	return duty.Watermark{Source: last, Target: last, Slot: duty.Slot(last+1) * slots}
+	last, slots := opening.Furthest, duty.Slot(s.Definition.ChainSpec.SlotsPerEpoch)
+	return s.OwnersHistory(ticket, duty.Watermark{Source: last, Target: last, Slot: duty.Slot(last+1) * slots})
 }
 
 // carry returns a validator as the lane has it. Each generation gets the whole history, since an import of the old log

@@ -12,7 +12,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -45,10 +44,9 @@ func TestALaneGoesOnFromTheOldLog(t *testing.T) {
 	old, first := withImport()
 	moved := old.Reshare(first, whole, testpool.IDs(2, 5), 5)
 	again := old.Reshare(first, whole, testpool.IDs(2, 5), 7)
-	unclosed := testpool.Must(poollog.Begin(*old.State.Definition, 0, old.Entries))
-	p := old.Close(poollog.Closing{Furthest: 2000}).InEpoch(10)
+	unopened, p := old.Lane().InEpoch(10), old.Open(old.Opening()).InEpoch(10)
 	for _, c := range []*manifest.Certificate{first, moved, again} {
-		failsWith(t, errors.Join(c.Verify(), unclosed.Backs(c), p.State.Backs(c)), nil)
+		failsWith(t, errors.Join(c.Verify(), unopened.State.Backs(c), p.State.Backs(c)), nil)
 	}
 	again.LowWatermark = testpool.Watermark(8)
 	failsWith(t, p.State.Backs(again), poolstate.ErrNotLogged)
@@ -56,54 +54,106 @@ func TestALaneGoesOnFromTheOldLog(t *testing.T) {
 		t.Errorf("the first epoch is %d, and the first watermark's is 5", got)
 	}
 
-	// Until the guardian opens the lane, it takes mandates and no switch.
-	move := p.State.Validator(wholeTicket).MoveTo(testpool.IDs(3, 6))
-	failsWith(t, p.Order(mandate.Order{Reshare: []mandate.Move{move}}), nil)
-	opened := p.Fork()
-	failsWith(t, opened.Order(mandate.Order{OpenLane: &mandate.OpenLane{}}), nil)
-	dealt := opened.Deal(wholeTicket, whole)
-	failsWith(t, p.Write(opened.Switches(dealt)), poolstate.ErrLaneClosed)
-	_, err := poolstate.Tips{Final: p.State, Head: p.State}.ToDeal(wholeTicket)
-	failsWith(t, err, poolstate.ErrLaneClosed)
-	failsWith(t, opened.Switch(dealt), nil)
-	if c := opened.Certificate(dealt); c.Generation != 2 || c.History != ownersMark || !c.Former.Equal(moved.Members) {
+	reshare := mandate.Order{Reshare: []mandate.Move{p.State.Validator(wholeTicket).MoveTo(testpool.IDs(3, 6))}}
+	failsWith(t, p.Order(reshare), nil)
+	dealt := p.Deal(wholeTicket, whole)
+	failsWith(t, p.Switch(dealt), nil)
+	if c := p.Certificate(dealt); c.Generation != 2 || c.History != ownersMark || !c.Former.Equal(moved.Members) {
 		t.Errorf("the first certificate on the lane is %+v", c)
 	}
+	testpool.Must(poolstate.Restore(*old.State.Definition, 0, p.State.Snapshot()))
 
-	_, _, err = unclosed.Apply(p.Records[0])
-	failsWith(t, err, poolstate.ErrOldLog)
+	// Until the guardian opens the lane, nothing there counts.
+	_, err := unopened.State.Draft(unopened.Now, reshare)
+	failsWith(t, err, poolstate.ErrLaneClosed)
+	failsWith(t, unopened.Order(reshare), poolstate.ErrStranger)
+	notice := unopened.Mandate(unopened.State.NewHotKey(manifest.Key{1}, unopened.Now))
+	failsWith(t, unopened.Land(unopened.Seal(testpool.GuardianKey, poolstate.Entry{Mandate: notice})), poolstate.ErrLaneClosed)
+	if _, err := poolstate.Restore(*old.State.Definition, 0, unopened.State.Snapshot()); err == nil || !unopened.State.Unexplained() {
+		t.Error("a lane with no opening passes for the pool's log")
+	}
 	_, err = poolstate.New(*old.State.Definition, 0)
 	failsWith(t, err, poolstate.ErrOldLog)
-	restored := testpool.Must(poolstate.Restore(*old.State.Definition, 0, opened.State.Snapshot()))
-	if restored.Lane != p.State.Lane || p.State.Lane != lane.AfterLog(old.State.Pool, old.State.Entry) {
-		t.Error("the lane does not hash the closing entry")
+}
+
+func TestWhatAnOpeningTakes(t *testing.T) {
+	old, _ := withImport()
+	commits := old.Entries[len(old.Entries)-1].Quorum.Votes
+	for name, spoil := range map[string]func(*mandate.OpenLane){
+		"two witnesses":         func(o *mandate.OpenLane) { o.Witnesses = o.Witnesses[1:] },
+		"one witness twice":     func(o *mandate.OpenLane) { o.Witnesses[0] = o.Witnesses[1] },
+		"an end nobody signed":  func(o *mandate.OpenLane) { o.End = old.Entries[0].Digest() },
+		"an end that is no end": func(o *mandate.OpenLane) { o.End = manifest.Digest{1} },
+		"a vote from before":    func(o *mandate.OpenLane) { o.Witnesses[0] = mandate.SignedEnd(commits[0]) },
+		"the guardian as hot":   func(o *mandate.OpenLane) { o.HotKey = mandate.Ed25519(manifest.KeyOf(testpool.GuardianKey)) },
+	} {
+		p, order := old.Lane(), old.Opening()
+		if spoil(order); p.Land(oldlog.Seal(p, order, testpool.GuardianKey)) == nil || p.State.Opened {
+			t.Errorf("%s: the lane is open", name)
+		}
+		// A void record does not stand in the way.
+		failsWith(t, p.Land(oldlog.Seal(p, old.Opening(), testpool.GuardianKey)), nil)
+	}
+	p := old.Lane()
+	failsWith(t, p.Land(oldlog.Seal(p, old.Opening(), testpool.HotKey)), poolstate.ErrStranger)
+
+	old.Entries[1].Quorum.Votes = commits[1:]
+	if _, err := poollog.Begin(*old.State.Definition, 0, old.Entries); err == nil {
+		t.Error("an entry passes with two votes")
 	}
 }
 
-func TestNothingAfterTheClosingCountsAndNothingBeforeItCanBeForged(t *testing.T) {
+// The hot key has kept the votes for one more entry, which even replaces the guardian, and shows them after the opening.
+func TestTheFirstOpeningSaysWhereTheOldLogEnds(t *testing.T) {
+	next := testpool.Identity(99)
 	old, _ := withImport()
-	want := old.Close(poollog.Closing{}).State
-	old.Order(poollog.Order{Retire: []cluster.OperatorID{8}})
-	got := old.Close(poollog.Closing{Furthest: 9}).State
-	if !slices.Equal(got.Snapshot(), want.Snapshot()) {
+	old.Order(poollog.Order{Guardian: &manifest.Guardian{Threshold: 1, Keys: []manifest.Key{manifest.KeyOf(next)}}})
+	p := old.Open(old.Opening())
+	end, entries := old.State.Entry, old.Entries
+	old.Append(poollog.Change{Confirm: new(old.State.LastMandate)})
+	failsWith(t, p.Land(oldlog.Seal(p, old.Opening(), next)), poolstate.ErrStranger)
+	failsWith(t, p.Land(oldlog.Seal(p, old.Opening(), testpool.GuardianKey)), poolstate.ErrOpened)
+
+	for name, copied := range map[string][]poollog.Decided{"longer": old.Entries, "shorter": entries[:1]} {
+		_, err := testpool.Must(poollog.Begin(*old.State.Definition, 0, copied)).Fold(p.Records...)
+		if poolstate.WantedEnd(err) != end {
+			t.Errorf("a reader with a %s log gets %v", name, err)
+		}
+	}
+	cut, found := poollog.UpTo(old.State.Pool, old.Entries, end)
+	got := testpool.Must(testpool.Must(poollog.Begin(*old.State.Definition, 0, cut)).Fold(p.Records...))
+	if !found || !slices.Equal(got.Snapshot(), p.State.Snapshot()) {
 		t.Error("a later entry has changed where the lane begins")
 	}
-	old.Entries[2].Quorum.Votes = old.Entries[2].Quorum.Votes[1:]
-	if _, err := poollog.Begin(*old.State.Definition, 0, old.Entries); err == nil {
-		t.Error("a closing entry passes with two votes")
+}
+
+func TestAHotKeyThatOnlyANoticeNamesCountsUntilTheOpening(t *testing.T) {
+	old, _ := withImport()
+	log := testpool.Must(poollog.Verify(*old.State.Definition, old.Entries))
+	order := poollog.Order{HotKey: &poollog.HotKey{Number: 5, Key: manifest.Key{7}}}
+	opened := old.Open(old.Opening())
+	for want, notes := range map[manifest.Key]poollog.Notes{
+		{7}:                  {HotKey: oldlog.Mandate(old.State, order)},
+		old.State.HotKey.Key: {HotKey: oldlog.Mandate(old.State, order, testpool.HotKey)},
+		{}:                   {Voided: 5},
+	} {
+		s := log.Begin(0, notes)
+		if s.HotKey.Key != want || !slices.Equal(testpool.Must(s.Fold(opened.Records...)).Snapshot(), opened.State.Snapshot()) {
+			t.Errorf("the hot key is %v, want %v; or the notes outlast the opening", s.HotKey.Key, want)
+		}
 	}
 }
 
 func TestWhichHistoriesStay(t *testing.T) {
 	near := duty.Watermark{Source: 40, Target: 50, Slot: 50}
 	for name, c := range map[string]struct {
-		closing poollog.Closing
+		opening mandate.OpenLane
 		want    duty.Watermark
 	}{
-		"one that an import can have chosen": {poollog.Closing{Furthest: 50}, near.Max(ownersMark)},
-		"none that goes further":             {poollog.Closing{Furthest: 49}, ownersMark},
-		"none that is overruled":             {poollog.Closing{Furthest: 50, Overruled: []manifest.Digest{{1}, wholeTicket}}, ownersMark},
-		"those of other keys":                {poollog.Closing{Furthest: 50, Overruled: []manifest.Digest{{1}}}, near.Max(ownersMark)},
+		"one that an import can have chosen": {mandate.OpenLane{Furthest: 50}, near.Max(ownersMark)},
+		"none that goes further":             {mandate.OpenLane{Furthest: 49}, ownersMark},
+		"none that is overruled":             {mandate.OpenLane{Furthest: 50, Overruled: []manifest.Digest{{1}, wholeTicket}}, ownersMark},
+		"those of other keys":                {mandate.OpenLane{Furthest: 50, Overruled: []manifest.Digest{{1}}}, near.Max(ownersMark)},
 	} {
 		old := oldlog.New(oldlog.Definition(4))
 		old.Order(oldlog.Import(whole.PublicKey(), testpool.IDs(1, 4)))
@@ -112,43 +162,39 @@ func TestWhichHistoriesStay(t *testing.T) {
 		unproved.Watermark = duty.Watermark{Source: 1 << 40, Target: 1 << 40}
 		old.Append(poollog.Change{Watermarks: []poollog.Outcome{unproved}})
 		old.Import(whole, testpool.IDs(1, 4), ownersMark)
-		if got := old.Close(c.closing).State.Validator(wholeTicket).History(); got != c.want {
+		order := old.Opening()
+		order.Furthest, order.Overruled = c.opening.Furthest, c.opening.Overruled
+		if got := old.Open(order).State.Validator(wholeTicket).History(); got != c.want {
 			t.Errorf("%s: the history is %+v", name, got)
 		}
 	}
 }
 
-func TestWhatKeepsALogOpen(t *testing.T) {
+func TestWhatEndsWithTheOldLog(t *testing.T) {
 	four := testpool.IDs(1, 4)
-	for want, order := range map[error]poollog.Order{
-		poollog.ErrMoveOpen:     oldlog.Create(four, manifest.Digest{1}),
-		poollog.ErrMandateWaits: {Delay: new(time.Hour)},
-		poollog.ErrRuleHolds:    {Rule: &poollog.StandingRule{Spares: four, After: time.Hour, Pause: time.Hour}},
-		nil:                     {Vouch: &poollog.Vouch{}},
-	} {
-		old, _ := withImport()
-		old.Order(order)
-		failsWith(t, old.State.CheckClosable(nil), want)
-		if errors.Is(want, poollog.ErrMandateWaits) {
-			failsWith(t, old.State.CheckClosable([]manifest.Digest{old.State.LastMandate}), nil)
-		}
-		// If the guardian closes it all the same, the lane has none of that.
-		if s := old.Close(poollog.Closing{}).State; s.Count() != 1 || s.Rule != nil || len(s.Waiting) > 0 {
-			t.Errorf("after %v the lane begins with %d validators, and %+v", want, s.Count(), s.Terms)
-		}
+	old, _ := withImport()
+	old.Order(oldlog.Create(four, manifest.Digest{1}))
+	old.Order(poollog.Order{Reshare: []poollog.Move{{Ticket: wholeTicket, PublicKey: whole.PublicKey(), Generation: 1, Members: four}}})
+	old.Order(poollog.Order{Delay: new(time.Hour)})
+	old.Order(poollog.Order{Rule: &poollog.StandingRule{Spares: four, After: time.Hour, Pause: time.Hour}})
+	if s := old.Open(old.Opening()).State; s.Count() != 1 || s.Validator(wholeTicket).Open != nil || s.Rule != nil || len(s.Waiting) > 0 {
+		t.Errorf("the lane begins with %d validators, and %+v", s.Count(), s.Terms)
 	}
 }
 
-func TestTheLargestClosingFitsAnEntryAndChangesNoLabel(t *testing.T) {
-	old, _ := withImport()
-	closing := poollog.Closing{Furthest: 1<<32 - 1, Overruled: make([]manifest.Digest, poollog.MaxItems)}
-	if _, err := old.State.DraftClosing(closing); err == nil {
-		t.Error("it drafts a mandate that the old log would refuse")
+func TestTheLargestOpeningFitsANotice(t *testing.T) {
+	old := oldlog.New(oldlog.Definition(13, func(d *manifest.PoolDefinition) { d.Witnesses = testpool.IDs(1, 13) }))
+	p, order := old.Lane(), old.Opening()
+	order.Furthest, order.Overruled = 1<<63, make([]manifest.Digest, mandate.MaxOverruled+1)
+	if _, err := p.State.Draft(p.Now, mandate.Order{OpenLane: order}); err == nil {
+		t.Error("it drafts a larger one")
 	}
-	closing.Overruled = closing.Overruled[1:]
-	if labels := old.Close(closing).State.Placement.Corrected(1); len(labels) > 0 {
-		t.Errorf("operator 1 has the labels %v", labels)
+	order.Overruled = order.Overruled[1:]
+	m := p.Mandate(mandate.Order{OpenLane: order})
+	for _, id := range testpool.IDs(2, manifest.MaxGuardianKeys) {
+		m.Sign(testpool.Identity(id))
 	}
+	failsWith(t, p.Land(p.Seal(testpool.GuardianKey, poolstate.Entry{Mandate: m})), nil)
 }
 
 func TestEveryTermAndValidatorIsCarriedOver(t *testing.T) {
@@ -180,7 +226,7 @@ func TestEveryTermAndValidatorIsCarriedOver(t *testing.T) {
 	}
 	stop := testpool.Must(old.State.StopSharing(old.State.Validators[wholeTicket]))
 	old.Append(poollog.Change{Sharings: []poollog.Outcome{poollog.OutcomeOf(&stop, testpool.Watermark(9))}})
-	s := old.Close(poollog.Closing{}).State
+	s := old.Open(old.Opening()).State
 	hard, _ := s.Placement.Labels(testpool.Record(1))
 	for name, holds := range map[string]bool{
 		"the top-up":     s.AllowsTopUp(mandate.TopUp{Ticket: topUp.Ticket, Key: mandate.BLS(topUp.PublicKey), Credentials: topUp.Credentials, Gwei: 2e9}),

@@ -7,7 +7,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// This file has what an operator of the earlier release says of its copy. The migration asks before it closes the log.
+// This file has what an operator of the earlier release says of its copy.
 
 // Head says how far a copy of the log has come.
 type Head struct {

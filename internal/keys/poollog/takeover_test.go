@@ -88,7 +88,7 @@ func TestTheLaneHasTheLastHotKeyThatAnEntryHasNamed(t *testing.T) {
 	later := HotKey{Number: 9, Key: manifest.Key{1}}
 	r.must(withNotice(later))
 	expect(t, withNotice(HotKey{Number: 8, Key: manifest.Key{2}}), "no later hot key")
-	if got := r.Close(Closing{}).State.HotKey; got != later {
+	if got := r.Lane().State.HotKey; got != later {
 		t.Errorf("the hot key is %v", got)
 	}
 }

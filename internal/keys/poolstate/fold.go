@@ -2,6 +2,7 @@ package poolstate
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -69,7 +70,9 @@ func (s *State) ApplyWith(record lane.Record, check ProofCheck) (*State, Outcome
 		return passed, Outcome{Void: fmt.Errorf("%w: %w", ErrUnreadable, err)}, nil
 	}
 	next := passed.clone()
-	if void := next.apply(entry, byHotKey, check); void != nil {
+	if void := next.apply(entry, byHotKey, check); errors.Is(void, ErrOldLog) {
+		return nil, Outcome{}, void
+	} else if void != nil {
 		return passed, Outcome{entry, void}, nil
 	}
 	next.counted = s.counted.with(manifest.Digest(h.BodyHash), struct{}{})
@@ -107,8 +110,8 @@ func (s *State) chargeOf(h anchor.Header) manifest.Digest {
 func (s *State) judgeHeader(h anchor.Header) (byHotKey bool, void error) {
 	claimed, _ := lane.ClaimedSealer(h)
 	is := func(key manifest.Key) bool { return claimed == lane.Ed25519Sealer(key) }
-	byHotKey = is(s.HotKey.Key)
-	if !byHotKey && !slices.ContainsFunc(s.Guardian.Keys, is) {
+	byHotKey = s.Opened && is(s.HotKey.Key)
+	if !byHotKey && !slices.ContainsFunc(s.noticeSealers(), is) {
 		return false, ErrStranger
 	}
 	if _, holds := s.Lane.Sealer(h); !holds {

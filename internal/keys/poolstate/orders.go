@@ -17,7 +17,7 @@ import (
 // are shared with earlier states, so a method copies those before it changes them.
 
 func (s *State) applyMandate(m *mandate.Mandate) error {
-	if err := m.Verify(s.Pool, s.Guardian); err != nil {
+	if err := m.Verify(s.Pool, s.signersOf(m)); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotMandated, err)
 	}
 	switch {
@@ -35,6 +35,10 @@ func (s *State) carryOut(m *mandate.Mandate) error {
 		s.LastMandate = m.Digest()
 	}
 	switch {
+	case m.OpenLane != nil:
+		return s.openLane(m.OpenLane)
+	case !s.Opened:
+		return ErrLaneClosed
 	case m.HotKey != nil:
 		return s.setHotKey(HotKey{m.HotKey.Number, m.HotKey.Key.Ed25519})
 	case len(m.Cancel) > 0:
@@ -68,8 +72,6 @@ func (s *State) carryOut(m *mandate.Mandate) error {
 		return s.changePlacement(m.Placement)
 	case m.Rule != nil:
 		return s.setRule(m.Rule)
-	case m.OpenLane != nil:
-		return s.openLane()
 	case m.Delay != nil && *m.Delay >= s.Delay:
 		return s.applyDelayed(&m.Order)
 	}
@@ -102,14 +104,6 @@ func (s *State) vouch(vouch *mandate.Vouch) error {
 		return fmt.Errorf("%w: the vouch names epoch %d, which has not begun", ErrUntimely, vouch.Epoch)
 	}
 	s.Vouched = max(s.Vouched, vouch.Epoch)
-	return nil
-}
-
-func (s *State) openLane() error {
-	if s.Opened {
-		return errors.New("the pool has no migration to end")
-	}
-	s.Opened = true
 	return nil
 }
 

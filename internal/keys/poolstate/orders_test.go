@@ -62,7 +62,7 @@ func TestWhichOrdersAreVoid(t *testing.T) {
 		"does not lie between":             {Delay: new(manifest.MaxDelay + 1)},
 		"burn the stake":                   {WithdrawalAddress: &duty.Address{}},
 		"can only rise":                    {Version: new(uint32(1))},
-		"no migration to end":              {OpenLane: &mandate.OpenLane{}},
+		"no migration to end":              {OpenLane: &mandate.OpenLane{HotKey: mandate.Ed25519(manifest.Key{1})}},
 	} {
 		p.orders(order, want)
 	}

@@ -28,7 +28,8 @@ const (
 	ErrNotWaiting  Reason = "no such mandate waits for its second record"
 	ErrCancelled   Reason = "the guardian has cancelled it"
 	ErrNotRipe     Reason = "its delay has not ended"
-	ErrLaneClosed  Reason = "the pool's migration has not ended, so no key can be made or moved"
+	ErrOpened      Reason = "the pool has no migration to end"
+	ErrLaneClosed  Reason = "the pool's log is not on the chain yet: run `splitkey pool migrate`"
 	ErrNoOpenMove  Reason = "no mandate for it is open"
 	ErrBadProof    Reason = "its proof is not by the validators' keys, or is for other switches or mandates"
 	ErrNoRule      Reason = "the guardian has signed no standing rule, or the rule has ended"
@@ -48,7 +49,7 @@ func ReasonOf(void error) Reason {
 // These stop the fold. Each is a lack of the reader's own, so it must not pass over the record.
 var (
 	ErrVersion   = errors.New("the pool's log has risen to a version that this build cannot read: upgrade Splitkey")
-	ErrOldLog    = errors.New("the pool's log is not on the chain yet: run `splitkey pool migrate`")
+	ErrOldLog    = errors.New("the pool's records on the chain do not follow our copy of its witnesses' log")
 	ErrNoGenesis = errors.New("the pool's log goes on after genesis, and the genesis time is not confirmed")
 	ErrNoBody    = errors.New("the record's body is missing, or is not the one that its header names")
 )

@@ -51,10 +51,12 @@ func Restore(definition manifest.PoolDefinition, genesis uint32, data []byte) (*
 	if err != nil {
 		return nil, err
 	}
-	s := Resume(definition, genesis, saved.Terms, nil)
+	s := newState(definition, genesis, saved.Terms)
 	switch {
 	case len(rest) > 0 || len(s.Policies) == 0 || s.Policies[0].From != 0:
 		return nil, errDamagedSnapshot
+	case !s.Opened:
+		return nil, errors.New("the snapshot is from before the pool's migration, and its old log may have grown since")
 	case saved.Pool != s.Pool:
 		return nil, errors.New("the snapshot is of another pool")
 	case saved.Genesis != s.Genesis() && saved.Progress.Time != 0: // no record before genesis depends on its time

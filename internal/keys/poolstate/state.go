@@ -27,6 +27,7 @@ type State struct {
 
 	spec  duty.ChainSpec // with the genesis time, if the reader knows that
 	chain *duty.Chain    // nil if it does not
+	old   OldLog         // nil once Opened
 
 	validators table[*Validator] // by ticket
 	cancelled  set               // mandates
@@ -45,9 +46,9 @@ type Progress struct {
 // Terms is all that the log says of the pool as a whole.
 type Terms struct {
 	Version uint32 `codec:"1,fold_version"`
-	// Closing is the last entry of the old log, or zero for a pool that began on the chain.
-	Closing manifest.Digest `codec:"2,closing_entry"`
-	// Opened says that the lane takes switches. It is false only during a migration.
+	// OldEnd is the last entry of the old log, or zero for a pool that began on the chain.
+	OldEnd manifest.Digest `codec:"2,old_log_end"`
+	// Opened says that the lane is the pool's log. Until then, the state is that of the reader's own copy of the old log.
 	Opened      bool            `codec:"3,opened"`
 	LastMandate manifest.Digest `codec:"4,last_mandate"`
 
@@ -84,7 +85,7 @@ func New(definition manifest.PoolDefinition, genesis uint32) (*State, error) {
 	if definition.HasOldLog() {
 		return nil, ErrOldLog
 	}
-	return Resume(definition, genesis, FirstTerms(&definition), nil), nil
+	return newState(definition, genesis, FirstTerms(&definition)), nil
 }
 
 // FirstTerms returns the terms with which a pool began.
@@ -101,18 +102,11 @@ func FirstTerms(definition *manifest.PoolDefinition) Terms {
 	}
 }
 
-// Resume is New for a pool that brings these terms and validators from its old log. It trusts them, and keeps them.
-func Resume(definition manifest.PoolDefinition, genesis uint32, terms Terms, validators []*Validator) *State {
+func newState(definition manifest.PoolDefinition, genesis uint32, terms Terms) *State {
 	s := &State{Definition: &definition, Pool: definition.ID(), Terms: terms, spec: definition.SpecWithGenesis(genesis)}
 	s.Lane = lane.Of(s.Pool)
-	if definition.HasOldLog() {
-		s.Lane = lane.AfterLog(s.Pool, terms.Closing)
-	}
 	if s.spec.GenesisTime != 0 {
 		s.chain = duty.NewChain(definition.Network, s.spec)
-	}
-	for _, v := range validators {
-		s.validators = s.validators.with(v.Ticket, v)
 	}
 	return s
 }
@@ -120,16 +114,10 @@ func Resume(definition manifest.PoolDefinition, genesis uint32, terms Terms, val
 // clone returns a state whose fields may be replaced. What they point to is still shared.
 func (s *State) clone() *State { return new(*s) }
 
-// HasLane is false for a pool whose old log has no closing mandate, as far as the reader knows. Apply then fails.
-func (s *State) HasLane() bool { return !s.Definition.HasOldLog() || s.Closing != manifest.Digest{} }
-
 // checkReadable fails if no further record can be judged, whatever its time.
 func (s *State) checkReadable() error {
-	switch {
-	case s.Halted():
+	if s.Halted() {
 		return ErrVersion
-	case !s.HasLane():
-		return ErrOldLog
 	}
 	return nil
 }

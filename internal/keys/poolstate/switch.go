@@ -100,8 +100,6 @@ func (v *Validator) mayHaveKey(key tbls.PublicKey) bool {
 func (s *State) checkSwitch(sw Switch) (*Validator, error) {
 	v := s.Validator(sw.Ticket)
 	switch {
-	case !s.Opened:
-		return nil, ErrLaneClosed
 	case v == nil || v.Open == nil || v.Open.Generation != sw.Generation:
 		return nil, fmt.Errorf("validator %v: %w", sw.Key, ErrNoOpenMove)
 	case sw.Key.Scheme != mandate.SchemeBLS || !v.mayHaveKey(sw.Key.BLS):

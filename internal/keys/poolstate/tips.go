@@ -31,8 +31,6 @@ func (t Tips) ToDeal(ticket manifest.Digest) (*Validator, error) {
 		return nil, ErrVersion
 	case v == nil || v.Open == nil || v.Open.Kind == Stop:
 		return nil, ErrNoOpenMove
-	case !t.Head.Opened:
-		return nil, ErrLaneClosed
 	case t.Head.GuardianSince != t.Final.GuardianSince:
 		return nil, fmt.Errorf("the pool's new guardian: %w", ErrNotFinal)
 	case v.Open.ByRule() && (t.Final.Rule == nil || t.Final.Rule.Mandate != t.Head.Rule.Mandate):

@@ -61,11 +61,25 @@ func (v *ValidatorShares) noteChecks(cert Backed, beforeGenesis bool) {
 			s.Doppelganger = Passed
 		default:
 			s.Doppelganger = checkOf(cert)
-			if !cert.OfOldLog { // whose low watermark sees to that
-				const unchecked = DoppelgangerEpochs + 2 // a vote lies an epoch before the check, and its source before that
+			if cert.OfOldLog {
+				s.skipLastVote()
+			} else {
+				const unchecked = DoppelgangerEpochs + sourceLag
 				s.LeastSource = max(s.Doppelganger.OwnFrom, unchecked) - unchecked
 			}
 		}
+	}
+}
+
+// sourceLag is how far the source of the last unchecked vote lies before a check: that vote is an epoch before the check.
+const sourceLag = 2
+
+// skipLastVote begins the check of an import of the witnesses' log an epoch later than its low watermark allows. That log
+// left no room for a node that shows the old client's last vote in the next epoch.
+func (s *CertifiedShare) skipLastVote() {
+	if check := &s.Doppelganger; check.State == DoppelgangerChecking && check.OwnFrom > 0 {
+		first := check.OwnFrom - 1
+		check.Epoch, s.LeastSource = max(check.Epoch, first), max(first, sourceLag)-sourceLag
 	}
 }
 

@@ -249,3 +249,22 @@ func TestAVaultWithADeeplyNestedUnknownFieldOpens(t *testing.T) {
 		t.Error("no nested field was accepted, so this test shows nothing")
 	}
 }
+
+// The import was made in epoch 10, so a node may show the old client's last vote in epoch 11.
+func TestAnOldImportsCheckSkipsTheEpochOfTheLastVote(t *testing.T) {
+	cert := manifest.Certificate{OfOldLog: true, LowWatermark: duty.Watermark{Source: 9, Target: 13}}
+	upgraded := func(was checkV2) CertifiedShare {
+		old := validatorV2{Generations: []certifiedV2{{Certificate: cert}}, Doppelganger: was}
+		return entryFromV2(entryV2{Validator: old}).Validator.Generations[0]
+	}
+	learnt := ValidatorShares{Generations: []CertifiedShare{{Certificate: cert}}}
+	learnt.noteChecks(Backed{Certificate: &cert, Logged: &poolstate.Generation{Kind: poolstate.Import}}, false)
+	for _, s := range []CertifiedShare{upgraded(checkV2{DoppelgangerChecking, 11}), learnt.Generations[0]} {
+		if s.Doppelganger != (DoppelgangerCheck{DoppelgangerChecking, 12, 13}) || s.LeastSource != 10 {
+			t.Errorf("its check is %+v, and its least source %d", s.Doppelganger, s.LeastSource)
+		}
+	}
+	if s := upgraded(checkV2{DoppelgangerDetected, 11}); !s.Doppelganger.SawAnother() {
+		t.Errorf("a detection has become %+v", s.Doppelganger)
+	}
+}

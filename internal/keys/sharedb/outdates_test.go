@@ -36,7 +36,7 @@ func TestOnlyALaterVaultOutdatesACopy(t *testing.T) {
 	copiedAt := func(reach duty.Epoch) part { return func(c *Contents) { c.noteCopied(manifest.Digest{}, reach) } }
 	var none Log
 	empty := func(reach duty.Epoch) Log { return Log{Final: &poolstate.State{}, Reach: reach} }
-	freed := Log{Final: poolstate.Resume(manifest.PoolDefinition{}, 0, poolstate.Terms{}, []*poolstate.Validator{{Freed: true}})}
+	freed := Log{Final: poolstate.Unopened(manifest.PoolDefinition{}, 0, poolstate.Terms{}, []*poolstate.Validator{{Freed: true}}, nil)}
 
 	for name, c := range map[string]struct {
 		vault, file []part

@@ -186,7 +186,7 @@ func (w *world) freeBlindly(choice int) task {
 		if err != nil {
 			return err
 		}
-		file := mandatefile.New(p.State(), drafts, nil)
+		file := &mandatefile.File{Mandates: drafts}
 		check(file.Sign(must(poolfolder.LoadGuardianKey(w.guardianFile(), password))))
 		return p.Apply(ctx, file)
 	})

@@ -1,13 +1,17 @@
 package oldlog
 
 import (
+	"crypto/ed25519"
 	"math/rand/v2"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
@@ -34,10 +38,31 @@ func (p *Pool) Append(change poollog.Change) {
 // Order appends the mandate for an order.
 func (p *Pool) Order(order poollog.Order) { p.Append(poollog.Change{Mandate: Mandate(p.State, order)}) }
 
-// Close appends the closing mandate, and returns the pool's lane, which is not opened yet.
-func (p *Pool) Close(closing poollog.Closing) *testpool.Pool {
-	p.Order(testpool.Must(p.State.DraftClosing(closing)).Order)
+// Lane returns the pool's lane, which is not opened yet.
+func (p *Pool) Lane() *testpool.Pool {
 	return testpool.From(testpool.Must(poollog.Begin(*p.State.Definition, 0, p.Entries)))
+}
+
+// Opening returns the order that opens the lane after the last entry, with the signatures of 2f+1 witnesses.
+func (p *Pool) Opening() *mandate.OpenLane {
+	order := &mandate.OpenLane{End: p.State.Entry, HotKey: mandate.Ed25519(manifest.KeyOf(testpool.HotKey))}
+	for _, id := range p.State.Witnesses.IDs()[:p.State.Witnesses.Threshold()] {
+		signature := poollog.SignEnd(testpool.Identity(id), order.End)
+		order.Witnesses = append(order.Witnesses, mandate.SignedEnd{Witness: id, Signature: signature})
+	}
+	return order
+}
+
+// Seal returns an opening as a record that one guardian key has signed and sealed.
+func Seal(lane *testpool.Pool, order *mandate.OpenLane, guardian ed25519.PrivateKey) anchor.Append {
+	return lane.Seal(guardian, poolstate.Entry{Mandate: lane.Mandate(mandate.Order{OpenLane: order}, guardian)})
+}
+
+// Open returns the pool's lane, with an opening as its one record.
+func (p *Pool) Open(order *mandate.OpenLane) *testpool.Pool {
+	lane := p.Lane()
+	testpool.Must(0, lane.Land(Seal(lane, order, testpool.GuardianKey)))
+	return lane
 }
 
 // Create makes a key, and returns its certificate.

@@ -2,10 +2,7 @@ package released_test
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"hash/crc32"
 	"net/netip"
 	"os"
 	"strings"
@@ -20,18 +17,14 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
-	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
 	"github.com/splitkey/splitkey/internal/lab/memnet"
-	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
-	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/migration"
 )
 
@@ -57,13 +50,14 @@ func TestEachReleasesFoldersOpenSignMigrateAndReshare(t *testing.T) {
 			t.Parallel()
 			revive(t, commit, func(r *revival) {
 				r.checkHistories()
-				r.closeOldLog()
 				r.startChain()
 				for _, name := range released.Operators {
 					r.startOperator(name)
 				}
 				r.expectEveryKeyToSign("after the upgrade")
-				r.openLane()
+				r.connect()
+				r.useUnmigrated()
+				r.migrate()
 				r.refresh()
 				r.expectEveryKeyToSign("after a resharing")
 			})
@@ -195,36 +189,8 @@ func (r *revival) expectEveryKeyToSign(when string) {
 	}
 }
 
-// closeOldLog plays the earlier release's `pool apply`: the witnesses decide the closing mandate with their own keys.
-// Only Alice gets that entry. So the others, and the pool, must fetch it.
-func (r *revival) closeOldLog() {
-	published, err := clusterfile.Load(r.Path("pool", folder.ClusterFile))
-	r.must(err)
-	state, err := poollog.Fold(published.Definition, published.Old)
-	r.must(err)
-	closing, err := state.DraftClosing(poollog.Closing{Furthest: r.Seen.Epoch})
-	r.must(err)
-	guardian, err := folder.LoadGuardianKey(r.Path("guardian", "guardian.vault"), released.GuardianPassword)
-	r.must(err)
-	closing.Sign(guardian)
-	decided := poollog.Decided{Entry: oldlog.Next(state, poollog.Change{Mandate: &closing})}
-	for _, id := range state.Witnesses.IDs() {
-		shares, err := operator.OpenShareDB(r.Path(state.Operators[id].Name), released.Password)
-		r.must(err)
-		vote := poollog.SignVote(id, shares.Contents().Identity, poollog.Commit, 0, decided.Digest())
-		decided.Quorum.Votes = append(decided.Quorum.Votes, vote)
-	}
-	record := poollog.DecidedFormat.Encode(&decided)
-	frame := append(binary.BigEndian.AppendUint32(nil, uint32(len(record))), record...)
-	frame = binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame, crc32.MakeTable(crc32.Castagnoli)))
-	path := r.Path("alice", "pools", fmt.Sprintf("%x.log", state.Pool[:]))
-	log, err := os.ReadFile(path)
-	r.must(err)
-	r.must(os.WriteFile(path, append(log, frame...), 0o600))
-}
-
-// openLane ends the migration, with the pool's own store, hot key and guardian.
-func (r *revival) openLane() {
+// connect gives the pool its guardian and its nodes.
+func (r *revival) connect() {
 	r.must(r.pool.UnlockGuardian(r.Path("guardian", "guardian.vault"), released.GuardianPassword))
 	node, err := beacon.NewWith(beacon.Seams{Sockets: r.host, Monotonic: r.monotonic}, r.beaconURL)
 	r.must(err)
@@ -233,16 +199,29 @@ func (r *revival) openLane() {
 	node.Require(r.pool.Definition().Network, spec)
 	r.pool.Sockets, r.pool.Beacon = r.host, node
 	r.must(devnet.ConnectExecution(r.pool, r.host, r.beaconURL))
-	if _, err := r.pool.Refresh(r.ctx, nil); !errors.Is(err, poolstate.ErrOldLog) {
+}
+
+// useUnmigrated holds the commands to what they can do while the witnesses' log is the pool's.
+func (r *revival) useUnmigrated() {
+	if _, err := r.pool.Refresh(r.ctx, nil); !errors.Is(err, poolstate.ErrLaneClosed) {
 		r.Errorf("before the migration, a resharing gives %v", err)
 	}
-	old, err := r.pool.ReadOldLog(r.ctx)
-	r.must(err)
-	if _, err := r.pool.Refresh(r.ctx, nil); !errors.Is(err, poolstate.ErrLaneClosed) {
-		r.Errorf("before the lane is open, a resharing gives %v", err)
+	summary, err := r.pool.Summary(r.ctx)
+	r.must(errors.Join(err, r.pool.CheckCurrent()))
+	if len(summary.Validators) != len(r.Seen.Validators) || len(summary.Log.Witnesses) != 4 || len(summary.Log.Silent) > 0 {
+		r.Errorf("before the migration, the status is %+v", summary)
 	}
+	exits, outcome, err := r.pool.SignExits(r.ctx, []tbls.PublicKey{r.Seen.Validators[0].PublicKey})
+	r.must(err)
+	if r.must(outcome.Err()); len(exits) != 1 {
+		r.Errorf("before the migration, it has signed %d exits", len(exits))
+	}
+}
+
+// migrate uses the pool's own store, hot key and guardian.
+func (r *revival) migrate() {
 	for range 2 {
-		r.must(r.pool.OpenLane(r.ctx, old, migration.Choices{}))
+		r.must(r.pool.Migrate(r.ctx, migration.Choices{}, vault.Light, func(*migration.OldLog) {}))
 	}
 	if records := r.pool.FinalState().Records; records != 1 {
 		r.Errorf("the migration has taken %d records", records)

@@ -82,6 +82,12 @@ func (j *Judge) Rehearse(log *poolstate.State, name keyapi.GenerationName) error
 	if err := j.env.CheckFinalises(log.Pool); err != nil {
 		return err
 	}
+	// A second import brings a history of its own, which we cannot know yet. It is the cure for a history that the log lacks.
+	if held, _ := c.Of(log.Pool, v.PublicKey); v.Open == nil || v.Open.Kind != poolstate.Import {
+		if err := j.checkFloors(held, v.NextGeneration(), v.History()); err != nil {
+			return err
+		}
+	}
 	ending := sharedb.GenerationName{Pool: log.Pool, PublicKey: v.PublicKey, Generation: name.Generation}
 	return j.decide(c, ending, manifest.Digest{}, j.env.Host.CheckSigningLimit)
 }
@@ -97,17 +103,27 @@ func (j *Judge) accept(c *sharedb.Contents, s *finalSwitch, now duty.Epoch) (cha
 		// We have nothing in service to stop, and another pool may yet give us a share of this key.
 		allow = j.env.Host.CheckSigningLimit
 	}
-	// The old log could raise an import's watermark after its closing, and the successors would not inherit that.
-	for i := range v.Generations {
-		held := &v.Generations[i]
-		if j.unable == nil && held.Generation < s.Generation && !j.watermark.Max(s.logged.History).Covers(held.Floor()) {
-			return false, fmt.Errorf("our certificate has a history that the log lacks, up to epoch %d", held.Floor().Target)
-		}
+	if err := j.checkFloors(v, s.Generation, s.logged.History); err != nil {
+		return false, err
 	}
 	if err := j.decide(c, s.ending(), s.logged.Sharing, allow); err != nil {
 		return false, err
 	}
 	return c.End(s.ending(), j.watermark, s.logged.Sharing), nil
+}
+
+// checkFloors fails if a successor with this history could sign under one of our certificates. That takes a history which
+// the pool's migration has left out or overruled.
+func (j *Judge) checkFloors(v sharedb.ValidatorShares, successor uint32, history duty.Watermark) error {
+	if j.prepare(); j.unable != nil {
+		return j.unable
+	}
+	for i := range v.Generations {
+		if held := &v.Generations[i]; held.Generation < successor && !j.watermark.Max(history).Covers(held.Floor()) {
+			return fmt.Errorf("our certificate has a history that the log lacks, up to epoch %d", held.Floor().Target)
+		}
+	}
+	return nil
 }
 
 // decide takes the digest of the successor, which is zero if that is yet to be dealt.

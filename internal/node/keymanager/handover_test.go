@@ -483,3 +483,15 @@ func TestAHistoryThatOnlyOurCertificateHasHoldsUpTheHandover(t *testing.T) {
 		p.expectCertified(stop, stop.first+2, 1, 2, 3)
 	})
 }
+
+func TestAHistoryThatOnlyOurCertificateHasFailsTheRehearsal(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		old := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)
+		p.awaitFinal()
+		p.op[1].update(func(c *sharedb.Contents) {
+			c.Change(old.PublicKey, func(v *sharedb.ValidatorShares) { v.Newest().LowWatermark = p.watermark(old.first + 100) })
+		})
+		p.refused("a history that the log lacks", refusal(ask(p.call(1), keyapi.Rehearse, old.generation())))
+		must(ask(p.call(2), keyapi.Rehearse, old.generation()))
+	})
+}

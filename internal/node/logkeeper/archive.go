@@ -43,7 +43,8 @@ const snapshotEvery = 64 << 10
 //
 // Any goroutine may call body and size. Only the pool's own calls the rest.
 type archive struct {
-	records, mark, snapshot, oldLog frameFile
+	records, mark, snapshot      frameFile
+	oldLog, oldNotes, oldDropped frameFile
 
 	saved         int // records
 	savedMark     finalMark
@@ -64,7 +65,8 @@ func newArchive(folder string, pool manifest.Digest) *archive {
 		return frameFile(filepath.Join(folder, fmt.Sprintf("%x.%s", pool[:], suffix)))
 	}
 	return &archive{
-		records: file("records"), mark: file("final"), snapshot: file("state"), oldLog: file("log"),
+		records: file("records"), mark: file("final"), snapshot: file("state"),
+		oldLog: file("log"), oldNotes: file("notes"), oldDropped: file("dropped"),
 		offsets: map[duty.Root]int64{}, loose: map[duty.Root][]byte{}, proved: map[anchor.Word]bool{},
 	}
 }

@@ -42,17 +42,17 @@ func (p *pool) update(ctx context.Context) {
 		p.archive.folded = r.final.state
 		r = p.load()
 	}
-	if !r.final.state.HasLane() && p.fetchOldLog(ctx, r.final.state) {
+	before := r.problem
+	if !r.head.state.Opened && p.followOldLog(ctx, &r) {
 		r = p.load()
 	}
-	before := r.problem
-	switch {
-	case !r.final.state.HasLane():
-		r.problem = poolstate.ErrOldLog
-	case !spec.IsZero() && !spec.CountsSlotsLike(p.definition.SpecWithGenesis(spec.GenesisTime)):
+	if !spec.IsZero() && !spec.CountsSlotsLike(p.definition.SpecWithGenesis(spec.GenesisTime)) {
 		r.problem, r.isFinal, r.headNode, r.finalBlock = errOtherClock, false, nil, duty.Root{}
-	default:
+	} else {
 		r.problem = p.readNodes(ctx, &r)
+	}
+	if r.problem == nil && r.head.state.Unexplained() {
+		r.problem = poolstate.ErrOldLog
 	}
 	if ctx.Err() != nil {
 		return

@@ -13,10 +13,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
-	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
@@ -240,44 +238,5 @@ func TestRecordsFromBeforeGenesisCountWithNoGenesisTime(t *testing.T) {
 		if view, err := k.View(w.Context(), early.ID(), 10); err != nil || view.Tip.Word != w.State.Word {
 			w.Errorf("with the genesis time: %+v, %v", view.Tip, err)
 		}
-	})
-}
-
-func TestRestoredFolderFindsTheLaneOfAMigratedPool(t *testing.T) {
-	var old *oldlog.Pool
-	migrated := func() *testpool.Pool {
-		old = oldlog.New(oldlog.Definition(4))
-		old.Create(testpool.Ticket(100), testpool.Secret(100), members)
-		return old.Close(poollog.Closing{})
-	}
-	run(t, migrated, func(w *world) {
-		withOldLog := func(entries ...poollog.Decided) string {
-			folder := folderOf(w, *w.State.Definition)
-			var items [][]byte
-			for i := range entries {
-				items = append(items, poollog.DecidedFormat.Encode(&entries[i]))
-			}
-			must(w, newArchive(folder, w.State.Pool).oldLog.save(items...))
-			return folder
-		}
-		w.write(func() { must(w, w.Order(mandate.Order{OpenLane: &mandate.OpenLane{}})) })
-		w.create(1)
-
-		other := oldlog.New(oldlog.Definition(4))
-		other.Create(testpool.Ticket(101), testpool.Secret(101), members)
-		behind, forked := w.start(1, withOldLog(old.Entries[0])), w.start(2, withOldLog(other.Entries...))
-		forged := old.Entries[len(old.Entries)-1]
-		forged.Quorum = poollog.Quorum{}
-		w.start(3, withOldLog(append(old.Entries[:len(old.Entries)-1:len(old.Entries)-1], forged)...))
-		w.pass(2 * oldLogSlots * slot)
-		if _, err := behind.View(w.Context(), w.State.Pool, w.epoch()); !errors.Is(err, poolstate.ErrOldLog) {
-			w.Errorf("with no closing mandate: %v", err)
-		}
-
-		w.start(4, withOldLog(old.Entries...))
-		w.pass(2 * oldLogSlots * slot)
-		w.expect(behind, 2, 1, "")
-		w.expect(forked, 2, 1, "")
-		w.expect(w.keepers[3], 2, 1, "")
 	})
 }

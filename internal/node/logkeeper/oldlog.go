@@ -2,127 +2,160 @@ package logkeeper
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"fmt"
-	"time"
+	"slices"
 
+	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
-// The lane of a migrated pool begins with the pool's old log, up to its closing mandate. Operators fetch that log from
-// each other, so a restored folder finds the lane with no command.
+// This file has the files of a log that witnesses have decided, and what we say of them. The pool's lane begins with
+// that log, up to the entry that the opening names.
 
-// oldLogSlots is how many slots lie between two tries to fetch the end of an old log.
-const oldLogSlots = 4
-
-// oldIndex says where each entry of our old log lies in its file.
-type oldIndex struct {
-	head    poollog.Head
-	digests []manifest.Digest // by height, from the definition's on
+// oldLog is what we keep in memory of our old log.
+type oldLog struct {
+	head      poollog.Head
+	witnesses manifest.Committee
+	lock      *poollog.Lock // our own, from before our upgrade
+	// By height, from the definition's on: each entry's digest, and where it ends in the file.
+	digests []manifest.Digest
 	ends    []int64
 }
 
-// readOldLog returns the old log's entries up to the closing one, a gap or any damage.
-func (a *archive) readOldLog(pool manifest.Digest) (entries []poollog.Decided, _ *oldIndex, _ error) {
-	index := &oldIndex{head: poollog.Head{Entry: pool}, digests: []manifest.Digest{pool}, ends: []int64{0}}
+// readOldLog returns the old log's entries up to a gap or any damage, and where each ends.
+func (a *archive) readOldLog(pool manifest.Digest) (entries []poollog.Decided, old oldLog, _ error) {
+	old = oldLog{digests: []manifest.Digest{pool}, ends: []int64{0}}
 	err := a.oldLog.scan(0, func(item []byte, next int64) bool {
 		entry, err := poollog.DecidedFormat.Decode(item)
-		if err != nil || entry.Previous != index.head.Entry {
+		if err != nil || entry.Previous != old.digests[len(entries)] {
 			return false
 		}
-		entries = append(entries, *entry)
-		index.add(entry, next)
-		_, closes := entry.Mandate.Closes()
-		return !closes
+		entries, old.digests, old.ends = append(entries, *entry), append(old.digests, entry.Digest()), append(old.ends, next)
+		return true
 	})
-	return entries, index, err
+	return entries, old, err
 }
 
-func (x *oldIndex) add(entry *poollog.Decided, end int64) {
-	x.head.Height, x.head.Entry = entry.Height, entry.Digest()
-	if takeover := entry.Takeover(); takeover != nil {
-		x.head.Takeover = takeover.Number
+// readNotes takes damaged notes for none, as the earlier release did.
+func (a *archive) readNotes() poollog.Notes {
+	data, _ := a.oldNotes.read(0)
+	if notes, err := poollog.NotesFormat.Decode(data); err == nil {
+		return *notes
 	}
-	x.digests, x.ends = append(x.digests, x.head.Entry), append(x.ends, end)
+	return poollog.Notes{}
 }
 
-// begin returns the state before the lane's first record. With an error, that has less of the old log than the file.
-func (a *archive) begin(definition manifest.PoolDefinition, genesis uint32) (*poolstate.State, *oldIndex, error) {
-	none := &oldIndex{}
-	if definition.HasOldLog() {
-		entries, index, unread := a.readOldLog(definition.ID())
-		state, invalid := poollog.Begin(definition, genesis, entries)
-		if invalid == nil {
-			return state, index, unread
+// begin returns the state before the lane's first record. It goes by the old log up to an entry, or by all of it if the
+// file lacks that entry. With an error, the state has less of the old log than the file.
+func (a *archive) begin(definition manifest.PoolDefinition, genesis uint32, end manifest.Digest) (*poolstate.State, oldLog, error) {
+	if !definition.HasOldLog() {
+		state, err := poolstate.New(definition, genesis)
+		return state, oldLog{}, err
+	}
+	entries, old, unread := a.readOldLog(definition.ID())
+	entries, _ = poollog.UpTo(definition.ID(), entries, end)
+	log, invalid := poollog.Verify(definition, entries)
+	if invalid != nil {
+		log, _ = poollog.Verify(definition, nil) // no entry, so no failure
+	}
+	notes := a.readNotes()
+	old.head, old.witnesses, old.lock = log.Head(), log.Witnesses, notes.Ballot.Lock
+	return log.Begin(genesis, notes), old, cmp.Or(invalid, unread)
+}
+
+// open returns what all files have. The error says why it has not all.
+func (a *archive) open(definition manifest.PoolDefinition, genesis uint32, end manifest.Digest) (r readings, unread error) {
+	load := func(end manifest.Digest) error {
+		var old, records error
+		r.first, r.old, old = a.begin(definition, genesis, end)
+		r.final, records = a.load(r.first)
+		return errors.Join(old, records)
+	}
+	if unread = load(end); errors.Is(unread, poolstate.ErrOldLog) {
+		unread = load(poolstate.WantedEnd(unread))
+	}
+	r.mark, r.isFinal = a.loadMark(r.final)
+	r.head, r.clock = r.final, anchor.NewClock(definition.SpecWithGenesis(genesis))
+	return r, unread
+}
+
+// saveOldLog puts a valid log in the place of ours. It keeps each entry of ours that a takeover has dropped, since
+// members may sign with a sharing that only such an entry names.
+func (a *archive) saveOldLog(ours, entries []poollog.Decided) error {
+	kept := 0
+	for kept < min(len(ours), len(entries)) && ours[kept].Digest() == entries[kept].Digest() {
+		kept++
+	}
+	if kept < len(ours) {
+		if err := saveEntries(a.oldDropped, append(a.readDropped(), ours[kept:]...)); err != nil {
+			return err
 		}
-		state, err := poollog.Begin(definition, genesis, nil)
-		return state, none, cmp.Or(err, invalid)
 	}
-	state, err := poolstate.New(definition, genesis)
-	return state, none, err
+	return saveEntries(a.oldLog, entries)
 }
 
-// fetchOldLog asks a few operators for the old log, and saves the first that is closed. It reports whether it has.
-func (p *pool) fetchOldLog(ctx context.Context, state *poolstate.State) bool {
-	if time.Now().Before(p.oldLogDueAt) {
-		return false
-	}
-	defer func() { p.oldLogDueAt = time.Now().Add(oldLogSlots * p.slot()) }()
-	for _, operator := range p.drawOperators(state) {
-		err := p.fetchOldLogFrom(ctx, operator)
-		if err == nil {
-			p.keeper.Log.Info("we have the end of the pool's old log, and go on with its lane", "pool", p.definition.Name)
-			return true
-		}
-		p.keeper.Log.Debug("an operator has not given us the end of the pool's old log", "operator", operator.Name, "error", err)
-	}
-	return false
-}
-
-func (p *pool) fetchOldLogFrom(ctx context.Context, operator manifest.OperatorRecord) error {
-	conn, err := p.keeper.Call(ctx, p.id, operator)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = conn.Close() }()
-	ctx, cancel := context.WithTimeout(ctx, 6*CallTime) // a liar must not hold us for good
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-
-	var entries []poollog.Decided
-	if p.oldEnds.Load().head.Height > 0 { // so the file's entries were valid
-		entries, _, _ = p.archive.readOldLog(p.id)
-	}
-	entries, err = keyapi.FetchOldLog(conn, p.definition, entries, CallTime)
-	if err != nil {
-		return err
-	}
-	entries, closed := poollog.UpToClosing(entries)
-	if !closed {
-		return errors.New("its copy has no closing mandate")
-	}
-	if _, err := poollog.Fold(p.definition, entries); err != nil {
-		return fmt.Errorf("its copy is not valid: %w", err)
-	}
+func saveEntries(file frameFile, entries []poollog.Decided) error {
 	items := make([][]byte, len(entries))
 	for i := range entries {
 		items[i] = poollog.DecidedFormat.Encode(&entries[i])
 	}
-	return p.archive.oldLog.save(items...)
+	return file.save(items...)
+}
+
+// readDropped returns the entries that takeovers have dropped, up to any damage.
+func (a *archive) readDropped() (entries []poollog.Decided) {
+	_ = a.oldDropped.scan(0, func(item []byte, _ int64) bool {
+		entry, err := poollog.DecidedFormat.Decode(item)
+		if err == nil {
+			entries = append(entries, *entry)
+		}
+		return err == nil
+	})
+	return entries
+}
+
+// listDropped answers keyapi.ListDropped.
+func (c call) listDropped(keyapi.None) (digests []manifest.Digest, _ error) {
+	for _, entry := range c.archive.readDropped() {
+		digests = append(digests, entry.Digest())
+	}
+	return digests, nil
+}
+
+// fetchDropped answers keyapi.FetchDropped.
+func (c call) fetchDropped(digest manifest.Digest) (poollog.Decided, error) {
+	entries := c.archive.readDropped()
+	if at := slices.IndexFunc(entries, func(e poollog.Decided) bool { return e.Digest() == digest }); at >= 0 {
+		return entries[at], nil
+	}
+	return poollog.Decided{}, errors.New("we have no such dropped entry")
+}
+
+// ending answers keyapi.Ending. A witness that is back from an old disk catches up before it signs.
+func (c call) ending(keyapi.None) (poollog.Ending, error) {
+	r := c.brief()
+	ending := c.ownEnding(r)
+	if r.hearing.done && !ending.Lost && slices.Contains(r.old.witnesses, c.keeper.Self.Member()) {
+		ending.Signature = new(poollog.SignEnd(c.keeper.Identity, r.old.head.Entry))
+	}
+	return ending, nil
+}
+
+func (p *pool) ownEnding(r *readings) poollog.Ending {
+	return poollog.Ending{Head: r.old.head, Lock: r.old.lock, Lost: p.keeper.HasHadMore(p.id, r.old.head)}
 }
 
 // oldEntriesAfter answers keyapi.Fetch. It has nothing for a copy that ends in an entry which ours lacks.
-func (p *pool) oldEntriesAfter(theirs poollog.Head) (entries []poollog.Decided, failure error) {
-	index := p.oldEnds.Load()
-	if index == nil || theirs.Height >= index.head.Height || index.digests[theirs.Height] != theirs.Entry {
+func (c call) oldEntriesAfter(theirs poollog.Head) (entries []poollog.Decided, failure error) {
+	old := c.brief().old
+	if theirs.Height >= old.head.Height || old.digests[theirs.Height] != theirs.Entry {
 		return nil, nil
 	}
-	from, last := index.ends[theirs.Height], index.ends[len(index.ends)-1]
-	err := p.archive.oldLog.scan(from, func(item []byte, next int64) bool {
+	from, last := old.ends[theirs.Height], old.ends[old.head.Height]
+	err := c.archive.oldLog.scan(from, func(item []byte, next int64) bool {
 		var entry *poollog.Decided
 		if entry, failure = poollog.DecidedFormat.Decode(item); failure == nil {
 			entries = append(entries, *entry)

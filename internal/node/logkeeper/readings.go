@@ -23,8 +23,9 @@ type copied struct {
 
 // readings is all that we know of one pool's lane. It never changes once it is published.
 type readings struct {
-	clock  anchor.Clock
-	oldLog poollog.Head // where the old log that the lane begins with ends
+	clock   anchor.Clock
+	old     oldLog // zero for a pool that began on the chain
+	hearing hearing
 
 	first *poolstate.State // before any record
 
@@ -54,7 +55,7 @@ func (r *readings) before(list lane.List, epoch duty.Epoch) int {
 
 // reach returns the epoch before which all records are final, and ours.
 func (r *readings) reach() (_ duty.Epoch, known bool) {
-	if r == nil || !r.isFinal || errors.Is(r.problem, ErrContradiction) {
+	if r == nil || r.final.state.Unexplained() || !r.isFinal || errors.Is(r.problem, ErrContradiction) {
 		return 0, false
 	}
 	if r.mark.Time == 0 {
@@ -64,7 +65,7 @@ func (r *readings) reach() (_ duty.Epoch, known bool) {
 }
 
 func (r *readings) headEpoch() (_ duty.Epoch, known bool) {
-	if r == nil || r.headNode == nil {
+	if r == nil || r.headNode == nil || r.head.state.Unexplained() {
 		return 0, false
 	}
 	return r.clock.Epoch(r.headBlock.Time), true
@@ -121,6 +122,11 @@ type View struct {
 	State *poolstate.State
 	// OldLog is where the old log that the lane begins with ends, or zero.
 	OldLog poollog.Head
+	// Unheard says that the lane is not open, and that 2f+1 witnesses have yet to tell us since the start that the old log
+	// ends there. Such a view is true of the lane, and so will do for a peer, but does not show that we have not handed over.
+	Unheard bool
+	// Locked has the sharings that the old log may have beyond that end, until the lane is open.
+	Locked []poollog.Outcome
 }
 
 // Why there is no view, besides a failed reading.
@@ -134,7 +140,12 @@ var (
 func viewEnd(start duty.Epoch) duty.Epoch { return max(start, 2) - 2 }
 
 func (r *readings) view(from copied, start duty.Epoch) View {
-	return View{from.list.TipAt(r.before(from.list, viewEnd(start))), from.state, r.oldLog}
+	view := View{Tip: from.list.TipAt(r.before(from.list, viewEnd(start))), State: from.state, OldLog: r.old.head}
+	// An opening has the signed ends of 2f+1 witnesses, which hold even if a reorg drops it.
+	if !r.head.state.Opened {
+		view.Unheard, view.Locked = !r.hearing.done || r.hearing.epoch < start, r.hearing.locked
+	}
+	return view
 }
 
 // FinalView returns the view of a start in an epoch, if a final reading reaches far enough. That may be from the disk.
@@ -161,7 +172,7 @@ func (k *Keeper) View(ctx context.Context, id manifest.Digest, start duty.Epoch)
 		return view, err
 	}
 	r := p.published.Load()
-	if r == nil || r.headNode == nil || errors.Is(r.problem, ErrContradiction) {
+	if _, known := r.headEpoch(); !known || errors.Is(r.problem, ErrContradiction) {
 		return View{}, err
 	}
 	if busy, failure := p.isBusy(ctx, r, start); !busy {

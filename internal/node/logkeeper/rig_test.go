@@ -139,7 +139,7 @@ func (w *world) dial(_ context.Context, to manifest.OperatorRecord, key ed25519.
 	go func() {
 		defer func() { _ = theirs.Close() }()
 		conn := k.Accept(theirs, manifest.KeyOf(key))
-		greet := keyapi.InTurn(func(keyapi.Greeting) (keyapi.Welcome, error) { return keyapi.Welcome{}, nil })
+		greet := keyapi.InTurn(func(keyapi.Greeting) (keyapi.Welcome, error) { return keyapi.Welcome{Version: keyapi.Version}, nil })
 		for {
 			r, err := conn.Next(time.Minute)
 			if err == nil && r.Step == keyapi.Greet.Name {

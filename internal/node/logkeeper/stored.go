@@ -4,7 +4,6 @@ import (
 	"errors"
 	"path/filepath"
 
-	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
@@ -40,12 +39,7 @@ func storedLog(definitionPath string, genesis uint32) (Stored, error) {
 		return Stored{}, err
 	}
 	a := newArchive(filepath.Dir(definitionPath), definition.ID())
-	r := readings{clock: anchor.NewClock(definition.SpecWithGenesis(genesis))}
-	r.final.state, _, err = a.begin(definition, genesis)
-	if (err == nil || errors.Is(err, errDamaged)) && r.final.state.HasLane() {
-		r.final, err = a.load(r.final.state)
-		r.mark, r.isFinal = a.loadMark(r.final)
-	}
+	r, err := a.open(definition, genesis, manifest.Digest{})
 	if err != nil && !errors.Is(err, errDamaged) {
 		return Stored{}, err
 	}

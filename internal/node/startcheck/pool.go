@@ -61,9 +61,16 @@ type check struct {
 	answers  map[cluster.OperatorID]answer
 
 	view   *answer // ours, or nil
+	old    oldEnd  // by which that view goes
 	noView error
 	ended  map[cluster.GenerationID]bool
 	told   *recovery.View // to the engine
+}
+
+// oldEnd is where a pool's old log ends. Until the pool is migrated, that can change while the lane does not.
+type oldEnd struct {
+	entry  manifest.Digest
+	locked bool
 }
 
 func newPool(c *Checker, id manifest.Digest) *pool {
@@ -205,10 +212,17 @@ func (p *pool) checkOwn(
 func (p *pool) look(ctx context.Context) {
 	own := p.own
 	view, err := p.vetted(p.Logs.View(ctx, p.id, own.start.Epoch))
-	if own.noView = err; err != nil || own.view != nil && *own.view == *answerOf(view) {
+	if view.Unheard {
+		err = errUnheard
+	}
+	if own.noView = err; err != nil {
 		return
 	}
-	own.view, own.told = answerOf(view), nil
+	old := oldEnd{view.OldLog.Entry, len(view.Locked) > 0}
+	if own.view != nil && *own.view == *answerOf(view) && own.old == old {
+		return
+	}
+	own.view, own.old, own.told = answerOf(view), old, nil
 	own.ended = endedIn(view, p.Vault().Record.Identity, own.start.Epoch)
 }
 
@@ -226,6 +240,11 @@ func endedIn(view logkeeper.View, identity manifest.Key, start duty.Epoch) map[c
 			if inView && slices.ContainsFunc(v.Generations[next-1].Members, isUs) {
 				ended[cluster.GenerationID{PublicKey: v.PublicKey, Generation: uint32(next - 1)}] = true
 			}
+		}
+	}
+	for _, locked := range view.Locked {
+		if locked.Generation > 0 {
+			ended[cluster.GenerationID{PublicKey: locked.PublicKey, Generation: locked.Generation - 1}] = true
 		}
 	}
 	return ended

@@ -161,13 +161,22 @@ func (c *Checker) Waits() (waits []Wait) {
 	return waits
 }
 
-var errOtherOldLog = errors.New("our vault knows an entry of the pool's old log that the migrated log lacks")
+var (
+	errOtherOldLog = errors.New("our vault knows entries of the pool's old log that our copy lacks")
+	errUnheard     = errors.New("the pool is not migrated yet, and fewer than 2f+1 of its witnesses have answered since our start")
+)
 
 // vetted refuses a view of a lane that may begin with another old log than the one that we have acted on.
 func (c *Checker) vetted(view logkeeper.View, err error) (logkeeper.View, error) {
-	if err == nil && view.State.Definition.HasOldLog() &&
-		c.Vault().IsAheadOfOldLog(view.State.Pool, uint64(view.OldLog.Takeover), view.OldLog.Height) {
+	if err != nil || !view.State.Definition.HasOldLog() {
+		return view, err
+	}
+	height := view.OldLog.Height
+	if view.State.Opened {
+		height++ // the guardian has seen the witnesses' lock on that entry, and has left it out
+	}
+	if c.Vault().IsAheadOfOldLog(view.State.Pool, uint64(view.OldLog.Takeover), height) {
 		return logkeeper.View{}, errOtherOldLog
 	}
-	return view, err
+	return view, nil
 }

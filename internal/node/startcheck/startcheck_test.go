@@ -16,7 +16,6 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
@@ -273,16 +272,16 @@ func TestPeerOfAnotherPoolGetsNoAnswer(t *testing.T) {
 	})
 }
 
-// migrated is a keeper whose view is always one state.
+// migrated is a keeper whose view is always the same.
 type migrated struct {
 	Logs
-	state *atomic.Pointer[poolstate.State]
+	view *atomic.Pointer[logkeeper.View]
 }
 
-func (m migrated) Head(manifest.Digest) *poolstate.State { return m.state.Load() }
+func (m migrated) Head(manifest.Digest) *poolstate.State { return m.view.Load().State }
 
 func (m migrated) FinalView(manifest.Digest, duty.Epoch) (logkeeper.View, error) {
-	return logkeeper.View{State: m.state.Load(), OldLog: poollog.Head{Height: 7}}, nil
+	return *m.view.Load(), nil
 }
 
 func (m migrated) View(_ context.Context, pool manifest.Digest, start duty.Epoch) (logkeeper.View, error) {
@@ -293,10 +292,10 @@ func TestMigration(t *testing.T) {
 	old := oldlog.New(oldlog.Definition(5))
 	kept, moved := old.Create(testpool.Ticket(1), testpool.Secret(1), members), old.Create(testpool.Ticket(2), testpool.Secret(2), members)
 	old.Reshare(moved, testpool.Secret(2), []id{2, 3, 4, 5}, 8)
-	pool := old.Close(poollog.Closing{})
-	var state atomic.Pointer[poolstate.State]
-	state.Store(pool.State)
-	run(t, pool, func(logs Logs) Logs { return migrated{logs, &state} }, func(w *world) {
+	pool, head := old.Lane(), poollog.Head{Height: 7}
+	var view atomic.Pointer[logkeeper.View]
+	view.Store(&logkeeper.View{State: pool.State, OldLog: head})
+	run(t, pool, func(logs Logs) Logs { return migrated{logs, &view} }, func(w *world) {
 		w.setVersion(4, firstVersion-1)
 		w.restart()
 		w.expectCleared(kept.PublicKey, true)
@@ -305,21 +304,34 @@ func TestMigration(t *testing.T) {
 			w.Errorf("the old release is at %v, and has got %d frames", w.lastView().OldRelease, len(w.framesFrom(1, 4)))
 		}
 
-		if err := w.Order(mandate.Order{OpenLane: &mandate.OpenLane{}}); err != nil {
-			w.Fatal(err)
-		}
-		state.Store(w.State)
+		opened := logkeeper.View{State: old.Open(old.Opening()).State, OldLog: head}
+		view.Store(&opened)
 		if w.pass(slot); len(w.lastView().OldRelease) > 0 {
 			w.Error("the old release's plans count although the lane is open")
 		}
 
-		for _, self := range members[:2] {
-			vault := vaultOf(self)
-			vault.Pools[pool.State.Pool] = sharedb.PoolMark{OldLog: sharedb.OldLogPosition{Height: 8}}
-			w.vaults[self].Store(vault)
+		locked := []poollog.Outcome{{PublicKey: kept.PublicKey, Generation: 1}}
+		for _, c := range []struct {
+			logkeeper.View
+			inVaults uint64 // of two members: the height that they have seen
+			clears   bool
+		}{
+			{logkeeper.View{State: pool.State, OldLog: head}, 7, true},
+			{logkeeper.View{State: pool.State, OldLog: head, Unheard: true}, 7, false},
+			{logkeeper.View{State: pool.State, OldLog: head, Locked: locked}, 7, false},
+			{logkeeper.View{State: pool.State, OldLog: head}, 8, false},
+			{opened, 8, true},
+			{opened, 9, false},
+		} {
+			view.Store(&c.View)
+			for _, self := range members[:2] {
+				vault := vaultOf(self)
+				vault.Pools[pool.State.Pool] = sharedb.PoolMark{OldLog: sharedb.OldLogPosition{Height: c.inVaults}}
+				w.vaults[self].Store(vault)
+			}
+			w.restart()
+			w.expectCleared(kept.PublicKey, c.clears)
 		}
-		w.restart()
-		w.expectCleared(kept.PublicKey, false)
 		if waits := w.checkers[1].Waits(); waits[0].NoView == "" || !slices.Contains(waits[0].Silent, testpool.Record(2).Name) {
 			w.Errorf("with vaults that know more of the old log, it waits for %+v", waits)
 		}

@@ -39,7 +39,8 @@ type Caller struct {
 	Operators manifest.Roster // their latest records
 	Dial      Dial
 	Timeout   time.Duration
-	// TakesOutdated lets Conns ask an operator of the release before the chain's log. Only a migration does.
+	// TakesOutdated lets Conns ask an operator of the release before the chain's log. Only a migration does,
+	// and the status before it.
 	TakesOutdated bool
 }
 

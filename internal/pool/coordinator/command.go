@@ -40,11 +40,15 @@ type command struct {
 	funded   map[manifest.Digest]bool
 	ledger   *deposits.Ledger // nil until it is needed
 	mandates []*sender.Record // those that must become final for the command to succeed
+
+	soughtEnds    map[manifest.Digest]bool // of the old log: see syncLogs
+	takesOutdated bool                     // it asks only what the earlier release can answer too
 }
 
 // newCommand asks nobody yet.
 func (p *Pool) newCommand(ctx context.Context) *command {
 	c := &command{Pool: p, ctx: ctx, silent: map[cluster.OperatorID]error{}, links: survey.NewLinks()}
+	c.soughtEnds = map[manifest.Digest]bool{}
 	c.sender = &sender.Sender{
 		Payment: p.Payment, Log: p.log, Node: p.Execution, Sync: c.sync, Payer: p.folder.PayerSecret, Progress: p.Progress,
 	}
@@ -63,7 +67,7 @@ func (c *command) read() error {
 
 // readIfPossible is read for a command that can do with an old log. CheckCurrent then says why it had to.
 func (c *command) readIfPossible() error {
-	if err := c.read(); c.ctx.Err() != nil || c.folder.Store.Failed() || errors.Is(err, poolstate.ErrOldLog) {
+	if err := c.read(); c.ctx.Err() != nil || c.folder.Store.Failed() {
 		return err
 	}
 	return nil
@@ -72,7 +76,7 @@ func (c *command) readIfPossible() error {
 func (c *command) syncOnce(ctx context.Context) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	if err := c.log.Sync(ctx, c.Execution, func() []lane.Source { return c.sources(ctx) }); err != nil {
+	if err := c.syncLogs(ctx, func() []lane.Source { return c.sources(ctx) }); err != nil {
 		return err
 	}
 	return c.folder.FollowHotKey(c.State().HotKey.Key)
@@ -87,6 +91,9 @@ func (p *Pool) begin(ctx context.Context) (*command, error) {
 func (c *command) begin() error {
 	if err := c.read(); err != nil {
 		return err
+	}
+	if !c.State().Opened {
+		return poolstate.ErrLaneClosed
 	}
 	if err := cmp.Or(c.CheckCurrent(), c.CheckHotKey()); err != nil {
 		return err
@@ -132,7 +139,9 @@ func (c *command) findFunded() error {
 
 // ask runs some questions over connections that leave out the silent operators, and takes note of further ones.
 func (c *command) ask(questions func(*calls.Conns)) {
-	conns := c.Caller().Connect(c.ctx, c.silent)
+	caller := c.Caller()
+	caller.TakesOutdated = c.takesOutdated
+	conns := caller.Connect(c.ctx, c.silent)
 	defer conns.Close()
 	questions(conns)
 	for id, err := range conns.Results() {

@@ -51,7 +51,7 @@ func (w *world) tamper(change func(*store.Store)) {
 func (w *world) signed(orders ...mandate.Order) *mandatefile.File {
 	w.ok(w.pool.ReadLog(w.Context()))
 	state := w.pool.State()
-	file := mandatefile.New(state, must(state.Draft(time.Now(), orders...)), nil)
+	file := &mandatefile.File{Mandates: must(state.Draft(time.Now(), orders...))}
 	w.ok(file.Sign(must(folder.LoadGuardianKey(w.path("guardian"), password))))
 	return file
 }

@@ -4,42 +4,52 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/calls"
 	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/logcopy"
 	"github.com/splitkey/splitkey/internal/pool/migration"
 )
 
-// ReadOldLog asks the operators for the log that the pool's witnesses have kept. If that is closed, the folder goes by
-// the pool's lane from then on. A folder that has lost its store finds the lane again in this way.
-func (p *Pool) ReadOldLog(ctx context.Context) (*migration.OldLog, error) {
-	if !p.Definition().HasOldLog() {
-		return nil, errors.New("this pool began on the chain, and has nothing to migrate")
+// syncLogs reads the lane. If that shows no opening, the command first asks the operators for the witnesses' log, once.
+// So a pool works before its migration, and any copy of its folder finds the lane afterwards.
+func (c *command) syncLogs(ctx context.Context, sources logcopy.Sources) error {
+	err := c.log.Sync(ctx, c.Execution, sources)
+	for end := poolstate.WantedEnd(err); !c.State().Opened && !c.soughtEnds[end]; end = poolstate.WantedEnd(err) {
+		c.soughtEnds[end] = true
+		if err := c.readOldLog(ctx, end); err != nil {
+			return err
+		}
+		err = c.log.Sync(ctx, c.Execution, sources)
 	}
-	p.Progress("reading the pool's old log", 0, 1)
-	stored, err := p.folder.Store.OldEntries()
+	return err
+}
+
+// readOldLog goes by the old log up to an entry, or with zero by the furthest copy.
+func (c *command) readOldLog(ctx context.Context, end manifest.Digest) (err error) {
+	c.Progress("reading the witnesses' log", 0, 1)
+	ours, err := c.log.OldLog()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	copies := [][]poollog.Decided{stored}
-	if published, err := clusterfile.Load(p.folder.Path(folder.ClusterFile)); err == nil { // or the operators have it all
+	copies := [][]poollog.Decided{ours}
+	if published, err := clusterfile.Load(c.folder.Path(folder.ClusterFile)); err == nil { // or the operators have it all
 		copies = append(copies, published.Old)
 	}
-	old, err := migration.Read(ctx, p.Definition(), p.readerOf, copies...)
-	if err != nil || !old.Closed || p.State().Closing == old.State.Entry {
-		return old, err
+	if c.oldLog, err = migration.Read(ctx, c.Definition(), c.readerOf, end, copies...); err != nil {
+		return err
 	}
-	if err := p.folder.Store.SaveOldEntries(old.Entries); err != nil {
-		return nil, err
+	if c.oldLog.State.Entry == c.State().OldEnd {
+		return nil
 	}
-	return old, cmp.Or(p.folder.MarkMigrated(), p.log.Reload())
+	return c.log.Rebase(c.oldLog.Entries)
 }
 
 // readerOf returns a caller of some operators, with the key of those who may only read.
@@ -52,47 +62,46 @@ func (p *Pool) readerOf(operators manifest.Roster) calls.Caller {
 	return caller
 }
 
-// DraftClosing returns the file that closes an old log, with the signatures of the guardian's keys that are at hand,
-// and how many more it needs. Only the earlier release can add those, and log it.
-func (p *Pool) DraftClosing(
-	ctx context.Context, old *migration.OldLog, choices migration.Choices,
-) (_ poollog.MandateFile, missing int, _ error) {
-	var none poollog.MandateFile
-	p.Progress("asking the members", 0, 1)
-	draft, err := old.DraftClosing(ctx, p.folder.Store, p.State().EpochAt(time.Now()), choices)
-	if err != nil {
-		return none, 0, err
+// Unmigrated returns what the last command has heard of the witnesses' log, or nil if the pool's log is on the chain.
+func (p *Pool) Unmigrated() *migration.OldLog {
+	if p.State().Opened {
+		return nil
 	}
-	guardian := old.State.Guardian
-	for _, key := range p.guardians {
-		if public := manifest.KeyOf(key); !slices.Contains(guardian.Keys, public) {
-			return none, 0, fmt.Errorf("the key %v is none of this pool's guardian", public)
-		}
-		draft.Sign(key)
-	}
-	return poollog.MandateFile{Mandates: []poollog.Mandate{draft}}, max(0, guardian.Threshold-len(draft.Signatures)), nil
+	return p.oldLog
 }
 
-// OpenLane ends a migration, and waits until that is final. It does nothing to a lane that is open.
-func (p *Pool) OpenLane(ctx context.Context, old *migration.OldLog, choices migration.Choices) error {
+// Migrate moves the pool's log from its witnesses to the chain, and waits until that is final. It does nothing more to a
+// pool that is migrated. It calls announce once nothing stands in the way. A folder that lacks the hot key gets a new one.
+func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vault.Cost, announce func(*migration.OldLog)) error {
+	if !p.Definition().HasOldLog() {
+		return errors.New("this pool began on the chain, and has nothing to migrate")
+	}
 	c := p.newCommand(ctx)
-	if err := c.read(); err != nil {
+	if err := cmp.Or(c.read(), c.log.CheckCurrent()); err != nil {
 		return err
 	}
-	if c.State().Opened {
+	old := c.Unmigrated()
+	if old == nil {
 		return c.settle()
 	}
-	order, err := old.Opening(choices)
-	if err != nil {
+	c.Progress("asking the members", 0, 1)
+	order, err := old.Opening(ctx, p.folder.Store, c.State().EpochAt(time.Now()), choices)
+	if err := cmp.Or(old.CheckTakeovers(p.folder.Path(), p.guardianFiles), err); err != nil {
 		return err
 	}
-	if err := c.begin(); err != nil {
-		return err
-	}
-	return c.orderForGood(func() ([]mandate.Order, error) {
-		if c.State().Opened { // by a rival command
-			return nil, nil
+	announce(old)
+	hotKey := c.State().HotKey.Key
+	if c.CheckHotKey() != nil {
+		if hotKey, err = p.folder.MakeNextKey(cost); err != nil {
+			return err
 		}
-		return []mandate.Order{order}, nil
-	})
+	}
+	order.HotKey = mandate.Ed25519(hotKey)
+	err = c.order(just(mandate.Order{OpenLane: order}))
+	if errors.Is(err, poolstate.ErrOpened) { // by a rival, or by a run that was killed
+		return p.newCommand(ctx).settle()
+	} else if err != nil {
+		return err
+	}
+	return c.settle()
 }

@@ -10,7 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
@@ -21,18 +23,21 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
-// cutShortAndClosed leaves a folder as the earlier release does, if it logs only the first of some policies.
-// The old log is then closed.
-func (w *world) cutShortAndClosed(fixture released.Fixture, policies ...poollog.PoolPolicy) {
+// cutShort leaves a folder as the earlier release does, if it logs only the first of some policies.
+// It returns the record that then migrates the pool.
+func (w *world) cutShort(fixture released.Fixture, policies ...poollog.PoolPolicy) anchor.Append {
 	f := must(folder.Open(w.Context(), fixture.Path("pool"), folder.Access{Password: released.Password}))
 	guardian := must(folder.LoadGuardianKey(fixture.Path("guardian", "guardian.vault"), released.GuardianPassword))
 	entries := must(f.Store.OldEntries())
 	state := must(poollog.Fold(f.Definition, entries))
+	opening := &mandate.OpenLane{HotKey: mandate.Ed25519(state.HotKey.Key)}
 	decide := func(m poollog.Mandate) {
 		decided := poollog.Decided{Entry: oldlog.Next(state, poollog.Change{Mandate: &m})}
 		for _, witness := range state.Witnesses.IDs() {
 			identity := must(operator.OpenShareDB(fixture.Path(state.Operators[witness].Name), released.Password)).Contents().Identity
 			decided.Quorum.Votes = append(decided.Quorum.Votes, poollog.SignVote(witness, identity, poollog.Commit, 0, decided.Digest()))
+			end := mandate.SignedEnd{Witness: witness, Signature: poollog.SignEnd(identity, decided.Digest())}
+			opening.End, opening.Witnesses = decided.Digest(), append(opening.Witnesses, end)
 		}
 		entries = append(entries, decided)
 		state = must(poollog.Fold(f.Definition, entries))
@@ -52,11 +57,9 @@ func (w *world) cutShortAndClosed(fixture released.Fixture, policies ...poollog.
 	}
 	w.ok(manifest.Save(f.Path("unfinished-policy", fmt.Sprintf("%x.json", name.Sum(nil))), poollog.MandateFile{Mandates: series}))
 	decide(series[0])
-	closing := must(state.DraftClosing(poollog.Closing{Furthest: fixture.Seen.Epoch}))
-	closing.Sign(guardian)
-	decide(closing)
 	w.ok(f.Store.SaveOldEntries(entries))
 	w.ok(f.Close())
+	return oldlog.Seal((&oldlog.Pool{State: state, Entries: entries}).Lane(), opening, guardian)
 }
 
 func TestAScheduleThatIsOwedFromBeforeTheMigrationIsBroughtBack(t *testing.T) {
@@ -65,7 +68,7 @@ func TestAScheduleThatIsOwedFromBeforeTheMigrationIsBroughtBack(t *testing.T) {
 		const later = 100_000
 		w, fixture, scheduled := &world{T: t}, released.Unpack(t, "943b0e31"), duty.Address{3}
 		time.Sleep(time.Until(fixture.ChainStart.Add(5 * time.Minute)))
-		w.cutShortAndClosed(fixture,
+		opening := w.cutShort(fixture,
 			poollog.PoolPolicy{From: fixture.Seen.Epoch, Policy: manifest.Policy{FeeRecipient: duty.Address{2}}},
 			poollog.PoolPolicy{From: later, Policy: manifest.Policy{FeeRecipient: scheduled}})
 
@@ -74,6 +77,8 @@ func TestAScheduleThatIsOwedFromBeforeTheMigrationIsBroughtBack(t *testing.T) {
 		w.ok(p.UnlockGuardian(fixture.Path("guardian", "guardian.vault"), released.GuardianPassword))
 		chain, spec := ledger.New(ledger.Config{}), must(p.ChainSpec())
 		chain.Begin(spec, ledger.Steady(spec))
+		chain.Submit(opening.Call())
+		time.Sleep(time.Minute)
 		p.Execution = chain.Connect(t.Context(), poolsNode)
 		w.ok(errorOf(p.SetPolicy(t.Context(), 0, newGraffiti)))
 		w.equal("the later policy", p.State().PolicyAt(manifest.Digest{}, later).FeeRecipient, scheduled)

@@ -63,7 +63,7 @@ func (c *command) finishOwnSeries() error {
 			owed := file.Mandates[logged:]
 			err = poolstate.ErrStale
 			if path == c.seriesPath(file.Mandates) {
-				err = c.enact(mandatefile.New(c.State(), owed, nil))
+				err = c.enact(&mandatefile.File{Mandates: owed})
 			}
 			if err != nil && !errors.Is(err, poolstate.ErrStale) && !errors.Is(err, poolstate.ErrUntimely) {
 				return fmt.Errorf("%s is still owed: %w; run this again, or remove %s", describeOwed(owed), err, path)

@@ -36,7 +36,7 @@ func (p *Pool) keepSeries(mandates []mandate.Mandate) (covered []string, err err
 	if covered, err = p.seriesCoveredBy(mandates); err != nil || len(mandates) < 2 || !followEachOther(mandates) {
 		return covered, err
 	}
-	return covered, manifest.Save(p.seriesPath(mandates), mandatefile.New(p.State(), mandates, nil))
+	return covered, manifest.Save(p.seriesPath(mandates), &mandatefile.File{Mandates: mandates})
 }
 
 func (p *Pool) seriesPath(mandates []mandate.Mandate) string {

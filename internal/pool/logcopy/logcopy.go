@@ -25,6 +25,8 @@ type Copy struct {
 	folder *folder.Folder
 	node   *execution.Client // of the last reading
 
+	old []poollog.Decided // nil while we go by the old log in the store
+
 	list   lane.List // the headers up to the head
 	stored lane.List // those in the store
 	final  *poolstate.State
@@ -55,9 +57,6 @@ func Open(f *folder.Folder) (*Copy, error) {
 	return c, c.load()
 }
 
-// Reload reads the folder again, once its store has another old log.
-func (c *Copy) Reload() error { return c.load() }
-
 func (c *Copy) load() error {
 	headers, err := c.folder.Store.Headers()
 	if err != nil {
@@ -77,25 +76,6 @@ func (c *Copy) load() error {
 		return err
 	}
 	return nil
-}
-
-// origin returns the state before the lane's first record.
-func (c *Copy) origin() (*poolstate.State, error) {
-	old, err := c.OldLog()
-	if err != nil {
-		return nil, err
-	}
-	return poollog.Begin(c.folder.Definition, c.folder.Genesis(), old)
-}
-
-// OldLog returns the entries that witnesses decided, if the pool is older than the chain's log.
-func (c *Copy) OldLog() ([]poollog.Decided, error) {
-	if !c.folder.Definition.HasOldLog() {
-		return nil, nil
-	}
-	old, err := c.folder.Store.OldEntries()
-	old, _ = poollog.UpToClosing(old)
-	return old, err
 }
 
 func tipOf(s *poolstate.State) anchor.Tip { return anchor.Tip{Word: s.Word, Count: s.Records} }
@@ -192,9 +172,6 @@ func (c *Copy) sync(ctx context.Context, node *execution.Client, others Sources)
 			return err
 		}
 	}
-	if !c.final.HasLane() {
-		return poolstate.ErrOldLog
-	}
 	id := c.final.Lane.ID
 	// The final block comes first, so that the head is no older. A node that has none yet makes nothing final.
 	final, noFinal := read(ctx, node, id, node.Finalized)
@@ -287,6 +264,9 @@ func (c *Copy) finalise(final lane.List) error {
 	count := final.Len() - int(c.final.Records)
 	if count <= 0 {
 		return nil
+	}
+	if err := c.keepOpening(c.ahead[count-1].state); err != nil {
+		return err
 	}
 	// A folder with no snapshot folds records that the store has already, and another folder may share that store.
 	first, common := int(c.final.Records), c.stored.Common(final)

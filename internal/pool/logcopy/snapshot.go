@@ -52,7 +52,7 @@ func (c *Copy) loadSnapshot() (_ *poolstate.State, bodiless []uint64) {
 
 // SaveSnapshot spares the next command the fold of the records that are final now.
 func (c *Copy) SaveSnapshot() error {
-	if c.final.Records == c.snapshotAt || !c.folder.HasHotKey(c.final.HotKey.Key) {
+	if c.final.Records == c.snapshotAt || !c.final.Opened || !c.folder.HasHotKey(c.final.HotKey.Key) {
 		return nil
 	}
 	saved := signedSnapshot{State: c.final.Snapshot(), Bodiless: c.bodiless}

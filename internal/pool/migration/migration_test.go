@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,8 +16,10 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/pool/calls"
@@ -32,11 +35,11 @@ var (
 	key   = whole.PublicKey()
 )
 
-// operator answers as the earlier release does, unless it is upgraded.
+// operator answers as this release does, unless it is outdated.
 type operator struct {
-	down, upgraded bool
+	down, outdated bool
 	entries        []poollog.Decided // nil stands for the pool's
-	standing       func(*poollog.Standing)
+	ending         func(*poollog.Ending)
 	dropped        []poollog.Decided
 	certificate    *manifest.Certificate
 	limit          *duty.Watermark
@@ -75,20 +78,22 @@ func serve[Q, A any](step keyapi.Step[Q, A], conn *keyapi.Conn, r keyapi.Request
 	}
 }
 
-func (f *fleet) answer(o *operator, conn *keyapi.Conn, r keyapi.Request) {
-	entries := f.Entries
+func (f *fleet) answer(id cluster.OperatorID, conn *keyapi.Conn, r keyapi.Request) {
+	o, entries := f.operators[id], f.Entries
 	if o.entries != nil {
 		entries = o.entries
 	}
 	serve(keyapi.Greet, conn, r, func(keyapi.Greeting) keyapi.Welcome {
-		return keyapi.Welcome{Version: map[bool]int{false: keyapi.FirstOnChain - 1, true: keyapi.FirstOnChain}[o.upgraded]}
+		return keyapi.Welcome{Version: map[bool]int{true: keyapi.FirstOnChain - 1, false: keyapi.FirstOnChain}[o.outdated]}
 	})
-	serve(keyapi.Standing, conn, r, func(keyapi.None) (s poollog.Standing) {
-		s.Head = poollog.Head{Takeover: f.State.Takeover, Height: uint64(len(entries)), Entry: entries[len(entries)-1].Digest()}
-		if o.standing != nil {
-			o.standing(&s)
+	head := poollog.Head{Takeover: f.State.Takeover, Height: uint64(len(entries)), Entry: entries[len(entries)-1].Digest()}
+	serve(keyapi.Standing, conn, r, func(keyapi.None) poollog.Standing { return poollog.Standing{Head: head} })
+	serve(keyapi.Ending, conn, r, func(keyapi.None) poollog.Ending {
+		ending := poollog.Ending{Head: head, Signature: new(poollog.SignEnd(testpool.Identity(id), head.Entry))}
+		if o.ending != nil {
+			o.ending(&ending)
 		}
-		return s
+		return ending
 	})
 	serve(keyapi.Fetch, conn, r, func(after poollog.Head) []poollog.Decided { return entries[min(int(after.Height), len(entries)):] })
 	serve(keyapi.ListDropped, conn, r, func(keyapi.None) (digests []manifest.Digest) {
@@ -113,27 +118,33 @@ func (f *fleet) dial(_ context.Context, record manifest.OperatorRecord, _ ed2551
 	go func() {
 		conn := &keyapi.Conn{Conn: theirs}
 		for r, err := conn.Next(time.Minute); err == nil; r, err = conn.Next(time.Minute) {
-			f.answer(o, conn, r)
+			f.answer(record.ID, conn, r)
 		}
 	}()
 	return &keyapi.Conn{Conn: ours}, nil
 }
 
-func (f *fleet) read(copies ...[]poollog.Decided) *OldLog {
+func (f *fleet) read(end manifest.Digest, copies ...[]poollog.Decided) *OldLog {
 	callerFor := func(operators manifest.Roster) calls.Caller {
 		return calls.Caller{Pool: f.State.Pool, Operators: operators, Dial: f.dial, Timeout: time.Minute}
 	}
-	return testpool.Must(Read(f.t.Context(), *f.State.Definition, callerFor, copies...))
+	return testpool.Must(Read(f.t.Context(), *f.State.Definition, callerFor, end, copies...))
 }
 
-func (f *fleet) draft(choices Choices) (poollog.Mandate, error) {
+func (f *fleet) draft(choices Choices) (*mandate.OpenLane, error) {
 	s := testpool.Must(store.Open(f.t.Context(), filepath.Join(f.t.TempDir(), "pool.db"), f.State.Pool, nil))
 	defer func() { testpool.Must(0, s.Close()) }()
-	return f.read().DraftClosing(f.t.Context(), s, present, choices)
+	return f.read(manifest.Digest{}).Opening(f.t.Context(), s, present, choices)
+}
+
+// open panics unless the lane takes an order.
+func (f *fleet) open(order *mandate.OpenLane) *poolstate.State {
+	order.HotKey = mandate.Ed25519(f.State.HotKey.Key)
+	return f.Open(order).State
 }
 
 func down(o *operator)     { o.down = true }
-func upgraded(o *operator) { o.upgraded = true }
+func outdated(o *operator) { o.outdated = true }
 func limited(o *operator)  { o.limit = new(testpool.Watermark(70)) }
 
 func (f *fleet) takeOver() {
@@ -143,17 +154,12 @@ func (f *fleet) takeOver() {
 	f.Entries = append(f.Entries, poollog.Decided{Entry: entry, Quorum: oldlog.Votes(poollog.Endorse, 0, entry, 1, 2, 3)})
 }
 
+// lock has one witness locked on an entry that moves the key on.
 func (f *fleet) lock(by ...cluster.OperatorID) {
-	entry := oldlog.Next(f.State, poollog.Change{Confirm: &manifest.Digest{}})
-	f.operators[1].standing = func(s *poollog.Standing) {
-		s.Lock = &poollog.Lock{Entry: entry, Prepares: oldlog.Votes(poollog.Prepare, 1, entry, by...)}
+	entry := oldlog.Next(f.State, poollog.Change{Sharings: []poollog.Outcome{{PublicKey: key, Generation: 2}}})
+	f.operators[1].ending = func(e *poollog.Ending) {
+		e.Lock = &poollog.Lock{Entry: entry, Prepares: oldlog.Votes(poollog.Prepare, 1, entry, by...)}
 	}
-}
-
-func (f *fleet) cancelledAt(some ...cluster.OperatorID) {
-	f.Order(poollog.Order{Delay: new(time.Hour)})
-	wait := poollog.Wait{Mandate: f.State.LastMandate, Cancelled: true}
-	f.each(some, func(o *operator) { o.standing = func(s *poollog.Standing) { s.Waits = []poollog.Wait{wait, wait} } })
 }
 
 // unprovedHistory begins the log again, with an import as the first release logged it.
@@ -167,27 +173,24 @@ func (f *fleet) unprovedHistory(until duty.Epoch) {
 	f.each(testpool.IDs(1, 4), func(o *operator) { o.certificate = &c })
 }
 
-func TestWhenALogMayBeClosed(t *testing.T) {
+func TestWhenAPoolMayMigrate(t *testing.T) {
 	for name, c := range map[string]struct {
 		prepare func(*fleet)
 		refusal error  // whatever the guardian accepts
 		doubt   string // until it accepts the key
 	}{
 		"nothing is amiss":                {prepare: func(*fleet) {}},
-		"f witnesses and f members fail":  {prepare: func(f *fleet) { f.each(ids{1, 5}, down) }},
-		"the members have upgraded":       {prepare: func(f *fleet) { f.each(ids{5, 6, 7, 8}, upgraded) }},
+		"f members fail":                  {prepare: func(f *fleet) { f.each(ids{5}, down) }},
+		"the members have yet to upgrade": {prepare: func(f *fleet) { f.each(ids{5, 6, 7, 8}, outdated) }},
 		"a witness makes a lock up":       {prepare: func(f *fleet) { f.lock(1) }},
-		"a cancelled mandate waits":       {prepare: func(f *fleet) { f.cancelledAt(1, 2, 3) }},
 		"an unproved history has passed":  {prepare: func(f *fleet) { f.unprovedHistory(present) }},
 		"no import can have chosen one":   {prepare: func(f *fleet) { f.unprovedHistory(present + mostLead + 1) }},
-		"two witnesses are down":          {func(f *fleet) { f.each(ids{1, 2}, down) }, ErrFewWitnesses, ""},
-		"two witnesses have upgraded":     {func(f *fleet) { f.each(ids{1, 2}, upgraded) }, ErrFewWitnesses, ""},
-		"two witnesses are behind":        {func(f *fleet) { f.each(ids{1, 2}, func(o *operator) { o.entries = f.Entries[:4] }) }, ErrFewWitnesses, ""},
-		"a witness is locked":             {func(f *fleet) { f.lock(1, 2, 3) }, ErrLocked, ""},
-		"few hold a cancellation":         {func(f *fleet) { f.cancelledAt(1, 2) }, poollog.ErrMandateWaits, ""},
-		"a move is open":                  {func(f *fleet) { f.Order(oldlog.Create(testpool.IDs(1, 4), manifest.Digest{1})) }, poollog.ErrMoveOpen, ""},
-		"a move has no certificate":       {func(f *fleet) { f.each(testpool.IDs(1, 8), func(o *operator) { o.certificate = f.first }) }, ErrUncertified, ""},
-		"over f members have handed over": {func(f *fleet) { f.each(ids{5, 6}, limited) }, ErrHandedOver, ""},
+		"a witness is down":               {func(f *fleet) { f.each(ids{1}, down) }, ErrNotUpgraded, ""},
+		"a witness has yet to upgrade":    {func(f *fleet) { f.each(ids{1}, outdated) }, ErrNotUpgraded, ""},
+		"two witnesses are behind":        {func(f *fleet) { f.each(ids{1, 2}, func(o *operator) { o.entries = f.Entries[:4] }) }, ErrFewEnds, ""},
+		"a witness is locked":             {func(f *fleet) { f.lock(1, 2, 3) }, nil, "may have been decided"},
+		"a move has no certificate":       {func(f *fleet) { f.each(testpool.IDs(1, 8), func(o *operator) { o.certificate = f.first }) }, nil, "no certificate"},
+		"over f members have handed over": {func(f *fleet) { f.each(ids{5, 6}, limited) }, nil, "shown by op5, op6"},
 		"one member has handed over":      {func(f *fleet) { f.each(ids{8}, limited) }, nil, "shown by op8"},
 		"one member has another sharing":  {func(f *fleet) { f.operators[5].certificate = new(manifest.Certificate) }, nil, "shown by op5"},
 		"over f members are down":         {func(f *fleet) { f.each(ids{5, 8}, down) }, nil, "do not answer: op5, op8"},
@@ -213,8 +216,8 @@ func TestWhenALogMayBeClosed(t *testing.T) {
 			if !errors.Is(err, c.refusal) {
 				t.Fatalf("with the key accepted: got %v, want %v", err, c.refusal)
 			}
-			if _, closes := draft.Closes(); err == nil && (!closes || draft.Previous != f.State.LastMandate) {
-				t.Errorf("the draft is %+v", draft)
+			if err == nil {
+				f.open(draft)
 			}
 		})
 	}
@@ -226,59 +229,89 @@ func TestAnOverruledHistoryIsDropped(t *testing.T) {
 	if _, err := f.draft(Choices{Overruled: []tbls.PublicKey{{1}}}); err == nil || !strings.Contains(err.Error(), "no imported key") {
 		t.Errorf("another key gives %v", err)
 	}
-	f.Order(testpool.Must(f.draft(Choices{Overruled: []tbls.PublicKey{key}})).Order)
-	state := testpool.Must(poollog.Begin(*f.State.Definition, 0, f.read().Entries))
-	if got := state.InOrder()[0].History(); !state.HasLane() || got != (duty.Watermark{}) {
+	state := f.open(testpool.Must(f.draft(Choices{Overruled: []tbls.PublicKey{key}})))
+	if got := state.InOrder()[0].History(); got != (duty.Watermark{}) {
 		t.Errorf("the lane begins with the history %+v", got)
 	}
 }
 
 func TestTheFurthestValidCopyIsRead(t *testing.T) {
 	f := newFleet(t)
-	unclosed := f.Entries
-	f.Close(poollog.Closing{})
-	forged := append(slices.Clip(unclosed), f.Entries[len(unclosed)])
-	forged[len(unclosed)].Quorum.Votes = nil
-	f.each(testpool.IDs(1, 7), func(o *operator) { o.entries = unclosed })
-	f.operators[1].entries, f.operators[8].upgraded = forged, true
+	shorter, end := f.Entries, f.State.Entry
+	f.Order(poollog.Order{Vouch: &poollog.Vouch{}})
+	forged := append(slices.Clip(shorter), poollog.Decided{Entry: f.Entries[len(shorter)].Entry})
+	f.each(testpool.IDs(1, 7), func(o *operator) { o.entries = shorter })
+	f.operators[1].entries, f.operators[8].outdated = forged, true
 
-	// Only an upgraded operator has the closing entry, and only the log names that operator.
-	if log := f.read(forged, unclosed[:1]); !log.Closed || log.State.Entry != f.State.Entry || len(log.Accounts) != 8 {
+	// Only one operator has the last entry, and only the log names that operator.
+	if log := f.read(manifest.Digest{}, forged, shorter[:1]); log.State.Entry != f.State.Entry || len(log.Accounts) != 8 {
 		t.Errorf("it has come to entry %d, from %d operators", log.State.Height, len(log.Accounts))
 	}
+	for _, ours := range [][]poollog.Decided{nil, f.Entries} {
+		if log := f.read(end, ours); log.State.Entry != end {
+			t.Errorf("for an opening's end, it has come to entry %d", log.State.Height)
+		}
+	}
 	f.operators[8].down = true
-	if log := f.read(); log.Closed || len(log.Entries) != len(unclosed) {
-		t.Errorf("it has come to entry %d", log.State.Height)
+	if log := f.read(manifest.Digest{}); len(log.Entries) != len(shorter) || log.CheckHeard() != nil {
+		t.Errorf("it has come to entry %d: %v", log.State.Height, log.CheckHeard())
+	}
+	f.operators[2].down = true
+	if err := f.read(manifest.Digest{}).CheckHeard(); !errors.Is(err, ErrUnheard) {
+		t.Errorf("with one witness down and one that claims more: %v", err)
 	}
 }
 
-func TestALaneOpensOnlyOnceNoWitnessCanRunTheEarlierRelease(t *testing.T) {
+func TestAPoolMigratesWithoutAtMostFWitnesses(t *testing.T) {
 	f := newFleet(t)
-	f.Close(poollog.Closing{})
-	closed := f.Entries
-	opening := func(choices Choices, want string) {
+	opening := func(want string, gone ...cluster.OperatorID) {
 		t.Helper()
-		order, err := f.read(closed).Opening(choices)
+		order, err := f.draft(Choices{Gone: gone})
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
-		}
-		if err == nil && !slices.Equal(order.OpenLane.Gone, choices.Gone) {
-			t.Errorf("the order names %v as gone", order.OpenLane.Gone)
+		} else if err == nil {
+			f.open(order)
 		}
 	}
-	f.each(ids{1, 2, 3}, upgraded)
-	opening(Choices{Gone: ids{4}}, "the earlier release: op4")
+	f.each(ids{4, 5}, outdated)
+	opening("the earlier release: op4.")
+	opening("", 4)
 	f.each(ids{4}, down)
-	opening(Choices{}, "do not answer: op4")
-	opening(Choices{Gone: ids{4}}, "")
-
-	// An old command has imported the key again, after the closing.
-	f.Append(poollog.Change{Watermarks: []poollog.Outcome{poollog.OutcomeOf(&f.first.Sharing, testpool.Watermark(500))}})
-	opening(Choices{Gone: ids{4}}, "after the log was closed")
-	// Only the earlier release serves such an entry, so the guardian must hear of it before the last witness upgrades.
-	opening(Choices{}, "after the log was closed")
-	opening(Choices{Gone: ids{4}, Accepted: []tbls.PublicKey{key}}, "")
-	if old, silent := f.read().Outdated(); !slices.Equal(old, testpool.IDs(5, 8)) || !slices.Equal(silent, ids{4}) {
+	opening("do not answer: op4")
+	opening("", 4)
+	f.each(ids{3}, outdated)
+	opening("these have not: op3, op4", 3, 4)
+	if old, silent := f.read(manifest.Digest{}).Outdated(); !slices.Equal(old, ids{3, 5}) || !slices.Equal(silent, ids{4}) {
 		t.Errorf("%v are outdated, and %v silent", old, silent)
+	}
+}
+
+// Once the witnesses have upgraded, nobody could finish or withdraw these.
+func TestWhatIsUnfinishedIsNamedAndHoldsNothingUp(t *testing.T) {
+	f := newFleet(t)
+	f.Order(oldlog.Create(testpool.IDs(1, 4), manifest.Digest{1}))
+	f.Order(poollog.Order{Delay: new(time.Hour)})
+	f.Order(poollog.Order{Rule: &poollog.StandingRule{Spares: ids{1}, After: time.Hour, Pause: time.Hour}})
+	f.open(testpool.Must(f.draft(Choices{})))
+	if lapsing := f.read(manifest.Digest{}).Lapsing(); len(lapsing) != 3 {
+		t.Errorf("it names %q", lapsing)
+	}
+}
+
+func TestANotedTakeoverThatTheLogLacksHoldsTheMigrationUp(t *testing.T) {
+	for _, name := range []string{"takeovers/takeover-1.json", "guardian.takeover-1.json"} {
+		f, dir := newFleet(t), t.TempDir()
+		guardian := []string{filepath.Join(dir, "guardian")}
+		testpool.Must(0, os.WriteFile(guardian[0], nil, 0o600))
+		left := f.read(manifest.Digest{})
+		f.takeOver()
+		note := poollog.MandateFile{Mandates: []poollog.Mandate{*f.Entries[len(f.Entries)-1].Mandate}}
+		testpool.Must(0, manifest.Save(filepath.Join(dir, name), note))
+		if err := left.CheckTakeovers(dir, guardian); !errors.Is(err, ErrLaterTakeover) {
+			t.Errorf("with %s, the branch before it gives %v", name, err)
+		}
+		testpool.Must(0, f.read(manifest.Digest{}).CheckTakeovers(dir, guardian))
+		testpool.Must(0, os.Rename(filepath.Join(dir, name), filepath.Join(dir, name+".unfinished")))
+		testpool.Must(0, left.CheckTakeovers(dir, guardian))
 	}
 }

@@ -1,16 +1,15 @@
-// Package migration reads the log of a pool that witnesses have kept, and says whether that log may be closed, and
-// whether the pool's lane may be opened. It changes nothing at any operator.
+// Package migration reads the log of a pool that witnesses have kept, and says whether the pool's lane may go on from it.
+// It changes nothing at any operator.
 //
-// A migration has three steps. The guardian closes the old log, which the earlier release still writes. The operators
-// upgrade, and the witnesses last. The guardian then opens the lane. The validators sign throughout, but no key is made
-// or moved between the first step and the last.
+// The operators upgrade in any order. An upgraded witness votes no more, and signs where its log ends. The guardian then
+// opens the lane, in one record with those signatures. The validators sign throughout.
 package migration
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
@@ -26,30 +25,28 @@ const mostAtOnce = 64
 
 // OldLog is the furthest copy of a pool's old log that anybody has shown, and what the operators say of their own.
 type OldLog struct {
-	Entries []poollog.Decided // up to the closing mandate, if there is one
-	State   *poollog.State    // after those
-	Closed  bool
-	Later   []poollog.Decided // what the witnesses have decided after the closing mandate
+	Entries []poollog.Decided
+	State   *poollog.State // after those
 	// Accounts has each operator that has answered.
 	Accounts map[cluster.OperatorID]Account
 
 	caller calls.Caller
 }
 
-// Account is what one operator says. It comes with no proof.
+// Account is what one operator says.
 type Account struct {
+	poollog.Ending
 	Upgraded bool
-	Standing poollog.Standing  // zero if it is upgraded
-	Dropped  []manifest.Digest // likewise
 }
 
 // Read asks every operator that the log knows, and goes on with each that a later entry brings. It starts from the
-// furthest of some copies that is valid. The function callerFor returns a caller of some operators, with the reader's key.
+// furthest of some copies that is valid. With an end that is not zero, it stops at that entry once it has found it.
+// The function callerFor returns a caller of some operators, with the reader's key.
 func Read(
 	ctx context.Context, definition manifest.PoolDefinition, callerFor func(manifest.Roster) calls.Caller,
-	copies ...[]poollog.Decided,
+	end manifest.Digest, copies ...[]poollog.Decided,
 ) (*OldLog, error) {
-	best := verified{turn: make(chan struct{}, 1), state: poollog.NewState(definition)}
+	best := verified{turn: make(chan struct{}, 1), state: poollog.NewState(definition), end: end}
 	for _, entries := range copies {
 		best.consider(entries)
 	}
@@ -73,13 +70,8 @@ func Read(
 			}
 		})
 	}
-	log.Entries, log.Closed = poollog.UpToClosing(best.entries)
-	log.State, log.Later = best.state, best.entries[len(log.Entries):]
-	var err error
-	if len(log.Later) > 0 {
-		log.State, err = poollog.Fold(definition, log.Entries)
-	}
-	return log, cmp.Or(ctx.Err(), err)
+	log.Entries, log.State = best.entries, best.state
+	return log, ctx.Err()
 }
 
 // verified is the furthest valid copy so far.
@@ -89,25 +81,23 @@ type verified struct {
 	turn    chan struct{}
 	entries []poollog.Decided
 	state   *poollog.State
+	end     manifest.Digest
 }
 
-func headOf(s *poollog.State) poollog.Head {
-	return poollog.Head{Takeover: s.Takeover, Height: s.Height, Entry: s.Entry}
-}
-
-// consider takes a copy that is valid and further. Once a copy is closed, only one that goes on from it can replace it.
+// consider takes a copy that is valid, and has the end or is further.
 func (v *verified) consider(entries []poollog.Decided) {
-	if len(entries) == 0 || entries[len(entries)-1].Digest() == v.state.Entry {
+	entries, hasEnd := poollog.UpTo(v.state.Pool, entries, v.end)
+	if len(entries) == 0 || v.state.Entry == v.end || entries[len(entries)-1].Digest() == v.state.Entry {
 		return
 	}
-	if ours, closed := poollog.UpToClosing(v.entries); closed {
-		if len(entries) < len(ours) || entries[len(ours)-1].Digest() != ours[len(ours)-1].Digest() {
-			return
-		}
-	}
-	if state, err := poollog.Fold(*v.state.Definition, entries); err == nil && headOf(state).AheadOf(headOf(v.state)) {
+	if state, err := poollog.Fold(*v.state.Definition, entries); err == nil && (hasEnd || state.Head().AheadOf(v.state.Head())) {
 		v.entries, v.state = entries, state
 	}
+}
+
+// wants reports whether a copy with this head is worth fetching.
+func (v *verified) wants(head poollog.Head) bool {
+	return v.state.Entry != v.end && (head.Entry == v.end || head.AheadOf(v.state.Head()))
 }
 
 // hear takes an operator's account, and any entries that it has beyond the best copy.
@@ -117,20 +107,13 @@ func (l *OldLog) hear(ctx context.Context, id cluster.OperatorID, best *verified
 		return account, err
 	}
 	defer hangUp()
-	if account.Upgraded = welcome.Version >= keyapi.FirstOnChain; !account.Upgraded {
-		standing, err := keyapi.Standing.AskOne(conn, keyapi.None{}, l.caller.Timeout)
-		if err := cmp.Or(err, standing.Err()); err != nil {
-			return account, err
-		}
-		dropped, err := keyapi.ListDropped.AskOne(conn, keyapi.None{}, l.caller.Timeout)
-		if err := cmp.Or(err, dropped.Err()); err != nil {
-			return account, err
-		}
-		account.Standing, account.Dropped = standing.Answer, dropped.Answer
+	account.Upgraded = welcome.Version >= keyapi.FirstOnChain
+	if account.Ending, err = keyapi.AskEnding(conn, welcome, l.caller.Timeout); err != nil {
+		return account, err
 	}
 	best.turn <- struct{}{}
 	defer func() { <-best.turn }()
-	if _, closed := poollog.UpToClosing(best.entries); account.Upgraded && !closed || account.Standing.Head.AheadOf(headOf(best.state)) {
+	if best.wants(account.Head) {
 		entries, _ := keyapi.FetchOldLog(conn, *best.state.Definition, best.entries, l.caller.Timeout) // others may have more
 		best.consider(entries)
 	}
@@ -149,10 +132,11 @@ func (l *OldLog) call(ctx context.Context, id cluster.OperatorID) (_ *keyapi.Con
 	return conn, welcome, func() { stop(); _ = conn.Close() }, nil
 }
 
-// Names returns those of some operators.
-func (l *OldLog) Names(ids []cluster.OperatorID) (names []string) {
+// Names lists those of some operators.
+func (l *OldLog) Names(ids []cluster.OperatorID) string {
+	var names []string
 	for _, id := range ids {
 		names = append(names, l.State.Operators[id].Name)
 	}
-	return names
+	return strings.Join(names, ", ")
 }

@@ -1,18 +1,54 @@
 package migration
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
-// ErrNotUpgraded says that a witness of the old log may still run the earlier release.
-var ErrNotUpgraded = errors.New("the old log is closed, and its witnesses have yet to upgrade")
+// mostLead is how many epochs ahead an import of the earlier release could begin.
+const mostLead = 2000
+
+// Choices are what only the guardian can decide.
+type Choices struct {
+	// Accepted keys migrate in spite of a Doubt.
+	Accepted []tbls.PublicKey
+	// Overruled keys keep only the histories that their owners have proved.
+	Overruled []tbls.PublicKey
+	// Gone witnesses are not waited for. One that runs the earlier release afterwards counts as a liar.
+	Gone []cluster.OperatorID
+}
+
+// Why the witnesses' word is not enough. Each passes with time, as they upgrade, come back or catch up.
+var (
+	ErrUnheard     = errors.New("too few of the pool's witnesses answer to show that their log has no later entry")
+	ErrNotUpgraded = errors.New("the pool can migrate once its witnesses have upgraded")
+	ErrFewEnds     = errors.New("fewer than two thirds of the witnesses have signed the last entry of their log")
+)
+
+// CheckHeard fails unless 2f+1 witnesses have shown no more than the log has.
+func (l *OldLog) CheckHeard() error {
+	unheard := slices.DeleteFunc(l.State.Witnesses.IDs(), func(id cluster.OperatorID) bool {
+		account, answers := l.Accounts[id]
+		return answers && account.ShowsNoMore(l.State.Head())
+	})
+	if len(unheard) > l.State.Witnesses.F() {
+		return fmt.Errorf("%w; these do not: %s", ErrUnheard, l.Names(unheard))
+	}
+	return nil
+}
 
 // Outdated returns the serving operators that answer with the earlier release, and those that do not answer.
 func (l *OldLog) Outdated() (old, silent []cluster.OperatorID) {
@@ -26,45 +62,84 @@ func (l *OldLog) Outdated() (old, silent []cluster.OperatorID) {
 	return old, silent
 }
 
-// Opening returns the order that opens the lane of a closed log.
+// Opening returns the order that opens the lane, but for its hot key. It keeps in the store the certificates that it finds.
 //
-// A member that runs the earlier release asks only the witnesses whether it may sign, and they know nothing of the lane.
-// So no switch may come while they can answer.
-func (l *OldLog) Opening(choices Choices) (mandate.Order, error) {
-	var old, silent, gone []cluster.OperatorID
-	for _, id := range l.State.Witnesses.IDs() {
-		switch account, answers := l.Accounts[id]; {
-		case answers && !account.Upgraded:
-			old = append(old, id)
-		case !answers && slices.Contains(choices.Gone, id):
-			gone = append(gone, id)
-		case !answers:
-			silent = append(silent, id)
+// No check goes stale while the guardian signs. The witnesses vote no more, and have shown any entry that can still be
+// decided.
+func (l *OldLog) Opening(ctx context.Context, s *store.Store, present duty.Epoch, choices Choices) (*mandate.OpenLane, error) {
+	order := &mandate.OpenLane{End: l.State.Entry, Furthest: present + mostLead}
+	for _, key := range choices.Overruled {
+		ticket := manifest.ImportTicket(key)
+		if l.State.Validators[ticket] == nil {
+			return nil, fmt.Errorf("%v is no imported key of this pool", key)
 		}
+		order.Overruled = append(order.Overruled, ticket)
 	}
-	var lacking []string
-	if len(old) > 0 {
-		lacking = append(lacking, "these run the earlier release: "+strings.Join(l.Names(old), ", "))
+	var err error
+	order.Witnesses, err = l.signedEnds()
+	if err := cmp.Or(l.checkUpgraded(choices.Gone), err); err != nil {
+		return nil, err
 	}
-	if len(silent) > 0 {
-		lacking = append(lacking, "these do not answer: "+strings.Join(l.Names(silent), ", ")+
-			" (name one with --gone only if it will never run the earlier release again)")
+	ofMembers, err := l.memberDoubts(ctx, s)
+	if err != nil {
+		return nil, err
 	}
-	doubted := choices.check(l.laterDoubts())
-	if len(lacking) > 0 {
-		return mandate.Order{}, errors.Join(fmt.Errorf("%w; %s", ErrNotUpgraded, strings.Join(lacking, "; ")), doubted)
-	}
-	return mandate.Order{OpenLane: &mandate.OpenLane{Gone: gone}}, doubted
+	ofDropped, err := l.droppedDoubts(ctx, s)
+	doubts := slices.Concat(ofMembers, ofDropped, l.lockDoubts(), l.historyDoubts(order, present))
+	return order, cmp.Or(err, ctx.Err(), choices.check(doubts))
 }
 
-// laterDoubts has the keys that an entry names after the closing. No upgraded operator serves such an entry, so these
-// must be told while the witnesses have yet to upgrade.
-func (l *OldLog) laterDoubts() (doubts []Doubt) {
-	for _, entry := range l.Later {
-		for _, o := range slices.Concat(entry.Sharings, entry.Watermarks) {
-			doubts = append(doubts, Doubt{o.PublicKey, fmt.Sprintf("entry %d names it after the log was closed, and the lane lacks that. "+
-				"A witness that has seen that entry gives and takes no view of a start", entry.Height)})
+// checkUpgraded waits for all, although 2f+1 would do, so that f may go back to an old image.
+// A member that runs the earlier release asks only the witnesses whether it may sign, and those know nothing of the lane.
+func (l *OldLog) checkUpgraded(gone []cluster.OperatorID) error {
+	isExcused := func(id cluster.OperatorID) bool { return !l.State.Witnesses.Has(id) || slices.Contains(gone, id) }
+	old, silent := l.Outdated()
+	old, silent = slices.DeleteFunc(old, isExcused), slices.DeleteFunc(silent, isExcused)
+	var lacking []string
+	if len(old) > 0 {
+		lacking = append(lacking, "these run the earlier release: "+l.Names(old))
+	}
+	if len(silent) > 0 {
+		lacking = append(lacking, "these do not answer: "+l.Names(silent))
+	}
+	if len(lacking) > 0 {
+		return fmt.Errorf("%w; %s. Run this command again then. To go on without up to %d of them, name each with --gone",
+			ErrNotUpgraded, strings.Join(lacking, "; "), l.State.Witnesses.F())
+	}
+	return nil
+}
+
+func (l *OldLog) signedEnds() (ends []mandate.SignedEnd, _ error) {
+	var lacking []cluster.OperatorID
+	for _, id := range l.State.Witnesses.IDs() {
+		signature := l.Accounts[id].Signature
+		if signature != nil && (poollog.Vote{Witness: id, Signature: *signature}).Holds(l.State.Witnesses, poollog.End, 0, l.State.Entry) {
+			ends = append(ends, mandate.SignedEnd{Witness: id, Signature: *signature})
+		} else {
+			lacking = append(lacking, id)
 		}
 	}
-	return doubts
+	if len(lacking) > l.State.Witnesses.F() {
+		return nil, fmt.Errorf("%w; these have not: %s. An upgraded witness catches up within an epoch, "+
+			"if it can call the others: run this command again then", ErrFewEnds, l.Names(lacking))
+	}
+	return ends[:l.State.Witnesses.Threshold()], nil
+}
+
+// Lapsing says what ends with the old log, and must be ordered again.
+func (l *OldLog) Lapsing() (lapsing []string) {
+	open := slices.DeleteFunc(l.State.InOrder(), func(v *poollog.Validator) bool { return v.Open == nil })
+	if len(open) > 0 {
+		lapsing = append(lapsing, fmt.Sprintf("the keys that are yet to be made, imported, moved or stopped (%d)", len(open)))
+	}
+	if len(l.State.Waiting) > 0 {
+		lapsing = append(lapsing, fmt.Sprintf("the mandates that wait for the delay, or were cancelled (%d)", len(l.State.Waiting)))
+	}
+	if l.State.Rule != nil {
+		lapsing = append(lapsing, "the standing rule")
+	}
+	if len(l.locked()) > 0 {
+		lapsing = append(lapsing, "an entry that a command has left half decided")
+	}
+	return lapsing
 }

@@ -29,6 +29,8 @@ type LogSummary struct {
 	HasHotKey   bool         `json:"has_hot_key"` // without it, the members say nothing of their validators
 	// Unread says why the execution node has not shown the present log. Changes wait meanwhile, and the rest may be old.
 	Unread string `json:"unread,omitempty"`
+	// Witnesses still keep the pool's log. It is empty once that is on the chain.
+	Witnesses []cluster.OperatorID `json:"witnesses,omitempty"`
 
 	Silent   []cluster.OperatorID `json:"silent,omitempty"`
 	Outdated []cluster.OperatorID `json:"outdated,omitempty"` // these run a release that cannot read the log

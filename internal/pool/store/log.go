@@ -60,6 +60,11 @@ func (s *Store) OldEntries() ([]poollog.Decided, error) {
 	return records(s, poollog.DecidedFormat, do(`SELECT record FROM entries ORDER BY height`))
 }
 
+// OldDropped returns the entries that takeovers have dropped from that log, likewise.
+func (s *Store) OldDropped() ([]poollog.Decided, error) {
+	return records(s, poollog.DecidedFormat, do(`SELECT record FROM dropped ORDER BY height, digest`))
+}
+
 // SaveOldEntries stores that whole log.
 func (s *Store) SaveOldEntries(entries []poollog.Decided) error {
 	statements := []statement{do(`DELETE FROM entries`)}

@@ -30,6 +30,7 @@ type table struct {
 var tables = []table{
 	{"owner", []string{"version BIGINT", "pool BYTEA"}, "pool"},
 	{"entries", []string{"height BIGINT", "digest BYTEA", "record BYTEA"}, "height"}, // of a log from before the chain's
+	{"dropped", []string{"digest BYTEA", "height BIGINT", "record BYTEA"}, "digest"}, // likewise
 	{"headers", []string{"number BIGINT", "record BYTEA"}, "number"},
 	{"bodies", []string{"hash BYTEA", "body BYTEA"}, "hash"},
 	{"documents", []string{"name TEXT", "record BYTEA"}, "name"},

@@ -1,0 +1,88 @@
+package poolstate
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// A pool that began with witnesses has a lane like any other. Each record there is void until the guardian's opening,
+// which names the last entry of the old log. So the chain decides where that log ends, and no witness votes on it.
+
+// OldLog is a reader's copy of the log that witnesses have decided. Package poollog has the one implementation.
+type OldLog interface {
+	// Sealers returns the keys of each guardian that GuardianAt can return.
+	Sealers() []manifest.Key
+	// GuardianAt returns who may open the lane after an entry.
+	GuardianAt(end manifest.Digest) manifest.Guardian
+	// Carry returns the validators with which an opening begins the lane. It fails unless the witnesses have signed
+	// the opening's end, and with an OtherEndError if the copy does not end there.
+	Carry(*mandate.OpenLane) ([]*Validator, error)
+}
+
+// OtherEndError stops the fold at an opening that names another last entry than the reader's. The reader must get the
+// old log up to that entry, and fold again.
+type OtherEndError struct{ End manifest.Digest }
+
+func (e *OtherEndError) Error() string {
+	return fmt.Sprintf("%v: they follow entry %v", ErrOldLog, e.End)
+}
+func (e *OtherEndError) Unwrap() error { return ErrOldLog }
+
+// WantedEnd returns the entry that an OtherEndError names, or zero for any other error.
+func WantedEnd(err error) manifest.Digest {
+	if other, is := errors.AsType[*OtherEndError](err); is {
+		return other.End
+	}
+	return manifest.Digest{}
+}
+
+// Unopened is New for a pool that brings these terms and validators from its old log. It trusts them, and keeps them.
+func Unopened(definition manifest.PoolDefinition, genesis uint32, terms Terms, validators []*Validator, old OldLog) *State {
+	s := newState(definition, genesis, terms)
+	s.old = old
+	s.addAll(validators)
+	return s
+}
+
+func (s *State) addAll(validators []*Validator) {
+	for _, v := range validators {
+		s.validators = s.validators.with(v.Ticket, v)
+	}
+}
+
+// Unexplained reports whether the lane has records, of which none has opened it. They may be a stranger's. But a reader
+// with too short an old log takes the guardian for a stranger too, so such a state does not show that nothing has changed.
+func (s *State) Unexplained() bool { return !s.Opened && s.Records > 0 }
+
+// noticeSealers returns the keys that may seal a notice.
+func (s *State) noticeSealers() []manifest.Key {
+	if !s.Opened {
+		return s.old.Sealers()
+	}
+	return s.Guardian.Keys
+}
+
+// signersOf returns the guardian that must have signed a mandate.
+func (s *State) signersOf(m *mandate.Mandate) manifest.Guardian {
+	if !s.Opened && m.OpenLane != nil {
+		return s.old.GuardianAt(m.OpenLane.End)
+	}
+	return s.Guardian
+}
+
+// openLane also sets the hot key, since the old log could replace that with no entry.
+func (s *State) openLane(order *mandate.OpenLane) error {
+	if s.Opened {
+		return ErrOpened
+	}
+	validators, err := s.old.Carry(order)
+	if err != nil {
+		return err
+	}
+	s.addAll(validators)
+	s.Opened, s.old, s.HotKey = true, nil, HotKey{Key: order.HotKey.Ed25519}
+	return s.Guardian.Check(s.HotKey.Key)
+}

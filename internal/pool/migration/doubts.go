@@ -1,0 +1,197 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/store"
+	"github.com/splitkey/splitkey/internal/pool/survey"
+)
+
+// Doubt is a reason to fear that a key's members are not those that the old log names, or that its history is false.
+type Doubt struct {
+	Key tbls.PublicKey
+	Why string
+}
+
+// DoubtError has the doubts that the guardian has not accepted.
+type DoubtError struct{ Doubts []Doubt }
+
+func (e *DoubtError) Error() string {
+	const mostShown = 20
+	var text strings.Builder
+	text.WriteString("nothing was drafted, since some keys are in doubt:")
+	for _, doubt := range e.Doubts[:min(len(e.Doubts), mostShown)] {
+		fmt.Fprintf(&text, "\n  %v: %s", doubt.Key, doubt.Why)
+	}
+	if more := len(e.Doubts) - mostShown; more > 0 {
+		fmt.Fprintf(&text, "\n  and %d more", more)
+	}
+	text.WriteString("\nBring silent members back. The rest only the earlier release can mend, while it has two thirds of the " +
+		"witnesses. Otherwise name each key with --accept, and exit it once the pool is migrated: " +
+		"a key whose shares other members hold than the log says can get SLASHED when it is moved")
+	return text.String()
+}
+
+func (c Choices) check(doubts []Doubt) error {
+	doubts = slices.DeleteFunc(doubts, func(d Doubt) bool { return slices.Contains(c.Accepted, d.Key) })
+	if len(doubts) > 0 {
+		return &DoubtError{doubts}
+	}
+	return nil
+}
+
+// locked returns the entries after the log's last on which a witness is locked. Each may have been decided.
+func (l *OldLog) locked() (entries []*poollog.Entry) {
+	for _, id := range l.State.Witnesses.IDs() {
+		entry := l.Accounts[id].Lock.After(l.State.Entry, l.State.Witnesses)
+		if entry != nil && !slices.ContainsFunc(entries, func(e *poollog.Entry) bool { return e.Digest() == entry.Digest() }) {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+// lockDoubts leaves out a new key's first sharing. Nobody else holds that key, and the lane never will.
+func (l *OldLog) lockDoubts() (doubts []Doubt) {
+	for _, entry := range l.locked() {
+		for _, o := range slices.Concat(entry.Sharings, entry.Watermarks) {
+			if o.Generation > 0 || o.Ticket == manifest.ImportTicket(o.PublicKey) {
+				doubts = append(doubts, Doubt{o.PublicKey, "an entry that moves or imports it may have been decided, and nobody shows it"})
+			}
+		}
+	}
+	return doubts
+}
+
+// memberDoubts asks the members of each key what they hold.
+func (l *OldLog) memberDoubts(ctx context.Context, s *store.Store) (doubts []Doubt, _ error) {
+	state, err := poollog.Begin(*l.State.Definition, 0, l.Entries)
+	if err != nil {
+		return nil, err
+	}
+	validators := slices.DeleteFunc(state.InOrder(), func(v *poolstate.Validator) bool { return v.GivenUp || v.Freed })
+	caller := l.caller
+	caller.TakesOutdated = true
+	conns := caller.Connect(ctx, l.silent())
+	defer conns.Close()
+	keys, err := survey.Take(conns, state, s, validators)
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return nil, err
+	}
+	for _, v := range validators {
+		k := keys[v.Ticket]
+		var silent, moved []cluster.OperatorID
+		for _, id := range v.Members() {
+			if holding := k.Holdings[id]; holding == nil {
+				silent = append(silent, id)
+			} else if showsUnloggedMove(v, holding) {
+				moved = append(moved, id)
+			}
+		}
+		switch uncertified := k.Certificate(k.Last()) == nil; {
+		case len(moved) > 0:
+			doubts = append(doubts, Doubt{v.PublicKey, "a handover that the log lacks is shown by " + l.Names(moved)})
+		case len(silent) > cluster.Tolerated(len(v.Members())):
+			doubts = append(doubts, Doubt{v.PublicKey, "over f of its members do not answer: " + l.Names(silent)})
+		case uncertified && v.Stopped():
+			doubts = append(doubts, Doubt{v.PublicKey, "nobody shows the certificate of its stop, so its last members may still sign"})
+		case uncertified:
+			doubts = append(doubts, Doubt{v.PublicKey, "its newest shares have no certificate, and this release cannot give them one"})
+		}
+	}
+	return doubts, nil
+}
+
+var errSilent = errors.New("it did not answer")
+
+// silent returns the operators that are not worth a second wait.
+func (l *OldLog) silent() map[cluster.OperatorID]error {
+	silent := map[cluster.OperatorID]error{}
+	for id := range l.State.Operators {
+		if _, answers := l.Accounts[id]; !answers {
+			silent[id] = errSilent
+		}
+	}
+	return silent
+}
+
+// showsUnloggedMove reports whether a member's last certificate is not the log's, or is the newest and has been handed over.
+func showsUnloggedMove(v *poolstate.Validator, holding *keyapi.Holding) bool {
+	if len(holding.Certified) == 0 {
+		return false
+	}
+	last := holding.Certified[len(holding.Certified)-1]
+	isLogged := slices.ContainsFunc(v.Generations, func(g poolstate.Generation) bool { return g.Has(last) })
+	return !isLogged || v.Newest().Has(last) && holding.SigningLimit != nil
+}
+
+// droppedDoubts has the keys of which a takeover has dropped a sharing or a watermark that has not come back.
+// An operator may make such an entry up, and so only delays the migration until the guardian accepts the key.
+func (l *OldLog) droppedDoubts(ctx context.Context, s *store.Store) (doubts []Doubt, _ error) {
+	if l.State.Takeover == 0 {
+		return nil, nil
+	}
+	doubted := map[tbls.PublicKey]bool{}
+	look := func(keeper string, entries []poollog.Decided) {
+		for _, entry := range entries {
+			for _, o := range slices.Concat(entry.Sharings, entry.Watermarks) {
+				if !l.State.Has(o) && !doubted[o.PublicKey] {
+					doubted[o.PublicKey] = true
+					doubts = append(doubts, Doubt{o.PublicKey, keeper + " has a sharing or a watermark of it that a takeover has dropped"})
+				}
+			}
+		}
+	}
+	stored, err := s.OldDropped()
+	look("the pool's store", stored)
+	fetched := map[manifest.Digest]bool{}
+	for _, id := range slices.Sorted(maps.Keys(l.Accounts)) {
+		look(l.State.Operators[id].Name, l.fetchDropped(ctx, id, fetched))
+	}
+	return doubts, err
+}
+
+// fetchDropped returns those of an operator's dropped entries that no other has given yet, as far as it answers.
+func (l *OldLog) fetchDropped(ctx context.Context, id cluster.OperatorID, fetched map[manifest.Digest]bool) (entries []poollog.Decided) {
+	conn, _, hangUp, err := l.call(ctx, id)
+	if err != nil {
+		return nil
+	}
+	defer hangUp()
+	listed, _ := keyapi.ListDropped.AskOne(conn, keyapi.None{}, l.caller.Timeout)
+	for _, digest := range slices.DeleteFunc(listed.Answer, func(d manifest.Digest) bool { return fetched[d] }) {
+		result, err := keyapi.FetchDropped.AskOne(conn, digest, l.caller.Timeout)
+		if cmp.Or(err, result.Err()) != nil || result.Answer.Digest() != digest {
+			break
+		}
+		fetched[digest], entries = true, append(entries, result.Answer)
+	}
+	return entries
+}
+
+// historyDoubts has the keys that would stop signing for a history that nobody has proved.
+func (l *OldLog) historyDoubts(opening *mandate.OpenLane, present duty.Epoch) (doubts []Doubt) {
+	passed := manifest.WatermarkOf(present+1, uint64(l.State.Definition.ChainSpec.SlotsPerEpoch))
+	for _, v := range l.State.InOrder() {
+		kept := l.State.KeptHistory(opening, v.Ticket)
+		if proved := l.State.KeptHistory(nil, v.Ticket); !v.HasLeft() && !passed.Max(proved).Covers(kept) {
+			doubts = append(doubts, Doubt{v.PublicKey, fmt.Sprintf("it has a history with no proof, under which it will not "+
+				"sign before epoch %d. If you did not import it so, name it with --overrule-history", kept.Target)})
+		}
+	}
+	return doubts
+}
