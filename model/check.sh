@@ -77,6 +77,10 @@ fallback named                 -DCHOICE=1
 fallback named                 -DCHOICE=2
 fallback named                 -DCHOICE=3
 fallback goal_unreached        -DGOAL
+payload  holds
+payload  no_false_vote         -DCOUNT_EARLY_VOTES
+payload  no_false_vote         -DEMPTY_VOTE
+payload  goal_unreached        -DGOAL
 sums     holds
 sums     holds                 -DF=2
 sums     no_false_sum          -DFOLLOW_ANY_VOTES

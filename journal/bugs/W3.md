@@ -11,7 +11,7 @@
 **Fix.** The engine keeps its node's last word on the payloads of an epoch's worth of blocks, and the common vote has that index. The other index is hearsay.
 Of 2f + 1 honest members f + 1 say the same, and the rest follow them.
 
-A member that has heard nothing of the target's payload, as after a restart, takes it for absent. It takes f + 1 such members, liars included, to get that signed.
+A member that has heard nothing of the target's payload, as after a restart, took it for absent, so f + 1 such members, liars included, got that signed. It now only follows the others: see [M152](M152.md).
 
 **Cost.** Where nodes differ on the head and also on the target's payload, a leader of the minority loses its round.
 

@@ -926,3 +926,14 @@ That reader's own changes follow. Another has read the first two, and found them
 | `TestAMemberWithNoBeaconNode…` | It counts the waits until the proof, and not until the command's end | Members now try a handover again and again by themselves. The bound is the same |
 | `TestAPoolKeepsItsChainSpec…` | Operators are added and replaced, where witnesses were | The first operators decide the genesis time now |
 | `TestThePoolsStatusNamesTheCureForMembersInDoubt`, and the cause `policy_lacking` | Execution nodes are down, where there was a takeover or a cut | Each also checks that the named cure works |
+
+## Votes on a payload
+
+These came with [the rule for true payload votes](../decisions/true-payload-votes.md). Nobody but their author has checked them yet.
+
+| Change | Why |
+|---|---|
+| `TestACommitteeOnNimbusVotesALatePayloadAbsent` is unmarked, and has the dialect `nimbus` and payloads that truly come at 7 s | It edited only the answers, while the stream announced timely envelopes. It now also demands all four "absent" votes. Its old set-up is `...VotesATimelyPayloadWithLateBlobsPresent` |
+| `attestPayload` no longer excuses an empty vote that no node gave, and `TestAMemberWithThePayloadNeverVotesItAbsentOnItsOwn` no longer allows one | Stricter. The same votes are owed |
+| Mutants `no-empty-payload-vote` and `payload-voted-absent` follow the rule into the engine | The same bugs |
+| The dialect `nimbus` calls a late payload present, and announces only envelopes that came by gossip after their block | Its source does |

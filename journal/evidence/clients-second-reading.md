@@ -37,7 +37,7 @@ The price is that a lying leader, or one of `943b0e31`, can ignore a lone bid. I
 
 ## Open
 
-- [M150](../bugs/M150.md): Nimbus calls a late payload present.
+- [M150](../bugs/M150.md): Nimbus calls a late payload present. It has [since been fixed](../decisions/true-payload-votes.md).
 
 ## Two doubts
 

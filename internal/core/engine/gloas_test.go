@@ -125,7 +125,6 @@ func (g *gloasNetwork) attestPayload(s duty.Slot, sights []sight) {
 	for _, one := range landed {
 		vote := one.Message.(duty.PayloadAttestation)
 		seen := slices.ContainsFunc(sights, func(seen sight) bool { return seen != noBlock && seen.vote(s) == vote })
-		fallback := vote == vote.Empty() && count[payloadOnly] > 0
 		from, until := 9*time.Second, 12*time.Second
 		if vote.Full() {
 			from = 6 * time.Second
@@ -133,7 +132,7 @@ func (g *gloasNetwork) attestPayload(s duty.Slot, sights []sight) {
 		if count[payloadAndBlobs] > 2*f {
 			until = 9 * time.Second
 		}
-		if !seen && !fallback || one.into < from || one.into >= until {
+		if !seen || one.into < from || one.into >= until {
 			g.t.Errorf("slot %d: %+v landed after %v for the sights %v", s, vote, one.into, sights)
 		}
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/wire"
@@ -17,6 +18,7 @@ type taskFrame struct {
 	from  *peer
 	frame wire.Frame
 	size  int
+	sent  time.Time // by the peer's clock
 }
 
 func (f taskFrame) cost() int { return f.size + heldOverhead }

@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // In an epoch's first slot, two honest nodes have the block and one lacks it. The liar leads the second round before
@@ -73,6 +74,66 @@ func TestAVoteForTheTargetGivesItsPayloadTheStatusOfMostNodes(t *testing.T) {
 					t.Errorf("the head %.6s landed with the index %d, want %.6s and %d", vote.Head, vote.Index, target, count/2)
 				}
 			})
+		}
+	}
+}
+
+// withThreeHeads runs a slot in which one member is dead, and the others' nodes have three heads.
+// So many of those have announced the target's payload. The others have said nothing of it, as after a restart.
+func withThreeHeads(t *testing.T, announced int) (_ duty.Attestation, landed bool) {
+	const s = firstSlot + 4
+	g := newGloasNetwork(t, 4, firstSlot-slotsPerEpoch)
+	g.runTo(s, -step)
+	g.kill(4)
+	for i, id := range []cluster.OperatorID{1, 2, 3} {
+		g.members[id].see(s, blockOf(s-duty.Slot(i)), blockOf(firstSlot))
+		if i < announced {
+			g.post(id, engine.PayloadStatus{Block: blockOf(firstSlot), Present: true})
+		}
+	}
+	g.intercept = nil
+	g.runTo(s+1, -step)
+	vote, landed := g.votes[s]
+	return vote, landed
+}
+
+func TestRestartedMembersDoNotDenyTheTargetsPayload(t *testing.T) {
+	for announced := range 3 {
+		if vote, landed := withThreeHeads(t, announced); landed && vote.Index != 1 || announced == 2 && !landed {
+			t.Errorf("%d nodes announced the payload; landed: %v, with the index %d", announced, landed, vote.Index)
+		}
+	}
+}
+
+func TestRestartedMembersWithThreeHeadsStillAttest(t *testing.T) {
+	known.Bug(t, "M152", "the duty was missed")
+	if _, landed := withThreeHeads(t, 1); !landed {
+		t.Error("the duty was missed")
+	}
+}
+
+// Gloas's first slot is empty. A node calls the block before it full, but the chain takes no vote for that with the index 1.
+func TestATargetFromBeforeGloasGetsTheIndexZero(t *testing.T) {
+	const s = firstSlot + 4
+	target := blockOf(firstSlot - 1)
+	for _, announced := range []bool{false, true} {
+		g := newGloasNetwork(t, 4, firstSlot)
+		g.runTo(firstSlot-1, -step)
+		for _, id := range g.committee().Members {
+			if announced {
+				g.post(id, engine.PayloadStatus{Block: target, Present: true})
+			}
+		}
+		g.drain()
+		g.runTo(s, -step)
+		g.kill(4)
+		for i, id := range []cluster.OperatorID{1, 2, 3} {
+			g.members[id].see(s, blockOf(s-duty.Slot(i)), target)
+		}
+		g.intercept = nil
+		g.runTo(s+1, -step)
+		if vote := g.votes[s]; vote.Head != target || vote.Index != 0 {
+			t.Errorf("announced: %v; the head %.6s landed with the index %d", announced, vote.Head, vote.Index)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -13,7 +12,7 @@ import (
 //
 // A payload attestation is agreed on as an attestation is. Each member asks its node once the payload is due,
 // and votes for the answer in a round with no leader. If that round is split, the next leader proposes the fullest
-// vote that f + 1 members have cast, or else the empty vote.
+// vote that f + 1 members have cast, or else what most members say of the payload and of the blobs.
 //
 // The blobs may come later than the payload. So until they are due, only an answer that has both counts,
 // and a member with any other answer asks again.
@@ -43,12 +42,16 @@ func (e *Engine) withFullBlocks(view duty.View) duty.View {
 	if !attests || !view.SeparatePayload {
 		return view
 	}
+	status := func(block duty.Root) (full, unheard bool) {
+		present, known := e.payloadOf(block)
+		return present, !known
+	}
 	view.Full.Target = own.Index == 1
 	if own.Head != own.Target.Root {
-		view.Full.Target, _ = e.payloadOf(own.Target.Root)
+		view.Full.Target, view.Unheard.Target = status(own.Target.Root)
 	}
-	view.Full.Parent, _ = e.payloadOf(view.Parent)
-	view.Full.BeforeParent, _ = e.payloadOf(view.BeforeParent)
+	view.Full.Parent, view.Unheard.Parent = status(view.Parent)
+	view.Full.BeforeParent, view.Unheard.BeforeParent = status(view.BeforeParent)
 	return view
 }
 
@@ -84,12 +87,15 @@ func (e *Engine) byNodesClocks(deadline time.Time) time.Time {
 
 // onPayloadAnswer takes the node's word on a payload, unless the blobs could still come when it was asked.
 func (e *Engine) onPayloadAnswer(f *fetch, value duty.Value) {
-	blobsDue := e.byNodesClocks(e.Chain.BlobsDue(f.view.Slot))
+	blobsDue := e.Chain.BlobsDue(f.view.Slot)
+	blobsDue = later(blobsDue, e.byNodesClocks(blobsDue)) // the others judge our vote by the time on our own clock
 	early := f.askedAt.Before(blobsDue)
 	if f.err == nil && early && !value.(duty.PayloadAttestation).Full() {
 		f.err = duty.ErrNotFinal
 	}
 	noBlock := errors.Is(f.err, duty.ErrNoBlock)
+	f.view.LateBlock = f.view.LateBlock || noBlock
+	f.view.NoBlock = noBlock && !early
 	switch {
 	case f.err == nil:
 		e.takeAnswer(f, value)
@@ -128,33 +134,4 @@ func lacksPayload(value duty.Value) duty.Slot {
 		return 0
 	}
 	return 1
-}
-
-// choosePayloadAttestation is Choose for a payload attestation.
-func (a *agreement) choosePayloadAttestation(candidates []qbft.Candidate) []byte {
-	var best *qbft.Candidate
-	bestClaims := -1
-	mostClaims := -1 // of any candidate, whether or not it is proven yet
-	for _, c := range candidates {
-		value, err := a.parse(c.Value)
-		if err != nil || c.Hopeless {
-			continue
-		}
-		claims := value.(duty.PayloadAttestation).Claims()
-		mostClaims = max(mostClaims, claims)
-		if c.Proven && claims > bestClaims {
-			best = &c
-			bestClaims = claims
-		}
-	}
-	if mostClaims > bestClaims && a.putChoiceOff(candidates) {
-		return nil
-	}
-	if best != nil {
-		return best.Value
-	}
-	if own, answered := a.view.Own.(duty.PayloadAttestation); answered {
-		return own.Empty().Bytes()
-	}
-	return nil
 }

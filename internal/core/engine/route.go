@@ -83,7 +83,7 @@ func (e *Engine) deliver(t *task, f taskFrame) (taken bool) {
 		if t.agreement == nil || !e.may(toWork) {
 			return false
 		}
-		t.agreement.receive(f.from.id, frame.Message)
+		t.agreement.receive(f.from.id, frame.Message, f.sent)
 		t.takeDecision()
 	case *wire.Partials:
 		if t.message == nil || len(t.partialSets) == 0 {

@@ -187,7 +187,7 @@ func (e *Engine) agree(t *task) {
 	f := e.fetchFor(t)
 	t.own = f.view.Own
 	view := f.view
-	if t.own == nil {
+	if t.own == nil && t.id.Kind != duty.KindPayloadAttestation {
 		view = e.standingView(t.query)
 	}
 	view = e.withFullBlocks(view)

@@ -29,7 +29,8 @@ type Client struct {
 
 	refused sync.Map // for each kind, the last duty for which Refused holds
 
-	omissions omissions
+	omissions       omissions
+	payloadDeadline atomic.Pointer[payloadDeadline] // of the last slot that was asked about
 
 	chain      atomic.Pointer[duty.Chain]
 	mu         sync.Mutex

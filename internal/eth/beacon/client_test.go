@@ -83,11 +83,11 @@ const someEvents = ":\n\nevent: block\ndata: {\"slot\":\"9\"}\n\nevent:head\r\nd
 
 func TestReadHeads(t *testing.T) {
 	var slots []duty.Slot
-	_ = readHeads(strings.NewReader(someEvents), func(h head) { slots = append(slots, h.Slot) })
+	_ = readEvents(strings.NewReader(someEvents), func(h head) { slots = append(slots, h.Slot) }, func(duty.Root) {})
 	if !slices.Equal(slots, []duty.Slot{10, 11}) {
 		t.Errorf("got %v", slots)
 	}
-	if err := readHeads(strings.NewReader(strings.Repeat("data: x\n", maxEvent)), nil); errors.Is(err, io.ErrUnexpectedEOF) {
+	if err := readEvents(strings.NewReader(strings.Repeat("data: x\n", maxEvent)), nil, func(duty.Root) {}); errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Error("read an endless event to its end")
 	}
 }
@@ -102,7 +102,7 @@ func FuzzAnswers(f *testing.F) {
 	source := dutySource{nil, &duty.Chain{SlotsPerEpoch: 4, SyncCommitteeSize: 512, SyncPeriod: 2}, newValidatorSet(testValidators)}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		bounded := func(decode func()) { allocation.CheckWith(t, answerAllowance, body, decode) }
-		bounded(func() { _ = readHeads(bytes.NewReader(body), func(head) {}) })
+		bounded(func() { _ = readEvents(bytes.NewReader(body), func(head) {}, func(duty.Root) {}) })
 		bounded(func() { _, _ = source.parse(listID{duty.KindAttestation, 1}, 4, 7, body) })
 		for _, parse := range []parser{parseAttestation, parseHead, parseAggregate, parseContribution} {
 			bounded(func() { _, _ = parse.run(queryAnswer{body: body}) })

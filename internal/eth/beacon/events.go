@@ -49,6 +49,9 @@ const (
 	headV2Topic = "head_v2"
 )
 
+// envelopeTopic announces a payload's envelope as it comes, before its blobs have or it has been run.
+const envelopeTopic = "execution_payload_gossip"
+
 // stream keeps a node's event stream open, which is also its health check.
 func (f *follower) stream(ctx context.Context, n *node) {
 	var lastOpened time.Time
@@ -86,12 +89,14 @@ func (f *follower) listen(ctx context.Context, n *node, opened func()) error {
 	heard := make(chan duty.Slot, 1) // the latest head that watch has not seen
 	var watcher sync.WaitGroup
 	watcher.Go(func() { end(f.watch(streaming, n, heard, opened)) })
-	err := n.streamHeads(streaming, opened, func(h head) {
+	err := n.streamEvents(streaming, opened, func(h head) {
+		n.arrivals.noteHead(h.Block, f.now())
 		replace(heard, h.Slot)
 		if f.noteEvent(n, h) {
 			f.hear(ctx, n, h)
 		}
-	})
+	}, func(block duty.Root) { n.arrivals.noteEnvelope(block, f.now()) })
+	n.arrivals.loseStream()
 	err = cmp.Or(context.Cause(streaming), err)
 	end(nil)
 	watcher.Wait()
@@ -200,24 +205,28 @@ func (f *follower) hear(ctx context.Context, n *node, h head) {
 	f.onLoop(ctx, func() { f.onHead(n, h) })
 }
 
-// streamHeads reports head events until the stream fails, and returns why it did. Only ctx bounds the stream's silence.
-func (n *node) streamHeads(ctx context.Context, opened func(), report func(head)) error {
-	topic := headTopic
+// streamEvents reports heads, and the blocks whose envelopes come, until the stream fails. It returns why that did.
+// Only ctx bounds the stream's silence. A node that refuses a topic is asked for less.
+func (n *node) streamEvents(ctx context.Context, opened func(), report func(head), enveloped func(duty.Root)) error {
+	choices := []string{headTopic}
 	if slices.ContainsFunc(n.snapshot().forks, func(f duty.Fork) bool { return f.Rules().SeparatePayload }) {
-		topic = headV2Topic
+		choices = []string{headV2Topic + "&topics=" + envelopeTopic, headV2Topic, headTopic}
 	}
-	r := eventsRequest(topic)
-	stream, err := n.open(ctx, r)
-	if topic == headV2Topic && refusedWith(err, http.StatusBadRequest) {
-		r = eventsRequest(headTopic)
-		stream, err = n.open(ctx, r)
+	var r request
+	var stream *timedResponse
+	var err error
+	for _, topics := range choices {
+		r = eventsRequest(topics)
+		if stream, err = n.open(ctx, r); !refusedWith(err, http.StatusBadRequest) {
+			break
+		}
 	}
 	if err != nil {
 		return err
 	}
 	defer stream.close()
 	opened()
-	return n.failed(r, readHeads(stream, report))
+	return n.failed(r, readEvents(stream, report, enveloped))
 }
 
 func eventsRequest(topic string) request {
@@ -227,8 +236,8 @@ func eventsRequest(topic string) request {
 	}
 }
 
-// readHeads parses server-sent events.
-func readHeads(stream io.Reader, report func(head)) error {
+// readEvents parses server-sent events.
+func readEvents(stream io.Reader, report func(head), enveloped func(duty.Root)) error {
 	lines := bufio.NewScanner(stream)
 	lines.Buffer(nil, maxEvent)
 	var topic string
@@ -253,11 +262,23 @@ func readHeads(stream io.Reader, report func(head)) error {
 				}
 				report(h)
 			}
+			if block, named := parseEnvelopeEvent(topic, data); named {
+				enveloped(block)
+			}
 			topic = ""
 			data = data[:0]
 		}
 	}
 	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
+}
+
+// parseEnvelopeEvent passes over an event that it cannot read, which must not cost us the stream's heads.
+func parseEnvelopeEvent(topic string, data []byte) (block duty.Root, named bool) {
+	var event struct {
+		Block duty.Root `json:"block_root"`
+	}
+	named = topic == envelopeTopic && json.Unmarshal(data, &event) == nil && event.Block != duty.Root{}
+	return event.Block, named
 }
 
 func parseHeadEvent(topic string, data []byte) (h head, err error) {

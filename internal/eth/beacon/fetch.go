@@ -43,6 +43,10 @@ func (c *Client) fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 		askNodes = askPatiently[duty.Value]
 	case duty.KindAttestation:
 		askNodes = askForVote
+	case duty.KindPayloadAttestation:
+		if chain := c.chain.Load(); chain != nil {
+			c.payloadDue(chain, q.Slot) // before any node can hold the request up
+		}
 	}
 	return askNodes(ctx, c, func(ctx context.Context, n *node) (duty.Value, error) {
 		chain := c.chain.Load()
@@ -69,6 +73,9 @@ func (c *Client) fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 			return nil, err
 		}
 		value, err := parse.run(queryAnswer{q, chain.ForkAt(epoch).Name, body, header})
+		if vote, onPayload := value.(duty.PayloadAttestation); onPayload && err == nil {
+			value, err = c.timePayload(n, vote)
+		}
 		if err != nil {
 			return nil, n.failed(r, err)
 		}

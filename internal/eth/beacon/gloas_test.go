@@ -40,7 +40,7 @@ data: {"version":"gloas","data":{"slot":"10","block":"%v","payload_status":%q,`+
 func TestHeadV2IsReadAndAnUnknownStatusIsNone(t *testing.T) {
 	var heads []head
 	events := headV2Event("full") + headV2Event("pending") + headV2Event("novel") + headV2Event("empty")
-	err := readHeads(strings.NewReader(events), func(h head) { heads = append(heads, h) })
+	err := readEvents(strings.NewReader(events), func(h head) { heads = append(heads, h) }, func(duty.Root) {})
 	var want []head
 	for _, status := range []string{payloadFull, "", "", payloadEmpty} {
 		want = append(want, head{
@@ -77,7 +77,7 @@ func TestHeadV2IsAskedOnlyOfANodeThatHasGloas(t *testing.T) {
 		n.http.Transport = topicNode(test.served)
 		n.update(func(h *health) { h.forks = []duty.Fork{{Name: test.fork, Epoch: 100}} })
 		opened := false
-		err := n.streamHeads(t.Context(), func() { opened = true }, func(head) {})
+		err := n.streamEvents(t.Context(), func() { opened = true }, func(head) {}, func(duty.Root) {})
 		if opened != test.opens {
 			t.Errorf("%+v: %v", test, err)
 		}

@@ -43,6 +43,7 @@ type node struct {
 	http       *http.Client
 	monotonic  func() time.Duration
 	backInSync chan struct{} // its client's
+	arrivals   arrivals
 
 	mu sync.Mutex
 	health

@@ -167,7 +167,9 @@ func (c *Client) ProbeEvents(ctx context.Context, chain *duty.Chain) (Events, er
 	streaming, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	heard := make(chan duty.Slot, 1)
-	go func() { end(n.streamHeads(streaming, func() {}, func(h head) { replace(heard, h.Slot) })) }()
+	go func() {
+		end(n.streamEvents(streaming, func() {}, func(h head) { replace(heard, h.Slot) }, func(duty.Root) {}))
+	}()
 
 	// The stream gets a moment to open first. Its headers cannot show that, since they may be held back too.
 	giveUp := time.Now().Add(2 * chain.SlotLength)

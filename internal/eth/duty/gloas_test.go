@@ -229,7 +229,7 @@ func TestAMemberWithThePayloadNeverVotesItAbsentOnItsOwn(t *testing.T) {
 	empty := PayloadAttestation{Block: Root{1}, Slot: 5}
 	bare := PayloadAttestation{Block: Root{1}, Slot: 5, PayloadPresent: true}
 	full := PayloadAttestation{Block: Root{1}, Slot: 5, PayloadPresent: true, BlobsAvailable: true}
-	for own, want := range map[Value][]Value{nil: nil, empty: {empty}, bare: {empty, bare}, full: {full}} {
+	for own, want := range map[Value][]Value{nil: nil, empty: {empty}, bare: {bare}, full: {full}} {
 		for _, vote := range []Value{empty, bare, full, PayloadAttestation{Block: Root{2}, Slot: 5}} {
 			if got := (View{Own: own}).FirstHand(vote); got != slices.Contains(want, vote) {
 				t.Errorf("our node says %+v, and %+v is first hand: %v", own, vote, got)

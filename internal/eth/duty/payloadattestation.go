@@ -53,7 +53,7 @@ func (p PayloadAttestation) Check(c *Chain, d Duty) error {
 	return cmp.Or(differs("kind", p.Kind(), d.Kind), differs("slot", p.Slot, d.Slot), c.checkKind(p.Kind(), p.Slot))
 }
 
-// Fits implements Value. Honest nodes can differ on all but the slot, so the rest is left to FirstHand.
+// Fits implements Value. Honest nodes can differ on all but the slot, so the rest is left to the engine.
 func (p PayloadAttestation) Fits(v View) error {
 	if p.Block == (Root{}) {
 		return errors.New("the payload attestation names no block")
@@ -75,22 +75,12 @@ func (p PayloadAttestation) Claims() (claims int) {
 // Full reports whether the vote says that both the payload and the blobs have come. No other is cast before BlobsDue.
 func (p PayloadAttestation) Full() bool { return p.PayloadPresent && p.BlobsAvailable }
 
-// Empty returns the vote that nothing of the block's payload has come. A split committee falls back on that vote.
-func (p PayloadAttestation) Empty() PayloadAttestation {
-	return PayloadAttestation{Block: p.Block, Slot: p.Slot}
-}
-
-// FirstHand reports whether a member may cast the vote on its own node's word alone.
-//
-// A member that lacks the payload or the blobs may also cast the empty vote. A member that has both may not.
-// So no liar can have a payload voted absent that every honest member has seen.
-// Yet 2f + 1 honest members can always agree on one block: f + 1 of them have both, or f + 1 may cast the empty vote.
-func (p PayloadAttestation) FirstHand(v View) bool {
-	own, answered := v.Own.(PayloadAttestation)
-	if !answered {
-		return false
+// Variants returns the four votes on a vote's block, from the one that claims nothing to the full one.
+func (p PayloadAttestation) Variants() [4]PayloadAttestation {
+	return [...]PayloadAttestation{
+		{p.Block, p.Slot, false, false}, {p.Block, p.Slot, false, true},
+		{p.Block, p.Slot, true, false}, {p.Block, p.Slot, true, true},
 	}
-	return p == own || !own.Full() && p == own.Empty()
 }
 
 func (p PayloadAttestation) spec() *gloas.PayloadAttestationData {

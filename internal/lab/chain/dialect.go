@@ -21,6 +21,8 @@ type dialect struct {
 	keepsVotes          bool // it gives a slot's first attestation data again, whatever has happened since
 	keepsPayloadVotes   bool // likewise for payload attestations
 	holdsPayloadVotes   bool // until the blobs are due, it answers 503 unless both they and the payload have come
+	untimedPayloads     bool // it calls a payload present once it has that, however late
+	gossipOnly          bool // it sends no execution_payload_gossip for an envelope that came by its API, or before its block
 	votesAsGloas        bool // it names Gloas as the version of payload attestation data, under every fork
 	listsNoDebts        bool // it has no routes for what builders owe
 	saysPending         bool // of some heads, as the status of their payload
@@ -61,7 +63,7 @@ var dialects = map[string]dialect{
 	},
 	scenario.DialectNimbus: {
 		version: "Nimbus/v26.12.1", zeroDistance: true, passesOnEarlyEnvelopes: true, listsUpToGloas: true,
-		listsNoDebts: true, retired: stillServed,
+		listsNoDebts: true, untimedPayloads: true, gossipOnly: true, retired: stillServed,
 		envelopeAgain: &apiError{Code: http.StatusBadRequest, Message: "the envelope failed validation"},
 	},
 	scenario.DialectPrysm: {

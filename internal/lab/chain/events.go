@@ -73,7 +73,7 @@ func (s *server) latestEvent(view View, topic string) string {
 		event = head
 	case topic == "head_v2":
 		event = s.headV2(head, hasPayload, view.dialect())
-	case !hasPayload:
+	case !hasPayload, topic == "execution_payload_gossip" && view.dialect().gossipOnly && !view.payloadCameByGossip():
 		return ""
 	default:
 		event = s.payloadEvent(topic, head)

@@ -104,6 +104,9 @@ func (s *server) payloadAttestationData(c *call) error {
 		c.WriteHeader(http.StatusNoContent)
 		return nil
 	}
+	if c.view.dialect().untimedPayloads {
+		data.PayloadPresent = c.view.hasPayload(c.view.ancestor(slot))
+	}
 	fork := s.forkName(slot)
 	if c.view.dialect().votesAsGloas {
 		fork = ethspec.Gloas

@@ -57,6 +57,20 @@ func (v View) hasPayload(b block) bool { return v.world.payloadSeenAt(v.operator
 // HeadHasPayload reports whether the node has the payload of its head. Before Gloas it never has.
 func (v View) HeadHasPayload() bool { return v.hasPayload(v.head()) }
 
+// payloadCameByGossip reports whether the head's envelope reached the node from its peers, and after the block.
+func (v View) payloadCameByGossip() bool {
+	w, b := v.world, v.head()
+	if !w.measured(b.slot) {
+		return true
+	}
+	if w.isOurs(b.slot) {
+		if _, selfBuilt := w.own.envelope(b.slot); selfBuilt {
+			return false
+		}
+	}
+	return w.payloadSeenAt(v.operator, b) > w.importedAt(v.operator, b, never)
+}
+
 // payloadStatus returns the index of an attestation in a slot: 1 for an older head whose payload the node has.
 func (v View) payloadStatus(s duty.Slot) uint64 {
 	if !v.world.underGloas(s) {
