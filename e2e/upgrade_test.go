@@ -24,16 +24,16 @@ type edit struct{ file, pattern, replacement string }
 // It is also the worked example of docs/formats.md.
 var (
 	changeAFrame = []edit{
-		{"base/p2p/hello.go", `\tVersion = 10\n`, "\tVersion = 11\n"},
+		{"base/p2p/hello.go", `\tVersion = 11\n`, "\tVersion = 12\n"},
 		{"core/wire/frame.go", `tagPartials +byte = 20\n`, "tagPartials byte = 64\n"},
 		{"core/wire/frame.go", `type Partials struct {`, "$0\nAttempt uint32"},
-		{"core/wire/frame.go", `func \(f \*Partials\) code\(`, "func (f *Partials) codeV10("},
-		{"core/wire/frame.go", `case tagPartials:`, "case tagPartialsV10:\nreturn new(partialsV10)\n$0"},
-		{"core/wire/coder.go", `return f, sent, nil`, "return fromVersion10(f), sent, nil"},
+		{"core/wire/frame.go", `func \(f \*Partials\) code\(`, "func (f *Partials) codeV11("},
+		{"core/wire/frame.go", `case tagPartials:`, "case tagPartialsV11:\nreturn new(partialsV11)\n$0"},
+		{"core/wire/coder.go", `return f, sent, nil`, "return fromVersion11(f), sent, nil"},
 	}
-	speakVersion10 = []edit{
+	speakVersion11 = []edit{
 		{"node/operator/links.go", `l\.Links\.Send\(p2p\.ID\(to\), frame\)`,
-			"if l.VersionOf(p2p.ID(to)) < 11 { frame = wire.InVersion10(frame) }; $0"},
+			"if l.VersionOf(p2p.ID(to)) < 12 { frame = wire.InVersion11(frame) }; $0"},
 		{"node/operator/links.go", `import \(`, `$0 "github.com/splitkey/splitkey/internal/core/wire"`},
 	}
 	changeTheStore = []edit{
@@ -49,7 +49,7 @@ var upgradeSeed = flag.String("upgrade-seed", "1", "the seed of the rolling upgr
 
 func TestARollingUpgradeMissesNoEligibleDuty(t *testing.T) {
 	t.Parallel()
-	r := startUpgrade(t, slices.Concat(changeAFrame, speakVersion10, changeTheStore))
+	r := startUpgrade(t, slices.Concat(changeAFrame, speakVersion11, changeTheStore))
 	report := r.held()
 	x := report.Extras
 	for kind, n := range map[string]record.Group{
