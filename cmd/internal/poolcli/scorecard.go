@@ -19,6 +19,7 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 	asJSON := cli.JSONFlag(cmd)
 	o.readOnlyFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		o.mayBeBehind = true // the ranking rests on what the operators say
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			look, err := p.Look(ctx)
 			if err != nil {
@@ -27,6 +28,9 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 			scorecard, err := look.Scorecard()
 			if err != nil {
 				return err
+			}
+			if behind := p.CheckCurrent(); behind != nil {
+				cmd.PrintErrf("WARNING: %s.\nSo the newest operators and seats may be missing.\n", cli.Printable(behind.Error()))
 			}
 			return cli.Show(cmd, *asJSON, scorecard, printScorecard)
 		})
