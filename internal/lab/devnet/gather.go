@@ -63,7 +63,11 @@ func Gather(dir string, folders []string, outside string) error {
 	g.run.ChainCPUS = g.chain.CPUS
 	g.run.UnitMS /= float64(len(g.hosts))
 	g.run.SetupS = millis(g.chain.ReadyMS - s.BeganMS).Seconds()
-	return errors.Join(g.save(outside), RecordPoolChanges(dir, filepath.Join(dir, poolDir), s.Plan.Validators))
+	err = errors.Join(g.save(outside), RecordPoolChanges(dir, filepath.Join(dir, poolDir), s.Plan.Validators))
+	if err != nil || !s.DKG {
+		return err
+	}
+	return RecordMembersCertificates(dir, s.Plan.Operators)
 }
 
 // save writes the selection proofs, the faults, the looks at stores and the run's figures.

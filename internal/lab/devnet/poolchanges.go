@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
@@ -61,7 +63,12 @@ func RecordPoolChanges(recordDir, poolDir string, founders int) (err error) {
 }
 
 // RecordMembersCertificates adds to a record the sharings that members have certified, and that it has from no pool.
-func RecordMembersCertificates(recordDir string, certificates []*manifest.Certificate) error {
+// Members finish a switch with no command.
+func RecordMembersCertificates(recordDir string, operators int) error {
+	certificates := laterCertificates(recordDir, operators)
+	if len(certificates) == 0 {
+		return nil
+	}
 	public, err := record.ClusterFile.Load(recordDir)
 	if err != nil {
 		return err
@@ -70,11 +77,18 @@ func RecordMembersCertificates(recordDir string, certificates []*manifest.Certif
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	indices, sharings := map[tbls.PublicKey]int{}, map[tbls.PublicKey][]record.Successor{}
+	for i, v := range public.Validators {
+		indices[v.PublicKey] = i
+	}
+	for _, s := range known {
+		sharings[s.PublicKey] = append(sharings[s.PublicKey], s)
+	}
 	var more []record.Successor
 	for _, c := range certificates {
-		index := slices.IndexFunc(public.Validators, func(v record.Validator) bool { return v.PublicKey == c.PublicKey })
-		isKnown := slices.ContainsFunc(known, func(s record.Successor) bool { return slices.Equal(s.Shares, c.Shares) })
-		if index >= 0 && !isKnown && c.Verify() == nil {
+		index, isFounder := indices[c.PublicKey]
+		isKnown := slices.ContainsFunc(sharings[c.PublicKey], func(s record.Successor) bool { return slices.Equal(s.Shares, c.Shares) })
+		if isFounder && !isKnown && c.Verify() == nil {
 			more = append(more, successorOf(index, c))
 		}
 	}
@@ -82,6 +96,23 @@ func RecordMembersCertificates(recordDir string, certificates []*manifest.Certif
 		return nil
 	}
 	return addSuccessors(recordDir, more)
+}
+
+// laterCertificates returns those of the newest shares in the operators' vaults, but for first generations.
+func laterCertificates(recordDir string, operators int) []*manifest.Certificate {
+	held := make([][]*manifest.Certificate, operators)
+	fanout.Cores(operators, func(i int) {
+		contents, err := readVault(record.OperatorDir(recordDir, uint32(i+1)))
+		if err != nil {
+			return // a test has taken its vault, and the audit finds any signature that the record cannot explain
+		}
+		for _, v := range contents.Validators {
+			if newest := v.Newest(); newest.Generation > 0 && newest.Share != nil {
+				held[i] = append(held[i], &newest.Certificate)
+			}
+		}
+	})
+	return slices.Concat(held...)
 }
 
 func successorOf(index int, c *manifest.Certificate) record.Successor {

@@ -245,22 +245,7 @@ func (pool *Pool) recordChanges() {
 // recordMembersCertificates comes last, for the resharings that members have finished without the pool.
 // If no command has failed, the pool must know them all, and the audit finds any that it does not.
 func (n *Network) recordMembersCertificates() {
-	if !n.commandFailed {
-		return
-	}
-	var certificates []*manifest.Certificate
-	for _, o := range n.operators {
-		contents, err := n.stage.Shares(o.ID)
-		if err != nil {
-			continue // the test has taken its vault
-		}
-		for _, v := range contents.Validators {
-			if newest := v.Newest(); newest.Generation > 0 && newest.Share != nil {
-				certificates = append(certificates, &newest.Certificate)
-			}
-		}
-	}
-	if len(certificates) > 0 {
-		n.must(devnet.RecordMembersCertificates(n.Dir, certificates))
+	if n.commandFailed {
+		n.must(devnet.RecordMembersCertificates(n.Dir, len(n.operators)))
 	}
 }
