@@ -122,12 +122,28 @@ func (k *killing) create(b blow) (struck bool) {
 
 func (k *killing) move(b blow) (struck bool) {
 	struck = k.survive(b, "replace", "op4", "--with", "op5")
+	vaults := k.vaults()
 	for _, c := range k.published() {
 		if c.Generation != 1 || c.Members.Place(4) >= 0 {
 			k.Fatalf("after %+v: a validator is in generation %d, on %v", b, c.Generation, c.Members.IDs())
 		}
+		// A generation is dealt once, so a share that the blow has taken after its receipt would still be missing.
+		for place, m := range c.Members {
+			if !holds(vaults[m.ID], c.PublicKey, c.Shares[place:place+1]) {
+				k.Fatalf("after %+v: the move is done, and operator %d lacks its share", b, m.ID)
+			}
+		}
 	}
 	return struck
+}
+
+func (k *killing) vaults() map[cluster.OperatorID]*sharedb.Contents {
+	vaults := map[cluster.OperatorID]*sharedb.Contents{}
+	for _, name := range stageOperators {
+		vault := readVault(k.T, k.path(name))
+		vaults[vault.Record.ID] = vault
+	}
+	return vaults
 }
 
 func (k *killing) published() []*manifest.Certificate {
@@ -183,11 +199,7 @@ func (k *killing) survive(b blow, args ...string) (struck bool) {
 
 // checkDisks holds every deposit that is out against the operators' vaults.
 func (k *killing) checkDisks(b blow) {
-	deposits, vaults := readDeposits(k.T, k.path("pool")), map[cluster.OperatorID]*sharedb.Contents{}
-	for _, name := range stageOperators {
-		vault := readVault(k.T, k.path(name))
-		vaults[vault.Record.ID] = vault
-	}
+	deposits, vaults := readDeposits(k.T, k.path("pool")), k.vaults()
 	now, _ := k.chain.SlotAt(time.Now())
 	for _, d := range deposits {
 		var successor *manifest.Certificate

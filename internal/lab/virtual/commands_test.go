@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -176,13 +178,10 @@ events:
 		n.Operator(4).Kill()
 		n.Operator(3).Restart(3 * n.Chain.SlotLength) // over an epoch's edge, and too few others are left to free it
 		n.RunTo(42)
-		if try(n, n.Pool, func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
-			ctx, cancel := context.WithTimeout(ctx, 5*n.Chain.SlotLength) // it would wait for finality
-			defer cancel()
-			return replaceFour(5)(ctx, p)
-		}) {
-			n.T.Error("a member behind its fence has handed over")
-		}
+		var first sync.WaitGroup // it may wait for finality, so it runs in a copy of the folder
+		var succeeded atomic.Bool
+		second := n.Pool.Copy()
+		first.Go(func() { succeeded.Store(try(n, second, replaceFour(5))) })
 
 		n.RunTo(72)
 		stats, err := n.Lab.Stats(n.T.Context())
@@ -201,9 +200,14 @@ events:
 			n.T.Errorf("the status says that %d validators can sign, and none attests", attesting)
 		}
 
+		expectLimits(n, 0, 1, 2, 3)
 		vouchForAll(n)
 		n.ExpectAllLanded(80, 88)
+		if expectLimits(n, 0, 1, 2, 3); succeeded.Load() {
+			n.T.Error("a member has handed over with no finality")
+		}
 		n.RunTo(112) // a switch needs finality
+		first.Wait()
 		n.Pool.Do(replaceFour(5))
 		n.RunTo(159.9)
 		n.Operator(1).Kill() // from here on, every signature needs the newcomer

@@ -269,7 +269,11 @@ func TestARestartDuringAHandoverStopsNoValidator(t *testing.T) {
 	}{{-0.1, 1, 0}, {0.001, 1, 0}, {0.02, 1, 0}, {0.15, 1, 0}, {-0.1, 3.1, 0}, {-0.1, 3.5, 1}} {
 		t.Run(fmt.Sprint(down), func(t *testing.T) {
 			t.Parallel()
-			virtual.Run(t, oneSpare(mayMissDuties...), func(n *virtual.Network) {
+			options := oneSpare()
+			if down.missed > 0 {
+				options.Allow = mayMissDuties
+			}
+			virtual.Run(t, options, func(n *virtual.Network) {
 				n.Operator(4).Kill()
 				n.RunTo(1)
 				first := n.Pool.DieAtSwitch(replaceFour(5))
@@ -299,7 +303,11 @@ func TestASwitchWhoseNewSharesAreLostErasesNoOldOne(t *testing.T) {
 		restored.RestoreAll(backup)
 		restored.Start()
 
-		n.ExpectAllLanded(n.StartOf(first-2), n.StartOf(first+5))
+		n.ExpectAllLanded(n.StartOf(first-2), n.StartOf(first+1))
+		if try(n, n.Pool, replaceFour(5)) {
+			n.T.Error("the command succeeded with two new shares of four")
+		}
+		n.ExpectAllLanded(n.StartOf(first+1), 60)
 		expectLimits(n, 0, firstFour...)
 		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			_, outcome, err := p.SignExits(ctx, nil)

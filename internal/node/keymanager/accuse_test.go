@@ -47,6 +47,73 @@ func TestAMemberAccusesAndDealsByTheRuleOnlyWhileTheLeaverIsDead(t *testing.T) {
 	})
 }
 
+const rulesTime = 10 * time.Minute
+
+// underRule makes a key for operators 1 to 4, under a rule whose spare is 5. The result asks a member to accuse operator 4,
+// at a moment that is so far ahead.
+func (p *pool) underRule() (key *dealt, accuse func(member id, ahead time.Duration) error) {
+	p.order(mandate.Order{Rule: &mandate.StandingRule{Spares: []id{5}, After: rulesTime, Pause: time.Hour}})
+	key = p.create(1, 2, 3, 4)
+	return key, func(member id, ahead time.Duration) error {
+		move := p.State.Validator(key.Ticket).MoveTo([]id{1, 2, 3, 5})
+		at := mandate.MomentOf(time.Now().Add(ahead))
+		return refusal(ask(p.call(member), keyapi.Accuse, poolstate.Accusation{Rule: p.State.Rule.Mandate, Leaver: 4, At: at, Move: move}))
+	}
+}
+
+func TestNoMemberAccusesInAnOutageOrRightAfterOne(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		_, accuse := p.underRule()
+		p.stop(3, 4)
+		time.Sleep(2 * rulesTime)
+		p.refused("accuse nobody", accuse(1, 0))
+		p.restart(3)
+		time.Sleep(rulesTime / 2)
+		p.refused("the rule asks for", accuse(1, 0))
+		time.Sleep(rulesTime)
+		p.ok(accuse(1, 0))
+	})
+}
+
+func TestAMemberAccusesOnlyForTimeThatItHasWatched(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		const step = rulesTime * 6 / 10 // after a longer one it refuses all, since its execution node seems to be behind
+		_, accuse := p.finalisesAtOnce().underRule()
+		p.stop(4)
+		time.Sleep(rulesTime / 2)
+
+		// A clock that steps ahead adds no time. While it is wrong, its member takes no accusation of the true present.
+		p.op[1].set(func() { p.op[1].clockAhead = step })
+		p.refused("check the clocks", accuse(1, 0))
+		time.Sleep(time.Minute)
+		p.refused("the rule asks for", accuse(1, step))
+		p.op[1].set(func() { p.op[1].clockAhead = 0 })
+
+		time.Sleep(rulesTime)
+		p.ok(accuse(1, 0))
+		p.restart(1)
+		time.Sleep(rulesTime / 2)
+		p.refused("the rule asks for", accuse(1, 0))
+
+		// The leaver is back for less than the time between two looks.
+		p.ok(accuse(2, 0))
+		p.link(2, 4)
+		time.Sleep(rulesTime / 2)
+		p.refused("the rule asks for", accuse(2, 0))
+	})
+}
+
+// Member 1 is a member of the newest generation, but has no certificate of it.
+func TestAMemberAccusesOnlyWhereItCouldDeal(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		key, accuse := p.underRule()
+		p.begin(key, 1, 2, 3, 4)
+		p.stop(4)
+		time.Sleep(rulesTime + time.Minute)
+		p.refused("no share of its newest generation", accuse(1, 0))
+	})
+}
+
 func (p *pool) suspectsOf(number id) keyapi.Suspects {
 	return must(ask(p.call(number), keyapi.ListSuspects, keyapi.None{}))
 }
@@ -63,6 +130,20 @@ func TestNoTimeInAnOutageCountsAgainstAMember(t *testing.T) {
 		time.Sleep(time.Minute)
 		if said := p.suspectsOf(1); said.Outage || len(said.Suspects) != 1 || said.Suspects[0].For >= time.Minute {
 			p.Errorf("a minute after the outage it says %+v", said)
+		}
+	})
+}
+
+func TestABadPartialJustBeforeAResharingProvesNothing(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		next := p.begin(p.finalisesAtOnce().create(1, 2, 3, 4), 1, 2, 3, 4)
+		p.nextEpoch()
+		p.op[1].set(func() { p.op[1].stats = map[id]keyapi.PeerStats{2: {Faults: 1}} })
+		time.Sleep(p.chain.SlotLength)
+		p.commit(p.certificate(next, next.first), 1)
+		time.Sleep(10 * time.Minute)
+		if said := p.suspectsOf(1); len(said.Suspects) > 0 {
+			p.Errorf("it says %+v", said)
 		}
 	})
 }

@@ -1,21 +1,26 @@
 package coordinator_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
+	"net/http"
 	"slices"
 	"sync"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
 // crash happens at a given step of one party. A step is a message to or from the pool, or an operation on an operator's
-// vault, or the pool's report of progress.
+// vault, or the pool's report of progress, or a transaction on its way to the node, or the node's answer.
 type crash struct {
 	victim id // 0 is the pool, whose messages count if they are with operator 1
 	step   int
@@ -49,6 +54,7 @@ func (c crash) during(w *world, command func(context.Context)) (happened bool) {
 	if c.victim != 0 {
 		target.disk.SetHook(func(memdisk.Op) error { return step(c.victim) })
 	} else {
+		w.pool.Execution = w.tapTransactions(func() error { return step(1) })
 		var last string
 		w.pool.Progress = func(reported string, _, _ int) {
 			if reported != last {
@@ -67,6 +73,22 @@ func (c crash) during(w *world, command func(context.Context)) (happened bool) {
 		w.restoreImage()
 	}
 	return happened
+}
+
+// tapTransactions returns a client of the pool's node that calls step before and after the node takes a transaction.
+// If the first call fails, the transaction is lost.
+func (w *world) tapTransactions(step func() error) *execution.Client {
+	node := w.ledger.Node(poolsNode)
+	return ledger.Connect(w.Context(), ledger.ChainID, http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body) // the node refuses one that is cut short
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		if !bytes.Contains(body, []byte("eth_sendRawTransaction")) {
+			node.ServeHTTP(answer, r)
+		} else if step() == nil {
+			node.ServeHTTP(answer, r)
+			_ = step() // the pool has died, and does not hear the answer
+		}
+	}))
 }
 
 // everyCrash is for a command that has shares dealt or handed over.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -21,10 +22,17 @@ import (
 )
 
 // publishedButForHandovers returns the verified cluster file with no handovers. Each member's certificate has the first
-// 2f + 1 that it has got, and the pool takes any member's.
+// 2f + 1 that it has got, and the pool takes any member's. It fails if they are no member's.
 func (w *world) publishedButForHandovers() []byte {
 	file := w.clusterFile()
 	for _, c := range file.Validators {
+		isItsOwn := func(m manifest.Member) bool {
+			held := w.nodes[m.ID].stored().Validators[c.PublicKey].Find(c.Digest())
+			return held != nil && slices.Equal(held.Handovers, c.Handovers)
+		}
+		if !slices.ContainsFunc(slices.Concat(c.Members, c.Former), isItsOwn) {
+			w.Errorf("no member has the handovers that the cluster file has for generation %d", c.Generation)
+		}
 		c.Handovers = nil
 	}
 	return file.Text()
