@@ -22,7 +22,7 @@ const (
 	leastWork   = 12 // what even the smallest scenario takes, to start and to be audited
 
 	// The reckoning leaves out bursts and DKGs, and a large machine may share its cores. So the rest stay free.
-	mostCores = 12
+	mostCores = 16
 
 	// Some tests take all the processor that they can get.
 	browserWork     = 2 * roomOfACore
