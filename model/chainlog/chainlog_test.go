@@ -175,6 +175,7 @@ func TestImports(t *testing.T) {
 		"noCount":        {func(m *imports) { m.noCount = true }, oneCommittee},
 		"releasesEarly":  {func(m *imports) { m.releasesEarly = true }, oneCommittee},
 		"releasesUnused": {func(m *imports) { m.releasesUnused = true }, oneCommittee},
+		"releasesOnHead": {func(m *imports) { m.releasesOnHead = true }, oneCommittee},
 		"reusesClaim":    {func(m *imports) { m.reusesClaim = true }, oneCommittee},
 		"twoImports":     {func(m *imports) { m.twoImports = true }, oneCommittee},
 	} {

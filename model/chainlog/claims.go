@@ -25,6 +25,7 @@ type imports struct {
 	publicCell     bool // the cell goes by the public key, and anybody can write to it
 	releasesEarly  bool // a command releases once the stop is final, with no certificate
 	releasesUnused bool // a command releases a claim with no import, and logs no stop
+	releasesOnHead bool // a command stops and releases a claim that only the head has
 	noVoidClaim    bool // a stop needs an import before it
 	reusesClaim    bool // the fold takes an import for a claim that it has stopped
 	twoImports     bool // the fold takes a further import as a first one, as a forked log does
@@ -99,10 +100,11 @@ func (m imports) commandSteps(s importState, c cell, step stepper[importState]) 
 		step(func(s *importState) { s.claims |= mine }, "a command signs claim %d for pool %d", c.count, c.holder)
 	}
 	shown := s.wasFinal&mine != 0 || m.claimOnHead && s.head.cell == c || (m.noClaim || m.lyingNode) && s.claims&mine != 0
-	if !shown {
+	mayStop := shown || m.releasesOnHead && s.head.cell == c
+	if !mayStop {
 		return
 	}
-	if !m.firstIsDead || c.holder != 1 {
+	if shown && (!m.firstIsDead || c.holder != 1) {
 		step(func(s *importState) { s.entries |= mine }, "a command deals under claim %d, and signs an import for pool %d", c.count, c.holder)
 	}
 	step(func(s *importState) { s.stops |= mine }, "a command signs a stop of claim %d for pool %d", c.count, c.holder)

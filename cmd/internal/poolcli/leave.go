@@ -142,6 +142,10 @@ func (p openPool) stop(
 	var ended []*tbls.SecretKey
 	for i, secret := range secrets {
 		key := secret.PublicKey()
+		if outcome.InOtherPool[key] {
+			p.cmd.PrintErrf("DO NOT RUN %v ELSEWHERE: another pool has claimed it, and may sign for it.\n", key)
+			continue
+		}
 		if p.FinalState().Validator(manifest.ImportTicket(key)).StoppedUnused() {
 			cli.Say(p.cmd, "This pool never signed for %v, and now never will. Its history from before the import still holds.", key)
 		} else if _, isStopped := stopped[key]; !isStopped {

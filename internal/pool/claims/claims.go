@@ -8,6 +8,7 @@ package claims
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -103,16 +104,32 @@ func Open(ctx context.Context, s *sender.Sender, secrets []*tbls.SecretKey) (_ *
 }
 
 // Foresee has the command's next quote cover what a goal will cost.
-func (b *Book) Foresee(goal Goal, keys []*Key) { b.sender.Foresee(b.calls(goal, keys)...) }
+// The node sees what is quoted, and could send it at once. So random keys sign in the place of the true ones.
+func (b *Book) Foresee(goal Goal, keys []*Key) {
+	var signed []anchor.SignedClaim
+	for _, k := range keys {
+		for _, claim := range goal(k) {
+			if claim.Held() {
+				claim.Count = 1 // so that the quote has the cost of its storage
+			}
+			signed = append(signed, wallet.ClaimKey([]byte(rand.Text())).SignClaim(b.chainID, claim))
+		}
+	}
+	b.sender.Foresee(inCalls(signed)...)
+}
 
 // calls returns the transactions that take some keys from their last reading to a goal.
-func (b *Book) calls(goal Goal, keys []*Key) (calls []anchor.Call) {
+func (b *Book) calls(goal Goal, keys []*Key) []anchor.Call {
 	var signed []anchor.SignedClaim
 	for _, k := range keys {
 		for _, claim := range goal(k) {
 			signed = append(signed, k.signer.SignClaim(b.chainID, claim))
 		}
 	}
+	return inCalls(signed)
+}
+
+func inCalls(signed []anchor.SignedClaim) (calls []anchor.Call) {
 	for batch := range slices.Chunk(signed, anchor.ClaimsPerCall) {
 		calls = append(calls, anchor.ClaimCall(batch))
 	}

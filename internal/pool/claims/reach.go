@@ -42,6 +42,7 @@ func (b *Book) Reach(ctx context.Context, goal Goal, keys []*Key) error {
 }
 
 // await waits until the head lacks something for a goal, or its claims are final.
+// A release always waits for the latter. It names only its count, so after a reorg it could end another pool's claim.
 func (b *Book) await(ctx context.Context, goal Goal, keys []*Key) error {
 	var seen sighting
 	var failure error
@@ -74,11 +75,15 @@ func (b *Book) look(ctx context.Context, goal Goal, keys []*Key, seen *sighting)
 		return false, err
 	}
 	var claims []anchor.Claim
+	lacks, releases := false, false
 	for _, k := range keys {
 		if len(goal(k)) > 0 {
-			return true, nil
+			lacks, releases = true, releases || k.claim.Held()
 		}
 		claims = append(claims, k.claim)
+	}
+	if lacks && !releases {
+		return true, nil
 	}
 	if !slices.Equal(claims, seen.claims) {
 		*seen = sighting{head, claims}

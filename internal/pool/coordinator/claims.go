@@ -68,18 +68,39 @@ func (c *command) takeClaims(plan claiming) (map[tbls.PublicKey]error, error) {
 	return lost, c.sender.Land(c.ctx) // a reorg may have dropped the mandate meanwhile
 }
 
-// heldClaims returns those of some keys that this pool has claimed, and has the next quote cover their release.
-func (c *command) heldClaims(secrets []*tbls.SecretKey) (map[tbls.PublicKey]bool, error) {
+// claimsToStop returns the claims of some keys, and has the next quote cover the release of this pool's.
+func (c *command) claimsToStop(secrets []*tbls.SecretKey) (map[tbls.PublicKey]*claims.Key, error) {
 	book, keys, err := c.openClaims(secrets)
 	if err != nil {
 		return nil, err
 	}
 	book.Foresee(claims.Release, keys)
-	held := map[tbls.PublicKey]bool{}
+	byKey := map[tbls.PublicKey]*claims.Key{}
 	for _, k := range keys {
-		held[k.Public] = k.Ours()
+		byKey[k.Public] = k
 	}
-	return held, nil
+	return byKey, nil
+}
+
+// perhapsSent returns those of some keys whose first import has no switch in the log, although an earlier run may have
+// sent one: the mandate is open, and the claim is ours or cannot be read. A block can take that switch until it expires.
+func (c *command) perhapsSent(keys []WholeKey) map[tbls.PublicKey]bool {
+	sent := map[tbls.PublicKey]bool{}
+	var secrets []*tbls.SecretKey
+	for _, key := range keys {
+		public := key.Secret.PublicKey()
+		if v := c.State().Validator(manifest.ImportTicket(public)); isImporting(v) && v.Newest() == nil {
+			sent[public], secrets = true, append(secrets, key.Secret)
+		}
+	}
+	if len(secrets) == 0 || c.CheckCurrent() != nil {
+		return sent
+	}
+	_, read, _ := c.openClaims(secrets) // a failure leaves them all in doubt
+	for _, k := range read {
+		sent[k.Public] = k.Ours()
+	}
+	return sent
 }
 
 // ReleaseClaims lets other pools import those of some keys for which this pool can never sign again, and waits until that

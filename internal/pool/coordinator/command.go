@@ -41,6 +41,8 @@ type command struct {
 	ledger   *deposits.Ledger // nil until it is needed
 	mandates []*sender.Record // those that must become final for the command to succeed
 
+	spentSeries []string // the files that are of no use once those are final
+
 	soughtEnds    map[manifest.Digest]bool // of the old log: see syncLogs
 	takesOutdated bool                     // it asks only what the earlier release can answer too
 }

@@ -155,15 +155,24 @@ func (p *Pool) Cancel(ctx context.Context, ids []string) ([]report.WaitingMandat
 	for _, w := range chosen {
 		order.Cancel = append(order.Cancel, w.Mandate.Digest())
 	}
-	if err := c.orderForGood(just(order)); err != nil {
-		return nil, err
+	err := c.orderForGood(just(order))
+	state := c.FinalState()
+	if err != nil { // as under a new guardian, which makes the cancellation void
+		state = c.State()
 	}
 	for _, w := range chosen {
-		if isInForce(c.FinalState(), &w.Mandate.Order) {
+		if !isWaiting(state, w.Mandate.Digest()) && isInForce(state, &w.Mandate.Order) {
 			return nil, fmt.Errorf("THE CANCELLATION CAME TOO LATE: mandate %s, to %s, is in force", w.ID, w.Order)
 		}
 	}
+	if err != nil {
+		return nil, err
+	}
 	return chosen, nil
+}
+
+func isWaiting(state *poolstate.State, digest manifest.Digest) bool {
+	return slices.ContainsFunc(state.Waiting, func(w poolstate.Waiting) bool { return w.Digest == digest })
 }
 
 // isInForce reports whether a state has what an order that waits for the delay asks for.
@@ -185,7 +194,6 @@ func isInForce(state *poolstate.State, order *mandate.Order) bool {
 // was cancelled.
 func (p *Pool) IsVoided(earlier report.WaitingMandate) bool {
 	state, digest := p.State(), earlier.Mandate.Digest()
-	waits := slices.ContainsFunc(state.Waiting, func(w poolstate.Waiting) bool { return w.Digest == digest })
-	return !waits && !state.Cancelled(digest) && !isInForce(state, &earlier.Mandate.Order) &&
+	return !isWaiting(state, digest) && !state.Cancelled(digest) && !isInForce(state, &earlier.Mandate.Order) &&
 		earlier.Mandate.Verify(state.Pool, state.Guardian) != nil
 }

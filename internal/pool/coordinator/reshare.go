@@ -30,10 +30,11 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 		return nil, err
 	}
 	hasLeaver := func(members []cluster.OperatorID) bool { return slices.Contains(members, leaver) }
-	// An earlier run may have logged the leaver's last switch, which has yet to take its seat.
+	// An earlier run may have logged the leaver's last switch, which has yet to take its seat. Further ones may have
+	// followed it, if its shares were lost.
 	scope := filter(c.planner().Validators(), func(v *validator) bool {
-		former := v.Generation(v.NextGeneration() - 2)
-		return hasLeaver(survey.Intended(v)) || hasLeaver(v.Members()) || former != nil && hasLeaver(former.Members)
+		return hasLeaver(survey.Intended(v)) ||
+			slices.ContainsFunc(v.Generations, func(g poolstate.Generation) bool { return hasLeaver(g.Members) })
 	})
 	m, err := c.newMover(scope, hasLeaver)
 	if err != nil {
@@ -42,7 +43,17 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 	m.excluded = filter(slices.Collect(maps.Keys(c.State().Operators)), func(id cluster.OperatorID) bool {
 		return id == leaver || len(with) > 0 && !slices.Contains(with, id)
 	})
-	return m.move(planner.Replace(leaver).EvenIfLogged(m.keys))
+	known := map[manifest.Digest]bool{}
+	for _, v := range scope {
+		known[v.Ticket] = true
+	}
+	outcome, err := m.move(planner.Replace(leaver).EvenIfLogged(m.keys))
+	for v := range c.State().Seats(leaver) {
+		if !known[v.Ticket] {
+			outcome.Add(errors.New("the mender, or another copy of the pool, has given the leaver a seat meanwhile"), nil, nil)
+		}
+	}
+	return outcome, err
 }
 
 // Resize reshares these validators, or all if keys is empty, to committees of the given size.

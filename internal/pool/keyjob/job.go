@@ -93,6 +93,9 @@ func Import(v *poolstate.Validator, secret *tbls.SecretKey, history duty.Waterma
 	return j
 }
 
+// MayBeSent says that an earlier command may have sent a switch for the job's move, which can land although the job fails.
+func (j *Job) MayBeSent() { j.released = true }
+
 // Reshare returns the job for an open resharing, given a survey of the validator.
 func Reshare(v *poolstate.Validator, k *survey.Key) *Job {
 	j := ordered(v)

@@ -297,21 +297,23 @@ func (c *Copy) finalise(final lane.List) error {
 type Verdict struct {
 	Number uint64 // counted from 1; zero if the lane lacks the record
 	Void   error
+	Header anchor.Header
 }
 
 // VerdictOn looks for a body among the records after the first few. Of several copies, one that counts comes first, and
 // otherwise the latest.
-func (c *Copy) VerdictOn(body duty.Root, after uint64) (verdict Verdict) {
+func (c *Copy) VerdictOn(body duty.Root, seal []byte, after uint64) (verdict Verdict) {
 	for n := after + 1; n <= c.Head().Records; n++ {
-		if c.list.Header(int(n-1)).BodyHash != body {
+		h := c.list.Header(int(n - 1))
+		if h.BodyHash != body {
 			continue
 		}
 		void := c.voids[c.list.TipAt(int(n)).Word]
 		if void == nil {
-			return Verdict{Number: n}
+			return Verdict{n, nil, h}
 		}
-		if !errors.Is(void, poolstate.ErrStranger) { // anybody can put our body under a seal of their own
-			verdict = Verdict{n, void}
+		if slices.Equal(h.Seal, seal) { // anybody can put our body under a seal of their own
+			verdict = Verdict{n, void, h}
 		}
 	}
 	return verdict

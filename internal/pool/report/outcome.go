@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
@@ -31,6 +32,8 @@ type Outcome struct {
 
 	Unchanged int     // how many of those that are done were imported before, and have got no new doppelganger check
 	MaySign   MaySign // of the imports that failed
+
+	InOtherPool map[tbls.PublicKey]bool // those keys of a stop that another pool has claimed, and may sign for
 }
 
 // Blame is what one operator did wrong during a command.

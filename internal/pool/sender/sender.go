@@ -73,6 +73,7 @@ type Record struct {
 	entry   *poolstate.Entry
 	call    anchor.Call
 	body    duty.Root
+	seal    []byte
 	after   uint64 // how many records were final when it was sealed
 	pending *wallet.Pending
 	sends   int
@@ -174,7 +175,7 @@ func (s *Sender) try(sealed []anchor.Append) (records []*Record, _ error) {
 			return nil, err
 		}
 		records = append(records, &Record{
-			entry: entry, call: record.Call(), body: sha256.Sum256(record.Body), after: s.Log.Final().Records,
+			entry: entry, call: record.Call(), body: sha256.Sum256(record.Body), seal: record.Seal, after: s.Log.Final().Records,
 		})
 	}
 	return records, nil
@@ -251,5 +252,12 @@ func (s *Sender) Export(ctx context.Context, expiry duty.Epoch, calls ...anchor.
 // HasSent reports whether the node may have got any of this command's records.
 func (s *Sender) HasSent() bool { return len(s.records) > 0 }
 
-// LastCounts reports whether the command has sent a record, and has not given the last one up.
-func (s *Sender) LastCounts() bool { return s.HasSent() && s.records[len(s.records)-1].Err == nil }
+// LastImpliesEarlier reports whether the command's last record counts, and so shows that the mandates by which it was drafted
+// count too. A mandate's second record shows that of no later mandate.
+func (s *Sender) LastImpliesEarlier() bool {
+	if !s.HasSent() {
+		return false
+	}
+	last := s.records[len(s.records)-1]
+	return last.Err == nil && last.entry.Confirm == nil
+}

@@ -34,7 +34,7 @@ func (s *Sender) FinalityStep() string {
 // count returns how many records have come to an end in a state, and how many there are.
 func (s *Sender) count(step string, state *poolstate.State) (_ string, done, total int) {
 	for _, r := range s.records {
-		verdict := s.Log.VerdictOn(r.body, r.after)
+		verdict := s.Log.VerdictOn(r.body, r.seal, r.after)
 		if r.Err != nil || verdict.Number != 0 && verdict.Void == nil && verdict.Number <= state.Records {
 			done++
 		}
@@ -72,7 +72,7 @@ func (s *Sender) Until(ctx context.Context, condition func() (step string, done,
 func (s *Sender) repair(ctx context.Context) error {
 	head := s.Log.Head()
 	for _, r := range s.records {
-		verdict := s.Log.VerdictOn(r.body, r.after)
+		verdict := s.Log.VerdictOn(r.body, r.seal, r.after)
 		switch {
 		case r.Err != nil, verdict.Number != 0 && verdict.Void == nil:
 		case verdict.Number == 0 || verdict.Number == r.voidAt:
@@ -81,7 +81,8 @@ func (s *Sender) repair(ctx context.Context) error {
 			}
 			r.Err = fmt.Errorf("no block has taken %s, and %w: run the command again", r.entry.Summary(), poolstate.ErrExpired)
 		default:
-			if _, void := head.Try(s.unexpired(r.entry), time.Now()); void != nil || r.sends == mostSends {
+			_, void := head.Try(s.unexpired(r.entry), time.Now())
+			if void != nil || !head.Wants(verdict.Header) || r.sends == mostSends {
 				r.Err = fmt.Errorf("the log has not taken %s: %w", r.entry.Summary(), verdict.Void)
 				continue
 			}
