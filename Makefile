@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test packages virtual-tests sweeps scenarios virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models mutants mutants-compile contracts fuzz release release-twice release-test clean
+.PHONY: build help demo test packages virtual-tests sweeps scenarios whole-pages virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models mutants mutants-compile contracts fuzz release release-twice release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -104,6 +104,9 @@ scenarios: ## every test with real processes, as many at once as the cores can c
 	@$(begin-tests); \
 	$(foreach part,$(PARTS),$(call go-test,$(part),-timeout 3h -count=1 ./e2e/ $(part-$(part)));) \
 	$(end-tests)
+
+whole-pages: ## the walk-through of docs/pool.md in one run, where `make scenarios` runs its halves side by side: seven minutes
+	go test -count=1 -timeout 30m ./e2e/ -run PoolsWalkThrough -whole-pages
 
 virtual-scenarios: ## the fault scenarios again, as whole operators in virtual time: a quarter of an hour of one core
 	@$(begin-tests); \

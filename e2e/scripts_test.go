@@ -112,7 +112,7 @@ func TestScriptDutiesGoOnIfTheStoreFailsAfterTheHandovers(t *testing.T) {
 
 const (
 	scriptPorts    = 16
-	scriptPatience = 10 * time.Minute // the longest takes two; this only ends one that hangs
+	scriptPatience = 10 * time.Minute // the longest takes three; this only ends one that hangs
 )
 
 type script struct {

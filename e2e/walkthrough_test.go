@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,22 +24,39 @@ var (
 
 const stepMark = "=== step\n"
 
-func TestOperatorsWalkThrough(t *testing.T) { walkThrough(t, "operator.md") }
+var wholePages = flag.Bool("whole-pages", false, "walk through docs/pool.md in one run, as a reader does")
 
-func TestPoolsWalkThrough(t *testing.T) { walkThrough(t, "pool.md") }
+func TestOperatorsWalkThrough(t *testing.T) { walkThrough(t, document("operator.md")) }
 
-func TestSetupWalkThrough(t *testing.T) { walkThrough(t, "setup.md") }
-
-func TestSharedStoreWalkThrough(t *testing.T) {
-	walkThrough(t, "shared-store.md", "database="+startPostgres(t).url)
+// Each change waits for finality. So the page's two halves run side by side, each after the sections that make the keys.
+func TestPoolsWalkThrough(t *testing.T) {
+	text := document("pool.md")
+	if *wholePages {
+		walkThrough(t, text)
+		return
+	}
+	t.Parallel()
+	first, rest, _ := strings.Cut(text, "\n## Replace an operator\n")
+	committees, stake, found := strings.Cut(rest, "\n## Change the fee recipient\n")
+	if !found {
+		t.Fatal("a heading at which the page is cut has gone")
+	}
+	t.Run("committees", func(t *testing.T) { walkThrough(t, first+committees) })
+	t.Run("stake", func(t *testing.T) { walkThrough(t, first+stake) })
 }
 
+func TestSetupWalkThrough(t *testing.T) { walkThrough(t, document("setup.md")) }
+
+func TestSharedStoreWalkThrough(t *testing.T) {
+	walkThrough(t, document("shared-store.md"), "database="+startPostgres(t).url)
+}
+
+func document(name string) string { return string(must(os.ReadFile(filepath.Join("../docs", name)))) }
+
 // walkThrough runs a document's commands in one shell, with nothing changed but the ports.
-func walkThrough(t *testing.T, document string, variables ...string) {
+func walkThrough(t *testing.T, text string, variables ...string) {
 	t.Parallel()
-	text, err := os.ReadFile(filepath.Join("../docs", document))
-	check(err)
-	steps := stepPattern.FindAllStringSubmatch(withFreePorts(t, string(text)), -1)
+	steps := stepPattern.FindAllStringSubmatch(withFreePorts(t, text), -1)
 	if len(steps) == 0 {
 		t.Fatal("it has no commands")
 	}
