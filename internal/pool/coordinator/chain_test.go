@@ -9,11 +9,15 @@ import (
 	"fmt"
 	"math/big"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/wallet"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/logcopy"
@@ -116,6 +120,35 @@ func TestAnotherWalletCanSendTheTransactions(t *testing.T) {
 		w.refused("exists already", errorOf(w.pool.Create(w.Context())))
 		w.sendExported(err)
 		w.equal("done and deposits", []int{w.done(w.pool.Create(w.Context())).Done, len(w.deposits("pool"))}, []int{2, 2})
+	})
+}
+
+func TestEachCommandComesToAnEndWithAnotherWallet(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.create(four)
+		w.pool.Payment.ExportTo = w.path("transactions.json")
+		first := w.pool.State().HotKey
+		for name, command := range map[string]func() error{
+			"hot-key": func() error { return errorOf(w.pool.ReplaceHotKey(w.Context(), vault.Light)) },
+			"vouch":   func() error { return errorOf(w.pool.Vouch(w.Context())) },
+			"policy":  func() error { return errorOf(w.pool.SetPolicy(w.Context(), 0, newGraffiti)) },
+			"bar":     func() error { return w.pool.Bar(w.Context(), []id{4}) },
+			"own policy": func() error {
+				return errorOf(w.pool.ChangeOwnPolicy(w.Context(), nil, 0, func(own *manifest.OwnPolicy) { own.Graffiti = "own" }))
+			},
+			"rule": func() error {
+				return w.pool.SetRule(w.Context(), mandate.StandingRule{Spares: []id{5}, After: time.Hour, Pause: time.Hour})
+			},
+		} {
+			err := command()
+			w.sendExported(err)
+			if w.pass(2); strings.Contains(err.Error(), "run this command again") && command() != nil {
+				w.Fatalf("%s asks for another run, and that fails too", name)
+			}
+		}
+		hasKey, state := w.status().Log.HasHotKey, w.pool.State()
+		w.equal("the new hot key, a vouch, a rule and the records",
+			[]any{hasKey && state.HotKey != first, state.Vouched > 0, state.Rule != nil, w.laneLength()}, []any{true, true, true, 8})
 	})
 }
 

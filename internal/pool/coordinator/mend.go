@@ -29,12 +29,16 @@ import (
 // SetRule puts a standing rule in force, in place of any other. A rule with no spares withdraws the present one.
 func (p *Pool) SetRule(ctx context.Context, rule mandate.StandingRule) error {
 	rule.Spares = slices.Compact(slices.Sorted(slices.Values(rule.Spares)))
-	return p.change(ctx, func(*command) ([]mandate.Order, error) {
+	c, err := p.begin(ctx)
+	if err != nil {
+		return err
+	}
+	return asLastExport(c.orderForGood(func() ([]mandate.Order, error) {
 		if len(rule.Spares) == 0 && p.State().Rule == nil {
 			return nil, nil
 		}
 		return []mandate.Order{{Rule: &rule}}, nil
-	})
+	}))
 }
 
 // beginMending is begin for a process that runs unattended. That confirms no mandate, which might be a thief's.

@@ -43,7 +43,7 @@ func (p *Pool) ChangeOwnPolicy(
 		}
 		return ownpolicy.Change(schedules, change), err
 	})
-	return first, err
+	return first, asLastExport(err)
 }
 
 // finishOwnSeries sends what a change that was cut short has left out. If it is too late for that, it tells once, by

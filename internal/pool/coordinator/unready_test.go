@@ -1,11 +1,11 @@
 package coordinator_test
 
 import (
-	"strings"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"

@@ -85,6 +85,7 @@ type ExportedError struct {
 	Path         string
 	Transactions int
 	Expiry       duty.Epoch // zero if they never expire
+	IsLast       bool       // they complete the command, and another run would give its order anew
 }
 
 func (e *ExportedError) Error() string {
@@ -92,8 +93,14 @@ func (e *ExportedError) Error() string {
 	if e.Expiry != 0 {
 		deadline = fmt.Sprintf(", by the end of epoch %d", e.Expiry)
 	}
-	return fmt.Sprintf("nothing was sent: %s has %d transactions for your wallet. Send them in their order%s. "+
-		"Then run this command again, with another file for --transactions", e.Path, e.Transactions, deadline)
+	what, next := "1 transaction for your wallet. Send it", "Then run this command again, with another file for --transactions"
+	if e.Transactions > 1 {
+		what = fmt.Sprintf("%d transactions for your wallet. Send them in their order", e.Transactions)
+	}
+	if e.IsLast {
+		next = "That completes this command, so do not run it again: `splitkey pool status` shows when its record is final"
+	}
+	return fmt.Sprintf("nothing was sent: %s has %s%s. %s", e.Path, what, deadline, next)
 }
 
 // Wallet returns the wallet that pays.
