@@ -330,6 +330,17 @@ func TestLostSharesAreDealtAgainAndEachGenerationEndsInItsTurn(t *testing.T) {
 	})
 }
 
+// Members that are gone could never hand the key on, so it must stay with those that have it.
+func TestNobodyHandsOverToSilentMembersThoughTheNextSwitchIsFinal(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		first := p.create(1, 2, 3, 4)
+		lost, again := p.begin(first, 4, 5, 6, 7), p.begin(first, 4, 5, 6, 7)
+		p.stop(6, 7)
+		p.until(again.first)
+		p.expectWaiting(1, lost, "only 2 of its 4 new members")
+	})
+}
+
 func TestTheFirstGenerationIsHandedOverOnlyFromItsFirstEpoch(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		old := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)

@@ -1,0 +1,157 @@
+package chainlog
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+)
+
+// planted names, for each control, the mutant that weakens the same rule in the code. `make mutants` shows that a test
+// catches each.
+var planted = map[string]string{
+	// One key's generations.
+	"hashOnly":        "record-has-only-a-hash",
+	"guardianVoids":   "fold-skips-a-withheld-body",
+	"guardianDrops":   "fold-hot-key-drops-switches",
+	"garbageHalts":    "fold-garbage-halts",
+	"lastWins":        "log-mandate-stays-open",
+	"noProof":         "fold-no-proof",
+	"noExpiry":        "fold-no-expiry",
+	"dropsByClock":    "pending-share-dropped-by-the-clock",
+	"shortLead":       "fold-short-lead",
+	"anyReading":      "view-from-any-reading",
+	"onlyFirstAsks":   "view-only-for-generation-0",
+	"reachesOneFar":   "view-reaches-one-far",
+	"startOnly":       "view-of-the-start-only",
+	"oldHead":         "view-from-an-old-head",
+	"sparseHead":      "view-from-a-sparse-head",
+	"mixedReading":    "view-mixes-branches",
+	"alone":           "view-of-our-own",
+	"fewFellows":      "view-of-few-members",
+	"handsAlone":      "handover-alone",
+	"allFellows":      "view-of-all-members",
+	"earlyPlans":      "view-by-early-plans",
+	"opensEarly":      "migrate-opens-early",
+	"noHead":          "view-from-no-head",
+	"alwaysReads":     "view-lasts-one-epoch",
+	"noCertificate":   "successors-begin-on-the-log",
+	"actsOnHead":      "handover-on-the-head",
+	"handsEarly":      "handover-too-early",
+	"noLimit":         "handover-before-the-limit",
+	"anySuccessor":    "two-successors",
+	"signsLate":       "handover-signed-late",
+	"oneWatermark":    "handover-for-one-watermark",
+	"skipsOwn":        "handover-skips-its-own-certificate",
+	"onlyLogsHistory": "import-again-takes-no-handover",
+	"forgetsHistory":  "fold-forgets-history",
+
+	// Claims.
+	"noClaim":        "claim-not-needed",
+	"claimOnHead":    "claim-counts-from-the-head",
+	"noCount":        "claim-with-any-count",
+	"releasesEarly":  "claim-released-early",
+	"releasesUnused": "claim-released-with-no-stop",
+	"reusesClaim":    "claim-used-after-its-stop",
+	"twoImports":     "claim-used-twice",
+	"publicCell":     "claim-by-the-public-key",
+	"noVoidClaim":    "claim-unused-has-no-stop",
+
+	// Watermarks.
+	"anySource":     "vote-with-any-source",
+	"lowSource":     "watermark-with-a-low-source",
+	"noSourceFloor": "no-low-watermark",
+	"noSlotFloor":   "low-watermark-only-for-votes",
+	"noSlotLimit":   "limit-only-for-votes",
+	"limitsLatest":  "limit-in-the-present-epoch",
+	"movesLimit":    "stored-limit-rises",
+
+	// Shares.
+	"proofOmitsMandate": "fold-proof-omits-mandate",
+	"noJustifiedSource": "limit-with-any-source",
+	"noShareProofs":     "any-answer-is-a-proof",
+	"noAnswers":         "handover-to-the-silent",
+	"alwaysProofs":      "lost-shares-stop-the-key",
+	"erasesOnReading":   "erases-on-a-reading",
+	"erasesOnHandover":  "erases-without-proofs",
+	"onlyNewestDeals":   "never-dealt-again",
+
+	// Doppelganger checks.
+	"beforeFinal":       "import-check-before-finality",
+	"beforeHistory":     "import-check-counts-the-last-vote",
+	"beforeCertificate": "import-again-checks-too-soon",
+	"oneCheck":          "import-again-has-no-check",
+	"dealsUnchecked":    "deals-during-the-check",
+	"dealsEarlier":      "deals-from-before-an-import",
+
+	// A stolen guardian.
+	"admissionOnHead":   "fold-admission-on-head",
+	"guardianOnHead":    "fold-guardian-on-head",
+	"writersTime":       "fold-delay-from-another-time",
+	"guardianAllowance": "fold-guardian-has-an-allowance",
+	"onlyHotKeySeals":   "fold-only-the-hot-key-seals",
+	"chainedCancel":     "fold-chains-cancellations",
+	"forgetsCancel":     "fold-forgets-cancellation",
+	"anyNumber":         "fold-any-hot-key-number",
+	"lastNoticeHolds":   "log-old-hot-key-returns",
+
+	// Copies and versions.
+	"chargesCopies": "fold-charges-copies",
+	"voidIsFree":    "fold-void-is-free",
+	"countsAgain":   "fold-counts-again",
+	"voidForGood":   "fold-void-for-good",
+	"readsOn":       "fold-reads-on",
+	"raisesAtOnce":  "fold-raises-at-once",
+
+	// The standing rule.
+	"noSeatBound":       "rule-seats-add-up",
+	"pauseByAccusation": "rule-pause-by-accusation",
+	"accusationsLast":   "rule-old-accusation",
+	"liarsAccuse":       "rule-few-accusers",
+	"overrulesMandate":  "rule-overrules-a-mandate",
+
+	// The migration.
+	"signsWhileOld":  "migrate-signs-while-old",
+	"fewEnds":        "migrate-few-ends",
+	"ownEnd":         "migrate-own-end",
+	"pastALock":      "migrate-past-a-lock",
+	"viewsAnyLog":    "view-of-a-short-old-log",
+	"hearsNobody":    "view-without-witnesses",
+	"ignoresLocks":   "view-ignores-locks",
+	"dropsHistories": "fold-drops-histories",
+	"ignoresFloor":   "handover-under-an-unlogged-history",
+	"strictVault":    "view-lost-to-a-late-entry",
+	"closesByVote":   "migrate-needs-old-witnesses",
+	"waitsToOpen":    "view-waits-to-open",
+}
+
+// settings are the switches that weaken no rule.
+var settings = []string{
+	"thief", "expires", "fastFinality", "wantsStalls", "merges", "migrates", "safetyOnly", "lyingNode", "firstIsDead", "stolen",
+	"noCommand",
+}
+
+// noCodeYet is the one control whose rule has no code: there is no record of a second version that a build could read early.
+const noCodeYet = "readsEarly"
+
+func TestEachControlHasAPlantedBug(t *testing.T) {
+	var controls []string
+	for _, m := range []any{world{}, imports{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, mendings{}, migrations{}} {
+		for _, field := range reflect.VisibleFields(reflect.TypeOf(m)) {
+			if field.Type.Kind() == reflect.Bool && field.Name != noCodeYet && !slices.Contains(settings, field.Name) {
+				controls = append(controls, field.Name)
+			}
+		}
+	}
+	for _, control := range controls {
+		if _, err := os.Stat(filepath.Join("..", "..", "mutants", planted[control]+".mutant")); err != nil {
+			t.Errorf("the control %s has no planted bug: %v", control, err)
+		}
+	}
+	for control := range planted {
+		if !slices.Contains(controls, control) {
+			t.Errorf("no model has the control %s", control)
+		}
+	}
+}
