@@ -76,6 +76,9 @@ func TestGarbageIsVoidAndTheFoldGoesOn(t *testing.T) {
 	l := p.State.Lane
 	p.lands(l.Seal(p.HotKey, nil), ErrUnreadable)
 	p.lands(l.Seal(p.HotKey, make([]byte, 100)), ErrUnreadable)
+	if spent := p.State.Spent(); spent != 100 {
+		t.Errorf("100 bytes of garbage have spent %d of the allowance", spent)
+	}
 	p.lands(testpool.Must(l.Write(p.HotKey, []byte("no entry"))), ErrUnreadable)
 	p.writes(Entry{}, "exactly one change")
 	p.writes(Entry{Mandate: p.Mandate(harmless), Confirm: &manifest.Digest{}}, "exactly one change")

@@ -105,6 +105,7 @@ func (w *world) mend(d dice) {
 		}
 		if round == 2 && len(gone) > 0 {
 			_ = run(discard) // as a command says to, if an open move names a newcomer that is gone
+			importAgain()
 		}
 		if round > 0 {
 			_ = run(refreshSome(stopped()))

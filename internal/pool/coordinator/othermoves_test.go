@@ -1,6 +1,8 @@
 package coordinator_test
 
 import (
+	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -85,4 +87,37 @@ func TestAStopEndsAlthoughEveryMemberHasLostTheKey(t *testing.T) {
 		w.done(o, err)
 		w.equal("the history's epoch", histories[secret.PublicKey()].Target, w.pool.State().InOrder()[0].Newest().FirstEpoch)
 	})
+}
+
+// Another copy logs the very switch that this command wants, after this one has surveyed the members.
+func TestAMoveThatARivalHasLoggedMeanwhileIsDoneOnlyWithItsCertificate(t *testing.T) {
+	for name, dead := range map[string][]id{"it is handed over": nil, "it is not": {3, 4}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				w.create(four)
+				members := []id{1, 2, 3, 5}
+				rival := w.open(w.copyFolder("rival", folder.KeyFile))
+				w.at("sending", 1, func() {
+					ctx, kill := context.WithCancel(w.Context())
+					defer kill()
+					rival.Progress = func(step string, _, _ int) {
+						if strings.HasPrefix(step, "waiting for finality") {
+							kill()
+						}
+					}
+					_, _ = rival.Move(ctx, nil, members)
+					for _, m := range dead {
+						w.nodes[m].kill()
+					}
+				})
+				o, err := w.pool.Move(w.Context(), nil, members)
+				if dead != nil {
+					w.fails("have not handed it over yet", must(o, err))
+					return
+				}
+				w.done(o, err)
+				w.equal("generation", w.certificates()[0].Generation, 1)
+			})
+		})
+	}
 }

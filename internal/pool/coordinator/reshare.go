@@ -191,6 +191,7 @@ type mover struct {
 	excluded  []cluster.OperatorID // those that may be no newcomers
 	finishing []*keyjob.Job        // for the switches that the log had before
 	tried     map[manifest.Digest]poolstate.OpenMove
+	noted     map[manifest.Digest]uint32 // how many generations each validator had at its survey
 }
 
 func (p *Pool) beginMoving(ctx context.Context, keys []tbls.PublicKey) (*mover, error) {
@@ -212,17 +213,42 @@ func (c *command) newMover(scope []*validator, concerns func(lastMembers []clust
 		return nil, err
 	}
 	stalled, err := c.unfinishedStops(concerns)
-	m := &mover{command: c, runner: c.newRunner(), scope: ticketsOf(scope), tried: map[manifest.Digest]poolstate.OpenMove{}}
+	m := &mover{
+		command: c, runner: c.newRunner(), scope: ticketsOf(scope),
+		tried: map[manifest.Digest]poolstate.OpenMove{}, noted: map[manifest.Digest]uint32{},
+	}
 	for _, k := range stalled {
 		m.runner.Add(keyjob.Refused(k.Ticket, planner.ErrStalledStop))
 	}
-	for _, v := range scope {
-		k := c.keys[v.Ticket]
+	m.noteSwitches(scope)
+	return m, err
+}
+
+// noteSwitches makes a job for the last switch of each surveyed validator, if that is unfinished.
+func (m *mover) noteSwitches(surveyed []*validator) {
+	var jobs []*keyjob.Job
+	for _, v := range surveyed {
+		m.noted[v.Ticket] = v.NextGeneration()
+		k := m.keys[v.Ticket]
 		if k != nil && (k.AwaitsCertificate() || k.Certificate(k.Last()) != nil && k.LacksCommit()) {
-			m.finishing = append(m.finishing, keyjob.Finish(k))
+			jobs = append(jobs, keyjob.Finish(k))
 		}
 	}
-	return m, err
+	m.finishing = append(jobs, m.finishing...) // a validator's first job counts, and that must be for its latest switch
+}
+
+// noteRivalsSwitches is for the switches that another writer has logged since the survey. Such a validator is as the command
+// asks, and so has got no job. But it is done only with its certificate.
+func (m *mover) noteRivalsSwitches() error {
+	overtaken := filter(m.current(m.scope), func(v *validator) bool {
+		return v.NextGeneration() > m.noted[v.Ticket] && m.runner.Last(v.Ticket) == nil && !v.HasLeft()
+	})
+	if len(overtaken) == 0 {
+		return nil
+	}
+	err := m.survey(overtaken)
+	m.noteSwitches(overtaken)
+	return err
 }
 
 // resume also makes the new keys that are open, and gets the deposits that this folder owes.
@@ -245,6 +271,9 @@ func (m *mover) resume() (*report.Outcome, error) {
 func (m *mover) move(request planner.Request) (*report.Outcome, error) {
 	for pass := 1; ; pass++ {
 		deferred, err := m.send(request)
+		if err == nil {
+			err = m.noteRivalsSwitches()
+		}
 		if err != nil {
 			return m.conclude(m.runner, err)
 		}
