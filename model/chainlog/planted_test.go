@@ -53,6 +53,7 @@ var planted = map[string]string{
 	"noCount":        "claim-with-any-count",
 	"releasesEarly":  "claim-released-early",
 	"releasesUnused": "claim-released-with-no-stop",
+	"releasesOnHead": "claim-released-before-it-is-final",
 	"reusesClaim":    "claim-used-after-its-stop",
 	"twoImports":     "claim-used-twice",
 	"publicCell":     "claim-by-the-public-key",

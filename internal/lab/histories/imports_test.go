@@ -104,7 +104,7 @@ func (w *world) checkHistoriesHold() {
 }
 
 // resumeImports runs `pool resume` with no fault of its own. If that succeeds, each member that was up has the imports
-// that the pool has, or cannot sign with an earlier one. A member takes no certificate that its own node does not back,
+// that the pool has. A member takes no certificate that its own node does not back,
 // so the command must name one whose node is faulty.
 func (w *world) resumeImports(d dice) {
 	var up []*process
@@ -126,7 +126,7 @@ func (w *world) resumeImports(d dice) {
 		for _, p := range w.honestProcesses() {
 			excused := (p.readsBadly || p.liedTo) && named[p.record.ID]
 			for _, c := range certificates {
-				if err == nil && !excused && slices.Contains(up, p) && hasEarlierImport(p, c) && p.maySignBefore(c) {
+				if err == nil && !excused && slices.Contains(up, p) && hasEarlierImport(p, c) {
 					w.fail("history lost: `pool resume` has left %v with an earlier import of %s", p, short(c.PublicKey))
 				}
 			}
@@ -158,16 +158,6 @@ func (w *world) honestProcesses() (up []*process) {
 		}
 	}
 	return up
-}
-
-// maySignBefore reports whether a process is cleared, and has no limit, for a generation before a certificate's.
-func (p *process) maySignBefore(c *manifest.Certificate) bool {
-	for s, v := range p.holding.inService {
-		if s.PublicKey == c.PublicKey && s.Generation < c.Generation && !v.HasSigningLimit() && p.fence.guard.Cleared(v) {
-			return true
-		}
-	}
-	return false
 }
 
 // hasEarlierImport reports whether one of a certificate's members has only an earlier generation of its key.

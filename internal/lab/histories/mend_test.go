@@ -214,6 +214,11 @@ func (w *world) checkNothingHangs(run func(task) error) {
 	if err != nil {
 		// These are what its errors say to run. The last command shows whether they have worked.
 		_, _ = run(discard), run(refresh)
+		for _, whole := range w.wholeKeys {
+			if w.lacksLastImport(whole.Secret.PublicKey()) {
+				_ = run(importKeys(w.sizes[0], []coordinator.WholeKey{whole}))
+			}
+		}
 		err = run(resume)
 	}
 	w.locked(func() {
@@ -222,6 +227,20 @@ func (w *world) checkNothingHangs(run func(task) error) {
 			w.fail("stopped: with no fault left, `pool resume` fails even after `pool discard` and `pool refresh`: %v", err)
 		}
 	})
+}
+
+// lacksLastImport reports whether faults have left no threshold of shares since a key's last import. An earlier generation
+// may sign on meanwhile, but may not deal.
+func (w *world) lacksLastImport(key tbls.PublicKey) (lacks bool) {
+	w.locked(func() {
+		if v := w.log.latest.Validator(manifest.ImportTicket(key)); v != nil && !v.HasLeft() {
+			for _, g := range v.Generations {
+				s := w.keys.sharings[g.Sharing]
+				lacks = (lacks || g.Kind == poolstate.Import) && (s == nil || !w.isLive(s))
+			}
+		}
+	})
+	return lacks
 }
 
 func (w *world) hasCertificate(s *sharing) bool {

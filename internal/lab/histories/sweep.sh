@@ -28,7 +28,7 @@ total() {
 
 one() {
 	local story=$OUT/seed-$1.txt
-	if GOMAXPROCS=1 "$program" -test.run "^$kind\$" -test.timeout 20m -histories 1 -seed "$1" \
+	if GOMAXPROCS=1 GOGC=400 "$program" -test.run "^$kind\$" -test.timeout 20m -histories 1 -seed "$1" \
 		-tally "$tally" >"$story" 2>&1; then
 		rm "$story"
 		[ $(($1 % 500)) != 0 ] || echo "The sweep has reached seed $1."

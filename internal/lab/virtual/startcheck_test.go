@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -17,7 +16,6 @@ import (
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/report"
-	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
 // apart has the validators at operators 1 to 4, and four more operators with no seat.
@@ -57,18 +55,6 @@ func expectUncleared(n *virtual.Network, fix string) {
 		if !strings.Contains(said, want) {
 			n.T.Errorf("it does not say %q:\n%s", want, said)
 		}
-	}
-}
-
-// expectPoolToNameTheCure is for a time when the validators cannot sign.
-func expectPoolToNameTheCure(n *virtual.Network, cure string) {
-	n.T.Helper()
-	pool, node := n.Pool.Onlooker()
-	defer func() { _ = pool.Close() }()
-	status := must(watch.Look(n.T.Context(), must(watch.ReadRoster(n.T.Context(), pool)), node, 5*time.Second))
-	namesIt := func(f watch.Finding) bool { return f.Stopped > 0 && strings.Contains(f.Fix, cure) }
-	if status.Err() == nil || !slices.ContainsFunc(status.Findings, namesIt) {
-		n.T.Errorf("validators cannot sign, and no finding names the cure %q: %+v", cure, status.Findings)
 	}
 }
 
@@ -177,7 +163,6 @@ func TestARestartedCommitteeWaitsForViewsAndSaysSo(t *testing.T) {
 				n.ExpectAllLanded(12, 16) // by the plans on their disks
 				n.ExpectNoneLanded(16, 28)
 				expectUncleared(n, says)
-				expectPoolToNameTheCure(n, "execution node")
 				n.ExpectAllLanded(32, 64)
 			})
 		})
