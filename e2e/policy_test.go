@@ -52,7 +52,8 @@ func startPoolRun(t *testing.T, scenario string) (*run, func(args ...string)) {
 // The audit judges each block and each registration by the policy of its epoch.
 func TestAFeeRecipientChangesTwiceAndNoDutyIsLost(t *testing.T) {
 	t.Parallel()
-	r, pool := startPoolRun(t, *policyLoad+policyScenario)
+	longer := strings.Replace(policyScenario, "slots: 40", "slots: 56", 1) // each change takes four epochs
+	r, pool := startPoolRun(t, *policyLoad+longer)
 	public := r.cluster()
 	recipients := []duty.Address{public.Validators[0].FeeRecipient, {0xfe, 1}, {0xfe, 2}}
 	pool("policy", "--fee-recipient", recipients[1].String())
@@ -90,7 +91,7 @@ func TestAFeeRecipientChangesTwiceAndNoDutyIsLost(t *testing.T) {
 func TestTheAuditJudgesEveryGeneration(t *testing.T) {
 	t.Parallel()
 	const validators, refreshes = 12, 4
-	r, pool := startPoolRun(t, `{validators: 12, operators: 4, committee_sizes: {4: 1}, slots: 30,
+	r, pool := startPoolRun(t, `{validators: 12, operators: 4, committee_sizes: {4: 1}, slots: 56,
 slot_ms: 2000, slots_per_epoch: 2, deadline_ms: 1500, block_kb: 1}`)
 	for range refreshes {
 		pool("refresh", "--all")

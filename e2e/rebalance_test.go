@@ -14,7 +14,7 @@ func TestAPoolInThreeRegionsIsRebalancedAfterOperatorsJoin(t *testing.T) {
 	if _, err := exec.LookPath("jq"); err != nil {
 		t.Skip("it needs jq")
 	}
-	takeTurn(t, workOf(t, scenario))
+	takeTurnToPlay(t, scenario)
 	script := exec.Command("../bench/rebalance.sh", "run", scenario, filepath.Join(t.TempDir(), "record"))
 	script.Env = append(os.Environ(), "BIN="+bin)
 	output, err := script.CombinedOutput()

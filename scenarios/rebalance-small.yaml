@@ -4,7 +4,7 @@ validators: 60
 operators: 15
 joiners: 3
 committee_sizes: {4: 5, 7: 1}
-slots: 32
+slots: 80
 slot_ms: 2000
 slots_per_epoch: 8
 deadline_ms: 1500

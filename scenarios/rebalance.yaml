@@ -2,7 +2,7 @@
 name: rebalance
 operators: 630
 joiners: 30
-slots: 64
+slots: 320
 ethereum_times: true
 block_ms: [500, 2500]
 network:

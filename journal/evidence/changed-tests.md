@@ -937,3 +937,16 @@ These came with [the rule for true payload votes](../decisions/true-payload-vote
 | `attestPayload` no longer excuses an empty vote that no node gave, and `TestAMemberWithThePayloadNeverVotesItAbsentOnItsOwn` no longer allows one | Stricter. The same votes are owed |
 | Mutants `no-empty-payload-vote` and `payload-voted-absent` follow the rule into the engine | The same bugs |
 | The dialect `nimbus` calls a late payload present, and announces only envelopes that came by gossip after their block | Its source does |
+
+## Windows of the tests with real processes
+
+Nobody but their author has checked these yet. No check, rate, seed or slot length has changed.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestAFeeRecipientChangesTwiceAndNoDutyIsLost` | 56 slots for 40 | A policy's lead is four epochs, so the last recipient got only four blocks |
+| `TestTheAuditJudgesEveryGeneration` | 56 slots for 30 | The run ended before the fourth refresh |
+| `rebalance-small.yaml`; `rebalance.yaml`, which was not run | 10 epochs for 4, and for 2 | The joiners' admission must be final, the switch takes four epochs, and the new members must then work a whole one |
+| the two tests of a rolling upgrade | from link version 11 to 12 | This release has 11 |
+| all that take turns | room for 16 cores, where it was 12 | More run at once, which is harsher |
+| the audit of a run with a DKG | It also takes the generations that only the members' vaults have | Members finish a switch with no command. The partials of such a generation could not be judged |
