@@ -146,11 +146,12 @@ lint: ## golangci-lint
 bench: build ## the timed runs, three seeds each: some two hours of a quiet 32-core machine; needs jq and gnuplot
 	bench/all.sh
 
-interop: build ## Prysm's client on our chain, then our operators on Prysm's, then beside its client: 25 minutes; needs Prysm's programs and geth on PATH
-	rm -rf runs/interop runs/interop-simulated runs/interop-rewards
+interop: build ## Prysm's client on our chain, then our operators on Prysm's, then beside its client, then a pool's life on geth: an hour; needs Prysm's programs and geth on PATH
+	rm -rf runs/interop runs/interop-simulated runs/interop-rewards runs/interop-life
 	bin/devnet interop --simulated --slot 2s --out runs/interop-simulated
 	bin/devnet interop --out runs/interop $(INTEROP)
 	bin/devnet interop --out runs/interop-rewards --epochs 4 --lags 0s,300ms,300ms,300ms
+	bin/devnet interop --life --slot 2s --out runs/interop-life
 
 key-faults: ## kills at every step of a DKG; then replace a dead operator in 316 committees, with one Byzantine operator and with three: nine minutes
 	go test -count=1 -v ./e2e/ -run KillsAtEveryStep -every-victim -timeout 30m

@@ -32,6 +32,10 @@ func interopCommand() *cobra.Command {
 	// it replaces the usual run. Turn it on after changing either. See journal/evidence/leaving.md.
 	cmd.Flags().BoolVar(&o.Leave, "leave", false,
 		"move validators from Prysm's client to a pool and back instead, on the simulated chain")
+	// Checks the pool's log on real geth. Off, since its waits for finality take half an hour. Turn it on after
+	// changing the contracts, the wallet or the reading of the log. See journal/evidence/interop.md.
+	cmd.Flags().BoolVar(&o.Life, "life", false,
+		"deploy the contracts instead, and then import, create, replace and stop, with members restored from old disks")
 	// Compares our rewards with a plain client's when nodes lag. Off, since it takes a node for each operator. Set it
 	// after changing how a head is chosen. The figures are in journal/evidence/beside-a-plain-client.md.
 	cmd.Flags().DurationSliceVar(&o.Lags, "lags", nil,

@@ -56,23 +56,26 @@ func runBesidePlainClients(ctx context.Context, o Options, s *site) ([]finding, 
 		}
 		nodes = append(nodes, started)
 	}
+
+	ours := &operators{network: net, program: o.Splitkey}
+	var nodeFlags [][]string
+	for _, at := range nodes[:committeeSize] {
+		nodeFlags = append(nodeFlags, at.flags())
+	}
+	err = ours.beforeGenesis(ctx, func() error {
+		if err := ours.formPool(ctx, net.home.flags(), nodeFlags); err != nil {
+			return err
+		}
+		return ours.importKeys(ctx, ourHolding.first, ourHolding.end, "--size=4", "--no-history")
+	})
+	if err != nil {
+		return nil, err
+	}
 	for h, at := range map[holding]node{atHome: net.home, sharing: nodes[sharingMember], alone: nodes[committeeSize]} {
 		name := fmt.Sprint("client-", h.first)
 		if _, err := net.startClient(ctx, name, at, h.first, h.end, otherFeeRecipient); err != nil {
 			return nil, err
 		}
-	}
-
-	ours := &operators{network: net, program: o.Splitkey}
-	var nodeFlags [][]string
-	for _, at := range nodes[:committeeSize] {
-		nodeFlags = append(nodeFlags, []string{"--beacon=" + at.api.url()})
-	}
-	if err := ours.formPool(ctx, "--beacon="+net.home.api.url(), nodeFlags); err != nil {
-		return nil, err
-	}
-	if err := ours.importKeys(ctx, ourHolding.first, ourHolding.end, "--size=4", "--no-history"); err != nil {
-		return nil, err
 	}
 	if time.Now().After(net.genesis) {
 		return nil, errNotReady

@@ -23,7 +23,7 @@ type evidence struct {
 	blocks        map[duty.Slot]block // the canonical ones
 	slashings     int                 // waiting in the node's pools
 
-	home, judged, witnessed metrics // of the three nodes
+	home, judged, rechecked metrics // of the three nodes
 
 	// What came by gossip. The node announces an aggregate only if another node sent it, and then it is ours.
 	aggregated    map[duty.Slot]bool
@@ -128,17 +128,24 @@ func (e *evidence) gather(ctx context.Context, net *network) (err error) {
 		return err
 	}
 	var sync struct{ Validators []index }
-	var doubleVotes, doubleBlocks []any
-	err = errors.Join(e.home.read(ctx, net.home), e.judged.read(ctx, at), e.witnessed.read(ctx, net.witness),
-		at.get(ctx, "/eth/v1/beacon/states/head/validators", &e.validators),
-		at.get(ctx, "/eth/v1/beacon/states/head/sync_committees", &sync),
-		at.get(ctx, "/eth/v2/beacon/pool/attester_slashings", &doubleVotes),
-		at.get(ctx, "/eth/v1/beacon/pool/proposer_slashings", &doubleBlocks))
+	err = errors.Join(e.home.read(ctx, net.home), e.rechecked.read(ctx, net.checker), e.gatherSlashings(ctx, at),
+		at.get(ctx, "/eth/v1/beacon/states/head/sync_committees", &sync))
 	if err != nil {
 		return err
 	}
-	e.syncCommittee, e.slashings = sync.Validators, len(doubleVotes)+len(doubleBlocks)
+	e.syncCommittee = sync.Validators
 	return e.gatherDuties(ctx, at)
+}
+
+// gatherSlashings reads the validators, and what the node with the slasher has examined and found.
+func (e *evidence) gatherSlashings(ctx context.Context, at node) error {
+	var doubleVotes, doubleBlocks []any
+	err := errors.Join(e.judged.read(ctx, at),
+		at.get(ctx, "/eth/v1/beacon/states/head/validators", &e.validators),
+		at.get(ctx, "/eth/v2/beacon/pool/attester_slashings", &doubleVotes),
+		at.get(ctx, "/eth/v1/beacon/pool/proposer_slashings", &doubleBlocks))
+	e.slashings = len(doubleVotes) + len(doubleBlocks)
+	return err
 }
 
 // gatherDuties reads who had to propose and attest in each slot, and the blocks that came of it.

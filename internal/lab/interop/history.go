@@ -21,15 +21,12 @@ type history struct {
 	watermarks watermarks
 }
 
-// exchangeHistories moves a validator from Prysm's client to us, as a staker would, and then all of ours to that client.
+// exchangeHistories gives the history of Prysm's client to an operator, and then that operator's to the client.
 func (o *operators) exchangeHistories(ctx context.Context, slots duty.Slot) error {
-	const mover, member = index(validators - absentees - 1), 2
+	const member = 2
 	o.client.stop(syscall.SIGTERM)
 	theirs, err := o.prysmExport(ctx, "prysm-before")
 	if err != nil {
-		return err
-	}
-	if err := o.importKeys(ctx, mover, mover+1, "--size=7", "--history="+theirs.name); err != nil {
 		return err
 	}
 	o.running[member].stop(syscall.SIGTERM)
@@ -45,7 +42,7 @@ func (o *operators) exchangeHistories(ctx context.Context, slots duty.Slot) erro
 	if err != nil {
 		return err
 	}
-	if err := o.prysmHistory(ctx, "import", "--slashing-protection-json-file="+full.name); err != nil {
+	if err := o.prysmHistory(ctx, clientName, "import", "--slashing-protection-json-file="+full.name); err != nil {
 		return err
 	}
 	merged, err := o.prysmExport(ctx, "prysm-after")
@@ -80,12 +77,12 @@ func (o *operators) export(ctx context.Context, i int, name string, flags ...str
 	return o.readHistory(ctx, name)
 }
 
-func (n *network) prysmHistory(ctx context.Context, verb, flag string) error {
-	return n.site.run(ctx, clientName, "validator", "slashing-protection-history", verb, flag, "--datadir="+clientName, "--accept-terms-of-use")
+func (n *network) prysmHistory(ctx context.Context, client, verb, flag string) error {
+	return n.site.run(ctx, client, "validator", "slashing-protection-history", verb, flag, "--datadir="+client, "--accept-terms-of-use")
 }
 
 func (n *network) prysmExport(ctx context.Context, dir string) (history, error) {
-	if err := n.prysmHistory(ctx, "export", "--slashing-protection-export-dir="+dir); err != nil {
+	if err := n.prysmHistory(ctx, clientName, "export", "--slashing-protection-export-dir="+dir); err != nil {
 		return history{}, err
 	}
 	return n.readHistory(ctx, filepath.Join(dir, "slashing_protection.json"))

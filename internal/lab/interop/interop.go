@@ -5,6 +5,7 @@
 // So the operators have one node, and the results are read from others. Most operators reach theirs through a proxy that answers as Teku does.
 //
 // A second kind of run gives each operator a node of its own, and compares rewards: see runBesidePlainClients.
+// A third puts a pool's log on the chain, record by record: see runLife.
 package interop
 
 import (
@@ -19,7 +20,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 )
 
 const (
@@ -46,6 +46,8 @@ type Options struct {
 	Simulated bool
 	// Leave moves validators from Prysm's client to a pool and back, on the simulated chain.
 	Leave bool
+	// Life deploys the contracts, and takes a pool through its changes, with restored disks.
+	Life bool
 	// Lags gives each of four operators a beacon node of its own, which hears the chain so much late.
 	// The run then harms nobody, and compares our rewards with those of Prysm's client.
 	Lags []time.Duration
@@ -92,6 +94,8 @@ func Run(ctx context.Context, o Options) (passed bool, err error) {
 
 	test := run
 	switch {
+	case o.Life:
+		test = runLife
 	case o.Leave:
 		test = runLeaving
 	case o.Simulated:
@@ -120,6 +124,9 @@ func run(ctx context.Context, o Options, s *site) ([]finding, error) {
 		keys = control{net}
 	}
 	if err := keys.start(ctx); err != nil {
+		return nil, err
+	}
+	if net.client, err = net.startClient(ctx, clientName, net.judge, ourValidators, validators-absentees, otherFeeRecipient); err != nil {
 		return nil, err
 	}
 	if time.Now().After(net.genesis) {
@@ -170,9 +177,7 @@ func play(ctx context.Context, net *network, steps []step, e *evidence) error {
 func (n *network) follow(ctx context.Context, at node, last duty.Slot) error {
 	ctx, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
-	go machine.WatchForStalls(ctx, func(what string, _, _ time.Time) {
-		n.site.say("This machine %s, which may cost duties", what)
-	})
+	go n.reportStalls(ctx)
 	for slot := last % 8; slot <= last; slot += 8 {
 		if err := n.reach(ctx, slot); err != nil {
 			return err

@@ -176,7 +176,7 @@ func (e *evidence) syncBits() finding {
 }
 
 // aggregates expects one wherever we attest: in a committee under 32, every member is selected.
-// Prysm announces none of slot 0, and the others before it has checked them, so the witness must vouch for them.
+// Prysm announces none of slot 0, and the others before it has checked them, so the checker must vouch for them.
 func (e *evidence) aggregates() finding {
 	var s score
 	for _, c := range e.committees {
@@ -186,12 +186,12 @@ func (e *evidence) aggregates() finding {
 	}
 	// What the operators' node accepted from the judge's, it passed on.
 	const topic = "beacon_aggregate_and_proof"
-	checked := e.witnessed.sum(acceptedMetric, topic) - e.home.sum(acceptedMetric, topic)
-	return find("aggregates", s.reaches(expected) && checked > s.due/2, "ours came in %v of our slots; %d passed the witness's checks", s, checked)
+	checked := e.rechecked.sum(acceptedMetric, topic) - e.home.sum(acceptedMetric, topic)
+	return find("aggregates", s.reaches(expected) && checked > s.due/2, "ours came in %v of our slots; %d passed the checker's checks", s, checked)
 }
 
 func (e *evidence) gossip() finding {
-	both := e.judged + e.witnessed
+	both := e.judged + e.rechecked
 	accepted, rejected := both.sum(acceptedMetric, ""), both.sum(rejectedMetric, "")
 	return find("gossip", accepted > 0 && rejected == 0, "the other nodes accepted %d messages from ours, and found %d invalid", accepted, rejected)
 }

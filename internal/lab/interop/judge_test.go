@@ -24,7 +24,7 @@ func flawless() *evidence {
 	e := &evidence{
 		slots: 4 * slotsPerEpoch, finalised: 2, validators: make([]validator, validators), syncCommittee: []index{theirs, 0},
 		blocks: map[duty.Slot]block{}, aggregated: map[duty.Slot]bool{}, contributions: 1,
-		judged: "slasher_attestations_processed_total 9\nslasher_blocks_processed_total 9\n", witnessed: aggregates,
+		judged: "slasher_attestations_processed_total 9\nslasher_blocks_processed_total 9\n", rechecked: aggregates,
 	}
 	for slot := range e.slots {
 		e.committees = append(e.committees, committee{slot, []index{theirs, 0}})
@@ -75,7 +75,7 @@ func TestEachFlawFailsItsOwnFinding(t *testing.T) {
 		"no contribution":           {func(e *evidence) { e.contributions = 0 }, "sync bits"},
 		"no aggregate":              {func(e *evidence) { clear(e.aggregated) }, "aggregates"},
 		"only relayed aggregates":   {func(e *evidence) { e.home = aggregates }, "aggregates"},
-		"an invalid message":        {func(e *evidence) { e.witnessed += rejectedMetric + `{topic="t"} 1` }, "gossip"},
+		"an invalid message":        {func(e *evidence) { e.rechecked += rejectedMetric + `{topic="t"} 1` }, "gossip"},
 		"no exit":                   {inBlocks(1, func(b *block) { b.Body.Exits = nil }), "exit"},
 		"someone is slashed":        {func(e *evidence) { e.validators[3].Validator.Slashed = true }, "slashing"},
 		"a slashing waits":          {func(e *evidence) { e.slashings = 1 }, "slashing"},

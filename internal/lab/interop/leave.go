@@ -42,8 +42,7 @@ func runLeaving(ctx context.Context, o Options, s *site) ([]finding, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The chain has begun, so the operators get a deadline of their own for their start.
-	net := &network{site: s, genesis: time.Now().Add(time.Minute)}
+	net := &network{site: s}
 	l := leaving{&operators{network: net, program: o.Splitkey}, api, chain.NewClient(api.address()), o.Slot}
 	if err := l.arrive(ctx); err != nil {
 		return nil, err
@@ -85,7 +84,7 @@ func (l leaving) arrive(ctx context.Context) error {
 		return err
 	}
 	nodeFlag := "--beacon=" + l.api.url()
-	err = l.formPool(ctx, nodeFlag, [][]string{{nodeFlag}, {nodeFlag}, {nodeFlag}, {nodeFlag}})
+	err = l.formPool(ctx, []string{nodeFlag}, [][]string{{nodeFlag}, {nodeFlag}, {nodeFlag}, {nodeFlag}})
 	if err == nil {
 		err = l.awaitAttestations(ctx, 1)
 	}
@@ -93,7 +92,7 @@ func (l leaving) arrive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := l.history(ctx, first, "export", "--slashing-protection-export-dir=first-history"); err != nil {
+	if err := l.prysmHistory(ctx, first, "export", "--slashing-protection-export-dir=first-history"); err != nil {
 		return err
 	}
 	l.site.say("Prysm's client has stopped, and `splitkey pool import` runs")
@@ -126,15 +125,10 @@ func (l leaving) leave(ctx context.Context) (*service, error) {
 	if err := l.mandate(ctx, args...); err != nil {
 		return nil, err
 	}
-	if err := l.history(ctx, clientName, "import", "--slashing-protection-json-file="+exportedHistory); err != nil {
+	if err := l.prysmHistory(ctx, clientName, "import", "--slashing-protection-json-file="+exportedHistory); err != nil {
 		return nil, err
 	}
 	return l.startRESTClient(ctx, clientName, l.api)
-}
-
-func (l leaving) history(ctx context.Context, client, verb, flag string) error {
-	return l.site.run(ctx, client, "validator", "slashing-protection-history", verb, flag, "--datadir="+client,
-		"--accept-terms-of-use")
 }
 
 func (l leaving) startRESTClient(ctx context.Context, name string, node port) (*service, error) {

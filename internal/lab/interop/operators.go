@@ -9,13 +9,13 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -36,6 +36,9 @@ type operators struct {
 	routes  routes
 	running []*service
 	page    port // of `splitkey pool serve`
+
+	standIn      []string // the flag that names the simulated ledger, while that stands in for geth
+	earlyStreams int      // how many event streams the operators opened meanwhile
 }
 
 func operatorDir(i int) string { return "operator-" + strconv.Itoa(i+1) }
@@ -66,15 +69,19 @@ func (o *operators) start(ctx context.Context) (err error) {
 	var nodeFlags [][]string
 	for i, nodes := range operatorRoutes {
 		o.site.say("%s is on %s", operatorDir(i), nodes)
-		nodeFlags = append(nodeFlags, o.routes.flags(nodes...))
+		nodeFlags = append(nodeFlags, append(o.routes.flags(nodes...), o.home.executionFlag()))
 	}
-	if err := o.formPool(ctx, o.routes.flags(hostedTeku)[0], nodeFlags); err != nil {
-		return err
-	}
-	if err := o.importKeys(ctx, 0, ourValidators/2, "--size=7", "--no-history"); err != nil {
-		return err
-	}
-	if err := o.importKeys(ctx, ourValidators/2, ourValidators, "--size=4", "--no-history"); err != nil {
+	err = o.beforeGenesis(ctx, func() error {
+		defer func() { o.earlyStreams = o.routes.streams() }()
+		if err := o.formPool(ctx, append(o.routes.flags(hostedTeku), o.home.executionFlag()), nodeFlags); err != nil {
+			return err
+		}
+		if err := o.importKeys(ctx, 0, ourValidators/2, "--size=7", "--no-history"); err != nil {
+			return err
+		}
+		return o.importKeys(ctx, ourValidators/2, ourValidators, "--size=4", "--no-history")
+	})
+	if err != nil {
 		return err
 	}
 	o.site.say("%d operators run, and `splitkey pool import` has put %d keys on committees of 7 and %[2]d on "+
@@ -82,20 +89,21 @@ func (o *operators) start(ctx context.Context) (err error) {
 	return o.startServing()
 }
 
-// formPool makes a pool and starts its operators, one for each list of flags that name beacon nodes.
-func (o *operators) formPool(ctx context.Context, poolsNodeFlag string, nodeFlags [][]string) error {
+// formPool makes a pool and starts its operators, one for each list of flags that name nodes.
+// The first of the pool's own flags names its beacon node.
+func (o *operators) formPool(ctx context.Context, poolsNodeFlags []string, nodeFlags [][]string) error {
 	o.running = make([]*service, len(nodeFlags))
 	if err := errors.Join(o.site.write("password", []byte(password)), o.site.write("guardian-password", []byte(password+" either"))); err != nil {
 		return err
 	}
-	confirmed, err := chainSpecFlag(ctx, strings.TrimPrefix(poolsNodeFlag, "--beacon="))
+	confirmed, err := chainSpecFlag(ctx, strings.TrimPrefix(poolsNodeFlags[0], "--beacon="))
 	if err != nil {
 		return err
 	}
-	initPool := []string{
-		"pool", "init", "--name=interop", confirmed, poolsNodeFlag,
+	initPool := append([]string{
+		"pool", "init", "--name=interop", confirmed,
 		"--withdrawal-address=" + ourFeeRecipient, "--fee-recipient=" + ourFeeRecipient,
-	}
+	}, poolsNodeFlags...)
 	var making errgroup.Group
 	for i := range o.running {
 		dir := operatorDir(i)
@@ -118,34 +126,46 @@ func (o *operators) formPool(ctx context.Context, poolsNodeFlag string, nodeFlag
 			if err := o.command(ctx, dir, "serve", filepath.Join(poolDir, "definition.json")); err != nil {
 				return err
 			}
-			if err := o.launch(i); err != nil {
-				return err
-			}
-			return await(ctx, o.genesis, dir, func() error { _, err := o.report(ctx, i); return err })
+			return o.launchAndAwait(ctx, i)
 		})
 	}
 	return starting.Wait()
 }
 
+func withGuardian(args ...string) []string {
+	return append(args, "--guardian=guardian.vault", "--guardian-password-file=guardian-password")
+}
+
 // mandate runs one of the pool's commands, with the guardian's key at hand.
 func (o *operators) mandate(ctx context.Context, args ...string) error {
-	return o.command(ctx, poolDir,
-		append(args, "--guardian=guardian.vault", "--guardian-password-file=guardian-password")...)
+	return o.command(ctx, poolDir, withGuardian(args...)...)
 }
 
 // importKeys moves the genesis validators from first up to end onto committees.
 func (o *operators) importKeys(ctx context.Context, first, end index, flags ...string) error {
-	keystores, err := o.site.writeKeystores("keystores", first, end)
+	args, err := o.importCommand(first, end, flags...)
 	if err != nil {
 		return err
 	}
-	args := slices.Concat([]string{"pool", "import", "--keystore-password-file=password"}, flags, keystores)
 	return o.mandate(ctx, args...)
 }
 
+// importCommand writes the keystores for importKeys, and returns its arguments.
+func (o *operators) importCommand(first, end index, flags ...string) ([]string, error) {
+	keystores, err := o.site.writeKeystores("keystores", first, end)
+	return slices.Concat([]string{"pool", "import", "--keystore-password-file=password"}, o.standIn, flags, keystores), err
+}
+
 func (o *operators) launch(i int) (err error) {
-	o.running[i], err = o.site.start(operatorDir(i), o.program, onFolder(operatorDir(i), "run")...)
+	o.running[i], err = o.site.start(operatorDir(i), o.program, append(onFolder(operatorDir(i), "run"), o.standIn...)...)
 	return err
+}
+
+func (o *operators) launchAndAwait(ctx context.Context, i int) error {
+	if err := o.launch(i); err != nil {
+		return err
+	}
+	return await(ctx, time.Now().Add(time.Minute), operatorDir(i), func() error { _, err := o.report(ctx, i); return err })
 }
 
 // report returns the status of an operator whose engine runs.
@@ -162,8 +182,7 @@ func (o *operators) report(ctx context.Context, i int) (r monitor.Status, err er
 
 func (o *operators) plan(slots duty.Slot) ([]step, []index) {
 	sixteenth := slots / 16
-	folders := []string{".", operator.PoolsDir, operator.DataDir} // the first holds the others
-	copies := make([]faults.Folder, len(folders))
+	var old disks
 	kill := func(i int) func(context.Context) error {
 		return func(context.Context) error {
 			o.running[i].stop(syscall.SIGKILL)
@@ -172,12 +191,8 @@ func (o *operators) plan(slots duty.Slot) ([]step, []index) {
 	}
 	return []step{
 		{2 * sixteenth, "copy the disk of " + operatorDir(restored), func(context.Context) (err error) {
-			for i, name := range folders {
-				if copies[i], err = faults.ReadFolder(o.site.path(operatorDir(restored), name)); err != nil {
-					return err
-				}
-			}
-			return nil
+			old, err = o.copyDisks(restored)
+			return err
 		}},
 		{4 * sixteenth, "kill " + operatorDir(crashed), kill(crashed)},
 		{5 * sixteenth,
@@ -191,10 +206,8 @@ func (o *operators) plan(slots duty.Slot) ([]step, []index) {
 		}},
 		{11 * sixteenth, "kill " + operatorDir(restored), kill(restored)},
 		{12 * sixteenth, "start " + operatorDir(restored) + " from the copy", func(context.Context) error {
-			for i, name := range folders {
-				if err := copies[i].Write(o.site.path(operatorDir(restored), name)); err != nil {
-					return err
-				}
+			if err := o.restoreDisks(old); err != nil {
+				return err
 			}
 			return o.launch(restored)
 		}},

@@ -6,9 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"time"
 
-	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/tekuproxy"
 )
 
@@ -43,7 +41,7 @@ func startProxies(ctx context.Context, n *network) (routes, error) {
 			return r, err
 		}
 		options.Node = &url.URL{Scheme: "http", Host: n.home.api.address()}
-		options.Slot = func() duty.Slot { return duty.Slot(max(time.Since(n.genesis), 0) / n.slot) }
+		options.Slot = n.now
 		proxy := tekuproxy.New(options)
 		server := &http.Server{Handler: proxy}
 		go func() { _ = server.Serve(listener) }()
@@ -89,7 +87,7 @@ func (o *operators) judgeDialects(ctx context.Context) finding {
 		}
 		worst = min(worst, 100*float64(r.Total.Done())/float64(max(r.Total.Done()+r.Total.Missed, 1)))
 	}
-	opened := o.routes.streams()
+	opened := o.routes.streams() - o.earlyStreams
 	return find("dialects", worst >= promised && opened <= 2*needed,
 		"each unharmed operator did %.1f%% of its duties or more; %d event streams were opened through Teku, where %d are needed", worst, opened, needed)
 }

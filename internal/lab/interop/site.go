@@ -47,7 +47,7 @@ func newSite(o Options, fail func(error)) (*site, error) {
 	if err := os.MkdirAll(s.path("logs"), 0o700); err != nil {
 		return nil, err
 	}
-	if s.ports, err = machine.ReservePorts(60); err != nil {
+	if s.ports, err = machine.ReservePorts(70); err != nil {
 		return nil, err
 	}
 	if s.group, err = machine.NewGroup(); err != nil {
@@ -111,9 +111,15 @@ func (s *site) command(ctx context.Context, name, program string, args []string)
 
 // run runs a program to its end.
 func (s *site) run(ctx context.Context, name, program string, args ...string) error {
+	_, err := s.output(ctx, name, program, args...)
+	return err
+}
+
+// output is run, and returns what the program has printed.
+func (s *site) output(ctx context.Context, name, program string, args ...string) (string, error) {
 	cmd, log, err := s.command(ctx, name, program, args)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer func() { _ = log.Close() }()
 	var output bytes.Buffer
@@ -121,9 +127,9 @@ func (s *site) run(ctx context.Context, name, program string, args ...string) er
 	cmd.Stdout, cmd.Stderr = both, both
 	if err := cmd.Run(); err != nil {
 		lines := strings.Split(strings.TrimSpace(output.String()), "\n")
-		return fmt.Errorf("%s: %w: %s (see %s)", filepath.Base(program), err, lines[len(lines)-1], log.Name())
+		return "", fmt.Errorf("%s: %w: %s (see %s)", filepath.Base(program), err, lines[len(lines)-1], log.Name())
 	}
-	return nil
+	return output.String(), nil
 }
 
 // A service is a program that must run until it is stopped.

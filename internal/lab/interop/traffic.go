@@ -65,7 +65,7 @@ func (a account) send(ctx context.Context, at node, nonce uint64, blobs []record
 	if err := to.UnmarshalText([]byte(a.address)); err != nil {
 		return err
 	}
-	fields := [][]byte{rlpUint(chainID), rlpUint(nonce), rlpUint(tip), rlpUint(feeCap), rlpUint(gasLimit), rlpBytes(to), rlpUint(1), rlpBytes(nil), rlpList()}
+	fields := transactionFields(nonce, gasLimit, to, big.NewInt(1), nil)
 	if blobs == nil {
 		return at.call(ctx, new(string), "eth_sendRawTransaction", append(record.Hex{2}, a.sign(2, fields)...))
 	}
@@ -79,6 +79,12 @@ func (a account) send(ctx context.Context, at node, nonce uint64, blobs []record
 	signed := a.sign(3, append(fields, rlpUint(feeCap), rlpStrings(filled.Tx.BlobVersionedHashes)))
 	wrapped := rlpList(signed, rlpUint(1), rlpStrings(blobs), rlpStrings(filled.Tx.Commitments), rlpStrings(filled.Tx.Proofs))
 	return at.call(ctx, new(string), "eth_sendRawTransaction", append(record.Hex{3}, wrapped...))
+}
+
+func transactionFields(nonce, gas uint64, to []byte, wei *big.Int, data []byte) [][]byte {
+	return [][]byte{
+		rlpUint(chainID), rlpUint(nonce), rlpUint(tip), rlpUint(feeCap), rlpUint(gas), rlpBytes(to), rlpBytes(wei.Bytes()), rlpBytes(data), rlpList(),
+	}
 }
 
 // The order of secp256k1, and the x of its generator, whose y is even.

@@ -31,7 +31,7 @@ func (o *operators) startServing() error {
 	o.page = o.site.nextPort()
 	o.site.say("The pool's page is at %s/", o.page.url())
 	_, err := o.site.start("pool-serve", o.program,
-		"pool", "serve", "--dir="+poolDir, "--listen="+o.page.address(), "--beacon="+o.witness.api.url())
+		"pool", "serve", "--dir="+poolDir, "--listen="+o.page.address(), "--beacon="+o.checker.api.url())
 	return err
 }
 
@@ -48,7 +48,7 @@ func (o *operators) judgeService(ctx context.Context, e *evidence) []finding {
 			return []finding{outcome("pool's page", err, "")}
 		}
 	}
-	status := o.command(ctx, poolDir, "pool", "status", "--read-only", "--beacon="+o.witness.api.url())
+	status := o.command(ctx, poolDir, "pool", "status", "--read-only", "--beacon="+o.checker.api.url())
 	able, _ := s.overview.CanSign()
 	if status == nil && able+s.overview.Signing[watch.Ended] != ourValidators {
 		status = fmt.Errorf("the page says: %s", s.overview.Headline)
