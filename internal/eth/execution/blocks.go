@@ -92,24 +92,46 @@ func (c *Client) Busy(ctx context.Context, head Block, clock anchor.Clock, start
 	return earliest.Time >= clock.BlockTime(first), nil
 }
 
-// lineage is a block and one of its descendants. It spares a long walk while nothing is finalised.
-type lineage struct{ ancestor, descendant duty.Root }
+// mostWalks bounds Client.walked. A reorg, or a walk that is cut off early, leaves an entry behind.
+const mostWalks = 64
 
 // checkDescent returns an error unless parent hashes lead from a block to an ancestor.
-func (c *Client) checkDescent(ctx context.Context, from, ancestor Block) (err error) {
-	c.mu.Lock()
-	known := c.lineage
-	c.mu.Unlock()
-	for b := from; b.Hash != ancestor.Hash && known != (lineage{ancestor.Hash, b.Hash}); {
+// While nothing is finalised that walk grows, so a later call skips what this one has walked, even if this one fails.
+func (c *Client) checkDescent(ctx context.Context, from, ancestor Block) error {
+	b := from
+	defer func() { c.noteWalk(from, b) }()
+	for b.Hash != ancestor.Hash {
 		if b.Number <= ancestor.Number {
 			return c.failed("eth_getBlockByHash", fmt.Errorf("its head does not descend from block %d: %w", ancestor.Number, ErrReorg))
 		}
-		if b, err = c.parentOf(ctx, b); err != nil {
+		if end, known := c.takeWalk(b); known && end.Number >= ancestor.Number {
+			b = end
+			continue
+		}
+		parent, err := c.parentOf(ctx, b)
+		if err != nil {
 			return err
 		}
+		b = parent
 	}
+	return nil
+}
+
+func (c *Client) takeWalk(from Block) (end Block, known bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.lineage = lineage{ancestor.Hash, from.Hash}
-	return nil
+	end, known = c.walked[from.Hash]
+	delete(c.walked, from.Hash)
+	return end, known
+}
+
+func (c *Client) noteWalk(from, end Block) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.walked == nil || len(c.walked) >= mostWalks {
+		c.walked = map[duty.Root]Block{}
+	}
+	if end.Number < from.Number {
+		c.walked[from.Hash] = end
+	}
 }

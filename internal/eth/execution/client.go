@@ -59,7 +59,7 @@ type Client struct {
 	admitted atomic.Bool   // the node has shown that id since contact was last lost
 
 	mu              sync.Mutex
-	lineage         lineage
+	walked          map[duty.Root]Block // by a block's hash: an ancestor to which parent hashes have led
 	software        string
 	softwareAskedAt time.Time
 }

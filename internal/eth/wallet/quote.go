@@ -15,6 +15,9 @@ import (
 // Gwei is the usual unit of a gas price, in wei.
 const Gwei = 1_000_000_000
 
+// leastTip is the lowest with which geth, by default, puts a transaction in a block. A node may advise less.
+const leastTip = Gwei / 1000
+
 // Quote is what some calls will cost. Amounts are in wei.
 type Quote struct {
 	Account  duty.Address
@@ -94,8 +97,20 @@ func (w *Wallet) fees(ctx context.Context) (_ Fees, price uint64, _ error) {
 	if head.BaseFee >= limit {
 		return Fees{}, 0, fmt.Errorf("%w: it is %s gwei, and the limit is %s", ErrGasPrice, inGwei(head.BaseFee), inGwei(limit))
 	}
-	tip = min(max(tip, 1), limit-head.BaseFee)
+	tip = min(max(tip, leastTip), limit-head.BaseFee)
 	return Fees{Tip: tip, Cap: min(2*head.BaseFee+tip, limit)}, head.BaseFee + tip, nil
+}
+
+// affordable returns the highest gas price, up to a limit, at which a balance pays for a transaction.
+func affordable(balance *big.Int, t Transaction, limit uint64) uint64 {
+	if balance.Cmp(Cost(t.Gas, limit, t.Value)) >= 0 {
+		return limit
+	}
+	forGas := new(big.Int).Sub(balance, Cost(0, 0, t.Value))
+	if forGas.Sign() <= 0 {
+		return 0
+	}
+	return forGas.Div(forGas, new(big.Int).SetUint64(t.Gas)).Uint64()
 }
 
 // Cost returns the wei of some gas at a price, and a value.

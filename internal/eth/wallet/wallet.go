@@ -31,6 +31,8 @@ const (
 	patience = 3
 	// maxFailures is how many looks in a row may fail before Await gives up.
 	maxFailures = 30
+	// mostNonces is how many nonces one call may use. A node that hides receipts can make it pay for each.
+	mostNonces = 4
 )
 
 var (
@@ -52,13 +54,14 @@ type Wallet struct {
 	node    *execution.Client
 	key     Key
 	options Options
+	last    *Pending // the call that was sent last, until a block has it
 }
 
 // New returns a wallet. It sends nothing yet.
 func New(node *execution.Client, key Key, options Options) *Wallet {
 	options.MaxGasPrice = min(cmp.Or(options.MaxGasPrice, DefaultMaxGasPrice), 1<<60) // so that sums of fees cannot overflow
 	options.Poll = cmp.Or(options.Poll, time.Second)
-	return &Wallet{node, key, options}
+	return &Wallet{node: node, key: key, options: options}
 }
 
 // Address returns the account that pays.
@@ -69,6 +72,9 @@ type Pending struct {
 	latest Transaction
 	hashes []duty.Root // of every transaction that may carry the call
 	sentAt uint64      // the head's number then
+
+	lostNonces int    // how often another transaction seems to have taken its nonce
+	passedAt   uint64 // the head's number when its present nonce was first seen used, or zero
 }
 
 // Hash returns the id of the latest transaction that carries the call.
@@ -119,13 +125,16 @@ func (w *Wallet) enqueue(ctx context.Context, p *Pending) error {
 	if err != nil {
 		return err
 	}
-	nonce, err := w.node.PendingNonce(ctx, w.Address())
+	nonce, err := w.freeNonce(ctx)
 	if err != nil {
 		return err
 	}
 	for {
 		failure := w.broadcast(ctx, p, nonce, fees)
 		if !refused(failure) {
+			if failure == nil {
+				w.last = p
+			}
 			return failure
 		}
 		// Another sender may have taken the nonce meanwhile.
@@ -135,6 +144,19 @@ func (w *Wallet) enqueue(ctx context.Context, p *Pending) error {
 		}
 		nonce = next
 	}
+}
+
+// freeNonce does not wait for the node to count a transaction that it has just taken.
+func (w *Wallet) freeNonce(ctx context.Context) (uint64, error) {
+	nonce, err := w.node.PendingNonce(ctx, w.Address())
+	if err != nil || w.last == nil || nonce > w.last.latest.Nonce {
+		return nonce, err
+	}
+	head, err := w.node.Head(ctx)
+	if head.Number < w.last.sentAt+patience {
+		nonce = w.last.latest.Nonce + 1
+	}
+	return nonce, err
 }
 
 func (w *Wallet) broadcast(ctx context.Context, p *Pending, nonce uint64, fees Fees) error {
@@ -149,7 +171,7 @@ func (w *Wallet) broadcast(ctx context.Context, p *Pending, nonce uint64, fees F
 		return err
 	}
 	// If the answer was lost, the node may have the transaction all the same.
-	p.latest, p.sentAt = t, head.Number
+	p.latest, p.sentAt, p.passedAt = t, head.Number, 0
 	if hash := anchor.Keccak(signed); len(p.hashes) == 0 || hash != p.Hash() {
 		p.hashes = append(p.hashes, hash)
 	}
@@ -161,6 +183,9 @@ func (w *Wallet) broadcast(ctx context.Context, p *Pending, nonce uint64, fees F
 func (w *Wallet) Await(ctx context.Context, p *Pending) (execution.Receipt, error) {
 	for failures := 0; ; {
 		receipt, landed, err := w.look(ctx, p)
+		if landed && w.last == p {
+			w.last = nil
+		}
 		switch {
 		case landed && receipt.Status != 1:
 			return receipt, fmt.Errorf("transaction %v: %w", receipt.Transaction, ErrReverted)
@@ -184,14 +209,34 @@ func (w *Wallet) look(ctx context.Context, p *Pending) (_ execution.Receipt, lan
 		return execution.Receipt{}, false, err
 	}
 	for _, hash := range p.hashes {
-		if receipt, found, err := w.node.Receipt(ctx, hash); found || err != nil {
+		// While geth indexes old blocks, it refuses to say that it lacks a transaction.
+		if receipt, found, err := w.node.Receipt(ctx, hash); found || err != nil && !refused(err) {
 			return receipt, found, err
 		}
 	}
 	if used > p.latest.Nonce {
-		return execution.Receipt{}, false, w.enqueue(ctx, p)
+		return execution.Receipt{}, false, w.requeue(ctx, p)
 	}
 	return execution.Receipt{}, false, w.push(ctx, p, used)
+}
+
+// requeue gives a call a new nonce, since its own is used and there is no receipt. That may come a block late.
+func (w *Wallet) requeue(ctx context.Context, p *Pending) error {
+	head, err := w.node.Head(ctx)
+	if err != nil {
+		return err
+	}
+	if p.passedAt = cmp.Or(p.passedAt, head.Number); head.Number <= p.passedAt {
+		return nil
+	}
+	if p.lostNonces+1 >= mostNonces {
+		return fmt.Errorf("execution node %s shows %d of its nonces as used, and no receipt: name another node", w.node.Name(), mostNonces)
+	}
+	before := p.Hash()
+	if err = w.enqueue(ctx, p); p.Hash() != before {
+		p.lostNonces++
+	}
+	return err
 }
 
 // push sends a call again, with higher fees, once blocks have passed it over. It also cancels the account's earlier
@@ -205,8 +250,16 @@ func (w *Wallet) push(ctx context.Context, p *Pending, used uint64) error {
 	if err != nil {
 		return err
 	}
+	balance, err := w.node.Balance(ctx, w.Address())
+	if err != nil {
+		return err
+	}
+	limit := affordable(balance, p.latest, w.options.MaxGasPrice)
+	if limit <= head.BaseFee {
+		return Quote{Account: w.Address(), Balance: balance, Needed: Cost(p.latest.Gas, fees.Cap, p.latest.Value)}.Check()
+	}
 	raised := func(offered, advised uint64) uint64 { // nodes want a tenth more for a replacement
-		return min(max(offered+offered/8+1, advised), w.options.MaxGasPrice)
+		return min(max(offered+offered/8+1, advised), limit)
 	}
 	fees = Fees{Tip: raised(p.latest.Tip, fees.Tip), Cap: raised(p.latest.Cap, fees.Cap)}
 	for nonce := used; nonce < min(p.latest.Nonce, used+window); nonce++ {

@@ -28,7 +28,7 @@ var methods = map[string]func(*request) (any, error){
 	},
 	"web3_clientVersion":        func(*request) (any, error) { return "splitkey-devnet", nil },
 	"eth_blockNumber":           func(r *request) (any, error) { return quantity(r.view.head.number), nil },
-	"eth_maxPriorityFeePerGas":  func(*request) (any, error) { return quantity(suggestedTip), nil },
+	"eth_maxPriorityFeePerGas":  suggestTip,
 	"eth_getBlockByNumber":      getBlock,
 	"eth_getBlockByHash":        getBlock,
 	"eth_call":                  call,
@@ -88,6 +88,13 @@ func (r *request) readAtBlock(first any) (*block, blockName, error) {
 		return nil, name, fmt.Errorf("historical state %v is not available", b.hash)
 	}
 	return b, name, nil
+}
+
+func suggestTip(r *request) (any, error) {
+	if r.view.fault.AdvisesNoTip {
+		return quantity(0), nil
+	}
+	return quantity(suggestedTip), nil
 }
 
 func getBlock(r *request) (any, error) {
@@ -203,7 +210,7 @@ func getTransactionCount(r *request) (any, error) {
 	switch b, name, err := r.readAtBlock(&address); {
 	case err != nil:
 		return nil, err
-	case name == "pending":
+	case name == "pending" && !r.view.fault.CountsLate:
 		return quantity(r.ledger.pendingNonce(address)), nil
 	default:
 		return quantity(b.state.accounts[address].nonce), nil
@@ -225,7 +232,10 @@ func getTransactionReceipt(r *request) (any, error) {
 	}
 	carriers := r.ledger.carried[hash]
 	i := slices.IndexFunc(carriers, r.view.has)
-	if i < 0 {
+	if i < 0 && r.view.fault.Indexing {
+		return nil, errors.New("transaction indexing is in progress")
+	}
+	if i < 0 || r.view.fault.NoReceipts {
 		return nil, nil
 	}
 	b := carriers[i]

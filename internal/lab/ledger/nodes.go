@@ -17,6 +17,11 @@ type Fault struct {
 	StuckAt   duty.Slot // its head stays at this slot
 	NoHistory bool      // it has no events, as after history expiry
 
+	CountsLate   bool // its pending nonce lacks the transactions that wait, as geth's does just after it has taken one
+	Indexing     bool // it answers with an error for a receipt that it lacks, as geth does after its first sync
+	NoReceipts   bool // it finds no transaction by its hash
+	AdvisesNoTip bool // it suggests a priority fee of zero
+
 	// From the slot after ForkAfter, it follows a branch with no transactions.
 	ForkAfter duty.Slot
 	Sparse    bool // only every third slot of that branch has a block, as with a third of the stake

@@ -177,7 +177,10 @@ func (p *pool) listAt(
 	ctx context.Context, r *readings, node *execution.Client, at execution.Block, sources []lane.Source,
 ) (lane.List, error) {
 	id := r.final.state.Lane.ID
-	reading, err := node.Read(ctx, id, at)
+	// A node that lacks the block's state can lead us on an endless walk. One that is cut off goes on in the next reading.
+	asking, cancel := context.WithTimeout(ctx, max(p.slot(), p.patience()))
+	defer cancel()
+	reading, err := node.Read(asking, id, at)
 	if err != nil {
 		return lane.List{}, err
 	}

@@ -161,6 +161,22 @@ func TestDeploy(t *testing.T) {
 	})
 }
 
+func TestDeployWaitsForFinalityOnANodeThatLacksTheFinalState(t *testing.T) {
+	shape{operators: 4, undeployed: true, stateDepth: 2}.run(t, func(w *world) {
+		node := w.ledger.Connect(w.Context(), ledger.Faultless)
+		before := must(node.Head(w.Context()))
+		must(w.pool.Deploy(w.Context()))
+		w.equal("a later block is final", must(node.Finalized(w.Context())).Number > before.Number, true)
+	})
+}
+
+func TestARecordCountsThoughTheNodeHasNoReceipts(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.ledger.SetFault(poolsNode, ledger.Fault{NoReceipts: true})
+		w.create(four)
+	})
+}
+
 func TestWithNoExecutionNodeChangesFailAndExitsGoOn(t *testing.T) {
 	for name, fault := range map[string]ledger.Fault{"down": {Down: true}, "stuck": {StuckAt: (firstEpoch + 4) * slotsPerEpoch}} {
 		t.Run(name, func(t *testing.T) {

@@ -109,18 +109,19 @@ func Failure(records []*Record) error {
 // Deploy sends the calls that deploy the contracts which the chain lacks, and again after a reorg, until a final block
 // has both. It returns how many the chain lacked at first.
 func (s *Sender) Deploy(ctx context.Context) (deployed int, _ error) {
+	var sighting execution.Block
 	for {
 		calls, err := wallet.DeployCalls(ctx, s.Node)
 		if err != nil {
 			return deployed, err
 		}
 		if len(calls) > 0 {
-			deployed = max(deployed, len(calls))
+			deployed, sighting = max(deployed, len(calls)), execution.Block{}
 			if err := s.deploy(ctx, calls); err != nil {
 				return deployed, err
 			}
 		}
-		if s.isDeployedForGood(ctx) {
+		if s.isDeployedForGood(ctx, &sighting) {
 			return deployed, nil
 		}
 		s.Progress("waiting for finality", 0, 1)
@@ -142,12 +143,30 @@ func (s *Sender) deploy(ctx context.Context, calls []anchor.Call) error {
 	return err
 }
 
-func (s *Sender) isDeployedForGood(ctx context.Context) bool {
+// isDeployedForGood asks the finalised block. If the node lacks that state, the block of a sighting must be final.
+func (s *Sender) isDeployedForGood(ctx context.Context, sighting *execution.Block) bool {
 	final, err := s.Node.Finalized(ctx)
-	if err != nil {
+	if err != nil || s.hasContracts(ctx, final) {
+		return err == nil
+	}
+	if *sighting == (execution.Block{}) {
+		if head, err := s.Node.Head(ctx); err == nil && s.hasContracts(ctx, head) {
+			*sighting = head
+		}
 		return false
 	}
-	_, noAnchor := s.Node.Read(ctx, anchor.Lane{}, final)
-	_, noClaims := s.Node.Claims(ctx, []duty.Address{{}}, final)
-	return noAnchor == nil && !errors.Is(noClaims, execution.ErrNotDeployed)
+	onChain, err := s.Node.BlockAt(ctx, sighting.Number)
+	if err == nil && onChain != *sighting {
+		*sighting = execution.Block{}
+		return false
+	}
+	return err == nil && sighting.Number <= final.Number
+}
+
+func (s *Sender) hasContracts(ctx context.Context, at execution.Block) bool {
+	_, err := s.Node.Claims(ctx, []duty.Address{{}}, at) // first, since Read makes do with a later block's state
+	if err == nil {
+		_, err = s.Node.Read(ctx, anchor.Lane{}, at)
+	}
+	return err == nil
 }

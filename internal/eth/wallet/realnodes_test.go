@@ -1,0 +1,85 @@
+package wallet_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/wallet"
+	"github.com/splitkey/splitkey/internal/lab/ledger"
+)
+
+func TestCallsLandInOrderThoughTheNodeCountsThemLate(t *testing.T) {
+	run(t, ledger.Config{}, func(r rig) {
+		r.SetFault(1, ledger.Fault{CountsLate: true})
+		if _, err := r.wallet.Land(r.ctx, calls("abc")...); err != nil || r.bodies() != "abc" {
+			r.Errorf("%q landed: %v", r.bodies(), err)
+		}
+	})
+}
+
+func TestANodeThatStillIndexesHoldsNoCallUp(t *testing.T) {
+	run(t, ledger.Config{}, func(r rig) {
+		r.SetFault(1, ledger.Fault{Indexing: true})
+		time.AfterFunc(time.Second, func() { r.SetBaseFee(10 * wallet.Gwei) })
+		if _, err := r.wallet.Land(r.ctx, calls("a")...); err != nil || r.bodies() != "a" {
+			r.Errorf("%q landed: %v", r.bodies(), err)
+		}
+	})
+}
+
+func TestALateReceiptCostsNothing(t *testing.T) {
+	run(t, ledger.Config{}, func(r rig) {
+		r.SetFault(1, ledger.Fault{NoReceipts: true})
+		time.AfterFunc(slot+slot/2, func() { r.SetFault(1, ledger.Fault{}) })
+		_, err := r.wallet.Land(r.ctx, calls("a")...)
+		if time.Sleep(5 * slot); err != nil || r.bodies() != "a" {
+			r.Errorf("%q landed: %v", r.bodies(), err)
+		}
+	})
+}
+
+func TestANodeWithNoReceiptsCannotEmptyTheAccount(t *testing.T) {
+	run(t, ledger.Config{}, func(r rig) {
+		r.SetFault(1, ledger.Fault{NoReceipts: true})
+		_, err := r.wallet.Land(r.ctx, calls("a")...)
+		if !strings.Contains(fmt.Sprint(err), "no receipt") || len(r.bodies()) > 4 {
+			r.Errorf("paid for %d copies: %v", len(r.bodies()), err)
+		}
+	})
+}
+
+func TestATipThatBuildersTakeWhateverTheNodeAdvises(t *testing.T) {
+	run(t, ledger.Config{}, func(r rig) {
+		r.SetFault(1, ledger.Fault{AdvisesNoTip: true})
+		receipts, err := r.wallet.Land(r.ctx, calls("a")...)
+		if err != nil || receipts[0].GasPrice < wallet.Gwei+wallet.Gwei/1000 {
+			r.Errorf("%+v, %v", receipts, err)
+		}
+	})
+}
+
+func TestAnAccountWithJustWhatWasQuoted(t *testing.T) {
+	land := func(r rig, trouble func()) error {
+		quote, err := r.wallet.Quote(r.ctx, calls("a")...)
+		if err != nil {
+			r.Fatal(err)
+		}
+		r.SetFunds(payer.Address(), quote.Needed)
+		time.AfterFunc(time.Second, trouble)
+		_, err = r.wallet.Land(r.ctx, calls("a")...)
+		return err
+	}
+	run(t, ledger.Config{}, func(r rig) {
+		if err := land(r, r.DropWaiting); err != nil || r.bodies() != "a" {
+			r.Errorf("after the node forgot the call, %q landed: %v", r.bodies(), err)
+		}
+	})
+	run(t, ledger.Config{}, func(r rig) {
+		err := land(r, func() { r.SetBaseFee(10 * wallet.Gwei) })
+		if !strings.Contains(fmt.Sprint(err), "send it the difference") || r.ctx.Err() != nil {
+			r.Errorf("with gas too dear for the account: %v", err)
+		}
+	})
+}
