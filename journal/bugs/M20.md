@@ -1,6 +1,6 @@
 # M20: A committee that restarts can wait for its clearing with no member down
 
-**Status.** Open. It came with the fix of [S1](S1.md), and is listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed by [the chain's log](../decisions/chain-log.md). A start is cleared by the views of the member and 2f of its fellows, and needs no other operator. [The changed tests](../evidence/changed-tests.md) say what became of its marked test. The rest of this page is about the witnesses' log.
 
 **How it showed.** [The fifth check](../evidence/fifth-check.md) restarted a committee after a takeover. All four members then ran, the chain finalised, and the validator signed nothing until a person ran `pool refresh`.
 In virtual time, two of four restarts with intact disks in the takeover's epoch are enough. Two restarts while over f witnesses are down do the same, until the witnesses return.

@@ -1,6 +1,6 @@
 # M46: A standing rule cannot replace a dead witness once another witness has restarted
 
-**Status.** Open. No rule can close all of it without a new way to fork the log, and the one for a part that was modelled has such a way too. It came with the fix of [S7](S7.md), whose file has it as a cost, and is listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed by [the chain's log](../decisions/chain-log.md). A change needs no vote of operators. [The changed tests](../evidence/changed-tests.md) say what became of its marked test. The rest of this page is about the witnesses' log.
 
 **How it showed.** In [the sixth check](../evidence/sixth-check.md), one witness of four was killed, and another was restarted with its disk. No entry could be decided until a person ran `pool gone` with the guardian.
 So the mender does not replace the dead member, although only one witness is down. It says why, and names that command. Without the restart it replaces the member.

@@ -1,6 +1,6 @@
 # M56: in a pool that logs no proofs, a thief's watermark counts as the owner's
 
-**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). It is what remains of [M16](M16.md), and the fix of [S52](S52.md) has widened it to the case in which all members answer.
+**Status.** Fixed by [the chain's log](../decisions/chain-log.md). A history is in its switch, which counts only with the whole key's proof. [The changed tests](../evidence/changed-tests.md) say what became of its marked test. The rest of this page is about the witnesses' log.
 
 **How it showed.** One operator did not say that it reads proofs, so the pool logged none. A thief of the hot key logged a watermark for epoch 50. One member had missed the key's doppelganger check, and another was dead. The owner's next import failed, and the key could not sign.
 By the same rule, a key that does not sign yet starts up to 2,000 epochs later. The same holds for a sharing without a proof in a pool whose first proof came after a takeover.

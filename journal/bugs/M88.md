@@ -1,6 +1,6 @@
 # M88: one witness that is late once lets a liar stop the log until `pool gone`
 
-**Status.** Open. It came with the pause of [S21](S21.md), and is listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed by [the chain's log](../decisions/chain-log.md). A change needs no vote of operators. [The changed tests](../evidence/changed-tests.md) say what became of its marked test. The rest of this page is about the witnesses' log.
 
 **How it showed.** In virtual time, an honest witness of four echoed one vote 2 s late, and was waited for. A lying one was silent from then on.
 The voter then refused its next vote and began to catch up, for which it lacks the liar's answer. Breaks P9 of [the promises](../evidence/promises.md).

@@ -1,6 +1,6 @@
 # S21: a witness's snapshot voted again until its own clocks showed that it was one
 
-**Status.** Open in part. It is fixed for a snapshot of any age, if its clock stays behind by what it has lost, and the honest witnesses' clocks were within 2 s of each other.
+**Status.** Fixed by [the chain's log](../decisions/chain-log.md). No operator votes on the log, so no snapshot can vote twice. [The changed tests](../evidence/changed-tests.md) say what became of its marked test. The rest of this page is about the witnesses' log.
 That leaves out the one entry with which the guardian takes a silent witness off.
 
 **How it showed.** A snapshot was resumed with both clocks standing where they stood, and prepared a second entry in one round. With a liar, that can fork the log, and a fork can let a key be imported twice.

@@ -1,6 +1,6 @@
 # S26: restored members sign again if over f witnesses have lost the change, and all who know of it are off
 
-**Status.** Open where the restored members reach no operator that knows of the change. It is what the fixes of [S1](S1.md), [S3](S3.md) and [S17](S17.md) have left.
+**Status.** Fixed by [the chain's log](../decisions/chain-log.md): a restored member reads the switch from its own execution node. `TestRestore` in `lab/virtual` is unmarked. **It stays for disk images that hold the earlier program**, which no later build can change, so the README and the migration say to destroy those. The rest of this page is about the witnesses' log, where it is what the fixes of [S1](S1.md), [S3](S3.md) and [S17](S17.md) had left.
 
 **How it showed.** The four members were the pool's witnesses, and nobody lied. One was down during a move, and one was off afterwards. The other two came back from whole folders of before it.
 The three cleared each other, signed beside the new members, and all 8 validators were slashed. After a stop they voted over the exported history.

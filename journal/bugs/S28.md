@@ -1,6 +1,6 @@
 # S28: the log forks if over f + 1 witnesses lose an entry, and a key can then be imported twice
 
-**Status.** Open in part. It is fixed where the witnesses can see their loss. Where they cannot, the log forks, but a key gets no second committee while the pool has a note of its import.
+**Status.** Fixed by [the chain's log](../decisions/chain-log.md). No restored disk rolls the finalised chain back, so the log cannot fork. [The changed tests](../evidence/changed-tests.md) say what became of its marked test. The rest of this page is about the witnesses' log.
 
 **How it showed.** Three witnesses of four decided an import while the fourth was down. All three then lost their `pools/` folders, the key's members were out of reach, and the pool's store was from a backup.
 All four witnesses answered, and `pool import` gave the key a second committee. Nobody lied.

@@ -1,6 +1,6 @@
 # S31: witnesses that have missed a takeover go on with a folder from before it, and a key is imported twice
 
-**Status.** Open in part. It is fixed wherever anything in reach is from after the takeover. No rule closes the rest. By reading, c99aaf23 had this too.
+**Status.** Fixed by [the chain's log](../decisions/chain-log.md). There are no takeovers, and an old folder reads the same lane as a new one. [The changed tests](../evidence/changed-tests.md) say what became of its marked test. The rest of this page is about the witnesses' log.
 
 **How it showed.** The witnesses were away, the guardian took over, and a key was imported. Then all who knew of the takeover were away, the first witnesses came back, and the pool's folder went back to before the takeover.
 `pool import` gave the key a second committee, with no warning. Nobody lied, and no operator had lost a file.

@@ -25,7 +25,7 @@ The scenario format is the customer's contract for scenarios and records. Other 
 | P7 | Fewer than the threshold of shares never yield a valid signature. | Brief | A threshold of the public shares gives the key, and one fewer does not. No duty lands with fewer than 2f + 1 members up |
 | P8 | No operator ever holds the whole key. | Brief; safety.md 4 | Search all that an operator stored or received, in a DKG and in resharings, for the key or for a threshold of one generation's shares |
 | P9 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | Rule | Under each such fault: no wrong signature, no false output, and once the fault is over all duties land again with no person involved |
-| P10 | A node that comes back with an old or empty disk catches up before it votes or answers. | Rule | Restore or empty a disk under bait. No partial conflicts with a signature from before. The same for a witness's vote, and for answers about the log and the shares |
+| P10 | A node that comes back with an old or empty disk catches up before it votes or answers. | Rule | Restore or empty a disk under bait. No partial conflicts with a signature from before. The same for answers about the log and the shares |
 | P11 | Data that was confirmed as saved, or that cannot be replaced, is never lost. | Rule | Kill or cut the power after each confirmation (share, backup, log entry, import of a history, deposit file). The data is there afterwards |
 
 ## Duties
@@ -69,7 +69,7 @@ The scenario format is the customer's contract for scenarios and records. Other 
 | P36 | A deposit is written only once every member has its share on disk. It pays only a withdrawal address of the log, and no deposit is written twice without a warning. | pool.md; safety.md; shared-store.md | Cut all members' power after `create`: every deposited key still signs. Compare all `deposits/` |
 | P37 | An absent or cheating member fails only its own committees' DKG, and is named. No honest member is blamed. | pool.md | The command's output against the faults |
 | P38 | A pool never sees a share of a generated key. | pool.md; architecture.md | Search its folder, store and traffic |
-| P39 | Each generation of a key has one list of members, so no two commands give a key to two committees. | safety.md (the pool's log) | Compare all operators' logs and certificates after races and takeovers |
+| P39 | Each generation of a key has one list of members, so no two commands give a key to two committees. | safety.md (the pool's log) | Compare all operators' logs and certificates after races and reorgs |
 | P40 | A resharing keeps the public key, needs a threshold and nothing of the leaver, and restarts nobody. Old and new shares never sign in conflict. | pool.md; safety.md | P1 over all generations (`heirs.jsonl`), and P4 during the change |
 | P41 | An old share is erased only once the new generation has begun and every new member has proved its share. It is then erased, and the status names whoever has not confirmed that. | safety.md; pool.md | Lose new shares at each step: the key must still sign or be dealt again. Read the vaults afterwards |
 | P42 | A resharing that would leave just a threshold is refused without `--without`. One that was interrupted is finished by running it again or by `pool resume`. | pool.md | Exit codes, and the duties afterwards |
@@ -80,8 +80,8 @@ The scenario format is the customer's contract for scenarios and records. Other 
 | P47 | A plan keeps within each operator's capacity, puts no hard label on over f members, and seats no barred, retired or cut-off operator. | pool.md; network.md | The committees against the records and labels |
 | P48 | A change of policy takes effect at every member in the epoch that it names. | pool.md | Each block's fee recipient against `policies.jsonl` |
 | P49 | A standing rule replaces a dead or cheating member with no person involved. It never pushes out an honest linked member, replaces nobody in an outage, fills at most f seats of a committee, and keeps its pause. | pool.md; safety.md | The log's mendings against the faults |
-| P50 | While the pool's machine, its store or over f witnesses are down, changes wait and duties go on. | pool.md; safety.md | P4 meanwhile. Commands fail, and say so |
-| P51 | A decided log entry is never lost or changed, but by a takeover, whose dropped entries `pool apply --dropped` brings back. All of a pool's folder but `deposits/` can be had again. | pool.md; safety.md | Cut the witnesses' power, and delete the folder. Compare the logs |
+| P50 | While the pool's machine, its store or its execution node is down, or the chain does not finalise, changes wait and duties go on. | pool.md; safety.md | P4 meanwhile. Commands fail, and say so |
+| P51 | A final record is never lost or changed, while the node or one operator has it. All of a pool's folder but `deposits/` can be had again. | pool.md; safety.md | Restore every operator, let the node drop its history, and delete the folder. Compare the logs |
 | P52 | With a shared store, commands take turns. One that is cut off says truly whether its mandate is, is not, or may be in the log. | shared-store.md | Kill the server at each step. Hold the message against the log |
 | P53 | `verify` needs no network or password, and accepts only a cluster file and deposits that the log backs. `--read-only` and `--dry-run` change nothing. | pool.md | Doctor the files. Compare the folders before and after |
 | P54 | `pool setup` and `join` take four machines from nothing to attesting validators. A link alone admits nobody. | setup.md; testnet.md | Run the pages' commands, with a stranger and with interruptions |
@@ -109,7 +109,7 @@ The scenario format is the customer's contract for scenarios and records. Other 
 | P66 | No peer takes more than its share of an operator's memory or time, and nothing from a peer or a node crashes or hangs it. | safety.md 3; architecture.md; beacon-nodes.md | `flood`, `garbage` and `round_spam`: no exit, bounded memory, P4 |
 | P67 | The status port changes nothing without the folder's token, and refuses foreign host names. `pool serve` needs a token off loopback. Logs and the status show no secret of a node's URL or headers. | SECURITY.md; pool-watch.md; beacon-nodes.md | Requests without the token, and a search of the logs |
 | P68 | A thief of the hot key learns no share, exits no validator, changes no payee, and chooses no member but among a rule's spares. Another pool cannot sign with, move or exit this pool's validators. | SECURITY.md; safety.md | Send each step with that key, and read the answers |
-| P69 | Even the guardian gives no share to a new operator before the delay has passed, and withdraws to no other address. A waiting mandate shows in the status, and can be cancelled. | SECURITY.md; safety.md | Time the first deal against the mandate. Cancel during a flood, with a pass |
+| P69 | Even the guardian gives no share to a new operator before the delay has passed, and withdraws to no other address. A waiting mandate shows in the status, and can be cancelled. | SECURITY.md; safety.md | Time the first deal against the mandate. Cancel while no operator answers |
 | P70 | An operator serves only pools whose definition it has accepted, keeps to its capacity, and uses no node of another network or chain spec. | operator.md; safety.md; beacon-nodes.md | Offer each of those, and read the refusal |
 
 ## Promised since the second release
@@ -118,9 +118,9 @@ These were added on 2027-01-08, from what changed after `943b0e31`. Their lister
 
 | Id | Promise | Source | How a record checks it |
 |---|---|---|---|
-| P71 | A witness that knows that it has lost entries or votes clears no member until it has caught up. The status names it, and what helps. | CHANGELOG; safety.md; runbook.md | Stop a key, restore its members and two witnesses' logs: no vote over the export. Follow the status's advice |
-| P72 | A sighting in the first epoch of a doppelganger check makes it longer, and refuses no key. A key that stays live never signs. | CHANGELOG; pool.md | Import just after `devnet elsewhere --stop`, and with no stop, while members restart |
-| P73 | A dealer's keys pass the same start rules as any other. | CHANGELOG; devnet.md | `witnesses-away` with both kinds of key. Exit codes against the release before |
+| P71 | Withdrawn with the witnesses: that one which knew of its own loss cleared no member. P87 takes its place. | | |
+| P72 | The old client's last vote gets no key refused. A key that stays live never signs. | CHANGELOG; pool.md | Import just after `devnet elsewhere --stop`, and with no stop, while members restart |
+| P73 | A dealer's keys pass the same start rules as any other. | CHANGELOG; devnet.md | Restarts beside dead operators, with both kinds of key. Exit codes against the release before |
 | P74 | A change of one field of a policy or a rule keeps the others. | CHANGELOG; pool.md | Set a validator's fee recipient, then its graffiti, and read its blocks |
 | P75 | Numbers are decimal. A zero address, a senseless limit, bid or epoch, and a second value for one account are refused, with no change. | CHANGELOG | The exit code, and the policy before and after |
 | P76 | Files with a byte order mark, URLs with a query, and each client's keystores and histories work as clean ones do. | CHANGELOG; pool.md | Start or import from them, and count the votes |
@@ -131,9 +131,23 @@ These were added on 2027-01-08, from what changed after `943b0e31`. Their lister
 | P81 | The best bid wins beside members whose nodes have no builder, and such a node is named. A bid with too many blobs, its parent's hash or too little stake is refused. | gloas.md; beacon-nodes.md | `blocks.jsonl` against `offers.jsonl` |
 | P82 | A fork that the build or a node lacks shows at once, with its date. Nothing is signed under an unknown one. | gloas.md | The status and the partials, with `unknown_fork_epoch` |
 | P83 | A spare serves as soon as the first node loses its execution client. A failing list of proposers stops no attestation. | CHANGELOG; beacon-nodes.md | Spoil those answers beside a dead member, and count the votes |
-| P84 | Duties and a pool's commands go on beside peers of `943b0e31`, and its folders open whole. | CHANGELOG; runbook.md | P1, P4 and P35 in a fleet that is half of each. A rolling upgrade |
+| P84 | Duties go on beside peers of `943b0e31`, and through a migration, and its folders open whole. | CHANGELOG; runbook.md | P1, P4 and P35 in a fleet that is half of each. A rolling upgrade |
 | P85 | One plan or import seats no empty operator in all its committees. `pool broadcast` can be run twice. | CHANGELOG; pool.md | The plan after an admission. Two broadcasts of one file |
 | P86 | `splitkey doctor` finds a proxy that refuses large blocks. | beacon-nodes.md | Put one before the node |
+
+## Promised with the chain's log
+
+These were added on 2027-01-08, from safety.md and pool.md. Their lister wrote none of the log's rules, but did write some of those pages.
+
+| Id | Promise | Source | How a record checks it |
+|---|---|---|---|
+| P87 | Former members sign nothing from any old disk after a move, a stop or a second import, unless 2f + 1 lie or are deceived. | safety.md | Restore all of them with every other operator off, on nodes that lag or follow a sparse fork. No partial of the old generation |
+| P88 | A restart is cleared by the member's own execution node and 2f fellows, whoever else is down. | safety.md; runbook.md | Restart a committee with f members and all other operators dead. P4 from the next epoch |
+| P89 | Once a switch has a block, the members finish it with no command. | safety.md; pool.md | Kill the command after its record. The certificate appears, and P4 holds |
+| P90 | A running operator does every duty without its execution node. | safety.md | Kill all execution nodes. P4 |
+| P91 | A command says its cost first, sends nothing that it cannot pay for, and returns only once its records are final. It outlasts reorgs. | pool.md | Its output and exit against the ledger, with reorgs, dropped transactions and lost finality |
+| P92 | No two pools of this release import one key, without `--risk-slashing`. | pool.md | Race two imports, and kill each at every step. Only one deals |
+| P93 | A cancellation and a new hot key need no operator and no hot key. | safety.md; pool.md | Run both with all operators off, beside a thief |
 
 ## Where the documents narrow or contradict
 

@@ -138,7 +138,7 @@ func (c *call) tryAddress(ctx context.Context, address string) attempt {
 		raw, err = c.dial(ctx, address)
 	}
 	if errors.As(err, new(silence)) {
-		err = noAnswer // a witness tells the pool why it cannot reach another
+		err = noAnswer // an operator tells the pool why it cannot reach another
 	}
 	if err != nil {
 		return attempt{err: fmt.Errorf("%w at %s: %w", p2p.ErrUnreachable, address, err)}

@@ -92,7 +92,7 @@ func TestAnOperatorOnThisMachineIsFoundByName(t *testing.T) {
 	_ = must(s.Dial(t.Context(), "localhost:"+port)).Close()
 }
 
-// A witness that cannot reach the others tells the pool why.
+// An operator that cannot reach the others tells the pool why.
 func TestTheWordsOfAFailedVisitTellNothingOfANearAddress(t *testing.T) {
 	words := map[string]bool{}
 	for _, isThere := range []bool{true, false} {
