@@ -34,6 +34,7 @@ type migrations struct {
 	ignoresLocks   bool // or asks them only for their entries
 	dropsHistories bool // the lane begins with no histories
 	ignoresFloor   bool // a member hands over although its own certificate lies over the lane's history
+	liftsFence     bool // a move for which nobody shows a handover is in no view until it is certified on the lane
 	closesByVote   bool // the old witnesses must decide the end
 	waitsToOpen    bool // there is no view before the opening
 	strictVault    bool // or after it, for a member that has had an entry after the end
@@ -66,6 +67,7 @@ type migrationState struct {
 	witnesses [3]oldWitness
 
 	opened, byThief bool
+	resumed         bool // the opening has made the move a switch of the lane
 	end             int8
 
 	upgraded, limit bool // the first members
@@ -152,7 +154,7 @@ func (m migrations) openings(s migrationState, end int8, step stepper[migrationS
 		return w.signed[end] && w.height == end && (m.pastALock || !s.locksAMove(w, end))
 	}
 	if s.witnessesThat(raisesNoDoubt) >= needed {
-		step(func(s *migrationState) { s.opened, s.end = true, end }, "the guardian opens the lane after entry %d", end)
+		step(func(s *migrationState) { s.opened, s.end, s.resumed = true, end, s.has(moveEntry, end) && !s.limit }, "the guardian opens the lane after entry %d", end)
 	}
 }
 
@@ -198,7 +200,8 @@ func (m migrations) memberSteps(s migrationState, step stepper[migrationState]) 
 		step(restore, "they are restored with %d entries, and run the new program", height)
 	}
 	upTo, showsLane, exists := m.view(s)
-	if exists && !s.limit && !s.has(moveEntry, upTo) && (s.oldMoved || s.laneMoved) && (!showsLane || !s.laneMoved) {
+	fenced := s.has(moveEntry, upTo) && (!m.liftsFence || !s.resumed)
+	if exists && !s.limit && !fenced && (s.oldMoved || s.laneMoved) && (!showsLane || !s.laneMoved) {
 		step(func(s *migrationState) { s.oldSigns = true }, "their views clear them, and they sign")
 	}
 	if !showsLane {

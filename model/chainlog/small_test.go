@@ -123,6 +123,7 @@ func TestMigrations(t *testing.T) {
 		{fewEnds: true}:        keepsEntries,
 		{ownEnd: true}:         sameEnd,
 		{pastALock: true}:      noOverlap,
+		{liftsFence: true}:     noOverlap,
 		{viewsAnyLog: true}:    noOverlap,
 		{hearsNobody: true}:    noOverlap,
 		{ignoresLocks: true}:   noOverlap,

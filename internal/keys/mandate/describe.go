@@ -90,6 +90,9 @@ func (c *PlacementChange) summary() string {
 
 func (o *OpenLane) summary() string {
 	text := fmt.Sprintf("move the pool's log to the chain after the witnesses' entry %v, with the hot key %v", o.End, o.HotKey.Ed25519)
+	if len(o.Unfinished) > 0 {
+		text += fmt.Sprintf(", and finish %d of its moves and stops", len(o.Unfinished))
+	}
 	if len(o.Overruled) > 0 {
 		text += fmt.Sprintf(", and DROP the unproved histories of the tickets %v", o.Overruled)
 	}

@@ -190,6 +190,10 @@ type OpenLane struct {
 	// such a history, or a thief of the hot key.
 	Furthest  duty.Epoch        `codec:"4,furthest_epoch"`    // that an import can have chosen so far
 	Overruled []manifest.Digest `codec:"5,overruled_tickets"` // of which only proved histories stay
+
+	// Unfinished has the positions of the validators whose last move or stop is logged, and has no certificate. Each
+	// becomes a switch of the lane, which the members finish. Tickets would not fit a notice.
+	Unfinished []uint32 `codec:"6,unfinished_positions"`
 }
 
 // SignedEnd is a witness's word that it has upgraded, and that its copy of the old log ends in an entry.

@@ -17,8 +17,10 @@ const (
 	// MaxCancelled is the most mandates in one cancellation. So many fit the record that a guardian key may seal, with
 	// the signatures of the largest guardian.
 	MaxCancelled = 48
-	// MaxOverruled is the most keys whose histories an opening overrules. It has the same reason.
-	MaxOverruled = 32
+	// MaxUnfinished is the most unfinished moves in an opening, for the same reason. A key whose histories it overrules
+	// takes the room of OverruledWeight of them.
+	MaxUnfinished   = 256
+	OverruledWeight = 8
 )
 
 // CheckShape fails unless the order is of exactly one kind, fits a mandate, and has only keys of known schemes.
@@ -44,8 +46,8 @@ func (o *Order) checkLengths() error {
 		return fmt.Errorf("a mandate names at most %d validators, or admits %d operators", MaxItems, MaxAdmitted)
 	case len(o.Cancel) > MaxCancelled:
 		return fmt.Errorf("a cancellation names at most %d mandates", MaxCancelled)
-	case o.OpenLane != nil && len(o.OpenLane.Overruled) > MaxOverruled:
-		return fmt.Errorf("a migration can overrule the histories of at most %d keys", MaxOverruled)
+	case o.OpenLane != nil && len(o.OpenLane.Unfinished)+OverruledWeight*len(o.OpenLane.Overruled) > MaxUnfinished:
+		return fmt.Errorf("a migration can finish at most %d moves, or overrule the histories of %d keys", MaxUnfinished, MaxUnfinished/OverruledWeight)
 	case o.Rule != nil && len(o.Rule.Spares) > MaxItems:
 		return fmt.Errorf("a standing rule names at most %d spares", MaxItems)
 	case o.Placement != nil && max(len(o.Placement.Corrections), len(o.Placement.Bar), len(o.Placement.Lift)) > MaxItems:

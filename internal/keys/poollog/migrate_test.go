@@ -185,11 +185,11 @@ func TestWhatEndsWithTheOldLog(t *testing.T) {
 func TestTheLargestOpeningFitsANotice(t *testing.T) {
 	old := oldlog.New(oldlog.Definition(13, func(d *manifest.PoolDefinition) { d.Witnesses = testpool.IDs(1, 13) }))
 	p, order := old.Lane(), old.Opening()
-	order.Furthest, order.Overruled = 1<<63, make([]manifest.Digest, mandate.MaxOverruled+1)
+	order.Furthest, order.Unfinished = 1<<63, slices.Repeat([]uint32{1 << 31}, mandate.MaxUnfinished+1)
 	if _, err := p.State.Draft(p.Now, mandate.Order{OpenLane: order}); err == nil {
 		t.Error("it drafts a larger one")
 	}
-	order.Overruled = order.Overruled[1:]
+	order.Unfinished = order.Unfinished[1:]
 	m := p.Mandate(mandate.Order{OpenLane: order})
 	for _, id := range testpool.IDs(2, manifest.MaxGuardianKeys) {
 		m.Sign(testpool.Identity(id))

@@ -82,6 +82,11 @@ func (s *State) openLane(order *mandate.OpenLane) error {
 	if err != nil {
 		return err
 	}
+	for _, v := range validators {
+		if unfinished := v.Newest(); !unfinished.OfOldLog() {
+			unfinished.Word = s.Word // so that its members agree on the opening before they hand over
+		}
+	}
 	s.addAll(validators)
 	s.Opened, s.old, s.HotKey = true, nil, HotKey{Key: order.HotKey.Ed25519}
 	return s.Guardian.Check(s.HotKey.Key)

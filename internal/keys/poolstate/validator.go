@@ -65,6 +65,7 @@ type Generation struct {
 	// History lies over the history of each import up to this generation.
 	History duty.Watermark `codec:"6,history"`
 	// Record counts the lane's records up to the switch's, and Word is the lane's just after it.
+	// A switch that the old log has left unfinished has Record 0, and the opening's Word.
 	Record uint64      `codec:"7,record"`
 	Word   anchor.Word `codec:"8,word"`
 	// Old is set in place of those two for a generation of the old log, which could be dealt more than once.

@@ -1,6 +1,8 @@
 package sharedb
 
 import (
+	"crypto/sha256"
+
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -29,9 +31,14 @@ func NameBefore(next *manifest.Sharing) GenerationName {
 type Limit struct {
 	Watermark duty.Watermark `codec:"1,watermark"` // the signing limit
 	// Successor is the digest of the one sharing that the generation goes to. It is zero if we know only of a later
-	// generation. A limit from the old log has the digest of a list of members here, which allows no sharing.
+	// generation. A limit from the old log has OldSuccessors here, which is no sharing's digest.
 	Successor manifest.Digest `codec:"2,successors_digest"`
 	Unknown   codec.Unknown
+}
+
+// OldSuccessors names a list of members as a limit from the old log does.
+func OldSuccessors(members manifest.Committee) manifest.Digest {
+	return sha256.Sum256(codec.Marshal(members))
 }
 
 // Allows reports whether the generation may be handed over to a sharing.

@@ -106,7 +106,11 @@ func (j *Judge) accept(c *sharedb.Contents, s *finalSwitch, now duty.Epoch) (cha
 	if err := j.checkFloors(v, s.Generation, s.logged.History); err != nil {
 		return false, err
 	}
-	if err := j.decide(c, s.ending(), s.logged.Sharing, allow); err != nil {
+	successor := s.logged.Sharing
+	if limit, _ := c.Limit(s.ending()); s.logged.Record == 0 && limit.Successor == sharedb.OldSuccessors(s.members) {
+		successor = limit.Successor // we have begun this handover with the earlier release
+	}
+	if err := j.decide(c, s.ending(), successor, allow); err != nil {
 		return false, err
 	}
 	return c.End(s.ending(), j.watermark, s.logged.Sharing), nil

@@ -135,6 +135,9 @@ func (p *pool) askOf(ctx context.Context, r *readings, operator manifest.Operato
 	}
 	entries, _ := keyapi.FetchOldLog(conn, p.definition, ours(), CallTime) // a part may do
 	entries, hasEnd := poollog.UpTo(p.id, entries, p.oldEnd)
+	if len(entries) == 0 || entries[len(entries)-1].Digest() == r.old.head.Entry {
+		return a // a false claim must not cost us a check of the whole log
+	}
 	if log, err := poollog.Verify(p.definition, entries); err == nil && (hasEnd || !wantsEnd && log.Head().AheadOf(r.old.head)) {
 		a.further = entries
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
@@ -47,8 +48,8 @@ func (w migrating) upgrade(entries []poollog.Decided, ids ...cluster.OperatorID)
 }
 
 func (w migrating) open() {
-	w.world.Pool = w.old.Lane()
-	w.write(func() { must(w, w.Land(oldlog.Seal(w.world.Pool, w.old.Opening(), testpool.GuardianKey))) })
+	w.Pool = w.old.Lane()
+	w.write(func() { must(w, w.Land(oldlog.Seal(w.Pool, w.old.Opening(), testpool.GuardianKey))) })
 }
 
 func (w migrating) view(k *running) (View, error) {
@@ -83,6 +84,33 @@ func TestBeforeTheMigrationAViewNeedsTheWitnesses(t *testing.T) {
 		if view, _ := w.view(restored); !view.Unheard {
 			w.Error("what the witnesses said in an earlier epoch counts for a later start")
 		}
+	})
+}
+
+func (w migrating) writeAsAStranger() {
+	w.write(func() { _ = w.Land(w.Seal(testpool.Identity(8), poolstate.Entry{})) })
+	w.finalise()
+}
+
+func TestAStrangersRecordCostsAnUnmigratedPoolNoView(t *testing.T) {
+	known.Bug(t, "M160", "do not follow our copy")
+	runMigrating(t, func(w migrating) {
+		w.writeAsAStranger()
+		_, err := w.view(w.upgrade(w.old.Entries, members...))
+		must(w, err)
+	})
+}
+
+func TestAPoolMigratesAfterAStrangersRecord(t *testing.T) {
+	runMigrating(t, func(w migrating) {
+		w.writeAsAStranger()
+		k := w.upgrade(w.old.Entries, members...)
+		if w.ending(k).Signature == nil {
+			w.Error("a witness does not sign its end")
+		}
+		w.write(func() { must(w, w.Land(oldlog.Seal(w.Pool, w.old.Opening(), testpool.GuardianKey))) })
+		_, err := w.view(w.restart(k))
+		must(w, err)
 	})
 }
 

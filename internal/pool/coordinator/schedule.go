@@ -103,7 +103,7 @@ func (p *Pool) loadOldSeries(path string) (series keptSeries, _ error) {
 		return series, err
 	}
 	for _, m := range file.Mandates {
-		series.add(m.Digest(), m.Previous, (*mandate.PoolPolicy)(m.Policy), m.Verify(p.State().Pool, p.State().Guardian))
+		series.add(m.Digest(), m.Previous, m.Policy, m.Verify(p.State().Pool, p.State().Guardian))
 	}
 	return series, nil
 }

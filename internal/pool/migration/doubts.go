@@ -77,8 +77,8 @@ func (l *OldLog) lockDoubts() (doubts []Doubt) {
 	return doubts
 }
 
-// memberDoubts asks the members of each key what they hold.
-func (l *OldLog) memberDoubts(ctx context.Context, s *store.Store) (doubts []Doubt, _ error) {
+// memberDoubts asks the members of each key what they hold. It adds to the order the moves and stops that they can finish.
+func (l *OldLog) memberDoubts(ctx context.Context, s *store.Store, order *mandate.OpenLane) (doubts []Doubt, _ error) {
 	state, err := poollog.Begin(*l.State.Definition, 0, l.Entries)
 	if err != nil {
 		return nil, err
@@ -107,13 +107,25 @@ func (l *OldLog) memberDoubts(ctx context.Context, s *store.Store) (doubts []Dou
 			doubts = append(doubts, Doubt{v.PublicKey, "a handover that the log lacks is shown by " + l.Names(moved)})
 		case len(silent) > cluster.Tolerated(len(v.Members())):
 			doubts = append(doubts, Doubt{v.PublicKey, "over f of its members do not answer: " + l.Names(silent)})
+		case uncertified && canFinish(k) && len(order.Unfinished)+mandate.OverruledWeight*len(order.Overruled) < mandate.MaxUnfinished:
+			order.Unfinished = append(order.Unfinished, uint32(v.Position))
 		case uncertified && v.Stopped():
 			doubts = append(doubts, Doubt{v.PublicKey, "nobody shows the certificate of its stop, so its last members may still sign"})
 		case uncertified:
-			doubts = append(doubts, Doubt{v.PublicKey, "its newest shares have no certificate, and this release cannot give them one"})
+			doubts = append(doubts, Doubt{v.PublicKey, "its newest shares have no certificate"})
 		}
 	}
 	return doubts, nil
+}
+
+// canFinish reports whether a key's newest generation follows another, of whose members a threshold answers.
+func canFinish(k *survey.Key) bool {
+	if k.Last() == 0 {
+		return false
+	}
+	former := k.Generation(k.Last() - 1).Members
+	silent := slices.DeleteFunc(slices.Clone(former), func(id cluster.OperatorID) bool { return k.Holdings[id] != nil })
+	return len(silent) <= cluster.Tolerated(len(former))
 }
 
 var errSilent = errors.New("it did not answer")

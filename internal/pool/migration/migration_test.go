@@ -20,6 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/pool/calls"
@@ -104,6 +105,9 @@ func (f *fleet) answer(id cluster.OperatorID, conn *keyapi.Conn, r keyapi.Reques
 	})
 	serve(keyapi.FetchDropped, conn, r, func(manifest.Digest) poollog.Decided { return o.dropped[0] })
 	serve(keyapi.Survey, conn, r, func(tbls.PublicKey) keyapi.Holding {
+		if o.certificate == nil {
+			return keyapi.Holding{}
+		}
 		return keyapi.Holding{Certified: []manifest.Digest{o.certificate.Digest()}, SigningLimit: o.limit}
 	})
 	serve(keyapi.Show, conn, r, func(keyapi.SharingName) keyapi.Shown { return keyapi.Shown{Certificate: o.certificate} })
@@ -189,7 +193,11 @@ func TestWhenAPoolMayMigrate(t *testing.T) {
 		"a witness has yet to upgrade":    {func(f *fleet) { f.each(ids{1}, outdated) }, ErrNotUpgraded, ""},
 		"two witnesses are behind":        {func(f *fleet) { f.each(ids{1, 2}, func(o *operator) { o.entries = f.Entries[:4] }) }, ErrFewEnds, ""},
 		"a witness is locked":             {func(f *fleet) { f.lock(1, 2, 3) }, nil, "may have been decided"},
-		"a move has no certificate":       {func(f *fleet) { f.each(testpool.IDs(1, 8), func(o *operator) { o.certificate = f.first }) }, nil, "no certificate"},
+		"nobody can finish a move":        {func(f *fleet) { f.loseTheCertificate(); f.each(ids{5, 6}, down) }, nil, "do not answer"},
+		"an import has no certificate": {func(f *fleet) {
+			f.unprovedHistory(present)
+			f.each(testpool.IDs(1, 4), func(o *operator) { o.certificate = nil })
+		}, nil, "no certificate"},
 		"over f members have handed over": {func(f *fleet) { f.each(ids{5, 6}, limited) }, nil, "shown by op5, op6"},
 		"one member has handed over":      {func(f *fleet) { f.each(ids{8}, limited) }, nil, "shown by op8"},
 		"one member has another sharing":  {func(f *fleet) { f.operators[5].certificate = new(manifest.Certificate) }, nil, "shown by op5"},
@@ -220,6 +228,21 @@ func TestWhenAPoolMayMigrate(t *testing.T) {
 				f.open(draft)
 			}
 		})
+	}
+}
+
+func (f *fleet) loseTheCertificate() {
+	f.each(testpool.IDs(1, 8), func(o *operator) { o.certificate = f.first })
+}
+
+func TestOnlyAMoveWithNoCertificateBecomesASwitch(t *testing.T) {
+	f := newFleet(t)
+	if !f.open(testpool.Must(f.draft(Choices{}))).InOrder()[0].Newest().OfOldLog() {
+		t.Error("a certified move has become one")
+	}
+	f.loseTheCertificate()
+	if g := f.open(testpool.Must(f.draft(Choices{}))).InOrder()[0].Newest(); g.OfOldLog() || g.FirstEpoch != 50 || g.Record != 0 {
+		t.Errorf("it has become %+v, want a switch that every view shows", g)
 	}
 }
 
@@ -283,6 +306,15 @@ func TestAPoolMigratesWithoutAtMostFWitnesses(t *testing.T) {
 	opening("these have not: op3, op4", 3, 4)
 	if old, silent := f.read(manifest.Digest{}).Outdated(); !slices.Equal(old, ids{3, 5}) || !slices.Equal(silent, ids{4}) {
 		t.Errorf("%v are outdated, and %v silent", old, silent)
+	}
+}
+
+func TestAPoolMigratesWithoutHalfOfItsWitnesses(t *testing.T) {
+	known.Bug(t, "M161", "fewer than two thirds")
+	f := newFleet(t)
+	f.each(ids{1, 2}, down)
+	if _, err := f.draft(Choices{Gone: ids{1, 2}}); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -80,7 +80,7 @@ func (l *OldLog) Opening(ctx context.Context, s *store.Store, present duty.Epoch
 	if err := cmp.Or(l.checkUpgraded(choices.Gone), err); err != nil {
 		return nil, err
 	}
-	ofMembers, err := l.memberDoubts(ctx, s)
+	ofMembers, err := l.memberDoubts(ctx, s, order)
 	if err != nil {
 		return nil, err
 	}

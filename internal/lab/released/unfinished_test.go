@@ -1,0 +1,110 @@
+package released_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/migrate"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/oldlog"
+	"github.com/splitkey/splitkey/internal/lab/released"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+)
+
+// The earlier release's command died after its entry, when only two members had handed over. So the key stands still.
+func TestTheMigrationFinishesAHalfHandedOverChange(t *testing.T) {
+	for name, isStop := range map[string]bool{"a resharing": false, "a stop": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			revive(t, "943b0e31", func(r *revival) {
+				next := r.leaveUnfinished(isStop)
+				r.startChain()
+				for _, name := range released.Operators {
+					r.startOperator(name)
+				}
+				time.Sleep(2 * epoch)
+				r.connect()
+				r.migrate()
+				if time.Sleep(4 * epoch); !isStop {
+					r.expectEveryKeyToSign("after the migration")
+				}
+				if newest := r.vaultOf("erin").Contents().Validators[next.PublicKey].Newest(); newest.Digest() != next.Digest() {
+					r.Errorf("the key is in generation %d, want %d", newest.Generation, next.Generation)
+				}
+			})
+		})
+	}
+}
+
+func (r *revival) vaultOf(name string) *sharedb.DB {
+	return testpool.Must(operator.OpenShareDB(r.Path(name), released.Password))
+}
+
+// leaveUnfinished changes the imported key. Only Alice's log gets the entries, so the others and the pool must fetch them.
+func (r *revival) leaveUnfinished(isStop bool) manifest.Sharing {
+	keystore := testpool.Must(os.ReadFile(r.Path("owner", "keystore.json")))
+	whole := testpool.Must(migrate.DecryptKeystore(keystore, vault.PasswordOf("not-for-real-stake")))[0]
+	guardian := testpool.Must(folder.LoadGuardianKey(r.Path("guardian", "guardian.vault"), released.GuardianPassword))
+	state := testpool.Must(poollog.Fold(r.pool.Definition(), testpool.Must(r.pool.Folder().Store.OldEntries())))
+	vaults := map[string]*sharedb.DB{}
+	for _, id := range state.Witnesses.IDs() { // which are the members too
+		vaults[state.Operators[id].Name] = r.vaultOf(state.Operators[id].Name)
+	}
+	decide := func(change poollog.Change) {
+		decided := poollog.Decided{Entry: oldlog.Next(state, change)}
+		for _, db := range vaults {
+			c := db.Contents()
+			decided.Quorum.Votes = append(decided.Quorum.Votes, poollog.SignVote(c.Record.ID, c.Identity, poollog.Commit, 0, decided.Digest()))
+		}
+		state = testpool.Must(state.Next(&decided.Entry))
+		r.appendFrame(r.Path("alice", "pools", fmt.Sprintf("%x.log", state.Pool[:])), poollog.DecidedFormat.Encode(&decided))
+	}
+
+	next := vaults["alice"].Contents().Validators[whole.PublicKey()].Newest().Sharing
+	next.Generation, next.Former, next.Shares = next.Generation+1, next.Members, nil
+	shares := testpool.Must(tbls.Split(whole, len(next.Members), next.Members.Threshold(), rand.NewChaCha8([32]byte{})))
+	for _, share := range shares {
+		next.Shares = append(next.Shares, share.PublicKey())
+	}
+	move := poollog.Move{Ticket: next.Ticket, PublicKey: next.PublicKey, Generation: next.Generation, Members: next.Members.IDs()}
+	order := poollog.Order{Reshare: []poollog.Move{move}}
+	if isStop {
+		order = poollog.Order{Stop: []poollog.Stop{testpool.Must(poollog.NewStop(state.Pool, whole, next.Generation))}}
+	}
+	if decide(poollog.Change{Mandate: oldlog.Mandate(state, order, guardian)}); isStop {
+		next = testpool.Must(state.StopSharing(state.Validators[next.Ticket]))
+	}
+	watermark := manifest.WatermarkOf(r.Seen.Epoch+2, uint64(openChain.SlotsPerEpoch))
+	decide(poollog.Change{Sharings: []poollog.Outcome{poollog.OutcomeOf(&next, watermark)}})
+
+	for place, member := range next.Former {
+		r.must(vaults[state.Operators[member.ID].Name].Update(func(c *sharedb.Contents) bool {
+			if !isStop {
+				c.Pending[next.Digest()] = sharedb.PendingShare{Sharing: next, Share: shares[place]}
+			}
+			if place < 2 {
+				ending := sharedb.GenerationName{Pool: state.Pool, PublicKey: next.PublicKey, Generation: next.Generation - 1}
+				c.End(ending, watermark, sharedb.OldSuccessors(next.Members))
+			}
+			return true
+		}))
+	}
+	return next
+}
+
+func (r *revival) appendFrame(path string, record []byte) {
+	frame := append(binary.BigEndian.AppendUint32(nil, uint32(len(record))), record...)
+	frame = binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame, crc32.MakeTable(crc32.Castagnoli)))
+	r.must(os.WriteFile(path, append(testpool.Must(os.ReadFile(path)), frame...), 0o600))
+}
