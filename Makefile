@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test packages virtual-tests sweeps scenarios whole-pages virtual-scenarios heads day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models mutants mutants-compile contracts fuzz release release-twice release-test clean
+.PHONY: build help demo test packages virtual-tests sweeps scenarios whole-pages virtual-scenarios heads migration day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models mutants mutants-compile contracts fuzz release release-twice release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -37,7 +37,7 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSeco
 	TheBriefsShare FoundScenarios OneMemberCannotUseUpAnothers ASecondPoolCannotKeepANewValidator AStartDoesNotWaitFor \
 	ARefreshDoesNotBringAnEnded AMemberThatHasStoppedServing OneMemberDoesNotBlockItsOwn OldSharesStopOnce \
 	AMemberWhoseNodeIsUpgradedLate OneRelayCannotKeep ASecondPoolCannotSwell \
-	ALiarThatRepeatsPackets DrawnOldDisks DrawnVerdicts OneHistoryOfEachKind EachReleasesFolders \
+	ALiarThatRepeatsPackets DrawnOldDisks DrawnVerdicts OneHistoryOfEachKind EachReleasesFolders TheMigrationFinishes \
 	EachLieIsBeatenThoughTheHeads
 tests-named = ^Test($(subst $() ,|,$(strip $(1))))
 SWEEPS := $(call tests-named,$(sweep-names))
@@ -115,6 +115,9 @@ virtual-scenarios: ## the fault scenarios again, as whole operators in virtual t
 
 heads: ## our right heads beside a plain client's, on 20 seeds of mainnet's traffic in virtual time: three minutes of one core
 	go test -count=1 -timeout 1h -v ./internal/lab/virtual -run MoreRightHeads -mainnet-seeds 20
+
+migration: ## three pools of the earlier releases' real programs migrate with 256 validators each, through kills: four minutes
+	go test -count=1 -timeout 1h -v ./e2e/ -run '^TestScriptAPool.*Migrates' -long-migration
 
 day: ## seven whole operators for a day of chain in virtual time, with restarts, a resharing and a liar: three minutes
 	go test -count=1 -timeout 1h -v ./internal/lab/virtual -run SevenOperators -epochs 225

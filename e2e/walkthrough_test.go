@@ -81,17 +81,22 @@ func walkThrough(t *testing.T, text string, variables ...string) {
 	printed := strings.Split(string(output), stepMark)[1:]
 	for i, got := range printed {
 		t.Logf("\n%s--- printed:\n%s", steps[i][1], got)
-		for want := range strings.Lines(steps[i][2]) {
-			pattern := strings.ReplaceAll(regexp.QuoteMeta(strings.Join(strings.Fields(want), " ")), "…", ".*")
-			if !regexp.MustCompile(strings.ReplaceAll(pattern, " ", " +")).MatchString(got) {
-				t.Errorf("it did not print: %s", want)
-			}
-		}
+		expectLines(t, got, steps[i][2])
 	}
 	if err != nil || len(printed) != len(steps) {
 		t.Errorf("step %d of %d ended in %v", len(printed), len(steps), err)
 	}
 	checkLeavings(t, shell.Dir, string(output))
+}
+
+// expectLines looks for each line that a document shows of a step's output.
+func expectLines(t *testing.T, got, lines string) {
+	for want := range strings.Lines(lines) {
+		pattern := strings.ReplaceAll(regexp.QuoteMeta(strings.Join(strings.Fields(want), " ")), "…", ".*")
+		if !regexp.MustCompile(strings.ReplaceAll(pattern, " ", " +")).MatchString(got) {
+			t.Errorf("it did not print: %s", want)
+		}
+	}
 }
 
 func withFreePorts(t *testing.T, text string) string {

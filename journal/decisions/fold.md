@@ -37,6 +37,8 @@ Other ways to keep an allowance were weighed. If it starts anew with each hot ke
 
 ## The migration's command
 
+The closing mandate is gone: [migration.md](migration.md) has what replaced it, and the first two rows below.
+
 `pool migrate` has no state of its own: each run reads the old log, and does the step that is due.
 
 | Question | Choice | Why not the other |

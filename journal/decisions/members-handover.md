@@ -24,7 +24,7 @@ The package comments of `node/handover`, `node/dealing` and `node/doppelganger` 
 
 - **A history that only our own certificate has holds up the handover.** The old log could raise an import's watermark after its closing, and the successors would not inherit that. The model of the closing found it.
 - **An import's check counts no epoch in which a node may still show the last signers' vote.** Some nodes count a vote in the epoch of its block. So the check begins in epoch B + 3, or one after the history's target, and for a second import one after its watermark.
-  The share has a least source that covers the unchecked epochs. No sighting is excused, so `model/lastvote` describes only the rule of the witnesses' log. An import from that log keeps its old timing, with no excuse.
+  The share has a least source that covers the unchecked epochs. No sighting is excused. An import from the witnesses' log begins its check an epoch later than it used to, and `model/lastvote` has both.
 - **Pending shares from the old log never expire**, since they have no expiry.
 
 ## What is not known

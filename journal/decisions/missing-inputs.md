@@ -39,4 +39,4 @@ A node that counts a vote in the epoch of its block shows the last vote in the c
 
 Both tell of a client that still runs an epoch later than before. The first form of the second option let f + 1 verdicts end a postponed check. A liar and one member with a blind node could then clear a member that had seen the client run. So a postponed check took no verdict until the member had seen a quiet epoch itself.
 That left the same hole one step on, as [a second reading](../evidence/input-and-start-attack.md) found: a member that missed the second epoch detected a later vote, which f + 1 verdicts overrule. Now the first sighting stands until a quiet epoch, and yields only to 2f + 1 verdicts, whose givers sign anyway.
-[The model](../../model/lastvote/lastvote_test.go) has 418,793 states, and six controls that fail. It was written just after the code, and at first let no verdict end a detection, which hid that hole.
+[The model](../../model/lastvote/lastvote_test.go), which now has [the later rule](members-handover.md), then had 418,793 states, and six controls that fail. It was written just after the code, and at first let no verdict end a detection, which hid that hole.

@@ -2,7 +2,7 @@
 
 **2027-01-08.** A model that wrote none of the code read it against the design, rule by rule. The attacker had up to f liars, crashes, cuts, reorgs, restored disks and the hot key.
 
-**Result:** The reading found no way to slash, or to lose a key, within the design's assumptions. It found one way to make restarts depend on a person for good, which is open.
+**Result:** The reading found no way to slash, or to lose a key, within the design's assumptions. It found one way to make restarts depend on a person for good, which is mended since.
 Two smaller faults are mended, each with a test that failed before. All else here is from reading: no scenario was run.
 
 ## The rules
@@ -48,7 +48,9 @@ Two smaller faults are mended, each with a test that failed before. All else her
 
 ## Findings, worst first
 
-### 1. One entry after the closing takes the start check away for good (open)
+### 1. One entry after the closing takes the start check away for good (mended)
+
+This and the next went with the closing mandate: see [the migration](../decisions/migration.md).
 
 The old witnesses do not know that their log is closed. Until they upgrade, the hot key alone can log a further watermark for an imported key. So can a second `pool import` from a copy of the folder that is not marked yet.
 Each witness then notes that height in its vault. After the upgrade `startcheck.vetted` finds the vault ahead of the closing, and refuses every view, its own and those for peers. Nothing ever lowers `PoolMark.OldLog`.
@@ -59,7 +61,7 @@ Stored tests show both halves: `TestALaneOpensOnlyOnceNoWitnessCanRunTheEarlierR
 
 A way out, not searched: the opening mandate names the last position that the guardian has seen, and a vault up to that position counts as sound. A height alone cannot tell a later entry from a fork, so this belongs in the model first.
 
-### 2. `pool migrate` never told of such an entry (mended in part)
+### 2. `pool migrate` never told of such an entry (mended)
 
 It looked for entries after the closing only once all witnesses had upgraded. But the witnesses upgrade last, and an upgraded operator serves the old log only up to its closing. So in the documented order the doubt could not show, and the lane opened in silence.
 
@@ -71,14 +73,18 @@ A history in such an entry then rests on the members' certificates alone.
 `splitkey backup` took a pending share in the older file for expired if the *vault* had followed the log past its expiry, and the log's *files* lacked the switch. Those files can be behind the vault, after a failed save or their loss.
 An operator that was back from an old disk could then overwrite the backup that held its share. Now the files' own reach must pass the expiry too.
 
-### 4. An import of the old log that is still under its check at the upgrade (open)
+### 4. An import of the old log that is still under its check at the upgrade (mended)
+
+Its check now begins an epoch later, with a least source that covers the skipped epoch. As found:
 
 It keeps the old timing, and has no excuse for the old client's last vote. So a node that counts a vote in the epoch of its block raises the false alarm, and the second import that cures it must wait for the lane to open.
 
 The release with `sharedb/lastvote.go` stores an excused sighting as a check that begins an epoch later. Here that becomes a plain check, which f + 1 verdicts end, where that release asks for 2f + 1. A detection in the first epoch yields to nobody here, which is stricter.
 `pool migrate` could wait while a member's check is open, since its survey has that. But a key that is not active yet stays under its check, and must not hold up the pool.
 
-### 5. The rehearsal does not look at the floor (open)
+### 5. The rehearsal does not look at the floor (mended)
+
+It does now, but for a second import, whose history it cannot know. As found:
 
 `Judge.Rehearse` lacks the check of the certificate's floor that `accept` has. So a switch can be logged that the members will not hand over until that floor has passed, up to 2,000 epochs later.
 It takes a history from after the closing, or an overruled one. The key signs nothing under that floor anyway, so the cost is a late stop or move.

@@ -4,8 +4,8 @@
 
 This line has never passed `.ci/run`, and lacks the main line's last fixes of input, Gloas and Heze.
 
-1. The migration has two open faults, neither with a marked test: over f witnesses that upgrade before the closing, and an old entry after the closing. Both are under "The fold".
-2. An import from the old log that is still under its check at the upgrade has lost the excuse of the old client's last vote. `model/lastvote` does not describe this line's rule.
+1. Done: operators upgrade in any order, and no entry after the old log's end takes the start check away. See [the migration](../decisions/migration.md).
+2. Done: an import from the old log skips the epoch in which the old client's last vote can show, and `model/lastvote` has the present rule.
 3. `TestThePoolSeesEachCase/slashed` fails. `TestNoCrashKeepsAFreedSeat` and `TestNoCrashExportsAHistoryThatTheMembersDoNotKeep` each failed once under load, and were not traced.
 4. No changed test of this line has had a second reader. These became **looser**, and each must be made as strict again or be shown to have been wrong:
    - `TestAnOlderOrLostStoreIsFetchedAgain` ignores handovers, after it had failed now and then;
@@ -19,16 +19,14 @@ This line has never passed `.ci/run`, and lacks the main line's last fixes of in
 
 `keys/mandate`, `keys/poolstate`, `keys/mandatefile`, `keys/manifest`, `keys/clusterfile`, `keys/poollog`, `lab/testpool`, `lab/oldlog`, `pool/migration` and `model/chainlog`.
 
-**Done.** The fold, its snapshot, the files, the old fold with its closing, `pool migrate`, and the pages on formats. [The decisions](../decisions/fold.md) have the departures from the design, and the costs.
+**Done.** The fold, its snapshot, the files, the old fold, [the migration](../decisions/migration.md) with [its runs on the earlier programs](migration.md), and the pages on formats. [The decisions](../decisions/fold.md) have the departures from the design, and the costs.
 
 **Left.**
 
-- No stored test runs the earlier release's programs in a migration, and none kills a step of it. One run by a script did: five real operators of 943b0e31 with four keys were upgraded one at a time, the lane was opened, and every key was reshared.
-  No attestation or block was missed from the first `pool migrate` on. `lab/released` migrates both releases' folders in virtual time, with a closing entry that it signs itself.
-- **A log cannot be closed once over f of its witnesses have upgraded**, and their vaults cannot go back. Such a pool signs on, and its commands can neither move nor exit a key. Nothing stops a witness from upgrading too soon.
-  A way out, not searched: once 2f + 1 witnesses have upgraded, nothing else can be decided. Each could then sign one commit, for a closing entry on its own head, and remember it. Refusing to start such a witness would cost duties, and would also stop a restored one.
-- **One entry after the closing leaves each witness that has seen it with no view of a start, for good.** [The first attack](chain-log-first-attack.md) has that, and its other open findings.
-- The commands of a pool that is not closed yet all fail, `pool status` and `pool exit` too. The earlier release's still work then.
+- [M160](../bugs/M160.md) and [M161](../bugs/M161.md) are open. Nobody but its author has attacked the new migration.
+- Before its migration, this release only shows a pool's status and exits its keys. A committee that is split evenly between the releases can do no exit, and with over f witnesses upgraded it does not clear a restart of all its members.
+- An opening finishes at most 256 logged moves. Only a test in virtual time has such a move, with entries and limits that it writes itself.
+- `pool migrate` reads the notes of takeovers beside the guardian keys that are at hand. `pool sign` reads none.
 - A log copy in a file cannot show that its records are the chain's. `splitkey verify` prints the word, and reads no node.
 
 **Tests.** None waits for porting.
@@ -38,7 +36,7 @@ This line has never passed `.ci/run`, and lacks the main line's last fixes of in
 | `rules_test`, `rule_test`, `moves_test`, `returns_test`, `takeover_test`, `fuzz_test` | The old fold's cases stay, over `Fold`. Each whose subject is on the lane is also in `keys/poolstate` |
 | `placement_test`, `policies_test`, `arrival_test`; the delay, cancellations and hot keys of `notices_test`; the bound on waiting mandates | in `keys/poolstate` |
 | `vote_test`, `cancellations_test`; the takeovers of `notices_test`, `bounds_test` and `takeover_test` that concern a copy which follows one | gone with the vote, the notes and the branch. What a takeover's entry needs is still tested |
-| the sizes of the old log's largest entries | gone, since only the closing mandate is still drafted. That has a test |
+| the sizes of the old log's largest entries | gone, since none is drafted any more |
 | `TestVerifyAResharing`'s case that a handover names no sharing | It holds for the old statement, and is reversed for the new one |
 
 Of the mutants in `keys/poollog`, 41 went with their subjects. Those of surviving rules now lie in `keys/poolstate`, beside one for each control of the models that the fold decides.
@@ -49,8 +47,6 @@ Of the mutants in `keys/poollog`, 41 went with their subjects. Those of survivin
 [The decisions](../decisions/chain-log.md) have the departures from the design.
 
 **Done.** Readings from several nodes, records from operators where a node has lost them, a snapshot, the old log's fetch, views over the links (version 11), and plans of the old release as views during a migration.
-
-One run with real processes had a pool of `943b0e31` log a closing mandate. With one member of four dead, the other three were then upgraded one by one, and restarted together. Each resumed, and nothing was slashable. No stored test repeats that run.
 
 **Left.**
 

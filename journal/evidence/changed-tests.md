@@ -950,3 +950,20 @@ Nobody but their author has checked these yet. No check, rate, seed or slot leng
 | the two tests of a rolling upgrade | from link version 11 to 12 | This release has 11 |
 | all that take turns | room for 16 cores, where it was 12 | More run at once, which is harsher |
 | the audit of a run with a DKG | It also takes the generations that only the members' vaults have | Members finish a switch with no command. The partials of such a generation could not be judged |
+
+## The migration in any order
+
+These came with [the opening that names the old log's end](../decisions/migration.md). Nobody but their author has checked them yet.
+
+| Change | Why |
+|---|---|
+| `model/chainlog`'s `closing.go` is `migration.go` | `withOpenMove`, `withRule`, `withWaiting` and `unchained` went with the closing mandate: the log now takes at most one hidden entry. `uncertified` became `liftsFence`. **No successor:** `withDropped`, since the model has no takeover. `migrate-past-a-handover` still plants that bug |
+| `model/lastvote` | It had the excuse, which is gone. It has the same four properties for the present rule |
+| `TestWhenALogMayBeClosed` is `TestWhenAPoolMayMigrate` | Upgraded witnesses are now needed, where they were refused. **Looser:** a lock, and a handover of over f members that the log lacks, were refusals and are doubts that the guardian can accept, since the earlier release can no longer mend them. Open moves and waiting mandates lapse |
+| `TestALaneOpensOnlyOnceNoWitnessCanRunTheEarlierRelease` is `TestAPoolMigratesWithoutAtMostFWitnesses` | **Looser:** `--gone` also passes a witness that answers with the earlier release, or one liar could block the migration. Stricter: it passes at most f |
+| `TestNothingAfterTheClosingCounts…`, `TestWhatKeepsALogOpen`, `TestTheLargestClosingFits…`, and the mutants `fold-past-the-closing` and `fold-closes-with-a-move` | Replaced by `TestTheFirstOpeningSaysWhereTheOldLogEnds`, `TestWhatAnOpeningTakes`, `TestWhatEndsWithTheOldLog`, `TestTheLargestOpeningFitsANotice` and `migrate-own-end` |
+| `TestMigration` in `node/startcheck` | After the opening a vault may be one entry ahead, and not two. Before it, none |
+| `TestRestoredFolderFindsTheLaneOfAMigratedPool` | It also has a folder with one entry too many. It asks for the view of a start that the opening lies in, since an earlier start now gets one |
+| `TestAnAlteredFileOfTheOldLogIsRefused` | Records with no opening are now void, and no error. The case has an opening for another end |
+| `lab/released` signs no closing entry | All operators upgrade first, and the status and an exit must work before the migration |
+| The samples of the lane's mandate, entry, state and mandate file, of `show-exits`, and of the stored old logs' terms | Written anew. No release has them |
