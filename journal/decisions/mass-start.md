@@ -17,6 +17,12 @@ With 260 operators on 8 cores there were 176,000 sockets after 30 s, where the l
 
 A test also opened lines to all of the pool's first relays, 25 among 600. It now draws four operators.
 
+**A wrong guess** was that this would do. On a busy machine, 600 operators then linked only after 138 s, and slot 0 landed 7% of its duties.
+In a profile of 300, lines still took more handshakes than links: each slow handshake had two more candidates dialled. Handshakes under way are now bounded,
+and an operator that over 16 others have called puts its test off by a minute or two. With that, the set-up took 32 s on 32 mostly idle cores, and five slots landed every possible duty (one run each).
+
+The views of a start cost a question and an answer on each link, each way. With 300 operators the lead before slot 0 took 67 s of CPU, where 943b0e31 took 21. So the devnet's lead now grows with the pairs of operators.
+
 ## Proofs
 
 **Problem.** A reader pays 0.57 ms for each key's proof. With keys from a DKG, storm.yaml's 600 operators would pay 3.8 hours of CPU between them.

@@ -100,11 +100,12 @@ func (n *Node) awaitHold(ctx context.Context) error {
 // It reports whether the Node still runs.
 func (n *Node) awaitCalm() bool {
 	r := &n.reach
-	r.mu.Lock()
 	pause := r.outset.hold / 2 // so that the test can end within the hold
-	r.mu.Unlock()
 	for before := 0; wait.Sleep(n.ctx, jitter(pause)); pause = n.silenceTime() {
 		callers := r.firstCallers()
+		if callers > smallPool { // so many are hardly all in our house, and the pool has much else to do
+			return wait.Sleep(n.ctx, jitter(2*doubtPause))
+		}
 		if callers < leastCallers || callers == before {
 			return true
 		}

@@ -24,7 +24,7 @@ func TestAPoolThatStartsAtOnceLeavesItsFirstRelaysAlone(t *testing.T) {
 			nodes[i].SetPools([]Pool{{Operators: everybody[:started]}})
 			time.Sleep(5 * time.Millisecond)
 		}
-		for range 300 {
+		for range 1500 {
 			if lines := nodes[0].Status().Lines; lines > started/2 {
 				t.Fatalf("the first relay has %d lines", lines)
 			}
@@ -60,6 +60,29 @@ func TestCallersFromOurOwnHouseCountOnlyUntilTheFirstTest(t *testing.T) {
 		}
 		if !n.Hidden() || len(n.Status().Relays) != 4 {
 			t.Errorf("it takes its port for open: %+v", n.Status())
+		}
+	})
+}
+
+func TestSlowHandshakesDoNotWidenTheSearchForRelays(t *testing.T) {
+	const operators = 200
+	inWorld(t, operators, func(w *world) {
+		for i := 1; i < operators; i++ { // each takes connections, and says nothing
+			w.wires.Shut(ipOf(i), false)
+			must(w.hosts[i].Listen(":7535"))
+		}
+		n := w.start(0, true)
+		time.Sleep(2 * testTimeout)
+		n.roster.mu.Lock()
+		defer n.roster.mu.Unlock()
+		dials := 0
+		for _, c := range n.roster.candidates {
+			if c.dialling {
+				dials++
+			}
+		}
+		if dials < 2*linesWanted(operators) || dials > 4*linesWanted(operators) {
+			t.Errorf("it is in %d handshakes", dials)
 		}
 	})
 }

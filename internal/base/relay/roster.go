@@ -30,6 +30,9 @@ const (
 	surplusLife = 2 * time.Minute
 	// slowLinesForOne is how many slow lines count as one. They count at all since the slowness may be our own.
 	slowLinesForOne = 4
+	// handshakesForOne bounds the first handshakes under way, for each line that we want. They may be slow because we are
+	// busy, or everybody is, and more of them would make that worse.
+	handshakesForOne = 2
 	// retriesAtOnce bounds the rate at which we retry candidates that have never answered.
 	retriesAtOnce = 32
 )
@@ -82,6 +85,7 @@ type candidate struct {
 	line      *line
 	pace      *rate.Limiter // it outlasts a line, as our budget at the relay does; never replaced
 	dialling  bool
+	connected bool      // the present dial has its connection
 	giveUp    func()    // ends the latest dial
 	graceEnds time.Time // while dialling
 	tried     bool      // since we last had no need of lines
@@ -261,10 +265,10 @@ func (n *Node) openLines(next time.Time, relaying bool) time.Time {
 	}
 	for _, ranking := range rankings {
 		wanted := ranking.wanted
-		var live, slow, hopeful, passed int
+		var live, slow, hopeful, passed, handshakes int
 		for _, c := range ranking.candidates {
 			have := live + slow/slowLinesForOne
-			if have >= wanted || have+hopeful >= wanted+passed {
+			if have >= wanted || have+hopeful >= wanted+passed || handshakes >= handshakesForOne*wanted {
 				break
 			}
 			if ranking.further && c.neededAt.Equal(now) {
@@ -283,6 +287,9 @@ func (n *Node) openLines(next time.Time, relaying bool) time.Time {
 				})
 			}
 			complete = complete && c.tried
+			if c.connected && c.failures == 0 {
+				handshakes++
+			}
 			switch {
 			case c.line != nil && c.line.isSlow(now):
 				slow++
@@ -323,7 +330,7 @@ func (n *Node) runLine(ctx context.Context, c *candidate, operator Operator) {
 	conn, err := n.callRelay(ctx, operator, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		c.graceEnds = time.Now().Add(handshakeGrace)
+		c.connected, c.graceEnds = true, time.Now().Add(handshakeGrace)
 	})
 	if err == nil {
 		l := newLine(conn, new(queues), new(int))
@@ -379,7 +386,7 @@ func (n *Node) setLine(c *candidate, l *line) {
 	r.mu.Lock()
 	changed := c.line != l
 	c.line = l
-	c.dialling = false
+	c.dialling, c.connected = false, false
 	c.tried = true
 	if changed {
 		r.publish()

@@ -32,6 +32,8 @@ const (
 	leastLead = 3 * time.Second
 	// leadPerValidator is added to that, since the lists of duties and the peers' answers grow with the network.
 	leadPerValidator = 40 * time.Microsecond
+	// Each operator asks each other one for its view.
+	leadPerPair = 30 * time.Microsecond
 	// After a DKG, each operator also goes through its copy of the pool's log a few times, with every validator in it.
 	leadPerLoggedKey = 500 * time.Nanosecond
 	mostLeadForLogs  = 20 * time.Second
@@ -97,9 +99,11 @@ func Chain(ctx context.Context, dir, recordDir string, out io.Writer) error {
 func runSlots(ctx context.Context, s *setup, client *chain.Client, out io.Writer) (result chainResult, err error) {
 	ready := time.Now()
 	lead := max(leastLead, millis(s.Plan.SlotMS)) + time.Duration(s.Plan.Validators)*leadPerValidator
+	forLogs := time.Duration(s.Plan.Operators*s.Plan.Operators) * leadPerPair
 	if s.DKG {
-		lead += min(time.Duration(s.Plan.Operators*s.Plan.Validators)*leadPerLoggedKey, mostLeadForLogs)
+		forLogs += time.Duration(s.Plan.Operators*s.Plan.Validators) * leadPerLoggedKey
 	}
+	lead += min(forLogs, mostLeadForLogs)
 	zero, err := client.Start(ctx, ready.Add(lead))
 	if err != nil {
 		return result, err

@@ -99,7 +99,7 @@ func (p *pool) run(ctx context.Context) {
 		p.mu.Lock()
 		p.wait = w
 		p.mu.Unlock()
-		wait.Sleep(ctx, gatherTime)
+		wait.Sleep(ctx, max(gatherTime, time.Duration(len(p.peers))*gatherTimeForPeer))
 	}
 }
 
@@ -125,17 +125,16 @@ func (p *pool) answerPeers(ctx context.Context, peers map[cluster.OperatorID]str
 	if read {
 		clear(p.tried)
 	}
-	notFinal := map[duty.Epoch]bool{}
+	finals, failures := map[duty.Epoch]logkeeper.View{}, map[duty.Epoch]error{} // by the start's epoch
 	for peer, q := range p.open {
 		if _, listed := peers[peer]; !listed {
 			delete(p.open, peer)
 			continue
 		}
-		if p.tried[peer] && notFinal[q.Start] {
-			continue
+		if _, looked := finals[q.Start]; !looked {
+			finals[q.Start], failures[q.Start] = p.vetted(p.Logs.FinalView(p.id, q.Start))
 		}
-		view, err := p.vetted(p.Logs.FinalView(p.id, q.Start))
-		notFinal[q.Start] = err != nil
+		view, err := finals[q.Start], failures[q.Start]
 		if err != nil && !p.tried[peer] {
 			p.tried[peer] = true
 			view, err = p.vetted(p.Logs.View(ctx, p.id, q.Start))

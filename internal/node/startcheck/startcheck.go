@@ -27,7 +27,11 @@ import (
 )
 
 // gatherTime lets answers pile up, since each new view has the engine look at all of its validators.
-const gatherTime = 20 * time.Millisecond
+// Each pass also goes through all peers, so it is followed by at least gatherTimeForPeer for each.
+const (
+	gatherTime        = 20 * time.Millisecond
+	gatherTimeForPeer = 400 * time.Microsecond
+)
 
 // Logs is what a Checker asks of a *logkeeper.Keeper.
 type Logs interface {
@@ -93,7 +97,10 @@ func (c *Checker) Frame(from cluster.OperatorID, frame []byte) {
 		}
 		return
 	}
-	served := slices.Contains(c.Logs.Pools(), m.Pool)
+	c.mu.Lock()
+	served := c.pools[m.Pool] != nil // if we serve it no more, its goroutine finds no log, and drops the frame
+	c.mu.Unlock()
+	served = served || slices.Contains(c.Logs.Pools(), m.Pool)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !served {
