@@ -46,5 +46,6 @@ The price is [M160](../bugs/M160.md) and [M161](../bugs/M161.md).
 ## Wrong guesses
 
 - **"The old log has the hot key."** A new hot key was only a notice until the next entry, and the closing entry used to carry it. Now operators and the pool read the old notes, and the opening names the key.
+- **"A fresh head is enough for an exit."** Before the opening the old log names the guardian. So a member first compares that log with f + 1 other operators, and copies no policy from a shorter one than its vault has seen. This was argued, and is not in the model.
 - **"An unfinished move needs no word."** The members kept what they had noted of it before the opening, since its word had not changed, and handed nothing over. It now has the opening's word.
 - **"Three entries fit the model."** That took 5.8 million states, in which the rules held, and over a minute. It has two entries and 840,448 states.

@@ -22,3 +22,4 @@ The command is killed before the first request of each kind to its execution nod
 CI runs the first two with 32 validators each, and kills an operator only around the sending of the record. Their first whole runs took 187 s and 155 s, and missed no attestation of 960 and 720.
 The second lost 1 block of 45, during its ten rolling restarts. That was not traced, and the tests do not hold blocks.
 Two runs before those failed in their set-up, at the import of a key whose files were of another network and pool.
+After a last change to exits and policies before the opening, the short form ran again: 176 s for both at once, with 1,680 of 1,680 attestations and 105 of 105 blocks. The long form was not repeated.

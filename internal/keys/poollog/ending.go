@@ -96,6 +96,9 @@ func (c Copy) signersAt(end manifest.Digest) signers {
 	return c.signers()
 }
 
+// Position implements [poolstate.OldLog].
+func (c Copy) Position() (takeover, height uint64) { return uint64(c.Takeover), c.Height }
+
 // Sealers implements [poolstate.OldLog].
 func (c Copy) Sealers() []manifest.Key { return slices.Concat(c.Guardian.Keys, c.before.guardian.Keys) }
 

@@ -13,6 +13,8 @@ import (
 
 // OldLog is a reader's copy of the log that witnesses have decided. Package poollog has the one implementation.
 type OldLog interface {
+	// Position returns the number of the copy's last takeover, and its height.
+	Position() (takeover, height uint64)
 	// Sealers returns the keys of each guardian that GuardianAt can return.
 	Sealers() []manifest.Key
 	// GuardianAt returns who may open the lane after an entry.
@@ -52,6 +54,9 @@ func (s *State) addAll(validators []*Validator) {
 		s.validators = s.validators.with(v.Ticket, v)
 	}
 }
+
+// OldLog returns the reader's copy of the old log by which the state goes, or nil once the lane is open.
+func (s *State) OldLog() OldLog { return s.old }
 
 // Unexplained reports whether the lane has records, of which none has opened it. They may be a stranger's. But a reader
 // with too short an old log takes the guardian for a stranger too, so such a state does not show that nothing has changed.

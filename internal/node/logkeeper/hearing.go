@@ -53,7 +53,10 @@ func (p *pool) followOldLog(ctx context.Context, r *readings) (reload bool) {
 		entries, _, _ := p.archive.readOldLog(p.id) // the others have what the file lacks
 		return entries[:min(len(entries), int(r.old.head.Height))]
 	})
-	heard, further := p.hear(ctx, r, ours, isShort)
+	heard, others, further := p.hear(ctx, r, ours, isShort)
+	if others > r.old.witnesses.F() {
+		r.comparedIn = &epoch
+	}
 	p.oldLogDueAt = time.Now().Add(p.slot() / 2)
 	if heard.done {
 		heard.epoch = epoch
@@ -73,9 +76,10 @@ func (p *pool) followOldLog(ctx context.Context, r *readings) (reload bool) {
 }
 
 // hear asks all at once. If the lane shows that our log is short, the witnesses' word does not end the search.
+// It also counts the other operators, witnesses or not, that have shown no more than we have.
 func (p *pool) hear(
 	ctx context.Context, r *readings, ours func() []poollog.Decided, isShort bool,
-) (heard hearing, further []poollog.Decided) {
+) (heard hearing, others int, further []poollog.Decided) {
 	asked := p.drawOperators(r.first)
 	asked = slices.DeleteFunc(asked, func(o manifest.OperatorRecord) bool { return r.old.witnesses.Has(o.ID) })
 	for _, witness := range r.old.witnesses {
@@ -93,7 +97,10 @@ func (p *pool) hear(
 	for range asked {
 		a := <-accounts
 		if a.further != nil {
-			return hearing{}, a.further
+			return hearing{}, 0, a.further
+		}
+		if a.err == nil && a.from != p.keeper.Self.Member() && a.ShowsNoMore(r.old.head) {
+			others++
 		}
 		if a.err != nil || !slices.Contains(r.old.witnesses, a.from) {
 			continue
@@ -108,7 +115,7 @@ func (p *pool) hear(
 			time.AfterFunc(stragglerTime, cancel)
 		}
 	}
-	return heard, nil
+	return heard, others, nil
 }
 
 // askOf returns an operator's account, of either release.

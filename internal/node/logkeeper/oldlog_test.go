@@ -87,6 +87,20 @@ func TestBeforeTheMigrationAViewNeedsTheWitnesses(t *testing.T) {
 	})
 }
 
+// An exit needs a fresh head, and no quorum of witnesses.
+func TestBeforeTheMigrationAHeadNeedsOthersWithTheSameLog(t *testing.T) {
+	runMigrating(t, func(w migrating) {
+		k := w.upgrade(w.old.Entries, 1, 5)
+		if _, known := k.HeadEpoch(w.State.Pool); known {
+			w.Error("it goes by a guardian that only one other operator confirms")
+		}
+		w.upgrade(w.old.Entries, 2)
+		if epoch, _ := k.HeadEpoch(w.State.Pool); epoch != w.epoch() {
+			w.Errorf("beside two witnesses its head is of epoch %d", epoch)
+		}
+	})
+}
+
 func (w migrating) writeAsAStranger() {
 	w.write(func() { _ = w.Land(w.Seal(testpool.Identity(8), poolstate.Entry{})) })
 	w.finalise()

@@ -26,6 +26,8 @@ type readings struct {
 	clock   anchor.Clock
 	old     oldLog // zero for a pool that began on the chain
 	hearing hearing
+	// comparedIn is the last epoch in which f+1 other operators have shown no more of the old log, or nil.
+	comparedIn *duty.Epoch
 
 	first *poolstate.State // before any record
 
@@ -96,8 +98,17 @@ func (k *Keeper) Head(id manifest.Digest) *poolstate.State {
 }
 
 // HeadEpoch returns the epoch of the block of the latest head that this process has read.
+// Before a pool's migration the old log names its guardian, so the head is no later than our last comparison of that log.
 func (k *Keeper) HeadEpoch(id manifest.Digest) (_ duty.Epoch, known bool) {
-	return k.readingsOf(id).headEpoch()
+	r := k.readingsOf(id)
+	epoch, known := r.headEpoch()
+	switch {
+	case !known || r.head.state.Opened:
+		return epoch, known
+	case r.comparedIn == nil || k.HasHadMore(id, r.old.head):
+		return 0, false
+	}
+	return min(epoch, *r.comparedIn), true
 }
 
 // Reach returns the epoch before which all of a pool's records are in its final state.
