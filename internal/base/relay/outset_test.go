@@ -3,6 +3,8 @@ package relay
 import (
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/base/p2p"
 )
 
 // numbers returns those from first to last.
@@ -71,7 +73,11 @@ func TestSlowHandshakesDoNotWidenTheSearchForRelays(t *testing.T) {
 			w.wires.Shut(ipOf(i), false)
 			must(w.hosts[i].Listen(":7535"))
 		}
-		n := w.start(0, true)
+		// A pool's Node, since an operator's would only send scouts to these near addresses.
+		n := Start(Config{Caller: p2p.Caller{Key: w.keys[w.key(0)]}, Sockets: w.hosts[0], Timeout: testTimeout, Notes: quiet{}})
+		w.stops = append(w.stops, n.Close)
+		n.SetPools([]Pool{w.pool})
+		n.demandLines()
 		time.Sleep(2 * testTimeout)
 		n.roster.mu.Lock()
 		defer n.roster.mu.Unlock()
@@ -81,7 +87,7 @@ func TestSlowHandshakesDoNotWidenTheSearchForRelays(t *testing.T) {
 				dials++
 			}
 		}
-		if dials < 2*linesWanted(operators) || dials > 4*linesWanted(operators) {
+		if dials != 2*linesWanted(operators) {
 			t.Errorf("it is in %d handshakes", dials)
 		}
 	})

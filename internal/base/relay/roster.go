@@ -247,7 +247,7 @@ func (r *roster) closeLines() {
 // openLines dials the candidates that we need. It returns when to look again, which is no later than next, or zero if
 // there are no candidates. Unless we are relaying, we need only those that test our port.
 //
-// For each candidate that fails or is slow, one more is dialled beside its replacement. So the search doubles its pace
+// For each candidate that fails or is silent, one more is dialled beside its replacement. So the search doubles its pace
 // while it finds nobody, and a pool with two reachable operators among hundreds is searched in two seconds.
 func (n *Node) openLines(next time.Time, relaying bool) time.Time {
 	r := &n.roster
@@ -298,6 +298,7 @@ func (n *Node) openLines(next time.Time, relaying bool) time.Time {
 			case c.dialling && c.failures == 0 && now.Before(c.graceEnds):
 				hopeful++
 				soonest(c.graceEnds)
+			case c.connected && c.failures == 0: // it gets a replacement, and no more
 			case c.dialling:
 				passed++
 			default:
