@@ -6,7 +6,8 @@ This line has never passed `.ci/run`, and lacks the main line's last fixes of in
 
 1. Done: operators upgrade in any order, and no entry after the old log's end takes the start check away. See [the migration](../decisions/migration.md).
 2. Done: an import from the old log skips the epoch in which the old client's last vote can show, and `model/lastvote` has the present rule.
-3. `TestThePoolSeesEachCase/slashed` fails. `TestNoCrashKeepsAFreedSeat` and `TestNoCrashExportsAHistoryThatTheMembersDoNotKeep` each failed once under load, and were not traced.
+3. `TestNoCrashKeepsAFreedSeat` and `TestNoCrashExportsAHistoryThatTheMembersDoNotKeep` each failed once under load, and are **not traced**. Their output was not kept. 1,352 further crashes of the two passed, on three busy cores with 3 to 16 threads, most of them on the code as it was merged.
+   Under the race detector with several threads they die of [a fault in Go](../bugs/J5.md), which may or may not be what was seen.
 4. No changed test of this line has had a second reader. These became **looser**, and each must be made as strict again or be shown to have been wrong:
    - `TestAnOlderOrLostStoreIsFetchedAgain` ignores handovers, after it had failed now and then;
    - the replacement beside a fence regains finality before its second replacement;
@@ -70,7 +71,7 @@ Of the mutants in `keys/poollog`, 41 went with their subjects. Those of survivin
 | `wholeimages_test`, `oldimages_test`, `forgottenstop_test`, `bystanders_test`, `lostwitness_test`, and S26's tests in `forgetfulwitnesses_test` | `TestRestore`, unmarked: a move, a stop and a second import, each with seven ways to restore. All other operators are off, and the old generation may cast no vote at all |
 | `olddisks_test` | `restore_test`. Now every operator is restored, and so may its node be. Reorgs and killed commands stand for takeovers and cuts |
 | `witnessstart_test`, `fullrefusal_test`, the takeover's case of `clearing_test` | gone with their subjects |
-| `TestThePoolsStatusNamesTheCureForMembersInDoubt`, and the check of the cause `policy_lacking` | not ported |
+| `TestThePoolsStatusNamesTheCureForMembersInDoubt`, and the check of the cause `policy_lacking` | `lab/virtual/poolstatus_test` |
 | `earlierlog_test` | 16 slots longer |
 | `lab/sim`, and the rigs of `core/engine` and `lab/adversary` | get a view in the place of a testimony |
 
@@ -111,8 +112,8 @@ Of the mutants in these packages, 13 went with their subjects, and so did four w
 
 **Left.**
 
-- No claim has been sent to a real node by a command, and the time of a large import was not measured.
-- `pool status` does not show a claim that is held and not released.
+- No claim has been sent to a real node by a command.
+- `pool status` shows a held claim only if its import or its stop has used this store.
 - With `--transactions`, an import takes one more run, since the mandate and the claims go into two files.
 - The mutant of the contract's count lies in the Go twin, and none in the Solidity.
 
@@ -123,14 +124,14 @@ Of the mutants in these packages, 13 went with their subjects, and so did four w
 `pool/*` but for `migration` and `claims`, `cmd/internal/poolcli`, `docs/pool.md`, and the pool's tests in `e2e`. [The decisions](../decisions/pool-on-the-chain.md) have the departures from the design.
 
 **Done.** Every command runs on the chain's log, with its quote, its waits, resending after a reorg, and a file for another wallet. `pool payer` and `pool deploy` are new.
+Commands, the page and the mender go to a spare execution node. An old folder's owed policy, plan and notes of imports are read.
 
 **Left.**
 
-- No command's cost was measured on a large pool. Each still reads the snapshot and all headers, and `pool apply`, a draft for an offline guardian and `cluster.json` read every body.
-- `pool serve` and the mender keep the execution node that answered first, and go to no spare.
-- No command takes ether out of the payer's account.
-- A body whose row is deleted from the store, behind the snapshot, is missing from `cluster.json`. A spoilt one is fetched again.
-- An `unfinished-policy/` file of the earlier release is not read.
+- [The costs](pool-commands-cost.md) are measured up to 2,048 keys, on the simulated ledger. Each command still reads the snapshot and all headers, and `pool apply`, a draft for an offline guardian and `cluster.json` read every body.
+- `pool deploy` and `pool payer` keep the execution node that answered first. `pool payer --send-to` has not met a real node.
+- `pool setup` cannot write its transactions for another wallet.
+- A thief of the hot key can hold up a move with eight attempts, until they expire or the guardian names a new key. With witnesses it could not.
 - A given-up key shows in a folder that has lost its deposits only once over f members have found it on the chain.
 - The walk-through of `docs/pool.md` takes over 11 minutes, since each change waits for finality.
 
@@ -144,9 +145,9 @@ Of the mutants in these packages, 13 went with their subjects, and so did four w
 | the cases of `pace`, `pooldeath`, `reshare`, `restore`, `mend` and `leaving` in which the command collects handovers | gone, since the members do that. `TestAStalledHandover…` and `TestTheMembersFinishASwitchWithNoCommand` take their place |
 | the cases of `mend`, `leaving` and `moves` that ask one member with no command | `node/keymanager` tests these rules. Nobody has compared the two lists case by case |
 | policies and their series, top-ups, exits, notes, the store, restores, moves, seats, Byzantine members, crashes at every step, random histories, the mender, stops, secrecy, limits, hostile fields | ported. They found the six bugs that the commit "Port the pool's tests, and mend what they found" lists, and that a second run did not wait for a killed run's record |
-| `AStolenHotKeyMovesNoShare…`, `AThiefsKeyDoesNotPassForTheImport`, `AThiefsAttemptsDoNotBlockANewcomer`, `AnotherPoolCannotTakeAnOperatorsID`, `OtherMembersUnderAMandatesTicket…`, `AnOperatorKeepsToItsOwnConditions`, `OneTicketDoesNotBypassTheCapacity`, `ARestoredMemberObeysNoReplacedGuardian`, `TheAdviceOnAnotherPoolsPendingShare…`, `TheLargestHonestMessagesFit`, `ARefreshOutwaitsMembersThatHaveJustStarted`, `AMemberWithNoBeaconNode…`, `APoolKeepsItsChainSpec…`, `ASeatlessByzantineOperatorIsAskedLittle`, `AFalseAnswerDoesNotBlockAnImportForGood`, `TheNewHotKeyDoesNotWaitBehind…`, `AFalseEntryLeavesTheStoreWithAWarning` | **not ported** |
+| `AStolenHotKeyMovesNoShare…`, `AThiefsKeyDoesNotPassForTheImport`, `AThiefsAttemptsDoNotBlockANewcomer`, `AnotherPoolCannotTakeAnOperatorsID`, `OtherMembersUnderAMandatesTicket…`, `AnOperatorKeepsToItsOwnConditions`, `OneTicketDoesNotBypassTheCapacity`, `ARestoredMemberObeysNoReplacedGuardian`, `TheAdviceOnAnotherPoolsPendingShare…`, `TheLargestHonestMessagesFit`, `ARefreshOutwaitsMembersThatHaveJustStarted`, `AMemberWithNoBeaconNode…`, `APoolKeepsItsChainSpec…`, `ASeatlessByzantineOperatorIsAskedLittle`, `AFalseAnswerDoesNotBlockAnImportForGood`, `TheNewHotKeyDoesNotWaitBehind…`, `AFalseEntryLeavesTheStoreWithAWarning` | ported. One found that members hung up on the largest mandate for exits. [The changed tests](changed-tests.md#the-pools-commands-after-the-merge) say how each differs |
 
-Of the mutants in the old coordinator and `logwriter`, 42 are deleted. Most went with their subjects. `leave-any-command-stops`, `leave-history-from-the-log`, `leave-open-stop-stalls` and `pool-forgets-its-genesis` have no successor yet.
+Of the mutants in the old coordinator and `logwriter`, 42 are deleted. Most went with their subjects. `leave-any-command-stops`, `leave-history-from-the-log`, `leave-open-stop-stalls` and `pool-forgets-its-genesis` have successors of the same names.
 
 ## The drawn histories
 

@@ -229,7 +229,9 @@ func TestACommandSaysThatAnOpenStopKeepsItFromResharing(t *testing.T) {
 		}
 
 		const isOpen = "its stop is open"
-		w.fails(isOpen, must(w.pool.Refresh(w.Context(), nil)))
+		outcome, err := w.pool.Refresh(w.Context(), nil)
+		w.ok(err)
+		w.fails(isOpen, outcome)
 		w.fails(isOpen, must(w.pool.Resize(w.Context(), nil, 7)))
 		w.fails(isOpen, must(w.pool.Move(w.Context(), nil, []id{1, 2, 3, 5})))
 		w.fails(isOpen, must(w.pool.Replace(w.Context(), 4)))
