@@ -34,7 +34,7 @@ func (p *Pool) ChangeOwnPolicy(
 	if err := c.finishOwnSeries(); err != nil {
 		return 0, err
 	}
-	err = c.orderForGood(func() (_ []mandate.Order, err error) {
+	err = c.orderPolicy(func() (_ []mandate.Order, err error) {
 		first, err = p.policyEpoch(from)
 		schedules := make([]ownpolicy.Schedule, len(validators))
 		for i, v := range validators {
