@@ -105,7 +105,7 @@ scenarios: ## every test with real processes, as many at once as the cores can c
 	$(foreach part,$(PARTS),$(call go-test,$(part),-timeout 3h -count=1 ./e2e/ $(part-$(part)));) \
 	$(end-tests)
 
-whole-pages: ## the walk-through of docs/pool.md in one run, where `make scenarios` runs its halves side by side: seven minutes
+whole-pages: ## the walk-through of docs/pool.md in one run, where `make scenarios` runs its parts side by side: seven minutes
 	go test -count=1 -timeout 30m ./e2e/ -run PoolsWalkThrough -whole-pages
 
 virtual-scenarios: ## the fault scenarios again, as whole operators in virtual time: a quarter of an hour of one core

@@ -51,6 +51,9 @@ func takeTurnFor(t *testing.T, work int64, length time.Duration) {
 			return
 		}
 	}
+	if length <= usualLength {
+		time.Sleep(time.Second / 2) // parallel tests begin together, and the long ones must come to the empty queue first
+	}
 	work = min(work, allRoom)
 	<-turns.join(work, length)
 	began := time.Now()

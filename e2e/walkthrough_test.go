@@ -28,21 +28,42 @@ var wholePages = flag.Bool("whole-pages", false, "walk through docs/pool.md in o
 
 func TestOperatorsWalkThrough(t *testing.T) { walkThrough(t, document("operator.md")) }
 
-// Each change waits for finality. So the page's two halves run side by side, each after the sections that make the keys.
 func TestPoolsWalkThrough(t *testing.T) {
-	text := document("pool.md")
 	if *wholePages {
-		walkThrough(t, text)
+		walkThrough(t, document("pool.md"))
 		return
 	}
-	t.Parallel()
-	first, rest, _ := strings.Cut(text, "\n## Replace an operator\n")
-	committees, stake, found := strings.Cut(rest, "\n## Change the fee recipient\n")
-	if !found {
-		t.Fatal("a heading at which the page is cut has gone")
+	parts := poolsParts(t)
+	walkThrough(t, parts.keys+parts.replacing+parts.seating)
+}
+
+func TestPoolsMendingWalkThrough(t *testing.T) {
+	parts := poolsParts(t)
+	walkThrough(t, parts.keys+parts.replacing+parts.mending)
+}
+
+func TestPoolsStakeWalkThrough(t *testing.T) {
+	parts := poolsParts(t)
+	walkThrough(t, parts.keys+parts.stake)
+}
+
+// poolsParts cuts docs/pool.md up. Each change waits for finality, so its parts run side by side, each after those that it needs.
+func poolsParts(t *testing.T) (parts struct{ keys, replacing, seating, mending, stake string }) {
+	rest := document("pool.md")
+	upTo := func(heading string) string {
+		before, after, found := strings.Cut(rest, "\n## "+heading+"\n")
+		if !found {
+			t.Fatalf("the page has no heading %q", heading)
+		}
+		rest = after
+		return before
 	}
-	t.Run("committees", func(t *testing.T) { walkThrough(t, first+committees) })
-	t.Run("stake", func(t *testing.T) { walkThrough(t, first+stake) })
+	parts.keys = upTo("Replace an operator")
+	parts.replacing = upTo("Change a committee's size")
+	parts.seating = upTo("Let committees mend themselves")
+	parts.mending = upTo("Change the fee recipient")
+	parts.stake = rest
+	return parts
 }
 
 func TestSetupWalkThrough(t *testing.T) { walkThrough(t, document("setup.md")) }
