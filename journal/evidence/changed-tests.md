@@ -967,3 +967,13 @@ These came with [the opening that names the old log's end](../decisions/migratio
 | `TestAnAlteredFileOfTheOldLogIsRefused` | Records with no opening are now void, and no error. The case has an opening for another end |
 | `lab/released` signs no closing entry | All operators upgrade first, and the status and an exit must work before the migration |
 | The samples of the lane's mandate, entry, state and mandate file, of `show-exits`, and of the stored old logs' terms | Written anew. No release has them |
+
+## Walk-throughs and passes
+
+Nobody but their author has checked these yet. [The deleted models](models-after-the-witnesses.md) have a file of their own.
+
+| Change | Why |
+|---|---|
+| `TestPoolsWalkThrough` is three tests, and the page's slots take one second for two | One run took 695 s. Every command still runs, with the same expected lines. Only `make whole-pages` now stops and frees keys that the page has moved |
+| Twice as many scripts and walk-throughs run at once | They now wait for finality for most of their time |
+| `TestOnlyTheLatestPassesOfTheGuardianCount` and the mutant `log-pass-for-anybody` are deleted. `TestAPassWaitsBehindNoOtherKey` is `TestAKeyWaitsOnlyBehindItsOwnKind` | Passes are gone. The checks of the hot key and the reader key stay |
