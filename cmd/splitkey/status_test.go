@@ -33,3 +33,18 @@ func TestTheStatusFailsWhileNothingIsSignedThoughNoMemberFails(t *testing.T) {
 		s.fails(command, "not ready: nothing_signed")
 	}
 }
+
+func TestAVouchIsRefusedWhileTheLogEndsAGeneration(t *testing.T) {
+	s := newShell(t)
+	s.newOperator("a")
+	running, err := operator.Lock("a")
+	s.must(err)
+	defer func() { s.must(running.Close()) }()
+	var v monitor.Overview
+	v.Placed, v.InDoubt = true, 1
+	port := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(v) }))
+	defer port.Close()
+	s.write(filepath.Join("a", operator.StatusFile), `{"url":"`+port.URL+`"}`)
+	s.fails("vouch --dir a", "THE DISK IS PROBABLY OLD")
+	s.fails("vouch --dir a --despite-switch", "not confirmed")
+}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/interop"
@@ -83,7 +84,7 @@ func TestTheNoteOfAnEarlierImportKeepsAKeyOutOfASecondPool(t *testing.T) {
 
 func TestAStopReleasesAKeyForAnotherPool(t *testing.T) {
 	s := newShell(t)
-	s.twoPools()
+	key := s.twoPools()
 	s.ok("pool import --no-history"+keystoreIn("p"), "Imported 1 validator")
 	s.ok("pool stop --yes --export stopped.json"+keystoreIn("p"), "Released 1 claim")
 
@@ -101,5 +102,27 @@ func TestAStopReleasesAKeyForAnotherPool(t *testing.T) {
 	said := s.run("pool stop --yes --export unused.json"+keystoreIn("q"), "This pool never signed for", false)
 	if _, err := os.Stat("unused.json"); err == nil || !strings.Contains(said, "Released 1 claim") || strings.Contains(said, "Stopped") {
 		t.Errorf("the stop of an unused claim has written a history (%v), or says: %s", err, said)
+	}
+	s.stopsAgainLate(key)
+}
+
+// stopsAgainLate runs p's stop once more, when the key's claim is free, and others may have signed since.
+func (s *shell) stopsAgainLate(key tbls.PublicKey) {
+	definition, err := manifest.LoadPoolDefinition(filepath.Join("p", folder.DefinitionFile))
+	s.must(err)
+	said := s.run("pool stop --yes --export late.json"+keystoreIn("p"), "Stopped 1 validator", false)
+	first, err := cli.ReadHistory("stopped.json", definition.Network)
+	s.must(err)
+	late, err := cli.ReadHistory("late.json", definition.Network)
+	s.must(err)
+	const waitsForFinality = 6 // epochs, at the least, that q's commands have taken
+	if late[key].Target < first[key].Target+waitsForFinality || strings.Contains(said, "start that client") {
+		s.Errorf("a stop at %+v is exported much later as %+v, and says: %s", first[key], late[key], said)
+	}
+
+	s.write(fmt.Sprintf("keys/.splitkey-import-%x.%x", key[:12], "another pool"), "")
+	s.fails("pool stop --yes --export noted.json"+keystoreIn("p"), "another pool has one of these keys")
+	if _, err := os.Stat("noted.json"); err == nil {
+		s.Error("a key that another pool has noted has got a history")
 	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +17,7 @@ After every start an operator assumes that its disk may be old. For that epoch i
 a plan that is on the disk, or that 2f+1 other members confirm. While the chain does not
 finalise, it also waits for 2f+1 other members to report the chain's source. Vouching has it
 go by its disk alone: by the highest source that the disk shows as signed or confirmed.
-It then also does without the pool's log, which would tell it if a validator had left.
+It then also signs before it has read the pool's log, which would tell it if a validator had left.
 Do it only if no part of this folder, keys.vault least of all, was ever restored from a backup
 or a snapshot, emptied, or used by a second process. Waiting costs some rewards; being wrong
 costs stake.
@@ -28,20 +29,16 @@ Your word holds until the next start, pause or jump of the clock.
 )
 
 func vouchCommand(o *options) *cobra.Command {
-	return &cobra.Command{
+	var despiteSwitch bool
+	cmd := &cobra.Command{
 		Use:   "vouch",
 		Short: "Tell the running operator that its disk is current, so that it may plan without the other members",
 		Long:  vouchWarning,
 		Args:  cobra.NoArgs,
 		RunE: o.withOperator(func(cmd *cobra.Command, client *monitor.Client) error {
-			ctx, cancel := context.WithTimeout(cmd.Context(), answerTimeout)
-			defer cancel()
-			report, err := client.Status(ctx)
+			report, err := statusToVouchFor(cmd.Context(), client, despiteSwitch)
 			if err != nil {
 				return err
-			}
-			if !report.Placed {
-				return monitor.ErrUnplaced
 			}
 			cmd.Print(vouchWarning, "\n")
 			if report.SetAside != "" {
@@ -53,6 +50,9 @@ func vouchCommand(o *options) *cobra.Command {
 			if err := cli.Confirm(cmd, "vouch", vouchPhrase); err != nil {
 				return err
 			}
+			if _, err := statusToVouchFor(cmd.Context(), client, despiteSwitch); err != nil { // the log may have been read meanwhile
+				return err
+			}
 			if err := client.Vouch(cmd.Context()); err != nil {
 				return err
 			}
@@ -61,4 +61,25 @@ func vouchCommand(o *options) *cobra.Command {
 			return nil
 		}),
 	}
+	// Vouches for validators that the log has moved or stopped. Off, since an old disk is the usual cause, and would sign
+	// beside the new members. Set it only if the handover is stuck. Its gain was not measured, and it has no journal entry.
+	cmd.Flags().BoolVar(&despiteSwitch, "despite-switch", false,
+		"also vouch for validators whose move or stop is overdue; each that this operator has ever handed over gets SLASHED")
+	return cmd
+}
+
+func statusToVouchFor(ctx context.Context, client *monitor.Client, despiteSwitch bool) (monitor.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	report, err := client.Status(ctx)
+	switch {
+	case err != nil:
+	case !report.Placed:
+		err = monitor.ErrUnplaced
+	case report.InDoubt > 0 && !despiteSwitch:
+		err = fmt.Errorf("the pool's log has moved or stopped %s that this disk has not handed over, so THE DISK IS PROBABLY OLD, "+
+			"and nothing was changed. Only if `splitkey pool status` shows that those handovers are stuck, see --despite-switch",
+			cli.Counted(report.InDoubt, "validator"))
+	}
+	return report, err
 }

@@ -1,6 +1,7 @@
 package poolcli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -114,10 +116,24 @@ func (p openPool) stop(
 	ctx context.Context, keystores []string, secrets []*tbls.SecretKey, history map[tbls.PublicKey]duty.Watermark,
 	path string,
 ) error {
+	keys := make([]tbls.PublicKey, len(secrets))
+	for i, secret := range secrets {
+		keys[i] = secret.PublicKey()
+	}
 	stopped, outcome, err := p.Stop(ctx, secrets)
+	noted := p.Folder().OtherPoolsNotes(keystores, keys)
+	inOtherPool := map[tbls.PublicKey]bool{}
+	for i, key := range keys {
+		// A pool that has imported a key before there were claims has left only its note.
+		if outcome != nil && outcome.InOtherPool[key] || noted[i] != "" {
+			inOtherPool[key] = true
+			delete(stopped, key)
+		}
+	}
 	for key, watermark := range stopped {
 		history[key] = history[key].Max(watermark)
 	}
+	late := p.raiseToPresent(history)
 	if len(stopped) > 0 {
 		// The pool signs until the epoch ends, and the owner's client may start at once.
 		lastEpoch := duty.Slot(p.Definition().ChainSpec.SlotsPerEpoch)
@@ -136,13 +152,17 @@ func (p openPool) stop(
 	err = p.report(outcome, err, func(string) {
 		if len(stopped) > 0 {
 			cli.Say(p.cmd, "Stopped %s. The pool signs nothing from epoch %d on.", cli.Counted(len(stopped), "validator"), outcome.Epoch)
-			cli.Say(p.cmd, "Import %s into the new client, and only then start that client.", path)
+			p.sayNextStep(path, late)
 		}
 	}, "")
 	var ended []*tbls.SecretKey
 	for i, secret := range secrets {
 		key := secret.PublicKey()
-		if outcome.InOtherPool[key] {
+		if noted[i] != "" {
+			err = cmp.Or(err, fmt.Errorf("another pool has one of these keys, as %s says: run `splitkey pool stop` there. "+
+				"Only if you are sure that that pool has no shares of it, remove that file", noted[i]))
+		}
+		if inOtherPool[key] {
 			p.cmd.PrintErrf("DO NOT RUN %v ELSEWHERE: another pool has claimed it, and may sign for it.\n", key)
 			continue
 		}
@@ -159,6 +179,28 @@ func (p openPool) stop(
 		return err
 	}
 	return errors.Join(err, p.releaseClaims(ctx, ended))
+}
+
+// raiseToPresent counts the keys whose stop has taken effect, and has their histories cover the present epoch.
+// Another client or pool may have signed since such a stop, and the stop's own watermark would lie under that.
+func (p openPool) raiseToPresent(history map[tbls.PublicKey]duty.Watermark) (late int) {
+	for key, watermark := range history {
+		if present := p.State().EpochAt(time.Now()); present >= watermark.Target {
+			history[key] = watermark.Max(p.State().Watermark(present + 1))
+			late++
+		}
+	}
+	return late
+}
+
+func (p openPool) sayNextStep(path string, late int) {
+	if late == 0 {
+		cli.Say(p.cmd, "Import %s into the new client, and only then start that client.", path)
+		return
+	}
+	cli.Say(p.cmd, "WARNING: The stop of %s is past, and this pool cannot know what has run those keys since. "+
+		"So %s covers all up to the end of this epoch.", cli.Counted(late, "validator"), path)
+	cli.Say(p.cmd, "IF ANOTHER CLIENT OR POOL HAS RUN THEM, stop that for good first, and import its history too.")
 }
 
 func (p openPool) releaseClaims(ctx context.Context, secrets []*tbls.SecretKey) error {

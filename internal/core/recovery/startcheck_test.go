@@ -214,3 +214,17 @@ func TestAVouchForAnEmptiedStoreClearsNothing(t *testing.T) {
 	o.do(o.Vouch)
 	o.refuses(65, 5)
 }
+
+// The person has vouched before the log was read, and so was not told of the switch.
+func TestAVouchDoesNotCoverASwitchThatShowsLater(t *testing.T) {
+	o := restored(t, 53)
+	o.runTo(60, midSlot)
+	o.do(o.Vouch)
+	o.proposes(61, nil)
+	o.hearsView(o.ending(0))
+	o.runTo(70, midSlot)
+	o.refuses(75, 6)
+	expect(t, "those in doubt", o.State().InDoubt, 1)
+	o.do(o.Vouch)
+	o.allows(75, 6, nil)
+}

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"log/slog"
+	"maps"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 )
@@ -9,6 +10,7 @@ import (
 // vouch is a person's word that the disk is current. It holds until the next start.
 type vouch struct {
 	applied map[cluster.GenerationID]bool // the generations whose lowest source was taken from the store
+	inDoubt map[cluster.GenerationID]bool // those that the status showed as ended by a switch when the person vouched
 	refused int                           // how many validators the guard refused when the person vouched
 }
 
@@ -20,7 +22,7 @@ func (m *Machine) Vouch() {
 	if !s.placed {
 		return
 	}
-	s.vouch = &vouch{applied: map[cluster.GenerationID]bool{}}
+	s.vouch = &vouch{applied: map[cluster.GenerationID]bool{}, inDoubt: maps.Clone(s.inDoubt)}
 	for _, v := range m.cluster.Validators() {
 		if m.cluster.During(v.Index, s.epoch) == v && !m.Guard.AcceptsVouch(v) {
 			s.vouch.refused++
@@ -53,7 +55,13 @@ func (m *Machine) applyVouch() {
 		}
 		m.lowestSource(v) // which fixes the value from the start, so that there is one to lower
 		m.Guard.LowerByVouch(v)
-		m.Guard.Clear(v) // a current vault has every signing limit
+		// A current vault has every signing limit. But a switch that is due says that the vault may be old after all,
+		// so only a person who knew of that switch can clear its generation.
+		if s.vouch.inDoubt[v.GenerationID()] {
+			m.Guard.Clear(v)
+		} else {
+			m.Guard.ClearUnlessEnded(v)
+		}
 		s.vouch.applied[v.GenerationID()] = true
 	}
 }

@@ -34,6 +34,7 @@ type Guard struct {
 	limits        map[cluster.GenerationID]duty.Watermark // from SetSigningLimit
 	views         map[[32]byte]View                       // by pool
 	beyondDoubt   map[cluster.GenerationID]bool           // from Clear
+	unlessEnded   map[cluster.GenerationID]bool           // from ClearUnlessEnded
 }
 
 // NewGuard returns a guard that allows nothing until OpenFrom is called.
@@ -52,6 +53,7 @@ func (g *Guard) Close() {
 	g.adopted = map[cluster.GenerationID]Plan{}
 	g.lowestSources = map[cluster.GenerationID]LowestSource{}
 	g.views = map[[32]byte]View{}
+	g.unlessEnded = map[cluster.GenerationID]bool{}
 	g.beyondDoubt = map[cluster.GenerationID]bool{}
 }
 

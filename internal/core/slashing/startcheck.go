@@ -43,6 +43,13 @@ func (g *Guard) Clear(v *cluster.Validator) {
 	g.beyondDoubt[v.GenerationID()] = true
 }
 
+// ClearUnlessEnded clears a generation until the next start, or until our view shows a switch that ends it.
+func (g *Guard) ClearUnlessEnded(v *cluster.Validator) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.unlessEnded[v.GenerationID()] = true
+}
+
 // Cleared reports whether a generation may write plans, and sign a block with no plan.
 func (g *Guard) Cleared(v *cluster.Validator) bool {
 	g.mu.Lock()
@@ -53,6 +60,9 @@ func (g *Guard) Cleared(v *cluster.Validator) bool {
 func (g *Guard) cleared(v *cluster.Validator) bool {
 	if v.Pool == [32]byte{} {
 		return false // with no pool, no log can show whether the key has left us
+	}
+	if g.unlessEnded[v.GenerationID()] && !g.views[v.Pool].Ended[v.GenerationID()] {
+		return true
 	}
 	return g.beyondDoubt[v.GenerationID()] || g.views[v.Pool].Clears(v, nil)
 }

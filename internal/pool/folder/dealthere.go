@@ -1,7 +1,10 @@
 package folder
 
 import (
+	"crypto/sha256"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
@@ -20,14 +23,17 @@ var dealtHereFormat = codec.Define[dealtHere]("keys dealt here", 1)
 // dealtHere names the first sharings of the new keys that this folder has dealt.
 type dealtHere struct {
 	Sharings []manifest.Digest `codec:"1,sharings"`
-	Unknown  codec.Unknown
+	// Place stands for the folder's path. It is zero in a file of an earlier release.
+	Place   manifest.Digest `codec:"100,place"`
+	Unknown codec.Unknown
 }
 
 // DealtHere returns the first sharings that this folder has dealt, and whose deposits it has not written yet.
-// It takes a damaged file for an empty one. Those deposits are then written as perhaps sent already.
+// It takes a damaged file for an empty one, and so one that was copied here, since the original may have gone on.
+// Those deposits are then written as perhaps sent already.
 func (f *Folder) DealtHere() map[manifest.Digest]bool {
 	file, err := manifest.Load(f.Path(dealtHereFile), dealtHereFormat)
-	if err != nil {
+	if err != nil || file.Place != f.place() && file.Place != (manifest.Digest{}) {
 		return map[manifest.Digest]bool{}
 	}
 	return setOf(file.Sharings)
@@ -40,5 +46,14 @@ func (f *Folder) UpdateDealtHere(dealt, written []manifest.Digest) error {
 	for _, digest := range written {
 		delete(sharings, digest)
 	}
-	return disk.Save(f.Path(dealtHereFile), dealtHereFormat.EncodeText(&dealtHere{Sharings: slices.Collect(maps.Keys(sharings))}))
+	file := dealtHere{Sharings: slices.Collect(maps.Keys(sharings)), Place: f.place()}
+	return disk.Save(f.Path(dealtHereFile), dealtHereFormat.EncodeText(&file))
+}
+
+// place is a hash of the machine's name and the folder's path. A failure to find either only makes it another place.
+func (f *Folder) place() manifest.Digest {
+	host, _ := os.Hostname()
+	path, _ := filepath.Abs(f.Path())
+	path, _ = filepath.EvalSymlinks(path)
+	return sha256.Sum256([]byte(host + "\x00" + path))
 }

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -35,24 +36,33 @@ func (f *Folder) keystoreNotes(keystore string, key tbls.PublicKey) []string {
 
 // CheckKeystores fails if another pool has noted one of the keys.
 func (f *Folder) CheckKeystores(paths []string, keys []tbls.PublicKey) error {
-	ours, folders := map[string]string{}, map[string]bool{}
+	if other := cmp.Or(f.OtherPoolsNotes(paths, keys)...); other != "" {
+		return fmt.Errorf("one of these keys was given to another pool, as %s says, so nothing was imported: "+
+			"A KEY THAT IS IN TWO POOLS GETS SLASHED. Take it back there with `splitkey pool stop`. "+
+			"Only if you are sure that that pool has no shares of it, remove that file", other)
+	}
+	return nil
+}
+
+// OtherPoolsNotes returns for each key the path of another pool's note, or "".
+func (f *Folder) OtherPoolsNotes(paths []string, keys []tbls.PublicKey) []string {
+	keyAt, ours, folders := map[string]int{}, map[string]bool{}, map[string]bool{}
 	for i, public := range keys {
 		for _, note := range f.keystoreNotes(paths[i], public) {
-			ours[strings.TrimSuffix(note, filepath.Ext(note))], folders[filepath.Dir(note)] = note, true
+			keyAt[strings.TrimSuffix(note, filepath.Ext(note))], ours[note], folders[filepath.Dir(note)] = i, true, true
 		}
 	}
+	others := make([]string, len(keys))
 	for folder := range folders {
 		files, _ := os.ReadDir(folder)
 		for _, file := range files {
 			other := filepath.Join(folder, file.Name())
-			if note, isKey := ours[strings.TrimSuffix(other, filepath.Ext(other))]; isKey && other != note {
-				return fmt.Errorf("one of these keys was given to another pool, as %s says, so nothing was imported: "+
-					"A KEY THAT IS IN TWO POOLS GETS SLASHED. Take it back there with `splitkey pool stop`. "+
-					"Only if you are sure that that pool has no shares of it, remove that file", other)
+			if i, isKey := keyAt[strings.TrimSuffix(other, filepath.Ext(other))]; isKey && !ours[other] {
+				others[i] = other
 			}
 		}
 	}
-	return nil
+	return others
 }
 
 // ForgetKeystore removes a key's notes, once the pool can never sign for it again.

@@ -2,6 +2,7 @@ package sender
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,9 +30,17 @@ func (s *Sender) quote(ctx context.Context, records []*Record) error {
 		case entry.Mending != nil:
 			ordered += len(entry.Mending.Seats)
 		}
-		calls = append(calls, r.call)
+		calls = append(calls, r.standIn)
 	}
 	return s.quoteWithSwitches(ctx, calls, ordered)
+}
+
+// standIn returns a call that costs what a record's does, and is void. A node sees what is quoted, and could send it
+// although the command then fails, or only writes its transactions to a file.
+func standIn(record anchor.Append) anchor.Call {
+	noise := make([]byte, len(record.Seal)+len(record.Body))
+	_, _ = rand.Read(noise) // never fails
+	return anchor.Append{Lane: record.Lane, Seal: noise[:len(record.Seal)], Body: noise[len(record.Seal):]}.Call()
 }
 
 // Expect says what so many switches will cost, unless a quote has covered them. It comes before they are dealt.

@@ -72,6 +72,7 @@ type Record struct {
 
 	entry   *poolstate.Entry
 	call    anchor.Call
+	standIn anchor.Call // for quotes
 	body    duty.Root
 	seal    []byte
 	after   uint64 // how many records were final when it was sealed
@@ -182,7 +183,8 @@ func (s *Sender) try(sealed []anchor.Append) (records []*Record, _ error) {
 			return nil, err
 		}
 		records = append(records, &Record{
-			entry: entry, call: record.Call(), body: sha256.Sum256(record.Body), seal: record.Seal, after: s.Log.Final().Records,
+			entry: entry, call: record.Call(), standIn: standIn(record),
+			body: sha256.Sum256(record.Body), seal: record.Seal, after: s.Log.Final().Records,
 		})
 	}
 	return records, nil
