@@ -159,6 +159,10 @@ func TestRestore(t *testing.T) {
 			n.Pool.Do(importAtFirstFour(secret, duty.Watermark{}))
 			r.around(n, importAtFirstFour(secret, duty.Watermark{Source: first - 2, Target: first + 22}))
 			runEpochs(n, 8)
+			for _, id := range r.restored { // a node that catches up must end no check that ran out meanwhile
+				n.Ledger.SetFault(id, ledger.Fault{})
+			}
+			runEpochs(n, 3)
 			expectVotes(n, false, first, n.Epoch(), imported)
 		},
 	}
