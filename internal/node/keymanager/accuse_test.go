@@ -97,7 +97,7 @@ func TestAMemberAccusesOnlyForTimeThatItHasWatched(t *testing.T) {
 
 		// The leaver is back for less than the time between two looks.
 		p.ok(accuse(2, 0))
-		p.link(2, 4)
+		p.op[2].manager.Linked(4)
 		time.Sleep(rulesTime / 2)
 		p.refused("the rule asks for", accuse(2, 0))
 	})
@@ -138,11 +138,11 @@ func TestABadPartialJustBeforeAResharingProvesNothing(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		next := p.begin(p.finalisesAtOnce().create(1, 2, 3, 4), 1, 2, 3, 4)
 		p.nextEpoch()
-		p.op[1].set(func() { p.op[1].stats = map[id]keyapi.PeerStats{2: {Faults: 1}} })
+		p.op[3].set(func() { p.op[3].stats = map[id]keyapi.PeerStats{2: {Faults: 1}} })
 		time.Sleep(p.chain.SlotLength)
-		p.commit(p.certificate(next, next.first), 1)
+		p.commit(p.certificate(next, next.first), 3)
 		time.Sleep(10 * time.Minute)
-		if said := p.suspectsOf(1); len(said.Suspects) > 0 {
+		if said := p.suspectsOf(3); len(said.Suspects) > 0 {
 			p.Errorf("it says %+v", said)
 		}
 	})

@@ -178,3 +178,17 @@ func TestMembersThatForgetTheirHandoverGiveNoSecondOne(t *testing.T) {
 		}
 	})
 }
+
+// Member 1 is back from before a second import, with its node. So it has no share of that, and can read no switch.
+func TestAResumptionReachesAMemberThatHasOnlyAnEarlierImport(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		keys := w.imported()
+		before, restore := w.slot(), w.imageMachines(1)
+		w.setChecks(sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected}, four...)
+		w.done(w.importKeys(keys))
+		restore()
+		w.ledger.SetFault(1, ledger.Fault{StuckAt: before})
+		w.onlyRun(four...)
+		w.equal("those that the command names", blamed(w.done(w.pool.Resume(w.Context()))), []id{1})
+	})
+}

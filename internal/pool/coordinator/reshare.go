@@ -230,7 +230,7 @@ func (m *mover) noteSwitches(surveyed []*validator) {
 	for _, v := range surveyed {
 		m.noted[v.Ticket] = v.NextGeneration()
 		k := m.keys[v.Ticket]
-		if k != nil && (k.AwaitsCertificate() || k.Certificate(k.Last()) != nil && k.LacksCommit()) {
+		if k != nil && (k.AwaitsCertificate() || k.Certificate(k.Last()) != nil && (k.LacksCommit() || k.HasMemberBehind())) {
 			jobs = append(jobs, keyjob.Finish(k))
 		}
 	}

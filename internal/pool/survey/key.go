@@ -157,6 +157,16 @@ func (k *Key) LacksCommit() bool {
 	return false
 }
 
+// HasMemberBehind reports whether a member of the newest generation has only certificates of earlier ones. Until it gets
+// the newest, it may sign with an earlier share.
+func (k *Key) HasMemberBehind() bool {
+	sharing := k.sharingOf(k.Newest())
+	return slices.ContainsFunc(k.Newest().Members, func(id cluster.OperatorID) bool {
+		h := k.Holdings[id]
+		return h != nil && len(h.Certified) > 0 && !slices.Contains(h.Certified, sharing)
+	})
+}
+
 // IsOnChain reports whether over f members, and so an honest one, say that they have found the key on the chain.
 func (k *Key) IsOnChain() bool {
 	found := 0
