@@ -8,13 +8,7 @@ This line has never passed `.ci/run`, and lacks the main line's last fixes of in
 2. Done: an import from the old log skips the epoch in which the old client's last vote can show, and `model/lastvote` has the present rule.
 3. `TestNoCrashKeepsAFreedSeat` and `TestNoCrashExportsAHistoryThatTheMembersDoNotKeep` each failed once under load, and are **not traced**. Their output was not kept. 1,352 further crashes of the two passed, on three busy cores with 3 to 16 threads, most of them on the code as it was merged.
    Under the race detector with several threads they die of [a fault in Go](../bugs/J5.md), which may or may not be what was seen.
-4. No changed test of this line has had a second reader. These became **looser**, and each must be made as strict again or be shown to have been wrong:
-   - `TestAnOlderOrLostStoreIsFetchedAgain` ignores handovers, after it had failed now and then;
-   - the replacement beside a fence regains finality before its second replacement;
-   - the kills want a threshold of shares where a certificate has no receipts, and the crash sweeps of four short commands want 4 steps for 12;
-   - a member that is back 6 s before an epoch's end may miss an epoch;
-   - after `pool resume`, the histories let some members lack the latest certificate, and they bound the nodes on busy forks.
-5. Seven planted bugs survive 40 histories each, among them both that weaken the agreement on a view.
+4. [A second reader](changed-tests.md#the-cut-over-read-again) has checked the changed tests, and says what stays weaker.
 
 ## The fold
 
@@ -174,6 +168,8 @@ Nine of the cases that its tally requires did not come up in those 528: five cra
 | 2,010,007 | If new shares were lost before their handover, `replace`, `move` and `resize` succeeded with nothing done, while the former members kept the key |
 | 2,020,114 | `replace`, `move` and `refresh` took an unfinished import for their own change, and succeeded |
 | 2,000,027 | If every member had lost a key, its stop never got a certificate. The owner got no history, and could not import the key again |
+| 2,200,745 | A `move` whose switch another writer had logged after its survey succeeded before any handover. `othermoves_test.go` has it |
+| 3,000,184 | `pool resume` gave no certificate to a member that had only an earlier import, and did not name it. `oldmachines_test.go` has it |
 | 2,030,381 and 2,050,190 | Two errors repeated for ever and named no cure: for a newcomer that is gone, and for a new key that lacks one share |
 
 **Planted bugs.** Sixteen mutants name a history, and each kind of failure has one.
@@ -189,14 +185,22 @@ Nine of the cases that its tally requires did not come up in those 528: five cra
 | two logs | `head-taken-for-final` |
 | pushed out | `rule-accuses-at-once` |
 
-Seven others survived 40 histories each, and only their own tests catch them: `view-of-few-members`, `view-any-answer-agrees`, `refused-limit-ignored`, `stored-limit-rises`, `logged-pending-share-dropped`, `fold-any-seal` and `fold-counts-again`.
-So the draws seldom reach a state in which only the agreement of 2f views prevents a second committee.
+Seven others survived 40 histories each, since free draws seldom put all faulty members into one committee at one moment. One kind of history now does, and each of these names a seed:
+
+| Mutant | Caught in, of histories of its kind | By |
+|---|---|---|
+| `view-of-few-members`, `view-any-answer-agrees` | 12 and 10 of 16 | two generations that could sign |
+| `stored-limit-rises`, `logged-pending-share-dropped` | 14 and 2 of 16 | a new check of each member's own vault |
+| `refused-limit-ignored` | 2 of 24 | a new check of each handover |
+| `fold-any-seal`, `fold-counts-again` | 10 and 5 of 16 | a stranger that seals dropped entries, or copies a cancellation |
+| `claim-not-needed` | 3 of 16 | two pools that could sign |
+
+`handover-alone` survived 24 histories in which lying nodes can show a dropped switch, and only its own tests catch it.
+`TestEachControlHasAPlantedBug` holds each control of the model to a mutant, but for `readsEarly`, whose rule has no code until there is a second version.
 No planted bug has tripped the checks of deposits, of two certified sharings of one generation, of a certificate that cheats could complete, or of a replaced hot key.
 
 **Not drawn.**
 
-- The engine, and so a start that is cleared by plans or by a vouch.
-- A fork that has records of its own, so no lying node shows a switch that the chain never had.
+- The engine, and so a start that is cleared by a vouch. A stand-in clears starts by plans.
 - A thief of the guardian, and one that uses up the hot key's allowance.
-- A second pool, and so a contest for a claim.
 - The migration, peers of the earlier release, and exits and top-ups during faults.

@@ -777,7 +777,7 @@ The other rows were judged by this table alone.
 
 ### The chain's log: the fold
 
-No second reader has checked these yet. [The progress page](chain-log-progress.md#the-fold) lists the tests of `keys/poollog` that moved or went.
+[A second reader](#the-cut-over-read-again) says how far these were checked. [The progress page](chain-log-progress.md#the-fold) lists the tests of `keys/poollog` that moved or went.
 
 | Change | Why |
 |---|---|
@@ -790,7 +790,7 @@ No second reader has checked these yet. [The progress page](chain-log-progress.m
 
 ### The chain's log: starts and restores
 
-No second reader has checked these yet. [The progress page](chain-log-progress.md#reading-the-chain) lists each test that moved or went.
+[A second reader](#the-cut-over-read-again) says how far these were checked. [The progress page](chain-log-progress.md#reading-the-chain) lists each test that moved or went.
 
 | Change | Why |
 |---|---|
@@ -801,7 +801,7 @@ No second reader has checked these yet. [The progress page](chain-log-progress.m
 
 ### The chain's log: handovers and imports
 
-No second reader has checked these yet. All are in `lab/virtual`, unless the row says otherwise. [The progress page](chain-log-progress.md#an-operators-side-of-a-keys-life) lists the tests that went with their subjects.
+[A second reader](#the-cut-over-read-again) says how far these were checked. All are in `lab/virtual`, unless the row says otherwise. [The progress page](chain-log-progress.md#an-operators-side-of-a-keys-life) lists the tests that went with their subjects.
 
 | Change | Why |
 |---|---|
@@ -825,7 +825,7 @@ No second reader has checked these yet. All are in `lab/virtual`, unless the row
 
 ### The chain's log: a pool's commands
 
-No second reader has checked these yet. [The progress page](chain-log-progress.md#a-pools-commands) lists the tests that went.
+[A second reader](#the-cut-over-read-again) says how far these were checked. [The progress page](chain-log-progress.md#a-pools-commands) lists the tests that went.
 
 | Change | Why |
 |---|---|
@@ -847,7 +847,7 @@ No second reader has checked these yet. [The progress page](chain-log-progress.m
 
 ### The chain's log: the drawn histories
 
-No second reader has checked these yet.
+[A second reader](#the-cut-over-read-again) says how far these were checked.
 
 | Change | Why |
 |---|---|
@@ -875,7 +875,7 @@ No second reader has checked these yet.
 
 ## Claims
 
-Not yet checked by anybody else.
+[A second reader](#the-cut-over-read-again) says how far these were checked.
 
 | Change | Why |
 |---|---|
@@ -884,6 +884,7 @@ Not yet checked by anybody else.
 | `TestAKeystoreInAFolderThatTakesNoNoteIsNotImportedIntoTwoPools` | No note is written. The test above sees that the folder stays as it is, and `TestTheNoteOfAnEarlierImportKeepsAKeyOutOfASecondPool` has a note in each place |
 | `TestAnImportSignsFromTheEpochThatIsAsked` | The earliest epoch is three later, for the claim's finality. It now asks for just that epoch |
 | `keyOnTheChain` in `lab/virtual`, and `importKey` in `e2e`, give a key that the pool has claimed before genesis | So each test of an import keeps its times and faults. With a claim to wait for, five ran out of slots, and others might have missed their moment unseen. The tests of two pools, of stops and of a pool's whole life take real claims |
+
 ## The tests of Gloas and Heze, read again
 
 A reader who had written none of it read the difference from `943b0e31` in the tests of `eth`, `core/engine`, `lab/chain` and `lab/virtual`, in the judges, in the scenarios and in the mutants of payloads and forks.
@@ -929,7 +930,7 @@ That reader's own changes follow. Another has read the first two, and found them
 
 ## Votes on a payload
 
-These came with [the rule for true payload votes](../decisions/true-payload-votes.md). Nobody but their author has checked them yet.
+These came with [the rule for true payload votes](../decisions/true-payload-votes.md). A second reader compared the first three rows with the code before, and found each as strict. The dialect was not compared with Nimbus's source again.
 
 | Change | Why |
 |---|---|
@@ -977,3 +978,83 @@ Nobody but their author has checked these yet. [The deleted models](models-after
 | `TestPoolsWalkThrough` is three tests, and the page's slots take one second for two | One run took 695 s. Every command still runs, with the same expected lines. Only `make whole-pages` now stops and frees keys that the page has moved |
 | Twice as many scripts and walk-throughs run at once | They now wait for finality for most of their time |
 | `TestOnlyTheLatestPassesOfTheGuardianCount` and the mutant `log-pass-for-anybody` are deleted. `TestAPassWaitsBehindNoOtherKey` is `TestAKeyWaitsOnlyBehindItsOwnKind` | Passes are gone. The checks of the hot key and the reader key stay |
+
+## The cut-over, read again
+
+A model that had written none of the cut-over compared its tests with those of `2baa8237`.
+
+### The eleven bugs
+
+Each marked test was read, and its story told again with the same faults and the same last check. All tests below pass unmarked. A planted bug in brackets was seen to fail that test.
+
+| Bug | The marked story | Tests now | Verdict |
+|---|---|---|---|
+| S21 | A resumed snapshot forgets what it has promised, and promises a rival | **New:** `TestMembersThatForgetTheirHandoverGiveNoSecondOne` [`handover-alone`], `TestMembersThatRememberADroppedImportAreNoSecondCommittee` [`first-certificate-on-the-head`], and, with the memory too, `TestAResumedSnapshotAndTwoOldImagesDoNotSignBesideTheirSuccessors` [`view-from-any-reading`] | Closed. It had no test. That snapshot's clocks run on: one that notices nothing still counts as Byzantine |
+| S26 | Restored members sign after a stop, or under a second import's history, while all who know are off | `TestRestore`. "Two whole" has the stop's faults, and "all" has more than the import's | Closed, but for images with the old program. Stricter than before |
+| S28 | Three operators go back whole, the fourth has missed an import, the members are away and the store is old. The key is imported again | **New:** `TestOldMachinesAndAnOldFolderLetNoSecondCommitteeIn`, with seven kinds of nodes | Closed. No test had restored the operators and named other members |
+| S31 | The folder and the guardian's key are old too, and all who know are away | The same test, which restores both | Closed. It had no test |
+| S54 | Two pools with no member in common import one key | `TestTwoPoolsThatCannotSeeEachOtherDoNotBothClearAKey`. **New:** the histories of two pools [`claim-not-needed`] | Closed. Stricter: one committee must sign, and no member of the other |
+| S128 | A second import is cut short, and members go back to after their check | `TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory` | Closed. It had kept one case of four. It now also has lost logs, and nodes that go back [`view-from-any-reading`] |
+| M20 | Two restarts, two lost logs, or a lost log beside a dead member stop a committee | `TestRestartsNeedNoPerson`. **New:** `TestLostLogsStopNoCommittee` | Closed. The dead member's case was missing |
+| M46 | A restart keeps the mender from replacing a dead member | **New:** `TestAMenderReplacesADeadMemberAfterAnotherHasRestarted` | Closed. It had no test |
+| M56 | A thief of the hot key logs a far history, and strands a member | **New:** `TestAThiefsHistoryStrandsNoMember` [`fold-no-proof`] | Closed on the lane. It had no test. It ends at a check that begins in time, since a second import has its own |
+| M63 | Two members are away over a watermark; or restart in a failed resharing's epoch; or long after a lost one | `TestTwoMembersThatAreAwayOverAnOpenWatermark…`. **New:** `TestTwoRestartsInTheEpochOfAFailedResharing…`, `TestTwoRestartsLongAfterASwitchWasLost…` | Closed. Two of three were missing |
+| M88 | One operator is late once, and a liar then stops all changes | **New:** `TestAMemberThatWasLateOnceStopsNoChangeBesideALiar` | Closed. It had no test |
+
+One harder form of S128 was tried, and does sign: the second import dies at its switch, and three members then start with nodes that stand still before that block. They vote under the new history.
+That import was never done, and the design promises a history only from its certificate on. So that case was not kept.
+
+### The tests that had become looser
+
+| Test | Verdict |
+|---|---|
+| `TestAnOlderOrLostStoreIsFetchedAgain` | Equal bytes were the wrong check, since each member makes its own certificate. The file's handovers must now be exactly some member's, and all else equal |
+| The replacement beside a fence | Its first command is no longer cut short, and no member may store a limit while there is no finality. **The second replacement still needs finality.** The product has lost that, by design |
+| `TestKillsAtEveryStepOfADKG` | Once the move is done, every member must hold its share of generation 1. A generation is dealt once, so that covers every receipt |
+| The crash sweeps of four short commands | The 12 was a floor on the steps that a sweep must find, and each sweep still runs until the command has no more. But no step lay at a transaction. The pool now also dies before and after the node takes each |
+| `TestARestartDuringAHandoverStopsNoValidator` | The old late case was back 11 s before the epoch's end, as the fifth is now. So the sixth is an addition. The audit had been told to allow misses, and judges the first five again |
+| The histories after `pool resume` | **The excuse hid a fault, now mended:** the command gave no certificate to a member that had lost its new share. No member is excused for being unable to sign. One whose execution node is faulty still is, if the command names it: it must take no certificate that its node does not back |
+| The histories' bound on busy forks | Right. `TestAssumptions` of the model slashes with one more, and the released histories had no execution nodes |
+
+### Other gaps that were filled
+
+| Was missing | Now |
+|---|---|
+| A slow log holds up no other pool | `TestALogThatIsSlowToLoadHoldsUpNoOtherPool`, `TestAPoolsRecordsAndViewsWaitForNoOtherPoolsFold` |
+| A second run must fail with two new shares of four | back in `TestASwitchWhoseNewSharesAreLostErasesNoOldOne` |
+| The log comes back after restored members have waited out a check | the second import of `TestRestore` ends so |
+| Tests for a watermark's source, for a handover to silent successors, and for the charge on garbage | one each. Planted bugs had survived, but for a stored sample's notice of the last |
+
+### The old coordinator's `mend`, `leaving` and `moves`
+
+The cases that are not listed have kept their names in `pool/coordinator`.
+
+| Before | Now |
+|---|---|
+| `NoMemberAccusesInAnOutage…`, `AMemberAccusesOnlyForTimeThatItHasWatched`, `AMemberAccusesOnlyWhereItCouldDeal` | **Ported** to `node/keymanager`. The clock steps six minutes for a day: after a day the member refuses for another reason |
+| `ABadPartialBesideAResharing…` | "Just after" was there. "Just before" is **ported** |
+| `AThiefALiarAndABrokenLink…` | `ALiarAndABrokenLink…`, and the thief's part in `AMendingTakesAThresholdOfTrueAccusations` |
+| `AMenderFinishesWhatItHasHandedOver`, `AMendingThatALiarHoldsUp…` | **Ported** as `AMendingThatALiarHoldsUpEndsWithNoRuleAndNoMender` |
+| `ADroppedMendingIsAppendedAgain` | **Ported** as `AMendingThatAReorgDropsIsSentAgain` |
+| `AStopNeedsTheWholeKeyAndIsForGood` | `Stop`, `AStopIsForGood`, `AProofCoversAllOfItsSwitch` |
+| `TooFewHandoversExportNoHistory` | `AnUnfinishedStopGivesNoHistory` |
+| `AStopDoesNotClearAKeyThatIsLiveElsewhere` | `AStopEndsTheSharesAndNoCheck` |
+| `AThiefOfTheHotKeyCannotKeepAnOwnerFromLeaving`, `AnImportIsDealtAgainIfOnlyAnEarlierDealing…` | **Ported** |
+| `NoOldShareIsErasedOnAProofThatAFaultHasOutdated` | `NoOldShareIsErasedOnAFirstAnswerAlone` |
+
+### How far the rest was checked
+
+- The changed files of `lab/virtual`, `lab/released` and `e2e` were compared line by line, but for the end of `wrongfields`. Their later moments and longer runs come from finality, and no other limit had moved.
+- The deleted tests of takeovers and witnesses were judged by their names and comments. So were the rewritten tests of `keys/poolstate` and `node/keymanager`. The rows on the fold, on a pool's commands and on claims were judged by their tables.
+- Not ported: the view of "a handover with no certificate" in the doctor and the metrics, of which only the status is still tested; and that a member with a full log says so when it refuses a handover.
+- `TestAThiefsAttemptsDoNotBlockANewcomer` stays weaker, as its row says. So do two rows of "The migration in any order", whose code this reader has not seen.
+
+### Changed by this reader
+
+Nobody else has checked these.
+
+| Change | Why |
+|---|---|
+| Two of each ten histories are of two new kinds, in the place of one of three with old disks and one of two plain ones | To reach the edge of the assumptions, and a contest for a claim |
+| The histories' staker imports a key again after `pool discard`, and where a second import has lost its shares | Seeds 2,200,794, 2,201,200 and 2,301,204 failed since it did not run what the errors told it to. Each passes once it does |
+| A member whose node has lied may hold a first certificate that the chain lacks, if such members are too few to sign | Forks now have records, and a first generation takes only the member's own reading |
