@@ -64,7 +64,8 @@ func (l Link) transport() *http.Transport {
 		DisableKeepAlives:   true,
 		TLSClientConfig: &tls.Config{
 			MinVersion:         tls.VersionTLS13,
-			InsecureSkipVerify: true, // the link's pin takes the place of an authority
+			CurvePreferences:   []tls.CurveID{tls.X25519MLKEM768}, // the link's secret travels here
+			InsecureSkipVerify: true,                              // the link's pin takes the place of an authority
 			VerifyConnection: func(state tls.ConnectionState) error {
 				if pinOf(state.PeerCertificates[0].RawSubjectPublicKeyInfo) != l.pin {
 					return errOtherDesk

@@ -1,7 +1,8 @@
 // Package p2p keeps one authenticated, encrypted link to each listed peer and
 // carries opaque frames over it.
 //
-// A link is TCP and TLS 1.3 between pinned Ed25519 identities. Where UDP gets through, short frames go
+// A link is TCP and TLS 1.3 between pinned Ed25519 identities, with keys from both ML-KEM and X25519.
+// Where UDP gets through, short frames go
 // beside that stream, by package datagram. Delivery is best effort. Frames may overtake each other, and very rarely
 // one comes twice. Those under way when a link breaks are lost. An idle link costs one parked goroutine,
 // and no traffic unless it must keep a NAT open.

@@ -102,7 +102,7 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 	if err := n.admit(s, &rooms.calling, exchange); err != nil {
 		return err
 	}
-	config := pin(n.tls, key)
+	config := pin(n.tls, exchange.other)
 	if n.relays != nil && !s.relayed {
 		config.NextProtos = []string{RelayProtocol}
 	}
@@ -172,8 +172,7 @@ func (c Caller) Introduce(ctx context.Context, raw net.Conn, identity ed25519.Pu
 	limited, cancel := context.WithTimeout(ctx, 3*handshakeTime)
 	defer cancel()
 	keep := context.AfterFunc(limited, func() { _ = raw.Close() })
-	conn := tls.Client(raw, pin(config, identity))
-	err = introduce(conn, identity, &proofs{conn: raw, identity: c.Key, own: clientHello(c.Network, c.Key)}, c.Greeted)
+	conn, err := c.introduce(raw, config, identity)
 	if !keep() {
 		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, raw.RemoteAddr(), limited.Err())
 	}
@@ -184,24 +183,26 @@ func (c Caller) Introduce(ctx context.Context, raw net.Conn, identity ed25519.Pu
 }
 
 // introduce is a client's side of the handshake.
-func introduce(conn *tls.Conn, identity ed25519.PublicKey, exchange *proofs, greeted func()) error {
+func (c Caller) introduce(raw net.Conn, config *tls.Config, identity ed25519.PublicKey) (*tls.Conn, error) {
+	exchange := &proofs{conn: raw, identity: c.Key, own: clientHello(c.Network, c.Key)}
 	claimed, err := exchange.knock(identity)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if greeted != nil {
-		greeted()
+	if c.Greeted != nil {
+		c.Greeted()
 	}
 	if !claimed.names(identity) {
-		return errOtherIdentity
+		return nil, errOtherIdentity
 	}
 	if err := exchange.awaitAnswer(); errors.Is(err, errTurnedAway) {
-		return ErrNotAdmitted
+		return nil, ErrNotAdmitted
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	if err := exchange.prove(stepConfirmation); err != nil {
-		return err
+		return nil, err
 	}
-	return repeatHellos(conn, exchange.own, claimed)
+	conn := tls.Client(raw, pin(config, claimed))
+	return conn, repeatHellos(conn, exchange.own, claimed)
 }

@@ -35,16 +35,23 @@ func newTLSConfig(identity ed25519.PrivateKey) (*tls.Config, error) {
 		// holds it, and pin says which key it must be.
 		InsecureSkipVerify:          true,
 		ClientAuth:                  tls.RequireAnyClientCert,
-		CurvePreferences:            []tls.CurveID{tls.X25519},
+		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}, nil
 }
 
-// pin returns a configuration that takes no certificate but one with this key.
+// pin returns a configuration that takes no certificate but one with the key of a proven hello.
 // TLS asks before it verifies a signature, so no other key is ever used: an RSA key could cost milliseconds.
-func pin(config *tls.Config, key ed25519.PublicKey) *tls.Config {
+//
+// The hello's version decides the one key exchange that we offer and take, so nothing is negotiated. The other side
+// has signed that hello over our nonce, so nobody on the path can lower it.
+func pin(config *tls.Config, other hello) *tls.Config {
+	key := ed25519.PublicKey(other.key[:])
 	pinned := config.Clone()
+	if other.version() < FirstHybrid {
+		pinned.CurvePreferences = []tls.CurveID{tls.X25519}
+	}
 	pinned.VerifyPeerCertificate = func(chain [][]byte, _ [][]*x509.Certificate) error {
 		if len(chain) == 1 {
 			if certificate, err := x509.ParseCertificate(chain[0]); err == nil && key.Equal(certificate.PublicKey) {
@@ -55,6 +62,10 @@ func pin(config *tls.Config, key ed25519.PublicKey) *tls.Config {
 	}
 	return pinned
 }
+
+// IsHybrid reports whether a connection's keys come from ML-KEM as well as X25519. No secret may travel on any other
+// connection, since whoever records it and later has a quantum computer can read it.
+func IsHybrid(conn *tls.Conn) bool { return conn.ConnectionState().CurveID == tls.X25519MLKEM768 }
 
 var errOtherCertificate = fmt.Errorf("%w: the other side's certificate has another key than its hello", errRefused)
 

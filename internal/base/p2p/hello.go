@@ -15,6 +15,8 @@ const (
 	Version = 11
 	// OldestVersion is the earliest version that this build speaks: that of the last release.
 	OldestVersion = 10
+	// FirstHybrid is the first version whose key exchange is X25519MLKEM768. Earlier ones have X25519 alone.
+	FirstHybrid = 11
 )
 
 // Every version of the protocol starts with this hello, so its layout never changes.

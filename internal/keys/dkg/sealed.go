@@ -1,9 +1,9 @@
 package dkg
 
 import (
-	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hpke"
+	"crypto/mlkem"
 	"encoding/hex"
 	"slices"
 
@@ -62,10 +62,14 @@ func (d Deal) SealTo(request DealRequest, dealer ed25519.PrivateKey) (SealedDeal
 	return sealed, nil
 }
 
-// boxSize is the size of an encrypted share: a public key, the share, and a tag.
-const boxSize = 32 + tbls.SecretKeySize + 16
+// boxSize is the size of an encrypted share: ML-KEM's ciphertext, an X25519 key, the share, and a tag.
+const boxSize = mlkem.CiphertextSize768 + pointSize + tbls.SecretKeySize + 16
 
-var kem = hpke.DHKEM(ecdh.X25519())
+const pointSize = 32
+
+// kem is X-Wing: a box stays shut while either ML-KEM-768 or X25519 holds. Its public key is one of each, in that order.
+// A dealer seals to no other kind of key, so the pool cannot ask for a weaker box.
+var kem = hpke.MLKEM768X25519()
 
 // smallOrder has every encoding of a point of small order, less the top bit, which X25519 ignores. These are the only
 // keys for which X25519 fails: 0, 1, the two points of order 8, and the field's prime less 1, itself and plus 1.
@@ -79,14 +83,13 @@ var smallOrder = []string{
 	"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
 }
 
-// hasUsableKey reports whether encrypt would succeed, with none of its arithmetic.
+// hasUsableKey reports whether encrypt would succeed, with none of the curve's arithmetic.
 func (r *DealRequest) hasUsableKey() bool {
-	const keySize = 32
-	if len(r.Key) != keySize {
+	if _, err := kem.NewPublicKey(r.Key); err != nil {
 		return false
 	}
-	key := [keySize]byte(r.Key)
-	key[keySize-1] &= 0x7f
+	key := [pointSize]byte(r.Key[mlkem.EncapsulationKeySize768:])
+	key[pointSize-1] &= 0x7f
 	return !slices.Contains(smallOrder, hex.EncodeToString(key[:]))
 }
 

@@ -8,6 +8,7 @@ package keyapi
 
 import (
 	"cmp"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"unicode"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/p2p"
 )
 
 const (
@@ -40,6 +42,14 @@ var (
 
 // Conn is a connection between a pool and an operator. It carries one request at a time.
 type Conn struct{ net.Conn }
+
+var errNotHybrid = errors.New("its release lacks ML-KEM, so no share may travel to it: its owner must upgrade it")
+
+// isClassical reports whether a recording of the connection's TLS would open to a quantum computer.
+func (c *Conn) isClassical() bool {
+	secured, isTLS := c.Conn.(*tls.Conn)
+	return isTLS && !p2p.IsHybrid(secured)
+}
 
 // Step is a kind of request: a list of questions Q, each of which gets its own answer A.
 type Step[Q, A any] struct {
@@ -89,6 +99,9 @@ type Response struct {
 
 // Ask sends questions to the operator, in as many requests as they need. The operator has the time work for each.
 func (s Step[Q, A]) Ask(c *Conn, questions []Q, work time.Duration) (results []Result[A], _ error) {
+	if s.Name == Open.Name && c.isClassical() { // an import's deal has no box, and relies on the connection alone
+		return nil, errNotHybrid
+	}
 	for len(results) < len(questions) {
 		r, size := Request{Step: s.Name}, 0
 		for _, q := range questions[len(results):] {

@@ -1,8 +1,7 @@
 package coordinator_test
 
 import (
-	"crypto/ecdh"
-	"crypto/rand"
+	"crypto/hpke"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -41,7 +40,7 @@ func (w *world) harvest(session dkg.Session) (read int) {
 	}
 	for i, request := range requests {
 		forged := request
-		forged.Key = must(ecdh.X25519().GenerateKey(rand.Reader)).PublicKey().Bytes()
+		forged.Key = must(hpke.MLKEM768X25519().GenerateKey()).PublicKey().Bytes()
 		if ask(conns[request.Dealer], keyapi.Deal, forged) == nil {
 			read++
 		}

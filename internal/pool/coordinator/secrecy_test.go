@@ -2,7 +2,6 @@ package coordinator_test
 
 import (
 	"bytes"
-	"crypto/ecdh"
 	"crypto/hpke"
 	"encoding/base64"
 	"encoding/hex"
@@ -78,7 +77,7 @@ func (g *gathering) learnDeals(w *world) {
 			return honest(qs)
 		}
 		for _, question := range qs {
-			key := must(hpke.DHKEM(ecdh.X25519()).GenerateKey())
+			key := must(hpke.MLKEM768X25519().GenerateKey())
 			request := must(codec.Unmarshal[dkg.DealRequest](question))
 			request.Key = key.PublicKey().Bytes()
 			request.Signature = manifest.Signature{}
@@ -163,7 +162,7 @@ func (g *gathering) known(party id) map[tbls.PublicKey]bool {
 		if value, err := tbls.SecretKeyFromBytes([]byte(piece)); err == nil {
 			known[value.PublicKey()] = true // a dealer's own value is in no box, so we know it only by its key
 		}
-		if key, err := ecdh.X25519().NewPrivateKey([]byte(piece)); err == nil {
+		if key, err := hpke.MLKEM768X25519().NewPrivateKey([]byte(piece)); err == nil {
 			opens[string(key.PublicKey().Bytes())] = true
 		}
 	}
