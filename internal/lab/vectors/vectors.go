@@ -21,6 +21,7 @@ var sets = []struct{ folder, origin string }{
 	{"hash-to-curve", "github.com/cfrg/draft-irtf-cfrg-hash-to-curve at 664b135 (RFC 9380)"},
 	{"slashing-interchange", "github.com/eth-clients/slashing-protection-interchange-tests at bb79006 (EIP-3076)"},
 	{"spec-samples", "random objects with their roots, from the executable specification of github.com/ethereum/consensus-specs at 96c24f0"},
+	{"xmss", "github.com/ethereum/lean-xmss and orb-devnet-2, by way of github.com/ObolNetwork/tlxmss at 63997d0; keys of github.com/ethereum/consensus-specs at 96c24f0; one key of our own"},
 }
 
 // Origins tells a person where the vectors come from, and where the tests look for them.
