@@ -122,6 +122,7 @@ var planted = map[string]string{
 	"ignoresLocks":   "view-ignores-locks",
 	"dropsHistories": "fold-drops-histories",
 	"ignoresFloor":   "handover-under-an-unlogged-history",
+	"liftsFence":     "migrate-lifts-a-fence",
 	"strictVault":    "view-lost-to-a-late-entry",
 	"closesByVote":   "migrate-needs-old-witnesses",
 	"waitsToOpen":    "view-waits-to-open",
