@@ -1,4 +1,4 @@
-# What the clearing costs: five of 13 witnesses are dead, and the others restart in turn.
+# Five of 13 operators are dead, and the others restart in turn.
 name: witnesses-away
 seed: 950004
 validators: 320
