@@ -131,7 +131,23 @@ func TestTwinAgreesWithTheBytecode(t *testing.T) {
 		for _, id := range lanes {
 			agreed(p, "a whole lane", func(s side) []lane.Record { return p.readLane(s, id) })
 		}
+		p.compareStorage(anchor.Anchor)
+		p.compareStorage(anchor.Claims)
 	})
+}
+
+// compareStorage holds what the twin would put into a genesis to geth's own storage.
+func (p *pair) compareStorage(contract anchor.Contract) {
+	storage := p.ledger.Storage(contract)
+	if len(storage) == 0 {
+		p.Errorf("the twin of %s has no storage", contract.Name)
+	}
+	for slot, ours := range storage {
+		theirs := must(p.geth.theirs.StorageAt(p.Context(), common.Address(contract.Address), common.Hash(slot), nil))
+		if duty.Root(theirs) != ours {
+			p.Errorf("%s has %x at %v, and its twin %v", contract.Name, theirs, slot, ours)
+		}
+	}
 }
 
 // receipt waits, since geth indexes a block's transactions in the background.

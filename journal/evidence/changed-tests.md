@@ -1058,3 +1058,12 @@ Nobody else has checked these.
 | Two of each ten histories are of two new kinds, in the place of one of three with old disks and one of two plain ones | To reach the edge of the assumptions, and a contest for a claim |
 | The histories' staker imports a key again after `pool discard`, and where a second import has lost its shares | Seeds 2,200,794, 2,201,200 and 2,301,204 failed since it did not run what the errors told it to. Each passes once it does |
 | A member whose node has lied may hold a first certificate that the chain lacks, if such members are too few to sign | Forks now have records, and a first generation takes only the member's own reading |
+
+## The runs on a real chain
+
+[interop.md](interop.md#with-the-pools-log-on-the-chain) has the runs. Neither change has had a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `devnet interop --life`, "old disks" | **Narrower, after it failed its first run.** Restored former members may sign no attestation and no proposal, where the first draft allowed no duty at all. Each must now have had such duties, and the chain may still have no vote | Sync messages and aggregates cannot slash, and the start check does not hold them back |
+| `devnet interop`, "EIP-3076" | It imports no key of Prysm's client any more. Its comparisons of histories are the same | That import now needs finality, and the stopped client has over half of the stake. `--life` imports four keys with that client's history |

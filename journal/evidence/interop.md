@@ -7,6 +7,73 @@
 The simulated chain is our own reading of the specification, so it would share our mistakes. `make interop` puts real operators on a
 private Fulu chain of Prysm v7.1.6 and geth v1.17.5, and lets those judge. Prysm was built without its optional `hashtree` library and its web page.
 
+## With the pool's log on the chain
+
+**2027-01-08**, on Prysm v7.1.6 and geth v1.17.12, with everything on three cores of an AMD EPYC. Nobody was slashed in any run. **`make interop` has not passed whole with the chain's log.**
+The runs with `--lags`, `--leave`, `--simulated` and `--control` were not repeated.
+
+### A pool's life
+
+The first run of `devnet interop --life --slot 2s` exited 1. Until its epoch 13 it shared its cores with the run of the next section, and finality slipped by three epochs during the import.
+
+    ok      pool deploy    4m10s, or 3.9 epochs; its transactions took [240310 245107] gas, and 0 failed
+    ok      pool import    9m38s, or 9.0 epochs; its transactions took [95025 135330 59306] gas, and 0 failed
+    ok      pool create    3m9s, or 2.9 epochs; its transactions took [53675 52372] gas, and 0 failed
+    ok      pool replace   3m24s, or 3.2 epochs; its transactions took [48991 67290 67440] gas, and 0 failed
+    ok      pool stop      6m24s, or 6.0 epochs; its transactions took [51283 49111 32636] gas, and 0 failed
+    ok      attestations   39 of 39 (100.0%) of the epochs 16 to 29 are in blocks, but for restarts of all members
+    FAILED  old disks      the former members ran alone throughout epoch 22: they did 1340 duties, and the chain has 0 votes
+    ok      stop           the stopped key has 0 votes in the epochs 28 to 29, with every member back from before the stop
+    FAILED  deposits       the chain has taken 0 of the 2 keys that the members made
+    ok      slashing       0 validators slashed, 0 slashings waiting; the slasher examined 1007 attestations and 39 blocks
+    ok      pool's status  it succeeds
+
+| Failure | Cause | Change |
+|---|---|---|
+| old disks | The new check counted duties of every kind. With 64 validators each key is in the sync committee, and a member that is not cleared holds back only what can slash. The logs that we read showed votes and blocks as fenced | **The check is narrower:** it counts attestations and proposals. It now also fails unless each member had such duties |
+| deposits | Both reached the beacon chain's queue. prysmctl's genesis for Fulu leaves `deposit_requests_start_index` unset, and Prysm then never takes one from there | The harness sets that field. The check is the same |
+
+**The whole run was not repeated after those two changes.** A try with slots of 1 s ended at once, since Prysm panics on those.
+
+An attempt before these built no block: geth now wants code at the contracts of EIP-7002 and EIP-7251, which prysmctl leaves out.
+
+### Seven operators, from genesis
+
+`devnet interop` exited 1. It shared its three cores with the run above and with compilers, and the machine's load average was about 150. It was not repeated.
+
+| | |
+|---|---|
+| Held | finality at its best; 334 of 336 attestations; aggregates, payloads and gossip; the exit; the kill and the old disk; the pool's counts and status; the exchange of histories |
+| **Failed** | 84 of 122 blocks; 68 of 70 attestations of empty slots; 91.4% of sync bits; 82.7% of the worst operator's duties; one balance in the pool's list, which was not traced |
+
+So records from before genesis work on geth, from its genesis's storage. Load is the likely cause of the misses, since Prysm's own client missed votes on those cores too. Nothing has shown that.
+This run no longer imports a key at its end, since that would wait for finality with over half of the stake stopped. `--life` imports keys with Prysm's history instead.
+
+On a new chain geth has no finalised block until epoch 4. Operators warn meanwhile that they cannot read the log, and `pool deploy` waits.
+
+### A reading of the wallet and the clients
+
+A model that wrote none of them read the contracts, `eth/anchor`, `eth/execution`, `eth/wallet`, `pool/claims` and `pool/sender`. It found no way to slash. No real run met these faults. Each has a test that failed before its fix.
+
+| Fault | Now |
+|---|---|
+| A node with no receipts made the wallet pay for a copy in every block: 100 in 100 slots. A late receipt cost one | It waits a block, and uses four nonces at most |
+| geth counts a pending nonce a moment after it takes the transaction. A second call could then fail as underpriced | The wallet remembers its last nonce |
+| While geth indexes, it answers a request for a missing receipt with an error. The wallet then never raised its fees, and gave up | Such a refusal counts as no receipt |
+| With just the quoted ether, a dropped transaction was offered again only at prices that the account could not pay, for ever | Offers keep within the balance, and an error names what is missing |
+| A node's advice of no tip gave one wei, under what geth's builder takes | The tip is 0.001 gwei at least |
+| `pool deploy` did not wait for finality if the node lacked the final state. Nethermind is sure to keep only 64 blocks | It waits until the block that showed the contracts is final |
+| The walk to the finalised block began anew after each failure, so a rate limit could keep it from ever ending | It goes on where it was cut off |
+| A lying first node could make that walk endless, and so keep an operator from its spares | An operator gives each reading one slot |
+
+Requests were held to the source of geth, Besu `bdb9e5c3` and Reth `f14d6ab2`. Of Nethermind and Erigon we read only single files, of differing commits. [execution-nodes.md](../../docs/execution-nodes.md#how-the-clients-differ) has the table.
+`eth_getLogs` and the rules of the transaction pools were not read for those four.
+
+Found sound: a claim names its chain and its contract, and a copy of it changes nothing. Whoever deploys first puts the same code there.
+Left: a reorg that makes a record its lane's first can leave it short of gas, and the command must then run again. A node that hides receipts still costs up to four copies of each record.
+
+`make contracts` passes. It now also holds the twin's storage to geth's.
+
 ## On an overloaded machine
 
 After the runs below, `make interop` [passed at `16777d38`](owed-runs.md) on the same machine, ahead of its other work in priority.

@@ -1,6 +1,7 @@
 package interop
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -23,6 +24,16 @@ const factoryCode = "0x7ffffffffffffffffffffffffffffffffffffffffffffffffffffffff
 // requestQueues are the contracts of EIP-7002 and EIP-7251. prysmctl leaves them out, and geth builds no block unless
 // they have code. Nobody makes such a request here, so one STOP will do.
 var requestQueues = []string{"0x00000961Ef480Eb55e80D19ad83579A64c007002", "0x0000BBdDc7CE488642fb579F8B00f3a590007251"}
+
+// openDepositQueue sets the genesis state's deposit_requests_start_index to 0. prysmctl leaves it unset, no block
+// sets it under Fulu, and Prysm takes no deposit from the queue meanwhile. It is the state's first field of all ones.
+func (s *site) openDepositQueue() error {
+	state, err := os.ReadFile(s.path("genesis.ssz"))
+	if err != nil {
+		return err
+	}
+	return s.write("genesis.ssz", bytes.Replace(state, bytes.Repeat([]byte{0xff}, 8), make([]byte, 8), 1))
+}
 
 // beforeGenesis has a pool's validators sign from slot 0.
 //

@@ -44,7 +44,8 @@ type life struct {
 
 	firstEpoch duty.Epoch          // in which every imported key voted from the pool
 	oldEpoch   duty.Epoch          // throughout which only the former members ran, from their old disks
-	oldDuties  int                 // that those members did
+	oldDuties  int                 // their attestations and proposals
+	oldSigned  int                 // those that they signed or submitted
 	stopEpoch  duty.Epoch          // from which the pool signs nothing for the stopped key
 	restarts   map[duty.Epoch]bool // in which every member started again, so that the keys sit them out
 }
@@ -164,11 +165,9 @@ func (l *life) replaceAndRestore(ctx context.Context) error {
 		return err
 	}
 	for _, i := range formerMembers {
-		r, err := l.report(ctx, i)
-		if err != nil {
+		if err := l.countOldDuties(ctx, i); err != nil {
 			return fmt.Errorf("%s: %w", operatorDir(i), err)
 		}
-		l.oldDuties += r.Total.Done()
 	}
 	next, err := l.restartFrom(ctx, present, "the present members, from their own disks")
 	if err == nil {

@@ -14,6 +14,9 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
 // This file has what the chain says of a pool's life.
@@ -86,6 +89,30 @@ func (l *life) awaitVotes(ctx context.Context, from duty.Epoch, first index) (ep
 		return err
 	})
 	return epoch, err
+}
+
+// countOldDuties adds a former member's attestations and proposals since its start.
+// No other duty can slash, so a member that is not cleared still signs those.
+func (l *life) countOldDuties(ctx context.Context, member int) error {
+	client, err := monitor.Find(l.site.path(operatorDir(member), operator.StatusFile))
+	if err != nil {
+		return err
+	}
+	for key := firstImported; key < lifeValidators; key++ {
+		duties, err := client.Duties(ctx, "", strconv.Itoa(int(key)))
+		if err != nil {
+			return err
+		}
+		for _, d := range duties {
+			if d.Kind != duty.KindAttestation.String() && d.Kind != duty.KindProposal.String() {
+				continue
+			}
+			if l.oldDuties++; d.Outcome != tracker.Missed {
+				l.oldSigned++
+			}
+		}
+	}
+	return nil
 }
 
 // measure runs one of the pool's commands, and notes its time, and its gas as the judge's geth has it.
@@ -164,8 +191,9 @@ func (l *life) judgeVotes(epochs [][]index) []finding {
 	return []finding{
 		find("attestations", due.reaches(promised), "%v of the epochs %d to %d are in blocks, but for restarts of all members",
 			due, l.firstEpoch, last),
-		find("old disks", byOld == 0 && l.oldDuties == 0 && l.oldEpoch <= last,
-			"the former members ran alone throughout epoch %d: they did %d duties, and the chain has %d votes", l.oldEpoch, l.oldDuties, byOld),
+		find("old disks", byOld == 0 && l.oldSigned == 0 && l.oldDuties >= len(formerMembers)*int(lifeValidators-firstImported) && l.oldEpoch <= last,
+			"the former members ran alone throughout epoch %d: they signed %d of their %d votes and blocks, and the chain has %d votes",
+			l.oldEpoch, l.oldSigned, l.oldDuties, byOld),
 		find("stop", afterStop == 0 && l.stopEpoch < last && !l.restarts[last],
 			"the stopped key has %d votes in the epochs %d to %d, with every member back from before the stop", afterStop, l.stopEpoch, last),
 	}

@@ -201,7 +201,10 @@ func (n *network) writeGenesis(ctx context.Context, further map[string]any) erro
 	if err := s.writeJSON("genesis.json", genesis); err != nil {
 		return err
 	}
-	return s.run(ctx, "genesis", "prysmctl", append(generate, "--geth-genesis-json-in=genesis.json")...)
+	if err := s.run(ctx, "genesis", "prysmctl", append(generate, "--geth-genesis-json-in=genesis.json")...); err != nil {
+		return err
+	}
+	return s.openDepositQueue()
 }
 
 var prysmFlags = []string{"--accept-terms-of-use", "--chain-config-file=config.yml", "--disable-log-colors", "--disable-ephemeral-log-file"}
