@@ -84,7 +84,9 @@ func (j *Judge) Rehearse(log *poolstate.State, name keyapi.GenerationName) error
 	}
 	// A second import brings a history of its own, which we cannot know yet. It is the cure for a history that the log lacks.
 	if held, _ := c.Of(log.Pool, v.PublicKey); v.Open == nil || v.Open.Kind != poolstate.Import {
-		if err := j.checkFloors(held, v.NextGeneration(), v.History()); err != nil {
+		// A switch that lands now is handed over only for its first epoch, which covers a generation that has yet to begin.
+		earliest := log.Watermark(log.EpochAt(j.env.Host.Now()) + poolstate.Lead)
+		if err := j.checkFloors(held, v.NextGeneration(), earliest.Max(v.History())); err != nil {
 			return err
 		}
 	}
