@@ -33,7 +33,9 @@ The first run of `devnet interop --life --slot 2s` exited 1. Until its epoch 13 
 | old disks | The new check counted duties of every kind. With 64 validators each key is in the sync committee, and a member that is not cleared holds back only what can slash. The logs that we read showed votes and blocks as fenced | **The check is narrower:** it counts attestations and proposals. It now also fails unless each member had such duties |
 | deposits | Both reached the beacon chain's queue. prysmctl's genesis for Fulu leaves `deposit_requests_start_index` unset, and Prysm then never takes one from there | The harness sets that field. The check is the same |
 
-**The whole run was not repeated after those two changes.** A try with slots of 1 s ended at once, since Prysm panics on those.
+**Neither changed check has run yet.** A try with slots of 1 s ended at once, since Prysm panics on those.
+A shortened variant, which imported before genesis and replaced a member in epoch 0, failed before it reached them: the newcomer refused to deal.
+By its log it had read the import's switch only from geth's head. So it did not have that record final, and a new chain finalises nothing before epoch 4. That takes records from before genesis, and is not mended.
 
 An attempt before these built no block: geth now wants code at the contracts of EIP-7002 and EIP-7251, which prysmctl leaves out.
 
