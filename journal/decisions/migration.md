@@ -36,6 +36,7 @@ Only the last was built and searched. The others fell by argument.
 | A lock that moves or imports a key needs the guardian's word | `pastALock` |
 | Before the opening, a view needs an empty lane. A short log takes the true opening for void | `viewsAnyLog` |
 | It also needs 2f + 1 witnesses, of either release, to have shown no further entry or lock in the start's epoch or later | `hearsNobody`, `ignoresLocks` |
+| An opening after other records needs the guardian's word. A short log would take a second one for the first | `opensAgain` |
 | A logged move with no certificate becomes a switch that lies before the first record, so every view shows it | `liftsFence` |
 
 The first design refused to close beside an open move, a waiting mandate or a standing rule, and sent the user to the earlier release. That release can do nothing once the witnesses have upgraded, so each refusal was a trap of the same kind.

@@ -30,6 +30,7 @@ type migrations struct {
 	ownEnd         bool // a reader goes on from its own last entry
 	pastALock      bool // the command does not mind a lock that names the key
 	viewsAnyLog    bool // a member that can explain no record of the lane takes a view all the same
+	opensAgain     bool // an opening counts after records that its reader cannot explain
 	hearsNobody    bool // before the opening, a member takes a view without asking the witnesses
 	ignoresLocks   bool // or asks them only for their entries
 	dropsHistories bool // the lane begins with no histories
@@ -67,6 +68,7 @@ type migrationState struct {
 	witnesses [3]oldWitness
 
 	opened, byThief bool
+	reopened        bool // for readers who lack the entry that has changed the guardian or the witnesses
 	resumed         bool // the opening has made the move a switch of the lane
 	end             int8
 
@@ -101,6 +103,9 @@ func (m migrations) steps(s migrationState, take func(migrationState, label)) {
 	step := stepsFrom(s, take)
 	m.witnessSteps(s, step)
 	m.memberSteps(s, step)
+	if m.opensAgain && s.opened && s.has(otherEntry, s.end) {
+		step(func(s *migrationState) { s.reopened = true }, "a restored folder, beside restored witnesses, opens the lane again")
+	}
 	for end := range int8(oldHeights + 1) {
 		if !s.opened && !m.noCommand {
 			m.openings(s, end, step)
@@ -169,6 +174,8 @@ func (m migrations) view(s migrationState) (upTo int8, showsLane, exists bool) {
 		return 0, false, false
 	case s.opened && s.height >= s.end:
 		return s.end, true, s.seen <= s.end+int8(count(!m.strictVault))
+	case s.reopened && !s.has(otherEntry, s.height):
+		return s.height, false, true
 	case s.opened && !m.viewsAnyLog, m.waitsToOpen:
 		return 0, false, false
 	}

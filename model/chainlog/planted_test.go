@@ -118,6 +118,7 @@ var planted = map[string]string{
 	"ownEnd":         "migrate-own-end",
 	"pastALock":      "migrate-past-a-lock",
 	"viewsAnyLog":    "view-of-a-short-old-log",
+	"opensAgain":     "migrate-twice",
 	"hearsNobody":    "view-without-witnesses",
 	"ignoresLocks":   "view-ignores-locks",
 	"dropsHistories": "fold-drops-histories",

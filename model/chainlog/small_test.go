@@ -125,6 +125,7 @@ func TestMigrations(t *testing.T) {
 		{pastALock: true}:      noOverlap,
 		{liftsFence: true}:     noOverlap,
 		{viewsAnyLog: true}:    noOverlap,
+		{opensAgain: true}:     noOverlap,
 		{hearsNobody: true}:    noOverlap,
 		{ignoresLocks: true}:   noOverlap,
 		{dropsHistories: true}: keepsHistory,

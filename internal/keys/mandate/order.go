@@ -3,6 +3,7 @@ package mandate
 import (
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -194,6 +195,11 @@ type OpenLane struct {
 	// Unfinished has the positions of the validators whose last move or stop is logged, and has no certificate. Each
 	// becomes a switch of the lane, which the members finish. Tickets would not fit a notice.
 	Unfinished []uint32 `codec:"6,unfinished_positions"`
+
+	// NeverOpened is the guardian's word that no earlier record of the lane is an opening. Without it, an opening counts
+	// only as the lane's first record.
+	NeverOpened bool `codec:"100,never_opened"`
+	Unknown     codec.Unknown
 }
 
 // SignedEnd is a witness's word that it has upgraded, and that its copy of the old log ends in an entry.

@@ -91,8 +91,11 @@ func TestWhatAnOpeningTakes(t *testing.T) {
 		if spoil(order); p.Land(oldlog.Seal(p, order, testpool.GuardianKey)) == nil || p.State.Opened {
 			t.Errorf("%s: the lane is open", name)
 		}
-		// A void record does not stand in the way.
-		failsWith(t, p.Land(oldlog.Seal(p, old.Opening(), testpool.GuardianKey)), nil)
+		// After a void record, it takes the guardian's word.
+		order = old.Opening()
+		failsWith(t, p.Land(oldlog.Seal(p, order, testpool.GuardianKey)), poolstate.ErrLaneUsed)
+		order.NeverOpened = true
+		failsWith(t, p.Land(oldlog.Seal(p, order, testpool.GuardianKey)), nil)
 	}
 	p := old.Lane()
 	failsWith(t, p.Land(oldlog.Seal(p, old.Opening(), testpool.HotKey)), poolstate.ErrStranger)
@@ -189,7 +192,7 @@ func TestTheLargestOpeningFitsANotice(t *testing.T) {
 	if _, err := p.State.Draft(p.Now, mandate.Order{OpenLane: order}); err == nil {
 		t.Error("it drafts a larger one")
 	}
-	order.Unfinished = order.Unfinished[1:]
+	order.Unfinished, order.NeverOpened = order.Unfinished[1:], true
 	m := p.Mandate(mandate.Order{OpenLane: order})
 	for _, id := range testpool.IDs(2, manifest.MaxGuardianKeys) {
 		m.Sign(testpool.Identity(id))

@@ -83,6 +83,10 @@ func (s *State) openLane(order *mandate.OpenLane) error {
 	if s.Opened {
 		return ErrOpened
 	}
+	// To a reader with too short an old log, the true opening is void. It would take a second one, and see no switch.
+	if s.Records > 1 && !order.NeverOpened {
+		return ErrLaneUsed
+	}
 	validators, err := s.old.Carry(order)
 	if err != nil {
 		return err

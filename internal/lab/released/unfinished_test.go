@@ -2,7 +2,6 @@ package released_test
 
 import (
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"os"
@@ -61,15 +60,7 @@ func (r *revival) leaveUnfinished(isStop bool) manifest.Sharing {
 	for _, id := range state.Witnesses.IDs() { // which are the members too
 		vaults[state.Operators[id].Name] = r.vaultOf(state.Operators[id].Name)
 	}
-	decide := func(change poollog.Change) {
-		decided := poollog.Decided{Entry: oldlog.Next(state, change)}
-		for _, db := range vaults {
-			c := db.Contents()
-			decided.Quorum.Votes = append(decided.Quorum.Votes, poollog.SignVote(c.Record.ID, c.Identity, poollog.Commit, 0, decided.Digest()))
-		}
-		state = testpool.Must(state.Next(&decided.Entry))
-		r.appendFrame(r.Path("alice", "pools", fmt.Sprintf("%x.log", state.Pool[:])), poollog.DecidedFormat.Encode(&decided))
-	}
+	decide := func(change poollog.Change) { state = r.decide(state, change) }
 
 	next := vaults["alice"].Contents().Validators[whole.PublicKey()].Newest().Sharing
 	next.Generation, next.Former, next.Shares = next.Generation+1, next.Members, nil

@@ -122,7 +122,9 @@ func TestAPoolMigratesAfterAStrangersRecord(t *testing.T) {
 		if w.ending(k).Signature == nil {
 			w.Error("a witness does not sign its end")
 		}
-		w.write(func() { must(w, w.Land(oldlog.Seal(w.Pool, w.old.Opening(), testpool.GuardianKey))) })
+		opening := w.old.Opening()
+		opening.NeverOpened = true
+		w.write(func() { must(w, w.Land(oldlog.Seal(w.Pool, opening, testpool.GuardianKey))) })
 		_, err := w.view(w.restart(k))
 		must(w, err)
 	})
@@ -180,6 +182,21 @@ func TestAShortOldLogShowsNothingOfAMigratedPool(t *testing.T) {
 		w.upgrade(w.old.Entries, 4)
 		w.expect(restored, 2, 2, "")
 		w.expect(w.restart(restored), 2, 2, "")
+	})
+}
+
+// The second opening may be a draft that is applied late, or a rival folder's, which no command has looked at since.
+func TestAShortOldLogTakesNoSecondOpening(t *testing.T) {
+	runMigrating(t, func(w migrating) {
+		before, second := w.old.Entries, oldlog.Seal(w.Pool, w.old.Opening(), testpool.GuardianKey)
+		w.old.Order(poollog.Order{Witnesses: testpool.IDs(5, 8)})
+		w.open()
+		w.create(1)
+		w.write(func() { _ = w.Land(second) })
+		w.finalise()
+		if view, err := w.view(w.upgrade(before, 1, 2, 3)); err == nil {
+			w.Errorf("it has a view, with %d of the pool's %d validators", view.State.Count(), w.State.Count())
+		}
 	})
 }
 

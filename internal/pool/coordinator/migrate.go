@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/vault"
@@ -83,6 +84,11 @@ func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vaul
 	old := c.Unmigrated()
 	if old == nil {
 		return c.settle()
+	}
+	if c.State().Unexplained() && !choices.NeverMigrated {
+		return fmt.Errorf("%w, and nothing was changed. This folder and the operators that answer may be from old backups: "+
+			"bring back one operator, or a copy of this folder, from after the last change of witnesses or guardian. "+
+			"Only if you know that it has never migrated, add --never-migrated", poolstate.ErrLaneUsed)
 	}
 	c.Progress("asking the members", 0, 1)
 	order, err := old.Opening(ctx, p.folder.Store, c.State().EpochAt(time.Now()), choices)

@@ -29,6 +29,8 @@ type Choices struct {
 	Overruled []tbls.PublicKey
 	// Gone witnesses are not waited for. One that runs the earlier release afterwards counts as a liar.
 	Gone []cluster.OperatorID
+	// NeverMigrated says that the records which the lane has already are strangers'.
+	NeverMigrated bool
 }
 
 // Why the witnesses' word is not enough. Each passes with time, as they upgrade, come back or catch up.
@@ -67,7 +69,7 @@ func (l *OldLog) Outdated() (old, silent []cluster.OperatorID) {
 // No check goes stale while the guardian signs. The witnesses vote no more, and have shown any entry that can still be
 // decided.
 func (l *OldLog) Opening(ctx context.Context, s *store.Store, present duty.Epoch, choices Choices) (*mandate.OpenLane, error) {
-	order := &mandate.OpenLane{End: l.State.Entry, Furthest: present + mostLead}
+	order := &mandate.OpenLane{End: l.State.Entry, Furthest: present + mostLead, NeverOpened: choices.NeverMigrated}
 	for _, key := range choices.Overruled {
 		ticket := manifest.ImportTicket(key)
 		if l.State.Validators[ticket] == nil {

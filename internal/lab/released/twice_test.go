@@ -1,0 +1,96 @@
+package released_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/migrate"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/lab/oldlog"
+	"github.com/splitkey/splitkey/internal/lab/released"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/migration"
+)
+
+// A pool gets a new guardian, migrates, and stops a key. Then every folder comes back from before all that, and the
+// status tells the owner to migrate. To those folders the first opening is a stranger's record, and so is the stop.
+func TestARestoredPoolDoesNotMigrateASecondTime(t *testing.T) {
+	t.Parallel()
+	revive(t, "943b0e31", func(r *revival) {
+		r.startChain()
+		key, history := r.migrateAndStopACopy()
+		for _, name := range released.Operators {
+			r.startOperator(name)
+		}
+		time.Sleep(2 * epoch)
+		r.connect()
+		if err := r.pool.Migrate(r.ctx, migration.Choices{}, vault.Light, func(*migration.OldLog) {}); !errors.Is(err, poolstate.ErrLaneUsed) {
+			r.Errorf("the second migration gives %v", err)
+		}
+		time.Sleep(6 * epoch)
+		for _, v := range r.overview().Validators {
+			if v.PublicKey == key && v.LastAttested >= history.Target {
+				r.Errorf("the pool has voted in epoch %d for a key that its owner has run since epoch %d", v.LastAttested, history.Target)
+			}
+		}
+	})
+}
+
+// migrateAndStopACopy runs a second copy of the fixture on the same chain, and returns the imported key and its history.
+func (r *revival) migrateAndStopACopy() (tbls.PublicKey, duty.Watermark) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	live := &revival{T: r.T, Fixture: released.Unpack(r, "943b0e31"), ctx: ctx, host: r.host, beaconURL: r.beaconURL, lab: r.lab}
+	live.pool = testpool.Must(coordinator.Open(live.Path("pool"), released.Password))
+	defer func() {
+		cancel()
+		live.running.Wait()
+		r.must(live.pool.Close())
+	}()
+	live.changeGuardian()
+	for _, name := range released.Operators {
+		live.startOperator(name)
+	}
+	time.Sleep(4 * epoch)
+	live.connect()
+	live.migrate()
+	keystore := testpool.Must(os.ReadFile(live.Path("owner", "keystore.json")))
+	secrets := testpool.Must(migrate.DecryptKeystore(keystore, vault.PasswordOf("not-for-real-stake")))
+	histories, outcome, err := live.pool.Stop(ctx, secrets)
+	r.must(err)
+	r.must(outcome.Err())
+	return secrets[0].PublicKey(), histories[secrets[0].PublicKey()]
+}
+
+// changeGuardian has the witnesses log a new guardian, whose key takes the place of the old one's file.
+func (r *revival) changeGuardian() {
+	path := r.Path("guardian", "guardian.vault")
+	former := testpool.Must(folder.LoadGuardianKey(path, released.GuardianPassword))
+	r.must(os.Remove(path))
+	next := testpool.Must(folder.MakeGuardianKey(path, released.GuardianPassword, vault.Light))
+	state := testpool.Must(poollog.Fold(r.pool.Definition(), testpool.Must(r.pool.Folder().Store.OldEntries())))
+	order := poollog.Order{Guardian: &manifest.Guardian{Keys: []manifest.Key{next}, Threshold: 1}}
+	state = r.decide(state, poollog.Change{Mandate: oldlog.Mandate(state, order, former)})
+	r.decide(state, poollog.Change{Confirm: new(state.LastMandate)})
+}
+
+// decide has all witnesses vote for a change, and puts its entry into Alice's log.
+func (r *revival) decide(state *poollog.State, change poollog.Change) *poollog.State {
+	decided := poollog.Decided{Entry: oldlog.Next(state, change)}
+	for _, id := range state.Witnesses.IDs() {
+		identity := r.vaultOf(state.Operators[id].Name).Contents().Identity
+		decided.Quorum.Votes = append(decided.Quorum.Votes, poollog.SignVote(id, identity, poollog.Commit, 0, decided.Digest()))
+	}
+	r.appendFrame(r.Path("alice", "pools", fmt.Sprintf("%x.log", state.Pool[:])), poollog.DecidedFormat.Encode(&decided))
+	return testpool.Must(state.Next(&decided.Entry))
+}
