@@ -36,6 +36,8 @@ against 67-81 in alternating runs. In a whole operator that gain vanishes: see [
 
 ## Shares on a link
 
+[ml-kem.md](ml-kem.md) has since reversed this.
+
 A share is a lasting secret. So this entry, written before the DKG, left a choice: encrypt each share separately, or turn the hybrid post-quantum
 key exchange back on (which costs only its row in the table above).
 
