@@ -94,3 +94,26 @@ func (r *revival) decide(state *poollog.State, change poollog.Change) *poollog.S
 	r.appendFrame(r.Path("alice", "pools", fmt.Sprintf("%x.log", state.Pool[:])), poollog.DecidedFormat.Encode(&decided))
 	return testpool.Must(state.Next(&decided.Entry))
 }
+
+// A new hot key was only a notice at the operators until the next entry. So another copy of the folder lacks it.
+func TestAMigrationFromAStaleFolderBringsNoRevokedHotKeyBack(t *testing.T) {
+	t.Parallel()
+	revive(t, "943b0e31", func(r *revival) {
+		guardian := testpool.Must(folder.LoadGuardianKey(r.Path("guardian", "guardian.vault"), released.GuardianPassword))
+		state := testpool.Must(poollog.Fold(r.pool.Definition(), testpool.Must(r.pool.Folder().Store.OldEntries())))
+		notice := oldlog.Mandate(state, poollog.Order{HotKey: &poollog.HotKey{Number: 1, Key: manifest.KeyOf(testpool.HotKey)}}, guardian)
+		r.startChain()
+		for _, name := range released.Operators {
+			notes := r.Path(name, "pools", fmt.Sprintf("%x.notes", state.Pool[:]))
+			r.must(os.WriteFile(notes, nil, 0o600))
+			r.appendFrame(notes, poollog.NotesFormat.Encode(&poollog.Notes{HotKey: notice}))
+			r.startOperator(name)
+		}
+		time.Sleep(epoch)
+		r.connect()
+		r.migrate()
+		if r.must(r.pool.CheckHotKey()); r.pool.FinalState().HotKey.Key == state.HotKey.Key {
+			r.Error("the revoked key is the pool's hot key again")
+		}
+	})
+}

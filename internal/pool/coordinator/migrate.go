@@ -72,7 +72,8 @@ func (p *Pool) Unmigrated() *migration.OldLog {
 }
 
 // Migrate moves the pool's log from its witnesses to the chain, and waits until that is final. It does nothing more to a
-// pool that is migrated. It calls announce once nothing stands in the way. A folder that lacks the hot key gets a new one.
+// pool that is migrated. It calls announce once nothing stands in the way. A folder gets a new hot key
+// unless it has the one that the witnesses go by.
 func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vault.Cost, announce func(*migration.OldLog)) error {
 	if !p.Definition().HasOldLog() {
 		return errors.New("this pool began on the chain, and has nothing to migrate")
@@ -97,7 +98,7 @@ func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vaul
 	}
 	announce(old)
 	hotKey := c.State().HotKey.Key
-	if c.CheckHotKey() != nil {
+	if c.CheckHotKey() != nil || !old.WitnessesTake(ctx, p.folder.HotKey()) {
 		if hotKey, err = p.folder.MakeNextKey(cost); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package migration
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"maps"
@@ -126,6 +127,24 @@ func (l *OldLog) signedEnds() (ends []mandate.SignedEnd, _ error) {
 			"if it can call the others: run this command again then", ErrFewEnds, l.Names(lacking))
 	}
 	return ends[:l.State.Witnesses.Threshold()], nil
+}
+
+// WitnessesTake reports whether each witness that answers takes a key as the pool's hot key. The log does not show that:
+// a new hot key was only a notice at the operators, until the next entry.
+func (l *OldLog) WitnessesTake(ctx context.Context, hotKey ed25519.PrivateKey) bool {
+	asHot := *l
+	asHot.caller.Key = hotKey
+	for _, id := range l.State.Witnesses.IDs() {
+		if _, answers := l.Accounts[id]; !answers {
+			continue
+		}
+		_, _, hangUp, err := asHot.call(ctx, id)
+		if err != nil {
+			return false
+		}
+		hangUp()
+	}
+	return true
 }
 
 // Lapsing says what ends with the old log, and must be ordered again.
