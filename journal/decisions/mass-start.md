@@ -37,3 +37,17 @@ Each start also verified the records after the snapshot again, and the news of t
 
 With stored verdicts a snapshot is worth less, so it is written once the records after it reach half its size, where that was a sixty-fourth.
 A dealer's keys are in no record, so its runs fold an empty lane.
+
+## The whole storm
+
+`devnet run scenarios/storm.yaml --seed 5 --no-partials`, once, on 32 cores that other work shared. It exited 0.
+
+| | |
+|---|---|
+| the DKG of 40,000 keys; the whole set-up | 336 s; 362 s |
+| eligible duties landed; possible ones | all 38,013; 38,804 of 38,811 |
+| p99; stressed p99 | 864 ms; 961 ms |
+| CPU for each duty | 32.7 units |
+| the largest honest operator | 158 MiB, where the short run with a dealer had 84 |
+| the chain's CPU in 32 slots, with its JSON-RPC | 42 s |
+| the record, with each operator's copy of the log | 12 GB |
