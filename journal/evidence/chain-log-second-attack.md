@@ -55,7 +55,7 @@ One story ran twice on loopback, before and after the fixes: twelve operators, t
 
 ## Doubts that stay
 
-None of these has a test.
+[The third attack](chain-log-third-attack.md) has since tested these.
 
 - After pool B has stopped and released a key too, a stop in A again exports A's history, which lies under B's. B's last signature is some epochs old once its release is final.
 - Finding 1 stays for a key that the second pool imported before there were claims.

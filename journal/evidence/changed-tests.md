@@ -1067,3 +1067,13 @@ Nobody else has checked these.
 |---|---|---|
 | `devnet interop --life`, "old disks" | **Narrower, after it failed its first run.** Restored former members may sign no attestation and no proposal, where the first draft allowed no duty at all. Each must now have had such duties, and the chain may still have no vote | Sync messages and aggregates cannot slash, and the start check does not hold them back |
 | `devnet interop`, "EIP-3076" | It imports no key of Prysm's client any more. Its comparisons of histories are the same | That import now needs finality, and the stopped client has over half of the stake. `--life` imports four keys with that client's history |
+
+## An opening after other records
+
+These follow the fix of [S170](../bugs/S170.md), and have had no second reader.
+
+| Test | Change |
+|---|---|
+| `TestAPoolMigratesAfterAStrangersRecord` | Its opening carries the guardian's word |
+| `TestWhatAnOpeningTakes` | After a void record, a plain opening must now be void, and one with that word must count |
+| `TestTheLargestOpeningFitsANotice` | Its opening carries the word too, and so is larger |

@@ -63,7 +63,10 @@ func (r *revival) migrateAndStopACopy() (tbls.PublicKey, duty.Watermark) {
 	}
 	time.Sleep(4 * epoch)
 	live.connect()
-	live.migrate()
+	hotKey := manifest.KeyOf(live.pool.Folder().HotKey())
+	if live.migrate(); live.pool.FinalState().HotKey.Key != hotKey {
+		r.Error("the migration has replaced a hot key that the witnesses take")
+	}
 	keystore := testpool.Must(os.ReadFile(live.Path("owner", "keystore.json")))
 	secrets := testpool.Must(migrate.DecryptKeystore(keystore, vault.PasswordOf("not-for-real-stake")))
 	histories, outcome, err := live.pool.Stop(ctx, secrets)
