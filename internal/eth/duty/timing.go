@@ -43,6 +43,8 @@ const (
 	PollPause
 	// KeyWorkDelay is the longest that the key manager's heavy work waits for a slot's attestations.
 	KeyWorkDelay
+	// KeyWorkLead is how long before a slot the work on many keys' proofs ceases.
+	KeyWorkLead
 )
 
 // fraction is the length of a span.
@@ -76,6 +78,7 @@ var spans = [...]fraction{
 	QuietStream:    ofSlot(7, 4),   // 21 s
 	HeadPause:      ofSlot(1, 120), // 100 ms
 	PollPause:      ofSlot(1, 4),   // 3 s
+	KeyWorkLead:    ofSlot(1, 12),  // 1 s
 	KeyWorkDelay:   ofSlot(1, 2),   // 6 s
 }
 

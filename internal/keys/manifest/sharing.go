@@ -120,20 +120,30 @@ func (s *Sharing) ProveShare(share *tbls.SecretKey, entry Digest, epoch duty.Epo
 	return share.Sign(s.proofMessage(entry, epoch))
 }
 
-// CountProofs returns how many members have proved their shares in an epoch. The proofs are by place, and zero is
-// none.
-func (s *Sharing) CountProofs(proofs []tbls.Signature, entry Digest, epoch duty.Epoch) int {
+// ProvedPlaces returns the places of the members that have proved their shares in an epoch. The proofs are by place, and
+// zero is none. True proofs take one pairing together.
+func (s *Sharing) ProvedPlaces(proofs []tbls.Signature, entry Digest, epoch duty.Epoch) (proved []int) {
 	if len(proofs) != len(s.Shares) {
-		return 0
+		return nil
 	}
-	message := s.proofMessage(entry, epoch)
-	proved := 0
+	var places []int
+	var claims []tbls.Claim
 	for place, proof := range proofs {
-		if proof != (tbls.Signature{}) && tbls.Verify(s.Shares[place], message, proof) {
-			proved++
+		if proof != (tbls.Signature{}) {
+			places, claims = append(places, place), append(claims, tbls.Claim{Key: s.Shares[place], Signature: proof})
+		}
+	}
+	for i, holds := range tbls.VerifyBatch(s.proofMessage(entry, epoch), claims) {
+		if holds {
+			proved = append(proved, places[i])
 		}
 	}
 	return proved
+}
+
+// CountProofs counts the ProvedPlaces.
+func (s *Sharing) CountProofs(proofs []tbls.Signature, entry Digest, epoch duty.Epoch) int {
+	return len(s.ProvedPlaces(proofs, entry, epoch))
 }
 
 // importedKey is what an import's ticket is made from.

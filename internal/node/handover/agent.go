@@ -24,9 +24,15 @@
 // Each party to a switch that lacks its certificate asks all the others, once in each tick, by the step ShowSwitch.
 // These are calls and not frames, since a former member has no link to a new one, and may have lost its vault.
 // A member that has missed several generations asks their members in the same way.
+//
+// # Duties come first
+//
+// All members of all keys of one command begin at the same moment, and each proof takes a signature and a pairing.
+// So with more than a few switches due, a member neither asks for proofs nor checks them while attestations are being made.
 package handover
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -98,10 +104,17 @@ func (a *Agent) Run(ctx context.Context) {
 			slot, _ := chain.SlotAt(a.Host.Now())
 			now := chain.EpochOf(slot)
 			a.scan()
+			a.checkProofs(now)
+			began := time.Now()
 			a.handOver(now)
 			a.certify()
-			if !time.Now().Before(nextRound) && a.askParties(ctx, &askers, now) {
-				nextRound = time.Now().Add(Tick(chain))
+			saving := time.Since(began)
+			if way := a.wayToGive(now); !time.Now().Before(nextRound) && a.askParties(ctx, &askers, now, way > 0) {
+				nextRound = time.Now().Add(min(Tick(chain), cmp.Or(way, Tick(chain))))
+			}
+			// Each answer wakes us, and each save writes the whole share database. So we let the answers gather.
+			if a.manyDue(now) {
+				wait.Sleep(ctx, min(keyenv.RestAfter(saving), Tick(chain)/2))
 			}
 			// With nobody to ask, only a log or the next epoch can bring work.
 			pause = time.Until(nextRound)
@@ -115,4 +128,27 @@ func (a *Agent) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (a *Agent) manyDue(now duty.Epoch) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	due := 0
+	for _, s := range a.switches {
+		if s.isDue(now) {
+			due++
+		}
+		if due > keyenv.FewKeys {
+			return true
+		}
+	}
+	return false
+}
+
+// wayToGive returns how long our work waits for duties.
+func (a *Agent) wayToGive(now duty.Epoch) time.Duration {
+	if !a.manyDue(now) {
+		return 0
+	}
+	return a.DutiesFirst()
 }

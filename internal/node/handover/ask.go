@@ -35,10 +35,10 @@ type inquiry struct {
 }
 
 // askParties asks each other party of each due switch, and reports whether any switch is due.
-func (a *Agent) askParties(ctx context.Context, askers *sync.WaitGroup, now duty.Epoch) (due bool) {
-	byParty := a.inquiries(now)
+func (a *Agent) askParties(ctx context.Context, askers *sync.WaitGroup, now duty.Epoch, givesWay bool) (due bool) {
+	byParty := a.inquiries(now, givesWay)
 	for to, idle := range a.askers {
-		if byParty[to] == nil {
+		if _, isParty := byParty[to]; !isParty {
 			idle.stop()
 			delete(a.askers, to)
 		}
@@ -59,7 +59,7 @@ func (a *Agent) askParties(ctx context.Context, askers *sync.WaitGroup, now duty
 	return len(byParty) > 0
 }
 
-func (a *Agent) inquiries(now duty.Epoch) map[party][]inquiry {
+func (a *Agent) inquiries(now duty.Epoch, givesWay bool) map[party][]inquiry {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	byParty := map[party][]inquiry{}
@@ -68,17 +68,22 @@ func (a *Agent) inquiries(now duty.Epoch) map[party][]inquiry {
 			continue
 		}
 		r := s.roundOf(now)
-		needsProofs := slices.Contains(s.former, a.self) && !s.followed && s.handovers == nil && !r.has(a.self.ID)
+		// A certificate that a duty of this epoch may need is always asked for.
+		mayWait := givesWay && s.logged.FirstEpoch > now
+		needsProofs := !givesWay && a.needsProofs(s)
 		for _, id := range cluster.Union(s.former.IDs(), s.members.IDs()) {
 			to := party{s.pool, id}
 			if id == a.self.ID {
 				continue
 			}
-			_, hasProof := r.proved[id]
+			if mayWait {
+				byParty[to] = slices.Clip(byParty[to]) // no question, but its line stays open
+				continue
+			}
 			byParty[to] = append(byParty[to], inquiry{s, keyapi.SwitchQuestion{
 				GenerationName: s.GenerationName,
 				WantsSharing:   s.sharing == nil,
-				WantsProof:     needsProofs && s.members.Has(id) && !hasProof,
+				WantsProof:     needsProofs && s.members.Has(id) && !r.hasProofOf(id),
 			}})
 		}
 	}
@@ -139,6 +144,7 @@ func (a *Agent) hear(log *poolstate.State, from cluster.OperatorID, q inquiry, a
 	handovers := a.soundHandovers(s, answer, asked)
 
 	a.mu.Lock()
+	defer a.mu.Unlock()
 	if s.former.Has(from) {
 		s.agreed[from] = true
 	}
@@ -152,20 +158,9 @@ func (a *Agent) hear(log *poolstate.State, from cluster.OperatorID, q inquiry, a
 	if s.round.epoch == asked && s.members.Has(from) {
 		s.round.answered[from] = true
 	}
-	sharing := s.sharing
-	a.mu.Unlock()
-
 	// A proof that is asked for at an epoch's end may be for the next, and is then no lie.
-	if !q.question.WantsProof || sharing == nil || answer.Proof == (tbls.Signature{}) || answer.From != asked+1 {
-		return
-	}
-	proofs := make([]tbls.Signature, len(s.members))
-	proofs[s.members.Place(from)] = answer.Proof
-	holds := sharing.CountProofs(proofs, s.logged.Entry(s.logged.Sharing), asked) == 1
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if s.round.epoch == asked {
-		s.round.proved[from] = holds
+	if s.round.epoch == asked && answer.From == asked+1 && q.question.WantsProof && answer.Proof != (tbls.Signature{}) {
+		s.round.offer(from, answer.Proof)
 	}
 }
 

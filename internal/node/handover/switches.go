@@ -3,6 +3,7 @@ package handover
 import (
 	"maps"
 	"slices"
+	"time"
 	"weak"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -63,8 +64,10 @@ type openSwitch struct {
 // round is what we have gathered in one epoch, towards the next epoch's watermark.
 type round struct {
 	epoch     duty.Epoch
-	answered  map[cluster.OperatorID]bool // successors
-	proved    map[cluster.OperatorID]bool // successors; false after a false proof
+	answered  map[cluster.OperatorID]bool           // successors
+	proved    map[cluster.OperatorID]bool           // successors; false after a false proof
+	unchecked map[cluster.OperatorID]tbls.Signature // the proofs of successors that are not in proved
+	firstCame time.Time                             // when the first proof came
 	handovers []manifest.Handover
 	waits     error // why we have not handed over
 }

@@ -99,21 +99,43 @@ func InParallel[Q, A any](e Env, questions []Q, answer func(Q) (A, error)) ([]A,
 		workers--
 	}
 	fanout.Over(workers, len(questions), func(i int) {
-		e.waitForAttestations()
+		time.Sleep(e.untilAttested(0))
 		answers[i], refusals[i] = answer(questions[i])
 	})
 	return answers, refusals
 }
 
-// waitForAttestations waits until this slot's attestations are due, or half of the slot is over.
-func (e Env) waitForAttestations() {
+// FewKeys is for how many keys an operator checks proofs at any moment, since that can delay no duty.
+const FewKeys = 4
+
+// DutiesFirst returns how long work on many keys should wait, or zero if it may go on. The wait begins shortly before each
+// slot, since such work makes more: at our peers, on the disk and in the engine.
+func (e Env) DutiesFirst() time.Duration {
+	chain := e.Host.Chain()
+	if chain == nil {
+		return 0
+	}
+	return e.untilAttested(chain.Span(duty.KeyWorkLead))
+}
+
+// untilAttested returns the time until the attestations are due, or half of the slot is over. The slot is the one that
+// holds the moment so far ahead. An operator with no validators has nothing to wait for.
+func (e Env) untilAttested(ahead time.Duration) time.Duration {
 	chain, now := e.Host.Chain(), e.Host.Now()
 	if chain == nil || len(e.ShareDB.Contents().Validators) == 0 {
-		return
+		return 0
 	}
-	if slot, begun := chain.SlotAt(now); begun {
-		time.Sleep(chain.Start(slot).Add(min(chain.DeadlineIn(slot), chain.Span(duty.KeyWorkDelay))).Sub(now))
+	slot, begun := chain.SlotAt(now.Add(ahead))
+	if !begun {
+		return 0
 	}
+	return max(0, chain.Start(slot).Add(min(chain.DeadlineIn(slot), chain.Span(duty.KeyWorkDelay))).Sub(now))
+}
+
+// RestAfter returns how long to let more changes gather, after a save of the share database that took so long.
+func RestAfter(saving time.Duration) time.Duration {
+	const times, longest = 4, 200 * time.Millisecond
+	return min(times*saving, longest)
 }
 
 // UpdateEach calls change for each question that is not refused yet, all in one update of the share database. An error

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -74,7 +75,8 @@ func (y *Syncer) send(to cluster.OperatorID, msg message) {
 	y.Host.Send(to, MessageFormat.Append([]byte{Tag}, &msg))
 }
 
-func (y *Syncer) handlePeerEvents(events []peerEvent) {
+// handlePeerEvents returns how long it took to save the certificates that came.
+func (y *Syncer) handlePeerEvents(events []peerEvent) (saving time.Duration) {
 	c := y.ShareDB.Contents()
 	linked := map[cluster.OperatorID]bool{}
 	var news []*manifest.Certificate
@@ -104,12 +106,17 @@ func (y *Syncer) handlePeerEvents(events []peerEvent) {
 	if len(linked) > 0 {
 		y.sendGenerationCounts(c, y.validatorsToSync(c, true), linked)
 	}
-	if err := y.Learn(news, nil); err != nil {
-		y.Log.Error("a peer's certificate is not saved", "error", err)
+	if len(news) > 0 {
+		began := time.Now()
+		if err := y.Learn(news, nil); err != nil {
+			y.Log.Error("a peer's certificate is not saved", "error", err)
+		}
+		saving = time.Since(began)
 	}
 	if err := y.verdicts.Save(); err != nil {
 		y.Log.Error("the end of a doppelganger check is not saved", "error", err)
 	}
+	return saving
 }
 
 // verifiedNews returns those of a frame's certificates that are new to us and correctly signed.

@@ -143,7 +143,10 @@ func (y *Syncer) Proved(
 	ctx context.Context, sharings []*sharedb.CertifiedShare, epoch duty.Epoch,
 ) []*sharedb.CertifiedShare {
 	var proved []*sharedb.CertifiedShare
-	for _, s := range y.gatherProofs(ctx, sharings, epoch) {
+	for i, s := range y.gatherProofs(ctx, sharings, epoch) {
+		if i >= keyenv.FewKeys && !y.giveWay(ctx, epoch) {
+			break
+		}
 		proofs := y.proofs.await(s, epoch)
 		if ourPlace := slices.Index(s.Members, y.self.Member()); ourPlace >= 0 && proofs != nil {
 			proofs[ourPlace] = y.ourProof(s, epoch)
@@ -176,6 +179,16 @@ func (y *Syncer) Proved(
 		y.proofs.giveUp(s)
 	}
 	return nil
+}
+
+// giveWay waits while duties come first. It reports false at once if the epoch would end meanwhile, and its proofs with it.
+func (y *Syncer) giveWay(ctx context.Context, epoch duty.Epoch) bool {
+	pause := y.DutiesFirst()
+	if pause == 0 {
+		return true
+	}
+	chain := y.Host.Chain()
+	return y.Host.Now().Add(pause).Before(chain.Start(chain.FirstSlot(epoch+1))) && wait.Sleep(ctx, pause)
 }
 
 // nextRound returns the sharings to ask about once more, and those with a member that has failed to answer.

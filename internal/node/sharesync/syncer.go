@@ -99,7 +99,9 @@ func (y *Syncer) Run(ctx context.Context) {
 		case <-rested:
 			rested = nil
 		case <-y.inbox.filled:
-			y.handlePeerEvents(y.inbox.drain())
+			if saving := y.handlePeerEvents(y.inbox.drain()); saving > 0 {
+				wait.Sleep(ctx, keyenv.RestAfter(saving))
+			}
 		case <-stale:
 			follow()
 		case <-awaitPresent:
