@@ -3,7 +3,6 @@ package mandate
 import (
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -198,8 +197,7 @@ type OpenLane struct {
 
 	// NeverOpened is the guardian's word that no earlier record of the lane is an opening. Without it, an opening counts
 	// only as the lane's first record.
-	NeverOpened bool `codec:"100,never_opened"`
-	Unknown     codec.Unknown
+	NeverOpened bool `codec:"7,never_opened"`
 }
 
 // SignedEnd is a witness's word that it has upgraded, and that its copy of the old log ends in an entry.
