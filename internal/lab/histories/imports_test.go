@@ -104,8 +104,8 @@ func (w *world) checkHistoriesHold() {
 }
 
 // resumeImports runs `pool resume` with no fault of its own. If that succeeds, each member that was up has the imports
-// that the pool has. A member takes no certificate that its own node does not back,
-// so the command must name one whose node is faulty.
+// that the pool has. A member takes no certificate that its own reading of the chain does not back. So the command may
+// leave at most f members behind that cannot read the switch, and must name them.
 func (w *world) resumeImports(d dice) {
 	var up []*process
 	w.locked(func() { up = w.honestProcesses() })
@@ -123,15 +123,30 @@ func (w *world) resumeImports(d dice) {
 			return outcome, err
 		}}, d).run()
 	w.locked(func() {
-		for _, p := range w.honestProcesses() {
-			excused := (p.readsBadly || p.liedTo) && named[p.record.ID]
-			for _, c := range certificates {
-				if err == nil && !excused && slices.Contains(up, p) && hasEarlierImport(p, c) {
+		if err != nil {
+			return
+		}
+		for _, c := range certificates {
+			var behind []*process
+			for _, p := range w.honestProcesses() {
+				if !slices.Contains(up, p) || !hasEarlierImport(p, c) {
+					continue
+				}
+				if behind = append(behind, p); !named[p.record.ID] || !p.cannotRead(c) {
 					w.fail("history lost: `pool resume` has left %v with an earlier import of %s", p, short(c.PublicKey))
 				}
 			}
+			if len(behind) > f(len(c.Members)) {
+				w.fail("history lost: `pool resume` succeeds, and %v have an earlier import of %s", behind, short(c.PublicKey))
+			}
 		}
 	})
+}
+
+// cannotRead reports whether a fault keeps a certificate's switch from a process. One whose clock is slow takes no block
+// from its future.
+func (p *process) cannotRead(c *manifest.Certificate) bool {
+	return p.readsBadly || p.liedTo || p.clock.Load() < 0 && p.logs.Final(c.Pool).Backs(c) != nil
 }
 
 // checkMembersAgree runs after the faults have ended, and before any command. A member has each import that an honest
