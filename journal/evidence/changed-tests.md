@@ -918,7 +918,7 @@ That reader's own changes follow. Another has read the first two, and found them
 | `TestThePoolSeesEachCase/slashed` | The key joins the chain before its import, and not after | An import now returns after finality, so the validator was still pending when it voted twice, and no chain slashes a pending one. The slots and the expected report are the same |
 | `TestASmallChangeLeavesALargePoolsClusterFileAsItIs` | deleted | Its subject is gone: a pool of any size gets its cluster file written |
 | `TestAPoolsCommandKeepsWhatItDoesNotName` | A list as people type it goes to `pool bar`, since `pool witnesses` is gone | It now checks the names in the answer too |
-| `TestAThiefsAttemptsDoNotBlockANewcomer` | **Weaker, and the product with it.** After eight attempts by a thief of the hot key, the move fails until they expire or the guardian names a new hot key | A member must keep each share whose switch could still land. The test follows both cures that the error names |
+| `TestAThiefsAttemptsDoNotBlockANewcomer` | **Weaker, and the product with it.** After eight attempts by a thief of the hot key, the move fails until they expire or the guardian names a new hot key | A member must keep each share whose switch could still land. It has its old last check again, and is marked as [M165](../bugs/M165.md). The weaker form is `TestEachCureForAThiefsAttemptsWorks` |
 | `TestAStolenHotKeyMovesNoShare…`, `TestAThiefsKeyDoesNotPassForTheImport`, `TestOtherMembersUnderAMandatesTicket…`, `TestOneTicketDoesNotBypassTheCapacity` | The thief sends records to the chain, with the best proof that it can make. It asks for no handover, since no such step exists | Members still store no limit, take no certificate and sign no exit or deposit |
 | `TestARestoredMemberObeysNoReplacedGuardian` | The member's execution node is down, where its peers were cut off. A third case has that node as old as the vault | It first shows that the stolen keys work |
 | `TestTheNewHotKeyDoesNotWaitBehind…` | The resharing is open, and not stopped at its limit | A stopped one needs no command any more. An open one needs every step |
@@ -954,7 +954,7 @@ Nobody but their author has checked these yet. No check, rate, seed or slot leng
 
 ## The migration in any order
 
-These came with [the opening that names the old log's end](../decisions/migration.md). Nobody but their author has checked them yet.
+These came with [the opening that names the old log's end](../decisions/migration.md). A second reader's verdicts follow the table.
 
 | Change | Why |
 |---|---|
@@ -968,6 +968,21 @@ These came with [the opening that names the old log's end](../decisions/migratio
 | `TestAnAlteredFileOfTheOldLogIsRefused` | Records with no opening are now void, and no error. The case has an opening for another end |
 | `lab/released` signs no closing entry | All operators upgrade first, and the status and an exit must work before the migration |
 | The samples of the lane's mandate, entry, state and mandate file, of `show-exits`, and of the stored old logs' terms | Written anew. No release has them |
+
+A model that wrote none of these read the tests' diffs in `d022a540`, and `pool/migration`'s in `722a0b10`. It did not read the samples, and ran none of these mutants.
+
+| Change | Verdict |
+|---|---|
+| `model/chainlog` | **Looser than its row says.** The properties `same_terms` and `nothing_stranded` went too. `same_end` takes the place of the first among upgraded readers only. Nothing in the model follows the second, and a key with an unfinished move can now be left able only to exit. Locks, hidden entries and the order of upgrades are new |
+| `model/lastvote` | The four names are the same, and two meanings are not. `no_surround` now covers every member, but only a last vote from before the check. `no_false_alarm` now ends once the committee signs. Both fit the present rule. `sighting_holds` is stricter, and each control has its property |
+| `TestWhenAPoolMayMigrate` | Looser as its row says, and in one more case: a move with no certificate was a refusal, and is now finished or a doubt. Stricter: each draft must open a lane, and one silent witness refuses |
+| `TestAPoolMigratesWithoutAtMostFWitnesses` | Looser as its row says, and sound: the opening still needs 2f + 1 signed ends, and the model's thief opens the lane beside a witness that has not upgraded |
+| The fold's tests | As strict. Six spoiled openings, and readers with a longer and a shorter log, are new |
+| `FuzzEntries`, which had no row | **It had lost a check,** that the snapshot of a migrated log opens. That is back |
+| `TestMigration` | As strict before the opening. After it, one entry looser, as `strictVault` requires. It has six cases for one |
+| `TestRestoredFolderFindsTheLane…` | Stricter: three folders must have no view, where one had to |
+| `TestAnAlteredFileOfTheOldLogIsRefused` | Looser as its row says, and right: a stranger can put such records on a true lane |
+| `lab/released` | Stricter in the status and the exit. Its operators no longer have to fetch a last entry from one of them. `node/logkeeper` still tests that |
 
 ## Walk-throughs and passes
 
@@ -1002,7 +1017,7 @@ Each marked test was read, and its story told again with the same faults and the
 | M88 | One operator is late once, and a liar then stops all changes | **New:** `TestAMemberThatWasLateOnceStopsNoChangeBesideALiar` | Closed. It had no test |
 
 One harder form of S128 was tried, and does sign: the second import dies at its switch, and three members then start with nodes that stand still before that block. They vote under the new history.
-That import was never done, and the design promises a history only from its certificate on. So that case was not kept.
+That import was never done, and the design promises a history only from its certificate on. [S128](../bugs/S128.md) names the two tests that now hold that limit.
 
 ### The tests that had become looser
 
@@ -1047,17 +1062,35 @@ The cases that are not listed have kept their names in `pool/coordinator`.
 - The changed files of `lab/virtual`, `lab/released` and `e2e` were compared line by line, but for the end of `wrongfields`. Their later moments and longer runs come from finality, and no other limit had moved.
 - The deleted tests of takeovers and witnesses were judged by their names and comments. So were the rewritten tests of `keys/poolstate` and `node/keymanager`. The rows on the fold, on a pool's commands and on claims were judged by their tables.
 - Not ported: the view of "a handover with no certificate" in the doctor and the metrics, of which only the status is still tested; and that a member with a full log says so when it refuses a handover.
-- `TestAThiefsAttemptsDoNotBlockANewcomer` stays weaker, as its row says. So do two rows of "The migration in any order", whose code this reader has not seen.
+- Two rows of "The migration in any order" stay weaker. This reader has not seen their code.
 
 ### Changed by this reader
 
-Nobody else has checked these.
+A second reader's verdicts follow the table.
 
 | Change | Why |
 |---|---|
 | Two of each ten histories are of two new kinds, in the place of one of three with old disks and one of two plain ones | To reach the edge of the assumptions, and a contest for a claim |
 | The histories' staker imports a key again after `pool discard`, and where a second import has lost its shares | Seeds 2,200,794, 2,201,200 and 2,301,204 failed since it did not run what the errors told it to. Each passes once it does |
 | A member whose node has lied may hold a first certificate that the chain lacks, if such members are too few to sign | Forks now have records, and a first generation takes only the member's own reading |
+
+Another model read these in `2807856b`, `e20a4745` and `41d967f7`.
+
+| Change | Verdict |
+|---|---|
+| Two new kinds | No kind is lost. A sweep has a third fewer histories with old disks, and half as many plain ones |
+| The staker imports again | As strict. The imports come after the faults, the errors name them, and the last checks are the same |
+| A first certificate on a lying node's word | Looser, and right. It covers only generation 0 and a member that was lied to. The sharing counts again once one other member has it, or once its holders and the cheats make a threshold |
+| `isLive`, which had no row | A cheat's share now never counts until the faults end, where it counted whenever that operator was not cheating. Not judged further |
+
+### The judge of `pool resume`, after seed 3,102,424
+
+This has had no second reader.
+
+| Change | Why |
+|---|---|
+| **Looser:** a member that the command names may also lack the certificate if its clock is slow and its own final log does not back that certificate | It takes no block from its future, since one would give views of starts that have yet to come. So it is as blind as one with a faulty node, which was excused already |
+| **Stricter:** a run that succeeds may leave at most f members of a key behind | Any number was excused before. That bound is what keeps the earlier generation from signing |
 
 ## The runs on a real chain
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	. "github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/samples"
@@ -75,6 +76,12 @@ func FuzzEntries(f *testing.F) {
 		}
 		if _, err := testpool.Must(Verify(usualDefinition, r.Entries)).Carry(r.Opening()); err != nil {
 			t.Errorf("a log that folds cannot be migrated: %v", err)
+		}
+		// The drawn entry may have replaced the guardian whose key we have.
+		if p := r.Lane(); p.Land(oldlog.Seal(p, r.Opening(), testpool.GuardianKey)) == nil {
+			if _, err := poolstate.Restore(usualDefinition, 0, p.State.Snapshot()); err != nil {
+				t.Errorf("the snapshot of a migrated log does not open: %v", err)
+			}
 		}
 	})
 }
