@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/migrate"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
@@ -27,6 +28,17 @@ import (
 // status tells the owner to migrate. To those folders the first opening is a stranger's record, and so is the stop.
 func TestARestoredPoolDoesNotMigrateASecondTime(t *testing.T) {
 	t.Parallel()
+	migrateTwice(t, migration.Choices{})
+}
+
+// The owner is mistaken, or a thief has the keys of the guardian that was replaced.
+func TestAFormerGuardiansWordDoesNotMigrateAPoolASecondTime(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "S170", "the pool has voted in epoch")
+	migrateTwice(t, migration.Choices{NeverMigrated: true})
+}
+
+func migrateTwice(t *testing.T, second migration.Choices) {
 	revive(t, "943b0e31", func(r *revival) {
 		r.startChain()
 		key, history := r.migrateAndStopACopy()
@@ -35,7 +47,7 @@ func TestARestoredPoolDoesNotMigrateASecondTime(t *testing.T) {
 		}
 		time.Sleep(2 * epoch)
 		r.connect()
-		if err := r.pool.Migrate(r.ctx, migration.Choices{}, vault.Light, func(*migration.OldLog) {}); !errors.Is(err, poolstate.ErrLaneUsed) {
+		if err := r.pool.Migrate(r.ctx, second, vault.Light, func(*migration.OldLog) {}); !errors.Is(err, poolstate.ErrLaneUsed) {
 			r.Errorf("the second migration gives %v", err)
 		}
 		time.Sleep(6 * epoch)

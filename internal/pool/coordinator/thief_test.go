@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/calls"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
@@ -160,19 +161,32 @@ func TestAThiefsKeyDoesNotPassForTheImport(t *testing.T) {
 	})
 }
 
-// A member must keep each share whose switch could still land, and keeps only so many of one key.
+// spendAMovesAttempts leaves the replacement of operator 4 open, and has the thief deal it ten times.
+func (w *world) spendAMovesAttempts() {
+	w.create(four)
+	w.cutAt(keyapi.Open.Name, nil, func() { must(w.pool.Replace(w.Context(), 4, 5)) })
+	for range 10 {
+		_, _ = w.dealAsThief(w.openSession())
+	}
+}
+
 func TestAThiefsAttemptsDoNotBlockANewcomer(t *testing.T) {
+	known.Bug(t, "M165", "whose switches have yet to expire")
+	shape{operators: 5, capacity: 1}.run(t, func(w *world) {
+		w.spendAMovesAttempts()
+		w.done(w.pool.Replace(w.Context(), 4, 5))
+	})
+}
+
+// A member must keep each share whose switch could still land, and keeps only so many of one key.
+func TestEachCureForAThiefsAttemptsWorks(t *testing.T) {
 	for advice, follow := range map[string]func(*world){
 		"wait":         func(w *world) { w.pass(poolstate.MaxExpiry + poolstate.Lead) },
 		"pool hot-key": func(w *world) { must(w.pool.ReplaceHotKey(w.Context(), vault.Light)) },
 	} {
 		t.Run(advice, func(t *testing.T) {
 			shape{operators: 5, capacity: 1}.run(t, func(w *world) {
-				w.create(four)
-				w.cutAt(keyapi.Open.Name, nil, func() { must(w.pool.Replace(w.Context(), 4, 5)) })
-				for range 10 {
-					_, _ = w.dealAsThief(w.openSession())
-				}
+				w.spendAMovesAttempts()
 				w.fails(advice, must(w.pool.Replace(w.Context(), 4, 5)))
 				follow(w)
 				w.done(w.pool.Replace(w.Context(), 4, 5))
