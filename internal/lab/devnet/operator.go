@@ -109,7 +109,9 @@ func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) e
 // seams returns base with the briefing's faults, its adversary and its record of partials. base.FS must be set.
 func (b *briefing) seams(base operator.Seams, log *slog.Logger, fail func(error)) (operator.Seams, error) {
 	seams := base
-	seams.Now = b.Timetable.Now
+	if len(b.Timetable.Faults.Doing(scenario.Clock)) > 0 {
+		seams.Now, seams.WatchClock = b.Timetable.Now, nil
+	}
 	seams.FS = func(dir string) (disk.FS, error) {
 		folder, err := base.FS(dir)
 		if err != nil {

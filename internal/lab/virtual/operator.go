@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -174,6 +175,11 @@ func (o *Operator) Resume() {
 // SetClock puts the operator's wall clock off by an offset, also for its later processes. Zero puts it right.
 func (o *Operator) SetClock(offset time.Duration) {
 	o.clockOffset.Store(int64(offset))
+	o.mu.Lock()
+	for _, p := range o.processes {
+		wait.Signal(p.clockSet)
+	}
+	o.mu.Unlock()
 	o.network.end(&o.wrongClock)
 	if offset != 0 {
 		o.wrongClock = o.network.beginScripted(o.ID, scenario.Clock, scenario.Details{OffsetMS: offset.Milliseconds()})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/memnet"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -20,12 +21,16 @@ import (
 // monotonic is the monotonic clock of every machine. They all booted a day before slot 0.
 func monotonic() time.Duration { return time.Since(zero) + 24*time.Hour }
 
+// wall is the true time. Like a real wall clock, it says nothing of the monotonic one.
+func wall() time.Time { return time.Now().Round(0) }
+
 // process is one call of operator.Run, with a host of its own on the network.
 type process struct {
 	host      *memnet.Host
 	cancel    context.CancelFunc
 	stopAsked chan struct{}
 	askOnce   sync.Once
+	clockSet  chan struct{}
 
 	killed    atomic.Bool
 	endedByUs atomic.Bool // so its exit is no crash
@@ -39,7 +44,7 @@ func (o *Operator) spawn(dir, name string, syncedCopy faults.SyncedCopy) *proces
 	n := o.network
 	ctx, cancel := context.WithCancel(n.ctx)
 	p := &process{host: n.wires.Host(o.machine), cancel: cancel, exited: make(chan struct{})}
-	p.stopAsked = make(chan struct{})
+	p.stopAsked, p.clockSet = make(chan struct{}), make(chan struct{}, 1)
 	o.mu.Lock()
 	o.processes = append(o.processes, p)
 	o.mu.Unlock()
@@ -72,7 +77,7 @@ func (o *Operator) run(ctx context.Context, p *process, dir, name string, synced
 	log := config.OpenLog(logFile)
 	defer log.Close()
 
-	base := operator.Seams{Sockets: p.host, Monotonic: p.monotonic, FS: p.openFolder}
+	base := operator.Seams{Sockets: p.host, Monotonic: p.monotonic, FS: p.openFolder, Now: wall, WatchClock: p.watchClock}
 	seams, err := n.stage.Seams(o.ID, syncedCopy, base, log.Logger, func(err error) { n.T.Error(err) })
 	if err != nil {
 		return err
@@ -95,6 +100,14 @@ func (n *Network) logPath(name string) string { return filepath.Join(n.Dir, logs
 func (p *process) monotonic() time.Duration {
 	p.host.AwaitThaw()
 	return monotonic()
+}
+
+// watchClock does what the kernel does for wallclock.Watch.
+func (p *process) watchClock(ctx context.Context, set func()) error {
+	for wait.ForSignal(ctx, p.clockSet) {
+		set()
+	}
+	return nil
 }
 
 // kill cuts the process off from the network and from its slashing store, and then ends it.
