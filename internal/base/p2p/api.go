@@ -56,6 +56,9 @@ type Config struct {
 	Log      *slog.Logger    // nil discards
 	// Overdue is asked each time that a frame is about to leave, and has it dropped. It must not block. Nil drops none.
 	Overdue func(frame []byte) bool
+	// OnChange is called whenever Peers, Linked or Unlinked of the Stats may have changed. It may be nil.
+	// It must not block, or call the links.
+	OnChange func()
 }
 
 // Handler receives what the links bring. It is called from many goroutines,

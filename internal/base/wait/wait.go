@@ -33,3 +33,14 @@ func ForSignal(ctx context.Context, c <-chan struct{}) bool {
 		return false
 	}
 }
+
+// ForSignalWithin waits for a Signal, and reports false if d passed or ctx ended first.
+func ForSignalWithin(ctx context.Context, c <-chan struct{}, d time.Duration) bool {
+	select {
+	case <-c:
+		return true
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return false
+}

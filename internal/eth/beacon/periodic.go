@@ -94,7 +94,7 @@ func (f *follower) followPolicies(ctx context.Context) {
 	for epoch := f.nextBlocksEpoch(); ; {
 		_, due := f.chain.Window(duty.KindProposal, f.chain.FirstSlot(epoch+1)-1)
 		select {
-		case <-time.After(min(due.Sub(f.now()), f.chain.SlotLength)): // the clock may be set meanwhile
+		case <-time.After(min(due.Sub(f.now()), f.chain.UntilDue(f.now(), 1))): // the clock may be set meanwhile
 		case <-ctx.Done():
 			return
 		}

@@ -60,6 +60,18 @@ func (c *Chain) Start(s Slot) time.Time { return c.Genesis.Add(time.Duration(s) 
 // Due returns the moment from which nothing slashable may be signed for a slot, and aggregation starts.
 func (c *Chain) Due(s Slot) time.Time { return c.Start(s).Add(c.DeadlineIn(s)) }
 
+// UntilDue returns how long it is until the next Due of a slot whose number is a multiple of every.
+// An operator is awake then anyway, so periodic jobs that wait for this cost no waking of their own.
+// The result is that many slots at most, also before genesis, since the clock may be set meanwhile.
+func (c *Chain) UntilDue(now time.Time, every Slot) time.Duration {
+	slot, _ := c.SlotAt(now)
+	slot -= slot % every
+	if !now.Before(c.Due(slot)) {
+		slot += every
+	}
+	return min(c.Due(slot).Sub(now), time.Duration(every)*c.SlotLength)
+}
+
 // EpochOf returns the epoch that holds a slot.
 func (c *Chain) EpochOf(s Slot) Epoch { return Epoch(uint64(s) / c.SlotsPerEpoch) }
 

@@ -280,6 +280,7 @@ func (p *process) Chain() *duty.Chain                                { return p.
 func (p *process) NoLiveness() bool                                  { return false }
 func (p *process) Fenced() []duty.ValidatorIndex                     { return nil }
 func (p *process) PeerStats(manifest.Digest) map[id]keyapi.PeerStats { return nil }
+func (p *process) Lies(manifest.Digest) map[id]uint32                { return nil }
 func (p *process) ExpectHandovers()                                  {}
 
 func (p *process) Unlinked() (unlinked []id) {

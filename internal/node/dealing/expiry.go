@@ -20,7 +20,7 @@ import (
 
 // Run drops the pending shares whose switches have expired unused, until ctx ends.
 func (d *Dealer) Run(ctx context.Context) {
-	for wait.Sleep(ctx, 2*d.SyncInterval()) {
+	for wait.Sleep(ctx, d.UntilSync()+d.SyncInterval()) {
 		for _, pool := range d.Logs.Pools() {
 			if err := d.dropExpired(ctx, pool); err != nil {
 				d.Log.Error("expired shares are not dropped; we try again", "error", err)

@@ -39,6 +39,9 @@ type Config struct {
 	ChainTimeout time.Duration
 	// OnChain is called on the loop, once, just before the engine starts. It may change the chain's deadlines. An error stops the operator.
 	OnChain func(*duty.Chain) error
+	// OnSetback is called when something may have begun to keep the operator or a peer from signing.
+	// It may be called anywhere, must not wait, and may be nil.
+	OnSetback func()
 }
 
 // Folder is what takes a while to open. The driver asks for the chain meanwhile.
@@ -86,6 +89,9 @@ type Driver struct {
 // no other process of the operator can be running. Nothing happens until the loop calls Start.
 func New(cfg Config) *Driver {
 	cfg.Seams.fillDefaults()
+	if cfg.OnSetback == nil {
+		cfg.OnSetback = func() {}
+	}
 	d := &Driver{cfg: cfg, platform: cfg.Platform, clock: recovery.NewClock(cfg.Platform.Now(), cfg.MaxClockSkew)}
 	d.tick = func() { d.step(engine.Tick{}) }
 	return d
@@ -107,7 +113,17 @@ func (d *Driver) step(event engine.Event) {
 	d.platform.SetAlarm(d.machine.Wake().Sub(now.Wall)-(d.platform.Now().Mono-now.Mono), d.tick)
 	d.stateMu.Lock()
 	defer d.stateMu.Unlock()
+	wasHindered := isHindered(&d.state)
 	d.state = d.honest.State()
+	if !wasHindered && isHindered(&d.state) {
+		d.cfg.OnSetback()
+	}
+}
+
+// isHindered reports whether the engine knows of something that keeps it from a duty.
+func isHindered(s *engine.State) bool {
+	starting := !s.Placed || s.Slot <= s.StartSlot
+	return starting || s.ClockWrong || s.NodesSilent || s.DutiesUnknown || s.StoreFailing || s.Fenced+s.Uncleared > 0
 }
 
 func (d *Driver) perform(action engine.Action) {

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/node/tracker"
@@ -24,6 +25,10 @@ func (d *Driver) BadSlots() uint64 { return d.badSlots.Load() }
 // settle gives the tracker the duties that are over, and logs one line for all the misses among them.
 func (d *Driver) settle(traces []engine.DutyTrace) {
 	missed, example := d.duties.Settle(traces)
+	unsynced := func(t engine.DutyTrace) bool { return t.Unsynced }
+	if missed > 0 || d.duties.MayHaveAbsentees() || slices.ContainsFunc(traces, unsynced) {
+		d.cfg.OnSetback()
+	}
 	if missed == 0 {
 		return
 	}

@@ -82,6 +82,7 @@ func (d *Driver) continueStop(s *stop) {
 	s.idle = reason == ""
 	if reason != "" && reason != d.Stopping() {
 		d.stopping.Store(&reason)
+		d.cfg.OnSetback()
 		d.cfg.Log.Info("stopping: " + reason + ". That takes four slots at most; a second signal stops us at once")
 	}
 	d.platform.After(min(d.chain.Span(duty.StopPause), s.giveUp-now.Mono), func() { d.continueStop(s) })

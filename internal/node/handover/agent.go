@@ -119,7 +119,7 @@ func (a *Agent) Run(ctx context.Context) {
 			// With nobody to ask, only a log or the next epoch can bring work.
 			pause = time.Until(nextRound)
 			if pause <= 0 {
-				pause = min(chain.Start(chain.FirstSlot(now+1)).Sub(a.Host.Now()), a.SyncInterval())
+				pause = min(chain.Start(chain.FirstSlot(now+1)).Sub(a.Host.Now()), a.UntilSync())
 			}
 		}
 		select {

@@ -31,6 +31,8 @@ type Host interface {
 	Fenced() []duty.ValidatorIndex
 	// PeerStats says, by local id, how the other members have done in one pool's duties.
 	PeerStats(pool manifest.Digest) map[cluster.OperatorID]keyapi.PeerStats
+	// Lies has those Faults of PeerStats that are not zero, and is cheaper.
+	Lies(pool manifest.Digest) map[cluster.OperatorID]uint32
 	// Unlinked returns the local ids of the peers to which we have no link that answers.
 	Unlinked() []cluster.OperatorID
 
@@ -82,12 +84,22 @@ func (e Env) Present() sharedb.Present {
 	return sharedb.Present{Epoch: epoch, Known: err == nil && e.Host.Placed()}
 }
 
+const syncSlots = 4
+
 // SyncInterval is how often to ask again for what is not urgent.
 func (e Env) SyncInterval() time.Duration {
 	if chain := e.Host.Chain(); chain != nil {
-		return 4 * chain.SlotLength
+		return syncSlots * chain.SlotLength
 	}
 	return 5 * time.Second
+}
+
+// UntilSync is SyncInterval at most. It ends at the same moment for all parts, at which the operator is awake anyway.
+func (e Env) UntilSync() time.Duration {
+	if chain := e.Host.Chain(); chain != nil {
+		return chain.UntilDue(e.Host.Now(), syncSlots)
+	}
+	return e.SyncInterval()
 }
 
 // InParallel answers questions on several goroutines, for work that takes curve arithmetic. Duties come first: once the

@@ -16,7 +16,7 @@ import (
 
 // watch knows for how long we have found each fellow member dead, or a cheat.
 //
-// The watch looks once in each slot, and counts its looks. It reads no clock, and saves nothing. So a clock that steps
+// The watch looks once in each slot, and counts its looks. It measures with no clock, and saves nothing. So a clock that steps
 // and a process that stands still add no time, and a restart begins at zero.
 type watch struct {
 	env keyenv.Env
@@ -52,11 +52,13 @@ func (w *watch) run(ctx context.Context) {
 	var contents *sharedb.Contents
 	var fellows map[manifest.Digest]fellowship
 	for ctx.Err() == nil {
-		period := time.Second
+		period, pause := time.Second, time.Second
 		if chain := w.env.Host.Chain(); chain != nil {
-			period = chain.SlotLength
+			// The wall clock only chooses a moment at which the operator is awake. It can take little off a pause.
+			least := chain.SlotLength * 7 / 8
+			period, pause = chain.SlotLength, least+chain.UntilDue(w.env.Host.Now().Add(least), 1)
 		}
-		wait.Sleep(ctx, period)
+		wait.Sleep(ctx, pause)
 		if latest := w.env.ShareDB.Contents(); latest != contents {
 			contents = latest
 			fellows = fellowsOf(contents)
@@ -119,14 +121,14 @@ func (w *watch) lookAt(pool manifest.Digest, members, unlinked []cluster.Operato
 		caughtFor:   map[cluster.OperatorID]time.Duration{},
 		lies:        map[cluster.OperatorID]uint32{},
 	}
-	stats := w.env.Host.PeerStats(pool)
+	lies := w.env.Host.Lies(pool)
 	for _, id := range members {
 		if slices.Contains(unlinked, id) {
 			now.unlinkedFor[id] = 0
 		}
-		if stats[id].Faults > 0 {
+		if lies[id] > 0 {
 			now.caughtFor[id] = 0
-			now.lies[id] = stats[id].Faults
+			now.lies[id] = lies[id]
 		}
 	}
 	// In an outage, the fault may be our own. Afterwards each member has the whole time again to come back.

@@ -385,6 +385,14 @@ func (m *member) PeerStats(manifest.Digest) (stats map[id]keyapi.PeerStats) {
 	return stats
 }
 
+func (m *member) Lies(pool manifest.Digest) map[id]uint32 {
+	lies := map[id]uint32{}
+	for peer, stats := range m.PeerStats(pool) {
+		lies[peer] = stats.Faults
+	}
+	return lies
+}
+
 func (m *member) CurrentSlot(context.Context) (beacon.Slots, error) {
 	slot, _ := m.w.chain.SlotAt(time.Now())
 	return beacon.Slots{Earliest: slot, Latest: slot}, nil

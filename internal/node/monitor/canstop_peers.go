@@ -55,8 +55,9 @@ func (p Peer) isSound() bool            { return p.Profile != nil && p.Profile.S
 func (p Peer) isOtherwiseUnsound() bool { return p.Linked && !p.isSound() && !p.lacksShares() }
 
 // Fitness returns what the peers need to know of us for their own advice. Our last vote shows them none of it.
+// It is called in every slot, on a snapshot that has only the facts of the halts and of the lines below.
 func (s Snapshot) Fitness() profiles.Fitness {
-	r := &review{Snapshot: s, peers: s.rankPeers()}
+	r := &review{Snapshot: s}
 	r.runChecks(halt)
 	f := profiles.Fitness{LacksShares: s.Lacking > 0, Unlinked: map[cluster.OperatorID][]cluster.OperatorID{}}
 	f.Sound = !r.halted() && !s.nodesHang() && s.Lacking+s.Fenced+s.Uncleared == 0 && s.Stopping == ""

@@ -13,7 +13,7 @@ import (
 // To add a concern, add a line here, and put its facts into the Snapshot. A cause goes before what follows from it,
 // but among the warnings what puts duties at risk goes first, and chores go last: the first concern is the headline.
 // Every view and the alert rules then have the concern. The tests ask for a row of their own, and a row in
-// docs/outcomes.md.
+// docs/outcomes.md. The facts of a halt also belong in the smaller snapshot that the operator makes for Fitness.
 var catalogue = []check{
 	{name: "no_chain", severity: halt, find: noChain, beforeChain: true},
 	{name: "no_beacon_node", severity: halt, find: noBeaconNode},

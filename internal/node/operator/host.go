@@ -88,7 +88,7 @@ func (o *operator) askAboutLimit(question engine.Event) error {
 
 // Unlinked implements keyenv.Host.
 func (o *operator) Unlinked() (peers []cluster.OperatorID) {
-	for _, id := range o.links.Stats().Unlinked {
+	for _, id := range o.countLinks().Unlinked {
 		peers = append(peers, cluster.OperatorID(id))
 	}
 	return peers
@@ -103,4 +103,9 @@ func (o *operator) PeerStats(pool manifest.Digest) map[cluster.OperatorID]keyapi
 		}
 	}
 	return seen
+}
+
+// Lies implements keyenv.Host.
+func (o *operator) Lies(pool manifest.Digest) map[cluster.OperatorID]uint32 {
+	return o.driver.Outcomes().Lies(pool)
 }

@@ -2,26 +2,41 @@ package operator
 
 import (
 	"context"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
-// askMissedPeers asks each peer that has a link, and was absent in its last attestation with us, whether it hears us.
-// If its frames go nowhere, that is how it finds out. It also keeps the peers told of whether they can count on us.
-func (o *operator) askMissedPeers(ctx context.Context) {
-	isLinked := func(peer cluster.OperatorID) bool { return o.links.VersionOf(p2p.ID(peer)) > 0 }
-	for wait.Sleep(ctx, o.config.pace()) {
-		var missed []cluster.OperatorID
-		for peer, seen := range o.driver.Outcomes().Peers(nil) {
-			if seen.Conduct == tracker.Absent && isLinked(peer) {
-				missed = append(missed, peer)
-			}
+// keepPeersTold keeps the peers told of whether they can count on us, and asks those that we have missed.
+// While all is well it looks once in each slot, and soon after any sign of a change.
+func (o *operator) keepPeersTold(ctx context.Context) {
+	for pause := o.config.pace(); wait.Sleep(ctx, pause); {
+		fitness := o.observeFitness().Fitness()
+		o.profiles.SetFitness(fitness)
+		asking := o.askMissedPeers()
+		switch {
+		case asking || !fitness.Sound:
+			pause = o.config.pace()
+		case wait.ForSignalWithin(ctx, o.fitnessInDoubt, o.untilDue(0)):
+			// Much passes in a moment, as when an epoch's lists are fetched. That is worth no frame to every peer.
+			pause = min(o.config.pace()/2, o.untilDue(0))
+		default:
+			pause = 0
 		}
-		o.profiles.SetFitness(o.Observe().Fitness())
-		o.profiles.Ask(missed)
-		o.profiles.Recheck(isLinked)
 	}
+}
+
+// doubtFitness has keepPeersTold look soon. It never waits.
+func (o *operator) doubtFitness() { wait.Signal(o.fitnessInDoubt) }
+
+// askMissedPeers asks each peer that has a link, and was absent in its last attestation with us, whether it hears us.
+// If its frames go nowhere, that is how it finds out. The result says whether anybody may have to be asked again.
+func (o *operator) askMissedPeers() (asking bool) {
+	isLinked := func(peer cluster.OperatorID) bool { return o.links.VersionOf(p2p.ID(peer)) > 0 }
+	missed := slices.DeleteFunc(o.driver.Outcomes().Absentees(), func(peer cluster.OperatorID) bool { return !isLinked(peer) })
+	o.profiles.Ask(missed)
+	o.profiles.Recheck(isLinked)
+	return len(missed) > 0 || slices.ContainsFunc(o.profiles.UnheardBy(), isLinked)
 }

@@ -48,7 +48,7 @@ func damagedPoolFiles(dir string, isSound func(path string) bool) (damage []stri
 
 func (o *operator) watchPoolFiles(ctx context.Context) {
 	o.checkPoolFiles()
-	for wait.Sleep(ctx, poolFilesPause) {
+	for wait.Sleep(ctx, o.untilDue(poolFilesPause)) {
 		o.checkPoolFiles()
 	}
 }

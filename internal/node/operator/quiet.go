@@ -19,16 +19,16 @@ const overloadSlots = 64
 func (o *operator) collectWhenQuiet(ctx context.Context) {
 	var badSlots uint64
 	slotsLeft := 0
-	for wait.Sleep(ctx, o.untilQuiet()) {
+	for wait.Sleep(ctx, o.untilDue(0)) {
+		if live, _ := heapSizes(); live > 2*ampleHeap && o.Chain() != nil {
+			wait.Sleep(ctx, o.Chain().Span(duty.SubmitPause)) // until the deadline's misses are counted
+		}
 		slotsLeft = max(0, slotsLeft-1)
 		if now := o.driver.BadSlots(); now > badSlots {
 			badSlots = now
 			slotsLeft = overloadSlots
 		}
-		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-		metrics.Read(samples)
-		live := samples[0].Value.Uint64()
-		withGarbage := samples[1].Value.Uint64()
+		live, withGarbage := heapSizes()
 		large := live > 2*ampleHeap
 		needsRoom := large && slotsLeft > 0
 		changed := overloaded.Swap(needsRoom) != needsRoom
@@ -38,16 +38,18 @@ func (o *operator) collectWhenQuiet(ctx context.Context) {
 	}
 }
 
-// untilQuiet returns how long it is until the next deadline of attestations has passed, and its misses are counted.
-func (o *operator) untilQuiet() time.Duration {
+func heapSizes() (live, withGarbage uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64(), samples[1].Value.Uint64()
+}
+
+// untilDue returns how long a periodic job sleeps, so that it runs when attestations are due, and the operator is awake
+// anyway. The job's period is cut to whole slots, and is one slot at least.
+func (o *operator) untilDue(period time.Duration) time.Duration {
 	chain := o.Chain()
 	if chain == nil {
-		return 10 * time.Second
+		return max(period, 10*time.Second)
 	}
-	now := o.seams.Now().Add(-chain.Span(duty.SubmitPause))
-	slot, _ := chain.SlotAt(now)
-	if !now.Before(chain.Due(slot)) {
-		slot++
-	}
-	return min(chain.Due(slot).Sub(now), chain.SlotLength) // the clock may be set meanwhile
+	return chain.UntilDue(o.Now(), duty.Slot(max(1, period/chain.SlotLength)))
 }

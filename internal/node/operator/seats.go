@@ -20,6 +20,7 @@ func (o *operator) followShareDB(ctx context.Context) {
 		o.peerList.mu.Unlock()
 		o.platform.Post(o.driver.Reseat)
 		wait.Signal(o.upkeep)
+		o.doubtFitness()
 	}
 }
 

@@ -70,7 +70,8 @@ func (f *ChainFollower) Run(ctx context.Context, changed <-chan struct{}) {
 			f.Trouble(err)
 			again = time.After(f.Chain.Span(duty.PollPause))
 		case waiting:
-			again = time.After(f.untilAttestationsDue())
+			// To save a large share database any sooner could delay the attestations.
+			again = time.After(f.Chain.UntilDue(f.Now(), 1))
 		}
 		select {
 		case <-again:
@@ -79,17 +80,6 @@ func (f *ChainFollower) Run(ctx context.Context, changed <-chan struct{}) {
 			return
 		}
 	}
-}
-
-// untilAttestationsDue returns the time until the next deadline for attestations. A poll waits until then, because saving
-// a large share database any sooner could delay those attestations.
-func (f *ChainFollower) untilAttestationsDue() time.Duration {
-	now := f.Now()
-	slot, _ := f.Chain.SlotAt(now)
-	if !now.Before(f.Chain.Due(slot)) {
-		slot++
-	}
-	return min(f.Chain.Due(slot).Sub(now), f.Chain.SlotLength)
 }
 
 // Poll does all the work that is possible now. It reports whether any validator still waits: for its index, for the end

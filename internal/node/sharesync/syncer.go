@@ -78,14 +78,15 @@ const presentPause = 500 * time.Millisecond
 func (y *Syncer) Run(ctx context.Context) {
 	again := time.NewTimer(time.Second)
 	defer again.Stop()
-	var rested <-chan time.Time       // nil unless we rest from following the logs
+	var restEnds time.Time
+	var rested <-chan time.Time       // nil unless a change of the logs waits for that
 	var awaitPresent <-chan time.Time // of many policies, we can choose only once we know the epoch
 	follow := func() {
 		began := time.Now()
 		if err := y.followLogs(); err != nil {
 			y.Log.Error("a change of a pool's log is not in force here yet; we try again", "error", err)
 		}
-		rested = time.After(min(followersRest*time.Since(began), longestRest))
+		restEnds = time.Now().Add(min(followersRest*time.Since(began), longestRest))
 		if y.awaitsPresent() {
 			awaitPresent = time.After(presentPause)
 		}
@@ -98,18 +99,19 @@ func (y *Syncer) Run(ctx context.Context) {
 		select {
 		case <-rested:
 			rested = nil
+			follow()
 		case <-y.inbox.filled:
 			if saving := y.handlePeerEvents(y.inbox.drain()); saving > 0 {
 				wait.Sleep(ctx, keyenv.RestAfter(saving))
 			}
 		case <-stale:
-			follow()
+			rested = time.After(time.Until(restEnds))
 		case <-awaitPresent:
 			follow()
 		case <-again.C:
 			follow()
 			y.syncWithPeers()
-			again.Reset(y.SyncInterval())
+			again.Reset(y.UntilSync())
 		case <-ctx.Done():
 			return
 		}

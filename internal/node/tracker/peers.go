@@ -21,6 +21,8 @@ type peerHistory struct {
 	streaks   map[poolPeer]streak
 	served    map[peerSeat]duty.Epoch // of the last attestation that the peer did for a validator
 	sightings map[duty.ValidatorIndex]Sighting
+	anyAbsent bool                             // false only if no peer's present conduct is Absent
+	anyLies   bool                             // since the start
 	done      map[cluster.OperatorID]int       // attestations with us, since the start
 	linkedAt  map[cluster.OperatorID]time.Time // when a peer's last link came up
 }
@@ -85,6 +87,7 @@ type PeerConduct struct {
 func (h *peerHistory) turnTo(epoch duty.Epoch) {
 	if period := epoch / periodEpochs; h.now == nil || period != h.period {
 		h.period, h.past, h.now = period, h.now, map[poolPeer]peerCounts{}
+		h.anyAbsent = true // a lie that is now forgotten may have hidden an absence
 		maps.DeleteFunc(h.streaks, func(key poolPeer, _ streak) bool { return h.past[key].Duties == 0 })
 		maps.DeleteFunc(h.served, func(_ peerSeat, last duty.Epoch) bool { return last+1 < epoch })
 		maps.DeleteFunc(h.sightings, func(_ duty.ValidatorIndex, s Sighting) bool { return s.Epoch+1 < epoch })
@@ -99,6 +102,7 @@ func (t *Tracker) Caught(lie engine.Caught) {
 	key := poolPeer{lie.Pool, lie.Peer}
 	counts := t.peers.now[key]
 	counts.Lies++
+	t.peers.anyLies = true
 	t.peers.now[key] = counts
 	t.totals.Conducts[Lying]++
 }
@@ -124,6 +128,7 @@ func (h *peerHistory) add(e *entry, epoch duty.Epoch) {
 		switch conduct {
 		case Absent:
 			counts.Absent++
+			h.anyAbsent = true
 		case Late:
 			counts.Late++
 		}
@@ -144,8 +149,53 @@ func (r ConductCounts) plus(o ConductCounts) ConductCounts {
 func (t *Tracker) Peers(pool *[32]byte) map[cluster.OperatorID]PeerConduct {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	conducts, newest := map[cluster.OperatorID]PeerConduct{}, map[cluster.OperatorID]duty.Slot{}
+	return t.peers.conducts(pool)
+}
+
+// Absentees returns the peers whose conduct in Peers(nil) is Absent. It is cheap while there are none.
+func (t *Tracker) Absentees() (peers []cluster.OperatorID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.peers.anyAbsent {
+		return nil
+	}
+	for peer, seen := range t.peers.conducts(nil) {
+		if seen.Conduct == Absent {
+			peers = append(peers, peer)
+		}
+	}
+	t.peers.anyAbsent = len(peers) > 0
+	return peers
+}
+
+// MayHaveAbsentees is false only if Absentees would return none. It is always cheap.
+func (t *Tracker) MayHaveAbsentees() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.peers.anyAbsent
+}
+
+// Lies returns the lies that Peers counts in one pool, for each peer that has any.
+func (t *Tracker) Lies(pool [32]byte) map[cluster.OperatorID]uint32 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.peers.anyLies {
+		return nil
+	}
+	lies := map[cluster.OperatorID]uint32{}
 	for _, period := range []map[poolPeer]peerCounts{t.peers.past, t.peers.now} {
+		for key, counts := range period {
+			if counts.Lies > 0 && key.pool == pool {
+				lies[key.peer] += uint32(counts.Lies)
+			}
+		}
+	}
+	return lies
+}
+
+func (h *peerHistory) conducts(pool *[32]byte) map[cluster.OperatorID]PeerConduct {
+	conducts, newest := make(map[cluster.OperatorID]PeerConduct, len(h.now)), make(map[cluster.OperatorID]duty.Slot, len(h.now))
+	for _, period := range []map[poolPeer]peerCounts{h.past, h.now} {
 		for key, counts := range period {
 			if pool != nil && key.pool != *pool {
 				continue

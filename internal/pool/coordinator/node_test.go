@@ -215,6 +215,8 @@ func (n *node) PeerStats(manifest.Digest) map[id]keyapi.PeerStats {
 	return map[id]keyapi.PeerStats{id(n.caught.Load()): {Faults: 1}}
 }
 
+func (n *node) Lies(manifest.Digest) map[id]uint32 { return map[id]uint32{id(n.caught.Load()): 1} }
+
 func (n *node) Unlinked() (unlinked []id) {
 	for m, other := range n.w.nodes {
 		if p := n.current(); p != nil && (other.current() == nil || n.cutFrom.Load()>>m&1 == 1) {
