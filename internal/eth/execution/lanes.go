@@ -35,6 +35,17 @@ func (c *Client) Read(ctx context.Context, lane anchor.Lane, at Block) (Reading,
 	return Reading{at, tip}, nil
 }
 
+// HasLatestTip reports whether a lane ends in a tip as of the node's latest block. It takes one small request.
+// A failure counts as a no, since the Read that follows a no says what is wrong.
+func (c *Client) HasLatestTip(ctx context.Context, lane anchor.Lane, tip anchor.Tip) bool {
+	var answer Data
+	if c.call(ctx, &answer, "eth_call", NewMessage(anchor.TipCall(lane)), "latest") != nil {
+		return false
+	}
+	latest, err := anchor.DecodeTip(answer)
+	return err == nil && latest == tip
+}
+
 func (c *Client) laterTip(ctx context.Context, lane anchor.Lane, at Block, refusal error) (anchor.Tip, error) {
 	head, err := c.Head(ctx)
 	if err != nil || head.Hash == at.Hash {

@@ -38,6 +38,7 @@ var (
 func (p *pool) update(ctx context.Context) {
 	r := *p.published.Load()
 	spec := p.keeper.Spec()
+	p.hadSpec = !spec.IsZero()
 	if p.definition.SpecWithGenesis(spec.GenesisTime).GenesisTime != r.final.state.Genesis() {
 		p.archive.folded = r.final.state
 		r = p.load()

@@ -58,7 +58,9 @@ type check struct {
 	start    recovery.Start
 	question question
 	askedAt  map[cluster.OperatorID]time.Time
-	answers  map[cluster.OperatorID]answer
+	// unanimous says that each of the present peers had given our view, at the last look.
+	unanimous bool
+	answers   map[cluster.OperatorID]answer
 
 	view   *answer // ours, or nil
 	old    oldEnd  // by which that view goes
@@ -81,7 +83,8 @@ func newPool(c *Checker, id manifest.Digest) *pool {
 }
 
 func (p *pool) run(ctx context.Context) {
-	for wait.ForSignal(ctx, p.wake) {
+	var gathersUntil time.Time
+	for wait.ForSignal(ctx, p.wake) && wait.Sleep(ctx, time.Until(gathersUntil)) {
 		p.mu.Lock()
 		start, in := p.start, p.inbox
 		p.inbox = newInbox()
@@ -99,7 +102,7 @@ func (p *pool) run(ctx context.Context) {
 		p.mu.Lock()
 		p.wait = w
 		p.mu.Unlock()
-		wait.Sleep(ctx, max(gatherTime, time.Duration(len(p.peers))*gatherTimeForPeer))
+		gathersUntil = time.Now().Add(max(gatherTime, time.Duration(len(p.peers))*gatherTimeForPeer))
 	}
 }
 
@@ -117,6 +120,9 @@ func (p *pool) peersIn(state *poolstate.State) map[cluster.OperatorID]string {
 		}
 	}
 	p.peers, p.peersState, p.peersVault = peers, state, vault
+	if p.own != nil {
+		p.own.unanimous = false
+	}
 	return peers
 }
 
@@ -171,6 +177,9 @@ func (p *pool) checkOwn(
 	}
 
 	w := Wait{Pool: state.Definition.Name}
+	if own.unanimous && own.told != nil && len(in.answers) == 0 {
+		return w // as in nearly every slot
+	}
 	view := recovery.View{Start: start, Pool: p.id, OldRelease: map[cluster.OperatorID]bool{}}
 	view.Ended, view.Agreed = own.ended, map[cluster.OperatorID]bool{}
 	askAgain := time.Duration(state.Definition.ChainSpec.SlotMS) * time.Millisecond / 2
@@ -197,6 +206,7 @@ func (p *pool) checkOwn(
 	}
 	slices.Sort(w.Silent)
 	slices.Sort(w.Differing)
+	own.unanimous = len(view.Agreed) == len(peers)
 
 	if own.view == nil {
 		w.NoView = own.noView.Error()
