@@ -48,7 +48,7 @@ VIRTUAL := ./internal/lab/virtual ./internal/pool/coordinator ./internal/lab/his
 first-virtual-names := ACalmNetworkLands AMemberWithAnOldStore TwoClocksThatAreAMinute AnOperatorRefusesANodeOfAnother \
 	ASpareNodeTakesOver ThePoolReplacesADeadOperator AScenariosEventsAreCarriedOut EveryDutyCrossesTheGloasFork \
 	MembersThatKnowNoPool AKeySignsAgainAfterARestore AStoppedValidatorAttests AnExitOfFuluAndAnExitOfGloas \
-	ARelayedLinkBecomesDirect SettingsChangeWithNoRestart EveryConcernHasAFault \
+	ARelayedLinkBecomesDirect SettingsChangeWithNoRestart EveryConcernHasAFault TheBudgetOf \
 	ALifeFromPlanToExit Import$$ BadInputLosesNothing SamplesAreRead StepsOutOfOrder Stop$$ ATopUpGoesTo \
 	AGuardianOfTwoOfThree AMenderReplacesTheDeadAfter AnOlderOrLostStore ADealerOfBadShares HistoriesOfLeaving$$
 FIRST_VIRTUAL := $(call tests-named,$(first-virtual-names))
