@@ -116,8 +116,13 @@ func Lock(dir string) (io.Closer, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return f, nil
+	return heldLock{f}, nil
 }
+
+type heldLock struct{ *os.File }
+
+// Close unlocks first. A child process that is being started has a copy of the file, which would keep the lock.
+func (l heldLock) Close() error { return errors.Join(tryLock(l.File, syscall.LOCK_UN), l.File.Close()) }
 
 // CheckLock returns the error that Lock would, and makes nothing.
 func CheckLock(dir string) error {
