@@ -1,0 +1,72 @@
+package keymanager_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/node/keyenv"
+)
+
+// beginMany begins to move operator 4's seat to operator 5, for more than a few keys at once.
+func (p *pool) beginMany() (old, next []*dealt) {
+	for range keyenv.FewKeys + 2 {
+		old = append(old, p.create(1, 2, 3, 4))
+	}
+	p.until(old[len(old)-1].first)
+	for _, d := range old {
+		next = append(next, p.begin(d, 1, 2, 3, 5))
+	}
+	return old, next
+}
+
+// attestsNow reports whether the first third of a slot is under way.
+func (w *world) attestsNow() bool {
+	slot, _ := w.chain.SlotAt(time.Now())
+	return time.Since(w.chain.Start(slot)) < w.chain.SlotLength/3
+}
+
+func TestAHandoverOfManyKeysAsksForNoProofWhileAttestationsAreMade(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		_, next := p.beginMany()
+		var asked atomic.Int64
+		p.op[5].set(func() {
+			p.op[5].lie = func(q keyapi.SwitchQuestion) (keyapi.SwitchProgress, error) {
+				if q.WantsProof {
+					if asked.Add(1); p.attestsNow() {
+						p.Error("a proof was asked for while attestations were made")
+					}
+				}
+				return keyapi.SwitchProgress{}, nil
+			}
+		})
+		p.until(next[0].first - 1)
+		for _, d := range next {
+			p.expectCertified(d, d.first, 1, 2, 3, 4)
+		}
+		if asked.Load() == 0 {
+			p.Error("no proof was asked for")
+		}
+	})
+}
+
+func TestAnErasureOfManyKeysWaitsForTheAttestations(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		old, next := p.beginMany()
+		p.until(next[0].first)
+		time.Sleep(time.Until(p.startOf(next[0].first + 1)))
+		for range 2 { // one poll asks for the proofs, and the next one checks them
+			must(p.op[4].follower.Poll(p.Context()))
+			p.ticks(0)
+		}
+		if p.attestsNow() {
+			p.Error("all proofs were checked while attestations were made")
+		}
+		for _, d := range old {
+			if p.op[4].holds(d) {
+				p.Error("an old share is not erased")
+			}
+		}
+	})
+}
