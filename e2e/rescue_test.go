@@ -38,7 +38,8 @@ events:
 func TestReplacingRescuesACommitteeWithAByzantineAndADeadMember(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "replace.yaml")
-	if err := os.WriteFile(path, fmt.Appendf(nil, handoverScenario, *replaced, 14+*replaced/20), 0o600); err != nil {
+	// The switch may land in any of the first five epochs, and then takes four.
+	if err := os.WriteFile(path, fmt.Appendf(nil, handoverScenario, *replaced, 20+*replaced/20), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	r := start(t, path, "--keys", "dkg", "--no-partials") // the audit knows only the first share keys

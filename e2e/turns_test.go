@@ -26,8 +26,8 @@ const (
 
 	// Some tests take all the processor that they can get.
 	browserWork     = 2 * roomOfACore
-	walkThroughWork = roomOfACore // each of its commands derives a key from a password, and then waits for finality
-	stageWork       = 90          // five operators that restart, and a pool
+	walkThroughWork = roomOfACore * 9 / 10 // each of its commands derives a key from a password, and then waits for finality
+	stageWork       = 90                   // five operators that restart, and a pool
 )
 
 // usualLength stands for the length of a test that plays no scenario's file.
