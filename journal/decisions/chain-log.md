@@ -84,7 +84,7 @@ Its switches are off by default, and each shows one rule:
 | `Down`, `ChainID` | that a node shows its chain again after each loss of contact |
 | `Lag`, `StuckAt` | that a stale reading clears no start |
 | `NoHistory` | that omitted events are noticed, and that peers can stand in |
-| `CountsLate`, `Indexing`, `NoReceipts`, `AdvisesNoTip` | that the wallet gets on with [what real nodes answer](../evidence/interop.md#a-reading-of-the-wallet-and-the-clients) |
+| `CountsLate`, `Indexing`, `NoReceipts`, `EmptyBlocks`, `AdvisesNoTip` | that the wallet gets on with [what real nodes answer](../evidence/interop.md#a-reading-of-the-wallet-and-the-clients) |
 | `ForkAfter`, `Sparse`, `Finalizes` | a fork that finality has left, busy or not, and a node that lies |
 
 ## The operator's reading

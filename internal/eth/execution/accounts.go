@@ -86,3 +86,13 @@ func (c *Client) Receipt(ctx context.Context, transaction duty.Root) (r Receipt,
 	}
 	return r, err == nil, err
 }
+
+// Transactions returns the ids of the transactions in a block of the node's present chain.
+func (c *Client) Transactions(ctx context.Context, block uint64) ([]duty.Root, error) {
+	var b struct{ Transactions []duty.Root }
+	err := c.call(ctx, &b, "eth_getBlockByNumber", Quantity(block), false)
+	if err == nil && b.Transactions == nil {
+		err = c.failed("eth_getBlockByNumber", errors.New("the block lacks its list of transactions"))
+	}
+	return b.Transactions, err
+}

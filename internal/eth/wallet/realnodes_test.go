@@ -1,11 +1,14 @@
 package wallet_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/wallet"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 )
@@ -40,9 +43,63 @@ func TestALateReceiptCostsNothing(t *testing.T) {
 	})
 }
 
-func TestANodeWithNoReceiptsCannotEmptyTheAccount(t *testing.T) {
+func TestANodeWithNoReceiptsCostsNoCopy(t *testing.T) {
+	for name, trouble := range map[string]func(rig){
+		"at once":     func(rig) {},
+		"passed over": func(r rig) { r.Hold(true); time.AfterFunc(10*slot, func() { r.Hold(false) }) },
+		"nonce taken": func(r rig) { time.AfterFunc(time.Second, r.takeFirstNonce) },
+	} {
+		run(t, ledger.Config{}, func(r rig) {
+			r.SetFault(1, ledger.Fault{NoReceipts: true})
+			trouble(r)
+			_, err := r.wallet.Land(r.ctx, calls("a")...)
+			if time.Sleep(5 * slot); err != nil || r.bodies() != "a" {
+				r.Errorf("%s: %q landed: %v", name, r.bodies(), err)
+			}
+		})
+	}
+}
+
+func TestASweepWithNoReceiptIsNotCalledDone(t *testing.T) {
 	run(t, ledger.Config{}, func(r rig) {
 		r.SetFault(1, ledger.Fault{NoReceipts: true})
+		sweep, err := r.wallet.PlanSweep(r.ctx, duty.Address{1})
+		if err == nil {
+			_, err = r.wallet.Sweep(r.ctx, sweep)
+		}
+		if sent, _ := r.node.Nonce(r.ctx, payer.Address()); sent != 1 || !strings.Contains(fmt.Sprint(err), "no receipt") {
+			r.Errorf("%d transfers landed: %v", sent, err)
+		}
+	})
+}
+
+// A lane's first record takes more gas than a later one.
+func TestRecordsLandThoughAReorgMakesThemTheirLanesFirst(t *testing.T) {
+	run(t, ledger.Config{}, func(r rig) {
+		r.Submit(calls("x")...)
+		time.Sleep(slot)
+		time.AfterFunc(time.Second, func() { r.Reorg(1, true) })
+		_, err := r.wallet.Land(r.ctx, calls("abc")...)
+		if time.Sleep(5 * slot); err != nil || r.bodies() != "abc" {
+			r.Errorf("%q landed: %v", r.bodies(), err)
+		}
+	})
+}
+
+func TestACallThatWouldFailAgainIsPaidForOnce(t *testing.T) {
+	run(t, ledger.Config{Undeployed: true}, func(r rig) {
+		r.Submit(anchor.Anchor.DeployCall())
+		_, err := r.wallet.Land(r.ctx, anchor.Anchor.DeployCall())
+		time.Sleep(5 * slot)
+		if sent, _ := r.node.Nonce(r.ctx, payer.Address()); sent != 1 || !errors.Is(err, wallet.ErrReverted) {
+			r.Errorf("%d transactions landed: %v", sent, err)
+		}
+	})
+}
+
+func TestANodeThatDeniesEachTransactionCannotEmptyTheAccount(t *testing.T) {
+	run(t, ledger.Config{}, func(r rig) {
+		r.SetFault(1, ledger.Fault{NoReceipts: true, EmptyBlocks: true})
 		_, err := r.wallet.Land(r.ctx, calls("a")...)
 		if !strings.Contains(fmt.Sprint(err), "no receipt") || len(r.bodies()) > 4 {
 			r.Errorf("paid for %d copies: %v", len(r.bodies()), err)

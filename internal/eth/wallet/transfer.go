@@ -72,5 +72,10 @@ func (w *Wallet) Sweep(ctx context.Context, s Sweep) (execution.Receipt, error) 
 	} else if err != nil {
 		return execution.Receipt{}, err
 	}
-	return w.Await(ctx, p)
+	receipt, err := w.Await(ctx, p)
+	if err == nil && receipt.Status != 1 {
+		err = fmt.Errorf("block %d has transaction %v, but execution node %s has no receipt to say that the ether arrived: "+
+			"look at the account's balance", receipt.Block, receipt.Transaction, w.node.Name())
+	}
+	return receipt, err
 }

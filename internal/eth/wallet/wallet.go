@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
@@ -31,8 +32,13 @@ const (
 	patience = 3
 	// maxFailures is how many looks in a row may fail before Await gives up.
 	maxFailures = 30
-	// mostNonces is how many nonces one call may use. A node that hides receipts can make it pay for each.
+	// mostNonces is how many nonces one call may use. A node that lies about its blocks can make it pay for each.
 	mostNonces = 4
+
+	// With no receipt, a call is sought in mostSearched blocks, which outlast a record's expiry. They begin reorgDepth
+	// blocks before its sending.
+	mostSearched = 512
+	reorgDepth   = 4
 )
 
 var (
@@ -73,7 +79,8 @@ type Pending struct {
 	hashes []duty.Root // of every transaction that may carry the call
 	sentAt uint64      // the head's number then
 
-	lostNonces int    // how often another transaction seems to have taken its nonce
+	firstSent  uint64 // the head's number when the first of them was sent
+	lostNonces int    // how often it has failed in a block, or another transaction has taken its nonce
 	passedAt   uint64 // the head's number when its present nonce was first seen used, or zero
 }
 
@@ -172,14 +179,20 @@ func (w *Wallet) broadcast(ctx context.Context, p *Pending, nonce uint64, fees F
 	}
 	// If the answer was lost, the node may have the transaction all the same.
 	p.latest, p.sentAt, p.passedAt = t, head.Number, 0
+	if len(p.hashes) == 0 {
+		p.firstSent = head.Number
+	}
 	if hash := anchor.Keccak(signed); len(p.hashes) == 0 || hash != p.Hash() {
 		p.hashes = append(p.hashes, hash)
 	}
 	return err
 }
 
-// Await waits until a block has the call. It sends the call again if another transaction takes its nonce, and with
-// higher fees if blocks pass it over.
+// Await waits until a block has the call. It sends the call again if another transaction takes its nonce, or if it has
+// failed and would now succeed, and with higher fees if blocks pass it over.
+//
+// If the node has no receipt, the result names only the transaction and its block. The caller must then look at the
+// chain's state to see what the call has done.
 func (w *Wallet) Await(ctx context.Context, p *Pending) (execution.Receipt, error) {
 	for failures := 0; ; {
 		receipt, landed, err := w.look(ctx, p)
@@ -187,10 +200,8 @@ func (w *Wallet) Await(ctx context.Context, p *Pending) (execution.Receipt, erro
 			w.last = nil
 		}
 		switch {
-		case landed && receipt.Status != 1:
-			return receipt, fmt.Errorf("transaction %v: %w", receipt.Transaction, ErrReverted)
 		case landed:
-			return receipt, nil
+			return receipt, err
 		case err == nil:
 			failures = 0
 		default:
@@ -210,30 +221,75 @@ func (w *Wallet) look(ctx context.Context, p *Pending) (_ execution.Receipt, lan
 	}
 	for _, hash := range p.hashes {
 		// While geth indexes old blocks, it refuses to say that it lacks a transaction.
-		if receipt, found, err := w.node.Receipt(ctx, hash); found || err != nil && !refused(err) {
+		switch receipt, found, err := w.node.Receipt(ctx, hash); {
+		case found && receipt.Status != 1:
+			isOver, err := w.retry(ctx, p, hash)
+			return receipt, isOver, err
+		case found, err != nil && !refused(err):
 			return receipt, found, err
 		}
 	}
 	if used > p.latest.Nonce {
-		return execution.Receipt{}, false, w.requeue(ctx, p)
+		return w.lookInBlocks(ctx, p)
 	}
 	return execution.Receipt{}, false, w.push(ctx, p, used)
 }
 
-// requeue gives a call a new nonce, since its own is used and there is no receipt. That may come a block late.
-func (w *Wallet) requeue(ctx context.Context, p *Pending) error {
+// retry sends a call again that has failed in a block, unless the node says that it would fail again. Its gas was
+// estimated on a state that a reorg may have undone: a lane's first record, or a key's first claim, takes far more.
+func (w *Wallet) retry(ctx context.Context, p *Pending, failed duty.Root) (isOver bool, _ error) {
+	if p.hasNonceLeft() {
+		gas, err := w.estimate(ctx, p.latest.Call)
+		if err == nil {
+			p.latest.Gas = max(p.latest.Gas, gasLimit(gas))
+			earlier := len(p.hashes)
+			if err = w.requeue(ctx, p); len(p.hashes) > earlier {
+				p.hashes = p.hashes[earlier:]
+			}
+		}
+		if !refused(err) {
+			return false, err
+		}
+	}
+	return true, fmt.Errorf("transaction %v: %w", failed, ErrReverted)
+}
+
+// lookInBlocks is for a call whose nonce is used, and that has no receipt. That may come a block late, or never from a
+// node that keeps no index of transactions. Only a call that no block lists is sent again.
+func (w *Wallet) lookInBlocks(ctx context.Context, p *Pending) (none execution.Receipt, landed bool, _ error) {
 	head, err := w.node.Head(ctx)
 	if err != nil {
-		return err
+		return none, false, err
 	}
 	if p.passedAt = cmp.Or(p.passedAt, head.Number); head.Number <= p.passedAt {
-		return nil
+		return none, false, nil
 	}
-	if p.lostNonces+1 >= mostNonces {
-		return fmt.Errorf("execution node %s shows %d of its nonces as used, and no receipt: name another node", w.node.Name(), mostNonces)
+	first := max(p.firstSent, reorgDepth) - reorgDepth
+	for number := first; number <= head.Number && number-first < mostSearched; number++ {
+		listed, err := w.node.Transactions(ctx, number)
+		if err != nil {
+			return none, false, err
+		}
+		for _, hash := range p.hashes {
+			if slices.Contains(listed, hash) {
+				return execution.Receipt{Transaction: hash, Block: execution.Quantity(number)}, true, nil
+			}
+		}
 	}
+	if !p.hasNonceLeft() {
+		return none, false, fmt.Errorf("execution node %s shows %d of its nonces as used, and no receipt: name another node",
+			w.node.Name(), mostNonces)
+	}
+	return none, false, w.requeue(ctx, p)
+}
+
+func (p *Pending) hasNonceLeft() bool { return p.lostNonces+1 < mostNonces }
+
+// requeue gives a call a new nonce, since its own is used.
+func (w *Wallet) requeue(ctx context.Context, p *Pending) error {
 	before := p.Hash()
-	if err = w.enqueue(ctx, p); p.Hash() != before {
+	err := w.enqueue(ctx, p)
+	if p.Hash() != before {
 		p.lostNonces++
 	}
 	return err

@@ -62,6 +62,13 @@ func (r rig) bodies() (bodies string) {
 	return bodies
 }
 
+func (r rig) takeFirstNonce() {
+	fees := wallet.Fees{Tip: wallet.Gwei, Cap: 9 * wallet.Gwei}
+	if err := r.node.Broadcast(r.ctx, payer.Sign(wallet.Transaction{ChainID: ledger.ChainID, Gas: 21_000, Fees: fees})); err != nil {
+		r.Error(err)
+	}
+}
+
 func TestLandKeepsTheOrderAndCostsWhatWasQuoted(t *testing.T) {
 	run(t, ledger.Config{}, func(r rig) {
 		const all = "abcdefghijklmnopqrstuvwxyz"
@@ -93,12 +100,7 @@ func TestAwaitOutlastsTrouble(t *testing.T) {
 			r.SetFault(1, ledger.Fault{Down: true})
 			time.AfterFunc(2*slot, func() { r.SetFault(1, ledger.Fault{}) })
 		},
-		"nonce taken": func(r rig) {
-			fees := wallet.Fees{Tip: wallet.Gwei, Cap: 9 * wallet.Gwei}
-			if err := r.node.Broadcast(r.ctx, payer.Sign(wallet.Transaction{ChainID: ledger.ChainID, Gas: 21_000, Fees: fees})); err != nil {
-				r.Fatal(err)
-			}
-		},
+		"nonce taken": rig.takeFirstNonce,
 	} {
 		run(t, ledger.Config{}, func(r rig) {
 			sent, err := r.wallet.Send(r.ctx, calls("a")[0])

@@ -108,7 +108,9 @@ func getBlock(r *request) (any, error) {
 	}
 	hashes := []duty.Root{}
 	for _, receipt := range b.receipts {
-		hashes = append(hashes, receipt.hash)
+		if !r.view.fault.EmptyBlocks {
+			hashes = append(hashes, receipt.hash)
+		}
 	}
 	return object{
 		"number": quantity(b.number), "hash": b.hash, "parentHash": b.parent, "timestamp": quantity(b.time),

@@ -20,6 +20,7 @@ type Fault struct {
 	CountsLate   bool // its pending nonce lacks the transactions that wait, as geth's does just after it has taken one
 	Indexing     bool // it answers with an error for a receipt that it lacks, as geth does after its first sync
 	NoReceipts   bool // it finds no transaction by its hash
+	EmptyBlocks  bool // it lies that its blocks have no transactions
 	AdvisesNoTip bool // it suggests a priority fee of zero
 
 	// From the slot after ForkAfter, it follows a branch with no transactions.
