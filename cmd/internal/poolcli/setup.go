@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/sender"
 )
 
 // setupCommittee is the size of the committees that setup makes, and so the fewest operators that it takes.
@@ -47,7 +48,7 @@ If setup is interrupted, run it again. It goes on where it stopped.`,
 	s := &setup{poolOptions: o, cmd: cmd}
 	newPoolFlags(cmd, &s.init)
 	o.guardianFlags(cmd)
-	o.gasPriceFlag(cmd)
+	o.paymentFlags(cmd)
 	s.desk.flags(cmd, setupCommittee)
 	cmd.Flags().IntVar(&s.validators, "validators", 0, "how many validators to create")
 	// Lets a script run this. Off, since whoever has the link can come, and only a person can compare their codes. Turn
@@ -242,6 +243,9 @@ func (s *setup) createValidators(ctx context.Context, p openPool) error {
 	}
 	err = p.report(outcome, err, func(validators string) { cli.Say(s.cmd, "Made %s.", validators) },
 		"The pool is set up. `splitkey pool plan` and `splitkey pool create` make more validators.")
+	if _, isExported := errors.AsType[*sender.ExportedError](err); isExported {
+		return err
+	}
 	if err != nil {
 		return fmt.Errorf("%w\nMend that, and run setup again", err)
 	}
