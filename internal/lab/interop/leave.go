@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
@@ -23,6 +25,7 @@ import (
 const (
 	leavers          = 4
 	mostMissedEpochs = 3
+	stopPatience     = 100 // slots
 	exportedHistory  = "stopped.json"
 )
 
@@ -117,18 +120,30 @@ func (l leaving) makeEmptyDatabase(ctx context.Context) error {
 }
 
 // leave stops the validators, and starts the new client with nothing but the pool's history.
-func (l leaving) leave(ctx context.Context) (*service, error) {
+// It does not wait for the command's end, which comes only after the pool has stopped signing.
+func (l leaving) leave(ctx context.Context) (client *service, _ error) {
 	args := []string{"pool", "stop", "--keystore-password-file=password", "--export=" + exportedHistory, "--yes"}
 	for i := range leavers {
 		args = append(args, fmt.Sprintf("keystores/%d.json", i))
 	}
-	if err := l.mandate(ctx, args...); err != nil {
-		return nil, err
-	}
-	if err := l.prysmHistory(ctx, clientName, "import", "--slashing-protection-json-file="+exportedHistory); err != nil {
-		return nil, err
-	}
-	return l.startRESTClient(ctx, clientName, l.api)
+	group, both := errgroup.WithContext(ctx)
+	group.Go(func() error { return l.mandate(both, args...) })
+	group.Go(func() error {
+		err := l.site.awaitExportedHistory(both, time.Now().Add(stopPatience*l.slot))
+		if err == nil {
+			err = l.prysmHistory(both, clientName, "import", "--slashing-protection-json-file="+exportedHistory)
+		}
+		if err == nil {
+			client, err = l.startRESTClient(ctx, clientName, l.api)
+		}
+		return err
+	})
+	err := group.Wait()
+	return client, err
+}
+
+func (s *site) awaitExportedHistory(ctx context.Context, deadline time.Time) error {
+	return await(ctx, deadline, "the stop's history", func() error { _, err := os.Stat(s.path(exportedHistory)); return err })
 }
 
 func (l leaving) startRESTClient(ctx context.Context, name string, node port) (*service, error) {

@@ -3,7 +3,6 @@ package interop
 import (
 	"context"
 	"fmt"
-	"os"
 	"regexp"
 	"strconv"
 	"syscall"
@@ -203,8 +202,7 @@ func (l *life) stopAndRestore(ctx context.Context) error {
 
 // awaitStop waits for the exported history, and then for the first epoch in which that lets another client vote.
 func (l *life) awaitStop(ctx context.Context) error {
-	err := await(ctx, l.deadline(), "the stop's history", func() error { _, err := os.Stat(l.site.path(exportedHistory)); return err })
-	if err != nil {
+	if err := l.site.awaitExportedHistory(ctx, l.deadline()); err != nil {
 		return err
 	}
 	exported, err := l.readHistory(ctx, exportedHistory)
