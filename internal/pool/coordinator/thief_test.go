@@ -124,7 +124,7 @@ func TestAStolenHotKeyMovesNoShareAndExitsNoValidator(t *testing.T) {
 		conn := w.connect(1, w.pool.Folder().HotKey())
 		session.Members = gang
 		w.refused("guardian", ask(conn, keyapi.Open, keyapi.Opening{Session: session}))
-		w.refused("", ask(conn, keyapi.Commit, next))
+		w.refused("log does not have it", ask(conn, keyapi.Commit, next))
 		w.refused("guardian", ask(conn, keyapi.ShowExits, w.forgedMandate(w.exitOrder())))
 		w.refused("guardian", ask(conn, keyapi.Exit, keyapi.ExitOrder{PublicKey: c.PublicKey}))
 		if _, stops := w.nodes[1].limit(c); stops || len(w.nodes[1].stored().Validators[c.PublicKey].Generations) != 1 {
@@ -231,17 +231,15 @@ func TestOneTicketDoesNotBypassTheCapacity(t *testing.T) {
 		var dealt []*manifest.Certificate
 		for attempt := range byte(5) {
 			session.Attempt[0] = attempt
-			if c, err := w.dealAsThief(session); err == nil {
-				w.logAsThief(w.pool.State(), c, session.Expiry, nil)
-				dealt = append(dealt, c)
-			}
+			dealt = append(dealt, must(w.dealAsThief(session)))
+			w.logAsThief(w.pool.State(), dealt[attempt], session.Expiry, nil)
 		}
 		w.pass(poolstate.Lead)
 		for _, c := range dealt {
 			_ = ask(w.connect(1, w.pool.Folder().HotKey()), keyapi.Commit, *c)
 		}
-		if got := w.nodes[1].stored().Count().Validators; got != 1 || len(dealt) < 2 {
-			w.Errorf("an operator with a capacity of 1 serves %d validators, of %d that were dealt", got, len(dealt))
+		if got := w.nodes[1].stored().Count().Validators; got != 1 {
+			w.Errorf("an operator with a capacity of 1 serves %d validators", got)
 		}
 	})
 }
