@@ -90,7 +90,7 @@ func (e *Engine) deliver(t *task, f taskFrame) (taken bool) {
 			return false
 		}
 		e.onPartials(t, f.from, frame)
-	case *wire.Piece, *wire.Receipt, *wire.GoAhead:
+	case *wire.Piece, *wire.Receipt, *wire.GoAhead, *wire.Padding, *wire.Shortfall:
 		e.deliverBulk(t, f)
 	case *wire.Offer:
 		if t.agreement == nil || !e.may(toWork) {

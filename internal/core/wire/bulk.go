@@ -18,7 +18,7 @@ const (
 // ErrPieces says that a member's pieces cannot be those of one bulk.
 var ErrPieces = errors.New("the pieces do not fit together")
 
-// Piece is a part of the bulk that its sender has proposed in an instance. A member has one bulk for each instance.
+// Piece is a part of the bulk of its sender's own value in an instance. A member has one bulk for each instance.
 // The pieces may differ in length, and may come in any order.
 type Piece struct {
 	Instance Instance
@@ -39,9 +39,39 @@ type GoAhead struct {
 	Outline  qbft.Digest
 }
 
-func (*GoAhead) tag() byte { return tagGoAhead }
-func (*Piece) tag() byte   { return tagPiece }
-func (*Receipt) tag() byte { return tagReceipt }
+// Padding warms a link while its sender's node builds a block. It is answered like a piece, and its bytes mean nothing.
+type Padding struct {
+	Instance Instance
+	Index    uint32 // from MaxPieces, so that its receipt is no piece's
+	Bytes    []byte
+}
+
+// Shortfall is a member's word that its uplink cannot bring its large bulk to f others by the last call.
+type Shortfall struct {
+	Instance Instance
+}
+
+// FirstVersion returns the version of the links that brought in an encoded frame's tag, or 0 if every peer knows that tag.
+func FirstVersion(frame []byte) int {
+	if len(frame) > 0 && (frame[0] == tagPadding || frame[0] == tagShortfall) {
+		return 11
+	}
+	return 0
+}
+
+func (f *Padding) code(c *coder) {
+	f.Instance.code(c)
+	number(c, &f.Index)
+	c.blob(&f.Bytes)
+}
+
+func (f *Shortfall) code(c *coder) { f.Instance.code(c) }
+
+func (*Padding) tag() byte   { return tagPadding }
+func (*Shortfall) tag() byte { return tagShortfall }
+func (*GoAhead) tag() byte   { return tagGoAhead }
+func (*Piece) tag() byte     { return tagPiece }
+func (*Receipt) tag() byte   { return tagReceipt }
 
 func (f *Piece) code(c *coder) {
 	f.Instance.code(c)

@@ -18,7 +18,7 @@ const (
 	MaxItems = 256
 )
 
-// Frame is a *Consensus, a *Partials, a *Piece, a *Receipt, a *GoAhead, an *Offer or a PlanFrame.
+// Frame is a *Consensus, a *Partials, a *Piece, a *Receipt, a *GoAhead, a *Padding, a *Shortfall, an *Offer or a PlanFrame.
 type Frame interface {
 	// code writes or reads the frame's fields, so that the two directions cannot disagree.
 	code(*coder)
@@ -81,6 +81,8 @@ const (
 	tagPartials            byte = 20
 	tagReports             byte = 21
 	tagConfirmations       byte = 22
+	tagPadding             byte = 23
+	tagShortfall           byte = 24
 )
 
 func (*Consensus) tag() byte           { return tagConsensus }
@@ -111,6 +113,10 @@ func blank(tag byte) Frame {
 		return new(Receipt)
 	case tagGoAhead:
 		return new(GoAhead)
+	case tagPadding:
+		return new(Padding)
+	case tagShortfall:
+		return new(Shortfall)
 	case tagOffer:
 		return new(Offer)
 	}

@@ -169,7 +169,7 @@ func (a *adversary) stepHonestly(now engine.Instant, event engine.Event) []engin
 // The engine receives no votes or partials, and none of its frames are sent.
 func (a *adversary) stepMuted(now engine.Instant, event engine.Event, frame wire.Frame) {
 	switch frame.(type) {
-	case *wire.Consensus, *wire.Partials, *wire.Piece, *wire.Receipt, *wire.GoAhead, *wire.Offer:
+	case *wire.Consensus, *wire.Partials, *wire.Piece, *wire.Receipt, *wire.GoAhead, *wire.Padding, *wire.Shortfall, *wire.Offer:
 		event = engine.Tick{}
 	}
 	for _, action := range a.honest.Step(now, event) {

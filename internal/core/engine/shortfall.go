@@ -1,0 +1,103 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/wire"
+)
+
+// This file spares a committee on thin uplinks the wait for copies that cannot come. model/turns.pml checks the rule.
+//
+// A member whose uplink cannot bring its bulk to f others by the last call declares a shortfall.
+// If each of the first f+1 leaders does, their turns would run out, and the last of them would be trusted at the last call.
+// So the members go to that leader at once. One honest leader among them that declares nothing keeps them all waiting.
+
+// leastLoad is how many bytes a stream must have delivered, to show what limits it.
+const leastLoad = 64 << 10
+
+// load is what one stream's receipts show about our uplink.
+type load struct {
+	delivered int // bytes
+	queued    int // of those, the ones that waited on their way
+
+	// Sums over the pieces that waited: what all streams delivered during the piece's round trip, and that trip.
+	carried int
+	took    time.Duration
+}
+
+func (l *load) note(size int, waited time.Duration, carried int, trip time.Duration) {
+	l.delivered += size
+	if waited >= queueTarget/2 {
+		l.queued += size
+		l.carried += carried
+		l.took += trip
+	}
+}
+
+// full reports whether the stream's way has had no room to spare.
+func (l *load) full() bool { return l.took > 0 && 3*l.queued >= l.delivered }
+
+// timeForCopies returns how long our uplink needs until so many members hold the bulk, or 0 unless it has shown its limit.
+// That takes f+1 full streams, since f members can feign a queue, and no stream that has room.
+func (b *bulkSender) timeForCopies(holders int) time.Duration {
+	var full int
+	var perSecond float64
+	for _, s := range b.streams {
+		if s.load.full() {
+			full++
+		}
+		switch {
+		case s.load.delivered < leastLoad:
+		case s.load.full():
+			perSecond = max(perSecond, float64(s.load.carried)/s.load.took.Seconds())
+		default:
+			return 0
+		}
+	}
+	if full <= b.committee.F() || perSecond == 0 {
+		return 0
+	}
+	return time.Duration(float64(b.lacking(holders)) / perSecond * float64(time.Second))
+}
+
+// declareShortfall tells the members, once, that our copies will not be whole by the last call.
+func (a *agreement) declareShortfall() {
+	needed := a.bulk.sender.timeForCopies(a.voters.F())
+	if needed > 0 && !a.fellShort() && a.now.Wall.Add(needed*time.Duration(knobN("M",10))/10).After(a.lastCall()) {
+		a.bulk.short = a.bulk.short.with(a.committee.Position(a.self))
+		a.broadcast(a.committee.Members, &wire.Shortfall{Instance: a.id})
+		a.wakeAt(a.now.Wall) // for the round timer
+	}
+}
+
+func (a *agreement) fellShort() bool { return a.bulk.short.has(a.committee.Position(a.self)) }
+
+// leadersFrom returns the leaders of f+1 rounds in a row. One of them is healthy.
+func (a *agreement) leadersFrom(first qbft.Round) (leaders placeSet) {
+	for round := range qbft.Round(a.voters.F()+1) {
+		leaders = leaders.with(int(a.voters.Leader(first + round)))
+	}
+	return leaders
+}
+
+// waitIsVain reports whether each of the first f+1 leaders has declared a shortfall, or has been silent since before the slot.
+// It also wants a quorum's shortfalls, ours among them. Members of the release before declare none, and wait for the last
+// call. They follow only the votes of f+1 others.
+func (a *agreement) waitIsVain() bool {
+	alive := a.heardInSlot() | a.proposalTimer.heardEarly
+	hopeful := a.leadersFrom(1) & alive &^ a.bulk.short
+	return a.fellShort() && hopeful == 0 && a.bulk.short.size() >= a.voters.Quorum()
+}
+
+// turnIsVain reports whether we leave the present round at once, on the way to the (f+1)th leader.
+func (a *agreement) turnIsVain() bool {
+	return int(a.round()) <= a.voters.F() && a.waitIsVain() && !a.consensus.Progress().Backed
+}
+
+// mayHaveComeEarly reports whether the present round is the (f+1)th, and shortfalls may have brought it about.
+// Liars can declare theirs to some members only. That must not cost this leader the last call.
+func (a *agreement) mayHaveComeEarly() bool {
+	f := a.voters.F()
+	return int(a.round()) == f+1 && a.bulk.short.size() > f && a.bulk.short.has(int(a.voters.Leader(a.round())))
+}
