@@ -100,7 +100,15 @@ turns    never_lost            -DEARLY_GO_AHEAD
 turns    in_time               -DTIMER_FOR_EACH_STEP -DF=4
 turns    in_time               -DEVERY_ROUND_COUNTS
 turns    outlasts_mute         -DNO_ROOM_FOR_MUTE_LEADERS
+turns    at_once               -DBEGUN_AFRESH -DF=1
+turns    needs_no_trust        -DTRUSTS_ALTHOUGH_SPREAD
 turns    goal_unreached
+shortfall holds                -DF=1
+shortfall holds
+shortfall trust_is_needed      -DONE_LEADER_FEWER
+shortfall others_follow        -DNO_QUORUM
+shortfall outlasts_first_liars -DFIRST_LEADER_IS_TRUSTED
+shortfall goal_unreached
 recovery no_double_vote        -DLATE_STARTER -DEPOCHS=1 -DSTARTS=1
 recovery no_double_vote        -DONE_SKEW -DEPOCHS=1
 recovery no_double_proposal    -DONE_SKEW -DBLOCKS

@@ -30,23 +30,28 @@
 
 #ifdef EARLY_GO_AHEAD
 #define GO_AHEAD_FROM 15
-#else
+#elif defined(TRUSTS_ALTHOUGH_SPREAD)
 #define GO_AHEAD_FROM LAST_CALL
+#else
+#define GO_AHEAD_FROM (spread -> LAST_ROUND_CHANGE : LAST_CALL)
 #endif
+#define LAST_ROUND_CHANGE (DUE - ROUND_CHANGE - TO_PREPARE - TO_SIGN - 1)
 
-bool never_lost = true, in_time = true, outlasts_mute = true, goal_unreached = true;
+bool never_lost = true, in_time = true, outlasts_mute = true, at_once = true, needs_no_trust = true, goal_unreached = true;
 
 init {
 	short built, copy; /* when the nodes have built their blocks, and how long an honest leader takes for f copies */
 	short now, end, ready, turns, faultyLeft = F, faulty = F;
-	bool odd, fits, landed, lost, lateLiar, honestFailed, stalled;
+	bool odd, wasOdd, fits, landed, lost, lateLiar, honestFailed, stalled, spread;
 
 	/* An odd block is an honest leader's that the others will not vote for in time: the only large one, or an outbid one. */
-	if :: odd = true :: skip fi;
+	if :: odd = true; wasOdd = true :: skip fi;
 	/* Each of the turns has room for the votes. */
 	select (built : 0 .. LAST_CALL - (F + odd) * (TO_PREPARE + ROUND_CHANGE));
 	select (copy : 0 .. DUE);
 	fits = !odd && TO_PREPARE + copy <= share(built, F);
+	/* Every member sends its bulk from the build on, if that reaches 2f others in time for another round. */
+	spread = built + 2 * copy <= LAST_ROUND_CHANGE;
 	now = built;
 
 	do
@@ -57,6 +62,10 @@ init {
 		end = (turns > 0 -> now + larger(share(now, turns), TO_PREPARE) : DUE);
 		/* A turn in which the go-ahead begins to count has room for the votes on it. */
 		end = (turns > 0 && now < LAST_CALL && end > LAST_CALL -> LAST_CALL + TO_PREPARE : end);
+#ifndef TRUSTS_ALTHOUGH_SPREAD
+		/* From the last call on, members that need no trust give a leader only the time for the votes. */
+		end = (spread && end > LAST_CALL && now + TO_PREPARE <= LAST_ROUND_CHANGE -> larger(LAST_CALL, now + TO_PREPARE) : end);
+#endif
 #ifdef TIMER_FOR_EACH_STEP
 		end = now + TO_PREPARE + (DUE - now) / larger(2, faultyLeft + 1);
 #endif
@@ -77,7 +86,11 @@ init {
 #endif
 			now = now + larger(share(now, faultyLeft), TO_PREPARE)
 		:: true ->
+#ifdef BEGUN_AFRESH
 			ready = now + copy;
+#else
+			ready = (spread -> larger(now, built + copy) : now + copy);
+#endif
 #ifdef SLOW_TAKER
 			if :: faulty > 0 -> ready = DUE :: skip fi;
 #endif
@@ -104,10 +117,14 @@ init {
 	in_time = landed || lateLiar && !fits;
 	/* Faulty leaders that propose nothing cost no block, whenever they come. */
 	outlasts_mute = landed || stalled;
+	/* With nobody faulty, the copies cost their own time once, and one round at most. */
+	at_once = !spread || faulty < F || wasOdd || landed && now <= built + copy + 2 * (TO_PREPARE + ROUND_CHANGE) + TO_SIGN;
+	/* Bulks that have spread by the last call land whoever leads then, if f short turns and a round still fit. */
+	needs_no_trust = landed || !spread || built + copy > LAST_CALL || LAST_CALL + (F - faulty) * (TO_PREPARE + ROUND_CHANGE) > DUE - TO_PREPARE - TO_SIGN;
 	goal_unreached = !lost;
 #ifdef PROPERTY
 	assert(PROPERTY)
 #else
-	assert(never_lost && in_time && outlasts_mute)
+	assert(never_lost && in_time && outlasts_mute && at_once && needs_no_trust)
 #endif
 }

@@ -72,6 +72,9 @@ func TestALeaderIsNotBlamedForABlockThatItHadToProposeAgain(t *testing.T) {
 	var outline []byte
 	proposedAgain := false
 	g.tamper = func(from, _ cluster.OperatorID, f wire.Frame) wire.Frame {
+		if piece, isPiece := f.(*wire.Piece); isPiece && piece.Instance == id {
+			return nil // members whose own bulks get through heed no go-ahead
+		}
 		vote, votes := f.(*wire.Consensus)
 		if !votes || vote.Instance != id {
 			return f

@@ -10,7 +10,6 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // boast is a proposal in which all honest nodes have the same offer. The liars tell some members of a far better bid.
@@ -99,7 +98,6 @@ func TestALoneBidThatOnlySomeAreToldOfLosesNoBlock(t *testing.T) {
 
 // The first leader passes for a false bid. The two liars then take the turns that a large block needs on these links.
 func TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid(t *testing.T) {
-	known.Bug(t, "M95", "the block was lost")
 	b := boast{7, []qbft.Round{4, 5}, 1, 90 * time.Millisecond, 800 * time.Millisecond, duty.Offer{Gwei: 1e7, SelfBuilt: true}, true}
 	if b.play(t) == 0 {
 		t.Error("the block was lost")

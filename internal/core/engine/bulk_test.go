@@ -251,6 +251,7 @@ func TestALargeBlockWaitsForASlowBulkUntilTheLastCallAndNoLonger(t *testing.T) {
 	p := newProposal(t, 7, largeBlock)
 	p.setLag(100 * time.Millisecond)
 	p.build = 1100 * time.Millisecond
+	p.coldLinks()
 	const farLastCall = 2520 * time.Millisecond
 	if p.runTo(proposalSlot, farLastCall); len(p.signers) > 0 {
 		t.Errorf("%v have signed a block that only its leader holds", p.signers)

@@ -36,13 +36,14 @@ type stream struct {
 	unheard  map[uint32]sentPiece // by the index that the receipt will have
 	pieces   int
 	paddings int
-	sent     int // bytes of the bulk
-	received int // of those, the ones that have receipts
-	padded   int // bytes
+	sent     int  // bytes of the bulk
+	received int  // of those, the ones that have receipts
+	padded   int  // bytes
+	willing  bool // the member has answered a padding. The release before does not, and has no budget for every member's bulk
 
 	underWay int       // bytes with no receipt
 	window   int       // how many may be under way
-	warmed int // the window that the padding has opened
+	warmed   int       // the window that the padding has opened
 	next     time.Time // when the next piece is due
 
 	emptyTrip time.Duration // the shortest round trip of a piece, or 0
@@ -62,7 +63,7 @@ type sentPiece struct {
 
 // pieceSize returns the size of the next piece, or 0 if the window has no room for one.
 func (s *stream) pieceSize() int {
-	size := min(max(s.window/8, leastPiece), max(s.window/2, firstPiece), wire.MaxPiece)
+	size := min(max(s.window/4, leastPiece), max(s.window/2, firstPiece), wire.MaxPiece)
 	if s.underWay+size > s.window {
 		return 0
 	}
@@ -78,7 +79,8 @@ func (s *stream) timeFor(bytes int) time.Duration {
 	return time.Duration(trips * float64(s.emptyTrip))
 }
 
-// noteSent spreads a window over half of a round trip. In one burst it would make a queue on a path that has room.
+// noteSent spreads a window over a round trip, or over half of one until it has met a queue.
+// In one burst it would make a queue on a path that has room.
 func (s *stream) noteSent(index uint32, piece sentPiece) {
 	s.unheard[index] = piece
 	s.underWay += piece.size
@@ -102,6 +104,8 @@ func (s *stream) noteReceipt(index uint32, arrived, now time.Time) (waited time.
 	s.underWay -= piece.size
 	if index < wire.MaxPieces {
 		s.received += piece.size
+	} else {
+		s.willing = true
 	}
 	trip, way := max(1, now.Sub(piece.at)), arrived.Sub(piece.at)
 	if s.emptyTrip == 0 {

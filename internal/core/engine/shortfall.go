@@ -7,7 +7,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/wire"
 )
 
-// This file spares a committee on thin uplinks the wait for copies that cannot come. model/turns.pml checks the rule.
+// This file spares a committee on thin uplinks the wait for copies that cannot come. model/shortfall.pml checks the rule.
 //
 // A member whose uplink cannot bring its bulk to f others by the last call declares a shortfall.
 // If each of the first f+1 leaders does, their turns would run out, and the last of them would be trusted at the last call.
@@ -36,7 +36,7 @@ func (l *load) note(size int, waited time.Duration, carried int, trip time.Durat
 }
 
 // full reports whether the stream's way has had no room to spare.
-func (l *load) full() bool { return l.took > 0 && 3*l.queued >= l.delivered }
+func (l *load) full() bool { return l.queued > leastWindow && 3*l.queued >= l.delivered }
 
 // timeForCopies returns how long our uplink needs until so many members hold the bulk, or 0 unless it has shown its limit.
 // That takes f+1 full streams, since f members can feign a queue, and no stream that has room.
@@ -63,8 +63,10 @@ func (b *bulkSender) timeForCopies(holders int) time.Duration {
 
 // declareShortfall tells the members, once, that our copies will not be whole by the last call.
 func (a *agreement) declareShortfall() {
-	needed := a.bulk.sender.timeForCopies(a.voters.F())
-	if needed > 0 && !a.fellShort() && a.now.Wall.Add(needed*time.Duration(knobN("M",10))/10).After(a.lastCall()) {
+	f := a.voters.F()
+	needed := max(a.bulk.sender.timeForCopies(f), a.bulk.sender.timeForWindows(f))
+	earliestCall, _ := a.pace.lastCalls() // liars that claim to be far can bring the last call forward
+	if needed > 0 && !a.fellShort() && a.now.Wall.Add(needed).After(later(earliestCall, a.lastCall())) {
 		a.bulk.short = a.bulk.short.with(a.committee.Position(a.self))
 		a.broadcast(a.committee.Members, &wire.Shortfall{Instance: a.id})
 		a.wakeAt(a.now.Wall) // for the round timer
@@ -73,10 +75,10 @@ func (a *agreement) declareShortfall() {
 
 func (a *agreement) fellShort() bool { return a.bulk.short.has(a.committee.Position(a.self)) }
 
-// leadersFrom returns the leaders of f+1 rounds in a row. One of them is healthy.
-func (a *agreement) leadersFrom(first qbft.Round) (leaders placeSet) {
-	for round := range qbft.Round(a.voters.F()+1) {
-		leaders = leaders.with(int(a.voters.Leader(first + round)))
+// firstLeaders returns the leaders of so many rounds.
+func (a *agreement) firstLeaders(rounds int) (leaders placeSet) {
+	for round := range qbft.Round(rounds) {
+		leaders = leaders.with(int(a.voters.Leader(round + 1)))
 	}
 	return leaders
 }
@@ -86,13 +88,13 @@ func (a *agreement) leadersFrom(first qbft.Round) (leaders placeSet) {
 // call. They follow only the votes of f+1 others.
 func (a *agreement) waitIsVain() bool {
 	alive := a.heardInSlot() | a.proposalTimer.heardEarly
-	hopeful := a.leadersFrom(1) & alive &^ a.bulk.short
+	hopeful := a.firstLeaders(a.voters.F()+1) & alive &^ a.bulk.short
 	return a.fellShort() && hopeful == 0 && a.bulk.short.size() >= a.voters.Quorum()
 }
 
 // turnIsVain reports whether we leave the present round at once, on the way to the (f+1)th leader.
 func (a *agreement) turnIsVain() bool {
-	return int(a.round()) <= a.voters.F() && a.waitIsVain() && !a.consensus.Progress().Backed
+	return int(a.round()) <= a.voters.F() && a.waitIsVain() && !a.reached(a.lastCall()) && !a.consensus.Progress().Backed
 }
 
 // mayHaveComeEarly reports whether the present round is the (f+1)th, and shortfalls may have brought it about.

@@ -110,6 +110,7 @@ func TestARoundThatIsLostToItsBlocksSizeCountsAsNoFaultyLeaders(t *testing.T) {
 	p.setLag(100 * time.Millisecond)
 	p.build = 1100 * time.Millisecond
 	p.stallAsLeaders(p.leaders[1:3], 0)
+	p.coldLinks()
 	p.expectBlock(4, chain.Deadline)
 }
 
@@ -194,6 +195,7 @@ func TestBesideADeadMemberNobodyWaitsInARoundThatAnotherHasLeft(t *testing.T) {
 		}
 		return f
 	}
+	p.coldLinks()
 	p.expectBlock(3, 3500*time.Millisecond)
 }
 

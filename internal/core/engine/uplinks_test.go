@@ -113,6 +113,5 @@ func drawProposal(t testing.TB, seed uint64, members, size, mbit int, trips [][]
 		}
 	}
 	p.runTo(proposalSlot, chain.Deadline)
-	fmt.Println("\nEND", seed, len(p.submitted), p.landedAt, p.round, len(p.signers), regions, slices.Index(p.leaders, faulty[0])+1, slices.Index(p.leaders, faulty[len(faulty)-1])+1) //DBG
 	return p
 }

@@ -29,11 +29,15 @@ func TestSampleFrames(t *testing.T) {
 		"confirmation-request": &wire.ConfirmationRequest{Plans: plans},
 		"piece":                &wire.Piece{Instance: instance(duty.KindProposal), BulkSize: 300, Index: 2, Bytes: []byte{7}},
 		"go-ahead":             &wire.GoAhead{Instance: instance(duty.KindProposal), Outline: [32]byte{31: 1}},
+		"padding":              &wire.Padding{Instance: instance(duty.KindProposal), Index: wire.MaxPieces, Bytes: []byte{0}},
+		"shortfall":            &wire.Shortfall{Instance: instance(duty.KindProposal)},
 		"offer":                &wire.Offer{Instance: instance(duty.KindProposal), Offer: duty.Offer{Gwei: 300}},
 		"receipt":              &wire.Receipt{Instance: instance(duty.KindProposal), Index: 2},
 		"confirmations":        &wire.Confirmations{Plans: plans},
 	} {
-		got, sent, err := wire.Decode(stored.Same(t, fmt.Sprintf("%s.v%d.bin", name, p2p.OldestVersion), wire.Encode(stamp, want)))
+		encoded := wire.Encode(stamp, want)
+		version := max(p2p.OldestVersion, wire.FirstVersion(encoded))
+		got, sent, err := wire.Decode(stored.Same(t, fmt.Sprintf("%s.v%d.bin", name, version), encoded))
 		if err != nil || !sent.Equal(stamp) || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: got %+v at %v, and the error %v", name, got, sent, err)
 		}

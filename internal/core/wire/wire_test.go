@@ -79,6 +79,8 @@ func samples() []wire.Frame {
 		&wire.Piece{Instance: instance(duty.KindProposal), BulkSize: 300, Index: 2, Bytes: []byte("pay")},
 		&wire.Receipt{Instance: instance(duty.KindProposal), Index: 2},
 		&wire.Offer{Instance: instance(duty.KindProposal), Offer: duty.Offer{Gwei: 1 << 63, SelfBuilt: true}},
+		&wire.Padding{Instance: instance(duty.KindProposal), Index: wire.MaxPieces, Bytes: []byte{0}},
+		&wire.Shortfall{Instance: instance(duty.KindProposal)},
 		&wire.GoAhead{Instance: instance(duty.KindProposal), Outline: qbft.Digest{31: 1}},
 	}
 }
@@ -113,7 +115,7 @@ func TestFramesChangeOnlyWithTheVersion(t *testing.T) {
 	for _, f := range samples() {
 		hash.Write(wire.Encode(stamp, f))
 	}
-	if got := fmt.Sprintf("version %d: %.8x", p2p.Version, hash.Sum(nil)); got != "version 11: d2dc312c0a0f43b4" {
+	if got := fmt.Sprintf("version %d: %.8x", p2p.Version, hash.Sum(nil)); got != "version 11: 234ccaaa37172875" {
 		t.Errorf("got %q. If a frame has changed, raise p2p.Version; then put the new line here", got)
 	}
 }

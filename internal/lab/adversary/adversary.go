@@ -248,6 +248,8 @@ func (a *adversary) onFrame(r engine.Received) wire.Frame {
 		a.onPartials(r.From, frame)
 	case *wire.Piece:
 		a.onPiece(r.From, frame)
+	case *wire.Padding:
+		a.onPadding(r.From, frame)
 	case wire.PlanFrame:
 		a.falsifyHistory(r.From, frame)
 	}

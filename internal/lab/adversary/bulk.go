@@ -93,6 +93,24 @@ func (a *adversary) depose(p *plot, o proposal) bool {
 	return true
 }
 
+// onPadding misleads a member about its uplink, in half of the proposals. Its receipts show a queue that is not there,
+// and the gang declares shortfalls to every other member, so that those may leave the first rounds alone.
+func (a *adversary) onPadding(from cluster.OperatorID, padding *wire.Padding) {
+	told := a.liesFor(padding.Instance)
+	if a.inGang(from) || !told.has(voting&^stall) {
+		return
+	}
+	stamp := a.now
+	if told.has(withhold) && a.gangRandom(padding.Instance, "padding").IntN(2) == 0 {
+		if padding.Index > wire.MaxPieces {
+			stamp = stamp.Add(slowReceipt / 8)
+		} else if (uint64(from)+uint64(padding.Instance.Slot))%2 == 0 {
+			a.post(withhold, a.now, from, wire.Encode(a.now, &wire.Shortfall{Instance: padding.Instance}))
+		}
+	}
+	a.post(told&withhold, stamp, from, wire.Encode(stamp, &wire.Receipt{Instance: padding.Instance, Index: padding.Index}))
+}
+
 // onPiece gathers a member's block, so that its signature can be submitted if it is slashable.
 // A liar that votes answers each piece, and so takes the place of a member that would submit the block.
 // A liar that withholds answers the first piece at once, and the others slowly or not at all.

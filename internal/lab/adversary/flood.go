@@ -72,6 +72,9 @@ func (a *adversary) newBulk() bulkFrame {
 		frame = p.frame(decision(rawValue(make([]byte, hugeValue))))
 	case made == 0:
 		frame = &wire.Piece{Instance: p.id, BulkSize: duty.MaxBlock, Bytes: make([]byte, wire.MaxPiece)}
+	case made == 1:
+		p.id.Slot = a.slot
+		frame = &wire.Padding{Instance: p.id, Index: wire.MaxPieces, Bytes: make([]byte, wire.MaxPiece)}
 	case made%3 == 0:
 		frame = p.frame(decision(rawValue(make([]byte, wire.SmallFrame-1024))))
 	case made%3 == 1:
