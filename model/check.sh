@@ -51,6 +51,8 @@ recovery no_double_vote        -DFEW_CONFIRMATIONS -DEPOCHS=1
 recovery holds                 -DOFFICE=3 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
 recovery holds                 -DBLOCKS -DHANDOVER
 turns    holds                 -DF=4
+turns    holds
+turns    needs_no_trust        -DTRUSTS_ALTHOUGH_SPREAD
 rounds   leader_can_propose    -DVOTE_TWICE
 turns    never_lost            -DSLOW_TAKER
 fallback holds                 -DF=2
@@ -95,13 +97,11 @@ rounds   head_proven           -DTWO_HEADS -DLEAVE_WITHOUT_VOTE
 rounds   validity              -DANY_VALUE
 rounds   first_hand            -DF_SUPPORTERS
 turns    holds                 -DF=1
-turns    holds
 turns    never_lost            -DEARLY_GO_AHEAD
 turns    in_time               -DTIMER_FOR_EACH_STEP -DF=4
 turns    in_time               -DEVERY_ROUND_COUNTS
 turns    outlasts_mute         -DNO_ROOM_FOR_MUTE_LEADERS
 turns    at_once               -DBEGUN_AFRESH -DF=1
-turns    needs_no_trust        -DTRUSTS_ALTHOUGH_SPREAD
 turns    goal_unreached
 shortfall holds                -DF=1
 shortfall holds

@@ -51,7 +51,7 @@ init {
 	select (copy : 0 .. DUE);
 	fits = !odd && TO_PREPARE + copy <= share(built, F);
 	/* Every member sends its bulk from the build on, if that reaches 2f others in time for another round. */
-	spread = built + 2 * copy <= LAST_ROUND_CHANGE;
+	if :: built + 2 * copy <= LAST_ROUND_CHANGE -> spread = true :: skip /* the release before does not */ fi;
 	now = built;
 
 	do

@@ -32,7 +32,7 @@ Our rule trusts a leader in more cases than that arithmetic demands. A turn last
 And a cold link takes seven round trips for 1 MiB, however wide it is. So far members can miss their turns too, as can any after a build that ends near the last call.
 A faulty member must then be the one that leads at the last call. One that crashes must do so within two round trips of the votes.
 
-**Lead.** Not tried: the first f + 1 leaders all send their bulks as soon as they are built, or a holder passes pieces on.
+**Lead.** The members all send their bulks as soon as they are built, which [has since been done](../decisions/large-blocks.md) and lessens the cost below. Not tried: a holder passes pieces on.
 By calculation the first would give the marked test's blocks two copies at 3,480 ms, which leaves one round on far links and no round change. It would take f + 1 uplinks' whole rate in every such proposal.
 No design saves a block of which one copy does not fit: 4,000 − 1,100 − 500 leaves 2,400 ms, which for 21 blobs takes an uplink of 10 Mbit/s.
 

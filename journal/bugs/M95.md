@@ -15,4 +15,7 @@ It was left out: liars can make such reports, and `model/turns.pml` has no block
 
 **Lead.** Model those first. All members must end a turn at about the same time, or a member must be able to vote in a round that it has left.
 
-**Tests.** Marked as expected to fail: `TestMixedBlocksBesideADeadMemberLandOnFarLinks` and `TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid` (`internal/core/engine`).
+**Since [warm links](../decisions/large-blocks.md)** both stories above land their blocks, because the copies come in time. The cause stands.
+Of 58 runs with dead members and hops of 140 or 200 ms, 8 lose the block, where 10 did. All 8 have 7 members, and were among the 10.
+
+**Tests.** `TestMixedBlocksBesideADeadMemberLandOnFarLinks` and `TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid` (`internal/core/engine`). Marked as expected to fail: `TestMixedBlocksBesideTwoDeadMembersLandOnFarLinks`.

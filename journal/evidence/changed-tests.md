@@ -1111,3 +1111,14 @@ These follow the fix of [S170](../bugs/S170.md), and have had no second reader.
 | `TestAPoolMigratesAfterAStrangersRecord` | Its opening carries the guardian's word |
 | `TestWhatAnOpeningTakes` | After a void record, a plain opening must now be void, and one with that word must count |
 | `TestTheLargestOpeningFitsANotice` | Its opening carries the word too, and so is larger |
+
+## Large blocks on warm links
+
+These follow [the new way of sending large blocks](../decisions/large-blocks.md), and have had no second reader. No assertion or limit has changed.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestALargeBlockWaitsForASlowBulkUntilTheLastCallAndNoLonger`, `TestARoundThatIsLostToItsBlocksSizeCountsAsNoFaultyLeaders`, `TestBesideADeadMemberNobodyWaitsInARoundThatAnotherHasLeft` | All padding is lost | Each needs a bulk that misses its turn. On warm links an earlier leader's block landed, at 1.95 to 2.63 s, and was submitted by every healthy member |
+| `TestALeaderIsNotBlamedForABlockThatItHadToProposeAgain` | All padding is lost | It needs a go-ahead that is heeded, and members whose own bulks get through heed none |
+| `TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid` | No longer marked | It passes |
+| `TestFramesChangeOnlyWithTheVersion` | A new hash for version 11 | That version is unreleased, and has two more frames |

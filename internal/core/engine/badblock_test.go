@@ -72,7 +72,7 @@ func TestALeaderIsNotBlamedForABlockThatItHadToProposeAgain(t *testing.T) {
 	var outline []byte
 	proposedAgain := false
 	g.tamper = func(from, _ cluster.OperatorID, f wire.Frame) wire.Frame {
-		if piece, isPiece := f.(*wire.Piece); isPiece && piece.Instance == id {
+		if _, pads := f.(*wire.Padding); pads {
 			return nil // members whose own bulks get through heed no go-ahead
 		}
 		vote, votes := f.(*wire.Consensus)

@@ -63,7 +63,11 @@ type sentPiece struct {
 
 // pieceSize returns the size of the next piece, or 0 if the window has no room for one.
 func (s *stream) pieceSize() int {
-	size := min(max(s.window/4, leastPiece), max(s.window/2, firstPiece), wire.MaxPiece)
+	parts := 4
+	if s.willing {
+		parts = 8 // which paces better, and takes more of the member's budget of frames
+	}
+	size := min(max(s.window/parts, leastPiece), max(s.window/2, firstPiece), wire.MaxPiece)
 	if s.underWay+size > s.window {
 		return 0
 	}

@@ -10,7 +10,8 @@ import (
 	"github.com/splitkey/splitkey/internal/core/wire"
 )
 
-// coldLinks loses all padding, so that a bulk meets closed windows. It comes after any tamper that is set already.
+// coldLinks loses all padding, so a bulk is sent only in its turn, and meets closed windows.
+// It comes after any tamper that is set already.
 func (p *proposal) coldLinks() {
 	tamper := p.tamper
 	p.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
@@ -38,21 +39,25 @@ func TestALargeBlockLandsAtOnceOnLinksThatWereWarmedDuringTheBuild(t *testing.T)
 	p.expectBlock(1, 1900*time.Millisecond)
 }
 
-// The first leader dies as it proposes. The second one's block must be with the others before it is signed.
+// The first leader dies as it proposes. The second one's block must be with the others when its round begins.
 func TestALaterLeadersBulkIsNotBegunAfresh(t *testing.T) {
 	p := slowlyBuilt(t, 4, sixBlobs)
 	p.setLag(5 * step)
 	p.runTo(proposalSlot, p.build+step)
 	p.kill(p.leaders[0])
 	p.expectBlock(2, lastCall)
+	if took := p.landedAt - p.proposedAt; took > 4*5*step+2*step {
+		t.Errorf("the second round took %v, which is more than its four messages", took)
+	}
 }
 
-// The first two leaders are far from all others, and lose their turns. The liar leads at the last call.
+// Only the first leader's uplink is thin. It uses up its turn, and the liar leads at the last call.
 func TestNoLeaderIsTrustedByMembersWhoseOwnCopiesGetThrough(t *testing.T) {
-	p := slowlyBuilt(t, 7, largeBlock)
-	p.setLag(10 * step)
-	p.stallAsLeaders(p.leaders[2:4], 0)
-	p.expectBlock(5, chain.Deadline)
+	p := slowlyBuilt(t, 4, largeBlock)
+	p.setLag(2 * step)
+	p.stallAsLeaders(p.leaders[1:2], 0)
+	p.wire(threeContinents, []int{0, 0, 1, 1}, func(turn int) int { return min(5+100*turn, 100) })
+	p.expectBlock(3, chain.Deadline)
 }
 
 func TestThinUplinksDoNotWaitForTheLastCall(t *testing.T) {

@@ -31,8 +31,14 @@ func TestHonestNodesWithDifferentGasLimitsLoseNoBlock(t *testing.T) {
 
 // The first leader is dead, the next two have large blocks of their own, and the last has a bid.
 func TestMixedBlocksBesideADeadMemberLandOnFarLinks(t *testing.T) {
-	known.Bug(t, "M95", "the block was lost")
 	takeStrayBids(t, 4, 1, 3, farHop, false)
+	takeStrayBids(t, 4, 1, 0, farHop, false) // the bidder leads first, and its small bulk shows nothing about the links
+}
+
+// Three leaders have large blocks of their own, the next two have bids, and the last two are dead.
+func TestMixedBlocksBesideTwoDeadMembersLandOnFarLinks(t *testing.T) {
+	known.Bug(t, "M95", "the block was lost")
+	takeStrayBids(t, 7, 2, 3, farHop, false)
 }
 
 // takeStrayBids has the members lead in this order, from some turn on: the bidders, the faulty, and the others.

@@ -1,5 +1,0 @@
-package engine
-
-import "os"
-
-var noE, noL = os.Getenv("KE") != "", os.Getenv("KL") != ""
