@@ -86,3 +86,20 @@ func BenchmarkSignPartial(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkPairings(b *testing.B) {
+	secret, d := SecretKey{blst.KeyGen(make([]byte, 32))}, Hash(nil)
+	key, signature := secret.PublicKey().point(), secret.Sign(d).point()
+	for name, work := range map[string]func(){
+		"joint": func() { pairs(key, d, signature) },
+		"apart": func() {
+			blst.Fp12FinalVerify(blst.Fp12MillerLoop(&d.point, key), blst.Fp12MillerLoop(signature, generator))
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				work()
+			}
+		})
+	}
+}
