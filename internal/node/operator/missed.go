@@ -16,12 +16,15 @@ func (o *operator) keepPeersTold(ctx context.Context) {
 		fitness := o.observeFitness().Fitness()
 		o.profiles.SetFitness(fitness)
 		asking := o.askMissedPeers()
-		switch {
-		case asking || !fitness.Sound:
+		switch troubled := asking || !fitness.Sound; {
+		case troubled && pause == 0:
+			// Whole paces from a deadline would have every operator look, and ask, just as each slot begins.
+			pause = o.config.pace() * 5 / 4
+		case troubled:
 			pause = o.config.pace()
 		case wait.ForSignalWithin(ctx, o.fitnessInDoubt, o.untilDue(0)):
 			// Much passes in a moment, as when an epoch's lists are fetched. That is worth no frame to every peer.
-			pause = min(o.config.pace()/2, o.untilDue(0))
+			pause = o.config.pace() * 5 / 8
 		default:
 			pause = 0
 		}
