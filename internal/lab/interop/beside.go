@@ -48,13 +48,14 @@ func runBesidePlainClients(ctx context.Context, o Options, s *site) ([]finding, 
 		lags = append(lags, lag{least: least, jitter: o.Jitter, seed: rand.Uint64()})
 	}
 	lags = append(lags, lags[sharingMember])
+	var lagging []laggingNode
 	var nodes []node
 	for i, l := range lags {
 		started, err := net.startLaggingNode(ctx, fmt.Sprint("node-", i+1), l)
 		if err != nil {
 			return nil, err
 		}
-		nodes = append(nodes, started)
+		lagging, nodes = append(lagging, started), append(nodes, started.node)
 	}
 
 	ours := &operators{network: net, program: o.Splitkey}
@@ -70,6 +71,11 @@ func runBesidePlainClients(ctx context.Context, o Options, s *site) ([]finding, 
 	})
 	if err != nil {
 		return nil, err
+	}
+	for _, l := range lagging {
+		if err := l.callHome(ctx); err != nil {
+			return nil, err
+		}
 	}
 	for h, at := range map[holding]node{atHome: net.home, sharing: nodes[sharingMember], alone: nodes[committeeSize]} {
 		name := fmt.Sprint("client-", h.first)

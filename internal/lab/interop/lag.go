@@ -27,13 +27,13 @@ func (l lag) in(slot uint64) time.Duration {
 	return l.least + time.Duration(draw*float64(l.jitter))
 }
 
-// startLaggingNode starts a node whose only peer is the home node.
+// startLaggingNode starts a node whose only peer can be the home node.
 // All that it hears comes late, and what it says does not.
-func (n *network) startLaggingNode(ctx context.Context, name string, l lag) (node, error) {
+func (n *network) startLaggingNode(ctx context.Context, name string, l lag) (laggingNode, error) {
 	door := n.site.nextPort()
 	listener, err := net.Listen("tcp", net.JoinHostPort(relayHost, string(door)))
 	if err != nil {
-		return node{}, err
+		return laggingNode{}, err
 	}
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	lagNow := func() time.Duration { return l.in(uint64(max(time.Since(n.genesis), 0) / n.slot)) }
@@ -47,13 +47,21 @@ func (n *network) startLaggingNode(ctx context.Context, name string, l lag) (nod
 		}
 	}()
 	started, err := n.startNode(ctx, name, hearAll, "--p2p-allowlist="+relayHost+"/32")
-	if err != nil {
-		return started, err
-	}
-	// With the flag --peer, the node would refuse the home node's mesh, and fetch blocks at a heartbeat of 700 ms.
-	peer := fmt.Appendf(nil, `{"addr": %q}`, homeAddress(relayHost, door))
-	_, err = fetch(ctx, http.MethodPost, started.api.url()+"/prysm/v1/node/trusted_peers", peer)
-	return started, err
+	return laggingNode{started, door}, err
+}
+
+// A laggingNode reaches the home node through the relay at its door.
+type laggingNode struct {
+	node
+	door port
+}
+
+// callHome connects the node, until its next start. With the flag --peer, it would refuse the home node's mesh, and
+// fetch blocks at a heartbeat of 700 ms.
+func (l laggingNode) callHome(ctx context.Context) error {
+	peer := fmt.Appendf(nil, `{"addr": %q}`, homeAddress(relayHost, l.door))
+	_, err := fetch(ctx, http.MethodPost, l.api.url()+"/prysm/v1/node/trusted_peers", peer)
+	return err
 }
 
 // relay connects a caller to an address, and holds back each answer for the lag at which it came. The order is kept.
