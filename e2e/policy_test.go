@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 var policyLoad = flag.String("policy-load", "validators: 200\noperators: 8",
@@ -100,6 +102,12 @@ slot_ms: 2000, slots_per_epoch: 2, deadline_ms: 1500, block_kb: 1}`)
 	r.held()
 	if generations := len(must(record.Successors.Load(r.dir))); generations != validators*refreshes {
 		t.Errorf("the record has %d later generations, want %d", generations, validators*refreshes)
+	}
+	// The record also takes certificates from the members' vaults, so it does not show that the pool has them.
+	for _, c := range must(clusterfile.Load(filepath.Join(r.dir, "pool", folder.ClusterFile))).Validators {
+		if c.Generation != refreshes {
+			t.Errorf("the pool has generation %d of %v", c.Generation, c.PublicKey)
+		}
 	}
 }
 
