@@ -36,6 +36,9 @@ func TestAKeyWhoseOnlyThresholdIsOfAnOldGenerationComesBack(t *testing.T) {
 		for generation := uint32(1); generation <= 3; generation++ {
 			w.loseGeneration(key, generation, 1, 2)
 		}
+		for _, m := range []id{1, 2} {
+			w.nodes[m].change(func(c *sharedb.Contents) { clear(c.Limits) })
+		}
 		w.restore(nil)
 		w.allCanExit(1)
 		w.done(w.pool.Resume(w.Context()))
