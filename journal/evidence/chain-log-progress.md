@@ -2,13 +2,13 @@
 
 ## Take these first
 
-This line has never passed `.ci/run`, and lacks the main line's last fixes of input, Gloas and Heze.
-
-1. Done: operators upgrade in any order, and no entry after the old log's end takes the start check away. See [the migration](../decisions/migration.md).
-2. Done: an import from the old log skips the epoch in which the old client's last vote can show, and `model/lastvote` has the present rule.
-3. `TestNoCrashKeepsAFreedSeat` and `TestNoCrashExportsAHistoryThatTheMembersDoNotKeep` each failed once under load, and are **not traced**. Their output was not kept. 1,352 further crashes of the two passed, on three busy cores with 3 to 16 threads, most of them on the code as it was merged.
+1. [S170](../bugs/S170.md) can still slash, after a false `--never-migrated`. The rule that would close it and [M160](../bugs/M160.md) changes the opening's format.
+2. **No two attacks in a row have found nothing.** [The first](chain-log-first-attack.md), [the second](chain-log-second-attack.md) and [the third](chain-log-third-attack.md) list what they left out.
+3. [The drawn histories](#the-drawn-histories) say how many of the 10,000 seeds have run.
+4. [The runs on a real chain](interop.md#with-the-pools-log-on-the-chain) say which parts of `make interop` have passed. No execution node but geth has been run.
+5. `TestNoCrashKeepsAFreedSeat` and `TestNoCrashExportsAHistoryThatTheMembersDoNotKeep` each failed once under load, and are **not traced**. Their output was not kept. 1,352 further crashes of the two passed, on three busy cores with 3 to 16 threads, most of them on the code as it was merged.
    Under the race detector with several threads they die of [a fault in Go](../bugs/J5.md), which may or may not be what was seen.
-4. [A second reader](changed-tests.md#the-cut-over-read-again) has checked the changed tests, and says what stays weaker.
+6. [Second readers](changed-tests.md#the-cut-over-read-again) have checked the changed tests, and say what stays weaker.
 
 ## The fold
 
@@ -18,7 +18,7 @@ This line has never passed `.ci/run`, and lacks the main line's last fixes of in
 
 **Left.**
 
-- [M160](../bugs/M160.md) and [M161](../bugs/M161.md) are open. Nobody but its author has attacked the new migration.
+- [M160](../bugs/M160.md) and [M161](../bugs/M161.md) are open. [One attack](chain-log-third-attack.md) on the migration found S170.
 - Before its migration, this release only shows a pool's status and exits its keys. A committee that is split evenly between the releases can do no exit, and with over f witnesses upgraded it does not clear a restart of all its members.
 - An opening finishes at most 256 logged moves. Only a test in virtual time has such a move, with entries and limits that it writes itself.
 - `pool migrate` reads the notes of takeovers beside the guardian keys that are at hand. `pool sign` reads none.
@@ -46,20 +46,19 @@ Of the mutants in `keys/poollog`, 41 went with their subjects. Those of survivin
 **Left.**
 
 - A pool's state now stays in memory, at about 500 bytes for each validator of the pool. It used to be dropped after a minute without use.
-- An operator with no record of a pool fetches each body with a request of its own, and checks each proof. That was not measured on a large pool.
-- On a real chain before genesis, geth has no finalised block. So a start gets its first view in slot 0. `make interop` has not been run.
+- An operator with no record of a pool fetches each body with a request of its own, and checks each proof. That was not measured on a large pool. [The storm](../decisions/mass-start.md#the-whole-storm) has 600 operators that follow a log of 40,000 keys as it grows.
+- On a real chain before genesis, geth has no finalised block. So a start gets its first view in slot 0. An operator that first reads a record of the genesis from geth has it final only in epoch 4.
 - The simulated chain withholds no payload under Gloas.
 - Only a person can delete records that a lying node gave as final.
-- The README's known issues, the changelog and the glossary still describe the witnesses.
 
 **Tests.**
 
 | Before | Now |
 |---|---|
 | `node/logkeeper`: the tests of votes, tellings, excuses, hearings, bystanders, notices, dropped entries and the gossip of entries; `cmd/splitkey/hear_test` | gone with their subjects |
-| its tests of damaged and restored files, room, passes and definitions | ported |
+| its tests of damaged and restored files, room and definitions | ported. Passes are gone, with their test |
 | `TestAnIdleLogLeavesMemoryAndComesBack` | gone: see above |
-| its two tests that a slow log holds up no other pool | not ported. `TestAStartDoesNotWaitForAPoolsLog` in `node/operator` stays |
+| its two tests that a slow log holds up no other pool | ported, in `slowlog_test`. `TestAStartDoesNotWaitForAPoolsLog` in `node/operator` stays |
 | `core/recovery/clearing_test`: doubts by a stored plan, late watermarks and takeovers | gone. No stored plan ends a doubt now. The other cases are in `startcheck_test` |
 | `lab/virtual`: `clearing_test`, and M20's two tests in `clearingcosts_test` | `startcheck_test`, unmarked, with dead execution nodes in the place of dead witnesses. Runs with a switch are longer, since that takes four epochs |
 | `wholeimages_test`, `oldimages_test`, `forgottenstop_test`, `bystanders_test`, `lostwitness_test`, and S26's tests in `forgetfulwitnesses_test` | `TestRestore`, unmarked: a move, a stop and a second import, each with seven ways to restore. All other operators are off, and the old generation may cast no vote at all |
@@ -83,8 +82,7 @@ So do the tests of `e2e` that replace a dead operator, race two copies, and mend
 **Left.**
 
 - Peers of `943b0e31` do not answer `ShowSwitch`. So a switch needs 2f + 1 upgraded members in both committees.
-- In `docs/safety.md`, the row on starts in "What the rules cost" and the section "The pool's log" still describe the witnesses.
-- Not run for this section: the scenarios but `tiny`, the two runs of `e2e/mend_test.go` with 30 operators, two thirds of the turns of `TestKillsAtEveryStepOfADKG`, `make day` and `make wrong-fields`.
+- `.ci/run` has since run the tests of `e2e`, the scenarios in virtual time and `make day`. No run of `make key-faults`, `make rebalance` or `make wrong-fields` is on record.
 
 **Tests.** None waits for porting. [The changed fault tests](changed-tests.md#the-chains-log-handovers-and-imports) have a table of their own.
 
@@ -106,7 +104,6 @@ Of the mutants in these packages, 13 went with their subjects, and so did four w
 
 **Left.**
 
-- No claim has been sent to a real node by a command.
 - `pool status` shows a held claim only if its import or its stop has used this store.
 - With `--transactions`, an import takes one more run, since the mandate and the claims go into two files.
 - The mutant of the contract's count lies in the Go twin, and none in the Solidity.
@@ -123,11 +120,10 @@ Commands, the page and the mender go to a spare execution node. An old folder's 
 **Left.**
 
 - [The costs](pool-commands-cost.md) are measured up to 2,048 keys, on the simulated ledger. Each command still reads the snapshot and all headers, and `pool apply`, a draft for an offline guardian and `cluster.json` read every body.
-- `pool deploy` and `pool payer` keep the execution node that answered first. `pool payer --send-to` has not met a real node.
-- `pool setup` cannot write its transactions for another wallet.
-- A thief of the hot key can hold up a move with eight attempts, until they expire or the guardian names a new key. With witnesses it could not.
+- `pool deploy` and `pool payer` keep the execution node that answered first.
+- A thief of the hot key can hold up a move with eight attempts, until they expire or the guardian names a new key. With witnesses it could not. That is [M165](../bugs/M165.md).
 - A given-up key shows in a folder that has lost its deposits only once over f members have found it on the chain.
-- The walk-through of `docs/pool.md` takes over 11 minutes, since each change waits for finality.
+- The walk-through of `docs/pool.md` takes seven minutes, since each change waits for finality. So CI runs it in three parts, and only `make whole-pages` as one.
 
 **Tests.** The old files of `pool/coordinator` are in `943b0e31`.
 

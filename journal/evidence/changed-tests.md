@@ -928,6 +928,16 @@ That reader's own changes follow. Another has read the first two, and found them
 | `TestAPoolKeepsItsChainSpec…` | Operators are added and replaced, where witnesses were | The first operators decide the genesis time now |
 | `TestThePoolsStatusNamesTheCureForMembersInDoubt`, and the cause `policy_lacking` | Execution nodes are down, where there was a takeover or a cut | Each also checks that the named cure works |
 
+A second reader compared these with `943b0e31`, but for the deleted test and the cause `policy_lacking`. Those that are not named here are as their rows say.
+
+| Test | Verdict |
+|---|---|
+| `TestAStolenHotKeyMovesNoShare…` | **Looser, and restored.** Any refusal of the forged certificate passed. It now names the cause |
+| `TestOneTicketDoesNotBypassTheCapacity` | **Looser, and restored.** Two of its five dealings were enough. All five are needed again |
+| `TestAThiefsAttemptsDoNotBlockANewcomer` | It has its old check again, and is marked as [M165](../bugs/M165.md) |
+| `TestTheAdviceOnAnotherPoolsPendingShare…` | **Looser, with the product:** the import may wait 16 epochs for a pending share to expire |
+| `TestAMemberWithNoBeaconNode…` | **Narrower:** the waits of a handover are no longer counted |
+
 ## Votes on a payload
 
 These came with [the rule for true payload votes](../decisions/true-payload-votes.md). A second reader compared the first three rows with the code before, and found each as strict. The dialect was not compared with Nimbus's source again.
@@ -941,7 +951,7 @@ These came with [the rule for true payload votes](../decisions/true-payload-vote
 
 ## Windows of the tests with real processes
 
-Nobody but their author has checked these yet. No check, rate, seed or slot length has changed.
+No check, rate, seed or slot length has changed.
 
 | Test | Change | Why |
 |---|---|---|
@@ -952,6 +962,16 @@ Nobody but their author has checked these yet. No check, rate, seed or slot leng
 | the two tests of a rolling upgrade | from link version 11 to 12 | This release has 11 |
 | all that take turns | room for 16 cores, where it was 12 | More run at once, which is harsher |
 | the audit of a run with a DKG | It also takes the generations that only the members' vaults have | Members finish a switch with no command. The partials of such a generation could not be judged |
+
+A second reader compared each with its earlier form.
+
+| Change | Verdict |
+|---|---|
+| The fee recipient, the four refreshes and the rebalancing | As strict. Each keeps its faults and checks, and must hold for more slots |
+| The rescue | As strict. The six further slots are just the three epochs that a switch has gained. Committees with over f faulty members miss duties for that much longer, which the test does not count, as before |
+| The rolling upgrade, and the room | As strict |
+| The audit of a run with a DKG | **Looser, and in part restored.** Slashings and signatures are judged as before. But the audit no longer shows that the pool has each generation, which `lab/virtual` still demands unless a command has failed. `TestTheAuditJudgesEveryGeneration` now reads the pool's cluster file for that, as the tests of replacing and mending do |
+| Not listed above: after a DKG, slot 0 comes later by 0.5 µs for each operator and key | Easier by 12 s for `storm`, and by 36 ms for 30 operators with 2,400 keys. It is set-up, before any fault |
 
 ## The migration in any order
 
@@ -987,13 +1007,16 @@ A model that wrote none of these read the tests' diffs in `d022a540`, and `pool/
 
 ## Walk-throughs and passes
 
-Nobody but their author has checked these yet. [The deleted models](models-after-the-witnesses.md) have a file of their own.
+[The deleted models](models-after-the-witnesses.md) have a file of their own.
 
 | Change | Why |
 |---|---|
 | `TestPoolsWalkThrough` is three tests, and the page's slots take one second for two | One run took 695 s. Every command still runs, with the same expected lines. Only `make whole-pages` now stops and frees keys that the page has moved |
 | Twice as many scripts and walk-throughs run at once | They now wait for finality for most of their time |
 | `TestOnlyTheLatestPassesOfTheGuardianCount` and the mutant `log-pass-for-anybody` are deleted. `TestAPassWaitsBehindNoOtherKey` is `TestAKeyWaitsOnlyBehindItsOwnKind` | Passes are gone. The checks of the hot key and the reader key stay |
+
+A second reader compared these with their earlier forms. The three parts cover every section of the page, and shorter slots are harsher. **CI is looser as the first row says**, and stays so, since the whole page takes seven minutes.
+The test of turns is as strict: the reader key must get its turn while the hot key holds its own.
 
 ## The cut-over, read again
 
@@ -1062,6 +1085,8 @@ The cases that are not listed have kept their names in `pool/coordinator`.
 
 - The changed files of `lab/virtual`, `lab/released` and `e2e` were compared line by line, but for the end of `wrongfields`. Their later moments and longer runs come from finality, and no other limit had moved.
 - The deleted tests of takeovers and witnesses were judged by their names and comments. So were the rewritten tests of `keys/poolstate` and `node/keymanager`. The rows on the fold, on a pool's commands and on claims were judged by their tables.
+- Another reader has since compared eleven tests of those three tables with `943b0e31`: the two of a lost execution node, the two of two pools, the crashes of a placement and of a deposit, and the four rows from `OneLiarBlocks…` on.
+  They are as their rows say, but `AKeyWhoseOnlyThreshold…` had lost two steps. Its members lose their limits again. They are still not cut off from their peers, since the chain now tells them the same.
 - Not ported: the view of "a handover with no certificate" in the doctor and the metrics, of which only the status is still tested; and that a member with a full log says so when it refuses a handover.
 - Two rows of "The migration in any order" stay weaker. This reader has not seen their code.
 
@@ -1095,16 +1120,25 @@ This has had no second reader.
 
 ## The runs on a real chain
 
-[interop.md](interop.md#with-the-pools-log-on-the-chain) has the runs. Neither change has had a second reader.
+[interop.md](interop.md#with-the-pools-log-on-the-chain) has the runs.
 
 | Test | Change | Why |
 |---|---|---|
 | `devnet interop --life`, "old disks" | **Narrower, after it failed its first run.** Restored former members may sign no attestation and no proposal, where the first draft allowed no duty at all. Each must now have had such duties, and the chain may still have no vote | Sync messages and aggregates cannot slash, and the start check does not hold them back |
 | `devnet interop`, "EIP-3076" | It imports no key of Prysm's client any more. Its comparisons of histories are the same | That import now needs finality, and the stopped client has over half of the stake. `--life` imports four keys with that client's history |
 
+A second reader compared the judges of `lab/interop` with those of `943b0e31`.
+
+| Change | Verdict |
+|---|---|
+| "old disks" | Right: the design holds back only what can slash. A member that signs a share and finds no quorum counts as having missed, so the check would pass two such members of four. In the run, all 16 of the lines that the four logged said `fenced` |
+| "EIP-3076" | The comparisons are as strict. **Narrower:** a history of Prysm's now reaches only committees of four, in `--life` and `--leave`, and no longer one of seven |
+| Not listed above: "dialects" leaves out the streams that operators opened on the simulated ledger | As strict. Those belong to one further start of each operator, and the limit is the same |
+| Not listed above: `--leave`, which nobody had edited | **Weakened, and restored.** Its new client started when `pool stop` ended, which is now after the pool's last epoch. So the two never ran side by side. It starts once the history exists, and its log shows the votes that this history refused |
+
 ## An opening after other records
 
-These follow the fix of [S170](../bugs/S170.md), and have had no second reader.
+These follow the fix of [S170](../bugs/S170.md). A second reader found the last two stricter. The first is looser with the product: a plain opening no longer passes a stranger's record, which is [M160](../bugs/M160.md).
 
 | Test | Change |
 |---|---|
@@ -1114,7 +1148,9 @@ These follow the fix of [S170](../bugs/S170.md), and have had no second reader.
 
 ## Large blocks on warm links
 
-These follow [the new way of sending large blocks](../decisions/large-blocks.md), and have had no second reader. No assertion or limit has changed.
+These follow [the new way of sending large blocks](../decisions/large-blocks.md). No assertion or limit has changed.
+A second reader compared them with their earlier forms, and found them as strict: lost padding is one fault more. They do not judge the same faults on warm links.
+`TestMixedBlocksBesideADeadMemberLandOnFarLinks` has lost its mark too, and gained a case.
 
 | Test | Change | Why |
 |---|---|---|
