@@ -14,7 +14,7 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
-.PHONY: build help demo test packages virtual-tests sweeps scenarios whole-pages virtual-scenarios heads migration day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models mutants mutants-compile contracts fuzz release release-twice release-test clean
+.PHONY: build help demo test packages virtual-tests sweeps scenarios whole-pages virtual-scenarios heads migration day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models deep-marks mutants mutants-compile contracts fuzz release release-twice release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -186,6 +186,9 @@ soak: build ## the deterministic simulation, on new seeds of every range, for SO
 	bin/devnet soak --for $(SOAK)
 
 model: spin-models go-models ## check the rules of the rounds, of recovery and of the pool exhaustively; needs Spin
+
+deep-marks: ## the longer searches of model/marks: five minutes of one core
+	go test -count=1 -timeout 1h -v ./model/marks -run RulesHold -deep
 
 spin-models:
 	model/check.sh

@@ -15,6 +15,7 @@ type slot struct {
 	number      duty.Slot
 	waitOver    bool // the block is here, or we wait for it no longer
 	blockInTime bool // the block came before that wait had ended
+	blockEarly  bool // it left the other nodes time to import it too
 	over        bool // the deadline of all that is slashable has passed
 
 	// standingData is what our node would say if it were asked before the slot's block, or nil if we cannot tell.
@@ -125,6 +126,7 @@ func (e *Engine) passMilestone() {
 // The task's vote is kept, decided or not, because the aggregate's query names that vote.
 func (e *Engine) retire(t *task) {
 	delete(e.slot.taskByID, t.id)
+	e.checkDecidedHead(t)
 	if t.id.Kind == duty.KindEarlyReveal {
 		e.keepEarlyReveal(t)
 	}

@@ -206,6 +206,7 @@ func (e *Engine) agree(t *task) {
 		}
 		t.began = e.now.Wall
 		t.agreement = newAgreement(e.Config, t, view, &e.heads)
+		e.useMarks(t)
 		t.agreement.proposalTimer.heardEarly = e.heardEarly(t)
 		if t.query.Builder && e.Chain.RulesAt(t.id.Slot).SeparatePayload {
 			config := e.proposerConfigOf(t.duties[0])
@@ -214,6 +215,7 @@ func (e *Engine) agree(t *task) {
 		}
 	}
 	t.agreement.see(view)
+	t.agreement.seeLateBlock(e.lateBlock(f))
 	if t.id.Kind.Observed() {
 		e.releaseHeld(t) // before our own vote, which follows f+1 members if we have heard them
 	}

@@ -29,7 +29,7 @@ func (c *Committee) checkShape(from, to Member, m Message) error {
 		shaped = hasValue && (m.Round > 1 || reports == 0)
 	case Prepare:
 		shaped = hasValue != c.Led(m.Round) && reports == 0 && m.Digest != Digest{}
-	case Commit:
+	case Commit, Second:
 		shaped = !hasValue && reports == 0
 	case RoundChange:
 		if to == c.Leader(m.Round) {
@@ -41,7 +41,8 @@ func (c *Committee) checkShape(from, to Member, m Message) error {
 	case Decided:
 		shaped = hasValue && reports == 0
 	}
-	if !shaped || !c.wellFormed(m.Reports, m.Round) {
+	strayMark := m.Marked && (m.Type != Prepare || c.Led(m.Round))
+	if !shaped || strayMark || !c.wellFormed(m.Reports, m.Round) {
 		return ErrMalformed
 	}
 	return nil

@@ -1,10 +1,11 @@
 // Package qbft runs one instance of QBFT over opaque values. It has no goroutine, clock
 // or socket: the caller delivers messages and timeouts, and sends what comes back.
 //
-// The rounds are those of Moniz, "The Istanbul BFT Consensus Algorithm" (2020), with three changes.
+// The rounds are those of Moniz, "The Istanbul BFT Consensus Algorithm" (2020), with four changes.
 // Votes are not signed: they count by the link that they came on. Only a round change needs proof,
 // and there each member signs what it did itself, much as in the view change of Castro and Liskov's
-// PBFT without signatures (2002). The first round can do without a leader.
+// PBFT without signatures (2002). The first round can do without a leader,
+// and then without Commits: see [Marker].
 // And a member votes for a value that it knows only from others once f+1 of them have: see [Verdict].
 package qbft
 
@@ -27,13 +28,14 @@ type (
 // MaxRound bounds what one member can make another store. No deadline leaves time to reach it.
 const MaxRound Round = 16
 
-// The paper's four messages, and the answer to a member that lags.
+// The paper's four messages, the answer to a member that lags, and the word that releases a mark.
 const (
 	Propose     Type = 1
 	Prepare     Type = 2
 	Commit      Type = 3
 	RoundChange Type = 4
 	Decided     Type = 5
+	Second      Type = 6 // the sender has seen a quorum of Prepares. Unlike a Commit, it binds no leader
 )
 
 // DigestOf returns the digest of a value.
@@ -43,7 +45,8 @@ func DigestOf(value []byte) Digest { return sha256.Sum256(value) }
 type Message struct {
 	Type   Type
 	Round  Round
-	Digest Digest // what a Prepare or Commit votes for, or the Fallback that a RoundChange advises
+	Marked bool   // only of a Prepare in a round that has no leader: see [Marker]
+	Digest Digest // what a Prepare, Second or Commit votes for, or the Fallback that a RoundChange advises
 	// Value comes with a Propose and a Decided, with a Prepare in a round that has no
 	// leader, and with a RoundChange whose report names a prepared value.
 	Value []byte

@@ -38,8 +38,8 @@ func TestAgreementValidityAndTerminationWithByzantineMembers(t *testing.T) {
 
 // playRound goes through a round's steps in order, which gets much further than blind shuffling.
 func (a attack) playRound(r qbft.Round) {
-	for _, step := range []qbft.Type{qbft.RoundChange, qbft.Propose, qbft.Prepare, qbft.Commit, qbft.Decided} {
-		hurry := step < qbft.Commit || step == qbft.RoundChange // early decisions would end the game
+	for _, step := range []qbft.Type{qbft.RoundChange, qbft.Propose, qbft.Prepare, qbft.Second, qbft.Commit, qbft.Decided} {
+		hurry := step < qbft.Commit || step == qbft.RoundChange || step == qbft.Second // early decisions would end the game
 		for _, victim := range a.honest {
 			for _, byzantine := range a.faulty {
 				if m, ok := a.lie(step, r, byzantine, victim); ok && a.chance(hurry) {
@@ -79,7 +79,9 @@ func (a attack) lie(step qbft.Type, r qbft.Round, byzantine qbft.Member, victim 
 			value = word(own.Digest)
 		}
 	}
-	return a.vote(step, byzantine, r, value), true
+	m = a.vote(step, byzantine, r, value)
+	m.Marked = step == qbft.Prepare && !a.Led(r) && a.chance(true)
+	return m, true
 }
 
 func (a attack) earlierRound(r qbft.Round) qbft.Round {
@@ -111,7 +113,25 @@ func (a attack) falseProposal(r qbft.Round, value string) (m letter) {
 
 // onlyDecidable returns the one value for which the Byzantine members could give anyone a quorum of Commits.
 func (a attack) onlyDecidable() string {
-	decidable := map[string]bool{}
+	decidable := a.decidable()
+	decision := string(a.honest[0].Decision())
+	if len(decidable) != 1 || !decidable[decision] || decidable[invalid] {
+		a.t.Fatalf("decided %q, and could have decided %v", decision, decidable)
+	}
+	return decision
+}
+
+// decidable returns the values for which the Byzantine members could give anyone a quorum of Commits, or of marks.
+func (a attack) decidable() map[string]bool {
+	decidable, marks := map[string]bool{}, map[qbft.Digest]int{}
+	for _, m := range a.seen(qbft.Prepare, 1) {
+		if m.Marked {
+			marks[m.Digest]++
+		}
+		if marks[m.Digest] > a.F() {
+			decidable[word(m.Digest)] = true
+		}
+	}
 	for r := qbft.Round(1); r <= qbft.MaxRound; r++ {
 		a.checkOneVoteEach(r)
 		commits := a.seen(qbft.Commit, r)
@@ -123,11 +143,7 @@ func (a attack) onlyDecidable() string {
 			}
 		}
 	}
-	decision := string(a.honest[0].Decision())
-	if len(decidable) != 1 || !decidable[decision] || decidable[invalid] {
-		a.t.Fatalf("decided %q, and could have decided %v", decision, decidable)
-	}
-	return decision
+	return decidable
 }
 
 func (a attack) checkOneVoteEach(r qbft.Round) {

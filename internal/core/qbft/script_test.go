@@ -261,7 +261,11 @@ func (a *actor) stands(want qbft.Phase) *actor {
 func line(m qbft.Message) string {
 	name := map[qbft.Type]string{
 		qbft.Propose: "PROPOSE", qbft.Prepare: "PREPARE", qbft.Commit: "COMMIT", qbft.RoundChange: "ROUND-CHANGE", qbft.Decided: "DECIDED",
+		qbft.Second: "SECOND",
 	}[m.Type]
+	if m.Marked {
+		name = "MARKED"
+	}
 	switch {
 	case m.Type == qbft.Propose || m.Type == qbft.Decided:
 		return fmt.Sprintf("%s(%d, %s)", name, m.Round, m.Value)

@@ -43,6 +43,9 @@ func (t *tally) votersFor(d Digest) memberSet {
 	return 0
 }
 
+// votersAgainst returns the members that voted for another digest.
+func (t *tally) votersAgainst(d Digest) memberSet { return t.voters &^ t.votersFor(d) }
+
 // leading returns the digest with the most votes, and its voters.
 func (t *tally) leading() (best digestCount) {
 	for _, c := range t.counts {

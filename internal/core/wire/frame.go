@@ -18,7 +18,8 @@ const (
 	MaxItems = 256
 )
 
-// Frame is a *Consensus, a *Partials, a *Piece, a *Receipt, a *GoAhead, a *Padding, a *Shortfall, an *Offer or a PlanFrame.
+// Frame is a *Consensus, a *Partials, a *Piece, a *Receipt, a *GoAhead, a *Padding, a *Shortfall, an *Offer,
+// a *Lagging or a PlanFrame.
 type Frame interface {
 	// code writes or reads the frame's fields, so that the two directions cannot disagree.
 	code(*coder)
@@ -83,9 +84,11 @@ const (
 	tagConfirmations       byte = 22
 	tagPadding             byte = 23
 	tagShortfall           byte = 24
+	tagMarked              byte = 25
+	tagSecond              byte = 26
+	tagLagging             byte = 27
 )
 
-func (*Consensus) tag() byte           { return tagConsensus }
 func (*Partials) tag() byte            { return tagPartials }
 func (*ReportRequest) tag() byte       { return tagReportRequest }
 func (*Reports) tag() byte             { return tagReports }
@@ -95,8 +98,12 @@ func (*ConfirmationRequest) tag() byte { return tagConfirmationRequest }
 // blank returns an empty frame to decode into, or nil if the tag is unknown.
 func blank(tag byte) Frame {
 	switch tag {
-	case tagConsensus:
+	case tagConsensus, tagSecond:
 		return new(Consensus)
+	case tagMarked:
+		return &Consensus{Message: qbft.Message{Marked: true}}
+	case tagLagging:
+		return new(Lagging)
 	case tagPartials:
 		return new(Partials)
 	case tagReportRequest:

@@ -25,7 +25,7 @@ func (a *adversary) takePart(p *plot) {
 		}
 		a.misreportOffer(p)
 		a.changeRounds(p)
-		wanted := a.steal(p, p.misdirect(p.own))
+		wanted := a.steal(p, p.misdirect(p.againstMarks()))
 		a.lead(p, "lead", wanted, func(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) {
 			a.eachStory(p, v, func(told *value, to []qbft.Member) {
 				a.memory.seeBlock(told.whole)
@@ -55,7 +55,7 @@ func (a *adversary) takePart(p *plot) {
 // castVotes answers a round's first proposal. With no leader, that is the first honest member's choice.
 func (a *adversary) castVotes(p *plot, o proposal) {
 	cast := func(told *value, to []qbft.Member) {
-		a.bend(p, to, p.vote(qbft.Prepare, o.round, told))
+		a.bendPrepare(p, to, p.vote(qbft.Prepare, o.round, told))
 		a.bend(p, to, p.vote(qbft.Commit, o.round, told))
 	}
 	if p.voters.Led(o.round) || !p.lies.has(equivocate) || p.own == nil || p.own.digest == o.digest {
@@ -87,7 +87,7 @@ func (a *adversary) falseClaim(p *plot) *value {
 		return nil
 	case p.lies.has(invalidValue):
 		return p.own.spoilt(a.gangRandom(p.id, "flaw").IntN(len(flaws)))
-	case p.lies.has(equivocate | stall):
+	case p.lies.has(equivocate | stall), p.lies.has(withhold) && p.honestMarks() > 0:
 		return p.leastBacked()
 	case p.bendingLies().has(wrongTarget):
 		return p.misdirect(p.own)

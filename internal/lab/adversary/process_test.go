@@ -181,3 +181,5 @@ func (p *process) Refused(duty.Duty) bool { return false }
 func (p *process) checkStart(start recovery.Start) {
 	p.After(0, func() { p.driver.HearView(dealer.View(p.network.keys.Cluster, p.node.id, start)) })
 }
+
+func (*process) PredatesMarks(cluster.OperatorID) bool { return false }
