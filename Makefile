@@ -187,7 +187,7 @@ soak: build ## the deterministic simulation, on new seeds of every range, for SO
 
 model: spin-models go-models ## check the rules of the rounds, of recovery and of the pool exhaustively; needs Spin
 
-deep-marks: ## the longer searches of model/marks: five minutes of one core
+deep-marks: ## the longer searches of model/marks: two minutes of one core
 	go test -count=1 -timeout 1h -v ./model/marks -run RulesHold -deep
 
 spin-models:

@@ -34,7 +34,6 @@ var (
 	speakVersion11 = []edit{
 		{"node/operator/links.go", `l\.Links\.Send\(p2p\.ID\(to\), frame\)`,
 			"if l.VersionOf(p2p.ID(to)) < 12 { frame = wire.InVersion11(frame) }; $0"},
-		{"node/operator/links.go", `import \(`, `$0 "github.com/splitkey/splitkey/internal/core/wire"`},
 	}
 	changeTheStore = []edit{
 		{"core/slashing/log.go", `StoreVersion = 4`, "StoreVersion = 5"},

@@ -1158,3 +1158,15 @@ A second reader compared them with their earlier forms, and found them as strict
 | `TestALeaderIsNotBlamedForABlockThatItHadToProposeAgain` | All padding is lost | It needs a go-ahead that is heeded, and members whose own bulks get through heed none |
 | `TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid` | No longer marked | It passes |
 | `TestFramesChangeOnlyWithTheVersion` | A new hash for version 11 | That version is unreleased, and has two more frames |
+
+## Marks
+
+These follow [two-steps](../decisions/two-steps.md), and have had no second reader.
+
+| Test | Change |
+|---|---|
+| `TestUnknownTypeOrMisplacedPartIsMalformed` | Its unknown type is 7, since 6 is now SECOND |
+| `TestAgreementValidityAndTerminationWithByzantineMembers` | Its liars also mark their first votes, and send SECONDs |
+| Every scenario with a liar that votes | The liar marks an attestation's first vote towards all, half or none of the honest members |
+| The simulation | Seeds that end in 8 and have an untimely network turn `two_steps` on, for all operators or most. Their faults are drawn as before |
+| `TestARollingUpgradeMissesNoEligibleDuty` | Its next release no longer adds an import that the file now has |

@@ -43,8 +43,8 @@ type marker struct {
 
 // useMarks has an attestation's new agreement decide in two steps, where it can.
 func (e *Engine) useMarks(t *task) {
-	if e.TwoSteps && t.id.Kind == duty.KindAttestation && qbft.Rival != "today" && qbft.Rival != "all" {
-		t.agreement.consensus.UseMarks(marker{t.agreement, e.expectsMarks(t) || qbft.Rival != ""})
+	if e.TwoSteps && t.id.Kind == duty.KindAttestation {
+		t.agreement.consensus.UseMarks(marker{t.agreement, e.expectsMarks(t)})
 	}
 }
 
@@ -73,7 +73,7 @@ func (m marker) Marks(value []byte, joins bool) bool {
 	if joins {
 		limit = limit.Add(m.pace.ready.Sub(limit) / 2)
 	}
-	return m.expected && (!m.reached(limit) || qbft.Rival != "") && m.ageOf(value) == 0
+	return m.expected && !m.reached(limit) && m.ageOf(value) == 0
 }
 
 // Markable implements qbft.Marker: the head is the slot's block, or may be.

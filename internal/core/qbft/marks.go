@@ -1,10 +1,5 @@
 package qbft
 
-import "os"
-
-// Rival selects a rule to compare with.
-var Rival = os.Getenv("SK_RIVAL")
-
 // This file has the decision in two steps: a quorum of marked first votes decides, with no Commit.
 //
 // A mark is its sender's promise to vote for no other value until it knows that marks have decided nothing.
@@ -41,9 +36,6 @@ func (i *Instance) marksVote(d Digest) bool {
 // heldFrom reports whether our mark keeps us from voting for a value.
 func (i *Instance) heldFrom(d Digest) bool {
 	marked := i.log(1).voted
-	if Rival == "timed" && i.marks.votersFor(marked).size() <= i.committee.F() {
-		return false
-	}
 	if !i.marks.voters.has(i.self) || d == marked {
 		return false
 	}
@@ -108,9 +100,6 @@ func (i *Instance) markedChoice(l *roundLog) (value []byte, wait bool) {
 	}
 	for _, marked := range i.marks.counts {
 		d := marked.digest
-		if Rival == "timed" && marked.votes() <= c.F() {
-			continue
-		}
 		if i.valid(d) == nil || i.ruledOutForAll(d, l.reports) || !i.marker.Markable(i.valid(d)) {
 			continue
 		}

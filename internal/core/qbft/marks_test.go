@@ -23,8 +23,8 @@ func (c *cast) marking(self qbft.Member, m marker) *actor {
 	return a
 }
 
-func (c *cast) marks(value string, from ...qbft.Member) []letter {
-	votes := c.prepares(1, value, from...)
+func (c *cast) marks(from ...qbft.Member) []letter {
+	votes := c.prepares(1, "a", from...)
 	for i := range votes {
 		votes[i].Marked = true
 	}
@@ -34,15 +34,15 @@ func (c *cast) marks(value string, from ...qbft.Member) []letter {
 func TestAQuorumOfMarksDecides(t *testing.T) {
 	c := newCast(t, 4).leaderless()
 	a := c.marking(0, marker{expects: true}).offers("a").says("MARKED(1, a)")
-	a.hears(c.marks("a", 1)...).decides(nothing)
+	a.hears(c.marks(1)...).decides(nothing)
 	a.hears(c.prepares(1, "a", 2)...).says("COMMIT(1, a)").decides(nothing)
-	a.hears(c.marks("a", 3)...).decides("a")
+	a.hears(c.marks(3)...).decides("a")
 }
 
 func TestAFollowerMarksOnlyBehindFPlusOneMarks(t *testing.T) {
 	c := newCast(t, 4).leaderless()
-	c.marking(0, marker{}).hears(c.marks("a", 1, 2)...).says("MARKED(1, a)", "COMMIT(1, a)").decides("a")
-	c.marking(0, marker{}).hears(c.marks("a", 1)...).hears(c.prepares(1, "a", 2)...).says("PREPARE(1, a)", "COMMIT(1, a)")
+	c.marking(0, marker{}).hears(c.marks(1, 2)...).says("MARKED(1, a)", "COMMIT(1, a)").decides("a")
+	c.marking(0, marker{}).hears(c.marks(1)...).hears(c.prepares(1, "a", 2)...).says("PREPARE(1, a)", "COMMIT(1, a)")
 }
 
 func TestOnlyAFirstVoteCanBeMarked(t *testing.T) {
@@ -52,7 +52,7 @@ func TestOnlyAFirstVoteCanBeMarked(t *testing.T) {
 		c.actor(0).refuses(l, qbft.ErrMalformed)
 	}
 	led := newCast(t, 4)
-	led.actor(0).refuses(led.marks("a", 1)[0], qbft.ErrMalformed)
+	led.actor(0).refuses(led.marks(1)[0], qbft.ErrMalformed)
 }
 
 // Member 1 leads and lies. For all that member 0 knows, members 1 and 3 have marked "a" too.
@@ -72,7 +72,7 @@ func TestAMarkHoldsItsSenderUntilItIsRuledOut(t *testing.T) {
 func TestACommitAgainstAMarkWaitsForAQuorumOfSeconds(t *testing.T) {
 	c := newCast(t, 4).leaderless()
 	split := func(m marker) *actor {
-		return c.marking(0, m).offers("b").says("PREPARE(1, b)").hears(c.marks("a", 3)...).hears(c.prepares(1, "b", 1, 2)...)
+		return c.marking(0, m).offers("b").says("PREPARE(1, b)").hears(c.marks(3)...).hears(c.prepares(1, "b", 1, 2)...)
 	}
 	a := split(marker{expects: true}).says("SECOND(1, b)")
 	a.hears(c.vote(qbft.Second, 1, 1, "b")).says()
@@ -91,7 +91,7 @@ func TestALeaderProposesALoneBlockOnlyIfItHasThatBlock(t *testing.T) {
 	c := newCast(t, 4).leaderless()
 	for verdict, want := range map[qbft.Verdict]string{qbft.FirstHand: "a", qbft.Hearsay: "b"} {
 		a := c.marking(1, marker{expects: true}).judges("a", verdict).offers("b").says("PREPARE(1, b)")
-		a.hears(c.marks("a", 3)...).hears(c.unprepared(3, 2, "a"), c.unprepared(2, 2, "b"))
+		a.hears(c.marks(3)...).hears(c.unprepared(3, 2, "a"), c.unprepared(2, 2, "b"))
 		a.says("ROUND-CHANGE(2)", "PROPOSE(2, "+want+")", "PREPARE(2, "+want+")")
 	}
 }
@@ -100,13 +100,13 @@ func TestALeaderProposesALoneBlockOnlyIfItHasThatBlock(t *testing.T) {
 func TestALeaderDoesNotCountOnSecondsThatOthersMayLack(t *testing.T) {
 	c := newCast(t, 4).leaderless()
 	a := c.marking(1, marker{expects: true}).offers("b").says("PREPARE(1, b)")
-	a.hears(c.marks("a", 3)...).hears(c.vote(qbft.Second, 0, 1, "b"), c.vote(qbft.Second, 2, 1, "b"))
+	a.hears(c.marks(3)...).hears(c.vote(qbft.Second, 0, 1, "b"), c.vote(qbft.Second, 2, 1, "b"))
 	a.hears(c.unprepared(3, 2, "a"), c.unprepared(2, 2, "b")).says("ROUND-CHANGE(2)", "PROPOSE(2, a)", "PREPARE(2, a)")
 }
 
 func TestOneMarkProvesNoValue(t *testing.T) {
 	c := newCast(t, 4).leaderless()
-	a := c.marking(0, marker{expects: true}).judges("a", qbft.Hearsay).hears(c.marks("a", 1)...)
+	a := c.marking(0, marker{expects: true}).judges("a", qbft.Hearsay).hears(c.marks(1)...)
 	a.hears(c.proposal(2, "a", c.roundChanges(2, 1, 2, 3)...)).says("ROUND-CHANGE(2)")
 }
 

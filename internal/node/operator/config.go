@@ -48,7 +48,7 @@ type Config struct {
 	LogLevel        slog.Level    `yaml:"log_level,omitempty"`
 	LogFormat       string        `yaml:"log_format,omitempty"`
 
-	// TwoSteps, if "on", has attestations decided with no COMMIT. That saves a hop: some 85 ms of storm's stressed p99.
+	// TwoSteps, if "on", has attestations decided with no COMMIT. That saves a hop: some 70 ms of storm's stressed p99.
 	// It is off because it loses duties that land without it, if f+1 nodes begin to lag at once beside a faulty member.
 	// Turn it on where a committee is far apart, its nodes import blocks together, and the wait counts for more than
 	// a rare miss. journal/decisions/two-steps.md has the figures.

@@ -1,0 +1,72 @@
+# Deciding an attestation in two steps
+
+**Problem.** A stressed attestation waits for three hops, and the COMMIT is about 100 ms of its p99. The default must keep agreement, land 99% of the possible duties in `late-halves.yaml`, and land no fewer than before anywhere else.
+
+**Decision.** Marks with a policy, behind the setting `two_steps`, **off by default**. So the default's wait has not moved, and its target is missed. [docs/two-steps.md](../../docs/two-steps.md) has the rules.
+
+## Why it is off
+
+The policy meets the bar in the scenarios below, though it breaks the promise for stressed duties in two of three runs of `late-halves.yaml`. And five of the engine's fault tests fail with it on, and pass with it off:
+
+| Test | With marks |
+|---|---|
+| `TestALeaderDoesNotLoseItsRoundByWaitingForTheReportsOfLiars` | missed: two of seven lie, and three nodes lack the block |
+| `TestAVoteForTheTargetGivesItsPayloadTheStatusOfMostNodes`, `TestRestartedMembersDoNotDenyTheTargetsPayload`, `TestATargetFromBeforeGloasGetsTheIndexZero` | missed: one of four is dead, and the others have three heads |
+| `TestAVoteTowardsTheLeaderAloneDoesNotCostARound` | lands on the newer head, in round 4 instead of 2 |
+
+The misses are [lone blocks](../bugs/M190.md). A policy can only guess at a lag that has yet to begin, and once a member has marked, no rule that keeps agreement gets the duty back.
+A warm-up of an epoch would probably pass these tests, since each starts afresh. It would lose the same duties later, so it was not built.
+
+## The rivals
+
+Whole operators in virtual time, on seed 7101. Times are the stressed p50 / p99 in ms.
+
+| Rule | Keeps agreement | storm | late-halves: missed of 672 | far: missed of 544; right heads | mainnet: right heads |
+|---|---|---|---|---|---|
+| Three steps | yes | 290 / 592 | 0 | 0; 309 | 745 |
+| That, and a decision on all n first votes | needs a rule for leaders, which was not built | 286 / 607 | 0 | 0; 315 | 745 |
+| Marks on every block | yes | 209 / 508 | **50** | **2**; 466 | 747 |
+| Timed: a mark holds only beside f others | **no** | 213 / 507 | 0 | **3**; 318 | 745 |
+| First policy: off once f + 1 members lag | yes | 214 / 507 | 3 | 0; 321 | 745 |
+| Kept policy: off once any lags, and after a start | yes | 216 / 559 | 3 | 0; 322 | 745 |
+
+No rule missed a duty in mainnet. All n gains nothing where a member is faulty; it moved storm's p50 over all duties from 281 to 254 ms.
+The first policy failed 14 of the engine's tests. The commit "Decide attestations on marked first votes" has the rivals' code under `SK_RIVAL`, but for the first policy.
+
+The kept policy on seeds 7101, 7102 and 7103:
+
+| | Three steps | Kept policy |
+|---|---|---|
+| storm, stressed p99 | 592, 609, 590 | 559, 509, 522 |
+| storm, stressed p50 | 290, 284, 290 | 216, 209, 213 |
+| storm, possible duties missed | 16, 6, 3 | 8, 5, 1 |
+| late-halves, missed of 672 | 0, 0, 0 | 3, 3, 1 |
+| far, missed of 544 | 0, 0, 0 | 0, 0, 0 |
+| far, right heads | 309, 334, 337 | 322, 335, 331 |
+| mainnet, right heads | 745, 745, 732 | 745, 745, 732 |
+
+Storm's misses are excused ones, and vary from run to run: seed 7101 gave 8 to 18 over the six rules. The two runs of late-halves with 3 misses fail the audit: 99.55% of the possible duties landed, but under 99% of the stressed ones.
+All these runs predate the fix of the first wrong guess below.
+
+The sizes: `bench/storm-small.yaml` with 640 validators; `far.yaml` with 240; `mainnet.yaml` with 48 on 16 operators; `late-halves.yaml` whole. Full-size storm has not been run with marks.
+Virtual time cannot lose packets, so `lossy.yaml` needs real processes.
+
+## Distance to the floor
+
+The calculated floors of full-size storm are 286 / 608 ms for three steps, and 185 / 505 for two. The target is 220 / 520.
+By the medians above, marks gain 77 / 70 ms, and are 28 / 17 ms over their floor. Marks by themselves gained 81 / 84 ms on seed 7101, and the policy gave back 7 / 51 of that.
+A run's first slot is never marked, and is 3% of its duties.
+
+## No switch for the committee
+
+The first design had each report name its sender's mark, and every member check a leader against those. All members then had to change rules in the same slot, through restarts, downgrades and lies about versions.
+
+But each quorum of PREPAREs has one of a decision's f + 1 honest markers. So it is enough that a marker checks for itself. Reports keep their format, and no switch is needed.
+A release counts first votes for other values, and not missing marks. So the links can take a mark off for an older peer.
+The SECOND is sent only against a mark that has been seen, so an empty slot takes no extra hop.
+
+## Wrong guesses
+
+- **A leader may go by its own release.** A liar sent its SECOND to each leader and not to the marker, so every leader proposed in vain. Random play on the real code found that, and the model had not.
+  A leader now needs 2f + 1, and the model has the control `leaderTrustsSeconds`.
+- **Liars must be unable to turn marks off.** They can anyway, by claiming the earlier release. So one lagging member now suffices.
