@@ -156,6 +156,16 @@ Of the mutants in the old coordinator and `logwriter`, 42 are deleted. Most went
 The last 528 began at seed 2,060,001, on the code of `0ca7e3a9` before its merge, and none failed. **The 10,000 that `make histories` asks for have not been run.**
 Nine of the cases that its tally requires did not come up in those 528: five crashes at single steps, and four of the standing rule.
 
+A later sweep was meant to cover 10,000 seeds from 3,100,001. **It covered 4,479, in two parts.**
+
+| Code | Histories | Result |
+|---|---|---|
+| `e244d8d9`, before its rebase | 3,744. The sweep then died, of an unknown cause | One failed: 3,102,424 |
+| `2649ec22`, with the mended judge | 736, from 3,103,744 to 3,104,479, until time ran out | None failed |
+
+In 3,102,424, `pool resume` named a member whose clock was five epochs slow, and left it without the certificate. That member rightly read no block from its future, so [the judge was wrong](changed-tests.md#the-judge-of-pool-resume-after-seed-3102424).
+The seed passes with the new judge, and fails once its clause on clocks is taken out. The sweep's first 300 histories of imports passed with that judge too. That seed's history differs a little from run to run.
+
 **Bugs found.** All are fixed. The first four have tests in `pool/coordinator/othermoves_test.go`, which fail without their fixes. Seeds are as first seen: the draws have changed since.
 
 | Seed | Bug |
