@@ -1170,3 +1170,11 @@ These follow [two-steps](../decisions/two-steps.md), and have had no second read
 | Every scenario with a liar that votes | The liar marks an attestation's first vote towards all, half or none of the honest members |
 | The simulation | Seeds that end in 8 and have an untimely network turn `two_steps` on, for all operators or most. Their faults are drawn as before |
 | `TestARollingUpgradeMissesNoEligibleDuty` | Its next release no longer adds an import that the file now has |
+
+## The count of votes in `lab/released`
+
+This has had no second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `expectEveryKeyToSign` | Its five epochs begin at the last epoch's edge before they used to. So a start or a handover has up to an epoch less time | It failed with 6 of 5 votes for one validator, and 4 for another. Its window had begun in mid-epoch, and duties are shuffled |

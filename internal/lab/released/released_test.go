@@ -177,7 +177,8 @@ func (r *revival) startOperator(name string) {
 // expectEveryKeyToSign allows some epochs for a start or a handover, and then wants every duty of the next ones.
 func (r *revival) expectEveryKeyToSign(when string) {
 	const epochs = 5
-	time.Sleep(4 * epoch)
+	// A validator's slot differs from epoch to epoch, so the count begins just before an epoch does.
+	time.Sleep(4*epoch - (time.Since(r.ChainStart)+time.Millisecond)%epoch)
 	before := r.overview()
 	time.Sleep(epochs * epoch)
 	for i, v := range r.overview().Validators {
