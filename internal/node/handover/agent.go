@@ -29,6 +29,7 @@
 //
 // All members of all keys of one command begin at the same moment, and each proof takes a signature and a pairing.
 // So with more than a few switches due, a member neither asks for proofs nor checks them while attestations are being made.
+// Only in an epoch's last slot does it ask all the same, and check the switches that others have begun to hand over.
 package handover
 
 import (
@@ -97,20 +98,26 @@ func Margin(chain *duty.Chain, f, handovers int) time.Duration {
 func (a *Agent) Run(ctx context.Context) {
 	var askers sync.WaitGroup
 	defer askers.Wait()
-	var nextRound time.Time
+	var nextRound time.Time // zero while no switch is due
 	for ctx.Err() == nil {
 		pause := time.Second
 		if chain := a.Host.Chain(); chain != nil {
 			slot, _ := chain.SlotAt(a.Host.Now())
 			now := chain.EpochOf(slot)
 			a.scan()
-			a.checkProofs(now)
+			hasMore := a.checkProofs(now)
 			began := time.Now()
 			a.handOver(now)
 			a.certify()
 			saving := time.Since(began)
-			if way := a.wayToGive(now); !time.Now().Before(nextRound) && a.askParties(ctx, &askers, now, way > 0) {
-				nextRound = time.Now().Add(min(Tick(chain), cmp.Or(way, Tick(chain))))
+			if !time.Now().Before(nextRound) {
+				nextRound = time.Time{}
+				if way := a.wayToGive(now); a.askParties(ctx, &askers, now, way > 0 && !a.endsSoon(now)) {
+					nextRound = time.Now().Add(min(Tick(chain), cmp.Or(way, Tick(chain))))
+				}
+			}
+			if hasMore {
+				continue
 			}
 			// Each answer wakes us, and each save writes the whole share database. So we let the answers gather.
 			if a.manyDue(now) {
@@ -118,8 +125,8 @@ func (a *Agent) Run(ctx context.Context) {
 			}
 			// With nobody to ask, only a log or the next epoch can bring work.
 			pause = time.Until(nextRound)
-			if pause <= 0 {
-				pause = min(chain.Start(chain.FirstSlot(now+1)).Sub(a.Host.Now()), a.UntilSync())
+			if nextRound.IsZero() {
+				pause = min(chain.Start(chain.FirstSlot(now+1)).Sub(a.Host.Now()), a.SyncInterval())
 			}
 		}
 		select {
@@ -143,6 +150,18 @@ func (a *Agent) manyDue(now duty.Epoch) bool {
 		}
 	}
 	return false
+}
+
+// isUrgent reports whether some member has handed a switch over, and the epoch's last slot is near. That member's share
+// stops with the epoch, so the key's own duties are at stake. The caller holds the lock.
+func (a *Agent) isUrgent(s *openSwitch) bool {
+	return len(s.round.handovers) > 0 && a.endsSoon(s.round.epoch)
+}
+
+func (a *Agent) endsSoon(epoch duty.Epoch) bool {
+	chain := a.Host.Chain()
+	left := chain.Start(chain.FirstSlot(epoch + 1)).Sub(a.Host.Now())
+	return left <= chain.SlotLength+chain.Span(duty.KeyWorkLead)
 }
 
 // wayToGive returns how long our work waits for duties.

@@ -68,7 +68,7 @@ func (a *Agent) inquiries(now duty.Epoch, givesWay bool) map[party][]inquiry {
 			continue
 		}
 		r := s.roundOf(now)
-		// A certificate that a duty of this epoch may need is always asked for.
+		// A certificate that a duty may soon need is always asked for.
 		mayWait := givesWay && s.logged.FirstEpoch > now
 		needsProofs := !givesWay && a.needsProofs(s)
 		for _, id := range cluster.Union(s.former.IDs(), s.members.IDs()) {

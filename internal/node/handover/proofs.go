@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -46,20 +45,23 @@ func (a *Agent) needsProofs(s *openSwitch) bool {
 }
 
 // checkProofs checks the proofs that have come, one switch at a time. It leaves off for duties, and after a tick, so that
-// what is proved gets handed over.
-func (a *Agent) checkProofs(now duty.Epoch) {
+// what is proved gets handed over. It reports whether it could go on at once.
+func (a *Agent) checkProofs(now duty.Epoch) (hasMore bool) {
 	end := time.Now().Add(Tick(a.Host.Chain()))
 	for _, s := range a.checkable(now) {
-		if a.wayToGive(now) > 0 {
-			return
+		a.mu.Lock()
+		urgent := a.isUrgent(s)
+		a.mu.Unlock()
+		if !urgent && a.wayToGive(now) > 0 {
+			return false
 		}
 		if time.Now().After(end) {
-			wait.Signal(a.woken)
-			return
+			return true
 		}
 		for a.checkFewest(s, now) {
 		}
 	}
+	return false
 }
 
 // checkable returns the switches whose proofs may be enough, or have waited long for more.

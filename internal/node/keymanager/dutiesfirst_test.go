@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/node/keyenv"
 )
@@ -47,6 +48,46 @@ func TestAHandoverOfManyKeysAsksForNoProofWhileAttestationsAreMade(t *testing.T)
 		}
 		if asked.Load() == 0 {
 			p.Error("no proof was asked for")
+		}
+	})
+}
+
+// Each try at a handover takes three seconds, and the newcomer's answer wakes the members so that one ends as a tick does.
+func TestWorkThatOutlastsATickCostsNoRoundOfQuestions(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		_, next := p.beginMany()
+		for number := id(1); number <= 4; number++ {
+			p.op[number].set(func() { p.op[number].clockDenied = true })
+		}
+		var rounds atomic.Int64
+		p.op[5].set(func() {
+			p.op[5].lie = func(q keyapi.SwitchQuestion) (keyapi.SwitchProgress, error) {
+				if q.Ticket == next[0].Ticket {
+					rounds.Add(1)
+					wait.Sleep(p.Context(), 8900*time.Millisecond)
+				}
+				return keyapi.SwitchProgress{}, nil
+			}
+		})
+		p.until(next[0].first - 1)
+		if rounds.Load() < 4*3 {
+			p.Errorf("four members asked %d times in four ticks", rounds.Load())
+		}
+	})
+}
+
+// Operator 4 is deaf, so each key takes operator 3, which can ask only from the start of the epoch's last slot.
+func TestALateMemberFollowsTheOthersThroughTheLastSlotsAttestations(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		_, next := p.beginMany()
+		p.op[4].setDeaf(true)
+		p.op[3].setDeaf(true)
+		time.Sleep(time.Until(p.startOf(next[0].first).Add(-p.chain.SlotLength)))
+		p.op[3].setDeaf(false)
+		p.op[3].restore(p.op[3].disk.Durable())
+		p.ticks(0.1)
+		for _, d := range next {
+			p.expectCertified(d, d.first, 3)
 		}
 	})
 }
