@@ -3,3 +3,81 @@
 **2027-01-08 · holds**
 
 **Result:** Members warm their links while the nodes build, and all send their large bulks from then on. Those whose copies get through trust no leader. Where no copy can come in time, the members say so, and skip the wait.
+The blocks' p50 on `home.yaml` fell from 2,974 to 1,903 ms. Three targets were missed: 1,900 ms for the slowest block of six blobs, 1,800 ms under Gloas, and 99% beside two liars on five continents.
+
+## The problem
+
+Since [M4](../bugs/M4.md)'s fix, a block whose copies missed its leader's turn waited for the last call. The uplink was seldom the limit: six blobs take 165 ms of 50 Mbit/s, but seven round trips of a cold link. And each leader began afresh.
+
+## The roofline, by calculation
+
+| Ms | Build | f copies | Four hops | Sum |
+|---|---|---|---|---|
+| 6 blobs, 50 Mbit/s, 4 members | 1,100 | 165 | up to 400 | 1,665 |
+| the same, 7 members | 1,100 | 330 | 400 | 1,830 |
+| 21 blobs, 20 Mbit/s, 4 members | 1,100 | 1,235 | 400 | 2,735 |
+| the same, 7 members | 1,100 | 2,470 | 400 | 3,970 |
+| a trusted (f+1)th leader, with no copy | 1,100 | 0 | 400, and f + 1 hops before them | 1,700 to 1,800 |
+
+## Real processes
+
+One run each: real packets, 16 slots, 160 validators, a dealer's keys, seed 8801. Two networks shared three cores of a busy machine, and in the home runs up to 5% of the packets were late. So the figures are rough. Every possible duty landed.
+
+| Blocks, ms | p50 before | after | Slowest before | after | Target |
+|---|---|---|---|---|---|
+| 6 blobs, 50 Mbit/s, 21 operators | 1,782 | 1,758 | 2,986 | 2,712 | the slowest 1,900: missed |
+| `home.yaml` | 2,974 | 1,903 | 3,230 | 2,991 | p50 2,800: met |
+| the same under Gloas | 2,069 | 1,873 | 2,460 | 2,243 | p50 1,800: missed |
+| `home.yaml`, every other operator without this change | | 2,962 | | 3,176 | all land: met |
+
+The last row stands in for 943b0e31. That release's lab has no execution node, so the upgraded operators could not read their log there, and that run failed.
+
+**Cost.** The first scenario sent five times the packets, and took 142 ms of CPU a duty against 79. A peer's budget of frames is larger.
+
+## Virtual time
+
+`BenchmarkLargeBlocks` in `internal/core/engine` draws the regions and the faulty members. It has uplinks, but no TCP and no loss. Each figure has the same 20 draws, on which we also tuned.
+
+| Step | 6 blobs, 4 members: p50 / slowest, ms | 7 members | Lost with two liars: 6 blobs | five continents, 100 Mbit/s | 1 Gbit/s |
+|---|---|---|---|---|---|
+| before | 1,660 / 2,970 | 1,810 / 2,960 | 5 | 7 | 5 |
+| padding, pacing, all send at once; no trust once 2f hold our bulk | 1,690 / 1,920 | 2,060 / 2,320 | 2 | 5 | 1 |
+| the f nearest keep their warm windows; no trust if 2f will hold it | 1,540 / 1,890 | 1,750 / 2,200 | 0 | 4 | 0 |
+| a finished stream hands on; even pacing after a queue | 1,520 / 1,760 | 1,740 / 2,170 | 0 | 3 | 0 |
+
+The first step's parts were not measured apart. Shortfalls took 7 members at 20 Mbit/s from a p50 of 2,940 to 1,610 ms. Beside two liars they lose 7 of 20, as before.
+**One row got worse:** 4 members at 20 Mbit/s, where a copy only just fits. Their p50 rose from 2,760 to about 2,900 ms in the trials.
+
+With whole operators and the real adversary, on five continents with 21 blobs and 28 proposals, two liars that withhold left 23 blocks both before and after, and mixed liars all 28. That was a new seed.
+On the seed of the trials they left 25 and 26 before, and 27 and 28 in the last trial. The adversary now also feigns queues and shortfalls.
+In the trials' traces, a turn of some 450 ms ended just before an honest leader's votes did, and the liars then used up the time.
+
+## Rivals
+
+The two commits named "Trial" have the code.
+
+| Rival | Outcome |
+|---|---|
+| The first leader gets all the time that the later ones can spare | 2 lost at 100 Mbit/s against 3, but the slowest block with no fault took 2,540 ms against 2,170 |
+| The same, only for a leader that declares no shortfall | 0 lost there, but 50 of 56 landed beside the real adversary against 55, and the slowest block took 3,220 ms |
+| Far streams keep a quarter of their warm windows | no gain |
+| A shortfall needs a margin of a fifth | slower, and no fewer losses |
+
+Not built, for want of time:
+
+- **Erasure codes.** A block that outlives its leader and f − 1 further liars needs 1.2 copies among 7 members, and a hop more on links that are cold too. 4 members gain nothing.
+- **Holders pass pieces on.** That halves the leader's bytes among 7 members, so at 20 Mbit/s they would need no trust, and land at about 2.8 s. It is the best lead left for M4.
+- **Leaving out blobs that a member's node has.** On a real chain that may be most of the bytes. The lab's nodes share no blob, so it could not have shown a gain.
+
+## Wrong guesses
+
+- Warm windows alone made 7 members slower: six streams shared the uplink evenly, and no copy was whole early.
+- A stream went by its round trip. Once every member sends, the way back has a queue too, so it now goes by the stamp on the receipt.
+- The engine's test network has no budgets. With whole operators, the first form landed 13 of 28 blocks, and the votes were late. We put that down to the peers' budgets of frames, and raised them. The release before cannot, so it gets no bulk but a leader's.
+- Liars could feign a queue, and so bring a shortfall about. That now takes f + 1 full streams.
+
+## What is left
+
+- [M27](../bugs/M27.md) and [M39](../bugs/M39.md) have another root: the hops that f leaders in a row cost. [M95](../bugs/M95.md) is narrower. `model/turns.pml` still lacks mixed sizes and lone bids.
+- The lab limits no downlink. Each member now receives several bulks at once, which may slow the leader's on a thin one.
+- The models were written after the first trials, and before the rules landed.
