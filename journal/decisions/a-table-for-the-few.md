@@ -1,6 +1,6 @@
 # A table for the few
 
-**2027-01-05 · commit 266a2a5 · holds**
+**2027-01-05 · commit 266a2a5 · the table [now serves every operator](an-idle-operator.md); the setting and the test hold**
 
 **Result:** blst's own code makes the first 32 signatures on each message, so an ordinary operator never runs our arithmetic on its shares. A setting turns the table off, and a test checks its constant time.
 
