@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/pool/migration"
 )
@@ -34,6 +35,10 @@ changes nothing else.`,
 		"do not wait for the witness with this `NAME`; if it runs the earlier release afterwards, it counts as a liar")
 	never := cmd.Flags().Bool("never-migrated", false,
 		"the records that the pool's lane has are strangers'; if the pool has migrated before, each key that has left since gets SLASHED")
+	// A stop's proof in the witnesses' log never expired, so it does not show that anybody has the key today.
+	stops := cmd.Flags().StringArray("finish-stop", nil,
+		"finish the logged stop of the key in this `KEYSTORE`, or of those in a folder; the members then erase their shares")
+	passwords := keystorePasswordFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		choices := migration.Choices{NeverMigrated: *never}
 		if choices.Accepted, err = parseKeys(*accepted); err != nil {
@@ -51,6 +56,9 @@ changes nothing else.`,
 			if choices.Gone, err = p.operatorIDs(listedIn(*gone)); err != nil {
 				return err
 			}
+			if choices.Owned, err = p.ownedKeys(ctx, *stops, *passwords); err != nil {
+				return err
+			}
 			err := p.Migrate(ctx, choices, vault.Strong, func(old *migration.OldLog) {
 				if lapsing := old.Lapsing(); len(lapsing) > 0 {
 					cli.Say(cmd, "These end with the witnesses' log, so order again what you want of them: %s.", strings.Join(lapsing, "; "))
@@ -62,10 +70,25 @@ changes nothing else.`,
 			if err == nil {
 				cli.Say(cmd, "The pool is migrated. Have each operator destroy every disk image that holds the earlier release.")
 			}
+			if err == nil && len(choices.Owned) > 0 {
+				cli.Say(cmd, "Keep those keystores, and DO NOT RUN their keys until `splitkey pool stop` has exported their history.")
+			}
 			return err
 		})
 	}
 	return cmd
+}
+
+// ownedKeys opens some keystores, since one whose password is lost holds no key.
+func (p openPool) ownedKeys(ctx context.Context, paths, passwordPaths []string) (owned []tbls.PublicKey, _ error) {
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	keys, _, err := p.decrypt(ctx, paths, passwordPaths, nil)
+	for _, key := range keys {
+		owned = append(owned, key.Secret.PublicKey())
+	}
+	return owned, err
 }
 
 // sayUnmigrated begins the status of a pool whose witnesses still keep its log.

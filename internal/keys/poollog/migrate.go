@@ -37,13 +37,7 @@ func (s *State) carryAll(opening *mandate.OpenLane) (validators []*poolstate.Val
 		if len(v.Generations) == 0 {
 			continue
 		}
-		carried := s.carry(v, s.KeptHistory(opening, v.Ticket))
-		if opening != nil && len(v.Generations) > 1 && slices.Contains(opening.Unfinished, uint32(v.Position)) {
-			// It lies before the lane's first record, and keeps its first epoch. So every view shows it, in case it has a
-			// certificate that nobody has shown.
-			carried.Newest().Old = nil
-		}
-		validators = append(validators, carried)
+		validators = append(validators, s.carry(v, s.KeptHistory(opening, v.Ticket)))
 	}
 	return validators
 }

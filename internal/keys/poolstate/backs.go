@@ -124,7 +124,7 @@ func (s *State) Backs(c *manifest.Certificate) error {
 	}
 	watermark := c.LowWatermark
 	switch {
-	case c.OfOldLog != generation.OfOldLog():
+	case c.OfOldLog && len(generation.Old) == 0, !c.OfOldLog && generation.OfOldLog():
 		return errors.New("its version is not that of the log which has its sharing")
 	case c.OfOldLog:
 		if !slices.Contains(generation.old(c.Digest()).Watermarks, watermark) {

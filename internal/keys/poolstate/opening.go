@@ -3,6 +3,7 @@ package poolstate
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -92,8 +93,10 @@ func (s *State) openLane(order *mandate.OpenLane) error {
 		return err
 	}
 	for _, v := range validators {
-		if unfinished := v.Newest(); !unfinished.OfOldLog() {
-			unfinished.Word = s.Word // so that its members agree on the opening before they hand over
+		// Such a switch lies before the lane's first record, and keeps its first epoch. So every view shows it, in case it
+		// has a certificate that nobody has shown.
+		if len(v.Generations) > 1 && slices.Contains(order.Unfinished, uint32(v.Position)) {
+			v.Newest().Word = s.Word // so that its members agree on the opening before they hand over
 		}
 	}
 	s.addAll(validators)

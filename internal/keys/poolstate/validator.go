@@ -65,7 +65,8 @@ type Generation struct {
 	// History lies over the history of each import up to this generation.
 	History duty.Watermark `codec:"6,history"`
 	// Record counts the lane's records up to the switch's, and Word is the lane's just after it.
-	// A switch that the old log has left unfinished has Record 0, and the opening's Word.
+	// A switch that the old log has left unfinished has Record 0 and the opening's Word. It keeps Old, since a
+	// certificate of the earlier release may yet turn up.
 	Record uint64      `codec:"7,record"`
 	Word   anchor.Word `codec:"8,word"`
 	// Old is set in place of those two for a generation of the old log, which could be dealt more than once.
@@ -80,8 +81,8 @@ type OldSharing struct {
 	Watermarks []duty.Watermark `codec:"3,watermarks"`
 }
 
-// OfOldLog reports whether the generation is from before the pool's migration.
-func (g *Generation) OfOldLog() bool { return len(g.Old) > 0 }
+// OfOldLog reports whether the generation is from before the pool's migration, and is not to be finished on the lane.
+func (g *Generation) OfOldLog() bool { return len(g.Old) > 0 && g.Word == anchor.Word{} }
 
 // Has reports whether a sharing is the generation's.
 func (g *Generation) Has(sharing manifest.Digest) bool {

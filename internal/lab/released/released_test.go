@@ -220,9 +220,9 @@ func (r *revival) useUnmigrated() {
 }
 
 // migrate uses the pool's own store, hot key and guardian.
-func (r *revival) migrate() {
+func (r *revival) migrate(owned ...tbls.PublicKey) {
 	for range 2 {
-		r.must(r.pool.Migrate(r.ctx, migration.Choices{}, vault.Light, func(*migration.OldLog) {}))
+		r.must(r.pool.Migrate(r.ctx, migration.Choices{Owned: owned}, vault.Light, func(*migration.OldLog) {}))
 	}
 	if records := r.pool.FinalState().Records; records != 1 {
 		r.Errorf("the migration has taken %d records", records)

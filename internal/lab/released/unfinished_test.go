@@ -1,24 +1,31 @@
 package released_test
 
 import (
+	"context"
+	"crypto/ed25519"
 	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/migration"
 )
 
 // The earlier release's command died after its entry, when only two members had handed over. So the key stands still.
@@ -28,13 +35,8 @@ func TestTheMigrationFinishesAHalfHandedOverChange(t *testing.T) {
 			t.Parallel()
 			revive(t, "943b0e31", func(r *revival) {
 				next := r.leaveUnfinished(isStop)
-				r.startChain()
-				for _, name := range released.Operators {
-					r.startOperator(name)
-				}
-				time.Sleep(2 * epoch)
-				r.connect()
-				r.migrate()
+				r.startAll(released.Operators)
+				r.migrate(next.PublicKey)
 				if time.Sleep(4 * epoch); !isStop {
 					r.expectEveryKeyToSign("after the migration")
 				}
@@ -44,6 +46,91 @@ func TestTheMigrationFinishesAHalfHandedOverChange(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The stop had failed, so its owner may have destroyed the keystore since. The members' shares are then all that is left.
+func TestAMigrationErasesNoSharesWithoutTheKeystore(t *testing.T) {
+	t.Parallel()
+	revive(t, "943b0e31", func(r *revival) {
+		keys := []tbls.PublicKey{r.leaveUnfinished(true).PublicKey}
+		r.startAll(released.Operators)
+		err := r.pool.Migrate(r.ctx, migration.Choices{}, vault.Light, func(*migration.OldLog) {})
+		if err == nil || !strings.Contains(err.Error(), "--finish-stop") {
+			r.Errorf("it does not ask for the keystore: %v", err)
+		}
+		r.must(r.pool.Migrate(r.ctx, migration.Choices{Accepted: keys}, vault.Light, func(*migration.OldLog) {}))
+		time.Sleep(8 * epoch)
+		for _, name := range []string{"alice", "bob", "carol", "erin"} {
+			if !r.vaultOf(name).Contents().Validators[keys[0]].Held() {
+				r.Errorf("%s has erased its share", name)
+			}
+		}
+		r.expectExit(keys[0])
+	})
+}
+
+// The earlier release's command gave the certificate to Erin alone, who is away while the migration asks for it.
+func TestACertificateThatTurnsUpAfterTheDraftStillCounts(t *testing.T) {
+	t.Parallel()
+	revive(t, "943b0e31", func(r *revival) {
+		next := r.leaveUnfinished(false)
+		erin := r.certifyAt("erin", next)
+		r.startAll(released.Operators[:4])
+		r.must(r.pool.Migrate(r.ctx, migration.Choices{Gone: []cluster.OperatorID{erin}}, vault.Light, func(*migration.OldLog) {
+			r.startOperator("erin")
+			time.Sleep(10 * epoch)
+		}))
+		r.expectEveryKeyToSign("after the migration")
+		r.expectExit(next.PublicKey)
+		ctx, cancel := context.WithTimeout(r.ctx, 20*epoch)
+		defer cancel()
+		outcome, err := r.pool.Refresh(ctx, []tbls.PublicKey{next.PublicKey})
+		r.must(err)
+		r.must(outcome.Err())
+		if newest := r.vaultOf("erin").Contents().Validators[next.PublicKey].Newest(); newest.Generation != next.Generation+1 {
+			r.Errorf("after a resharing, the key is in generation %d", newest.Generation)
+		}
+	})
+}
+
+func (r *revival) startAll(operators []string) {
+	r.startChain()
+	for _, name := range operators {
+		r.startOperator(name)
+	}
+	time.Sleep(2 * epoch)
+	r.connect()
+}
+
+func (r *revival) expectExit(key tbls.PublicKey) {
+	exits, outcome, err := r.pool.SignExits(r.ctx, []tbls.PublicKey{key})
+	if r.must(err); len(exits) != 1 {
+		r.Errorf("the key cannot exit: %v", outcome.Err())
+	}
+}
+
+// certifyAt gives one operator the earlier release's certificate of what leaveUnfinished has dealt.
+func (r *revival) certifyAt(name string, next manifest.Sharing) (id cluster.OperatorID) {
+	cert := &manifest.Certificate{Sharing: next, LowWatermark: r.unfinishedAt(), OfOldLog: true}
+	identities := map[cluster.OperatorID]ed25519.PrivateKey{}
+	for _, name := range released.Operators {
+		c := r.vaultOf(name).Contents()
+		identities[c.Record.ID] = c.Identity
+	}
+	for _, member := range next.Former {
+		cert.Handovers = append(cert.Handovers, cert.SignOldHandover(member.ID, identities[member.ID], cert.LowWatermark))
+		cert.Receipts = append(cert.Receipts, manifest.Sign(identities[member.ID], next.Digest()))
+	}
+	r.must(cert.Verify())
+	r.must(r.vaultOf(name).Update(func(c *sharedb.Contents) bool {
+		id = c.Record.ID
+		return c.Learn(sharedb.Backed{Certificate: cert, Logged: &poolstate.Generation{}, FirstEpoch: cert.LowWatermark.Target}, false)
+	}))
+	return id
+}
+
+func (r *revival) unfinishedAt() duty.Watermark {
+	return manifest.WatermarkOf(r.Seen.Epoch+2, uint64(openChain.SlotsPerEpoch))
 }
 
 func (r *revival) vaultOf(name string) *sharedb.DB {
@@ -76,7 +163,7 @@ func (r *revival) leaveUnfinished(isStop bool) manifest.Sharing {
 	if decide(poollog.Change{Mandate: oldlog.Mandate(state, order, guardian)}); isStop {
 		next = testpool.Must(state.StopSharing(state.Validators[next.Ticket]))
 	}
-	watermark := manifest.WatermarkOf(r.Seen.Epoch+2, uint64(openChain.SlotsPerEpoch))
+	watermark := r.unfinishedAt()
 	decide(poollog.Change{Sharings: []poollog.Outcome{poollog.OutcomeOf(&next, watermark)}})
 
 	for place, member := range next.Former {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
@@ -25,6 +26,18 @@ func TestAFolderCopiedWhileACreateWaitsWritesNoFreshDeposit(t *testing.T) {
 		}
 		o := w.done(w.open("image").Create(w.Context()))
 		w.equal("fresh in each, and recovered", []int{len(w.deposits("pool")), len(w.deposits("image")), len(o.Recovered)}, []int{1, 0, 1})
+	})
+}
+
+func TestAFolderRestoredToItsOwnPathWritesNoFreshDeposit(t *testing.T) {
+	known.Bug(t, "L177", "fresh and recovered")
+	inWorld(t, 4, func(w *world) {
+		w.plan(four)
+		w.at("waiting for finality", 1, w.takeImage)
+		w.done(w.pool.Create(w.Context()))
+		w.restoreImage()
+		o := w.done(w.pool.Create(w.Context()))
+		w.equal("fresh and recovered", []int{len(w.deposits("pool")), len(o.Recovered)}, []int{0, 1})
 	})
 }
 

@@ -79,7 +79,10 @@ func (p *Pool) beginExiting(ctx context.Context, keys []tbls.PublicKey) (*comman
 		return nil, nil, err
 	}
 	validators, err := planner.Find(filter(p.State().InOrder(), func(v *validator) bool {
-		return !v.Stopped() && (!v.GivenUp || c.funded[v.Ticket] || len(keys) > 0)
+		if v.Stopped() { // the witnesses' log may have left that unfinished, and the shares are then the only way out
+			return len(keys) > 0 && v.Newest().OfOldLog()
+		}
+		return !v.GivenUp || c.funded[v.Ticket] || len(keys) > 0
 	}), keys)
 	return c, validators, err
 }

@@ -42,7 +42,7 @@ func (e *DoubtError) Error() string {
 	}
 	text.WriteString("\nBring silent members back. The rest only the earlier release can mend, while it has two thirds of the " +
 		"witnesses. Otherwise name each key with --accept, and exit it once the pool is migrated: " +
-		"a key whose shares other members hold than the log says can get SLASHED when it is moved")
+		"a key whose shares other members hold than the log says can get SLASHED by a move or a restored disk")
 	return text.String()
 }
 
@@ -78,7 +78,9 @@ func (l *OldLog) lockDoubts() (doubts []Doubt) {
 }
 
 // memberDoubts asks the members of each key what they hold. It adds to the order the moves and stops that they can finish.
-func (l *OldLog) memberDoubts(ctx context.Context, s *store.Store, order *mandate.OpenLane) (doubts []Doubt, _ error) {
+func (l *OldLog) memberDoubts(
+	ctx context.Context, s *store.Store, order *mandate.OpenLane, owned []tbls.PublicKey,
+) (doubts []Doubt, _ error) {
 	state, err := poollog.Begin(*l.State.Definition, 0, l.Entries)
 	if err != nil {
 		return nil, err
@@ -94,19 +96,19 @@ func (l *OldLog) memberDoubts(ctx context.Context, s *store.Store, order *mandat
 	}
 	for _, v := range validators {
 		k := keys[v.Ticket]
-		var silent, moved []cluster.OperatorID
-		for _, id := range v.Members() {
-			if holding := k.Holdings[id]; holding == nil {
-				silent = append(silent, id)
-			} else if showsUnloggedMove(v, holding) {
-				moved = append(moved, id)
-			}
+		uncertified, holders := k.Certificate(k.Last()) == nil, v.Members()
+		if uncertified && k.Last() > 0 { // the former members would hand over, and may have done so to others
+			holders = cluster.Union(holders, k.Generation(k.Last()-1).Members)
 		}
-		switch uncertified := k.Certificate(k.Last()) == nil; {
+		moved := slices.DeleteFunc(slices.Clone(holders), func(id cluster.OperatorID) bool { return !showsUnloggedMove(v, k.Holdings[id]) })
+		switch silent := silentOf(k, v.Members()); {
 		case len(moved) > 0:
 			doubts = append(doubts, Doubt{v.PublicKey, "a handover that the log lacks is shown by " + l.Names(moved)})
 		case len(silent) > cluster.Tolerated(len(v.Members())):
 			doubts = append(doubts, Doubt{v.PublicKey, "over f of its members do not answer: " + l.Names(silent)})
+		case uncertified && canFinish(k) && v.Stopped() && !slices.Contains(owned, v.PublicKey):
+			doubts = append(doubts, Doubt{v.PublicKey, "its stop is unfinished, and finishing that ERASES its shares. " +
+				"Give its keystore with --finish-stop. Accept it only if the keystore is lost: it can then only exit"})
 		case uncertified && canFinish(k) && len(order.Unfinished)+mandate.OverruledWeight*len(order.Overruled) < mandate.MaxUnfinished:
 			order.Unfinished = append(order.Unfinished, uint32(v.Position))
 		case uncertified && v.Stopped():
@@ -124,8 +126,11 @@ func canFinish(k *survey.Key) bool {
 		return false
 	}
 	former := k.Generation(k.Last() - 1).Members
-	silent := slices.DeleteFunc(slices.Clone(former), func(id cluster.OperatorID) bool { return k.Holdings[id] != nil })
-	return len(silent) <= cluster.Tolerated(len(former))
+	return len(silentOf(k, former)) <= cluster.Tolerated(len(former))
+}
+
+func silentOf(k *survey.Key, members []cluster.OperatorID) []cluster.OperatorID {
+	return slices.DeleteFunc(slices.Clone(members), func(id cluster.OperatorID) bool { return k.Holdings[id] != nil })
 }
 
 var errSilent = errors.New("it did not answer")
@@ -143,7 +148,7 @@ func (l *OldLog) silent() map[cluster.OperatorID]error {
 
 // showsUnloggedMove reports whether a member's last certificate is not the log's, or is the newest and has been handed over.
 func showsUnloggedMove(v *poolstate.Validator, holding *keyapi.Holding) bool {
-	if len(holding.Certified) == 0 {
+	if holding == nil || len(holding.Certified) == 0 {
 		return false
 	}
 	last := holding.Certified[len(holding.Certified)-1]

@@ -246,6 +246,19 @@ func TestOnlyAMoveWithNoCertificateBecomesASwitch(t *testing.T) {
 	}
 }
 
+// A branch that a takeover has left gave the key to others. Three former members are back from older disks.
+func TestAFormerMembersHandoverToOthersPutsAnUnfinishedMoveInDoubt(t *testing.T) {
+	f := newFleet(t)
+	f.loseTheCertificate()
+	f.operators[1].certificate = new(manifest.Certificate)
+	if _, err := f.draft(Choices{}); err == nil || !strings.Contains(err.Error(), "shown by op1") {
+		t.Errorf("got %v, want a doubt", err)
+	}
+	if order := testpool.Must(f.draft(Choices{Accepted: []tbls.PublicKey{key}})); len(order.Unfinished) > 0 {
+		t.Error("the members are to hand it over a second time")
+	}
+}
+
 func TestAnOverruledHistoryIsDropped(t *testing.T) {
 	f := newFleet(t)
 	f.unprovedHistory(present + 10)

@@ -28,6 +28,8 @@ type Choices struct {
 	Accepted []tbls.PublicKey
 	// Overruled keys keep only the histories that their owners have proved.
 	Overruled []tbls.PublicKey
+	// Owned keys are those whose keystores this command has opened. The members finish the stop of no other.
+	Owned []tbls.PublicKey
 	// Gone witnesses are not waited for. One that runs the earlier release afterwards counts as a liar.
 	Gone []cluster.OperatorID
 	// NeverMigrated says that the records which the lane has already are strangers'.
@@ -67,8 +69,8 @@ func (l *OldLog) Outdated() (old, silent []cluster.OperatorID) {
 
 // Opening returns the order that opens the lane, but for its hot key. It keeps in the store the certificates that it finds.
 //
-// No check goes stale while the guardian signs. The witnesses vote no more, and have shown any entry that can still be
-// decided.
+// The witnesses vote no more, and have shown any entry that can still be decided. A certificate that turns up while the
+// guardian signs counts on the lane too.
 func (l *OldLog) Opening(ctx context.Context, s *store.Store, present duty.Epoch, choices Choices) (*mandate.OpenLane, error) {
 	order := &mandate.OpenLane{End: l.State.Entry, Furthest: present + mostLead, NeverOpened: choices.NeverMigrated}
 	for _, key := range choices.Overruled {
@@ -83,7 +85,7 @@ func (l *OldLog) Opening(ctx context.Context, s *store.Store, present duty.Epoch
 	if err := cmp.Or(l.checkUpgraded(choices.Gone), err); err != nil {
 		return nil, err
 	}
-	ofMembers, err := l.memberDoubts(ctx, s, order)
+	ofMembers, err := l.memberDoubts(ctx, s, order, choices.Owned)
 	if err != nil {
 		return nil, err
 	}
