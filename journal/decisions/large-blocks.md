@@ -44,9 +44,10 @@ The last row stands in for 943b0e31. That release's lab has no execution node, s
 | padding, pacing, all send at once; no trust once 2f hold our bulk | 1,690 / 1,920 | 2,060 / 2,320 | 2 | 5 | 1 |
 | the f nearest keep their warm windows; no trust if 2f will hold it | 1,540 / 1,890 | 1,750 / 2,200 | 0 | 4 | 0 |
 | a finished stream hands on; even pacing after a queue | 1,520 / 1,760 | 1,740 / 2,170 | 0 | 3 | 0 |
+| as landed, with the guards against feigned queues | 1,530 / 1,760 | 1,780 / 2,210 | 0 | 3 | 0 |
 
-The first step's parts were not measured apart. Shortfalls took 7 members at 20 Mbit/s from a p50 of 2,940 to 1,610 ms. Beside two liars they lose 7 of 20, as before.
-**One row got worse:** 4 members at 20 Mbit/s, where a copy only just fits. Their p50 rose from 2,760 to about 2,900 ms in the trials.
+The first step's parts were not measured apart. Shortfalls took 7 members at 20 Mbit/s from a p50 of 2,940 to 1,640 ms. Beside two liars they lose 7 of 20, as before.
+For 4 members at 20 Mbit/s a copy only just fits. Their p50 rose from 2,760 to 3,040 ms in the trials, and is 2,160 ms as landed. Beside a liar they lose 1 of 20, as before.
 
 With whole operators and the real adversary, on five continents with 21 blobs and 28 proposals, two liars that withhold left 23 blocks both before and after, and mixed liars all 28. That was a new seed.
 On the seed of the trials they left 25 and 26 before, and 27 and 28 in the last trial. The adversary now also feigns queues and shortfalls.

@@ -1154,9 +1154,10 @@ A second reader compared them with their earlier forms, and found them as strict
 
 | Test | Change | Why |
 |---|---|---|
-| `TestALargeBlockWaitsForASlowBulkUntilTheLastCallAndNoLonger`, `TestARoundThatIsLostToItsBlocksSizeCountsAsNoFaultyLeaders`, `TestBesideADeadMemberNobodyWaitsInARoundThatAnotherHasLeft` | All padding is lost | Each needs a bulk that misses its turn. On warm links an earlier leader's block landed, at 1.95 to 2.63 s, and was submitted by every healthy member |
+| `TestALargeBlockWaitsForASlowBulkUntilTheLastCallAndNoLonger`, `TestARoundThatIsLostToItsBlocksSizeCountsAsNoFaultyLeaders`, `TestBesideADeadMemberNobodyWaitsInARoundThatAnotherHasLeft` | All padding is lost | Each needs a bulk that misses its turn. On warm links an earlier leader's block landed, at 1.95 to 2.63 s |
 | `TestALeaderIsNotBlamedForABlockThatItHadToProposeAgain` | All padding is lost | It needs a go-ahead that is heeded, and members whose own bulks get through heed none |
-| `TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid` | No longer marked | It passes |
+| `TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid`, `TestMixedBlocksBesideADeadMemberLandOnFarLinks` | No longer marked | They pass. `TestMixedBlocksBesideTwoDeadMembersLandOnFarLinks` has the mark now |
+| `TestALiarThatFollowsALateLeaderCannotWaitForTheLastCall`, `TestEvenAfterTheLastCallOnlyTheLeadersGoAheadCounts` | Each also runs with all padding lost | On warm links their mutants survived, since nobody heeded any go-ahead |
 | `TestFramesChangeOnlyWithTheVersion` | A new hash for version 11 | That version is unreleased, and has two more frames |
 
 ## Marks

@@ -117,18 +117,23 @@ func TestARoundThatIsLostToItsBlocksSizeCountsAsNoFaultyLeaders(t *testing.T) {
 // The first leader is honest, but its node is slow. The liar leads the second round, which could be the last.
 func TestALiarThatFollowsALateLeaderCannotWaitForTheLastCall(t *testing.T) {
 	t.Parallel()
-	p := newProposal(t, 4, largeBlock)
-	p.setLag(step)
-	p.stallAsLeaders(p.leaders[1:2], 0)
-	stall := p.hold
-	p.hold = func(m *member, action engine.Action) bool {
-		p.build = 0
-		if m.Self == p.leaders[0] {
-			p.build = time.Second
+	for _, cold := range []bool{false, true} {
+		p := newProposal(t, 4, largeBlock)
+		p.setLag(step)
+		p.stallAsLeaders(p.leaders[1:2], 0)
+		stall := p.hold
+		p.hold = func(m *member, action engine.Action) bool {
+			p.build = 0
+			if m.Self == p.leaders[0] {
+				p.build = time.Second
+			}
+			return stall(m, action)
 		}
-		return stall(m, action)
+		if cold {
+			p.coldLinks()
+		}
+		p.expectBlock(3, lastCall+100*time.Millisecond)
 	}
-	p.expectBlock(3, lastCall+100*time.Millisecond)
 }
 
 func TestEvenAfterTheLastCallALeaderGainsNoTrustByMakingItsBlockLarge(t *testing.T) {
@@ -163,21 +168,26 @@ func TestADeafLeaderGivesNoGoAheadAtTheEndOfItsTurn(t *testing.T) {
 // The leader dies as it proposes, before its go-ahead has left. A liar gives one in its place.
 func TestEvenAfterTheLastCallOnlyTheLeadersGoAheadCounts(t *testing.T) {
 	t.Parallel()
-	p := newProposal(t, 7, largeBlock)
-	p.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
-		m, votes := f.(*wire.Consensus)
-		switch {
-		case from != p.leaders[0] || p.round == 0:
-		case votes && m.Type == qbft.Propose:
-			p.deliverAfter(step, p.leaders[6], to, wire.Encode(p.now, &wire.GoAhead{Instance: p.id, Outline: qbft.DigestOf(m.Value)}))
-			p.kill(from)
-		default:
-			return nil
+	for _, cold := range []bool{false, true} {
+		p := newProposal(t, 7, largeBlock)
+		p.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
+			m, votes := f.(*wire.Consensus)
+			switch {
+			case from != p.leaders[0] || p.round == 0:
+			case votes && m.Type == qbft.Propose:
+				p.deliverAfter(step, p.leaders[6], to, wire.Encode(p.now, &wire.GoAhead{Instance: p.id, Outline: qbft.DigestOf(m.Value)}))
+				p.kill(from)
+			default:
+				return nil
+			}
+			return f
 		}
-		return f
+		if cold {
+			p.coldLinks()
+		}
+		p.beginAt(lastCall)
+		p.expectBlock(2, lastCall+500*time.Millisecond)
 	}
-	p.beginAt(lastCall)
-	p.expectBlock(2, lastCall+500*time.Millisecond)
 }
 
 // One member of 4 is dead, and no bulk fits in a turn. The last call's proposal reaches one member too late, and it
