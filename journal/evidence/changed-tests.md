@@ -1158,6 +1158,8 @@ A second reader compared them with their earlier forms, and found them as strict
 | `TestALeaderIsNotBlamedForABlockThatItHadToProposeAgain` | All padding is lost | It needs a go-ahead that is heeded, and members whose own bulks get through heed none |
 | `TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid`, `TestMixedBlocksBesideADeadMemberLandOnFarLinks` | No longer marked | They pass. `TestMixedBlocksBesideTwoDeadMembersLandOnFarLinks` has the mark now |
 | `TestALiarThatFollowsALateLeaderCannotWaitForTheLastCall`, `TestEvenAfterTheLastCallOnlyTheLeadersGoAheadCounts` | Each also runs with all padding lost | On warm links their mutants survived, since nobody heeded any go-ahead |
+| `TestALiarThatTellsTwoOffersCannotLoseAGloasBlock` | Its lies also run with all padding lost | On warm links its mutant survived |
+| The mutant `envelope-is-not-waited-for` | It drops the need for a go-ahead, where it moved the last call | Members whose own bulks get through heed none, whenever the last call is |
 | `TestFramesChangeOnlyWithTheVersion` | A new hash for version 11 | That version is unreleased, and has two more frames |
 
 ## Marks

@@ -12,9 +12,9 @@ import (
 
 // coldLinks loses all padding, so a bulk is sent only in its turn, and meets closed windows.
 // It comes after any tamper that is set already.
-func (p *proposal) coldLinks() {
-	tamper := p.tamper
-	p.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
+func (n *network) coldLinks() {
+	tamper := n.tamper
+	n.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
 		if _, pads := f.(*wire.Padding); pads {
 			return nil
 		}
