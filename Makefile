@@ -116,7 +116,7 @@ virtual-scenarios: ## the fault scenarios again, as whole operators in virtual t
 heads: ## our right heads beside a plain client's, on 20 seeds of mainnet's traffic in virtual time: three minutes of one core
 	go test -count=1 -timeout 1h -v ./internal/lab/virtual -run MoreRightHeads -mainnet-seeds 20
 
-migration: ## three pools of the earlier releases' real programs migrate with 256 validators each, through kills: four minutes
+migration: ## pools of the earlier releases' real programs upgrade and migrate with 256 validators each, through kills: six minutes
 	go test -count=1 -timeout 1h -v ./e2e/ -run '^TestScriptAPool.*Migrates' -long-migration
 
 day: ## seven whole operators for a day of chain in virtual time, with restarts, a resharing and a liar: three minutes

@@ -18,6 +18,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/released"
 )
 
@@ -113,6 +114,25 @@ func TestScriptAPoolWithATakeoverRestartsHalfUpgradedAndMigrates(t *testing.T) {
 	f.guarded(thisRelease, "migrate", "--gone", "dave")
 	f.upgrade("dave")
 	f.replaceAndStop()
+}
+
+// Dave is the only faulty member. Carol has not upgraded, and hears only witnesses that have not either.
+func TestScriptAPoolBearsARestartBesideADeadMemberBeforeItMigrates(t *testing.T) {
+	if !*longMigration {
+		t.Skip("skipped: `make migration` runs this")
+	}
+	known.Bug(t, "M180", `keys have not attested since the restart`)
+	second := released.Commits[1]
+	f := newFleet(t, second)
+	f.upgrade("alice", "bob")
+	f.kill("carol", "dave")
+	f.start(second, "carol")
+	restart := f.overview().Epoch
+	f.eventually("five epochs have passed", func() bool { return f.overview().Epoch > restart+5 })
+	idle := slices.DeleteFunc(f.overview().Validators, func(v chain.ValidatorResult) bool { return v.LastAttested > restart })
+	if len(idle) > 0 {
+		t.Errorf("%d keys have not attested since the restart", len(idle))
+	}
 }
 
 // upgrade kills each operator in turn, and kills it again as soon as this release has opened its files.

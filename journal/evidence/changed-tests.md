@@ -956,7 +956,7 @@ No check, rate, seed or slot length has changed.
 | Test | Change | Why |
 |---|---|---|
 | `TestAFeeRecipientChangesTwiceAndNoDutyIsLost` | 56 slots for 40 | A policy's lead is four epochs, so the last recipient got only four blocks |
-| `TestReplacingRescuesACommitteeWithAByzantineAndADeadMember` | 21 slots for 15 | A switch takes three epochs more than it did. The command once had until slot 10, and has again. In 15 slots it had until slot 4, which is six seconds |
+| `TestReplacingRescuesACommitteeWithAByzantineAndADeadMember` | 21 slots for 15 | A switch takes three epochs more than it did. The command once had until slot 10, and has again. In 15 slots it had until slot 4, which is six seconds. A second reader found it as strict: each check is unchanged, and the switch must still have its block before slot 10 |
 | `TestTheAuditJudgesEveryGeneration` | 56 slots for 30 | The run ended before the fourth refresh |
 | `rebalance-small.yaml`; `rebalance.yaml`, which was not run | 10 epochs for 4, and for 2 | The joiners' admission must be final, the switch takes four epochs, and the new members must then work a whole one |
 | the two tests of a rolling upgrade | from link version 11 to 12 | This release has 11 |

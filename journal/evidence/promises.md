@@ -2,7 +2,7 @@
 
 **2027-01-05 · commit c99aaf23 · holds**
 
-**Result:** Seventy promises, and [sixteen more](#promised-since-the-second-release) of 2027-01-08, each with its source and a way to check it from outside. [The bugs](../README.md#bugs) cite them by number.
+**Result:** Seventy promises, and [thirty more](#promised-since-the-second-release) of 2027-01-08, each with its source and a way to check it from outside. [The bugs](../README.md#bugs) cite them by number.
 
 They were listed by somebody who wrote none of the code. **Each broken promise is a bug, even if a document admits it.**
 Where a document narrows the brief or a standing rule, the brief's wording holds: see [the last section](#where-the-documents-narrow-or-contradict).
@@ -149,6 +149,20 @@ These were added on 2027-01-08, from safety.md and pool.md. Their lister wrote n
 | P92 | No two pools of this release import one key, without `--risk-slashing`. | pool.md | Race two imports, and kill each at every step. Only one deals |
 | P93 | A cancellation and a new hot key need no operator and no hot key. | safety.md; pool.md | Run both with all operators off, beside a thief |
 
+## Promised with the migration, ML-KEM and the faster paths
+
+These were added on 2027-01-08. Their lister wrote none of that code, and none of those pages.
+
+| Id | Promise | Source | How a record checks it |
+|---|---|---|---|
+| P94 | Operators upgrade in any order, and validators sign throughout. `pool migrate` can be killed and run again. | migration.md | P4 with one fault at a time in a half-upgraded fleet, and with a restart beside a dead member. Kill the command under reorgs |
+| P95 | A folder of the earlier release is safe under this one, and finds the migration by itself. | migration.md | Stop a key after the migration, and restore every folder from before it. That key may not vote, and the others must |
+| P96 | Traffic between programs of this release is keyed by ML-KEM and X25519 together. No share is dealt on a link without both. | quantum.md | Read the handshakes. Order a resharing to an operator of the earlier release |
+| P97 | An operator that sleeps between duties still notices each pause, step of its clock and new record. | safety.md; runbook.md | P13, P15 and P48 on operators with few seats |
+| P98 | A large block lands beside a faulty leader, unless links are too thin or too far to copy it in time. Members of the earlier release take part. | safety.md; architecture.md | P4 for proposals of over 272 KiB, with liars, thin uplinks and a mixed fleet |
+| P99 | `two_steps` gets no validator slashed, whichever members have it on. It is off by default. | two-steps.md | P1 with it on, beside a liar, under lost disks and bait |
+| P100 | A handover of many keys gives way to duties. | safety.md | P4 in the epoch before a large switch |
+
 ## Where the documents narrow or contradict
 
 | Promise | The brief or the rule | What the documents make of it |
@@ -158,9 +172,11 @@ These were added on 2027-01-08, from safety.md and pool.md. Their lister wrote n
 | P4, P22 | At most f faulty members | safety.md gives up a block of over 272 KiB whose leader fails after its go-ahead. The scenario format has no such excuse for a crash or a pause, and only the simulation's judge has one. gloas.md says the same of the envelope |
 | P4, P23 | Duties | safety.md gives up aggregates and contributions beside a Byzantine member (8 of 288), committees of 10 and 13 with split heads and f members down, and every duty of an operator whose spare node has a veto |
 | P4, P64 | The rest connected | safety.md gives up hidden operators if the first twelve relays answer pings and relay nothing. network.md lets anybody with the pool's id fill a hidden operator's downlink |
+| P4, P94 | At most f faulty members | migration.md gives up a committee in which a member restarts on the earlier release beside f faulty ones, once over f witnesses have upgraded ([M180](../bugs/M180.md)) |
+| P4, P99 | Duties | two-steps.md gives up a vote on a lone block, if that setting is on ([M190](../bugs/M190.md)) |
 | P5 | Never signed late | The audit forgives a partial up to a second and a round trip after the deadline, forgives any lateness if either end is faulty, and has no rule against a late submission |
 | P9, P25 | A fault may cost time only | SECURITY.md says that f members cannot stop a validator. safety.md says that they can: a liar counts among the silent members of a lock-out, and can leave a mending or a resharing stopped at its limit |
-| P1 | Up to f Byzantine members | safety.md counts them over the validator's whole life. It also counts as Byzantine an honest member that is resumed from a snapshot, or that loses its disk while all its clocks are wrong. `vouch`, and an import after a takeover, can slash |
-| P1, P10 | An old disk is an ordinary fault | The CHANGELOG says "any old or empty disk is safe". safety.md says that a restored vault signs with its old share until a peer tells it, and that a witness with a restored `pools/` votes again and counts among the f |
+| P1 | Up to f Byzantine members | safety.md counts them over the validator's whole life. It also counts as Byzantine an honest member that is resumed from a snapshot, or that loses its disk while all its clocks are wrong. `vouch`, `--risk-slashing` and three flags of `pool migrate` can slash |
+| P1, P10 | An old disk is an ordinary fault | The CHANGELOG says "any old or empty disk is safe". safety.md says that restored former members sign with their old shares if 2f + 1 of them lie or are deceived, and that an image with the earlier program is deceived |
 | P8 | No operator ever holds the whole key | An imported key is whole on the importing machine. Old shares in backups count towards a threshold for ever. With three operators of its own, a thief of the guardian takes every key |
 | P11 | Nothing irreplaceable is lost | safety.md lets a key be lost, or left able only to exit, after a handover to members that are then gone. `deposits/` has no second copy |
