@@ -27,6 +27,7 @@ const (
 type Judge struct {
 	env       keyenv.Env
 	prepared  bool
+	epoch     duty.Epoch // in which it began to prepare
 	watermark duty.Watermark
 	unable    error // the host may take a second to fail, so the first failure answers for the rest
 }
@@ -38,6 +39,7 @@ func (a *Agent) NewJudge() *Judge { return &Judge{env: a.Env} }
 func (j *Judge) prepare() {
 	if !j.prepared {
 		j.prepared = true
+		j.epoch, _, _ = j.env.Epoch()
 		j.watermark, j.unable = j.nextWatermark()
 	}
 }
@@ -71,6 +73,16 @@ func (j *Judge) nextWatermark() (none duty.Watermark, _ error) {
 
 // Rehearse returns why we would not hand a validator's newest generation over now. It changes nothing.
 func (j *Judge) Rehearse(log *poolstate.State, name keyapi.GenerationName) error {
+	err := j.rehearse(log, name)
+	if now, _, _ := j.env.Epoch(); err != nil && j.prepared && now != j.epoch {
+		// The batch has outlasted its epoch, and so its watermark. That says nothing against a handover.
+		j.prepared = false
+		return j.rehearse(log, name)
+	}
+	return err
+}
+
+func (j *Judge) rehearse(log *poolstate.State, name keyapi.GenerationName) error {
 	c := j.env.ShareDB.Contents()
 	v := log.Validator(name.Ticket)
 	if v.Newest() == nil || name.Generation != v.NextGeneration()-1 {

@@ -92,6 +92,16 @@ func TestALateMemberFollowsTheOthersThroughTheLastSlotsAttestations(t *testing.T
 	})
 }
 
+func TestARehearsalThatOutlastsItsEpochIsNoRefusal(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		old := p.create(1, 2, 3, 4)
+		p.op[4].set(func() { p.op[4].nodeDelay = 200 * time.Millisecond })
+		time.Sleep(time.Until(p.startOf(p.epoch() + 1).Add(-100 * time.Millisecond)))
+		_, err := ask(p.call(4), keyapi.Rehearse, old.generation())
+		p.ok(err)
+	})
+}
+
 func TestAnErasureOfManyKeysWaitsForTheAttestations(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		old, next := p.beginMany()

@@ -154,8 +154,9 @@ type member struct {
 	mu           sync.Mutex
 	manager      *keymanager.Manager // nil while it is down
 	log          bytes.Buffer
-	lowestSource duty.Epoch // stands in for package recovery
-	nodeLag      duty.Epoch // how far its node's source lies behind a finalising chain's
+	lowestSource duty.Epoch    // stands in for package recovery
+	nodeLag      duty.Epoch    // how far its node's source lies behind a finalising chain's
+	nodeDelay    time.Duration // of its node's answers
 	clockAhead   time.Duration
 	clockDenied  bool       // by its beacon node
 	noNode       bool       // it has not reached its beacon node
@@ -332,8 +333,11 @@ func (m *member) Now() (now time.Time) {
 }
 
 func (m *member) NodeSource() (epoch, source duty.Epoch, _ error) {
-	m.set(func() { source = m.w.epoch() - 1 - m.nodeLag })
-	return m.w.epoch(), source, nil
+	epoch = m.w.epoch()
+	var delay time.Duration
+	m.set(func() { source, delay = epoch-1-m.nodeLag, m.nodeDelay })
+	time.Sleep(delay)
+	return epoch, source, nil
 }
 
 func (m *member) CheckSigningLimit(_ *cluster.Validator, limit duty.Watermark) (err error) {
