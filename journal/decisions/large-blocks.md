@@ -48,7 +48,7 @@ The last row stands in for 943b0e31. That release's lab has no execution node, s
 
 The first step's parts were not measured apart. Shortfalls took 7 members at 20 Mbit/s from a p50 of 2,940 to 1,640 ms. Beside two liars they lose 7 of 20, as before.
 For 4 members at 20 Mbit/s a copy only just fits. Their p50 rose from 2,760 to 3,040 ms in the trials, and is 2,160 ms as landed. Beside a liar they lose 1 of 20, as before.
-**One row is worse.** With two crashes at a drawn moment, 7 members at 20 Mbit/s lost 8 of 160 new draws, where they lost 4. The trusted leader is trusted sooner, so other moments are fatal. We did not trace whether more are.
+One row looked worse, by chance. With two crashes at a drawn moment, 7 members at 20 Mbit/s lost 8 of 160 new draws, where they had lost 4. On 800 more (400 each from 50000 and 60000 on), they lost 38 both before and after, and their p50 fell from 3,160 to 1,720 ms.
 
 With whole operators and the real adversary, on five continents with 21 blobs and 28 proposals, two liars that withhold left 23 blocks both before and after, and mixed liars all 28. That was a new seed.
 On the seed of the trials they left 25 and 26 before, and 27 and 28 in the last trial. The adversary now also feigns queues and shortfalls.
