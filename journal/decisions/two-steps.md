@@ -49,7 +49,14 @@ Storm's misses are excused ones, and vary from run to run: seed 7101 gave 8 to 1
 All these runs predate the fix of the first wrong guess below.
 
 The sizes: `bench/storm-small.yaml` with 640 validators; `far.yaml` with 240; `mainnet.yaml` with 48 on 16 operators; `late-halves.yaml` whole. Full-size storm has not been run with marks.
-Virtual time cannot lose packets, so `lossy.yaml` needs real processes.
+
+## Other runs
+
+| Run | Result |
+|---|---|
+| `lossy.yaml` as real processes, since virtual time loses no packets: 960 validators, 24 operators, 24 slots, seed 7101, both at once on 4 cores | Stressed p50 / p99 of 317 / 648 ms with the setting off, and 241 / 552 with it on. Both landed all 700 possible duties. The other rivals were not run |
+| 211 new seeds of the simulation, with the setting on everywhere | No disagreement, and nothing slashable. Of 11,221 duties that had to land, one was lost to a lone block (seed 6712700694) |
+| `rolling-upgrade.yaml` with 160 validators and no delays, from the second release, under that release's `devnet` | **Shows little.** The first epoch's duties landed, with one and then two members upgraded. Then members were fenced, and 132 of 286 landed with the setting on and off alike. That lab gives no execution node, which is the likely cause |
 
 ## Distance to the floor
 
