@@ -135,14 +135,18 @@ func (c *succession) excuses(b *ballot, byzantine byzantineSet) bool {
 }
 
 func (s *simulation) judgeAgreement(byzantine byzantineSet) {
-	firsts := map[wire.Instance]decision{}
+	type subject struct {
+		instance   wire.Instance
+		generation uint32
+	}
+	firsts := map[subject]decision{}
 	for _, d := range s.decisions {
 		c := d.committee
-		first, known := firsts[d.instance]
+		first, known := firsts[subject{d.instance, d.generation}]
 		switch {
 		case byzantine[uint32(d.by)] || byzantine.among(c.Members) > c.F():
 		case !known:
-			firsts[d.instance] = d
+			firsts[subject{d.instance, d.generation}] = d
 		case first.message != d.message:
 			s.violate(Disagreement, "in committee %v, operator %d decided %v, and operator %d %v",
 				c.Members, first.by, described{first.message}, d.by, described{d.message})

@@ -39,6 +39,8 @@ type decision struct {
 	committee *cluster.Committee
 	by        cluster.OperatorID
 	message   duty.Message
+	// generation is set for a registration only. That takes no consensus, and each generation has a timestamp of its own.
+	generation uint32
 }
 
 // statement is a message in a validator's name.
@@ -110,7 +112,11 @@ func (p *process) observeDecision(requests []slashing.SignRequest) {
 			preferences.DependentRoot = duty.Root{}
 			decided = preferences
 		}
-		p.decisions = append(p.decisions, decision{wire.InstanceOf(c, r.Duty), c, p.id, decided})
+		var generation uint32
+		if r.Duty.Kind == duty.KindRegistration {
+			generation = p.honest.Cluster.During(r.Duty.Validator, p.chain.EpochOf(r.Duty.Slot)).Generation
+		}
+		p.decisions = append(p.decisions, decision{wire.InstanceOf(c, r.Duty), c, p.id, decided, generation})
 	}
 }
 
