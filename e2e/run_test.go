@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -141,13 +140,13 @@ func (r *run) await(path string) string {
 	return r.awaitWithin(time.Minute, path)
 }
 
-// awaitKeys waits a minute for the end of a run's set-up, and longer only where the cores are too few for its DKG.
-// That takes some 60 ms of a core for each validator.
+// awaitKeys waits a minute for the end of a run's set-up, and longer for a large DKG.
+// That takes some 60 ms of a core for each validator, and the tests beside it may leave it only two cores.
 func (r *run) awaitKeys(file string) {
 	r.Helper()
 	const forEachKey = 150 * time.Millisecond
 	work := time.Duration(must(scenario.Load(file)).Validators) * forEachKey
-	r.awaitWithin(max(time.Minute, work/time.Duration(runtime.GOMAXPROCS(0))), "cluster.json")
+	r.awaitWithin(max(time.Minute, work/2), "cluster.json")
 }
 
 func (r *run) awaitWithin(patience time.Duration, path string) string {
