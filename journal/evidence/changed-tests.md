@@ -951,12 +951,14 @@ These came with [the rule for true payload votes](../decisions/true-payload-vote
 
 ## Windows of the tests with real processes
 
-No check, rate, seed or slot length has changed.
+No rate, seed or slot length has changed, and no check but the one marked.
 
 | Test | Change | Why |
 |---|---|---|
 | `TestAFeeRecipientChangesTwiceAndNoDutyIsLost` | 56 slots for 40 | A policy's lead is four epochs, so the last recipient got only four blocks |
 | `TestReplacingRescuesACommitteeWithAByzantineAndADeadMember` | 21 slots for 15 | A switch takes three epochs more than it did. The command once had until slot 10, and has again. In 15 slots it had until slot 4, which is six seconds. A second reader found it as strict: each check is unchanged, and the switch must still have its block before slot 10 |
+| the wait for a run's DKG, before its first slot | what two cores need, on any machine: 158 s for 60 with 2,100 keys | It reckoned with all cores, which some 25 other tests share at that moment |
+| the simulation's judge of agreement | **Looser:** it compares registrations only within a generation | Seed 2000000088: a restored member signed with its old share, and the others with their new ones. A resharing gives a new timestamp on purpose, no consensus chooses it, and such partials cannot combine |
 | `TestTheAuditJudgesEveryGeneration` | 56 slots for 30 | The run ended before the fourth refresh |
 | `rebalance-small.yaml`; `rebalance.yaml`, which was not run | 10 epochs for 4, and for 2 | The joiners' admission must be final, the switch takes four epochs, and the new members must then work a whole one |
 | the two tests of a rolling upgrade | from link version 11 to 12 | This release has 11 |

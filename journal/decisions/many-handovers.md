@@ -1,0 +1,49 @@
+# Many handovers in one epoch
+
+**Problem.** In `mend-300-seats.yaml`, 356 keys fall due at one moment. In that slot 184 of 525 attestations landed, and in another run 56.
+
+**Cause.** Profiles of all 30 operators, on eight shared cores, in CPU-seconds:
+
+| | Before | After |
+|---|---|---|
+| the handover's 7 s, with duties | 48.6 | 34.2 |
+| of that, checking proofs | 16.5 | 2.8 |
+| of that, saving vaults | 6.5 | 4.9 |
+| checking proofs in the next 8 s, for erasures | 12.3 | 4.2 |
+
+Each former member checked each successor's proof with a pairing of its own, on one goroutine for each peer.
+The guess that certificates were to blame was wrong: all checks of handovers took 1.7 s.
+
+| Option | |
+|---|---|
+| check only the proofs that are lacking, in one batch for each key | taken |
+| with more than four keys, pause from just before each slot until its middle | taken. It leaves 5/12 of the time, so a late member goes on in the epoch's last slot |
+| rest after each save, so that answers gather | taken |
+| a thread of low priority | not tried: a handover that starves half way stops its key |
+
+**Two more bugs showed under load.**
+
+- A member whose work outlasted a tick slept until the next epoch. The rest after a save made that likely. It cost 28 votes in `replace-300-seats` and 41 in `replace-three-liars`, whose logs showed it.
+- A rehearsal that crossed an epoch's edge refused the rest of its batch. A run of `replace-three-liars` lost no eligible duty, and failed for keys that it left unmoved.
+
+With both mended, `replace-three-liars` landed all 34,608 eligible duties, at a load average of over 130 on 32 cores.
+Before those two fixes the mending test passed once, with 43 eligible duties missed. It failed once beside six other runs on its cores, in slots before its handover, for a cause that was not traced.
+
+## Scenarios run on the chain's log
+
+Each ran once, on eight cores that other runs shared. All but `take-fees` had real processes.
+
+| Scenario | Change | Eligible duties landed | Exit |
+|---|---|---|---|
+| `mainnet`; `edge`; `spell` | | all 19,264; 9,182; 8,898 | 0 |
+| `home`; `blobs`; `packets-small` | | all 2,639; 672; 482 | 0 |
+| `far` | | 1,983 of 1,984 | 0 |
+| `bad-chain`; `barely-ahead`; `first-block-orphaned`; `old-source` | | all 54; 210; 65; 21 | 0 |
+| `lossy` | a dealer's keys | all 7,533 | 0 |
+| `whale` | a dealer's keys, no partials | all 16,016 | 0 |
+| `calm`; `clusters` | 1,000 validators on 30 operators; 20 committees | all 520; 520 | 0 |
+| `replace-300-seats` | before the two later fixes | 35,776 of 35,804 | 0 |
+| `take-fees` | in virtual time | all 1,056 proposals | its test passes |
+
+`rebalance.yaml` takes over an hour of 32 cores, and was not run. `rebalance-small.yaml` passes in CI.
+No event of a scenario orders a switch, so the four epochs lengthen only the tests that run a pool's commands beside one.
