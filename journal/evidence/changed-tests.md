@@ -958,7 +958,6 @@ No rate, seed or slot length has changed, and no check but the one marked.
 | `TestAFeeRecipientChangesTwiceAndNoDutyIsLost` | 56 slots for 40 | A policy's lead is four epochs, so the last recipient got only four blocks |
 | `TestReplacingRescuesACommitteeWithAByzantineAndADeadMember` | 21 slots for 15 | A switch takes three epochs more than it did. The command once had until slot 10, and has again. In 15 slots it had until slot 4, which is six seconds. A second reader found it as strict: each check is unchanged, and the switch must still have its block before slot 10 |
 | the wait for a run's DKG, before its first slot | what two cores need, on any machine: 158 s for 60 with 2,100 keys | It reckoned with all cores, which some 25 other tests share at that moment |
-| the simulation's judge of agreement | **Looser:** it compares registrations only within a generation | Seed 2000000088: a restored member signed with its old share, and the others with their new ones. A resharing gives a new timestamp on purpose, no consensus chooses it, and such partials cannot combine |
 | `TestTheAuditJudgesEveryGeneration` | 56 slots for 30 | The run ended before the fourth refresh |
 | `rebalance-small.yaml`; `rebalance.yaml`, which was not run | 10 epochs for 4, and for 2 | The joiners' admission must be final, the switch takes four epochs, and the new members must then work a whole one |
 | the two tests of a rolling upgrade | from link version 11 to 12 | This release has 11 |
@@ -1183,3 +1182,11 @@ This has had no second reader.
 | Test | Change | Why |
 |---|---|---|
 | `expectEveryKeyToSign` | Its five epochs begin at the last epoch's edge before they used to. So a start or a handover has up to an epoch less time | It failed with 6 of 5 votes for one validator, and 4 for another. Its window had begun in mid-epoch, and duties are shuffled |
+
+## A registration's timestamp in the simulation
+
+This has had no second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| The simulation's check `disagreement` | It compares a registration's timestamp within one generation, and all other fields across generations | Seed 2000000088 failed. After a refresh, one restored member was still in the earlier generation of the same committee. A registration takes no consensus, and its timestamp is at least its generation's watermark, by design. Partials of two generations never combine |

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/chain"
@@ -135,18 +134,14 @@ func (c *succession) excuses(b *ballot, byzantine byzantineSet) bool {
 }
 
 func (s *simulation) judgeAgreement(byzantine byzantineSet) {
-	type subject struct {
-		instance   wire.Instance
-		generation uint32
-	}
-	firsts := map[subject]decision{}
+	firsts := map[question]decision{}
 	for _, d := range s.decisions {
 		c := d.committee
-		first, known := firsts[subject{d.instance, d.generation}]
+		first, known := firsts[d.question]
 		switch {
 		case byzantine[uint32(d.by)] || byzantine.among(c.Members) > c.F():
 		case !known:
-			firsts[subject{d.instance, d.generation}] = d
+			firsts[d.question] = d
 		case first.message != d.message:
 			s.violate(Disagreement, "in committee %v, operator %d decided %v, and operator %d %v",
 				c.Members, first.by, described{first.message}, d.by, described{d.message})

@@ -35,13 +35,19 @@ type evidence struct {
 
 // decision is what one member took to its signer.
 type decision struct {
-	instance  wire.Instance
+	question  question
 	committee *cluster.Committee
 	by        cluster.OperatorID
 	message   duty.Message
-	// generation is set for a registration only. That takes no consensus, and each generation has a timestamp of its own.
-	generation uint32
 }
+
+// question is what honest members must answer alike.
+type question struct {
+	instance   wire.Instance
+	generation int // of the members that must, or everyGeneration
+}
+
+const everyGeneration = -1
 
 // statement is a message in a validator's name.
 type statement struct {
@@ -112,11 +118,15 @@ func (p *process) observeDecision(requests []slashing.SignRequest) {
 			preferences.DependentRoot = duty.Root{}
 			decided = preferences
 		}
-		var generation uint32
-		if r.Duty.Kind == duty.KindRegistration {
-			generation = p.honest.Cluster.During(r.Duty.Validator, p.chain.EpochOf(r.Duty.Slot)).Generation
+		instance := wire.InstanceOf(c, r.Duty)
+		if registration, ok := decided.(duty.Registration); ok {
+			// Each generation has its own timestamp, and a restored member can be a generation behind the same fellows.
+			generation := p.honest.Cluster.During(r.Duty.Validator, p.chain.EpochOf(r.Duty.Slot)).Generation
+			p.decisions = append(p.decisions, decision{question{instance, int(generation)}, c, p.id, decided})
+			registration.Timestamp = 0
+			decided = registration
 		}
-		p.decisions = append(p.decisions, decision{wire.InstanceOf(c, r.Duty), c, p.id, decided, generation})
+		p.decisions = append(p.decisions, decision{question{instance, everyGeneration}, c, p.id, decided})
 	}
 }
 
