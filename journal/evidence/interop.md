@@ -9,8 +9,24 @@ private Fulu chain of Prysm v7.1.6 and geth v1.17.5, and lets those judge. Prysm
 
 ## With the pool's log on the chain
 
-**2027-01-08**, on Prysm v7.1.6 and geth v1.17.12, with everything on three cores of an AMD EPYC. Nobody was slashed in any run. **`make interop` has not passed whole with the chain's log.**
-The runs with `--lags`, `--leave`, `--simulated` and `--control` were not repeated.
+**2027-01-08**, on Prysm v7.1.6 and geth v1.17.12, on an AMD EPYC whose load average was 70 to 280. No judge found a slashing. **Each part of `make interop` has passed with the chain's log, but not at one commit, and not as one run.**
+`--control` was not repeated. These are all the runs that built a chain, in order:
+
+| Run | Commit | Cores | Result |
+|---|---|---|---|
+| `--life` | | 3, shared | **failed** [two new checks](#a-pools-life), which were at fault |
+| seven operators | | 3, shared | **failed**: [84 of 122 blocks](#seven-operators-from-genesis) |
+| a shortened `--life` | | 3 | **failed**: the newcomer refused to deal |
+| `--life` | `2649ec22` | 5, shared | passed |
+| seven operators | `2649ec22` | 5, beside `--life` and all of CI | **failed**: 124 of 126 blocks, and 94.6% of the worst operator's duties |
+| `--simulated` | `2649ec22` | 5, shared | passed: 96 attestations and 24 blocks, all in time |
+| `--leave` | `2649ec22` | 5, shared | passed with three missed epochs, which is its limit. The harness [started the new client too late](changed-tests.md#the-runs-on-a-real-chain) |
+| `--lags` | `2649ec22` | 5, shared | **failed**: each lagging node built a chain of its own. The harness had started them again for the new genesis, and they forgot their peer |
+| `--leave --epochs 4`, mended | | 5, shared | passed, with no epoch missed |
+| `--life` | `7a19d493` | 5, shared | ended by hand after its replacement, to free the cores. Its four commands had succeeded, with the mended wallet and the log keeper's rest |
+| `--lags`, mended | | 5, shared | passed: 192 votes at 1.0000 of a plain client's reward, and 21 of 21 blocks. Each operator missed about 2% of its duties, which this run does not judge |
+| seven operators | `3dc77bfb` | 5, beside `--life` | **ended by hand** after some 30 slots, since one operator had missed duties in 19 of them |
+| seven operators | `3dc77bfb` | 5 of its own | passed: 336 of 336 attestations, 124 of 124 blocks, and 99.2% of the worst operator's duties |
 
 ### A pool's life
 
@@ -33,22 +49,50 @@ The first run of `devnet interop --life --slot 2s` exited 1. Until its epoch 13 
 | old disks | The new check counted duties of every kind. With 64 validators each key is in the sync committee, and a member that is not cleared holds back only what can slash. The logs that we read showed votes and blocks as fenced | **The check is narrower:** it counts attestations and proposals. It now also fails unless each member had such duties |
 | deposits | Both reached the beacon chain's queue. prysmctl's genesis for Fulu leaves `deposit_requests_start_index` unset, and Prysm then never takes one from there | The harness sets that field. The check is the same |
 
-**Neither changed check has run yet.** A try with slots of 1 s ended at once, since Prysm panics on those.
-A shortened variant, which imported before genesis and replaced a member in epoch 0, failed before it reached them: the newcomer refused to deal.
-By its log it had read the import's switch only from geth's head. So it did not have that record final, and a new chain finalises nothing before epoch 4. That takes records from before genesis, and is not mended.
+With both changes, the run passed:
+
+    ok      pool deploy    4m10s, or 3.9 epochs; its transactions took [240310 245107] gas, and 0 failed
+    ok      pool import    6m26s, or 6.0 epochs; its transactions took [95061 135306 59306] gas, and 0 failed
+    ok      pool create    3m8s, or 2.9 epochs; its transactions took [53639 52348] gas, and 0 failed
+    ok      pool replace   3m18s, or 3.1 epochs; its transactions took [49027 67260 67350] gas, and 0 failed
+    ok      pool stop      6m24s, or 6.0 epochs; its transactions took [51319 49135 32636] gas, and 0 failed
+    ok      attestations   39 of 39 (100.0%) of the epochs 13 to 26 are in blocks, but for restarts of all members
+    ok      old disks      the former members ran alone throughout epoch 19: they signed 0 of their 32 votes and blocks, and the chain has 0 votes
+    ok      stop           the stopped key has 0 votes in the epochs 25 to 26, with every member back from before the stop
+    ok      deposits       the chain has taken 2 of the 2 keys that the members made
+    ok      slashing       0 validators slashed, 0 slashings waiting; the slasher examined 937 attestations and 29 blocks
+    ok      pool's status  it succeeds
+
+On that chain, `pool payer --send-to` moved 30 ETH from another folder's account in two transfers, and left 5 gwei. It sent nothing to the deposit contract, which takes no plain transfer, or from an empty account.
+
+A try with slots of 1 s ended at once, since Prysm panics on those.
+
+A shortened variant imported before genesis, and replaced a member in epoch 0. The newcomer refused to deal, and rightly: it takes the previous certificate only if its final log has that switch.
+The harness had killed it when it had read the import's mandate from the simulated ledger, and not yet the switch. The import waits only for members.
+It then read the switch from geth's head, and geth names no finalised block until epoch 4. Only our harness puts records in a genesis, and each of its runs gives every such operator a seat. So nothing was changed.
 
 An attempt before these built no block: geth now wants code at the contracts of EIP-7002 and EIP-7251, which prysmctl leaves out.
 
 ### Seven operators, from genesis
 
-`devnet interop` exited 1. It shared its three cores with the run above and with compilers, and the machine's load average was about 150. It was not repeated.
+The first `devnet interop` exited 1. It shared its three cores with the run above and with compilers, and the machine's load average was about 150.
 
 | | |
 |---|---|
 | Held | finality at its best; 334 of 336 attestations; aggregates, payloads and gossip; the exit; the kill and the old disk; the pool's counts and status; the exchange of histories |
-| **Failed** | 84 of 122 blocks; 68 of 70 attestations of empty slots; 91.4% of sync bits; 82.7% of the worst operator's duties; one balance in the pool's list, which was not traced |
+| **Failed** | 84 of 122 blocks; 68 of 70 attestations of empty slots; 91.4% of sync bits; 82.7% of the worst operator's duties; one balance in the pool's list |
 
-So records from before genesis work on geth, from its genesis's storage. Load is the likely cause of the misses, since Prysm's own client missed votes on those cores too. Nothing has shown that.
+So records from before genesis work on geth, from its genesis's storage.
+
+| Failure | Cause |
+|---|---|
+| The balance | The page reads an exiting validator's balance at each head, and the judge takes only those of canonical slots. Both nodes' logs show that block 195 was a head, and was orphaned just as the two were compared. That fits, but the block's state was not kept. The check is unchanged |
+| The second run's two blocks | The operators' node had them after 0.26 and 0.51 s. The judge's node had them after 1.07 and 1.75 s, where attesters wait 1 s |
+| The operators' duties | Sync contributions, for which a slot of 3 s leaves 1 s. Beside `--life`, the five cores were 98% busy from 2.0 to 2.6 s of each slot. That run's Prysm took 1.3 cores, this run's 0.9, and each operator 0.07 |
+
+With five cores to itself, the same programs passed, with the same limits and slots. The margin is thin: 99.2% of the worst operator's duties, where 99% are needed.
+The run at `d5e9bae` missed none. No run has compared the two releases on the same cores.
+
 This run no longer imports a key at its end, since that would wait for finality with over half of the stake stopped. `--life` imports keys with Prysm's history instead.
 
 On a new chain geth has no finalised block until epoch 4. Operators warn meanwhile that they cannot read the log, and `pool deploy` waits.
@@ -67,12 +111,14 @@ A model that wrote none of them read the contracts, `eth/anchor`, `eth/execution
 | `pool deploy` did not wait for finality if the node lacked the final state. Nethermind is sure to keep only 64 blocks | It waits until the block that showed the contracts is final |
 | The walk to the finalised block began anew after each failure, so a rate limit could keep it from ever ending | It goes on where it was cut off |
 | A lying first node could make that walk endless, and so keep an operator from its spares | An operator gives each reading one slot |
+| A reorg that made a record its lane's first left it short of gas | A failed call is estimated and sent again, unless it would fail again. A limit that always covers a first record would have the account hold up to four times as much, under Amsterdam |
+| A node with no receipts still cost four copies | The wallet looks in the blocks' lists of transactions first |
 
 Requests were held to the source of geth, Besu `bdb9e5c3` and Reth `f14d6ab2`. Of Nethermind and Erigon we read only single files, of differing commits. [execution-nodes.md](../../docs/execution-nodes.md#how-the-clients-differ) has the table.
 `eth_getLogs` and the rules of the transaction pools were not read for those four.
 
 Found sound: a claim names its chain and its contract, and a copy of it changes nothing. Whoever deploys first puts the same code there.
-Left: a reorg that makes a record its lane's first can leave it short of gas, and the command must then run again. A node that hides receipts still costs up to four copies of each record.
+Left: a node that hides a transaction from its receipts and from its blocks still costs up to four copies.
 
 `make contracts` passes. It now also holds the twin's storage to geth's.
 
