@@ -973,6 +973,7 @@ A second reader compared each with its earlier form.
 | The rolling upgrade, and the room | As strict |
 | The audit of a run with a DKG | **Looser, and in part restored.** Slashings and signatures are judged as before. But the audit no longer shows that the pool has each generation, which `lab/virtual` still demands unless a command has failed. `TestTheAuditJudgesEveryGeneration` now reads the pool's cluster file for that, as the tests of replacing and mending do |
 | Not listed above: after a DKG, slot 0 comes later by 0.5 µs for each operator and key | Easier by 12 s for `storm`, and by 36 ms for 30 operators with 2,400 keys. It is set-up, before any fault |
+| The wait for a run's DKG | **Looser, in set-up only.** On 32 cores, a DKG of 2,100 keys may now take 2.6 times as long, so a slower DKG would go unnoticed here. The wait is the same on two cores, and up to 800 keys. The checks of the run are unchanged |
 
 ## The migration in any order
 
@@ -1112,12 +1113,13 @@ Another model read these in `2807856b`, `e20a4745` and `41d967f7`.
 
 ### The judge of `pool resume`, after seed 3,102,424
 
-This has had no second reader.
-
 | Change | Why |
 |---|---|
 | **Looser:** a member that the command names may also lack the certificate if its clock is slow and its own final log does not back that certificate | It takes no block from its future, since one would give views of starts that have yet to come. So it is as blind as one with a faulty node, which was excused already |
 | **Stricter:** a run that succeeds may leave at most f members of a key behind | Any number was excused before. That bound is what keeps the earlier generation from signing |
+
+A second reader compared `9f0910fd` with the judge before it, and found both rows true. The new excuse needs all of a slow clock, a log that does not back the certificate, and the command's naming of that member.
+It does not ask how slow the clock is, so it would also pass such a member that lags for another reason.
 
 ## The runs on a real chain
 
@@ -1163,9 +1165,12 @@ A second reader compared them with their earlier forms, and found them as strict
 | The mutant `envelope-is-not-waited-for` | It drops the need for a go-ahead, where it moved the last call | Members whose own bulks get through heed none, whenever the last call is |
 | `TestFramesChangeOnlyWithTheVersion` | A new hash for version 11 | That version is unreleased, and has two more frames |
 
+Another reader compared `6d4cad24` and `5c8b5c65`. Their three tests are stricter: each keeps its warm run and its limits.
+**The mutant `envelope-is-not-waited-for` is now a cruder bug,** so it no longer shows that its test would notice a last call that comes too early.
+
 ## Marks
 
-These follow [two-steps](../decisions/two-steps.md), and have had no second reader.
+These follow [two-steps](../decisions/two-steps.md).
 
 | Test | Change |
 |---|---|
@@ -1175,18 +1180,30 @@ These follow [two-steps](../decisions/two-steps.md), and have had no second read
 | The simulation | Seeds that end in 8 and have an untimely network turn `two_steps` on, for all operators or most. Their faults are drawn as before |
 | `TestARollingUpgradeMissesNoEligibleDuty` | Its next release no longer adds an import that the file now has |
 
-## The count of votes in `lab/released`
+A second reader compared these in `2934f823` and `306df7d0`, and ran none. No assertion or limit is looser.
 
-This has had no second reader.
+| Test | Verdict |
+|---|---|
+| The unknown type | As strict. It is still the first type after the last |
+| Agreement beside Byzantine members | Stricter: a value with over f honest marks now counts as decidable too. The earlier lies remain |
+| Scenarios with a liar | As strict. With the setting off, a marked vote counts as a plain one, and the other new lies wait for an honest mark. So the earlier attacks are the same |
+| The simulation | The judges are the same. **Narrower:** up to a tenth of the seeds no longer run the default. Timely seeds, which must land their duties, never have the setting on, so they say nothing of its misses ([M190](../bugs/M190.md)) |
+| The rolling upgrade | As strict. Only an import went |
+
+## The count of votes in `lab/released`
 
 | Test | Change | Why |
 |---|---|---|
 | `expectEveryKeyToSign` | Its five epochs begin at the last epoch's edge before they used to. So a start or a handover has up to an epoch less time | It failed with 6 of 5 votes for one validator, and 4 for another. Its window had begun in mid-epoch, and duties are shuffled |
 
-## A registration's timestamp in the simulation
+A second reader compared `805c77e8`: **stricter.** The wait was four epochs, and is now between three and four. It still demands exactly five votes and every block.
+The test was wrong: five epochs from mid-epoch touch six, and so hold four to six of a validator's duties.
 
-This has had no second reader.
+## A registration's timestamp in the simulation
 
 | Test | Change | Why |
 |---|---|---|
 | The simulation's check `disagreement` | It compares a registration's timestamp within one generation, and all other fields across generations | Seed 2000000088 failed. After a refresh, one restored member was still in the earlier generation of the same committee. A registration takes no consensus, and its timestamp is at least its generation's watermark, by design. Partials of two generations never combine |
+
+A second reader compared `62e8dcc5` with the judge before `0ce39954`: **looser in that one field, and right.** The engine does raise a policy's first epoch to the generation's watermark, and the timestamp follows it.
+`0ce39954` alone had also stopped comparing the fee recipient and the gas limit across generations, and `62e8dcc5` restores that. Every other duty is judged as before.
