@@ -34,15 +34,15 @@ Only the last was built and searched. The others fell by argument.
 | A witness signs only once it can vote no more. So at most one entry can follow the end, and an honest signer is locked on it | `signsWhileOld`, `fewEnds` |
 | A reader with more or less of the old log stops at the opening, and folds again from that end. Its vault may be one entry ahead | `ownEnd`, `strictVault` |
 | A lock that moves or imports a key needs the guardian's word | `pastALock` |
-| Before the opening, a view needs an empty lane. A short log takes the true opening for void | `viewsAnyLog` |
+| Before the opening, a view needs a lane with no opening that may count for others. A short log takes the true opening for void | `viewsAnyLog` |
 | It also needs 2f + 1 witnesses, of either release, to have shown no further entry or lock in the start's epoch or later | `hearsNobody`, `ignoresLocks` |
-| An opening after other records needs the guardian's word. A short log would take a second one for the first | `opensAgain` |
+| No opening counts after such a one, which [its lineage](../bugs/S170.md) shows. A short log would take a second one for the first | `opensAgain` |
 | A logged move with no certificate becomes a switch that lies before the first record, so every view shows it | `liftsFence` |
 
 The first design refused to close beside an open move, a waiting mandate or a standing rule, and sent the user to the earlier release. That release can do nothing once the witnesses have upgraded, so each refusal was a trap of the same kind.
 Those now end with the old log, and the command names them.
 
-The price is [M160](../bugs/M160.md) and [M161](../bugs/M161.md).
+The price is [M161](../bugs/M161.md).
 
 ## Wrong guesses
 

@@ -2,7 +2,7 @@
 
 ## Take these first
 
-1. [S170](../bugs/S170.md) can still slash, after a false `--never-migrated`. The rule that would close it and [M160](../bugs/M160.md) changes the opening's format.
+1. The lineage in an opening, which closes [S170](../bugs/S170.md) and [M160](../bugs/M160.md), has a model and tests, and has had no attack.
 2. **No two attacks in a row have found nothing.** [The first](chain-log-first-attack.md), [the second](chain-log-second-attack.md) and [the third](chain-log-third-attack.md) list what they left out.
 3. [The drawn histories](#the-drawn-histories) say how many of the 10,000 seeds have run.
 4. [The runs on a real chain](interop.md#with-the-pools-log-on-the-chain) say which parts of `make interop` have passed. No execution node but geth has been run.
@@ -18,7 +18,7 @@
 
 **Left.**
 
-- [M160](../bugs/M160.md) and [M161](../bugs/M161.md) are open. [One attack](chain-log-third-attack.md) on the migration found S170.
+- [M161](../bugs/M161.md) is open. [One attack](chain-log-third-attack.md) on the migration found S170.
 - Before its migration, this release only shows a pool's status and exits its keys. A committee that is split evenly between the releases can do no exit, and with over f witnesses upgraded it does not clear a restart of all its members.
 - An opening finishes at most 256 logged moves. Only a test in virtual time has such a move, with entries and limits that it writes itself.
 - `pool migrate` reads the notes of takeovers beside the guardian keys that are at hand. `pool sign` reads none.

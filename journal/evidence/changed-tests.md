@@ -1207,3 +1207,16 @@ The test was wrong: five epochs from mid-epoch touch six, and so hold four to si
 
 A second reader compared `62e8dcc5` with the judge before `0ce39954`: **looser in that one field, and right.** The engine does raise a policy's first epoch to the generation's watermark, and the timestamp follows it.
 `0ce39954` alone had also stopped comparing the fee recipient and the gas limit across generations, and `62e8dcc5` restores that. Every other duty is judged as before.
+
+## The lineage in an opening
+
+These follow the second fix of [S170](../bugs/S170.md), which removes the guardian's word. They have had no second reader.
+
+| Test | Change |
+|---|---|
+| `TestAFormerGuardiansWordDoesNotMigrateAPoolASecondTime` | Unmarked. With no flag left, the former guardian puts its opening straight on the chain |
+| `TestAStrangersRecordCostsAnUnmigratedPoolNoView` | Unmarked, and otherwise the same |
+| `TestAPoolMigratesAfterAStrangersRecord`, `TestTheLargestOpeningFitsANotice` | They give no word |
+| `TestWhatAnOpeningTakes` | A plain opening counts after four of the six void ones, and none counts after the other two |
+| `TestALaneGoesOnFromTheOldLog` | Void records that are no openings leave the lane unopened, and no longer unexplained |
+| The samples that hold an opening | Written again, since field 7 has changed. No release has those formats |

@@ -29,8 +29,8 @@ type migrations struct {
 	fewEnds        bool // f+1 witnesses' ends open the lane
 	ownEnd         bool // a reader goes on from its own last entry
 	pastALock      bool // the command does not mind a lock that names the key
-	viewsAnyLog    bool // a member that can explain no record of the lane takes a view all the same
-	opensAgain     bool // an opening counts after records that its reader cannot explain
+	viewsAnyLog    bool // a member that cannot explain an opening takes a view all the same
+	opensAgain     bool // an opening counts after one that its reader cannot explain
 	hearsNobody    bool // before the opening, a member takes a view without asking the witnesses
 	ignoresLocks   bool // or asks them only for their entries
 	dropsHistories bool // the lane begins with no histories

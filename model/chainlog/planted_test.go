@@ -127,6 +127,13 @@ var planted = map[string]string{
 	"strictVault":    "view-lost-to-a-late-entry",
 	"closesByVote":   "migrate-needs-old-witnesses",
 	"waitsToOpen":    "view-waits-to-open",
+
+	"ownGuardianOnly": "lineage-unread",
+	"anyLineage":      "lineage-left-out",
+	"skipsTakeovers":  "lineage-skips-takeovers",
+	"trustsOwnBranch": "lineage-trusts-own-branch",
+	"skipsEarlierEnd": "lineage-skips-an-earlier-end",
+	"mindsFormer":     "lineage-minds-a-former-guardian",
 }
 
 // settings are the switches that weaken no rule.
@@ -140,7 +147,7 @@ const noCodeYet = "readsEarly"
 
 func TestEachControlHasAPlantedBug(t *testing.T) {
 	var controls []string
-	for _, m := range []any{world{}, imports{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, mendings{}, migrations{}} {
+	for _, m := range []any{world{}, imports{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, mendings{}, migrations{}, lineages{}} {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(m)) {
 			if field.Type.Kind() == reflect.Bool && field.Name != noCodeYet && !slices.Contains(settings, field.Name) {
 				controls = append(controls, field.Name)

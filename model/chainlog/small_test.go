@@ -141,3 +141,14 @@ func TestMigrations(t *testing.T) {
 		expectStuck(t, m, m.restarts, canRestart, wanted)
 	}
 }
+
+func TestLineages(t *testing.T) {
+	expectAll(t, opensPastAThief, map[lineages]string{
+		{ownGuardianOnly: true}: seesOpening,
+		{anyLineage: true}:      seesOpening,
+		{skipsTakeovers: true}:  seesOpening,
+		{trustsOwnBranch: true}: seesOpening,
+		{skipsEarlierEnd: true}: seesOpening,
+		{mindsFormer: true}:     passesStrangers,
+	})
+}

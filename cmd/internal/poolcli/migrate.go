@@ -25,7 +25,7 @@ changes nothing else.`,
 		Args: cobra.NoArgs,
 	}
 	o.mandateFlags(cmd)
-	// These four are the guardian's word where nobody can give evidence. Give one only when the command asks for it:
+	// These three are the guardian's word where nobody can give evidence. Give one only when the command asks for it:
 	// journal/decisions/migration.md.
 	accepted := cmd.Flags().StringArray("accept", nil,
 		"migrate the validator with this `KEY` although it is in doubt; a move can then get it SLASHED")
@@ -33,14 +33,12 @@ changes nothing else.`,
 		"drop the unproved histories of the imported validator with this `KEY`; if one is true, it can get SLASHED")
 	gone := cmd.Flags().StringArray("gone", nil,
 		"do not wait for the witness with this `NAME`; if it runs the earlier release afterwards, it counts as a liar")
-	never := cmd.Flags().Bool("never-migrated", false,
-		"the records that the pool's lane has are strangers'; if the pool has migrated before, each key that has left since gets SLASHED")
 	// A stop's proof in the witnesses' log never expired, so it does not show that anybody has the key today.
 	stops := cmd.Flags().StringArray("finish-stop", nil,
 		"finish the logged stop of the key in this `KEYSTORE`, or of those in a folder; the members then erase their shares")
 	passwords := keystorePasswordFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		choices := migration.Choices{NeverMigrated: *never}
+		var choices migration.Choices
 		if choices.Accepted, err = parseKeys(*accepted); err != nil {
 			return fmt.Errorf("--accept: %w", err)
 		}
@@ -96,7 +94,7 @@ func (p openPool) sayUnmigrated(old *migration.OldLog) {
 	cli.Say(p.cmd, "The pool is NOT MIGRATED, so this release can change nothing but to exit validators. "+
 		"Run `splitkey pool migrate` once its witnesses have upgraded: %s.", old.Names(old.State.Witnesses.IDs()))
 	if p.State().Unexplained() {
-		cli.Say(p.cmd, "But its lane has records, so IT MAY HAVE MIGRATED, and all that answer may be from old backups.")
+		cli.Say(p.cmd, "But its lane has an opening, so IT MAY HAVE MIGRATED, and all that answer may be from old backups.")
 	}
 	if waiting := len(old.State.Waiting); waiting > 0 {
 		cli.Say(p.cmd, "WAITING, unless cancelled: %s in the witnesses' log. The earlier release shows and cancels those, "+

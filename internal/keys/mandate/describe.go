@@ -93,9 +93,6 @@ func (o *OpenLane) summary() string {
 	if len(o.Unfinished) > 0 {
 		text += fmt.Sprintf(", and finish %d of its moves and stops", len(o.Unfinished))
 	}
-	if o.NeverOpened {
-		text += ", on YOUR WORD THAT THE POOL HAS NEVER MIGRATED"
-	}
 	if len(o.Overruled) > 0 {
 		text += fmt.Sprintf(", and DROP the unproved histories of the tickets %v", o.Overruled)
 	}

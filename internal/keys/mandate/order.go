@@ -195,9 +195,9 @@ type OpenLane struct {
 	// becomes a switch of the lane, which the members finish. Tickets would not fit a notice.
 	Unfinished []uint32 `codec:"6,unfinished_positions"`
 
-	// NeverOpened is the guardian's word that no earlier record of the lane is an opening. Without it, an opening counts
-	// only as the lane's first record.
-	NeverOpened bool `codec:"7,never_opened"`
+	// Lineage has the old log's changes of guardian and its takeovers, as package poollog encodes them. It shows a reader
+	// with less of that log that the opening is no stranger's.
+	Lineage [][]byte `codec:"7,lineage"`
 }
 
 // SignedEnd is a witness's word that it has upgraded, and that its copy of the old log ends in an entry.

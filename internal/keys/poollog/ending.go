@@ -64,6 +64,9 @@ type Copy struct {
 	*State
 	// The last entry may be one that the opening leaves out, and may have changed who signs.
 	before signers
+
+	signersAfter map[manifest.Digest]signers // each entry, and the definition
+	links        []manifest.Digest           // the entries of its lineage
 }
 
 // signers are those who can end the log at an entry.
@@ -75,15 +78,29 @@ type signers struct {
 
 func (s *State) signers() signers { return signers{s.Entry, s.Guardian, s.Witnesses} }
 
+// checkEnd fails unless 2f+1 of the witnesses have signed an opening's end.
+func (s signers) checkEnd(order *mandate.OpenLane) error {
+	var quorum Quorum
+	for _, signed := range order.Witnesses {
+		quorum.Votes = append(quorum.Votes, Vote(signed))
+	}
+	return quorum.Check(s.witnesses, End, order.End)
+}
+
 // Verify checks every entry and every vote. The definition must be verified.
 func Verify(definition manifest.PoolDefinition, entries []Decided) (Copy, error) {
 	c := Copy{State: NewState(definition)}
 	c.before = c.signers()
+	c.signersAfter = map[manifest.Digest]signers{c.Entry: c.signers()}
 	for i := range entries {
 		c.before = c.signers()
 		if err := c.applyDecided(&entries[i]); err != nil {
 			return Copy{}, err
 		}
+		c.signersAfter[c.Entry] = c.signers()
+	}
+	for _, link := range linksOf(entries) {
+		c.links = append(c.links, link.Digest())
 	}
 	return c, nil
 }
@@ -107,15 +124,14 @@ func (c Copy) GuardianAt(end manifest.Digest) manifest.Guardian { return c.signe
 
 // Carry implements [poolstate.OldLog].
 func (c Copy) Carry(order *mandate.OpenLane) ([]*poolstate.Validator, error) {
-	var quorum Quorum
-	for _, signed := range order.Witnesses {
-		quorum.Votes = append(quorum.Votes, Vote(signed))
-	}
-	if err := quorum.Check(c.signersAt(order.End).witnesses, End, order.End); err != nil {
+	if err := c.signersAt(order.End).checkEnd(order); err != nil {
 		return nil, fmt.Errorf("the end of the old log: %w", err)
 	}
 	if order.End != c.Entry {
 		return nil, &poolstate.OtherEndError{End: order.End}
+	}
+	if !c.HasLineage(order.Lineage) {
+		return nil, errLineage
 	}
 	return c.carryAll(order), nil
 }

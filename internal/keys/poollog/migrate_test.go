@@ -69,7 +69,7 @@ func TestALaneGoesOnFromTheOldLog(t *testing.T) {
 	failsWith(t, unopened.Order(reshare), poolstate.ErrStranger)
 	notice := unopened.Mandate(unopened.State.NewHotKey(manifest.Key{1}, unopened.Now))
 	failsWith(t, unopened.Land(unopened.Seal(testpool.GuardianKey, poolstate.Entry{Mandate: notice})), poolstate.ErrLaneClosed)
-	if _, err := poolstate.Restore(*old.State.Definition, 0, unopened.State.Snapshot()); err == nil || !unopened.State.Unexplained() {
+	if _, err := poolstate.Restore(*old.State.Definition, 0, unopened.State.Snapshot()); err == nil || unopened.State.Opened {
 		t.Error("a lane with no opening passes for the pool's log")
 	}
 	_, err = poolstate.New(*old.State.Definition, 0)
@@ -91,11 +91,12 @@ func TestWhatAnOpeningTakes(t *testing.T) {
 		if spoil(order); p.Land(oldlog.Seal(p, order, testpool.GuardianKey)) == nil || p.State.Opened {
 			t.Errorf("%s: the lane is open", name)
 		}
-		// After a void record, it takes the guardian's word.
-		order = old.Opening()
-		failsWith(t, p.Land(oldlog.Seal(p, order, testpool.GuardianKey)), poolstate.ErrLaneUsed)
-		order.NeverOpened = true
-		failsWith(t, p.Land(oldlog.Seal(p, order, testpool.GuardianKey)), nil)
+		// The first looks like an opening after a change of witnesses. The second makes readers cut their logs at its end.
+		var want error
+		if name == "an end that is no end" || name == "the guardian as hot" {
+			want = poolstate.ErrLaneUsed
+		}
+		failsWith(t, p.Land(oldlog.Seal(p, old.Opening(), testpool.GuardianKey)), want)
 	}
 	p := old.Lane()
 	failsWith(t, p.Land(oldlog.Seal(p, old.Opening(), testpool.HotKey)), poolstate.ErrStranger)
@@ -192,7 +193,7 @@ func TestTheLargestOpeningFitsANotice(t *testing.T) {
 	if _, err := p.State.Draft(p.Now, mandate.Order{OpenLane: order}); err == nil {
 		t.Error("it drafts a larger one")
 	}
-	order.Unfinished, order.NeverOpened = order.Unfinished[1:], true
+	order.Unfinished = order.Unfinished[1:]
 	m := p.Mandate(mandate.Order{OpenLane: order})
 	for _, id := range testpool.IDs(2, manifest.MaxGuardianKeys) {
 		m.Sign(testpool.Identity(id))

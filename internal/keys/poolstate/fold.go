@@ -1,6 +1,7 @@
 package poolstate
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 const (
 	// Allowance is how many bytes of bodies one hot key may seal. It bounds what its thief can make readers fetch.
 	Allowance = 256 << 20
-	// MaxNotice is the largest body that a guardian key may seal.
+	// MaxNotice is the largest body that a guardian key may seal, once the lane is open.
 	MaxNotice = 4 << 10
 )
 
@@ -28,7 +29,7 @@ type Outcome struct {
 // Wants reports whether Apply needs the body of the next record. If not, its header makes it void.
 func (s *State) Wants(h anchor.Header) bool {
 	_, void := s.judgeHeader(h)
-	return void == nil && s.checkReadable() == nil
+	return (void == nil || s.mayOpen(h)) && s.checkReadable() == nil
 }
 
 // Apply returns the state after the lane's next record, which counts whole or is void.
@@ -55,7 +56,7 @@ func (s *State) ApplyWith(record lane.Record, check ProofCheck) (*State, Outcome
 	passed := s.clone()
 	passed.Progress = Progress{s.Records + 1, s.Word.Next(h), mandate.MomentOf(anchor.NewClock(s.spec).Moment(h.Time))}
 	byHotKey, void := s.judgeHeader(h)
-	if void != nil {
+	if void != nil && !s.mayOpen(h) {
 		return passed, Outcome{Void: void}, nil
 	}
 	if !h.Covers(record.Body) {
@@ -67,12 +68,16 @@ func (s *State) ApplyWith(record lane.Record, check ProofCheck) (*State, Outcome
 	}
 	entry, err := ReadEntry(s.Lane, record.Body)
 	if err != nil {
-		return passed, Outcome{Void: fmt.Errorf("%w: %w", ErrUnreadable, err)}, nil
+		return passed, Outcome{Void: cmp.Or(void, fmt.Errorf("%w: %w", ErrUnreadable, err))}, nil
 	}
 	next := passed.clone()
-	if void := next.apply(entry, byHotKey, check); errors.Is(void, ErrOldLog) {
+	if void = cmp.Or(void, s.checkOpener(h, entry.Mandate)); void == nil {
+		void = next.apply(entry, byHotKey, check)
+	}
+	if errors.Is(void, ErrOldLog) {
 		return nil, Outcome{}, void
 	} else if void != nil {
+		passed.unexplained = s.unexplained || s.opensForOthers(h, entry.Mandate)
 		return passed, Outcome{entry, void}, nil
 	}
 	next.counted = s.counted.with(manifest.Digest(h.BodyHash), struct{}{})
@@ -118,7 +123,7 @@ func (s *State) judgeHeader(h anchor.Header) (byHotKey bool, void error) {
 		return false, ErrStranger
 	}
 	switch {
-	case h.Size > lane.MaxBody, !byHotKey && h.Size > MaxNotice:
+	case h.Size > lane.MaxBody, s.Opened && !byHotKey && h.Size > MaxNotice:
 		return false, ErrTooLarge
 	case s.counted.has(manifest.Digest(h.BodyHash)):
 		return false, ErrCopy

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -21,8 +23,10 @@ type OldLog interface {
 	// GuardianAt returns who may open the lane after an entry.
 	GuardianAt(end manifest.Digest) manifest.Guardian
 	// Carry returns the validators with which an opening begins the lane. It fails unless the witnesses have signed
-	// the opening's end, and with an OtherEndError if the copy does not end there.
+	// the opening's end, and with an OtherEndError if the copy does not end there. The lineage must be the copy's.
 	Carry(*mandate.OpenLane) ([]*Validator, error)
+	// Claimant returns the guardian with whose signatures an opening may count for a reader with any other copy.
+	Claimant(*mandate.OpenLane) (_ manifest.Guardian, exists bool)
 }
 
 // OtherEndError stops the fold at an opening that names another last entry than the reader's. The reader must get the
@@ -59,9 +63,40 @@ func (s *State) addAll(validators []*Validator) {
 // OldLog returns the reader's copy of the old log by which the state goes, or nil once the lane is open.
 func (s *State) OldLog() OldLog { return s.old }
 
-// Unexplained reports whether the lane has records, of which none has opened it. They may be a stranger's. But a reader
-// with too short an old log takes the guardian for a stranger too, so such a state does not show that nothing has changed.
-func (s *State) Unexplained() bool { return !s.Opened && s.Records > 0 }
+// Unexplained reports whether the lane has an opening that is void by our copy of the old log, and may count by another.
+// Such a state does not show that nothing has changed, and takes no later opening. Only a fold from another copy ends that.
+func (s *State) Unexplained() bool { return s.unexplained }
+
+// mayOpen reports whether a record could be the opening of a guardian that we do not know. Only its body tells.
+func (s *State) mayOpen(h anchor.Header) bool {
+	if s.Opened || s.unexplained || h.Size > lane.MaxBody {
+		return false
+	}
+	_, sealed := s.Lane.Sealer(h)
+	return sealed
+}
+
+// opensForOthers reports whether a void record may have opened the lane for a reader with another copy of the old log.
+func (s *State) opensForOthers(h anchor.Header, m *mandate.Mandate) bool {
+	if s.Opened || m == nil || m.OpenLane == nil {
+		return false
+	}
+	guardian, exists := s.old.Claimant(m.OpenLane)
+	return exists && s.sealedBy(guardian, h) && m.Verify(s.Pool, guardian) == nil
+}
+
+func (s *State) sealedBy(guardian manifest.Guardian, h anchor.Header) bool {
+	sealer, _ := s.Lane.Sealer(h)
+	return slices.ContainsFunc(guardian.Keys, func(key manifest.Key) bool { return sealer == lane.Ed25519Sealer(key) })
+}
+
+// checkOpener fails for an opening that one guardian must sign and another has sealed. Other readers pass over that.
+func (s *State) checkOpener(h anchor.Header, m *mandate.Mandate) error {
+	if !s.Opened && m != nil && !s.sealedBy(s.signersOf(m), h) {
+		return ErrStranger
+	}
+	return nil
+}
 
 // noticeSealers returns the keys that may seal a notice.
 func (s *State) noticeSealers() []manifest.Key {
@@ -85,7 +120,7 @@ func (s *State) openLane(order *mandate.OpenLane) error {
 		return ErrOpened
 	}
 	// To a reader with too short an old log, the true opening is void. It would take a second one, and see no switch.
-	if s.Records > 1 && !order.NeverOpened {
+	if s.Unexplained() {
 		return ErrLaneUsed
 	}
 	validators, err := s.old.Carry(order)

@@ -29,7 +29,7 @@ const (
 	ErrCancelled   Reason = "the guardian has cancelled it"
 	ErrNotRipe     Reason = "its delay has not ended"
 	ErrOpened      Reason = "the pool has no migration to end"
-	ErrLaneUsed    Reason = "the pool's lane has records already, so THE POOL MAY HAVE MIGRATED BEFORE"
+	ErrLaneUsed    Reason = "the pool's lane has an opening that does not fit our copy of its witnesses' log, so THE POOL MAY HAVE MIGRATED BEFORE"
 	ErrLaneClosed  Reason = "the pool's log is not on the chain yet: run `splitkey pool migrate`"
 	ErrNoOpenMove  Reason = "no mandate for it is open"
 	ErrBadProof    Reason = "its proof is not by the validators' keys, or is for other switches or mandates"

@@ -29,6 +29,8 @@ type State struct {
 	chain *duty.Chain    // nil if it does not
 	old   OldLog         // nil once Opened
 
+	unexplained bool // see Unexplained
+
 	validators table[*Validator] // by ticket
 	cancelled  set               // mandates
 	counted    set               // bodies, by their hashes

@@ -45,7 +45,7 @@ func (p *Pool) Lane() *testpool.Pool {
 
 // Opening returns the order that opens the lane after the last entry, with the signatures of 2f+1 witnesses.
 func (p *Pool) Opening() *mandate.OpenLane {
-	order := &mandate.OpenLane{End: p.State.Entry, HotKey: mandate.Ed25519(manifest.KeyOf(testpool.HotKey))}
+	order := &mandate.OpenLane{End: p.State.Entry, HotKey: mandate.Ed25519(manifest.KeyOf(testpool.HotKey)), Lineage: poollog.Lineage(p.Entries)}
 	for _, id := range p.State.Witnesses.IDs()[:p.State.Witnesses.Threshold()] {
 		signature := poollog.SignEnd(testpool.Identity(id), order.End)
 		order.Witnesses = append(order.Witnesses, mandate.SignedEnd{Witness: id, Signature: signature})

@@ -11,11 +11,12 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/wallet"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
@@ -28,26 +29,39 @@ import (
 // status tells the owner to migrate. To those folders the first opening is a stranger's record, and so is the stop.
 func TestARestoredPoolDoesNotMigrateASecondTime(t *testing.T) {
 	t.Parallel()
-	migrateTwice(t, migration.Choices{})
+	migrateTwice(t, func(*revival) {})
 }
 
-// The owner is mistaken, or a thief has the keys of the guardian that was replaced.
+// A thief has the keys of the guardian that was replaced, and uses no command. The restored witnesses sign their end.
 func TestAFormerGuardiansWordDoesNotMigrateAPoolASecondTime(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S170", "the pool has voted in epoch")
-	migrateTwice(t, migration.Choices{NeverMigrated: true})
+	migrateTwice(t, func(r *revival) {
+		entries := testpool.Must(r.pool.Folder().Store.OldEntries())
+		old := oldlog.Pool{State: testpool.Must(poollog.Fold(r.pool.Definition(), entries)), Entries: entries}
+		order := &mandate.OpenLane{End: old.State.Entry, HotKey: mandate.Ed25519(old.State.HotKey.Key), Lineage: poollog.Lineage(entries)}
+		for _, id := range old.State.Witnesses.IDs() {
+			identity := r.vaultOf(old.State.Operators[id].Name).Contents().Identity
+			order.Witnesses = append(order.Witnesses, mandate.SignedEnd{Witness: id, Signature: poollog.SignEnd(identity, order.End)})
+		}
+		former := testpool.Must(folder.LoadGuardianKey(r.Path("guardian", "guardian.vault"), released.GuardianPassword))
+		record := oldlog.Seal(old.Lane(), order, former)
+		r.must(old.Lane().Land(record)) // so it would open an empty lane
+		_, err := wallet.New(r.pool.Execution, wallet.DeriveKey(nil, "thief"), wallet.Options{Poll: time.Second}).Land(r.ctx, record.Call())
+		r.must(err)
+	})
 }
 
-func migrateTwice(t *testing.T, second migration.Choices) {
+func migrateTwice(t *testing.T, meanwhile func(*revival)) {
 	revive(t, "943b0e31", func(r *revival) {
 		r.startChain()
 		key, history := r.migrateAndStopACopy()
+		r.connect()
+		meanwhile(r)
 		for _, name := range released.Operators {
 			r.startOperator(name)
 		}
 		time.Sleep(2 * epoch)
-		r.connect()
-		if err := r.pool.Migrate(r.ctx, second, vault.Light, func(*migration.OldLog) {}); !errors.Is(err, poolstate.ErrLaneUsed) {
+		if err := r.pool.Migrate(r.ctx, migration.Choices{}, vault.Light, func(*migration.OldLog) {}); !errors.Is(err, poolstate.ErrLaneUsed) {
 			r.Errorf("the second migration gives %v", err)
 		}
 		time.Sleep(6 * epoch)

@@ -9,7 +9,6 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
@@ -107,7 +106,6 @@ func (w migrating) writeAsAStranger() {
 }
 
 func TestAStrangersRecordCostsAnUnmigratedPoolNoView(t *testing.T) {
-	known.Bug(t, "M160", "do not follow our copy")
 	runMigrating(t, func(w migrating) {
 		w.writeAsAStranger()
 		_, err := w.view(w.upgrade(w.old.Entries, members...))
@@ -122,9 +120,7 @@ func TestAPoolMigratesAfterAStrangersRecord(t *testing.T) {
 		if w.ending(k).Signature == nil {
 			w.Error("a witness does not sign its end")
 		}
-		opening := w.old.Opening()
-		opening.NeverOpened = true
-		w.write(func() { must(w, w.Land(oldlog.Seal(w.Pool, opening, testpool.GuardianKey))) })
+		w.write(func() { must(w, w.Land(oldlog.Seal(w.Pool, w.old.Opening(), testpool.GuardianKey))) })
 		_, err := w.view(w.restart(k))
 		must(w, err)
 	})

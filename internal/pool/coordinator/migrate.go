@@ -86,10 +86,10 @@ func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vaul
 	if old == nil {
 		return c.settle()
 	}
-	if c.State().Unexplained() && !choices.NeverMigrated {
+	if c.State().Unexplained() {
 		return fmt.Errorf("%w, and nothing was changed. This folder and the operators that answer may be from old backups: "+
-			"bring back one operator, or a copy of this folder, from after the last change of witnesses or guardian. "+
-			"Only if you know that it has never migrated, add --never-migrated", poolstate.ErrLaneUsed)
+			"bring back one operator, or a copy of this folder, from after the last change of witnesses or guardian",
+			poolstate.ErrLaneUsed)
 	}
 	c.Progress("asking the members", 0, 1)
 	order, err := old.Opening(ctx, p.folder.Store, c.State().EpochAt(time.Now()), choices)

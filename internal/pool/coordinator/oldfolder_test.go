@@ -30,7 +30,7 @@ func (w *world) cutShort(fixture released.Fixture, policies ...poollog.PoolPolic
 	guardian := must(folder.LoadGuardianKey(fixture.Path("guardian", "guardian.vault"), released.GuardianPassword))
 	entries := must(f.Store.OldEntries())
 	state := must(poollog.Fold(f.Definition, entries))
-	opening := &mandate.OpenLane{HotKey: mandate.Ed25519(state.HotKey.Key)}
+	opening := &mandate.OpenLane{HotKey: mandate.Ed25519(state.HotKey.Key), Lineage: poollog.Lineage(entries)}
 	decide := func(m poollog.Mandate) {
 		decided := poollog.Decided{Entry: oldlog.Next(state, poollog.Change{Mandate: &m})}
 		for _, witness := range state.Witnesses.IDs() {

@@ -32,8 +32,6 @@ type Choices struct {
 	Owned []tbls.PublicKey
 	// Gone witnesses are not waited for. One that runs the earlier release afterwards counts as a liar.
 	Gone []cluster.OperatorID
-	// NeverMigrated says that the records which the lane has already are strangers'.
-	NeverMigrated bool
 }
 
 // Why the witnesses' word is not enough. Each passes with time, as they upgrade, come back or catch up.
@@ -72,7 +70,7 @@ func (l *OldLog) Outdated() (old, silent []cluster.OperatorID) {
 // The witnesses vote no more, and have shown any entry that can still be decided. A certificate that turns up while the
 // guardian signs counts on the lane too.
 func (l *OldLog) Opening(ctx context.Context, s *store.Store, present duty.Epoch, choices Choices) (*mandate.OpenLane, error) {
-	order := &mandate.OpenLane{End: l.State.Entry, Furthest: present + mostLead, NeverOpened: choices.NeverMigrated}
+	order := &mandate.OpenLane{End: l.State.Entry, Furthest: present + mostLead, Lineage: poollog.Lineage(l.Entries)}
 	for _, key := range choices.Overruled {
 		ticket := manifest.ImportTicket(key)
 		if l.State.Validators[ticket] == nil {
