@@ -1210,7 +1210,11 @@ A second reader compared `62e8dcc5` with the judge before `0ce39954`: **looser i
 
 ## The lineage in an opening
 
-These follow the second fix of [S170](../bugs/S170.md), which removes the guardian's word. They have had no second reader.
+These follow the second fix of [S170](../bugs/S170.md), which removes the guardian's word.
+
+**A second reader, a model that did not write them, found none that hides a fault.** It read the changes and ran the six named tests, but did not read the samples. The former guardian's test is stricter, since it shows that the record would open an empty lane.
+`TestALaneGoesOnFromTheOldLog` no longer looks at `Unexplained`, which M160's test covers for a stranger's record. `TestTheLargestOpeningFitsANotice` has an empty lineage, so its opening is no longer the largest.
+The table leaves out that `oldlog.Pool.Opening` and the coordinator's `cutShort` now add the lineage, which changes no assertion.
 
 | Test | Change |
 |---|---|
