@@ -173,10 +173,11 @@ These were added on 2027-01-08. Their lister wrote none of that code, and none o
 | P4, P23 | Duties | safety.md gives up aggregates and contributions beside a Byzantine member (8 of 288), committees of 10 and 13 with split heads and f members down, and every duty of an operator whose spare node has a veto |
 | P4, P64 | The rest connected | safety.md gives up hidden operators if the first twelve relays answer pings and relay nothing. network.md lets anybody with the pool's id fill a hidden operator's downlink |
 | P4, P94 | At most f faulty members | migration.md gives up a committee in which a member restarts on the earlier release beside f faulty ones, once over f witnesses have upgraded ([M180](../bugs/M180.md)) |
+| P4, P9 | A restart may cost time only | safety.md gives up a validator whose members all restart while its switch is due, until the new shares begin. Without finality that has no end |
 | P4, P99 | Duties | two-steps.md gives up a vote on a lone block, if that setting is on ([M190](../bugs/M190.md)) |
 | P5 | Never signed late | The audit forgives a partial up to a second and a round trip after the deadline, forgives any lateness if either end is faulty, and has no rule against a late submission |
 | P9, P25 | A fault may cost time only | SECURITY.md says that f members cannot stop a validator. safety.md says that they can: a liar counts among the silent members of a lock-out, and can leave a mending or a resharing stopped at its limit |
-| P1 | Up to f Byzantine members | safety.md counts them over the validator's whole life. It also counts as Byzantine an honest member that is resumed from a snapshot, or that loses its disk while all its clocks are wrong. `vouch`, `--risk-slashing` and three flags of `pool migrate` can slash |
+| P1 | Up to f Byzantine members | safety.md counts them over the validator's whole life. It also counts as Byzantine an honest member that is resumed from a snapshot, or that loses its disk while all its clocks are wrong. `vouch`, `--risk-slashing` and two flags of `pool migrate` can slash |
 | P1, P10 | An old disk is an ordinary fault | The CHANGELOG says "any old or empty disk is safe". safety.md says that restored former members sign with their old shares if 2f + 1 of them lie or are deceived, and that an image with the earlier program is deceived |
 | P8 | No operator ever holds the whole key | An imported key is whole on the importing machine. Old shares in backups count towards a threshold for ever. With three operators of its own, a thief of the guardian takes every key |
 | P11 | Nothing irreplaceable is lost | safety.md lets a key be lost, or left able only to exit, after a handover to members that are then gone. `deposits/` has no second copy |
