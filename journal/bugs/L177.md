@@ -1,10 +1,9 @@
 # L177: a pool folder that is restored to its own path writes a deposit again
 
-**Status.** Open.
+**Status.** Fixed, but for a snapshot of the whole file system.
 
-**How it shows.** A backup is made while `pool create` waits. The command writes its deposits, and the backup is later put back. The next run writes `deposit_data.json` again, with a warning. An owner who sends both pays twice into one validator.
+**How it showed.** A backup was made while `pool create` waited. The command wrote its deposits, and the backup was later put back. The next run wrote `deposit_data.json` again, with a warning. An owner who sends both pays twice into one validator.
 
-**Tried.** An empty file whose inode and time of change are hashed into `dealt-here.json`. No copy keeps those, though a snapshot of the file system does.
-The coordinator's crash tests stand in for a kill by copying the folder and putting it back, so they then failed. They need a kill that keeps the files first.
+**Fix.** An empty file whose inode and time of change are hashed into `dealt-here.json`. No copy keeps those. A snapshot does, looks just like a kill, and gets only the warning.
 
-**Test.** `TestAFolderRestoredToItsOwnPathWritesNoFreshDeposit`, marked.
+**Test.** `TestAFolderRestoredToItsOwnPathWritesNoFreshDeposit`.

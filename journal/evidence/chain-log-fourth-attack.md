@@ -14,7 +14,7 @@ Each test failed before its fix. The model has none of the three.
 | [L175](../bugs/L175.md): the migration finished a stop with no keystore, and all shares were erased | It asks for the keystore | `TestAMigrationErasesNoSharesWithoutTheKeystore` |
 | [L176](../bugs/L176.md): a certificate turned up after the draft, and its key could neither move nor exit | The lane backs it | `TestACertificateThatTurnsUpAfterTheDraftStillCounts` |
 | A former member showed a certificate that the log lacks, as after a takeover. The command raised no doubt, and ordered a second handover, which restored members would give. The test ends at that order | A doubt, and no handover even if it is accepted | `TestAFormerMembersHandoverToOthersPutsAnUnfinishedMoveInDoubt` |
-| [L177](../bugs/L177.md), which the third attack had left: a restored folder writes a deposit again | Open | marked |
+| [L177](../bugs/L177.md), which the third attack had left: a restored folder writes a deposit again | A mark that no copy keeps | `TestAFolderRestoredToItsOwnPathWritesNoFreshDeposit` |
 
 One lying former member can now keep an unfinished move from being finished, as one new member could before. That key can then only exit.
 
@@ -37,6 +37,8 @@ One story ran on loopback, after the fixes only. The programs of 943b0e31 made a
 | A pending share is dropped, or an old one erased, on one node's word | The first takes 2f others with the same final word, and the second every successor's proof |
 
 ## Doubts with no test
+
+Each has since got one: [S181](../bugs/S181.md) is open, and [L182](../bugs/L182.md) and [S183](../bugs/S183.md) are fixed.
 
 - An accepted key whose move was certified can be slashed by restored former members, with no further move. The advice named only moves, and now names both.
 - A lock on a new key's first sharing raises no doubt. If a paused command of the earlier release delivers that entry after the draft, members that have not upgraded may sign a deposit for a key that the lane lacks.

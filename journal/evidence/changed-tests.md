@@ -1224,3 +1224,21 @@ The table leaves out that `oldlog.Pool.Opening` and the coordinator's `cutShort`
 | `TestWhatAnOpeningTakes` | A plain opening counts after four of the six void ones, and none counts after the other two |
 | `TestALaneGoesOnFromTheOldLog` | Void records that are no openings leave the lane unopened, and no longer unexplained |
 | The samples that hold an opening | Written again, since field 7 has changed. No release has those formats |
+
+## After the fourth attack
+
+A model that wrote none of these changes has read them.
+
+| Change | Verdict |
+|---|---|
+| `TestTheMigrationFinishesAHalfHandedOverChange` gives the migration the key as owned | As strict. Its waits and checks are the same, and `TestAMigrationErasesNoSharesWithoutTheKeystore` has the case without. The move gets the key too, needlessly: `TestOnlyAMoveWithNoCertificateBecomesASwitch` shows that it needs none |
+| The mutant `migrate-lifts-a-fence` is in `poolstate/opening.go` | The same bug, a switch with record 1, in the code's new place. It was run, and is caught |
+| `expectEveryKeyToSign` counts from an epoch's edge | Right, and stricter. It still wants exactly five votes and every block, and allows less time before them |
+| The judge of `pool resume` excuses a member with a slow clock | Looser, and right. The command must name the member, its own final log must lack the switch, and at most f may be behind. `checkMembersAgree` still wants the import there once that log backs it. It does not ask whether the clock is slow enough to explain the lag |
+
+These mend [L177](../bugs/L177.md), and have had no second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| The coordinator's `killedAt`, and the pool's kill in `crash_test.go` | The folder is renamed away at the kill. It comes back with the same image as before, around its own empty `dealt-here.mark`. No check, step or seed has changed | A kill keeps that file's inode, and a restore does not. The tests of restores still put a copy back |
+| `TestAFolderRestoredToItsOwnPathWritesNoFreshDeposit` | No longer marked | It passes |

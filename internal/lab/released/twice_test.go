@@ -116,9 +116,13 @@ func (r *revival) changeGuardian() {
 // decide has all witnesses vote for a change, and puts its entry into Alice's log.
 func (r *revival) decide(state *poollog.State, change poollog.Change) *poollog.State {
 	decided := poollog.Decided{Entry: oldlog.Next(state, change)}
-	for _, id := range state.Witnesses.IDs() {
+	kind, voters := poollog.Commit, state.Witnesses.IDs()
+	if takeover := decided.Takeover(); takeover != nil {
+		kind, voters = poollog.Endorse, takeover.Witnesses
+	}
+	for _, id := range voters {
 		identity := r.vaultOf(state.Operators[id].Name).Contents().Identity
-		decided.Quorum.Votes = append(decided.Quorum.Votes, poollog.SignVote(id, identity, poollog.Commit, 0, decided.Digest()))
+		decided.Quorum.Votes = append(decided.Quorum.Votes, poollog.SignVote(id, identity, kind, 0, decided.Digest()))
 	}
 	r.appendFrame(r.Path("alice", "pools", fmt.Sprintf("%x.log", state.Pool[:])), poollog.DecidedFormat.Encode(&decided))
 	return testpool.Must(state.Next(&decided.Entry))

@@ -39,7 +39,7 @@ func (c crash) during(w *world, command func(context.Context)) (happened bool) {
 		if of == target.record.ID && !happened {
 			left--
 			if happened = left < 0; happened && c.victim == 0 {
-				w.takeImage()
+				w.freezeFolder()
 				kill()
 			} else if happened {
 				target.kill()
@@ -70,7 +70,7 @@ func (c crash) during(w *world, command func(context.Context)) (happened bool) {
 	if happened && c.victim != 0 {
 		target.start()
 	} else if happened {
-		w.restoreImage()
+		w.thawFolder()
 	}
 	return happened
 }

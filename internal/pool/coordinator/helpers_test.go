@@ -218,13 +218,34 @@ func (w *world) killedAt(step string, times int, command func(context.Context)) 
 	ctx, kill := context.WithCancel(w.Context())
 	defer kill()
 	w.at(step, times, func() {
-		w.takeImage()
+		w.freezeFolder()
 		kill()
 	})
 	command(ctx)
 	if ctx.Err() == nil {
 		w.Fatalf("the command never came to the step %q", step)
 	}
+	w.thawFolder()
+}
+
+// freezeFolder takes the folder from a command that is killed. That still writes to its open files, hence the image.
+func (w *world) freezeFolder() {
+	w.takeImage()
+	w.ok(os.Rename(w.path("pool"), w.path("frozen")))
+}
+
+// thawFolder brings the image back around the folder's own mark, by which a kill differs from a restore.
+func (w *world) thawFolder() {
+	allButMark := func(dir string) []os.DirEntry {
+		return slices.DeleteFunc(must(os.ReadDir(w.path(dir))), func(e os.DirEntry) bool { return e.Name() == "dealt-here.mark" })
+	}
+	for _, file := range allButMark("frozen") {
+		w.ok(os.RemoveAll(w.path("frozen", file.Name())))
+	}
+	for _, file := range allButMark("image") {
+		w.ok(os.Rename(w.path("image", file.Name()), w.path("frozen", file.Name())))
+	}
+	w.ok(errors.Join(os.RemoveAll(w.path("image")), os.Rename(w.path("frozen"), w.path("image"))))
 	w.restoreImage()
 }
 

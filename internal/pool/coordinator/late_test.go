@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/execution"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
@@ -30,7 +29,6 @@ func TestAFolderCopiedWhileACreateWaitsWritesNoFreshDeposit(t *testing.T) {
 }
 
 func TestAFolderRestoredToItsOwnPathWritesNoFreshDeposit(t *testing.T) {
-	known.Bug(t, "L177", "fresh and recovered")
 	inWorld(t, 4, func(w *world) {
 		w.plan(four)
 		w.at("waiting for finality", 1, w.takeImage)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -65,12 +64,15 @@ func (l *OldLog) locked() (entries []*poollog.Entry) {
 	return entries
 }
 
-// lockDoubts leaves out a new key's first sharing. Nobody else holds that key, and the lane never will.
+// lockDoubts has new keys too: members on the earlier release sign the deposit once a paused command delivers the entry.
 func (l *OldLog) lockDoubts() (doubts []Doubt) {
 	for _, entry := range l.locked() {
 		for _, o := range slices.Concat(entry.Sharings, entry.Watermarks) {
 			if o.Generation > 0 || o.Ticket == manifest.ImportTicket(o.PublicKey) {
 				doubts = append(doubts, Doubt{o.PublicKey, "an entry that moves or imports it may have been decided, and nobody shows it"})
+			} else {
+				doubts = append(doubts, Doubt{o.PublicKey, "an entry that makes it may have been decided, and the migrated pool will " +
+					"lack it. End every command of the earlier release, and SEND NO DEPOSIT for it: that stake could be lost"})
 			}
 		}
 	}
@@ -162,42 +164,8 @@ func (l *OldLog) droppedDoubts(ctx context.Context, s *store.Store) (doubts []Do
 	if l.State.Takeover == 0 {
 		return nil, nil
 	}
-	doubted := map[tbls.PublicKey]bool{}
-	look := func(keeper string, entries []poollog.Decided) {
-		for _, entry := range entries {
-			for _, o := range slices.Concat(entry.Sharings, entry.Watermarks) {
-				if !l.State.Has(o) && !doubted[o.PublicKey] {
-					doubted[o.PublicKey] = true
-					doubts = append(doubts, Doubt{o.PublicKey, keeper + " has a sharing or a watermark of it that a takeover has dropped"})
-				}
-			}
-		}
-	}
-	stored, err := s.OldDropped()
-	look("the pool's store", stored)
-	fetched := map[manifest.Digest]bool{}
-	for _, id := range slices.Sorted(maps.Keys(l.Accounts)) {
-		look(l.State.Operators[id].Name, l.fetchDropped(ctx, id, fetched))
-	}
-	return doubts, err
-}
-
-// fetchDropped returns those of an operator's dropped entries that no other has given yet, as far as it answers.
-func (l *OldLog) fetchDropped(ctx context.Context, id cluster.OperatorID, fetched map[manifest.Digest]bool) (entries []poollog.Decided) {
-	conn, _, hangUp, err := l.call(ctx, id)
-	if err != nil {
-		return nil
-	}
-	defer hangUp()
-	listed, _ := keyapi.ListDropped.AskOne(conn, keyapi.None{}, l.caller.Timeout)
-	for _, digest := range slices.DeleteFunc(listed.Answer, func(d manifest.Digest) bool { return fetched[d] }) {
-		result, err := keyapi.FetchDropped.AskOne(conn, digest, l.caller.Timeout)
-		if cmp.Or(err, result.Err()) != nil || result.Answer.Digest() != digest {
-			break
-		}
-		fetched[digest], entries = true, append(entries, result.Answer)
-	}
-	return entries
+	d, err := l.readDropped(ctx, s)
+	return d.doubts, err
 }
 
 // historyDoubts has the keys that would stop signing for a history that nobody has proved.

@@ -160,7 +160,11 @@ func (f *fleet) takeOver() {
 
 // lock has one witness locked on an entry that moves the key on.
 func (f *fleet) lock(by ...cluster.OperatorID) {
-	entry := oldlog.Next(f.State, poollog.Change{Sharings: []poollog.Outcome{{PublicKey: key, Generation: 2}}})
+	f.lockOn(poollog.Outcome{PublicKey: key, Generation: 2}, by...)
+}
+
+func (f *fleet) lockOn(sharing poollog.Outcome, by ...cluster.OperatorID) {
+	entry := oldlog.Next(f.State, poollog.Change{Sharings: []poollog.Outcome{sharing}})
 	f.operators[1].ending = func(e *poollog.Ending) {
 		e.Lock = &poollog.Lock{Entry: entry, Prepares: oldlog.Votes(poollog.Prepare, 1, entry, by...)}
 	}
