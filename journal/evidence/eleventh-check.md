@@ -83,4 +83,4 @@ The last run failed at A, by two errors of its driver. That counted from 4 s aft
 | P14, P19, P20, P29, P35, P36, P40, P44, P50, P59, P61, P77, P91, P93, P97, P98 | held in part: small runs, no cancellation, and no block that is too large for its links |
 | all others, among them P8, P96 and P100 | not checked: no vault or handshake was read, and no switch was large |
 
-Nothing ran at full size or beside a real node. Changes after D were not checked.
+Nothing ran at full size or beside a real node. The migration also passed at `dccd8649`, whose opening has the lineage. No other change after D was checked.
