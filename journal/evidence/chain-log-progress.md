@@ -153,15 +153,16 @@ Of the mutants in the old coordinator and `logwriter`, 42 are deleted. Most went
 | Writers | Up to three copies of the folder, each killed at any step or time. A thief with the hot key races them, and forges and replays records. The guardian names a new key. Strangers write, copy and name the hot key in their seals |
 
 **Seeds.** About 2,200 histories ran, at 1 to 1.5 s of one core each, with the draws and judges growing meanwhile. None gave a key two committees, lost a key through a command, or let a key sign under an import's history.
-The last 528 began at seed 2,060,001, on the code of `0ca7e3a9` before its merge, and none failed. **The 10,000 that `make histories` asks for have not been run.**
+The last 528 began at seed 2,060,001, on the code of `0ca7e3a9` before its merge, and none failed.
 Nine of the cases that its tally requires did not come up in those 528: five crashes at single steps, and four of the standing rule.
 
-A later sweep was meant to cover 10,000 seeds from 3,100,001. **It covered 4,479, in two parts.**
+A later sweep covered 10,000 seeds from 3,100,001, **in three parts, on three commits.**
 
 | Code | Histories | Result |
 |---|---|---|
 | `e244d8d9`, before its rebase | 3,744. The sweep then died, of an unknown cause | One failed: 3,102,424 |
-| `2649ec22`, with the mended judge | 736, from 3,103,744 to 3,104,479, until time ran out | None failed |
+| `2649ec22`, with the mended judge | 736, from 3,103,744 to 3,104,479 | None failed |
+| `618da241` | 5,521, from 3,104,480 to 3,110,000 | None failed |
 
 In 3,102,424, `pool resume` named a member whose clock was five epochs slow, and left it without the certificate. That member rightly read no block from its future, so [the judge was wrong](changed-tests.md#the-judge-of-pool-resume-after-seed-3102424).
 The seed passes with the new judge, and fails once its clause on clocks is taken out. The sweep's first 300 histories of imports passed with that judge too. That seed's history differs a little from run to run.
