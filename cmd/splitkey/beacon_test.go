@@ -42,6 +42,12 @@ func (s *shell) awaitLog(operator, text string) {
 	}
 }
 
+// awaitStart waits until an operator has read the time from its node. The doctor rightly fails it before.
+func (s *shell) awaitStart(operator string) {
+	s.Helper()
+	s.awaitLog(operator, "we sign from the next one on")
+}
+
 func TestEverybodyIsToldThatANodeRefusesLiveness(t *testing.T) {
 	keystore, err := os.ReadFile(filepath.Join(vectors.Dir(t, "eip2335"), "test0.json"))
 	s := newShellWithSlots(t, time.Second)
@@ -55,6 +61,7 @@ func TestEverybodyIsToldThatANodeRefusesLiveness(t *testing.T) {
 	for _, name := range []string{"a", "b", "c", "d"} {
 		s.awaitLog(name, tekusFlag)
 	}
+	s.awaitStart("a")
 	s.ok("doctor --quick --dir a", tekusFlag)
 	s.ok("status --dir a", tekusFlag)
 
@@ -84,6 +91,7 @@ func TestEveryCommandReachesAHostedNode(t *testing.T) {
 	s.runOperators("d")
 	s.beacon = hosted + s.withToken(secret)
 	s.formPool("p", "a", "b", "c", "d")
+	s.awaitStart("a")
 	s.ok("doctor --quick --dir a", "is in sync")
 	s.ok("pool plan --dir p --validators 1", "")
 	s.ok("pool create --dir p"+guardianOf("p"), "Made 1 validator")

@@ -1242,3 +1242,11 @@ These mend [L177](../bugs/L177.md), and have had no second reader.
 |---|---|---|
 | The coordinator's `killedAt`, and the pool's kill in `crash_test.go` | The folder is renamed away at the kill. It comes back with the same image as before, around its own empty `dealt-here.mark`. No check, step or seed has changed | A kill keeps that file's inode, and a restore does not. The tests of restores still put a copy back |
 | `TestAFolderRestoredToItsOwnPathWritesNoFreshDeposit` | No longer marked | It passes |
+
+## The doctor just after a start
+
+This has had no second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestEveryCommandReachesAHostedNode`, `TestEverybodyIsToldThatANodeRefusesLiveness` | They wait until the operator has read its node's time, and then make the same checks | The first failed under load: it ran the doctor about a second after the start, which rightly said that the time was unread |
