@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Draws latency.svg and sizes.svg from latency.csv and sizes.csv, all in one folder.
 #
-#   bench/plots.sh [FOLDER]    docs, unless another is named
+#   bench/plots.sh [FOLDER]    runs/bench, unless another is named
 set -euo pipefail
-cd "${1:-$(dirname "$0")/../docs}"
+cd "${1:-$(dirname "$0")/../runs/bench}"
 command -v gnuplot >/dev/null || { echo "install gnuplot, which draws the plots" >&2; exit 2; }
 
 gnuplot <<'PLOT'

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs calm's shape with more and more validators, and prints a line of CSV for each run: see docs/sizes.csv.
+# Runs calm's shape with more and more validators, and prints a line of CSV for each run.
 #
 #   bench/sizes.sh [VALIDATORS...]
 #

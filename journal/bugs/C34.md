@@ -13,7 +13,7 @@ The status warns of `pool_log_large` from three quarters on.
 
 An operator's only pool has no room: it can harm only its own validators, and a bound would cost what follows.
 
-**Cost.** A log never shrinks. By [a run of 100,000 validators](../../docs/performance.md), we estimate 10 MB for each generation of 40,000. So after a dozen of those, an operator of several pools must raise the setting and restart.
+**Cost.** A log never shrinks. By [a run of 100,000 validators](../evidence/older-figures.md), we estimate 10 MB for each generation of 40,000. So after a dozen of those, an operator of several pools must raise the setting and restart.
 If over f witnesses ignore the warning, the pool can change nothing. If their logs are full, as when they add a second pool, restarts cost duties as in [M20](M20.md). A member with a full log is cleared only by its fellows. A thief of the hot key could bring that about: [M80](M80.md).
 A hostile pool can still take some 700 MB of memory with the default room, by arithmetic, and 200 MB more through a takeover.
 

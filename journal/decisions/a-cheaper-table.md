@@ -47,7 +47,7 @@ Then on a machine of their own, `2a6b20b` and `21a2ca4` alternated on the new se
 | | after | 7.54, 7.90, 6.24 | 327, 363, 260 | 47, 47, 49 |
 
 Clusters gains 15 to 19% on each seed. That is more than the 10% that the timings of single calls explain; perhaps a shorter queue also leaves fewer partials late. Calm, with nine signatures for each table, shows no change beyond its noise.
-At [full length](../../docs/performance.md), clusters takes 2.1 units (2.2 at worst), which meets the target.
+At [full length](../evidence/older-figures.md), clusters takes 2.1 units (2.2 at worst), which meets the target.
 
 **The price** is 180 lines of C where there were 60, with an addition formula of our own. The tests compare it with blst's plain multiplication on some 1,000 keys, most of them chosen at the edges.
 

@@ -3,7 +3,7 @@
 **2027-01-05 · commit 185e963 · holds**
 
 **Result:** We missed every target for CPU. On a quarter of each scenario, a duty costs 1.27 times what it did at `59370f2` in calm, 1.47 times in clusters, and 0.84 times in storm.
-[docs/performance.md](../../docs/performance.md#against-59370f2) has the runs. No one thing is left to remove.
+[older-figures](../evidence/older-figures.md#against-59370f2) has the runs. No one thing is left to remove.
 
 **Problem.** We wanted a duty to cost 0.6 of what it did at `59370f2` in calm.yaml, 0.75 in clusters.yaml and 0.35 with every duty on.
 The work since that commit had gone the other way. At `f55d55c`, single runs of a quarter of each scenario cost 1.64, 1.68 and 1.14 times as much, and storm 1.39 times.

@@ -6,7 +6,7 @@
 
 **Problem.** The whale's stressed p99 was 769 ms for a target of 600. We had blamed the choice of [collectors](collectors.md), and planned to pass over the busiest member.
 Reading the path of a bad partial signature showed a simpler cause, and counting the pairings a second one. The figures here are from single short runs on a busy machine;
-the sum of the gains is in [docs/performance.md](../../docs/performance.md).
+the sum of the gains is in [older-figures](../evidence/older-figures.md).
 
 ## A known Byzantine member's partial was checked at once
 

@@ -28,7 +28,7 @@ The five choices: [first-round.md](../decisions/first-round.md), [votes.md](../d
 
 **Against the targets**, as far as short runs can say: storm's stressed p99 (850 ms) is met. Calm's 5.5 units and 400 ms are met in the median, at 5.3 and 358, but not in the worst run.
 Clusters, at 3.7 units for 2.5, and whale, at 769 ms for 600, were **missed** then. [A table for signing](../decisions/signing-from-a-table.md), [a cheaper one](../decisions/a-cheaper-table.md) and
-[fewer wasted pairings](../decisions/wasted-pairings.md) came next, and [docs/performance.md](../../docs/performance.md) has the full-length runs.
+[fewer wasted pairings](../decisions/wasted-pairings.md) came next, and [older-figures](../evidence/older-figures.md) has the full-length runs.
 
 **How far to trust it.**
 

@@ -7,7 +7,7 @@
 **Problem.** `make bench` had never run from end to end, we had not shown that a fault of the busiest operator moves the p99 by at most 25%, and nobody knew why one storm run in three had a stressed p99 of 950 ms.
 
 **What was run.** `make bench` once, for 115 minutes, in a fresh clone of `21a2ca4`, then the newest code. Beside it ran only a log of `/proc/stat`, once a second, and a few short scripts that read records.
-[docs/performance.md](../../docs/performance.md) has the figures. **It failed in one part**, the proposals, through a fault in its own script: see below.
+[older-figures](../evidence/older-figures.md) has the figures. **It failed in one part**, the proposals, through a fault in its own script: see below.
 
 ## What makes a slow run slow
 

@@ -1,6 +1,6 @@
 # From 40,000 validators to a million
 
-**2027-01-04 · commit 3e749cb · holds, except that 740,000 on one machine later fell short, at 99.83% ([performance.md](../../docs/performance.md#more-validators-on-one-machine))**
+**2027-01-04 · commit 3e749cb · holds, except that 740,000 on one machine later fell short, at 99.83% ([older-figures](../evidence/older-figures.md#more-validators-on-one-machine))**
 
 **Result:** On 150 machines, 600 operators ran a million validators, and every eligible duty landed with a p99 of 605 to 610 ms. One 32-core machine carried 740,000.
 
@@ -8,7 +8,7 @@
 a duty that does not grow on the way, and million.yaml on real machines with a p99 of at most 1.5 s.
 
 **What changed.** The operator needed no change. All that broke was in the lab, and before slot 0. The figures are in
-[docs/performance.md](../../docs/performance.md); these are all the runs.
+[older-figures](../evidence/older-figures.md); these are all the runs.
 
 ## One machine
 
