@@ -1,0 +1,119 @@
+// Package izarkey is a validator's leanXMSS key as a member stores it: a Holding in the vault, and a table beside it.
+//
+// The key hangs on the validator's BLS sharing. Its members, generation, low watermark and signing limit are that
+// sharing's, so the pool's log, the handover and the start check govern both keys at once.
+package izarkey
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/txmss"
+	"github.com/splitkey/splitkey/internal/base/vrf"
+	"github.com/splitkey/splitkey/internal/base/xmss"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// CertificateFormat is that of a Certificate.
+var CertificateFormat = codec.Define[Certificate]("leanXMSS certificate", 1)
+
+// Certificate says that a charter's four members have made a key. It is public, and never changes.
+type Certificate struct {
+	Charter txmss.Charter   `codec:"1,charter"`
+	Toss    txmss.Key       `codec:"2,toss"` // with the charter, it gives the key's parameter
+	Key     xmss.PublicKey  `codec:"3,xmss_pubkey"`
+	Table   manifest.Digest `codec:"4,table_hash"` // the SHA-256 of the table's file
+	// The VRF tree is vrf.New's for these two numbers.
+	VRFFrom    uint64               `codec:"5,vrf_first_slot"`
+	VRFSlots   uint64               `codec:"6,vrf_slots"`
+	Signatures []manifest.Signature `codec:"7,signatures,unsigned"` // by seat
+}
+
+// Digest returns what the members sign.
+func (c *Certificate) Digest() manifest.Digest { return manifest.SignedDigest(CertificateFormat, *c) }
+
+// Sign returns a member's signature.
+func (c *Certificate) Sign(identity ed25519.PrivateKey) manifest.Signature {
+	return manifest.Sign(identity, c.Digest())
+}
+
+// Verify checks all that needs neither the table nor a secret.
+func (c *Certificate) Verify() error {
+	if err := xmss.CheckLeaves(int(c.Charter.Layout.Leaves)); err != nil {
+		return err
+	}
+	if c.Key.Parameter() != c.Charter.Parameter(c.Toss) {
+		return errors.New("the leanXMSS key does not belong to its charter")
+	}
+	if len(c.Signatures) != txmss.Members {
+		return fmt.Errorf("the leanXMSS certificate has %d signatures, and needs %d", len(c.Signatures), txmss.Members)
+	}
+	digest := c.Digest()
+	for seat, identity := range c.Charter.Identities {
+		if slices.Contains(c.Charter.Identities[:seat], identity) {
+			return errors.New("the charter gives one member two seats")
+		}
+		if !manifest.Key(identity).Signed(digest, c.Signatures[seat]) {
+			return fmt.Errorf("seat %d has not signed the leanXMSS certificate", seat)
+		}
+	}
+	return nil
+}
+
+// Holding is what one member's vault has of a key. Nobody may change one: states of the vault share it.
+type Holding struct {
+	Certificate Certificate `codec:"1,certificate"`
+	Seat        txmss.Seat  `codec:"2,seat"`
+	Masks       txmss.Keys  `codec:"3,mask_keys"`
+	VRFSeed     vrf.Seed    `codec:"4,vrf_seed"`
+	Possession  []byte      `codec:"5,proof_of_possession"` // the signature at leaf 0, or empty until it is made
+	Seatings    []Seating   `codec:"6,seatings"`            // oldest first
+	Unknown     codec.Unknown
+}
+
+// Seating says who has each seat in one generation of the validator's BLS sharing.
+type Seating struct {
+	Generation uint32         `codec:"1,generation"`
+	Members    []manifest.Key `codec:"2,members"` // by seat
+	// These are ours. They are empty for a generation in which we do not sign.
+	Coins   txmss.Keys `codec:"3,coin_keys"`
+	Veils   txmss.Keys `codec:"4,veil_keys"`
+	Unknown codec.Unknown
+}
+
+// NewHolding returns a founding member's holding. generation is that of the BLS sharing whose members made the key.
+// It checks the certificate, and the secrets against it. Tables.Install checks the VRF seed.
+func NewHolding(c Certificate, generation uint32, secrets txmss.Secrets, seed vrf.Seed) (*Holding, error) {
+	names := &c.Charter.KeyNames
+	err := cmp.Or(
+		c.Verify(),
+		secrets.Masks.Check(secrets.Seat, &names[txmss.MaskKeys]),
+		secrets.Coins.Check(secrets.Seat, &names[txmss.CoinKeys]),
+		secrets.Veils.Check(secrets.Seat, &names[txmss.VeilKeys]),
+	)
+	if err != nil {
+		return nil, err
+	}
+	first := Seating{Generation: generation, Coins: secrets.Coins, Veils: secrets.Veils}
+	for _, identity := range c.Charter.Identities {
+		first.Members = append(first.Members, identity)
+	}
+	return &Holding{Certificate: c, Seat: secrets.Seat, Masks: secrets.Masks, VRFSeed: seed, Seatings: []Seating{first}}, nil
+}
+
+// Seating returns a generation's seating, or nil. The holding may be nil.
+func (h *Holding) Seating(generation uint32) *Seating {
+	if h == nil {
+		return nil
+	}
+	for i := range h.Seatings {
+		if h.Seatings[i].Generation == generation {
+			return &h.Seatings[i]
+		}
+	}
+	return nil
+}

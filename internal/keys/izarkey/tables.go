@@ -1,0 +1,160 @@
+package izarkey
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/txmss"
+	"github.com/splitkey/splitkey/internal/base/vrf"
+	"github.com/splitkey/splitkey/internal/base/xmss"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// Dir is the name of the tables' folder, in an operator's.
+const Dir = "izar"
+
+// Tables is the path of a folder with two public files for each key.
+//
+//	KEY.table  each leaf's txmss.Entry, in order, and nothing else. With no copy of it, the key is lost
+//	KEY.tree   the nodes of the key's tree, and then the VRF tree's batch roots. It can be computed again
+type Tables string
+
+// TablesIn returns the tables of an operator's folder.
+func TablesIn(operatorDir string) Tables { return Tables(filepath.Join(operatorDir, Dir)) }
+
+// TablePath returns where a key's table lies.
+func (t Tables) TablePath(key xmss.PublicKey) string { return t.path(key, "table") }
+
+func (t Tables) path(key xmss.PublicKey, extension string) string {
+	return filepath.Join(string(t), fmt.Sprintf("%x.%s", key[:], extension))
+}
+
+// Scan reads a whole table, and returns the key's tree and the table's hash.
+func Scan(path string, parameter xmss.Value, leaves uint32) (*xmss.Tree, manifest.Digest, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, manifest.Digest{}, err
+	}
+	defer f.Close() //nolint:errcheck // nothing was written
+	sum := sha256.New()
+	table := io.TeeReader(bufio.NewReaderSize(f, 1<<20), sum)
+	var hashes []xmss.Value
+	var encoded [txmss.EntrySize]byte
+	for leaf := range leaves {
+		if _, err := io.ReadFull(table, encoded[:]); err != nil {
+			return nil, manifest.Digest{}, fmt.Errorf("%s: leaf %d of %d: %w", path, leaf, leaves, err)
+		}
+		hashes = append(hashes, txmss.ParseEntry(&encoded).Masked.Hash(parameter, leaf))
+	}
+	if _, err := io.Copy(io.Discard, table); err != nil { // bytes past the last leaf spoil the hash
+		return nil, manifest.Digest{}, err
+	}
+	tree, err := xmss.NewTree(parameter, hashes)
+	return tree, manifest.Digest(sum.Sum(nil)), err
+}
+
+// Install checks the table at a path against a holding's certificate, and moves it into the folder, durably.
+// The path must be on the same file system. reveals may be nil, and is then computed from the seed.
+func (t Tables) Install(h *Holding, path string, reveals *vrf.Tree) error {
+	c := &h.Certificate
+	tree, hash, err := Scan(path, c.Key.Parameter(), c.Charter.Layout.Leaves)
+	if err != nil {
+		return err
+	}
+	if hash != c.Table || tree.PublicKey() != c.Key {
+		return fmt.Errorf("%s is not the table that the certificate names", path)
+	}
+	if reveals == nil {
+		reveals, err = vrf.New(h.VRFSeed, c.VRFFrom, c.VRFSlots)
+	} else {
+		reveals, err = vrf.Restore(h.VRFSeed, c.VRFFrom, reveals.BatchRoots())
+	}
+	if err != nil {
+		return err
+	}
+	if reveals.Root() != c.Charter.VRFRoot {
+		return errors.New("the VRF seed does not give the charter's root")
+	}
+	nodes := tree.AppendNodes(nil)
+	for _, root := range reveals.BatchRoots() {
+		nodes = append(nodes, root[:]...)
+	}
+	if err := syncFile(path); err != nil {
+		return err
+	}
+	if _, err := disk.OS(string(t)); err != nil {
+		return err
+	}
+	if err := os.Rename(path, t.TablePath(c.Key)); err != nil {
+		return err
+	}
+	return disk.Save(t.path(c.Key, "tree"), nodes) // which syncs the folder, and so the table's name too
+}
+
+func syncFile(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// Leaf reads what it takes to sign at a leaf, and to combine the partials.
+func (t Tables) Leaf(c *Certificate, leaf uint32) (entry *txmss.Entry, path xmss.Path, err error) {
+	err = t.read(c.Key, "tree", func(f *os.File) (err error) {
+		path, err = xmss.ReadPath(f, c.Charter.Layout.Leaves, leaf)
+		return err
+	})
+	if err != nil {
+		return nil, path, err
+	}
+	var encoded [txmss.EntrySize]byte
+	err = t.read(c.Key, "table", func(f *os.File) error {
+		_, err := f.ReadAt(encoded[:], int64(leaf)*txmss.EntrySize)
+		return err
+	})
+	return txmss.ParseEntry(&encoded), path, err
+}
+
+// Reveal returns the key's RANDAO reveal for a slot.
+func (t Tables) Reveal(h *Holding, slot uint64) (*vrf.Proof, error) {
+	c := &h.Certificate
+	var roots []vrf.Node
+	err := t.read(c.Key, "tree", func(f *os.File) error {
+		if _, err := f.Seek(xmss.NodesSize(c.Charter.Layout.Leaves), io.SeekStart); err != nil {
+			return err
+		}
+		rest, err := io.ReadAll(f)
+		for root := range slices.Chunk(rest[:len(rest)-len(rest)%len(vrf.Node{})], len(vrf.Node{})) {
+			roots = append(roots, vrf.Node(root))
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	tree, err := vrf.Restore(h.VRFSeed, c.VRFFrom, roots)
+	if err != nil || tree.Root() != c.Charter.VRFRoot {
+		return nil, fmt.Errorf("%s is damaged", t.path(c.Key, "tree"))
+	}
+	return tree.Prove(slot)
+}
+
+func (t Tables) read(key xmss.PublicKey, extension string, from func(*os.File) error) error {
+	f, err := os.Open(t.path(key, extension))
+	if err != nil {
+		return err
+	}
+	defer f.Close() //nolint:errcheck // nothing was written
+	if err := from(f); err != nil {
+		return fmt.Errorf("%s: %w", f.Name(), err)
+	}
+	return nil
+}

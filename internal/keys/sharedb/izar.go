@@ -1,0 +1,69 @@
+package sharedb
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vrf"
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// ErrHasIzarKey says that a validator has another leanXMSS key. That one may be registered, so nothing replaces it.
+var ErrHasIzarKey = errors.New("the validator has another leanXMSS key")
+
+// InstallIzarKey stores a new leanXMSS key: first its table, as izarkey.Tables.Install does, and then its secrets.
+// After a crash between the two, call it again with the table's new path.
+func (db *DB) InstallIzarKey(tables izarkey.Tables, h *izarkey.Holding, tablePath string, reveals *vrf.Tree) error {
+	if err := db.Contents().checkIzarKey(h); err != nil {
+		return err
+	}
+	if err := tables.Install(h, tablePath, reveals); err != nil {
+		return err
+	}
+	var refused error
+	err := db.Update(func(c *Contents) bool {
+		refused = c.AddIzarKey(h)
+		return refused == nil
+	})
+	return errors.Join(refused, err)
+}
+
+// AddIzarKey gives a validator its leanXMSS key. For a key that it has, it only adds a missing proof of possession.
+func (c *Contents) AddIzarKey(h *izarkey.Holding) error {
+	if err := c.checkIzarKey(h); err != nil {
+		return err
+	}
+	c.Change(h.Certificate.Charter.Validator, func(v *ValidatorShares) {
+		if v.Izar == nil {
+			v.Izar = h
+		} else if len(v.Izar.Possession) == 0 {
+			proved := *v.Izar
+			proved.Possession = h.Possession
+			v.Izar = &proved
+		}
+	})
+	return nil
+}
+
+func (c *Contents) checkIzarKey(h *izarkey.Holding) error {
+	charter, seating := &h.Certificate.Charter, h.Seatings[len(h.Seatings)-1]
+	v := c.Validators[tbls.PublicKey(charter.Validator)]
+	sharing := v.Latest(seating.Generation)
+	isStranger := func(member manifest.Key) bool { return sharing.Members.PlaceOf(member) < 0 }
+	switch {
+	case charter.Network != c.Record.Network.GenesisValidatorsRoot:
+		return errors.New("the leanXMSS key is of another network")
+	case v.Izar != nil && v.Izar.Certificate.Key != h.Certificate.Key:
+		return ErrHasIzarKey
+	case sharing == nil:
+		return fmt.Errorf("we have no certificate of the validator's generation %d", seating.Generation)
+	case len(sharing.Members) != len(seating.Members) || slices.ContainsFunc(seating.Members, isStranger):
+		return errors.New("the leanXMSS key's members are not the validator's committee")
+	case seating.Members[h.Seat] != manifest.KeyOf(c.Identity):
+		return errors.New("the leanXMSS secrets are those of another member's seat")
+	}
+	return nil
+}
