@@ -153,7 +153,7 @@ func TestMendingReplacesADeadOperatorBesideLiars(t *testing.T) {
 	}
 	missed, _ := m.attendance()
 	m.checkMoves(missed)
-	m.checkErasure()
+	m.checkErasure(m.vaults(len(m.state.Operators)))
 }
 
 func TestMendingReplacesNobodyWithAThirdOfThePoolDown(t *testing.T) {

@@ -36,6 +36,9 @@ type replacement struct {
 	state     *poolstate.State
 	deposits  []deposit.Data // by index
 	byzantine map[uint32]bool
+	// lastSwitch is the first edge of an epoch after operator 1 is back. The new members must have begun by then, and two
+	// epochs later all must be erased, however long the run goes on for the new validators.
+	lastSwitch duty.Slot
 }
 
 // One command moves the seats of the dead operator 1, and the next ones add validators, while others lie to the pool
@@ -46,6 +49,15 @@ func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	r.awaitKeys(*replaceScenario)
 	r.before = r.cluster()
 	time.Sleep(time.Until(time.UnixMilli(r.before.StartMS(r.before.FirstSlot + 1))))
+	planned := must(scenario.Load(*replaceScenario))
+	chain, kill := r.before.Chain(), planned.Events[0]
+	back := r.before.FirstSlot + duty.Slot(kill.At+*kill.For)
+	r.lastSwitch = chain.FirstSlot(chain.EpochOf(back) + 1)
+	vaultsInTime := make(chan map[cluster.OperatorID]*sharedb.Contents, 1)
+	defer time.AfterFunc(time.Until(chain.Start(chain.FirstSlot(chain.EpochOf(back)+3))), func() {
+		defer close(vaultsInTime)
+		vaultsInTime <- r.vaults(planned.Operators)
+	}).Stop()
 	dir, added := filepath.Join(r.dir, "pool"), len(r.before.Validators)/8
 	config, err := operator.LoadConfig(filepath.Join(record.OperatorDir(r.dir, 1), operator.ConfigFile))
 	r.must(err)
@@ -89,7 +101,16 @@ func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
 	missed, attested := r.attendance()
 	r.checkMoves(missed)
 	r.checkAdditions(attested)
-	r.checkErasure()
+	r.checkErasure(<-vaultsInTime)
+	r.checkErasure(r.vaults(planned.Operators))
+}
+
+func (r *replacement) vaults(operators int) map[cluster.OperatorID]*sharedb.Contents {
+	vaults := map[cluster.OperatorID]*sharedb.Contents{}
+	for id := uint32(1); int(id) <= operators; id++ {
+		vaults[cluster.OperatorID(id)] = readVault(r.T, record.OperatorDir(r.dir, id))
+	}
+	return vaults
 }
 
 func depositFiles(poolDir string) []string {
@@ -118,6 +139,9 @@ func (r *replacement) checkMoves(missed map[duty.ValidatorIndex][]duty.Slot) {
 			allowed = 1
 			// Two epochs of the new members must lie within the run.
 			last := r.before.FirstSlot + duty.Slot(r.before.Slots-2*r.before.SlotsPerEpoch)
+			if r.lastSwitch != 0 {
+				last = min(last, r.lastSwitch)
+			}
 			if c.Generation != 1 || c.Members.Place(1) >= 0 || c.LowWatermark.Slot > last {
 				r.Errorf("validator %d, of %v, is in generation %d, on %v from slot %d; the last is %d", i, v.Operators, c.Generation, c.Members.IDs(), c.LowWatermark.Slot, last)
 			}
@@ -160,11 +184,7 @@ func (r *replacement) checkAdditions(attested map[duty.ValidatorIndex]bool) {
 
 // checkErasure looks into the honest members' vaults. Operator 1 can have heard of its replacement only from its peers.
 // An old share must be erased if every new member holds its share, and kept if not. Either way it must sign no more.
-func (r *replacement) checkErasure() {
-	vaults := map[cluster.OperatorID]*sharedb.Contents{}
-	for id := range r.state.Operators {
-		vaults[id] = readVault(r.T, record.OperatorDir(r.dir, uint32(id)))
-	}
+func (r *replacement) checkErasure(vaults map[cluster.OperatorID]*sharedb.Contents) {
 	erasable := 0
 	for i, v := range r.before.Validators {
 		c := r.after.Validators[i]

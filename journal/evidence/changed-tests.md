@@ -1236,7 +1236,8 @@ A model that wrote none of these changes has read them.
 | `expectEveryKeyToSign` counts from an epoch's edge | Right, and stricter. It still wants exactly five votes and every block, and allows less time before them |
 | The judge of `pool resume` excuses a member with a slow clock | Looser, and right. The command must name the member, its own final log must lack the switch, and at most f may be behind. `checkMembersAgree` still wants the import there once that log backs it. It does not ask whether the clock is slow enough to explain the lag |
 
-These mend [L177](../bugs/L177.md), and have had no second reader.
+These mend [L177](../bugs/L177.md). A second reader found them **as strict**: every file but the empty mark still comes from the image of the kill, so nothing that the dying command wrote later survives.
+The sweep had also been a restore at every step, by accident, and no longer is.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1245,8 +1246,23 @@ These mend [L177](../bugs/L177.md), and have had no second reader.
 
 ## The doctor just after a start
 
-This has had no second reader.
+A second reader found this **as strict**. The awaited line says only that the operator has placed itself in time, the wait has a limit, and each check after it is unchanged.
 
 | Test | Change | Why |
 |---|---|---|
 | `TestEveryCommandReachesAHostedNode`, `TestEverybodyIsToldThatANodeRefusesLiveness` | They wait until the operator has read its node's time, and then make the same checks | The first failed under load: it ran the doctor about a second after the start, which rightly said that the time was unread |
+
+## Changes that had no row
+
+A model that wrote none of these changes has read them. It ran only the first.
+
+| Change | Verdict |
+|---|---|
+| `scenarios/replace.yaml` has 40 slots for 28 | **Looser, and restored.** The test took its limits from the run's end. So the switch had until slot 36 for 24, and the returned operator 17 slots to erase its shares for 5. Both limits now count from that operator's return, and are the earlier ones in all three scenarios. The switches came in slots 12 and 14. Only the new validators have more time |
+| The two tests of copies have 20 slots for 8, and 28 for 18 | No check has changed, and neither test has a limit of time. A validator may still miss one attestation, now out of more |
+| `TestAKeyWhoseOnlyThreshold…` clears two members' limits | Stricter: one fault more, and the same checks |
+| The test of policies and refreshes reads the pool's own file | Stricter: one check more |
+| `TestAStolenHotKey…` wants one reason for a refusal | Stricter: any reason passed before |
+| `TestOneTicketDoesNotBypassTheCapacity` | Stricter: all five dealings must succeed |
+| `TestKillsAtEveryStepOfADKG`, the replacement beside a fence, and `TestARestartDuringAHandover…`, in `5a8e0235` | Stricter, as "The tests that had become looser" says |
+| `TestANodeWithNoReceiptsCannotEmptyTheAccount` is split in two | Stricter. With the old fault it now wants exactly one copy, where it allowed four. The old assertion stands unchanged under a harsher fault, with empty blocks too |
