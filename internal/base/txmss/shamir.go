@@ -1,6 +1,9 @@
 package txmss
 
-import "math/bits"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 const (
 	// Members is the size of a committee.
@@ -48,6 +51,15 @@ func invert(a byte) byte {
 }
 
 func addScaled(sum, term []byte, factor byte) {
+	const lowBits = 0x0101010101010101
+	for ; len(sum) >= 8; sum, term = sum[8:], term[8:] { // eight bytes at once. The factor is public
+		product, power := binary.LittleEndian.Uint64(sum), binary.LittleEndian.Uint64(term)
+		for rest := factor; rest != 0; rest >>= 1 {
+			product ^= power & -uint64(rest&1)
+			power = power<<1&^lowBits ^ power>>7&lowBits*0x1b
+		}
+		binary.LittleEndian.PutUint64(sum, product)
+	}
 	for i := range sum {
 		sum[i] ^= multiply(term[i], factor)
 	}
@@ -66,6 +78,16 @@ func basis(zeros Seats, one, x byte) byte {
 
 // Shares has what each seat has sent, which may be anything or nothing.
 type Shares [Members][]byte
+
+// Count returns how many seats have sent something.
+func (s *Shares) Count() (seats int) {
+	for _, share := range s {
+		if share != nil {
+			seats++
+		}
+	}
+	return seats
+}
 
 // quorums returns each set of three seats whose shares have this size.
 func (s *Shares) quorums(size int) (quorums []Seats) {

@@ -52,16 +52,28 @@ type Signing struct {
 // Use returns what a member must have recorded and synced before its partial leaves.
 func (s *Signing) Use() xmss.Use { return s.use }
 
-// Toss opens the coin, and grinds from it. It takes three shares on one line: two are honest, so the line is the true one.
+// Toss opens the coin, and grinds from it.
 func (r Request) Toss(coinShares *Shares) (*Signing, error) {
-	for _, three := range coinShares.quorums(xmss.ValueSize) {
+	coin := coinShares.coin()
+	if coin == nil {
+		return nil, ErrTooFew
+	}
+	use, codeword := xmss.Use{Key: r.Key, Leaf: r.Leaf, Message: r.Message, Randomizer: xmss.Value(coin)}.Grind()
+	return &Signing{r, use, codeword}, nil
+}
+
+// HaveCoin reports whether Toss would succeed with these coin shares. It does not grind.
+func (s *Shares) HaveCoin() bool { return s.coin() != nil }
+
+// coin takes three shares on one line: two are honest, so the line is the true one. It returns nil if there are none.
+func (s *Shares) coin() []byte {
+	for _, three := range s.quorums(xmss.ValueSize) {
 		two := three & (three - 1)
-		if coin := coinShares.secret(two, xmss.ValueSize); bytes.Equal(coin, coinShares.secret(three, xmss.ValueSize)) {
-			use, codeword := xmss.Use{Key: r.Key, Leaf: r.Leaf, Message: r.Message, Randomizer: xmss.Value(coin)}.Grind()
-			return &Signing{r, use, codeword}, nil
+		if coin := s.secret(two, xmss.ValueSize); bytes.Equal(coin, s.secret(three, xmss.ValueSize)) {
+			return coin
 		}
 	}
-	return nil, ErrTooFew
+	return nil
 }
 
 // opened returns the values of a row that the codeword opens, but for the tops.
@@ -92,6 +104,12 @@ func (s *Signing) Combine(tree *xmss.Tree, entry *Entry, partials *Shares) (*xms
 	if err != nil {
 		return nil, err
 	}
+	signature, _, err := s.CombineOn(path, entry, partials)
+	return signature, err
+}
+
+// CombineOn is Combine, given the leaf's path. It also names a fourth seat whose partial does not fit the three good ones.
+func (s *Signing) CombineOn(path xmss.Path, entry *Entry, partials *Shares) (_ *xmss.Signature, liars []Seat, _ error) {
 	size := len(s.opened(&entry.Masked))
 	for _, three := range partials.quorums(size) {
 		values, masks := entry.Masked.At(s.codeword), partials.secret(three, size)
@@ -102,8 +120,22 @@ func (s *Signing) Combine(tree *xmss.Tree, entry *Entry, partials *Shares) (*xms
 		}
 		signature := &xmss.Signature{Leaf: s.use.Leaf, Randomizer: s.use.Randomizer, Opened: values, Path: path}
 		if s.use.Key.Verify(s.use.Message, signature) {
-			return signature, nil
+			return signature, partials.misfits(three, size), nil
 		}
 	}
-	return nil, ErrTooFew
+	return nil, nil, ErrTooFew
+}
+
+// misfits returns the seat outside three good ones, if it has sent a share that gives another secret.
+func (s *Shares) misfits(good Seats, size int) (seats []Seat) {
+	for seat := range Seat(Members) {
+		if good.has(seat) || s[seat] == nil {
+			continue
+		}
+		withIt := good&(good-1) | 1<<seat
+		if len(s[seat]) != size || !bytes.Equal(s.secret(withIt, size), s.secret(good, size)) {
+			seats = append(seats, seat)
+		}
+	}
+	return seats
 }

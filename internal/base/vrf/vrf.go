@@ -45,6 +45,14 @@ func leaf(secret Node, slot uint64) Node { return hash(labelled("VRF_LEAF", secr
 
 func parent(left, right Node) Node { return hash(append(left[:], right[:]...)) }
 
+// Append adds the proof's bytes to b.
+func (p *Proof) Append(b []byte) []byte {
+	for i := range p {
+		b = append(b, p[i][:]...)
+	}
+	return b
+}
+
 // Verify is the specification's is_valid_vrf_proof.
 func (p *Proof) Verify(root Node, slot uint64) bool {
 	node := leaf(p[0], slot)

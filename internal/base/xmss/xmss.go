@@ -58,21 +58,6 @@ type Use struct {
 // Codeword returns the positions that a use opens, and whether its randomizer fits.
 func (u Use) Codeword() (Codeword, bool) { return newHasher(u.Key.Parameter()).codeword(&u) }
 
-// Grind returns the use with the first randomizer that fits, counting up from u's. That takes some 100,000 hashes.
-func (u Use) Grind() (Use, Codeword) {
-	h := newHasher(u.Key.Parameter())
-	for {
-		if codeword, fits := h.codeword(&u); fits {
-			return u, codeword
-		}
-		for i := ValueSize - 1; i >= 0; i-- {
-			if u.Randomizer[i]++; u.Randomizer[i] != 0 {
-				break
-			}
-		}
-	}
-}
-
 // Signature has its fields in the order of its encoding.
 type Signature struct {
 	Leaf       uint32

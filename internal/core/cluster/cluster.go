@@ -51,6 +51,8 @@ type Validator struct {
 	// Numbers are the same members' ids in their pool, on which all of them agree. Nil stands for Operators.
 	Numbers []OperatorID     `json:"-"`
 	Shares  []tbls.PublicKey `json:"shares"`
+	// Izar is nil unless we can sign with a leanXMSS key in this generation.
+	Izar *IzarKey `json:"-"`
 
 	committee *Committee
 }

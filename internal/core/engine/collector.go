@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/izar"
 )
 
 // Collectors returns the members that combine the partials of an instance.
@@ -62,6 +63,8 @@ type partialSet struct {
 	combining bool
 	tried     bool // a Combine has come back
 	signature *tbls.Signature
+	// leafSignature takes its place under Izar.
+	leafSignature *izar.Signature
 
 	// These are for the duty trace.
 	releasedAt time.Duration
@@ -229,7 +232,7 @@ func (c *collector) complete(set *partialSet, signature tbls.Signature) {
 }
 
 // lacking returns the members from which a set has no good partial.
-func (set *partialSet) lacking() (members []cluster.OperatorID) {
+func (blsScheme) lacking(set *partialSet) (members []cluster.OperatorID) {
 	for place, id := range set.validator.Operators {
 		if !slices.ContainsFunc(set.partials, func(p tbls.Partial) bool { return p.X == place+1 }) {
 			members = append(members, id)

@@ -39,11 +39,11 @@ func (e *Engine) publishEnvelope(t *task) {
 	d := t.duties[0]
 	set := t.partialSets[d.Validator]
 	nodeHasBlock := t.before.done(d.Validator) || e.head.Root == t.before.message.Root()
-	if set == nil || set.signature == nil || !nodeHasBlock {
+	if set == nil || !set.isComplete() || !nodeHasBlock {
 		return
 	}
 	t.value = block.Envelope()
-	e.do(Submit{duty.Signed{Duty: d, Message: t.message, Value: t.value, Signature: *set.signature}})
+	e.do(Submit{set.signed(t.value)})
 }
 
 // owesEnvelope reports whether a proposal's task has decided a self-built block, whose payload our node still lacks.

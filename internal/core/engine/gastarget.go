@@ -18,7 +18,7 @@ const listeningShare = 4
 
 // unscheduledPreferences returns what a release with no gas schedule signs for a task, if that may differ from what we would.
 func (e *Engine) unscheduledPreferences(t *task) (_ duty.Message, differs bool) {
-	if t.id.Kind != duty.KindProposerPreferences || len(t.duties) == 0 {
+	if t.id.Kind != duty.KindProposerPreferences || len(t.duties) == 0 || e.Chain.RulesAt(t.id.Slot).HashBased {
 		return nil, false
 	}
 	d := t.duties[0]

@@ -3,7 +3,6 @@ package engine
 import (
 	"errors"
 	"log/slog"
-	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -20,7 +19,7 @@ const suspectSlots = 64
 // done reports whether we have done our part for a validator.
 func (t *task) done(v duty.ValidatorIndex) bool {
 	set := t.partialSets[v]
-	return set != nil && (set.signature != nil || set.released && t.collector == nil)
+	return set != nil && (set.isComplete() || set.released && t.collector == nil)
 }
 
 // recipients returns who gets our partials: the collectors and, if we are a collector, the next member too.
@@ -49,9 +48,12 @@ func (e *Engine) requestPartials(t *task) {
 			t.partialSets[d.Validator] = set
 			e.reuseRegistration(t, set)
 		}
-		if set.requestedAt.IsZero() && e.needsOurPartial(t, set) {
+		if !set.requestedAt.IsZero() || !e.needsOurPartial(t, set) {
+			continue
+		}
+		if request, ready := t.scheme.request(t, set, d); ready {
 			set.requestedAt = e.now.Wall
-			requests = append(requests, slashing.SignRequest{Duty: d, Message: t.message})
+			requests = append(requests, request)
 		}
 	}
 	if len(requests) > 0 {
@@ -95,8 +97,9 @@ func (e *Engine) partialSetOf(d duty.Duty) (*task, *partialSet) {
 // onSigned releases our partials. This is the only place where they leave the operator.
 func (e *Engine) onSigned(results []slashing.SignResult) {
 	var tasks []*task
-	signatures := map[*task][]wire.PartialSignature{}
-	for _, r := range results {
+	released := map[*task][]*slashing.SignResult{}
+	for i := range results {
+		r := &results[i]
 		e.noteStore(r.Err)
 		t, set := e.partialSetOf(r.Duty)
 		if set == nil || r.Message != set.message {
@@ -126,22 +129,16 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 		if t.timeLeft() < e.Chain.Span(duty.ReleaseMargin) {
 			continue
 		}
-		if signatures[t] == nil {
+		if released[t] == nil {
 			tasks = append(tasks, t)
 		}
-		signatures[t] = append(signatures[t], wire.PartialSignature{
-			Validator: r.Duty.Validator, Point: r.Partial,
-			Basis: wire.BasisOf(r.SigningRoot, r.Sharing.Shares[r.Sharing.X(e.Self)-1]),
-		})
+		released[t] = append(released[t], r)
 		set.released = true
 		t.mark(&set.releasedAt)
 		e.counters.Partials++
-		e.collect(t, set, e.Self, r.Partial)
 	}
 	for _, t := range tasks {
-		for chunk := range slices.Chunk(signatures[t], wire.MaxItems) {
-			e.broadcast(t.recipients(), &wire.Partials{Instance: t.id, Message: t.message, Signatures: chunk})
-		}
+		t.scheme.release(e, t, released[t])
 	}
 }
 
@@ -227,8 +224,7 @@ func (e *Engine) useSignature(t *task, set *partialSet) {
 	case t.id.Kind == duty.KindEnvelope:
 		e.wakeAt(e.now.Wall) // for publishEnvelope
 	case t.id.Kind.Submitted():
-		signed := duty.Signed{Duty: set.duty, Message: t.message, Value: t.whole(), Signature: *set.signature}
-		e.gather(&e.slot.submits, t, Submit{signed})
+		e.gather(&e.slot.submits, t, Submit{set.signed(t.whole())})
 		if _, hasBid := t.value.(*duty.BidOutline); hasBid {
 			e.wakeAt(e.now.Wall) // an envelope may wait for this block
 		}
@@ -238,7 +234,7 @@ func (e *Engine) useSignature(t *task, set *partialSet) {
 	case t.id.Kind == duty.KindEarlySelection:
 		e.onEarlySelection(set.duty, *set.signature)
 	case t.id.Kind == duty.KindBuilderAuth:
-		e.keepAuth(t, set.duty, *set.signature)
+		e.keepAuth(set.signed(nil))
 	default:
 		e.wakeAt(e.now.Wall) // another duty needs this signature
 	}

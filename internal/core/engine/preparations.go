@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -40,11 +39,14 @@ func (e *Engine) listedBuilders(d duty.Duty) []duty.ListedBuilder {
 }
 
 // keepAuth also has the auth submitted, with what the pool lets that builder pay outside the chain.
-func (e *Engine) keepAuth(t *task, d duty.Duty, signature tbls.Signature) {
-	auth := t.message.(duty.BuilderAuth)
-	e.auths[builderTurn{turn{auth.Slot, d.Validator}, auth.Data}] = signature
+func (e *Engine) keepAuth(signed duty.Signed) {
+	d, auth := signed.Duty, signed.Message.(duty.BuilderAuth)
+	e.auths[builderTurn{turn{auth.Slot, d.Validator}, auth.Data}] = duty.AskedBuilder{
+		Signature: signed.Signature, LeafSignature: signed.LeafSignature,
+	}
 	if listed := e.listedBuilders(d); d.CommitteeIndex < uint64(len(listed)) {
-		e.do(Submit{duty.Signed{Duty: d, Message: auth, Signature: signature, Builder: &listed[d.CommitteeIndex]}})
+		signed.Builder = &listed[d.CommitteeIndex]
+		e.do(Submit{signed})
 	}
 }
 
@@ -54,9 +56,10 @@ func (e *Engine) buildersToAsk(proposal duty.Duty) *[]duty.AskedBuilder {
 	var asked []duty.AskedBuilder
 	for _, builder := range e.listedBuilders(proposal) {
 		auth := builder.Auth(proposal.Slot)
-		signature, signed := e.auths[builderTurn{turn{proposal.Slot, proposal.Validator}, auth.Data}]
+		kept, signed := e.auths[builderTurn{turn{proposal.Slot, proposal.Validator}, auth.Data}]
 		if signed {
-			asked = append(asked, duty.AskedBuilder{ListedBuilder: builder, Signature: signature})
+			kept.ListedBuilder = builder
+			asked = append(asked, kept)
 		}
 	}
 	if len(asked) == 0 {

@@ -89,7 +89,11 @@ func (e *Engine) deliver(t *task, f taskFrame) (taken bool) {
 		if t.message == nil || len(t.partialSets) == 0 {
 			return false
 		}
-		e.onPartials(t, f.from, frame)
+		if t.scheme == (blsScheme{}) {
+			e.onPartials(t, f.from, frame)
+		}
+	case *wire.Coins, *wire.LeafPartials:
+		return e.deliverLeafFrame(t, f)
 	case *wire.Piece, *wire.Receipt, *wire.GoAhead, *wire.Padding, *wire.Shortfall:
 		e.deliverBulk(t, f)
 	case *wire.Offer:

@@ -62,7 +62,9 @@ func (s *slot) addMilestone(moment time.Time) {
 func (e *Engine) agenda(s duty.Slot) []duty.Duty {
 	registers := func(d duty.Duty) bool { return e.policyOf(d).Builder }
 	all := e.Chain.Agenda(e.duties[s], e.duties[s+duty.SelectionLead], registers)
-	all = append(all, duty.EarlyReveals(e.duties[s+1])...)
+	if !e.Chain.RulesAt(s + 1).HashBased {
+		all = append(all, duty.EarlyReveals(e.duties[s+1])...)
+	}
 	all = append(all, e.preparations(s)...)
 	return slices.DeleteFunc(all, func(d duty.Duty) bool { return e.validatorOf(d) == nil })
 }
@@ -79,7 +81,7 @@ func (e *Engine) passedOver(d duty.Duty) bool {
 
 // needed returns the signature that a duty needs, if it needs one, and whether the duty can go ahead with it.
 func (e *Engine) needed(d duty.Duty) (signature tbls.Signature, ok bool) {
-	if _, needs := d.Kind.Needs(); !needs {
+	if _, needs := d.Kind.Needs(); !needs || e.Chain.RulesAt(d.Slot).HashBased {
 		return signature, true
 	}
 	if before := e.taskBefore(d); before != nil && before.done(d.Validator) {

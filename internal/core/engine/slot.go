@@ -157,7 +157,7 @@ func (e *Engine) doPeriodicJobs() {
 	maps.DeleteFunc(e.subscribed, func(d duty.Duty, _ bool) bool {
 		return d.Slot < number || d.Slot > number+duty.SelectionLead
 	})
-	maps.DeleteFunc(e.auths, func(t builderTurn, _ tbls.Signature) bool { return t.slot <= number })
+	maps.DeleteFunc(e.auths, func(t builderTurn, _ duty.AskedBuilder) bool { return t.slot <= number })
 	e.compareClocks()
 }
 

@@ -23,7 +23,7 @@ func (e *Engine) subscribeLate() {
 	}
 	for ahead := range duty.Slot(duty.SelectionLead) {
 		for _, d := range e.duties[e.slot.number+ahead] {
-			if d.Kind == duty.KindAttestation && !e.past(d.Kind, d.Slot) && e.validatorOf(d) != nil {
+			if d.Kind == duty.KindAttestation && e.Chain.Aggregates(d.Slot) && !e.past(d.Kind, d.Slot) && e.validatorOf(d) != nil {
 				e.subscribe(d.As(duty.KindAggregate))
 			}
 		}

@@ -15,6 +15,7 @@ import (
 type task struct {
 	instance
 	duties []duty.Duty
+	scheme scheme
 
 	wait     time.Duration // for the slot's block, if the task is a vote
 	waitOver bool
@@ -59,6 +60,7 @@ func (e *Engine) newTask(id wire.Instance) *task {
 		instance:    instance{stepper: &e.stepper, id: id, committee: committee, pace: paceOf(e.Config, id)},
 		partialSets: map[duty.ValidatorIndex]*partialSet{},
 	}
+	t.scheme = schemeOf(e.Chain.RulesAt(id.Slot))
 	t.began = e.now.Wall
 	t.lastHeard = e.now.Wall
 	t.meters = e.tripMetersOf(committee)
@@ -97,6 +99,7 @@ func (e *Engine) advance(t *task) {
 	if t.message == nil {
 		e.settleMessage(t)
 	}
+	t.scheme.prepare(e, t)
 	e.sendBulk(t)
 	if t.message == nil {
 		return
@@ -164,6 +167,9 @@ func (e *Engine) prepareQuery(t *task) {
 	t.query = e.Chain.NewQuery(d, e.proposerConfigOf(d), needed, about)
 	if d.Kind == duty.KindProposal {
 		t.query.Builders = e.buildersToAsk(d)
+		if key := e.validatorOf(d).Izar; key != nil {
+			t.query.VRFRoot = &key.VRFRoot
+		}
 	}
 }
 

@@ -187,7 +187,7 @@ func (e *Engine) failure(t *task, d duty.Duty) *Failure {
 	}
 	f.Refusal = set.err
 	if t.collector != nil {
-		f.Lacking = set.lacking()
+		f.Lacking = t.scheme.lacking(set)
 	}
 	return f
 }

@@ -117,7 +117,12 @@ func (g *Guard) Record(v *cluster.Validator, s duty.Slot, m duty.Message) error 
 }
 
 // Commit makes all that was recorded durable.
-func (g *Guard) Commit() error { return g.store.Commit() }
+func (g *Guard) Commit() error {
+	if err := g.store.Commit(); err != nil {
+		return err
+	}
+	return g.store.leaves.commit()
+}
 
 // Admits reports whether a message lies over a low watermark. These are the slashing rules. Targets only rise, so no vote is
 // a double or is surrounded by an earlier one. Sources never fall, so no vote surrounds an earlier one.

@@ -22,6 +22,7 @@ var (
 type SignRequest struct {
 	Duty    duty.Duty
 	Message duty.Message
+	Opening *Opening // under Izar, and otherwise nil
 
 	// recorded is set in the request that a SignResult carries, once the guard has recorded the message.
 	// That request may be made again, although the store now rules out every other.
@@ -37,7 +38,9 @@ type statement struct {
 type SignResult struct {
 	SignRequest
 	Partial tbls.Point
-	Err     error
+	// LeafPartial takes the place of Partial under Izar.
+	LeafPartial []byte
+	Err         error
 
 	// What the partial is on, and by. The schedule of forks or our seats may have changed since the request.
 	SigningRoot duty.Root
@@ -62,6 +65,8 @@ type Signer struct {
 	now     func() time.Time
 	digests map[duty.Kind]lastDigest
 	noTable bool
+
+	leafKeys LeafKeys
 }
 
 // NewSigner returns a signer for the validators of a cluster.
@@ -103,6 +108,10 @@ func (s *Signer) Sign(requests []SignRequest) []SignResult {
 				continue
 			}
 			sharing, share := keys.find(s.chain, r.Duty)
+			if r.Opening != nil {
+				s.signAtLeaf(sharing, r)
+				continue
+			}
 			r.Partial = share.SignPartial(s.digest(r.SignRequest))
 			r.SigningRoot, r.Sharing = s.digests[r.Duty.Kind].root, sharing
 		}
@@ -124,11 +133,17 @@ func (s *Signer) record(keys *keyring, r *SignRequest) error {
 	if err := s.inTime(r.Duty); err != nil {
 		return err
 	}
+	if err := s.checkScheme(r); err != nil {
+		return err
+	}
 	if asked := (statement{v, r.Message}); r.recorded != asked {
 		if err := s.guard.Record(v, r.Duty.Slot, r.Message); err != nil {
 			return err
 		}
 		r.recorded = asked
+	}
+	if r.Opening != nil {
+		return s.guard.RecordUse(v, r.Duty.Slot, r.Duty.Kind, r.Opening.Use())
 	}
 	return nil
 }

@@ -27,6 +27,7 @@ type Store struct {
 	fs        disk.FS
 	owner     Owner
 	asideName string
+	leaves    leafLog
 
 	memory sync.Mutex // never held during I/O
 	table  table
@@ -48,7 +49,7 @@ func Open(fs disk.FS, owner Owner) (*Store, error) {
 	if s.corrupt = errors.Is(err, ErrCorrupt); s.corrupt {
 		s.asideName, err = freeName(fs)
 	}
-	if err != nil {
+	if err = errors.Join(err, s.leaves.load(fs)); err != nil {
 		return nil, err
 	}
 	// What we read may be in the page cache alone, or end in a torn write, so the log starts out
@@ -244,5 +245,5 @@ func (s *Store) Close() error {
 	s.writer.Lock()
 	defer s.writer.Unlock()
 	s.closed = true
-	return s.closeLog()
+	return errors.Join(s.closeLog(), s.leaves.close())
 }

@@ -40,7 +40,7 @@ func IsRetired(b []byte) bool { return len(b) > 0 && (b[0] == 2 || b[0] == 6 || 
 
 // InstanceOfPartials returns the instance of a frame of partials, and reads no more of it. Other frames have none.
 func InstanceOfPartials(b []byte) (id Instance, found bool) {
-	if len(b) == 0 || b[0] != tagPartials {
+	if len(b) == 0 || b[0] != tagPartials && b[0] != tagLeafPartials {
 		return id, false
 	}
 	c := coder{reading: true, bytes: b[1:]}

@@ -19,7 +19,7 @@ const (
 )
 
 // Frame is a *Consensus, a *Partials, a *Piece, a *Receipt, a *GoAhead, a *Padding, a *Shortfall, an *Offer,
-// a *Lagging or a PlanFrame.
+// a *Lagging *Coins, *LeafPartials or a PlanFrame.
 type Frame interface {
 	// code writes or reads the frame's fields, so that the two directions cannot disagree.
 	code(*coder)
@@ -124,6 +124,10 @@ func blank(tag byte) Frame {
 		return new(Padding)
 	case tagShortfall:
 		return new(Shortfall)
+	case tagCoins:
+		return new(Coins)
+	case tagLeafPartials:
+		return new(LeafPartials)
 	case tagOffer:
 		return new(Offer)
 	}
@@ -171,13 +175,17 @@ func codePartialSignature(c *coder, s *PartialSignature) {
 
 func (f *Partials) code(c *coder) {
 	f.Instance.code(c)
+	codeMessage(c, f.Instance.Kind, &f.Message)
+	list(c, &f.Signatures, MaxItems, codePartialSignature)
+}
+
+func codeMessage(c *coder, kind duty.Kind, field *duty.Message) {
 	var message []byte
 	if !c.reading {
-		message = f.Message.Bytes()
+		message = (*field).Bytes()
 	}
 	c.blob(&message)
 	if c.reading && c.err == nil {
-		f.Message, c.err = duty.ParseMessage(f.Instance.Kind, message)
+		*field, c.err = duty.ParseMessage(kind, message)
 	}
-	list(c, &f.Signatures, MaxItems, codePartialSignature)
 }

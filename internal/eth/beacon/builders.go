@@ -67,12 +67,22 @@ func (c *Client) tellBuilder(ctx context.Context, s duty.Signed, fork string) er
 	if !isAuth || s.Builder == nil {
 		return errors.New("the builder auth is for no builder")
 	}
-	r := request{path: builderPreferencesPath, fork: fork, body: encode([]object{{
-		"proposer_pubkey":       c.validators.Load().find(s.Duty.Validator).PublicKey,
+	proposer := c.validators.Load().find(s.Duty.Validator)
+	entry := object{
+		"proposer_pubkey":       proposer.PublicKey,
 		"url":                   s.Builder.URL,
 		"auth":                  signedAuth(auth, s.Signature),
 		"max_execution_payment": number(uint64(paymentCap(*s.Builder))),
-	}})}
+	}
+	if s.LeafSignature != nil {
+		if proposer.IzarKey == nil {
+			return errors.New("the builder auth is of a validator that has left us")
+		}
+		entry["proposer_pubkey"] = hexOf(proposer.IzarKey[:])
+		entry["auth"] = signed{signedAuth(auth, s.Signature).Message, signatureOf(s)}
+		entry["max_execution_payment"] = number(izarPaymentCap(*s.Builder))
+	}
+	r := request{path: builderPreferencesPath, fork: fork, body: encode([]object{entry})}
 	return c.tell(ctx, func(ctx context.Context, n *node) error {
 		err := n.post(ctx, r)
 		c.noteBuilder(n, s.Builder.URL, err)
@@ -193,9 +203,9 @@ func stakedBuilders(ctx context.Context, n *node) (duty.StakedBuilders, error) {
 		Index   uint64 `json:"index,string"`
 		Status  string
 		Builder struct {
-			Key     tbls.PublicKey `json:"pubkey"`
-			Version uint8          `json:"version,string"`
-			Balance uint64         `json:"balance,string"`
+			Key     listedKey `json:"pubkey"`
+			Version uint8     `json:"version,string"`
+			Balance uint64    `json:"balance,string"`
 		}
 	}](body)
 	if err != nil {
@@ -204,7 +214,7 @@ func stakedBuilders(ctx context.Context, n *node) (duty.StakedBuilders, error) {
 	staked := duty.StakedBuilders{}
 	for _, entry := range entries {
 		if entry.Status == "active" && entry.Builder.Version == payloadBuilder {
-			builder := duty.StakedBuilder{Key: entry.Builder.Key, BalanceGwei: entry.Builder.Balance}
+			builder := duty.StakedBuilder{Key: entry.Builder.Key.padded, BalanceGwei: entry.Builder.Balance}
 			staked[gloas.BuilderIndex(entry.Index)] = builder
 		}
 	}

@@ -51,6 +51,7 @@ type spec struct {
 	Fulu      *duty.Version `json:"FULU_FORK_VERSION"`
 	Gloas     *duty.Version `json:"GLOAS_FORK_VERSION"`
 	Heze      *duty.Version `json:"HEZE_FORK_VERSION"`
+	Izar      *duty.Version `json:"IZAR_FORK_VERSION"`
 
 	dated      []fork // every fork to which the configuration gives an epoch
 	blobLimits []duty.Limit

@@ -44,7 +44,7 @@ type dutySource struct {
 
 // assignment is an entry in any list of duties.
 type assignment struct {
-	PublicKey  tbls.PublicKey      `json:"pubkey"`
+	PublicKey  listedKey           `json:"pubkey"`
 	Validator  duty.ValidatorIndex `json:"validator_index,string"`
 	Slot       duty.Slot           `json:"slot,string"`
 	Committee  uint64              `json:"committee_index,string"`
@@ -56,7 +56,7 @@ type assignment struct {
 // fetch returns a list of duties. timeout is the longest that a node may be silent.
 func (s dutySource) fetch(ctx context.Context, id listID, timeout time.Duration) (dutyList, error) {
 	first, last := s.chain.FirstSlot(id.epoch), s.chain.FirstSlot(id.epoch+1)-1
-	if id.kind != duty.KindSyncMessage || (id.epoch+1)%s.chain.SyncPeriod != 0 {
+	if id.kind != duty.KindSyncMessage || (id.epoch+1)%s.chain.SyncPeriod != 0 || s.chain.RulesIn(id.epoch+1).HashBased {
 		return s.fetchSlots(ctx, id, first, last, timeout)
 	}
 	// A sync message goes into the next slot's block, so a period's last one is the next committee's.
@@ -161,7 +161,7 @@ func (s dutySource) parse(id listID, first, last duty.Slot, body []byte) (dutyLi
 			return dutyList{}, fmt.Errorf("slot %d is not in epoch %d", a.Slot, id.epoch)
 		case !ours && id.kind != duty.KindProposal:
 			return dutyList{}, fmt.Errorf("validator %d was not asked for", a.Validator)
-		case ours && v.PublicKey != a.PublicKey:
+		case ours && !a.PublicKey.mayName(v):
 			list.misnamed = append(list.misnamed, v.PublicKey)
 			continue
 		case !ours || seen[owed]:
@@ -215,7 +215,7 @@ func (s dutySource) announce(ctx context.Context, list dutyList, now duty.Slot) 
 		return nil
 	}
 	ahead := slices.DeleteFunc(slices.Clone(list.duties), func(d duty.Duty) bool {
-		return d.Kind != duty.KindAttestation || d.Slot < now
+		return d.Kind != duty.KindAttestation || d.Slot < now || !s.chain.Aggregates(d.Slot)
 	})
 	if len(ahead) == 0 {
 		return nil

@@ -222,7 +222,7 @@ func (f *follower) beginFetch(ctx context.Context, r ListRequest) {
 			return
 		}
 		if r.Kind == duty.KindAttestation {
-			if err == nil {
+			if err == nil && !f.chain.RulesIn(r.Epoch).HashBased { // under Izar, most active validators do not attest
 				f.client.omissions.hear(r.Epoch, source.validatorSet, list)
 			}
 			f.doubts.hear(source.validatorSet, list, err)

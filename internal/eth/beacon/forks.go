@@ -15,7 +15,7 @@ type fork struct {
 // schedule lists forks from the oldest to the newest, whatever order the node gave, and names those that we sign for.
 // A change of blob parameters may be listed too. It repeats a version, and changes no signature.
 func (s spec) schedule(first duty.Version, forks []fork) []duty.Fork {
-	known := []*duty.Version{s.Heze, s.Gloas, s.Fulu, s.Electra, s.Deneb, s.Capella, s.Bellatrix, s.Altair, &first}
+	known := []*duty.Version{s.Izar, s.Heze, s.Gloas, s.Fulu, s.Electra, s.Deneb, s.Capella, s.Bellatrix, s.Altair, &first}
 	age := func(v duty.Version) int { // -1 for one that is newer than all
 		return slices.IndexFunc(known, func(k *duty.Version) bool { return k != nil && *k == v })
 	}

@@ -26,11 +26,14 @@ const (
 // bidBlockRequest asks for the payload too, since the envelope may be published through another member's node.
 func bidBlockRequest(q duty.Query) request {
 	r := request{
-		path:   fmt.Sprintf("/eth/v4/validator/blocks/%d?randao_reveal=%v&include_payload=true", q.Slot, q.RandaoReveal),
+		path:   fmt.Sprintf("/eth/v4/validator/blocks/%d?randao_reveal=%v&include_payload=true", q.Slot, revealOf(q)),
 		body:   encode(builderConfigFor(q)),
 		fork:   q.Fork,
 		accept: contentSSZ + ";q=1.0," + contentJSON + ";q=0.9",
 		limit:  maxBlockAnswer,
+	}
+	if q.Fork == duty.Izar {
+		r.body, r.accept = encode(izarBuilderConfig(q)), contentSSZ
 	}
 	if q.Graffiti != (duty.Graffiti{}) {
 		r.path += fmt.Sprintf("&graffiti=%v", duty.Root(q.Graffiti))
@@ -43,7 +46,10 @@ func parseBidBlock(answer queryAnswer) (duty.Value, error) {
 		return nil, err
 	}
 	read, readWithEnvelope := readBareBlock, readBlockWithEnvelope
-	if answer.fork == duty.Heze {
+	switch answer.fork {
+	case duty.Izar:
+		read, readWithEnvelope = readBareIzarBlock, readIzarBlockWithEnvelope
+	case duty.Heze:
 		read, readWithEnvelope = readBareHezeBlock, readHezeBlockWithEnvelope
 	}
 	if strings.EqualFold(answer.header.Get(payloadIncludedHeader), "true") {

@@ -132,6 +132,8 @@ func (l *Lists) outdates(h head, id listID, root duty.Root) bool {
 		return id.epoch == epoch && root != h.CurrentRoot
 	case id.kind == duty.KindPayloadAttestation && id.epoch == epoch && epoch > 0 && !l.chain.RulesIn(epoch-1).Has(id.kind):
 		return root != h.CurrentRoot // the first committees are drawn at the fork itself
+	case id.epoch == epoch && epoch > 0 && l.chain.RulesIn(epoch).HashBased && !l.chain.RulesIn(epoch-1).HashBased:
+		return root != h.PreviousRoot && root != h.CurrentRoot // Izar draws its first duties at the fork itself
 	case id.epoch == epoch:
 		return root != h.PreviousRoot
 	case id.epoch == epoch+1:
@@ -164,6 +166,9 @@ func (l *Lists) Due(wall time.Time, mono time.Duration) (requests []ListRequest,
 	idle = min(l.chain.Start(slot+1).Sub(wall), l.chain.SlotLength)
 	for _, id := range l.wanted(epoch) {
 		fork := l.chain.RulesIn(id.epoch).Name
+		if l.chain.RulesIn(id.epoch).HashBased {
+			fork = l.chain.RulesAt(slot + 1).Name // Izar draws its first duties anew, as of the last slot before it
+		}
 		if l.states[id] == nil || l.states[id].fork != fork {
 			l.states[id] = &listState{fork: fork}
 		}
@@ -198,7 +203,9 @@ func (l *Lists) wanted(epoch duty.Epoch) []listID {
 	if l.chain.SyncCommitteeSize > 0 {
 		ids = append(ids, listID{duty.KindSyncMessage, epoch}, listID{duty.KindSyncMessage, epoch + 1})
 	}
-	return ids
+	return slices.DeleteFunc(ids, func(id listID) bool {
+		return l.chain.RulesIn(id.epoch).HashBased && id.kind != duty.KindProposal && id.kind != duty.KindAttestation
+	})
 }
 
 // Awaits reports whether a request still counts. It does not once a later one has taken its place.
@@ -212,6 +219,9 @@ func (l *Lists) Fetched(r ListRequest, dependentRoot duty.Root, duties []duty.Du
 			!l.outdates(*state.headMeanwhile, listID{r.Kind, r.Epoch}, dependentRoot)
 		if (listID{r.Kind, r.Epoch}).needsPreferences(l.chain) {
 			duties = withDependentRoot(duties, dependentRoot)
+		}
+		if duties == nil && l.chain.RulesIn(r.Epoch).HashBased {
+			duties = []duty.Duty{} // none of ours need attest, and nil would withdraw the list
 		}
 		l.listener.Duties(r.Kind, r.Epoch, duties)
 	}

@@ -116,7 +116,7 @@ func TestPrysmAttestation(t *testing.T) {
 	c := replay(t, capturedExchange(t, "GET_eth_v1_validator_attestation_data"), submission)
 	d := duty.Duty{Kind: duty.KindAttestation, Slot: 21, Validator: 58}
 	value := ok(c.Fetch(t.Context(), duty.Query{Kind: d.Kind, Slot: d.Slot}))
-	signature := decode[[]singleAttestation](submission.Req)[0].Signature
+	signature := decode[[]singleAttestation[tbls.Signature]](submission.Req)[0].Signature
 	if err := c.Submit(t.Context(), []duty.Signed{{Duty: d, Value: value, Signature: signature}}); err != nil {
 		t.Fatal(err)
 	}
@@ -165,7 +165,7 @@ func TestPrysmDuties(t *testing.T) {
 // capturedValidators returns the four whose requests were captured.
 func capturedValidators(t *testing.T) (validators []FollowedValidator) {
 	for _, a := range ok(parseData[[]assignment](capturedExchange(t, "POST_eth_v1_validator_duties_sync").Resp)) {
-		validators = append(validators, FollowedValidator{a.Validator, a.PublicKey, []duty.PolicyChange{{Policy: duty.Policy{FeeRecipient: duty.Address{1}}}}})
+		validators = append(validators, FollowedValidator{Index: a.Validator, PublicKey: a.PublicKey.padded, Policies: []duty.PolicyChange{{Policy: duty.Policy{FeeRecipient: duty.Address{1}}}}})
 	}
 	return validators
 }
@@ -193,7 +193,7 @@ func TestPrysmSyncMessages(t *testing.T) {
 	c := replay(t, capturedExchange(t, "GET_eth_v1_beacon_blocks_root"), submission)
 	value := ok(c.Fetch(t.Context(), duty.Query{Kind: duty.KindSyncMessage, Slot: 21}))
 	var done []duty.Signed
-	for i, s := range decode[[]signed](submission.Req) {
+	for i, s := range decode[[]struct{ Signature tbls.Signature }](submission.Req) {
 		d := duty.Duty{Kind: duty.KindSyncMessage, Slot: 21, Validator: duty.ValidatorIndex(56 + i)}
 		done = append(done, duty.Signed{Duty: d, Value: value, Signature: s.Signature})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -13,11 +14,13 @@ import (
 type FollowedValidator struct {
 	Index     duty.ValidatorIndex
 	PublicKey tbls.PublicKey
+	IzarKey   *xmss.PublicKey     // nil unless we hold its leanXMSS key
 	Policies  []duty.PolicyChange // by epoch; the nodes are told their fee recipients
 }
 
 func (v FollowedValidator) equal(other FollowedValidator) bool {
-	return v.Index == other.Index && v.PublicKey == other.PublicKey && slices.Equal(v.Policies, other.Policies)
+	sameIzarKey := (v.IzarKey == nil) == (other.IzarKey == nil) // a validator never gets a second one
+	return sameIzarKey && v.Index == other.Index && v.PublicKey == other.PublicKey && slices.Equal(v.Policies, other.Policies)
 }
 
 // validatorSet never changes.

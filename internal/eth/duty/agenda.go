@@ -7,7 +7,7 @@ import "slices"
 func (c *Chain) Agenda(issued, ahead []Duty, registers func(Duty) bool) (agenda []Duty) {
 	agenda = make([]Duty, 0, len(issued))
 	add := func(d Duty) {
-		if needed, ok := d.Kind.Needs(); ok {
+		if needed, ok := d.Kind.Needs(); ok && !c.RulesAt(d.Slot).HashBased {
 			agenda = append(agenda, d.As(needed))
 		}
 		agenda = append(agenda, d)
@@ -17,7 +17,7 @@ func (c *Chain) Agenda(issued, ahead []Duty, registers func(Duty) bool) (agenda 
 		if d.Kind == KindProposal && c.RulesAt(d.Slot).Has(KindEnvelope) {
 			add(d.As(KindEnvelope)) // which is owed only if the block is self-built
 		}
-		if d.Kind == KindAttestation && c.AggregatorsPerCommittee > 0 {
+		if d.Kind == KindAttestation && c.Aggregates(d.Slot) {
 			add(d.As(KindAggregate))
 		}
 		if d.Kind == KindAttestation && c.RulesAt(d.Slot).Has(KindRegistration) && registers(d) {
@@ -30,7 +30,7 @@ func (c *Chain) Agenda(issued, ahead []Duty, registers func(Duty) bool) (agenda 
 		}
 	}
 	for _, d := range ahead {
-		if d.Kind == KindAttestation && c.AggregatorsPerCommittee > 0 {
+		if d.Kind == KindAttestation && c.Aggregates(d.Slot) {
 			d.Slot -= SelectionLead
 			add(d.As(KindEarlySelection))
 		}
@@ -49,7 +49,12 @@ func (c *Chain) PreparationLeads() []Slot {
 func (c *Chain) Preparations(proposal Duty, s Slot, builders int) (agenda []Duty) {
 	rules := c.RulesAt(proposal.Slot)
 	ahead := Duty{Slot: s, Validator: proposal.Validator, ProposalSlot: proposal.Slot}
-	if rules.Has(KindProposerPreferences) {
+	if rules.HashBased && !c.RulesAt(s).HashBased {
+		return nil // the fork draws its first proposers anew
+	}
+	epoch := c.EpochOf(proposal.Slot)
+	firstHashBased := rules.HashBased && epoch > 0 && !c.RulesIn(epoch-1).HashBased // gossip takes no preferences for it
+	if rules.Has(KindProposerPreferences) && !firstHashBased {
 		preferences := ahead.As(KindProposerPreferences)
 		preferences.DependentRoot = proposal.DependentRoot
 		agenda = append(agenda, preferences)

@@ -4,6 +4,8 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/deneb"
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
+
+	"github.com/splitkey/splitkey/internal/eth/izar"
 )
 
 // Container is a block or an envelope in its own fork's type. It also marshals to the Beacon API's JSON.
@@ -27,6 +29,10 @@ type blockParts struct {
 	common *gloas.BeaconBlock // the fields that all forks share. Under a later fork, its root and its SSZ are of no use
 	body   walkable
 	signed func(phase0.BLSSignature) Container
+
+	// Izar has these in the place of signed, and of common's signatures.
+	proofs       *hashProofs
+	signedAtLeaf func(*izar.Signature) Container
 }
 
 // envelopeParts is the same of an envelope.
@@ -36,4 +42,6 @@ type envelopeParts struct {
 	blobs  []deneb.Blob
 	root   func() ([32]byte, error)
 	signed func(phase0.BLSSignature) Container // with its blobs
+
+	signedAtLeaf func(*izar.Signature) Container // under Izar, in the place of signed
 }

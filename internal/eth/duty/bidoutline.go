@@ -28,12 +28,14 @@ var noSignature = tbls.Signature{0xc0}
 // BidOutline stands for a BidBlock in consensus. It holds the whole bid.
 // As in a BlockOutline, the body's root is computed from the fields that the members check.
 type BidOutline struct {
-	fork    string
-	fields  bidOutlineFields
-	bid     *gloas.ExecutionPayloadBid
-	bidRoot Root
-	header  Header
-	encoded []byte
+	fork      string
+	fields    bidOutlineFields
+	proofs    *hashProofs // nil before Izar. They follow the fields, whose two signatures are then zero
+	bid       *gloas.ExecutionPayloadBid
+	bidRoot   Root
+	signedBid Root // the root of the bid with its signature
+	header    Header
+	encoded   []byte
 }
 
 // bidOutlineFields is an outline's encoding, between its form and its bid's SSZ.
@@ -73,7 +75,7 @@ func (r *Rules) newBidOutline(block blockParts, payload payloadProof, bulk []byt
 		return nil, err
 	}
 	encoded := must(binary.Append([]byte{r.bids.outlineForm}, binary.LittleEndian, fields))
-	encoded, err = b.Body.SignedExecutionPayloadBid.Message.MarshalSSZTo(encoded)
+	encoded, err = b.Body.SignedExecutionPayloadBid.Message.MarshalSSZTo(block.proofs.append(encoded))
 	if err != nil {
 		return nil, err
 	}
@@ -90,6 +92,15 @@ func (r *Rules) parseBidOutline(encoded []byte) (*BidOutline, error) {
 		return nil, fmt.Errorf("the block takes %d bytes with its envelope, and we take %d", o.fields.Size, MaxBlock)
 	}
 	bid := encoded[1+read:]
+	f := o.fields
+	reveal, bidSignature := signatureRoot(f.RandaoReveal), signatureRoot(f.BidSignature)
+	if r.HashBased {
+		if len(bid) < hashProofsSize || f.RandaoReveal != (tbls.Signature{}) || f.BidSignature != (tbls.Signature{}) {
+			return nil, errors.New("it is no outline of an Izar block")
+		}
+		o.proofs, bid = parseHashProofs((*[hashProofsSize]byte)(bid)), bid[hashProofsSize:]
+		reveal, bidSignature = o.proofs.roots()
+	}
 	if len(bid) > maxBid {
 		return nil, fmt.Errorf("the bid takes %d bytes, and we take %d", len(bid), maxBid)
 	}
@@ -100,9 +111,8 @@ func (r *Rules) parseBidOutline(encoded []byte) (*BidOutline, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bid: %w", err)
 	}
-	f := o.fields
-	signedBid := merkle(o.bidRoot, signatureRoot(f.BidSignature))
-	allFields := merkle(signatureRoot(f.RandaoReveal), climb(signedBid, signedBidNode, f.BidBranch[:]))
+	o.signedBid = merkle(o.bidRoot, bidSignature)
+	allFields := merkle(reveal, climb(o.signedBid, signedBidNode, f.BidBranch[:]))
 	o.header = Header{f.Slot, f.Proposer, f.ParentRoot, f.StateRoot, merkle(allFields, r.bids.bodyFields)}
 	return o, nil
 }
@@ -133,7 +143,7 @@ func (o *BidOutline) Fits(v View) error {
 		differs("fork", o.fork, v.Fork),
 		differs("slot", o.header.Slot, v.Slot),
 		differs("proposer", o.header.Proposer, v.Proposer),
-		differs("RANDAO reveal", o.fields.RandaoReveal, v.RandaoReveal),
+		o.checkReveal(v),
 		differs("bid's slot", Slot(o.bid.Slot), o.header.Slot),
 		differs("bid's parent", Root(o.bid.ParentBlockRoot), o.header.ParentRoot),
 		o.checkPayment(v),
@@ -158,7 +168,7 @@ func (o *BidOutline) checkPayment(v View) error {
 		return differs("fee recipient", Address(o.bid.FeeRecipient), v.FeeRecipient)
 	case o.bid.Value != 0:
 		return errors.New("the block is self-built, and its bid has a value")
-	case o.fields.BidSignature != noSignature:
+	case o.bidIsSigned():
 		return errors.New("the block is self-built, and its bid is signed")
 	}
 	return differs("payload's fee recipient", o.fields.Payload.FeeRecipient, v.FeeRecipient)

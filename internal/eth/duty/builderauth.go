@@ -11,6 +11,7 @@ import (
 	"unicode"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/izar"
 )
 
 const (
@@ -37,6 +38,8 @@ var builderAuthTraits = traits{
 type AskedBuilder struct {
 	ListedBuilder
 	Signature tbls.Signature // on its Auth for the slot
+	// LeafSignature takes the place of Signature under Izar.
+	LeafSignature *izar.Signature
 }
 
 // BuilderAuth is the builder specification's BuilderRequestAuth.

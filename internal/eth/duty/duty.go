@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vrf"
+	"github.com/splitkey/splitkey/internal/eth/izar"
 )
 
 // Kind is a kind of duty. Its numbers are part of the wire format.
@@ -200,6 +202,9 @@ type Query struct {
 	MinBidGwei   uint64
 	PolicySince  Epoch  // 0 if builders cannot have heard of another fee recipient
 	Fork         string // its name, which says what a block holds
+	// Under Izar, a block's reveal is checked against the proposer's root. The driver adds our own proof as it asks.
+	VRFRoot  *vrf.Node
+	VRFProof *vrf.Proof
 
 	// For an aggregate or a contribution only.
 	Aggregator     ValidatorIndex
@@ -237,6 +242,8 @@ type Signed struct {
 	Value     Value // nil for a kind that is not agreed on, but for an envelope
 	Signature tbls.Signature
 	Builder   *ListedBuilder // whom a builder auth is for
+	// LeafSignature takes the place of Signature under Izar.
+	LeafSignature *izar.Signature
 
 	// Timeless has it submitted even after the duty's deadline. The honest engine never asks for that.
 	Timeless bool

@@ -88,7 +88,7 @@ func readGloasBlock(ssz []byte) (blockParts, error) {
 	signed := func(signature phase0.BLSSignature) Container {
 		return &gloas.SignedBeaconBlock{Message: block, Signature: signature}
 	}
-	return blockParts{block, block.Body, signed}, err
+	return blockParts{common: block, body: block.Body, signed: signed}, err
 }
 
 func readGloasEnvelope(ssz []byte) (envelopeParts, error) {
@@ -102,5 +102,5 @@ func readGloasEnvelope(ssz []byte) (envelopeParts, error) {
 		published.SignedExecutionPayloadEnvelope = &gloas.SignedExecutionPayloadEnvelope{Message: e, Signature: signature}
 		return &published
 	}
-	return envelopeParts{e, contents.KZGProofs, contents.Blobs, e.HashTreeRoot, signed}, nil
+	return envelopeParts{common: e, proofs: contents.KZGProofs, blobs: contents.Blobs, root: e.HashTreeRoot, signed: signed}, nil
 }

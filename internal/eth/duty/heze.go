@@ -55,7 +55,8 @@ func readHezeBlock(ssz []byte) (blockParts, error) {
 	signed := func(signature phase0.BLSSignature) Container {
 		return heze.Wrap(&heze.SignedBeaconBlock{Message: block, Signature: signature})
 	}
-	return blockParts{block.Common(), heze.Wrap(block.Body), signed}, checkRegistrations(block.Body.ParentExecutionRequests)
+	parts := blockParts{common: block.Common(), body: heze.Wrap(block.Body), signed: signed}
+	return parts, checkRegistrations(block.Body.ParentExecutionRequests)
 }
 
 func readHezeEnvelope(ssz []byte) (envelopeParts, error) {
@@ -69,7 +70,9 @@ func readHezeEnvelope(ssz []byte) (envelopeParts, error) {
 		published.SignedExecutionPayloadEnvelope = &heze.SignedExecutionPayloadEnvelope{Message: e, Signature: signature}
 		return heze.Wrap(&published)
 	}
-	parts := envelopeParts{e.Common(), contents.KZGProofs, contents.Blobs, heze.Wrap(e).HashTreeRoot, signed}
+	parts := envelopeParts{
+		common: e.Common(), proofs: contents.KZGProofs, blobs: contents.Blobs, root: heze.Wrap(e).HashTreeRoot, signed: signed,
+	}
 	return parts, checkRegistrations(e.ExecutionRequests)
 }
 

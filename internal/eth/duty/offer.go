@@ -80,7 +80,7 @@ func (o *BidOutline) Offer(staked StakedBuilders, trusted BuilderList) Offer {
 func (o *BidOutline) CheckBid(c *Chain, own *BidBlock, trusted BuilderList) error {
 	sameParent := o.bid.ParentBlockRoot == own.Bid().ParentBlockRoot
 	switch {
-	case o.bidRoot == own.outline.bidRoot && o.fields.BidSignature == own.outline.fields.BidSignature:
+	case o.signedBid == own.outline.signedBid:
 		return nil // our node has chosen the same bid
 	case sameParent && o.bid.PrevRandao != own.Bid().PrevRandao:
 		return errors.New("the bid has another RANDAO mix than its parent")
@@ -126,8 +126,7 @@ func (o *BidOutline) checkBuilder(c *Chain, staked StakedBuilders, trusted Build
 	}
 	// A builder signs its bids in the domain of its envelopes.
 	root := merkle(o.bidRoot, c.domain(KindEnvelope, c.EpochOf(o.header.Slot)))
-	digest := tbls.Hash(root[:])
-	signedBy := func(key tbls.PublicKey) bool { return tbls.Verify(key, digest, o.fields.BidSignature) }
+	signedBy := o.bidVerifier(root)
 
 	// No node can list the builders in the fork's first slot. We then take the word of a builder that the pool trusts.
 	if staked == nil {

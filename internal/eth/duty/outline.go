@@ -36,6 +36,7 @@ const (
 	blockOutlineForm = 1
 	gloasOutlineForm = 2
 	hezeOutlineForm  = 3
+	izarOutlineForm  = 4
 )
 
 // BlockOutline stands for a block in consensus, full or blinded. Its encoding is its form, and its fields in this order.

@@ -22,6 +22,9 @@ type Rules struct {
 	// SeparatePayload says that a block holds only a bid, and that the payload follows in an envelope.
 	// An attestation's index then says whether the head's payload is present.
 	SeparatePayload bool
+	// HashBased says that validators sign with leanXMSS, and reveal from a VRF tree.
+	// Such signatures do not add up, so nobody aggregates, and there are no sync committees.
+	HashBased bool
 	// ownKinds lists the fork's kinds of duty that some other fork lacks.
 	ownKinds []Kind
 
@@ -37,6 +40,7 @@ var forkRules = []*Rules{
 	&fuluRules,
 	&gloasRules,
 	&hezeRules,
+	&izarRules,
 }
 
 // ForkNames returns the forks that we sign for, from the oldest to the newest.
@@ -69,6 +73,11 @@ func (c *Chain) RulesAt(s Slot) *Rules { return c.RulesIn(c.EpochOf(s)) }
 
 // Has reports whether the fork has one of the kinds of duty that not every fork has.
 func (r *Rules) Has(k Kind) bool { return slices.Contains(r.ownKinds, k) }
+
+// Aggregates reports whether a slot's attestations have aggregators.
+func (c *Chain) Aggregates(s Slot) bool {
+	return c.AggregatorsPerCommittee > 0 && !c.RulesAt(s).HashBased
+}
 
 // Hasten returns what a slot's fork leaves of a deadline, or of the wait for a block.
 // The chain spec, the operator's settings and the pool's policy all give those times as they were before Gloas.

@@ -105,6 +105,14 @@ func NewHolding(c Certificate, generation uint32, secrets txmss.Secrets, seed vr
 	return &Holding{Certificate: c, Seat: secrets.Seat, Masks: secrets.Masks, VRFSeed: seed, Seatings: []Seating{first}}, nil
 }
 
+// Key returns the public key, or nil if the holding is.
+func (h *Holding) Key() *xmss.PublicKey {
+	if h == nil {
+		return nil
+	}
+	return &h.Certificate.Key
+}
+
 // Seating returns a generation's seating, or nil. The holding may be nil.
 func (h *Holding) Seating(generation uint32) *Seating {
 	if h == nil {
@@ -116,4 +124,13 @@ func (h *Holding) Seating(generation uint32) *Seating {
 		}
 	}
 	return nil
+}
+
+// Secrets returns what we sign with in a generation, or nil. The holding may be nil.
+func (h *Holding) Secrets(generation uint32) *txmss.Secrets {
+	s := h.Seating(generation)
+	if s == nil || len(s.Coins) == 0 {
+		return nil
+	}
+	return &txmss.Secrets{Seat: h.Seat, Masks: h.Masks, Coins: s.Coins, Veils: s.Veils}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vrf"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -66,4 +67,25 @@ func (c *Contents) checkIzarKey(h *izarkey.Holding) error {
 		return errors.New("the leanXMSS secrets are those of another member's seat")
 	}
 	return nil
+}
+
+// IzarKey returns our part of a validator's leanXMSS key, or nil.
+func (c *Contents) IzarKey(validator tbls.PublicKey) *izarkey.Holding {
+	return c.Validators[validator].Izar
+}
+
+// describeIzarKey returns a holding as package cluster needs it, or nil unless it signs in the validator's generation.
+func describeIzarKey(h *izarkey.Holding, v *cluster.Validator, ids map[manifest.Key]cluster.OperatorID) *cluster.IzarKey {
+	if h.Secrets(v.Generation) == nil {
+		return nil
+	}
+	c := &h.Certificate
+	key := &cluster.IzarKey{Key: c.Key, Layout: c.Charter.Layout, VRFRoot: c.Charter.VRFRoot}
+	for seat, member := range h.Seating(v.Generation).Members {
+		key.Seats[seat] = ids[member]
+	}
+	if !slices.Equal(cluster.Union(key.Seats[:]), cluster.Union(v.Operators)) {
+		return nil
+	}
+	return key
 }

@@ -45,6 +45,7 @@ func (c *Contents) InService() (*cluster.Cluster, map[cluster.GenerationID]*tbls
 				mismatch = fmt.Errorf("validator %d: its members are not the operators whose records we have", v.Index)
 				continue
 			}
+			validator.Izar = describeIzarKey(v.Izar, &validator, ids)
 			validators = append(validators, validator)
 			shares[validator.GenerationID()] = s.Share
 		}

@@ -49,6 +49,7 @@ type Config struct {
 type Folder struct {
 	Store   *slashing.Store
 	ShareDB ShareDB
+	Tables  Tables // may be nil if no validator has a leanXMSS key
 	Links   Links
 	// CheckStart is called once each start is placed, and must not wait. The views go to HearView.
 	// It may be nil if no validator has a pool.
@@ -147,6 +148,8 @@ func (d *Driver) perform(action engine.Action) {
 		}
 	case engine.Combine:
 		d.combines.pushAs(priorityOf(a.Duty, a.Alone), a)
+	case engine.Grind:
+		d.grinds.pushAs(priorityOf(a.Duty, false), a)
 	case engine.ParseBulk:
 		d.bulks.push(a)
 	case engine.Submit:

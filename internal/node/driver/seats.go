@@ -39,7 +39,7 @@ func (d *Driver) takeSeats() (*cluster.Cluster, slashing.Shares) {
 	followed := make([]beacon.FollowedValidator, 0, len(contents.Validators))
 	for key, v := range contents.Validators {
 		if v.Indexed && v.Held() {
-			followed = append(followed, beacon.FollowedValidator{Index: v.Index, PublicKey: key, Policies: v.Policies})
+			followed = append(followed, beacon.FollowedValidator{Index: v.Index, PublicKey: key, IzarKey: v.Izar.Key(), Policies: v.Policies})
 		}
 	}
 	d.cfg.Beacon.SetValidators(followed)

@@ -23,6 +23,7 @@ const signingBacklog = 128
 type queues struct {
 	writes        *queue[write]
 	combines      *queue[engine.Combine]
+	grinds        *queue[engine.Grind]
 	bulks         *queue[engine.ParseBulk]
 	reseats       *queue[struct{}]
 	submits       outbox[duty.Signed]
@@ -46,6 +47,7 @@ func (d *Driver) makeQueues() {
 	d.queues = queues{
 		writes:        newQueue(d.platform, writeBatch, d.write),
 		combines:      newQueue(d.platform, combineBatch, combiners...),
+		grinds:        d.newGrinders(),
 		bulks:         newQueue(d.platform, 1, d.parseBulk),
 		reseats:       newQueue(d.platform, wholeQueue, d.reseat),
 		submits:       outbox[duty.Signed]{driver: d, due: d.lastDue, send: d.submit},

@@ -1,0 +1,326 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/txmss"
+	"github.com/splitkey/splitkey/internal/base/xmss"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// A leanXMSS partial needs a randomizer that no member has chosen. So the members toss a coin, and grind from it.
+// They send their coin shares as they vote, and grind while the votes are counted. The signer is then asked as soon as
+// under BLS.
+//
+// A member sends a share for each leaf at which it could sign, and takes the newest of those that two others share.
+// So members that differ on a lane's leaves, after a start or a failed duty, still find one in common.
+
+const (
+	// mostEarlyTosses is for how many messages we send coin shares before the decision.
+	mostEarlyTosses = 8
+	// mostTosses is for how many signing roots we keep a member's coin shares.
+	mostTosses = 2 * mostEarlyTosses
+	// leafGraces is for how many graces we wait for the last member, if it could give a newer leaf its coin.
+	leafGraces = 2
+)
+
+// leafScheme is leanXMSS, signed by three of four.
+type leafScheme struct {
+	tosses   map[tossKey]*toss
+	heardOf  map[cluster.OperatorID][]duty.Root // the signing roots that each member has named
+	message  duty.Message                       // the last that we have voted for, or the decided one
+	root     duty.Root                          // its signing root
+	messages int                                // how many it has been
+	greeted  bool
+}
+
+type tossKey struct {
+	validator duty.ValidatorIndex
+	root      duty.Root
+}
+
+// toss is the way of one validator's signature on one signing root.
+type toss struct {
+	leaves  []*leafState
+	senders placeSet // the other seats whose shares have come
+
+	offered    []uint32 // the leaves of which we have sent shares, the newest first
+	err        error    // why there are none
+	chosen     *leafState
+	chooseFrom time.Time // when we wait no longer for a newer leaf
+}
+
+// leafState is what we have for one leaf of a toss.
+type leafState struct {
+	number   uint32
+	coins    txmss.Shares
+	hasCoin  bool
+	grinding bool // or done with that
+	opening  *slashing.Opening
+	partials [txmss.Members]*wire.LeafPartial
+}
+
+func newLeafScheme() *leafScheme {
+	return &leafScheme{tosses: map[tossKey]*toss{}, heardOf: map[cluster.OperatorID][]duty.Root{}}
+}
+
+func (s *leafScheme) tossOf(validator duty.ValidatorIndex, root duty.Root) *toss {
+	key := tossKey{validator, root}
+	if s.tosses[key] == nil {
+		s.tosses[key] = new(toss)
+	}
+	return s.tosses[key]
+}
+
+func (t *toss) leaf(number uint32) *leafState {
+	for _, leaf := range t.leaves {
+		if leaf.number == number {
+			return leaf
+		}
+	}
+	t.leaves = append(t.leaves, &leafState{number: number})
+	return t.leaves[len(t.leaves)-1]
+}
+
+func (s *leafScheme) prepare(e *Engine, t *task) {
+	if t.id.Kind == duty.KindProposal && !s.greeted && e.may(toBeginUnanswered) {
+		// The proposal's timer passes over a leader that has been silent. Under BLS, the RANDAO reveal is the sign of life.
+		s.greeted = true
+		e.broadcast(t.committee.Members, &wire.Coins{Instance: t.id})
+	}
+	message := t.message
+	if message == nil && s.messages < mostEarlyTosses {
+		message = t.votedFor()
+	}
+	if message == nil || e.waitsForLane(t) {
+		return
+	}
+	isNew := message != s.message
+	if isNew {
+		s.message, s.root = message, e.Chain.SigningRoot(message)
+		s.messages++
+	}
+	s.offer(e, t)
+	e.inbox.release(t.id, func(f taskFrame) bool {
+		_, isCoins := f.frame.(*wire.Coins)
+		return isCoins && e.deliver(t, f)
+	})
+	for _, d := range t.duties {
+		s.choose(e, t, d)
+	}
+	if isNew && t.id.Kind == duty.KindProposal && t.message == nil {
+		e.advanceEnvelope(t)
+	}
+}
+
+// votedFor returns the message that an undecided task has last voted for, or nil.
+func (t *task) votedFor() duty.Message {
+	if t.id.Kind == duty.KindEnvelope && t.before != nil {
+		if outline, hasBid := t.before.votedValue().(*duty.BidOutline); hasBid && outline.SelfBuilt() {
+			return outline.Envelope()
+		}
+	} else if value := t.votedValue(); value != nil {
+		return value.Message()
+	}
+	return nil
+}
+
+func (t *task) votedValue() duty.Value {
+	if t.agreement == nil {
+		return nil
+	}
+	value, _ := t.agreement.parse(t.agreement.consensus.LastVote())
+	return value
+}
+
+// waitsForLane reports whether an earlier task of the slot has yet to take its leaf of the same lane, as when a proposer
+// has several builders. Both would choose the same leaf. All members make a slot's tasks in the same order.
+func (e *Engine) waitsForLane(t *task) bool {
+	if !t.id.Kind.Unhurried() {
+		return false
+	}
+	validator := t.duties[0].Validator
+	isAhead := func(other *task) bool {
+		if other.id.Kind != t.id.Kind || len(other.duties) == 0 || other.duties[0].Validator != validator {
+			return false
+		}
+		set := other.partialSets[validator]
+		return set == nil || set.answeredAt.IsZero() && set.err == nil
+	}
+	ahead := slices.ContainsFunc(e.slot.tasks[:max(0, slices.Index(e.slot.tasks, t))], isAhead)
+	return ahead && !e.awaited(t.pace.due.Add(-t.pace.due.Sub(t.pace.opens)/4))
+}
+
+// offer sends our coin shares for the present message, for each validator that has sent none yet.
+func (s *leafScheme) offer(e *Engine, t *task) {
+	var shares []wire.CoinShare
+	for _, d := range t.duties {
+		v, toss := e.validatorOf(d), s.tossOf(d.Validator, s.root)
+		if toss.offered != nil {
+			continue
+		}
+		toss.offered, toss.err = e.Guard.Leaves(v, d.Slot, d.Kind, xmss.Pad(s.root))
+		for _, number := range toss.offered {
+			if share := e.ownCoinShare(v, s.root, toss.leaf(number)); share != nil {
+				shares = append(shares, wire.CoinShare{Validator: d.Validator, Leaf: number, Share: xmss.Value(share)})
+			}
+		}
+	}
+	for chunk := range slices.Chunk(shares, wire.MaxItems) {
+		e.broadcast(t.committee.Members, &wire.Coins{Instance: t.id, Root: s.root, Shares: chunk})
+	}
+}
+
+func (e *Engine) ownCoinShare(v *cluster.Validator, root duty.Root, leaf *leafState) []byte {
+	own := &leaf.coins[v.Izar.SeatOf(e.Self)]
+	if *own == nil {
+		*own = e.LeafKeys.CoinShare(v, leaf.number, xmss.Pad(root))
+	}
+	return *own
+}
+
+// admits reports whether a member may name one more signing root.
+func (s *leafScheme) admits(from cluster.OperatorID, root duty.Root) bool {
+	if roots := s.heardOf[from]; !slices.Contains(roots, root) && len(roots) < mostTosses {
+		s.heardOf[from] = append(roots, root)
+	}
+	return slices.Contains(s.heardOf[from], root)
+}
+
+// dutyOf returns a validator's duty in a task. The generation is nil if it has none, or we lack its leanXMSS key.
+func (e *Engine) dutyOf(t *task, validator duty.ValidatorIndex) (duty.Duty, *cluster.Validator) {
+	for _, d := range t.duties {
+		if d.Validator == validator && e.validatorOf(d).Izar != nil {
+			return d, e.validatorOf(d)
+		}
+	}
+	return duty.Duty{}, nil
+}
+
+// hearCoins takes a member's coin shares. Only its first for each leaf counts, and for no more leaves than a lane has.
+func (s *leafScheme) hearCoins(e *Engine, t *task, from cluster.OperatorID, frame *wire.Coins) {
+	if len(frame.Shares) == 0 || !s.admits(from, frame.Root) {
+		return
+	}
+	for _, share := range frame.Shares {
+		d, v := e.dutyOf(t, share.Validator)
+		if v == nil {
+			continue
+		}
+		seat, toss := v.Izar.SeatOf(from), s.tossOf(d.Validator, frame.Root)
+		if toss.count(func(leaf *leafState) bool { return leaf.coins[seat] != nil }) >= txmss.LanePeriods {
+			continue
+		}
+		toss.senders = toss.senders.with(int(seat))
+		if leaf := toss.leaf(share.Leaf); leaf.coins[seat] == nil {
+			leaf.coins[seat] = share.Share[:]
+			e.ownCoinShare(v, frame.Root, leaf)
+			leaf.hasCoin = leaf.hasCoin || leaf.coins.HaveCoin()
+			s.collect(e, t, d, leaf, frame.Root)
+		}
+	}
+}
+
+func (t *toss) count(counts func(*leafState) bool) (leaves int) {
+	for _, leaf := range t.leaves {
+		if counts(leaf) {
+			leaves++
+		}
+	}
+	return leaves
+}
+
+// choose takes the newest of our leaves that has a coin, and has it ground.
+func (s *leafScheme) choose(e *Engine, t *task, d duty.Duty) {
+	toss := s.tossOf(d.Validator, s.root)
+	if toss.chosen != nil {
+		return
+	}
+	newerMayFollow := false
+	for _, number := range toss.offered {
+		leaf := toss.leaf(number)
+		if !leaf.hasCoin {
+			unheard := txmss.Members - 1 - toss.senders.size()
+			newerMayFollow = newerMayFollow || unheard > 0 && leaf.coins.Count()+unheard >= txmss.Threshold
+			continue
+		}
+		if toss.chooseFrom.IsZero() {
+			toss.chooseFrom = e.now.Wall.Add(min(leafGraces*e.Chain.Span(duty.Grace), t.timeLeft()/4))
+		}
+		if !newerMayFollow || e.awaited(toss.chooseFrom) {
+			toss.chosen = leaf
+			e.grind(d, s.root, leaf)
+		}
+		return
+	}
+}
+
+func (s *leafScheme) request(t *task, set *partialSet, d duty.Duty) (_ slashing.SignRequest, ready bool) {
+	if s.message != t.message {
+		return slashing.SignRequest{}, false
+	}
+	toss := s.tossOf(d.Validator, s.root)
+	set.err = toss.err
+	if toss.chosen == nil || toss.chosen.opening == nil {
+		return slashing.SignRequest{}, false
+	}
+	return slashing.SignRequest{Duty: d, Message: t.message, Opening: toss.chosen.opening}, true
+}
+
+// Grind is the work of finding a leaf's randomizer, and of reading its part of the table. It runs beside the loop.
+type Grind struct {
+	Duty duty.Duty
+
+	keys      slashing.LeafKeys
+	validator *cluster.Validator
+	root      duty.Root
+	leaf      uint32
+	coins     txmss.Shares
+}
+
+// Ground answers a Grind.
+type Ground struct {
+	job     Grind
+	opening *slashing.Opening
+	err     error
+}
+
+func (Grind) isAction() {}
+func (Ground) isEvent() {}
+
+// Run does the work. It may be called anywhere.
+func (g Grind) Run() Ground {
+	opening, err := g.keys.Open(g.validator, g.leaf, xmss.Pad(g.root), &g.coins)
+	return Ground{g, opening, err}
+}
+
+func (e *Engine) grind(d duty.Duty, root duty.Root, leaf *leafState) {
+	if !leaf.grinding {
+		leaf.grinding = true
+		e.do(Grind{d, e.LeafKeys, e.validatorOf(d), root, leaf.number, leaf.coins})
+	}
+}
+
+func (e *Engine) onGround(answer Ground) {
+	job := answer.job
+	t, _ := e.partialSetOf(job.Duty)
+	if t == nil {
+		return
+	}
+	s, hashBased := t.scheme.(*leafScheme)
+	if !hashBased {
+		return
+	}
+	toss := s.tossOf(job.Duty.Validator, job.root)
+	leaf := toss.leaf(job.leaf)
+	leaf.opening = answer.opening
+	if answer.err != nil {
+		toss.err = answer.err
+	}
+	e.advance(t)
+	s.collect(e, t, job.Duty, leaf, job.root)
+}
