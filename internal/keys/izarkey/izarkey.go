@@ -31,6 +31,8 @@ type Certificate struct {
 	VRFFrom    uint64               `codec:"5,vrf_first_slot"`
 	VRFSlots   uint64               `codec:"6,vrf_slots"`
 	Signatures []manifest.Signature `codec:"7,signatures,unsigned"` // by seat
+	// Generation is that of the BLS sharing whose members made the key. The log says who has had each seat since.
+	Generation uint32 `codec:"8,generation"`
 }
 
 // Digest returns what the members sign.
@@ -97,6 +99,9 @@ func NewHolding(c Certificate, generation uint32, secrets txmss.Secrets, seed vr
 	)
 	if err != nil {
 		return nil, err
+	}
+	if generation != c.Generation {
+		return nil, fmt.Errorf("the leanXMSS certificate is of generation %d, not %d", c.Generation, generation)
 	}
 	first := Seating{Generation: generation, Coins: secrets.Coins, Veils: secrets.Veils}
 	for _, identity := range c.Charter.Identities {

@@ -23,7 +23,7 @@ func TestSampleCertificate(t *testing.T) {
 	charter.KeyNames[txmss.VeilKeys][8][0] = 7
 	samples.Check(t, CertificateFormat, Certificate{
 		Charter: charter, Toss: txmss.Key{8}, Key: xmss.PublicKey{9}, Table: manifest.Digest{10},
-		VRFFrom: 11, VRFSlots: 12, Signatures: []manifest.Signature{{13}, {14}},
+		VRFFrom: 11, VRFSlots: 12, Generation: 15, Signatures: []manifest.Signature{{13}, {14}},
 	})
 }
 
