@@ -32,6 +32,9 @@ const (
 	WrongSource       // its third part
 	UnrevealedPayload // under 99% of the self-built envelopes came in time
 	LostFees          // the pool earned much less than its honest members were offered
+	ReusedLeaf        // two uses of one leanXMSS leaf could each reach a threshold
+	WrongLeaf         // a partial at a leaf that is not its duty's, or that an earlier process may have used
+	ExitedStake       // Izar exited a validator whose stake no consolidation had moved
 )
 
 func (r Rule) String() string {
@@ -40,6 +43,7 @@ func (r Rule) String() string {
 		WrongHead: "Wrong head", KeysAndRecord: "Keys and record", UnsyncedRelease: "Unsynced release", Crash: "Crash",
 		WrongBlock: "Wrong block", BlindSigning: "Blind signing", Overlap: "Overlap", WrongTarget: "Wrong target",
 		WrongSource: "Wrong source", UnrevealedPayload: "Unrevealed payload", LostFees: "Lost fees",
+		ReusedLeaf: "Reused leaf", WrongLeaf: "Wrong leaf", ExitedStake: "Exited stake",
 	}[r]
 }
 
@@ -81,6 +85,7 @@ func Judge(dir string) (*Result, error) {
 	r.checkUnknownFork()
 	r.verifySignatures()
 	r.checkKeys()
+	r.checkCrossings()
 	r.checkDutiesOwed()
 	r.checkAgainstScenario()
 	for _, v := range r.validators {
@@ -99,6 +104,7 @@ func Judge(dir string) (*Result, error) {
 	r.judgeDuties()
 	r.judgeExtras()
 	r.judgeGloas()
+	r.checkLeaves()
 	for _, crash := range r.launcher.Crashes {
 		r.find(Crash, "%s", crash)
 	}

@@ -90,14 +90,14 @@ func (r *run) checkAttestersOwed(epoch duty.Epoch, attestations map[duty.Validat
 		return f.Do == scenario.Reshuffle && r.cluster.StartMS(first-1) <= f.FromMS && f.FromMS < r.cluster.StartMS(end)
 	})
 	if whole := end == r.chain.FirstSlot(epoch+1); whole && !redrawn {
-		for _, v := range r.validators {
+		for _, v := range r.owing(first) {
 			if attestations[v.Index] == 0 {
 				r.find(KeysAndRecord, "The record lacks the attestation that validator %d owed in slots %d to %d.", v.Index, first, end-1)
 			}
 		}
 		return
 	}
-	have, owed := 0, len(r.validators)/r.cluster.SlotsPerEpoch*int(end-first)
+	have, owed := 0, len(r.owing(first))/r.cluster.SlotsPerEpoch*int(end-first)
 	for _, n := range attestations {
 		have += n
 	}

@@ -37,6 +37,8 @@ type outcomes struct {
 	tally
 	possible, proposals, eligibleProposals group
 
+	izar izarOutcomes
+
 	busiest     uint32 // the operator with the most seats
 	withBusiest group
 
@@ -69,6 +71,7 @@ func (r *run) judgeDuties() {
 	r.checkLiveness("eligible duties", o.eligible)
 	r.checkLiveness("stressed duties", o.stressed)
 	r.checkLiveness("eligible proposals", o.eligibleProposals)
+	r.judgeIzarDuties(&o.izar)
 	if first := o.firstWrongHead; 100*o.wrongHeads > o.heads {
 		r.find(WrongHead, "%d of the %d attestations that untroubled committees landed "+
 			"name another head than the canonical one, first validator %d's (operators %v) in slot %d.",
@@ -103,6 +106,9 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty) {
 	r.result.Outcomes = append(r.result.Outcomes, outcome)
 	r.countLiarsDuty(owing.Operators, r.cluster.StartMS(d.Slot), landed != nil)
 
+	if r.network.UnderIzar(d.Slot) {
+		o.izar.add(d.Kind, class, latency)
+	}
 	o.possible.addIf(class.Possible, latency)
 	o.add(eligible, stressed, latency)
 	o.withBusiest.addIf(eligible && slices.Contains(owing.Operators, o.busiest), latency)

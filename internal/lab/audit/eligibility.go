@@ -34,6 +34,8 @@ func (t *Timeline) classify(d record.Duty, members []uint32, conditions []condit
 		if t.attested[d.Validator] = t.chain.EpochOf(d.Slot); ever && last == t.chain.EpochOf(d.Slot) {
 			return Class{Excuse: AskedTwice}
 		}
+	} else {
+		conditions = t.forLanes(d.Validator, members, conditions, d.Slot)
 	}
 	switch f := tolerance(members); {
 	case count(conditions, faulty) > f:

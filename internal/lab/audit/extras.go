@@ -44,6 +44,7 @@ type extras struct {
 	committees []record.Committee // in order of slot
 	proofs     map[extraDuty]tbls.Signature
 	arrivals   []arrival
+	xmssExtras []ethspec.Extra            // refused ones too
 	blocks     map[duty.Root]record.Block // the best that each header came with
 
 	// What verifyExtras found valid.
@@ -78,10 +79,14 @@ func (r *run) loadExtras(dir string) (err error) {
 			r.proofs[extraDuty{committeeID{s.Kind, s.Slot, s.Committee}, s.Validator}] = s.Proof
 		}),
 		record.Extras.Each(dir, func(line record.Extra) {
-			if e, err := r.network.Read(line.Kind, line.Signed); err == nil && line.Flaw == "" {
-				if e.Kind == ethspec.BuilderAuth {
-					e.Validator = proposers[e.Slot]
-				}
+			e, err := r.network.Read(line.Kind, line.Signed)
+			if e.Kind == ethspec.BuilderAuth {
+				e.Validator = proposers[e.Slot]
+			}
+			if e.XMSSSignature != nil {
+				r.xmssExtras = append(r.xmssExtras, e)
+			}
+			if err == nil && line.Flaw == "" {
 				r.arrivals = append(r.arrivals, arrival{e, line.AtMS, line.Subscribed})
 			}
 		}),
@@ -112,7 +117,9 @@ func (r *run) verifyExtras() {
 	slices.SortStableFunc(r.arrivals, func(a, b arrival) int { return cmp.Compare(a.atMS, b.atMS) })
 	claims, sums := make([][]ethspec.Claim, len(r.arrivals)), ethspec.SumClaims{}
 	for i, a := range r.arrivals {
-		claims[i] = []ethspec.Claim{{Key: cmp.Or(a.Key, r.keyOf(a.Validator)), Root: a.Root, Signature: a.Signature}}
+		keys := r.byIndex[a.Validator].keys()
+		keys.BLS = cmp.Or(a.Key, keys.BLS)
+		claims[i] = []ethspec.Claim{r.network.ClaimOf(a.Extra, keys)}
 		if c := committees[a.task().committeeID]; a.Kind == ethspec.Aggregate || a.Kind == ethspec.Contribution {
 			claims[i] = append(claims[i], selection(a.task(), a.Proof), sums.Of(a.Extra, c.Members, r.keyOf))
 		}
@@ -301,7 +308,7 @@ func (r *run) checkCommitteesOwed() {
 			r.find(KeysAndRecord, "The record lacks validator %d's committee in slot %d.", d.Validator, d.Slot)
 		}
 	}
-	for s := r.cluster.FirstSlot; s < r.endOfDuties(); s++ {
+	for s := r.cluster.FirstSlot; s < r.endOfDuties() && !r.network.UnderIzar(s); s++ {
 		if syncPositions[s] < r.scenario.SyncCommittee {
 			r.find(KeysAndRecord, "The record has %d of the %d positions in the sync committee of slot %d.", syncPositions[s], r.scenario.SyncCommittee, s)
 		}

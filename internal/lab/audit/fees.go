@@ -104,6 +104,10 @@ func (r *run) ableBefore(v *validator, s duty.Slot) bool {
 	if s == r.cluster.FirstSlot {
 		return false
 	}
+	// Izar's first epoch has no preferences.
+	if r.network.UnderIzar(s) && !r.network.UnderIzar(s-duty.Slot(r.cluster.SlotsPerEpoch)) {
+		return false
+	}
 	// Electra names no proposers of the next epoch.
 	if skipsFulu := r.scenario.GloasEpoch != nil && *r.scenario.GloasEpoch == r.scenario.FuluEpoch; skipsFulu && !r.network.UnderGloas(s-1) {
 		return false
@@ -112,7 +116,8 @@ func (r *run) ableBefore(v *validator, s duty.Slot) bool {
 	redrawn := slices.ContainsFunc(r.faults[theChain], func(f scenario.Fault) bool {
 		return f.Do == scenario.Reshuffle && r.cluster.StartMS(s-2) <= f.FromMS && f.FromMS <= r.cluster.DueMS(s)
 	})
-	return !redrawn && troubled(r.conditions(owing.Operators, s-1)) <= tolerance(owing.Operators)
+	conditions := r.forLanes(v.Index, owing.Operators, r.conditions(owing.Operators, s-1), s-1)
+	return !redrawn && troubled(conditions) <= tolerance(owing.Operators)
 }
 
 func (r *run) judgePreferences(sofar *tally, v *validator, s duty.Slot, eligible, stressed bool) {
@@ -134,7 +139,7 @@ func (r *run) judgePreferences(sofar *tally, v *validator, s duty.Slot, eligible
 // judgeAuths wants each listed builder to have had a valid auth while the proposal could still be made.
 func (r *run) judgeAuths(sofar *tally, v *validator, s duty.Slot, eligible, stressed bool) {
 	auths := r.preparations[extraDuty{committeeID{ethspec.BuilderAuth, s, 0}, v.Index}]
-	for b := range builders.Builder(r.scenario.BuildersListed()) {
+	for b := range builders.Builder(r.scenario.BuildersAsked(int(s - r.cluster.FirstSlot))) {
 		latency := int64(never)
 		inTime := func(a arrival) bool {
 			return b.Answers(a.BuilderURL) && a.atMS <= r.cluster.DutyDueMS(record.Proposal, s)
@@ -152,7 +157,7 @@ func (r *run) revealed(v *validator, s duty.Slot, block duty.Root) (first *recor
 		if e.Flaw != "" || first != nil && first.AtMS <= e.AtMS {
 			continue
 		}
-		if (ethspec.Claim{Key: v.PublicKey, Root: r.network.Envelope(s, e.Root), Signature: e.Signature}).True() {
+		if r.network.ClaimIn(s, v.keys(), r.network.Envelope(s, e.Root), e.Signature).True() {
 			first = &e
 		}
 	}

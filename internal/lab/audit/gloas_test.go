@@ -10,7 +10,6 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/builders"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
@@ -81,7 +80,7 @@ func (f *fixture) addGloas() {
 			root := duty.Root{3, byte(s)}
 			f.envelopes = append(f.envelopes, record.Envelope{
 				AtMS: at(s, 400), Block: proposed.Root, Root: root, FeeRecipient: recipient, Gwei: offerGwei,
-				Signature: tbls.Signature(f.signIn(0, ethspec.BeaconBuilder, root)),
+				Signature: new(f.signIn(0, ethspec.BeaconBuilder, root))[:],
 			})
 		}
 		f.blocks = append(f.blocks, proposed)

@@ -29,14 +29,16 @@ type run struct {
 	byIndex    map[duty.ValidatorIndex]*validator
 	duties     []record.Duty // in order of slot, without repeats
 	looks      map[uint32][]storeLook
+	crossings  []record.Crossing
 	result     *Result
 }
 
 // validator gathers all that was signed in one validator's name.
 type validator struct {
 	record.Validator // as the run began
-	generations      []*generation
-	policies         []record.Policy // by epoch; the first is from epoch 0
+	izarValidator
+	generations []*generation
+	policies    []record.Policy // by epoch; the first is from epoch 0
 
 	mu     sync.Mutex
 	claims map[claim][]sighting // as read, unchecked
@@ -95,7 +97,7 @@ func load(dir string) (*run, error) {
 		return nil, err
 	}
 	return r, errors.Join(
-		r.loadDuties(dir), optional(r.loadStores(dir)), r.loadSignatures(dir), r.loadExtras(dir), r.loadGloas(dir),
+		r.loadDuties(dir), optional(r.loadStores(dir)), r.loadSignatures(dir), r.loadExtras(dir), r.loadGloas(dir), r.loadIzar(dir),
 	)
 }
 

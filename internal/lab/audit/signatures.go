@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
@@ -81,7 +82,10 @@ func (v *validator) add(c claim, r sighting) {
 // verifySignatures turns each validator's claims into its valid submissions and partials.
 func (r *run) verifySignatures() {
 	candidates := make([][]*signed, len(r.validators))
-	fanout.Cores(len(candidates), func(i int) { candidates[i] = r.validators[i].candidates() })
+	fanout.Cores(len(candidates), func(i int) {
+		r.verifyUnderIzar(r.validators[i])
+		candidates[i] = r.validators[i].candidates()
+	})
 	byMessage := map[duty.Message][]*signed{}
 	for _, s := range slices.Concat(candidates...) {
 		byMessage[s.message] = append(byMessage[s.message], s)
@@ -100,7 +104,39 @@ func (r *run) verifySignatures() {
 				v.partials = append(v.partials, s)
 			}
 		}
+		slices.SortStableFunc(v.submissions, byArrival)
+		slices.SortStableFunc(v.partials, byArrival)
 	}
+}
+
+// verifyUnderIzar takes a validator's leanXMSS claims out of the rest. A partial cannot be verified alone, so an honest
+// member's counts as valid.
+func (r *run) verifyUnderIzar(v *validator) {
+	for c, receipts := range v.claims {
+		slot := ethspec.SlotOf(c.message)
+		if c.message == nil || !r.network.UnderIzar(slot) {
+			continue
+		}
+		delete(v.claims, c)
+		slices.SortFunc(receipts, byTime)
+		s := &signed{claim: c, receipts: receipts, generation: r.generationIn(v, slot), valid: true}
+		if c.from == theChain {
+			if r.network.ClaimIn(slot, v.keys(), r.network.Slashable(c.message), []byte(c.signature)).True() {
+				v.submissions = append(v.submissions, s)
+			}
+			continue
+		}
+		if seats := func(t *generation) bool { return slices.Contains(t.Operators, c.from) }; !seats(s.generation) {
+			s.generation = v.generations[slices.IndexFunc(v.generations, seats)]
+		}
+		v.partials = append(v.partials, s)
+	}
+}
+
+func byTime(a, b sighting) int { return cmp.Or(cmp.Compare(a.atMS, b.atMS), cmp.Compare(a.by, b.by)) }
+
+func byArrival(a, b *signed) int {
+	return cmp.Or(cmp.Compare(a.firstMS(), b.firstMS()), cmp.Compare(a.from, b.from), cmp.Compare(a.signature, b.signature))
 }
 
 // candidates returns the claims worth checking, once each, with compressed signatures, in order of first arrival.
@@ -121,7 +157,7 @@ func (v *validator) candidates() []*signed {
 	v.claims = nil
 	var all []*signed
 	for c, receipts := range merged {
-		slices.SortFunc(receipts, func(a, b sighting) int { return cmp.Or(cmp.Compare(a.atMS, b.atMS), cmp.Compare(a.by, b.by)) })
+		slices.SortFunc(receipts, byTime)
 		if c.from == theChain {
 			all = append(all, &signed{claim: c, key: v.PublicKey, receipts: receipts})
 		}
@@ -131,9 +167,7 @@ func (v *validator) candidates() []*signed {
 			}
 		}
 	}
-	slices.SortFunc(all, func(a, b *signed) int {
-		return cmp.Or(cmp.Compare(a.firstMS(), b.firstMS()), cmp.Compare(a.from, b.from), cmp.Compare(a.signature, b.signature))
-	})
+	slices.SortFunc(all, byArrival)
 	return all
 }
 

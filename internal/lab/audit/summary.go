@@ -49,6 +49,9 @@ func (r *Result) Summary() string {
 		missed += g.PayloadAttestations.Eligible - g.PayloadAttestations.LandedEligible
 		missed += g.Envelopes.Eligible - g.Envelopes.LandedEligible
 	}
+	if report.Izar != nil {
+		lines = append(lines, izarLines(report.Izar)...)
+	}
 	say("Heads       %d of %d eligible attestations landed with the right head; plain clients would have had %.1f",
 		report.RightHead, report.HeadVotes, report.PlainRightHead)
 	say("  stressed  %d of the %d that landed", report.StressedRightHeads, report.LandedStressedAttestations)

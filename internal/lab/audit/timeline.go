@@ -27,6 +27,7 @@ type Timeline struct {
 	imported    map[nodeSlot]int64      // when each node imported each of those
 
 	attested map[duty.ValidatorIndex]duty.Epoch // of each validator's latest attestation that was classified
+	anchors  map[duty.ValidatorIndex]duty.Epoch // of the leanXMSS keys
 }
 
 // absence is a kill, a pause or a faulty clock. Unless the absence was short, the operator then has to catch up.

@@ -15,6 +15,9 @@ import (
 
 // RequestsRoot returns what a slot's bid says of a draft's execution requests.
 func RequestsRoot(n ethspec.Network, s duty.Slot, draft *gloas.ExecutionRequests) phase0.Root {
+	if n.UnderIzar(s) {
+		return phase0.Root(ethspec.IzarRequestsRoot(izarRequests(draft)))
+	}
 	if n.UnderHeze(s) {
 		return phase0.Root(ethspec.HezeRequestsRoot(hezeRequests(draft)))
 	}

@@ -16,9 +16,10 @@ const Lookahead = 2
 type activeSet struct {
 	founders int // the plan's validators, which are active from genesis
 
-	mu     sync.RWMutex
-	joined []duty.Epoch // of the others, by index: it never falls
-	exits  map[duty.ValidatorIndex]duty.Epoch
+	mu      sync.RWMutex
+	joined  []duty.Epoch // of the others, by index: it never falls
+	exits   map[duty.ValidatorIndex]duty.Epoch
+	crossed []duty.ValidatorIndex // those that Izar keeps; nil until its upgrade
 }
 
 func (r *activeSet) join(from duty.Epoch) {
@@ -62,4 +63,30 @@ func (r *activeSet) activeEpochs(v duty.ValidatorIndex) (activation, exit duty.E
 func (r *activeSet) hasLeft(v duty.ValidatorIndex, e duty.Epoch) bool {
 	_, exit := r.activeEpochs(v)
 	return exit <= e
+}
+
+// leaveBy sets a validator's exit epoch, unless the validator has an earlier one.
+func (r *activeSet) leaveBy(v duty.ValidatorIndex, e duty.Epoch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if exit, leaving := r.exits[v]; !leaving || exit > e {
+		r.exits[v] = e
+	}
+}
+
+func (r *activeSet) keepOnly(crossed []duty.ValidatorIndex) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.crossed = crossed
+}
+
+// inTurn counts round the validators that Izar keeps or, before its upgrade, round all that an epoch has.
+func (r *activeSet) inTurn(turn int, e duty.Epoch) (_ duty.ValidatorIndex, found bool) {
+	all := r.activated(e)
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if len(r.crossed) > 0 {
+		return r.crossed[turn%len(r.crossed)], true
+	}
+	return duty.ValidatorIndex(turn % all), r.crossed == nil
 }

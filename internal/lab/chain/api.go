@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
 const maxRequest = 64 << 20
@@ -39,12 +39,14 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 		"GET /eth/v1/beacon/states/{state}/committees":           s.beaconCommittee,
 		"GET /eth/v1/beacon/states/{state}/sync_committees":      s.syncCommittee,
 		"GET /eth/v1/beacon/states/{state}/pending_deposits":     s.pendingDeposits,
+		"GET /eth/v2/debug/beacon/states/{state}":                s.debugState,
+		"GET /eth/v1/beacon/states/{state}/fork":                 s.stateFork,
 		"GET /eth/v1/beacon/states/{state}/validators":           s.validators,
 		"POST /eth/v1/beacon/states/{state}/validators":          s.validators,
 		"GET /eth/v1/beacon/states/{state}/validators/{id}":      s.validator,
 		"POST /eth/v1/validator/liveness/{epoch}":                s.liveness,
 		"POST /eth/v1/beacon/rewards/attestations/{epoch}":       s.attestationRewards,
-		"POST /eth/v1/beacon/pool/voluntary_exits":               s.submitExit,
+		"POST /eth/v1/beacon/pool/voluntary_exits":               s.untilIzar(s.submitExit),
 		"POST /eth/v1/validator/prepare_beacon_proposer":         s.untilGloas(s.prepareProposers),
 		"GET /eth/v1/events":                                     s.events,
 		"POST /eth/v1/validator/duties/attester/{epoch}":         s.attesterDuties,
@@ -55,16 +57,19 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 		"POST /eth/v2/beacon/blinded_blocks":                     s.repeatable(s.submitBlindedBlock, blockAgain),
 		"POST /eth/v1/validator/register_validator":              s.untilGloas(s.submitExtras(ethspec.Registration)),
 		"POST /eth/v1/validator/beacon_committee_subscriptions":  s.subscribeAttesters,
-		"GET /eth/v2/validator/aggregate_attestation":            s.aggregate,
+		"GET /eth/v2/validator/aggregate_attestation":            s.untilIzar(s.aggregate),
 		"POST /eth/v2/validator/aggregate_and_proofs":            s.submitExtras(ethspec.Aggregate),
-		"POST /eth/v1/validator/duties/sync/{epoch}":             s.syncDuties,
+		"POST /eth/v1/validator/duties/sync/{epoch}":             s.untilIzar(s.syncDuties),
 		"POST /eth/v1/validator/sync_committee_subscriptions":    s.subscribeSyncMembers,
 		"GET /eth/v1/beacon/blocks/{block}/root":                 blockRoot,
 		"GET /eth/v1/beacon/headers/{block}":                     blockHeader,
 		"POST /eth/v1/beacon/pool/sync_committees":               s.submitExtras(ethspec.SyncMessage),
-		"GET /eth/v1/validator/sync_committee_contribution":      s.contribution,
+		"GET /eth/v1/validator/sync_committee_contribution":      s.untilIzar(s.contribution),
 		"POST /eth/v1/validator/contribution_and_proofs":         s.submitExtras(ethspec.Contribution),
 		"POST /eth/v2/beacon/blocks":                             s.repeatable(s.submitBlock, blockAgain),
+
+		"GET /eth/v1/beacon/states/{state}/pending_partial_withdrawals": s.pendingWithdrawals,
+		"GET /eth/v1/beacon/states/{state}/pending_consolidations":      s.pendingConsolidations,
 	}
 }
 
@@ -98,6 +103,9 @@ func (s *server) node(serve func(*call) error) handler {
 		view, err := s.whenUp(r.Context(), uint32(operator), s.now())
 		if err != nil {
 			return err
+		}
+		if s.Plan.HasIzar() {
+			s.catchUp()
 		}
 		return serve(&call{w, r, body, view})
 	}
@@ -171,7 +179,7 @@ func (s *server) countBait(bait bool) {
 }
 
 type proposerDuty struct {
-	PublicKey tbls.PublicKey      `json:"pubkey"`
+	PublicKey record.Hex          `json:"pubkey"`
 	Validator duty.ValidatorIndex `json:"validator_index,string"`
 	Slot      duty.Slot           `json:"slot,string"`
 }
@@ -219,7 +227,7 @@ func (s *server) describeDuties(duties []duty.Duty) []proposerDuty {
 }
 
 func (s *server) proposerDuty(d duty.Duty) proposerDuty {
-	return proposerDuty{s.registry.key(d.Validator), d.Validator, d.Slot}
+	return proposerDuty{s.keyIn(s.world.epochOf(d.Slot), d.Validator), d.Validator, d.Slot}
 }
 
 func (c *call) sendDuties(kind duty.Kind, e duty.Epoch, data any) error {

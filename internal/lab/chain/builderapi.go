@@ -1,15 +1,14 @@
 package chain
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"net/http"
 
-	"github.com/attestantio/go-eth2-client/spec/gloas"
-
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
 // noDebts answers for what the builders owe. Ours pay at once.
@@ -25,7 +24,7 @@ func (s *server) noDebts(c *call) error {
 
 // builderPreferences is what a proposer tells one builder.
 type builderPreferences struct {
-	Proposer tbls.PublicKey  `json:"proposer_pubkey"`
+	Proposer record.Hex      `json:"proposer_pubkey"`
 	URL      string          `json:"url"`
 	Auth     json.RawMessage `json:"auth"`
 	Cap      *uint64         `json:"max_execution_payment,string"`
@@ -63,10 +62,10 @@ func (s *server) builderPreferencesFlaw(view View, entry builderPreferences) str
 		return "it has no max_execution_payment"
 	case auth.Slot < view.slot:
 		return "its slot is past"
-	case !ours || s.registry.key(proposal.Validator) != entry.Proposer:
+	case !ours || !bytes.Equal(s.keyIn(s.world.epochOf(auth.Slot), proposal.Validator), entry.Proposer):
 		return "that key does not propose in that slot"
 	}
 	q := duty.Query{Slot: auth.Slot, Proposer: proposal.Validator}
-	_, flaw := s.askBuilder(&gloas.BuilderEntry{URL: []byte(entry.URL)}, auth, q)
+	_, flaw := s.askBuilder(entry.URL, auth, q)
 	return flaw
 }

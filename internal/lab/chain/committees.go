@@ -12,7 +12,7 @@ import (
 // Committees returns a slot's sync subnets and payload committee, if they hold our validators.
 // If the scenario has aggregation, it returns the slot's beacon committees too.
 func (w *World) Committees(s duty.Slot) []record.Committee {
-	if !w.owes(s) {
+	if !w.owes(s) || w.underIzar(s) { // Izar keeps only the payload votes, for which our keys have no leaves
 		return nil
 	}
 	var committees []record.Committee
@@ -43,7 +43,7 @@ func (w *World) syncPeriod() duty.Epoch { return duty.Epoch(cmp.Or(w.plan.SyncPe
 func (w *World) syncCommittee(e duty.Epoch) (members []ethspec.Member) {
 	period := e / w.syncPeriod()
 	n := w.active.activated((max(period, 1) - 1) * w.syncPeriod())
-	if n == 0 || w.plan.SyncCommittee == 0 {
+	if n == 0 || w.plan.SyncCommittee == 0 || e >= w.IzarEpoch() {
 		return nil
 	}
 	random := w.random("sync committee", uint64(period))

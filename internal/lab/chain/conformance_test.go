@@ -99,6 +99,10 @@ func tryEverything(t *testing.T) (trials []trial) {
 	try(200, []object{}, "POST /eth/v1/validator/register_validator")
 
 	try(400, object{"message": object{"epoch": "1", "validator_index": "1"}, "signature": reveal}, "POST /eth/v1/beacon/pool/voluntary_exits")
+	try(200, nil, "GET /eth/v1/beacon/states/head/fork")
+	try(200, nil, "GET /eth/v1/beacon/states/head/pending_consolidations")
+	try(200, nil, "GET /eth/v1/beacon/states/head/pending_partial_withdrawals")
+	try(406, nil, "GET /eth/v2/debug/beacon/states/head")
 	try(400, nil, "GET /eth/v1/validator/attestation_data?slot=x")
 	try(404, nil, "GET /eth/v1/beacon/states/head/validators/99")
 	try(404, nil, "GET /eth/v1/beacon/headers/99999")

@@ -10,7 +10,6 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/builders"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
@@ -34,14 +33,18 @@ func (s *server) submitGloasBlock(c *call) error {
 	if err != nil {
 		return badRequest(err)
 	}
-	b := signed.Message
+	b := signed.BeaconBlock
 	bid := b.Body.SignedExecutionPayloadBid.Message
 	details := record.Block{
 		FeeRecipient: duty.Address(bid.FeeRecipient),
 		Graffiti:     b.Body.Graffiti,
 		Blobs:        len(bid.BlobKZGCommitments),
 		Bid:          s.describeBid(bid),
-		Flaw:         s.world.bidFlaw(s.network, b),
+		Flaw:         s.world.bidFlaw(s.network, b, signed.bidSignature),
+	}
+	proposer := s.registry.account(duty.ValidatorIndex(b.ProposerIndex))
+	if signed.reveal != nil && !signed.reveal.Verify(proposer.vrfRoot, uint64(b.Slot)) {
+		details.Flaw = "its RANDAO reveal is not its proposer's"
 	}
 	outline := phase0.BeaconBlockHeader{
 		Slot:          b.Slot,
@@ -49,7 +52,7 @@ func (s *server) submitGloasBlock(c *call) error {
 		ParentRoot:    b.ParentRoot,
 		StateRoot:     b.StateRoot,
 	}
-	block := proposalOf(outline, signed.bodyRoot, signed.Signature, details)
+	block := proposalOf(outline, signed.bodyRoot, signed.signature, details)
 	if err := s.take(c, block); err != nil {
 		return err
 	}
@@ -120,7 +123,7 @@ func (s *server) submitEnvelope(c *call) error {
 		AtMS:         s.start.Add(c.view.at).UnixMilli(),
 		Block:        duty.Root(envelope.BeaconBlockRoot),
 		Root:         contents.root,
-		Signature:    tbls.Signature(contents.SignedExecutionPayloadEnvelope.Signature),
+		Signature:    contents.signature,
 		FeeRecipient: duty.Address(envelope.Payload.FeeRecipient),
 		Gwei:         s.proposals.worthOf(envelope.Payload),
 		Blobs:        len(contents.Blobs),
@@ -170,11 +173,7 @@ func (s *server) envelopeFlaw(
 	envelope := contents.SignedExecutionPayloadEnvelope.Message
 	payload := envelope.Payload
 	slot := b.header.Slot
-	signature := ethspec.Claim{
-		Key:       s.registry.key(b.header.Proposer),
-		Root:      s.network.Envelope(slot, line.Root),
-		Signature: line.Signature,
-	}
+	signature := s.network.ClaimIn(slot, s.registry.keys(b.header.Proposer), s.network.Envelope(slot, line.Root), line.Signature)
 	switch {
 	case envelope.BuilderIndex != ethspec.SelfBuild || b.bid.BuilderIndex != ethspec.SelfBuild:
 		return "it or its block is not self-built"

@@ -35,7 +35,7 @@ func (rec *recorder) judgeExtras(queue []extra) {
 	for i, e := range queue {
 		key := rec.registry.key(e.Validator)
 		if e.Kind != ethspec.Registration {
-			claims[i] = []ethspec.Claim{{Key: key, Root: e.Root, Signature: e.Signature}}
+			claims[i] = []ethspec.Claim{rec.network.ClaimOf(e.Extra, rec.registry.keys(e.Validator))}
 		}
 		if e.Kind == ethspec.Aggregate || e.Kind == ethspec.Contribution {
 			proof := ethspec.Claim{Key: key, Root: rec.network.Selection(e.Kind, e.Slot, e.Committee), Signature: e.Proof}

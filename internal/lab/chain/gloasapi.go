@@ -117,7 +117,7 @@ func (s *server) payloadAttestationData(c *call) error {
 
 // sendEncoded sends data as SSZ if the client asks for that, and else as JSON among some other fields.
 func (c *call) sendEncoded(data interface{ MarshalSSZ() ([]byte, error) }, fields object) error {
-	if !strings.HasPrefix(c.request.Header.Get("Accept"), contentSSZ) {
+	if !c.wantsSSZ() {
 		fields["data"] = data
 		return sendJSON(c, fields)
 	}
@@ -134,8 +134,8 @@ func (c *call) namesFork(name string) bool {
 
 // checkGloasHeader passes a request that names Gloas or a later fork. Its slot must still be held against that fork.
 func (c *call) checkGloasHeader() error {
-	if !c.namesFork(ethspec.Gloas) && !c.namesFork(ethspec.Heze) {
-		return badRequest(fmt.Errorf("%s must be %s or %s", versionHeader, ethspec.Gloas, ethspec.Heze))
+	if !c.namesFork(ethspec.Gloas) && !c.namesFork(ethspec.Heze) && !c.namesFork(ethspec.Izar) {
+		return badRequest(fmt.Errorf("%s must be %s, %s or %s", versionHeader, ethspec.Gloas, ethspec.Heze, ethspec.Izar))
 	}
 	return nil
 }
@@ -176,6 +176,9 @@ func (s *server) submitList(kind ethspec.Kind) func(*call) error {
 }
 
 func (c *call) signedList(kind ethspec.Kind) (list []json.RawMessage, err error) {
+	if c.hasSSZ() && kind == ethspec.Preferences && c.namesFork(ethspec.Izar) {
+		return ethspec.IzarPreferencesFromSSZ(c.body)
+	}
 	if c.hasSSZ() {
 		return ethspec.ListFromSSZ(kind, c.body)
 	}
@@ -213,12 +216,13 @@ func (s *server) listBuilders(c *call) error {
 	data := []object{}
 	for b := range builders.Count {
 		index := fmt.Sprint(uint64(b))
-		named := slices.Contains(filter.IDs, index) || slices.Contains(filter.IDs, b.Key().String())
+		key := s.builderKey(b, c.view.slot)
+		named := slices.Contains(filter.IDs, index) || slices.Contains(filter.IDs, key)
 		if len(filter.IDs) > 0 && !named || len(filter.Statuses) > 0 && !slices.Contains(filter.Statuses, "active") {
 			continue
 		}
 		data = append(data, object{"index": index, "status": "active", "builder": object{
-			"pubkey":             b.Key(),
+			"pubkey":             key,
 			"version":            "0",
 			"execution_address":  duty.Address(builderAddress),
 			"balance":            fmt.Sprint(uint64(builders.BalanceGwei)),

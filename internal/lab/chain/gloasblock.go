@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"math/rand/v2"
 
 	"github.com/OffchainLabs/go-bitfield"
@@ -180,11 +181,9 @@ func noiseFrom(seed duty.Root) func(n int) []byte {
 }
 
 // bidFlaw returns why process_execution_payload_bid refuses a block, or "".
-func (w *World) bidFlaw(network ethspec.Network, b *gloas.BeaconBlock) string {
-	signed := b.Body.SignedExecutionPayloadBid
-	bid := signed.Message
+func (w *World) bidFlaw(network ethspec.Network, b *gloas.BeaconBlock, signature []byte) string {
+	bid, slot := b.Body.SignedExecutionPayloadBid.Message, duty.Slot(b.Slot)
 	parent := duty.Root(b.ParentRoot)
-	signature := tbls.Signature(signed.Signature)
 	builder := builders.Builder(bid.BuilderIndex)
 	switch {
 	case bid.Slot != b.Slot || bid.ParentBlockRoot != b.ParentRoot:
@@ -193,7 +192,7 @@ func (w *World) bidFlaw(network ethspec.Network, b *gloas.BeaconBlock) string {
 		return "its bid builds on an unknown execution block"
 	case duty.Root(bid.PrevRandao) != w.root("randao mix", uint64(b.Slot)):
 		return "its bid has another RANDAO mix"
-	case builder == ethspec.SelfBuild && (bid.Value != 0 || signature != ethspec.Infinity):
+	case builder == ethspec.SelfBuild && (bid.Value != 0 || !bytes.Equal(signature, network.NoSignature(slot))):
 		return "its bid is self-built, but has a value or a signature"
 	case builder == ethspec.SelfBuild:
 		return ""
@@ -201,7 +200,7 @@ func (w *World) bidFlaw(network ethspec.Network, b *gloas.BeaconBlock) string {
 		return "its bid is of no builder"
 	case bid.Value > builders.BalanceGwei:
 		return "its builder cannot cover its bid"
-	case !(ethspec.Claim{Key: builder.Key(), Root: network.Bid(bid), Signature: signature}).True():
+	case !network.ClaimIn(slot, ethspec.Keys{BLS: builder.Key(), XMSS: builder.XMSSKey()}, network.Bid(bid), signature).True():
 		return "its bid's signature is not that builder's"
 	}
 	return ""

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,7 +16,9 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
+	"github.com/splitkey/splitkey/internal/base/vrf"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/heze"
 	"github.com/splitkey/splitkey/internal/lab/builders"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -63,11 +66,13 @@ func (s *server) hearPreferences(view View, e ethspec.Extra) string {
 		return "the proposal's slot has begun"
 	case s.world.epochOf(e.Slot) > view.epoch()+1:
 		return "the proposal is later than the next epoch"
+	case s.world.epochOf(e.Slot) == s.world.IzarEpoch():
+		return "the proposal's epoch is that of Izar's upgrade"
 	case e.DependentRoot != key.dependentRoot:
 		return "the proposal's epoch does not depend on that root"
 	case !ours || proposal.Validator != e.Validator:
 		return "that validator does not propose in that slot"
-	case !(ethspec.Claim{Key: s.registry.key(e.Validator), Root: e.Root, Signature: e.Signature}).True():
+	case !s.network.ClaimOf(e, s.registry.keys(e.Validator)).True():
 		return "the signature is not that validator's"
 	}
 	s.proposals.mu.Lock()
@@ -124,18 +129,29 @@ func (s *server) produceGloasBlock(c *call) error {
 	if err != nil {
 		return badRequest(errors.New("include_payload must be true or false"))
 	}
+	var reveal *vrf.Proof
+	if s.world.underIzar(q.Slot) {
+		reveal, err = s.readVRFProof(c, q.Slot, q.Proposer)
+	}
+	if err := cmp.Or(err, s.checkAccepted(c, q.Slot)); err != nil {
+		return err
+	}
 	market, err := s.readMarket(c, q)
 	if err != nil {
 		return err
 	}
 	preferences, heard := s.proposals.noteRequest(c.view, q.Slot)
-	if heard {
+	switch {
+	case heard:
 		q.FeeRecipient = preferences.FeeRecipient
-	} else {
+	case s.world.epochOf(q.Slot) == s.world.IzarEpoch(): // it has no preferences, so builders bid directly
+		market.Gossip = nil
+	default:
 		market = Market{}
 	}
 	offer := c.view.BestOffer(q.Slot, market)
 	contents, bait := c.view.GloasBlock(q, GloasOrder{s.network, offer, preferences.GasTarget})
+	forms := s.formsOf(contents, reveal)
 	if _, err := s.whenUp(c.request.Context(), c.view.operator, c.view.at+milliseconds(s.Plan.BuildMS)); err != nil {
 		return err
 	}
@@ -159,62 +175,79 @@ func (s *server) produceGloasBlock(c *call) error {
 		"execution_payload_value":    wei,
 		"consensus_block_value":      "0",
 	}
-	forms := builders.FormsOf(s.network, contents)
 	if included {
 		return c.sendEncoded(forms.Contents, fields)
 	}
 	return c.sendEncoded(forms.Block, fields)
 }
 
+// builderConfig is the Beacon API's, with keys and signatures of either scheme.
+type builderConfig struct {
+	MinBid   uint64 `json:"min_bid,string"`
+	Boost    uint64 `json:"builder_boost_factor,string"`
+	Builders []*struct {
+		URL        string          `json:"url"`
+		Auth       json.RawMessage `json:"auth"`
+		Keys       []string        `json:"builder_pubkeys"`
+		MaxPayment uint64          `json:"max_execution_payment,string"`
+		MinBid     uint64          `json:"min_bid,string"`
+		Boost      uint64          `json:"builder_boost_factor,string"`
+	} `json:"builders"`
+}
+
+// readBuilderConfig holds a request from before Izar to the published type.
+func (s *server) readBuilderConfig(c *call, slot duty.Slot) (config builderConfig, err error) {
+	text := c.body
+	if !s.world.underIzar(slot) {
+		published := new(gloas.BuilderConfig)
+		if err := decode(c.body, c.hasSSZ(), published); err != nil {
+			return config, err
+		}
+		if text, err = json.Marshal(published); err != nil {
+			return config, err
+		}
+	}
+	err = json.Unmarshal(text, &config)
+	return config, err
+}
+
 // readMarket reads a request's builder configuration, and records its auths.
 // A builder that refuses its auth just does not bid. As on a real node, the client hears nothing of that.
 func (s *server) readMarket(c *call, q duty.Query) (Market, error) {
-	var config gloas.BuilderConfig
-	if err := decode(c.body, c.hasSSZ(), &config); err != nil {
+	config, err := s.readBuilderConfig(c, q.Slot)
+	if err != nil {
 		return Market{}, badRequest(fmt.Errorf("the builder configuration: %w", err))
 	}
-	market := Market{
-		Gossip: &Terms{MinBidGwei: uint64(config.MinBid), BoostPercent: config.BuilderBoostFactor},
-		Direct: map[builders.Builder]Terms{},
-	}
+	market := Market{Gossip: &Terms{MinBidGwei: config.MinBid, BoostPercent: config.Boost}, Direct: map[builders.Builder]Terms{}}
 	var auths []extra
 	for _, entry := range config.Builders {
 		if entry == nil {
 			continue
 		}
-		signed, err := json.Marshal(entry.Auth)
-		if err != nil {
-			return Market{}, badRequest(err)
-		}
-		auth, err := s.network.Read(ethspec.BuilderAuth, signed)
+		auth, err := s.network.Read(ethspec.BuilderAuth, entry.Auth)
 		if err != nil {
 			return Market{}, badRequest(err)
 		}
 		auth.Validator = q.Proposer
-		builder, flaw := s.askBuilder(entry, auth, q)
-		auths = append(auths, extra{Extra: auth, signed: signed, at: s.start.Add(c.view.at), flaw: flaw})
-		keys := entry.BuilderPubkeys
-		if flaw == "" && (len(keys) == 0 || slices.Contains(keys, phase0.BLSPubKey(builder.Key()))) {
-			market.Direct[builder] = Terms{
-				MinBidGwei:     uint64(entry.MinBid),
-				MaxPaymentGwei: uint64(entry.MaxExecutionPayment),
-				BoostPercent:   entry.BuilderBoostFactor,
-			}
+		builder, flaw := s.askBuilder(entry.URL, auth, q)
+		auths = append(auths, extra{Extra: auth, signed: entry.Auth, at: s.start.Add(c.view.at), flaw: flaw})
+		if flaw == "" && (len(entry.Keys) == 0 || slices.Contains(entry.Keys, s.builderKey(builder, q.Slot))) {
+			market.Direct[builder] = Terms{MinBidGwei: entry.MinBid, MaxPaymentGwei: entry.MaxPayment, BoostPercent: entry.Boost}
 		}
 	}
 	return market, s.recorder.receive(func(q *inbox) { q.extras = append(q.extras, auths...) })
 }
 
 // askBuilder returns the builder at an entry's URL, or else why no builder answers.
-func (s *server) askBuilder(entry *gloas.BuilderEntry, auth ethspec.Extra, q duty.Query) (builders.Builder, string) {
+func (s *server) askBuilder(url string, auth ethspec.Extra, q duty.Query) (builders.Builder, string) {
 	for b := range builders.Thief {
-		if string(entry.URL) != b.URL() {
+		if url != b.URL() {
 			continue
 		}
 		if !b.Answers(auth.BuilderURL) || auth.Slot != q.Slot {
 			return b, "it is for another builder or slot"
 		}
-		if !(ethspec.Claim{Key: s.registry.key(q.Proposer), Root: auth.Root, Signature: auth.Signature}).True() {
+		if !s.network.ClaimOf(auth, s.registry.keys(q.Proposer)).True() {
 			return b, "the signature is not the proposer's"
 		}
 		return b, ""
@@ -237,6 +270,12 @@ func (s *server) cachedEnvelope(c *call) error {
 	}
 	fork := s.forkName(c.view.slot)
 	c.Header().Set(versionHeader, fork)
+	if err := s.checkAccepted(c, c.view.slot); err != nil {
+		return err
+	}
+	if fork == ethspec.Izar {
+		return c.sendEncoded(heze.Wrap(builders.IzarEnvelope(contents.ExecutionPayloadEnvelope)), nil)
+	}
 	return c.sendEncoded(builders.FormsOf(s.network, contents).Envelope, object{"version": fork})
 }
 
@@ -254,7 +293,7 @@ func (s *server) offersOf(proposal duty.Duty) []record.Offer {
 		if !asked {
 			at = s.world.Start(proposal.Slot)
 		}
-		best := s.world.View(id, at).BestOffer(proposal.Slot, s.world.PoolsMarket())
+		best := s.world.View(id, at).BestOffer(proposal.Slot, s.world.PoolsMarket(proposal.Slot))
 		offers = append(offers, record.Offer{
 			Slot:     proposal.Slot,
 			Operator: id,

@@ -5,28 +5,40 @@ import (
 
 	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
 	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
 
+	"github.com/splitkey/splitkey/internal/base/vrf"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/heze"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
 // This file decodes a block or an envelope in the form of the fork that its request names.
-// The checks that follow are the same under Gloas and Heze, and take the fields that both have.
+// The checks that follow are the same from Gloas on, and take the fields that all those forks have.
 
 type receivedBlock struct {
-	*gloas.SignedBeaconBlock
-	bodyRoot duty.Root
+	*gloas.BeaconBlock
+	bodyRoot                duty.Root
+	signature, bidSignature []byte
+	reveal                  *vrf.Proof // under Izar
+}
+
+func blsBlock(b *gloas.BeaconBlock, bodyRoot duty.Root, signature phase0.BLSSignature) receivedBlock {
+	return receivedBlock{b, bodyRoot, signature[:], b.Body.SignedExecutionPayloadBid.Signature[:], nil}
 }
 
 type receivedEnvelope struct {
 	*apigloas.SignedExecutionPayloadEnvelopeContents
 	root, requestsRoot duty.Root
+	signature          []byte
 }
 
 var errNoBid = errors.New("the block has no bid")
 
 func (c *call) decodeBidBlock() (receivedBlock, error) {
+	if c.namesFork(ethspec.Izar) {
+		return c.decodeIzarBlock()
+	}
 	if c.namesFork(ethspec.Heze) {
 		var signed heze.SignedBeaconBlock
 		if err := decode(c.body, c.hasSSZ(), new(heze.Wrap(&signed))); err != nil {
@@ -35,8 +47,7 @@ func (c *call) decodeBidBlock() (receivedBlock, error) {
 		if signed.Message.Body.SignedExecutionPayloadBid.Message == nil {
 			return receivedBlock{}, errNoBid
 		}
-		common := &gloas.SignedBeaconBlock{Message: signed.Message.Common(), Signature: signed.Signature}
-		return receivedBlock{common, ethspec.HezeBodyRoot(signed.Message.Body)}, nil
+		return blsBlock(signed.Message.Common(), ethspec.HezeBodyRoot(signed.Message.Body), signed.Signature), nil
 	}
 	signed := new(gloas.SignedBeaconBlock)
 	if err := decode(c.body, c.hasSSZ(), signed); err != nil {
@@ -47,10 +58,13 @@ func (c *call) decodeBidBlock() (receivedBlock, error) {
 		b.Body.SignedExecutionPayloadBid.Message == nil {
 		return receivedBlock{}, errNoBid
 	}
-	return receivedBlock{signed, ethspec.RootOf(b.Body)}, nil
+	return blsBlock(b, ethspec.RootOf(b.Body), signed.Signature), nil
 }
 
 func (c *call) decodeEnvelope(withBlobs bool) (_ receivedEnvelope, err error) {
+	if c.namesFork(ethspec.Izar) {
+		return c.decodeIzarEnvelope(withBlobs)
+	}
 	if c.namesFork(ethspec.Heze) {
 		return c.decodeHezeEnvelope(withBlobs)
 	}
@@ -69,7 +83,8 @@ func (c *call) decodeEnvelope(withBlobs bool) (_ receivedEnvelope, err error) {
 		signed.Message.ExecutionRequests == nil {
 		return receivedEnvelope{}, errors.New("the envelope has no payload, or no execution requests")
 	}
-	return receivedEnvelope{contents, ethspec.RootOf(signed.Message), ethspec.RootOf(signed.Message.ExecutionRequests)}, nil
+	e := signed.Message
+	return receivedEnvelope{contents, ethspec.RootOf(e), ethspec.RootOf(e.ExecutionRequests), signed.Signature[:]}, nil
 }
 
 func (c *call) decodeHezeEnvelope(withBlobs bool) (_ receivedEnvelope, err error) {
@@ -92,5 +107,5 @@ func (c *call) decodeHezeEnvelope(withBlobs bool) (_ receivedEnvelope, err error
 		Blobs:     contents.Blobs,
 	}
 	e := signed.Message
-	return receivedEnvelope{common, ethspec.HezeEnvelopeRoot(e), ethspec.HezeRequestsRoot(e.ExecutionRequests)}, nil
+	return receivedEnvelope{common, ethspec.HezeEnvelopeRoot(e), ethspec.HezeRequestsRoot(e.ExecutionRequests), signed.Signature[:]}, nil
 }

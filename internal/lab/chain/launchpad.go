@@ -67,11 +67,12 @@ func (c *Client) Overview(ctx context.Context) (o Overview, err error) {
 
 func (s *server) routeLaunchpad(mux *http.ServeMux) {
 	for route, serve := range map[string]func(*call) error{
-		"POST /lab/deposits":   s.deposit,
-		"POST /lab/validators": s.addValidators,
-		"POST /lab/elsewhere":  s.setElsewhere,
-		"POST /lab/departures": s.depart,
-		"GET /lab/validators":  s.overview,
+		"POST /lab/deposits":     s.untilIzar(s.deposit),
+		"POST /lab/validators":   s.untilIzar(s.addValidators),
+		"POST /lab/transactions": s.sendTransactions,
+		"POST /lab/elsewhere":    s.setElsewhere,
+		"POST /lab/departures":   s.depart,
+		"GET /lab/validators":    s.overview,
 	} {
 		mux.Handle(route, s.node(serve))
 	}

@@ -52,6 +52,9 @@ func (s *server) withdrawableEpoch(v duty.ValidatorIndex) duty.Epoch {
 	if exit == ethspec.Never {
 		return ethspec.Never
 	}
+	if atIzar := s.registry.account(v).withdrawableAtIzar; atIzar > 0 {
+		return atIzar
+	}
 	delay := s.withdrawalDelay()
 	if s.isSlashed(v) {
 		delay *= slashedWaitsLonger
@@ -63,16 +66,34 @@ func (s *server) isPaidOut(v duty.ValidatorIndex, epoch duty.Epoch) bool {
 	return epoch > s.withdrawableEpoch(v) && s.registry.account(v).credentials[0] != blsPrefix
 }
 
-// balance returns a validator's deposits, with those of each validator that was consolidated into it.
+// balance returns a validator's deposits and what was consolidated into it, less what was withdrawn.
 func (s *server) balance(v duty.ValidatorIndex, epoch duty.Epoch) uint64 {
 	if s.isPaidOut(v, epoch) {
 		return 0
 	}
+	return s.unpaid(v, epoch)
+}
+
+// effectiveBalance has no hysteresis.
+func (s *server) effectiveBalance(v duty.ValidatorIndex, epoch duty.Epoch) uint64 {
 	a := s.registry.account(v)
-	gwei := a.gwei
+	most := a.capGwei()
+	if epoch >= s.world.IzarEpoch() {
+		most = a.izarCapGwei
+	}
+	return min(s.balance(v, epoch)/gweiPerEther*gweiPerEther, most)
+}
+
+// unpaid returns the balance that a validator has, or had before it was paid out.
+func (s *server) unpaid(v duty.ValidatorIndex, epoch duty.Epoch) uint64 {
+	a := s.registry.account(v)
+	gwei := a.gwei - a.pendingGwei(0) + a.pendingGwei(epoch)
+	if epoch >= s.world.IzarEpoch() {
+		gwei += uint64(a.movedAtIzar)
+	}
 	for _, source := range a.sources {
 		if s.isPaidOut(source, epoch) && !s.isSlashed(source) {
-			gwei += s.registry.account(source).gwei
+			gwei += s.unpaid(source, epoch)
 		}
 	}
 	return gwei

@@ -95,6 +95,7 @@ func (s *server) spec(c *call) error {
 		"SYNC_COMMITTEE_SUBNET_COUNT":              ethspec.SyncSubnets,
 		"EPOCHS_PER_SYNC_COMMITTEE_PERIOD":         int64(s.world.syncPeriod()),
 		"SYNC_COMMITTEE_SIZE":                      int64(s.chain.SyncCommitteeSize),
+		"SLOTS_PER_HISTORICAL_ROOT":                historicalSlots,
 		"SHARD_COMMITTEE_PERIOD":                   0,
 		"MIN_VALIDATOR_WITHDRAWABILITY_DELAY":      int64(s.withdrawalDelay()),
 	} {
@@ -131,6 +132,12 @@ func (s *server) forkSchedule(c *call) error {
 		schedule = append(schedule, object{"previous_version": previous.Version, "current_version": f.Version, "epoch": fmt.Sprint(f.Epoch)})
 	}
 	return c.sendData(schedule)
+}
+
+func (s *server) stateFork(c *call) error {
+	f := s.network.ForkAt(c.stateEpoch())
+	previous := s.network.ForkAt(max(f.Epoch, 1) - 1)
+	return c.sendState(object{"previous_version": previous.Version, "current_version": f.Version, "epoch": fmt.Sprint(f.Epoch)})
 }
 
 // syncing and health are the only endpoints that show a node to be unfit. Like a careless real node, the rest answer as usual.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
 // ownBlocks holds our validators' blocks that have landed, in a scenario with own_blocks.
@@ -111,5 +110,5 @@ func (s *server) landBlock(block submission) time.Duration {
 
 func (s *server) validlySigned(sub submission) bool {
 	root := s.network.Slashable(sub.message)
-	return ethspec.Claim{Key: s.registry.key(sub.duty.Validator), Root: root, Signature: sub.signature}.True()
+	return s.network.ClaimIn(sub.duty.Slot, s.registry.keys(sub.duty.Validator), root, sub.signature).True()
 }

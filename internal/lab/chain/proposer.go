@@ -115,14 +115,9 @@ func (s *server) blockQuery(c *call) (duty.Query, error) {
 	if !ours {
 		return duty.Query{}, badRequest(fmt.Errorf("none of our validators proposes in slot %d", slot))
 	}
-	var reveal tbls.Signature
-	if err := reveal.UnmarshalText([]byte(c.request.URL.Query().Get("randao_reveal"))); err != nil {
-		return duty.Query{}, badRequest(fmt.Errorf("randao_reveal: %w", err))
-	}
-	epoch := s.world.epochOf(proposal.Slot)
-	root := s.network.SigningRoot(ethspec.Randao, epoch, ethspec.Number(epoch))
-	if !(ethspec.Claim{Key: s.registry.key(proposal.Validator), Root: root, Signature: reveal}).True() {
-		return duty.Query{}, badRequest(fmt.Errorf("randao_reveal is not that of validator %d", proposal.Validator))
+	reveal, err := s.readBLSReveal(c, proposal)
+	if err != nil {
+		return duty.Query{}, err
 	}
 	var graffiti duty.Root
 	if text := c.request.URL.Query().Get("graffiti"); text != "" && graffiti.UnmarshalText([]byte(text)) != nil {
@@ -132,4 +127,20 @@ func (s *server) blockQuery(c *call) (duty.Query, error) {
 		Slot: proposal.Slot, Proposer: proposal.Validator, RandaoReveal: reveal,
 		FeeRecipient: s.feeRecipient(c.view, proposal.Validator), Graffiti: duty.Graffiti(graffiti),
 	}, nil
+}
+
+// readBLSReveal leaves a reveal of Izar to readVRFProof.
+func (s *server) readBLSReveal(c *call, proposal duty.Duty) (reveal tbls.Signature, _ error) {
+	if s.world.underIzar(proposal.Slot) {
+		return reveal, nil
+	}
+	if err := reveal.UnmarshalText([]byte(c.request.URL.Query().Get("randao_reveal"))); err != nil {
+		return reveal, badRequest(fmt.Errorf("randao_reveal: %w", err))
+	}
+	epoch := s.world.epochOf(proposal.Slot)
+	root := s.network.SigningRoot(ethspec.Randao, epoch, ethspec.Number(epoch))
+	if !(ethspec.Claim{Key: s.registry.key(proposal.Validator), Root: root, Signature: reveal}).True() {
+		return reveal, badRequest(fmt.Errorf("randao_reveal is not that of validator %d", proposal.Validator))
+	}
+	return reveal, nil
 }

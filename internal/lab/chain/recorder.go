@@ -20,7 +20,7 @@ var errFinished = errors.New("the run is over")
 type submission struct {
 	duty      duty.Duty // the one that it would fulfil
 	message   duty.Message
-	signature tbls.Signature
+	signature []byte
 	at        time.Time
 	block     *record.Block
 }
@@ -169,7 +169,7 @@ func (rec *recorder) judgeSubmissions(queue []submission) {
 		if _, known := roots[s.message]; !known {
 			roots[s.message] = rec.network.Slashable(s.message)
 		}
-		claims[i] = ethspec.Claim{Key: rec.registry.key(s.duty.Validator), Root: roots[s.message], Signature: s.signature}
+		claims[i] = rec.network.ClaimIn(s.duty.Slot, rec.registry.keys(s.duty.Validator), roots[s.message], s.signature)
 	}
 	valid := ethspec.Verify(claims, verifyingCores())
 	verdicts := map[ethspec.Claim]Offence{}
@@ -192,7 +192,7 @@ func (rec *recorder) judgeSubmissions(queue []submission) {
 		}
 		kind, _ := record.KindOf(s.duty.Kind)
 		lines[i] = record.Submission{
-			AtMS: s.at.UnixMilli(), Kind: kind, Validator: s.duty.Validator, Message: s.message, Signature: s.signature[:], Verdict: verdict,
+			AtMS: s.at.UnixMilli(), Kind: kind, Validator: s.duty.Validator, Message: s.message, Signature: s.signature, Verdict: verdict,
 		}
 	}
 	rec.failure = cmp.Or(rec.failure, rec.submissions.Append(lines...))
@@ -233,8 +233,8 @@ func (rec *recorder) land(s submission) string {
 	if vote, isVote := s.message.(duty.Attestation); isVote {
 		rec.noteVote(s.duty.Validator, vote)
 	}
-	if rec.world.plan.Aggregation && s.duty.Kind == duty.KindAttestation {
-		rec.votePool.Add(s.duty.Slot, s.duty.Validator, s.message, s.signature)
+	if rec.world.plan.Aggregation && s.duty.Kind == duty.KindAttestation && !rec.world.underIzar(s.duty.Slot) {
+		rec.votePool.Add(s.duty.Slot, s.duty.Validator, s.message, tbls.Signature(s.signature))
 	}
 	return "accepted"
 }

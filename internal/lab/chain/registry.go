@@ -9,7 +9,10 @@ import (
 
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
+	"github.com/splitkey/splitkey/internal/base/hextext"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vrf"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
@@ -28,6 +31,39 @@ type account struct {
 
 	sources          []duty.ValidatorIndex // the validators that were consolidated into this one
 	slashedElsewhere bool                  // for an offence that our judge has not heard
+	withdrawals      []withdrawal
+
+	// From Izar's upgrade on.
+	registered         bool
+	xmssKey            xmss.PublicKey
+	vrfRoot            vrf.Node
+	izarCapGwei        uint64
+	movedAtIzar        int64      // what the fork's consolidations added to the balance
+	withdrawableAtIzar duty.Epoch // of a validator that the fork has exited
+}
+
+// withdrawal is a part of a balance that the withdrawal address has asked for. It is paid after its epoch.
+type withdrawal struct {
+	gwei         uint64
+	withdrawable duty.Epoch
+}
+
+// pendingGwei is get_pending_balance_to_withdraw.
+func (a account) pendingGwei(e duty.Epoch) (gwei uint64) {
+	for _, w := range a.withdrawals {
+		if e <= w.withdrawable {
+			gwei += w.gwei
+		}
+	}
+	return gwei
+}
+
+// capGwei is get_max_effective_balance, before Izar.
+func (a account) capGwei() uint64 {
+	if a.credentials[0] == compoundingPrefix {
+		return mostCompoundedGwei
+	}
+	return stakeGwei
 }
 
 // epochRange is a run of epochs in which some other client attests for a validator.
@@ -37,10 +73,11 @@ type epochRange struct{ first, last duty.Epoch }
 type registry struct {
 	active *activeSet
 
-	mu        sync.RWMutex
-	accounts  []account // by index
-	indices   map[tbls.PublicKey]duty.ValidatorIndex
-	elsewhere map[duty.ValidatorIndex][]epochRange
+	mu          sync.RWMutex
+	accounts    []account // by index
+	indices     map[tbls.PublicKey]duty.ValidatorIndex
+	xmssIndices map[xmss.PublicKey]duty.ValidatorIndex
+	elsewhere   map[duty.ValidatorIndex][]epochRange
 }
 
 func newRegistry(cfg Config, active *activeSet) (*registry, error) {
@@ -52,6 +89,9 @@ func newRegistry(cfg Config, active *activeSet) (*registry, error) {
 		}
 		r.indices[v.PublicKey] = index
 		r.accounts = append(r.accounts, account{key: v.PublicKey, gwei: stakeGwei, feeRecipient: v.FeeRecipient})
+		if cfg.Plan.HasIzar() {
+			r.accounts[index].credentials = credentialsOf(executionPrefix, cfg.Withdrawal)
+		}
 	}
 	return r, nil
 }
@@ -68,25 +108,40 @@ func (r *registry) account(v duty.ValidatorIndex) account {
 
 func (r *registry) key(v duty.ValidatorIndex) tbls.PublicKey { return r.account(v).key }
 
+func (r *registry) keys(v duty.ValidatorIndex) ethspec.Keys {
+	a := r.account(v)
+	return ethspec.Keys{BLS: a.key, XMSS: a.xmssKey}
+}
+
 func (r *registry) size() duty.ValidatorIndex {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return duty.ValidatorIndex(len(r.accounts))
 }
 
-// find takes an index or a public key, as the Beacon API writes them.
+// find takes an index or a BLS key, as the Beacon API writes them.
 func (r *registry) find(id string) (v duty.ValidatorIndex, known bool, err error) {
+	return r.findIn(false, id)
+}
+
+// findIn is find in a state of either scheme.
+func (r *registry) findIn(underIzar bool, id string) (v duty.ValidatorIndex, known bool, err error) {
 	if index, err := strconv.ParseUint(id, 10, 64); err == nil {
 		return duty.ValidatorIndex(index), duty.ValidatorIndex(index) < r.size(), nil
 	}
 	var key tbls.PublicKey
-	if key.UnmarshalText([]byte(id)) != nil {
-		return 0, false, fmt.Errorf("%.100q is neither a validator's index nor its public key", id)
-	}
+	var xmssKey xmss.PublicKey
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	v, known = r.indices[key]
-	return v, known, nil
+	switch {
+	case underIzar && hextext.Decode(xmssKey[:], []byte(id)) == nil:
+		v, known = r.xmssIndices[xmssKey]
+	case !underIzar && key.UnmarshalText([]byte(id)) == nil:
+		v, known = r.indices[key]
+	default:
+		err = fmt.Errorf("%.100q is neither a validator's index nor its public key", id)
+	}
+	return v, known, err
 }
 
 func (r *registry) has(key tbls.PublicKey) bool {
@@ -163,10 +218,12 @@ func (d Deposit) check(genesis duty.Version) (a account, err error) {
 }
 
 // pendingDeposits is always empty: this chain credits a deposit as it comes.
-func (s *server) pendingDeposits(c *call) error {
+func (s *server) pendingDeposits(c *call) error { return s.sendQueue(c, []object{}) }
+
+func (s *server) sendQueue(c *call, queue []object) error {
 	fork := s.forkName(c.view.headSlot())
 	c.Header().Set(versionHeader, fork)
 	return sendJSON(c, object{
-		"version": fork, "execution_optimistic": c.view.optimistic(), "finalized": false, "data": []object{},
+		"version": fork, "execution_optimistic": c.view.optimistic(), "finalized": false, "data": queue,
 	})
 }

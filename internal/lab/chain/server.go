@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vrf"
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
@@ -33,6 +35,11 @@ type Config struct {
 	// Ledger, if set, is an execution chain that has not begun, and may have records already.
 	Ledger *ledger.Ledger
 
+	// Withdrawal is the withdrawal address of the plan's validators, in a run with Izar.
+	Withdrawal duty.Address
+	// XMSSKeys are registered, and final, from genesis.
+	XMSSKeys []record.XMSSKey
+
 	// OnListen, if set, is given the handler of all routes just before Serve accepts its first caller.
 	OnListen func(http.Handler)
 
@@ -51,6 +58,7 @@ type server struct {
 	builder    builder
 	proposals  *proposals
 	gossip     gossip
+	requests   requestLog
 	baits      atomic.Int64
 	draft      record.ClusterDraft // until the start
 
@@ -70,6 +78,10 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s.subscribed.aggregators, s.subscribed.syncUntil = map[duty.ValidatorIndex][]duty.Slot{}, map[duty.ValidatorIndex]duty.Epoch{}
 	s.builder.registrations, s.builder.payloads = map[tbls.PublicKey][]registration{}, map[duty.Root]duty.Address{}
 	s.proposals = newProposals()
+	s.requests.places = map[duty.ValidatorIndex]int{}
+	for _, k := range cfg.XMSSKeys {
+		s.requests.write(pqRegistration{validator: k.Validator, target: k.Validator, key: xmss.PublicKey(k.Key), vrfRoot: vrf.Node(k.VRFRoot)})
+	}
 	if s.Ledger == nil {
 		s.Ledger = ledger.New(ledger.Config{})
 	}
@@ -116,6 +128,7 @@ func (s *server) settleEachSlot(ctx context.Context) {
 		return
 	}
 	for slot := s.world.first; s.sleepUntil(ctx, s.world.timesOf(slot).deadline+parseGrace); slot++ {
+		s.catchUp()
 		s.recorder.settle(slot)
 	}
 }

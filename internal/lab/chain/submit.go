@@ -11,7 +11,6 @@ import (
 	"github.com/attestantio/go-eth2-client/api/v1/fulu"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -65,7 +64,7 @@ func (s *server) readBlock(body []byte, ssz bool) (submission, error) {
 		details.Flaw = "its blobs and proofs are not those of its commitments"
 	}
 	header := phase0.BeaconBlockHeader{Slot: b.Slot, ProposerIndex: b.ProposerIndex, ParentRoot: b.ParentRoot, StateRoot: b.StateRoot}
-	return proposalOf(header, ethspec.RootOf(b.Body), signed.SignedBlock.Signature, details), nil
+	return proposalOf(header, ethspec.RootOf(b.Body), signed.SignedBlock.Signature[:], details), nil
 }
 
 func (s *server) readBlindedBlock(body []byte, ssz bool) (submission, error) {
@@ -83,17 +82,17 @@ func (s *server) readBlindedBlock(body []byte, ssz bool) (submission, error) {
 		details.Flaw = "no builder has its payload"
 	}
 	header := phase0.BeaconBlockHeader{Slot: b.Slot, ProposerIndex: b.ProposerIndex, ParentRoot: b.ParentRoot, StateRoot: b.StateRoot}
-	return proposalOf(header, ethspec.RootOf(b.Body), signed.Signature, details), nil
+	return proposalOf(header, ethspec.RootOf(b.Body), signed.Signature[:], details), nil
 }
 
-func proposalOf(h phase0.BeaconBlockHeader, body duty.Root, signature phase0.BLSSignature, details record.Block) submission {
+func proposalOf(h phase0.BeaconBlockHeader, body duty.Root, signature []byte, details record.Block) submission {
 	header := duty.Header{
 		Slot: duty.Slot(h.Slot), Proposer: duty.ValidatorIndex(h.ProposerIndex), ParentRoot: duty.Root(h.ParentRoot), StateRoot: duty.Root(h.StateRoot), BodyRoot: body,
 	}
 	details.Root = header.Root()
 	return submission{
 		duty:    duty.Duty{Kind: duty.KindProposal, Slot: header.Slot, Validator: header.Proposer},
-		message: header, signature: tbls.Signature(signature), block: &details,
+		message: header, signature: signature, block: &details,
 	}
 }
 
@@ -117,6 +116,9 @@ func (s *server) take(c *call, submissions ...submission) error {
 		if err := s.checkVersion(c, submissions[i].duty.Slot); err != nil {
 			return badRequest(err)
 		}
+		if size := s.network.SignatureSize(submissions[i].duty.Slot); len(submissions[i].signature) != size {
+			return badRequest(fmt.Errorf("a signature of slot %d has %d bytes", submissions[i].duty.Slot, size))
+		}
 		submissions[i].at = s.start.Add(c.view.at)
 		if s.Plan.OwnBlocks && submissions[i].block != nil {
 			submissions[i].at = s.start.Add(s.landBlock(submissions[i]))
@@ -130,7 +132,7 @@ func parseAttestations(body []byte) ([]submission, error) {
 		Committee uint64              `json:"committee_index,string"`
 		Attester  duty.ValidatorIndex `json:"attester_index,string"`
 		Data      json.RawMessage     `json:"data"`
-		Signature tbls.Signature      `json:"signature"`
+		Signature record.Hex          `json:"signature"`
 	}
 	if err := json.Unmarshal(body, &list); err != nil {
 		return nil, err

@@ -41,16 +41,20 @@ func (s *server) describeValidator(v duty.ValidatorIndex, epoch duty.Epoch) obje
 	status := s.status(v, epoch)
 	balance := s.balance(v, epoch)
 	activation, exit := s.world.active.activeEpochs(v)
-	return object{"index": fmt.Sprint(v), "balance": fmt.Sprint(balance), "status": status, "validator": object{
-		"pubkey":                       a.key,
+	validator := object{
+		"pubkey":                       s.keyIn(epoch, v),
 		"withdrawal_credentials":       a.credentials,
-		"effective_balance":            fmt.Sprint(min(balance, stakeGwei)),
+		"effective_balance":            fmt.Sprint(s.effectiveBalance(v, epoch)),
 		"slashed":                      s.isSlashed(v),
 		"activation_eligibility_epoch": fmt.Sprint(max(activation, Lookahead) - Lookahead),
 		"activation_epoch":             fmt.Sprint(activation),
 		"exit_epoch":                   fmt.Sprint(exit),
 		"withdrawable_epoch":           fmt.Sprint(s.withdrawableEpoch(v)),
-	}}
+	}
+	if epoch >= s.world.IzarEpoch() {
+		a.izarFields(validator)
+	}
+	return object{"index": fmt.Sprint(v), "balance": fmt.Sprint(balance), "status": status, "validator": validator}
 }
 
 // stateEpoch returns the epoch of the state that a request names. Every state but the finalised one is the head's.
@@ -70,7 +74,7 @@ func (s *server) validators(c *call) error {
 	}
 	var asked []duty.ValidatorIndex
 	for _, id := range filter.IDs {
-		v, known, err := s.registry.find(id)
+		v, known, err := s.registry.findIn(c.stateEpoch() >= s.world.IzarEpoch(), id)
 		if err != nil {
 			return badRequest(err)
 		}
@@ -94,7 +98,7 @@ func (s *server) validators(c *call) error {
 }
 
 func (s *server) validator(c *call) error {
-	v, known, err := s.registry.find(c.request.PathValue("id"))
+	v, known, err := s.registry.findIn(c.stateEpoch() >= s.world.IzarEpoch(), c.request.PathValue("id"))
 	if err != nil {
 		return badRequest(err)
 	} else if !known {

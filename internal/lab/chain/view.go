@@ -98,6 +98,7 @@ func (v View) NextChange() time.Duration {
 		consider(f.to)
 	}
 	v.eachReorg(consider)
+	consider(v.world.upgradeKnownAt())
 	return min(next, v.world.opensAt(v.slot+2))
 }
 
@@ -116,6 +117,9 @@ func (v View) DependentRoot(kind duty.Kind, e duty.Epoch) duty.Root {
 		} else {
 			v.operator = faultlessNode
 		}
+	}
+	if e >= v.world.IzarEpoch() && v.at < v.world.upgradeKnownAt() {
+		label += " before the upgrade"
 	}
 	v.eachReorg(func(t time.Duration) {
 		if t <= v.at {

@@ -59,6 +59,7 @@ type fault struct {
 type shuffle struct {
 	epoch      duty.Epoch
 	reshuffles int
+	void       bool // Izar's upgrade will draw this epoch again
 }
 
 // draw gives each validator a place in an epoch. Places are dealt out in turn: over the slots, and then over
@@ -91,7 +92,7 @@ func NewWorld(plan *scenario.Plan) *World {
 	}
 	w.empty = w.drawEmptySlots()
 	for s := w.first; w.measured(s) && w.active.founders > 0; s++ {
-		for _, known := range append([]time.Duration{math.MinInt64}, w.reshuffles...) {
+		for _, known := range append([]time.Duration{math.MinInt64, w.Start(s)}, w.reshuffles...) {
 			sh := w.shuffleOf(s, known)
 			w.draws[sh] = w.draw(sh)
 		}
@@ -170,6 +171,9 @@ func (w *World) forks() []ethspec.Fork {
 	if w.plan.HezeEpoch != nil {
 		forks = append(forks, ethspec.HezeFrom(firstEpoch+duty.Epoch(*w.plan.HezeEpoch)))
 	}
+	if w.plan.HasIzar() {
+		forks = append(forks, ethspec.IzarFrom(w.IzarEpoch()))
+	}
 	if w.plan.UnknownForkEpoch > 0 {
 		forks = append(forks, ethspec.Unknown(firstEpoch+duty.Epoch(w.plan.UnknownForkEpoch)))
 	}
@@ -242,7 +246,7 @@ func (w *World) Owed(s duty.Slot) []duty.Duty {
 
 // shuffleOf returns the draw that a slot's duties follow, as far as is known at a moment.
 func (w *World) shuffleOf(s duty.Slot, known time.Duration) shuffle {
-	sh := shuffle{epoch: w.epochOf(s)}
+	sh := shuffle{epoch: w.epochOf(s), void: w.underIzar(s) && known < w.upgradeKnownAt()}
 	earlierInEpoch := span{w.Start(w.firstSlotOf(sh.epoch)), w.Start(s)}
 	for _, at := range w.reshuffles {
 		if at <= known && earlierInEpoch.holds(at) {
@@ -264,6 +268,9 @@ func (w *World) draw(sh shuffle) draw {
 	w.random("attesters", uint64(sh.epoch), uint64(sh.reshuffles)).Shuffle(n, func(i, j int) {
 		places[i], places[j] = places[j], places[i]
 	})
+	if sh.void {
+		slices.Reverse(places)
+	}
 	return draw{w.firstSlotOf(sh.epoch), uint64(w.perEpoch), w.committeesPerSlot(sh.epoch), uint64(w.plan.CommitteeLength), places}
 }
 
@@ -288,8 +295,11 @@ func (w *World) committeesPerSlot(e duty.Epoch) uint64 {
 
 // hasShare spreads a share of the slots evenly, so that even a short run has that share.
 func (w *World) hasShare(s duty.Slot, share float64) bool {
-	before := func(s duty.Slot) float64 { return math.Ceil(float64(s-w.first)*share - 1e-9) }
-	return w.measured(s) && before(s+1) != before(s)
+	return w.measured(s) && w.sharesBefore(s+1, share) != w.sharesBefore(s, share)
+}
+
+func (w *World) sharesBefore(s duty.Slot, share float64) float64 {
+	return math.Ceil(float64(s-w.first)*share - 1e-9)
 }
 
 func (w *World) builderBidsMost(s duty.Slot) bool { return w.hasShare(s, w.plan.BuilderShare) }
@@ -299,6 +309,10 @@ func (w *World) proposal(s duty.Slot, known time.Duration) (duty.Duty, bool) {
 	n := w.active.activated(w.epochOf(s))
 	if !w.hasShare(s, w.plan.ProposalShare) || n == 0 {
 		return duty.Duty{}, false
+	}
+	if w.underIzar(s) {
+		proposer, found := w.izarProposer(s, known)
+		return duty.Duty{Kind: duty.KindProposal, Slot: s, Validator: proposer}, found && !w.active.hasLeft(proposer, w.epochOf(s))
 	}
 	proposer := duty.ValidatorIndex(w.random("proposer", uint64(s), uint64(w.shuffleOf(s, known).reshuffles)).IntN(n))
 	return duty.Duty{Kind: duty.KindProposal, Slot: s, Validator: proposer}, !w.active.hasLeft(proposer, w.epochOf(s))

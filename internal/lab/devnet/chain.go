@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
-	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -56,11 +54,11 @@ func Chain(ctx context.Context, dir, recordDir string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	public, err := dealer.LoadCluster(filepath.Join(dir, clusterFile))
+	config, err := chainConfig(dir, s.Plan)
 	if err != nil {
 		return err
 	}
-	if s.DKG && len(public.Validators()) < s.Plan.Validators {
+	if s.DKG && len(config.Cluster.Validators()) < s.Plan.Validators {
 		return fmt.Errorf("the operators have yet to make their keys: run `devnet keys %s` first", dir)
 	}
 	if err := os.MkdirAll(recordDir, 0o755); err != nil {
@@ -75,10 +73,11 @@ func Chain(ctx context.Context, dir, recordDir string, out io.Writer) error {
 		return err
 	}
 	roll := newRollCall(s)
+	config.Dir, config.Ready, config.Ledger = recordDir, roll, execution
 	ctx, stop := context.WithCancelCause(ctx)
 	var server sync.WaitGroup
 	server.Go(func() {
-		stop(chain.Serve(ctx, listener, chain.Config{Plan: s.Plan, Cluster: public, Dir: recordDir, Ready: roll, Ledger: execution}))
+		stop(chain.Serve(ctx, listener, config))
 	})
 	defer server.Wait()
 	defer stop(nil)

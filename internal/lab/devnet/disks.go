@@ -13,6 +13,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -119,10 +120,8 @@ func (m *member) awaitFolder(ctx context.Context) error {
 
 // CopyForTwin copies an operator's folder to dir, and moves the copy to ports of its own.
 func CopyForTwin(original, dir string) error {
-	for _, folder := range []string{".", operator.DataDir, operator.PoolsDir} {
-		if err := copyFolder(filepath.Join(original, folder), filepath.Join(dir, folder)); err != nil {
-			return err
-		}
+	if err := copyFolders(original, dir, ".", operator.DataDir, operator.PoolsDir, izarkey.Dir); err != nil {
+		return err
 	}
 	path := filepath.Join(dir, operator.ConfigFile)
 	config, err := operator.LoadConfig(path)

@@ -34,6 +34,9 @@ const (
 	poolTimeout = time.Minute
 )
 
+// withdrawalAddress is that of every run's pool.
+var withdrawalAddress = duty.Address{0xde, 1}
+
 // createPool makes a pool of a run's first operators. The pool has no delay.
 func createPool(job Job, network duty.Network, all manifest.Roster) (manifest.PoolDefinition, error) {
 	dir := filepath.Join(job.Dir, poolDir)
@@ -50,7 +53,7 @@ func createPool(job Job, network duty.Network, all manifest.Roster) (manifest.Po
 			Name:       "devnet",
 			Network:    network,
 			ChainSpec:  chain.SpecOf(job.Plan),
-			Withdrawal: duty.Address{0xde, 1},
+			Withdrawal: withdrawalAddress,
 			Operators:  records,
 			Policy: manifest.Policy{
 				FeeRecipient: duty.Address{0xde, 2},

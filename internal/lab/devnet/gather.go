@@ -18,6 +18,7 @@ import (
 var chainFiles = []string{
 	string(record.ClusterFile), string(record.Slots), string(record.Imports), string(record.Duties),
 	string(record.Submissions), string(record.Committees), string(record.Extras), string(record.Blocks),
+	string(record.Envelopes), string(record.Offers), string(record.Payloads), string(record.PayloadImports),
 }
 
 // gathering is a record being put together.
@@ -130,6 +131,9 @@ func (g *gathering) addChain(folder string) error {
 	for _, name := range chainFiles {
 		err = errors.Join(err, copyFile(filepath.Join(folder, name), filepath.Join(g.dir, name)))
 	}
+	if crossings, unread := record.Crossings.Load(folder); unread == nil {
+		err = errors.Join(err, record.Crossings.Save(g.dir, crossings))
+	}
 	return err
 }
 
@@ -188,6 +192,11 @@ func (g *gathering) addPartials(folder string) error {
 	for _, file := range files {
 		to := filepath.Join(g.dir, record.PartialsDir, filepath.Base(file.Path))
 		err = errors.Join(err, copyFile(file.Path, to), dropTornLine(to))
+	}
+	uses, _ := os.ReadDir(filepath.Join(folder, record.UsesDir)) // only a run with Izar has any
+	for _, file := range uses {
+		name := filepath.Join(record.UsesDir, file.Name())
+		err = errors.Join(err, copyFile(filepath.Join(folder, name), filepath.Join(g.dir, name)))
 	}
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -39,8 +40,8 @@ type HostConfig struct {
 	Programs  Programs
 	Out       io.Writer
 
-	whenAllUp      func(context.Context) error // if set, it runs when all operators do, and before their links are counted
-	whenChainKnown func() error                // if set, it runs when the chain has fixed its genesis
+	whenAllUp      func(context.Context, *host) error // if set, it runs when all operators do, and before their links are counted
+	whenChainKnown func() error                       // if set, it runs when the chain has fixed its genesis
 }
 
 // Programs are the paths of the two binaries.
@@ -60,10 +61,13 @@ func Host(ctx context.Context, cfg HostConfig) error {
 		return err
 	}
 	if s.DKG {
+		if s.Plan.HasIzar() {
+			return errors.New("on several machines, a scenario with izar_epoch needs a dealer: prepare it with --keys dealer")
+		}
 		if cfg.Depot == "" {
 			return errors.New("a DKG on several machines needs a depot: run `devnet depot`, and name it with --depot")
 		}
-		cfg.whenAllUp = func(ctx context.Context) error { return cfg.awaitKeys(ctx, s) }
+		cfg.whenAllUp = func(ctx context.Context, _ *host) error { return cfg.awaitKeys(ctx, s) }
 	}
 	if err := install(ctx, cfg, s); err != nil {
 		return err
@@ -95,17 +99,22 @@ func install(ctx context.Context, cfg HostConfig, s *setup) error {
 		return err
 	}
 	err := inParallel(ctx, cfg.Operators, func(id uint32) error {
-		from := record.OperatorDir(cfg.Dir, id)
-		to := record.OperatorDir(cfg.Data, id)
-		if err := copyFolder(from, to); err != nil {
-			return err
-		}
-		return copyFolder(filepath.Join(from, operator.PoolsDir), filepath.Join(to, operator.PoolsDir))
+		return copyFolders(record.OperatorDir(cfg.Dir, id), record.OperatorDir(cfg.Data, id), ".", operator.PoolsDir, izarkey.Dir)
 	})
 	if err != nil {
 		return err
 	}
 	return disk.Save(stamp, []byte(s.ID.String()))
+}
+
+// copyFolders is copyFolder for some folders within two others.
+func copyFolders(from, to string, names ...string) error {
+	for _, name := range names {
+		if err := copyFolder(filepath.Join(from, name), filepath.Join(to, name)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // copyFolder makes one folder hold, synced, the files that are directly in another.

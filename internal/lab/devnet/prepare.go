@@ -143,11 +143,15 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	if err != nil {
 		return err
 	}
-	return errors.Join(
+	err = errors.Join(
 		os.WriteFile(filepath.Join(job.Dir, record.ScenarioFile), text, 0o644),
 		dealer.SaveCluster(filepath.Join(job.Dir, clusterFile), keys.Cluster),
 		setupFile.Save(job.Dir, s),
 	)
+	if err != nil || job.DKG || !DealsXMSSKeys(plan) {
+		return err
+	}
+	return dealXMSSKeys(ctx, job)
 }
 
 func wipe(dir string) error {

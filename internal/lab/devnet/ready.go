@@ -32,7 +32,7 @@ func (h *host) runWhenAllUp(ctx context.Context) error {
 			return err
 		}
 	}
-	return h.whenAllUp(ctx)
+	return h.whenAllUp(ctx, h)
 }
 
 // awaitStart tells the chain once every link of the host's operators is up, and returns when slot 0 begins.

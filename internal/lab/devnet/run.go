@@ -93,9 +93,14 @@ func launch(ctx context.Context, job Job, programs Programs, over fabric) error 
 			_, err := group.Start(servePool(job, programs, s.Chain), machine.Nobody)
 			return err
 		}
-		cfg.whenAllUp = func(ctx context.Context) error {
+		cfg.whenAllUp = func(ctx context.Context, h *host) error {
 			if err := createKeysBeforeGenesis(ctx, job, s.Chain, over.socketsOf(packets.Pool)); err != nil {
 				return err
+			}
+			if DealsXMSSKeys(s.Plan) {
+				if err := h.whileAllDown(ctx, func() error { return dealXMSSKeys(ctx, job) }); err != nil {
+					return err
+				}
 			}
 			debug.FreeOSMemory()
 			first, err := monitor.Find(filepath.Join(record.OperatorDir(job.Dir, 1), operator.StatusFile))

@@ -10,7 +10,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/chain"
-	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -54,8 +53,7 @@ func (s *Stage) CreateKeys(ctx context.Context, over sockets.Network, nodeURL st
 
 // ChainConfig describes the chain of the validators that CreateKeys made.
 func (s *Stage) ChainConfig() (chain.Config, error) {
-	public, err := dealer.LoadCluster(s.host.path(clusterFile))
-	return chain.Config{Plan: s.job.Plan, Cluster: public, Dir: s.job.Dir}, err
+	return chainConfig(s.job.Dir, s.job.Plan)
 }
 
 // ConfirmChainSpec gives the chain spec of a chain that has started to every operator, and to the pool.

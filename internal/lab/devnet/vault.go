@@ -37,13 +37,17 @@ func readPassword(path string) (vault.Password, error) {
 
 // readVault returns what an operator's vault holds now, whether or not it runs.
 func readVault(dir string) (*sharedb.Contents, error) {
+	db, err := openVault(dir)
+	if err != nil {
+		return nil, err
+	}
+	return db.Contents(), nil
+}
+
+func openVault(dir string) (*sharedb.DB, error) {
 	password, err := readPassword(filepath.Join(dir, passwordFile))
 	if err != nil {
 		return nil, err
 	}
-	l, err := operator.OpenShareDB(dir, password)
-	if err != nil {
-		return nil, err
-	}
-	return l.Contents(), nil
+	return operator.OpenShareDB(dir, password)
 }

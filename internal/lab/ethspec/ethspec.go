@@ -38,6 +38,7 @@ var (
 	FuluVersion    = duty.Version{0x70, 0, 0, 0x38}
 	GloasVersion   = duty.Version{0x80, 0, 0, 0x38}
 	HezeVersion    = duty.Version{0x88, 0, 0, 0x38}
+	IzarVersion    = duty.Version{0x8c, 0, 0, 0x38}
 )
 
 // Fork is one set of rules, and the epoch from which it holds.

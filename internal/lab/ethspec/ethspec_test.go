@@ -51,9 +51,9 @@ func TestWhatARealNodeAcceptedIsValid(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		claims := []Claim{{keyOf(e.Validator), e.Root, e.Signature}}
+		claims := []Claim{{Key: keyOf(e.Validator), Root: e.Root, Signature: e.Signature}}
 		if kind != SyncMessage {
-			claims = append(claims, Claim{keyOf(e.Validator), n.Selection(kind, e.Slot, e.Committee), e.Proof})
+			claims = append(claims, Claim{Key: keyOf(e.Validator), Root: n.Selection(kind, e.Slot, e.Committee), Signature: e.Proof})
 			if !Selected(e.Proof, e.Sum.Length) {
 				t.Errorf("the %s's sender was not selected", kind)
 			}
@@ -68,7 +68,7 @@ func TestWhatARealNodeAcceptedIsValid(t *testing.T) {
 			}
 			claims = append(claims, SumClaims{}.Of(e, members, keyOf))
 		}
-		forged := Claim{keyOf(0), e.Root, e.Signature}
+		forged := Claim{Key: keyOf(0), Root: e.Root, Signature: e.Signature}
 		for claim, valid := range Verify(append(claims, forged), 2) {
 			if valid == (claim == forged) {
 				t.Errorf("%s: %+v is %v", kind, claim, valid)

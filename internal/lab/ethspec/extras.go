@@ -45,6 +45,8 @@ type Extra struct {
 	Root      duty.Root // its signing root
 	Signature tbls.Signature
 
+	XMSSSignature []byte // in place of Signature, under Izar
+
 	// Of all but a registration.
 	Slot      duty.Slot
 	Validator duty.ValidatorIndex
@@ -101,7 +103,7 @@ func (known SumClaims) Of(e Extra, members []Member, keyOf func(duty.ValidatorIn
 		for i, position := range e.Sum.Positions {
 			signers[i] = keys[position]
 		}
-		known[name] = Claim{sumKeys(signers), e.Sum.Root, e.Sum.Signature}
+		known[name] = Claim{Key: sumKeys(signers), Root: e.Sum.Root, Signature: e.Sum.Signature}
 	}
 	return known[name]
 }
@@ -140,9 +142,9 @@ func (n Network) Read(k Kind, signed []byte) (e Extra, err error) {
 	case PayloadAttestation:
 		return read(signed, n.payloadAttestation)
 	case Preferences:
-		return read(signed, n.preferences)
+		return readUnderEither(signed, n.preferences)
 	case BuilderAuth:
-		return read(signed, n.builderAuth)
+		return readUnderEither(signed, n.builderAuth)
 	}
 	return e, fmt.Errorf("%.40q is no kind of extra duty", k)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -83,13 +84,8 @@ func bidRoot(bid *gloas.ExecutionPayloadBid) duty.Root {
 // gloasAggregateRoot hashes an aggregate as Gloas does. Its bytes and its JSON are still those of Electra.
 func gloasAggregateRoot(m *electra.AggregateAndProof) duty.Root {
 	votes := m.Aggregate
-	length := int(votes.AggregationBits.Len())
-	bits := make([]byte, (length+7)/8)
-	for _, i := range votes.AggregationBits.BitIndices() {
-		bits[i/8] |= 1 << (i % 8)
-	}
 	attestation := progressiveContainer(
-		progressiveList(chunks(bits), length),
+		bitsRoot(votes.AggregationBits),
 		RootOf(votes.Data),
 		byteVector(votes.Signature[:]),
 		byteVector(votes.CommitteeBits),
@@ -136,13 +132,12 @@ func (n Network) payloadAttestation(m *gloas.PayloadAttestationMessage) (Extra, 
 }
 
 // preferences are signed under the fork of their proposal, even in the epoch before that fork.
-func (n Network) preferences(signed *gloas.SignedProposerPreferences) (Extra, error) {
-	m := signed.Message
+func (n Network) preferences(m *gloas.ProposerPreferences, signature phase0.BLSSignature) (Extra, error) {
 	slot := duty.Slot(m.ProposalSlot)
 	return Extra{
 		Kind:          Preferences,
 		Root:          n.SigningRoot(ProposerPreferences, n.epochOf(slot), preferencesRoot(m)),
-		Signature:     tbls.Signature(signed.Signature),
+		Signature:     tbls.Signature(signature),
 		Slot:          slot,
 		Validator:     duty.ValidatorIndex(m.ValidatorIndex),
 		FeeRecipient:  duty.Address(m.FeeRecipient),
@@ -152,15 +147,14 @@ func (n Network) preferences(signed *gloas.SignedProposerPreferences) (Extra, er
 }
 
 // builderAuth leaves Validator zero, since an auth does not name its signer.
-func (n Network) builderAuth(signed *gloas.SignedBuilderRequestAuth) (Extra, error) {
-	m := signed.Message
+func (n Network) builderAuth(m *gloas.BuilderRequestAuth, signature phase0.BLSSignature) (Extra, error) {
 	if len(m.Data) > maxAuthBytes {
 		return Extra{}, errors.New("the auth's data is too long")
 	}
 	return Extra{
 		Kind:       BuilderAuth,
 		Root:       SigningRoot(RequestAuth, n.Forks[0].Version, duty.Root{}, authRoot(m)),
-		Signature:  tbls.Signature(signed.Signature),
+		Signature:  tbls.Signature(signature),
 		Slot:       duty.Slot(m.Slot),
 		BuilderURL: string(m.Data),
 	}, nil

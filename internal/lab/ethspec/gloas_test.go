@@ -118,7 +118,7 @@ func TestWhatARealNodeAcceptedUnderGloasIsValid(t *testing.T) {
 			}
 			root = e.Root
 		}
-		if root != sample.SigningRoot || !(Claim{sample.Pubkey, root, sample.Signature}).True() {
+		if root != sample.SigningRoot || !(Claim{Key: sample.Pubkey, Root: root, Signature: sample.Signature}).True() {
 			t.Errorf("%s has the signing root %v, not %v", sample.File, root, sample.SigningRoot)
 		}
 	}

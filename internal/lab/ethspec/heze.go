@@ -56,12 +56,16 @@ func HezeRequestsRoot(r *heze.ExecutionRequests) duty.Root {
 		listRoot(r.Consolidations, RootOf),
 		listRoot(r.BuilderDeposits, RootOf),
 		listRoot(r.BuilderExits, RootOf),
-		listRoot(r.ValidatorPQRegistrations, func(v *heze.ValidatorPQRegistrationRequest) duty.Root {
-			return container(byteVector(v.SourceAddress[:]), byteVector(v.ValidatorPubkey[:]), byteVector(v.PQData[:]),
-				Number(uint64(v.SweepThreshold)))
-		}),
-		listRoot(r.BuilderPQRegistrations, func(b *heze.BuilderPQRegistrationRequest) duty.Root {
-			return container(byteVector(b.SourceAddress[:]), byteVector(b.BuilderPubkey[:]), byteVector(b.PQData[:]))
-		}),
+		listRoot(r.ValidatorPQRegistrations, validatorRegistrationRoot),
+		listRoot(r.BuilderPQRegistrations, builderRegistrationRoot),
 	)
+}
+
+func validatorRegistrationRoot(v *heze.ValidatorPQRegistrationRequest) duty.Root {
+	return container(byteVector(v.SourceAddress[:]), byteVector(v.ValidatorPubkey[:]), byteVector(v.PQData[:]),
+		Number(uint64(v.SweepThreshold)))
+}
+
+func builderRegistrationRoot(b *heze.BuilderPQRegistrationRequest) duty.Root {
+	return container(byteVector(b.SourceAddress[:]), byteVector(b.BuilderPubkey[:]), byteVector(b.PQData[:]))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -18,17 +19,28 @@ type Claim struct {
 	Key       tbls.PublicKey
 	Root      duty.Root
 	Signature tbls.Signature
+
+	// In place of Key and Signature, under Izar. See Network.ClaimIn.
+	xmssKey       xmss.PublicKey
+	xmssSignature string
 }
 
 // True checks one claim.
-func (c Claim) True() bool { return tbls.Verify(c.Key, tbls.Hash(c.Root[:]), c.Signature) }
+func (c Claim) True() bool {
+	if c.xmssSignature != "" {
+		return c.trueByXMSS()
+	}
+	return tbls.Verify(c.Key, tbls.Hash(c.Root[:]), c.Signature)
+}
 
 // Verify returns the claims that are true. It checks each distinct one once, in batches of one root, on so many cores.
 func Verify(claims []Claim, cores int) map[Claim]bool {
 	valid := map[Claim]bool{}
 	byRoot := map[duty.Root][]tbls.Claim{}
 	for _, c := range claims {
-		if _, seen := valid[c]; !seen {
+		if _, seen := valid[c]; !seen && c.xmssSignature != "" {
+			valid[c] = c.trueByXMSS()
+		} else if !seen {
 			valid[c] = false
 			byRoot[c.Root] = append(byRoot[c.Root], tbls.Claim{Key: c.Key, Signature: c.Signature})
 		}
@@ -47,7 +59,7 @@ func Verify(claims []Claim, cores int) map[Claim]bool {
 	fanout.Over(cores, len(batches), func(i int) { results[i] = tbls.VerifyBatch(tbls.Hash(batches[i].root[:]), batches[i].claims) })
 	for i, b := range batches {
 		for k, c := range b.claims {
-			valid[Claim{c.Key, b.root, c.Signature}] = results[i][k]
+			valid[Claim{Key: c.Key, Root: b.root, Signature: c.Signature}] = results[i][k]
 		}
 	}
 	return valid

@@ -3,10 +3,12 @@ package ethspec
 import (
 	"slices"
 
+	"github.com/OffchainLabs/go-bitfield"
+
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// This file has the parts of SSZ's Merkleization that the containers of Gloas and Heze need.
+// This file has the parts of SSZ's Merkleization that the containers need from Gloas on.
 
 // chunks packs bytes into 32-byte chunks. The last one is filled with zeros.
 func chunks(bytes []byte) []duty.Root {
@@ -91,4 +93,14 @@ func listRoot[T any](items []T, rootOf func(T) duty.Root) duty.Root {
 		roots[i] = rootOf(item)
 	}
 	return progressiveList(roots, len(items))
+}
+
+// bitsRoot returns the root of a progressive list of bits.
+func bitsRoot(list bitfield.Bitlist) duty.Root {
+	length := int(list.Len())
+	bits := make([]byte, (length+7)/8)
+	for _, i := range list.BitIndices() {
+		bits[i/8] |= 1 << (i % 8)
+	}
+	return progressiveList(chunks(bits), length)
 }

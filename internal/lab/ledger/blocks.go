@@ -30,6 +30,8 @@ type block struct {
 	baseFee  uint64
 	receipts []receipt
 	state    *state // its parent's, if it has no transaction
+	queues   queues
+	requests []Request // which it hands to the beacon chain
 }
 
 type transaction struct {
@@ -97,13 +99,14 @@ func (l *Ledger) extend(slot duty.Slot) {
 
 // build returns a new block with those transactions that fit, each as early as its nonce allows.
 func (l *Ledger) build(parent *block, slot duty.Slot, offered []*transaction) *block {
-	b := &block{number: parent.number + 1, parent: parent.hash, slot: slot, baseFee: l.baseFee, state: parent.state}
+	b := &block{number: parent.number + 1, parent: parent.hash, slot: slot, baseFee: l.baseFee, state: parent.state, queues: parent.queues}
 	if l.consensus != nil {
 		b.time = l.clock.BlockTime(slot)
 	}
 	for gas := uint64(blockGas); ; {
 		i := slices.IndexFunc(offered, func(t *transaction) bool { return l.fits(t, b.state) })
 		if i < 0 || offered[i].Gas > gas {
+			b.queues, b.requests = b.queues.next(b.receipts)
 			return l.register(b)
 		}
 		if b.state == parent.state {
@@ -151,7 +154,7 @@ func (l *Ledger) apply(b *block, t *transaction) receipt {
 }
 
 func (l *Ledger) environment(b *block) environment {
-	return environment{l.cfg.ChainID, b.number, b.time}
+	return environment{l.cfg.ChainID, b.number, b.time, b.queues}
 }
 
 // accept lets a signed transaction wait for a block. Its rules and its words are geth's.

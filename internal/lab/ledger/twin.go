@@ -8,6 +8,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	contracts "github.com/splitkey/splitkey/internal/eth/request"
 	"github.com/splitkey/splitkey/internal/eth/wallet"
 )
 
@@ -46,7 +47,10 @@ type account struct {
 
 func newState(deployed bool) *state {
 	return &state{
-		deployed: map[duty.Address]bool{anchor.Factory: true, anchor.Anchor.Address: deployed, anchor.Claims.Address: deployed},
+		deployed: map[duty.Address]bool{
+			anchor.Factory: true, anchor.Anchor.Address: deployed, anchor.Claims.Address: deployed,
+			contracts.Withdrawals: true, contracts.Consolidations: true, contracts.Registrations: true,
+		},
 		accounts: map[duty.Address]account{}, lanes: map[anchor.Lane]anchor.Tip{}, claims: map[duty.Address]anchor.Claim{},
 	}
 }
@@ -56,7 +60,10 @@ func (s *state) clone() *state {
 }
 
 // environment is what a contract sees of its block.
-type environment struct{ chainID, number, time uint64 }
+type environment struct {
+	chainID, number, time uint64
+	queues                queues
+}
 
 // outcome is what a call returns, and what it would change.
 type outcome struct {
@@ -78,6 +85,12 @@ type appended struct {
 // run works a call out, and changes nothing.
 func (s *state) run(env environment, call anchor.Call) (o outcome) {
 	switch {
+	case call.To == contracts.Withdrawals:
+		o = runPaidRequest(call, withdrawalBytes, env.queues.fee(0))
+	case call.To == contracts.Consolidations:
+		o = runPaidRequest(call, consolidationBytes, env.queues.fee(1))
+	case call.To == contracts.Registrations:
+		o = runRegistration(env, call)
 	case !s.deployed[call.To]:
 	case call.To == anchor.Anchor.Address:
 		o = s.runAnchor(env, call)

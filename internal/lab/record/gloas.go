@@ -3,7 +3,6 @@ package record
 import (
 	"fmt"
 
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -32,14 +31,14 @@ type Bid struct {
 
 // Envelope is a self-built envelope that the chain received, refused or not.
 type Envelope struct {
-	AtMS         int64          `json:"at_ms"`
-	Block        duty.Root      `json:"block"`
-	Root         duty.Root      `json:"root"` // of the envelope
-	Signature    tbls.Signature `json:"signature"`
-	FeeRecipient duty.Address   `json:"fee_recipient"` // of its payload
-	Gwei         uint64         `json:"gwei"`          // what the payload pays: 0 unless a beacon node built it
-	Blobs        int            `json:"blobs"`
-	Flaw         string         `json:"flaw,omitempty"` // why the node refused it
+	AtMS         int64        `json:"at_ms"`
+	Block        duty.Root    `json:"block"`
+	Root         duty.Root    `json:"root"` // of the envelope
+	Signature    Hex          `json:"signature"`
+	FeeRecipient duty.Address `json:"fee_recipient"` // of its payload
+	Gwei         uint64       `json:"gwei"`          // what the payload pays: 0 unless a beacon node built it
+	Blobs        int          `json:"blobs"`
+	Flaw         string       `json:"flaw,omitempty"` // why the node refused it
 }
 
 // Offer is the most that one member's beacon node could have earned the pool with a proposal, under the pool's policy.

@@ -18,17 +18,25 @@ var partialsName = regexp.MustCompile(`^([0-9]+).*\.jsonl$`)
 // CreatePartials starts an unbuffered file for the partials that one process of an operator receives.
 // A restart or a twin gets a new one (7.jsonl, 7-2.jsonl, ...), so that a torn line stays the last of its file.
 func CreatePartials(dir string, receiver uint32) (*Appender[Partial], error) {
-	folder := filepath.Join(dir, PartialsDir)
+	return createForProcess[Partial](filepath.Join(dir, PartialsDir), receiver)
+}
+
+// CreateUses is CreatePartials for the leanXMSS partials that one process releases.
+func CreateUses(dir string, sender uint32) (*Appender[Use], error) {
+	return createForProcess[Use](filepath.Join(dir, UsesDir), sender)
+}
+
+func createForProcess[T any](folder string, operator uint32) (*Appender[T], error) {
 	if err := os.MkdirAll(folder, 0o755); err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("%d.jsonl", receiver)
+	name := fmt.Sprintf("%d.jsonl", operator)
 	for life := 2; ; life++ {
-		a, err := newAppender[Partial](filepath.Join(folder, name), os.O_EXCL, 0)
+		a, err := newAppender[T](filepath.Join(folder, name), os.O_EXCL, 0)
 		if !errors.Is(err, fs.ErrExist) {
 			return a, err
 		}
-		name = fmt.Sprintf("%d-%d.jsonl", receiver, life)
+		name = fmt.Sprintf("%d-%d.jsonl", operator, life)
 	}
 }
 
@@ -40,7 +48,19 @@ type PartialsFile struct {
 
 // PartialsFiles lists a record's files of partials, of which there may be none.
 func PartialsFiles(dir string) ([]PartialsFile, error) {
-	folder := filepath.Join(dir, PartialsDir)
+	return filesOfProcesses(filepath.Join(dir, PartialsDir))
+}
+
+// EachUse streams the uses of all processes to visit, and passes over a torn line.
+func EachUse(dir string, visit func(Use)) error {
+	files, err := filesOfProcesses(filepath.Join(dir, UsesDir))
+	for _, f := range files {
+		err = errors.Join(err, eachLine(f.Path, true, visit))
+	}
+	return err
+}
+
+func filesOfProcesses(folder string) ([]PartialsFile, error) {
 	entries, err := os.ReadDir(folder)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err

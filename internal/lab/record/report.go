@@ -80,6 +80,8 @@ type Report struct {
 
 	Gloas *GloasReport `json:"gloas,omitempty"`
 
+	Izar *IzarReport `json:"izar,omitempty"`
+
 	CPUMSPerDuty float64 `json:"cpu_ms_per_duty"`
 	UnitsPerDuty float64 `json:"units_per_duty"`
 	Run

@@ -52,6 +52,7 @@ func (s *Scenario) checkExtras() error {
 		within("blobs", s.Blobs, 0, 21),
 		within("fulu_epoch", s.FuluEpoch, 0, maxSlots),
 		within("unknown_fork_epoch", s.UnknownForkEpoch, 0, maxSlots),
+		s.checkIzar(),
 		s.checkHeze(),
 		s.checkGloas(),
 	)

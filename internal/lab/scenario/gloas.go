@@ -20,6 +20,8 @@ var defaultBidGwei = [2]int64{10_000_000, 200_000_000}
 type Gloas struct {
 	GloasEpoch       *int `yaml:"gloas_epoch,omitempty"`       // measured epoch; Fulu holds before it
 	HezeEpoch        *int `yaml:"heze_epoch,omitempty"`        // likewise; no earlier than GloasEpoch
+	IzarEpoch        *int `yaml:"izar_epoch,omitempty"`        // likewise; no earlier than HezeEpoch
+	IzarCapEther     int  `yaml:"izar_cap_eth,omitempty"`      // the pool makes, registers and consolidates its keys during the run
 	PayloadCommittee int  `yaml:"payload_committee,omitempty"` // our seats in each slot, of 512
 
 	PayloadMS       *[2]int64 `yaml:"payload_ms,flow,omitempty"`   // from a block to its builder's payload
@@ -40,6 +42,8 @@ func (g *Gloas) gloasFields() fields {
 	return fields{
 		"gloas_epoch":       &g.GloasEpoch,
 		"heze_epoch":        &g.HezeEpoch,
+		"izar_epoch":        &g.IzarEpoch,
+		"izar_cap_eth":      &g.IzarCapEther,
 		"payload_committee": &g.PayloadCommittee,
 		"payload_ms":        &g.PayloadMS,
 		"payload_spread_ms": &g.PayloadSpreadMS,
@@ -80,6 +84,14 @@ func (s *Scenario) BuildersListed() int {
 	return s.ListedBuilders
 }
 
+// BuildersAsked returns how many of those a proposer asks directly in a slot. Under Izar it has a leaf for only one.
+func (s *Scenario) BuildersAsked(slot int) int {
+	if s.HasIzar() && slot >= *s.IzarEpoch*s.SlotsPerEpoch {
+		return min(s.BuildersListed(), 1)
+	}
+	return s.BuildersListed()
+}
+
 // UnderGloas reports whether Gloas holds in a slot. Slots count from measured slot 0, and are negative before it.
 func (s *Scenario) UnderGloas(slot int) bool {
 	return s.HasGloas() && slot >= *s.GloasEpoch*s.SlotsPerEpoch
@@ -89,6 +101,9 @@ func (s *Scenario) UnderGloas(slot int) bool {
 func (s *Scenario) UnderHeze(slot int) bool {
 	return s.HezeEpoch != nil && slot >= *s.HezeEpoch*s.SlotsPerEpoch
 }
+
+// HasIzar reports whether the chain has an Izar fork.
+func (g Gloas) HasIzar() bool { return g.IzarEpoch != nil }
 
 // Times are the moments of one slot, in milliseconds from its start.
 type Times struct {
@@ -140,6 +155,25 @@ func (s *Scenario) checkHeze() error {
 		return errors.New("the unknown fork follows Heze: raise unknown_fork_epoch")
 	}
 	return within("heze_epoch", *s.HezeEpoch, 0, maxSlots)
+}
+
+func (s *Scenario) checkIzar() error {
+	switch {
+	case !s.HasIzar() && s.IzarCapEther != 0:
+		return errors.New("izar_cap_eth needs the fork: set izar_epoch")
+	case !s.HasIzar():
+		return nil
+	case s.HezeEpoch == nil || *s.IzarEpoch < *s.HezeEpoch:
+		return errors.New("the Izar fork follows Heze: izar_epoch needs a heze_epoch that is no later")
+	case s.UnknownForkEpoch > 0 && s.UnknownForkEpoch <= *s.IzarEpoch:
+		return errors.New("the unknown fork follows Izar: raise unknown_fork_epoch")
+	}
+	for size, weight := range s.CommitteeSizes {
+		if size != 4 && weight > 0 {
+			return errors.New("a leanXMSS key has four members: izar_epoch needs committee_sizes: {4: 1}")
+		}
+	}
+	return cmp.Or(within("izar_epoch", *s.IzarEpoch, 0, maxSlots), within("izar_cap_eth", cmp.Or(s.IzarCapEther, 32), 32, 8192))
 }
 
 func (s *Scenario) checkGloas() error {

@@ -226,6 +226,15 @@ func (n *Network) start() {
 	}
 	n.RunFor(time.Second)
 	n.must(n.stage.CreateKeys(n.ctx, n.Pool.host, n.Pool.Node.URL))
+	if devnet.DealsXMSSKeys(n.Plan) {
+		for _, o := range n.operators {
+			o.halt(true)
+		}
+		n.must(n.stage.DealXMSSKeys(n.ctx))
+		for _, o := range n.operators {
+			o.start()
+		}
+	}
 	if time.Until(zero) < setUpTime/2 {
 		n.T.Fatal("the keys took too long to make: give the scenario fewer validators")
 	}

@@ -1,0 +1,143 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/xmss"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/record"
+)
+
+// This file judges the crossing to Izar, and says who is recovering for a proposal under it.
+
+const periodEpochs = 8
+
+// izarValidator is the part of a validator's record that only a scenario with Izar has.
+type izarValidator struct {
+	xmss   record.XMSSKey
+	exited bool         // by the fork
+	uses   []record.Use // of members that were never Byzantine
+}
+
+func (v *validator) keys() ethspec.Keys {
+	if v == nil {
+		return ethspec.Keys{}
+	}
+	return ethspec.Keys{BLS: v.PublicKey, XMSS: xmss.PublicKey(v.xmss.Key)}
+}
+
+func (r *run) loadIzar(dir string) error {
+	if !r.network.UnderIzar(r.endSlot() - 1) {
+		return nil
+	}
+	r.result.Report.Izar = new(record.IzarReport)
+	r.anchors = map[duty.ValidatorIndex]duty.Epoch{}
+	err := record.XMSSKeys.Each(dir, func(k record.XMSSKey) {
+		if v := r.byIndex[k.Validator]; v != nil {
+			v.xmss, r.anchors[v.Index] = k, k.Anchor
+		}
+	})
+	if optional(err) != nil { // with no keys, nothing lands
+		return err
+	}
+	if r.crossings, err = record.Crossings.Load(dir); err != nil {
+		return err
+	}
+	return record.EachUse(dir, func(u record.Use) {
+		if v := r.byIndex[u.Validator]; v != nil && !r.byzantine[u.From] {
+			v.uses = append(v.uses, u)
+		}
+	})
+}
+
+// checkCrossings wants each validator to have crossed with its certified key, or else to have left its stake to one that did.
+func (r *run) checkCrossings() {
+	report := r.result.Report.Izar
+	for _, c := range r.crossings {
+		switch v := r.byIndex[c.Validator]; {
+		case v == nil:
+		case c.Exited:
+			v.exited = true
+			report.Exited++
+			report.StrandedGwei += c.Gwei
+			if c.Gwei > 0 {
+				r.find(ExitedStake, "Izar exited validator %d with %d Gwei, for want of a final registration.", v.Index, c.Gwei)
+			}
+		default:
+			report.Keys++
+			report.StakedGwei += c.Gwei
+			if c.Key != v.xmss.Key {
+				r.find(KeysAndRecord, "Validator %d crossed to Izar with another key than its members certified.", v.Index)
+			}
+		}
+	}
+}
+
+// owing returns the validators that have duties in a slot's epoch.
+func (r *run) owing(s duty.Slot) []*validator {
+	return slices.DeleteFunc(slices.Clone(r.validators), func(v *validator) bool { return v.exited && r.network.UnderIzar(s) })
+}
+
+// forLanes returns members' conditions for a validator's proposal. Under Izar, a member is also recovering after each
+// absence, until the next of the key's periods has begun.
+func (t *Timeline) forLanes(v duty.ValidatorIndex, members []uint32, conditions []condition, s duty.Slot) []condition {
+	anchor, hasKey := t.anchors[v]
+	if !hasKey || !t.cluster.Network().UnderIzar(s) {
+		return conditions
+	}
+	epoch := max(t.chain.EpochOf(s), anchor)
+	born := t.chain.FirstSlot(epoch - (epoch-anchor)%periodEpochs)
+	inThisPeriod := func(a absence) bool { return a.fromMS <= t.cluster.DueMS(s) && a.backSlot >= born }
+	conditions = slices.Clone(conditions)
+	for k, id := range members {
+		if conditions[k] == healthy && slices.ContainsFunc(t.absences[id], inThisPeriod) {
+			conditions[k] = recovering
+		}
+	}
+	return conditions
+}
+
+// izarOutcomes counts the duties under Izar apart.
+type izarOutcomes struct {
+	attestations, proposals tally
+	possibleProposals       group
+}
+
+func (o *izarOutcomes) add(kind record.Kind, class Class, latency int64) {
+	if kind == record.Attestation {
+		o.attestations.add(class.Eligible, class.Stressed, latency)
+		return
+	}
+	o.proposals.add(class.Eligible, class.Stressed, latency)
+	o.possibleProposals.addIf(class.Possible, latency)
+}
+
+// judgeIzarDuties reports the duties under Izar. Where a consolidation has left few, they are held to rule 4 by
+// themselves, since the many before the fork would hide their misses.
+func (r *run) judgeIzarDuties(o *izarOutcomes) {
+	report := r.result.Report.Izar
+	if report == nil {
+		return
+	}
+	report.Attestations, report.Proposals = o.attestations.figures(), o.proposals.figures()
+	report.PossibleProposals, report.LandedPossibleProposals = len(o.possibleProposals), o.possibleProposals.landed()
+	if r.scenario.IzarCapEther > 0 {
+		r.checkLiveness("eligible duties under Izar", slices.Concat(o.attestations.eligible, o.proposals.eligible))
+	}
+}
+
+func izarLines(report *record.IzarReport) []string {
+	const gweiPerEther = 1_000_000_000
+	votes, blocks := report.Attestations, report.Proposals
+	return []string{
+		fmt.Sprintf("Izar        %d validators crossed with %d ETH; %d were exited with %d ETH",
+			report.Keys, report.StakedGwei/gweiPerEther, report.Exited, report.StrandedGwei/gweiPerEther),
+		"  eligible attestations " + landedOf(votes.LandedEligible, votes.Eligible) + waits(votes.Latency, votes.Eligible),
+		"  eligible proposals    " + landedOf(blocks.LandedEligible, blocks.Eligible) + waits(blocks.Latency, blocks.Eligible),
+		"  possible proposals    " + landedOf(report.LandedPossibleProposals, report.PossibleProposals),
+		"            (a member that has started signs no block until its key's next period of 8 epochs)",
+		fmt.Sprintf("Leaves      %d released partials were checked, at %d leaves", report.Partials, report.Leaves),
+	}
+}

@@ -1,0 +1,187 @@
+package audit
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/xmss"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+)
+
+// This file checks the leaves of the leanXMSS keys. A partial cannot be verified alone, so each one that an honest member
+// released counts as valid, for the use that it names. The signatures on the chain show that those names are true.
+
+// laneKinds has the kinds of duty that have one leaf in each period, in the order of their leaves.
+var laneKinds = []string{
+	duty.KindProposal.String(), duty.KindEnvelope.String(), duty.KindProposerPreferences.String(), duty.KindBuilderAuth.String(),
+}
+
+// use is what a leaf is spent on.
+type use struct {
+	root       duty.Root
+	randomizer string
+}
+
+// support is how far a use has come.
+type support struct {
+	senders []uint32 // honest ones, each once
+	onChain bool
+}
+
+// reaches reports whether a use has a threshold, or would have if this member lied.
+func (s *support) reaches(liar uint32) bool {
+	const honestNeeded = 2
+	others := slices.DeleteFunc(slices.Clone(s.senders), func(id uint32) bool { return id == liar })
+	return s.onChain || len(others) >= honestNeeded
+}
+
+// leafBook has every use of each leaf of one key.
+type leafBook map[uint32]map[use]*support
+
+func (b leafBook) at(leaf uint32, u use) *support {
+	if b[leaf] == nil {
+		b[leaf] = map[use]*support{}
+	}
+	if b[leaf][u] == nil {
+		b[leaf][u] = new(support)
+	}
+	return b[leaf][u]
+}
+
+// checkLeaves must run after the extras are verified.
+func (r *run) checkLeaves() {
+	report := r.result.Report.Izar
+	if report == nil {
+		return
+	}
+	signatures := r.xmssSignatures()
+	for _, v := range r.validators {
+		book := r.bookPartials(v)
+		report.Leaves += len(book)
+		if slices.ContainsFunc(v.generations, (*generation).outnumbered) {
+			continue
+		}
+		for _, s := range signatures[v.Index] {
+			behind := book.at(s.Leaf, use{s.root, string(s.Randomizer[:])})
+			if behind.onChain = true; len(behind.senders) == 0 && !r.launcher.NoPartials {
+				r.find(KeysAndRecord, "The record lacks the partials behind validator %d's signature at leaf %d.", v.Index, s.Leaf)
+			}
+		}
+		for _, leaf := range slices.Sorted(maps.Keys(book)) {
+			r.checkOneUse(v, leaf, book[leaf])
+		}
+	}
+}
+
+// bookPartials checks each partial by itself, and against its sender's others.
+func (r *run) bookPartials(v *validator) leafBook {
+	type spot struct{ from, leaf uint32 }
+	book, latest := leafBook{}, map[spot]record.Use{}
+	slices.SortStableFunc(v.uses, func(a, b record.Use) int { return cmp.Compare(a.AtMS, b.AtMS) })
+	for _, u := range v.uses {
+		before, again := latest[spot{u.From, u.Leaf}]
+		if again && before.Root == u.Root && before.Partial == u.Partial {
+			continue
+		}
+		latest[spot{u.From, u.Leaf}] = u
+		r.result.Report.Izar.Partials++
+		lostDisk := func(f scenario.Fault) bool { return f.LosesDisk() && before.AtMS <= f.ToMS && f.ToMS <= u.AtMS }
+		if again && !slices.ContainsFunc(r.faults[u.From], lostDisk) {
+			r.find(DoublePartial, "Operator %d released two partials at leaf %d of validator %d: for the %s of slot %d, and the %s of slot %d.",
+				u.From, u.Leaf, v.Index, before.Kind, before.Slot, u.Kind, u.Slot)
+		}
+		if flaw := r.leafFlaw(v, u); flaw != "" {
+			r.find(WrongLeaf, "Operator %d signed validator %d's %s of slot %d at leaf %d, %s.", u.From, v.Index, u.Kind, u.Slot, u.Leaf, flaw)
+		}
+		if s := book.at(u.Leaf, use{u.Root, string(u.Randomizer)}); !slices.Contains(s.senders, u.From) {
+			s.senders = append(s.senders, u.From)
+		}
+	}
+	return book
+}
+
+// leafFlaw returns why a partial must not be at its leaf, or "".
+func (r *run) leafFlaw(v *validator, u record.Use) string {
+	if u.Leaf == 0 || u.Leaf >= v.xmss.Leaves {
+		return "which no duty has"
+	}
+	perPeriod := duty.Epoch(periodEpochs + len(laneKinds))
+	born, place := v.xmss.Anchor+duty.Epoch(u.Leaf-1)/perPeriod*periodEpochs, duty.Epoch(u.Leaf-1)%perPeriod
+	if place < periodEpochs {
+		if u.Kind != duty.KindAttestation.String() || born+place != r.chain.EpochOf(u.Slot) {
+			return "which is that of another epoch's attestation"
+		}
+		return ""
+	}
+	bornMS := r.cluster.StartMS(r.chain.FirstSlot(born))
+	startedSince := func(f scenario.Fault) bool {
+		return f.Do == scenario.Kill && bornMS+graceMS < f.ToMS && f.ToMS <= u.AtMS
+	}
+	switch {
+	case u.Kind != laneKinds[place-periodEpochs]:
+		return "which is for another kind of duty"
+	case u.AtMS+graceMS < bornMS:
+		return "before that leaf's period began"
+	case slices.ContainsFunc(r.faults[u.From], startedSince):
+		return "though it had started since that leaf's period began"
+	}
+	return ""
+}
+
+// checkOneUse is the invariant: whichever member lies, at most one use of a leaf has partials from two others.
+func (r *run) checkOneUse(v *validator, leaf uint32, uses map[use]*support) {
+	var members []uint32
+	for _, t := range v.generations {
+		members = append(members, t.Operators...)
+	}
+	if liars := slices.DeleteFunc(slices.Clone(members), func(id uint32) bool { return !r.byzantine[id] }); len(liars) > 0 {
+		members = liars
+	}
+	for _, liar := range members {
+		var reaching [][]uint32
+		for _, s := range uses {
+			if s.reaches(liar) {
+				reaching = append(reaching, s.senders)
+			}
+		}
+		if len(reaching) > 1 {
+			slices.SortFunc(reaching, slices.Compare)
+			r.find(ReusedLeaf, "Leaf %d of validator %d has %d uses that reach a threshold if operator %d lies. Operators %v released them.",
+				leaf, v.Index, len(reaching), liar, reaching)
+			return
+		}
+	}
+}
+
+// xmssSignature is a valid one that reached the chain.
+type xmssSignature struct {
+	*xmss.Signature
+	root duty.Root
+}
+
+// xmssSignatures returns those of every kind of duty, refused or not.
+func (r *run) xmssSignatures() map[duty.ValidatorIndex][]xmssSignature {
+	all := map[duty.ValidatorIndex][]xmssSignature{}
+	add := func(v *validator, root duty.Root, encoded []byte) {
+		if signature, err := xmss.ParseSignature(encoded); err == nil && v.keys().XMSS.Verify(xmss.Pad(root), signature) {
+			all[v.Index] = append(all[v.Index], xmssSignature{signature, root})
+		}
+	}
+	for _, v := range r.validators {
+		for _, s := range v.submissions {
+			add(v, r.network.Slashable(s.message), []byte(s.signature))
+			if header, isBlock := s.message.(duty.Header); isBlock {
+				for _, e := range r.envelopes[header.Root()] {
+					add(v, r.network.Envelope(header.Slot, e.Root), e.Signature)
+				}
+			}
+		}
+	}
+	for _, e := range r.xmssExtras {
+		add(r.byIndex[e.Validator], e.Root, e.XMSSSignature)
+	}
+	return all
+}

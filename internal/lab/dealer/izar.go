@@ -1,0 +1,86 @@
+package dealer
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"os"
+
+	"github.com/splitkey/splitkey/internal/base/txmss"
+	"github.com/splitkey/splitkey/internal/base/vrf"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// XMSSOrder says which leanXMSS key to make.
+type XMSSOrder struct {
+	Network           duty.Network
+	Validator         *cluster.Validator
+	Identities        []ed25519.PrivateKey // of its members, in order
+	Layout            txmss.Layout
+	VRFFrom, VRFSlots uint64
+}
+
+// XMSSKey is a dealt leanXMSS key, with what each member holds of it.
+type XMSSKey struct {
+	Certificate izarkey.Certificate
+	Holdings    [txmss.Members]*izarkey.Holding
+
+	table   []byte
+	reveals *vrf.Tree
+}
+
+// DealXMSS makes a key whose table fits in memory.
+func DealXMSS(order XMSSOrder) (*XMSSKey, error) {
+	if len(order.Identities) != txmss.Members {
+		return nil, fmt.Errorf("a leanXMSS key has %d members, and validator %d has %d", txmss.Members, order.Validator.Index, len(order.Identities))
+	}
+	var seed vrf.Seed
+	_, _ = rand.Read(seed[:]) // never fails
+	reveals, err := vrf.New(seed, order.VRFFrom, order.VRFSlots)
+	if err != nil {
+		return nil, err
+	}
+	k := &XMSSKey{reveals: reveals}
+	terms := txmss.Terms{
+		Network: order.Network.GenesisValidatorsRoot, Validator: order.Validator.PublicKey, Layout: order.Layout, VRFRoot: reveals.Root(),
+	}
+	for seat, identity := range order.Identities {
+		terms.Identities[seat] = manifest.KeyOf(identity)
+	}
+	dealt, err := txmss.Deal(terms, func(e *txmss.Entry) error {
+		k.table = e.Append(k.table)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	k.Certificate = izarkey.Certificate{
+		Charter: dealt.Charter, Toss: dealt.Toss, Key: dealt.Tree.PublicKey(), Table: sha256.Sum256(k.table),
+		VRFFrom: order.VRFFrom, VRFSlots: order.VRFSlots,
+	}
+	for _, identity := range order.Identities {
+		k.Certificate.Signatures = append(k.Certificate.Signatures, k.Certificate.Sign(identity))
+	}
+	for seat, secrets := range dealt.Secrets {
+		if k.Holdings[seat], err = izarkey.NewHolding(k.Certificate, order.Validator.Generation, secrets, seed); err != nil {
+			return nil, err
+		}
+	}
+	return k, nil
+}
+
+// InstallTable gives one seat its copy of the table. Its vault still needs the holding.
+func (k *XMSSKey) InstallTable(seat int, tables izarkey.Tables) error {
+	if err := os.MkdirAll(string(tables), 0o700); err != nil {
+		return err
+	}
+	path := tables.TablePath(k.Certificate.Key) + ".dealt"
+	if err := os.WriteFile(path, k.table, 0o600); err != nil {
+		return err
+	}
+	return tables.Install(k.Holdings[seat], path, k.reveals)
+}
