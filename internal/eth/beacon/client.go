@@ -12,6 +12,8 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -25,7 +27,8 @@ type Client struct {
 	wall atomic.Pointer[func() time.Time] // Follow's clock, once Follow runs
 
 	validators atomic.Pointer[validatorSet]
-	changed    chan struct{} // tells Follow of new validators
+	izarKeys   atomic.Pointer[map[tbls.PublicKey]xmss.PublicKey] // from KnowIzarKeys
+	changed    chan struct{}                                     // tells Follow of new validators
 
 	refused sync.Map // for each kind, the last duty for which Refused holds
 

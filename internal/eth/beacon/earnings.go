@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -27,10 +26,12 @@ type Account struct {
 	Status    ValidatorStatus     `json:"status"`
 	Gwei      uint64              `json:"balance,string"`
 	Validator struct {
-		PublicKey  tbls.PublicKey `json:"pubkey"`
-		Slashed    bool           `json:"slashed"`
-		Activation duty.Epoch     `json:"activation_epoch,string"`
-		Exit       duty.Epoch     `json:"exit_epoch,string"`
+		Owner
+		PublicKey  ListedKey  `json:"pubkey"`
+		CapGwei    uint64     `json:"max_effective_balance,string"` // under Izar
+		Slashed    bool       `json:"slashed"`
+		Activation duty.Epoch `json:"activation_epoch,string"`
+		Exit       duty.Epoch `json:"exit_epoch,string"`
 	} `json:"validator"`
 }
 

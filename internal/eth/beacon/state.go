@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -46,33 +47,15 @@ func (c *Client) Validators(ctx context.Context, keys []tbls.PublicKey) (map[tbl
 func (c *Client) lookUp(
 	ctx context.Context, keys []tbls.PublicKey, filter object,
 ) (map[tbls.PublicKey]ValidatorState, error) {
-	type entry struct {
-		Index     duty.ValidatorIndex `json:"index,string"`
-		Status    ValidatorStatus
-		Validator struct {
-			Pubkey      tbls.PublicKey
-			Credentials deposit.Credentials `json:"withdrawal_credentials"`
-		}
-	}
 	known := map[tbls.PublicKey]ValidatorState{}
 	for chunk := range slices.Chunk(keys, idsAtOnce) {
-		filter["ids"] = chunk
-		r := request{path: "/eth/v1/beacon/states/head/validators", body: encode(filter)}
-		entries, err := askOfState(ctx, c, r, func(ctx context.Context, n *node) ([]entry, error) {
-			entries, err := callForData[[]entry](ctx, n, r)
-			if slices.ContainsFunc(entries, func(e entry) bool { return !slices.Contains(chunk, e.Validator.Pubkey) }) {
-				err = n.failed(r, errors.New("the answer has a validator that was not asked for"))
-			}
-			return entries, err
+		found, err := askOfState(ctx, c, validatorsRequest("head"), func(ctx context.Context, n *node) (map[tbls.PublicKey]ValidatorState, error) {
+			return c.lookUpAt(ctx, n, "head", chunk, filter)
 		})
 		if err != nil {
 			return nil, err
 		}
-		for _, e := range entries {
-			known[e.Validator.Pubkey] = ValidatorState{
-				Index: e.Index, Status: e.Status, Credentials: e.Validator.Credentials,
-			}
-		}
+		maps.Copy(known, found)
 	}
 	return known, nil
 }

@@ -2,7 +2,6 @@ package beacon
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -29,7 +28,7 @@ func (c *Client) Withdrawn(ctx context.Context, keys []tbls.PublicKey) ([]tbls.P
 		if err := c.admit(ctx, n); err != nil {
 			return nil, err
 		}
-		withdrawn, err = n.finalisedWithdrawals(ctx, withdrawn)
+		withdrawn, err = c.finalisedWithdrawals(ctx, n, withdrawn)
 		if err != nil {
 			return nil, err
 		}
@@ -38,25 +37,18 @@ func (c *Client) Withdrawn(ctx context.Context, keys []tbls.PublicKey) ([]tbls.P
 }
 
 // finalisedWithdrawals returns those keys that the node's finalised state shows as withdrawn.
-func (n *node) finalisedWithdrawals(ctx context.Context, keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
+func (c *Client) finalisedWithdrawals(ctx context.Context, n *node, keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
 	if err := n.checkSync(ctx); err != nil {
 		return nil, err
 	}
 	done := map[tbls.PublicKey]bool{}
 	for chunk := range slices.Chunk(keys, idsAtOnce) {
-		r := request{path: "/eth/v1/beacon/states/finalized/validators", body: encode(object{"ids": chunk})}
-		entries, err := callForData[[]struct {
-			Status    ValidatorStatus
-			Validator struct{ Pubkey tbls.PublicKey }
-		}](ctx, n, r)
+		found, err := c.lookUpAt(ctx, n, "finalized", chunk, nil)
 		if err != nil {
 			return nil, err
 		}
-		for _, e := range entries {
-			if !slices.Contains(chunk, e.Validator.Pubkey) {
-				return nil, n.failed(r, errors.New("the answer has a validator that was not asked for"))
-			}
-			done[e.Validator.Pubkey] = e.Status == withdrawalDone
+		for key, state := range found {
+			done[key] = state.Status == withdrawalDone
 		}
 	}
 	return slices.DeleteFunc(keys, func(key tbls.PublicKey) bool { return !done[key] }), nil

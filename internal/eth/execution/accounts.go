@@ -96,3 +96,16 @@ func (c *Client) Transactions(ctx context.Context, block uint64) ([]duty.Root, e
 	}
 	return b.Transactions, err
 }
+
+// RequestFee returns what the contract of EIP-7002 or EIP-7251 asks for a request now, in wei.
+func (c *Client) RequestFee(ctx context.Context, contract duty.Address) (uint64, error) {
+	var answer Data
+	if err := c.call(ctx, &answer, "eth_call", NewMessage(anchor.Call{To: contract}), "latest"); err != nil {
+		return 0, err
+	}
+	fee := new(big.Int).SetBytes(answer)
+	if len(answer) != 32 || !fee.IsUint64() {
+		return 0, c.failed("eth_call", fmt.Errorf("the contract at %v names no fee that anybody could pay", contract))
+	}
+	return fee.Uint64(), nil
+}

@@ -105,12 +105,13 @@ func (c *chainReader) readAccounts(
 	accounts := make(map[tbls.PublicKey]*beacon.Account, len(keys))
 	var unread, awaited []tbls.PublicKey
 	var known []duty.ValidatorIndex
+	keyOf := map[duty.ValidatorIndex]tbls.PublicKey{}
 	for _, key := range keys {
 		account, read := c.last.Accounts[key]
 		accounts[key] = account
 		switch {
 		case account != nil:
-			known = append(known, account.Index)
+			known, keyOf[account.Index] = append(known, account.Index), key
 		case read:
 			awaited = append(awaited, key)
 		default:
@@ -125,8 +126,8 @@ func (c *chainReader) readAccounts(
 		return nil, err
 	}
 	var wanted []duty.ValidatorIndex
-	for _, state := range found {
-		wanted = append(wanted, state.Index)
+	for key, state := range found {
+		wanted, keyOf[state.Index] = append(wanted, state.Index), key
 	}
 	if whole {
 		wanted = append(wanted, known...)
@@ -145,11 +146,12 @@ func (c *chainReader) readAccounts(
 		return nil, err
 	}
 	for _, account := range slices.Concat(fresh, leaving) {
-		if _, ours := accounts[account.Validator.PublicKey]; !ours {
+		key, ours := keyOf[account.Index]
+		if listed := account.Validator.PublicKey; !ours || !listed.UnderIzar() && tbls.PublicKey(listed) != key {
 			c.last.Accounts = nil
 			return nil, fmt.Errorf("the beacon node gave validator %d, which is not the pool's", account.Index)
 		}
-		accounts[account.Validator.PublicKey] = &account
+		accounts[key] = &account
 	}
 	c.wholeFrom = epoch + 1
 	return accounts, nil

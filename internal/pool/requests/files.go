@@ -1,0 +1,141 @@
+package requests
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/attestantio/go-eth2-client/spec/bellatrix"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+)
+
+const (
+	// Dir is the folder, within a pool's, that has a folder for each set of requests.
+	Dir = "requests"
+	// TransactionsFile lists all of a set's transactions, in order.
+	TransactionsFile = "transactions.json"
+
+	// A Safe's batch is one transaction, which may have 2^24 gas and 128 KiB. A call takes up to 130,000 gas, and a key's
+	// registration twice that.
+	batchCalls = 100
+	batchBytes = 64 << 10
+)
+
+// Transaction is a request as eth_sendTransaction takes it, with what it does.
+type Transaction struct {
+	execution.Message
+	What string `json:"what"`
+}
+
+// Written says where some requests are.
+type Written struct {
+	Dir       string
+	Addresses int
+	Batches   int
+	Again     bool // an earlier command has written the same ones
+}
+
+// Write saves requests as a list of transactions, and as batches for a Safe. The folder appears whole, and is named after
+// its kind and its contents.
+func Write(poolDir, kind string, chainID uint64, all []Request) (Written, error) {
+	transactions := make([]Transaction, len(all))
+	for i, r := range all {
+		transactions[i] = Transaction{execution.NewMessage(r.Call), r.What}
+		transactions[i].ChainID, transactions[i].From = execution.Quantity(chainID), r.From
+	}
+	list := encode(transactions)
+	hash := anchor.Keccak(list)
+	batches, addresses := split(all)
+	w := Written{Dir: filepath.Join(poolDir, Dir, fmt.Sprintf("%s-%x", kind, hash[:6])), Addresses: addresses, Batches: len(batches)}
+	if _, err := os.Stat(w.Dir); err == nil {
+		w.Again = true
+	}
+	draft := w.Dir + ".new"
+	err := errors.Join(os.RemoveAll(draft), os.MkdirAll(draft, 0o700))
+	for i := 0; i < len(batches) && err == nil; i++ {
+		name := fmt.Sprintf("safe-%0*d-%v.json", len(strconv.Itoa(len(batches))), i+1, batches[i][0].From)
+		title := fmt.Sprintf("Splitkey %s, batch %d of %d", kind, i+1, len(batches))
+		err = os.WriteFile(filepath.Join(draft, name), encode(safeBatch(title, chainID, batches[i], time.Now())), 0o600)
+	}
+	if err == nil {
+		err = errors.Join(disk.Save(filepath.Join(draft, TransactionsFile), list), os.RemoveAll(w.Dir))
+	}
+	if err != nil {
+		return w, err
+	}
+	return w, os.Rename(draft, w.Dir)
+}
+
+func encode(value any) []byte {
+	text, _ := json.MarshalIndent(value, "", "  ") // our own values always have a JSON form
+	return append(text, '\n')
+}
+
+// split keeps the order of each address's requests.
+func split(all []Request) (batches [][]Request, addresses int) {
+	type filling struct{ batch, bytes int }
+	open := map[duty.Address]filling{}
+	for _, r := range all {
+		f, begun := open[r.From]
+		if !begun || len(batches[f.batch]) == batchCalls || f.bytes+len(r.Data) > batchBytes {
+			f, batches = filling{batch: len(batches)}, append(batches, nil)
+		}
+		batches[f.batch], open[r.From] = append(batches[f.batch], r), filling{f.batch, f.bytes + len(r.Data)}
+	}
+	return batches, len(open)
+}
+
+type object = map[string]any
+
+// safeBatch returns the file that Safe's Transaction Builder imports. Its checksum leaves out the name.
+func safeBatch(name string, chainID uint64, batch []Request, now time.Time) object {
+	var calls []any
+	for _, r := range batch {
+		calls = append(calls, object{
+			"to": checksummed(r.To), "value": strconv.FormatUint(r.Value, 10), "data": execution.Data(r.Data),
+			"contractMethod": nil, "contractInputsValues": nil,
+		})
+	}
+	meta := object{"name": nil, "description": "", "createdFromSafeAddress": checksummed(batch[0].From), "createdFromOwnerAddress": ""}
+	file := object{"version": "1.0", "chainId": strconv.FormatUint(chainID, 10), "createdAt": now.UnixMilli(), "meta": meta, "transactions": calls}
+	meta["checksum"] = anchor.Keccak(appendForChecksum(nil, file))
+	meta["name"] = name
+	return file
+}
+
+// appendForChecksum writes an object as the list of its sorted keys, and then each value with a comma.
+func appendForChecksum(text []byte, value any) []byte {
+	switch value := value.(type) {
+	case object:
+		keys := slices.Sorted(maps.Keys(value))
+		text = appendForChecksum(append(text, '{'), keys)
+		for _, key := range keys {
+			text = append(appendForChecksum(text, value[key]), ',')
+		}
+		return append(text, '}')
+	case []any:
+		text = append(text, '[')
+		for i, item := range value {
+			if i > 0 {
+				text = append(text, ',')
+			}
+			text = appendForChecksum(text, item)
+		}
+		return append(text, ']')
+	}
+	plain, _ := json.Marshal(value) // as in encode
+	return append(text, plain...)
+}
+
+// checksummed writes an address in the mixed case of EIP-55.
+func checksummed(a duty.Address) string { return bellatrix.ExecutionAddress(a).String() }

@@ -1,0 +1,231 @@
+package requests
+
+import (
+	"cmp"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// The limits of a balance cap under Izar, in ether.
+const (
+	LeastCap = deposit.EtherToActivate
+	MostCap  = 8192
+
+	leastStakeGwei      = LeastCap * deposit.GweiPerEther
+	mostCompoundedEther = 2048
+)
+
+// Fate is what Izar would do with a validator if it came now.
+type Fate string
+
+// The fates. Under the first four, nothing is left to do.
+const (
+	Crosses      Fate = "crosses"
+	Consolidated Fate = "consolidated"
+	MovesOut     Fate = "moves_out"
+	Leaving      Fate = "leaving"
+
+	NotFinal       Fate = "not_final"
+	Unregistered   Fate = "unregistered"
+	NoAddress      Fate = "no_address"
+	WrongKey       Fate = "wrong_key"
+	UnknownKey     Fate = "unknown_key"
+	WrongVRFRoot   Fate = "wrong_vrf_root"
+	WrongCap       Fate = "wrong_cap"
+	GivenAway      Fate = "given_away"
+	TargetUnfit    Fate = "target_unfit"
+	TargetUnsigned Fate = "target_key"
+	NoRoom         Fate = "no_room"
+	Inactive       Fate = "inactive"
+)
+
+// FateMeaning says what a fate means for a validator, as a phrase that follows its name or a count.
+type FateMeaning struct {
+	Fate  Fate
+	Words string
+}
+
+// Fates has every fate, from the worst to the best.
+var Fates = []FateMeaning{
+	{GivenAway, "consolidated into a validator with ANOTHER WITHDRAWAL ADDRESS, which would get the stake"},
+	{NoAddress, "exited, and THE STAKE LOCKED FOR GOOD: change the credentials from 0x00 to an address first"},
+	{WrongKey, "left with ANOTHER KEY than the members hold"},
+	{UnknownKey, "left with a key of which this folder has no certificate"},
+	{TargetUnsigned, "consolidated into a validator whose registered key is not the members'"},
+	{Unregistered, "exited: the chain has no registration"},
+	{TargetUnfit, "exited: the target is leaving, or is not registered for itself"},
+	{NoRoom, "exited with stake: the target's cap leaves no room for it"},
+	{Inactive, "exited: the chain consolidates only a source that is active by the fork"},
+	{NotFinal, "exited: the registration, or the target's, is not final yet"},
+	{WrongVRFRoot, "left with another VRF root than the members', and so with no valid block"},
+	{WrongCap, "left with another balance cap than the plan's"},
+	{MovesOut, "consolidated into a validator outside the pool, with the same withdrawal address"},
+	{Leaving, "on the way out already"},
+	{Consolidated, "consolidated into a validator of the pool"},
+	{Crosses, "kept, with the members' leanXMSS key"},
+}
+
+// IsWell reports whether the fate needs nobody's action.
+func (f Fate) IsWell() bool {
+	return f == Crosses || f == Consolidated || f == MovesOut || f == Leaving
+}
+
+// Exits reports whether the fork would exit the validator while it still has stake.
+func (f Fate) Exits() bool {
+	return f == NotFinal || f == Unregistered || f == NoAddress || f == TargetUnfit || f == NoRoom || f == Inactive
+}
+
+// Verdict is one validator's fate.
+type Verdict struct {
+	Key    tbls.PublicKey       `json:"pubkey"`
+	Index  duty.ValidatorIndex  `json:"index"`
+	Fate   Fate                 `json:"fate"`
+	Target *duty.ValidatorIndex `json:"target_index,omitempty"` // of a consolidation
+}
+
+// Count sums a forecast up.
+type Count struct {
+	Epoch     *duty.Epoch  `json:"epoch"`      // of the fork; nil while it has no date
+	WouldExit int          `json:"would_exit"` // with stake
+	Troubled  int          `json:"troubled"`   // those, and all others that need somebody's action
+	Fates     map[Fate]int `json:"fates"`
+}
+
+// Forecast is what Izar would do with each validator of a pool.
+type Forecast struct {
+	Count
+	NotOnChain int       `json:"not_on_chain"`
+	Validators []Verdict `json:"validators"` // as Chain.Stakes
+}
+
+// upgrade follows the specification's upgrade_to_izar for the validators that concern a pool.
+type upgrade struct {
+	*Chain
+	capEther   uint16 // that the pool wants; zero if any will do
+	registered map[duty.ValidatorIndex]*beacon.PQRegistration
+	filledGwei map[duty.ValidatorIndex]uint64 // what its sources bring each target
+	leftOver   map[duty.ValidatorIndex]bool   // sources that keep a whole stake for lack of room
+}
+
+func (c *Chain) upgrade(capEther uint16) *upgrade {
+	u := &upgrade{
+		c, capEther, map[duty.ValidatorIndex]*beacon.PQRegistration{}, map[duty.ValidatorIndex]uint64{}, map[duty.ValidatorIndex]bool{},
+	}
+	for i, r := range c.Registrations {
+		u.registered[r.Validator] = &c.Registrations[i]
+	}
+	for _, r := range c.Registrations {
+		source, target := c.stake(r.Validator), c.stake(r.Target)
+		if source == target || source.Status.Leaving() || !u.isTarget(target) {
+			continue
+		}
+		moved := min(source.weight(), u.room(target))
+		u.filledGwei[target.Index] += moved
+		// Rewards may fill a target before the fork. What they keep out is only paid to the withdrawal address.
+		u.leftOver[source.Index] = moved == 0 || source.weight()-moved >= leastStakeGwei
+	}
+	return u
+}
+
+func (c *Chain) stake(index duty.ValidatorIndex) *Stake {
+	return cmp.Or(find(c.Stakes, index), find(c.Others, index))
+}
+
+// weight returns the stake that a validator will bring to the fork. The sweep takes all over 32 ETH from type 0x01.
+func (s *Stake) weight() uint64 {
+	if s.Credentials[0] != deposit.Compounding {
+		return min(s.Gwei, leastStakeGwei)
+	}
+	return s.Gwei - min(s.Gwei, s.LeavingGwei) + s.ArrivingGwei
+}
+
+// isTarget reports whether a validator is registered for itself, and stays.
+func (u *upgrade) isTarget(s *Stake) bool {
+	r := u.registered[s.Index]
+	return r != nil && r.Target == s.Index && !s.Status.Leaving()
+}
+
+// room returns how much more a target takes. Its cap is get_upgrade_sweep_threshold.
+func (u *upgrade) room(target *Stake) uint64 {
+	ether := uint64(u.registered[target.Index].CapEther)
+	if ether < LeastCap || ether > MostCap {
+		if ether = LeastCap; target.Credentials[0] == deposit.Compounding {
+			ether = mostCompoundedEther
+		}
+	}
+	capGwei := ether * deposit.GweiPerEther
+	return capGwei - min(capGwei, target.weight()+target.LeavingGwei+u.filledGwei[target.Index])
+}
+
+func (u *upgrade) fate(s *Stake) Fate {
+	switch r := u.registered[s.Index]; {
+	case s.Status.Leaving() && s.hasAddress():
+		return Leaving
+	case !s.hasAddress():
+		return NoAddress
+	case r == nil:
+		return Unregistered
+	case r.Target != s.Index:
+		return u.sourcesFate(s, r)
+	case s.XMSS == nil:
+		return UnknownKey
+	case r.Key != s.XMSS.Key:
+		return WrongKey
+	case r.Slot > u.FinalSlot:
+		return NotFinal
+	case r.VRFRoot != s.XMSS.VRFRoot:
+		return WrongVRFRoot
+	case u.capEther != 0 && r.CapEther != u.capEther:
+		return WrongCap
+	}
+	return Crosses
+}
+
+func (u *upgrade) sourcesFate(s *Stake, r *beacon.PQRegistration) Fate {
+	target := u.stake(r.Target)
+	isOurs := find(u.Stakes, r.Target) != nil
+	switch {
+	case target.Credentials.Address() != s.Credentials.Address():
+		return GivenAway
+	case !u.isTarget(target):
+		return TargetUnfit
+	case isOurs && (target.XMSS == nil || target.XMSS.Key != u.registered[r.Target].Key):
+		return TargetUnsigned
+	case u.leftOver[s.Index]:
+		return NoRoom
+	case max(r.Slot, u.registered[r.Target].Slot) > u.FinalSlot:
+		return NotFinal
+	case s.Activation > u.Izar:
+		return Inactive
+	case !isOurs:
+		return MovesOut
+	}
+	return Consolidated
+}
+
+// Forecast holds each registration against the pool's certificates. A cap of zero means that any cap will do.
+func (c *Chain) Forecast(capEther uint16) Forecast {
+	f := Forecast{Count: Count{Fates: map[Fate]int{}}, NotOnChain: c.Unknown, Validators: make([]Verdict, len(c.Stakes))}
+	if c.Izar != Undated {
+		f.Epoch = &c.Izar
+	}
+	u := c.upgrade(capEther)
+	for i, s := range c.Stakes {
+		fate := u.fate(s)
+		f.Validators[i] = Verdict{Key: s.Key, Index: s.Index, Fate: fate}
+		if r := u.registered[s.Index]; r != nil && r.Target != s.Index {
+			f.Validators[i].Target = &r.Target
+		}
+		f.Fates[fate]++
+		if fate.Exits() {
+			f.WouldExit++
+		}
+		if !fate.IsWell() {
+			f.Troubled++
+		}
+	}
+	return f
+}

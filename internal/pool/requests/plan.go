@@ -1,0 +1,266 @@
+package requests
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/txmss"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/request"
+)
+
+// ClosingEpochs is how long before Izar a public network's registrations should rest. If finality stalls, a
+// registration that was written again does not count, and the fork exits its validator and all of its sources.
+const ClosingEpochs = 1000
+
+// Plan says which validators get leanXMSS keys, and which are consolidated into them. It follows from the chain and the
+// pool's keys alone, and keeps each registration that is right. So it needs no file, and can be made again at any time.
+type Plan struct {
+	CapEther uint16
+	Targets  []*Target
+	Unplaced []Unplaced
+}
+
+// Target is a validator that crosses to Izar.
+type Target struct {
+	*Stake
+	PlannedGwei uint64   // with its sources'
+	Sources     []*Stake // all of them
+	Unwritten   []*Stake // those of them, and the target itself, that the chain does not have as planned
+
+	roomGwei uint64
+}
+
+// Unplaced is a validator for which there is no plan.
+type Unplaced struct {
+	*Stake
+	Why string
+}
+
+// Keyless returns the targets that still need the ceremony.
+func (p *Plan) Keyless() (keys []tbls.PublicKey) {
+	for _, t := range p.Targets {
+		if t.XMSS == nil {
+			keys = append(keys, t.Key)
+		}
+	}
+	return keys
+}
+
+// planning is a plan in the making.
+type planning struct {
+	Plan
+	now  *upgrade // of the chain as it is
+	then *upgrade // once each of our keys is registered as it should be
+	load map[cluster.OperatorID]int
+}
+
+// Plan packs the validators of each withdrawal address into as few targets as the cap allows.
+func (c *Chain) Plan(capEther uint16) *Plan {
+	p := &planning{Plan{CapEther: capEther}, c.upgrade(capEther), c.withKeysRegistered(capEther).upgrade(capEther), map[cluster.OperatorID]int{}}
+	var addresses []duty.Address
+	byAddress := map[duty.Address][]*Stake{}
+	for _, s := range c.Stakes {
+		switch p.then.fate(s) {
+		case Leaving, MovesOut:
+		case NoAddress:
+			p.Unplaced = append(p.Unplaced, Unplaced{s, "it has no withdrawal address"})
+		case UnknownKey, TargetUnsigned:
+			p.Unplaced = append(p.Unplaced, Unplaced{s, "it or its target has registered a key of which this folder has no certificate"})
+		default:
+			address := s.Credentials.Address()
+			if byAddress[address] = append(byAddress[address], s); len(byAddress[address]) == 1 {
+				addresses = append(addresses, address)
+			}
+		}
+	}
+	for _, address := range addresses {
+		p.pack(byAddress[address])
+	}
+	return &p.Plan
+}
+
+// withKeysRegistered returns the chain as it will be once all that it has, and the right registration of each key, is final.
+func (c *Chain) withKeysRegistered(capEther uint16) *Chain {
+	then := *c
+	then.FinalSlot = math.MaxUint64
+	then.Registrations = slices.DeleteFunc(slices.Clone(c.Registrations), func(r beacon.PQRegistration) bool {
+		return c.stake(r.Validator).XMSS != nil
+	})
+	for _, s := range c.Stakes {
+		if s.XMSS != nil {
+			then.Registrations = append(then.Registrations,
+				beacon.PQRegistration{Validator: s.Index, Target: s.Index, Key: s.XMSS.Key, VRFRoot: s.XMSS.VRFRoot, CapEther: capEther})
+		}
+	}
+	return &then
+}
+
+// pack plans for the validators of one withdrawal address.
+func (p *planning) pack(stakes []*Stake) {
+	targets, free := p.keep(stakes)
+	var roomGwei, freeGwei uint64
+	for _, t := range targets {
+		roomGwei += t.roomGwei
+	}
+	for _, s := range free {
+		freeGwei += s.weight()
+	}
+	promote := func(s *Stake) {
+		t := p.newTarget(s)
+		targets, free = append(targets, t), slices.DeleteFunc(free, func(other *Stake) bool { return other == s })
+		roomGwei, freeGwei = roomGwei+t.roomGwei, freeGwei-s.weight()
+	}
+	for _, s := range p.favourites(stakes) {
+		if roomGwei < freeGwei && slices.Contains(free, s) {
+			promote(s)
+		}
+	}
+	// The heaviest go first. One that fits nowhere gets a key of its own, or else has another get one.
+	slices.SortStableFunc(free, func(a, b *Stake) int { return cmp.Compare(b.weight(), a.weight()) })
+	for len(free) > 0 {
+		s := free[0]
+		holds := func(other *Stake) bool { return other.canBeTarget() && p.newTarget(other).roomGwei >= s.weight() }
+		if at := slices.IndexFunc(targets, func(t *Target) bool { return t.roomGwei >= s.weight() }); at >= 0 {
+			t := targets[at]
+			t.add(s)
+			t.Unwritten, t.roomGwei, free = append(t.Unwritten, s), t.roomGwei-s.weight(), free[1:]
+		} else if s.canBeTarget() {
+			promote(s)
+		} else if at := slices.IndexFunc(free, holds); at >= 0 {
+			promote(free[at])
+		} else {
+			p.Unplaced, free = append(p.Unplaced, Unplaced{s, noTarget}), free[1:]
+		}
+	}
+	p.Targets = append(p.Targets, targets...)
+}
+
+const noTarget = "its withdrawal address has no active validator of four members with room for it: see `splitkey pool resize`"
+
+func (s *Stake) canBeTarget() bool { return len(s.Members) == txmss.Members && s.Status.Active() }
+
+func (t *Target) add(source *Stake) {
+	t.Sources, t.PlannedGwei = append(t.Sources, source), t.PlannedGwei+source.weight()
+}
+
+// newTarget gives no room to a validator that is not active yet, since the chain would ignore its sources.
+func (p *planning) newTarget(s *Stake) *Target {
+	t := &Target{Stake: s, PlannedGwei: s.weight()}
+	if capGwei := uint64(p.CapEther) * deposit.GweiPerEther; s.Status.Active() {
+		t.roomGwei = capGwei - min(capGwei, s.weight()+s.LeavingGwei+p.then.filledGwei[s.Index])
+	}
+	has, wanted := p.now.registered[s.Index], p.then.registered[s.Index]
+	if s.XMSS == nil || has == nil || has.Key != wanted.Key || has.VRFRoot != wanted.VRFRoot || has.CapEther != wanted.CapEther {
+		t.Unwritten = []*Stake{s}
+	}
+	return t
+}
+
+// keep returns the validators that have keys, with the sources that the chain rightly has for them, and then all others.
+func (p *planning) keep(stakes []*Stake) (targets []*Target, free []*Stake) {
+	byIndex := map[duty.ValidatorIndex]*Target{}
+	for _, s := range stakes {
+		if s.XMSS != nil {
+			byIndex[s.Index] = p.newTarget(s)
+			targets = append(targets, byIndex[s.Index])
+		}
+	}
+	for _, s := range stakes {
+		if fate := p.then.fate(s); fate == Consolidated || fate == Inactive && byIndex[p.then.registered[s.Index].Target] != nil {
+			byIndex[p.then.registered[s.Index].Target].add(s)
+		} else if s.XMSS == nil {
+			free = append(free, s)
+		}
+	}
+	return targets, free
+}
+
+// favourites returns as many validators as an address's stake needs keys, spread evenly over the operators. It does not
+// look at which have keys already, so the choice stands while their ceremonies run.
+func (p *planning) favourites(stakes []*Stake) (chosen []*Stake) {
+	var gwei uint64
+	for _, s := range stakes {
+		gwei += s.weight()
+	}
+	cost := func(s *Stake) (squares int) {
+		for _, id := range s.Members {
+			squares += p.load[id] * p.load[id]
+		}
+		return squares
+	}
+	able := slices.DeleteFunc(slices.Clone(stakes), func(s *Stake) bool { return !s.canBeTarget() })
+	for len(able) > 0 && uint64(len(chosen))*uint64(p.CapEther)*deposit.GweiPerEther < gwei {
+		best, least := 0, cost(able[0])
+		for i := 1; i < min(len(able), mostCompared) && least > 0; i++ {
+			if c := cost(able[i]); c < least {
+				best, least = i, c
+			}
+		}
+		for _, id := range able[best].Members {
+			p.load[id]++
+		}
+		chosen = append(chosen, able[best])
+		able[best], able = able[len(able)-1], able[:len(able)-1]
+	}
+	return chosen
+}
+
+// mostCompared keeps a plan with a low cap, and so with many keys, from taking quadratic time.
+const mostCompared = 4096
+
+// ErrClosing says that Izar is too near for a registration to be safe.
+var ErrClosing = fmt.Errorf("under %d epochs are left until Izar, and a registration that is written again and not final by then "+
+	"exits its validator with all of its sources", ClosingEpochs)
+
+// Timing says how the nearness of the fork limits the registrations.
+type Timing struct {
+	Public bool // the network is one whose finality may stall
+	// FirstOnly leaves out each validator that has a registration, and so may go on until the fork.
+	FirstOnly bool
+}
+
+// Register returns the requests that the chain lacks of a plan, with the targets' before all sources'. It leaves out the
+// targets that have no key yet, and their sources.
+func (c *Chain) Register(p *Plan, chainID uint64, timing Timing) (all []Request, _ error) {
+	switch {
+	case c.Epoch < c.Heze:
+		return nil, errors.New("registration opens with the Heze fork, and no node can show a registration before it")
+	case c.Epoch+finalityEpochs >= c.Izar:
+		return nil, fmt.Errorf("registration has closed: a request had to have its block by the start of epoch %d", max(c.Izar, finalityEpochs)-finalityEpochs)
+	case timing.Public && !timing.FirstOnly && c.Izar-c.Epoch <= ClosingEpochs:
+		return nil, ErrClosing
+	}
+	now := c.upgrade(p.CapEther)
+	var sources []Request
+	for _, t := range p.Targets {
+		staysWrong := timing.FirstOnly && now.registered[t.Index] != nil && slices.Contains(t.Unwritten, t.Stake)
+		for _, s := range t.Unwritten {
+			if t.XMSS == nil || staysWrong || timing.FirstOnly && now.registered[s.Index] != nil {
+				continue
+			}
+			if s != t.Stake {
+				sources = append(sources, s.request(request.ConsolidateAtIzar(s.Name, t.Name), "consolidate into validator %d at Izar", t.Index))
+				continue
+			}
+			r := *t.XMSS
+			r.BalanceCap = p.CapEther
+			call, err := request.Register(&r, chainID)
+			if err != nil {
+				return nil, fmt.Errorf("%v: %w", s, err)
+			}
+			all = append(all, s.request(call, "register its leanXMSS key, with a cap of %d ETH", p.CapEther))
+		}
+	}
+	return append(all, sources...), nil
+}
+
+// finalityEpochs is how far the finalised checkpoint lies behind, at the least.
+const finalityEpochs = 2

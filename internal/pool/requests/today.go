@@ -1,0 +1,159 @@
+package requests
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/eth/request"
+)
+
+// This file has the requests of EIP-7002 and EIP-7251. Each returns an error where the chain would ignore the request.
+// Their fee is still zero: see Price.
+
+// Request is one call that a withdrawal address must make.
+type Request struct {
+	anchor.Call
+	From duty.Address
+	What string
+}
+
+func (s *Stake) request(call anchor.Call, format string, args ...any) Request {
+	return Request{call, s.Credentials.Address(), fmt.Sprintf("validator %d: ", s.Index) + fmt.Sprintf(format, args...)}
+}
+
+// ErrNeedless says that the chain already has what a request would bring about.
+var ErrNeedless = errors.New("it needs no such request")
+
+func (s *Stake) checkOngoing() error {
+	switch {
+	case !s.hasAddress():
+		return errors.New("its credentials are of type 0x00, and name no address that could send a request")
+	case !s.Status.Active() || s.Status.Leaving():
+		return fmt.Errorf("its status is %.40s, and must be active_ongoing", s.Status)
+	}
+	return nil
+}
+
+func (c *Chain) checkServed(s *Stake) error {
+	if from := s.Activation + c.ServiceEpochs; c.Epoch < from {
+		return fmt.Errorf("it has not been active long enough: the chain takes this from epoch %d on", from)
+	}
+	return nil
+}
+
+func (s *Stake) checkNoWithdrawal() error {
+	if s.LeavingGwei > 0 {
+		return fmt.Errorf("a withdrawal of %s ETH from it is pending: wait until that is paid", Ether(s.LeavingGwei))
+	}
+	return nil
+}
+
+var errNotCompounding = errors.New("its credentials are not of type 0x02: run `splitkey pool request compound` first")
+
+// Compound changes a validator's credentials from type 0x01 to 0x02, which cannot be undone.
+func (c *Chain) Compound(s *Stake) (Request, error) {
+	if s.Credentials[0] == deposit.Compounding {
+		return Request{}, fmt.Errorf("%w, since it compounds already", ErrNeedless)
+	}
+	return s.request(request.Consolidate(s.Name, s.Name, 0), "change to credentials of type 0x02"), s.checkOngoing()
+}
+
+// Consolidate has a source exit, and its stake go to a target. It adds that to the target's arriving stake, so that the
+// next source is held to the room that is left.
+func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
+	if err := cmp.Or(source.checkOngoing(), c.checkServed(source), source.checkNoWithdrawal()); err != nil {
+		return Request{}, err
+	}
+	if err := target.checkOngoing(); err != nil {
+		return Request{}, fmt.Errorf("the target: %w", err)
+	}
+	capGwei := cmp.Or(target.CapGwei, mostCompoundedEther*deposit.GweiPerEther)
+	switch {
+	case source == target:
+		return Request{}, fmt.Errorf("%w, since it is the target", ErrNeedless)
+	case source.Credentials.Address() != target.Credentials.Address():
+		return Request{}, fmt.Errorf("its withdrawal address is %v and the target's %v, so this would give its stake away",
+			source.Credentials.Address(), target.Credentials.Address())
+	case target.Credentials[0] != deposit.Compounding:
+		return Request{}, fmt.Errorf("the target: %w", errNotCompounding)
+	case source.ArrivingGwei > 0:
+		return Request{}, errors.New("a consolidation into it is pending, whose stake would be paid out")
+	case target.weight()+source.weight() >= capGwei+leastStakeGwei:
+		return Request{}, fmt.Errorf("the target stakes %s ETH at most, and the chain would pay the rest out", Ether(capGwei))
+	}
+	target.ArrivingGwei += source.weight()
+	return source.request(request.Consolidate(source.Name, target.Name, 0), "consolidate into validator %d", target.Index), c.checkNoSources(source)
+}
+
+// checkNoSources keeps a target for Izar from leaving while other validators count on it.
+func (c *Chain) checkNoSources(s *Stake) error {
+	for _, r := range c.Registrations {
+		if r.Target == s.Index && r.Validator != s.Index && find(c.Stakes, r.Validator) != nil && !c.stake(r.Validator).Status.Leaving() {
+			return fmt.Errorf("validator %d is to be consolidated into it at Izar, and would be exited instead", r.Validator)
+		}
+	}
+	return nil
+}
+
+// Withdraw has a part of a validator's balance paid to its withdrawal address.
+func (c *Chain) Withdraw(s *Stake, gwei uint64) (Request, error) {
+	if err := cmp.Or(s.checkOngoing(), c.checkServed(s)); err != nil {
+		return Request{}, err
+	}
+	switch spare := s.Gwei - min(s.Gwei, leastStakeGwei+s.LeavingGwei); {
+	case gwei == 0:
+		return Request{}, errors.New("the chain would take an amount of zero for an exit")
+	case s.Credentials[0] != deposit.Compounding:
+		return Request{}, errNotCompounding
+	case gwei > spare:
+		return Request{}, fmt.Errorf("it has only %s ETH above the %d that must stay", Ether(spare), LeastCap)
+	}
+	return s.request(request.Withdraw(s.Name, gwei, 0), "withdraw %s ETH", Ether(gwei)), nil
+}
+
+// Exit ends a validator. Under Izar nothing else can.
+func (c *Chain) Exit(s *Stake) (Request, error) {
+	if s.Status.Leaving() {
+		return Request{}, fmt.Errorf("%w, since it is leaving already", ErrNeedless)
+	}
+	return s.request(request.Withdraw(s.Name, 0, 0), "exit"), cmp.Or(s.checkOngoing(), c.checkServed(s), s.checkNoWithdrawal(), c.checkNoSources(s))
+}
+
+// Ether writes an amount of Gwei in ether, with all of its digits.
+func Ether(gwei uint64) string {
+	text := fmt.Sprintf("%d.%09d", gwei/deposit.GweiPerEther, gwei%deposit.GweiPerEther)
+	return strings.TrimSuffix(strings.TrimRight(text, "0"), ".")
+}
+
+// The fee of a request, in wei. The contract keeps all that it is sent, and refuses less than its price. That price is
+// 1 wei in quiet times, and grows by 6% with each request that the chain has had beyond one or two in a block.
+const (
+	leastFee  = 1_000_000_000         // outlasts 350 requests in a rush
+	feeMargin = 8                     // outlasts 35
+	mostFee   = 1_000_000_000_000_000 // unless a person has named it
+)
+
+// Price sets the fee of some requests to one contract, and returns it. A chosen fee of zero leaves a margin above the price.
+func Price(ctx context.Context, node *execution.Client, all []Request, chosenWei uint64) (uint64, error) {
+	price, err := node.RequestFee(ctx, all[0].To)
+	switch {
+	case err != nil:
+		return 0, err
+	case chosenWei != 0 && chosenWei < price:
+		return 0, fmt.Errorf("the contract asks %d wei for a request now, which is more than --fee", price)
+	case chosenWei == 0 && price > mostFee/feeMargin:
+		return 0, fmt.Errorf("the contract asks %d wei for a request now, since its queue is long: wait, or name a --fee", price)
+	}
+	fee := cmp.Or(chosenWei, max(leastFee, feeMargin*price))
+	for i := range all {
+		all[i].Value = fee
+	}
+	return fee, nil
+}
