@@ -60,7 +60,7 @@ func DealXMSS(order XMSSOrder) (*XMSSKey, error) {
 	}
 	k.Certificate = izarkey.Certificate{
 		Charter: dealt.Charter, Toss: dealt.Toss, Key: dealt.Tree.PublicKey(), Table: sha256.Sum256(k.table),
-		VRFFrom: order.VRFFrom, VRFSlots: order.VRFSlots,
+		VRFFrom: order.VRFFrom, VRFSlots: order.VRFSlots, Generation: order.Validator.Generation,
 	}
 	for _, identity := range order.Identities {
 		k.Certificate.Signatures = append(k.Certificate.Signatures, k.Certificate.Sign(identity))

@@ -28,6 +28,7 @@ type briefing struct {
 	Chain      string
 	Zero       time.Time          // when measured slot 0 begins, if the host knows yet
 	Record     string             // the folder for its partials; empty to leave them out
+	Uses       bool               // its leanXMSS partials go into that record too, as it sends them
 	Sent       string             // the folder for the partials that it sends; empty to leave them out
 	Verdicts   string             // the folder of sharedVerdicts; empty to verify each proof itself
 	SyncedCopy faults.SyncedCopy  // empty for a twin, which no kill touches
@@ -60,7 +61,7 @@ func (h *host) briefing(id uint32, syncedCopy faults.SyncedCopy) briefing {
 		SyncedCopy: syncedCopy,
 	}
 	if !h.setup.NoPartials {
-		b.Record = h.Record
+		b.Record, b.Uses = h.Record, h.setup.Plan.HasIzar()
 	}
 	if h.setup.sharesVerdicts() && h.zero.IsZero() {
 		b.Verdicts = h.path(scratchDir, "verdicts")
@@ -131,6 +132,13 @@ func (b *briefing) seams(base operator.Seams, log *slog.Logger, fail func(error)
 		}
 		seams.Links = faults.Tap(seams.Links, keep)
 	}
+	if b.Uses {
+		file, err := record.CreateUses(b.Record, b.Timetable.Operator)
+		if err != nil {
+			return seams, err
+		}
+		seams.Links = faults.TapUses(seams.Links, b.Timetable.Operator, appendTo(file, fail))
+	}
 	if b.Sent != "" {
 		keep, err := b.keepPartials(b.Sent, fail)
 		if err != nil {
@@ -148,11 +156,15 @@ func (b *briefing) seams(base operator.Seams, log *slog.Logger, fail func(error)
 // keepPartials starts a file of partials in dir, and returns what adds to it.
 func (b *briefing) keepPartials(dir string, fail func(error)) (func(...record.Partial), error) {
 	file, err := record.CreatePartials(dir, b.Timetable.Operator) // unbuffered, so it needs no closing
-	return func(partials ...record.Partial) {
+	return appendTo(file, fail), err
+}
+
+func appendTo[T any](file *record.Appender[T], fail func(error)) func(...T) {
+	return func(partials ...T) {
 		if err := file.Append(partials...); err != nil {
 			fail(fmt.Errorf("recording partials: %w", err))
 		}
-	}, err
+	}
 }
 
 // learnStart asks the chain until it knows when slot 0 begins, and starts the timetable.
