@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/node/driver"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -47,7 +48,8 @@ type network struct {
 	// These are for the members that start from now on.
 	chain           *duty.Chain
 	attestationWait time.Duration
-	policies        []duty.PolicyChange // of every validator; nil leaves the dealer's
+	policies        []duty.PolicyChange            // of every validator; nil leaves the dealer's
+	prepare         func(*process, *driver.Folder) // may be nil
 
 	intercept func(*member, engine.Action) (handled bool)
 

@@ -62,7 +62,11 @@ func (n *network) boot(id cluster.OperatorID, m *member, disk *memdisk.Disk) {
 		OnChain:         func(*duty.Chain) error { return nil },
 	})
 	p.driver.Start()
-	p.driver.Open(driver.Folder{Store: store, ShareDB: p, Links: p, CheckStart: p.checkStart})
+	folder := driver.Folder{Store: store, ShareDB: p, Links: p, CheckStart: p.checkStart}
+	if n.prepare != nil {
+		n.prepare(p, &folder)
+	}
+	p.driver.Open(folder)
 	m.duties = p.driver.Outcomes()
 }
 

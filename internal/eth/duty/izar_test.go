@@ -7,6 +7,8 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
+	"github.com/splitkey/splitkey/internal/base/vrf"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/eth/heze"
 	"github.com/splitkey/splitkey/internal/eth/izar"
 	"github.com/splitkey/splitkey/internal/lab/vectors"
@@ -39,6 +41,65 @@ func TestIzarsSamplesHaveOurRootsAndSigningRoots(t *testing.T) {
 		signed := merkle(root, computeDomain(kind.domain, Version{9}, Root(mainnet)))
 		if root != sample.Root || signed != sample.SigningRoot {
 			t.Errorf("%s %d has the root %x and the signing root %x: %v", sample.Type, i, root, signed, err)
+		}
+	}
+}
+
+// The roots that members sign are computed from outlines, and not by the SSZ library.
+func TestIzarsSampleBlocksHaveTheRootsOfTheirOutlines(t *testing.T) {
+	blocks := 0
+	for i, sample := range vectors.SpecSamples(t, "izar") {
+		if sample.Type != "BeaconBlock" {
+			continue
+		}
+		block, err := ParseIzarBlock(sample.SSZ)
+		if err != nil {
+			t.Fatalf("block %d: %v", i, err)
+		}
+		outline := must(ParseValue(KindProposal, block.Outline().Bytes()))
+		if root := outline.Message().Root(); root != sample.Root || must(parseBidBulk(block.Bytes())).Message().Root() != root {
+			t.Errorf("block %d has the root %x", i, root)
+		}
+		for cut := range len(outline.Bytes()) - len(must(block.Bid().MarshalSSZ())) {
+			if _, err := ParseValue(KindProposal, outline.Bytes()[:cut]); err == nil {
+				t.Fatalf("%d bytes pass for an outline", cut)
+			}
+		}
+		blocks++
+	}
+	if blocks == 0 {
+		t.Fatal("there is no sample of a block")
+	}
+}
+
+func TestAnIzarBlockNeedsItsProposersRevealAndItsBuildersSignature(t *testing.T) {
+	c := &Chain{SlotsPerEpoch: 32}
+	c.SetForks([]Fork{{Name: Izar}})
+	reveals, builder := must(vrf.New(vrf.Seed{1}, 0, 16)), must(xmss.NewKey([32]byte{2}, 2))
+	bid := &gloas.ExecutionPayloadBid{Slot: 5, BuilderIndex: 3, BlockHash: phase0.Hash32{1}}
+	signature := must(builder.Sign(1, xmss.Pad(merkle(must(bid.HashTreeRoot()), c.domain(KindEnvelope, 0)))))
+	blockWith := func(revealed uint64) *BidBlock {
+		return must(NewIzarBlock(&izar.BlockContents{Block: &izar.BeaconBlock{Slot: 5, Body: &izar.BeaconBlockBody{
+			RANDAOReveal:              *must(reveals.Prove(revealed)),
+			SignedExecutionPayloadBid: &izar.Signed[gloas.ExecutionPayloadBid]{Message: bid, Signature: izar.Signature(signature.Bytes())},
+			ParentExecutionRequests:   new(izar.ExecutionRequests),
+		}}}))
+	}
+	root := reveals.Root()
+	view := View{Query: Query{Kind: KindProposal, Slot: 5, Fork: Izar, Builder: true, VRFRoot: &root}}
+	if err := blockWith(5).Fits(view); err != nil {
+		t.Error(err)
+	}
+	if blockWith(6).Fits(view) == nil {
+		t.Error("another slot's reveal fits")
+	}
+	if view.VRFRoot = nil; blockWith(5).Fits(view) == nil {
+		t.Error("a reveal fits with no root to check it by")
+	}
+	for key, holds := range map[xmss.PublicKey]bool{builder.PublicKey(): true, {1}: false} {
+		staked := StakedBuilders{3: {Key: BuilderKeyOf(key), BalanceGwei: builderReserve}}
+		if err := blockWith(5).outline.checkBuilder(c, staked, ""); (err == nil) != holds {
+			t.Errorf("with the builder's own key: %v; the bid's check gives %v", holds, err)
 		}
 	}
 }
