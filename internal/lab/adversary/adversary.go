@@ -24,6 +24,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
 )
 
 // Config says which operator the adversary is, and when it lies.
@@ -34,6 +35,10 @@ type Config struct {
 
 	How func(now time.Time) []string // the ways it lies at that moment; none: honest
 	Lie func(how string)             // counts one lie told; what it does for a bait counts as "bait"
+
+	// Under Izar, the gang has one member in each committee. So only our own leanXMSS keys matter.
+	IzarKey func(tbls.PublicKey) *izarkey.Holding
+	Tables  izarkey.Tables
 
 	FloodPause time.Duration // between a flood's bursts of about 100 frames; zero: 2 ms
 }
@@ -55,6 +60,8 @@ type adversary struct {
 	how        func(time.Time) []string
 	count      func(string)
 	floodPause time.Duration
+	izarKey    func(tbls.PublicKey) *izarkey.Holding
+	tables     izarkey.Tables
 	random     *rand.Rand // for what the gang need not agree on
 
 	now     time.Time
@@ -104,7 +111,7 @@ type pendingFrame struct {
 func New(honest engine.Machine, cfg Config) engine.Machine {
 	a := &adversary{
 		Config: cfg.Engine, honest: honest, gang: cfg.Gang, seed: cfg.Seed,
-		how: cfg.How, count: cfg.Lie, floodPause: cfg.FloodPause,
+		how: cfg.How, count: cfg.Lie, floodPause: cfg.FloodPause, izarKey: cfg.IzarKey, tables: cfg.Tables,
 		random:     rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Engine.Self))),
 		rosters:    map[roster][]duty.Duty{},
 		plotByID:   map[wire.Instance]*plot{},
@@ -169,7 +176,8 @@ func (a *adversary) stepHonestly(now engine.Instant, event engine.Event) []engin
 // The engine receives no votes or partials, and none of its frames are sent.
 func (a *adversary) stepMuted(now engine.Instant, event engine.Event, frame wire.Frame) {
 	switch frame.(type) {
-	case *wire.Consensus, *wire.Partials, *wire.Piece, *wire.Receipt, *wire.GoAhead, *wire.Padding, *wire.Shortfall, *wire.Offer:
+	case *wire.Consensus, *wire.Partials, *wire.Piece, *wire.Receipt, *wire.GoAhead, *wire.Padding, *wire.Shortfall, *wire.Offer,
+		*wire.Coins, *wire.LeafPartials:
 		event = engine.Tick{}
 	}
 	for _, action := range a.honest.Step(now, event) {
@@ -246,6 +254,10 @@ func (a *adversary) onFrame(r engine.Received) wire.Frame {
 		a.onConsensus(r.From, frame)
 	case *wire.Partials:
 		a.onPartials(r.From, frame)
+	case *wire.Coins:
+		a.onCoins(r.From, frame)
+	case *wire.LeafPartials:
+		a.onLeafPartials(r.From, frame)
 	case *wire.Piece:
 		a.onPiece(r.From, frame)
 	case *wire.Padding:

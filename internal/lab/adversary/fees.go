@@ -171,6 +171,7 @@ func (a *adversary) stealBid(own *duty.BidBlock, change theft) *value {
 
 	block := *own.Spec()
 	block.Body = new(*block.Body)
+	block.Body.ParentExecutionRequests = cmp.Or(block.Body.ParentExecutionRequests, new(gloas.ExecutionRequests))
 	draft := &apigloas.BlockContents{Block: &block}
 	if stolen.payload == nil {
 		block.Body.SignedExecutionPayloadBid = stolen.signer.Sign(a.network(), &bid)
@@ -179,7 +180,7 @@ func (a *adversary) stealBid(own *duty.BidBlock, change theft) *value {
 		block.Body.SignedExecutionPayloadBid = &gloas.SignedExecutionPayloadBid{Message: &bid, Signature: unsigned}
 		draft.ExecutionPayloadEnvelope = a.envelopeOf(&block, stolen.payload)
 	}
-	made, err := builders.Value(a.network(), draft)
+	made, err := a.inFormOf(own, draft)
 	if err != nil {
 		return nil
 	}

@@ -57,6 +57,9 @@ func editPayloadAttestation(vote duty.PayloadAttestation, name int) duty.Payload
 
 // rewrap makes a value of a block that was edited. Any envelope is edited to match.
 func rewrap(b *duty.BidBlock) (*duty.BidBlock, error) {
+	if b.Fork() == duty.Izar {
+		return rewrapIzar(b)
+	}
 	// The fork's name is all that the block's form depends on.
 	network := ethspec.Network{SlotsPerEpoch: 1, Forks: []ethspec.Fork{{Name: b.Fork()}}}
 	draft := &apigloas.BlockContents{Block: b.Spec()}

@@ -165,9 +165,16 @@ func (a *adversary) sayAt(l lies, at time.Time, p *plot, to []qbft.Member, m qbf
 	a.send(l, at, p, to, p.frame(m))
 }
 
-// sendPartials sends to those of the addressees that collect.
+// sendPartials sends to those of the addressees that collect. Under Izar it sends leanXMSS partials for the same validators.
 func (a *adversary) sendPartials(l lies, at time.Time, p *plot, to []qbft.Member, m duty.Message, partials []wire.PartialSignature) {
 	to = slices.DeleteFunc(slices.Clone(to), func(m qbft.Member) bool { return !slices.Contains(p.collectors, m) })
+	if a.signsAtLeaves(p) {
+		for i := 0; i < len(partials) && len(to) > 0; i++ {
+			p.orders = append(p.orders, leafOrder{l, at, to, partials[i].Validator, m})
+		}
+		a.sendOrderedPartials(p)
+		return
+	}
 	for chunk := range slices.Chunk(partials, wire.MaxItems) {
 		a.send(l, at, p, to, &wire.Partials{Instance: p.id, Message: m, Signatures: chunk})
 	}

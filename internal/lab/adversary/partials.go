@@ -43,7 +43,7 @@ func (a *adversary) withOurBasis(frame wire.Partials) *wire.Partials {
 
 // complete returns the validator's signature on a signing, if the gang's shares fill the gap to the threshold.
 func (a *adversary) complete(v *cluster.Validator, d *signing) (signature tbls.Signature, ok bool) {
-	if v == nil || d == nil {
+	if v == nil || d == nil || a.Chain.RulesAt(d.slot).HashBased { // there the honest collectors complete it
 		return signature, false
 	}
 	threshold := v.Committee().Threshold()

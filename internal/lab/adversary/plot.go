@@ -40,6 +40,10 @@ type plot struct {
 	votes     []vote
 	began     [qbft.MaxRound + 1]time.Time // when the honest started each round's timer
 	done      map[move]bool
+
+	// Under Izar.
+	tosses []*toss
+	orders []leafOrder
 }
 
 type proposal struct {
@@ -180,6 +184,7 @@ func (a *adversary) advance(p *plot) {
 		return
 	}
 	p.lies = a.liesFor(p.id)
+	a.greet(p)
 	a.findOwnValue(p)
 	if p.rerun && p.bait == nil && p.own != nil {
 		p.bait = p.own.variant(len(p.committee.Members))
@@ -271,10 +276,13 @@ func (a *adversary) prepareQuery(p *plot) bool {
 			return false
 		}
 		reveal, ok := a.complete(v, a.memory.signing(v.Index, d.As(duty.KindRandaoReveal).OnlyMessage(a.Chain, duty.ProposerConfig{})))
-		if !ok {
+		if !ok && !a.signsAtLeaves(p) {
 			return false
 		}
 		p.query = a.Chain.NewQuery(d, a.proposerConfig(v, d), reveal, duty.Root{})
+		if v.Izar != nil {
+			p.query.VRFRoot = &v.Izar.VRFRoot
+		}
 	default:
 		return false
 	}

@@ -304,11 +304,11 @@ func (r *run) checkCommitteesOwed() {
 		}
 	}
 	for _, d := range r.duties {
-		if r.scenario.Aggregation && d.Kind == record.Attestation && !attesters[d] {
+		if r.scenario.Aggregation && d.Kind == record.Attestation && !attesters[d] && !r.network.UnderIzar(d.Slot) {
 			r.find(KeysAndRecord, "The record lacks validator %d's committee in slot %d.", d.Validator, d.Slot)
 		}
 	}
-	for s := r.cluster.FirstSlot; s < r.endOfDuties() && !r.network.UnderIzar(s); s++ {
+	for s := r.cluster.FirstSlot; s < r.endOfDuties() && !r.network.UnderIzar(s+1); s++ { // no block of Izar has sync messages
 		if syncPositions[s] < r.scenario.SyncCommittee {
 			r.find(KeysAndRecord, "The record has %d of the %d positions in the sync committee of slot %d.", syncPositions[s], r.scenario.SyncCommittee, s)
 		}

@@ -110,7 +110,7 @@ func (r *run) judgePayloadAttestations() {
 func (r *run) checkSeatsOwed(seats map[duty.Slot]int) {
 	attesters := map[duty.Slot]int{}
 	for _, d := range r.duties {
-		if d.Kind == record.Attestation && r.network.UnderGloas(d.Slot) {
+		if d.Kind == record.Attestation && r.network.UnderGloas(d.Slot) && !r.network.UnderIzar(d.Slot) {
 			attesters[d.Slot]++
 		}
 	}

@@ -7,9 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/adversary"
 	"github.com/splitkey/splitkey/internal/lab/cheat"
 	"github.com/splitkey/splitkey/internal/lab/faults"
@@ -26,6 +29,8 @@ type adversaryBriefing struct {
 	Tally string // the file that counts lies
 
 	SpareDKGs bool
+
+	vaults map[cluster.OperatorID]*sharedb.Contents // as readShares last found them
 }
 
 func (h *host) adversaryBriefing() *adversaryBriefing {
@@ -43,6 +48,7 @@ func (b *adversaryBriefing) wrap(seams *operator.Seams, timetable *faults.Timeta
 		return err
 	}
 	gang := map[cluster.OperatorID]adversary.Accomplice{}
+	b.vaults = map[cluster.OperatorID]*sharedb.Contents{}
 	if err := b.readShares(gang); err != nil {
 		return err
 	}
@@ -66,7 +72,11 @@ func (b *adversaryBriefing) wrap(seams *operator.Seams, timetable *faults.Timeta
 	seams.Machine = func(honest *engine.Engine, cfg engine.Config) engine.Machine {
 		g := shareGatherer{gatherShares: func() { _ = b.readShares(gang) }} // they were readable a moment ago, and the old shares stay
 		g.gatherShares()
-		g.Machine = adversary.New(honest, adversary.Config{Engine: cfg, Gang: gang, Seed: b.Seed, How: how, Lie: func(string) { tally.Add(1) }})
+		g.Machine = adversary.New(honest, adversary.Config{
+			Engine: cfg, Gang: gang, Seed: b.Seed, How: how, Lie: func(string) { tally.Add(1) },
+			IzarKey: func(key tbls.PublicKey) *izarkey.Holding { return b.vaults[cfg.Self].IzarKey(key) },
+			Tables:  izarkey.TablesIn(b.Gang[cfg.Self]),
+		})
 		return g
 	}
 	return nil
@@ -97,6 +107,7 @@ func (b *adversaryBriefing) readShares(gang map[cluster.OperatorID]adversary.Acc
 		for _, pending := range keys.Pending {
 			shares[cluster.GenerationID{PublicKey: pending.PublicKey, Generation: pending.Generation}] = pending.Share
 		}
+		b.vaults[id] = keys
 		for key, v := range keys.Validators {
 			for _, held := range v.Generations {
 				shares[cluster.GenerationID{PublicKey: key, Generation: held.Generation}] = held.Share

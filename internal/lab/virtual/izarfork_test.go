@@ -1,0 +1,51 @@
+package virtual_test
+
+import (
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+)
+
+func TestEveryDutyCrossesToIzarWithADealersKeys(t *testing.T) {
+	t.Parallel()
+	result := virtual.Run(t, virtual.Options{Scenario: `{validators: 8, slots: 12, slots_per_epoch: 4, gloas_epoch: 0, heze_epoch: 0,
+  izar_epoch: 1, own_blocks: true, proposal_share: 1, blobs: 1, builder_share: 0.5, aggregation: true, sync_committee: 2,
+  payload_committee: 1, preparation: true}`}, nil)
+	report := result.Report
+	if report.Landed < report.Duties || report.Izar.Keys != 8 || report.Izar.Proposals.LandedEligible != 8 || report.Izar.Leaves < 24 {
+		t.Error(result.Summary())
+	}
+}
+
+func TestEachLieInCoinsPartialsAndVotesIsBeatenUnderIzar(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"equivocate", "invalid_value", "stall", "withhold", "bad_partial", "take_fees", "mixed"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			result := virtual.Run(t, virtual.Options{Scenario: `{validators: 8, slots: 8, slots_per_epoch: 8, gloas_epoch: 0, heze_epoch: 0,
+  izar_epoch: 0, own_blocks: true, proposal_share: 1, builder_share: 0.5, spare_ceremonies: true,
+  network: {rtt_ms: [[40, 10, 40, 40], [10, 10, 10, 10], [40, 10, 40, 40], [40, 10, 40, 40]]},
+  events: [{at: 0, who: {ids: [1]}, do: lie, how: ` + how + `}]}`}, nil)
+			if report := result.Report; report.Landed < report.Duties || report.LiesTold == 0 {
+				t.Error(result.Summary())
+			}
+		})
+	}
+}
+
+func TestAFalseLeanXMSSPartialIsTracedToItsSender(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: `{validators: 16, slots: 4, slots_per_epoch: 4, gloas_epoch: 0, heze_epoch: 0, izar_epoch: 0,
+  proposal_share: 0, spare_ceremonies: true, events: [{at: 0, who: {ids: [1]}, do: lie, how: bad_partial}],
+  network: {rtt_ms: [[40, 10, 40, 40], [10, 10, 10, 10], [40, 10, 40, 40], [40, 10, 40, 40]]}}`}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(3.9)
+		var caught uint64
+		for _, o := range n.Operators(2, 3, 4) {
+			caught += o.Status().Counters.BadPartials
+		}
+		if n.ExpectAllLanded(0, 4); caught == 0 {
+			n.T.Error("no honest member has found a false partial")
+		}
+	})
+}
