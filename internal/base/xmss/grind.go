@@ -11,37 +11,61 @@ const (
 	// keccakRate is the size of Keccak-256's blocks. All that a codeword is a hash of fits in one.
 	keccakRate = 136
 	// ways is how many randomizers one permutation tries.
-	ways = 4
+	ways = 8
 )
 
+type (
+	// states has each word of Keccak's state, for each way.
+	states [25][ways]uint64
+	// digests has the words that hold a Value.
+	digests [3][ways]uint64
+	// permuter applies Keccak's permutation in each way. It serves one goroutine.
+	permuter func(*states, *digests)
+)
+
+// portablePermuter uses AVX2 if the processor has it.
+func portablePermuter() permuter {
+	const atOnce = 4
+	permutation := new(keccakf1600.StateX4)
+	words := permutation.Initialize(false)
+	return func(in *states, out *digests) {
+		for way := 0; way < ways; way += atOnce {
+			for w := range in {
+				*(*[atOnce]uint64)(words[atOnce*w:]) = [atOnce]uint64(in[w][way:])
+			}
+			permutation.Permute()
+			for w := range out {
+				copy(out[w][way:way+atOnce], words[atOnce*w:])
+			}
+		}
+	}
+}
+
 // Grind returns the use with the first randomizer that fits, counting up from u's. That takes some 100,000 hashes.
-func (u Use) Grind() (Use, Codeword) {
+func (u Use) Grind() (Use, Codeword) { return u.grind(fastestPermuter()) }
+
+func (u Use) grind(permute permuter) (Use, Codeword) {
 	h := newHasher(u.Key.Parameter())
 	h.codeword(&u)
 	var block [keccakRate]byte
 	block[copy(block[:], h.in)] = 0x01
 	block[keccakRate-1] |= 0x80
-
-	// Word w of way i is at ways*w + i. The randomizer is the first two words and a half.
-	var absorbed [ways * 25]uint64
+	in, out := new(states), new(digests)
 	for i := range ways * keccakRate / 8 {
-		absorbed[i] = binary.LittleEndian.Uint64(block[i/ways*8:])
+		in[i/ways][i%ways] = binary.LittleEndian.Uint64(block[i/ways*8:])
 	}
-	var permutation keccakf1600.StateX4
-	state := (*[len(absorbed)]uint64)(permutation.Initialize(false))
 	var tried [ways]Value
 	for next := u.Randomizer; ; {
-		*state = absorbed
-		for i := range tried {
+		for i := range tried { // the randomizer is the first two words and a half
 			tried[i] = next
-			state[i] = binary.LittleEndian.Uint64(next[:])
-			state[ways+i] = binary.LittleEndian.Uint64(next[8:])
-			state[2*ways+i] = state[2*ways+i]>>32<<32 | uint64(binary.LittleEndian.Uint32(next[16:]))
+			in[0][i] = binary.LittleEndian.Uint64(next[:])
+			in[1][i] = binary.LittleEndian.Uint64(next[8:])
+			in[2][i] = in[2][i]>>32<<32 | uint64(binary.LittleEndian.Uint32(next[16:]))
 			next.increment()
 		}
-		permutation.Permute()
+		permute(in, out)
 		for i := range tried {
-			if sumOfDigits(state[i])+sumOfDigits(state[ways+i])+sumOfDigits(state[2*ways+i]<<32) != digitSum {
+			if sumOfDigits(out[0][i])+sumOfDigits(out[1][i])+sumOfDigits(out[2][i]<<32) != digitSum {
 				continue
 			}
 			u.Randomizer = tried[i]

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package xmss
+
+func fastestPermuter() permuter { return portablePermuter() }
