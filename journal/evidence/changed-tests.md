@@ -1266,3 +1266,8 @@ A model that wrote none of these changes has read them. It ran only the first.
 | `TestOneTicketDoesNotBypassTheCapacity` | Stricter: all five dealings must succeed |
 | `TestKillsAtEveryStepOfADKG`, the replacement beside a fence, and `TestARestartDuringAHandover…`, in `5a8e0235` | Stricter, as "The tests that had become looser" says |
 | `TestANodeWithNoReceiptsCannotEmptyTheAccount` is split in two | Stricter. With the old fault it now wants exactly one copy, where it allowed four. The old assertion stands unchanged under a harsher fault, with empty blocks too |
+
+## Halted keys
+
+The opening and the logged validator each have one more required field. No release has written either, so their samples were written anew, with `first-lane.cbor` and `first-lane.state`. `first-lane.outcomes` is unchanged.
+`TestAnAcceptedKeysFormerMembersSignNothingAfterTheirHandover` lost its mark, and gained three checks.

@@ -29,6 +29,7 @@ type migrations struct {
 	fewEnds        bool // f+1 witnesses' ends open the lane
 	ownEnd         bool // a reader goes on from its own last entry
 	pastALock      bool // the command does not mind a lock that names the key
+	haltsNothing   bool // a key that the guardian accepts in spite of such a lock signs on
 	viewsAnyLog    bool // a member that cannot explain an opening takes a view all the same
 	opensAgain     bool // an opening counts after one that its reader cannot explain
 	hearsNobody    bool // before the opening, a member takes a view without asking the witnesses
@@ -70,6 +71,7 @@ type migrationState struct {
 	opened, byThief bool
 	reopened        bool // for readers who lack the entry that has changed the guardian or the witnesses
 	resumed         bool // the opening has made the move a switch of the lane
+	halted          bool // the guardian has accepted a doubt about the key's holders
 	end             int8
 
 	upgraded, limit bool // the first members
@@ -154,12 +156,15 @@ func (m migrations) openings(s migrationState, end int8, step stepper[migrationS
 		return
 	}
 	step(func(s *migrationState) { s.opened, s.end, s.byThief = true, end, true }, "a thief opens the lane after entry %d", end)
-	// The guardian accepts a lock on a history, and none on a move.
+	// A lock on a history halts nothing.
 	raisesNoDoubt := func(w oldWitness) bool {
 		return w.signed[end] && w.height == end && (m.pastALock || !s.locksAMove(w, end))
 	}
 	if s.witnessesThat(raisesNoDoubt) >= needed {
 		step(func(s *migrationState) { s.opened, s.end, s.resumed = true, end, s.has(moveEntry, end) && !s.limit }, "the guardian opens the lane after entry %d", end)
+	}
+	if s.witnessesThat(func(w oldWitness) bool { return w.signed[end] && w.height == end }) >= needed {
+		step(func(s *migrationState) { s.opened, s.end, s.halted = true, end, !m.haltsNothing }, "the guardian accepts the key, after entry %d", end)
 	}
 }
 
@@ -207,6 +212,9 @@ func (m migrations) memberSteps(s migrationState, step stepper[migrationState]) 
 		step(restore, "they are restored with %d entries, and run the new program", height)
 	}
 	upTo, showsLane, exists := m.view(s)
+	if showsLane && s.halted {
+		return
+	}
 	fenced := s.has(moveEntry, upTo) && (!m.liftsFence || !s.resumed)
 	if exists && !s.limit && !fenced && (s.oldMoved || s.laneMoved) && (!showsLane || !s.laneMoved) {
 		step(func(s *migrationState) { s.oldSigns = true }, "their views clear them, and they sign")

@@ -123,6 +123,7 @@ var planted = map[string]string{
 	"ignoresLocks":   "view-ignores-locks",
 	"dropsHistories": "fold-drops-histories",
 	"ignoresFloor":   "handover-under-an-unlogged-history",
+	"haltsNothing":   "migrate-halts-nothing",
 	"liftsFence":     "migrate-lifts-a-fence",
 	"strictVault":    "view-lost-to-a-late-entry",
 	"closesByVote":   "migrate-needs-old-witnesses",

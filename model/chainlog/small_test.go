@@ -123,6 +123,7 @@ func TestMigrations(t *testing.T) {
 		{fewEnds: true}:        keepsEntries,
 		{ownEnd: true}:         sameEnd,
 		{pastALock: true}:      noOverlap,
+		{haltsNothing: true}:   noOverlap,
 		{liftsFence: true}:     noOverlap,
 		{viewsAnyLog: true}:    noOverlap,
 		{opensAgain: true}:     noOverlap,

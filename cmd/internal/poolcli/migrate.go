@@ -28,7 +28,7 @@ changes nothing else.`,
 	// These three are the guardian's word where nobody can give evidence. Give one only when the command asks for it:
 	// journal/decisions/migration.md.
 	accepted := cmd.Flags().StringArray("accept", nil,
-		"migrate the validator with this `KEY` although it is in doubt; a move can then get it SLASHED")
+		"migrate the validator with this `KEY` although it is in doubt; if others may hold it, it is HALTED and can only exit")
 	overruled := cmd.Flags().StringArray("overrule-history", nil,
 		"drop the unproved histories of the imported validator with this `KEY`; if one is true, it can get SLASHED")
 	gone := cmd.Flags().StringArray("gone", nil,
@@ -67,6 +67,11 @@ changes nothing else.`,
 			})
 			if err == nil {
 				cli.Say(cmd, "The pool is migrated. Have each operator destroy every disk image that holds the earlier release.")
+			}
+			for v := range p.State().Validators() {
+				if err == nil && v.Halted {
+					cli.Say(cmd, "Validator %v is HALTED, and misses its duties until `splitkey pool exit` has exited it.", v.PublicKey)
+				}
 			}
 			if err == nil && len(choices.Owned) > 0 {
 				cli.Say(cmd, "Keep those keystores, and DO NOT RUN their keys until `splitkey pool stop` has exported their history.")

@@ -50,6 +50,9 @@ func (m *Machine) clearByPlans(v *cluster.Validator, p *poll) {
 		return
 	}
 	view := m.since.views[v.Pool]
+	if view.Halted[v.GenerationID()] {
+		return
+	}
 	plansOnOldRelease := func(member cluster.OperatorID) bool {
 		_, planned := p.reported[member]
 		return planned && view.OldRelease[member]

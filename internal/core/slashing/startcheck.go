@@ -13,6 +13,8 @@ import (
 type View struct {
 	// Ended has the generations that a switch in the view ends. An earlier image may have handed those over.
 	Ended map[cluster.GenerationID]bool
+	// Halted has the generations whose key others may hold, unknown to the log. Nothing clears those, not even a vouch.
+	Halted map[cluster.GenerationID]bool
 	// Agreed has the other operators that have given the same view since the start, by local id.
 	Agreed map[cluster.OperatorID]bool
 }
@@ -36,7 +38,7 @@ func (g *Guard) SetView(pool [32]byte, view View) {
 	g.views[pool] = view
 }
 
-// Clear clears a generation until the next start, whatever the view.
+// Clear clears a generation until the next start, unless the view halts it.
 func (g *Guard) Clear(v *cluster.Validator) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -61,11 +63,16 @@ func (g *Guard) cleared(v *cluster.Validator) bool {
 	if v.Pool == [32]byte{} {
 		return false // with no pool, no log can show whether the key has left us
 	}
+	if g.halted(v) {
+		return false
+	}
 	if g.unlessEnded[v.GenerationID()] && !g.views[v.Pool].Ended[v.GenerationID()] {
 		return true
 	}
 	return g.beyondDoubt[v.GenerationID()] || g.views[v.Pool].Clears(v, nil)
 }
+
+func (g *Guard) halted(v *cluster.Validator) bool { return g.views[v.Pool].Halted[v.GenerationID()] }
 
 // wroteCleared reports whether we were cleared when we wrote a validator's last plan.
 func (g *Guard) wroteCleared(v *cluster.Validator) bool {

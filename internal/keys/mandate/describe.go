@@ -93,6 +93,9 @@ func (o *OpenLane) summary() string {
 	if len(o.Unfinished) > 0 {
 		text += fmt.Sprintf(", and finish %d of its moves and stops", len(o.Unfinished))
 	}
+	if len(o.Halted) > 0 {
+		text += fmt.Sprintf(", and HALT for good the validators at the positions %v", o.Halted)
+	}
 	if len(o.Overruled) > 0 {
 		text += fmt.Sprintf(", and DROP the unproved histories of the tickets %v", o.Overruled)
 	}

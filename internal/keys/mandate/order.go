@@ -198,6 +198,9 @@ type OpenLane struct {
 	// Lineage has the old log's changes of guardian and its takeovers, as package poollog encodes them. It shows a reader
 	// with less of that log that the opening is no stranger's.
 	Lineage [][]byte `codec:"7,lineage"`
+
+	// Halted has the positions of the validators that other members may hold than the old log names.
+	Halted []uint32 `codec:"8,halted_positions"`
 }
 
 // SignedEnd is a witness's word that it has upgraded, and that its copy of the old log ends in an entry.

@@ -21,6 +21,8 @@ const (
 	// takes the room of OverruledWeight of them.
 	MaxUnfinished   = 256
 	OverruledWeight = 8
+	// MaxHalted is the most validators that an opening halts. They take up to a quarter of its record.
+	MaxHalted = 4096
 )
 
 // CheckShape fails unless the order is of exactly one kind, fits a mandate, and has only keys of known schemes.
@@ -48,6 +50,8 @@ func (o *Order) checkLengths() error {
 		return fmt.Errorf("a cancellation names at most %d mandates", MaxCancelled)
 	case o.OpenLane != nil && len(o.OpenLane.Unfinished)+OverruledWeight*len(o.OpenLane.Overruled) > MaxUnfinished:
 		return fmt.Errorf("a migration can finish at most %d moves, or overrule the histories of %d keys", MaxUnfinished, MaxUnfinished/OverruledWeight)
+	case o.OpenLane != nil && len(o.OpenLane.Halted) > MaxHalted:
+		return fmt.Errorf("a migration can halt at most %d keys: bring their members back", MaxHalted)
 	case o.Rule != nil && len(o.Rule.Spares) > MaxItems:
 		return fmt.Errorf("a standing rule names at most %d spares", MaxItems)
 	case o.Placement != nil && max(len(o.Placement.Corrections), len(o.Placement.Bar), len(o.Placement.Lift)) > MaxItems:

@@ -116,7 +116,7 @@ func (s *State) openStop(move mandate.Move) error {
 		return err
 	case len(move.Members) > 0:
 		return errors.New("a stop has no members")
-	case v.HasLeft():
+	case v.HasLeft() || v.Halted:
 		return v.checkStays()
 	}
 	v.Open = &OpenMove{Mandate: s.LastMandate, Kind: Stop, Generation: move.Generation}

@@ -128,6 +128,9 @@ func (s *State) openLane(order *mandate.OpenLane) error {
 		return err
 	}
 	for _, v := range validators {
+		if v.Halted = slices.Contains(order.Halted, uint32(v.Position)); v.Halted {
+			continue
+		}
 		// Such a switch lies before the lane's first record, and keeps its first epoch. So every view shows it, in case it
 		// has a certificate that nobody has shown.
 		if len(v.Generations) > 1 && slices.Contains(order.Unfinished, uint32(v.Position)) {

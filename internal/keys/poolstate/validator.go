@@ -28,7 +28,13 @@ type Validator struct {
 	TopUps      []mandate.TopUp   `codec:"9,top_ups"`       // oldest first
 	OwnPolicies []OwnPolicyChange `codec:"10,own_policies"` // by epoch
 	MendedTo    mandate.Moment    `codec:"11,mended_to"`    // each mending moves this an epoch further
+
+	// Halted says that the pool's migration could not rule out other holders. The key then signs only its exit.
+	Halted bool `codec:"12,halted"`
 }
+
+// ErrHalted refuses each move of a halted validator: its successors or its owner would sign beside the other holders.
+var ErrHalted = errors.New("other members may hold it than the log names, so the migration has halted it: it can only exit")
 
 // Kind says how a generation comes about. The numbers are stored.
 type Kind uint8
@@ -174,6 +180,8 @@ func (v *Validator) checkStays() error {
 		return fmt.Errorf("validator %v was stopped, and this pool cannot take it back", v.PublicKey)
 	case v.Freed:
 		return fmt.Errorf("validator %v was freed, and has no seats", v.PublicKey)
+	case v.Halted:
+		return fmt.Errorf("validator %v: %w", v.PublicKey, ErrHalted)
 	case v.Stopping():
 		return fmt.Errorf("a mandate to stop validator %v is open: "+
 			"run `splitkey pool stop`, or withdraw it with `splitkey pool discard`", v.PublicKey)
@@ -185,6 +193,9 @@ func (v *Validator) checkStays() error {
 func (v *Validator) CheckMendable(leaver cluster.OperatorID) error {
 	if !v.HasSeats() || !slices.Contains(v.Members(), leaver) {
 		return errors.New("the leaver has no seat in it")
+	}
+	if v.Halted {
+		return ErrHalted
 	}
 	if v.Open != nil && !v.Open.ByRule() {
 		return ErrMandateOpen

@@ -1,7 +1,9 @@
 package released_test
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,8 +14,8 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
@@ -56,7 +58,6 @@ func TestAMigratedPoolImportsNothingWhileATakeoversEntriesMayBeUnseen(t *testing
 // The successors do not run here: whatever the former members sign from then on, they may have signed otherwise.
 func TestAnAcceptedKeysFormerMembersSignNothingAfterTheirHandover(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S181", "votes after their handover")
 	revive(t, "943b0e31", func(r *revival) {
 		r.takeOver("alice", "bob", "carol", "erin")
 		key := r.Seen.Validators[0].PublicKey
@@ -72,10 +73,19 @@ func TestAnAcceptedKeysFormerMembersSignNothingAfterTheirHandover(t *testing.T) 
 		}
 		r.must(r.pool.Migrate(r.ctx, migration.Choices{Accepted: []tbls.PublicKey{key}}, vault.Light, func(*migration.OldLog) {}))
 		before := r.overview().Validators[0].Attestations.Landed
+		others := r.overview().Validators[1].Attestations.Landed
 		time.Sleep(8 * epoch)
 		if votes := r.overview().Validators[0].Attestations.Landed - before; votes > 0 {
 			r.Errorf("the former members have landed %d votes after their handover", votes)
 		}
+		if r.overview().Validators[1].Attestations.Landed == others {
+			r.Error("a key that was in no doubt has stopped too")
+		}
+		outcome, err := r.pool.Refresh(r.ctx, []tbls.PublicKey{key})
+		if err := cmp.Or(err, outcome.Err()); !strings.Contains(fmt.Sprint(err, outcome), poolstate.ErrHalted.Error()) {
+			r.Errorf("a refresh gives %v, want a refusal", err)
+		}
+		r.expectExit(key)
 	})
 }
 

@@ -66,6 +66,7 @@ type check struct {
 	old    oldEnd  // by which that view goes
 	noView error
 	ended  map[cluster.GenerationID]bool
+	halted map[cluster.GenerationID]bool
 	told   *recovery.View // to the engine
 }
 
@@ -73,6 +74,7 @@ type check struct {
 type oldEnd struct {
 	entry  manifest.Digest
 	locked bool
+	opened bool // the opening may halt keys, although it lies after our start
 }
 
 func newPool(c *Checker, id manifest.Digest) *pool {
@@ -182,6 +184,7 @@ func (p *pool) checkOwn(
 	}
 	view := recovery.View{Start: start, Pool: p.id, OldRelease: map[cluster.OperatorID]bool{}}
 	view.Ended, view.Agreed = own.ended, map[cluster.OperatorID]bool{}
+	view.Halted = own.halted
 	askAgain := time.Duration(state.Definition.ChainSpec.SlotMS) * time.Millisecond / 2
 	for peer, name := range peers {
 		theirs, answered := own.answers[peer]
@@ -227,12 +230,23 @@ func (p *pool) look(ctx context.Context) {
 	if own.noView = err; err != nil {
 		return
 	}
-	old := oldEnd{view.OldLog.Entry, len(view.Locked) > 0}
+	old := oldEnd{view.OldLog.Entry, len(view.Locked) > 0, view.State.Opened}
 	if own.view != nil && *own.view == *answerOf(view) && own.old == old {
 		return
 	}
 	own.view, own.old, own.told = answerOf(view), old, nil
 	own.ended = endedIn(view, p.Vault().Record.Identity, own.start.Epoch)
+	own.halted = haltedIn(view.State)
+}
+
+func haltedIn(state *poolstate.State) map[cluster.GenerationID]bool {
+	halted := map[cluster.GenerationID]bool{}
+	for v := range state.Validators() {
+		for number := 0; v.Halted && number < len(v.Generations); number++ {
+			halted[cluster.GenerationID{PublicKey: v.PublicKey, Generation: uint32(number)}] = true
+		}
+	}
+	return halted
 }
 
 // endedIn returns an operator's generations that a switch in the view of a start ends.

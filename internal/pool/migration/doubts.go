@@ -24,6 +24,14 @@ import (
 type Doubt struct {
 	Key tbls.PublicKey
 	Why string
+	// Halts says that others may sign with the key. So if the guardian accepts it, it signs only its exit.
+	Halts bool
+}
+
+func doubt(key tbls.PublicKey, why string) Doubt { return Doubt{Key: key, Why: why} }
+
+func doubtOfHolders(key tbls.PublicKey, why string) Doubt {
+	return Doubt{Key: key, Why: why, Halts: true}
 }
 
 // DoubtError has the doubts that the guardian has not accepted.
@@ -33,15 +41,18 @@ func (e *DoubtError) Error() string {
 	const mostShown = 20
 	var text strings.Builder
 	text.WriteString("nothing was drafted, since some keys are in doubt:")
-	for _, doubt := range e.Doubts[:min(len(e.Doubts), mostShown)] {
-		fmt.Fprintf(&text, "\n  %v: %s", doubt.Key, doubt.Why)
+	for _, d := range e.Doubts[:min(len(e.Doubts), mostShown)] {
+		fmt.Fprintf(&text, "\n  %v: %s", d.Key, d.Why)
+		if d.Halts {
+			text.WriteString(" (others may hold it)")
+		}
 	}
 	if more := len(e.Doubts) - mostShown; more > 0 {
 		fmt.Fprintf(&text, "\n  and %d more", more)
 	}
 	text.WriteString("\nBring silent members back. The rest only the earlier release can mend, while it has two thirds of the " +
 		"witnesses. Otherwise name each key with --accept, and exit it once the pool is migrated: " +
-		"a key whose shares other members hold than the log says can get SLASHED by a move or a restored disk")
+		"a key that others may hold is then HALTED FOR GOOD, and signs only its exit")
 	return text.String()
 }
 
@@ -51,6 +62,20 @@ func (c Choices) check(doubts []Doubt) error {
 		return &DoubtError{doubts}
 	}
 	return nil
+}
+
+// halted returns the positions of the log's validators that others may hold.
+func (l *OldLog) halted(doubts []Doubt) (positions []uint32) {
+	halts := map[tbls.PublicKey]bool{}
+	for _, d := range doubts {
+		halts[d.Key] = halts[d.Key] || d.Halts
+	}
+	for _, v := range l.State.InOrder() {
+		if halts[v.PublicKey] && len(v.Generations) > 0 {
+			positions = append(positions, uint32(v.Position))
+		}
+	}
+	return positions
 }
 
 // locked returns the entries after the log's last on which a witness is locked. Each may have been decided.
@@ -69,10 +94,10 @@ func (l *OldLog) lockDoubts() (doubts []Doubt) {
 	for _, entry := range l.locked() {
 		for _, o := range slices.Concat(entry.Sharings, entry.Watermarks) {
 			if o.Generation > 0 || o.Ticket == manifest.ImportTicket(o.PublicKey) {
-				doubts = append(doubts, Doubt{o.PublicKey, "an entry that moves or imports it may have been decided, and nobody shows it"})
+				doubts = append(doubts, doubtOfHolders(o.PublicKey, "an entry that moves or imports it may have been decided, and nobody shows it"))
 			} else {
-				doubts = append(doubts, Doubt{o.PublicKey, "an entry that makes it may have been decided, and the migrated pool will " +
-					"lack it. End every command of the earlier release, and SEND NO DEPOSIT for it: that stake could be lost"})
+				doubts = append(doubts, doubt(o.PublicKey, "an entry that makes it may have been decided, and the migrated pool will "+
+					"lack it. End every command of the earlier release, and SEND NO DEPOSIT for it: that stake could be lost"))
 			}
 		}
 	}
@@ -105,18 +130,18 @@ func (l *OldLog) memberDoubts(
 		moved := slices.DeleteFunc(slices.Clone(holders), func(id cluster.OperatorID) bool { return !showsUnloggedMove(v, k.Holdings[id]) })
 		switch silent := silentOf(k, v.Members()); {
 		case len(moved) > 0:
-			doubts = append(doubts, Doubt{v.PublicKey, "a handover that the log lacks is shown by " + l.Names(moved)})
+			doubts = append(doubts, doubtOfHolders(v.PublicKey, "a handover that the log lacks is shown by "+l.Names(moved)))
 		case len(silent) > cluster.Tolerated(len(v.Members())):
-			doubts = append(doubts, Doubt{v.PublicKey, "over f of its members do not answer: " + l.Names(silent)})
+			doubts = append(doubts, doubtOfHolders(v.PublicKey, "over f of its members do not answer: "+l.Names(silent)))
 		case uncertified && canFinish(k) && v.Stopped() && !slices.Contains(owned, v.PublicKey):
-			doubts = append(doubts, Doubt{v.PublicKey, "its stop is unfinished, and finishing that ERASES its shares. " +
-				"Give its keystore with --finish-stop. Accept it only if the keystore is lost: it can then only exit"})
+			doubts = append(doubts, doubt(v.PublicKey, "its stop is unfinished, and finishing that ERASES its shares. "+
+				"Give its keystore with --finish-stop. Accept it only if the keystore is lost: it can then only exit"))
 		case uncertified && canFinish(k) && len(order.Unfinished)+mandate.OverruledWeight*len(order.Overruled) < mandate.MaxUnfinished:
 			order.Unfinished = append(order.Unfinished, uint32(v.Position))
 		case uncertified && v.Stopped():
-			doubts = append(doubts, Doubt{v.PublicKey, "nobody shows the certificate of its stop, so its last members may still sign"})
+			doubts = append(doubts, doubt(v.PublicKey, "nobody shows the certificate of its stop, so its last members may still sign"))
 		case uncertified:
-			doubts = append(doubts, Doubt{v.PublicKey, "its newest shares have no certificate"})
+			doubts = append(doubts, doubt(v.PublicKey, "its newest shares have no certificate"))
 		}
 	}
 	return doubts, nil
@@ -174,8 +199,8 @@ func (l *OldLog) historyDoubts(opening *mandate.OpenLane, present duty.Epoch) (d
 	for _, v := range l.State.InOrder() {
 		kept := l.State.KeptHistory(opening, v.Ticket)
 		if proved := l.State.KeptHistory(nil, v.Ticket); !v.HasLeft() && !passed.Max(proved).Covers(kept) {
-			doubts = append(doubts, Doubt{v.PublicKey, fmt.Sprintf("it has a history with no proof, under which it will not "+
-				"sign before epoch %d. If you did not import it so, name it with --overrule-history", kept.Target)})
+			doubts = append(doubts, doubt(v.PublicKey, fmt.Sprintf("it has a history with no proof, under which it will not "+
+				"sign before epoch %d. If you did not import it so, name it with --overrule-history", kept.Target)))
 		}
 	}
 	return doubts

@@ -117,7 +117,7 @@ func (l *OldLog) readDropped(ctx context.Context, s *store.Store) (dropped, erro
 			for _, o := range slices.Concat(entry.Sharings, entry.Watermarks) {
 				if !l.State.Has(o) && !doubted[o.PublicKey] {
 					doubted[o.PublicKey] = true
-					d.doubts = append(d.doubts, Doubt{o.PublicKey, keeper + " has a sharing or a watermark of it that a takeover has dropped"})
+					d.doubts = append(d.doubts, doubtOfHolders(o.PublicKey, keeper+" has a sharing or a watermark of it that a takeover has dropped"))
 				}
 			}
 		}

@@ -228,8 +228,13 @@ func TestWhenAPoolMayMigrate(t *testing.T) {
 			if !errors.Is(err, c.refusal) {
 				t.Fatalf("with the key accepted: got %v, want %v", err, c.refusal)
 			}
-			if err == nil {
-				f.open(draft)
+			if err != nil {
+				return
+			}
+			v := f.open(draft).InOrder()[0]
+			halts := !slices.Contains([]string{"", "no certificate", "before epoch 110"}, c.doubt)
+			if refusal := v.CheckMendable(v.Members()[0]); v.Halted != halts || halts && refusal == nil {
+				t.Errorf("halted: %v, want %v; a mending gives %v", v.Halted, halts, refusal)
 			}
 		})
 	}

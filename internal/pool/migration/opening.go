@@ -89,6 +89,7 @@ func (l *OldLog) Opening(ctx context.Context, s *store.Store, present duty.Epoch
 	}
 	ofDropped, err := l.droppedDoubts(ctx, s)
 	doubts := slices.Concat(ofMembers, ofDropped, l.lockDoubts(), l.historyDoubts(order, present))
+	order.Halted = l.halted(doubts)
 	return order, cmp.Or(err, ctx.Err(), choices.check(doubts))
 }
 

@@ -35,6 +35,8 @@ var (
 func (p Pool) Admit(v *validator) error {
 	k := p.Keys[v.Ticket]
 	switch {
+	case v.Halted:
+		return poolstate.ErrHalted
 	case v.Stopped():
 		return ErrStalledStop
 	case v.Stopping():

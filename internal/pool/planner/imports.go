@@ -80,6 +80,8 @@ func (p Pool) Imports(keys []Importing, size int, options ValidatorOptions, left
 		switch v := p.Log.Validator(ticket); {
 		case v == nil:
 			first = append(first, mandate.Move{Ticket: ticket, Key: mandate.BLS(key.Key)})
+		case v.Halted:
+			return mandate.Order{}, fmt.Errorf("validator %v: %w", key.Key, poolstate.ErrHalted)
 		case v.HasLeft() || v.Stopping():
 			return mandate.Order{}, fmt.Errorf("validator %v has left this pool, or is being stopped, and cannot be imported again", key.Key)
 		case v.Open != nil && v.Open.Kind == poolstate.Import:
@@ -122,6 +124,8 @@ func (p Pool) Stop(key tbls.PublicKey, isClaimed bool) ([]mandate.Move, error) {
 	switch {
 	case v != nil && v.Freed:
 		return nil, errors.New("the pool has freed it")
+	case v != nil && v.Halted:
+		return nil, poolstate.ErrHalted
 	case v != nil && (v.Stopped() || v.Stopping()):
 		return nil, nil
 	case v.Newest() == nil && isClaimed:
