@@ -1,11 +1,14 @@
 package txmss
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
 
 // PossessionLeaf signs the key's one proof of possession.
 const PossessionLeaf = 0
 
-// Lane is a kind of duty that has one leaf in each period.
+// Lane is a kind of duty that has leaves of its own in each period.
 type Lane uint8
 
 // The lanes, in the order of their leaves.
@@ -20,34 +23,41 @@ const (
 // PeriodEpochs is the length of a period. Its leaves are one for each epoch's attestation, and then the lanes'.
 const PeriodEpochs = 8
 
-// PeriodLeaves is how many leaves a period has.
-const PeriodLeaves = PeriodEpochs + uint32(lanes)
-
 // LanePeriods is for how many periods a lane's leaf may be used, its own included.
 const LanePeriods = 8
-
-// IsLaneLeaf reports whether a leaf is of any lane.
-func IsLaneLeaf(leaf uint32) bool {
-	return leaf != PossessionLeaf && (leaf-1)%PeriodLeaves >= PeriodEpochs
-}
 
 // Layout lets time decide the leaf. A counter could not, since a restored disk rewinds it.
 type Layout struct {
 	Anchor uint64 // the epoch in which the first period begins
 	Leaves uint32
+	Width  uint16 // how many leaves each lane has in a period. Zero means one
 }
+
+// WidthFor returns the Width for a validator that is due so many blocks in a period, on average.
+// It leaves room for four standard deviations, and is 1 for every validator of Ethereum.
+func WidthFor(blocks float64) uint16 {
+	return uint16(min(max(blocks+4*math.Sqrt(blocks)+0.5, 1), math.MaxUint16))
+}
+
+func (l Layout) width() uint32 { return max(uint32(l.Width), 1) }
+
+// PeriodLeaves returns how many leaves a period has.
+func (l Layout) PeriodLeaves() uint32 { return PeriodEpochs + uint32(lanes)*l.width() }
+
+// End returns the first epoch after the key's last whole period.
+func (l Layout) End() uint64 { return l.Anchor + uint64((l.Leaves-1)/l.PeriodLeaves())*PeriodEpochs }
 
 // AttestationLeaf returns the leaf of an epoch's attestation.
 func (l Layout) AttestationLeaf(epoch uint64) (uint32, error) {
 	return l.leaf(epoch, (epoch-l.Anchor)%PeriodEpochs)
 }
 
-// LaneLeaf returns a lane's leaf in an epoch's period, and the epoch in whose first slot that leaf is born.
+// LaneLeaf returns the last of a lane's leaves in an epoch's period, and the epoch in whose first slot those are born.
 func (l Layout) LaneLeaf(lane Lane, epoch uint64) (leaf uint32, born uint64, err error) {
 	if lane >= lanes {
 		return 0, 0, fmt.Errorf("there is no lane %d", lane)
 	}
-	leaf, err = l.leaf(epoch, PeriodEpochs+uint64(lane))
+	leaf, err = l.leaf(epoch, PeriodEpochs+uint64(lane+1)*uint64(l.width())-1)
 	return leaf, epoch - (epoch-l.Anchor)%PeriodEpochs, err
 }
 
@@ -57,14 +67,18 @@ type BornLeaf struct {
 	Born uint64
 }
 
-// LaneLeaves returns the leaves of a lane that may be used in an epoch, the newest first.
-func (l Layout) LaneLeaves(lane Lane, epoch uint64) (leaves []BornLeaf, _ error) {
-	leaf, born, err := l.LaneLeaf(lane, epoch)
+// LaneLeaves returns the leaves of a lane that may be used in an epoch, the newest period's first.
+// turn says with which of each period's leaves to begin.
+func (l Layout) LaneLeaves(lane Lane, epoch uint64, turn uint16) (leaves []BornLeaf, _ error) {
+	last, born, err := l.LaneLeaf(lane, epoch)
 	if err != nil {
 		return nil, err
 	}
 	for back := range min(LanePeriods, (born-l.Anchor)/PeriodEpochs+1) {
-		leaves = append(leaves, BornLeaf{leaf - uint32(back)*PeriodLeaves, born - back*PeriodEpochs})
+		for i := range l.width() {
+			leaf := last - uint32(back)*l.PeriodLeaves() - (uint32(turn)+i)%l.width()
+			leaves = append(leaves, BornLeaf{leaf, born - back*PeriodEpochs})
+		}
 	}
 	return leaves, nil
 }
@@ -74,7 +88,7 @@ func (l Layout) leaf(epoch, place uint64) (uint32, error) {
 		return 0, fmt.Errorf("the key's leaves begin in epoch %d, after epoch %d", l.Anchor, epoch)
 	}
 	period := min((epoch-l.Anchor)/PeriodEpochs, uint64(l.Leaves)) // so that the product cannot wrap round
-	leaf := PossessionLeaf + 1 + period*(PeriodEpochs+uint64(lanes)) + place
+	leaf := PossessionLeaf + 1 + period*uint64(l.PeriodLeaves()) + place
 	if leaf >= uint64(l.Leaves) {
 		return 0, fmt.Errorf("the key's %d leaves do not reach epoch %d", l.Leaves, epoch)
 	}

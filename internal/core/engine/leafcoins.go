@@ -201,7 +201,7 @@ func (e *Engine) dutyOf(t *task, validator duty.ValidatorIndex) (duty.Duty, *clu
 	return duty.Duty{}, nil
 }
 
-// hearCoins takes a member's coin shares. Only its first for each leaf counts, and for no more leaves than a lane has.
+// hearCoins takes a member's coin shares. Only its first for each leaf counts, and for no more leaves than a member offers.
 func (s *leafScheme) hearCoins(e *Engine, t *task, from cluster.OperatorID, frame *wire.Coins) {
 	if len(frame.Shares) == 0 || !s.admits(from, frame.Root) {
 		return
@@ -212,7 +212,7 @@ func (s *leafScheme) hearCoins(e *Engine, t *task, from cluster.OperatorID, fram
 			continue
 		}
 		seat, toss := v.Izar.SeatOf(from), s.tossOf(d.Validator, frame.Root)
-		if toss.count(func(leaf *leafState) bool { return leaf.coins[seat] != nil }) >= txmss.LanePeriods {
+		if toss.count(func(leaf *leafState) bool { return leaf.coins[seat] != nil }) >= slashing.MostLeaves {
 			continue
 		}
 		toss.senders = toss.senders.with(int(seat))

@@ -2,6 +2,7 @@ package slashing
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/xmss"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 )
 
 // The file of uses is a line of text, and then records of one size. Numbers are big-endian.
@@ -25,18 +27,15 @@ const (
 	LeafFile     = "leaves.log"
 	leafLogStart = "splitkey leaves v1\n"
 	useSize      = 108
-
-	// keptLeaves is how far under a key's highest used leaf its uses are kept. No lower leaf is allowed.
-	keptLeaves = (txmss.LanePeriods + 1) * txmss.PeriodLeaves
 )
 
 // leafLog holds what each leaf of a leanXMSS key was used for, whichever generation used it.
 type leafLog struct {
 	fs disk.FS
 
-	memory sync.Mutex // never held during I/O
-	uses   map[xmss.PublicKey][]xmss.Use
-	staged []xmss.Use
+	memory sync.Mutex                    // never held during I/O
+	uses   map[xmss.PublicKey][]notedUse // by leaf
+	staged []notedUse
 
 	writer   sync.Mutex // taken before memory
 	file     disk.File  // nil unless all in the file is known to be durable
@@ -44,8 +43,15 @@ type leafLog struct {
 	failed   bool       // a use is neither staged nor durable
 }
 
+type notedUse struct {
+	xmss.Use
+	durable bool // it belongs in the file
+}
+
+func byLeaf(u notedUse, leaf uint32) int { return cmp.Compare(u.Leaf, leaf) }
+
 func (l *leafLog) load(fs disk.FS) error {
-	l.fs, l.uses = fs, map[xmss.PublicKey][]xmss.Use{}
+	l.fs, l.uses = fs, map[xmss.PublicKey][]notedUse{}
 	data, err := fs.ReadFile(LeafFile)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -55,16 +61,19 @@ func (l *leafLog) load(fs disk.FS) error {
 	}
 	for b := range slices.Chunk(data[min(len(leafLogStart), len(data)):], useSize) {
 		if len(b) == useSize && endsInChecksum(b) {
-			l.note(xmss.Use{
+			l.insert(notedUse{xmss.Use{
 				Key: xmss.PublicKey(b), Leaf: order.Uint32(b[40:]), Message: xmss.Message(b[44:]), Randomizer: xmss.Value(b[84:]),
-			}, false)
+			}, true})
 		}
 	}
 	return nil
 }
 
-func appendUses(b []byte, uses []xmss.Use) []byte {
+func appendUses(b []byte, uses []notedUse) []byte {
 	for _, u := range uses {
+		if !u.durable {
+			continue
+		}
 		start := len(b)
 		b = order.AppendUint32(append(b, u.Key[:]...), u.Leaf)
 		b = appendChecksum(append(append(b, u.Message[:]...), u.Randomizer[:]...), start)
@@ -72,28 +81,36 @@ func appendUses(b []byte, uses []xmss.Use) []byte {
 	return b
 }
 
+// isForgotten reports whether a leaf lies so far under a used one that it can no longer be allowed.
+func isForgotten(layout txmss.Layout, leaf, highest uint32) bool {
+	return highest > leaf+(txmss.LanePeriods+1)*layout.PeriodLeaves()
+}
+
 // find returns what a leaf was used for. A leaf whose use may have been dropped counts as used, for the zero use.
-func (l *leafLog) find(key xmss.PublicKey, leaf uint32) (use xmss.Use, used bool) {
+func (l *leafLog) find(key *cluster.IzarKey, leaf uint32) (_ xmss.Use, used bool) {
 	l.memory.Lock()
 	defer l.memory.Unlock()
-	for _, u := range l.uses[key] {
-		if u.Leaf == leaf {
-			use = u
-		}
-		used = used || u.Leaf == leaf || u.Leaf > leaf+keptLeaves
+	uses := l.uses[key.Key]
+	if at, found := slices.BinarySearchFunc(uses, leaf, byLeaf); found {
+		return uses[at].Use, true
 	}
-	return use, used
+	return xmss.Use{}, len(uses) > 0 && isForgotten(key.Layout, leaf, uses[len(uses)-1].Leaf)
 }
 
 // note adds a use in memory and, if it is to be durable, stages it for the next commit.
-func (l *leafLog) note(u xmss.Use, durable bool) {
+func (l *leafLog) note(layout txmss.Layout, u xmss.Use, durable bool) {
 	l.memory.Lock()
 	defer l.memory.Unlock()
-	kept := slices.DeleteFunc(l.uses[u.Key], func(old xmss.Use) bool { return u.Leaf > old.Leaf+keptLeaves })
-	l.uses[u.Key] = append(kept, u)
+	l.uses[u.Key] = slices.DeleteFunc(l.uses[u.Key], func(old notedUse) bool { return isForgotten(layout, old.Leaf, u.Leaf) })
+	l.insert(notedUse{u, durable})
 	if durable {
-		l.staged = append(l.staged, u)
+		l.staged = append(l.staged, notedUse{u, durable})
 	}
+}
+
+func (l *leafLog) insert(u notedUse) {
+	at, _ := slices.BinarySearchFunc(l.uses[u.Key], u.Leaf, byLeaf)
+	l.uses[u.Key] = slices.Insert(l.uses[u.Key], at, u)
 }
 
 // commit returns nil only when every staged use is durable. After a failure it writes a fresh file, as the Store does.
@@ -125,8 +142,7 @@ func (l *leafLog) unwritten() (records []byte, whole bool) {
 		return appendUses(nil, staged), false
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(l.uses), func(a, b xmss.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
-		ofLanes := slices.DeleteFunc(slices.Clone(l.uses[key]), func(u xmss.Use) bool { return !txmss.IsLaneLeaf(u.Leaf) })
-		records = appendUses(records, ofLanes)
+		records = appendUses(records, l.uses[key])
 	}
 	return records, true
 }

@@ -17,7 +17,7 @@ import (
 // disk forgets. So time decides the leaf, and only one process of a member may ever sign at it:
 //
 //   - An attestation's leaf is its epoch's. The plan binds that leaf to one slot, and no process signs in its start slot.
-//   - Each other kind of duty has a lane, with one leaf in each period. That leaf is born in the period's first slot,
+//   - Each other kind of duty has a lane, with leaves of its own in each period. Such a leaf is born in the period's first slot,
 //     and signs only in a process that had started before then.
 //
 // Within that one process, the record refuses a second use.
@@ -37,17 +37,21 @@ var lanes = map[duty.Kind]txmss.Lane{
 	duty.KindBuilderAuth:         txmss.BuilderRequestLane,
 }
 
-// Leaves returns the leaves at which a validator may sign a message of some kind in slot s, the newest first.
+// MostLeaves is how many leaves a member offers for one message.
+const MostLeaves = 8
+
+// Leaves returns some leaves at which a validator may sign a message of some kind in slot s, the newest first.
 // For a message that has been signed, they begin at its leaf, so that to sign it again spends no other.
 func (g *Guard) Leaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, m xmss.Message) (free []uint32, _ error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	timely, err := g.timelyLeaves(v, s, kind)
+	// Each message begins elsewhere in a wide lane, so a member that has missed many duties still offers what the others do.
+	timely, err := g.timelyLeaves(v, s, kind, order.Uint16(m[:]))
 	if err != nil {
 		return nil, err
 	}
 	for _, leaf := range timely {
-		if use, used := g.store.leaves.find(v.Izar.Key, leaf); !used {
+		if use, used := g.store.leaves.find(v.Izar, leaf); !used {
 			free = append(free, leaf)
 		} else if use.Message == m {
 			free = []uint32{leaf}
@@ -56,11 +60,11 @@ func (g *Guard) Leaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, m xmss
 	if len(free) == 0 {
 		return nil, ErrNoLeaf
 	}
-	return free, nil
+	return free[:min(len(free), MostLeaves)], nil
 }
 
 // timelyLeaves returns the leaves that this process may use for a kind of duty in slot s, used or not, the newest first.
-func (g *Guard) timelyLeaves(v *cluster.Validator, s duty.Slot, kind duty.Kind) (leaves []uint32, _ error) {
+func (g *Guard) timelyLeaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, turn uint16) (leaves []uint32, _ error) {
 	epoch := uint64(g.chain.EpochOf(s))
 	lane, hasLane := lanes[kind]
 	switch {
@@ -74,7 +78,7 @@ func (g *Guard) timelyLeaves(v *cluster.Validator, s duty.Slot, kind duty.Kind) 
 	case !g.cleared(v): // a plan does not stand in for that, as it does for a block under BLS
 		return nil, ErrFenced
 	}
-	born, err := v.Izar.Layout.LaneLeaves(lane, epoch)
+	born, err := v.Izar.Layout.LaneLeaves(lane, epoch, turn)
 	for _, leaf := range born {
 		hasCome := duty.Epoch(leaf.Born) <= g.latestEpoch
 		afterStart := g.chain.FirstSlot(duty.Epoch(leaf.Born)) >= g.firstOpen
@@ -92,20 +96,20 @@ func (g *Guard) timelyLeaves(v *cluster.Validator, s duty.Slot, kind duty.Kind) 
 func (g *Guard) RecordUse(v *cluster.Validator, s duty.Slot, kind duty.Kind, use xmss.Use) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	timely, err := g.timelyLeaves(v, s, kind)
+	timely, err := g.timelyLeaves(v, s, kind, 0)
 	if err != nil {
 		return err
 	}
 	if use.Key != v.Izar.Key || !slices.Contains(timely, use.Leaf) {
 		return ErrNoLeaf
 	}
-	earlier, used := g.store.leaves.find(use.Key, use.Leaf)
+	earlier, used := g.store.leaves.find(v.Izar, use.Leaf)
 	if used && earlier != use {
 		return ErrLeafUsed
 	}
 	if !used {
 		// An attestation needs no second fsync. Its durable record is the low watermark, which refuses the whole epoch.
-		g.store.leaves.note(use, kind != duty.KindAttestation)
+		g.store.leaves.note(v.Izar.Layout, use, kind != duty.KindAttestation)
 	}
 	return nil
 }

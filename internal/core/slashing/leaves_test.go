@@ -222,3 +222,24 @@ func TestAUseIsDurableBeforeItsPartial(t *testing.T) {
 	r.sign(slashing.ErrLeafUsed, r.at(35, 1, prefer(240, 4)))
 	r.sign(slashing.ErrConflict, r.at(37, 2, attest(0, 242, 23)))
 }
+
+func TestAWideLaneSignsOnceAtEachOfItsLeaves(t *testing.T) {
+	r := newLeafRig(t)
+	r.validator.Izar.Layout.Width = 10 // so the second period's leaves begin at 49, and its blocks' at 57
+	r.guard.Enter(8)
+	var used []uint32
+	for s := duty.Slot(80); s < 90; s++ {
+		request := propose(0, s, 1)
+		free, err := r.guard.Leaves(r.validator, s, duty.KindProposal, xmss.Pad(r.chain.SigningRoot(request.Message)))
+		if len(free) != min(slashing.MostLeaves, 10-len(used)) {
+			t.Fatalf("after the leaves %v, these are offered: %v, %v", used, free, err)
+		}
+		r.sign(nil, r.at(free[0], 1, request))
+		used = append(used, free[0])
+	}
+	if r.offers(propose(0, 90, 1)); slices.Min(used) != 57 || slices.Max(used) != 66 {
+		t.Errorf("the blocks took the leaves %v", used)
+	}
+	r.sign(slashing.ErrNoLeaf, r.at(67, 1, propose(0, 91, 1)))
+	r.sign(nil, r.at(56, 1, attest(0, 150, 14)))
+}

@@ -24,7 +24,7 @@ func (c *Chain) Agenda(issued, ahead []Duty, registers func(Duty) bool) (agenda 
 			add(d.As(KindRegistration)) // which makes it once an epoch, and spreads them evenly
 		}
 		for subnet := range uint64(SyncSubnets) {
-			if d.Subnets&(1<<subnet) != 0 && c.AggregatorsPerSyncSubnet > 0 {
+			if d.Subnets&(1<<subnet) != 0 && c.AggregatorsPerSyncSubnet > 0 && !c.RulesAt(d.Slot+1).HashBased {
 				add(Duty{Kind: KindContribution, Slot: d.Slot, Validator: d.Validator, CommitteeIndex: subnet})
 			}
 		}

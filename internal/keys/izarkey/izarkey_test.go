@@ -17,7 +17,7 @@ import (
 )
 
 func TestSampleCertificate(t *testing.T) {
-	terms := txmss.Terms{Network: [32]byte{1}, Validator: [48]byte{2}, Layout: txmss.Layout{Anchor: 3, Leaves: 4}, VRFRoot: vrf.Node{5}}
+	terms := txmss.Terms{Network: [32]byte{1}, Validator: [48]byte{2}, Layout: txmss.Layout{Anchor: 3, Leaves: 4, Width: 16}, VRFRoot: vrf.Node{5}}
 	terms.Identities[3][0] = 6
 	charter := txmss.Charter{Terms: terms}
 	charter.KeyNames[txmss.VeilKeys][8][0] = 7

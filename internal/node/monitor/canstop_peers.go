@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -60,7 +61,7 @@ func (s Snapshot) Fitness() profiles.Fitness {
 	r := &review{Snapshot: s}
 	r.runChecks(halt)
 	f := profiles.Fitness{LacksShares: s.Lacking > 0, Unlinked: map[cluster.OperatorID][]cluster.OperatorID{}}
-	f.Sound = !r.halted() && !s.nodesHang() && s.Lacking+s.Fenced+s.Uncleared == 0 && s.Stopping == ""
+	f.Sound = !r.halted() && !s.nodesHang() && s.Lacking+s.Fenced+s.Uncleared == 0 && s.Stopping == "" && !s.awaitsLeaves()
 	if s.Cluster == nil || len(s.Links.Unlinked) == 0 {
 		return f
 	}
@@ -77,6 +78,20 @@ func (s Snapshot) Fitness() profiles.Fitness {
 		}
 	}
 	return f
+}
+
+// awaitsLeaves reports whether a leanXMSS key has no leaf for a block that was born after our start.
+func (s Snapshot) awaitsLeaves() bool {
+	if s.Cluster == nil || s.StartSlot == 0 || !s.Chain.RulesAt(s.Slot).HashBased {
+		return false
+	}
+	return slices.ContainsFunc(s.Cluster.Validators(), func(v *cluster.Validator) bool {
+		if v.Izar == nil {
+			return false
+		}
+		_, born, err := v.Izar.Layout.LaneLeaf(txmss.BlockLane, uint64(s.Chain.EpochOf(s.Slot)))
+		return err == nil && s.Chain.FirstSlot(duty.Epoch(born)) <= s.StartSlot
+	})
 }
 
 // weighRelaying objects even if we have no seat. We cannot see which validators need those links.
