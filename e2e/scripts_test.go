@@ -131,7 +131,9 @@ var longScripts = map[string]time.Duration{
 
 type script struct {
 	*testing.T
-	file string
+	file   string
+	env    []string
+	longer time.Duration // than scriptPatience
 }
 
 // awaitScript waits for the script's turn on the cores. It skips the test if a program that it needs is absent.
@@ -156,13 +158,14 @@ func (s script) run() {
 	var output bytes.Buffer
 	bash := exec.Command("bash", s.file)
 	bash.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "PORTS="+strings.Join(numbers, " "))
+	bash.Env = append(bash.Env, s.env...)
 	bash.Stdout, bash.Stderr = &output, &output
 	bash.WaitDelay = time.Second // what it has left running holds the output open, until the group ends
 	group := must(machine.NewGroup())
 	process := must(group.Start(bash, machine.Nobody))
 	select {
 	case <-process.Exited():
-	case <-time.After(scriptPatience):
+	case <-time.After(scriptPatience + s.longer):
 	}
 	group.Close()
 	if state := process.State(); !state.Success() {

@@ -138,6 +138,14 @@ var stepSchemas = []stepSchema{
 	schemaOf(keyapi.TopUp),
 	schemaOf(keyapi.ListSuspects),
 	schemaOf(keyapi.Accuse),
+	schemaOf(keyapi.ListCeremonies),
+	schemaOf(keyapi.ShowIzarKey),
+	schemaOf(keyapi.BeginCeremony),
+	schemaOf(keyapi.HaltCeremony),
+	schemaOf(keyapi.AdoptCertificate),
+	schemaOf(keyapi.EraseCeremony),
+	schemaOf(keyapi.JoinCeremony),
+	schemaOf(keyapi.FetchTable),
 }
 
 func TestTheWrittenSchemaIsTheCodes(t *testing.T) {

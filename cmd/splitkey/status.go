@@ -160,6 +160,12 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 		rows = append(rows, fmt.Sprintf("Pool's log\t%s, %d records, %d of them final: %s", cli.Printable(log.Pool),
 			log.HeadRecords, log.FinalRecords, cmp.Or(cli.Printable(log.Problem), "read from "+cmp.Or(log.Node, "its disk"))))
 	}
+	for _, c := range v.Ceremonies {
+		rows = append(rows, fmt.Sprintf("Ceremony\t%.10s: %v", c.Validator, c))
+		if c.Problem != "" {
+			rows = append(rows, "\t"+cli.Printable(c.Problem))
+		}
+	}
 	rows = append(rows, "Reached\t"+v.Reached)
 	rows = append(rows, fmt.Sprintf("Peers\t%d of %d linked", v.Links.Linked, v.Links.Peers))
 	for _, p := range v.Peers[:min(len(v.Peers), mostShown)] {

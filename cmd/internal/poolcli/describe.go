@@ -42,6 +42,8 @@ func details(order *mandate.Order) (lines []string) {
 		deposit := fmt.Sprintf("deposits of %d gwei, with the withdrawal credentials %v",
 			terms.Gwei, terms.Credentials)
 		return []string{deposit, describeOwnPolicy(terms.Own)}
+	case order.Ceremony != nil:
+		return describeCeremony(order.Ceremony)
 	case order.Import != nil:
 		return []string{describeOwnPolicy(order.Import.Own)}
 	case order.Policy != nil:

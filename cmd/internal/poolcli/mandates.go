@@ -171,6 +171,9 @@ A file is stale once another mandate has entered the log since its draft. Then r
 		if err != nil {
 			return err
 		}
+		if file.Mandates[0].Ceremony != nil {
+			return o.applyCeremonies(cmd, file.Mandates)
+		}
 		if file.Mandates[0].Exit != nil {
 			return o.applyExits(cmd, file.Mandates, exits)
 		}

@@ -207,11 +207,15 @@ func (l *Layout) readFields(fields map[uint64]view, v reflect.Value, filled func
 
 // optionalFields returns the encodings of a struct's optional fields, known and unknown.
 func (l *Layout) optionalFields(v reflect.Value) map[uint64]view {
-	if !l.Open() || v.Field(l.unknown).Len() == 0 && l.required == len(l.Fields) {
+	var unknown string
+	if l.Open() {
+		unknown = v.Field(l.unknown).String()
+	}
+	if unknown == "" && l.required == len(l.Fields) {
 		return nil
 	}
 	fields := map[uint64]view{}
-	for items := sequence(v.Field(l.unknown).String()); len(items) > 0; {
+	for items := sequence(unknown); len(items) > 0; {
 		_, number, _ := readHead(items.next())
 		fields[number] = items.next()
 	}

@@ -48,7 +48,7 @@ type binaryValue interface {
 
 var (
 	layouts      sync.Map // reflect.Type to *Layout
-	tagPattern   = regexp.MustCompile(`^([1-9][0-9]{0,3}),([a-z][a-z0-9_]*)(,unsigned)?$`)
+	tagPattern   = regexp.MustCompile(`^([1-9][0-9]{0,3}),([a-z][a-z0-9_]*)(,unsigned)?(,critical)?$`)
 	unknownType  = reflect.TypeFor[Unknown]()
 	originalType = reflect.TypeFor[Original]()
 	rawType      = reflect.TypeFor[Raw]()
@@ -60,6 +60,7 @@ func LayoutOf(t reflect.Type) *Layout {
 		return known.(*Layout)
 	}
 	l := &Layout{unknown: -1, original: -1, binary: reflect.PointerTo(t).Implements(reflect.TypeFor[binaryValue]())}
+	ignorable := false // by an earlier build
 	for i := 0; i < t.NumField() && !l.binary; i++ {
 		field := t.Field(i)
 		tag := field.Tag.Get("codec")
@@ -80,10 +81,13 @@ func LayoutOf(t reflect.Type) *Layout {
 			l.Fields = append(l.Fields, Field{Number: number, Name: parts[2], Index: i, Unsigned: parts[3] != ""})
 			if number < FirstOptional {
 				l.required++
+			} else if parts[4] == "" {
+				ignorable = true
 			}
 		}
 	}
-	if l.required < len(l.Fields) && !l.Open() {
+	// A closed struct may have a critical field. That is left out when zero, and an earlier build refuses it.
+	if ignorable && !l.Open() {
 		panic(fmt.Sprintf("codec: %v has an optional field, and so needs a field of type Unknown", t))
 	}
 	slices.SortFunc(l.Fields, func(a, b Field) int { return int(a.Number) - int(b.Number) })

@@ -53,6 +53,14 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, TopUp)
 	checkStep(t, ListSuspects)
 	checkStep(t, Accuse)
+	checkStep(t, ListCeremonies)
+	checkStep(t, ShowIzarKey)
+	checkStep(t, BeginCeremony)
+	checkStep(t, HaltCeremony)
+	checkStep(t, AdoptCertificate)
+	checkStep(t, EraseCeremony)
+	checkStep(t, JoinCeremony)
+	checkStep(t, FetchTable)
 }
 
 // A pool and an operator of the release before still greet and survey each other, as a migration needs.

@@ -60,6 +60,8 @@ func (o *Order) Summary() string {
 		return fmt.Sprintf("make %v the hot key", o.HotKey.Key)
 	case len(o.Cancel) > 0:
 		return fmt.Sprintf("cancel %d waiting mandates", len(o.Cancel))
+	case o.Ceremony != nil:
+		return fmt.Sprintf("make leanXMSS keys of %d leaves for %d validators", o.Ceremony.Leaves, len(o.named()))
 	}
 	return fmt.Sprintf("exit %d validators", len(o.named()))
 }

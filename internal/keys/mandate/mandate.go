@@ -1,10 +1,10 @@
 // Package mandate has the orders that a pool's guardian signs. Package poolstate says when one counts, and what it does.
 //
 // Most mandates are chained: each names the one before, so it is carried out once, and in its place. A notice names
-// none, so that no thief can make it stale. An exit takes no record at all.
+// none, so that no thief can make it stale. An exit or a ceremony takes no record at all.
 //
-// No struct here can gain an optional field, because a build that ignored the field would carry out another order than
-// the guardian gave.
+// No struct here can gain a field that an earlier build would ignore, because that build would carry out another order
+// than the guardian gave.
 package mandate
 
 import (

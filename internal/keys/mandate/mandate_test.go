@@ -28,7 +28,9 @@ func TestAKeyIsWrittenAsANumberAndAByteString(t *testing.T) {
 
 // Each new field of Order must be added to CheckShape, Split and Summary.
 func TestEveryKindOfOrderIsCountedSplitAndDescribed(t *testing.T) {
-	filled := reflect.ValueOf(samples.Fill[Order]())
+	all := samples.Fill[Order]()
+	all.Ceremony = samples.Fill[*Ceremony]()
+	filled := reflect.ValueOf(all)
 	summaries := map[string]bool{}
 	for i := range filled.NumField() {
 		var order Order
@@ -67,5 +69,17 @@ func TestALongOrderIsRefusedUntilItIsSplit(t *testing.T) {
 		if order.CheckShape() == nil || len(parts) != 2 || parts[0].CheckShape() != nil || parts[1].CheckShape() != nil {
 			t.Errorf("the order to %.60s has %d parts", order.Summary(), len(parts))
 		}
+	}
+}
+
+func TestTheGuardianSignsACeremonysTerms(t *testing.T) {
+	m := Mandate{Order: Order{Ceremony: samples.Fill[*Ceremony]()}}
+	read, err := Format.DecodeText(Format.EncodeText(&m))
+	if err != nil || !reflect.DeepEqual(read.Ceremony, m.Ceremony) {
+		t.Fatal(read, err)
+	}
+	samples.Same(t, "lane-mandate.v1.ceremony", Format.Encode(&m))
+	if read.Ceremony.Leaves++; read.Digest() == m.Digest() {
+		t.Error("the digest leaves the terms out")
 	}
 }

@@ -41,14 +41,19 @@ type Order struct {
 	HotKey *HotKey           `codec:"21,hot_key"`
 	Cancel []manifest.Digest `codec:"22,cancel"` // mandates that wait for the delay, or would
 
-	Exit *Exit `codec:"23,exit"`
+	// These take no record.
+	Exit     *Exit     `codec:"23,exit"`
+	Ceremony *Ceremony `codec:"100,ceremony,critical"`
 }
 
 // IsNotice reports whether the order names no previous mandate, and may be sealed by a guardian key.
 func (o *Order) IsNotice() bool { return o.HotKey != nil || len(o.Cancel) > 0 || o.OpenLane != nil }
 
 // IsChained reports whether the order's mandate names the previous one.
-func (o *Order) IsChained() bool { return !o.IsNotice() && o.Exit == nil }
+func (o *Order) IsChained() bool { return !o.IsNotice() && o.Exit == nil && o.Ceremony == nil }
+
+// TakesRecord reports whether the order goes into the log. Any other is shown to the members.
+func (o *Order) TakesRecord() bool { return o.Exit == nil && o.Ceremony == nil }
 
 // Move gives a validator's next generation to a list of members.
 type Move struct {

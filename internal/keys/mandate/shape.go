@@ -33,7 +33,7 @@ func (o *Order) CheckShape() error {
 		o.Policy != nil, o.OwnPolicy != nil, o.Vouch != nil, len(o.Retire) > 0,
 		o.Placement != nil, o.Rule != nil, o.OpenLane != nil,
 		len(o.Admit) > 0, o.Guardian != nil, o.Delay != nil, o.WithdrawalAddress != nil, o.Version != nil,
-		o.HotKey != nil, len(o.Cancel) > 0, o.Exit != nil,
+		o.HotKey != nil, len(o.Cancel) > 0, o.Exit != nil, o.Ceremony != nil,
 	}
 	if set := len(slices.DeleteFunc(kinds, func(isSet bool) bool { return !isSet })); set != 1 {
 		return fmt.Errorf("a mandate has one order, and this has %d", set)
@@ -69,6 +69,8 @@ func (o *Order) named() (named []Named) {
 		return o.OwnPolicy.Validators
 	case o.Exit != nil:
 		return o.Exit.Validators
+	case o.Ceremony != nil:
+		return o.Ceremony.Validators
 	}
 	for _, move := range o.Moves() {
 		named = append(named, Named{move.Ticket, move.Key})
@@ -90,6 +92,8 @@ func (o *Order) checkSchemes() (err error) {
 		signers = []SigningKey{o.HotKey.Key}
 	case o.Exit != nil:
 		signers = []SigningKey{o.Exit.HotKey}
+	case o.Ceremony != nil:
+		signers = []SigningKey{o.Ceremony.HotKey}
 	case o.OpenLane != nil:
 		signers = []SigningKey{o.OpenLane.HotKey}
 	}
@@ -117,6 +121,8 @@ func (o Order) Split() []Order {
 		return chunks(o.Exit.Validators, MaxItems, func(named []Named) Order {
 			return Order{Exit: &Exit{named, o.Exit.HotKey, o.Exit.Until}}
 		})
+	case o.Ceremony != nil:
+		return o.Ceremony.split()
 	case o.Placement != nil:
 		return o.Placement.split()
 	case o.Policy != nil, o.Vouch != nil, o.Rule != nil, o.OpenLane != nil, o.Guardian != nil, o.Delay != nil,

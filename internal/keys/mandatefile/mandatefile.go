@@ -74,8 +74,8 @@ func (f *File) checkShape() error {
 		if err := m.CheckShape(); err != nil {
 			return err
 		}
-		if first := f.Mandates[0]; m.Pool != first.Pool || (m.Exit == nil) != (first.Exit == nil) {
-			return errors.New("it mixes two pools, or exits and other orders; no command writes such a file")
+		if first := f.Mandates[0]; m.Pool != first.Pool || (m.Exit == nil) != (first.Exit == nil) || m.TakesRecord() != first.TakesRecord() {
+			return errors.New("it mixes two pools, or ceremonies, exits and other orders; no command writes such a file")
 		}
 	}
 	return nil

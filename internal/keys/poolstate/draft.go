@@ -35,7 +35,7 @@ func (s *State) Rehearse(now time.Time, orders ...mandate.Order) (drafts []manda
 
 // tryDraft chains a draft to the state's last mandate, and carries it out.
 func (s *State) tryDraft(draft *mandate.Mandate) error {
-	if err := draft.CheckShape(); err != nil || draft.Exit != nil {
+	if err := draft.CheckShape(); err != nil || !draft.TakesRecord() {
 		return err
 	}
 	if draft.Version != nil && *draft.Version > Version {

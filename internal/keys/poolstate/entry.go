@@ -54,6 +54,9 @@ func (e *Entry) checkShape() error {
 	if first := slices.Index(kinds, true); first < 0 || slices.Contains(kinds[first+1:], true) {
 		return errors.New("an entry has exactly one change")
 	}
+	if e.Mandate != nil && e.Mandate.Ceremony != nil { // so it is as unreadable as to a build that lacks the field
+		return errors.New("a ceremony takes no record")
+	}
 	if e.Mandate != nil {
 		return e.Mandate.CheckShape()
 	}

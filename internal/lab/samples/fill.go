@@ -3,6 +3,7 @@ package samples
 import (
 	"bytes"
 	"encoding"
+	"encoding/binary"
 	"fmt"
 	"reflect"
 	"slices"
@@ -27,7 +28,7 @@ func (f *filler) next() byte {
 
 func (f *filler) fill(v reflect.Value) {
 	if secret, ok := v.Addr().Interface().(encoding.BinaryUnmarshaler); ok {
-		if err := secret.UnmarshalBinary(bytes.Repeat([]byte{f.next()}, 32)); err != nil {
+		if err := secret.UnmarshalBinary(bytes.Repeat([]byte{f.next()}, max(32, binary.Size(secret)))); err != nil {
 			panic(err)
 		}
 		return

@@ -70,6 +70,7 @@ var catalogue = []check{
 	{name: "peer_runs_twice", severity: warning, find: peerRunsTwice},
 
 	// Chores.
+	{name: "ceremony_stalled", severity: warning, find: ceremonyStalled, beforeChain: true},
 	{name: "upgrade_due", severity: warning, find: upgradeDue},
 	{name: "needs_backup", severity: warning, find: needsBackup, beforeChain: true},
 	{name: "stale_settings", severity: warning, find: staleSettings, beforeChain: true},

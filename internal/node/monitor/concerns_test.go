@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/profiles"
 )
@@ -133,6 +134,7 @@ var snapshotFaults = []snapshotFault{
 	{"!duties_unknown", 8, func(f *fixed) { f.Omitted, f.NoAttesters = 8, true }},
 	{"!duties_unknown", 0, func(f *fixed) { f.Omitted = 1 }},
 	{"", 0, func(f *fixed) { f.NoAttesters = true }}, // none is active
+	{"ceremony_stalled", 0, func(f *fixed) { f.Ceremonies = []keyapi.CeremonyProgress{{Stalled: 2 * time.Hour}} }},
 	{"handover_open", 0, func(f *fixed) { f.OpenHandovers = 2 }},
 	{"stopping", 0, func(f *fixed) { f.Stopping = "we wait" }},
 	{"stale_settings", 0, func(f *fixed) { f.LastReload = &Reloaded{Refused: "line 3 is bad"} }},

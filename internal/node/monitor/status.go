@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
@@ -50,6 +51,9 @@ type Status struct {
 
 	// AwaitsViews has each pool in which it has no view of its start, or in which a peer has not given the same.
 	AwaitsViews []startcheck.Wait `json:"awaits_views,omitempty"`
+
+	// Ceremonies has each leanXMSS key that is being made.
+	Ceremonies []keyapi.CeremonyProgress `json:"ceremonies,omitempty"`
 
 	KeyManager keymanager.DroppedFrames `json:"key_manager"`
 	Stopping   string                   `json:"stopping,omitempty"` // what an ordinary stop waits for

@@ -1,0 +1,107 @@
+package keyapi
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// The steps of the ceremony that makes a leanXMSS key. Package node/ceremonies answers.
+var (
+	// ListCeremonies has one question, and is answered with all of the pool's unfinished ceremonies.
+	ListCeremonies = declare[None, []CeremonyProgress]("list-ceremonies", maxEach)
+	// ShowIzarKey says what a member has of a validator's certified key. Only another member is shown our shares.
+	ShowIzarKey = declare[tbls.PublicKey, CeremonyStanding]("show-izar-key", maxEach)
+
+	// These take the hot key. BeginCeremony may be repeated, and then undoes a halt.
+	// A halted member keeps its files, and takes no certificate. So once all are halted, the pool sees for good whether
+	// one has the key. If so, AdoptCertificate has the others go on with it. If not, the ceremony can be erased.
+	BeginCeremony    = declare[CeremonyOrder, None]("begin-ceremony", maxWithEntries)
+	HaltCeremony     = declare[tbls.PublicKey, None]("halt-ceremony", maxEach)
+	AdoptCertificate = declare[izarkey.Certificate, None]("adopt-certificate", maxEach)
+	EraseCeremony    = declare[tbls.PublicKey, None]("erase-ceremony", maxEach)
+
+	// These have one question. After the answer, the connection carries the streams of package base/background.
+	JoinCeremony = declare[CeremonyCall, None]("join-ceremony", maxEach) // from another member
+	FetchTable   = declare[tbls.PublicKey, None]("fetch-table", maxEach) // from a member, or the hot key
+)
+
+// CeremonyOrder has a member begin the ceremony of one of the validators that a mandate names.
+type CeremonyOrder struct {
+	Mandate mandate.Mandate `codec:"1,mandate"`
+	Ticket  manifest.Digest `codec:"2,ticket"`
+}
+
+// CeremonyCall offers a connection for a ceremony's next meeting.
+type CeremonyCall struct {
+	Validator tbls.PublicKey  `codec:"1,pubkey"`
+	Order     manifest.Digest `codec:"2,order_digest"`
+}
+
+// Stage is what a member of a ceremony is doing.
+type Stage string
+
+// The stages. After any failure before the proof, a member is at StageMeeting again.
+const (
+	StageMeeting     Stage = "meeting"
+	StageCharter     Stage = "charter"
+	StageLeaves      Stage = "leaves"
+	StageCertificate Stage = "certificate"
+	StageProof       Stage = "proof"
+	StageHalted      Stage = "halted"
+)
+
+// CeremonyProgress is a member's own word on an unfinished ceremony. An operator's status has it too.
+type CeremonyProgress struct {
+	Validator tbls.PublicKey  `codec:"1,pubkey" json:"pubkey"`
+	Order     manifest.Digest `codec:"2,order_digest" json:"-"`
+	Stage     Stage           `codec:"3,stage" json:"stage"`
+	Leaves    uint32          `codec:"4,leaves" json:"leaves"`
+	Made      uint32          `codec:"5,leaves_made" json:"leaves_made"`
+	PerHour   uint32          `codec:"6,leaves_per_hour" json:"leaves_per_hour"` // in the present run
+	// Stalled is the time since the ceremony last came further than ever, and Futile the meetings that have failed since.
+	Stalled time.Duration `codec:"7,stalled_ns" json:"stalled_ns"`
+	Futile  uint32        `codec:"8,futile_meetings" json:"futile_meetings"`
+	Pledged bool          `codec:"9,pledged" json:"-"`                  // it has signed a certificate
+	Problem string        `codec:"10,problem" json:"problem,omitempty"` // the last failure, unless leaves are being made
+	Unknown codec.Unknown `json:"-"`
+}
+
+// CeremonyStanding is what a member has of a certified key. Each field is empty until the member has it.
+type CeremonyStanding struct {
+	Certificate *izarkey.Certificate `codec:"1,certificate"`
+	// These are its shares of the proof of possession, until it has the proof.
+	CoinShare  []byte `codec:"2,coin_share"`
+	Partial    []byte `codec:"3,partial"`
+	Possession []byte `codec:"4,proof_of_possession"`
+	Unknown    codec.Unknown
+}
+
+// DescribeLeaves says how many leaves are made, and how long the rest will take at the present speed.
+func DescribeLeaves(made, all, perHour uint64) string {
+	text := fmt.Sprintf("%d of %d leaves", made, all)
+	if perHour == 0 || made >= all {
+		return text
+	}
+	perSecond := float64(perHour) / time.Hour.Seconds()
+	left := time.Duration(min(float64(all-made)/perSecond, math.MaxInt32)) * time.Second
+	return fmt.Sprintf("%s, %.1f a second, %v to go", text, perSecond, left)
+}
+
+// String says what the member is doing.
+func (p CeremonyProgress) String() string {
+	leaves := DescribeLeaves(uint64(p.Made), uint64(p.Leaves), uint64(p.PerHour))
+	return leaves + map[Stage]string{
+		StageMeeting:     ", waiting for the other members",
+		StageCharter:     ", agreeing the charter",
+		StageCertificate: ", certifying the key",
+		StageProof:       ", signing the proof of possession",
+		StageHalted:      ", halted by the pool",
+	}[p.Stage]
+}

@@ -1,0 +1,111 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/izarkeys"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
+)
+
+// ceremonyTime is how long a ceremony's mandate counts. A large pool's last ceremonies begin weeks after its first.
+const ceremonyTime = 30 * 24 * time.Hour
+
+// CeremonyOptions are the terms of new leanXMSS keys.
+type CeremonyOptions struct {
+	Leaves          uint32 // zero is mandate.UsualLeaves
+	AcceptUnaudited bool
+}
+
+// MakeIzarKeys has the guardian mandate, and the members make, a leanXMSS key for each of these validators. It keeps each
+// key and its table in the folder, where izarkeys.Load finds them. It takes no record and no gas, and it needs the guardian
+// only if a member has yet to begin.
+func (p *Pool) MakeIzarKeys(ctx context.Context, keys []tbls.PublicKey, options CeremonyOptions) (*report.Outcome, error) {
+	maker, validators, err := p.beginCeremonies(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	terms := &mandate.Ceremony{
+		Leaves: cmp.Or(options.Leaves, mandate.UsualLeaves), AcceptsUnaudited: options.AcceptUnaudited,
+		HotKey: mandate.Ed25519(p.State().HotKey.Key), Until: mandate.MomentOf(time.Now().Add(ceremonyTime)),
+	}
+	for _, v := range validators {
+		terms.Validators = append(terms.Validators, v.Named())
+	}
+	if terms.ChainID, err = p.Execution.ChainID(ctx); err != nil {
+		return nil, err
+	}
+	if err := poolstate.CheckCeremonyTerms(p.Definition().Network, terms); err != nil {
+		return nil, err
+	}
+	return maker.Make(ctx, izarkeys.Request{Validators: validators, Terms: terms, Mandates: func() ([]mandate.Mandate, error) {
+		file, err := p.draft(mandate.Order{Ceremony: terms})
+		if err != nil {
+			return nil, err
+		}
+		return file.Mandates, nil
+	}})
+}
+
+// MakeMandatedIzarKeys is MakeIzarKeys with one draft's mandates, which were signed on other machines.
+func (p *Pool) MakeMandatedIzarKeys(ctx context.Context, mandates []mandate.Mandate) (*report.Outcome, error) {
+	var keys []tbls.PublicKey
+	for _, m := range mandates {
+		if first := mandates[0].Ceremony; m.Ceremony == nil || m.Ceremony.Leaves != first.Leaves || m.Ceremony.ChainID != first.ChainID {
+			return nil, errors.New("the mandates do not all order ceremonies on the same terms")
+		}
+		for _, named := range m.Ceremony.Validators {
+			keys = append(keys, named.Key.BLS)
+		}
+	}
+	maker, validators, err := p.beginCeremonies(ctx, keys)
+	for i := range mandates {
+		err = cmp.Or(err, p.State().CheckCeremony(&mandates[i], time.Now()))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return maker.Make(ctx, izarkeys.Request{
+		Validators: validators, Terms: mandates[0].Ceremony, Mandates: func() ([]mandate.Mandate, error) { return mandates, nil },
+	})
+}
+
+// AbandonCeremonies has these validators' members erase their unfinished ceremonies. It never touches a certified key.
+func (p *Pool) AbandonCeremonies(ctx context.Context, keys []tbls.PublicKey) (*report.Outcome, error) {
+	maker, validators, err := p.beginCeremonies(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	outcome := new(report.Outcome)
+	for i := 0; i < len(validators) && ctx.Err() == nil; i++ {
+		p.Progress("abandoning", i, len(validators))
+		if err := maker.Abandon(ctx, validators[i]); !errors.Is(err, izarkeys.ErrNoCeremony) {
+			outcome.Add(err, nil, nil)
+		}
+	}
+	return outcome, ctx.Err()
+}
+
+func (p *Pool) beginCeremonies(ctx context.Context, keys []tbls.PublicKey) (none izarkeys.Pool, _ []*validator, _ error) {
+	if len(keys) == 0 {
+		return none, nil, errors.New("no validator is named")
+	}
+	c := p.newCommand(ctx)
+	if err := cmp.Or(c.read(), p.CheckHotKey()); err != nil {
+		return none, nil, err
+	}
+	if !p.State().Opened {
+		return none, nil, poolstate.ErrLaneClosed
+	}
+	validators, err := planner.Find(p.State().InOrder(), keys)
+	return izarkeys.Pool{Dir: p.folder.Path(""), Caller: p.Caller(), Progress: p.Progress, ReadLog: func() *poolstate.State {
+		_ = c.sync(ctx) // a ceremony takes hours, and must outlast a failure of our node
+		return p.State()
+	}}, validators, err
+}
