@@ -45,10 +45,16 @@ func (d *Digest) Tabulate() {
 	}
 }
 
-func (c *comb) times(key *blst.Scalar) *blst.P2 {
-	digits, _ := key.Add(allOnes) // it reports only a result of zero, which is as good as any
-	defer digits.Zeroize()
+func setDigits(digits, key *blst.Scalar) {
+	*digits = *key
+	digits.AddAssign(allOnes) // it reports only a result of zero, which is as good as any
 	digits.MulAssign(half)
+}
+
+func (c *comb) times(key *blst.Scalar) *blst.P2 {
+	digits := new(blst.Scalar)
+	defer digits.Zeroize()
+	setDigits(digits, key)
 	product := new(blst.P2)
 	C.comb_multiply((*C.jacobian)(unsafe.Pointer(product)), (*C.comb)(c), (*C.uint8_t)(unsafe.Pointer(digits)))
 	return product

@@ -31,7 +31,7 @@ func keysWithParts(parts ...uint64) (keys []*blst.Scalar) {
 	return sums
 }
 
-func TestATableChangesNoSignature(t *testing.T) {
+func keysAtTheEdges() []*blst.Scalar {
 	zero := new(blst.Scalar)
 	minus := func(s *blst.Scalar) *blst.Scalar { negative, _ := zero.Sub(s); return negative }
 	// The ends of the range, and the keys whose digits are all -1, or all but one.
@@ -46,10 +46,14 @@ func TestATableChangesNoSignature(t *testing.T) {
 	for range 200 {
 		keys = append(keys, blst.KeyGen([]byte(rand.Text()+rand.Text())))
 	}
+	return keys
+}
+
+func TestATableChangesNoSignature(t *testing.T) {
 	message := []byte(rand.Text())
 	plain, tabulated := Hash(message), Hash(message)
 	tabulated.Tabulate()
-	for _, scalar := range keys {
+	for _, scalar := range keysAtTheEdges() {
 		if key := (SecretKey{scalar}); key.SignPartial(tabulated) != key.SignPartial(plain) {
 			t.Fatalf("key %x signs %q differently with a table", key.Bytes(), message)
 		}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync/atomic"
 
 	blst "github.com/supranational/blst/bindings/go"
 
@@ -102,13 +103,33 @@ func (p Point) Compress() Signature {
 
 // Digest is a message hashed to the curve: work done once for any number of signatures and checks.
 type Digest struct {
-	point blst.P2Affine
-	comb  *comb // nil until Tabulate
+	point    blst.P2Affine
+	comb     *comb     // nil until Tabulate
+	laneComb *laneComb // nil until SignPartials needs it
 }
 
 // Hash maps a message to the curve.
 func Hash(message []byte) *Digest {
 	return &Digest{point: *blst.HashToG2(message, []byte(ciphersuite)).ToAffine()}
+}
+
+// lateRoots has some roots that were hashed lately, each in the place that its first byte gives.
+var lateRoots [16]atomic.Pointer[hashedRoot]
+
+type hashedRoot struct {
+	root  [32]byte
+	point blst.P2Affine
+}
+
+// HashRoot is Hash for a duty's signing root. The signer and each collector need the same ones, and only the first pays.
+func HashRoot(root [32]byte) *Digest {
+	place := &lateRoots[int(root[0])%len(lateRoots)]
+	late := place.Load()
+	if late == nil || late.root != root {
+		late = &hashedRoot{root, Hash(root[:]).point}
+		place.Store(late)
+	}
+	return &Digest{point: late.point}
 }
 
 // SecretKey is a whole key or a share of one. Neither fmt nor slog will show it.

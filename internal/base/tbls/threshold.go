@@ -3,9 +3,11 @@ package tbls
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"math/big"
 	"slices"
+	"sync/atomic"
 
 	blst "github.com/supranational/blst/bindings/go"
 )
@@ -61,17 +63,21 @@ func (p *Partial) read(into *blst.P2) bool {
 // Combine interpolates partials at 0. With too few of them, or one that is false, it
 // returns a signature that does not verify: the caller must check the result.
 func Combine(partials []Partial) (Signature, error) {
-	xs, points := make([]int, len(partials)), make([]blst.P2, len(partials))
-	for i, p := range partials {
-		if xs[i] = p.X; !p.read(&points[i]) {
-			return Signature{}, fmt.Errorf("the partial at x = %d is not a curve point", p.X)
-		}
-	}
-	sum, err := interpolate(xs, points)
+	sum, err := combine(partials)
 	if err != nil {
 		return Signature{}, err
 	}
 	return Signature(sum.Compress()), nil
+}
+
+func combine(partials []Partial) (*blst.P2, error) {
+	xs, points := make([]int, len(partials)), make([]blst.P2, len(partials))
+	for i, p := range partials {
+		if xs[i] = p.X; !p.read(&points[i]) {
+			return nil, fmt.Errorf("the partial at x = %d is not a curve point", p.X)
+		}
+	}
+	return interpolate(xs, points)
 }
 
 // MaxReconciled is the most shares that Reconcile takes. It skips the subgroup check, so its equations must also catch a
@@ -134,21 +140,27 @@ type group[P any] interface {
 	MultAssign(any, ...int) *P
 }
 
-// interpolate takes a polynomial's values at xs, which it overwrites, to its value at 0. Shares sit at small x,
+// interpolate takes a polynomial's values at xs to its value at 0. Shares sit at small x,
 // so the weights are small fractions: that leaves one full multiplication, by their denominator's inverse, or none.
 func interpolate[P any, G group[P]](xs []int, points []P) (G, error) {
 	weights, denominator, err := lagrange(xs)
 	if err != nil {
 		return nil, err
 	}
-	sum := G(new(P))
+	sum, sizes, bits := G(new(P)), make([]big.Int, len(weights)), 0
 	for i, w := range weights {
-		size := w.Bytes()
-		slices.Reverse(size)
-		if term := G(&points[i]).MultAssign(size, w.BitLen()); w.Sign() > 0 {
-			sum.AddAssign(term)
-		} else {
-			sum.SubAssign(term)
+		bits = max(bits, sizes[i].Abs(w).BitLen())
+	}
+	for bit := bits - 1; bit >= 0; bit-- { // blst's own multiplication would first make a table of each point
+		for i, w := range weights {
+			if sizes[i].Bit(bit) == 1 && w.Sign() > 0 {
+				sum.AddAssign(&points[i])
+			} else if sizes[i].Bit(bit) == 1 {
+				sum.SubAssign(&points[i])
+			}
+		}
+		if bit > 0 {
+			sum.AddAssign((*P)(sum))
 		}
 	}
 	if denominator.BitLen() > 1 {
@@ -158,6 +170,7 @@ func interpolate[P any, G group[P]](xs []int, points []P) (G, error) {
 }
 
 // lagrange returns the weights that take a polynomial's values at xs to its value at 0, over one denominator.
+// They must not be changed.
 func lagrange(xs []int) (weights []*big.Int, denominator *big.Int, err error) {
 	if len(xs) == 0 {
 		return nil, nil, errors.New("no shares to combine")
@@ -167,6 +180,33 @@ func lagrange(xs []int) (weights []*big.Int, denominator *big.Int, err error) {
 			return nil, nil, fmt.Errorf("shares must be at distinct positions from 1 to %d, not at %v", maxShares, xs)
 		}
 	}
+	var name [maxShares]byte
+	for i, x := range xs {
+		name[i] = byte(x)
+	}
+	place := &lateWeights[maphash.Comparable(weightsSeed, name)%uint64(len(lateWeights))]
+	late := place.Load()
+	if late == nil || late.xs != name {
+		late = &weighting{xs: name}
+		late.weights, late.denominator = workOutWeights(xs)
+		place.Store(late)
+	}
+	return late.weights, late.denominator, nil
+}
+
+// lateWeights has the weights that were needed lately. Few sets of positions ever occur.
+var (
+	lateWeights [256]atomic.Pointer[weighting]
+	weightsSeed = maphash.MakeSeed()
+)
+
+type weighting struct {
+	xs          [maxShares]byte
+	weights     []*big.Int
+	denominator *big.Int
+}
+
+func workOutWeights(xs []int) (weights []*big.Int, denominator *big.Int) {
 	fractions, denominator := make([]*big.Rat, len(xs)), big.NewInt(1)
 	for i, own := range xs {
 		above, below := int64(1), int64(1)
@@ -181,7 +221,7 @@ func lagrange(xs []int) (weights []*big.Int, denominator *big.Int, err error) {
 	for _, f := range fractions {
 		weights = append(weights, f.Mul(f, new(big.Rat).SetInt(denominator)).Num())
 	}
-	return weights, denominator, nil
+	return weights, denominator
 }
 
 // scalarOf converts a positive number.

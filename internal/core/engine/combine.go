@@ -43,7 +43,7 @@ type Combiner struct {
 func (c *Combiner) Run(jobs []Combine) (results []Combined) {
 	for len(jobs) > 0 {
 		if c.digest == nil || c.root != jobs[0].Root {
-			*c = Combiner{root: jobs[0].Root, digest: tbls.Hash(jobs[0].Root[:])}
+			*c = Combiner{root: jobs[0].Root, digest: tbls.HashRoot(jobs[0].Root)}
 		}
 		same := 1
 		for same < len(jobs) && jobs[same].Root == c.root {
@@ -58,26 +58,26 @@ func (c *Combiner) Run(jobs []Combine) (results []Combined) {
 func (c *Combiner) runBatch(jobs []Combine) []Combined {
 	results := make([]Combined, len(jobs))
 	var hopeful []int
-	var claims []tbls.Claim
+	var candidates []tbls.Candidate
 	for i, job := range jobs {
 		results[i].Duty, results[i].Message = job.Duty, job.Message
 		if c.shouldHandBack(job) {
 			results[i].HandedBack = true
 			continue
 		}
-		claim, bad, enough := job.Validator.PublicShares().Propose(c.digest, job.Trusted, job.Suspect)
+		candidate, bad, enough := job.Validator.PublicShares().Propose(c.digest, job.Trusted, job.Suspect)
 		c.noteBad(job, &results[i], bad)
 		if enough {
 			hopeful = append(hopeful, i)
-			claims = append(claims, claim)
+			candidates = append(candidates, candidate)
 		}
 	}
-	for k, valid := range tbls.VerifyBatch(c.digest, claims) {
+	for k, valid := range tbls.Check(c.digest, candidates) {
 		job := jobs[hopeful[k]]
 		result := &results[hopeful[k]]
 		switch {
 		case valid:
-			result.Signature = &claims[k].Signature
+			result.Signature = new(candidates[k].Signature())
 		case c.shouldHandBack(job):
 			result.HandedBack = true
 		default:

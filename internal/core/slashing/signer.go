@@ -97,6 +97,7 @@ func (s *Signer) Sign(requests []SignRequest) []SignResult {
 	}
 	stored := s.Commit()
 
+	var batch partialBatch
 	for i := range results {
 		r := &results[i]
 		switch {
@@ -112,10 +113,11 @@ func (s *Signer) Sign(requests []SignRequest) []SignResult {
 				s.signAtLeaf(sharing, r)
 				continue
 			}
-			r.Partial = share.SignPartial(s.digest(r.SignRequest))
+			batch.add(&r.Partial, share, s.digest(r.SignRequest))
 			r.SigningRoot, r.Sharing = s.digests[r.Duty.Kind].root, sharing
 		}
 	}
+	batch.sign()
 	return results
 }
 
