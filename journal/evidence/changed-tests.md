@@ -1271,3 +1271,4 @@ A model that wrote none of these changes has read them. It ran only the first.
 
 The opening and the logged validator each have one more required field. No release has written either, so their samples were written anew, with `first-lane.cbor` and `first-lane.state`. `first-lane.outcomes` is unchanged.
 `TestAnAcceptedKeysFormerMembersSignNothingAfterTheirHandover` lost its mark, and gained three checks.
+A second reader compared `43b5092e`, but for the samples: **stricter.** No check or wait has changed, and `TestWhenAPoolMayMigrate` and the model each have one more.
