@@ -146,6 +146,8 @@ var stepSchemas = []stepSchema{
 	schemaOf(keyapi.EraseCeremony),
 	schemaOf(keyapi.JoinCeremony),
 	schemaOf(keyapi.FetchTable),
+	schemaOf(keyapi.CheckSeat),
+	schemaOf(keyapi.FetchSeat),
 }
 
 func TestTheWrittenSchemaIsTheCodes(t *testing.T) {

@@ -31,12 +31,4 @@ Izar replaces BLS with hash chains, whose signatures do not add up. One leaked l
 [model/xmss](../../model/xmss/README.md) has the start check in it. The rules for leaves needed no change.
 The first search, with two slots, two randomizers and a handover all at once, had not ended after a minute. So an attestation's handover has one use for each generation.
 
-## What the next stage must know
-
-- **Two of `core/recovery`'s rules differ for these keys.** A vouch must not give the start epoch. And a lane needs a cleared member: the model does not have BLS's exception for a found or adopted plan.
-- Record `Signing.Use` and sync it before `Partial`. The record belongs to the key, not to a generation. `Layout` gives leaves and births, and checks neither the start slot nor a limit.
-- Grinding belongs beside the loop.
-- Each generation needs new coin and veil keys. Only `Deal` draws keys so far. `Charter`, `Secrets` and `Entry` have no stored format, and nobody signs a charter.
-- The ceremony must end in the same `Entry` values, with `xmss.StepPrefix`, `maskTerm` and `xmss.NewTree`.
-- Cover the VRF's slots from the anchor, and store `BatchRoots`.
-- EIP-8483's bytecode has not judged this code's own output. A registration that it took from the prototype is read and written back unchanged.
+[izar-signing](izar-signing.md) has what came next.

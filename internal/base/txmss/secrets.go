@@ -85,6 +85,6 @@ type Secrets struct {
 	Seat Seat
 	// Two seats lack each mask key. Those keys never change, so three seats' from any generations are the whole key.
 	Masks Keys
-	// One seat lacks each of these. Each generation draws them anew.
+	// One seat lacks each of these. They change with each new member: see Reseated.
 	Coins, Veils Keys
 }

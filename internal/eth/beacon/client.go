@@ -32,6 +32,8 @@ type Client struct {
 
 	refused sync.Map // for each kind, the last duty for which Refused holds
 
+	heldIzarKey atomic.Pointer[func(tbls.PublicKey) *xmss.PublicKey] // from UseHeldIzarKeys
+
 	omissions       omissions
 	payloadDeadline atomic.Pointer[payloadDeadline] // of the last slot that was asked about
 

@@ -106,3 +106,8 @@ func (k *listedKey) mayName(v FollowedValidator) bool {
 	}
 	return k.padded == v.PublicKey
 }
+
+// UseHeldIzarKeys says where to find the leanXMSS key of a validator whose index is yet to be looked up. held may return nil.
+func (c *Client) UseHeldIzarKeys(held func(tbls.PublicKey) *xmss.PublicKey) {
+	c.heldIzarKey.Store(&held)
+}

@@ -32,6 +32,13 @@ func (c *Client) namesUnderIzar(keys []tbls.PublicKey) map[string]tbls.PublicKey
 			add((*known)[key], key)
 		}
 	}
+	if held := c.heldIzarKey.Load(); held != nil {
+		for _, key := range keys {
+			if name := (*held)(key); name != nil {
+				add(*name, key)
+			}
+		}
+	}
 	for _, v := range c.validators.Load().validators {
 		if v.IzarKey != nil && asked[v.PublicKey] {
 			add(*v.IzarKey, v.PublicKey)

@@ -2,6 +2,7 @@ package izarkey
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -64,12 +65,9 @@ func Scan(path string, parameter xmss.Value, leaves uint32) (*xmss.Tree, manifes
 // The path must be on the same file system. reveals may be nil, and is then computed from the seed.
 func (t Tables) Install(h *Holding, path string, reveals *vrf.Tree) error {
 	c := &h.Certificate
-	tree, hash, err := Scan(path, c.Key.Parameter(), c.Charter.Layout.Leaves)
+	tree, err := c.scan(path)
 	if err != nil {
 		return err
-	}
-	if hash != c.Table || tree.PublicKey() != c.Key {
-		return fmt.Errorf("%s is not the table that the certificate names", path)
 	}
 	if reveals == nil {
 		reveals, err = vrf.New(h.VRFSeed, c.VRFFrom, c.VRFSlots)
@@ -157,4 +155,42 @@ func (t Tables) read(key xmss.PublicKey, extension string, from func(*os.File) e
 		return fmt.Errorf("%s: %w", f.Name(), err)
 	}
 	return nil
+}
+
+// Has reports whether a key has both of its files, and a table of the right length. It reads neither.
+func (t Tables) Has(c *Certificate) bool {
+	table, err := os.Stat(t.TablePath(c.Key))
+	_, treeErr := os.Stat(t.path(c.Key, "tree"))
+	return err == nil && treeErr == nil && table.Size() == int64(c.Charter.Layout.Leaves)*txmss.EntrySize
+}
+
+// Mend reads a key's files whole, and writes its tree anew if that is damaged. It fails unless the table is sound.
+func (t Tables) Mend(h *Holding) error {
+	c := &h.Certificate
+	tree, err := c.scan(t.TablePath(c.Key))
+	if err != nil {
+		return err
+	}
+	stored, _ := os.ReadFile(t.path(c.Key, "tree")) // what cannot be read is written anew
+	if _, err := t.Reveal(h, c.VRFFrom); err == nil && bytes.HasPrefix(stored, tree.AppendNodes(nil)) {
+		return nil
+	}
+	return t.Install(h, t.TablePath(c.Key), nil)
+}
+
+// ErrOtherTable says that a file was read whole, and is damaged.
+var ErrOtherTable = errors.New("it is not the table that the certificate names")
+
+// scan returns the tree of the table at a path, if that is the certified table.
+func (c *Certificate) scan(path string) (*xmss.Tree, error) {
+	tree, hash, err := Scan(path, c.Key.Parameter(), c.Charter.Layout.Leaves)
+	if err == nil && (hash != c.Table || tree.PublicKey() != c.Key) {
+		return nil, fmt.Errorf("%s: %w", path, ErrOtherTable)
+	}
+	return tree, err
+}
+
+// Remove deletes a key's files.
+func (t Tables) Remove(key xmss.PublicKey) error {
+	return errors.Join(os.RemoveAll(t.TablePath(key)), os.RemoveAll(t.path(key, "tree")))
 }

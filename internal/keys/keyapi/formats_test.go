@@ -61,6 +61,8 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, EraseCeremony)
 	checkStep(t, JoinCeremony)
 	checkStep(t, FetchTable)
+	checkStep(t, CheckSeat)
+	checkStep(t, FetchSeat)
 }
 
 // A pool and an operator of the release before still greet and survey each other, as a migration needs.

@@ -31,6 +31,9 @@ func (c *Contents) Fingerprint() (fingerprint manifest.Digest) {
 	for _, p := range c.Pending {
 		add(codec.Marshal(p.Shares))
 	}
+	for _, h := range c.IzarKeys() { // its later secrets follow from these
+		add(h.Certificate.Key[:])
+	}
 	for name, limit := range c.Limits {
 		add(codec.Marshal(limitEntry{name, limit}))
 	}

@@ -1,6 +1,7 @@
 package sharedb
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 // ErrHasIzarKey says that a validator has another leanXMSS key. That one may be registered, so nothing replaces it.
@@ -88,4 +90,52 @@ func describeIzarKey(h *izarkey.Holding, v *cluster.Validator, ids map[manifest.
 		return nil
 	}
 	return key
+}
+
+// IzarKeys returns each leanXMSS key that we have a part of, beside a certified share or a pending one.
+func (c *Contents) IzarKeys() map[Ticket]*izarkey.Holding {
+	keys := map[Ticket]*izarkey.Holding{}
+	for _, p := range c.Pending {
+		if p.Izar != nil {
+			keys[TicketOf(&p.Sharing)] = p.Izar
+		}
+	}
+	for _, v := range c.Validators {
+		if v.Izar != nil {
+			keys[TicketOf(&v.Newest().Sharing)] = v.Izar
+		}
+	}
+	return keys
+}
+
+// IzarKeyOf returns our part of the leanXMSS key of a validator in a pool's log, or nil.
+func (c *Contents) IzarKeyOf(pool manifest.Digest, logged *poolstate.Validator) *izarkey.Holding {
+	v, _ := c.Of(pool, logged.PublicKey)
+	h := v.Izar
+	for i := range logged.Generations {
+		if p := c.Pending[logged.Generations[i].Sharing]; p.isOf(pool, logged) {
+			h = cmp.Or(h, p.Izar)
+		}
+	}
+	return h
+}
+
+// isOf looks at the sharing itself, since another pool's log may name any digest.
+func (p *PendingShare) isOf(pool manifest.Digest, logged *poolstate.Validator) bool {
+	return TicketOf(&p.Sharing) == Ticket{pool, logged.Ticket} && p.PublicKey == logged.PublicKey
+}
+
+// SetIzarKey replaces what IzarKeyOf returns. A newcomer gets its part before the handover, and so before its certificate.
+// Until then the part lies with its pending shares.
+func (c *Contents) SetIzarKey(pool manifest.Digest, logged *poolstate.Validator, h *izarkey.Holding) {
+	if _, known := c.Of(pool, logged.PublicKey); known {
+		c.Change(logged.PublicKey, func(v *ValidatorShares) { v.Izar = h })
+		h = nil
+	}
+	for i := range logged.Generations {
+		if p := c.Pending[logged.Generations[i].Sharing]; p.isOf(pool, logged) && p.Izar != h {
+			p.Izar = h
+			c.Pending[logged.Generations[i].Sharing] = p
+		}
+	}
 }

@@ -168,7 +168,7 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 		return c.endBefore(cert.Certificate, log)
 	}
 	digest := cert.Digest()
-	share := c.Pending[digest].Share
+	share, izarKey := c.Pending[digest].Share, c.Pending[digest].Izar
 	delete(c.Pending, digest)
 	c.AddPeers(cert.Records...)
 	c.noteCopied(cert.Pool, cert.Reach)
@@ -176,6 +176,7 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 		if len(v.Generations) == 0 {
 			v.Policies = cert.Policies
 		}
+		v.Izar = cmp.Or(v.Izar, izarKey)
 		v.History = v.History.Max(cert.AllHistory)
 		known := append(slices.Clone(v.Generations), CertifiedShare{Certificate: *cert.Certificate})
 		v.add(cert, share, share != nil && c.comesTooLate(cert))

@@ -17,7 +17,10 @@ func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]Log) bool 
 			return false
 		}
 	}
-	for _, v := range other.Validators {
+	for key, v := range other.Validators {
+		if ours := c.Validators[key]; v.Izar != nil && ours.Izar == nil && len(ours.Generations) > 0 && ours.Held() {
+			return false
+		}
 		for i := range v.Generations {
 			theirs := &v.Generations[i]
 			if theirs.Share != nil && !c.keeps(theirs) && !c.hasErased(theirs) &&

@@ -11,6 +11,7 @@
 //   - Its own generation has begun, by that generation's certificate. Generation 0 begins in its first epoch.
 //   - 2f+1 successors have proved their shares in this epoch. If the next switch is final too, their shares may be lost,
 //     and any answer will do. A stop needs none.
+//   - The validator's leanXMSS key, if it has one, can follow: see package reseating.
 //   - Its beacon node is in its clock's epoch, and has justified the watermark's source. Package recovery allows the limit.
 //   - Before its first handover it stores its signing limit and its successor, for good. The limit never rises.
 //     It does not store one so late in an epoch that the other members could not follow it.
@@ -42,6 +43,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/node/keyenv"
@@ -58,6 +60,9 @@ type Shares interface {
 // Agent takes an operator through the switches of all its pools. It is safe for concurrent use.
 type Agent struct {
 	keyenv.Env
+	// CheckIzarKey returns why a leanXMSS key holds up the handover to a generation. It may be nil, and must not wait.
+	CheckIzarKey func(pool manifest.Digest, to keyapi.GenerationName) error
+
 	shares Shares
 	self   manifest.Member
 	woken  chan struct{}

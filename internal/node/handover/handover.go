@@ -76,6 +76,9 @@ func (a *Agent) checkParties(c *sharedb.Contents, s *openSwitch, now duty.Epoch)
 	if err := a.checkSuccessors(s); err != nil {
 		return err
 	}
+	if err := a.checkIzarKey(c, s); err != nil {
+		return err
+	}
 	// This is no rule of safety. A limit that the others cannot follow in time would stop the validator for an epoch.
 	chain := a.Host.Chain()
 	left := chain.Start(chain.FirstSlot(now + 1)).Sub(a.Host.Now())
@@ -83,6 +86,15 @@ func (a *Agent) checkParties(c *sharedb.Contents, s *openSwitch, now duty.Epoch)
 		return errors.New("the next epoch is about to begin, so the other members could not follow us in time")
 	}
 	return nil
+}
+
+// checkIzarKey holds nothing up once we or f+1 others have handed over: the old committee is then short of members.
+func (a *Agent) checkIzarKey(c *sharedb.Contents, s *openSwitch) error {
+	_, stored := c.Limit(s.ending())
+	if a.CheckIzarKey == nil || c.IzarKey(s.key) == nil || s.followed || stored || len(s.round.handovers) > s.former.F() {
+		return nil
+	}
+	return a.CheckIzarKey(s.pool, s.GenerationName)
 }
 
 // hasBegun reports whether the generation that a switch ends has begun. Until then, the one before it may still sign.

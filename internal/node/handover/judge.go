@@ -94,6 +94,11 @@ func (j *Judge) rehearse(log *poolstate.State, name keyapi.GenerationName) error
 	if err := j.env.CheckFinalises(log.Pool); err != nil {
 		return err
 	}
+	if h := c.IzarKeyOf(log.Pool, v); h != nil && v.Open != nil {
+		if err := h.Certificate.CheckMove(log, v, v.Open.Members); err != nil {
+			return err
+		}
+	}
 	// A second import brings a history of its own, which we cannot know yet. It is the cure for a history that the log lacks.
 	if held, _ := c.Of(log.Pool, v.PublicKey); v.Open == nil || v.Open.Kind != poolstate.Import {
 		// A switch that lands now is handed over only for its first epoch, which covers a generation that has yet to begin.

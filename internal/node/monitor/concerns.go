@@ -68,9 +68,11 @@ var catalogue = []check{
 	{name: "few_relays", severity: warning, find: fewRelays, beforeChain: true},
 	{name: "peers_failing", severity: warning, find: peersFailing},
 	{name: "peer_runs_twice", severity: warning, find: peerRunsTwice},
+	{name: "izar_key_lacking", severity: warning, find: izarKeyLacking},
 
 	// Chores.
 	{name: "ceremony_stalled", severity: warning, find: ceremonyStalled, beforeChain: true},
+	{name: "izar_key_renewal", severity: warning, find: izarKeyRenewal},
 	{name: "upgrade_due", severity: warning, find: upgradeDue},
 	{name: "needs_backup", severity: warning, find: needsBackup, beforeChain: true},
 	{name: "stale_settings", severity: warning, find: staleSettings, beforeChain: true},

@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/profiles"
 )
@@ -135,6 +136,8 @@ var snapshotFaults = []snapshotFault{
 	{"!duties_unknown", 0, func(f *fixed) { f.Omitted = 1 }},
 	{"", 0, func(f *fixed) { f.NoAttesters = true }}, // none is active
 	{"ceremony_stalled", 0, func(f *fixed) { f.Ceremonies = []keyapi.CeremonyProgress{{Stalled: 2 * time.Hour}} }},
+	{"izar_key_lacking", 0, func(f *fixed) { f.IzarKeys = []keymanager.IzarTrouble{{Why: "its table is missing"}} }},
+	{"izar_key_renewal", 0, func(f *fixed) { f.IzarKeys = []keymanager.IzarTrouble{{Renew: true, Why: "it runs out"}} }},
 	{"handover_open", 0, func(f *fixed) { f.OpenHandovers = 2 }},
 	{"stopping", 0, func(f *fixed) { f.Stopping = "we wait" }},
 	{"stale_settings", 0, func(f *fixed) { f.LastReload = &Reloaded{Refused: "line 3 is bad"} }},

@@ -54,6 +54,8 @@ type Status struct {
 
 	// Ceremonies has each leanXMSS key that is being made.
 	Ceremonies []keyapi.CeremonyProgress `json:"ceremonies,omitempty"`
+	// IzarKeys has what is amiss with the finished ones.
+	IzarKeys []keymanager.IzarTrouble `json:"izar_keys,omitempty"`
 
 	KeyManager keymanager.DroppedFrames `json:"key_manager"`
 	Stopping   string                   `json:"stopping,omitempty"` // what an ordinary stop waits for

@@ -3,7 +3,9 @@ package operator
 import (
 	"context"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/doppelganger"
 	"github.com/splitkey/splitkey/internal/node/driver"
@@ -29,6 +31,7 @@ func (o *operator) onChain(chain *duty.Chain) error {
 	if err := o.config.SetDeadlines(chain); err != nil {
 		return err
 	}
+	o.node.UseHeldIzarKeys(func(key tbls.PublicKey) *xmss.PublicKey { return o.shareDB.Contents().IzarKey(key).Key() })
 	checks := &doppelganger.Checker{
 		ShareDB: o.shareDB,
 		Node:    o.node,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -40,6 +41,8 @@ type command struct {
 	funded   map[manifest.Digest]bool
 	ledger   *deposits.Ledger // nil until it is needed
 	mandates []*sender.Record // those that must become final for the command to succeed
+
+	izarCertificates map[tbls.PublicKey]*izarkey.Certificate // nil unless the command moves validators
 
 	spentSeries []string // the files that are of no use once those are final
 
@@ -193,7 +196,7 @@ func (c *command) surveyed(validators []*validator) (keys []*survey.Key, _ error
 func (c *command) planner() planner.Pool {
 	state := c.State()
 	pool := planner.Pool{
-		Log: state, Operators: c.roster(), Keys: c.keys, Funded: c.funded,
+		Log: state, Operators: c.roster(), Keys: c.keys, Funded: c.funded, IzarKeys: c.izarCertificates,
 		Planned:  filter(c.planned, func(key mandate.NewKey) bool { return state.Validator(key.Ticket) == nil }),
 		Excluded: slices.Concat(c.options.LeftOut, c.links.CutOff()),
 	}

@@ -94,6 +94,7 @@ func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID, suspects ...
 	if err := c.survey(seats); err != nil {
 		return nil, err
 	}
+	c.readIzarKeys()
 	m := &mending{command: c, runner: c.newRunner(), leaver: leaver}
 	m.excluded = slices.Concat(suspects, slices.Collect(maps.Keys(c.silent)))
 	tickets := ticketsOf(seats)

@@ -93,6 +93,7 @@ func (p *Pool) PreviewRebalance(ctx context.Context) (planner.Rebalancing, error
 	if err := c.read(); err != nil {
 		return planner.Rebalancing{}, err
 	}
+	c.readIzarKeys()
 	err := cmp.Or(c.findFunded(), c.survey(c.planner().Validators()))
 	return c.rebalancing(), err
 }
@@ -212,6 +213,7 @@ func (c *command) newMover(scope []*validator, concerns func(lastMembers []clust
 	if err := c.survey(scope); err != nil {
 		return nil, err
 	}
+	c.readIzarKeys()
 	stalled, err := c.unfinishedStops(concerns)
 	m := &mover{
 		command: c, runner: c.newRunner(), scope: ticketsOf(scope),

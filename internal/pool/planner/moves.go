@@ -125,7 +125,9 @@ func (p Pool) Moves(
 			undealt = append(undealt, v)
 			continue
 		}
-		members, err := p.nextMembers(request, v, candidates, failed[ticket])
+		members, err := p.withIzarKey(v, candidates, func() ([]cluster.OperatorID, error) {
+			return p.nextMembers(request, v, candidates, failed[ticket])
+		})
 		switch {
 		case err != nil:
 			refusals = append(refusals, Refusal{ticket, err})
@@ -243,14 +245,14 @@ func (p Pool) BarsAlone(ids ...cluster.OperatorID) mandate.Order {
 // Rebalancing is what a rebalance would do.
 type Rebalancing struct {
 	Validators int // that get other members
-	PassedOver int // validators that cannot be reshared now, since a member is silent or a change is under way
+	PassedOver int // validators that cannot be reshared now, since a member is silent or a change is under way, or that have leanXMSS keys
 	After      placement.Assessment
 
 	members map[manifest.Digest][]cluster.OperatorID // by ticket
 }
 
 // Rebalance chooses other members for the validators that placement.Rebalance would move. It needs all surveyed.
-// A rebalance is never urgent, so it spends no committee's margin.
+// A rebalance is never urgent, so it spends no committee's margin. Nor does it move a leanXMSS key, which each leaver weakens.
 func (p Pool) Rebalance() Rebalancing {
 	operators := p.Candidates()
 	for i, o := range operators {
@@ -259,7 +261,8 @@ func (p Pool) Rebalance() Rebalancing {
 	all := p.Validators()
 	movable := slices.DeleteFunc(slices.Clone(all), func(v *validator) bool {
 		isSilent := func(id cluster.OperatorID) bool { return p.Keys[v.Ticket].Holdings[id] == nil }
-		return v.Newest() == nil || survey.HasMandate(v) || p.Admit(v) != nil || slices.ContainsFunc(v.Members(), isSilent)
+		return v.Newest() == nil || p.IzarKeys[v.PublicKey] != nil || survey.HasMandate(v) ||
+			p.Admit(v) != nil || slices.ContainsFunc(v.Members(), isSilent)
 	})
 	committees := make([][]cluster.OperatorID, len(movable))
 	for i, v := range movable {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
@@ -34,6 +35,8 @@ type Pool struct {
 	Cheats []cluster.OperatorID
 	// Excluded get no new seat from this command: they are left out, are cut off, or have failed it.
 	Excluded []cluster.OperatorID
+	// IzarKeys has the leanXMSS keys that the folder knows of. The members refuse a bad move of any other.
+	IzarKeys map[tbls.PublicKey]*izarkey.Certificate
 }
 
 type validator = poolstate.Validator

@@ -1,0 +1,25 @@
+package monitor
+
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/node/keymanager"
+)
+
+func izarKeyLacking(r *review) []Concern {
+	const fix = "The other members send what is missing by themselves, once they run. If that lasts, tell the pool."
+	return r.izarTroubles(false, fix, "we cannot sign under Izar with %d leanXMSS keys, such as that of %v: %s")
+}
+
+func izarKeyRenewal(r *review) []Concern {
+	const fix = "Tell the pool: it must consolidate each into a new validator."
+	return r.izarTroubles(true, fix, "%d leanXMSS keys must be renewed, such as that of %v: %s")
+}
+
+func (r *review) izarTroubles(renew bool, fix, format string) []Concern {
+	troubles := slices.DeleteFunc(slices.Clone(r.IzarKeys), func(t keymanager.IzarTrouble) bool { return t.Renew != renew })
+	if len(troubles) == 0 {
+		return nil
+	}
+	return when(true, fix, format, len(troubles), troubles[0].Validator, troubles[0].Why)
+}

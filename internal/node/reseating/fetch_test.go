@@ -1,0 +1,115 @@
+package reseating
+
+import (
+	"crypto/ed25519"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/txmss"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/dealer"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/node/keyenv"
+)
+
+// move is a key that operators 1 to 4 have made, and whose log has given operator 4's seat to operator 5.
+type move struct {
+	*testpool.Pool
+	dealt  *testpool.Dealt
+	name   keyapi.GenerationName
+	agents map[cluster.OperatorID]*Agent
+}
+
+func identityOf(id cluster.OperatorID) manifest.Key { return testpool.Record(id).Identity }
+
+func newMove() *move {
+	m := &move{Pool: testpool.New(testpool.Definition(7)), agents: map[cluster.OperatorID]*Agent{}}
+	first := m.Create(testpool.IDs(1, 4), 1)[0]
+	order := dealer.XMSSOrder{
+		Network: testpool.Network, Validator: &cluster.Validator{PublicKey: first.PublicKey}, Layout: txmss.Layout{Leaves: 1}, VRFSlots: 1,
+		Identities: []ed25519.PrivateKey{testpool.Identity(1), testpool.Identity(2), testpool.Identity(3), testpool.Identity(4)},
+	}
+	for seat, h := range testpool.Must(dealer.DealXMSS(order)).Holdings {
+		id := cluster.OperatorID(seat + 1)
+		c := sharedb.NewContents(testpool.Identity(id), testpool.Record(id))
+		c.Pending[first.Digest()] = sharedb.PendingShare{Sharing: first.Sharing, Share: first.Secrets[seat], Izar: h}
+		m.agents[id] = New(keyenv.Env{ShareDB: testpool.Must(sharedb.Create(memdisk.New(), vault.PasswordOf("p"), vault.Light, c))}, "")
+	}
+	m.dealt = m.Reshare(first, []cluster.OperatorID{1, 2, 3, 5})
+	m.name = keyapi.GenerationName{Ticket: first.Ticket, Generation: 1}
+	return m
+}
+
+// take has operator 5 ask the other four, and lets a test change their answers.
+func (m *move) take(inForce bool, change func(gifts []*gift)) (*izarkey.Holding, error) {
+	w := &want{generation: 1, inForce: inForce}
+	for _, member := range m.State.Committee(testpool.IDs(1, 4)) {
+		answer := testpool.Must(m.agents[member.ID].Give(m.State, identityOf(5), m.name))
+		w.gifts = append(w.gifts, &gift{to: member, answer: &answer})
+	}
+	change(w.gifts)
+	return w.take(m.State, m.State.Validator(m.name.Ticket), identityOf(5), nil)
+}
+
+func spoil(keys txmss.Keys) {
+	for lacking := range keys {
+		keys[lacking] = txmss.Key{1}
+	}
+}
+
+func TestANewcomerTakesNothingFalse(t *testing.T) {
+	m := newMove()
+	honest := testpool.Must(m.take(false, func([]*gift) {}))
+	for name, c := range map[string]struct {
+		inForce bool
+		change  func([]*gift)
+		refusal string
+	}{
+		"a dead leaver":                   {false, func(g []*gift) { g[3].answer = nil }, ""},
+		"a leaver that lies":              {false, func(g []*gift) { spoil(g[3].answer.Masks); g[3].answer.Coins = txmss.Keys{1: {1}} }, ""},
+		"a false mask key":                {false, func(g []*gift) { spoil(g[0].answer.Masks) }, ""},
+		"that, and a dead leaver":         {true, func(g []*gift) { spoil(g[0].answer.Masks); g[3].answer = nil }, "operator 1 has not sent"},
+		"a false seed":                    {false, func(g []*gift) { g[0].answer.VRFSeed[0]++ }, ""},
+		"a false certificate":             {false, func(g []*gift) { g[0].answer.Certificate.Table[0]++ }, ""},
+		"a certificate's false signature": {false, func(g []*gift) { g[1].answer.Certificate.Signatures = nil }, ""},
+		"a false proof of possession":     {false, func(g []*gift) { g[1].answer.Possession = []byte{1} }, ""},
+		"a false coin key":                {true, func(g []*gift) { spoil(g[2].answer.Coins) }, "operators [2 3] differ"},
+		"a false veil key":                {true, func(g []*gift) { spoil(g[0].answer.Veils) }, "operators [1 3] differ"},
+		"a silent member":                 {false, func(g []*gift) { g[1].answer = nil }, "have yet to send"},
+		"that, while duties wait":         {true, func(g []*gift) { g[1].answer = nil }, ""},
+		"one member's word":               {true, func(g []*gift) { g[0].answer, g[1].answer, g[2].answer = nil, nil, nil }, "too few"},
+	} {
+		h, err := m.take(c.inForce, c.change)
+		if c.refusal == "" && !reflect.DeepEqual(h, honest) || c.refusal != "" && (err == nil || !strings.Contains(err.Error(), c.refusal)) {
+			t.Errorf("%s: the error is %v, want %q", name, err, c.refusal)
+		}
+	}
+}
+
+func TestSecretsGoOnlyToTheSeatThatTheLogNames(t *testing.T) {
+	m := newMove()
+	if _, err := m.agents[1].Give(m.State, identityOf(6), m.name); err == nil {
+		t.Error("an operator with no seat got secrets")
+	}
+	if _, err := m.agents[1].Give(m.State, identityOf(4), m.name); err == nil {
+		t.Error("the leaver got the new generation's secrets")
+	}
+	given := testpool.Must(m.agents[1].Give(m.State, identityOf(5), m.name))
+	if len(given.Masks) != 1 || len(given.Coins) != 2 || len(given.Veils) != 2 {
+		t.Errorf("the newcomer got %d, %d and %d keys", len(given.Masks), len(given.Coins), len(given.Veils))
+	}
+	for _, members := range [][]cluster.OperatorID{{2, 3, 4, 5}, {3, 5, 6, 7}} {
+		m.dealt = m.Reshare(m.dealt, members)
+		m.name.Generation++
+		if _, err := m.agents[3].Give(m.State, identityOf(members[2]), m.name); err == nil {
+			t.Errorf("operator %d got secrets for the committee %v", members[2], members)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package reseating
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/txmss"
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/base/xmss"
+	"github.com/splitkey/splitkey/internal/keys/ceremony"
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/keyenv"
+)
+
+// readingInterval is how often each table is read whole, beside once after each start.
+const readingInterval = 24 * time.Hour
+
+// tableCheck is what came of the last look at a table.
+type tableCheck struct {
+	at  time.Time
+	err error
+	// unsound is the file that was found so, if any. It is not read again until it changes.
+	unsound fs.FileInfo
+}
+
+func (a *Agent) hasTable(h *izarkey.Holding) bool {
+	a.mu.Lock()
+	last, checked := a.checked[h.Certificate.Key]
+	a.mu.Unlock()
+	return checked && last.err == nil && a.tables.Has(&h.Certificate)
+}
+
+func (a *Agent) noteTable(h *izarkey.Holding, err error, unsound fs.FileInfo) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.checked[h.Certificate.Key] = tableCheck{time.Now(), err, unsound}
+}
+
+// keepTables mends or fetches each table that is not known to be sound, the missing ones first.
+func (a *Agent) keepTables(ctx context.Context) {
+	held := a.held()
+	a.removeErased(held)
+	for _, present := range []bool{false, true} {
+		for ticket, h := range held {
+			a.mu.Lock()
+			isFresh := time.Since(a.checked[h.Certificate.Key].at) < readingInterval
+			a.mu.Unlock()
+			if ctx.Err() == nil && a.tables.Has(&h.Certificate) == present && (!isFresh || !a.hasTable(h)) {
+				a.keepTable(ctx, ticket, h)
+			}
+		}
+	}
+}
+
+func (a *Agent) keepTable(ctx context.Context, ticket sharedb.Ticket, h *izarkey.Holding) {
+	a.mu.Lock()
+	last := a.checked[h.Certificate.Key].unsound
+	a.mu.Unlock()
+	file, flaw := os.Stat(a.tables.TablePath(h.Certificate.Key))
+	switch {
+	case flaw != nil:
+	case last != nil && os.SameFile(last, file) && last.ModTime().Equal(file.ModTime()):
+		flaw = izarkey.ErrOtherTable
+	default:
+		wait.Sleep(ctx, a.DutiesFirst())
+		flaw = a.tables.Mend(h)
+	}
+	if !errors.Is(flaw, izarkey.ErrOtherTable) {
+		file = nil // any other failure may pass
+	}
+	if a.noteTable(h, flaw, file); flaw == nil {
+		return
+	}
+	if err := a.fetchTable(ctx, ticket, h); err != nil {
+		a.noteTable(h, fmt.Errorf("%w, and no member has sent it: %w", flaw, err), file)
+		return
+	}
+	a.noteTable(h, nil, nil)
+	a.Log.Info("another member has sent us the table of a leanXMSS key", "path", a.tables.TablePath(h.Certificate.Key))
+}
+
+func (a *Agent) fetchTable(ctx context.Context, ticket sharedb.Ticket, h *izarkey.Holding) error {
+	log := a.Logs.Final(ticket.Pool)
+	if log == nil {
+		return keyenv.ErrNoLog
+	}
+	lineups, err := h.Certificate.Lineups(log, log.Validator(ticket.Number))
+	if err := errors.Join(err, os.MkdirAll(string(a.tables), 0o700)); err != nil {
+		return err
+	}
+	path := a.tables.TablePath(h.Certificate.Key) + ".fetched"
+	for _, seat := range rand.Perm(txmss.Members) {
+		member := lineups.Newest().Members[seat]
+		if member.Identity == a.self {
+			continue
+		}
+		conn, failure := a.Logs.Call(ctx, log.Pool, log.Operators[member.ID])
+		if failure == nil {
+			failure = ceremony.FetchTable(ctx, conn, &h.Certificate, path, func(int64) {})
+		}
+		if failure == nil {
+			return a.tables.Install(h, path, nil)
+		}
+		err = fmt.Errorf("operator %d: %w", member.ID, failure)
+	}
+	return err
+}
+
+// removeErased deletes the files of the keys that this process has erased from the vault. It leaves any other stray
+// table alone, since the vault may be an old one.
+func (a *Agent) removeErased(held map[sharedb.Ticket]*izarkey.Holding) {
+	kept := map[xmss.PublicKey]bool{}
+	for _, h := range held {
+		kept[h.Certificate.Key] = true
+	}
+	a.mu.Lock()
+	var erased []xmss.PublicKey
+	for key := range a.checked {
+		if !kept[key] {
+			erased = append(erased, key)
+			delete(a.checked, key)
+		}
+	}
+	a.mu.Unlock()
+	for _, key := range erased {
+		if err := a.tables.Remove(key); err != nil {
+			a.Log.Warn("the table of a leanXMSS key that has left us stays; delete it", "error", err)
+		}
+	}
+}

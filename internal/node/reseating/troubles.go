@@ -1,0 +1,79 @@
+package reseating
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// renewalNotice is how long before a key's end a person is told. A key that was made for less is told of at three quarters.
+const renewalNotice = 180 * 24 * time.Hour
+
+// Trouble is something about one validator's leanXMSS key that a person should know.
+type Trouble struct {
+	Validator tbls.PublicKey `json:"pubkey"`
+	// Renew says that the key works, and must make way for a new one. Otherwise we lack a part of it.
+	Renew bool   `json:"renew"`
+	Why   string `json:"why"`
+}
+
+func (a *Agent) noteLack(k *key, lack error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if delete(a.lacking, k.ticket); lack != nil {
+		a.lacking[k.ticket] = Trouble{Validator: k.logged.PublicKey, Why: lack.Error()}
+	}
+}
+
+// Troubles returns those of a pool's keys, or of all if its id is zero.
+func (a *Agent) Troubles(pool manifest.Digest) (troubles []Trouble) {
+	held := a.held()
+	add := func(ticket sharedb.Ticket, trouble Trouble) {
+		if trouble.Why != "" && (pool == manifest.Digest{} || pool == ticket.Pool) {
+			troubles = append(troubles, trouble)
+		}
+	}
+	for ticket, h := range held {
+		add(ticket, Trouble{h.Certificate.Charter.Validator, true, a.whyRenew(ticket, &h.Certificate)})
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for ticket, trouble := range a.lacking {
+		add(ticket, trouble)
+	}
+	for ticket, h := range held {
+		if err := a.checked[h.Certificate.Key].err; err != nil {
+			why := "its table is missing or damaged"
+			if pool == (manifest.Digest{}) { // a pool is not told our paths
+				why += ": " + err.Error()
+			}
+			add(ticket, Trouble{Validator: h.Certificate.Charter.Validator, Why: why})
+		}
+	}
+	slices.SortFunc(troubles, func(x, y Trouble) int { return cmp.Or(x.Validator.Compare(y.Validator), cmp.Compare(x.Why, y.Why)) })
+	return troubles
+}
+
+func (a *Agent) whyRenew(ticket sharedb.Ticket, c *izarkey.Certificate) string {
+	if chain := a.Host.Chain(); chain != nil {
+		layout := c.Charter.Layout
+		end := chain.Start(min(chain.FirstSlot(duty.Epoch(layout.End())), duty.Slot(c.VRFFrom+c.VRFSlots)))
+		life := end.Sub(chain.Start(chain.FirstSlot(duty.Epoch(layout.Anchor))))
+		if end.Sub(a.Host.Now()) < min(renewalNotice, life/4) {
+			return "it runs out on " + end.UTC().Format(time.DateOnly)
+		}
+	}
+	if log := a.Logs.Final(ticket.Pool); log != nil {
+		if lineups, err := c.Lineups(log, log.Validator(ticket.Number)); err == nil && lineups.SeatsWithLeavers() > 1 {
+			return fmt.Sprintf("members have left %d of its seats, and three seats' secrets are the whole key", lineups.SeatsWithLeavers())
+		}
+	}
+	return ""
+}
