@@ -1,14 +1,26 @@
 package e2e
 
 import (
+	"bytes"
+	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
+	"maps"
+	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/keys/ceremony"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
@@ -22,6 +34,7 @@ func TestScriptACeremonysKeySignsAtItsLastLeaf(t *testing.T) {
 	s, result := awaitScript(t, "ceremony.sh"), t.TempDir()
 	s.env = []string{fmt.Sprint("LEAVES=", *ceremonyLeaves), "RESULT=" + result}
 	s.longer = time.Duration(*ceremonyLeaves) * 20 * time.Millisecond
+	snapshots := takeSnapshots(t, filepath.Join(result, "ask"))
 	s.run()
 
 	key := must(izarkeys.Load(filepath.Join(result, "tidewell")))[0]
@@ -50,4 +63,131 @@ func TestScriptACeremonysKeySignsAtItsLastLeaf(t *testing.T) {
 		t.Fatalf("leaf %d does not sign: %v", request.Leaf, err)
 	}
 	t.Logf("key %x has signed at leaf %d", request.Key, signature.Leaf)
+
+	if takesSnapshots() {
+		values := chainValues(t, &key, must(os.ReadFile(key.TablePath(filepath.Join(result, "tidewell")))), signers)
+		expectNoSecretValue(t, snapshots, values)
+	}
+}
+
+// takesSnapshots is false for a key whose values do not fit a map.
+func takesSnapshots() bool { return runtime.GOOS == "linux" && *ceremonyLeaves <= 1<<13 }
+
+// takeSnapshots copies the memory and the folder of each process that the script lists in a file, into the folder that it
+// returns. The processes stand still meanwhile.
+func takeSnapshots(t *testing.T, ask string) string {
+	dir := t.TempDir()
+	go func() {
+		for taken := 0; wait.Sleep(t.Context(), 10*time.Millisecond); {
+			list, err := os.ReadFile(ask)
+			if err != nil {
+				continue
+			}
+			folders := map[int]string{}
+			for line := range strings.Lines(string(list)) {
+				if pid, folder, _ := strings.Cut(strings.TrimSpace(line), " "); takesSnapshots() {
+					folders[must(strconv.Atoi(pid))] = folder
+				}
+			}
+			for pid := range folders {
+				err = errors.Join(err, syscall.Kill(pid, syscall.SIGSTOP))
+			}
+			for pid, folder := range folders {
+				taken++
+				err = errors.Join(err, copyMemory(pid, filepath.Join(dir, fmt.Sprint("memory-", taken))),
+					os.CopyFS(filepath.Join(dir, fmt.Sprint("disk-", taken)), os.DirFS(folder)))
+			}
+			for pid := range folders {
+				err = errors.Join(err, syscall.Kill(pid, syscall.SIGCONT))
+			}
+			if err = errors.Join(err, os.Remove(ask)); err != nil {
+				t.Error(err)
+			}
+		}
+	}()
+	return dir
+}
+
+// copyMemory writes all that a process can write to, less long stretches of zeros.
+func copyMemory(pid int, to string) error {
+	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", pid))
+	if err != nil {
+		return err
+	}
+	out, piece, zeros := must(os.Create(to)), make([]byte, 64<<10), make([]byte, 64<<10)
+	for line := range strings.Lines(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))))) {
+		var at, end int64
+		if !strings.HasPrefix(strings.Fields(line)[1], "rw") {
+			continue
+		}
+		for must(fmt.Sscanf(line, "%x-%x", &at, &end)); at < end && err == nil; at += int64(len(piece)) {
+			part := piece[:min(int64(len(piece)), end-at)]
+			if _, err = memory.ReadAt(part, at); err == nil && !bytes.HasPrefix(zeros, part) {
+				_, err = out.Write(part)
+			}
+		}
+	}
+	return errors.Join(err, memory.Close(), out.Close())
+}
+
+// chainValues unmasks a whole table with three seats' keys, and says of each value whether it is secret. The tops are not,
+// nor is what the proof of possession has opened.
+func chainValues(t *testing.T, key *izarkeys.Key, table []byte, seats []txmss.Secrets) map[xmss.Value]bool {
+	masks, isSecret := txmss.Keys{}, map[xmss.Value]bool{}
+	for _, seat := range seats {
+		maps.Copy(masks, seat.Masks)
+	}
+	r := key.Registration()
+	opened, _ := xmss.Use{Key: r.Key, Message: r.PossessionMessage(key.ChainID), Randomizer: r.Possession.Randomizer}.Codeword()
+	for leaf, encoded := range slices.Collect(slices.Chunk(table, txmss.EntrySize)) {
+		for _, mask := range masks {
+			mask.AddMask((*[txmss.RowSize]byte)(encoded[32:]), [32]byte(encoded), uint32(leaf))
+		}
+		row := &txmss.ParseEntry((*[txmss.EntrySize]byte)(encoded)).Masked
+		if leaf == 0 && row.At(opened) != r.Possession.Opened {
+			t.Fatal("the unmasked table lacks the values that the proof of possession opens")
+		}
+		for chain := range row {
+			for position, value := range row[chain] {
+				isSecret[value] = position < xmss.Top && (leaf > 0 || position < int(opened[chain]))
+			}
+		}
+	}
+	return isSecret
+}
+
+// expectNoSecretValue looks at each byte's offset. Each snapshot must show public values, or the search is blind.
+func expectNoSecretValue(t *testing.T, snapshots string, isSecret map[xmss.Value]bool) {
+	const sieveBits = 1 << 25
+	sieve := make([]uint32, sieveBits/32)
+	for value := range isSecret {
+		bit := binary.LittleEndian.Uint32(value[:]) % sieveBits
+		sieve[bit/32] |= 1 << (bit % 32)
+	}
+	taken := must(os.ReadDir(snapshots))
+	for _, snapshot := range taken {
+		size, found := 0, map[bool]int{}
+		must(0, filepath.WalkDir(filepath.Join(snapshots, snapshot.Name()), func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			rest, err := os.ReadFile(path)
+			for size += len(rest); len(rest) >= xmss.ValueSize; rest = rest[1:] {
+				if bit := binary.LittleEndian.Uint32(rest) % sieveBits; sieve[bit/32]>>(bit%32)&1 == 0 {
+					continue
+				}
+				if secret, isValue := isSecret[xmss.Value(rest)]; isValue {
+					found[secret]++
+				}
+			}
+			return err
+		}))
+		t.Logf("%s: %d MB, with %d public values and %d secret ones", snapshot.Name(), size/1e6, found[false], found[true])
+		if found[true] > 0 || found[false] == 0 {
+			t.Fail()
+		}
+	}
+	if len(taken) != 16 {
+		t.Errorf("there are %d snapshots, and not two of each operator's memory and disk", len(taken))
+	}
 }

@@ -34,7 +34,9 @@ It abandons a ceremony that has made no progress in 20 tries, or for a day.`,
 	o.draftFlags(cmd)
 	var options coordinator.CeremonyOptions
 	cmd.Flags().Uint32Var(&options.Leaves, "leaves", mandate.UsualLeaves,
-		"the key's size, a power of two; three leaves last two epochs, so the default lasts 777 days")
+		"the key's size, a power of two; on a public network, the default lasts 777 days")
+	cmd.Flags().Uint16Var(&options.Width, "width", 0, "how many blocks a key can sign in eight epochs, which then take 8 + 4 x that many leaves "+
+		"(default: 1 on a public network, and on another enough for these validators to propose every block)")
 	cli.Check(cmd, "leaves", func() error { return mandate.CheckLeaves(options.Leaves) })
 	// Lets keys be made on mainnet. Off, since the construction has no proof and has had no audit. Turn it on if being
 	// exited at Izar would be worse. It gains nothing that could be measured: journal/decisions/ceremony.md.
@@ -100,13 +102,14 @@ func (p openPool) reportIzarKeys(outcome *report.Outcome, err error) error {
 	}, "")
 }
 
-const aboutCeremonies = `A validator's leanXMSS key is never replaced, and three leaves last two epochs.
+const aboutCeremonies = `A validator's leanXMSS key is never replaced.
 Two members that collude while it is made learn the whole key.`
 
 // describeCeremony is details for a ceremony's order.
 func describeCeremony(terms *mandate.Ceremony) []string {
 	lines := append(strings.Split(aboutCeremonies, "\n"), fmt.Sprintf("The keys are for chain %d. The hot key can have them made until %s.",
 		terms.ChainID, terms.Until.Time().UTC().Format(time.RFC3339)))
+	lines = append(lines, fmt.Sprintf("Each lasts %d epochs, with leaves for %s in every eight.", terms.Epochs(), cli.Counted(max(int(terms.Width), 1), "block")))
 	if terms.AcceptsUnaudited {
 		lines = append(lines, "YOU ACCEPT that threshold leanXMSS has had no audit. A flaw in it could cost the whole stake.")
 	}

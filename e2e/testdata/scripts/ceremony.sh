@@ -8,20 +8,28 @@ attest
 key=0x$(grep -o -m1 '[0-9a-f]\{96\}' tidewell/deposits/*/deposit_data.json | head -1)
 
 show pool izar create $key --leaves 1000 $guardian && fail "a size that is no power of two is taken"
-show pool izar create $key --leaves $LEAVES --draft draft.json && fail "the hot key alone has ordered a key"
+show pool izar create $key --leaves $LEAVES --width 1 --draft draft.json && fail "the hot key alone has ordered a key"
 show pool sign draft.json --yes $guardian || fail "the draft cannot be signed"
 grep -q "$key" last.out || fail "the guardian is not shown the validator"
 splitkey pool apply draft.json --dir tidewell > apply.log 2>&1 &
 pids[pool]=$!
 
+# snapshot has the test copy each operator's memory and disk.
+snapshot() {
+  for who in alice bob carol dave; do echo "${pids[$who]} $PWD/$who"; done > ask
+  mv ask "$RESULT/ask"
+  while [ -e "$RESULT/ask" ]; do sleep 0.05; done
+}
 made() { splitkey status --dir bob | awk '/^Ceremony/ && $4 == "of" {made = $3} END {print made + 0}'; }
 until [ "$(made)" -ge $((LEAVES / 4)) ]; do
   kill -0 ${pids[pool]} 2> /dev/null || { cat apply.log; fail "no status has shown the ceremony"; finish; }
   sleep 0.1
 done
+snapshot
 crash pool bob
 start bob
 show pool izar create $key --leaves $LEAVES || fail "the ceremony was not finished with no guardian"
+snapshot
 attest
 [ -z "$(find ./*/izar/ceremonies -mindepth 1)" ] || fail "a member has kept the ceremony's files"
 splitkey status --dir alice | grep '^Duties\|^p50'

@@ -12,7 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// vrfEpochsPerLeaf makes the VRF tree last three times as long as the leaves: 2^24 slots for 2^18 leaves, on Ethereum.
+// vrfEpochsPerLeaf makes the VRF tree last three times as long as the leaves, or more: 2^24 slots for 2^18 leaves, on Ethereum.
 const vrfEpochsPerLeaf = 2
 
 // charterStatement is what the members sign before the first leaf is made.
@@ -29,7 +29,8 @@ func (g *meeting) charter() error {
 	c, order := new(chartered), g.order.Digest()
 	c.Draft.Generation = g.order.Generation
 	charter := &c.Draft.Charter
-	charter.Network, charter.Validator, charter.Layout.Leaves = g.order.Network, g.order.Validator, g.order.Leaves
+	charter.Network, charter.Validator = g.order.Network, g.order.Validator
+	charter.Layout = txmss.Layout{Leaves: g.order.Leaves, Width: g.order.Width}
 	for seat, member := range g.order.Members {
 		charter.Identities[seat] = member
 	}

@@ -26,6 +26,7 @@ type Order struct {
 	Generation uint32          `codec:"6,generation"`
 	Members    []manifest.Key  `codec:"7,members"` // by seat
 	Leaves     uint32          `codec:"8,leaves"`
+	Width      uint16          `codec:"9,width"`
 }
 
 // Digest names the order.
@@ -48,7 +49,7 @@ func NewOrder(log *poolstate.State, ticket manifest.Digest, terms *mandate.Cerem
 	}
 	o := &Order{
 		Pool: log.Pool, Network: log.Definition.Network.GenesisValidatorsRoot, ChainID: terms.ChainID,
-		Ticket: ticket, Validator: v.PublicKey, Generation: v.NextGeneration() - 1, Leaves: terms.Leaves,
+		Ticket: ticket, Validator: v.PublicKey, Generation: v.NextGeneration() - 1, Leaves: terms.Leaves, Width: terms.Width,
 	}
 	for _, member := range log.Committee(v.Newest().Members) {
 		o.Members = append(o.Members, member.Identity)

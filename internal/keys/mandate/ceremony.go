@@ -1,8 +1,12 @@
 package mandate
 
-import "fmt"
+import (
+	"fmt"
 
-// The sizes of a leanXMSS key. Each leaf takes 6,432 bytes of table, and three last two epochs.
+	"github.com/splitkey/splitkey/internal/base/txmss"
+)
+
+// The sizes of a leanXMSS key. Each leaf takes 6,432 bytes of table. At a width of one, three last two epochs.
 const (
 	FewestLeaves = 1 << 4
 	UsualLeaves  = 1 << 18
@@ -19,6 +23,12 @@ type Ceremony struct {
 	AcceptsUnaudited bool       `codec:"4,accepts_unaudited"`
 	HotKey           SigningKey `codec:"5,hot_key"`
 	Until            Moment     `codec:"6,until"`
+	Width            uint16     `codec:"7,width"` // as in txmss.Layout
+}
+
+// Epochs returns how long each key lasts.
+func (c *Ceremony) Epochs() uint64 {
+	return txmss.Layout{Leaves: max(c.Leaves, 1), Width: c.Width}.End()
 }
 
 // CheckLeaves refuses a size that no ceremony makes.

@@ -37,8 +37,10 @@ func CheckCeremonyTerms(network duty.Network, terms *mandate.Ceremony) error {
 	case isMainnet && !terms.AcceptsUnaudited:
 		return errors.New("threshold leanXMSS has no proof and has had no audit, and a flaw in it could cost the whole stake: " +
 			"read docs/ceremony.md, and give --accept-unaudited if you accept that on mainnet")
-	case isMainnet && terms.Leaves < mandate.UsualLeaves:
-		return fmt.Errorf("a validator's key is never replaced, so on mainnet it has at least %d leaves", mandate.UsualLeaves)
+	case isMainnet && terms.Epochs() < (&mandate.Ceremony{Leaves: mandate.UsualLeaves}).Epochs():
+		return fmt.Errorf("a validator's key is never replaced, so on mainnet it lasts at least as long as %d leaves of width 1", mandate.UsualLeaves)
+	case terms.Epochs() == 0:
+		return fmt.Errorf("%d leaves of width %d do not last eight epochs: raise --leaves, or lower --width", terms.Leaves, terms.Width)
 	case builtIn && terms.ChainID != chainID:
 		return fmt.Errorf("the chain's id is %d, and not %d", chainID, terms.ChainID)
 	}

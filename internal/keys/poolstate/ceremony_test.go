@@ -21,6 +21,7 @@ func TestMainnetTakesOnlyAnAcceptedCeremonyOfFullSize(t *testing.T) {
 		"<nil>":              {Leaves: 1 << 18, ChainID: 1, AcceptsUnaudited: true},
 		"--accept-unaudited": {Leaves: 1 << 18, ChainID: 1},
 		"at least":           {Leaves: 1 << 17, ChainID: 1, AcceptsUnaudited: true},
+		"of width 1":         {Leaves: 1 << 18, Width: 2, ChainID: 1, AcceptsUnaudited: true},
 		"power of two":       {Leaves: 1 << 21, ChainID: 1, AcceptsUnaudited: true},
 		"id is 1":            {Leaves: 1 << 18, ChainID: 5, AcceptsUnaudited: true},
 	} {

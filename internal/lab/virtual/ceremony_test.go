@@ -35,7 +35,7 @@ func makeIzarKeys(leaves uint32, limit time.Duration, keys ...tbls.PublicKey) vi
 	return func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
-		return p.MakeIzarKeys(ctx, keys, coordinator.CeremonyOptions{Leaves: leaves})
+		return p.MakeIzarKeys(ctx, keys, coordinator.CeremonyOptions{Leaves: leaves, Width: 1})
 	}
 }
 
@@ -327,6 +327,22 @@ func TestAReplacementEndsACeremony(t *testing.T) {
 		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) { return p.Replace(ctx, 4, 5) })
 		n.Pool.Do(makeIzarKeys(16, time.Minute, key))
 		expectIzarKeys(n, 1, 1, 2, 3, 5)
+	})
+}
+
+func TestACeremonyOnAPrivateNetworkMakesLeavesForEveryBlock(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: "{slots: 2, slots_per_epoch: 2}"}, func(n *virtual.Network) {
+		create := func(leaves uint32) virtual.Command {
+			return func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+				return p.MakeIzarKeys(ctx, n.Pool.Keys()[:1], coordinator.CeremonyOptions{Leaves: leaves})
+			}
+		}
+		expectCeremonyToFail(n, create(128), "do not last eight epochs")
+		n.Pool.Do(create(256))
+		if layout := expectIzarKeys(n, 1)[0].Certificate.Charter.Layout; layout.Width < 16 {
+			n.T.Errorf("the layout is %+v", layout)
+		}
 	})
 }
 

@@ -169,6 +169,14 @@ func (a *Agent) Begin(log poolstate.Tips, q keyapi.CeremonyOrder) error {
 	}
 	return a.change(func() error {
 		j := a.find(pool, order.Validator)
+		if j != nil && j.order.IsOvertaken(log.Final) {
+			if err := j.halt(); err != nil {
+				return err
+			}
+			if j.isPointless() && a.erase(j) == nil {
+				j = nil
+			}
+		}
 		switch {
 		case j == nil:
 			return a.begin(order)
@@ -209,23 +217,13 @@ func (a *Agent) begin(order *ceremony.Order) error {
 	return nil
 }
 
-// Halt answers keyapi.HaltCeremony. A member that has the key goes on, since nothing undoes that.
+// Halt answers keyapi.HaltCeremony.
 func (a *Agent) Halt(pool manifest.Digest, validator tbls.PublicKey) error {
-	return a.change(func() (err error) {
-		j := a.find(pool, validator)
-		if j == nil {
-			return nil
+	return a.change(func() error {
+		if j := a.find(pool, validator); j != nil {
+			return j.halt()
 		}
-		if j.stop(); a.find(pool, validator) == nil { // it has just ended by itself
-			return nil
-		}
-		if j.held() == nil {
-			err = j.member.SetHalted(true)
-		}
-		if !j.isHalted() {
-			j.start(nil)
-		}
-		return err
+		return nil
 	})
 }
 

@@ -71,6 +71,20 @@ func (j *job) start(shown *izarkey.Certificate) {
 	}
 }
 
+// halt lets a member that has the key go on, since nothing undoes that.
+func (j *job) halt() (err error) {
+	if j.stop(); j.find(j.order.Pool, j.order.Validator) == nil { // it has just ended by itself
+		return nil
+	}
+	if j.held() == nil {
+		err = j.member.SetHalted(true)
+	}
+	if !j.isHalted() {
+		j.start(nil)
+	}
+	return err
+}
+
 func (j *job) resume(shown *izarkey.Certificate) error {
 	if err := j.member.SetHalted(false); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/izarkeys"
@@ -20,7 +21,16 @@ const ceremonyTime = 30 * 24 * time.Hour
 // CeremonyOptions are the terms of new leanXMSS keys.
 type CeremonyOptions struct {
 	Leaves          uint32 // zero is mandate.UsualLeaves
+	Width           uint16 // as in txmss.Layout. Zero has defaultWidth choose
 	AcceptUnaudited bool
+}
+
+// defaultWidth is 1 on a public network. On any other, the validators that get keys now may be all that propose under Izar.
+func (p *Pool) defaultWidth(validators int) uint16 {
+	if _, isPublic := p.Definition().Network.Known(); isPublic {
+		return 1
+	}
+	return txmss.WidthFor(txmss.PeriodEpochs * float64(p.Definition().ChainSpec.SlotsPerEpoch) / float64(validators))
 }
 
 // MakeIzarKeys has the guardian mandate, and the members make, a leanXMSS key for each of these validators. It keeps each
@@ -32,8 +42,9 @@ func (p *Pool) MakeIzarKeys(ctx context.Context, keys []tbls.PublicKey, options 
 		return nil, err
 	}
 	terms := &mandate.Ceremony{
-		Leaves: cmp.Or(options.Leaves, mandate.UsualLeaves), AcceptsUnaudited: options.AcceptUnaudited,
-		HotKey: mandate.Ed25519(p.State().HotKey.Key), Until: mandate.MomentOf(time.Now().Add(ceremonyTime)),
+		Leaves: cmp.Or(options.Leaves, mandate.UsualLeaves), Width: cmp.Or(options.Width, p.defaultWidth(len(validators))),
+		AcceptsUnaudited: options.AcceptUnaudited,
+		HotKey:           mandate.Ed25519(p.State().HotKey.Key), Until: mandate.MomentOf(time.Now().Add(ceremonyTime)),
 	}
 	for _, v := range validators {
 		terms.Validators = append(terms.Validators, v.Named())

@@ -183,10 +183,16 @@ func (m *maker) abandon(k *making) error {
 
 // begin orders the ceremony at each member that lacks it, as after a restored disk. A new one waits until all have room.
 func (m *maker) begin(k *making) error {
+	order := k.order.Digest()
+	if begun, isBegun := k.commonCeremony(); isBegun && begun.Leaves != k.order.Leaves {
+		return fmt.Errorf("its unfinished ceremony is on other terms: give --leaves %d, or run `splitkey pool izar abandon`", begun.Leaves)
+	} else if isBegun {
+		order = begun.Order // the default width depends on which validators the first command named
+	}
 	lacking := slices.DeleteFunc(slices.Clone(k.Members()), func(member cluster.OperatorID) bool {
 		_, answered := k.standings[member]
 		p := k.progress[member]
-		return !answered || p.Order == k.order.Digest() && p.Stage != keyapi.StageHalted
+		return !answered || p.Order == order && p.Stage != keyapi.StageHalted
 	})
 	if len(k.progress) == 0 {
 		if err := k.checkAnswered(m.conns); err != nil || slices.ContainsFunc(lacking, m.isBusy) {
@@ -208,6 +214,16 @@ func (m *maker) begin(k *making) error {
 		m.unfinished[member] = append(m.unfinished[member], keyapi.CeremonyProgress{Validator: k.PublicKey})
 	}
 	return firstOf(tell(m.conns, keyapi.BeginCeremony, lacking, keyapi.CeremonyOrder{Mandate: mandates[at], Ticket: k.Ticket}))
+}
+
+// commonCeremony returns the ceremony that all members who answer have, if they are two or more.
+func (k *making) commonCeremony() (common keyapi.CeremonyProgress, _ bool) {
+	orders := map[keyapi.CeremonyProgress]bool{}
+	for _, p := range k.progress {
+		common = keyapi.CeremonyProgress{Order: p.Order, Leaves: p.Leaves}
+		orders[common] = true
+	}
+	return common, len(orders) == 1 && len(k.progress) >= max(2, len(k.standings))
 }
 
 // isBusy counts only the ceremonies that take bandwidth, or soon will.
@@ -260,7 +276,10 @@ func (m *maker) describe(pending []*making) string {
 		}
 	}
 	if begun == 0 {
-		return "waiting until the members can begin a ceremony"
+		if at := slices.IndexFunc(pending[0].Members(), m.isBusy); at >= 0 {
+			return "waiting for " + m.Caller.Operators[pending[0].Members()[at]].Name + " to finish other ceremonies"
+		}
+		return "calling the members"
 	}
 	all := uint64(len(pending)) * uint64(m.Terms.Leaves)
 	text := fmt.Sprintf("ceremonies under way: %d; %s", begun, keyapi.DescribeLeaves(made, all, perHour))
