@@ -26,16 +26,15 @@ type call struct {
 	closed    atomic.Bool
 	timetable *Timetable
 	other     uint32
-	midway    bool // through a message from the other end, which has had its delay. The two ends take turns
+	midway    atomic.Bool // through a message from the other end, which has had its delay. Most calls take turns
 }
 
 func (c *call) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	var delay time.Duration
-	if !c.midway && c.timetable.Network.MaxRTTMS() > 0 {
+	if !c.midway.Swap(true) && c.timetable.Network.MaxRTTMS() > 0 {
 		delay = c.timetable.Network.DrawOneWay(c.other, c.timetable.Operator)
 	}
-	c.midway = true
 	if n > 0 && !c.hold(delay, scenario.DirectionIn) {
 		return 0, net.ErrClosed
 	}
@@ -43,7 +42,7 @@ func (c *call) Read(b []byte) (int, error) {
 }
 
 func (c *call) Write(b []byte) (int, error) {
-	c.midway = false
+	c.midway.Store(false)
 	if !c.hold(c.timetable.Delay(scenario.Slow), scenario.DirectionOut) {
 		return 0, net.ErrClosed
 	}
