@@ -19,7 +19,7 @@ func reloadCommand(o *options) *cobra.Command {
 		Long: short + `. SIGHUP does the same, and answers in the log.
 
 Beacon nodes, and most other settings, change at once or with the next slot. If the file is bad, nothing changes.
-Only listen, password_file, max_clock_skew, signing_table, two_steps, pool_log_mib and deadline need a restart.`,
+Only listen, password_file, max_clock_skew, signing_table, pool_log_mib and deadline need a restart.`,
 		Args: cobra.NoArgs,
 	}
 	asJSON := cli.JSONFlag(cmd)

@@ -43,7 +43,7 @@ func TestEverySettingMeansTheSameInAllThreePlaces(t *testing.T) {
 		operator.NameList: {"[a, b]", []string{"a", "b"}},
 		operator.Pairs:    {fmt.Sprintf("{%v: a=b}", key), []string{fmt.Sprint(key, "=a=b")}},
 	}
-	texts := map[string]string{"log_level": "debug", "log_format": "json", "graffiti": "null", "signing_table": "off", "two_steps": "on"}
+	texts := map[string]string{"log_level": "debug", "log_format": "json", "graffiti": "null", "signing_table": "off"}
 	for _, s := range operator.Settings {
 		t.Run(s.Key, func(t *testing.T) {
 			sample := samples[s.Form]

@@ -160,7 +160,7 @@ These were added on 2027-01-08. Their lister wrote none of that code, and none o
 | P96 | Traffic between programs of this release is keyed by ML-KEM and X25519 together. No share is dealt on a link without both. | quantum.md | Read the handshakes. Order a resharing to an operator of the earlier release |
 | P97 | An operator that sleeps between duties still notices each pause, step of its clock and new record. | safety.md; runbook.md | P13, P15 and P48 on operators with few seats |
 | P98 | A large block lands beside a faulty leader, unless links are too thin or too far to copy it in time. Members of the earlier release take part. | safety.md; architecture.md | P4 for proposals of over 272 KiB, with liars, thin uplinks and a mixed fleet |
-| P99 | `two_steps` gets no validator slashed, whichever members have it on. It is off by default. | two-steps.md | P1 with it on, beside a liar, under lost disks and bait |
+| P99 | Marks get no validator slashed, and no head signed that no honest node has validated. A lone block costs no duty. | two-steps.md | P1 beside a liar, under lost disks and bait; `late-halves.yaml` |
 | P100 | A handover of many keys gives way to duties. | safety.md | P4 in the epoch before a large switch |
 
 ## Where the documents narrow or contradict
@@ -174,7 +174,7 @@ These were added on 2027-01-08. Their lister wrote none of that code, and none o
 | P4, P64 | The rest connected | safety.md gives up hidden operators if the first twelve relays answer pings and relay nothing. network.md lets anybody with the pool's id fill a hidden operator's downlink |
 | P4, P94 | At most f faulty members | migration.md gives up a committee in which a member restarts on the earlier release beside f faulty ones, once over f witnesses have upgraded ([M180](../bugs/M180.md)) |
 | P4, P9 | A restart may cost time only | safety.md gives up a validator whose members all restart while its switch is due, until the new shares begin. Without finality that has no end |
-| P4, P99 | Duties | two-steps.md gives up a vote on a lone block, if that setting is on ([M190](../bugs/M190.md)) |
+| P4, P99 | Duties | two-steps.md gives up a vote on two blocks of one slot beside a faulty member, and on a late mark beside a liar ([M190](../bugs/M190.md)) |
 | P5 | Never signed late | The audit forgives a partial up to a second and a round trip after the deadline, forgives any lateness if either end is faulty, and has no rule against a late submission |
 | P9, P25 | A fault may cost time only | SECURITY.md says that f members cannot stop a validator. safety.md says that they can: a liar counts among the silent members of a lock-out, and can leave a mending or a resharing stopped at its limit |
 | P1 | Up to f Byzantine members | safety.md counts them over the validator's whole life. It also counts as Byzantine an honest member that is resumed from a snapshot, or that loses its disk while all its clocks are wrong. `vouch`, `--risk-slashing` and two flags of `pool migrate` can slash |

@@ -40,12 +40,16 @@ type state struct {
 	prepares, seen [maxRounds + 1][values]uint8 // by round; seen counts Seconds and Commits
 	lastVote       [values]uint8                // the last round with an honest Prepare
 	decided        valueSet                     // the liars can let some honest member decide these
+
+	// These count honest members, in a world with waivers. It does not matter which members they are.
+	waivers, deciders uint8
 }
 
 // world is one search's bounds and rules.
 type world struct {
 	f, rounds int
 	oneBlock  bool // the slot's proposer has made one block
+	waives   bool // any member may waive at any time, so a decision on marks is a step of its own
 	// mixed lets any member commit with no Second: it runs the earlier program, expects no marks, or has missed one.
 	// Only agreement is then promised.
 	mixed bool
@@ -54,9 +58,9 @@ type world struct {
 
 // controls weaken one rule each.
 type controls struct {
-	fewerMarks, noPromise, fewerAgainst, fewerSeen, markProves, restartVotes      bool
-	marksAny, noSeconds, fewerSeconds, neverSeen, noLateBlock, leaderIgnoresMarks bool
-	leaderTrustsSeconds                                                           bool
+	fewerMarks, noPromise, fewerAgainst, fewerSeen, fewerSightings, restartVotes      bool
+	marksAny, noSeconds, fewerSeconds, neverSeen, noProof, leaderIgnoresMarks bool
+	leaderTrustsSeconds, fewerWaivers, deciderWaives, waiverDecides                                                           bool
 }
 
 func (w world) quorum() int              { return 2*w.f + 1 }
@@ -101,8 +105,9 @@ func (w world) preparedBefore(s *state, p, round uint8) int {
 
 // mayVote reports whether some leader can get a member's Prepare for a value, in a round after the first.
 func (w world) mayVote(s *state, m member, v uint8) bool {
-	known := v == olderHead || w.firstVotes(s, v) > 0 || w.markProves
+	known := v == olderHead || w.firstVotes(s, v) > 0 || w.fewerSightings
 	held := m.marked && v != m.first && !w.ruledOut(s, m.first, w.f) && !w.noPromise
+	held = held && int(s.waivers) < w.quorum()-one(w.fewerWaivers)
 	return known && !held && (w.free(s, m.round, w.f) || w.bound(s, v, m.round, w.f))
 }
 
@@ -132,7 +137,7 @@ func (w world) steps(s *state, i int, next func(state)) {
 		}
 		switch {
 		case m.voted, v == otherBlock && w.oneBlock:
-		case r == 1: // any vote for a block may be marked or not, which covers every policy and the earlier program
+		case r == 1: // the liars' sightings can complete a proof of any block that a member has, or be withheld
 			step(func(t *state, m *member) { vote(t, m); m.first = v })
 			step(func(t *state, m *member) { vote(t, m); m.first, m.marked = v, v != olderHead || w.marksAny })
 		case w.mayVote(s, m, v):
@@ -159,11 +164,30 @@ func (w world) mayCommit(s *state, m member, v uint8) bool {
 	return w.mixed || w.noSeconds || mayHold == 0 || int(s.seen[m.round][v])+w.f >= w.quorum()-one(w.fewerSeconds)
 }
 
+func (w world) marksDecide(s *state, v uint8) bool {
+	return w.count(s, func(m member) bool { return m.marked && m.first == v })+w.f >= w.quorum()-one(w.fewerMarks)
+}
+
+// waiverSteps calls next with each state in which one more member has waived, or the first has decided on marks.
+func (w world) waiverSteps(s *state, next func(state)) {
+	if int(s.waivers)+int(s.deciders)*one(!w.deciderWaives) < w.quorum() {
+		t := *s
+		t.waivers++
+		next(t)
+	}
+	for v := uint8(block); v < values; v++ {
+		if w.marksDecide(s, v) && (int(s.waivers) < w.quorum() || w.waiverDecides) {
+			t := *s
+			t.deciders, t.decided = 1, t.decided|1<<v
+			next(t)
+		}
+	}
+}
+
 // settle notes what can be decided, forgets the rounds that all have left, and sorts the members.
 func (w world) settle(s *state) {
 	for v := uint8(block); v < values; v++ {
-		marks := w.count(s, func(m member) bool { return m.marked && m.first == v })
-		decides := marks+w.f >= w.quorum()-one(w.fewerMarks)
+		decides := !w.waives && w.marksDecide(s, v)
 		for r := 1; r <= w.rounds; r++ {
 			decides = decides || w.count(s, func(m member) bool { return m.committed[r] == v })+w.f >= w.quorum()
 		}
@@ -198,7 +222,8 @@ func (m member) prepared(round uint8) uint8 {
 }
 
 // lands reports whether an honest leader with all honest reports can finish, though the liars only mislead it.
-// The slot's block has reached every honest node by then. Marks on two blocks of one slot are excused.
+// No further node ever gets the slot's block: a member needs f+1 votes for it, or a mark's proof.
+// Marks on two blocks of one slot are excused.
 func (w world) lands(s *state) bool {
 	last := uint8(w.rounds + 1)
 	if w.mixed || s.members[0].round != last {
@@ -217,7 +242,7 @@ func (w world) lands(s *state) bool {
 	v := uint8(bits.TrailingZeros8(uint8(held)))
 	seconds := w.f + w.count(s, func(m member) bool { return m.saw&^held != 0 }) // as the liars show them to the leader
 	misled := seconds >= w.quorum() || w.leaderTrustsSeconds && seconds > w.f || w.leaderIgnoresMarks && claimed&^held != 0
-	return justified.has(v) && !misled && (w.firstVotes(s, v) > w.f || !w.noLateBlock)
+	return justified.has(v) && !misled && (w.firstVotes(s, v) > w.f || !w.noProof)
 }
 
 // broken names the property that a state breaks, or is empty.
@@ -240,6 +265,13 @@ func (w world) search() (states int, broken string, at state) {
 		start.members[i].round = 1
 	}
 	visited, stack := map[state]struct{}{start: {}}, []state{start}
+	visit := func(t state) {
+		w.settle(&t)
+		if _, known := visited[t]; !known {
+			visited[t] = struct{}{}
+			stack = append(stack, t)
+		}
+	}
 	for len(stack) > 0 {
 		s := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
@@ -247,13 +279,10 @@ func (w world) search() (states int, broken string, at state) {
 			return len(visited), broken, s
 		}
 		for i := range w.honest(&s) {
-			w.steps(&s, i, func(t state) {
-				w.settle(&t)
-				if _, known := visited[t]; !known {
-					visited[t] = struct{}{}
-					stack = append(stack, t)
-				}
-			})
+			w.steps(&s, i, visit)
+		}
+		if w.waives {
+			w.waiverSteps(&s, visit)
 		}
 	}
 	return len(visited), "", state{}

@@ -174,6 +174,7 @@ func TestAHeadThatOnlyALiarNamesIsNeverSigned(t *testing.T) {
 		proposed := false
 		n.liesAs(liar.Self, func(_ cluster.OperatorID, m *wire.Consensus) bool {
 			proposed = proposed || m.Type == qbft.Propose
+			m.Marked, m.Sightings = false, nil // they are of the true head, and would give the liar away
 			if m.Type == qbft.Prepare || m.Type == qbft.Commit {
 				m.Digest = qbft.DigestOf(forged.Bytes())
 			}
@@ -190,19 +191,29 @@ func TestAHeadThatOnlyALiarNamesIsNeverSigned(t *testing.T) {
 }
 
 // One honest member has the block, and leads the second round. The liar tells only that member that it has it too.
+// If the liar signs its word, the leader can pass that on, and the block is named at once.
 func TestAVoteTowardsTheLeaderAloneDoesNotCostARound(t *testing.T) {
 	const s = firstSlot + 2
-	n := newChainNetwork(t, 4)
-	n.runTo(s, -step)
-	leader := n.leader(s, 2)
-	n.members[n.leader(s, 3)].blockLag = afterWait
-	n.members[n.leader(s, 4)].blockLag = afterWait
-	n.liesAs(n.leader(s, 5), func(to cluster.OperatorID, m *wire.Consensus) bool {
-		return to == leader && m.Type == qbft.Prepare && m.Round == 1
-	})
-	n.runTo(s+1, -step)
-	if n.votes[s].Head != blockOf(s-1) || n.highestRound != 2 {
-		t.Errorf("the head %v landed, in round %d", n.votes[s].Head, n.highestRound)
+	for _, want := range []struct {
+		signs bool
+		head  duty.Slot
+		round qbft.Round
+	}{{false, s - 1, 2}, {true, s, 1}} {
+		n := newChainNetwork(t, 4)
+		n.runTo(s, -step)
+		leader := n.leader(s, 2)
+		n.members[n.leader(s, 3)].blockLag = afterWait
+		n.members[n.leader(s, 4)].blockLag = afterWait
+		n.liesAs(n.leader(s, 5), func(to cluster.OperatorID, m *wire.Consensus) bool {
+			if !want.signs {
+				m.Marked, m.Sightings = false, nil
+			}
+			return to == leader && m.Type == qbft.Prepare && m.Round == 1
+		})
+		n.runTo(s+1, -step)
+		if n.votes[s].Head != blockOf(want.head) || n.highestRound != want.round {
+			t.Errorf("the liar signs: %v; the head %v landed, in round %d", want.signs, n.votes[s].Head, n.highestRound)
+		}
 	}
 }
 

@@ -13,14 +13,6 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
-func newTwoStepNetwork(t *testing.T, size int) *network {
-	n := newChainNetwork(t, size)
-	for _, m := range n.members {
-		m.TwoSteps = true
-	}
-	return n
-}
-
 // marksIn runs a slot, and reports whether a member has marked its vote.
 func (n *network) marksIn(s duty.Slot) (marked bool) {
 	n.tamper = func(from, _ cluster.OperatorID, f wire.Frame) wire.Frame {
@@ -38,7 +30,7 @@ func (n *network) marksIn(s duty.Slot) (marked bool) {
 func TestAnEarlyBlockLandsWithNoCommitBesideFDeadMembers(t *testing.T) {
 	t.Parallel()
 	for f := 1; f <= 2; f++ {
-		n := newTwoStepNetwork(t, 3*f+1)
+		n := newChainNetwork(t, 3*f+1)
 		n.runTo(firstSlot+1, -step)
 		for id := range cluster.OperatorID(f) {
 			n.kill(id + 1)
@@ -53,7 +45,7 @@ func TestAnEarlyBlockLandsWithNoCommitBesideFDeadMembers(t *testing.T) {
 	}
 }
 
-func TestNobodyMarksWhereALoneBlockIsLikely(t *testing.T) {
+func TestMembersMarkOnlyABlockThatFPlusOneOfThemHaveEarly(t *testing.T) {
 	t.Parallel()
 	const s = firstSlot + 3
 	all := func(change func(*member)) func(*network) {
@@ -67,18 +59,17 @@ func TestNobodyMarksWhereALoneBlockIsLikely(t *testing.T) {
 		arrange func(*network)
 		marks   bool
 	}{
-		"the setting is off":               {all(func(m *member) { m.TwoSteps = false }), false},
 		"all is well":                      {func(*network) {}, true},
 		"a block comes late":               {all(func(m *member) { m.blockLag = 1900 * time.Millisecond }), false},
 		"the nodes' answers are stale":     {all(func(m *member) { m.seeHead(1) }), false},
 		"a member has the earlier program": {func(n *network) { n.members[4].predatesMarks = true }, false},
 		"that member is dead":              {func(n *network) { n.members[4].predatesMarks = true; n.kill(4) }, true},
-		"f nodes lag":                      {func(n *network) { n.members[4].blockLag = 3 * time.Second }, false},
-		"f+1 nodes lag":                    {func(n *network) { n.members[3].blockLag, n.members[4].blockLag = 3*time.Second, 3*time.Second }, false},
-		"f+1 nodes stand still":            {func(n *network) { n.members[3].headless, n.members[4].headless = true, true }, false},
+		"f nodes lag":                      {func(n *network) { n.members[4].blockLag = 3 * time.Second }, true},
+		"f+1 nodes lag":                    {func(n *network) { n.members[3].blockLag, n.members[4].blockLag = 3*time.Second, 3*time.Second }, true},
+		"2f+1 nodes stand still":           {all(func(m *member) { m.headless = m.Self != 1 }), false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := newTwoStepNetwork(t, 4)
+			n := newChainNetwork(t, 4)
 			n.runTo(s-1, -step)
 			c.arrange(n)
 			if got := n.marksIn(s); got != c.marks {
@@ -88,26 +79,9 @@ func TestNobodyMarksWhereALoneBlockIsLikely(t *testing.T) {
 	}
 }
 
-func TestMarksReturnOnceTheNodesHaveKeptUp(t *testing.T) {
-	t.Parallel()
-	const back = firstSlot + 64
-	n := newTwoStepNetwork(t, 4)
-	n.runTo(firstSlot, time.Second)
-	for id := range n.members {
-		for from := range n.members {
-			n.post(id, engine.Received{From: from, Frame: wire.Encode(n.now, &wire.Lagging{})})
-		}
-		duties := []duty.Duty{{Kind: duty.KindAttestation, Slot: back}}
-		n.post(id, engine.Duties{Kind: duty.KindAttestation, Epoch: chain.EpochOf(back), Duties: duties})
-	}
-	if soon, later := n.marksIn(firstSlot+40), n.marksIn(back); soon || !later {
-		t.Errorf("marked soon after the lag: %v; and long after: %v", soon, later)
-	}
-}
-
 // loneBlock runs a slot in which one node of four has the block at once, two have it late, and one member is dead.
 func loneBlock(t *testing.T, s duty.Slot, early cluster.OperatorID, lag time.Duration) *network {
-	n := newTwoStepNetwork(t, 4)
+	n := newChainNetwork(t, 4)
 	n.runTo(s, -step)
 	n.kill(early%4 + 1)
 	for id, m := range n.members {
@@ -119,14 +93,14 @@ func loneBlock(t *testing.T, s duty.Slot, early cluster.OperatorID, lag time.Dur
 	return n
 }
 
-func TestALoneMarkedBlockLandsOnceItSpreads(t *testing.T) {
+func TestALoneBlockBesideAMemberThatHasJustDiedCostsNoDuty(t *testing.T) {
 	for _, s := range []duty.Slot{firstSlot + 1, firstSlot + 2, firstSlot + slotsPerEpoch} {
 		t.Run(fmt.Sprint("slot ", s), func(t *testing.T) {
 			t.Parallel()
 			for early := range cluster.OperatorID(4) {
-				for _, lag := range []time.Duration{2100 * time.Millisecond, 2700 * time.Millisecond, 3200 * time.Millisecond} {
-					if got := loneBlock(t, s, early+1, lag).votes[s].Head; got != blockOf(s) {
-						t.Errorf("member %d is early by %v: the head %v landed", early+1, lag, got)
+				for _, lag := range []time.Duration{2100, 2700, 3200, 5000} {
+					if _, landed := loneBlock(t, s, early+1, lag*time.Millisecond).landed[s]; !landed {
+						t.Errorf("member %d is early by %d ms: the duty was missed", early+1, lag)
 					}
 				}
 			}
@@ -134,30 +108,128 @@ func TestALoneMarkedBlockLandsOnceItSpreads(t *testing.T) {
 	}
 }
 
-func TestALastingLagCostsNoDutyAfterItsFirstSlot(t *testing.T) {
-	t.Parallel()
-	const s = firstSlot + 2
-	n := loneBlock(t, s, 1, 5*time.Second)
-	for later := duty.Slot(s + 1); later < s+2*slotsPerEpoch; later++ {
-		if n.marksIn(later) {
-			t.Errorf("a vote of slot %d was marked", later)
-		}
+// The liar's sighting draws the one member that has the block into marking it. The liar says nothing else.
+func TestAMarkedBlockThatNoOtherHonestNodeEverHasLands(t *testing.T) {
+	for _, s := range []duty.Slot{firstSlot + 1, firstSlot + 2, firstSlot + slotsPerEpoch} {
+		t.Run(fmt.Sprint("slot ", s), func(t *testing.T) {
+			t.Parallel()
+			for k := range cluster.OperatorID(8) {
+				early, liar, losesMark := k%4+1, (k+3)%4+1, k >= 4
+				n := newChainNetwork(t, 4)
+				n.runTo(s, -step)
+				for id, m := range n.members {
+					m.headless = id != early && id != liar
+				}
+				n.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
+					m, votes := f.(*wire.Consensus)
+					lost := losesMark && from == early && votes && m.Marked && n.now.Before(chain.Start(s).Add(time.Second))
+					if lost || from == liar && (to != early || !votes || m.Type != qbft.Prepare || m.Round > 1) {
+						return nil
+					}
+					return f
+				}
+				n.runTo(s+1, -step)
+				if got := n.votes[s].Head; got != blockOf(s) {
+					t.Errorf("member %d has the block, its mark is lost: %v; the head %v landed", early, losesMark, got)
+				}
+			}
+		})
 	}
 }
 
-func TestALoneMarkedBlockThatNeverSpreadsCostsNoDuty(t *testing.T) {
-	known.Bug(t, "M190", "the duty was missed")
+// No honest node has the slot's block. The liar signs its head's proof in two members' names, with its own key.
+func TestAForgedProofGetsNoHeadSigned(t *testing.T) {
+	t.Parallel()
 	const s = firstSlot + 2
-	if _, landed := loneBlock(t, s, 1, 5*time.Second).landed[s]; !landed {
-		t.Error("the duty was missed")
+	n := newChainNetwork(t, 4)
+	n.runTo(s, -step)
+	n.members[2].headless, n.members[3].headless, n.members[4].headless = true, true, true
+	forged := false
+	n.liesAs(1, func(_ cluster.OperatorID, m *wire.Consensus) bool {
+		if len(m.Sightings) == 1 {
+			m.Sightings = append(m.Sightings, qbft.Sighting{Signer: 1, Signature: m.Sightings[0].Signature})
+			m.Marked, forged = true, true
+		}
+		return true
+	})
+	n.runTo(s+1, -step)
+	if got := n.votes[s].Head; !forged || got != blockOf(s-1) {
+		t.Errorf("the head %v landed; the liar forged a proof: %v", got, forged)
 	}
+}
+
+// Two members are close together, the third is far from both, and the fourth is dead.
+func TestMarksSaveAFarHop(t *testing.T) {
+	t.Parallel()
+	n := newChainNetwork(t, 4)
+	n.kill(4)
+	n.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
+		if from != 3 && to != 3 {
+			return f
+		}
+		at, sent := n.now.Add(farHop), engine.Received{From: from, Frame: wire.Encode(n.now, f)}
+		n.delayed[at] = append(n.delayed[at], func() { n.post(to, sent) })
+		return nil
+	}
+	n.expectHeads(4, 0)
+	n.expectLandedWithin(2 * farHop)
+}
+
+// twoBlocks runs a slot whose proposer has shown one block to the odd members' nodes, and another to the even ones'.
+func twoBlocks(t *testing.T, size int, dead ...cluster.OperatorID) {
+	const s = firstSlot + 2
+	n := newChainNetwork(t, size)
+	n.runTo(s, -step)
+	for _, id := range dead {
+		n.kill(id)
+	}
+	for _, m := range n.members {
+		m.headless, m.lag = true, step
+	}
+	n.runTo(s, step)
+	for id, m := range n.members {
+		block := duty.Root{0xb0, byte(id % 2)}
+		m.see(s, block, blockOf(firstSlot))
+		n.post(id, engine.Head{Slot: s, Root: block})
+	}
+	marked := map[qbft.Digest]bool{}
+	n.tamper = func(_, _ cluster.OperatorID, f wire.Frame) wire.Frame {
+		if m, votes := f.(*wire.Consensus); votes && m.Marked {
+			marked[m.Digest] = true
+		}
+		return f
+	}
+	n.intercept = func(m *member, action engine.Action) bool { // each half hears itself first
+		send, sends := action.(engine.Send)
+		if !sends || send.To%2 == m.Self%2 {
+			return false
+		}
+		at := n.now.Add(3 * step)
+		n.delayed[at] = append(n.delayed[at], func() { m.process.Send(send.To, send.Frame) })
+		return true
+	}
+	n.runTo(s+1, -step)
+	if _, landed := n.landed[s]; !landed || len(marked) != 2 {
+		t.Errorf("landed: %v, with marks on %d blocks", landed, len(marked))
+	}
+}
+
+func TestMarksOnTwoBlocksOfOneSlotCostNoDuty(t *testing.T) {
+	t.Parallel()
+	twoBlocks(t, 4)
+	twoBlocks(t, 7)
+}
+
+func TestMarksOnTwoBlocksOfOneSlotCostNoDutyBesideADeadMember(t *testing.T) {
+	known.Bug(t, "M190", "landed: false, with marks on 2 blocks")
+	twoBlocks(t, 7, 7)
 }
 
 // A mark is a promise that is kept in memory alone.
 func TestAMemberThatRestartsAfterItsMarkSaysNoMoreInThatSlot(t *testing.T) {
 	t.Parallel()
 	const s = firstSlot + 2
-	n := newTwoStepNetwork(t, 4)
+	n := newChainNetwork(t, 4)
 	n.runTo(s, -step)
 	n.members[2].headless, n.members[3].headless, n.members[4].headless = true, true, true
 	n.runTo(s, 100*time.Millisecond)

@@ -15,7 +15,6 @@ type slot struct {
 	number      duty.Slot
 	waitOver    bool // the block is here, or we wait for it no longer
 	blockInTime bool // the block came before that wait had ended
-	blockEarly  bool // it left the other nodes time to import it too
 	over        bool // the deadline of all that is slashable has passed
 
 	// standingData is what our node would say if it were asked before the slot's block, or nil if we cannot tell.
@@ -31,6 +30,8 @@ type slot struct {
 
 	signs   gathering
 	submits gathering
+
+	sightings sightings
 
 	tasks    []*task
 	taskByID map[wire.Instance]*task
@@ -80,6 +81,7 @@ func (e *Engine) beginSlot(number duty.Slot) {
 		askSyncAt:     e.afterFetchPause(), // each slot begins with a ReadClocks
 		lastMilestone: start,
 		standingData:  e.carryOver(number),
+		sightings:     sightings{},
 		taskByID:      map[wire.Instance]*task{},
 		fetches:       map[fetchKey]*fetch{},
 		asking:        map[duty.Query]*fetch{},
@@ -126,7 +128,6 @@ func (e *Engine) passMilestone() {
 // The task's vote is kept, decided or not, because the aggregate's query names that vote.
 func (e *Engine) retire(t *task) {
 	delete(e.slot.taskByID, t.id)
-	e.checkDecidedHead(t)
 	if t.id.Kind == duty.KindEarlyReveal {
 		e.keepEarlyReveal(t)
 	}

@@ -221,7 +221,6 @@ func (e *Engine) agree(t *task) {
 		}
 	}
 	t.agreement.see(view)
-	t.agreement.seeLateBlock(e.lateBlock(f))
 	if t.id.Kind.Observed() {
 		e.releaseHeld(t) // before our own vote, which follows f+1 members if we have heard them
 	}

@@ -29,7 +29,7 @@ func (c *Committee) checkShape(from, to Member, m Message) error {
 		shaped = hasValue && (m.Round > 1 || reports == 0)
 	case Prepare:
 		shaped = hasValue != c.Led(m.Round) && reports == 0 && m.Digest != Digest{}
-	case Commit, Second:
+	case Commit, Second, Waive:
 		shaped = !hasValue && reports == 0
 	case RoundChange:
 		if to == c.Leader(m.Round) {
@@ -41,8 +41,7 @@ func (c *Committee) checkShape(from, to Member, m Message) error {
 	case Decided:
 		shaped = hasValue && reports == 0
 	}
-	strayMark := m.Marked && (m.Type != Prepare || c.Led(m.Round))
-	if !shaped || strayMark || !c.wellFormed(m.Reports, m.Round) {
+	if !shaped || !c.sightingsFit(from, m) || !c.wellFormed(m.Reports, m.Round) {
 		return ErrMalformed
 	}
 	return nil

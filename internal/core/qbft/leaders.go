@@ -29,7 +29,7 @@ func (i *Instance) Contested() bool {
 // After a contested first round, Byzantine members may have let us decide alone. The next leader then needs our report.
 // If we only followed the others, that report would come a hop late in every round. So the timer runs on
 //
-//   - in the first round, until every member has committed; and
+//   - in the first round, until every member has committed or marked the decision; and
 //   - in a round that we entered after deciding, until a quorum has decided. Then f+1 honest members tell the rest.
 func (i *Instance) Settled() bool {
 	switch {
@@ -38,7 +38,8 @@ func (i *Instance) Settled() bool {
 	case !i.Contested():
 		return true
 	case i.round == 1:
-		return i.log(1).commits.voters.size() == len(i.committee.Keys)
+		done := i.log(1).commits.voters | i.marks.votersFor(DigestOf(i.decision))
+		return done.size() == len(i.committee.Keys)
 	}
 	return i.round == i.decidedIn || i.claims.voters.size()+1 >= i.committee.Quorum()
 }

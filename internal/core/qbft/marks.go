@@ -1,21 +1,27 @@
 package qbft
 
-// This file has the decision in two steps: a quorum of marked first votes decides, with no Commit.
+// This file has the decision on marks, which takes the place of the Commits where f+1 members have a value early.
+//
+// A member marks its first vote once it has a proof of the value: see Sighting. That takes only its f nearest fellows,
+// where a Commit waits for 2f. A quorum of marks decides.
 //
 // A mark is its sender's promise to vote for no other value until it knows that marks have decided nothing.
 // A quorum of marks has f+1 honest ones, and no other value gets a quorum of Prepares without one of those members.
 // So agreement rests on the markers alone. The other members may run a program that knows nothing of marks,
-// and a mark may be taken off a vote on its way. model/marks has the rules.
+// and a mark may be taken off a vote on its way.
+//
+// A mark carries its proof. So a member that its mark holds can always bring the others to its value.
+// model/marks has the rules.
 
 // Marker is what an instance's caller knows about marks. None of its answers bears on agreement.
 type Marker interface {
-	// ExpectsMarks reports whether honest members are likely to mark in this instance.
-	ExpectsMarks() bool
-	// Marks reports whether we mark our first vote for a value. joins says that another member has marked it.
-	// A mark on a value that too few members come to have can stop the instance.
-	Marks(value []byte, joins bool) bool
-	// Markable reports whether an honest member may have marked a value.
-	Markable(value []byte) bool
+	// Sight returns our sighting of a value that we have at first hand, if the value is one to mark.
+	// Honest members must rarely sight two values: marks on both can stop the instance.
+	Sight(d Digest, value []byte) (_ Sighting, made bool)
+	// Genuine reports whether a sighting has its signer's signature.
+	Genuine(d Digest, s Sighting) bool
+	// Timely reports whether a mark that we sent now would reach every member before it votes for another value.
+	Timely() bool
 	// AwaitsReports reports whether we, as the leader, can wait longer. If so, Resume must end the wait.
 	AwaitsReports() bool
 }
@@ -24,19 +30,55 @@ type Marker interface {
 // It is for a first round with no leader.
 func (i *Instance) UseMarks(m Marker) { i.marker = m }
 
-// marksVote reports whether we mark our first vote. Behind f+1 marks an honest member is held already.
-func (i *Instance) marksVote(d Digest) bool {
-	if i.marker == nil || i.committee.Led(i.round) {
+// castFirstVote sends our vote in a round with no leader: marked, or else with our sighting if we make one.
+func (i *Instance) castFirstVote(vote Message) {
+	vote.Sightings = i.ownSighting(vote.Digest)
+	if !i.mark() {
+		i.send(Everyone, vote)
+	}
+}
+
+// mark: send our first vote with a mark, once its value has a proof. Behind f+1 marks an honest member is held already,
+// so it no longer matters whether ours is timely. Against f+1 votes it would most likely decide nothing.
+func (i *Instance) mark() bool {
+	first, f := i.log(1), i.committee.F()
+	d := first.voted
+	if i.round > 1 || i.marks.voters.has(i.self) || i.proof(d) == nil || first.prepares.votersAgainst(d).size() > f {
 		return false
 	}
-	others := i.marks.votersFor(d).size()
-	return others > i.committee.F() || i.marker.Marks(i.valid(d), others > 0)
+	if i.marks.votersFor(d).size() <= f && !i.marker.Timely() {
+		return false
+	}
+	i.send(Everyone, i.markedVote())
+	return true
+}
+
+func (i *Instance) markedVote() Message {
+	d := i.log(1).voted
+	return Message{Type: Prepare, Round: 1, Marked: true, Digest: d, Value: i.values[d].bytes, Sightings: i.proof(d)}
+}
+
+// sparesCommit reports whether our mark can stand in for our Commit, because every member seems about to mark too.
+func (i *Instance) sparesCommit() bool {
+	first := i.log(1)
+	united := i.round == 1 && first.commits.voters == 0 && len(first.prepares.counts) == 1
+	return united && i.marks.voters.has(i.self) && (i.decision != nil || i.marker.Timely())
+}
+
+// waive: once two values have marks, a member that has not decided promises never to decide on marks.
+// The waivers of all members release every marker. Fewer would not do, since any one member may have decided.
+func (i *Instance) waive() bool {
+	if len(i.marks.counts) < 2 || i.decision != nil || i.waivers.has(i.self) {
+		return false
+	}
+	i.send(Everyone, Message{Type: Waive, Round: 1})
+	return true
 }
 
 // heldFrom reports whether our mark keeps us from voting for a value.
 func (i *Instance) heldFrom(d Digest) bool {
 	marked := i.log(1).voted
-	if !i.marks.voters.has(i.self) || d == marked {
+	if !i.marks.voters.has(i.self) || d == marked || i.waivers.size() == len(i.committee.Keys) {
 		return false
 	}
 	against := i.log(1).prepares.votersAgainst(marked) | i.log(i.round).reportedFirst.votersAgainst(marked)
@@ -67,19 +109,12 @@ func (i *Instance) sawQuorumAgainst(d Digest) (members memberSet) {
 	return members
 }
 
-// HeedsMarks reports whether we spend time on members that a mark may hold.
-// Where no honest member is likely to mark, the marks of Byzantine members so cost nothing.
-func (i *Instance) HeedsMarks() bool {
-	return i.marks.voters != 0 && i.marker != nil &&
-		(i.marks.voters.size() > i.committee.F() || i.marker.ExpectsMarks())
-}
-
 // awaitsSeconds reports whether our Commit for a value that has a quorum of Prepares must wait, and seconds the value.
 //
 // A Commit binds later leaders. If Byzantine members had shown the quorum to us alone, a member that has marked
 // another value could never follow those leaders. A quorum of Seconds has f+1 honest ones, which release that member.
 func (i *Instance) awaitsSeconds(l *roundLog, d Digest) bool {
-	if i.marks.votersAgainst(d) == 0 || !i.HeedsMarks() {
+	if i.marks.votersAgainst(d) == 0 {
 		return false
 	}
 	if !l.seconds.voters.has(i.self) {
@@ -91,24 +126,23 @@ func (i *Instance) awaitsSeconds(l *roundLog, d Digest) bool {
 // Seconded reports whether the present round takes us a step more, because of a mark.
 func (i *Instance) Seconded() bool { return i.log(i.round).seconds.voters.has(i.self) }
 
-// markedChoice returns the marked value that we should propose as the leader, because the reports do not release
-// its markers. Or it says to wait for reports. With neither, marks have no say in the proposal.
-func (i *Instance) markedChoice(l *roundLog) (value []byte, wait bool) {
+// provenChoice returns the value with a proof that we should propose as the leader: a mark may hold members to it.
+// Or it says to wait for the reports that would let us. With neither, marks have no say in the proposal.
+func (i *Instance) provenChoice(l *roundLog) (value []byte, wait bool) {
 	c := &i.committee
-	if !i.HeedsMarks() || len(l.reports) < c.Quorum() {
+	if len(l.reports) < c.Quorum() {
 		return nil, false
 	}
-	for _, marked := range i.marks.counts {
-		d := marked.digest
-		if i.valid(d) == nil || i.ruledOutForAll(d, l.reports) || !i.marker.Markable(i.valid(d)) {
-			continue
-		}
-		wait = true
+	for _, s := range i.sighted {
+		d := s.digest
+		marked := i.marks.votersFor(d) != 0
 		switch {
+		case i.proof(d) == nil || i.valid(d) == nil || i.ruledOutForAll(d, l.reports):
 		case !c.Free(l.reports) && !c.Bound(l.reports, d):
-		case reportedVoters(l.reports, d).size() > c.F():
+			wait = wait || marked
+		case marked:
 			return i.valid(d), false
-		case i.values[d].verdict == FirstHand: // one member's mark proves nothing
+		default:
 			value = i.valid(d)
 		}
 	}

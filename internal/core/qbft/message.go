@@ -28,7 +28,7 @@ type (
 // MaxRound bounds what one member can make another store. No deadline leaves time to reach it.
 const MaxRound Round = 16
 
-// The paper's four messages, the answer to a member that lags, and the word that releases a mark.
+// The paper's four messages, the answer to a member that lags, and the two that release a mark.
 const (
 	Propose     Type = 1
 	Prepare     Type = 2
@@ -36,6 +36,7 @@ const (
 	RoundChange Type = 4
 	Decided     Type = 5
 	Second      Type = 6 // the sender has seen a quorum of Prepares. Unlike a Commit, it binds no leader
+	Waive       Type = 7 // the sender has not decided on marks, and never will
 )
 
 // DigestOf returns the digest of a value.
@@ -53,6 +54,8 @@ type Message struct {
 	// Reports come with a RoundChange to the round's leader (the sender's own), and
 	// with a Propose after round 1 (those that justify its value).
 	Reports []RoundChangeReport
+	// Sightings are of Value. They come with a first vote, with a mark, and with a Propose.
+	Sightings []Sighting
 }
 
 // RoundChangeReport is a member's signed statement of what it did before it entered a round.

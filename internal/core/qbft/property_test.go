@@ -80,7 +80,9 @@ func (a attack) lie(step qbft.Type, r qbft.Round, byzantine qbft.Member, victim 
 		}
 	}
 	m = a.vote(step, byzantine, r, value)
-	m.Marked = step == qbft.Prepare && !a.Led(r) && a.chance(true)
+	if step == qbft.Prepare && !a.Led(r) && victim.marks {
+		m = a.falseMark(m)
+	}
 	return m, true
 }
 
@@ -123,12 +125,12 @@ func (a attack) onlyDecidable() string {
 
 // decidable returns the values for which the Byzantine members could give anyone a quorum of Commits, or of marks.
 func (a attack) decidable() map[string]bool {
-	decidable, marks := map[string]bool{}, map[qbft.Digest]int{}
+	decidable, marks := map[string]bool{}, map[qbft.Digest][]qbft.Member{}
 	for _, m := range a.seen(qbft.Prepare, 1) {
-		if m.Marked {
-			marks[m.Digest]++
+		if m.Marked && !slices.Contains(marks[m.Digest], m.from) {
+			marks[m.Digest] = append(marks[m.Digest], m.from)
 		}
-		if marks[m.Digest] > a.F() {
+		if len(marks[m.Digest]) > a.F() {
 			decidable[word(m.Digest)] = true
 		}
 	}
@@ -153,6 +155,7 @@ func (a attack) checkOneVoteEach(r qbft.Round) {
 			if step == qbft.RoundChange && len(m.Reports) == 0 {
 				continue
 			}
+			m.Marked = false // a mark repeats its vote
 			if earlier, ok := said[m.from]; ok && earlier != line(m.Message) {
 				a.t.Fatalf("member %d contradicted its %s with %s", m.from, earlier, line(m.Message))
 			}

@@ -286,7 +286,7 @@ func TestUnknownTypeOrMisplacedPartIsMalformed(t *testing.T) {
 	report := c.unprepared(0, 2).Reports[0]
 	for _, l := range []letter{
 		c.vote(0, 0, 1, "a"),
-		c.vote(qbft.Second+1, 0, 1, "a"),
+		c.vote(qbft.Waive+1, 0, 1, "a"),
 		c.vote(qbft.Prepare, 0, 1, nothing),
 		with(c.vote(qbft.Prepare, 0, 1, "a"), "a"),
 		with(c.vote(qbft.Prepare, 0, 2, "a"), nothing, report),

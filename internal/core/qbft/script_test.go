@@ -160,6 +160,7 @@ type actor struct {
 	cast  *cast
 	self  qbft.Member
 	said  []qbft.Outgoing
+	marks bool // it has a Marker. Otherwise its links take off marks and sightings
 }
 
 func (c *cast) actor(self qbft.Member) *actor {
@@ -194,6 +195,9 @@ func (a *actor) hears(letters ...letter) *actor {
 
 func (a *actor) receives(l letter, want error) {
 	a.cast.t.Helper()
+	if !a.marks {
+		l.Marked, l.Sightings = false, nil
+	}
 	sent, err := a.Receive(l.from, l.Message)
 	if !errors.Is(err, want) {
 		a.cast.t.Fatalf("member %d took %s from member %d with error %v, want %v", a.self, line(l.Message), l.from, err, want)
@@ -261,7 +265,7 @@ func (a *actor) stands(want qbft.Phase) *actor {
 func line(m qbft.Message) string {
 	name := map[qbft.Type]string{
 		qbft.Propose: "PROPOSE", qbft.Prepare: "PREPARE", qbft.Commit: "COMMIT", qbft.RoundChange: "ROUND-CHANGE", qbft.Decided: "DECIDED",
-		qbft.Second: "SECOND",
+		qbft.Second: "SECOND", qbft.Waive: "WAIVE",
 	}[m.Type]
 	if m.Marked {
 		name = "MARKED"

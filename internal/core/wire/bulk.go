@@ -53,7 +53,7 @@ type Shortfall struct {
 
 // FirstVersion returns the version of the links that brought in an encoded frame's tag, or 0 if every peer knows that tag.
 func FirstVersion(frame []byte) int {
-	if len(frame) > 0 && frame[0] >= tagPadding && frame[0] <= tagLagging {
+	if len(frame) > 0 && frame[0] >= tagPadding && frame[0] <= tagSighted {
 		return 11
 	}
 	return 0

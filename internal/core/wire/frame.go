@@ -19,7 +19,7 @@ const (
 )
 
 // Frame is a *Consensus, a *Partials, a *Piece, a *Receipt, a *GoAhead, a *Padding, a *Shortfall, an *Offer,
-// a *Lagging *Coins, *LeafPartials or a PlanFrame.
+// *Coins, *LeafPartials or a PlanFrame.
 type Frame interface {
 	// code writes or reads the frame's fields, so that the two directions cannot disagree.
 	code(*coder)
@@ -85,8 +85,8 @@ const (
 	tagPadding             byte = 23
 	tagShortfall           byte = 24
 	tagMarked              byte = 25
-	tagSecond              byte = 26
-	tagLagging             byte = 27
+	tagRelease             byte = 26
+	tagSighted             byte = 27
 )
 
 func (*Partials) tag() byte            { return tagPartials }
@@ -98,12 +98,12 @@ func (*ConfirmationRequest) tag() byte { return tagConfirmationRequest }
 // blank returns an empty frame to decode into, or nil if the tag is unknown.
 func blank(tag byte) Frame {
 	switch tag {
-	case tagConsensus, tagSecond:
+	case tagConsensus, tagRelease:
 		return new(Consensus)
 	case tagMarked:
 		return &Consensus{Message: qbft.Message{Marked: true}}
-	case tagLagging:
-		return new(Lagging)
+	case tagSighted:
+		return &Consensus{Message: qbft.Message{Sightings: []qbft.Sighting{}}}
 	case tagPartials:
 		return new(Partials)
 	case tagReportRequest:
@@ -165,6 +165,7 @@ func (f *Consensus) code(c *coder) {
 	list(c, &f.Reports, maxMembers, codeReport)
 	c.blob(&f.Value)
 	list(c, &f.Delays, maxMembers, number)
+	f.codeSightings(c)
 }
 
 func codePartialSignature(c *coder, s *PartialSignature) {

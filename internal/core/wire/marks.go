@@ -4,32 +4,50 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // MarksVersion is the first version of the links whose operators know of marks.
 const MarksVersion = 11
 
-// Lagging says that the sender's beacon node has lacked a block at the end of the wait, which others had early.
-type Lagging struct{}
+// Sighted returns what the signature of a sighting covers. It names no committee, so that an operator signs once a slot.
+// The value has the slot.
+func Sighted(network duty.Network, kind duty.Kind, value qbft.Digest) []byte {
+	return slices.Concat([]byte("splitkey sighting 1"), network.GenesisValidatorsRoot[:], []byte{byte(kind)}, value[:])
+}
 
-func (*Lagging) tag() byte   { return tagLagging }
-func (*Lagging) code(*coder) {}
-
-// The tag alone says that a vote is marked, so that the mark can be taken off for an older peer.
 func (f *Consensus) tag() byte {
 	switch {
 	case f.Marked:
 		return tagMarked
-	case f.Type == qbft.Second:
-		return tagSecond
+	case f.Sightings != nil:
+		return tagSighted
+	case f.Type == qbft.Second || f.Type == qbft.Waive:
+		return tagRelease
 	}
 	return tagConsensus
 }
 
-// Unmarked returns an encoded marked vote without its mark, and nil for any other frame.
+// codeSightings codes the last field of a frame whose tag says that it has sightings.
+func (f *Consensus) codeSightings(c *coder) {
+	if f.Marked || f.Sightings != nil {
+		list(c, &f.Sightings, maxMembers, func(c *coder, s *qbft.Sighting) {
+			number(c, &s.Signer)
+			c.fixed(s.Signature[:])
+		})
+	}
+}
+
+// Unmarked returns an encoded frame without its mark and its sightings, and nil if it has neither.
 func Unmarked(frame []byte) []byte {
-	if len(frame) == 0 || frame[0] != tagMarked {
+	if len(frame) == 0 || frame[0] != tagMarked && frame[0] != tagSighted {
 		return nil
 	}
-	return slices.Concat([]byte{tagConsensus}, frame[1:])
+	decoded, sent, err := Decode(frame)
+	if err != nil {
+		return nil
+	}
+	plain := decoded.(*Consensus)
+	plain.Marked, plain.Sightings = false, nil
+	return Encode(sent, plain)
 }

@@ -12,10 +12,11 @@ import (
 )
 
 func TestAnOlderPeerGetsVotesWithoutTheirMarks(t *testing.T) {
-	vote := func(kind qbft.Type, marked bool) wire.Frame {
-		m := qbft.Message{Type: kind, Round: 1, Marked: marked, Digest: qbft.Digest{7}}
+	vote := func(kind qbft.Type, marked bool, sightings ...qbft.Sighting) wire.Frame {
+		m := qbft.Message{Type: kind, Round: 1, Marked: marked, Digest: qbft.Digest{7}, Sightings: sightings}
 		return &wire.Consensus{Instance: instance(duty.KindAttestation), Message: m}
 	}
+	own, other := qbft.Sighting{Signer: 1, Signature: [64]byte{8, 63: 9}}, qbft.Sighting{Signer: 3}
 	plain := wire.Encode(stamp, vote(qbft.Prepare, false))
 	if first := wire.FirstVersion(plain); first != 0 {
 		t.Errorf("a plain vote needs version %d", first)
@@ -24,9 +25,10 @@ func TestAnOlderPeerGetsVotesWithoutTheirMarks(t *testing.T) {
 		frame wire.Frame
 		older []byte
 	}{
-		"marked-vote": {vote(qbft.Prepare, true), plain},
+		"marked-vote": {vote(qbft.Prepare, true, own, other), plain},
 		"second":      {vote(qbft.Second, false), nil},
-		"lagging":     {&wire.Lagging{}, nil},
+		"sighted-vote": {vote(qbft.Prepare, false, own), plain},
+		"waiver": {vote(qbft.Waive, false), nil},
 	} {
 		encoded := stored.Same(t, name+".v11.bin", wire.Encode(stamp, c.frame))
 		if got := wire.Unmarked(encoded); wire.FirstVersion(encoded) != wire.MarksVersion || !bytes.Equal(got, c.older) {
@@ -36,4 +38,9 @@ func TestAnOlderPeerGetsVotesWithoutTheirMarks(t *testing.T) {
 			t.Errorf("%s: a newer peer then gets %+v, and the error %v", name, got, err)
 		}
 	}
+}
+
+func TestSampleSighting(t *testing.T) {
+	network := duty.Network{GenesisValidatorsRoot: duty.Root{1}}
+	stored.Same(t, "sighting.v11.bin", wire.Sighted(network, duty.KindAttestation, qbft.Digest{7}))
 }

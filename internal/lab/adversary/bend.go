@@ -50,6 +50,9 @@ func (a *adversary) takePart(p *plot) {
 			})
 		}
 	}
+	if !p.lies.has(invalidValue | wrongTarget) { // those lies give an honest value no help
+		a.splitMarks(p)
+	}
 }
 
 // castVotes answers a round's first proposal. With no leader, that is the first honest member's choice.

@@ -76,10 +76,13 @@ func (a *adversary) onProposal(p *plot, m qbft.Message, honest bool) {
 }
 
 // onVote works out what is being signed, since only a collector gets to see the partials.
-// Once f+1 honest members have committed to a value, no other can be decided.
+// Once f+1 honest members have committed to a value or marked it, that value is as good as decided.
 func (a *adversary) onVote(p *plot, m vote) {
 	same := func(o vote) bool {
 		return o.by == m.by && o.Type == m.Type && o.Round == m.Round && o.Digest == m.Digest
+	}
+	if m.Marked {
+		p.votes = slices.DeleteFunc(p.votes, same) // a mark takes the place of its vote
 	}
 	if slices.ContainsFunc(p.votes, same) || slices.ContainsFunc(m.Reports, func(r qbft.RoundChangeReport) bool { return !p.fits(r, m.Round) }) {
 		return
@@ -98,7 +101,7 @@ func (a *adversary) onVote(p *plot, m vote) {
 		}
 	}
 	for _, o := range p.proposals {
-		if p.backers(qbft.Commit, o.round, o.value) > p.voters.F() {
+		if max(p.backers(qbft.Commit, o.round, o.value), p.markers(o.value)) > p.voters.F() {
 			a.onDecision(p, o.message)
 		}
 	}

@@ -176,9 +176,6 @@ func (s *setup) writeOperator(dir string, id uint32, contents *sharedb.Contents)
 		config.Deadline = millis(s.Plan.DeadlineMS)
 		config.AttestationWait = config.Deadline / 2
 	}
-	if s.Plan.TwoSteps {
-		config.TwoSteps = "on"
-	}
 	if s.Plan.Graffiti != "" {
 		config.Graffiti = new(duty.Graffiti)
 		copy(config.Graffiti[:], s.Plan.Graffiti)

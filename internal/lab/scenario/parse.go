@@ -96,7 +96,6 @@ func (s *Scenario) read(node *yaml.Node) error {
 		"deadline_ms": &s.DeadlineMS, "ethereum_times": &s.EthereumTimes,
 		"block_ms": &s.BlockMS, "first_block_ms": &s.FirstBlockMS,
 		"import_spread_ms": &s.ImportSpreadMS, "empty_share": &s.EmptyShare,
-		"two_steps":      &s.TwoSteps,
 		"proposal_share": &s.ProposalShare, "block_kb": &s.BlockKB, "spare_ceremonies": &s.SpareDKGs, "network": &network, "events": &events,
 		"build_ms": &s.BuildMS, "own_blocks": &s.OwnBlocks, "dialects": &s.Dialects, "joiners": &s.Joiners,
 	}

@@ -40,7 +40,6 @@ type Scenario struct {
 	OwnBlocks      bool            `yaml:"own_blocks"`                 // where we owe a proposal, no other block comes
 	Dialects       []string        `yaml:"dialects,flow"`              // see Dialect
 	SpareDKGs      bool            `yaml:"spare_ceremonies,omitempty"` // Byzantine operators lie in duties only, and not in DKGs
-	TwoSteps       bool            `yaml:"two_steps,omitempty"`        // every operator has that setting on
 	Joiners        int             `yaml:"joiners,omitempty"`          // the last operators, which the pool has yet to admit
 	Network        Network         `yaml:"network"`
 	Extras         `yaml:",inline"`

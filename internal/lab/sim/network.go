@@ -54,6 +54,8 @@ func (m *machine) send(out engine.Send, frame wire.Frame) {
 	loss := w.Loss[0]
 	if vote, ok := frame.(*wire.Consensus); ok && m.consensusOff {
 		return
+	} else if ok && vote.Marked {
+		loss = w.Loss[qbft.Commit] // whose place a mark takes
 	} else if ok && vote.Type <= qbft.Decided {
 		loss = w.Loss[vote.Type]
 	}

@@ -56,7 +56,6 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 
 // simulation is one seed's run.
 type simulation struct {
-	twoSteps uint64 // a bit for each operator that has the setting two_steps on
 	*script
 	world     *chain.World
 	chain     *duty.Chain
@@ -83,10 +82,6 @@ type simulation struct {
 
 func (s *simulation) setUp(seed uint64) {
 	s.script = drawScript(seed)
-	if seed%10 == 8 && !s.weather.Timely { // marks can cost a duty that a timely seed must land
-		random := rand.New(scenario.Stream(seed, "two steps"))
-		s.twoSteps = pick(random, ^uint64(0), random.Uint64()|random.Uint64()>>1)
-	}
 	s.world, s.byzantine = chain.NewWorld(s.plan), s.plan.Faults.Doing(scenario.Lie, scenario.Twin).Byzantine(s.plan.SlotMS)
 	order := dealer.Order{Network: duty.Network{GenesisValidatorsRoot: duty.Root{1}}, Committees: s.plan.Committees}
 	order.Builder = s.plan.BuilderShare > 0

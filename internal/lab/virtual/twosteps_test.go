@@ -4,38 +4,36 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/lab/virtual"
-	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
-const hopsOf100ms = `
+// Two of the four members are on each continent, and a far hop takes 100 ms.
+const twoContinents = `
 validators: 32
 slots: 32
 proposal_share: 0
 spare_ceremonies: true
-network: {rtt_ms: [[200]]}
+network: {rtt_ms: [[2, 200], [200, 2]]}
 `
 
-func TestTwoStepsSaveAHopBesideADeadMember(t *testing.T) {
+func TestAnAttestationTakesTwoFarHopsBesideADeadMember(t *testing.T) {
 	t.Parallel()
-	const dead = hopsOf100ms + "events: [{at: 0, who: {ids: [4]}, do: kill}]"
-	off := virtual.Run(t, virtual.Options{Scenario: dead}, nil)
-	on := virtual.Run(t, virtual.Options{Scenario: "two_steps: true" + dead}, nil)
-	if on.Report.Landed != 32 || *off.Report.Latency.P50-*on.Report.Latency.P50 < 90 {
-		t.Errorf("with the setting on:\n%s\nand off:\n%s", on.Summary(), off.Summary())
+	const dead = twoContinents + "events: [{at: 0, who: {ids: [4]}, do: kill}]"
+	if result := virtual.Run(t, virtual.Options{Scenario: dead}, nil); result.Report.Landed != 32 || *result.Report.Latency.P99 > 250 {
+		t.Error(result.Summary())
 	}
 }
 
 // The liar splits its marks, withholds them, and denies them in its reports.
-func TestTwoStepsLandEveryDutyBesideALiarWhateverOneMembersSetting(t *testing.T) {
+// In the second run only one honest node gets any block in time.
+func TestMarksLandEveryDutyBesideALiar(t *testing.T) {
 	t.Parallel()
-	const lying = hopsOf100ms + `two_steps: true
-events:
+	const lying = twoContinents + `events:
   - {at: 0, for: 15.99, who: {ids: [4]}, do: lie, how: withhold}
-  - {at: 16, who: {ids: [4]}, do: lie, how: equivocate}`
-	for _, setting := range []string{"on", "off"} {
-		set := func(n *virtual.Network) { n.Operator(1).Configure(func(c *operator.Config) { c.TwoSteps = setting }) }
-		if result := virtual.Run(t, virtual.Options{Scenario: lying, Before: set}, nil); result.Report.Landed != 32 {
-			t.Error(setting, result.Summary())
+  - {at: 16, who: {ids: [4]}, do: lie, how: equivocate}
+`
+	for _, lag := range []string{"", "  - {at: 2, who: {ids: [2, 3]}, do: late_block, lag_ms: 8000}"} {
+		if result := virtual.Run(t, virtual.Options{Scenario: lying + lag}, nil); result.Report.Landed != 32 {
+			t.Error(lag, result.Summary())
 		}
 	}
 }

@@ -35,7 +35,6 @@ type Config struct {
 	AttestationWait time.Duration // zero: a third of the slot
 	Preferences     duty.Preferences
 	NoSigningTable  bool
-	TwoSteps        bool
 	// ChainTimeout is how long a beacon node may take to name its chain.
 	ChainTimeout time.Duration
 	// OnChain is called on the loop, once, just before the engine starts. It may change the chain's deadlines. An error stops the operator.

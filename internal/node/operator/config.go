@@ -48,12 +48,6 @@ type Config struct {
 	LogLevel        slog.Level    `yaml:"log_level,omitempty"`
 	LogFormat       string        `yaml:"log_format,omitempty"`
 
-	// TwoSteps, if "on", has attestations decided with no COMMIT. That saves a hop: some 70 ms of storm's stressed p99.
-	// It is off because it loses duties that land without it, if f+1 nodes begin to lag at once beside a faulty member.
-	// Turn it on where a committee is far apart, its nodes import blocks together, and the wait counts for more than
-	// a rare miss. journal/decisions/two-steps.md has the figures.
-	TwoSteps string `yaml:"two_steps,omitempty"`
-
 	duty.Preferences `yaml:",inline"`
 }
 
@@ -149,8 +143,6 @@ func (c Config) check() error {
 		return fmt.Errorf("status_hosts is %q; give whole host names, such as splitkey.example.org", c.StatusHosts)
 	case !slices.Contains([]string{"", "auto", "off"}, c.SigningTable):
 		return fmt.Errorf("signing_table is %q; make it auto or off", c.SigningTable)
-	case !slices.Contains([]string{"", "on", "off"}, c.TwoSteps):
-		return fmt.Errorf("two_steps is %q; make it on or off", c.TwoSteps)
 	case c.LogFormat != "" && c.LogFormat != "text" && c.LogFormat != "json":
 		return fmt.Errorf("log_format is %q; make it text or json", c.LogFormat)
 	}

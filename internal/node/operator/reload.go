@@ -107,7 +107,6 @@ func (o *operator) withoutRestart(wanted, inForce Config) Config {
 	next.PasswordFile = inForce.PasswordFile // it is read only at the start
 	next.MaxClockSkew = inForce.MaxClockSkew // our start was placed by it
 	next.SigningTable = inForce.SigningTable // the signer is made at the start
-	next.TwoSteps = inForce.TwoSteps         // so is the engine
 	next.PoolLogMiB = inForce.PoolLogMiB     // the log keeper is made at the start
 	next.Deadline = inForce.Deadline         // the chain and the links are timed by it
 	if wanted.Deadline != inForce.Deadline || o.Chain() == nil {
