@@ -5,9 +5,13 @@
 A member heeds no go-ahead while it thinks that its own copies will get through (`needsNoTrust`). Its speed counted every member's receipts.
 So liars that answer pieces unread made thin uplinks seem fast. Blocks were lost although the first f + 1 leaders were honest.
 
-**Mended:** the f furthest streams count only as far as the next one has got (`noteSpeed`).
+**Cause.** Both forecasts of `reachesBy` could be inflated. The speed counted the f furthest streams as far as the next one, which tripled it when that one had the whole uplink.
+And a liar's stream seemed to have room, so `timeForCopies` knew no limit, and the warm windows alone promised the copies in 360 ms. Mending either alone changed nothing.
 
-**Open:** seven members at 20 Mbit/s, with 21 blobs and two such liars, still lose some blocks that they landed before links were warmed. The cause is not traced.
-We suspect `timeForCopies`: one stream with room makes it return 0, and `reachesBy` then goes by the windows alone. [The attack](../evidence/speed-first-attack.md) has the figures.
+**Mended.** The speed is measured only from when f members hold the bulk. Once f + 1 streams are full, the windows alone are not believed.
+Of 16 draws each with 21 blobs, 7 members lost 3 at 20 Mbit/s and 1 at 50, and now lose none. `BenchmarkLargeBlocks` loses as many beside other liars as before.
+
+**Open.** 4 members at 10 Mbit/s lose 1 of 16, as before this change. The liar seems to hold each bulk, so nobody declares a shortfall, and it leads at the last call: what [M4](M4.md) leaves.
+A receipt that proved the piece was read would close that, and cost a hash of every piece. Liars that pace their false receipts can also still raise the speed; that was not run.
 
 The tests are in `internal/core/engine/blindreceipts_test.go`.

@@ -60,7 +60,12 @@ func TestTwoLiarsBlindReceiptsMakeNoThinUplinkSeemFast(t *testing.T) {
 }
 
 func TestBlindReceiptsDeposeNoHonestLeaderAtTheLastCall(t *testing.T) {
-	p := slowlyBuilt(t, 7, twentyOneBlobs)
+	slowlyBuilt(t, 7, twentyOneBlobs).expectBlockBesideBlindReceipts(0, 20)
+}
+
+// The liar seems to hold every bulk, so nobody declares a shortfall. Two turns run out, and it leads at the last call.
+func TestBlindReceiptsHideNoShortfall(t *testing.T) {
+	p := slowlyBuilt(t, 4, twentyOneBlobs)
 	known.Bug(t, "M200", `no block landed`)
-	p.expectBlockBesideBlindReceipts(0, 20)
+	p.expectBlockBesideBlindReceipts(14, 10)
 }

@@ -38,15 +38,20 @@ func (l *load) note(size int, waited time.Duration, carried int, trip time.Durat
 // full reports whether the stream's way has had no room to spare.
 func (l *load) full() bool { return l.queued > leastWindow && 3*l.queued >= l.delivered }
 
-// timeForCopies returns how long our uplink needs until so many members hold the bulk, or 0 unless it has shown its limit.
-// That takes f+1 full streams, since f members can feign a queue, and no stream that has room.
-func (b *bulkSender) timeForCopies(holders int) time.Duration {
-	var full int
-	var perSecond float64
+func (b *bulkSender) fullStreams() (full int) {
 	for _, s := range b.streams {
 		if s.load.full() {
 			full++
 		}
+	}
+	return full
+}
+
+// timeForCopies returns how long our uplink needs until so many members hold the bulk, or 0 unless it has shown its limit.
+// That takes f+1 full streams, since f members can feign a queue, and no stream that has room.
+func (b *bulkSender) timeForCopies(holders int) time.Duration {
+	var perSecond float64
+	for _, s := range b.streams {
 		switch {
 		case s.load.delivered < leastLoad:
 		case s.load.full():
@@ -55,7 +60,7 @@ func (b *bulkSender) timeForCopies(holders int) time.Duration {
 			return 0
 		}
 	}
-	if full <= b.committee.F() || perSecond == 0 {
+	if b.fullStreams() <= b.committee.F() || perSecond == 0 {
 		return 0
 	}
 	return time.Duration(float64(b.lacking(holders)) / perSecond * float64(time.Second))
