@@ -2,9 +2,33 @@
 
 **Problem.** A stressed attestation waits for three hops, and the COMMIT is about 100 ms of its p99. The default must keep agreement, land 99% of the possible duties in `late-halves.yaml`, and land no fewer than before anywhere else.
 
-**Decision.** Marks with a policy, behind the setting `two_steps`, **off by default**. So the default's wait has not moved, and its target is missed. [docs/two-steps.md](../../docs/two-steps.md) has the rules.
+**Decision.** Proven marks, always on. [docs/two-steps.md](../../docs/two-steps.md) has the rules. They replace marks with a policy, which were off by default; the second half of this file is about those.
 
-## Why it is off
+## Proven marks
+
+A member that marks before it has heard anybody can be stuck on a lone block. We had taken that for the price of any saved hop. But the hop that costs is the one that waits for 2f fellows, and a first hop that waits for the f nearest hides behind the others.
+In storm's tail it is over before the late node has the block. So a member marks once it has f + 1 signed sightings, and passes them on.
+
+A draw of 40,000 committees on storm's network, each with a dead member and a fifth of them of seven, gave these floors in ms. It leaves out an epoch's first slot.
+
+| Rule | f + 1 collectors: p50 / p99 | f + 2 collectors | Loses |
+|---|---|---|---|
+| Three steps | 263 / 614 | 262 / 613 | |
+| Marks at once | 191 / 513 | 180 / 512 | lone blocks beside a silent member; two blocks |
+| Proven marks | 219 / 537 | 219 / 519 | two blocks beside a faulty member; a late mark beside a liar |
+
+Not built:
+
+- **Directed marks**, sent only to fellows that have lately voted. Of the five tests below, three kill the member 10 ms before the slot, and in two the liars behave until then. So each would have been sent the mark.
+- **Unsigned sightings.** A liar could then draw one member into a mark that the others cannot believe.
+- **A vote without the fetch,** made of the node's head event and its last answer. It would save 10 ms, but a block that changes the target would get a wrong vote.
+- **Partials masked for each round,** which would combine only on a decision, and could so go with the COMMIT. A member would then sign two values of one duty.
+
+FIGURES
+
+# Marks with a policy
+
+## Why they were off
 
 The policy meets the bar in the scenarios below, though it breaks the promise for stressed duties in two of three runs of `late-halves.yaml`. And five of the engine's fault tests fail with it on, and pass with it off:
 

@@ -1272,3 +1272,20 @@ A model that wrote none of these changes has read them. It ran only the first.
 The opening and the logged validator each have one more required field. No release has written either, so their samples were written anew, with `first-lane.cbor` and `first-lane.state`. `first-lane.outcomes` is unchanged.
 `TestAnAcceptedKeysFormerMembersSignNothingAfterTheirHandover` lost its mark, and gained three checks.
 A second reader compared `43b5092e`, but for the samples: **stricter.** No check or wait has changed, and `TestWhenAPoolMayMigrate` and the model each have one more.
+
+
+## Proven marks
+
+These follow [two-steps](../decisions/two-steps.md) and [M200](../bugs/M200.md). They have had no second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestAVoteTowardsTheLeaderAloneDoesNotCostARound` | Runs twice. With the liar's sighting taken off, it wants what it wanted: the older head in round 2. With it, the slot's block in round 1 | A signed vote towards one member can be passed on |
+| `TestAHeadThatOnlyALiarNamesIsNeverSigned` | The liar takes its sightings off the votes that it forges. The checks are the same | They were of the true head, so it was caught before it could lead |
+| `TestALoneMarkedBlockThatNeverSpreadsCostsNoDuty` (marked), `TestALoneMarkedBlockLandsOnceItSpreads`, `TestALastingLagCostsNoDutyAfterItsFirstSlot` | Replaced by `TestALoneBlockBesideAMemberThatHasJustDiedCostsNoDuty`, with the same slots, members and lags, and `TestAMarkedBlockThatNoOtherHonestNodeEverHasLands`. The first no longer wants the lone block for the head | Nobody marks a lone block, so the older head lands, as it did by default |
+| `TestNobodyMarksWhereALoneBlockIsLikely`, `TestMarksReturnOnceTheNodesHaveKeptUp` | The first holds the new rule under a new name; the second is deleted | The policy on lagging nodes is gone |
+| `qbft`'s `marks_test.go` | Rewritten for marks with proofs. The random play adds two blocks, hearsay and waivers | |
+| `lab/virtual`'s two tests of `two_steps` | No setting to compare: the first bounds the p99 on two continents, and the second adds a run in which two honest nodes lag | |
+| The simulation | Every seed uses marks. A mark is lost as often as a COMMIT | |
+| The adversary | It sights its first votes, marks whatever the gang can prove, and waives falsely | A mark with no proof is now refused |
+| `TestBlindReceiptsDeposeNoHonestLeaderAtTheLastCall` | No longer marked. `TestBlindReceiptsHideNoShortfall` has the mark | It passes |

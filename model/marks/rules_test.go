@@ -49,7 +49,7 @@ type state struct {
 type world struct {
 	f, rounds int
 	oneBlock  bool // the slot's proposer has made one block
-	waives   bool // any member may waive at any time, so a decision on marks is a step of its own
+	waives    bool // any member may waive at any time, so a decision on marks is a step of its own
 	// mixed lets any member commit with no Second: it runs the earlier program, expects no marks, or has missed one.
 	// Only agreement is then promised.
 	mixed bool
@@ -58,9 +58,9 @@ type world struct {
 
 // controls weaken one rule each.
 type controls struct {
-	fewerMarks, noPromise, fewerAgainst, fewerSeen, fewerSightings, restartVotes      bool
-	marksAny, noSeconds, fewerSeconds, neverSeen, noProof, leaderIgnoresMarks bool
-	leaderTrustsSeconds, fewerWaivers, deciderWaives, waiverDecides                                                           bool
+	fewerMarks, noPromise, fewerAgainst, fewerSeen, fewerSightings, restartVotes bool
+	marksAny, noSeconds, fewerSeconds, neverSeen, noProof, leaderIgnoresMarks    bool
+	leaderTrustsSeconds, fewerWaivers, deciderWaives, waiverDecides              bool
 }
 
 func (w world) quorum() int              { return 2*w.f + 1 }

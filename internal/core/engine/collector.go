@@ -39,6 +39,8 @@ func inTurn(c *cluster.Committee, id wire.Instance, count int) []cluster.Operato
 type collector struct {
 	*instance
 	suspects func(cluster.OperatorID) bool // reports whether a member has lately sent a bad partial
+	concurs  func(cluster.OperatorID) bool // reports whether a member is likely to give its partial
+	spare    bool                          // we only stand in for a collector that seems faulty
 	waiting  []*partialSet                 // the sets that have a threshold of partials, and wait for the rest
 }
 
@@ -162,10 +164,10 @@ func (c *collector) worthWaiting(set *partialSet, trusted int) time.Duration {
 	return 0
 }
 
-// expectsAll reports whether every member is likely to give a partial. A member that has not voted may be dead.
+// expectsAll reports whether every member is likely to give a partial.
 func (c *collector) expectsAll() bool {
-	everyoneVoted := c.heard.size() == len(c.committee.Members)-1
-	return everyoneVoted || c.id.Kind == duty.KindSelection || c.id.Kind == duty.KindSyncSelection
+	everyoneVoted := !slices.ContainsFunc(c.committee.Members, func(id cluster.OperatorID) bool { return !c.concurs(id) })
+	return everyoneVoted && !c.spare || c.id.Kind == duty.KindSelection || c.id.Kind == duty.KindSyncSelection
 }
 
 // backlog returns how long our own partial took, or has taken so far.
@@ -184,9 +186,14 @@ func (c *collector) lacksOnlyOurs(set *partialSet) bool {
 
 // turnsSlow returns when a duty counts as slow, for another reason than our backlog. It then waits no longer.
 // Few duties are slow, so a pairing for each costs little, and those duties can least afford to wait.
+// A far committee's vote is slow once three hops are over, since a node must then have been late.
 func (c *collector) turnsSlow(set *partialSet) time.Time {
-	const slowFrom = 8
-	return c.began.Add(slowFrom * max(c.chain.Span(duty.Grace), c.backlog(set)))
+	const slowFrom, farSlowFrom = 8, 3
+	grace := c.chain.Span(duty.Grace)
+	if c.id.Kind.WaitsForHead() && c.isFar() {
+		return c.born().Add(max(farSlowFrom*grace, 3*c.span()/2, slowFrom*c.backlog(set)))
+	}
+	return c.began.Add(slowFrom * max(grace, c.backlog(set)))
 }
 
 // stopWaiting combines the partial sets that have waited long enough.

@@ -14,6 +14,7 @@ const (
 	// mostGathered is the most tasks for which that pays. A busier operator's queues make batches by themselves.
 	mostGathered = 64
 	// youngGraces is for how many graces after its beginning a task is young. Only a young task waits for others.
+	// A far committee's task gathers for less of that time, or not at all: its hops take long enough.
 	youngGraces = 4
 )
 
@@ -30,7 +31,7 @@ func (e *Engine) gather(g *gathering, t *task, action Action) {
 		return
 	}
 	grace := e.Chain.Span(duty.Grace)
-	wait := min(grace, t.timeLeft()/8, youngGraces*grace-e.now.Wall.Sub(t.began))
+	wait := min(grace, t.timeLeft()/8, youngGraces*grace-3*t.span()-e.now.Wall.Sub(t.began))
 	until := e.now.Wall.Add(wait)
 	if len(g.actions) == 0 || until.Before(g.until) {
 		g.until = until

@@ -175,6 +175,30 @@ func TestMarksSaveAFarHop(t *testing.T) {
 	n.expectLandedWithin(2 * farHop)
 }
 
+// The miser votes and marks, and gives no partial. The other nodes are late, so the vote is old when the partials come.
+func TestAFarVoteThatLateNodesHaveSlowedWaitsForNoLastPartial(t *testing.T) {
+	t.Parallel()
+	const s, hop = firstSlot + 2, 4 * step
+	n := newChainNetwork(t, 4)
+	n.runTo(s, -step)
+	miser := n.leader(s, 4) // no collector
+	for id, m := range n.members {
+		m.lag = hop
+		if id != miser {
+			m.blockLag = lateBy / 2
+		}
+	}
+	n.tamper = func(from, _ cluster.OperatorID, f wire.Frame) wire.Frame {
+		if _, isPartials := f.(*wire.Partials); isPartials && from == miser {
+			return nil
+		}
+		return f
+	}
+	if n.runTo(s+5, -step); n.landed[s+4] != lateBy/2+2*hop {
+		t.Errorf("it landed after %v", n.landed[s+4])
+	}
+}
+
 // twoBlocks runs a slot whose proposer has shown one block to the odd members' nodes, and another to the even ones'.
 func twoBlocks(t *testing.T, size int, dead ...cluster.OperatorID) {
 	const s = firstSlot + 2

@@ -19,15 +19,15 @@ const suspectSlots = 64
 // done reports whether we have done our part for a validator.
 func (t *task) done(v duty.ValidatorIndex) bool {
 	set := t.partialSets[v]
-	return set != nil && (set.isComplete() || set.released && t.collector == nil)
+	return set != nil && (set.isComplete() || set.released && !t.owesSignatures())
 }
 
-// recipients returns who gets our partials: the collectors and, if we are a collector, the next member too.
+// recipients returns who gets our partials: the collectors and, if we are one or have called the spare, the next member too.
 // That makes f+1 other members, so a healthy member sees every partial that we release.
 // Two conflicting partials therefore never go unseen.
 func (t *task) recipients() []cluster.OperatorID {
 	to := Collectors(t.committee, t.id)
-	if t.collector != nil && len(to) < len(t.committee.Members) {
+	if (t.collector != nil || t.spareCalled) && len(to) < len(t.committee.Members) {
 		return inTurn(t.committee, t.id, len(to)+1)
 	}
 	return to

@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // This file measures round trips, with no frame of its own.
@@ -18,6 +20,8 @@ import (
 // tripMeter measures the round trip to one peer.
 type tripMeter struct {
 	inward wire.Delay // of the peer's latest frame to us
+	// nearest is twice the shortest time that a frame of the peer has lately seemed to take, or zero if none has come.
+	nearest time.Duration
 
 	// The latest three round trips, the newest last. Their median ignores one frame that was held up.
 	trips    [3]time.Duration
@@ -28,6 +32,8 @@ type tripMeter struct {
 func (m *tripMeter) note(frame wire.Frame, sent, now time.Time) {
 	if _, isPiece := frame.(*wire.Piece); !isPiece { // a piece's time on the link is mostly that of its bytes
 		m.inward = wire.DelayOf(sent, now)
+		seeming := 2 * min(max(now.Sub(sent), time.Millisecond), time.Minute)
+		m.nearest = min(seeming, cmp.Or(m.nearest*9/8, seeming))
 	}
 }
 
@@ -102,3 +108,24 @@ func (in *instance) quorumTrip() time.Duration {
 	slices.Sort(trips)
 	return trips[quorum-1]
 }
+
+// distance returns about the round trip with no queue. Until one is measured, it takes the peer's clock to be right.
+func (m *tripMeter) distance() time.Duration {
+	if !m.measured {
+		return m.nearest
+	}
+	return slices.Min(m.trips[:])
+}
+
+// span returns the distance of the farthest member. A liar can raise it, so it only decides whether to spend work for time.
+func (in *instance) span() (trip time.Duration) {
+	for _, m := range in.meters {
+		if m != nil {
+			trip = max(trip, m.distance())
+		}
+	}
+	return trip
+}
+
+// isFar reports whether the committee's hops count for more than the work that a wait would save.
+func (in *instance) isFar() bool { return in.span() >= in.chain.Span(duty.Grace) }

@@ -31,7 +31,8 @@ type task struct {
 	partialSets map[duty.ValidatorIndex]*partialSet
 	early       []slashing.SignRequest // to be made again once our clock is back in the slot
 	unplanned   []slashing.SignRequest // to be made again once a plan allows them
-	collector   *collector             // nil unless we are one of the instance's collectors
+	collector   *collector             // nil unless we are one of the instance's collectors, or its spare
+	spareCalled bool
 }
 
 // instance is what a task shares with its agreement and its collector.
@@ -43,6 +44,7 @@ type instance struct {
 	began     time.Time // when we joined consensus; until then, when the task was made
 	meters    tripMeters
 	heard     placeSet  // the other members that have sent something for this task, and so are alive
+	stirred   time.Time // when the first of those was heard, or zero
 	lastHeard time.Time // when the last of those was first heard, or when the task was made
 	trace     *TaskTrace
 }
@@ -65,7 +67,7 @@ func (e *Engine) newTask(id wire.Instance) *task {
 	t.lastHeard = e.now.Wall
 	t.meters = e.tripMetersOf(committee)
 	if slices.Contains(Collectors(committee, id), e.Self) {
-		t.collector = &collector{instance: &t.instance, suspects: e.suspects}
+		t.collector = &collector{instance: &t.instance, suspects: e.suspects, concurs: t.concurs}
 	}
 	if id.Kind.HasBulk() {
 		t.bulk = newBulkStore(&t.instance)
@@ -77,11 +79,22 @@ func (e *Engine) newTask(id wire.Instance) *task {
 // hear notes a member's sign of life.
 func (in *instance) hear(from cluster.OperatorID) {
 	place := in.committee.Position(from)
+	if in.heard == 0 {
+		in.stirred = in.now.Wall
+	}
 	if !in.heard.has(place) {
 		in.heard = in.heard.with(place)
 		in.lastHeard = in.now.Wall
 	}
 	in.mark(&in.memberTrace(from).Heard)
+}
+
+// born returns when the first member began the task, as far as we know. Our own node may have been late.
+func (in *instance) born() time.Time {
+	if in.heard == 0 {
+		return in.began
+	}
+	return earlier(in.began, in.stirred)
 }
 
 func (in *instance) timeLeft() time.Duration { return in.pace.due.Sub(in.now.Wall) }
@@ -103,6 +116,9 @@ func (e *Engine) advance(t *task) {
 	e.sendBulk(t)
 	if t.message == nil {
 		return
+	}
+	if len(t.partialSets) == 0 {
+		e.callSpare(t)
 	}
 	t.mark(&t.trace.Decided)
 	if t.agreement != nil {

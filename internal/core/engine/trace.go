@@ -186,7 +186,7 @@ func (e *Engine) failure(t *task, d duty.Duty) *Failure {
 		return f
 	}
 	f.Refusal = set.err
-	if t.collector != nil {
+	if t.owesSignatures() {
 		f.Lacking = t.scheme.lacking(set)
 	}
 	return f

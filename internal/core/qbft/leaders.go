@@ -1,5 +1,7 @@
 package qbft
 
+import "bytes"
+
 // This file has what a first round with no leader shows about the later rounds' leaders.
 // None of it bears on safety: a member may enter any later round at any time.
 
@@ -49,3 +51,13 @@ func (i *Instance) quorumHasVoted() bool {
 }
 
 func (i *Instance) firstVoters() memberSet { return i.log(1).prepares.voters &^ i.cheats }
+
+// Concurs reports whether a member has cast its first vote for our decision, and has not cheated.
+func (i *Instance) Concurs(m Member) bool {
+	for _, c := range i.log(1).prepares.counts {
+		if c.voters.has(m) {
+			return !i.cheats.has(m) && i.decision != nil && bytes.Equal(i.values[c.digest].bytes, i.decision)
+		}
+	}
+	return false
+}

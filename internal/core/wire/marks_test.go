@@ -25,10 +25,10 @@ func TestAnOlderPeerGetsVotesWithoutTheirMarks(t *testing.T) {
 		frame wire.Frame
 		older []byte
 	}{
-		"marked-vote": {vote(qbft.Prepare, true, own, other), plain},
-		"second":      {vote(qbft.Second, false), nil},
+		"marked-vote":  {vote(qbft.Prepare, true, own, other), plain},
+		"second":       {vote(qbft.Second, false), nil},
 		"sighted-vote": {vote(qbft.Prepare, false, own), plain},
-		"waiver": {vote(qbft.Waive, false), nil},
+		"waiver":       {vote(qbft.Waive, false), nil},
 	} {
 		encoded := stored.Same(t, name+".v11.bin", wire.Encode(stamp, c.frame))
 		if got := wire.Unmarked(encoded); wire.FirstVersion(encoded) != wire.MarksVersion || !bytes.Equal(got, c.older) {
