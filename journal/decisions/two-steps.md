@@ -24,7 +24,20 @@ Not built:
 - **A vote without the fetch,** made of the node's head event and its last answer. It would save 10 ms, but a block that changes the target would get a wrong vote.
 - **Partials masked for each round,** which would combine only on a decision, and could so go with the COMMIT. A member would then sign two values of one duty.
 
-FIGURES
+### Measured
+
+Whole operators in virtual time, on seeds 8101, 8102 and 8103, at the sizes given further down. Times are the stressed p50 / p99 in ms. Each run of storm has only some 300 stressed duties, so its p99 is its third slowest.
+
+| | Three steps | Proven marks | And the waits of far committees |
+|---|---|---|---|
+| storm | 273 / 588, 283 / 582, 285 / 613 | 234 / 550, 248 / 512, 256 / 534 | 185 / 534, not run, 215 / 528 |
+| late-halves, missed of 672 | 0, 0, 0 | 0, 0, 0 | |
+| far, missed of 544 | 0, 0, 0 | 0, 0, 0 | |
+| far, right heads | 286, 265, 263 | 293, 284, 267 | |
+| mainnet, missed of 832; right heads | 0, 2, 0; 758, 723, 738 | the same | |
+
+The last column has three changes together: a far committee gathers no votes, its collectors stop waiting for a last partial at 300 ms, and it calls a spare collector.
+Storm's seed 8101 misses duties of a member that recovers beside a liar, and their number is not repeatable: 11 and 33 with three steps, and 9, 18 and 28 with marks. The other seeds missed none.
 
 # Marks with a policy
 
