@@ -1,4 +1,5 @@
-// Package monotonic reads the clock that no time service sets or slews. Go's own monotonic clock can be made to run a twelfth fast.
+//go:build !linux
+
 package monotonic
 
 /*
@@ -15,5 +16,5 @@ import "C"
 
 import "time"
 
-// Now returns the time since some fixed moment. The C library reads it with no system call, which Go's cannot.
+// Now returns the time since some fixed moment.
 func Now() time.Duration { return time.Duration(C.raw_ns()) }
