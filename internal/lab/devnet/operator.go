@@ -87,6 +87,7 @@ func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) e
 		return err
 	}
 	sysmon.Slow()
+	b.Timetable.RealTime = true
 	stopped := ctx
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -13,12 +14,11 @@ const frameOverhead = 64
 // line is one direction of a long link: frames leave it in order, each no sooner than it is due.
 // Like a TCP window it holds many frames at once, but only so many bytes.
 type line struct {
+	*bundle // its mutex guards waiting and bytes
 	window  int
 	deliver func(frame []byte, due time.Time)
-	closed  <-chan struct{}
 	room    chan struct{} // nudged whenever a frame has left
 
-	mu      sync.Mutex
 	waiting []delayed // the first stays until it has been delivered
 	bytes   int
 }
@@ -28,8 +28,29 @@ type delayed struct {
 	due   time.Time
 }
 
-func newLine(window int, closed <-chan struct{}, deliver func([]byte, time.Time)) *line {
-	return &line{window: window, deliver: deliver, closed: closed, room: make(chan struct{}, 1)}
+// bundle is the lines of one direction. They share a goroutine and an alarm, and those that have frames due take turns.
+type bundle struct {
+	alarm  alarm
+	closed <-chan struct{}
+
+	mu      sync.Mutex
+	turns   []turn    // of the lines that have frames, the next one last
+	wakesAt time.Time // zero while the goroutine is awake
+}
+
+type turn struct {
+	at   time.Time
+	line *line
+}
+
+func newBundle(closed <-chan struct{}, alarm alarm) *bundle {
+	b := &bundle{alarm: alarm, closed: closed}
+	go b.run()
+	return b
+}
+
+func (b *bundle) newLine(window int, deliver func([]byte, time.Time)) *line {
+	return &line{bundle: b, window: window, deliver: deliver, room: make(chan struct{}, 1)}
 }
 
 // offer takes a frame, unless the line is full.
@@ -46,7 +67,7 @@ func (l *line) offer(frame []byte, delay time.Duration) bool {
 	}
 	l.waiting = append(l.waiting, delayed{frame, due})
 	if len(l.waiting) == 1 {
-		go l.drain(l.waiting[0]) // most of an operator's links are idle, and cost no goroutine
+		l.addTurn(turn{due, l})
 	}
 	return true
 }
@@ -68,28 +89,66 @@ func (l *line) idle() bool {
 	return len(l.waiting) == 0
 }
 
-func (l *line) drain(next delayed) {
-	for more := true; more; next, more = l.advance() {
-		time.Sleep(time.Until(next.due))
-		select {
-		case <-l.closed:
-			return
-		default:
-			l.deliver(next.frame, next.due)
-		}
-	}
-}
-
-// advance forgets the frame just delivered, and returns the one after it.
-func (l *line) advance() (next delayed, more bool) {
+// advance forgets the frame just delivered. The next one goes behind all that are due on other lines.
+func (l *line) advance() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.bytes -= len(l.waiting[0].frame) + frameOverhead
 	l.waiting[0] = delayed{}
-	l.waiting = l.waiting[1:]
 	wait.Signal(l.room)
-	if len(l.waiting) == 0 {
-		return delayed{}, false
+	if len(l.waiting) == 1 {
+		l.waiting = l.waiting[:0]
+		return
 	}
-	return l.waiting[0], true
+	l.waiting = l.waiting[1:]
+	next := turn{l.waiting[0].due, l}
+	if now := time.Now(); next.at.Before(now) {
+		next.at = now
+	}
+	l.addTurn(next)
+}
+
+// addTurn needs b.mu held.
+func (b *bundle) addTurn(t turn) {
+	place, _ := slices.BinarySearchFunc(b.turns, t, func(other, t turn) int { return t.at.Compare(other.at) })
+	b.turns = slices.Insert(b.turns, place, t)
+	if t.at.Before(b.wakesAt) {
+		b.wakesAt = t.at
+		b.alarm.set(t.at)
+	}
+}
+
+func (b *bundle) run() {
+	for {
+		select {
+		case <-b.closed:
+			return
+		default:
+		}
+		if l, first := b.takeTurn(); l != nil {
+			l.deliver(first.frame, first.due)
+			l.advance()
+		} else {
+			b.alarm.await()
+		}
+	}
+}
+
+// takeTurn returns a line whose first frame is due. If there is none, it sets the alarm.
+func (b *bundle) takeTurn() (_ *line, first delayed) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	if len(b.turns) == 0 {
+		b.wakesAt = now.Add(never)
+		return nil, first
+	}
+	next := b.turns[len(b.turns)-1]
+	if next.at.After(now) {
+		b.wakesAt = next.at
+		b.alarm.set(next.at)
+		return nil, first
+	}
+	b.turns, b.wakesAt = b.turns[:len(b.turns)-1], time.Time{}
+	return next.line, next.line.waiting[0]
 }

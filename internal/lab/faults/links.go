@@ -26,9 +26,16 @@ type Opener func(p2p.Config, p2p.Handler) (p2p.Links, error)
 func (t *Timetable) Links(open Opener) Opener {
 	return func(cfg p2p.Config, handler p2p.Handler) (p2p.Links, error) {
 		l := &links{Handler: handler, timetable: t, closed: make(chan struct{}), distant: t.Network.MaxRTTMS() > 0, slow: t.has(scenario.Slow)}
+		newAlarm := newTimerAlarm
+		if t.RealTime {
+			newAlarm = newSystemAlarm
+		}
+		l.routes = map[p2p.ID]route{}
+		l.in, l.out = newBundle(l.closed, newAlarm(l.closed)), newBundle(l.closed, newAlarm(l.closed))
 		// The handler may be called before open returns, but cannot send before we do.
 		var err error
 		if l.Links, err = open(cfg, l); err != nil {
+			close(l.closed)
 			return nil, err
 		}
 		return l, nil
@@ -41,23 +48,27 @@ type links struct {
 	p2p.Handler
 	timetable     *Timetable
 	distant, slow bool
-	lines         sync.Map // of *route, by p2p.ID: peers come and go
+	in, out       *bundle
 	closed        chan struct{}
 	closeOnce     sync.Once
+
+	mu     sync.Mutex
+	routes map[p2p.ID]route
 }
 
 // route is both directions between us and one peer.
 type route struct{ in, out *line }
 
-func (l *links) route(peer p2p.ID) *route {
-	r, known := l.lines.Load(peer)
+func (l *links) route(peer p2p.ID) route {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r, known := l.routes[peer]
 	if !known {
-		r, _ = l.lines.LoadOrStore(peer, &route{
-			in:  newLine(receiveWindow, l.closed, func(frame []byte, due time.Time) { l.arrive(peer, frame, due) }),
-			out: newLine(sendWindow, l.closed, func(frame []byte, _ time.Time) { l.leave(peer, frame) }),
-		})
+		r.in = l.in.newLine(receiveWindow, func(frame []byte, due time.Time) { l.arrive(peer, frame, due) })
+		r.out = l.out.newLine(sendWindow, func(frame []byte, _ time.Time) { l.leave(peer, frame) })
+		l.routes[peer] = r
 	}
-	return r.(*route)
+	return r
 }
 
 func (l *links) Frame(from p2p.ID, frame []byte) {

@@ -126,7 +126,7 @@ func TestLineHoldsManyFramesButNoMoreThanItsWindow(t *testing.T) {
 
 func TestFullLineMovesOnAsItDrains(t *testing.T) {
 	out := make(chan []byte, 100)
-	l := newLine(1, nil, func(frame []byte, _ time.Time) { out <- frame })
+	l := newBundle(t.Context().Done(), newSystemAlarm(t.Context().Done())).newLine(1, func(frame []byte, _ time.Time) { out <- frame })
 	for i := range cap(out) {
 		l.push([]byte{byte(i)}, 0)
 	}

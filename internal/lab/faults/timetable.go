@@ -15,6 +15,7 @@ type Timetable struct {
 	Faults   scenario.Faults // its own
 	Network  scenario.Network
 	SlotMS   int64
+	RealTime bool // the process runs by the system's clock, and not in virtual time
 
 	zero atomic.Pointer[time.Time]
 }

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package faults
+
+func newSystemAlarm(closed <-chan struct{}) alarm { return newTimerAlarm(closed) }
