@@ -12,10 +12,13 @@ import (
 // keepPeersTold keeps the peers told of whether they can count on us, and asks those that we have missed.
 // While all is well it looks once in each slot, and soon after any sign of a change.
 func (o *operator) keepPeersTold(ctx context.Context) {
+	var absences map[cluster.OperatorID]int
 	for pause := o.config.pace(); wait.Sleep(ctx, pause); {
 		fitness := o.observeFitness().Fitness()
 		o.profiles.SetFitness(fitness)
-		asking := o.askMissedPeers()
+		before := absences
+		absences = o.driver.Outcomes().Absentees()
+		asking := o.askMissedPeers(before, absences)
 		switch troubled := asking || !fitness.Sound; {
 		case troubled && pause == 0:
 			// Whole paces from a deadline would have every operator look, and ask, just as each slot begins.
@@ -35,10 +38,18 @@ func (o *operator) keepPeersTold(ctx context.Context) {
 func (o *operator) doubtFitness() { wait.Signal(o.fitnessInDoubt) }
 
 // askMissedPeers asks each peer that has a link, and was absent in its last attestation with us, whether it hears us.
-// If its frames go nowhere, that is how it finds out. The result says whether anybody may have to be asked again.
-func (o *operator) askMissedPeers() (asking bool) {
+// If its frames go nowhere, that is how it finds out. One that answers is asked again only after a further absence.
+// The result says whether anybody may have to be asked again.
+func (o *operator) askMissedPeers(before, absences map[cluster.OperatorID]int) (asking bool) {
 	isLinked := func(peer cluster.OperatorID) bool { return o.links.VersionOf(p2p.ID(peer)) > 0 }
-	missed := slices.DeleteFunc(o.driver.Outcomes().Absentees(), func(peer cluster.OperatorID) bool { return !isLinked(peer) })
+	var missed []cluster.OperatorID
+	for peer, count := range absences {
+		if !isLinked(peer) {
+			delete(absences, peer) // so that it is asked once it has a link
+		} else if count != before[peer] || o.profiles.Awaits(peer) {
+			missed = append(missed, peer)
+		}
+	}
 	o.profiles.Ask(missed)
 	o.profiles.Recheck(isLinked)
 	return len(missed) > 0 || slices.ContainsFunc(o.profiles.UnheardBy(), isLinked)

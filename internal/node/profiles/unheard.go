@@ -33,6 +33,13 @@ func (e *Exchange) Ask(missed []cluster.OperatorID) {
 	}
 }
 
+// Awaits reports whether a peer has yet to answer an Ask.
+func (e *Exchange) Awaits(peer cluster.OperatorID) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.asked[peer] > 0
+}
+
 // Recheck asks the linked peers that say that they do not hear us. That may be old news, since frames can overtake each other.
 func (e *Exchange) Recheck(isLinked func(cluster.OperatorID) bool) {
 	for _, peer := range e.UnheardBy() {

@@ -78,11 +78,10 @@ func (y *Syncer) send(to cluster.OperatorID, msg message) {
 // handlePeerEvents returns how long it took to save the certificates that came.
 func (y *Syncer) handlePeerEvents(events []peerEvent) (saving time.Duration) {
 	c := y.ShareDB.Contents()
-	linked := map[cluster.OperatorID]bool{}
 	var news []*manifest.Certificate
 	for _, event := range events {
 		if event.frame == nil {
-			linked[event.from] = true
+			y.linked[event.from] = true
 			continue
 		}
 		msg, err := MessageFormat.Decode(event.frame[1:])
@@ -103,9 +102,6 @@ func (y *Syncer) handlePeerEvents(events []peerEvent) (saving time.Duration) {
 			}
 		}
 	}
-	if len(linked) > 0 {
-		y.sendGenerationCounts(c, y.validatorsToSync(c, true), linked)
-	}
 	if len(news) > 0 {
 		began := time.Now()
 		if err := y.Learn(news, nil); err != nil {
@@ -117,6 +113,14 @@ func (y *Syncer) handlePeerEvents(events []peerEvent) (saving time.Duration) {
 		y.Log.Error("the end of a doppelganger check is not saved", "error", err)
 	}
 	return saving
+}
+
+// greetLinked sends our generation counts over the new links. It returns how long to rest before the next greeting.
+func (y *Syncer) greetLinked() (rest time.Duration) {
+	began, c := time.Now(), y.ShareDB.Contents()
+	y.sendGenerationCounts(c, y.validatorsToSync(c, true), y.linked)
+	clear(y.linked)
+	return min(greetersRest*time.Since(began), longestRest)
 }
 
 // verifiedNews returns those of a frame's certificates that are new to us and correctly signed.

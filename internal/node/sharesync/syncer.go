@@ -23,6 +23,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/badframes"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/node/doppelganger"
 	"github.com/splitkey/splitkey/internal/node/keyenv"
@@ -44,6 +45,7 @@ type Syncer struct {
 	followed map[manifest.Digest]followed
 	behind   []tbls.PublicKey // validators of which a final log has a later generation than we do
 	rumours  rumours
+	linked   map[cluster.OperatorID]bool // the peers whose new links are not greeted yet
 	verdicts doppelganger.Verdicts
 }
 
@@ -56,6 +58,7 @@ func New(env keyenv.Env) *Syncer {
 		proofs:   proofBook{noted: make(chan struct{}, 1)},
 		inbox:    newInbox(),
 		rumours:  rumours{},
+		linked:   map[cluster.OperatorID]bool{},
 		verdicts: doppelganger.Verdicts{ShareDB: env.ShareDB, MayPass: doppelganger.ByLogs(env)},
 	}
 }
@@ -67,6 +70,7 @@ func (y *Syncer) LogsChanged() { wait.Signal(y.stale) }
 // So after each look we rest, for so many times as long as it took.
 const (
 	followersRest = 9
+	greetersRest  = 49 // to greet new links takes such a look too, and a start makes thousands
 	longestRest   = 2 * time.Second
 )
 
@@ -81,6 +85,7 @@ func (y *Syncer) Run(ctx context.Context) {
 	var restEnds time.Time
 	var rested <-chan time.Time       // nil unless a change of the logs waits for that
 	var awaitPresent <-chan time.Time // of many policies, we can choose only once we know the epoch
+	var greeted <-chan time.Time      // nil unless we rest after a greeting
 	follow := func() {
 		began := time.Now()
 		if err := y.followLogs(); err != nil {
@@ -92,11 +97,16 @@ func (y *Syncer) Run(ctx context.Context) {
 		}
 	}
 	for follow(); ; {
+		if len(y.linked) > 0 && greeted == nil {
+			greeted = time.After(y.greetLinked())
+		}
 		stale := y.stale
 		if rested != nil {
 			stale = nil
 		}
 		select {
+		case <-greeted:
+			greeted = nil
 		case <-rested:
 			rested = nil
 			follow()

@@ -152,16 +152,18 @@ func (t *Tracker) Peers(pool *[32]byte) map[cluster.OperatorID]PeerConduct {
 	return t.peers.conducts(pool)
 }
 
-// Absentees returns the peers whose conduct in Peers(nil) is Absent. It is cheap while there are none.
-func (t *Tracker) Absentees() (peers []cluster.OperatorID) {
+// Absentees returns the peers whose conduct in Peers(nil) is Absent, with their counts of absences.
+// It is cheap while there are none.
+func (t *Tracker) Absentees() map[cluster.OperatorID]int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.peers.anyAbsent {
 		return nil
 	}
+	peers := map[cluster.OperatorID]int{}
 	for peer, seen := range t.peers.conducts(nil) {
 		if seen.Conduct == Absent {
-			peers = append(peers, peer)
+			peers[peer] = seen.Absent
 		}
 	}
 	t.peers.anyAbsent = len(peers) > 0
