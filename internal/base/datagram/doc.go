@@ -12,6 +12,8 @@
 //     The flow is then down, and sends probes ever more rarely until one is answered.
 //  4. Frames may overtake each other. The receiver drops a frame that it has had, also if it comes as a repair.
 //     Only a repair that 64 later frames have overtaken can arrive twice.
+//  5. An acknowledgement waits a moment for a frame that goes the same way. While no loss is remembered,
+//     a frame that has time lets it wait until the duty is over. The last release ignores that leave.
 //
 // The guards:
 //

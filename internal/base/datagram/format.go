@@ -26,9 +26,10 @@ const (
 )
 
 const (
-	flagProbe byte = 1 << iota // "answer at once"
-	flagEcho                   // "I have lately heard you, and header.echo is set"
-	flagLoss                   // "a datagram of yours was lost"
+	flagProbe   byte = 1 << iota // "answer at once"
+	flagEcho                     // "I have lately heard you, and header.echo is set"
+	flagLoss                     // "a datagram of yours was lost"
+	flagPatient                  // "the acknowledgement of these frames may wait long"
 )
 
 type header struct {

@@ -147,7 +147,7 @@ func TestMutePeersDoNotUseUpTheDials(t *testing.T) {
 	a, mute := newNode(t, 1), newNode(t, 0)
 	a.cfg.Timeout = time.Hour // no dial to the mute ones ends
 	var peers []Peer
-	for id := range ID(2 * concurrentDials) {
+	for id := range ID(4 * mostBatch) {
 		peers = append(peers, listed(100+id, mute.address()))
 	}
 	for id := range ID(10) {

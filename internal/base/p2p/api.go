@@ -56,6 +56,9 @@ type Config struct {
 	Log      *slog.Logger    // nil discards
 	// Overdue is asked each time that a frame is about to leave, and has it dropped. It must not block. Nil drops none.
 	Overdue func(frame []byte) bool
+	// HasTime reports whether a frame could bear it if its loss were repaired half a second later than usual.
+	// That saves acknowledgements. It must not block. With nil, no frame could.
+	HasTime func(frame []byte) bool
 	// OnChange is called whenever Peers, Linked or Unlinked of the Stats may have changed. It may be nil.
 	// It must not block, or call the links.
 	OnChange func()
@@ -81,6 +84,10 @@ type Links interface {
 	// VersionOf returns the version of a peer's build, or 0 while the peer has no link.
 	// A frame that a version brought in may be sent only to a peer that has that version, or a later one.
 	VersionOf(peer ID) int
+	// WaitingDials counts the dials that are due, and wait for our processor.
+	WaitingDials() int
+	// Need says that a peer's link is needed at a time. Of the waiting dials, those that are needed soonest go first.
+	Need(peer ID, at time.Time)
 	Stats() Stats
 	Close() error
 }

@@ -3,6 +3,7 @@ package p2p
 import (
 	"net"
 	"net/netip"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/datagram"
 	"github.com/splitkey/splitkey/internal/base/sockets"
@@ -56,6 +57,7 @@ func (l *link) startFlow() {
 		Remote: remote,
 
 		Overdue: l.peer.network.dropsOverdue,
+		HasTime: l.peer.network.hasTime,
 	}
 	l.peer.mu.Lock()
 	defer l.peer.mu.Unlock()
@@ -76,6 +78,9 @@ func (l *link) Deliver(frame []byte) {
 func (l *link) RepairsWait() {
 	l.peer.mu.Lock()
 	defer l.peer.mu.Unlock()
+	if !l.retired {
+		l.expectAnswer(time.Now())
+	}
 	l.wakeWriter()
 }
 

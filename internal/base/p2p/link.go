@@ -62,10 +62,10 @@ func newLink(p *peer, s *socket, conn *tls.Conn, incarnation uint64) *link {
 }
 
 func (l *link) send(e entry) {
-	l.expectAnswer(e.sent)
 	if l.flow != nil && l.flow.Send(e.frame, e.sent) {
-		return
+		return // the flow finds out whether the peer is there
 	}
+	l.expectAnswer(e.sent)
 	n := l.peer.network
 	n.dropped.Add(l.queue.expire(e.sent.Add(-4 * n.timeout))) // a slot old, and of no use
 	if !l.queue.push(e) {

@@ -19,12 +19,15 @@ const (
 	// We hold back from relays for one Config.Timeout for so many peers, and for maxHoldTimeouts at most.
 	peersPerTimeout = 256
 	maxHoldTimeouts = 2
+	// While our own dials wait for a processor, lines would only add to its work. That holds us back for longestLinking at most.
+	longestLinking = 2 * time.Minute
 )
 
 // outset is what an operator goes by before its first test.
 type outset struct {
 	hold      time.Duration
 	holdEnded chan struct{} // nil if there is no hold
+	dialled   chan struct{} // closed once every peer has been tried; nil if there is no hold
 	callers   map[Key]bool  // guarded by the mutex of the reach
 }
 
@@ -39,11 +42,25 @@ func (n *Node) beginOutset() {
 	}
 	o.hold = min(n.Timeout*time.Duration(n.Peers)/peersPerTimeout, maxHoldTimeouts*n.Timeout)
 	o.holdEnded = make(chan struct{})
+	o.dialled = make(chan struct{})
 	n.workers.Go(func() {
-		wait.Sleep(n.ctx, o.hold)
+		took := n.awaitDials()
+		close(o.dialled)
+		wait.Sleep(n.ctx, max(o.hold-took, took/2)) // if dials were slow, so are their handshakes, and the test
 		close(o.holdEnded)
 		wait.Signal(n.changed)
 	})
+}
+
+// awaitDials returns, once every peer has been tried, how long that took.
+func (n *Node) awaitDials() time.Duration {
+	began := time.Now()
+	for n.Linking != nil && n.Linking() && time.Since(began) < longestLinking {
+		if !wait.Sleep(n.ctx, max(n.Timeout/32, time.Since(began)/8)) {
+			break
+		}
+	}
+	return time.Since(began)
 }
 
 // Called implements p2p.Relays.
@@ -100,7 +117,11 @@ func (n *Node) awaitHold(ctx context.Context) error {
 // It reports whether the Node still runs.
 func (n *Node) awaitCalm() bool {
 	r := &n.reach
-	pause := r.outset.hold / 2 // so that the test can end within the hold
+	began := time.Now()
+	if r.outset.dialled != nil && !wait.ForSignal(n.ctx, r.outset.dialled) {
+		return false
+	}
+	pause := max(0, r.outset.hold/2-time.Since(began)) // so that the test can end within the hold
 	for before := 0; wait.Sleep(n.ctx, jitter(pause)); pause = n.silenceTime() {
 		callers := r.firstCallers()
 		if callers > smallPool { // so many are hardly all in our house, and the pool has much else to do

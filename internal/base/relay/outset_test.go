@@ -66,29 +66,71 @@ func TestCallersFromOurOwnHouseCountOnlyUntilTheFirstTest(t *testing.T) {
 	})
 }
 
+func (w *world) seekAmongStallers(operators int) *Node {
+	for i := 1; i < operators; i++ { // each takes connections, and says nothing
+		w.wires.Shut(ipOf(i), false)
+		must(w.hosts[i].Listen(":7535"))
+	}
+	// A pool's Node, since an operator's would only send scouts to these near addresses.
+	n := Start(Config{Caller: p2p.Caller{Key: w.keys[w.key(0)]}, Sockets: w.hosts[0], Timeout: testTimeout, Notes: quiet{}})
+	w.stops = append(w.stops, n.Close)
+	n.SetPools([]Pool{w.pool})
+	n.demandLines()
+	return n
+}
+
+func (n *Node) countDials() int {
+	n.roster.mu.Lock()
+	defer n.roster.mu.Unlock()
+	dials := 0
+	for _, c := range n.roster.candidates {
+		if c.dialling {
+			dials++
+		}
+	}
+	return dials
+}
+
 func TestSlowHandshakesDoNotWidenTheSearchForRelays(t *testing.T) {
 	const operators = 200
 	inWorld(t, operators, func(w *world) {
-		for i := 1; i < operators; i++ { // each takes connections, and says nothing
-			w.wires.Shut(ipOf(i), false)
-			must(w.hosts[i].Listen(":7535"))
-		}
-		// A pool's Node, since an operator's would only send scouts to these near addresses.
-		n := Start(Config{Caller: p2p.Caller{Key: w.keys[w.key(0)]}, Sockets: w.hosts[0], Timeout: testTimeout, Notes: quiet{}})
-		w.stops = append(w.stops, n.Close)
-		n.SetPools([]Pool{w.pool})
-		n.demandLines()
+		n := w.seekAmongStallers(operators)
 		time.Sleep(2 * testTimeout)
-		n.roster.mu.Lock()
-		defer n.roster.mu.Unlock()
-		dials := 0
-		for _, c := range n.roster.candidates {
-			if c.dialling {
-				dials++
+		if dials := n.countDials(); dials != 2*linesWanted(operators) {
+			t.Errorf("it is in %d handshakes", dials)
+		}
+	})
+}
+
+func TestHandshakesThatRunOutOfTimeDoNotWidenTheSearchEither(t *testing.T) {
+	const operators = 200
+	inWorld(t, operators, func(w *world) {
+		n := w.seekAmongStallers(operators)
+		for range 120 {
+			time.Sleep(time.Second)
+			if dials := n.countDials(); dials > 3*linesWanted(operators) {
+				t.Fatalf("it is in %d handshakes", dials)
 			}
 		}
-		if dials != 2*linesWanted(operators) {
-			t.Errorf("it is in %d handshakes", dials)
+	})
+}
+
+func TestAnOperatorOpensNoLinesWhileItsDialsWaitForAProcessor(t *testing.T) {
+	inWorld(t, 100, func(w *world) {
+		w.startRelays(0, 1)
+		began := time.Now()
+		n := Start(Config{
+			Caller: p2p.Caller{Key: w.keys[w.key(2)]}, Sockets: w.hosts[2], Timeout: testTimeout, Notes: quiet{}, Peers: 99,
+			Admits: func(Key) bool { return true }, Linking: func() bool { return time.Since(began) < 20*time.Second },
+		})
+		w.stops = append(w.stops, n.Close)
+		n.SetAddresses(w.pool.Operators[2].Addresses, false)
+		n.SetPools([]Pool{w.pool})
+		for _, want := range []int{0, 2} {
+			time.Sleep(20 * time.Second)
+			if lines := len(n.Status().Relays); lines != want {
+				t.Errorf("%d lines after %v, want %d", lines, time.Since(began), want)
+			}
 		}
 	})
 }

@@ -57,6 +57,8 @@ type Config struct {
 	Sockets sockets.Network
 	Timeout time.Duration // the time scale of waits and retries
 	Peers   int           // how many the operator is about to link to
+	// Linking reports whether the operator has yet to try some of those. It may be nil.
+	Linking func() bool
 	Notes   Notes
 	Log     *slog.Logger // nil discards
 	// Admits reports whether a key is that of an operator or a pool that we work with. It is nil for a pool.

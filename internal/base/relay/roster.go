@@ -33,6 +33,8 @@ const (
 	// handshakesForOne bounds the first handshakes under way, for each line that we want. They may be slow because we are
 	// busy, or everybody is, and more of them would make that worse.
 	handshakesForOne = 2
+	// stalledAtOnce bounds the retries of candidates that took our connection, and did not end the handshake in time.
+	stalledAtOnce = 4
 	// retriesAtOnce bounds the rate at which we retry candidates that have never answered.
 	retriesAtOnce = 32
 )
@@ -86,6 +88,7 @@ type candidate struct {
 	pace      *rate.Limiter // it outlasts a line, as our budget at the relay does; never replaced
 	dialling  bool
 	connected bool      // the present dial has its connection
+	stalled   bool      // the dial before had its connection, and ran out of time
 	giveUp    func()    // ends the latest dial
 	graceEnds time.Time // while dialling
 	tried     bool      // since we last had no need of lines
@@ -265,7 +268,7 @@ func (n *Node) openLines(next time.Time, relaying bool) time.Time {
 	}
 	for _, ranking := range rankings {
 		wanted := ranking.wanted
-		var live, slow, hopeful, passed, handshakes int
+		var live, slow, hopeful, passed, handshakes, retries int
 		for _, c := range ranking.candidates {
 			have := live + slow/slowLinesForOne
 			if have >= wanted || have+hopeful >= wanted+passed || handshakes >= handshakesForOne*wanted {
@@ -275,7 +278,7 @@ func (n *Node) openLines(next time.Time, relaying bool) time.Time {
 				continue
 			}
 			c.neededAt = now
-			if c.line == nil && !c.dialling && !now.Before(c.retryAt) {
+			if c.line == nil && !c.dialling && !now.Before(c.retryAt) && (!c.stalled || retries < stalledAtOnce) {
 				c.dialling = true
 				c.graceEnds = now.Add(connectGrace)
 				operator := c.Operator
@@ -295,6 +298,9 @@ func (n *Node) openLines(next time.Time, relaying bool) time.Time {
 				slow++
 			case c.line != nil:
 				live++
+			case c.stalled && c.dialling:
+				retries++
+			case c.stalled: // it may only be busy, as all may be, so it does not widen the search
 			case c.dialling && c.failures == 0 && now.Before(c.graceEnds):
 				hopeful++
 				soonest(c.graceEnds)
@@ -333,6 +339,9 @@ func (n *Node) runLine(ctx context.Context, c *candidate, operator Operator) {
 		defer r.mu.Unlock()
 		c.connected, c.graceEnds = true, time.Now().Add(handshakeGrace)
 	})
+	r.mu.Lock()
+	c.stalled = c.connected && errors.Is(err, context.DeadlineExceeded)
+	r.mu.Unlock()
 	if err == nil {
 		l := newLine(conn, new(queues), new(int))
 		l.pace = c.pace

@@ -43,6 +43,36 @@ func InstanceOfPartials(b []byte) (id Instance, found bool) {
 	if len(b) == 0 || b[0] != tagPartials && b[0] != tagLeafPartials {
 		return id, false
 	}
+	return leadingInstance(b)
+}
+
+// InstanceOfVote is InstanceOfPartials for a message of consensus, too.
+func InstanceOfVote(b []byte) (id Instance, found bool) {
+	if is[*Consensus](b) {
+		return leadingInstance(b)
+	}
+	return InstanceOfPartials(b)
+}
+
+// IsAboutPlans reports whether a frame has the tag of a PlanFrame.
+func IsAboutPlans(b []byte) bool { return is[PlanFrame](b) }
+
+func is[F Frame](b []byte) (fits bool) {
+	if len(b) > 0 {
+		_, fits = blanks[b[0]].(F)
+	}
+	return fits
+}
+
+// blanks must not be decoded into.
+var blanks = func() (byTag [256]Frame) {
+	for tag := range byTag {
+		byTag[tag] = blank(byte(tag))
+	}
+	return byTag
+}()
+
+func leadingInstance(b []byte) (id Instance, found bool) {
 	c := coder{reading: true, bytes: b[1:]}
 	c.moment(new(time.Time))
 	id.code(&c)

@@ -31,7 +31,7 @@ var idleBudget = counts{
 
 // dutyBudget is for one attestation, with all that its four members do meanwhile.
 var dutyBudget = counts{
-	"requests": 11, "frames": 33, "datagrams": 38, "fsyncs": 2.2, "allocations": 5800, "KiB allocated": 660,
+	"requests": 11, "frames": 33, "datagrams": 34, "fsyncs": 2.2, "allocations": 5550, "KiB allocated": 630,
 }
 
 // Both tests count one whole epoch, by which the operators' start is over.

@@ -42,6 +42,8 @@ type Config struct {
 	// OnSetback is called when something may have begun to keep the operator or a peer from signing.
 	// It may be called anywhere, must not wait, and may be nil.
 	OnSetback func()
+	// OnDuties is called outside the loop, with each list of duties that a beacon node gives. It may be nil.
+	OnDuties func([]duty.Duty)
 }
 
 // Folder is what takes a while to open. The driver asks for the chain meanwhile.

@@ -1,6 +1,8 @@
 package driver
 
 import (
+	"time"
+
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -8,6 +10,21 @@ import (
 // Overdue reports whether a frame has partials whose deadline has passed. It may be called anywhere.
 // The engine released them in time, but a frame can wait: for the end of its step, for a link, or behind other frames.
 func (d *Driver) Overdue(frame []byte) bool { return d.Running() && d.overdue(frame) }
+
+// ampleTime leaves room for a late repair, and a whole round after it.
+const ampleTime = 3 * time.Second
+
+// HasTime reports whether a frame's duty would lose nothing by half a second. A block always would.
+// It may be called anywhere.
+func (d *Driver) HasTime(frame []byte) bool {
+	if d.Running() && wire.IsAboutPlans(frame) {
+		return d.chain.Deadline > ampleTime
+	}
+	id, found := wire.InstanceOfVote(frame)
+	work := duty.Duty{Kind: id.Kind, Slot: id.Slot}
+	return found && d.Running() && id.Kind.Known() && priorityOf(work, false) != forBlock &&
+		d.chain.DueAt(work).Sub(d.platform.Wall()) > ampleTime
+}
 
 func (d *Driver) overdue(frame []byte) bool {
 	id, hasPartials := wire.InstanceOfPartials(frame)

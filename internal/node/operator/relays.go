@@ -41,6 +41,7 @@ func (o *operator) openRelays() (io.Closer, error) {
 		Sockets: o.seams.Sockets,
 		Timeout: o.config.linkTimeout(),
 		Peers:   len(contents.Peers),
+		Linking: o.isLinking,
 		Notes:   o.addresses,
 		Log:     o.log.Logger,
 		Admits:  func(key relay.Key) bool { return o.logs.Lists(key) || o.logs.Admits(key) },
