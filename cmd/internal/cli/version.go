@@ -26,7 +26,7 @@ A build converts the files of the release before it, and refuses any version of 
 			Say(cmd, "splitkey %s, built with %s for %s/%s",
 				buildinfo.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			Say(cmd, "speaks: links %d, pool requests %d", p2p.Version, keyapi.Version)
-			Say(cmd, "stores: vault %s, slashing store %d", vault.Version, slashing.StoreVersion)
+			Say(cmd, "stores: vault %s, slashing store %d", vault.PagedVersion, slashing.StoreVersion)
 			Say(cmd, "records:")
 			for _, format := range codec.Schemas() {
 				Say(cmd, "  %s %d", format.Kind, format.Version)

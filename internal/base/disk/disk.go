@@ -1,5 +1,5 @@
 // Package disk is the seam between an operator and its file system: one flat folder,
-// with only the operations whose durability the slashing store reasons about.
+// with only the operations whose durability the slashing store and the vaults reason about.
 package disk
 
 import (
@@ -19,6 +19,8 @@ type FS interface {
 	Create(name string) (File, error)
 	// Append opens an existing file for writing at its end.
 	Append(name string) (File, error)
+	// Edit opens an existing file to be changed in place. It follows no link.
+	Edit(name string) (Editable, error)
 	// Rename is atomic, and replaces any file of that name. It refuses what CheckReplaceable does.
 	Rename(from, to string) error
 	Remove(name string) error

@@ -22,8 +22,9 @@ type readOnly struct{ folder folder }
 func (r readOnly) ReadFile(name string) ([]byte, error) { return r.folder.ReadFile(name) }
 func (r readOnly) Exposed(name string) bool             { return r.folder.Exposed(name) }
 
-func (readOnly) Create(string) (File, error) { return nil, errReadOnly }
-func (readOnly) Append(string) (File, error) { return nil, errReadOnly }
-func (readOnly) Rename(string, string) error { return errReadOnly }
-func (readOnly) Remove(string) error         { return errReadOnly }
-func (readOnly) SyncDir() error              { return errReadOnly }
+func (readOnly) Create(string) (File, error)   { return nil, errReadOnly }
+func (readOnly) Append(string) (File, error)   { return nil, errReadOnly }
+func (readOnly) Edit(string) (Editable, error) { return nil, errReadOnly }
+func (readOnly) Rename(string, string) error   { return errReadOnly }
+func (readOnly) Remove(string) error           { return errReadOnly }
+func (readOnly) SyncDir() error                { return errReadOnly }

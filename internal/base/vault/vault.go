@@ -32,7 +32,7 @@ var (
 	ErrExposed  = errors.New("other users of this machine can get at it: make it private with chmod 600")
 )
 
-// Version is that of a vault's file, whatever it holds.
+// Version is that of a vault which is always written whole.
 const Version = "v1"
 
 // A vault is a line of text with its version and kind, the derivation, the contents under
@@ -86,13 +86,7 @@ type Vault struct {
 
 // Create writes a new vault. Its kind, such as "operator", keeps it from being taken for another.
 func Create(fs disk.FS, name, kind string, password Password, cost Cost, contents []byte) (*Vault, error) {
-	isAbsent := func() error {
-		_, err := fs.ReadFile(name)
-		if errors.Is(err, os.ErrNotExist) {
-			return nil
-		}
-		return cmp.Or(err, ErrExists)
-	}
+	isAbsent := func() error { return checkAbsent(fs, name) }
 	if err := isAbsent(); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
@@ -109,6 +103,14 @@ func Create(fs disk.FS, name, kind string, password Password, cost Cost, content
 		return nil, fmt.Errorf("saving %s: %w", name, err)
 	}
 	return v, nil
+}
+
+func checkAbsent(fs disk.FS, name string) error {
+	_, err := fs.ReadFile(name)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return cmp.Or(err, ErrExists)
 }
 
 // WithPassword returns the same vault under another password. The file keeps the old password until the result is saved.
@@ -181,18 +183,25 @@ func (v *Vault) openWith(kind string, password []byte) ([]byte, error) {
 }
 
 func parse(data []byte, kind string) (header []byte, d derivation, encrypted []byte, err error) {
+	return parseVersion(data, kind, Version)
+}
+
+// parseVersion takes a header, more bytes, and the checksum of both.
+func parseVersion(data []byte, kind, version string) (header []byte, d derivation, rest []byte, err error) {
 	line := firstLine.FindSubmatch(data)
 	end := len(data) - sha256.Size
 	switch {
 	case line == nil:
 		return nil, d, nil, fmt.Errorf("%w: it does not begin as a vault does; if it should be one, "+
 			"restore it from a backup", ErrForeign)
-	case string(line[1]) != Version:
-		return nil, d, nil, fmt.Errorf("%w: its format is %s, and this build reads %s", ErrVersion, line[1], Version)
+	case string(line[1]) == PagedVersion && version != PagedVersion && string(line[2]) != kind:
+		return nil, d, nil, otherKind(line[2], kind)
+	case string(line[1]) != version:
+		return nil, d, nil, fmt.Errorf("%w: its format is %s, and this build reads %s", ErrVersion, line[1], version)
 	case end < len(line[0]) || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]):
 		return nil, d, nil, ErrDamaged
 	case string(line[2]) != kind:
-		return nil, d, nil, fmt.Errorf("%w: it is of kind %q, not %q", ErrForeign, line[2], kind)
+		return nil, d, nil, otherKind(line[2], kind)
 	}
 	n, err := binary.Decode(data[len(line[0]):end], binary.BigEndian, &d)
 	if err != nil || !d.Cost.bearable() {
@@ -200,6 +209,10 @@ func parse(data []byte, kind string) (header []byte, d derivation, encrypted []b
 	}
 	n += len(line[0])
 	return data[:n], d, data[n:end], nil
+}
+
+func otherKind(found []byte, kind string) error {
+	return fmt.Errorf("%w: it is of kind %q, not %q", ErrForeign, found, kind)
 }
 
 // Save replaces the contents, atomically and durably. Once it has returned nil, no file holds the earlier ones.

@@ -4,8 +4,8 @@
 package sharedb
 
 import (
-	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -30,8 +30,9 @@ type DB struct {
 	changed  chan struct{}
 
 	// updating is a lock. A handover holds it while it waits on timers, and virtual time stands still for a sync.Mutex.
-	updating chan struct{}
-	file     *vault.Vault
+	updating    chan struct{}
+	file        *vault.Paged
+	interrupted bool // the last save before Open did not end
 }
 
 // NewContents returns the contents of an operator that has no seat yet.
@@ -51,47 +52,48 @@ func NewContents(identity ed25519.PrivateKey, record manifest.OperatorRecord) *C
 
 // Create writes a new share database, and never overwrites one.
 func Create(fs disk.FS, password vault.Password, cost vault.Cost, c *Contents) (*DB, error) {
-	b := bytes.NewBuffer(make([]byte, 0, c.size()))
-	if err := c.encode(b); err != nil {
-		return nil, err
-	}
-	defer clear(b.Bytes())
-	file, err := vault.Create(fs, File, kind, password, cost, b.Bytes())
+	whole := c.whole()
+	defer clear(whole.Added)
+	file, err := vault.CreatePaged(fs, File, kind, password, cost, whole)
 	if err != nil {
 		return nil, err
 	}
 	return newDB(file, c), nil
 }
 
-// Open unlocks a share database.
-func Open(fs disk.FS, password vault.Password) (*DB, error) {
-	file, c, err := openFile(fs, File, password)
-	if err != nil {
-		return nil, err
-	}
-	return newDB(file, c), nil
-}
+// Open unlocks a share database. It writes nothing.
+func Open(fs disk.FS, password vault.Password) (*DB, error) { return openFile(fs, File, password) }
 
 // Read returns what a copy of a share database holds.
 func Read(fs disk.FS, name string, password vault.Password) (*Contents, error) {
-	_, c, err := openFile(fs, name, password)
-	return c, err
+	db, err := openFile(fs, name, password)
+	if err != nil {
+		return nil, err
+	}
+	return db.Contents(), nil
 }
 
-func openFile(fs disk.FS, name string, password vault.Password) (*vault.Vault, *Contents, error) {
-	file, data, err := vault.Open(fs, name, kind, password)
+func openFile(fs disk.FS, name string, password vault.Password) (*DB, error) {
+	file, opened, err := vault.OpenPaged(fs, name, kind, password)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	defer clear(data)
-	c, err := decode(data)
+	defer opened.Wipe()
+	var c *Contents
+	if opened.Unpaged {
+		c, err = decode(opened.Data[0])
+	} else {
+		c, err = replay(opened)
+	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w: %w", name, vault.ErrVersion, err)
+		return nil, fmt.Errorf("%s: %w: %w", name, vault.ErrVersion, err)
 	}
-	return file, c, nil
+	db := newDB(file, c)
+	db.interrupted = opened.Interrupted
+	return db, nil
 }
 
-func newDB(file *vault.Vault, c *Contents) *DB {
+func newDB(file *vault.Paged, c *Contents) *DB {
 	db := &DB{file: file, changed: make(chan struct{}, 1), updating: make(chan struct{}, 1)}
 	db.contents.Store(c)
 	return db
@@ -111,8 +113,7 @@ func (db *DB) ChangePassword(password vault.Password, cost vault.Cost) error {
 	if err != nil {
 		return err
 	}
-	c := db.Contents()
-	if err := file.SaveFrom(c.size(), c.encode); err != nil {
+	if err := save(file.Rewrite, db.Contents().whole()); err != nil {
 		return fmt.Errorf("cannot save the keys; check the disk, and run the command again: %w", err)
 	}
 	db.file = file
@@ -132,10 +133,42 @@ func (db *DB) Update(change func(*Contents) bool) error {
 	if err := c.checkUsable(); err != nil {
 		return err
 	}
-	if err := db.file.SaveFrom(c.size(), c.encode); err != nil {
+	if err := db.saveNext(c); err != nil {
 		return fmt.Errorf("cannot save the keys; check the disk: %w", err)
 	}
 	db.contents.Store(c)
 	wait.Signal(db.changed)
 	return nil
+}
+
+// saveNext appends what has changed. It writes the vault whole if it cannot, or once most of the file is out of date.
+func (db *DB) saveNext(c *Contents) error {
+	const mostGrowth = 3
+	size, base := db.file.Sizes()
+	if size <= mostGrowth*base || size <= mostGrowth*c.size() {
+		if d := differenceOf(db.Contents(), c); !d.dropsOtherSecrets() {
+			if err := save(db.file.Append, d.change()); !errors.Is(err, vault.ErrNeedsRewrite) {
+				return err
+			}
+		}
+	}
+	return save(db.file.Rewrite, c.whole())
+}
+
+func save(write func(*vault.Change) error, change *vault.Change) error {
+	defer clear(change.Added)
+	return write(change)
+}
+
+// FinishLastSave writes the vault whole if a crash has interrupted its last save. What Open has read is then durable,
+// and the shares that it lacks are gone. Only the holder of the folder may call it.
+func (db *DB) FinishLastSave() error {
+	db.updating <- struct{}{}
+	defer func() { <-db.updating }()
+	if !db.interrupted {
+		return nil
+	}
+	err := save(db.file.Rewrite, db.Contents().whole())
+	db.interrupted = err != nil
+	return err
 }

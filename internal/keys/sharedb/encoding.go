@@ -17,7 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// The vault holds a sequence of records: the head, an entry for each validator, each pending share, and each limit.
+// Each change in the vault is a sequence of records: the head, an entry for each validator, each pending share, and each limit.
 // As one record, a large share database would be in memory twice at each save.
 var (
 	headFormat    = codec.Define("share database", 3, codec.Earlier(2, headFromV2))
@@ -59,7 +59,7 @@ type limitEntry struct {
 	Limit Limit          `codec:"2,limit"`
 }
 
-// size is, as a rule, a little more than encode writes.
+// size is, as a rule, a little more than the vault takes for the contents.
 func (c *Contents) size() int {
 	const (
 		entrySize   = 896
@@ -75,8 +75,8 @@ func (c *Contents) size() int {
 	return size
 }
 
-// encode writes the same bytes for the same contents.
-func (c *Contents) encode(w io.Writer) error {
+// encodeAs writes the same bytes for the same contents. The two functions may change a copy of each record first.
+func (c *Contents) encodeAs(w io.Writer, editEntry func(*entry), editPending func(*PendingShare)) error {
 	h := head{c.Identity, c.Record, c.Peers, len(c.Validators), len(c.Pending), len(c.Limits), nil, nil, c.Unknown}
 	for _, key := range slices.SortedFunc(maps.Keys(c.Histories), tbls.PublicKey.Compare) {
 		h.Histories = append(h.Histories, historyEntry{key, c.Histories[key]})
@@ -90,6 +90,7 @@ func (c *Contents) encode(w io.Writer) error {
 	var e entry
 	for _, key := range slices.SortedFunc(maps.Keys(c.Validators), tbls.PublicKey.Compare) {
 		if e = (entry{key, c.Validators[key]}); err == nil {
+			editEntry(&e)
 			record = entryFormat.Append(record[:0], &e)
 			_, err = w.Write(record)
 		}
@@ -97,6 +98,7 @@ func (c *Contents) encode(w io.Writer) error {
 	var p PendingShare
 	for _, digest := range slices.SortedFunc(maps.Keys(c.Pending), compareDigests) {
 		if p = c.Pending[digest]; err == nil {
+			editPending(&p)
 			record = pendingFormat.Append(record[:0], &p)
 			_, err = w.Write(record)
 		}
@@ -120,17 +122,33 @@ func compareNames(a, b GenerationName) int {
 	)
 }
 
+var errMiscounted = errors.New("the share database does not hold the records that its head counts: " +
+	"restore it from a backup")
+
+// decode reads a vault that is not paged. It has one such sequence, with the shares in the records.
 func decode(data []byte) (*Contents, error) {
-	h, data, err := headFormat.DecodeFirst(data)
+	c, rest, err := decodeRecords(data, newRepeats())
 	if err != nil {
 		return nil, err
+	}
+	if len(rest) > 0 {
+		return nil, errMiscounted
+	}
+	c.mend()
+	return c, nil
+}
+
+func decodeRecords(data []byte, repeats repeats) (_ *Contents, rest []byte, _ error) {
+	h, data, err := headFormat.DecodeFirst(data)
+	if err != nil {
+		return nil, nil, err
 	}
 	// The fields have no names here, so a new field of Contents stops the build until it is read, and so stored.
 	c := &Contents{
 		h.Identity,
 		h.Self,
 		map[cluster.OperatorID]manifest.OperatorRecord{},
-		map[tbls.PublicKey]ValidatorShares{},
+		make(map[tbls.PublicKey]ValidatorShares, max(0, min(h.Validators, len(data)/len(tbls.PublicKey{})))),
 		map[manifest.Digest]PendingShare{},
 		map[GenerationName]Limit{},
 		map[manifest.Digest]PoolMark{},
@@ -145,11 +163,10 @@ func decode(data []byte) (*Contents, error) {
 	for _, history := range h.Histories {
 		c.Histories[history.Key] = history.Watermark
 	}
-	repeats := newRepeats()
 	for i := range h.Validators {
 		var e *entry
 		if e, data, err = entryFormat.DecodeFirst(data); err != nil {
-			return nil, fmt.Errorf("validator %d of %d: %w", i+1, h.Validators, err)
+			return nil, nil, fmt.Errorf("validator %d of %d: %w", i+1, h.Validators, err)
 		}
 		repeats.share(&e.Validator)
 		c.Validators[e.Key] = e.Validator
@@ -157,21 +174,19 @@ func decode(data []byte) (*Contents, error) {
 	for i := range h.Pending {
 		var p *PendingShare
 		if p, data, err = pendingFormat.DecodeFirst(data); err != nil {
-			return nil, fmt.Errorf("pending share %d of %d: %w", i+1, h.Pending, err)
+			return nil, nil, fmt.Errorf("pending share %d of %d: %w", i+1, h.Pending, err)
 		}
 		c.Pending[p.Digest()] = *p
 	}
 	for i := range h.Limits {
 		var l *limitEntry
 		if l, data, err = limitFormat.DecodeFirst(data); err != nil {
-			return nil, fmt.Errorf("signing limit %d of %d: %w", i+1, h.Limits, err)
+			return nil, nil, fmt.Errorf("signing limit %d of %d: %w", i+1, h.Limits, err)
 		}
 		c.setLimit(l.Name, l.Limit)
 	}
-	if len(data) > 0 || len(c.Limits) != h.Limits || len(c.Validators) != h.Validators || len(c.Pending) != h.Pending {
-		return nil, errors.New("the share database does not hold the records that its head counts: " +
-			"restore it from a backup")
+	if len(c.Limits) != h.Limits || len(c.Validators) != h.Validators || len(c.Pending) != h.Pending {
+		return nil, nil, errMiscounted
 	}
-	c.mend()
-	return c, nil
+	return c, data, nil
 }

@@ -35,7 +35,7 @@ var password = vault.PasswordOf("for tests only")
 
 func encoded(t *testing.T, c *Contents) []byte {
 	var b bytes.Buffer
-	if err := c.encode(&b); err != nil {
+	if err := c.encodeAs(&b, func(*entry) {}, func(*PendingShare) {}); err != nil {
 		t.Fatal(err)
 	}
 	return b.Bytes()

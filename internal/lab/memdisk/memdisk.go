@@ -4,7 +4,6 @@ package memdisk
 
 import (
 	"bytes"
-	"errors"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -22,6 +21,7 @@ const (
 	ReadFile Kind = "read"
 	Create   Kind = "create"
 	Append   Kind = "append"
+	Edit     Kind = "edit"
 	Rename   Kind = "rename"
 	Remove   Kind = "remove"
 	SyncDir  Kind = "syncdir"
@@ -100,7 +100,7 @@ func (d *Disk) Clone() *Disk {
 	copies := map[*inode]*inode{}
 	copyOf := func(n *inode) *inode {
 		if copies[n] == nil {
-			copies[n] = &inode{bytes.Clone(n.cached), bytes.Clone(n.stored), n.clean, n.emptied}
+			copies[n] = &inode{bytes.Clone(n.cached), bytes.Clone(n.stored), n.clean, n.emptied, slices.Clone(n.patches)}
 		}
 		return copies[n]
 	}
@@ -269,11 +269,7 @@ func (h *handle) do(kind Kind, size int, act func(refusal error)) error {
 
 func (h *handle) Write(b []byte) (n int, err error) {
 	err = h.do(Write, len(b), func(refusal error) {
-		if refusal == nil {
-			n = len(b)
-		} else if short, ok := errors.AsType[ShortWrite](refusal); ok {
-			n = min(int(short), len(b))
-		}
+		n = written(len(b), refusal)
 		h.file.cached = append(h.file.cached, b[:n]...)
 	})
 	return n, err

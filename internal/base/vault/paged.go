@@ -1,0 +1,210 @@
+package vault
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+)
+
+// PagedVersion is that of a vault which is written in part.
+const PagedVersion = "v2"
+
+// Secret is what a paged vault can erase by itself. The vault may hold several copies of one.
+type Secret [32]byte
+
+// SecretName stands for a secret in a vault's data, which keeps the name after the secret has gone.
+type SecretName [16]byte
+
+// Name takes a secret that cannot be guessed.
+func (s *Secret) Name() SecretName {
+	hash := sha256.Sum256(s[:])
+	return SecretName(hash[:])
+}
+
+// Change is one save of a paged vault.
+type Change struct {
+	Size   int                   // about as much as Write writes
+	Write  func(io.Writer) error // gives the data
+	Added  []Secret
+	Erased []SecretName // one copy of each
+}
+
+// ErrNeedsRewrite says that a change cannot be appended, and that nothing was written.
+var ErrNeedsRewrite = errors.New("the vault must be written whole")
+
+// Paged is an unlocked vault to which changes are appended. One goroutine of one process may save it at a time.
+//
+// No write ever touches a page that the last saved state needs. An append has two steps, each with its fsync:
+//  1. The change goes at the end, with new pages for its secrets and for the neighbours of those that it erases.
+//  2. The mark takes the new length, and zeros go over the pages that the secrets have left.
+//
+// So only a change past the mark can be torn. Any other flaw is damage, and never brings an earlier state back.
+type Paged struct {
+	sealer
+	mark    []byte                  // the mark's page. It is nil unless the file is known to be tidy
+	pages   uint32                  // in the file
+	base    uint32                  // pages in the file when it was last written whole
+	secrets map[uint32][]SecretName // by page
+}
+
+// CreatePaged is Create for a paged vault.
+func CreatePaged(fs disk.FS, name, kind string, password Password, cost Cost, whole *Change) (*Paged, error) {
+	isAbsent := func() error { return checkAbsent(fs, name) }
+	if err := isAbsent(); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	v, err := derive(fs, name, kind, password, cost)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	p := &Paged{sealer: sealer{vault: v}}
+	return p, p.rewriteIf(whole, isAbsent)
+}
+
+// WithPassword returns the same vault under another password. The file keeps the old one until the result is rewritten.
+func (p *Paged) WithPassword(password Password, cost Cost) (*Paged, error) {
+	v, err := p.vault.WithPassword(password, cost)
+	return &Paged{sealer: sealer{vault: v}}, err
+}
+
+// Sizes returns the file's size now, and when it was last written whole.
+func (p *Paged) Sizes() (now, base int) { return offsetOf(p.pages), offsetOf(p.base) }
+
+// Rewrite replaces the file by one with a single change, atomically and durably.
+func (p *Paged) Rewrite(whole *Change) error { return p.rewriteIf(whole, func() error { return nil }) }
+
+func (p *Paged) rewriteIf(whole *Change, check func() error) error {
+	p.mark, p.pages, p.secrets = nil, firstChangePage, map[uint32][]SecretName{}
+	_, _ = rand.Read(p.fileID[:]) // never fails
+	file, err := p.encode(make([]byte, offsetOf(firstChangePage)), whole, nil, nil)
+	if err != nil {
+		return err
+	}
+	mark := p.sealMark(p.pages)
+	copy(file, slices.Concat(p.sealHeader(), mark))
+	if err := disk.ReplaceIf(p.vault.fs, p.vault.name, file, check); err != nil {
+		return fmt.Errorf("saving %s: %w", p.vault.name, err)
+	}
+	p.mark, p.base = mark, p.pages
+	return nil
+}
+
+// Append saves a change, atomically and durably. Once it has returned nil, no file holds the erased secrets.
+// It gives ErrNeedsRewrite after a crash or a failure, and if somebody else has touched the file.
+func (p *Paged) Append(change *Change) error {
+	mark := p.mark
+	if p.mark = nil; mark == nil {
+		return ErrNeedsRewrite
+	}
+	f, err := p.vault.fs.Edit(p.vault.name)
+	if err != nil {
+		return ErrNeedsRewrite
+	}
+	defer f.Close() //nolint:errcheck // all that counts has been synced
+	if !bytes.Equal(readPage(f, markPage), mark) || readPage(f, p.pages-1) == nil || readPage(f, p.pages) != nil {
+		return ErrNeedsRewrite
+	}
+	left, neighbours, ok := p.leave(f, change.Erased)
+	defer clear(neighbours)
+	if !ok {
+		return ErrNeedsRewrite
+	}
+	end := p.pages
+	pages, err := p.encode(nil, change, left, neighbours)
+	if err == nil {
+		err = writeSynced(f, map[uint32][]byte{end: pages})
+	}
+	overwrites := map[uint32][]byte{markPage: p.sealMark(p.pages)}
+	for _, page := range left {
+		overwrites[page] = blankPage[:]
+	}
+	if err == nil {
+		err = writeSynced(f, overwrites)
+	}
+	if err != nil {
+		return fmt.Errorf("saving %s: %w", p.vault.name, err)
+	}
+	p.mark = overwrites[markPage]
+	return nil
+}
+
+// leave gives up the pages that hold some secrets, and returns those pages and their other secrets.
+func (p *Paged) leave(f disk.Editable, erased []SecretName) (pages []uint32, neighbours []Secret, ok bool) {
+	wanted, missing := map[SecretName]int{}, len(erased)
+	for _, name := range erased {
+		wanted[name]++
+	}
+	isWanted := func(name SecretName) bool { return wanted[name] > 0 }
+	for _, page := range slices.Sorted(maps.Keys(p.secrets)) {
+		if missing == 0 || !slices.ContainsFunc(p.secrets[page], isWanted) {
+			continue
+		}
+		secrets, intact := p.openSecrets(readPage(f, page), page)
+		if !intact {
+			return nil, neighbours, false
+		}
+		for i := range secrets {
+			if name := secrets[i].Name(); isWanted(name) {
+				wanted[name]--
+				missing--
+			} else {
+				neighbours = append(neighbours, secrets[i])
+			}
+		}
+		clear(secrets)
+		pages = append(pages, page)
+		delete(p.secrets, page)
+	}
+	return pages, neighbours, missing == 0
+}
+
+// encode appends a change's pages to b, and counts them as a part of the file.
+func (p *Paged) encode(b []byte, change *Change, left []uint32, neighbours []Secret) ([]byte, error) {
+	start := len(b)
+	b, err := p.sealData(b, p.pages, change, left, len(neighbours))
+	if err != nil {
+		return nil, err
+	}
+	p.pages += uint32((len(b) - start) / pageSize)
+	secrets := slices.Concat(neighbours, change.Added)
+	defer clear(secrets)
+	for some := range slices.Chunk(secrets, secretsInPage) {
+		b = append(b, p.sealSecrets(some, p.pages)...)
+		p.noteSecrets(p.pages, some)
+		p.pages++
+	}
+	return b, nil
+}
+
+func (p *Paged) noteSecrets(page uint32, secrets []Secret) {
+	names := make([]SecretName, len(secrets))
+	for i := range secrets {
+		names[i] = secrets[i].Name()
+	}
+	p.secrets[page] = names
+}
+
+// readPage returns nil if it cannot read all of the page.
+func readPage(f io.ReaderAt, page uint32) []byte {
+	b := make([]byte, pageSize)
+	if n, _ := f.ReadAt(b, int64(offsetOf(page))); n < pageSize {
+		return nil
+	}
+	return b
+}
+
+func writeSynced(f disk.Editable, byPage map[uint32][]byte) error {
+	for _, page := range slices.Sorted(maps.Keys(byPage)) {
+		if _, err := f.WriteAt(byPage[page], int64(offsetOf(page))); err != nil {
+			return err
+		}
+	}
+	return f.Sync()
+}

@@ -1,0 +1,142 @@
+package vault
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+)
+
+// Opened is what a paged vault holds.
+type Opened struct {
+	Data    [][]byte // of each change, oldest first
+	Secrets []Secret
+	// Unpaged says that the file is one of Create's, whose contents are the only Data. The first save makes it paged.
+	Unpaged bool
+	// Interrupted says that the last save did not end. Until the file is rewritten, it may hold an erased secret.
+	Interrupted bool
+}
+
+// Wipe clears the data and the secrets.
+func (o *Opened) Wipe() {
+	for _, data := range o.Data {
+		clear(data)
+	}
+	clear(o.Secrets)
+}
+
+// OpenPaged is Open for a vault that is, or is to be, paged. Another process may append to the file meanwhile:
+// a page is wiped only after the change that leaves it, and so a reader who meets the zeros also finds that change.
+func OpenPaged(fs disk.FS, name, kind string, password Password) (*Paged, *Opened, error) {
+	file, err := fs.ReadFile(name)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", name, err)
+	}
+	if line := firstLine.FindSubmatch(file); line != nil && string(line[1]) == Version {
+		v, contents, err := Open(fs, name, kind, password)
+		return &Paged{sealer: sealer{vault: v}}, &Opened{Data: [][]byte{contents}, Unpaged: true}, err
+	}
+	p, opened := &Paged{sealer: sealer{vault: &Vault{fs: fs, name: name}}}, new(Opened)
+	if err = p.unlock(file[:min(len(file), pageSize)], kind, password); err == nil {
+		err = p.read(file, opened)
+	}
+	if err != nil {
+		opened.Wipe()
+		clear(file)
+		return nil, nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return p, opened, nil
+}
+
+func (p *Paged) unlock(page []byte, kind string, password Password) error {
+	header, d, rest, err := parseVersion(page, kind, PagedVersion)
+	switch {
+	case err != nil:
+		return err
+	case len(page) < pageSize:
+		return ErrDamaged
+	case p.vault.fs.Exposed(p.vault.name):
+		return ErrExposed
+	}
+	p.vault.header = bytes.Replace(header, []byte(PagedVersion), []byte(Version), 1)
+	proof := rest[copy(p.fileID[:], rest):][:sealSize]
+	for _, spelling := range password.Spellings() {
+		if p.vault.aead, err = d.cipher(spelling); err != nil {
+			return err
+		}
+		if _, fits := p.open(slices.Clone(proof), headerPart, headerPage); fits {
+			return nil
+		}
+	}
+	return ErrPassword
+}
+
+func (p *Paged) read(file []byte, opened *Opened) error {
+	changes := p.readChanges(file)
+	if len(changes) == 0 {
+		return ErrDamaged
+	}
+	p.base, p.pages = changes[0].end, changes[len(changes)-1].end
+	endsWell := offsetOf(p.pages) == len(file)
+
+	// The mark is written only when all changes are durable. So if it is torn, nothing else may be.
+	mark := slices.Clone(pageOf(file, markPage))
+	marked, intact := p.open(pageOf(file, markPage), markPart, markPage)
+	if !intact && !endsWell || intact && order.Uint32(marked) > p.pages {
+		return ErrDamaged
+	}
+	tidy := endsWell && intact && order.Uint32(marked) == p.pages
+
+	left := map[uint32]bool{}
+	for _, c := range changes {
+		for _, page := range c.left {
+			left[page] = true
+		}
+	}
+	p.secrets = map[uint32][]SecretName{}
+	for _, c := range changes {
+		opened.Data = append(opened.Data, c.data)
+		for page := c.firstSecrets; page < c.end; page++ {
+			if left[page] {
+				tidy = tidy && bytes.Equal(pageOf(file, page), blankPage[:])
+				continue
+			}
+			secrets, intact := p.openSecrets(pageOf(file, page), page)
+			if !intact {
+				return ErrDamaged
+			}
+			p.noteSecrets(page, secrets)
+			opened.Secrets = append(opened.Secrets, secrets...)
+			clear(secrets)
+		}
+	}
+	if opened.Interrupted = !tidy; tidy {
+		p.mark = mark
+	}
+	return nil
+}
+
+// readChanges stops at the first change that is not whole.
+func (p *Paged) readChanges(file []byte) (changes []storedChange) {
+	for page := uint32(firstChangePage); offsetOf(page) < len(file); {
+		c, intact := p.openData(file, page)
+		if !intact {
+			return changes
+		}
+		changes, page = append(changes, c), c.end
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	last := changes[len(changes)-1]
+	for page := last.firstSecrets; page < last.end; page++ {
+		secrets, intact := p.openSecrets(slices.Clone(pageOf(file, page)), page)
+		if clear(secrets); !intact {
+			return changes[:len(changes)-1]
+		}
+	}
+	return changes
+}
+
+func pageOf(file []byte, page uint32) []byte { return file[offsetOf(page):][:pageSize] }

@@ -1,0 +1,161 @@
+package vault
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+)
+
+// This file has the parts of a paged vault's file, which docs/formats.md describes.
+
+const (
+	pageSize      = 4096 // no sector is larger, so a torn write harms no other page
+	sealSize      = 12 + 16
+	secretsInPage = (pageSize - sealSize - 1) / len(Secret{})
+
+	headerPage      = 0
+	markPage        = 1
+	firstChangePage = 2
+)
+
+// What a sealed part is.
+const (
+	headerPart  = 'h'
+	markPart    = 'm'
+	dataPart    = 'd'
+	secretsPart = 's'
+)
+
+var (
+	order     = binary.BigEndian
+	blankPage [pageSize]byte
+)
+
+func offsetOf(page uint32) int { return int(page) * pageSize }
+
+// sealer binds each part to its place in one file.
+type sealer struct {
+	vault  *Vault
+	fileID [16]byte // new whenever the file is written whole
+}
+
+func (s *sealer) place(part byte, page uint32) []byte {
+	return order.AppendUint32(append(s.fileID[:], part), page)
+}
+
+// seal encrypts b in place. Its last sealSize bytes are only room.
+func (s *sealer) seal(b []byte, part byte, page uint32) []byte {
+	return s.vault.aead.Seal(b[:0], nil, b[:len(b)-sealSize], s.place(part, page))
+}
+
+// open decrypts b in place.
+func (s *sealer) open(b []byte, part byte, page uint32) (_ []byte, intact bool) {
+	plain, err := s.vault.aead.Open(b[:0], nil, b, s.place(part, page))
+	return plain, err == nil
+}
+
+func (s *sealer) sealHeader() []byte {
+	header := bytes.Replace(s.vault.header, []byte(Version), []byte(PagedVersion), 1)
+	page := make([]byte, pageSize-sha256.Size)
+	copy(page, slices.Concat(header, s.fileID[:], s.seal(make([]byte, sealSize), headerPart, headerPage)))
+	sum := sha256.Sum256(page)
+	return append(page, sum[:]...)
+}
+
+func (s *sealer) sealMark(pages uint32) []byte {
+	page := make([]byte, pageSize)
+	order.PutUint32(page, pages)
+	return s.seal(page, markPart, markPage)
+}
+
+func (s *sealer) sealSecrets(secrets []Secret, page uint32) []byte {
+	b := append(make([]byte, 0, pageSize), byte(len(secrets)))
+	for i := range secrets {
+		b = append(b, secrets[i][:]...)
+	}
+	return s.seal(b[:pageSize], secretsPart, page)
+}
+
+// openSecrets wipes b.
+func (s *sealer) openSecrets(b []byte, page uint32) (_ []Secret, intact bool) {
+	defer clear(b)
+	plain, intact := s.open(b, secretsPart, page)
+	if !intact || int(plain[0]) > secretsInPage {
+		return nil, false
+	}
+	secrets := make([]Secret, plain[0])
+	for i := range secrets {
+		secrets[i] = Secret(plain[1+i*len(Secret{}):])
+	}
+	return secrets, true
+}
+
+// dataHead begins the sealed part of a change. The numbers of the pages that it leaves follow, and then the data.
+type dataHead struct {
+	SecretPages, LeftPages uint32
+	DataSize               uint64
+}
+
+const (
+	countSize    = 4
+	dataHeadSize = 16
+)
+
+// sealData appends the pages of a change that come before its secrets.
+func (s *sealer) sealData(b []byte, page uint32, change *Change, left []uint32, neighbours int) ([]byte, error) {
+	start := len(b)
+	b = append(slices.Grow(b, change.Size+2*pageSize), blankPage[:countSize+dataHeadSize]...)
+	for _, number := range left {
+		b = order.AppendUint32(b, number)
+	}
+	buffer := bytes.NewBuffer(b)
+	if err := change.Write(buffer); err != nil {
+		clear(buffer.Bytes())
+		return nil, err
+	}
+	secretPages := (neighbours + len(change.Added) + secretsInPage - 1) / secretsInPage
+	head := dataHead{uint32(secretPages), uint32(len(left)), uint64(buffer.Len() - len(b))}
+	b = append(buffer.Bytes(), blankPage[:sealSize]...)
+	b = append(b, blankPage[:(pageSize-(len(b)-start)%pageSize)%pageSize]...)
+	order.PutUint32(b[start:], uint32((len(b)-start)/pageSize))
+	_, err := binary.Encode(b[start+countSize:], order, head)
+	s.seal(b[start+countSize:], dataPart, page)
+	return b, err
+}
+
+// storedChange is a change as it was read. Its secrets lie in the pages from firstSecrets to just before end.
+type storedChange struct {
+	data              []byte
+	left              []uint32
+	firstSecrets, end uint32
+}
+
+// openData reads the change that begins at a page of the file.
+func (s *sealer) openData(file []byte, page uint32) (c storedChange, intact bool) {
+	rest := file[offsetOf(page):]
+	room := uint32(len(rest) / pageSize)
+	if room == 0 {
+		return c, false
+	}
+	count := order.Uint32(rest)
+	if count == 0 || count > room {
+		return c, false
+	}
+	plain, _ := s.open(rest[countSize:offsetOf(count)], dataPart, page)
+	var head dataHead
+	if _, err := binary.Decode(plain, order, &head); err != nil || head.SecretPages > room-count {
+		return c, false
+	}
+	plain = plain[dataHeadSize:]
+	listSize := countSize * int(head.LeftPages)
+	if listSize > len(plain) || head.DataSize > uint64(len(plain)-listSize) {
+		return c, false
+	}
+	for number := range slices.Chunk(plain[:listSize], countSize) {
+		c.left = append(c.left, order.Uint32(number))
+	}
+	c.data = plain[listSize:][:head.DataSize]
+	c.firstSecrets, c.end = page+count, page+count+head.SecretPages
+	return c, true
+}

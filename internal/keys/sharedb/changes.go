@@ -1,0 +1,303 @@
+package sharedb
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"maps"
+	"reflect"
+	"slices"
+	"unsafe"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// Each save appends a change to the vault: the records of encoding.go for what is new or different, and then a footer.
+// The records have no shares. The vault keeps those apart, as secrets that it can erase one by one.
+var footerFormat = codec.Define[footer]("share database change", 1)
+
+// footer has what the records of a change leave out, and what the change removes.
+type footer struct {
+	Validators []validatorNote    `codec:"1,validators"`          // one for each entry, in order
+	Pending    []vault.SecretName `codec:"2,pending_share_names"` // one for each pending share, in order
+
+	GonePeers      []cluster.OperatorID `codec:"3,removed_peers"`
+	GoneValidators []tbls.PublicKey     `codec:"4,removed_validators"`
+	GonePending    []manifest.Digest    `codec:"5,removed_pending_shares"`
+	GoneLimits     []GenerationName     `codec:"6,removed_limits"`
+	GonePools      []manifest.Digest    `codec:"7,removed_pools"`
+	GoneHistories  []tbls.PublicKey     `codec:"8,removed_histories"`
+}
+
+type validatorNote struct {
+	Generations []generationNote `codec:"1,generations"`
+}
+
+type generationNote struct {
+	// Kept counts from 1 the validator's earlier generation that this one is. With zero, it is the entry's next.
+	Kept  uint32           `codec:"1,kept"`
+	Share vault.SecretName `codec:"2,share_name"` // zero if it is kept, or has no share
+}
+
+// difference leads from one state to the next.
+type difference struct {
+	before *Contents
+	news   Contents // its maps have only what is new or different
+	footer
+	vault.Change
+
+	// dropped counts the shares in the earlier form of all that differs. Each that turns up again is taken off.
+	dropped map[vault.SecretName]int
+}
+
+// whole returns the change that leads from nothing to c.
+func (c *Contents) whole() *vault.Change {
+	return (&difference{before: &Contents{}, news: *c}).change()
+}
+
+func differenceOf(before, after *Contents) *difference {
+	d := &difference{before: before, news: *after, dropped: map[vault.SecretName]int{}}
+	d.news.Peers, d.GonePeers = compare(before.Peers, after.Peers)
+	d.news.Validators, d.GoneValidators = compare(before.Validators, after.Validators)
+	d.news.Pending, d.GonePending = compare(before.Pending, after.Pending)
+	d.news.Limits, d.GoneLimits = compare(before.Limits, after.Limits)
+	d.news.Pools, d.GonePools = compare(before.Pools, after.Pools)
+	d.news.Histories, d.GoneHistories = compare(before.Histories, after.Histories)
+
+	drop := func(share *tbls.SecretKey) {
+		if share != nil {
+			d.dropped[secretOf(share).Name()]++
+		}
+	}
+	for _, key := range d.touchedValidators() {
+		for _, held := range before.Validators[key].Generations {
+			drop(held.Share)
+		}
+	}
+	for _, digest := range slices.AppendSeq(slices.Clip(d.GonePending), maps.Keys(d.news.Pending)) {
+		drop(before.Pending[digest].Share)
+	}
+	return d
+}
+
+func (d *difference) touchedValidators() []tbls.PublicKey {
+	return slices.AppendSeq(slices.Clip(d.GoneValidators), maps.Keys(d.news.Validators))
+}
+
+// dropsOtherSecrets reports whether a secret goes that lies in the records, where only a rewrite erases it.
+func (d *difference) dropsOtherSecrets() bool {
+	return slices.ContainsFunc(d.touchedValidators(), func(key tbls.PublicKey) bool {
+		return d.before.Validators[key].Izar != nil && d.news.Validators[key].Izar != d.before.Validators[key].Izar
+	})
+}
+
+func compare[K comparable, V any](before, after map[K]V) (different map[K]V, gone []K) {
+	different = map[K]V{}
+	stayed := 0
+	var pair [2]V
+	for key, value := range after {
+		old, had := before[key]
+		if had {
+			stayed++
+		}
+		if pair = [2]V{old, value}; !had || !same(&pair[0], &pair[1]) {
+			different[key] = value
+		}
+	}
+	if stayed == len(before) {
+		return different, nil
+	}
+	for key := range before {
+		if _, stays := after[key]; !stays {
+			gone = append(gone, key)
+		}
+	}
+	return different, gone
+}
+
+// same first compares the values' own bytes, which settles nearly all: what they point to never changes.
+func same[V any](a, b *V) bool {
+	bytesOf := func(v *V) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)) }
+	return bytes.Equal(bytesOf(a), bytesOf(b)) || reflect.DeepEqual(a, b)
+}
+
+func secretOf(share *tbls.SecretKey) *vault.Secret { return (*vault.Secret)(share.Bytes()) }
+
+// change returns the difference for the vault, which may write it once.
+func (d *difference) change() *vault.Change {
+	d.Size = d.news.size()
+	d.Write = func(w io.Writer) error {
+		if err := d.news.encodeAs(w, d.stripValidator, d.stripPending); err != nil {
+			return err
+		}
+		_, err := w.Write(footerFormat.Encode(&d.footer))
+		return err
+	}
+	for _, v := range d.news.Validators {
+		for i := range v.Generations {
+			d.keep(v.Generations[i].Share)
+		}
+	}
+	for _, p := range d.news.Pending {
+		d.keep(p.Share)
+	}
+	for name, copies := range d.dropped {
+		d.Erased = append(d.Erased, slices.Repeat([]vault.SecretName{name}, copies)...)
+	}
+	return &d.Change
+}
+
+func (d *difference) keep(share *tbls.SecretKey) {
+	if share == nil {
+		return
+	}
+	if secret := secretOf(share); len(d.dropped) > 0 && d.dropped[secret.Name()] > 0 {
+		d.dropped[secret.Name()]--
+	} else {
+		d.Added = append(d.Added, *secret)
+	}
+}
+
+func nameOfShare(share *tbls.SecretKey) vault.SecretName {
+	if share == nil {
+		return vault.SecretName{}
+	}
+	return secretOf(share).Name()
+}
+
+func (d *difference) stripValidator(e *entry) {
+	var notes []generationNote
+	earlier, all := d.before.Validators[e.Key].Generations, e.Validator.Generations
+	e.Validator.Generations = nil
+	for i := range all {
+		var note generationNote
+		for k := range earlier {
+			if earlier[k].Generation == all[i].Generation && same(&earlier[k], &all[i]) {
+				note.Kept = uint32(k + 1)
+			}
+		}
+		if held := all[i]; note.Kept == 0 {
+			note.Share, held.Share = nameOfShare(held.Share), nil
+			e.Validator.Generations = append(e.Validator.Generations, held)
+		}
+		notes = append(notes, note)
+	}
+	d.Validators = append(d.Validators, validatorNote{notes})
+}
+
+func (d *difference) stripPending(p *PendingShare) {
+	d.Pending = append(d.Pending, nameOfShare(p.Share))
+	p.Share = nil
+}
+
+var errMisfit = errors.New("the share database's changes do not fit together: restore it from a backup")
+
+// erasedShare stands for a share that the vault no longer has, until a later change removes it.
+var erasedShare = new(tbls.SecretKey)
+
+type sharesByName map[vault.SecretName]*tbls.SecretKey
+
+func (shares sharesByName) find(name vault.SecretName) *tbls.SecretKey {
+	if share := shares[name]; share != nil || name == (vault.SecretName{}) {
+		return share
+	}
+	return erasedShare
+}
+
+// replay returns the state after all of a vault's changes.
+func replay(opened *vault.Opened) (c *Contents, err error) {
+	shares := make(sharesByName, len(opened.Secrets))
+	for i := range opened.Secrets {
+		if shares[opened.Secrets[i].Name()], err = tbls.SecretKeyFromBytes(opened.Secrets[i][:]); err != nil {
+			return nil, err
+		}
+	}
+	c, repeats := &Contents{}, newRepeats()
+	for _, data := range opened.Data {
+		if c, err = c.after(data, shares, repeats); err != nil {
+			return nil, err
+		}
+	}
+	for _, v := range c.Validators {
+		if slices.ContainsFunc(v.Generations, func(held CertifiedShare) bool { return held.Share == erasedShare }) {
+			return nil, errMisfit
+		}
+	}
+	for _, p := range c.Pending {
+		if p.Share == erasedShare {
+			return nil, errMisfit
+		}
+	}
+	for name, limit := range c.Limits {
+		c.setLimit(name, limit)
+	}
+	c.mend()
+	return c, nil
+}
+
+// after returns the state after one more change. It uses c up.
+func (c *Contents) after(data []byte, shares sharesByName, repeats repeats) (*Contents, error) {
+	next, data, err := decodeRecords(data, repeats)
+	if err != nil {
+		return nil, err
+	}
+	f, data, err := footerFormat.DecodeFirst(data)
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > 0 || len(f.Validators) != len(next.Validators) || len(f.Pending) != len(next.Pending) {
+		return nil, errMisfit
+	}
+	for i, key := range slices.SortedFunc(maps.Keys(next.Validators), tbls.PublicKey.Compare) {
+		v := next.Validators[key]
+		if v.Generations, err = f.Validators[i].complete(v.Generations, c.Validators[key].Generations, shares); err != nil {
+			return nil, err
+		}
+		next.Validators[key] = v
+	}
+	for i, digest := range slices.SortedFunc(maps.Keys(next.Pending), compareDigests) {
+		p := next.Pending[digest]
+		p.Share = shares.find(f.Pending[i])
+		next.Pending[digest] = p
+	}
+	next.Peers = merge(c.Peers, next.Peers, f.GonePeers)
+	next.Validators = merge(c.Validators, next.Validators, f.GoneValidators)
+	next.Pending = merge(c.Pending, next.Pending, f.GonePending)
+	next.Limits = merge(c.Limits, next.Limits, f.GoneLimits)
+	next.Pools = merge(c.Pools, next.Pools, f.GonePools)
+	next.Histories = merge(c.Histories, next.Histories, f.GoneHistories)
+	return next, nil
+}
+
+// complete gives an entry's generations their shares, and puts the kept ones between them.
+func (n validatorNote) complete(written, earlier []CertifiedShare, shares sharesByName) ([]CertifiedShare, error) {
+	for i, note := range n.Generations {
+		switch {
+		case note.Kept == 0 && i < len(written):
+			written[i].Share = shares.find(note.Share)
+		case note.Kept > 0 && int(note.Kept) <= len(earlier):
+			written = slices.Insert(written, i, earlier[note.Kept-1])
+		default:
+			return nil, errMisfit
+		}
+	}
+	if len(written) != len(n.Generations) {
+		return nil, errMisfit
+	}
+	return written, nil
+}
+
+func merge[K comparable, V any](before, different map[K]V, gone []K) map[K]V {
+	if len(before) == 0 {
+		return different
+	}
+	for _, key := range gone {
+		delete(before, key)
+	}
+	maps.Copy(before, different)
+	return before
+}
