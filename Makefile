@@ -33,7 +33,7 @@ FIRST_E2E       := ^TestScenarios$$/^($(FIRST_SCENARIOS))$$|^TestFsync|^TestOper
 sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSecondImport WrongFields$$ \
 	ATrueSumThatOneMemberHas ANodeThatCannotCheckASum NoLiarsOffers ALargeFarCommitteeLands \
 	ACommitteeNamesMoreRightHeads ACommitteeThatIsStoppedAndStarted EachFaultShowsInEachView AddingAndRemovingNodes \
-	ASnapshotOfAProcessThatCarriedOn FarCommittees TheTableTakesConstantTime TheLanesTakeConstantTime NoLeaderTakesTheFees SeedsThat \
+	ASnapshotOfAProcessThatCarriedOn FarCommittees TheTableTakesConstantTime NoLeaderTakesTheFees SeedsThat \
 	TheBriefsShare FoundScenarios OneMemberCannotUseUpAnothers ASecondPoolCannotKeepANewValidator AStartDoesNotWaitFor \
 	ARefreshDoesNotBringAnEnded AMemberThatHasStoppedServing OneMemberDoesNotBlockItsOwn OldSharesStopOnce \
 	AMemberWhoseNodeIsUpgradedLate OneRelayCannotKeep ASecondPoolCannotSwell \

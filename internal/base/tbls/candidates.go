@@ -24,6 +24,10 @@ func candidateOf(key PublicKey, signature *blst.P2Affine) (c Candidate) {
 // Signature returns what is to be checked.
 func (c *Candidate) Signature() Signature { return Signature(c.signature.Compress()) }
 
+func (c *Candidate) isFinite() bool {
+	return c.key != blst.P1Affine{} && c.signature != blst.P2Affine{}
+}
+
 // A checker sets valid[i] if candidate i passes a pairing check.
 type checker func(valid []bool, d *Digest, candidates []Candidate)
 
@@ -36,8 +40,8 @@ func checkWithBlst(valid []bool, d *Digest, candidates []Candidate) {
 // Check answers as Verify would for each candidate.
 func Check(d *Digest, candidates []Candidate) []bool {
 	finite := make([]bool, len(candidates))
-	for i, c := range candidates {
-		finite[i] = c.key != blst.P1Affine{} && c.signature != blst.P2Affine{}
+	for i := range candidates {
+		finite[i] = candidates[i].isFinite()
 	}
 	return narrow(finite, candidates, func(candidates []Candidate) []bool {
 		check, few := checker(checkWithBlst), 1

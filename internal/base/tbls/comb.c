@@ -3,6 +3,23 @@
 // The field arithmetic is blst's. No branch and no address depends on the scalar, but for blst's check of its own inverse, which passes.
 #include "comb.h"
 
+#include <string.h>
+
+// From blst.h, which a Go package cannot include from another.
+void blst_uint64_from_scalar(uint64_t out[4], const uint8_t scalar[32]);
+void blst_fp_cneg(uint64_t out[6], const uint64_t a[6], bool negate);
+void blst_fp2_cneg(fp2 *out, const fp2 *a, bool negate);
+void blst_fp2_sub(fp2 *out, const fp2 *a, const fp2 *b);
+void blst_fp2_mul(fp2 *out, const fp2 *a, const fp2 *b);
+void blst_fp2_sqr(fp2 *out, const fp2 *a);
+void blst_fp2_inverse(fp2 *out, const fp2 *a);
+void blst_p2_from_affine(jacobian *out, const affine *in);
+void blst_p2_double(jacobian *out, const jacobian *a);
+void blst_p2_add_or_double(jacobian *out, const jacobian *a, const jacobian *b);
+void blst_p2_add_or_double_affine(jacobian *out, const jacobian *a, const affine *b);
+void blst_p2_cneg(jacobian *p, bool negate);
+void blst_p2s_to_affine(affine *out, const jacobian *const in[], size_t count);
+
 // comb_times_z multiplies a point of G2 by Z. That is the negative of the map psi of RFC 9380, appendix G.3.
 void comb_times_z(affine *out, const affine *in) {
 	// 1 / (1 + i)^((p - 1) / 3) and -1 / (1 + i)^((p - 1) / 2), in Montgomery form.
@@ -41,6 +58,12 @@ void comb_fill(comb *c, const affine *base) {
 	for (int b = 1; b < PARTS; b++)
 		for (int m = 0; m < ENTRIES; m++)
 			comb_times_z(&c->blocks[b][m], &c->blocks[b - 1][m]);
+}
+
+// wipe clears what would give the scalar away. Single values left in registers, or on blst's stack, are out of its reach.
+static void wipe(void *secret, size_t size) {
+	memset(secret, 0, size);
+	__asm__ volatile("" : : "r"(secret) : "memory"); // or the compiler would leave it out
 }
 
 // mask_of returns all ones for 1 and zero for 0, in a way that the compiler cannot make a branch of.

@@ -1,39 +1,50 @@
 package tbls
 
-// #include "lanes.h"
+// #include "comb.h"
+//
+// // From blst.h, for what its Go package leaves out.
+// void blst_fp12_conjugate(void *a);
+// void blst_fp12_inverse(void *out, const void *a);
+// void blst_fp12_frobenius_map(void *out, const void *a, size_t times);
 import "C"
 
 import (
 	"unsafe"
 
 	blst "github.com/supranational/blst/bindings/go"
-	"golang.org/x/sys/cpu"
+
+	"github.com/splitkey/splitkey/internal/base/ifma"
 )
 
-// hasLanes says that the processor has AVX-512 IFMA, and so multiplies eight field elements at once.
-// Without it, blst and the comb give the same results. GODEBUG=cpu.avx512f=off hides it.
-var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512IFMA
-
-const (
-	lanes         = C.LANES
-	checksAtOnce  = C.CHECKS
-	fewestInLanes = 2 // one signature from the comb costs less than eight lanes
-)
+// hasLanes says that the processor multiplies eight field elements at once. If not, blst and the comb give the same results.
+var hasLanes = ifma.Available
 
 // SignedAtOnce is how many partials SignPartials can make for the cost of two.
-const SignedAtOnce = lanes
+const SignedAtOnce = ifma.Lanes
 
-type laneComb C.lane_comb
+// The build fails unless the types that view converts are of one size, and the two combs of one shape.
+var (
+	_ [unsafe.Sizeof(ifma.Signed{})]byte         = [unsafe.Sizeof(Candidate{})]byte{}
+	_ [unsafe.Sizeof(ifma.Jacobian{})]byte       = [unsafe.Sizeof(blst.P2{})]byte{}
+	_ [unsafe.Sizeof(ifma.Fp12{})]byte           = [unsafe.Sizeof(blst.Fp12{})]byte{}
+	_ [ifma.Parts][ifma.Teeth][ifma.Spacing]byte = [C.PARTS][C.TEETH][C.SPACING]byte{}
+)
 
-var _ [C.sizeof_candidate]byte = [unsafe.Sizeof(Candidate{})]byte{}
+func view[To, From any](p *From) *To { return (*To)(unsafe.Pointer(p)) }
+
+func viewSigned(candidates []Candidate) []ifma.Signed {
+	return unsafe.Slice(view[ifma.Signed](&candidates[0]), len(candidates))
+}
+
+type lanePoints = [ifma.Lanes]ifma.Jacobian
 
 // SignPartials is SignPartial for each of some keys. With a table, it makes eight at once where it can.
 // Nothing else may use d meanwhile.
 func (d *Digest) SignPartials(keys []*SecretKey) []Point {
 	points := make([]Point, len(keys))
 	done := 0
-	for hasLanes && d.comb != nil && len(keys)-done >= fewestInLanes {
-		end := min(done+lanes, len(keys))
+	for hasLanes && d.comb != nil && len(keys)-done > 1 {
+		end := min(done+SignedAtOnce, len(keys))
 		d.signInLanes(points[done:end], keys[done:end])
 		done = end
 	}
@@ -45,34 +56,99 @@ func (d *Digest) SignPartials(keys []*SecretKey) []Point {
 
 func (d *Digest) signInLanes(points []Point, keys []*SecretKey) {
 	if d.laneComb == nil {
-		d.laneComb = new(laneComb)
-		C.lanes_fill((*C.lane_comb)(d.laneComb), (*C.comb)(d.comb))
+		d.laneComb = ifma.NewComb(view[[ifma.Parts][ifma.Entries]ifma.G2](d.comb))
 	}
-	digits := make([]blst.Scalar, len(keys))
-	defer clear(digits)
+	type secrets struct {
+		digits   blst.Scalar
+		parts    [ifma.Lanes][ifma.Parts]uint64
+		products [ifma.Lanes]blst.P2
+	}
+	s := new(secrets)
+	defer func() { *s = secrets{} }()
 	for i, key := range keys {
-		setDigits(&digits[i], key.scalar)
+		setDigits(&s.digits, key.scalar)
+		C.comb_split(view[C.uint64_t](&s.parts[i]), view[C.uint8_t](&s.digits))
 	}
-	C.lanes_sign((*C.uint8_t)(&points[0][0]), (*C.lane_comb)(d.laneComb), (*C.uint8_t)(unsafe.Pointer(&digits[0])), C.int(len(keys)))
+	d.laneComb.Multiply(view[lanePoints](&s.products), &s.parts)
+	affine := blst.P2s(s.products[:len(keys)]).ToAffine()
+	for i := range points {
+		points[i] = Point(affine[i].Serialize())
+	}
 }
 
-// checkInLanes checks the subgroup too.
-func checkInLanes(valid []bool, d *Digest, candidates []Candidate) {
-	for i := 0; i < len(candidates); i += checksAtOnce {
-		C.lanes_check((*C.bool)(&valid[i]), (*C.affine)(unsafe.Pointer(&d.point)),
-			(*C.candidate)(unsafe.Pointer(&candidates[i])), C.int(min(checksAtOnce, len(candidates)-i)))
+// inGroup takes Z times a point of the curve. Just the points of G2 have that equal to what comb_times_z makes of them:
+// Scott, "A note on group membership tests for G1, G2 and GT on BLS pairing-friendly curves" (2021).
+func inGroup(point *blst.P2Affine, timesZ *blst.P2) bool {
+	var want struct {
+		affine blst.P2Affine
+		point  blst.P2
 	}
+	C.comb_times_z(view[C.affine](&want.affine), view[C.affine](point))
+	want.point.FromAffine(&want.affine)
+	return want.point.Equals(timesZ)
 }
 
 // signaturesInGroup takes finite points.
 func signaturesInGroup(candidates []Candidate) []bool {
 	in := make([]bool, len(candidates))
+	var timesZ [ifma.Lanes]blst.P2
 	for i := range candidates {
 		if !hasLanes {
 			in[i] = candidates[i].signature.InG2()
-		} else if i%lanes == 0 {
-			C.lanes_in_group((*C.bool)(&in[i]), (*C.candidate)(unsafe.Pointer(&candidates[i])), C.int(min(lanes, len(candidates)-i)))
+			continue
 		}
+		if i%ifma.Lanes == 0 {
+			ifma.TimesZ(view[lanePoints](&timesZ), viewSigned(candidates[i:min(i+ifma.Lanes, len(candidates))]))
+		}
+		in[i] = inGroup(&candidates[i].signature, &timesZ[i%ifma.Lanes])
 	}
 	return in
+}
+
+// checkInLanes checks the subgroup too.
+func checkInLanes(valid []bool, d *Digest, candidates []Candidate) {
+	var products [ifma.Checks]blst.Fp12
+	var timesZ [ifma.Lanes]blst.P2
+	for i := range candidates {
+		k := i % ifma.Checks
+		if k == 0 {
+			ifma.Miller(view[[ifma.Checks]ifma.Fp12](&products), view[lanePoints](&timesZ), view[ifma.G1](minusGenerator),
+				view[ifma.G2](&d.point), viewSigned(candidates[i:min(i+ifma.Checks, len(candidates))]))
+		}
+		valid[i] = candidates[i].isFinite() && inGroup(&candidates[i].signature, &timesZ[k]) && endsInOne(&products[k])
+	}
+}
+
+// endsInOne raises f, which it uses up, to (p^6 - 1) (p^2 + 1), and then to (z - 1)^2 (z + p) (z^2 + p^2 - 1) + 3, for z = -Z.
+// Together that is three times the pairing's final exponent. After the first part, the conjugate is the inverse.
+func endsInOne(f *blst.Fp12) bool {
+	room := new([3]blst.Fp12)
+	a, b, c := &room[0], &room[1], &room[2]
+	conjugate := func(x *blst.Fp12) *blst.Fp12 { C.blst_fp12_conjugate(unsafe.Pointer(x)); return x }
+	toZ := func(out, x *blst.Fp12) *blst.Fp12 {
+		ifma.PowerZ(view[ifma.Fp12](out), view[ifma.Fp12](x))
+		return conjugate(out)
+	}
+	toP := func(out, x *blst.Fp12, times C.size_t) *blst.Fp12 {
+		C.blst_fp12_frobenius_map(unsafe.Pointer(out), unsafe.Pointer(x), times)
+		return out
+	}
+
+	C.blst_fp12_inverse(unsafe.Pointer(a), unsafe.Pointer(f))
+	conjugate(f).MulAssign(a)
+	f.MulAssign(toP(a, f, 2))
+
+	*a = *f
+	for range 2 { // z - 1
+		toZ(b, a)
+		conjugate(a).MulAssign(b)
+	}
+	toZ(b, a).MulAssign(toP(c, a, 1))
+	toZ(a, toZ(a, b)).MulAssign(toP(c, b, 2))
+	a.MulAssign(conjugate(b))
+	for range 3 {
+		a.MulAssign(f)
+	}
+	*b = blst.Fp12One()
+	return a.Equals(b)
 }

@@ -38,7 +38,7 @@ func TestLanesChangeNoSignature(t *testing.T) {
 	eachArithmetic(t, func(t *testing.T) {
 		d := Hash(message)
 		d.Tabulate()
-		for from, count := 0, 0; from < len(keys); from, count = from+count, (count+1)%(2*lanes+3) {
+		for from, count := 0, 0; from < len(keys); from, count = from+count, (count+1)%(2*SignedAtOnce+3) {
 			to := min(from+count, len(keys))
 			if !slices.Equal(d.SignPartials(keys[from:to]), want[from:to]) {
 				t.Fatalf("the keys from %d to %d sign %q differently", from, to, message)

@@ -16,6 +16,7 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 
 	"github.com/splitkey/splitkey/internal/base/hextext"
+	"github.com/splitkey/splitkey/internal/base/ifma"
 )
 
 const ciphersuite = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
@@ -104,8 +105,8 @@ func (p Point) Compress() Signature {
 // Digest is a message hashed to the curve: work done once for any number of signatures and checks.
 type Digest struct {
 	point    blst.P2Affine
-	comb     *comb     // nil until Tabulate
-	laneComb *laneComb // nil until SignPartials needs it
+	comb     *comb      // nil until Tabulate
+	laneComb *ifma.Comb // nil until SignPartials needs it
 }
 
 // Hash maps a message to the curve.

@@ -1,0 +1,93 @@
+package ifma
+
+// Package tbls compares every result with blst's.
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func read(t *testing.T, name string) string {
+	text, err := os.ReadFile(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func runGo(t *testing.T, environment string, args ...string) string {
+	command := exec.CommandContext(t.Context(), "go", args...)
+	command.Env = append(os.Environ(), strings.Fields(environment)...)
+	output, _ := command.CombinedOutput() // each caller looks for what success prints
+	return string(output)
+}
+
+func TestTheKernelsAreWhatTheGeneratorPrints(t *testing.T) {
+	if runGo(t, "", "run", "generate.go") != read(t, "kernels_amd64.s") {
+		t.Error("run `go generate` here")
+	}
+}
+
+// harmless matches each instruction that cannot bring a field element to a general register, a flag or an address.
+// General registers get only arguments, and the pointers in dot's list.
+var harmless = regexp.MustCompile(`^\t(` +
+	`V(MOVDQU64|PBROADCASTQ|PMADD52[LH]UQ|PMULLQ|PADDQ|PSUBQ|PANDQ|PORQ|PXORQ|PTERNLOGQ|PS(RA|RL|LL)Q|PERMT2Q)(\.BCST)? ` +
+	`(\$\w+|\d*\([A-D]X\)|\d*\(DI\)|\w+<>[+\d]*\(SB\)|R\d+|Z\d+)(, Z\d+)+` +
+	`|VMOVDQU64 Z\d+, \d+\(D[IX]\)` +
+	`|MOVQ (\w+\+\d+\(FP\)|SI|CX|[08]\(R8\)), ([A-C]X|[DS]I|R\d+)` +
+	`|LEAQ 63\(SP\), DX|ANDQ \$-64, DX|ADDQ \$16, R8|DECQ R9|JNZ \w+|VZEROUPPER|RET)\n`)
+
+func TestNoKernelBranchesOrIndexesOnAValue(t *testing.T) {
+	for line := range strings.Lines(read(t, "kernels_amd64.s")) {
+		if line[0] == '\t' && !harmless.MatchString(line) {
+			t.Errorf("this may leak: %s", line)
+		}
+	}
+	for _, planted := range []string{
+		"VMOVQ X0, AX", "MOVQ 0(CX), AX", "VPTESTMQ Z0, Z0, K1", "VMOVDQU64 0(AX), K1, Z0", "VPGATHERQQ (AX)(Z16*8), K1, Z0",
+	} {
+		if harmless.MatchString("\t" + planted + "\n") {
+			t.Errorf("%s would pass", planted)
+		}
+	}
+}
+
+func TestTheChoiceOfAnEntryOnlyShiftsAndMasks(t *testing.T) {
+	_, listing, _ := strings.Cut(runGo(t, "GOARCH=amd64", "build", "-gcflags=-S", "."), "ifma.choose STEXT")
+	listing, _, _ = strings.Cut(listing, " STEXT")
+	instructions := regexp.MustCompile(`(?m)\.go:\d+\)\t(.*)$`).FindAllStringSubmatch(listing, -1)
+	plain := regexp.MustCompile(`^((TEXT|FUNCDATA|PCDATA|RET).*|(MOV|SHR|SAR|SHL|AND|OR|XOR|NEG|XCHG)[LQ]\t[^(]*|NOP)$`)
+	for _, instruction := range instructions {
+		if !plain.MatchString(instruction[1]) {
+			t.Errorf("this may leak: %s", instruction[1])
+		}
+	}
+	if len(instructions) < 2*Teeth {
+		t.Errorf("found only %d instructions", len(instructions))
+	}
+}
+
+// The formulas run as a program of their own, on stand-ins for the kernels.
+func TestNoValueCanOverflow(t *testing.T) {
+	follow := func(old, planted string) string {
+		changes := strings.NewReplacer("package ifma", "package main", "&factors[0]", "factors", old, planted)
+		dir, args := t.TempDir(), []string{"run"}
+		for _, name := range []string{"field.go", "curve.go", "comb.go", "pairing.go", "testdata/bounds.go"} {
+			args = append(args, filepath.Join(dir, filepath.Base(name)))
+			if err := os.WriteFile(args[len(args)-1], []byte(changes.Replace(read(t, name))), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return runGo(t, "", args...)
+	}
+	if said := follow("u, 216)", "u, 216)"); !strings.Contains(said, "all bounds hold") {
+		t.Error(said)
+	}
+	if said := follow("u, 216)", "u, 215)"); !strings.Contains(said, "a bound does not hold") {
+		t.Errorf("with too little room planted: %s", said)
+	}
+}
