@@ -37,6 +37,10 @@ func update(db *DB, change func(*Contents)) error {
 func withValidators(t *testing.T, count int) *Contents {
 	c := sampleContents(t)
 	held := c.Validators[tbls.PublicKey{1}].Generations[0]
+	for _, v := range c.Validators { // a sample's share has the same bytes as its other fields
+		v.Generations[0].Share = newShare()
+	}
+	clear(c.Pending)
 	for i := range count {
 		held.Share = newShare()
 		c.Validators[tbls.PublicKey{byte(i), byte(i >> 8), 1}] = ValidatorShares{Generations: []CertifiedShare{held}}
@@ -166,7 +170,7 @@ func TestAnInterruptedErasureIsFinished(t *testing.T) {
 	if db = must(Open(crashed, password)); !db.interrupted || len(db.Contents().Validators) > 0 {
 		t.Fatal("the crash did not come between the two steps")
 	}
-	must(0, db.FinishLastSave())
+	must(db.FinishLastSave())
 	if size := len(must(crashed.Durable().ReadFile(File))); size > 4*4096 || must(Open(crashed.Durable(), password)).interrupted {
 		t.Errorf("the file of %d bytes was not written anew", size)
 	}

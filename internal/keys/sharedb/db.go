@@ -162,13 +162,13 @@ func save(write func(*vault.Change) error, change *vault.Change) error {
 
 // FinishLastSave writes the vault whole if a crash has interrupted its last save. What Open has read is then durable,
 // and the shares that it lacks are gone. Only the holder of the folder may call it.
-func (db *DB) FinishLastSave() error {
+func (db *DB) FinishLastSave() (wasInterrupted bool, _ error) {
 	db.updating <- struct{}{}
 	defer func() { <-db.updating }()
 	if !db.interrupted {
-		return nil
+		return false, nil
 	}
 	err := save(db.file.Rewrite, db.Contents().whole())
 	db.interrupted = err != nil
-	return err
+	return true, err
 }

@@ -77,3 +77,12 @@ func (o *operator) openShareDB(password vault.Password) (err error) {
 	}
 	return nil
 }
+
+// finishLastSave only logs a failure. Duties can go on, and the next save writes the vault whole.
+func (o *operator) finishLastSave() {
+	if interrupted, err := o.shareDB.FinishLastSave(); err != nil {
+		o.log.Error("cannot finish the last save of the keys; check the disk", "error", err)
+	} else if interrupted {
+		o.log.Info("finished the last save of the keys, which a crash had interrupted")
+	}
+}
