@@ -131,11 +131,14 @@ func (f Format[T]) DecodeFirst(data []byte) (_ *T, rest []byte, _ error) {
 
 // Marshal encodes a value with no header, for a record that holds it as Raw.
 func Marshal[T any](value T) Raw {
-	v := reflect.ValueOf(&value).Elem()
+	return appendAny(make([]byte, 0, 64), reflect.ValueOf(&value).Elem())
+}
+
+func appendAny(b []byte, v reflect.Value) []byte {
 	if v.Kind() == reflect.Interface {
-		return appendValue(nil, addressable(v.Elem()))
+		v = addressable(v.Elem())
 	}
-	return appendValue(nil, v)
+	return appendValue(b, v)
 }
 
 // Unmarshal reads what Marshal wrote, as strictly as Decode. The caller limits the length of untrusted data.
@@ -149,7 +152,7 @@ func Unmarshal[T any](data Raw) (value T, err error) {
 	if err := readValue(view(data), reflect.ValueOf(&value).Elem()); err != nil {
 		return value, err
 	}
-	return value, checkCanonical(data, Marshal(value))
+	return value, checkCanonical(data, appendAny(make([]byte, 0, len(data)), reflect.ValueOf(&value).Elem()))
 }
 
 // checkCanonical compares what was read with its value's one encoding. The comparison refuses all that a lenient

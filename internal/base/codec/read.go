@@ -23,6 +23,8 @@ func readValue(data view, v reflect.Value) error {
 			return errors.New("it cannot be null")
 		}
 		return nil
+	case readPlain(data, v):
+		return nil
 	case v.Kind() == reflect.Pointer:
 		v.Set(reflect.New(t.Elem()))
 		return readValue(data, v.Elem())
@@ -49,6 +51,26 @@ func readValue(data view, v reflect.Value) error {
 		return nil
 	}
 	return reader.Unmarshal(data, v.Addr().Interface())
+}
+
+// readPlain reads the commonest scalars with none of the library's overhead. It leaves the rest, and all errors, to that.
+func readPlain(data view, v reflect.Value) (done bool) {
+	if len(data) == 0 {
+		return false
+	}
+	switch major, n, contents := readHead(data); {
+	case major == majorUnsigned && v.CanUint() && !v.OverflowUint(n):
+		v.SetUint(n)
+	case v.Kind() == reflect.Bool && (data[0] == cborTrue || data[0] == cborFalse):
+		v.SetBool(data[0] == cborTrue)
+	case major == majorText && n == 0 && v.Kind() == reflect.String:
+		v.SetString("")
+	case major == majorBytes && n > 0 && v.Type() == reflect.TypeFor[[]byte]():
+		v.SetBytes(slices.Clone(contents))
+	default:
+		return false
+	}
+	return true
 }
 
 // splitRecord returns the parts of the first record in data, and the bytes that follow the record.
@@ -147,6 +169,14 @@ func readStruct(data view, v reflect.Value) error {
 	if err != nil {
 		return err
 	}
+	if values, isUsual := l.justRequired(items, make([]view, 0, 16)); isUsual {
+		for i, data := range values {
+			if err := readValue(data, v.Field(l.Fields[i].Index)); err != nil {
+				return l.Fields[i].blame(err)
+			}
+		}
+		return nil
+	}
 	fields := map[uint64]view{}
 	for len(items) > 0 {
 		major, number, _ := readHead(items.next())
@@ -162,6 +192,20 @@ func readStruct(data view, v reflect.Value) error {
 		fields[number] = items.next()
 	}
 	return l.readFields(fields, v, func(Field) bool { return false })
+}
+
+// justRequired adds a map's values to a list, if it has the required fields in their order, and no other.
+func (l *Layout) justRequired(items sequence, values []view) (_ []view, isSo bool) {
+	for _, f := range l.Fields[:l.required] {
+		if len(items) == 0 {
+			return nil, false
+		}
+		if major, number, _ := readHead(items.next()); major != majorUnsigned || number != f.Number {
+			return nil, false
+		}
+		values = append(values, items.next())
+	}
+	return values, len(items) == 0
 }
 
 // readFields fills a struct from encoded fields, except for the fields that are filled already. It keeps the unknown ones.

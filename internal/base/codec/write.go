@@ -82,14 +82,16 @@ func appendValue(b []byte, v reflect.Value) []byte {
 			b = appendValue(appendValue(b, key), addressable(v.MapIndex(key)))
 		}
 		return b
-	case LayoutOf(t).Lasting():
-		h, written := LayoutOf(t).Record.asWritten(v)
+	}
+	l := LayoutOf(v.Type())
+	if l.Lasting() {
+		h, written := l.Record.asWritten(v)
 		if h.Version == firstVersion {
 			return appendStruct(b, written)
 		}
 		return appendRecord(b, h, written)
 	}
-	return appendStruct(b, v)
+	return l.append(b, v)
 }
 
 func appendRecord(b []byte, h header, v reflect.Value) []byte {
@@ -111,8 +113,9 @@ func sortedKeys(m reflect.Value) []reflect.Value {
 	return keys
 }
 
-func appendStruct(b []byte, v reflect.Value) []byte {
-	l := LayoutOf(v.Type())
+func appendStruct(b []byte, v reflect.Value) []byte { return LayoutOf(v.Type()).append(b, v) }
+
+func (l *Layout) append(b []byte, v reflect.Value) []byte {
 	if l.binary {
 		contents, err := v.Addr().Interface().(binaryValue).AppendBinary(nil)
 		if err != nil {
