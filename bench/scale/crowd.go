@@ -9,6 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/pool/deposits"
+	"github.com/splitkey/splitkey/internal/pool/report"
+
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/relay"
@@ -77,7 +80,7 @@ func startCrowd(w *world) *crowd {
 	return c
 }
 
-// fill writes the records of the crowd's validators, and waits until those are final and the chain pays for votes.
+// fill writes the records of the crowd's validators, and waits until those are final.
 func (c *crowd) fill(w *world) {
 	f := must(folder.Open(w.ctx, w.path("pool"), folder.Access{Password: vault.PasswordOf(password)}))
 	defer func() { check(f.Close()) }()
@@ -94,8 +97,18 @@ func (c *crowd) fill(w *world) {
 	for number, key := range c.keys {
 		c.byKey[key] = number
 	}
+	c.noteDeposits(f)
 	w.until(func() bool { return c.read().Final.Count == uint64(c.logged) })
 	w.node.crowd.Store(c)
+}
+
+// noteDeposits leaves in the folder what `pool create` would, but for the signatures.
+func (c *crowd) noteDeposits(f *folder.Folder) {
+	var signed []deposits.Signed
+	for number := range c.keys {
+		signed = append(signed, deposits.Signed{Data: deposit.Data{Message: c.sharing(number).Deposit()}, MadeNow: true})
+	}
+	check(must(deposits.OpenLedger(f, must(f.Notes()))).Write(signed, new(report.Outcome)))
 }
 
 // order draws committees as Tidewell has them: one in six has seven members.

@@ -67,6 +67,9 @@ func add(w *world) {
 }
 
 func create(w *world) {
+	if w.crowd != nil && w.dealt == 0 {
+		w.show("fetching all certificates", w.pool("create"))
+	}
 	w.pool(w.onlyReal("plan", "--validators", fmt.Sprint(w.made))...)
 	c := w.mandated("create").saying("Made %d ", w.made)
 	w.dealt += w.made

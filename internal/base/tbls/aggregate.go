@@ -27,17 +27,5 @@ func Aggregate(signatures []Signature) (Signature, error) {
 // VerifyAggregate reports whether a signature is the sum of each key's signature on the digest in the same place.
 // Each digest's message must name its key. Otherwise one key could be chosen to cancel another.
 func VerifyAggregate(keys []PublicKey, digests []*Digest, aggregate Signature) bool {
-	sum := aggregate.point()
-	if sum == nil || len(keys) == 0 || len(keys) != len(digests) {
-		return false
-	}
-	product := blst.Fp12One()
-	for i, key := range keys {
-		point := key.point()
-		if point == nil {
-			return false
-		}
-		product.MulAssign(blst.Fp12MillerLoop(&digests[i].point, point))
-	}
-	return blst.Fp12FinalVerify(&product, blst.Fp12MillerLoop(sum, generator))
+	return len(keys) == len(digests) && VerifyAggregateOn(1, keys, func(i int) *Digest { return digests[i] }, aggregate)
 }

@@ -1,4 +1,4 @@
-// Package poolstate folds the records of a pool's lane into the pool's state. It has no goroutine, clock, socket or
+// Package poolstate folds the records of a pool's lane into the pool's state. It has no clock, socket or
 // file. All readers of a lane must reach the same state, so the fold goes by block times and by nothing local, and a
 // change to any rule here needs a new [Version].
 //

@@ -16,6 +16,8 @@ import (
 const (
 	// Allowance is how many bytes of bodies one hot key may seal. It bounds what its thief can make readers fetch.
 	Allowance = 256 << 20
+	// AllowanceEach is added to that for each validator that the guardian has ordered. It pays for a dozen generations.
+	AllowanceEach = 4 << 10
 	// MaxNotice is the largest body that a guardian key may seal, once the lane is open.
 	MaxNotice = 4 << 10
 )
@@ -33,7 +35,7 @@ func (s *State) Wants(h anchor.Header) bool {
 }
 
 // Apply returns the state after the lane's next record, which counts whole or is void.
-// It fails only if this reader cannot judge the record: with ErrVersion, ErrOldLog, ErrNoGenesis or ErrNoBody.
+// It fails only if this reader cannot judge the record: with ErrVersion, ErrOldLog, ErrNoGenesis, ErrNoBody or ErrDamaged.
 func (s *State) Apply(record lane.Record) (*State, Outcome, error) {
 	return s.ApplyWith(record, verifyAfresh)
 }
@@ -74,6 +76,9 @@ func (s *State) ApplyWith(record lane.Record, check ProofCheck) (*State, Outcome
 	if void = cmp.Or(void, s.checkOpener(h, entry.Mandate)); void == nil {
 		void = next.apply(entry, byHotKey, check)
 	}
+	if s.Damaged() {
+		return nil, Outcome{}, ErrDamaged
+	}
 	if errors.Is(void, ErrOldLog) {
 		return nil, Outcome{}, void
 	} else if void != nil {
@@ -105,6 +110,8 @@ func (s *State) Spent() int64 {
 	return spent
 }
 
+func (s *State) allowance() int64 { return Allowance + AllowanceEach*int64(s.Tickets) }
+
 // chargeOf names the hot key's payment for a body.
 func (s *State) chargeOf(h anchor.Header) manifest.Digest {
 	return sha256.Sum256(slices.Concat(s.HotKey.Key[:], h.BodyHash[:]))
@@ -127,7 +134,7 @@ func (s *State) judgeHeader(h anchor.Header) (byHotKey bool, void error) {
 		return false, ErrTooLarge
 	case s.counted.has(manifest.Digest(h.BodyHash)):
 		return false, ErrCopy
-	case byHotKey && s.Spent()+int64(h.Size) > Allowance && !s.charged.has(s.chargeOf(h)):
+	case byHotKey && s.Spent()+int64(h.Size) > s.allowance() && !s.charged.has(s.chargeOf(h)):
 		return false, ErrOverAllowance
 	}
 	return byHotKey, nil

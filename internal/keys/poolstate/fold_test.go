@@ -113,6 +113,24 @@ func TestABodyIsChargedOnceAndAVoidOneMayCountLater(t *testing.T) {
 	}
 }
 
+func TestEachValidatorAddsAnAllowanceForTenRefreshes(t *testing.T) {
+	p := newPool(t)
+	members := testpool.IDs(1, 7)
+	dealt := p.Create(members, 16)
+	p.State = p.State.WithSpent(Allowance + p.State.Spent())
+	for range 10 {
+		var order mandate.Order
+		for _, d := range dealt {
+			order.Reshare = append(order.Reshare, p.State.Validator(d.Ticket).MoveTo(members))
+		}
+		p.orders(order, nil)
+		for i, d := range dealt {
+			dealt[i] = p.Deal(d.Ticket, d.Whole)
+		}
+		expect(t, p.Switch(dealt...), nil)
+	}
+}
+
 func TestAHotKeyHasAnAllowanceAndTheGuardianHasNone(t *testing.T) {
 	p := newPool(t)
 	ahead := p.fork()

@@ -20,6 +20,9 @@ func (v *Validator) LastImportUpTo(generation uint32) (last uint32) {
 // any key in a mandate, and the old log could do so in a sharing too. So only a switch counts, or a proved history.
 func (s *State) ProvesImportOf(key tbls.PublicKey) bool {
 	v := s.Validator(manifest.ImportTicket(key))
+	if s.Damaged() {
+		return true // it only forbids
+	}
 	if v.Newest() == nil || v.HasLeft() || v.GivenUp {
 		return false
 	}

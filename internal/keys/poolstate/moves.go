@@ -17,7 +17,7 @@ import (
 // edit replaces a validator by a copy that the caller may change. The slices in the copy are still shared.
 func (s *State) edit(old *Validator) *Validator {
 	edited := *old
-	s.validators = s.validators.with(old.Ticket, &edited)
+	s.validators = s.validators.with(old.Position, &edited)
 	return &edited
 }
 
@@ -47,7 +47,7 @@ func (s *State) editOrAdd(move mandate.Move, own manifest.OwnPolicy) (*Validator
 	v.Network = s.Definition.Network.GenesisValidatorsRoot
 	v.Pool = s.Pool
 	s.Tickets++
-	s.validators = s.validators.with(move.Ticket, v)
+	s.validators = s.validators.adding(v)
 	return v, nil
 }
 
@@ -187,7 +187,7 @@ func (s *State) closeMovesTo(ids []cluster.OperatorID) {
 // closeMove closes a validator's open move. A validator that has no generation leaves the log with it.
 func (s *State) closeMove(v *Validator) {
 	if v.Newest() == nil {
-		s.validators = s.validators.without(v.Ticket)
+		s.validators = s.validators.without(v)
 		return
 	}
 	s.edit(v).Open = nil

@@ -56,7 +56,10 @@ func Unopened(definition manifest.PoolDefinition, genesis uint32, terms Terms, v
 
 func (s *State) addAll(validators []*Validator) {
 	for _, v := range validators {
-		s.validators = s.validators.with(v.Ticket, v)
+		if old := s.Validator(v.Ticket); old != nil {
+			s.validators = s.validators.without(old)
+		}
+		s.validators = s.validators.adding(v)
 	}
 }
 

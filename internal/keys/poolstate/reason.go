@@ -52,5 +52,6 @@ var (
 	ErrVersion   = errors.New("the pool's log has risen to a version that this build cannot read: upgrade Splitkey")
 	ErrOldLog    = errors.New("the pool's records on the chain do not follow our copy of its witnesses' log")
 	ErrNoGenesis = errors.New("the pool's log goes on after genesis, and the genesis time is not confirmed")
+	ErrDamaged   = errors.New("our file of the pool's validators is damaged, so we fold its log again")
 	ErrNoBody    = errors.New("the record's body is missing, or is not the one that its header names")
 )

@@ -2,6 +2,7 @@ package poolstate
 
 import (
 	"iter"
+	"reflect"
 	"slices"
 	"time"
 
@@ -29,13 +30,14 @@ type State struct {
 	chain *duty.Chain    // nil if it does not
 	old   OldLog         // nil once Opened
 
-	unexplained bool // see Unexplained
+	verifier    *Verifier // may be nil
+	unexplained bool      // see Unexplained
 
-	validators table[*Validator] // by ticket
-	cancelled  set               // mandates
-	counted    set               // bodies, by their hashes
-	charged    set               // see chargeOf
-	spent      table[int64]      // of each hot key's allowance
+	validators validators
+	cancelled  set          // mandates
+	counted    set          // bodies, by their hashes
+	charged    set          // see chargeOf
+	spent      table[int64] // of each hot key's allowance
 }
 
 // Progress says how far the fold has come. Void records count here too.
@@ -106,7 +108,7 @@ func FirstTerms(definition *manifest.PoolDefinition) Terms {
 
 func newState(definition manifest.PoolDefinition, genesis uint32, terms Terms) *State {
 	s := &State{Definition: &definition, Pool: definition.ID(), Terms: terms, spec: definition.SpecWithGenesis(genesis)}
-	s.Lane = lane.Of(s.Pool)
+	s.Lane, s.validators.index = lane.Of(s.Pool), newIndex()
 	if s.spec.GenesisTime != 0 {
 		s.chain = duty.NewChain(definition.Network, s.spec)
 	}
@@ -166,6 +168,12 @@ func (t *Terms) Admitted(id cluster.OperatorID) bool {
 	return known && !t.Retired[id]
 }
 
+// SharesOperatorsWith reports whether no admission or retirement lies between two states. The other may be nil.
+func (s *State) SharesOperatorsWith(other *State) bool {
+	same := func(a, b any) bool { return reflect.ValueOf(a).Pointer() == reflect.ValueOf(b).Pointer() }
+	return other != nil && same(s.Operators, other.Operators) && same(s.Retired, other.Retired)
+}
+
 // Serving reports whether an operator is admitted, or is retired and still has a seat.
 func (s *State) Serving(id cluster.OperatorID) bool {
 	if s.Retired[id] {
@@ -177,34 +185,43 @@ func (s *State) Serving(id cluster.OperatorID) bool {
 }
 
 // Validator returns the validator with this ticket, or nil.
-func (s *State) Validator(ticket manifest.Digest) *Validator {
-	v, _ := s.validators.get(ticket)
-	return v
-}
+func (s *State) Validator(ticket manifest.Digest) *Validator { return s.validators.get(ticket) }
 
 // Count returns how many validators the log has, with those that have left or are yet to be made.
-func (s *State) Count() int { return s.validators.size }
+func (s *State) Count() int { return s.validators.count }
 
-// Validators yields all validators, in an order that depends only on their tickets.
-func (s *State) Validators() iter.Seq[*Validator] {
+// Validators yields all validators, in the order of their first mandates. It leaves none unpacked that was packed.
+func (s *State) Validators() iter.Seq[*Validator] { return s.Part(0, 1) }
+
+// Part is one of so many equal parts of Validators, counted from 0, for work on several cores.
+func (s *State) Part(part, parts int) iter.Seq[*Validator] {
 	return func(yield func(*Validator) bool) {
-		for _, v := range s.validators.all() {
-			if !yield(v) {
-				return
+		pages := s.validators.pages.size
+		for number := pages * part / parts; number < pages*(part+1)/parts; number++ {
+			for _, v := range s.validators.whole(number) {
+				if v != nil && !yield(v) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// InOrder returns the validators in the order of their first mandates.
+// InOrder is Validators as a list. Those of a snapshot stay unpacked, so a second call costs little.
 func (s *State) InOrder() []*Validator {
-	return slices.SortedFunc(s.Validators(), func(a, b *Validator) int { return a.Position - b.Position })
+	all := make([]*Validator, 0, s.Count())
+	for position := range s.validators.pages.size * pageSize {
+		if v := s.validators.at(position); v != nil {
+			all = append(all, v)
+		}
+	}
+	return all
 }
 
 // Seats yields the validators whose newest generation lists an operator.
 func (s *State) Seats(id cluster.OperatorID) iter.Seq[*Validator] {
 	return func(yield func(*Validator) bool) {
-		for v := range s.Validators() {
+		for v := range s.Concerning(s.Operators[id].Identity) {
 			if v.HasSeats() && slices.Contains(v.Members(), id) && !yield(v) {
 				return
 			}

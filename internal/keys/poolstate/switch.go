@@ -77,12 +77,12 @@ func (s *State) ProofMessage(sw Switch, expiry duty.Epoch) (*tbls.Digest, error)
 	if err != nil {
 		return nil, err
 	}
-	return s.proofMessage(v.Open.Mandate, sw, expiry), nil
+	return tbls.HashIn(proofDomain, s.proofStatement(v.Open.Mandate, sw, expiry)), nil
 }
 
-func (s *State) proofMessage(order manifest.Digest, sw Switch, expiry duty.Epoch) *tbls.Digest {
+func (s *State) proofStatement(order manifest.Digest, sw Switch, expiry duty.Epoch) []byte {
 	statement := proofStatement{s.Lane.ID, order, sw, expiry}
-	return tbls.HashIn(proofDomain, proofFormat.Encode(&statement))
+	return proofFormat.Encode(&statement)
 }
 
 // NewSwitches returns the entry for at most [mandate.MaxItems] switches, given each validator's signature on its message.
@@ -128,12 +128,11 @@ func (s *State) applySwitches(switches *Switches, expiry duty.Epoch, check Proof
 	}
 	holds := check(func() bool {
 		var keys []tbls.PublicKey
-		var messages []*tbls.Digest
+		var statements [][]byte
 		for i, sw := range switches.List {
-			keys = append(keys, sw.Key.BLS)
-			messages = append(messages, s.proofMessage(orders[i], sw, expiry))
+			keys, statements = append(keys, sw.Key.BLS), append(statements, s.proofStatement(orders[i], sw, expiry))
 		}
-		return tbls.VerifyAggregate(keys, messages, switches.Proof.BLS)
+		return s.verifier.holds(keys, statements, switches.Proof.BLS)
 	})
 	if !holds {
 		return ErrBadProof

@@ -139,7 +139,7 @@ func (a *Agent) findSwitches(c *sharedb.Contents, log *poolstate.State, found ma
 	if log.Operators[a.self.ID].Member() != a.self {
 		return
 	}
-	for v := range log.Validators() {
+	for v := range log.Concerning(a.self.Identity) {
 		if len(v.Generations) < 2 || v.Freed {
 			continue
 		}

@@ -1,6 +1,7 @@
 package logkeeper
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"maps"
@@ -24,7 +25,8 @@ var (
 type storedRecord struct {
 	Lane   anchor.Lane `codec:"1,lane"`
 	Record lane.Record `codec:"2,record"`
-	Proved bool        `codec:"3,proved"` // we have verified the proof of its switches, after just the records before it
+	// Proved is our signature on an ownFold, if we have verified the proof of its switches after just the records before it.
+	Proved *manifest.Signature `codec:"3,proved"`
 }
 
 // finalMark says that a lane had just these records as of a finalised block.
@@ -34,10 +36,6 @@ type finalMark struct {
 	Time uint64      `codec:"3,block_time"`
 }
 
-// snapshotEvery is how many bytes of records a start may have to fold, unless the snapshot is over twice as large.
-// That fold verifies no proof again.
-const snapshotEvery = 64 << 10
-
 // archive is one pool's files, and the bodies that are in none. All of it can be fetched again. So a failed save stops
 // nothing, and is tried again with the next one.
 //
@@ -45,6 +43,13 @@ const snapshotEvery = 64 << 10
 type archive struct {
 	records, mark, snapshot      frameFile
 	oldLog, oldNotes, oldDropped frameFile
+
+	self     manifest.Key
+	identity ed25519.PrivateKey // nil if the files are only read
+
+	pages     *pageFile
+	shelf     *poolstate.Shelf
+	unshelved int // bytes of records
 
 	saved         int // records
 	savedMark     finalMark
@@ -60,15 +65,18 @@ type archive struct {
 	damaged bool // a saved body could not be read
 }
 
-func newArchive(folder string, pool manifest.Digest) *archive {
+func newArchive(folder string, pool manifest.Digest, self manifest.Key, identity ed25519.PrivateKey) *archive {
 	file := func(suffix string) frameFile {
 		return frameFile(filepath.Join(folder, fmt.Sprintf("%x.%s", pool[:], suffix)))
 	}
-	return &archive{
+	a := &archive{
+		self: self, identity: identity,
 		records: file("records"), mark: file("final"), snapshot: file("state"),
 		oldLog: file("log"), oldNotes: file("notes"), oldDropped: file("dropped"),
 		offsets: map[duty.Root]int64{}, loose: map[duty.Root][]byte{}, proved: map[anchor.Word]bool{},
 	}
+	a.usePages(&pageFile{path: string(file("pages"))})
+	return a
 }
 
 // load returns the saved records from a lane's first state on, up to any damage. The error says why it has not all.
@@ -83,7 +91,7 @@ func (a *archive) load(first *poolstate.State) (copied, error) {
 		if err != nil || stored.Lane != first.Lane.ID {
 			return false
 		}
-		if h := stored.Record.Header; h.Covers(stored.Record.Body) {
+		if h := stored.Record.Header; len(stored.Record.Body) == int(h.Size) { // whoever uses a body checks its hash
 			a.offsets[h.BodyHash] = a.end
 		}
 		headers, ends, a.end = append(headers, stored.Record.Header), append(ends, next), next
@@ -108,10 +116,14 @@ func (a *archive) foldSaved(state *poolstate.State, at int64) (*poolstate.State,
 	if err != nil {
 		return state, err
 	}
-	next, _, err := state.ApplyWith(stored.Record, func(verify func() bool) bool { return stored.Proved || verify() })
+	next, _, err := state.ApplyWith(stored.Record, func(verify func() bool) bool {
+		verdict := ownFold{Lane: stored.Lane, Proved: state.Word.Next(stored.Record.Header)}
+		return stored.Proved != nil && a.self.Signed(verdict.digest(), *stored.Proved) || verify()
+	})
 	if err != nil {
 		return state, fmt.Errorf("record %d: %w", state.Records+1, err)
 	}
+	a.shelve(next, stored.Record)
 	return next, nil
 }
 
@@ -127,23 +139,6 @@ func (a *archive) markDamaged() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.damaged = true
-}
-
-// restore returns our snapshot if a list leads to it, and else the first state.
-func (a *archive) restore(first *poolstate.State, list lane.List) *poolstate.State {
-	if folded := a.folded; folded != nil {
-		a.folded = nil
-		if state := folded.Rebased(first); state != nil && list.Has(anchor.Tip{Word: state.Word, Count: state.Records}) {
-			return state
-		}
-	}
-	data, _ := a.snapshot.read(0) // without one, all is folded again
-	state, err := poolstate.Restore(*first.Definition, first.Genesis(), data)
-	if err != nil || state.Lane != first.Lane || !list.Has(anchor.Tip{Word: state.Word, Count: state.Records}) {
-		return first
-	}
-	a.snapshotBytes = int64(len(data))
-	return state
 }
 
 // loadMark returns the saved final reading, if the records are all that it names.
@@ -220,12 +215,8 @@ func (a *archive) save(r *readings) error {
 		}
 		a.savedMark = r.mark
 	}
-	if a.end-a.snapshotAt >= max(snapshotEvery, a.snapshotBytes/2) {
-		snapshot := r.final.state.Snapshot()
-		if err := a.snapshot.save(snapshot); err != nil {
-			return err
-		}
-		a.snapshotAt, a.snapshotBytes = a.end, int64(len(snapshot))
+	if a.end-a.snapshotAt >= max(snapshotEvery, a.snapshotBytes) && a.identity != nil {
+		return a.saveSnapshot(r.final.state)
 	}
 	return nil
 }
@@ -244,7 +235,10 @@ func (a *archive) saveRecords(final copied) error {
 		if body, err := a.body(record.Header.BodyHash); err == nil { // a stranger's body was never fetched
 			record.Body, offsets[record.Header.BodyHash] = body, a.end+int64(len(frames))
 		}
-		stored := storedRecord{final.state.Lane.ID, record, a.proved[final.list.TipAt(i+1).Word]}
+		stored := storedRecord{Lane: final.state.Lane.ID, Record: record}
+		if word := final.list.TipAt(i + 1).Word; a.proved[word] && a.identity != nil {
+			stored.Proved = new(manifest.Sign(a.identity, ownFold{Lane: stored.Lane, Proved: word}.digest()))
+		}
 		frames = appendFrame(frames, RecordFormat.Encode(&stored))
 	}
 	if len(frames) == 0 {

@@ -17,6 +17,7 @@ import (
 func TestSampleFiles(t *testing.T) {
 	samples.CheckFilled(t, RecordFormat)
 	samples.CheckFilled(t, MarkFormat)
+	samples.CheckFilled(t, FoldFormat)
 }
 
 // order writes full mandates for new keys, which cost no proof.
@@ -37,7 +38,7 @@ func (w *world) order(mandates int) {
 
 func (w *world) expectStored(k *running) {
 	w.Helper()
-	stored := StoredLogs(k.Folder, 0)[poolID]
+	stored := StoredLogs(k.Folder, k.Self.Identity, 0)[poolID]
 	if stored.Final == nil || !bytes.Equal(stored.Final.Snapshot(), w.State.Snapshot()) {
 		w.Error("the files do not fold to the pool's state")
 	}
@@ -109,7 +110,7 @@ func TestFileThatIsPutBackUnderARunningOperatorIsMended(t *testing.T) {
 func TestFailedSaveStopsNothing(t *testing.T) {
 	run(t, newTestPool, func(w *world) {
 		k := w.start(1, "")
-		blocked := string(newArchive(k.Folder, poolID).records)
+		blocked := string(newArchive(k.Folder, poolID, k.Self.Identity, nil).records)
 		must(w, os.Mkdir(blocked, 0o700))
 		w.create(1)
 		w.finalise()
@@ -152,7 +153,7 @@ func FuzzFiles(f *testing.F) {
 	f.Add(RecordFormat.Encode(&storedRecord{Lane: first.Lane.ID, Record: p.Records[0]}))
 	f.Add(MarkFormat.Encode(&finalMark{Lane: first.Lane.ID}))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0})
-	a := newArchive(f.TempDir(), poolID)
+	a := newArchive(f.TempDir(), poolID, testpool.Record(1).Identity, nil)
 	f.Fuzz(func(t *testing.T, item []byte) {
 		for _, data := range [][]byte{item, appendFrame(nil, item)} {
 			for _, file := range []frameFile{a.records, a.mark, a.snapshot} {

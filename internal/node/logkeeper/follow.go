@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -39,7 +40,7 @@ func (p *pool) update(ctx context.Context) {
 	r := *p.published.Load()
 	spec := p.keeper.Spec()
 	p.hadSpec = !spec.IsZero()
-	if p.definition.SpecWithGenesis(spec.GenesisTime).GenesisTime != r.final.state.Genesis() {
+	if p.definition.SpecWithGenesis(spec.GenesisTime).GenesisTime != r.final.state.Genesis() || r.head.state.Damaged() {
 		p.archive.folded = r.final.state
 		r = p.load()
 	}
@@ -71,6 +72,10 @@ func (p *pool) update(ctx context.Context) {
 
 func (p *pool) report(before, now error) {
 	log := p.keeper.Log.With("pool", p.definition.Name)
+	if now == nil && !p.caughtUp && p.proofsTook > 0 {
+		log.Info("we have caught up with the pool's log", "proofs_took", p.proofsTook.Round(time.Millisecond))
+	}
+	p.caughtUp = p.caughtUp || now == nil
 	switch {
 	case now == nil && before != nil:
 		log.Info("we read the pool's log again")
@@ -273,13 +278,15 @@ func (p *pool) foldNext(ctx context.Context, r *readings, list lane.List, source
 		return err
 	}
 	word := list.TipAt(next + 1).Word
-	state, outcome, err := r.head.state.ApplyWith(record, func(verify func() bool) bool {
+	state, outcome, err := r.head.state.VerifiedBy(p.verifier()).ApplyWith(record, func(verify func() bool) bool {
+		defer func(began time.Time) { p.proofsTook += time.Since(began) }(time.Now())
 		p.archive.proved[word] = p.keeper.OnProof(Proof{r.first.Lane.ID, word, record.Header.Time}, verify)
 		return p.archive.proved[word]
 	})
 	if err != nil {
 		return err
 	}
+	p.archive.shelve(state, record)
 	r.head, r.tail = copied{list.Prefix(next + 1), state}, append(r.tail, state)
 
 	log := p.keeper.Log.With("pool", p.definition.Name, "record", next+1)
@@ -289,6 +296,14 @@ func (p *pool) foldNext(ctx context.Context, r *readings, list lane.List, source
 		log.Debug("the pool's log has a void record", "reason", outcome.Void)
 	}
 	return nil
+}
+
+// verifier takes every core while no duty can need one: before we have caught up with our only pool.
+func (p *pool) verifier() *poolstate.Verifier {
+	if p.caughtUp || len(p.keeper.pools()) > 1 {
+		return nil
+	}
+	return &poolstate.Verifier{Cores: runtime.GOMAXPROCS(0)}
 }
 
 // fetch returns the record that follows a state, with its body if the fold needs that.

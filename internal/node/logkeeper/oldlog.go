@@ -77,6 +77,10 @@ func (a *archive) open(definition manifest.PoolDefinition, genesis uint32, end m
 	if unread = load(end); errors.Is(unread, poolstate.ErrOldLog) {
 		unread = load(poolstate.WantedEnd(unread))
 	}
+	if errors.Is(unread, poolstate.ErrDamaged) {
+		a.folded = r.final.state
+		unread = load(a.folded.OldEnd)
+	}
 	r.mark, r.isFinal = a.loadMark(r.final)
 	r.head, r.clock = r.final, anchor.NewClock(definition.SpecWithGenesis(genesis))
 	return r, unread

@@ -34,7 +34,7 @@ func runMigrating(t *testing.T, test func(migrating)) {
 
 func (w migrating) folderWith(entries []poollog.Decided) string {
 	folder := folderOf(w, *w.State.Definition)
-	must(w, saveEntries(newArchive(folder, w.State.Pool).oldLog, entries))
+	must(w, saveEntries(newArchive(folder, w.State.Pool, manifest.Key{}, nil).oldLog, entries))
 	return folder
 }
 
@@ -146,7 +146,8 @@ func TestAViewShowsALockFromBeforeTheUpgradeUntilTheOpening(t *testing.T) {
 		entry := oldlog.Next(w.old.State, poollog.Change{Sharings: []poollog.Outcome{moved}})
 		lock := &poollog.Lock{Entry: entry, Prepares: oldlog.Votes(poollog.Prepare, 1, entry, 1, 2, 3)}
 		folder := w.folderWith(w.old.Entries)
-		must(w, newArchive(folder, w.State.Pool).oldNotes.save(poollog.NotesFormat.Encode(&poollog.Notes{Ballot: poollog.Ballot{Lock: lock}})))
+		notes := poollog.NotesFormat.Encode(&poollog.Notes{Ballot: poollog.Ballot{Lock: lock}})
+		must(w, newArchive(folder, w.State.Pool, manifest.Key{}, nil).oldNotes.save(notes))
 		w.start(1, folder)
 		k := w.upgrade(w.old.Entries, 2, 3)
 		if view, _ := w.view(k); !slices.Equal(view.Locked, entry.Sharings) {
@@ -217,11 +218,11 @@ func TestRestoredFolderFindsTheLaneOfAMigratedPool(t *testing.T) {
 		w.finalise()
 		for _, k := range []*running{behind, forked, forged, beyond} {
 			w.expect(k, 2, 2, "")
-			if stored := StoredLogs(k.Folder, 0)[w.State.Pool].Final; stored.Count() != 2 || !stored.Admitted(8) {
+			if stored := StoredLogs(k.Folder, k.Self.Identity, 0)[w.State.Pool].Final; stored.Count() != 2 || !stored.Admitted(8) {
 				w.Errorf("the files of operator %d fold to %+v", k.Self.ID, stored.Terms)
 			}
 		}
-		if kept := newArchive(forked.Folder, w.State.Pool).readDropped(); len(kept) != len(other.Entries) {
+		if kept := newArchive(forked.Folder, w.State.Pool, manifest.Key{}, nil).readDropped(); len(kept) != len(other.Entries) {
 			w.Errorf("it has kept %d entries of its own branch", len(kept))
 		}
 	})

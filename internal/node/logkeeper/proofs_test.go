@@ -3,6 +3,8 @@ package logkeeper
 import (
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
@@ -25,20 +27,25 @@ func TestARestartVerifiesOnlyTheProofsThatHaveNotHeld(t *testing.T) {
 
 		// Only a false verdict in the file can show that a start goes by those.
 		var items [][]byte
+		var word anchor.Word
 		proved := 0
 		file := frameFile(k.file("records"))
 		must(w, file.scan(0, func(item []byte, _ int64) bool {
 			stored := testpool.Must(RecordFormat.Decode(item))
-			if stored.Proved {
+			if stored.Proved != nil {
 				proved++
 			}
-			stored.Proved = true
+			word = word.Next(stored.Record.Header)
+			stored.Proved = new(manifest.Sign(k.Identity, ownFold{Lane: stored.Lane, Proved: word}.digest()))
 			items = append(items, RecordFormat.Encode(stored))
 			return true
 		}))
 		must(w, file.save(items...))
-		if StoredLogs(k.Folder, 0)[poolID].Final.Validator(forged).Newest() == nil || proved != 1 {
+		if StoredLogs(k.Folder, k.Self.Identity, 0)[poolID].Final.Validator(forged).Newest() == nil || proved != 1 {
 			w.Errorf("the file has %d proved records, or a start verifies those again", proved)
+		}
+		if StoredLogs(k.Folder, testpool.Record(2).Identity, 0)[poolID].Final.Validator(forged).Newest() != nil {
+			w.Error("another operator takes those verdicts")
 		}
 	})
 }

@@ -17,7 +17,7 @@ const (
 // To find that out takes one small request. A reading takes three, two of them for whole blocks.
 func (p *pool) isAtRest(ctx context.Context) bool {
 	r, nodes := p.published.Load(), p.keeper.Nodes()
-	isWell := r.problem == nil && r.unsaved == nil && len(nodes) > 0 && r.headNode == nodes[0]
+	isWell := r.problem == nil && !r.head.state.Damaged() && r.unsaved == nil && len(nodes) > 0 && r.headNode == nodes[0]
 	hasNewSpec := !p.hadSpec && !p.keeper.Spec().IsZero()
 	if !isWell || hasNewSpec || !r.final.state.Opened || len(r.tail) > 0 || r.headBlock.Time == 0 {
 		return false

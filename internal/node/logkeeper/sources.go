@@ -2,9 +2,12 @@ package logkeeper
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/lane"
@@ -20,13 +23,14 @@ func (p *pool) drawOperators(state *poolstate.State) (drawn []manifest.OperatorR
 	if p.keeper.Dial == nil {
 		return nil
 	}
-	for id, record := range state.Operators {
-		if record.Identity != p.keeper.Self.Identity && state.Admitted(id) {
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(state.Operators)), func(id cluster.OperatorID) bool { return state.Retired[id] })
+	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	for ; len(ids) > 0 && len(drawn) < operatorsAsked; ids = ids[1:] {
+		if record := state.Operators[ids[0]]; record.Identity != p.keeper.Self.Identity {
 			drawn = append(drawn, record)
 		}
 	}
-	rand.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
-	return drawn[:min(len(drawn), operatorsAsked)]
+	return drawn
 }
 
 // sources returns where to fetch records: from some nodes, and then from a few operators, for what the nodes have let

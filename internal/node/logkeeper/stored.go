@@ -16,11 +16,12 @@ type Stored struct {
 }
 
 // StoredLogs returns what the final records in a Keeper's folder fold to, by the pool's id. It changes nothing, so a
-// Keeper may be running. A log that cannot be read is left out. The genesis time is the one that the operator has confirmed.
-func StoredLogs(folder string, genesis uint32) map[manifest.Digest]Stored {
+// Keeper may be running. A log that cannot be read is left out.
+// self is the operator's identity, and the genesis time is the one that it has confirmed.
+func StoredLogs(folder string, self manifest.Key, genesis uint32) map[manifest.Digest]Stored {
 	logs := map[manifest.Digest]Stored{}
 	for _, path := range manifest.Files(folder) {
-		if log, err := storedLog(path, genesis); err == nil {
+		if log, err := storedLog(path, self, genesis); err == nil {
 			logs[log.Final.Pool] = log
 		}
 	}
@@ -28,17 +29,17 @@ func StoredLogs(folder string, genesis uint32) map[manifest.Digest]Stored {
 }
 
 // StoredState is StoredLogs for the log beside one pool's definition. A damaged end counts as not there.
-func StoredState(definitionPath string, genesis uint32) (*poolstate.State, error) {
-	log, err := storedLog(definitionPath, genesis)
+func StoredState(definitionPath string, self manifest.Key, genesis uint32) (*poolstate.State, error) {
+	log, err := storedLog(definitionPath, self, genesis)
 	return log.Final, err
 }
 
-func storedLog(definitionPath string, genesis uint32) (Stored, error) {
+func storedLog(definitionPath string, self manifest.Key, genesis uint32) (Stored, error) {
 	definition, err := manifest.LoadPoolDefinition(definitionPath)
 	if err != nil {
 		return Stored{}, err
 	}
-	a := newArchive(filepath.Dir(definitionPath), definition.ID())
+	a := newArchive(filepath.Dir(definitionPath), definition.ID(), self, nil)
 	r, err := a.open(definition, genesis, manifest.Digest{})
 	if err != nil && !errors.Is(err, errDamaged) {
 		return Stored{}, err

@@ -37,7 +37,7 @@ func BackUp(dir, path string, password vault.Password) (Backup, error) {
 	}
 	logs := map[manifest.Digest]sharedb.Log{}
 	genesis := LatestRecord(dir, db.Contents()).ChainSpec().GenesisTime
-	for pool, stored := range logkeeper.StoredLogs(filepath.Join(dir, PoolsDir), genesis) {
+	for pool, stored := range logkeeper.StoredLogs(filepath.Join(dir, PoolsDir), db.Contents().Record.Identity, genesis) {
 		logs[pool] = sharedb.Log{Final: stored.Final, Reach: stored.Reach}
 	}
 	original := filepath.Join(dir, sharedb.File)

@@ -56,7 +56,7 @@ func ExpectedKeys(dir string, contents *sharedb.Contents) (keys []tbls.PublicKey
 	self := contents.Record
 	pools := filepath.Join(dir, PoolsDir)
 	for _, path := range manifest.Files(pools) {
-		log, err := logkeeper.StoredState(path, LatestRecord(dir, contents).ChainSpec().GenesisTime)
+		log, err := logkeeper.StoredState(path, self.Identity, LatestRecord(dir, contents).ChainSpec().GenesisTime)
 		if err != nil {
 			unread = errors.Join(unread, fmt.Errorf("the log of %s: %w", path, err))
 			continue

@@ -236,12 +236,12 @@ func (p *pool) look(ctx context.Context) {
 	}
 	own.view, own.old, own.told = answerOf(view), old, nil
 	own.ended = endedIn(view, p.Vault().Record.Identity, own.start.Epoch)
-	own.halted = haltedIn(view.State)
+	own.halted = haltedIn(view.State, p.Vault().Record.Identity)
 }
 
-func haltedIn(state *poolstate.State) map[cluster.GenerationID]bool {
+func haltedIn(state *poolstate.State, identity manifest.Key) map[cluster.GenerationID]bool {
 	halted := map[cluster.GenerationID]bool{}
-	for v := range state.Validators() {
+	for v := range state.Concerning(identity) {
 		for number := 0; v.Halted && number < len(v.Generations); number++ {
 			halted[cluster.GenerationID{PublicKey: v.PublicKey, Generation: uint32(number)}] = true
 		}
@@ -253,7 +253,7 @@ func haltedIn(state *poolstate.State) map[cluster.GenerationID]bool {
 func endedIn(view logkeeper.View, identity manifest.Key, start duty.Epoch) map[cluster.GenerationID]bool {
 	isUs := func(id cluster.OperatorID) bool { return view.State.Operators[id].Identity == identity }
 	ended := map[cluster.GenerationID]bool{}
-	for v := range view.State.Validators() {
+	for v := range view.State.Concerning(identity) {
 		for next := 1; next < len(v.Generations); next++ {
 			successor := &v.Generations[next]
 			inView := successor.Record <= view.Tip.Count

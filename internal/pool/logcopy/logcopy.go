@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -70,6 +71,7 @@ func (c *Copy) load() error {
 			return err
 		}
 	}
+	c.final = c.final.VerifiedBy(&poolstate.Verifier{Cores: runtime.GOMAXPROCS(0), Remembers: true})
 	c.snapshotAt = c.final.Records
 	// What cannot be folded from the store alone is left to Sync.
 	if err := c.extend(context.Background(), nil); err != nil && c.folder.Store.Failed() {
