@@ -23,7 +23,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/buildinfo"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -130,7 +129,7 @@ func largePool(nameOf func(cluster.OperatorID) string) (watch.Facts, []watch.Epo
 	roster := &watch.Roster{Name: "tidewell", Names: map[cluster.OperatorID]string{}, Clock: duty.NewChain(duty.Network{}, spec)}
 	facts := watch.Facts{
 		Now: time.Now(), Roster: roster, Words: map[cluster.OperatorID]*watch.Word{},
-		Registry: &watch.Registry{Accounts: map[tbls.PublicKey]*beacon.Account{}},
+		Registry: &watch.Registry{Accounts: map[tbls.PublicKey]*watch.Account{}},
 		Earnings: &watch.Earnings{Epoch: now - 2, Votes: map[duty.ValidatorIndex]watch.Vote{}},
 	}
 	for id := cluster.OperatorID(1); id <= operators; id++ {
@@ -147,7 +146,7 @@ func largePool(nameOf func(cluster.OperatorID) string) (watch.Facts, []watch.Epo
 		}
 		v.Seats = slices.Repeat([]report.Seat{{State: report.SeatSigning}}, len(v.Members))
 		roster.Validators = append(roster.Validators, v)
-		account := &beacon.Account{Index: 2_000_000 + duty.ValidatorIndex(i), Status: "active_ongoing"}
+		account := &watch.Account{Index: 2_000_000 + duty.ValidatorIndex(i), Status: "active_ongoing"}
 		account.Gwei = 32e9 + random.Uint64N(2e7)
 		facts.Registry.Accounts[v.PublicKey] = account
 		facts.Earnings.Votes[account.Index] = watch.VoteHead

@@ -54,6 +54,11 @@ func (c *crowd) answer(conn *keyapi.Conn, r keyapi.Request) error {
 		return always(keyapi.CheckLink, conn, r, keyapi.None{})
 	case keyapi.Survey.Name:
 		return keyapi.Survey.Serve(conn, r, keyapi.InTurn(c.holding))
+	case keyapi.Glance.Name:
+		return keyapi.Glance.Serve(conn, r, keyapi.InTurn(func(marks []byte) (keyapi.Glimpse, error) {
+			usual, err := c.holding(c.keys[0])
+			return keyapi.NewGlimpse(marks, func(keyapi.Mark) *keyapi.Holding { return &usual }), err
+		}))
 	case keyapi.Show.Name:
 		return keyapi.Show.Serve(conn, r, keyapi.InTurn(c.certificate))
 	}

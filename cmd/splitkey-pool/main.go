@@ -10,6 +10,7 @@ import (
 )
 
 func main() {
+	poolcli.PaceCollector()
 	root := poolcli.Root()
 	if !slices.Contains(os.Args[1:], "pool") { // called by its own name
 		root.SetArgs(append([]string{"pool"}, os.Args[1:]...))

@@ -128,6 +128,7 @@ var stepSchemas = []stepSchema{
 	schemaOf(keyapi.Commit),
 	schemaOf(keyapi.Meet),
 	schemaOf(keyapi.Survey),
+	schemaOf(keyapi.Glance),
 	schemaOf(keyapi.Show),
 	schemaOf(keyapi.ListPeerStats),
 	schemaOf(keyapi.ShowCondition),

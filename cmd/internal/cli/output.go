@@ -61,7 +61,13 @@ func (p *Progress) End() { p.ended <- struct{}{} }
 
 // Show notes how far the work has come.
 func (p *Progress) Show(step string, done, total int) {
-	p.latest.Store(new(fmt.Sprintf("%s; %d of %d done", step, done, total)))
+	const width, worthABar = 20, 100
+	line := fmt.Sprintf("%s; %d of %d done", step, done, total)
+	if total >= worthABar {
+		filled := width * min(max(done, 0), total) / total
+		line += " [" + strings.Repeat("#", filled) + strings.Repeat("-", width-filled) + "]"
+	}
+	p.latest.Store(&line)
 }
 
 // Counter returns a function to call after each piece of the work. Any goroutine may call it.

@@ -78,7 +78,7 @@ func (p openPool) unlock(ctx context.Context, keystores []migrate.Keystore) ([][
 		keystores[i].Password = &password
 	}
 	secrets := make([][]*tbls.SecretKey, len(keystores))
-	const atOnce = 4 // each takes 256 MiB
+	const atOnce = 16 // or one for each core; each takes 256 MiB
 	return secrets, cli.InParallel(p.cmd, "opening keystores", atOnce, len(keystores), func(i int) (err error) {
 		keystore := keystores[i]
 		secrets[i], err = migrate.DecryptKeystore(keystore.Contents, *keystore.Password)

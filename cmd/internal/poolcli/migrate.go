@@ -46,12 +46,12 @@ changes nothing else.`,
 			return fmt.Errorf("--overrule-history: %w", err)
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			if _, unknown := p.operatorIDs(*gone); unknown != nil {
+			if _, unknown := p.OperatorIDs(*gone); unknown != nil {
 				if err := p.ReadLog(ctx); err != nil {
 					return err
 				}
 			}
-			if choices.Gone, err = p.operatorIDs(listedIn(*gone)); err != nil {
+			if choices.Gone, err = p.OperatorIDs(listedIn(*gone)); err != nil {
 				return err
 			}
 			if choices.Owned, err = p.ownedKeys(ctx, *stops, *passwords); err != nil {

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,6 +25,13 @@ func (f Format[T]) EncodeText(value *T) []byte {
 	w := textWriter{}
 	w.record(f.asWritten(reflect.ValueOf(value).Elem()))
 	return append(w.text, '\n')
+}
+
+// TextAt returns a value as the text form has it inside so many lists and objects.
+func TextAt[T any](depth int, value T) []byte {
+	w := textWriter{text: make([]byte, 0, 4<<10), depth: depth}
+	w.value(reflect.ValueOf(&value).Elem())
+	return w.text
 }
 
 // textWriter writes indented JSON.
@@ -72,7 +80,7 @@ func (w *textWriter) scalar(value any) {
 }
 
 func (w *textWriter) hex(b []byte) {
-	w.text = append(append(append(w.text, '"'), hextext.Encode(b)...), '"')
+	w.text = append(hex.AppendEncode(append(w.text, `"0x`...), b), '"')
 }
 
 func (w *textWriter) value(v reflect.Value) {

@@ -45,17 +45,24 @@ func ReplaceIf(fs FS, name string, data []byte, check func() error) error {
 }
 
 func replaceWith(fs FS, name string, contents func() ([]byte, error)) error {
+	return replaceBy(fs, name, func(f File) error {
+		data, err := contents()
+		if err != nil {
+			return err
+		}
+		return WriteSynced(f, data)
+	})
+}
+
+// replaceBy takes a function that writes the new file, and syncs it.
+func replaceBy(fs FS, name string, fill func(File) error) error {
 	// With one name for all writers, a crash leaves at most one stale copy, and the next Replace removes it.
 	temp := name + ".tmp"
 	f, err := fs.Create(temp)
 	if err != nil {
 		return err
 	}
-	data, err := contents()
-	if err == nil {
-		err = WriteSynced(f, data)
-	}
-	if err == nil {
+	if err = fill(f); err == nil {
 		err = fs.Rename(temp, name)
 	}
 	if err != nil {

@@ -5,7 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -44,17 +48,46 @@ func (c *Client) Accounts(
 		if len(statuses) > 0 {
 			filter["statuses"] = statuses
 		}
-		r := request{path: "/eth/v1/beacon/states/head/validators", body: encode(filter)}
-		r.limit = maxAnswer + maxAccountBytes*int64(len(chunk))
-		accounts, err := askOfState(ctx, c, r, func(ctx context.Context, n *node) ([]Account, error) {
-			return callForData[[]Account](ctx, n, r)
-		})
+		accounts, err := c.accounts(ctx, filter, len(chunk))
 		if err != nil {
 			return nil, err
 		}
 		all = append(all, accounts...)
 	}
 	return all, nil
+}
+
+// AccountsByKey calls take for each of some keys that the head state lists, one call at a time. It finds none under Izar.
+// A few requests run at once, since reading their answers takes us as long as the node takes to write them.
+func (c *Client) AccountsByKey(ctx context.Context, keys []tbls.PublicKey, take func(tbls.PublicKey, *Account)) error {
+	const keysAtOnce, requestsAtOnce = 2000, 4
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(requestsAtOnce)
+	var taking sync.Mutex
+	for chunk := range slices.Chunk(keys, keysAtOnce) {
+		requests.Go(func() error {
+			accounts, err := c.accounts(ctx, object{"ids": chunk}, len(chunk))
+			asked := make(map[tbls.PublicKey]bool, len(chunk))
+			for _, key := range chunk {
+				asked[key] = true
+			}
+			taking.Lock()
+			defer taking.Unlock()
+			for i := range accounts {
+				if key := tbls.PublicKey(accounts[i].Validator.PublicKey); asked[key] {
+					take(key, &accounts[i])
+				}
+			}
+			return err
+		})
+	}
+	return requests.Wait()
+}
+
+func (c *Client) accounts(ctx context.Context, filter object, count int) ([]Account, error) {
+	r := request{path: "/eth/v1/beacon/states/head/validators", body: encode(filter)}
+	r.limit = maxAnswer + maxAccountBytes*int64(count)
+	return askOfState(ctx, c, r, func(ctx context.Context, n *node) ([]Account, error) { return callForData[[]Account](ctx, n, r) })
 }
 
 // Reward is what the chain has paid for one validator's vote, in Gwei. A penalty is negative.

@@ -2,8 +2,10 @@ package dkg
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
@@ -45,6 +47,7 @@ type Coordinator struct {
 
 type dealerState struct {
 	dealing bool     // the dealer is neither excluded nor excused
+	passed  Sighting // the first that MayPass has seen
 	seen    Sighting // the first of its dealings that we have checked
 }
 
@@ -120,6 +123,31 @@ func (c *Coordinator) Err() error {
 // HearRequests checks a member's requests for its deals, and returns them. The member must have one for each other
 // operator that may deal, in the dealers' order, or the member is excluded.
 func (c *Coordinator) HearRequests(from cluster.OperatorID, requests []DealRequest) []DealRequest {
+	return c.takeRequests(from, requests, c.isAnswerable)
+}
+
+// PassRequests is HearRequests for requests that go to their dealers unchecked. A dealer checks its own, and only one
+// that CheckRequest has passed may be held against it.
+func (c *Coordinator) PassRequests(from cluster.OperatorID, requests []DealRequest) []DealRequest {
+	return c.takeRequests(from, requests, func(r DealRequest) bool { return r.Session == c.Name && len(r.Key) == keySize })
+}
+
+// CheckRequest reports whether an honest dealer would answer a request. If not, the member is excluded.
+func (c *Coordinator) CheckRequest(request DealRequest) bool {
+	if c.isAnswerable(request) {
+		return true
+	}
+	c.Exclude(request.From, errBadRequests)
+	return false
+}
+
+var errBadRequests = errors.New("its requests for deals are malformed")
+
+func (c *Coordinator) isAnswerable(r DealRequest) bool {
+	return r.hasUsableKey() && r.signedIn(c.Name, c.Members)
+}
+
+func (c *Coordinator) takeRequests(from cluster.OperatorID, requests []DealRequest, isSound func(DealRequest) bool) []DealRequest {
 	if !c.Members.Has(from) {
 		return nil
 	}
@@ -128,13 +156,22 @@ func (c *Coordinator) HearRequests(from cluster.OperatorID, requests []DealReque
 	answerable := func(request DealRequest, dealer cluster.OperatorID) bool {
 		// A dealer may be blamed for not answering only if an honest dealer would have answered.
 		isForDealer := request.From == from && request.Dealer == dealer
-		return isForDealer && request.hasUsableKey() && request.signedIn(c.Name, c.Members)
+		return isForDealer && isSound(request)
 	}
 	if !slices.EqualFunc(requests, dealers, answerable) {
-		c.Exclude(from, errors.New("its requests for deals are malformed"))
+		c.Exclude(from, errBadRequests)
 		return nil
 	}
 	return requests
+}
+
+// MayPass reports whether a deal may go to its member unchecked: it answers the request, and has the same dealing as the
+// dealer's others. The member checks all else. Once anything is amiss, each deal that has passed must go through HearSealed.
+func (c *Coordinator) MayPass(request DealRequest, sealed *SealedDeal) bool {
+	first := &c.dealers[c.Dealers().Place(request.Dealer)].passed
+	seen := sealed.Dealing.sighting()
+	*first = cmp.Or(*first, seen)
+	return seen == *first && len(sealed.Box) == boxSize && reflect.DeepEqual(sealed.Request, request)
 }
 
 // HearSealed checks a dealer's answer to a request, and reports whether to pass the deal on to the member.

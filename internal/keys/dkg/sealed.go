@@ -65,7 +65,7 @@ func (d Deal) SealTo(request DealRequest, dealer ed25519.PrivateKey) (SealedDeal
 // boxSize is the size of an encrypted share: ML-KEM's ciphertext, an X25519 key, the share, and a tag.
 const boxSize = mlkem.CiphertextSize768 + pointSize + tbls.SecretKeySize + 16
 
-const pointSize = 32
+const pointSize, keySize = 32, mlkem.EncapsulationKeySize768 + pointSize
 
 // kem is X-Wing: a box stays shut while either ML-KEM-768 or X25519 holds. Its public key is one of each, in that order.
 // A dealer seals to no other kind of key, so the pool cannot ask for a weaker box.

@@ -43,6 +43,7 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, Commit)
 	checkStep(t, Meet)
 	checkStep(t, Survey)
+	checkStep(t, Glance)
 	checkStep(t, Show)
 	checkStep(t, ListPeerStats)
 	checkStep(t, ShowCondition)

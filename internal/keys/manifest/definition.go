@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -112,11 +113,17 @@ func (d PoolDefinition) Verify() error {
 	if err := cmp.Or(d.CheckTerms(), d.Guardian.Check(d.HotKey)); err != nil {
 		return err
 	}
-	operators := Roster{}
-	for _, record := range d.Operators {
-		if err := cmp.Or(d.CheckRecord(record), operators.CheckFree(record)); err != nil {
-			return err
+	faults := make([]error, len(d.Operators))
+	fanout.Cores(len(faults), func(i int) { faults[i] = d.CheckRecord(d.Operators[i]) })
+	operators, taken := Roster{}, map[any]bool{}
+	for i, record := range d.Operators {
+		if faults[i] == nil && (taken[record.ID] || taken[record.Identity] || taken[record.Name]) {
+			faults[i] = operators.CheckFree(record)
 		}
+		if faults[i] != nil {
+			return faults[i]
+		}
+		taken[record.ID], taken[record.Identity], taken[record.Name] = true, true, true
 		operators[record.ID] = record
 	}
 	if len(operators) < len(d.Operators) {

@@ -13,6 +13,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"unicode"
@@ -197,6 +198,7 @@ func dropMarks(text []byte) string {
 func derive(kdf module, password string) ([]byte, error) {
 	p := kdf.Params
 	if kdf.Function == "scrypt" {
+		defer runtime.GC() // so that the next keystore gets the same memory
 		return scrypt.Key([]byte(password), p.Salt, p.N, p.R, p.P, 32)
 	}
 	return pbkdf2.Key(sha256.New, password, p.Salt, p.C, 32)

@@ -69,6 +69,16 @@ func (p *packedPage) takeRow(v Validator) Validator {
 	return v
 }
 
+// has reports whether one of the shapes passes a test.
+func (p *packedPage) has(test func(*Validator) bool) bool {
+	for i := range p.Shapes {
+		if test(&p.Shapes[i]) {
+			return true
+		}
+	}
+	return false
+}
+
 // unpack undoes pack, for the page with a number.
 func (p *packedPage) unpack(number int) (*places, error) {
 	all := new(places)

@@ -191,15 +191,20 @@ func (s *State) Validator(ticket manifest.Digest) *Validator { return s.validato
 func (s *State) Count() int { return s.validators.count }
 
 // Validators yields all validators, in the order of their first mandates. It leaves none unpacked that was packed.
-func (s *State) Validators() iter.Seq[*Validator] { return s.Part(0, 1) }
+func (s *State) Validators() iter.Seq[*Validator] {
+	return s.Like(func(*Validator) bool { return true })
+}
 
-// Part is one of so many equal parts of Validators, counted from 0, for work on several cores.
-func (s *State) Part(part, parts int) iter.Seq[*Validator] {
+// Like yields the validators that pass a test, and unpacks no page that has none. The test must not look at a validator's
+// ticket, position, key, members or sharings.
+func (s *State) Like(test func(*Validator) bool) iter.Seq[*Validator] {
 	return func(yield func(*Validator) bool) {
-		pages := s.validators.pages.size
-		for number := pages * part / parts; number < pages*(part+1)/parts; number++ {
+		for number := range s.validators.pages.size {
+			if c := s.validators.page(number).Load(); c.packed != nil && c.packed.shelf == nil && c.overridden == 0 && !c.packed.page.has(test) {
+				continue
+			}
 			for _, v := range s.validators.whole(number) {
-				if v != nil && !yield(v) {
+				if v != nil && test(v) && !yield(v) {
 					return
 				}
 			}

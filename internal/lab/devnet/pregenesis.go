@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
-	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
@@ -41,12 +41,15 @@ func ledgerOf(dir string, s *setup) (*ledger.Ledger, error) {
 	if !s.DKG {
 		return first, nil
 	}
-	public, err := clusterfile.Load(filepath.Join(dir, poolDir, folder.ClusterFile))
+	f, err := folder.Open(context.Background(), filepath.Join(dir, poolDir), folder.Access{ReadOnly: true})
 	if err != nil {
 		return nil, err
 	}
-	for _, record := range public.Records {
-		first.Submit(anchor.Append{Lane: lane.Of(public.Definition.ID()).ID, Seal: record.Header.Seal, Body: record.Body}.Call())
+	headers, err := f.Store.Headers()
+	for _, h := range headers {
+		body, unread := f.Store.Body(h)
+		err = cmp.Or(err, unread)
+		first.Submit(anchor.Append{Lane: lane.Of(f.Pool).ID, Seal: h.Seal, Body: body}.Call())
 	}
-	return first, nil
+	return first, errors.Join(err, f.Close())
 }

@@ -249,7 +249,7 @@ func TestASigningLimitHoldsAfterARestartUntilTheOthersHandOver(t *testing.T) {
 			n.T.Errorf("a member that has stopped says:\n%s", said)
 		}
 		for _, v := range summary(n).Validators {
-			if v.CanSign() || len(v.Stopping) != 2 || v.StopsAt != first || v.Needs != report.NeedsCertificate || v.HandoverWaits == "" {
+			if v.CanSign() || len(v.In(report.SeatStopping)) != 2 || v.StopsAt != first || v.Needs != report.NeedsCertificate || v.HandoverWaits == "" {
 				n.T.Errorf("two members have stopped, and the pool's status says %+v", v)
 			}
 		}

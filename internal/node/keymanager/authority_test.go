@@ -30,7 +30,7 @@ func TestOnlyTheHotKeyMayAskForAStepThatSignsOrStores(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		reads := []string{
 			keyapi.Survey.Name, keyapi.Show.Name, keyapi.ListNodes.Name, keyapi.ShowSwitch.Name, keyapi.FinalWord.Name,
-			keyapi.ListPeerStats.Name, keyapi.ShowCondition.Name, keyapi.ListSuspects.Name,
+			keyapi.ListPeerStats.Name, keyapi.ShowCondition.Name, keyapi.ListSuspects.Name, keyapi.Glance.Name,
 			keyapi.ListCeremonies.Name, keyapi.ShowIzarKey.Name, keyapi.JoinCeremony.Name, keyapi.FetchTable.Name,
 			keyapi.CheckSeat.Name, keyapi.FetchSeat.Name,
 		}

@@ -13,8 +13,8 @@ import (
 )
 
 // DefaultRoomMiB is the room of each pool's log. Only its gas bounds a log, so an operator that serves several pools
-// gives each a room. The default holds what several stolen hot keys can write.
-const DefaultRoomMiB = 1024
+// gives each a room. The default holds all that one hot key may write in a pool of 400,000 validators.
+const DefaultRoomMiB = 2048
 
 var errFull = errors.New("our copy has filled its room")
 

@@ -47,7 +47,7 @@ var Settings = []Setting{
 	{"graffiti_of", Pairs, "the same for single validators, by public key"},
 	{"max_clock_skew", Duration, "how far a clock may be from true time (default and most: 500ms)"},
 	{"signing_table", Text, "off: sign with blst's own code, however many shares sign one message (default: auto)"},
-	{"pool_log_mib", Number, "if it serves several pools, how many MiB each pool's log may take (default: 1024)"},
+	{"pool_log_mib", Number, "if it serves several pools, how many MiB each pool's log may take (default: 2048)"},
 	{"deadline", Duration, "when attestations and blocks are due (default: as the chain says)"},
 	{"attestation_wait", Duration,
 		"how long to wait for the slot's block, if the pool has not said " +

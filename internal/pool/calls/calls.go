@@ -42,6 +42,7 @@ type Caller struct {
 	// TakesOutdated lets Conns ask an operator of the release before the chain's log. Only a migration does,
 	// and the status before it.
 	TakesOutdated bool
+	Idle          *Idle // where Conns leave their connections, and look for them; it may be nil
 }
 
 // Call connects to an operator, and greets it. ctx bounds only that.
@@ -73,6 +74,10 @@ type Conns struct {
 type connection struct {
 	conn *keyapi.Conn
 	err  error
+
+	welcome  keyapi.Welcome
+	sessions int         // that were opened on it
+	release  func() bool // keeps it open beyond the Conns' end
 }
 
 // Connect dials nobody yet. The operators in failed are never dialled, and their questions get those errors.
@@ -85,8 +90,15 @@ func (c Caller) Connect(ctx context.Context, failed map[cluster.OperatorID]error
 	return conns
 }
 
-// Close ends all connections.
-func (c *Conns) Close() { c.close() }
+// Close ends all connections, or leaves them idle.
+func (c *Conns) Close() {
+	for id, link := range c.byOperator {
+		if c.Idle != nil && link.conn != nil && link.err == nil && link.sessions <= mostSessions && link.release() {
+			c.keep(id, *link)
+		}
+	}
+	c.close()
+}
 
 // Failure returns why an operator's connection has failed. It is nil for an operator that was never dialled.
 func (c *Conns) Failure(id cluster.OperatorID) error {
@@ -108,18 +120,40 @@ func (c *Conns) Results() map[cluster.OperatorID]error {
 // ErrOutdated is for an operator whose release cannot follow the log on the chain.
 var ErrOutdated = errors.New("it runs an earlier release, and must upgrade")
 
-func (c *Conns) connect(id cluster.OperatorID) (*keyapi.Conn, error) {
+func (c *Conns) connect(id cluster.OperatorID) connection {
 	ctx, cancel := context.WithTimeout(c.ctx, c.Timeout)
 	defer cancel()
 	conn, welcome, err := c.Call(ctx, c.Operators[id])
 	if err != nil {
-		return nil, explain(err)
+		return connection{err: explain(err)}
 	}
-	context.AfterFunc(c.ctx, func() { _ = conn.Close() })
-	if welcome.Version < keyapi.FirstOnChain && !c.TakesOutdated {
-		return nil, ErrOutdated
+	return c.adopt(connection{conn: conn, welcome: welcome})
+}
+
+func (c *Conns) adopt(link connection) connection {
+	conn := link.conn
+	link.release = context.AfterFunc(c.ctx, func() { _ = conn.Close() })
+	if link.welcome.Version < keyapi.FirstOnChain && !c.TakesOutdated {
+		link.err = ErrOutdated
 	}
-	return conn, nil
+	return link
+}
+
+// over runs a request on an operator's connection, unless that has failed. If the operator has hung up on an idle
+// connection, as in a restart, the request goes on a new one.
+func (c *Conns) over(id cluster.OperatorID, link *connection, request func() error) {
+	if link.conn == nil && link.err == nil {
+		if idle, found := c.takeIdle(id); found {
+			*link = c.adopt(idle)
+			if c.over(id, link, request); link.err == nil || errors.Is(link.err, ErrSilent) {
+				return
+			}
+		}
+		*link = c.connect(id)
+	}
+	if link.err == nil {
+		link.err = explain(request())
+	}
 }
 
 func explain(err error) error {
@@ -174,12 +208,12 @@ func Ask[S, Q, A any](c *Conns, step keyapi.Step[Q, A], subjects []S, questions 
 	times := make([]answerTime, len(ids))
 	fanout.Over(len(ids), len(ids), func(i int) {
 		r, link := requests[ids[i]], c.byOperator[ids[i]]
-		if link.conn == nil && link.err == nil {
-			link.conn, link.err = c.connect(ids[i])
-		}
-		if link.err == nil {
-			results, err := step.Ask(link.conn, r.questions, c.timeFor(step.Name, len(r.questions)))
-			r.results, link.err = results, explain(err)
+		c.over(ids[i], link, func() (err error) {
+			r.results, err = step.Ask(link.conn, r.questions, c.timeFor(step.Name, len(r.questions)))
+			return err
+		})
+		if step.Name == keyapi.Open.Name {
+			link.sessions += len(r.questions)
 		}
 		times[i] = answerTime{len(r.questions), time.Since(began)}
 	})
@@ -247,7 +281,7 @@ func (c *Conns) RollCall(ids []cluster.OperatorID) {
 	}
 	fanout.Over(len(ids), len(ids), func(i int) {
 		if link := c.byOperator[ids[i]]; link.conn == nil && link.err == nil {
-			link.conn, link.err = c.connect(ids[i])
+			*link = c.connect(ids[i])
 		}
 	})
 }

@@ -52,3 +52,12 @@ func (s *Signing) Combine(message *tbls.Digest) (tbls.Signature, error) {
 	}
 	return *signature, nil
 }
+
+// Reconcile is Combine with no pairing, if all members have signed and their partials agree. The signature is then
+// valid unless over f members are Byzantine, so the caller must still verify it, with many others at once.
+func (s *Signing) Reconcile() (_ tbls.Signature, agree bool) {
+	if len(s.partials) < len(s.Sharing.Members) {
+		return tbls.Signature{}, false
+	}
+	return tbls.Reconcile(s.partials, s.Sharing.Members.Threshold())
+}

@@ -34,6 +34,7 @@ type command struct {
 	silent map[cluster.OperatorID]error // those that have failed to answer, and are not worth a second wait
 	keys   survey.Snapshot
 	links  *survey.Links
+	idle   *calls.Idle // nil until keepConnections
 	// strangers are operators that may have the log's records, although our copy of it does not know them yet.
 	strangers []manifest.OperatorRecord
 
@@ -43,6 +44,9 @@ type command struct {
 	mandates []*sender.Record // those that must become final for the command to succeed
 
 	izarCertificates map[tbls.PublicKey]*izarkey.Certificate // nil unless the command moves validators
+
+	deposits     []deposits.Signed // those that are yet to be written
+	lackDeposits int               // see signDeposits
 
 	spentSeries []string // the files that are of no use once those are final
 
@@ -58,8 +62,19 @@ func (p *Pool) newCommand(ctx context.Context) *command {
 		Payment: p.Payment, Log: p.log, Node: p.Execution, Sync: c.sync, Payer: p.folder.PayerSecret, Progress: p.Progress,
 	}
 	terms, _ := p.folder.Plan() // Create says what is wrong with a plan
+	p.hangUp()
 	c.planned, p.last = terms.Keys, c
 	return c
+}
+
+// keepConnections is for a command that asks the same operators again and again.
+func (c *command) keepConnections() { c.idle = cmp.Or(c.idle, new(calls.Idle)) }
+
+// Caller is Pool.Caller with the connections that the command has kept.
+func (c *command) Caller() calls.Caller {
+	caller := c.Pool.Caller()
+	caller.Idle = c.idle
+	return caller
 }
 
 // ReadLog brings our copy of the log up to date. It needs no key.
@@ -123,12 +138,7 @@ func (p *Pool) beginWithSeats(ctx context.Context) (*command, error) {
 // findFunded looks for given-up keys that may have a deposit. The log cannot know that, so a stale draft, or a thief of
 // the guardian, can give up one that has.
 func (c *command) findFunded() error {
-	var givenUp []*validator
-	for v := range c.State().Validators() {
-		if v.GivenUp && !v.HasLeft() {
-			givenUp = append(givenUp, v)
-		}
-	}
+	givenUp := slices.Collect(c.State().Like(func(v *validator) bool { return v.GivenUp && !v.HasLeft() }))
 	if len(givenUp) == 0 {
 		return nil
 	}
@@ -164,7 +174,14 @@ func (c *command) rollCall() {
 
 // serving returns the operators that are admitted, or still have a seat.
 func (p *Pool) serving() []cluster.OperatorID {
-	return filter(slices.Sorted(maps.Keys(p.State().Operators)), p.State().Serving)
+	state := p.State()
+	gone := maps.Clone(state.Retired)
+	for v := range state.Like(func(v *validator) bool { return len(gone) > 0 && v.HasSeats() }) {
+		for _, id := range v.Members() {
+			delete(gone, id)
+		}
+	}
+	return filter(slices.Sorted(maps.Keys(state.Operators)), func(id cluster.OperatorID) bool { return !gone[id] })
 }
 
 // survey asks the members of some validators what they hold, and gets those validators' certificates.
@@ -284,11 +301,13 @@ func (c *command) withoutDeposit(validators []*validator) ([]*validator, error) 
 	if err := c.openLedger(); err != nil {
 		return nil, err
 	}
-	// A row with no seal may be from an earlier hot key. It counts once the members have found the key on the chain.
-	return filter(validators, func(v *validator) bool {
-		k := c.keys[v.Ticket]
-		return !c.ledger.Written(v.PublicKey) && (!c.ledger.MayBeWritten(v.PublicKey) || k == nil || !k.IsOnChain())
-	}), nil
+	return filter(validators, func(v *validator) bool { return c.isUnwritten(v, c.keys[v.Ticket]) }), nil
+}
+
+// isUnwritten takes the validator's survey, or nil. A row with no seal may be from an earlier hot key. It counts once
+// the members have found the key on the chain.
+func (c *command) isUnwritten(v *validator, k *survey.Key) bool {
+	return !c.ledger.Written(v.PublicKey) && (!c.ledger.MayBeWritten(v.PublicKey) || k == nil || !k.IsOnChain())
 }
 
 func keysOf(validators []*validator) (keys []tbls.PublicKey) {

@@ -169,7 +169,7 @@ func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 	if err != nil || count == 0 {
 		return planned, err
 	}
-	return planned + count, c.publish()
+	return planned + count, c.publish(nil)
 }
 
 // lostKeys returns the tickets of those of some validators that may be given up.

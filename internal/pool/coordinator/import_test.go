@@ -73,7 +73,7 @@ func TestASecondImport(t *testing.T) {
 				c := w.certificates()[0]
 				w.equal("generation, holders and history", []any{c.Generation, w.holders(c), c.Floor().Covers(keys[0].History)}, []any{1, four, true})
 				w.equal("a third run", w.done(w.importKeys(keys)).Unchanged, 1)
-				w.equal("checking", w.status().Validators[0].DoppelgangerChecking, four)
+				w.equal("checking", w.status().Validators[0].In(report.SeatDoppelgangerChecking), four)
 			})
 		})
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 func put[Q, A any](conn *keyapi.Conn, step keyapi.Step[Q, A], question Q) (A, error) {
@@ -130,7 +131,7 @@ func TestOneConnectionBlindsNoOtherReader(t *testing.T) {
 		askAndNeverRead(w.connect(2, stranger))
 
 		if v := must(w.openReadOnly().Summary(w.Context())).Validators[0]; !v.CanSign() {
-			w.Errorf("the status says that the validator cannot sign, and that %v are silent", v.Silent)
+			w.Errorf("the status says that the validator cannot sign, and that %v are silent", v.In(report.SeatSilent))
 		}
 	})
 }

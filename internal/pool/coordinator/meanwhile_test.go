@@ -20,6 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // A command waits for minutes. In these tests the chain, another folder or another pool changes something meanwhile.
@@ -153,7 +154,7 @@ func TestAnImportThatFailsAfterAKilledOneSaysThatTheKeyMaySign(t *testing.T) {
 				fail(r)
 				r.ledger.Hold(false)
 				r.pass(4)
-				r.equal("the members that check the key", r.status().Validators[0].DoppelgangerChecking, four)
+				r.equal("the members that check the key", r.status().Validators[0].In(report.SeatDoppelgangerChecking), four)
 			})
 		})
 	}

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -22,7 +24,23 @@ func (p *Pool) Operators() []manifest.OperatorRecord {
 
 // Operator finds an operator's record by its name or id.
 func (p *Pool) Operator(name string) (manifest.OperatorRecord, error) {
+	return p.operatorAmong(p.Operators(), name)
+}
+
+// OperatorIDs is Operator for many names.
+func (p *Pool) OperatorIDs(names []string) (ids []cluster.OperatorID, _ error) {
 	records := p.Operators()
+	for _, name := range names {
+		record, err := p.operatorAmong(records, name)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, record.ID)
+	}
+	return ids, nil
+}
+
+func (p *Pool) operatorAmong(records []manifest.OperatorRecord, name string) (manifest.OperatorRecord, error) {
 	at := slices.IndexFunc(records, func(r manifest.OperatorRecord) bool { return r.Name == name })
 	if at < 0 {
 		at = slices.IndexFunc(records, func(r manifest.OperatorRecord) bool { return fmt.Sprint(r.ID) == name })
@@ -97,9 +115,10 @@ func (p *Pool) UpdateRecords(records ...manifest.OperatorRecord) error {
 
 // introduce gives later records to every operator that answers. Sessions do so again.
 func (c *command) introduce(records []manifest.OperatorRecord) {
+	serving := sync.OnceValue(c.serving)
 	c.ask(func(conns *calls.Conns) {
 		calls.Ask(conns, keyapi.Meet, records, func(r manifest.OperatorRecord, ask calls.Asker[manifest.OperatorRecord, keyapi.None]) {
-			for _, id := range c.serving() {
+			for _, id := range serving() {
 				ask(id, r, calls.Ignore)
 			}
 		})

@@ -177,7 +177,7 @@ func (p *Pool) TopUp(ctx context.Context, keys []tbls.PublicKey, gwei uint64) (s
 		return nil, outcome, nil
 	}
 	// The cluster file comes first, since `splitkey verify` needs its log to check the deposits.
-	if err := c.publish(); err != nil {
+	if err := c.publish(nil); err != nil {
 		return nil, nil, err
 	}
 	if err := manifest.Save(topUps.Path(), signed); err != nil {
@@ -250,7 +250,7 @@ func (p *Pool) Free(ctx context.Context, keys []tbls.PublicKey) (freeing Freeing
 	if err != nil {
 		return Freeing{}, err
 	}
-	return freeing, c.publish()
+	return freeing, c.publish(nil)
 }
 
 // withdrawn surveys those of some validators that our beacon nodes show as paid out, and counts the others.

@@ -30,16 +30,37 @@ func SignFirst(conns *calls.Conns, network duty.Network, all []*First) {
 		name := keyapi.SharingName{PublicKey: f.Certificate.PublicKey, Digest: f.Certificate.Digest()}
 		calls.AskMembers(signings[f], ask, keyapi.SwitchRequest{SharingName: name, Receipts: f.Receipts})
 	})
+	messages, agree := make([]*tbls.Digest, len(all)), make([]bool, len(all))
 	fanout.Cores(len(all), func(i int) {
 		f := all[i]
-		f.Data, f.Err = sign(signings[f], f.Certificate.Deposit(), network)
-		f.Faults = signings[f].Faults
+		f.Data, messages[i] = unsigned(f.Certificate.Deposit(), network)
+		f.Data.Signature, agree[i] = signings[f].Reconcile()
+	})
+	var claims []tbls.Claim
+	var digests []*tbls.Digest
+	for i, f := range all {
+		if agree[i] {
+			claims, digests = append(claims, tbls.Claim{Key: f.Data.PublicKey, Signature: f.Data.Signature}), append(digests, messages[i])
+		}
+	}
+	allHold := tbls.VerifyAll(claims, digests)
+	fanout.Cores(len(all), func(i int) {
+		if f := all[i]; !agree[i] || !allHold {
+			f.Data.Signature, f.Err = signings[f].Combine(messages[i])
+			f.Faults = signings[f].Faults
+		}
 	})
 }
 
-func sign(signing *calls.Signing, message deposit.Message, network duty.Network) (data deposit.Data, err error) {
-	data = deposit.Data{Message: message, GenesisForkVersion: network.GenesisForkVersion}
+// unsigned returns a deposit, and what its key is to sign.
+func unsigned(message deposit.Message, network duty.Network) (deposit.Data, *tbls.Digest) {
+	data := deposit.Data{Message: message, GenesisForkVersion: network.GenesisForkVersion}
 	root := data.SigningRoot(network.GenesisForkVersion)
-	data.Signature, err = signing.Combine(tbls.Hash(root[:]))
+	return data, tbls.Hash(root[:])
+}
+
+func sign(signing *calls.Signing, message deposit.Message, network duty.Network) (_ deposit.Data, err error) {
+	data, digest := unsigned(message, network)
+	data.Signature, err = signing.Combine(digest)
 	return data, err
 }

@@ -3,11 +3,15 @@
 package deposits
 
 import (
+	"bufio"
+	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"os"
 	"strconv"
 
+	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
@@ -72,7 +76,11 @@ func OpenLedger(f *folder.Folder, notes *folder.Notes) (*Ledger, error) {
 // load takes note of a file. Only the file of a batch that the store knows may be damaged.
 func (l *Ledger) load(b batch, isKnown bool) error {
 	l.last = max(l.last, b.number)
-	deposits, err := readDeposits(b.path)
+	var deposits []deposit.Data
+	var err error
+	if !isKnown || !l.knowsAllOf(b.path) {
+		deposits, err = readDeposits(b.path)
+	}
 	if err != nil && !isKnown {
 		return err
 	}
@@ -88,6 +96,29 @@ func (l *Ledger) load(b batch, isKnown bool) error {
 		l.latest = b
 	}
 	return nil
+}
+
+// knowsAllOf reports whether a file is laid out as we write it, and each of its keys has its row and its note.
+// That takes a hundredth of the time of reading the deposits.
+func (l *Ledger) knowsAllOf(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }()
+	lines, entries, known := bufio.NewScanner(file), 0, 0
+	lines.Buffer(make([]byte, 256<<10), 0)
+	for lines.Scan() {
+		entries += bytes.Count(lines.Bytes(), []byte("{"))
+		var key tbls.PublicKey
+		if digits, isKey := bytes.CutPrefix(lines.Bytes(), []byte("\t\t\"pubkey\": \"")); isKey && len(digits) == 2*len(key)+len(`",`) {
+			if _, err := hex.Decode(key[:], digits[:2*len(key)]); err != nil || l.rows[key] == 0 || !l.notes.HasDeposit(key) {
+				return false
+			}
+			known++
+		}
+	}
+	return lines.Err() == nil && known == entries
 }
 
 func readDeposits(path string) ([]deposit.Data, error) {
@@ -134,15 +165,16 @@ func (l *Ledger) Write(signed []Signed, outcome *report.Outcome) (err error) {
 		return nil
 	}
 	dealtHere := l.folder.DealtHere()
-	var ours, others []deposit.Data
+	var ours, others []*Signed
 	var sharings []manifest.Digest
-	for _, s := range signed {
+	for i := range signed {
+		s := &signed[i]
 		sharings = append(sharings, s.FirstSharing)
 		if s.MadeNow || l.notes.Planned(s.Ticket) && dealtHere[s.FirstSharing] {
-			ours = append(ours, s.Data)
+			ours = append(ours, s)
 			outcome.Resumed = outcome.Resumed || !s.MadeNow
 		} else {
-			others = append(others, s.Data) // the copy that planned or dealt it may have written this deposit too
+			others = append(others, s) // the copy that planned or dealt it may have written this deposit too
 		}
 	}
 	if len(ours) > 0 {
@@ -160,16 +192,30 @@ func (l *Ledger) Write(signed []Signed, outcome *report.Outcome) (err error) {
 	return l.folder.UpdateDealtHere(nil, sharings)
 }
 
-func (l *Ledger) writeBatch(name string, deposits []deposit.Data) (path string, _ error) {
+func (l *Ledger) writeBatch(name string, deposits []*Signed) (path string, _ error) {
 	l.last++
 	path = l.folder.Path(folder.DepositsDir, strconv.Itoa(l.last), name)
-	if err := manifest.Save(path, deposits); err != nil {
+	if err := disk.SaveFrom(path, func(to *bufio.Writer) error { return writeList(to, deposits) }); err != nil {
 		return "", err
 	}
-	var keys []tbls.PublicKey
-	for _, d := range deposits {
-		keys = append(keys, d.PublicKey)
-		l.inFiles[d.PublicKey] = true
+	keys, tickets := make([]tbls.PublicKey, len(deposits)), make([]manifest.Digest, len(deposits))
+	for i, d := range deposits {
+		keys[i], tickets[i] = d.PublicKey, d.Ticket
 	}
-	return path, l.notes.AddDeposits(l.last, keys)
+	return path, l.notes.AddDeposits(l.last, keys, tickets...)
+}
+
+// writeList writes what json.MarshalIndent would, an entry at a time. The buffer keeps any error of its own.
+func writeList(to *bufio.Writer, deposits []*Signed) error {
+	before := "["
+	for _, d := range deposits {
+		entry, err := json.MarshalIndent(d.Data, "\t", "\t")
+		if err != nil {
+			return err
+		}
+		_, _ = fmt.Fprintf(to, "%s\n\t%s", before, entry)
+		before = ","
+	}
+	_, err := to.WriteString("\n]\n")
+	return err
 }

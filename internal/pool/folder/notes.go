@@ -33,7 +33,7 @@ type seal struct {
 // Notes is what a folder believes of those notes.
 type Notes struct {
 	folder   *Folder
-	deposits map[tbls.PublicKey]bool
+	deposits []tbls.PublicKey // sorted
 	erasures map[manifest.Digest]bool
 	plans    map[manifest.Digest]bool
 	stored   manifest.Digest // of the seal in the store, if the key below has signed that
@@ -64,7 +64,7 @@ func (f *Folder) NotesBy(signer manifest.Key) (*Notes, error) {
 	if n.by == (manifest.Key{}) || !signer.Signed(n.stored, stored.Signature) {
 		stored, n = new(seal), &Notes{folder: f}
 	}
-	n.deposits, n.erasures, n.plans = setOf(stored.Deposits), setOf(stored.Erasures), setOf(stored.Plans)
+	n.deposits, n.erasures, n.plans = stored.Deposits, setOf(stored.Erasures), setOf(stored.Plans)
 	f.notes = n
 	return n, nil
 }
@@ -87,7 +87,7 @@ func (n *Notes) save() error {
 	byDigest := func(a, b manifest.Digest) int { return bytes.Compare(a[:], b[:]) }
 	next := seal{
 		Pool:     n.folder.Pool,
-		Deposits: slices.SortedFunc(maps.Keys(n.deposits), func(a, b tbls.PublicKey) int { return bytes.Compare(a[:], b[:]) }),
+		Deposits: n.deposits,
 		Erasures: slices.SortedFunc(maps.Keys(n.erasures), byDigest),
 		Plans:    slices.SortedFunc(maps.Keys(n.plans), byDigest),
 	}
@@ -107,11 +107,19 @@ func (n *Notes) save() error {
 func (n *Notes) Planned(ticket manifest.Digest) bool { return n.plans[ticket] }
 
 // HasDeposit reports whether a holder of the hot key has noted that a key's deposit was written.
-func (n *Notes) HasDeposit(key tbls.PublicKey) bool { return n.deposits[key] }
+func (n *Notes) HasDeposit(key tbls.PublicKey) bool {
+	_, noted := slices.BinarySearchFunc(n.deposits, key, tbls.PublicKey.Compare)
+	return noted
+}
 
-// AddDeposits notes that the deposits of some keys were written, as a batch.
-func (n *Notes) AddDeposits(batch int, keys []tbls.PublicKey) error {
-	maps.Copy(n.deposits, setOf(keys))
+// AddDeposits notes that the deposits of some keys were written, as a batch. Who has planned their tickets then matters no more.
+func (n *Notes) AddDeposits(batch int, keys []tbls.PublicKey, tickets ...manifest.Digest) error {
+	n.deposits = append(n.deposits, keys...)
+	slices.SortFunc(n.deposits, tbls.PublicKey.Compare)
+	n.deposits = slices.Compact(n.deposits)
+	for _, ticket := range tickets {
+		delete(n.plans, ticket)
+	}
 	if err := n.save(); err != nil {
 		return err
 	}

@@ -5,14 +5,17 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
 func (f *Folder) loadRecords() error {
 	records, err := f.Store.OperatorRecords()
 	f.records = manifest.Roster{}
-	for _, record := range records {
-		if f.Definition.CheckRecord(record) != nil {
+	faults := make([]error, len(records))
+	fanout.Cores(len(records), func(i int) { faults[i] = f.Definition.CheckRecord(records[i]) })
+	for i, record := range records {
+		if faults[i] != nil {
 			f.Store.NoteFalse(1)
 			continue
 		}

@@ -50,7 +50,7 @@ func (r *Runner) Finish(ctx context.Context) (err error) {
 			}
 		}
 		r.Progress(r.waitingFor(waiting), r.done, r.total)
-		if err := r.look(ctx, waiting, began, round); err != nil {
+		if err := r.lookAtAll(ctx, waiting, &began, round); err != nil {
 			return err
 		}
 		waiting = inPhase(waiting, Logged)
@@ -106,6 +106,33 @@ func (r *Runner) window(j *Job, began time.Time, timeout time.Duration) (due, ov
 	return startOf(first - 1), startOf(max(first, final.EpochAt(began)) + 2).Add(final.EpochLength() / 2)
 }
 
+// lookAtAll is look for a few jobs at a time. The time that it spends on the others does not make a job overdue.
+func (r *Runner) lookAtAll(ctx context.Context, jobs []*Job, began *time.Time, round int) error {
+	if len(jobs) <= r.AtOnce {
+		return r.look(ctx, jobs, *began, round)
+	}
+	r.ManyBatches()
+	for some := range slices.Chunk(jobs, r.AtOnce) {
+		asked := time.Now()
+		if err := r.look(ctx, some, *began, round); err != nil {
+			return err
+		}
+		done := slices.DeleteFunc(inPhase(some, Done), func(j *Job) bool { return j.Kind == poolstate.Stop })
+		if len(done) == 0 {
+			continue
+		}
+		if err := r.Retire(done); err != nil {
+			return err
+		}
+		for _, j := range done {
+			j.Certificate, j.Holders, j.dealers = nil, nil, nil
+		}
+		*began, r.done = began.Add(time.Since(asked)), r.done+len(done)
+		r.Progress(r.waitingFor(some), r.done, r.total)
+	}
+	return nil
+}
+
 // look is one round of questions. A job that is overdue gets its last, from every party.
 func (r *Runner) look(ctx context.Context, jobs []*Job, began time.Time, round int) error {
 	conns, hangUp := r.connect(ctx)
@@ -149,8 +176,13 @@ func (r *Runner) fetchCertificates(conns *calls.Conns, jobs []*Job, round int, a
 		}
 		for _, id := range asked {
 			ask(id, name, func(shown keyapi.Shown, _ error) {
-				if j.Certificate == nil && survey.IsCertificateOf(final, name.Digest, shown.Certificate) {
-					j.Certificate = shown.Certificate
+				c := shown.Certificate
+				if j.Certificate != nil || c == nil {
+					return
+				}
+				hash := hashOf(c)
+				if hash == j.verified && j.dealt == name.Digest && final.Backs(c) == nil || survey.IsCertificateOf(final, name.Digest, c) {
+					j.Certificate, j.verified = c, hash
 				}
 			})
 		}
@@ -205,7 +237,7 @@ func (r *Runner) commit(conns *calls.Conns, jobs []*Job, isLast map[*Job]bool) {
 		}
 		j.Faults = append(j.Faults, *absent[j]...)
 		if j.Err = err; err == nil {
-			j.Phase = Done
+			j.Phase, j.first = Done, j.Certificate.LowWatermark.Target
 		}
 	}
 }

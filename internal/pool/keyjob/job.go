@@ -50,7 +50,7 @@ type Job struct {
 	Err    error
 	Faults []dkg.Fault
 
-	Certificate *manifest.Certificate // once it is Done, unless it StopsUnused
+	Certificate *manifest.Certificate // once it is Done, unless it StopsUnused or was retired
 	Holders     []cluster.OperatorID  // the members that have then confirmed their shares
 
 	order   poolstate.OpenMove
@@ -60,11 +60,24 @@ type Job struct {
 
 	sharing  *manifest.Sharing // nil unless this command has dealt it
 	receipts []manifest.Signature
-	expiry   duty.Epoch
-	proved   poolstate.Switch
-	proof    tbls.Signature
+	proved   *provedSwitch // nil once the switch is final
+	// A new key keeps only these hashes of its sharing and receipts, so that a large plan fits in memory.
+	dealt    manifest.Digest // the sharing
+	verified manifest.Digest // the certificate whose signatures we have checked
 	record   *sender.Record
-	released bool // its proof has left this machine, so the switch may yet land
+	first    duty.Epoch // that of its certificate's watermark
+	released bool       // its proof has left this machine, so the switch may yet land
+}
+
+// provedSwitch is a switch with its validator's signature.
+type provedSwitch struct {
+	poolstate.Switch
+	proof  tbls.Signature
+	expiry duty.Epoch
+}
+
+func hashOf(c *manifest.Certificate) manifest.Digest {
+	return manifest.Hash(manifest.CertificateFormat, *c)
 }
 
 // AllReceipts returns every member's receipt for a job that is Done, or nil. A resharing's certificate has none, so only
@@ -134,7 +147,7 @@ func (j *Job) StopsUnused() bool { return j.Kind == poolstate.Stop && j.Generati
 
 // MadeNow reports whether this command has made the job's key, so that its deposit cannot have been sent.
 func (j *Job) MadeNow() bool {
-	return j.Kind == poolstate.Create && j.Phase == Done && j.sharing != nil && j.sharing.Digest() == j.Certificate.Digest()
+	return j.Kind == poolstate.Create && j.Phase == Done && j.dealt == j.Certificate.Digest()
 }
 
 func (j *Job) blame(id cluster.OperatorID, err error) {

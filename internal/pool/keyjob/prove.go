@@ -190,7 +190,11 @@ func (a *attempt) sign(jobs []*Job, expiry duty.Epoch) {
 	fanout.Cores(len(jobs), func(i int) {
 		j := jobs[i]
 		if j.Err = a.signSwitch(j, signings[j], expiry); j.Err == nil {
-			j.Phase, j.expiry = Proved, expiry
+			j.Phase = Proved
+		}
+		if j.Kind == poolstate.Create {
+			j.dealt, j.verified = j.sharing.Digest(), hashOf(&manifest.Certificate{Sharing: *j.sharing, Receipts: j.receipts})
+			j.sharing, j.receipts = nil, nil
 		}
 	})
 }
@@ -199,18 +203,26 @@ func (a *attempt) signSwitch(j *Job, signing *calls.Signing, expiry duty.Epoch) 
 	if j.Kind == poolstate.Stop {
 		j.sharing = new(a.head.StopSharing(a.head.Validator(j.Ticket)))
 	}
-	if j.proved, err = a.head.SwitchOf(j.sharing, j.history); err != nil {
+	p := &provedSwitch{expiry: expiry}
+	if p.Switch, err = a.head.SwitchOf(j.sharing, j.history); err != nil {
 		return err
 	}
-	message, err := a.head.ProofMessage(j.proved, expiry)
+	j.proved = p
+	if signing != nil {
+		if proof, agree := signing.Reconcile(); agree { // the sender verifies the whole record
+			p.proof = proof
+			return nil
+		}
+	}
+	message, err := a.head.ProofMessage(p.Switch, expiry)
 	if err != nil {
 		return err
 	}
 	if j.secret != nil {
-		j.proof = j.secret.Sign(message)
+		p.proof = j.secret.Sign(message)
 		return nil
 	}
-	j.proof, err = signing.Combine(message)
+	p.proof, err = signing.Combine(message)
 	for _, fault := range signing.Faults {
 		if !slices.ContainsFunc(j.Faults, func(earlier dkg.Fault) bool { return earlier.Operator == fault.Operator }) {
 			j.Faults = append(j.Faults, fault)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -33,6 +34,8 @@ const (
 	// mostAtOnce is the most validators that one operator has in a batch. It holds all of their sessions in memory, and
 	// their record must land before it expires.
 	mostAtOnce = 1024
+	// mostDeals is the most that a batch has. Each takes 3 KB of our memory, and a committee of 4 has 12.
+	mostDeals = 48 << 10
 
 	// leastAttempts is how often a job is tried with the same dealers, so that a member that misses one attempt still
 	// gets a share. It is also how often an operator's connection may fail before the command stops waiting for it.
@@ -57,6 +60,11 @@ type Runner struct {
 	// Pace is the most resharings in the next batch.
 	Pace     int
 	Progress func(step string, done, total int)
+	// ManyBatches is called before the same operators are asked about one batch after another.
+	ManyBatches func()
+	// If more than AtOnce jobs wait for their certificates, those that are Done go to Retire, and then lose theirs.
+	AtOnce int
+	Retire func([]*Job) error
 
 	done, total int
 	jobs        []*Job // the last of each validator
@@ -131,9 +139,13 @@ func (r *Runner) Switch(ctx context.Context, jobs ...*Job) (err error) {
 		return err
 	}
 	var exported error
+	unsettled := jobs
 	r.done, r.total = 0, len(jobs)
 	for todo := jobs; len(todo) > 0; {
 		batch := r.firstOf(todo)
+		if len(batch) < len(todo) {
+			r.ManyBatches()
+		}
 		if err := r.prove(ctx, batch); err != nil {
 			return err
 		}
@@ -144,6 +156,9 @@ func (r *Runner) Switch(ctx context.Context, jobs ...*Job) (err error) {
 			return err
 		}
 		todo, r.done = todo[len(batch):], r.done+len(batch)
+		for ; len(unsettled) > len(todo) && (unsettled[0].Err != nil || r.generationOf(unsettled[0]) != nil); unsettled = unsettled[1:] {
+			unsettled[0].proved = nil
+		}
 	}
 	if exported != nil {
 		return exported
@@ -177,16 +192,17 @@ func (r *Runner) awaitRightToDeal(ctx context.Context, jobs []*Job) error {
 // firstOf returns the first of some jobs, as many as fit into a batch.
 func (r *Runner) firstOf(jobs []*Job) []*Job {
 	seats := map[cluster.OperatorID]int{}
-	resharings := 0
+	resharings, deals := 0, 0
 	isFull := func(id cluster.OperatorID) bool { return seats[id] == mostAtOnce }
 	for i, j := range jobs {
 		parties := r.parties(j)
-		if i == keyapi.MaxQuestions || resharings == r.Pace || slices.ContainsFunc(parties, isFull) {
+		if i == keyapi.MaxQuestions || deals >= mostDeals || resharings == r.Pace || slices.ContainsFunc(parties, isFull) {
 			return jobs[:i]
 		}
 		for _, id := range parties {
 			seats[id]++
 		}
+		deals += len(parties) * (len(parties) - 1)
 		if j.Kind == poolstate.Reshare {
 			resharings++
 		}
@@ -257,8 +273,8 @@ func (r *Runner) send(ctx context.Context, jobs []*Job) error {
 	byExpiry := map[duty.Epoch][]*Job{}
 	for _, j := range inPhase(jobs, Proved) {
 		if j.follow(r.Log.Head()); j.Err == nil && j.Phase == Proved {
-			if j.Err = r.Log.Head().CheckExpiry(j.expiry, time.Now()); j.Err == nil {
-				byExpiry[j.expiry] = append(byExpiry[j.expiry], j)
+			if j.Err = r.Log.Head().CheckExpiry(j.proved.expiry, time.Now()); j.Err == nil {
+				byExpiry[j.proved.expiry] = append(byExpiry[j.proved.expiry], j)
 			}
 		}
 	}
@@ -277,17 +293,26 @@ func (r *Runner) send(ctx context.Context, jobs []*Job) error {
 }
 
 func (r *Runner) sendRecord(ctx context.Context, jobs []*Job, expiry duty.Epoch) error {
+	if len(jobs) == 0 {
+		return nil
+	}
 	var switches []poolstate.Switch
 	var proofs []tbls.Signature
 	for _, j := range jobs {
-		switches, proofs = append(switches, j.proved), append(proofs, j.proof)
+		switches, proofs = append(switches, j.proved.Switch), append(proofs, j.proved.proof)
 		j.released = true
 	}
-	entry, err := poolstate.NewSwitches(switches, proofs, expiry)
-	if err != nil {
-		return err
+	var records []*sender.Record
+	entry, unsound := poolstate.NewSwitches(switches, proofs, expiry)
+	err := unsound
+	if err == nil {
+		records, err = r.Sender.Send(ctx, r.Folder.HotKey(), entry)
 	}
-	records, err := r.Sender.Send(ctx, r.Folder.HotKey(), entry)
+	if unsound != nil || errors.Is(err, poolstate.ErrBadProof) {
+		if sound := r.dropFalseProofs(jobs); len(sound) < len(jobs) {
+			return r.sendRecord(ctx, sound, expiry)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -295,6 +320,23 @@ func (r *Runner) sendRecord(ctx context.Context, jobs []*Job, expiry duty.Epoch)
 		j.record = records[0]
 	}
 	return nil
+}
+
+// dropFalseProofs fails each job whose members have agreed on a false proof, and returns the others.
+func (r *Runner) dropFalseProofs(jobs []*Job) []*Job {
+	head := r.Log.Head()
+	fanout.Cores(len(jobs), func(i int) {
+		p := jobs[i].proved
+		if message, err := head.ProofMessage(p.Switch, p.expiry); err != nil || !tbls.Verify(p.Key.BLS, message, p.proof) {
+			jobs[i].Err = cmp.Or(err, errors.New("its members have agreed on a false signature"))
+		}
+	})
+	return inPhase(jobs, Proved)
+}
+
+// HasVerified reports whether one of the jobs has checked the signatures of this very certificate. r may be nil.
+func (r *Runner) HasVerified(c *manifest.Certificate) bool {
+	return r != nil && r.Last(c.Ticket) != nil && r.Last(c.Ticket).verified == hashOf(c)
 }
 
 // land waits for the jobs' records. One rival's switch makes a whole record void, so the others in it are sent again.
@@ -330,7 +372,7 @@ func (r *Runner) Outcome() *report.Outcome {
 		switch {
 		case j.Err == nil && j.StopsUnused():
 		case j.Err == nil:
-			first := survey.SignsFrom(v.Generation(j.Generation), j.Generation, j.Certificate.LowWatermark.Target)
+			first := survey.SignsFrom(v.Generation(j.Generation), j.Generation, j.first)
 			outcome.Epoch = max(outcome.Epoch, first)
 			for _, id := range r.leftOut(j) {
 				outcome.AddLeftOut(operators[id].Name)

@@ -33,6 +33,21 @@ type session struct {
 	imported []dkg.Deal // each member's deal, by place
 	requests []dkg.DealRequest
 	sealed   []dkg.SealedDeal
+	// The parties check all that they get, so our own checks serve only to say who is at fault. They are most of a
+	// session's cost, and we begin them once anything is amiss.
+	isChecked bool
+	unsound   map[int]bool // by place in sealed
+}
+
+// check checks the deals so far.
+func (s *session) check() {
+	if s.isChecked {
+		return
+	}
+	s.isChecked, s.unsound = true, map[int]bool{}
+	for i, sealed := range s.sealed {
+		s.unsound[i] = !s.HearSealed(sealed.Request, sealed)
+	}
 }
 
 // excludeOnError returns a callback for one operator's answer. The callback passes an answer to hear. If the operator
@@ -145,7 +160,7 @@ func (s *session) open(ask calls.Asker[keyapi.Opening, keyapi.Joining]) {
 				s.markAbsent(m, err)
 				return
 			}
-			s.requests = append(s.requests, s.HearRequests(m.ID, joining.Requests)...)
+			s.requests = append(s.requests, s.PassRequests(m.ID, joining.Requests)...)
 			if joining.Deals || !s.Dealers().Has(m.ID) {
 				return
 			}
@@ -169,24 +184,44 @@ func (s *session) deal(ask calls.Asker[dkg.DealRequest, dkg.SealedDeal]) {
 		if !s.takesPart(request) {
 			continue
 		}
-		ask(request.Dealer, request, excludeOnError(s, request.Dealer, func(sealed dkg.SealedDeal) {
-			if s.HearSealed(request, sealed) {
-				s.sealed = append(s.sealed, sealed)
-			}
-		}))
+		ask(request.Dealer, request, func(sealed dkg.SealedDeal, err error) { s.hearDeal(request, sealed, err) })
+	}
+	s.sealed, s.requests = make([]dkg.SealedDeal, 0, len(s.requests)), nil
+}
+
+func (s *session) hearDeal(request dkg.DealRequest, sealed dkg.SealedDeal, err error) {
+	switch {
+	case err != nil:
+		if s.CheckRequest(request) {
+			s.Exclude(request.Dealer, err)
+		}
+	case !s.isChecked && s.MayPass(request, &sealed):
+		s.sealed = append(s.sealed, sealed)
+	default:
+		if s.check(); s.HearSealed(request, sealed) {
+			s.sealed = append(s.sealed, sealed)
+		}
 	}
 }
 
 func (s *session) receive(ask calls.Asker[dkg.SealedDeal, []byte]) {
-	for _, sealed := range s.sealed {
+	for i := range s.sealed {
+		sealed := &s.sealed[i]
 		if !s.takesPart(sealed.Request) {
 			continue
 		}
-		ask(sealed.Request.From, sealed, excludeOnError(s, sealed.Request.From, func(disclosed []byte) {
-			if len(disclosed) > 0 {
-				s.HearDisclosure(sealed, disclosed)
+		ask(sealed.Request.From, *sealed, func(disclosed []byte, err error) {
+			if err == nil && len(disclosed) == 0 {
+				return
 			}
-		}))
+			switch s.check(); {
+			case s.unsound[i]:
+			case err != nil:
+				s.Exclude(sealed.Request.From, err)
+			default:
+				s.HearDisclosure(*sealed, disclosed)
+			}
+		})
 	}
 }
 
@@ -202,6 +237,9 @@ func (s *session) conclude() {
 	j := s.job
 	if j.Err == nil {
 		j.sharing, j.receipts, j.Err = s.Close()
+	}
+	if j.Err != nil {
+		s.check() // for evidence in deals that no member has got
 	}
 	j.Faults = append(j.Faults, s.Faults...)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"slices"
 	"time"
@@ -20,28 +21,39 @@ import (
 // This file reads the records themselves. That costs as much as the log is long, so few commands do it.
 
 // Records returns all records up to a state, which is Final's or Head's. One that its header voids may lack its body.
-func (c *Copy) Records(upTo *poolstate.State) ([]lane.Record, error) {
-	records := make([]lane.Record, upTo.Records)
-	for i := range records {
-		if ahead := i - int(c.final.Records); ahead >= 0 {
-			records[i] = c.ahead[ahead].record
-			continue
-		}
-		records[i].Header = c.list.Header(i)
-		if _, isBodiless := slices.BinarySearch(c.bodiless, uint64(i+1)); isBodiless {
-			continue
-		}
-		var err error
-		if records[i].Body, err = c.folder.Store.Body(records[i].Header); err != nil {
+func (c *Copy) Records(upTo *poolstate.State) (records []lane.Record, _ error) {
+	for record, err := range c.EachRecord(upTo) {
+		if err != nil {
 			return nil, err
 		}
-		if records[i].Body == nil {
-			if records[i].Body, err = c.fetchAgain(records[i].Header, i+1); err != nil {
-				return nil, err
-			}
-		}
+		records = append(records, record)
 	}
 	return records, nil
+}
+
+// EachRecord is Records for one record at a time.
+func (c *Copy) EachRecord(upTo *poolstate.State) iter.Seq2[lane.Record, error] {
+	return func(yield func(lane.Record, error) bool) {
+		for i := 0; i < int(upTo.Records) && yield(c.record(i)); i++ {
+		}
+	}
+}
+
+func (c *Copy) record(i int) (record lane.Record, err error) {
+	if ahead := i - int(c.final.Records); ahead >= 0 {
+		return c.ahead[ahead].record, nil
+	}
+	record.Header = c.list.Header(i)
+	if _, isBodiless := slices.BinarySearch(c.bodiless, uint64(i+1)); isBodiless {
+		return record, nil
+	}
+	if record.Body, err = c.folder.Store.Body(record.Header); err != nil {
+		return record, err
+	}
+	if record.Body == nil {
+		record.Body, err = c.fetchAgain(record.Header, i+1)
+	}
+	return record, err
 }
 
 // fetchAgain replaces a body that the store has lost or spoiled.

@@ -227,7 +227,7 @@ func (c *Copy) extend(ctx context.Context, sources func() []lane.Source) (err er
 		record := lane.Record{Header: c.list.Header(int(state.Records))}
 		isFetched := false
 		if state.Wants(record.Header) {
-			if record.Body, err = c.folder.Store.Body(record.Header); err != nil {
+			if record.Body, err = c.storedBody(int(state.Records)); err != nil {
 				return err
 			}
 			if isFetched = record.Body == nil && sources != nil; isFetched {
@@ -252,6 +252,14 @@ func (c *Copy) extend(ctx context.Context, sources func() []lane.Source) (err er
 		c.ahead, state = append(c.ahead, step{record, next, isFetched}), next
 	}
 	return nil
+}
+
+// storedBody spares a folder that is only read the copy of all bodies, for a record that its store cannot have.
+func (c *Copy) storedBody(record int) ([]byte, error) {
+	if c.folder.ReadOnly() && record >= c.stored.Len() {
+		return nil, nil
+	}
+	return c.folder.Store.Body(c.list.Header(record))
 }
 
 func explain(err error) error {

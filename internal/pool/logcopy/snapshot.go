@@ -1,6 +1,7 @@
 package logcopy
 
 import (
+	"crypto/sha256"
 	"os"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
@@ -22,7 +23,8 @@ type signedSnapshot struct {
 }
 
 func (s *signedSnapshot) digest() manifest.Digest {
-	return manifest.Hash(snapshotFormat, signedSnapshot{State: s.State, Bodiless: s.Bodiless})
+	hash := sha256.Sum256(s.State)
+	return manifest.Hash(snapshotFormat, signedSnapshot{State: hash[:], Bodiless: s.Bodiless})
 }
 
 // loadSnapshot returns nil unless the folder has a sound snapshot. A folder that is only read has no key, and asks for

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 )
 
@@ -69,19 +70,18 @@ func Assess(ops []Operator, committees [][]cluster.OperatorID) Assessment {
 		}
 	}
 
-	harm := damage{alone: make([]Failure, len(causes)), overlap: map[[2]int]Failure{}}
+	harm := damage{alone: make([]Failure, len(causes)), touched: make([][]int32, len(causes))}
 	for _, members := range committees {
-		hit := map[int]uint{}
+		harm.begin(len(members))
 		for k, id := range members {
 			if o, known := places[id]; known {
 				r.ops[o].Seats++
-				hit[len(r.labels)+o] |= 1 << k
+				harm.add(len(r.labels)+o, k)
 				for _, l := range r.has[o] {
-					hit[l] |= 1 << k
+					harm.add(l, k)
 				}
 			}
 		}
-		harm.add(len(members), hit)
 	}
 	report.Shared = SharedCauses(Causes(ops), committees)
 	report.One, report.Two = harm.worst(causes)
@@ -90,40 +90,87 @@ func Assess(ops []Operator, committees [][]cluster.OperatorID) Assessment {
 
 // damage is what each cause does, by its number. Two causes do the sum of what each does, except in the committees that both touch.
 type damage struct {
-	alone   []Failure
-	overlap map[[2]int]Failure // what to add to that sum
+	alone      []Failure
+	touched    [][]int32 // the committees of each cause
+	committees []hitList
+	hits       []hit
 }
 
-// add counts a committee, given as bits the members that each cause would take from it.
-func (d damage) add(size int, hit map[int]uint) {
-	present := slices.Sorted(maps.Keys(hit))
-	for i, a := range present {
-		d.alone[a].add(1, size, hit[a])
-		for _, b := range present[i+1:] {
-			both := d.overlap[[2]int{a, b}]
-			both.add(1, size, hit[a]|hit[b])
-			both.add(-1, size, hit[a])
-			both.add(-1, size, hit[b])
-			d.overlap[[2]int{a, b}] = both
+// hitList says where a committee's hits lie.
+type hitList struct{ size, from, to int32 }
+
+// hit has as bits the members that a cause would take from a committee.
+type hit struct {
+	cause   int32
+	members uint32
+}
+
+// begin goes on to the next committee.
+func (d *damage) begin(size int) {
+	d.committees = append(d.committees, hitList{int32(size), int32(len(d.hits)), int32(len(d.hits))})
+}
+
+// add notes that the member at a place of that committee has a cause.
+func (d *damage) add(cause, place int) {
+	last := len(d.committees) - 1
+	for i := d.committees[last].from; i < d.committees[last].to; i++ {
+		if int(d.hits[i].cause) == cause {
+			d.hits[i].members |= 1 << place
+			return
 		}
+	}
+	d.hits, d.touched[cause] = append(d.hits, hit{int32(cause), 1 << place}), append(d.touched[cause], int32(last))
+	d.committees[last].to++
+}
+
+// eachOf calls do for each committee that a cause touches, with the members that it takes.
+func (d *damage) eachOf(cause int, do func(size int, members uint, all []hit)) {
+	for _, number := range d.touched[cause] {
+		c := d.committees[number]
+		all := d.hits[c.from:c.to]
+		do(int(c.size), uint(all[slices.IndexFunc(all, func(h hit) bool { return int(h.cause) == cause })].members), all)
 	}
 }
 
 // worst returns the worst that one cause does, and that two do.
-func (d damage) worst(causes []string) (one, two Failure) {
+func (d *damage) worst(causes []string) (one, two Failure) {
+	fanout.Cores(len(causes), func(a int) {
+		alone := Failure{Causes: causes[a : a+1 : a+1]}
+		d.eachOf(a, func(size int, members uint, _ []hit) { alone.add(1, size, members) })
+		d.alone[a] = alone
+	})
+	pairs := make([]Failure, len(causes))
+	fanout.Cores(len(causes), func(a int) { pairs[a] = d.worstWith(a, causes) })
 	for a := range causes {
 		if d.alone[a].worseThan(one) {
 			one = d.alone[a]
-			one.Causes = []string{causes[a]}
 		}
-		for b := a + 1; b < len(causes); b++ {
-			if both := d.alone[a].plus(d.alone[b]).plus(d.overlap[[2]int{a, b}]); both.worseThan(two) {
-				two = both
-				two.Causes = []string{causes[a], causes[b]}
-			}
+		if pairs[a].worseThan(two) {
+			two = pairs[a]
 		}
 	}
 	return one, two
+}
+
+// worstWith returns the worst that a cause does together with a later one.
+func (d *damage) worstWith(a int, causes []string) (worst Failure) {
+	overlap := make([]Failure, len(causes)) // what to add to the sum
+	d.eachOf(a, func(size int, members uint, all []hit) {
+		for _, b := range all {
+			if int(b.cause) > a {
+				overlap[b.cause].add(1, size, members|uint(b.members))
+				overlap[b.cause].add(-1, size, members)
+				overlap[b.cause].add(-1, size, uint(b.members))
+			}
+		}
+	})
+	for b := a + 1; b < len(causes); b++ {
+		if both := d.alone[a].plus(d.alone[b]).plus(overlap[b]); both.worseThan(worst) {
+			worst = both
+			worst.Causes = []string{causes[a], causes[b]}
+		}
+	}
+	return worst
 }
 
 func (f Failure) String() string {

@@ -28,15 +28,17 @@ type Operator struct {
 	// While ChooseCommittees runs: how many seats it has given this operator, and how many are its part of the request.
 	gained, quota int
 	hasQuota      bool
+
+	numbered *roster // in the first of a list: see Numbered
 }
 
 func (o Operator) String() string { return cmp.Or(o.Name, fmt.Sprint(o.ID)) }
 
-func (o Operator) freeSeats() int { return max(o.Capacity-o.Seats, 0) }
+func (o *Operator) freeSeats() int { return max(o.Capacity-o.Seats, 0) }
 
 // rank is lowest for the operator that should have the next seat.
 // Operators that have had their quota come after all others, and those with no free seat come last.
-func (o Operator) rank() int {
+func (o *Operator) rank() int {
 	if o.freeSeats() == 0 {
 		return math.MaxInt32 + o.Seats - o.Capacity
 	}
@@ -179,8 +181,15 @@ func errNoCommittee(size int) error {
 // byRank lists the operators, with equals in random order.
 func (r *roster) byRank(rng *rand.Rand) []int {
 	queue := rng.Perm(len(r.ops))
-	slices.SortStableFunc(queue, func(a, b int) int { return cmp.Compare(r.ops[a].rank(), r.ops[b].rank()) })
-	return queue
+	sorted := make([]int, len(queue))
+	for place, o := range queue {
+		sorted[place] = r.ops[o].rank()*len(queue) + place // plain numbers sort several times as fast
+	}
+	slices.Sort(sorted)
+	for i, key := range sorted {
+		sorted[i] = queue[key%len(queue)]
+	}
+	return sorted
 }
 
 // requeue moves an operator whose rank has risen to a random place among its new equals, or the same few would always sit together.

@@ -31,7 +31,20 @@ type roster struct {
 	slack map[string]int
 }
 
+// Numbered returns a list whose labels need not be numbered again for each committee. They must not change any more.
+func Numbered(ops []Operator) []Operator {
+	if len(ops) > 0 {
+		ops[0].numbered = newRoster(ops)
+	}
+	return ops
+}
+
 func newRoster(ops []Operator) *roster {
+	if len(ops) > 0 {
+		if known := ops[0].numbered; known != nil && &known.ops[0] == &ops[0] && len(known.ops) == len(ops) {
+			return &roster{ops, known.labels, known.has, maps.Clone(known.slack)}
+		}
+	}
 	r := &roster{ops: ops, has: make([][]int, len(ops)), slack: map[string]int{}}
 	numbers := map[label]int{}
 	for i, o := range ops {

@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -40,32 +39,29 @@ func Causes(ops []Operator) map[cluster.OperatorID][]string {
 
 // SharedCauses returns each cause that more than f members of any committee have, the worst first.
 func SharedCauses(causes map[cluster.OperatorID][]string, committees [][]cluster.OperatorID) (all []SharedCause) {
-	found := map[string]SharedCause{}
-	operators := map[string]map[cluster.OperatorID]bool{}
-	for _, members := range committees {
-		f := cluster.Tolerated(len(members))
-		for cause, sharers := range sharersIn(members, causes) {
-			if len(sharers) <= f {
-				continue
+	var tallies []*tally
+	named, ofMember := map[string]*tally{}, map[cluster.OperatorID][]*sharer{}
+	for id, list := range causes {
+		for _, cause := range slices.Compact(slices.Sorted(slices.Values(list))) { // one that is listed twice counts once
+			if named[cause] == nil {
+				named[cause] = &tally{SharedCause: SharedCause{Cause: cause}}
+				tallies = append(tallies, named[cause])
 			}
-			shared := found[cause]
-			shared.Validators++
-			if len(sharers) > 2*f {
-				shared.Threshold++
-			}
-			found[cause] = shared
-			if operators[cause] == nil {
-				operators[cause] = map[cluster.OperatorID]bool{}
-			}
-			for _, id := range sharers {
-				operators[cause][id] = true
-			}
+			ofMember[id] = append(ofMember[id], &sharer{tally: named[cause], id: id})
 		}
 	}
-	for cause, shared := range found {
-		shared.Cause = cause
-		shared.Operators = slices.Sorted(maps.Keys(operators[cause]))
-		all = append(all, shared)
+	var present []*sharer
+	for _, members := range committees {
+		present = present[:0]
+		for _, id := range members {
+			present = append(present, ofMember[id]...)
+		}
+		countShared(present, cluster.Tolerated(len(members)))
+	}
+	for _, t := range tallies {
+		if slices.Sort(t.Operators); t.Validators > 0 {
+			all = append(all, t.SharedCause)
+		}
 	}
 	slices.SortFunc(all, func(a, b SharedCause) int {
 		return cmp.Or(b.Threshold-a.Threshold, b.Validators-a.Validators, cmp.Compare(a.Cause, b.Cause))
@@ -73,17 +69,37 @@ func SharedCauses(causes map[cluster.OperatorID][]string, committees [][]cluster
 	return all
 }
 
-// sharersIn returns the members that have each cause. A member that lists a cause twice counts once.
-func sharersIn(members []cluster.OperatorID, causes map[cluster.OperatorID][]string) map[string][]cluster.OperatorID {
-	sharers := map[string][]cluster.OperatorID{}
-	for _, id := range members {
-		for _, cause := range causes[id] {
-			if !slices.Contains(sharers[cause], id) {
-				sharers[cause] = append(sharers[cause], id)
-			}
+// tally is what has been counted of one cause.
+type tally struct {
+	SharedCause
+	here int // members of the present committee
+}
+
+// sharer is one operator's part in one cause.
+type sharer struct {
+	*tally
+	id       cluster.OperatorID
+	isListed bool
+}
+
+// countShared counts one committee, given each cause of each member.
+func countShared(present []*sharer, f int) {
+	for _, s := range present {
+		if s.here++; s.here == f+1 {
+			s.Validators++
+		}
+		if s.here == 2*f+1 {
+			s.Threshold++
 		}
 	}
-	return sharers
+	for _, s := range present {
+		if s.here > f && !s.isListed {
+			s.Operators, s.isListed = append(s.Operators, s.id), true
+		}
+	}
+	for _, s := range present {
+		s.here = 0
+	}
 }
 
 // Take checks a committee that a person has named, and counts its new members' seats in ops.

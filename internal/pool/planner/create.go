@@ -28,10 +28,8 @@ type ValidatorOptions struct {
 // Plan returns the order for one new validator with each committee.
 func (p Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions, now time.Time) (order mandate.Create, err error) {
 	waiting := len(p.Planned)
-	for v := range p.Log.Validators() {
-		if v.Open != nil && v.Open.Kind == poolstate.Create {
-			waiting++
-		}
+	for range p.Log.Like(func(v *validator) bool { return v.Open != nil && v.Open.Kind == poolstate.Create }) {
+		waiting++
 	}
 	if waiting > 0 {
 		return order, fmt.Errorf("%d validators of the last plan are not made yet: run `splitkey pool create`, "+

@@ -8,6 +8,7 @@ package planner
 import (
 	cryptorand "crypto/rand"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -42,10 +43,21 @@ type Pool struct {
 type validator = poolstate.Validator
 
 // Validators returns those that have seats or are to get some, in the order of their first mandates.
-func (p Pool) Validators() []*validator {
-	return slices.DeleteFunc(p.Log.InOrder(), func(v *validator) bool {
-		return v.HasLeft() || v.GivenUp && !p.Funded[v.Ticket] || v.Stopping() && v.Newest() == nil
-	})
+func (p Pool) Validators() []*validator { return slices.DeleteFunc(p.Log.InOrder(), p.isGone) }
+
+func (p Pool) isGone(v *validator) bool {
+	return v.HasLeft() || v.GivenUp && !p.Funded[v.Ticket] || v.Stopping() && v.Newest() == nil
+}
+
+// Like yields those of Validators that pass a test, and keeps none in memory: see [poolstate.State.Like].
+func (p Pool) Like(test func(*validator) bool) iter.Seq[*validator] {
+	return func(yield func(*validator) bool) {
+		for v := range p.Log.Like(test) {
+			if !p.isGone(v) && !yield(v) {
+				return
+			}
+		}
+	}
 }
 
 // Find returns those of some validators that have these keys, each once. With no keys it returns all that have shares.
@@ -92,7 +104,8 @@ func (p Pool) Excluding(ids ...cluster.OperatorID) Pool {
 
 // Committees returns the members that each validator has or is to get, planned ones too.
 func (p Pool) Committees() (all [][]cluster.OperatorID) {
-	for _, v := range p.Validators() {
+	all = slices.Grow(all, p.Log.Count()+len(p.Planned))
+	for v := range p.Like(func(*validator) bool { return true }) {
 		all = append(all, survey.Intended(v))
 	}
 	for _, key := range p.Planned {
@@ -103,9 +116,12 @@ func (p Pool) Committees() (all [][]cluster.OperatorID) {
 
 // Candidates returns the operators as package placement needs them, each with its count of this pool's seats.
 // An operator that may gain no seat has no capacity.
-func (p Pool) Candidates() (operators []placement.Operator) {
+func (p Pool) Candidates() []placement.Operator { return p.CandidatesIn(p.Committees()) }
+
+// CandidatesIn is Candidates with the seats of some committees.
+func (p Pool) CandidatesIn(committees [][]cluster.OperatorID) (operators []placement.Operator) {
 	seats := map[cluster.OperatorID]int{}
-	for _, members := range p.Committees() {
+	for _, members := range committees {
 		for _, id := range members {
 			seats[id]++
 		}
@@ -119,16 +135,12 @@ func (p Pool) Candidates() (operators []placement.Operator) {
 		}
 		operators = append(operators, operator)
 	}
-	return operators
+	return placement.Numbered(operators)
 }
 
 // Assess reports on some committees, as if they were all of the pool's.
 func (p Pool) Assess(committees [][]cluster.OperatorID) placement.Assessment {
-	operators := p.Candidates()
-	for i := range operators {
-		operators[i].Seats = 0
-	}
-	return placement.Assess(operators, committees)
+	return placement.Assess(p.CandidatesIn(nil), committees)
 }
 
 // Choose returns a committee for each of the sizes. If members are named, each committee has exactly those, whatever

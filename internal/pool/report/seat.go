@@ -11,8 +11,8 @@ import (
 
 // Seat is what a member says of its share of one sharing.
 type Seat struct {
-	State   SeatState
 	StopsAt duty.Epoch // for SeatStopping
+	State   SeatState
 	// Uncleared says, for SeatFenced, that the member waits to be cleared.
 	Uncleared bool
 	// Unindexed says, for SeatSigning, that the member knows no index. That is as it should be before the deposit.
@@ -22,16 +22,16 @@ type Seat struct {
 // SeatState says whether a member may use its share, or why not.
 type SeatState uint8
 
-// The states of a seat. ValidatorSummary explains them.
+// The states of a seat.
 const (
-	SeatSilent SeatState = iota
-	SeatShareless
+	SeatSilent    SeatState = iota
+	SeatShareless           // a refresh gives it a share
 	SeatUncertified
-	SeatStopping
-	SeatDoppelgangerDetected
-	SeatDoppelgangerBlocked
+	SeatStopping             // it has handed over to a generation which has no certificate, and stops at its signing limit
+	SeatDoppelgangerDetected // it saw the key sign elsewhere, and refuses to use it
+	SeatDoppelgangerBlocked  // its beacon nodes refuse liveness requests
 	SeatDoppelgangerChecking
-	SeatFenced
+	SeatFenced // it waits behind its fence, and does not attest
 	SeatSigning
 )
 
@@ -59,29 +59,21 @@ func SeatOf(sharing manifest.Digest, h *keyapi.Holding) Seat {
 }
 
 // AddSeat takes note of the next member's seat.
-func (s *ValidatorSummary) AddSeat(member cluster.OperatorID, seat Seat) {
-	s.Seats = append(s.Seats, seat)
-	switch seat.State {
-	case SeatSilent:
-		s.Silent = append(s.Silent, member)
-	case SeatShareless:
-		s.Shareless = append(s.Shareless, member)
-	case SeatUncertified:
-		// Needs says so.
-	case SeatStopping:
-		if len(s.Stopping) == 0 || seat.StopsAt < s.StopsAt {
-			s.StopsAt = seat.StopsAt
-		}
-		s.Stopping = append(s.Stopping, member)
-	case SeatDoppelgangerDetected:
-		s.DoppelgangerDetected = append(s.DoppelgangerDetected, member)
-	case SeatDoppelgangerBlocked:
-		s.DoppelgangerBlocked = append(s.DoppelgangerBlocked, member)
-	case SeatDoppelgangerChecking:
-		s.DoppelgangerChecking = append(s.DoppelgangerChecking, member)
-	case SeatFenced:
-		s.Fenced = append(s.Fenced, member)
-	case SeatSigning:
+func (s *ValidatorSummary) AddSeat(seat Seat) {
+	if seat.State == SeatStopping && (s.In(SeatStopping) == nil || seat.StopsAt < s.StopsAt) {
+		s.StopsAt = seat.StopsAt
+	}
+	if s.Seats = append(s.Seats, seat); seat.State == SeatSigning {
 		s.Signing++
 	}
+}
+
+// In returns the members whose seats are in one of some states.
+func (s *ValidatorSummary) In(states ...SeatState) (members []cluster.OperatorID) {
+	for place, seat := range s.Seats {
+		if slices.Contains(states, seat.State) {
+			members = append(members, s.Members[place])
+		}
+	}
+	return members
 }

@@ -61,6 +61,7 @@ const (
 	NeedsDeposit     = "deposit"      // this folder has written none for it
 	NeedsImport      = "import"       // only the whole key can finish it
 	NeedsTakingBack  = "taking_back"  // it was given up, though it may be funded
+	NeedsExit        = "exit"         // the migration has halted it
 	NeedsDiscard     = "discard"      // it is a new key whose shares are lost
 )
 
@@ -83,22 +84,11 @@ type ValidatorSummary struct {
 	// Signing is how many members hold a certified share, may use it from FromEpoch, and name nothing that stops them.
 	Signing int `json:"signing"`
 
-	Silent    []cluster.OperatorID `json:"silent,omitempty"`
-	Shareless []cluster.OperatorID `json:"shareless,omitempty"` // members with no share; a refresh gives them one
 	// Retired lists the members that the pool began to replace, and that no mandate is open to move.
 	Retired []cluster.OperatorID `json:"retired,omitempty"`
-	// members that wait behind their fences, and do not attest
-	Fenced []cluster.OperatorID `json:"fenced,omitempty"`
-	// Stopping lists the members that have handed the validator over to a generation which has no certificate.
-	// They stop at their signing limits. StopsAt is the earliest epoch of those.
-	Stopping []cluster.OperatorID `json:"stopping,omitempty"`
-	StopsAt  duty.Epoch           `json:"stops_at_epoch,omitempty"`
+	// StopsAt is the earliest epoch of the seats that are SeatStopping.
+	StopsAt duty.Epoch `json:"stops_at_epoch,omitempty"`
 
-	DoppelgangerChecking []cluster.OperatorID `json:"doppelganger_checking,omitempty"`
-	// DoppelgangerBlocked lists the members whose beacon nodes refuse liveness requests.
-	DoppelgangerBlocked []cluster.OperatorID `json:"doppelganger_blocked,omitempty"`
-	// DoppelgangerDetected lists the members that saw the key sign elsewhere, and refuse to use it.
-	DoppelgangerDetected []cluster.OperatorID `json:"doppelganger_detected,omitempty"`
 	// Unerased lists the operators that have not confirmed the erasure of their older shares. A threshold of one
 	// generation's shares could still sign.
 	Unerased []cluster.OperatorID `json:"unerased,omitempty"`

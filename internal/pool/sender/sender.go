@@ -59,7 +59,8 @@ type Sender struct {
 
 	wallet   *wallet.Wallet
 	records  []*Record     // all that were sent, in order
-	exported []anchor.Call // likewise
+	settled  int           // see open
+	exported []anchor.Call // all that were written to the file, in order
 	quoted   int           // how many switches a quote has covered, and are yet to be sent
 	foreseen []anchor.Call // what the next quote must cover too
 	covered  int           // how many of those a quote has covered
@@ -155,9 +156,11 @@ func (s *Sender) SendSealed(ctx context.Context, sealed ...anchor.Append) ([]*Re
 		}
 		return nil, s.Export(ctx, records[0].entry.Expiry, calls...)
 	}
+	s.open()
 	for i, r := range records {
 		s.Progress("sending the transactions", i, len(records))
-		if ahead := len(s.records) - window; ahead >= 0 {
+		r.standIn = anchor.Call{}
+		if ahead := len(s.records) - window; ahead >= s.settled {
 			if err := s.withSpare(ctx, func() error { return s.await(ctx, s.records[ahead]) }); err != nil {
 				return nil, err
 			}

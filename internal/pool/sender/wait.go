@@ -31,9 +31,23 @@ func (s *Sender) FinalityStep() string {
 	return fmt.Sprintf("waiting for finality, which is at epoch %d and must pass %d", s.Log.FinalEpoch(), head.EpochAt(head.Time.Time()))
 }
 
+// open returns the records after those that count for good. It frees the memory of these.
+func (s *Sender) open() []*Record {
+	for ; s.settled < len(s.records); s.settled++ {
+		r := s.records[s.settled]
+		if v := s.Log.VerdictOn(r.body, r.seal, r.after); v.Number == 0 || v.Void != nil || v.Number > s.Log.Final().Records {
+			break
+		}
+		*r = Record{Err: r.Err, entry: &poolstate.Entry{Confirm: r.entry.Confirm}}
+	}
+	return s.records[s.settled:]
+}
+
 // count returns how many records have come to an end in a state, and how many there are.
 func (s *Sender) count(step string, state *poolstate.State) (_ string, done, total int) {
-	for _, r := range s.records {
+	open := s.open()
+	done = len(s.records) - len(open)
+	for _, r := range open {
 		verdict := s.Log.VerdictOn(r.body, r.seal, r.after)
 		if r.Err != nil || verdict.Number != 0 && verdict.Void == nil && verdict.Number <= state.Records {
 			done++
@@ -71,7 +85,7 @@ func (s *Sender) Until(ctx context.Context, condition func() (step string, done,
 // repair looks after the first record that does not count at the head. Later ones may be void only for want of it.
 func (s *Sender) repair(ctx context.Context) error {
 	head := s.Log.Head()
-	for _, r := range s.records {
+	for _, r := range s.open() {
 		verdict := s.Log.VerdictOn(r.body, r.seal, r.after)
 		switch {
 		case r.Err != nil, verdict.Number != 0 && verdict.Void == nil:

@@ -44,6 +44,9 @@ func (s *Store) SaveBody(h anchor.Header, body []byte) error { return s.change(s
 
 // Body returns a record's body, or nil if the store has none that matches the header.
 func (s *Store) Body(h anchor.Header) (body []byte, _ error) {
+	if s.need("bodies") != nil {
+		delete(s.uncopied, "bodies") // the chain and the operators have them too
+	}
 	err := s.eachRow(do(`SELECT body FROM bodies WHERE hash = $1`, h.BodyHash[:]), []any{&body}, func() error { return nil })
 	if err != nil || body == nil {
 		return nil, err

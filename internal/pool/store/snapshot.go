@@ -14,19 +14,40 @@ import (
 // Snapshot returns a copy in memory of a pool's store, as that store was at one moment.
 // It takes no lock and writes nothing, so it works beside any command. What is saved in the copy is lost at Close.
 // Certificates are most of a store, and a reader needs only those of stops. So the copy has only imported keys'.
+// Bodies and deposits, which only grow, are copied when they are first needed.
 func Snapshot(ctx context.Context, location string, pool manifest.Digest) (*Store, error) {
 	memory, err := openSQLite("snapshot", "memory")
 	if err != nil {
 		return nil, err
 	}
 	s := &Store{name: location, db: memory}
-	if err := s.copyFrom(ctx, location, pool); err != nil {
+	s.uncopied = map[string]func() error{}
+	var atOnce []table
+	for _, t := range tables {
+		if t.name == "bodies" || t.name == "deposits" {
+			s.uncopied[t.name] = func() error { return s.copyFrom(context.WithoutCancel(ctx), location, pool, t) }
+		} else {
+			atOnce = append(atOnce, t)
+		}
+	}
+	if err := s.copyFrom(ctx, location, pool, atOnce...); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s.claimFor(pool)
 }
 
-func (s *Store) copyFrom(ctx context.Context, location string, pool manifest.Digest) (err error) {
+// need comes before each use of a table that a snapshot may not have copied yet.
+func (s *Store) need(table string) error {
+	if copyTable := s.uncopied[table]; copyTable != nil {
+		if err := copyTable(); err != nil {
+			return err
+		}
+		delete(s.uncopied, table)
+	}
+	return nil
+}
+
+func (s *Store) copyFrom(ctx context.Context, location string, pool manifest.Digest, tables ...table) (err error) {
 	var source database
 	if IsURL(location) {
 		source, s.name, err = connect(ctx, location, pool)
@@ -62,7 +83,7 @@ func (s *Store) copyTable(source database, t table) error {
 		columns = append(columns, &row[i])
 		places = append(places, fmt.Sprint("$", i+1))
 	}
-	insert := fmt.Sprintf(`INSERT INTO %s VALUES (%s)`, t.name, strings.Join(places, ", "))
+	insert := fmt.Sprintf(`INSERT INTO %s VALUES (%s) ON CONFLICT DO NOTHING`, t.name, strings.Join(places, ", "))
 	statements := []statement{t.create()}
 	query := do(`SELECT * FROM ` + t.name)
 	if t.name == "certificates" { // an import's ticket begins with that word

@@ -51,8 +51,14 @@ func (s sqlite) commit(statements []statement) error {
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // does nothing after a commit
+	prepared := map[string]*sql.Stmt{}   // the transaction closes them
 	for _, one := range statements {
-		if _, err := tx.Exec(one.text, one.arguments...); err != nil {
+		if prepared[one.text] == nil {
+			if prepared[one.text], err = tx.Prepare(one.text); err != nil {
+				return err
+			}
+		}
+		if _, err := prepared[one.text].Exec(one.arguments...); err != nil {
 			return err
 		}
 	}

@@ -63,11 +63,12 @@ var ErrDisconnected = errors.New("the connection is lost")
 
 // Store is an open database. Each method that changes it is one transaction, which is durable when the method returns.
 type Store struct {
-	name    string // for messages
-	remote  bool
-	db      database
-	failed  bool
-	unsound int // how many of its records were found to be false
+	name     string // for messages
+	remote   bool
+	db       database
+	failed   bool
+	uncopied map[string]func() error // see Snapshot
+	unsound  int                     // how many of its records were found to be false
 }
 
 // Open opens a pool's store, and creates an empty one if there is none. The location is a file's path, or a URL.

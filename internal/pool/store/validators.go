@@ -109,6 +109,9 @@ func (s *Store) SaveErasures(erasures Erasures) error {
 
 // Deposits returns, for each key whose deposit was written, the number of its deposit batch.
 func (s *Store) Deposits() (map[tbls.PublicKey]int, error) {
+	if err := s.need("deposits"); err != nil {
+		return nil, err
+	}
 	batches := map[tbls.PublicKey]int{}
 	var column []byte
 	var batch int

@@ -67,6 +67,9 @@ func (k *Key) Holders(generation uint32) (holders, shareless int) {
 
 // sharingOf returns the sharing with which a generation's members work.
 func (k *Key) sharingOf(g *poolstate.Generation) manifest.Digest {
+	if len(g.Old) == 0 {
+		return g.Sharing
+	}
 	for _, sharing := range sharingsOf(g) {
 		if k.isHeld(g.Members, sharing) {
 			return sharing

@@ -68,6 +68,9 @@ func (r *Links) Check(conns *calls.Conns, committees [][]cluster.OperatorID) (fo
 		maps.Copy(r.broken, tryLinks(conns, failedOnce))
 	}
 
+	if len(r.broken) == 0 {
+		return false
+	}
 	for _, members := range committees {
 		brokenAt := map[cluster.OperatorID]int{}
 		for _, l := range slices.DeleteFunc(linksOf(members), func(l link) bool { return r.broken[l] == nil }) {

@@ -25,8 +25,9 @@ func (k *Key) Summary(log *poolstate.State, present duty.Epoch) report.Validator
 		s.HeldUntil = history.Target
 	}
 	s.FromEpoch = max(s.FromEpoch, k.History().Target)
+	s.Seats = make([]report.Seat, 0, len(g.Members))
 	for _, id := range g.Members {
-		s.AddSeat(id, report.SeatOf(s.Sharing, k.Holdings[id]))
+		s.AddSeat(report.SeatOf(s.Sharing, k.Holdings[id]))
 	}
 	for _, id := range Intended(k.Validator) {
 		if log.Retired[id] {
@@ -66,6 +67,8 @@ func (k *Key) needs(begun uint32, present duty.Epoch) string {
 	isLost := k.HasLost(k.Last())
 	isDue := present >= k.Newest().FirstEpoch
 	switch {
+	case k.Halted:
+		return report.NeedsExit
 	case k.Open != nil && k.Open.Kind == poolstate.Import, isLost && k.Imported() && k.Last() == k.LastImport():
 		return report.NeedsImport
 	case k.GivenUp:

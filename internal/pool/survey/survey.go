@@ -58,6 +58,9 @@ func Holdings(conns *calls.Conns, validators []*poolstate.Validator) Snapshot {
 }
 
 func everMembers(v *poolstate.Validator) (ids []cluster.OperatorID) {
+	if len(v.Generations) == 1 {
+		return v.Members()
+	}
 	for _, generation := range v.Generations {
 		ids = cluster.Union(ids, generation.Members)
 	}

@@ -155,6 +155,10 @@ var (
 		text: "signs nothing under the history of a later import, which is in the log and has no certificate",
 		fix:  "Wait for the epoch from which the status says that the key signs. No member is at fault.",
 	})
+	keyHalted = define(kind{
+		cause: "key_halted", severity: Critical, effect: blocking, title: "The migration has halted keys",
+		fix: "Other members may hold them than the log names, so they never sign again. Run `splitkey pool exit` for each.",
+	})
 	fenced = define(kind{
 		cause: "fenced", severity: Warning, effect: blocking, title: "Members wait behind their fences",
 		text: "waits behind its fence, and does not attest",

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"time"
+	"unique"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -18,8 +19,21 @@ type Registry struct {
 	Read     time.Time // zero if it never was
 	Problem  string    // why the last reading failed; the accounts are then those of an earlier one
 	Head     duty.Slot
-	Accounts map[tbls.PublicKey]*beacon.Account // nil for a key that was looked up, and has no account
+	Accounts map[tbls.PublicKey]*Account // nil for a key that was looked up, and has no account
 	Deposits DepositQueue
+}
+
+// Account is as much of a validator's entry in the head state as the watch needs.
+type Account struct {
+	Index            duty.ValidatorIndex
+	Status           beacon.ValidatorStatus
+	Gwei             uint64
+	Activation, Exit duty.Epoch
+	Slashed          bool
+}
+
+func accountOf(a *beacon.Account) *Account {
+	return &Account{a.Index, unique.Make(a.Status).Value(), a.Gwei, a.Validator.Activation, a.Validator.Exit, a.Validator.Slashed}
 }
 
 var errNoNode = errors.New("no beacon node is named")
@@ -99,10 +113,10 @@ func (c *chainReader) checkNode(ctx context.Context, patience time.Duration) (*d
 // Within an epoch a block can only slash a validator or begin its exit, so only those two statuses are asked for.
 func (c *chainReader) readAccounts(
 	ctx context.Context, keys []tbls.PublicKey, epoch duty.Epoch,
-) (map[tbls.PublicKey]*beacon.Account, error) {
+) (map[tbls.PublicKey]*Account, error) {
 	const mostAwaited = 500 // keys with no deposit that are worth a request in every slot
 	whole := epoch >= c.wholeFrom
-	accounts := make(map[tbls.PublicKey]*beacon.Account, len(keys))
+	accounts := make(map[tbls.PublicKey]*Account, len(keys))
 	var unread, awaited []tbls.PublicKey
 	var known []duty.ValidatorIndex
 	keyOf := map[duty.ValidatorIndex]tbls.PublicKey{}
@@ -121,7 +135,12 @@ func (c *chainReader) readAccounts(
 	if whole || len(awaited) <= mostAwaited {
 		unread = append(unread, awaited...)
 	}
-	found, err := c.node.Validators(ctx, unread)
+	err := c.node.AccountsByKey(ctx, unread, func(key tbls.PublicKey, a *beacon.Account) { accounts[key] = accountOf(a) })
+	if err != nil {
+		return nil, err
+	}
+	// Under Izar only this finds them.
+	found, err := c.node.Validators(ctx, slices.DeleteFunc(unread, func(key tbls.PublicKey) bool { return accounts[key] != nil }))
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +170,7 @@ func (c *chainReader) readAccounts(
 			c.last.Accounts = nil
 			return nil, fmt.Errorf("the beacon node gave validator %d, which is not the pool's", account.Index)
 		}
-		accounts[key] = &account
+		accounts[key] = accountOf(&account)
 	}
 	c.wholeFrom = epoch + 1
 	return accounts, nil

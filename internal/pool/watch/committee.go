@@ -74,6 +74,7 @@ type place struct {
 	seat        report.Seat
 	owesIndex   bool   // the member has had an epoch in which to learn the validator's index
 	needsImport bool   // of the validator
+	isHalted    bool   // the validator, by the migration
 	isHeld      bool   // the validator waits for the chain to pass its history
 	trouble     *kind  // nil if the member can be counted on
 	unlinked    places // the members to which it says that it has no link
@@ -154,6 +155,8 @@ func (t *testimony) add(seen view) {
 
 func (p *place) findTrouble(said testimony, f int, epoch *duty.Epoch) *kind {
 	switch {
+	case p.isHalted:
+		return keyHalted
 	case said.lying > f:
 		return lying
 	case p.Word == nil && said.unlinked > f && said.linked <= f:

@@ -23,7 +23,7 @@ const shortQueue = 500
 
 // readDepositQueue returns last if that still answers for all the keys with no account.
 func readDepositQueue(
-	ctx context.Context, node *beacon.Client, accounts map[tbls.PublicKey]*beacon.Account, epoch duty.Epoch,
+	ctx context.Context, node *beacon.Client, accounts map[tbls.PublicKey]*Account, epoch duty.Epoch,
 	last DepositQueue,
 ) DepositQueue {
 	var awaited []tbls.PublicKey

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/eth/beacon"
 )
 
 func TestOnlyADepositThatIsKnownToBeMissingIsAskedFor(t *testing.T) {
@@ -15,7 +14,7 @@ func TestOnlyADepositThatIsKnownToBeMissingIsAskedFor(t *testing.T) {
 		StatusUnknown: {Problem: "status 500"},
 	} {
 		facts := oneCommittee(4)
-		facts.Registry = &Registry{Accounts: map[tbls.PublicKey]*beacon.Account{{}: nil}, Deposits: queue}
+		facts.Registry = &Registry{Accounts: map[tbls.PublicKey]*Account{{}: nil}, Deposits: queue}
 		report, asked := Judge(facts), false
 		for _, finding := range report.Findings {
 			asked = asked || strings.HasPrefix(finding.Fix, "Send each deposit")

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -34,5 +35,16 @@ func TestAKeyThatWaitsForALoggedHistoryIsNotCalledSafe(t *testing.T) {
 		if report.Signing[want] != 1 || saysWhy != (want == Stopped) {
 			t.Errorf("in epoch %d the validators are %v, with %+v", epoch, report.Signing, report.Findings)
 		}
+	}
+}
+
+func TestAHaltedKeyIsNamedAndIsNotCalledSafe(t *testing.T) {
+	facts := oneCommittee(4)
+	v := &facts.Roster.Validators[0]
+	v.Needs = report.NeedsExit
+	report := Judge(facts)
+	worst := report.Findings[0]
+	if report.Signing[Stopped] != 1 || worst.Cause != "key_halted" || !strings.Contains(fmt.Sprint(worst), v.PublicKey.String()) {
+		t.Errorf("the validators are %v, with %+v", report.Signing, report.Findings)
 	}
 }

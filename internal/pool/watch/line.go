@@ -20,25 +20,24 @@ type Word struct {
 	Heard     time.Time
 	Release   string
 	Condition *keyapi.Condition               // nil if the operator's release is too old to tell
-	Seats     map[manifest.Digest]report.Seat // by sharing
+	Seats     map[manifest.Digest]report.Seat // by sharing: those that differ from the roster's
 }
 
 // assignment is whom a line calls, and what it asks about.
 type assignment struct {
 	record manifest.OperatorRecord
-	seats  []seat
-	caller calls.Caller
+	roster *Roster
 	pace   pace
 }
 
 // line is a connection to one operator, which is kept from one question to the next. It serves one goroutine.
 type line struct {
 	conn    *keyapi.Conn
-	release string
+	welcome keyapi.Welcome
 	// A release from before the step "condition" hangs up on it. The line then leaves that step out until this time.
 	tooOldUntil time.Time
 
-	surveyed []seat // on this connection
+	surveyed *Roster // on this connection
 	seats    map[manifest.Digest]report.Seat
 }
 
@@ -52,6 +51,9 @@ func (l *line) hangUp() {
 
 // ask returns the operator's word, or nil if it gives none. Each request may take as long as patience.
 func (l *line) ask(ctx context.Context, a *assignment, patience time.Duration) *Word {
+	if l.conn == nil {
+		l.conn, l.welcome = a.roster.Caller.Resume(a.record.ID)
+	}
 	if l.conn != nil {
 		word, err := l.exchange(ctx, a, patience)
 		if err == nil || isTimeout(err) {
@@ -80,9 +82,8 @@ func isTimeout(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }
 func (l *line) dial(ctx context.Context, a *assignment) error {
 	ctx, cancel := context.WithTimeout(ctx, calls.DefaultTimeout)
 	defer cancel()
-	conn, welcome, err := a.caller.Call(ctx, a.record)
-	l.conn = conn
-	l.release = buildinfo.Sanitise(welcome.Release)
+	conn, welcome, err := a.roster.Caller.Call(ctx, a.record)
+	l.conn, l.welcome = conn, welcome
 	return err
 }
 
@@ -95,7 +96,7 @@ func (l *line) exchange(ctx context.Context, a *assignment, patience time.Durati
 			l.hangUp()
 		}
 	}()
-	word := &Word{Heard: time.Now(), Release: l.release}
+	word := &Word{Heard: time.Now(), Release: buildinfo.Sanitise(l.welcome.Release)}
 	if word.Heard.After(l.tooOldUntil) {
 		result, err := keyapi.ShowCondition.AskOne(conn, keyapi.None{}, patience)
 		if err != nil {
@@ -105,8 +106,8 @@ func (l *line) exchange(ctx context.Context, a *assignment, patience time.Durati
 			word.Condition = &result.Answer
 		}
 	}
-	if word.Condition == nil || word.Condition.Changed || !slices.Equal(l.surveyed, a.seats) {
-		if err := l.survey(a.seats, patience); err != nil {
+	if word.Condition == nil || word.Condition.Changed || l.surveyed != a.roster {
+		if err := l.survey(a, patience); err != nil {
 			return nil, err
 		}
 	}
@@ -114,23 +115,51 @@ func (l *line) exchange(ctx context.Context, a *assignment, patience time.Durati
 	return word, nil
 }
 
-func (l *line) survey(seats []seat, patience time.Duration) error {
-	keys := make([]tbls.PublicKey, max(len(seats), 1)) // even an operator with no seat must answer something
-	for i, s := range seats {
-		keys[i] = s.key
+func (l *line) survey(a *assignment, patience time.Duration) (err error) {
+	roster, seats := a.roster, a.roster.seats[a.record.ID]
+	var glimpses keyapi.Glimpses
+	if l.welcome.Version >= keyapi.FirstOnChain {
+		marks := make([]keyapi.Mark, len(seats))
+		for i, at := range seats {
+			marks[i] = keyapi.MarkOf(roster.Validators[at].Sharing)
+		}
+		if glimpses, err = keyapi.AskGlance(l.conn, marks, patience); err != nil {
+			return err
+		}
+	}
+	differing := map[manifest.Digest]report.Seat{}
+	note := func(v *report.ValidatorSummary, holding *keyapi.Holding) {
+		if seat := report.SeatOf(v.Sharing, holding); seat != v.Seats[slices.Index(v.Members, a.record.ID)] {
+			differing[v.Sharing] = seat
+		}
+	}
+	var untold []*report.ValidatorSummary
+	for i, at := range seats {
+		if v, look := &roster.Validators[at], glimpses.Look(i); look != nil {
+			holding := look.Of([]manifest.Digest{v.Sharing})
+			note(v, &holding)
+		} else {
+			untold = append(untold, v)
+		}
+	}
+	keys := make([]tbls.PublicKey, len(untold))
+	for i, v := range untold {
+		keys[i] = v.PublicKey
+	}
+	if len(seats) == 0 {
+		keys = make([]tbls.PublicKey, 1) // even an operator with no seat must answer something
 	}
 	results, err := keyapi.Survey.Ask(l.conn, keys, patience)
 	if err != nil {
 		return err
 	}
-	l.surveyed = seats
-	l.seats = make(map[manifest.Digest]report.Seat, len(seats))
-	for i, s := range seats {
-		holding := &results[i].Answer
-		if results[i].Err() != nil {
-			holding = nil
+	for i, v := range untold {
+		if results[i].Err() == nil {
+			note(v, &results[i].Answer)
+		} else {
+			note(v, nil)
 		}
-		l.seats[s.sharing] = report.SeatOf(s.sharing, holding)
 	}
+	l.surveyed, l.seats = roster, differing
 	return nil
 }

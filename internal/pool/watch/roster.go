@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -25,6 +26,8 @@ type Roster struct {
 	Caller    calls.Caller
 	Rule      []string // what the standing rule waits for
 	Shared    []placement.SharedCause
+
+	seats map[cluster.OperatorID][]int32 // each member's, by their places in Validators
 }
 
 // ReadRoster brings the pool's log up to date, and surveys the members.
@@ -37,11 +40,12 @@ func ReadRoster(ctx context.Context, p *coordinator.Pool) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Roster{Summary: summary, Name: p.Definition().Name, Names: map[cluster.OperatorID]string{}, Caller: p.Caller()}
-	seats := r.seats()
+	r := &Roster{Summary: summary, Name: p.Definition().Name, Names: map[cluster.OperatorID]string{}, Caller: look.Caller()}
+	serving := look.Serving()
+	r.seats = r.findSeats()
 	for _, record := range p.Operators() {
 		r.Names[record.ID] = record.Name
-		if p.State().Serving(record.ID) || seats[record.ID] != nil {
+		if _, serves := slices.BinarySearch(serving, record.ID); serves || r.seats[record.ID] != nil {
 			r.Operators = append(r.Operators, record)
 		}
 	}
@@ -58,19 +62,12 @@ func ReadRoster(ctx context.Context, p *coordinator.Pool) (*Roster, error) {
 	return r, err
 }
 
-// seat names a member's share of one validator.
-type seat struct {
-	key     tbls.PublicKey
-	sharing manifest.Digest
-}
-
-// seats returns the seats of each member.
-func (r *Roster) seats() map[cluster.OperatorID][]seat {
-	seats := map[cluster.OperatorID][]seat{}
+// findSeats returns the seats of each member.
+func (r *Roster) findSeats() map[cluster.OperatorID][]int32 {
+	seats := map[cluster.OperatorID][]int32{}
 	for i := range r.Validators {
-		v := &r.Validators[i]
-		for _, id := range v.Members {
-			seats[id] = append(seats[id], seat{v.PublicKey, v.Sharing})
+		for _, id := range r.Validators[i].Members {
+			seats[id] = append(seats[id], int32(i))
 		}
 	}
 	return seats

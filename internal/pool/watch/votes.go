@@ -45,7 +45,7 @@ func readEarnings(
 		if account == nil {
 			continue
 		}
-		if v := account.Validator; !v.Slashed && v.Activation <= epoch && epoch < v.Exit {
+		if !account.Slashed && account.Activation <= epoch && epoch < account.Exit {
 			owing = append(owing, account.Index)
 		}
 	}

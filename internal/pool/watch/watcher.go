@@ -50,10 +50,9 @@ func Look(ctx context.Context, roster *Roster, node *beacon.Client, patience tim
 }
 
 func (r *Roster) assignments() map[cluster.OperatorID]*assignment {
-	seats := r.seats()
 	all := map[cluster.OperatorID]*assignment{}
 	for _, record := range r.Operators {
-		all[record.ID] = &assignment{record: record, seats: seats[record.ID], caller: r.Caller, pace: r.pace()}
+		all[record.ID] = &assignment{record: record, roster: r, pace: r.pace()}
 	}
 	return all
 }
