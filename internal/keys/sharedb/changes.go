@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
@@ -78,7 +79,7 @@ func differenceOf(before, after *Contents) *difference {
 			drop(held.Share)
 		}
 	}
-	for _, digest := range slices.AppendSeq(slices.Clip(d.GonePending), maps.Keys(d.news.Pending)) {
+	for _, digest := range d.touchedPending() {
 		drop(before.Pending[digest].Share)
 	}
 	return d
@@ -88,10 +89,17 @@ func (d *difference) touchedValidators() []tbls.PublicKey {
 	return slices.AppendSeq(slices.Clip(d.GoneValidators), maps.Keys(d.news.Validators))
 }
 
+func (d *difference) touchedPending() []manifest.Digest {
+	return slices.AppendSeq(slices.Clip(d.GonePending), maps.Keys(d.news.Pending))
+}
+
 // dropsOtherSecrets reports whether a secret goes that lies in the records, where only a rewrite erases it.
 func (d *difference) dropsOtherSecrets() bool {
+	goes := func(before, after *izarkey.Holding) bool { return before != nil && after != before }
 	return slices.ContainsFunc(d.touchedValidators(), func(key tbls.PublicKey) bool {
-		return d.before.Validators[key].Izar != nil && d.news.Validators[key].Izar != d.before.Validators[key].Izar
+		return goes(d.before.Validators[key].Izar, d.news.Validators[key].Izar)
+	}) || slices.ContainsFunc(d.touchedPending(), func(digest manifest.Digest) bool {
+		return goes(d.before.Pending[digest].Izar, d.news.Pending[digest].Izar)
 	})
 }
 

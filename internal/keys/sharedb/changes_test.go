@@ -154,6 +154,12 @@ func TestADroppedIzarKeyLeavesTheFile(t *testing.T) {
 	if must(0, update(db, func(c *Contents) { delete(c.Validators, key) })); !was || isThere() {
 		t.Errorf("the key was in the file: %v, and is: %v", was, isThere())
 	}
+	pending := PendingShare{Izar: &holding}
+	must(0, update(db, func(c *Contents) { c.Pending[pending.Digest()] = pending }))
+	was = isThere()
+	if must(0, update(db, func(c *Contents) { clear(c.Pending) })); !was || isThere() {
+		t.Errorf("a pending share's key was in the file: %v, and is: %v", was, isThere())
+	}
 }
 
 func TestAnInterruptedErasureIsFinished(t *testing.T) {
