@@ -1,7 +1,8 @@
 // Package startcheck walks one key at random through four generations, for f = 1 and f = 2. That is too much to search.
 //
-// It has what ../chainlog leaves out of the start check: vouches, adopted plans, a share that comes after the start, and
-// a vault and a slashing store that are restored apart. It takes each view to be true, which ../chainlog shows.
+// It has what ../chainlog leaves out of the start check: vouches, adopted plans, proven starts, a share that comes after
+// the start, and a vault and a slashing store that are restored apart.
+// It takes each view to be true, which ../chainlog shows.
 package startcheck
 
 import (
@@ -22,6 +23,9 @@ func TestNoGenerationSignsBesideALaterOne(t *testing.T) {
 		"storedPlanClears":   {storedPlanClears: true},
 		"adoptedPlanClears":  {adoptedPlanClears: true},
 		"fewPlans":           {fewPlans: true},
+		"proofClears":        {proofClears: true},
+		"proofMovesView":     {proofMovesView: true},
+		"proofMovesPlans":    {proofMovesPlans: true},
 		"poolVouchClears":    {poolVouchClears: true},
 		"vouchForStoreAlone": {vouchForStoreAlone: true},
 	} {

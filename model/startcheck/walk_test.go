@@ -24,6 +24,9 @@ type rules struct {
 	fewPlans           bool // the plans of 2f other members clear
 	poolVouchClears    bool
 	vouchForStoreAlone bool // a person vouches for a current store, whatever the vault
+	proofClears        bool // a proven start is cleared
+	proofMovesView     bool // a proven start has the view of the start that it counts as
+	proofMovesPlans    bool // after a proven start, the others' plans for the start epoch clear
 	limitWaivesAll     bool // a member with a stored limit signs any later watermark, also once its epoch has begun
 }
 
@@ -41,6 +44,12 @@ type holder struct {
 	vaults                 []vault // all that it has ever had
 	stores                 []store
 	oldVault, oldStore, up bool
+
+	// The keeper's stamp: the store that matches it, and its doubt epoch. It says nothing of the vault.
+	stamped store
+	doubt   uint8
+	// countsAs is the start epoch, or an earlier one if the start is proven.
+	countsAs uint8
 
 	start   uint8
 	view    *switches
@@ -156,8 +165,9 @@ func (w *walk) settle() {
 			if !h.serves(g, w.epoch) {
 				continue
 			}
-			if w.cleared(h, g) && h.start < w.epoch && (h.epoch < w.epoch || int(h.generation) < g) {
+			if w.cleared(h, g) && h.countsAs < w.epoch && (h.epoch < w.epoch || int(h.generation) < g) {
 				h.store = store{uint8(g), w.epoch}
+				h.stamped = h.store
 			}
 			if w.cleared(h, g) || h.hasPlan(g, w.epoch) {
 				w.signers[g] |= one(i)
@@ -241,15 +251,25 @@ func (w *walk) restart(i uint8) {
 		h.oldStore, h.store = h.oldStore || old != h.store, old
 	}
 	h.up, h.start, h.view, h.sure, h.adopted = true, w.epoch, nil, [generations]bool{}, [generations]bool{}
-	w.tell("%c starts with vault %+v and store %+v", 'A'+i, h.vault, h.store)
+	if h.store != h.stamped || w.IntN(4) == 0 { // the keeper may have ended too
+		h.stamped, h.doubt = h.store, w.epoch
+	} else if w.proofClears {
+		h.sure = [generations]bool(slices.Repeat([]bool{true}, generations))
+	}
+	h.countsAs = max(h.doubt, h.epoch)
+	w.tell("%c starts as in epoch %d, with vault %+v and store %+v", 'A'+i, h.countsAs, h.vault, h.store)
 }
 
 // takeView gives a member each switch whose first epoch is at most the one after its start.
 func (w *walk) takeView(i uint8) {
 	h := &w.holders[i]
 	h.view = &switches{}
+	start := h.start
+	if w.proofMovesView {
+		start = h.countsAs
+	}
 	for g, first := range w.log {
-		if first <= h.start+1 {
+		if first <= start+1 {
 			h.view[g] = first
 		}
 	}
@@ -281,7 +301,8 @@ func (w *walk) hearPlans(i uint8, g int) {
 	if w.fewPlans {
 		planners++
 	}
-	if h.start < w.epoch && w.isQuorum(planners) || w.adoptedPlanClears && h.adopted[g] {
+	afterStart := h.start < w.epoch || w.proofMovesPlans && h.countsAs < w.epoch
+	if afterStart && w.isQuorum(planners) || w.adoptedPlanClears && h.adopted[g] {
 		h.sure[g] = true
 		w.tell("plans clear %c for generation %d", 'A'+i, g)
 	}

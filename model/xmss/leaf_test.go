@@ -37,6 +37,8 @@ const (
 	fewFellows       flaw = "2f-1 other views clear"
 	fewPlans         flaw = "2f other plans clear"
 	earlyPlans       flaw = "plans of the start epoch clear"
+	proofOfAnyDisk   flaw = "a keeper proves a disk that lacks a plan"
+	proofMovesStart  flaw = "a proven start keeps the start slot of the one before"
 	anyVouchClears   flaw = "a vouch clears an old vault"
 )
 
@@ -193,9 +195,15 @@ func images(ever set) []set { return [4][]set{{0}, {0, 1}, {0, 2}, {0, 1, 2}}[ev
 
 // restart loses the record, and may lose the limit, or bring back any plan.
 func (r rules) restart(s *state, m member, become func(member)) {
-	m.start, m.cleared, m.record = s.slot, false, 0
+	m.cleared, m.record = false, 0
+	if r.flaw != proofMovesStart {
+		m.start = s.slot
+	}
 	// The control has only a member that has signed once be vouched for, which keeps its search short.
 	m.owns = s.epoch() < leafEpoch || r.flaw == vouchOwnsEpoch && m.released == use(former, 0, 0)
+	// A proven start owns the leaf's epoch if no image has planned for it, in any generation.
+	proven := m.plans[former].written|m.plans[next].written == 0 || r.flaw == proofOfAnyDisk && m.released == use(former, 0, 0)
+	m.owns = m.owns || proven
 	for _, m.limit = range []int8{0, leafEpoch, leafEpoch + 1} {
 		if m.limit != 0 && m.handed>>m.limit&1 == 0 {
 			continue

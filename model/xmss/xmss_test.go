@@ -44,7 +44,7 @@ func (r rules) search() (states int, completed set, broken bool) {
 }
 
 func check(t *testing.T, lane bool, uses set, controls ...flaw) {
-	shared := []flaw{"", noRecord, recordsMessage, noLimit, anyVouchClears, shortView, earlyPlans}
+	shared := []flaw{"", noRecord, recordsMessage, noLimit, anyVouchClears, shortView, earlyPlans, proofMovesStart}
 	for _, f := range slices.Concat(shared, controls) {
 		t.Run(string(cmp.Or(f, "the rules")), func(t *testing.T) {
 			states, completed, broken := rules{lane, f}.search()
@@ -58,7 +58,7 @@ func check(t *testing.T, lane bool, uses set, controls ...flaw) {
 
 func TestAnAttestationsLeafHasOneUse(t *testing.T) {
 	t.Parallel()
-	check(t, false, 0x0f|use(next, 1, 0), noPlan, signsInStartSlot, fewConfirmations, vouchOwnsEpoch)
+	check(t, false, 0x0f|use(next, 1, 0), noPlan, signsInStartSlot, fewConfirmations, vouchOwnsEpoch, proofOfAnyDisk)
 }
 
 func TestALanesLeafHasOneUse(t *testing.T) {
