@@ -14,6 +14,11 @@ export CGO_CFLAGS ?= -O2 -D__BLST_PORTABLE__
 # Without a C compiler, have Go say so, and not that blst lacks a symbol.
 export CGO_ENABLED := 1
 
+# Where .ci/swtpm unpacks the TPM emulator for a user who cannot install it.
+TOOLS := $(CURDIR)/runs/tools
+export PATH := $(PATH):$(TOOLS)
+
+.PHONY: swtpm restarts old-disks deep-keeper
 .PHONY: build help demo test packages virtual-tests sweeps scenarios whole-pages virtual-scenarios heads migration day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models deep-marks mutants mutants-compile contracts fuzz release release-twice release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
@@ -69,14 +74,17 @@ test-packages = export GOGC=300; \
 	$(call go-test,virtual,$(quickly) -run '$(FIRST_VIRTUAL)' $(VIRTUAL)); \
 	unset GOGC
 
-test: ## unit tests, the simulation, and a few tests of whole operators, in virtual time and as real processes
+swtpm:
+	@.ci/swtpm "$(TOOLS)"
+
+test: swtpm ## unit tests, the simulation, and a few tests of whole operators, in virtual time and as real processes
 	@$(begin-tests); \
 	$(test-packages); \
 	echo "A few scenarios follow, in real time: about a minute."; \
 	$(call go-test,e2e,-timeout 30m -vet=off -count=1 ./e2e/ -run '$(FIRST_E2E)'); \
 	$(end-tests)
 
-packages: ## the part of `make test` that starts no real operator
+packages: swtpm ## the part of `make test` that starts no real operator
 	@$(begin-tests); $(test-packages); $(end-tests)
 
 virtual-tests: ## the tests of whole operators in virtual time that `make test` and `make sweeps` leave out: a quarter of an hour of one core
@@ -143,6 +151,13 @@ absences: ## stop and restart whole committees by signal, for every length and a
 stops: ## stop and start a whole committee at every phase of an epoch, in virtual time: 896 runs, nine minutes on five cores
 	go test -count=1 -timeout 1h ./internal/lab/virtual/ -run StoppedAndStarted -every-phase
 
+restarts: build swtpm ## spell.yaml and edge.yaml with kills of machines, of workers alone, and of machines with TPMs: 20 minutes
+	bench/restarts.sh scenarios/spell.yaml runs/spell --keys dealer
+	bench/restarts.sh scenarios/edge.yaml runs/edge --keys dealer
+
+old-disks: ## each small scenario with a lost disk or bait, with and without keepers and TPMs, in virtual time
+	go test -count=1 -timeout 1h -v ./internal/lab/virtual -run SeedsThatLoseDisks -every-old-disk
+
 lint: ## golangci-lint
 	go run $(LINTER) run --allow-parallel-runners
 
@@ -189,6 +204,9 @@ model: spin-models go-models ## check the rules of the rounds, of recovery and o
 
 deep-marks: ## the longer searches of model/marks: two minutes of one core
 	go test -count=1 -timeout 1h -v ./model/marks -run RulesHold -deep
+
+deep-keeper: ## the longer searches of model/keeper
+	go test -count=1 -timeout 2h -parallel 1 -v ./model/keeper -run 'RulesHold|Walks' -deep
 
 spin-models:
 	model/check.sh

@@ -28,6 +28,8 @@ require github.com/decred/dcrd/dcrec/secp256k1/v4 v4.4.1
 
 require github.com/cloudflare/circl v1.7.0
 
+require github.com/google/go-tpm v0.9.8
+
 require (
 	github.com/dustin/go-humanize v1.1.0 // indirect
 	github.com/fatih/color v1.10.0 // indirect

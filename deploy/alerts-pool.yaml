@@ -20,6 +20,11 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} validators cannot sign, or cannot be shown to. The pool's page names the operators."}
+      - alert: SplitkeyPoolLockedOut
+        expr: splitkey_pool_finding_cases{cause="locked_out"} > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Validators are locked out while the chain does not finalise. If no operator has restored a disk, run `splitkey pool vouch`."}
       # One epoch lasts under seven minutes, so this takes three bad epochs. It holds whatever the operators say.
       - alert: SplitkeyPoolNotEarning
         expr: splitkey_pool_votes_included / splitkey_pool_votes_owed < 0.95
@@ -51,7 +56,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The pool's beacon node does not answer in full, so earnings and slashings may go unseen."}
       - alert: SplitkeyPoolNeedsALook
-        expr: splitkey_pool_finding_cases{cause=~"will_stop|fork_ahead|list_missing|runs_twice|retired|departure|log_differs|log_unreadable|policy_lacking|log_behind|no_finality"} > 0
+        expr: splitkey_pool_finding_cases{cause=~"will_stop|fork_ahead|list_missing|runs_twice|tpm_unreachable|retired|departure|log_differs|log_unreadable|policy_lacking|log_behind|no_finality"} > 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The pool has the finding {{ $labels.cause }}. Its page says what to do."}

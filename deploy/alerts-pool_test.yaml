@@ -91,3 +91,14 @@ tests:
     interval: 1m
     input_series: [{series: 'up{job="other"}', values: 1x10}]
     promql_expr_test: *unwatched
+
+  - name: a lock-out pages well within an epoch
+    interval: 1m
+    input_series:
+      - {series: 'up{job="splitkey-pool"}', values: 1x7}
+      - {series: 'splitkey_pool_finding_cases{cause="locked_out"}', values: 2x7}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="SplitkeyPoolLockedOut",severity="page"}', value: 1}

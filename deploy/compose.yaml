@@ -15,6 +15,14 @@ services:
     extra_hosts: ["host.docker.internal:host-gateway"] # for a beacon node on this machine
     volumes: ["operator:/operator"]
     secrets: [password]
+    # A new container has a new keeper. To upgrade under the old one, keep the program in ./program, replace it there,
+    # and run `docker compose exec operator /splitkey restart`. For that, add "./program:/program:ro" to the volumes, and:
+    # entrypoint: [/program/splitkey]
+    # command: [run]
+    #
+    # For an operator that is made with --tpm, with the number that `stat -c %g /dev/tpmrm0` prints:
+    # devices: [/dev/tpmrm0]
+    # group_add: ["113"]
 
 volumes:
   operator:

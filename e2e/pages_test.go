@@ -32,7 +32,7 @@ func TestStatusPage(t *testing.T) {
 	r := plain(t, "validators: 8\nslots: 1000\n")
 	defer r.interrupt()
 	kill := func(operator int) {
-		pid, err := strconv.Atoi(r.await(fmt.Sprint("operators/", operator, "/pid")))
+		pid, err := strconv.Atoi(r.await(fmt.Sprint("operators/", operator, "/keeper-pid")))
 		r.must(err)
 		r.must(syscall.Kill(pid, syscall.SIGKILL))
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/node/keeper"
 )
 
 // The exit codes are a contract with outside checkers.
@@ -33,7 +34,9 @@ func main() {
 	err := newCommand().ExecuteContext(ctx)
 	stop()
 	code := exitCode(err)
-	if code == exitCouldNotRun {
+	if exit, ofWorker := errors.AsType[keeper.ExitError](err); ofWorker {
+		code = exit.Code
+	} else if code == exitCouldNotRun {
 		fmt.Fprintln(os.Stderr, "devnet:", err)
 	}
 	os.Exit(code)

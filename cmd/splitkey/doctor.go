@@ -30,6 +30,7 @@ func doctorCommand(o *options) *cobra.Command {
 		config, err := o.config(cmd)
 		patient := doctor.Patient{Dir: o.dir, Config: config, ConfigError: err, PasswordFile: o.namedPasswordFile()}
 		patient.Unlock = o.password
+		patient.Machine = o.machine
 		patient.Quick = *quick
 		if !*asJSON {
 			patient.Progress = func(text string) { cmd.PrintErrln(text) }

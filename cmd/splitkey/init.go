@@ -11,9 +11,11 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/base/tpm"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/keeper"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
@@ -54,6 +56,10 @@ func newOperatorFlags(cmd *cobra.Command, record *manifest.OperatorRecord) {
 	cmd.Flags().StringVar(&record.Name, "name", "", "what pools will call this operator")
 	cmd.Flags().Uint32Var((*uint32)(&record.ID), "id", 0, "the operator's number, "+
 		"which must differ from those of all its peers (default: derived from its identity key)")
+	// Proves starts after a reboot too. Off, since the operator can then never move to another machine. Turn it on
+	// on hardware of your own. journal/decisions/keeper.md has what it gains.
+	cmd.Flags().Bool("tpm", false, "bind the operator to this machine's TPM for good, so that a reboot needs no vouch "+
+		"while the chain does not finalise")
 	cli.ChainSpecFlag(cmd)
 	settingFlags(cmd)
 	cmd.Flags().Lookup("listen").Usage += " (default: the port of --address, " +
@@ -69,6 +75,12 @@ func (o *options) prepareOperator(cmd *cobra.Command, record *manifest.OperatorR
 	if err != nil {
 		return operator.Config{}, err
 	}
+	if wantsTPM(cmd) {
+		if err := o.machine.CheckUsable(); err != nil {
+			return operator.Config{}, fmt.Errorf("--tpm: %w; nothing was changed", err)
+		}
+		record.TPMIndex = tpm.NewIndex()
+	}
 	config, err := firstConfig(cmd, record.Address)
 	if err != nil {
 		return config, err
@@ -82,6 +94,8 @@ func (o *options) prepareOperator(cmd *cobra.Command, record *manifest.OperatorR
 	record.Network, record.ConfirmedSpec, err = cli.LearnNetwork(cmd, config.Beacon)
 	return config, err
 }
+
+func wantsTPM(cmd *cobra.Command) bool { return cmd.Flags().Lookup("tpm").Value.String() == "true" }
 
 // makeOperator gives a prepared record a new identity, and writes the operator's folder.
 func (o *options) makeOperator(
@@ -99,6 +113,9 @@ func (o *options) makeOperator(
 		return record, err
 	}
 	cli.Say(cmd, "Made operator %s, number %d, with identity %v.", record.Name, record.ID, record.Identity)
+	if record.TPMIndex != 0 {
+		cli.Say(cmd, "It is bound to this machine's TPM, at index %#x. Never clear that TPM.", record.TPMIndex)
+	}
 	cli.Say(cmd, "Back up %s, and keep its password apart: nobody can recover it.", o.path(sharedb.File))
 	return record, nil
 }
@@ -133,9 +150,26 @@ func (o *options) createOperator(contents *sharedb.Contents, config operator.Con
 		if err := config.Save(o.path(operator.ConfigFile)); err != nil {
 			return err
 		}
-		if _, err := sharedb.Create(fs, password, vault.Strong, contents); err != nil {
+		if err := o.createVault(fs, password, contents); err != nil {
 			return err
 		}
 		return manifest.Save(o.path(operator.RecordFile), contents.Record)
 	})
+}
+
+// createVault first makes the operator's cell in the TPM, if its record names one. No vault then names a cell that is missing.
+func (o *options) createVault(fs disk.FS, password vault.Password, contents *sharedb.Contents) (err error) {
+	if index := contents.Record.TPMIndex; index != 0 {
+		cell := keeper.CellOf(o.machine.Device, index, contents.Identity)
+		if err := cell.Define(); err != nil {
+			return fmt.Errorf("--tpm: %w", err)
+		}
+		defer func() {
+			if err != nil && !o.has(sharedb.File) {
+				err = errors.Join(err, cell.Remove())
+			}
+		}()
+	}
+	_, err = sharedb.Create(fs, password, vault.Strong, contents)
+	return err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/invitation"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/keeper"
 )
 
 // usualCapacity is a new operator's capacity, unless its person or its pool's invitation asks for another.
@@ -39,6 +40,9 @@ If join is interrupted, run it again.`,
 	// systemd or in a container. Its gain was not measured: journal/decisions/invitations.md.
 	noRun := cmd.Flags().Bool("no-run", false, "end after joining, so that a service can run the operator")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if keeper.IsWorker() { // its keeper has joined
+			return o.run(cmd)
+		}
 		link, err := invitation.ParseLink(args[0])
 		if err != nil {
 			return err
@@ -152,6 +156,10 @@ func checkAsWanted(cmd *cobra.Command, record, wanted manifest.OperatorRecord) e
 	if changed("name") && wanted.Name != record.Name {
 		return fmt.Errorf("this folder's operator is called %s, and a name never changes: "+
 			"leave --name out, or make a new operator with another --dir", record.Name)
+	}
+	if wantsTPM(cmd) && record.TPMIndex == 0 {
+		return errors.New("this folder's operator was made with no TPM, and that never changes: " +
+			"leave --tpm out, or make a new operator with another --dir")
 	}
 	if changed("address") && wanted.Address != record.Address || changed("capacity") && wanted.Capacity != record.Capacity {
 		return fmt.Errorf("this folder's operator has the address %s and the capacity %d: "+

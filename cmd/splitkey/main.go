@@ -5,21 +5,22 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/tpm"
+	"github.com/splitkey/splitkey/internal/node/keeper"
 )
 
-func main() { cli.Main(newCommand()) }
+func main() { cli.Main(commandWith(&options{ownsProcess: true, machine: tpm.ThisMachine()})) }
 
-func newCommand() *cobra.Command {
-	o := new(options)
+func commandWith(o *options) *cobra.Command {
 	root := cli.Root(&o.dir, &o.passwordFile)
 	root.Long = root.Short + `.
 
 To make a pool and its first validators:  splitkey pool setup --dir mypool
 To join a pool that has sent you a link:  splitkey join LINK --dir operator --beacon URL`
 	root.AddCommand(joinCommand(o), initCommand(o), serveCommand(o), runCommand(o), reloadCommand(o),
-		statusCommand(o), doctorCommand(o),
+		restartCommand(o), statusCommand(o), doctorCommand(o),
 		recordCommand(o), chainSpecCommand(o), slashingCommand(o), backupCommand(o), vouchCommand(o), poolCommand(),
-		passwordCommand(o), validatorsCommand(o), verifyCommand(), cli.VersionCommand())
+		passwordCommand(o), validatorsCommand(o), verifyCommand(), cli.VersionCommand("keeper "+keeper.Protocol))
 	cli.ReadFlagsAsTyped(root)
 	return root
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/tpm"
 	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/base/vault"
 )
@@ -15,6 +16,9 @@ type options struct {
 	dir          string
 	passwordFile string
 	passwords    cli.Passwords
+
+	ownsProcess bool        // false in a test, whose process cannot become a keeper
+	machine     tpm.Machine // whose TPM a new operator may be made with
 }
 
 func (o *options) path(name string) string { return filepath.Join(o.dir, name) }

@@ -13,8 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/cmd/internal/poolcli"
+	"github.com/splitkey/splitkey/internal/base/tpm"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
@@ -30,6 +33,12 @@ func TestMain(m *testing.M) {
 	runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0)))
 	m.Run()
 }
+
+// testMachine is the one whose TPM `init --tpm` takes.
+var testMachine = tpm.ThisMachine()
+
+// newCommand returns the program's command, to be run in the test's own process.
+func newCommand() *cobra.Command { return commandWith(&options{machine: testMachine}) }
 
 // shell is an empty folder with password files, beside a chain.
 type shell struct {

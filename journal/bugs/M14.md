@@ -1,6 +1,14 @@
 # M14: An absence over an epoch's edge costs that epoch, and without finality it costs until a person vouches
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues). No rule cures it in full. A partial cure was built twice, and not kept.
+**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues). [The keeper and the TPM](../decisions/keeper.md) have cured it for every proven start. No rule cures it in full.
+
+**What is left.** These starts are not proven. Each costs as below, if the member was away as the epoch began or lacks its plan:
+
+- With no TPM: a reboot, a power cut, a stop of the service, a new container, a kill or a pause of the keeper, a step of the clock, and the first start after a node's clock has jumped or had a veto.
+- With a TPM: a power cut, a kill or a pause of both processes, or a step of the clock, if the member's last plan was written while the chain finalised. That costs one epoch, and locks out if finality stops just then.
+- Any disk that lacks a plan, which includes a kill between a stamp and the write of its plans. And an operator that cannot reach its TPM writes no plan at all.
+
+The pool's status and alerts name a lock-out as `locked_out`. The rest of this entry is about unproven starts.
 
 **Found by** the independent reviews and fault tests of `c99aaf23`.
 
@@ -12,7 +20,7 @@
 
 - *Fenced without finality.* Run 2 has one liar, one restore, and links and nodes that misbehave, all of which the promise of safety allows. It needs an absence long enough for a risen source to be signed. Under our rules, any absence over an edge and the validator's slot is.
 - *Away across an epoch's edge.* Run 2 needs a process that started after run 1's disks were last written, and before the epoch. So the argument covers every absence but one that begins in an epoch's last second, after which no start owns the next epoch.
-- Both assume that nothing shows a disk to be current. A counter in hardware would end them.
+- Both assume that nothing shows a disk to be current. A stamp off the disk ends them.
 
 **Fix.** Only of what was said. The status asked the absent members to come back, although one that has been down since an earlier epoch comes back fenced. It and the runbook now say so, and that only finality or a vouch helps then.
 
@@ -56,5 +64,5 @@ It would forgive only absences that begin in an epoch's last ten seconds and end
 
 **Cost.** None so far.
 
-**Tests.** Marked as expected to fail: six cases of `TestTheBriefsShareOfDutiesLands`, and two of `TestFoundScenariosLandTheBriefsShare` (`internal/lab/virtual`). `TestTheStatusSaysWhatEndsAFenceBesideADeadMember` passes.
+**Tests.** Marked as expected to fail: six cases of `TestTheBriefsShareOfDutiesLands`, and two of `TestFoundScenariosLandTheBriefsShare` (`internal/lab/virtual`). Their kills and pauses hit whole machines with no TPM. `TestProvenStartsLoseOnlyTheTimeAway` lands every possible duty in seven of them if the keepers are spared, and in four with TPMs. `TestTheStatusSaysWhatEndsAFenceBesideADeadMember` passes.
 `scenarios/found/long-spell-without-finality.yaml` is the same at size. No test runs it, since it had not ended after five minutes of one core in virtual time.

@@ -1290,3 +1290,13 @@ These follow [two-steps](../decisions/two-steps.md) and [M200](../bugs/M200.md).
 | The adversary | It sights its first votes, marks whatever the gang can prove, and waives falsely | A mark with no proof is now refused |
 | `TestBlindReceiptsDeposeNoHonestLeaderAtTheLastCall` | No longer marked. `TestBlindReceiptsHideNoShortfall` has the mark | It passes |
 | The mutant `second-start-forgets-the-block` | Caught by `TestASecondStartDoesNotForgetABlockFromTheFuture`, and no longer by a seed | Seed 3000004201 runs otherwise with marks, and no longer shows it |
+
+## The keeper
+
+`splitkey run` became two processes. No check, limit or seed has changed. Nobody else has read these changes yet.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestStatusPage` | kills the process in `keeper-pid`, for that in `pid` | It wants the operator dead, and a keeper replaces its worker |
+| `commands-that-reach-nobody.sh` | pauses the workers as well as the processes that it started | Those are now the keepers, and the operators would have gone on answering |
+| `model/startcheck`, `model/xmss` | a start may be proven | That allows more. Every earlier control still fails |

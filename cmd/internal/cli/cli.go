@@ -31,10 +31,11 @@ func Main(root *cobra.Command) {
 	if err == nil {
 		return
 	}
-	if !errors.As(err, new(PrintedError)) {
+	printed, isPrinted := errors.AsType[PrintedError](err)
+	if !isPrinted {
 		PrintError(os.Stderr, err)
 	}
-	os.Exit(1)
+	os.Exit(max(printed.Code, 1))
 }
 
 // PrintError prints why a command failed.
@@ -58,7 +59,10 @@ func redactURLs(text string, args []string) string {
 }
 
 // PrintedError is an error that its command has printed already.
-type PrintedError struct{ Err error }
+type PrintedError struct {
+	Err  error
+	Code int // to exit with; zero means 1
+}
 
 func (e PrintedError) Error() string { return e.Err.Error() }
 

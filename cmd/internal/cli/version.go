@@ -13,8 +13,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 )
 
-// VersionCommand lists the formats that its program links.
-func VersionCommand() *cobra.Command {
+// VersionCommand lists the formats that its program links. alsoSpeaks are those that only one program has.
+func VersionCommand(alsoSpeaks ...string) *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
 		Short: "Print the build, and the versions of the formats that it speaks and stores",
@@ -26,6 +26,9 @@ A build converts the files of the release before it, and refuses any version of 
 			Say(cmd, "splitkey %s, built with %s for %s/%s",
 				buildinfo.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			Say(cmd, "speaks: links %d, pool requests %d", p2p.Version, keyapi.Version)
+			for _, protocol := range alsoSpeaks {
+				Say(cmd, "speaks: %s", protocol)
+			}
 			Say(cmd, "stores: vault %s, slashing store %d", vault.PagedVersion, slashing.StoreVersion)
 			Say(cmd, "records:")
 			for _, format := range codec.Schemas() {

@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
 func policyFlags(cmd *cobra.Command, policy *manifest.Policy) {
@@ -228,7 +229,8 @@ func vouchCommand(o *poolOptions) *cobra.Command {
 		Long: `While the chain does not finalise, members that have restarted may wait behind their fences,
 and not attest.
 This tells every operator to trust its disk for this pool's validators. It frees only a process that started before the
-present epoch, and the validators attest from the next. A member whose store is newer than its share refuses.
+present epoch. So if a fenced member has started in this epoch, the command first waits for the next.
+A member whose store is newer than its share refuses.
 
 ` + aboutVouching,
 		Args: cobra.NoArgs,
@@ -239,12 +241,16 @@ present epoch, and the validators attest from the next. A member whose store is 
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cmd.PrintErrln(aboutVouching)
-		if !*yes {
-			if err := cli.Confirm(cmd, "vouch for every member's disk", "no disk is old"); err != nil {
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			// The question comes after the wait, so that the answer covers each start that the vouch does.
+			if err := watch.AwaitVouch(ctx, p.Pool, p.node, p.Timeout); err != nil {
 				return err
 			}
-		}
-		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			if !*yes {
+				if err := cli.Confirm(cmd, "vouch for every member's disk", "no disk is old"); err != nil {
+					return err
+				}
+			}
 			epoch, err := p.Vouch(ctx)
 			if err == nil {
 				cli.Say(cmd, "Vouched for every process that started before epoch %d. "+

@@ -130,6 +130,7 @@ func (p openPool) printReport(report *watch.Report) {
 		cli.Say(p.cmd,
 			"Every member answers and holds its share, and all have confirmed that their old shares are erased.")
 	}
+	p.printTPMs(report.Operators)
 	p.printDeparted(report.Departed)
 	for _, finding := range report.Findings {
 		if !finding.Repeats() {
@@ -138,6 +139,20 @@ func (p openPool) printReport(report *watch.Report) {
 	}
 	if report.Err() == nil { // otherwise the error says so
 		cli.Say(p.cmd, "\n%s.", report.Headline)
+	}
+}
+
+func (p openPool) printTPMs(operators []watch.Operator) {
+	var with []cluster.OperatorID
+	for _, operator := range operators {
+		if operator.TPM {
+			with = append(with, operator.ID)
+		}
+	}
+	if len(with) > mostListed {
+		cli.Say(p.cmd, "Operators with a TPM: %d of %d; --json names them.", len(with), len(operators))
+	} else if len(with) > 0 {
+		cli.Say(p.cmd, "Operators with a TPM: %s.", p.names().list(with))
 	}
 }
 

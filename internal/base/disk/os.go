@@ -101,6 +101,15 @@ var ErrLocked = errors.New("another process is using this folder: stop it first"
 // Lock claims a folder, making it if need be, until the result is closed or the process ends.
 // The caller must keep the result: the garbage collector would close it.
 func Lock(dir string) (io.Closer, error) {
+	f, err := LockFile(dir)
+	if err != nil {
+		return nil, err
+	}
+	return heldLock{f}, nil
+}
+
+// LockFile is Lock for a claim that children may inherit. It lasts until each of them has closed the file, or ended.
+func LockFile(dir string) (*os.File, error) {
 	if _, err := OS(dir); err != nil {
 		return nil, err
 	}
@@ -116,7 +125,7 @@ func Lock(dir string) (io.Closer, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return heldLock{f}, nil
+	return f, nil
 }
 
 type heldLock struct{ *os.File }

@@ -64,6 +64,25 @@ func (p Password) Spellings() (spellings [][]byte) {
 	return spellings
 }
 
+// Export returns all that ImportPassword needs to make the same password in another process.
+func (p Password) Export() [][]byte {
+	if p.verbatim == nil {
+		return [][]byte{p.Plaintext()}
+	}
+	return [][]byte{p.Plaintext(), []byte(*p.verbatim)}
+}
+
+// ImportPassword undoes Export.
+func ImportPassword(exported [][]byte) (p Password) {
+	if len(exported) > 0 {
+		p.text = new(string(exported[0]))
+	}
+	if len(exported) > 1 {
+		p.verbatim = new(string(exported[1]))
+	}
+	return p
+}
+
 // Format hides the password from every verb of fmt.
 func (Password) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, "[password]") }
 

@@ -89,8 +89,11 @@ type (
 	Vouch struct{}
 	// Viewed is our view of a pool's log for a start, and who shares it.
 	Viewed struct{ recovery.View }
+	// Proved is what the stamps off the disk say of a start.
+	Proved struct{ recovery.Proof }
 )
 
+func (Proved) isEvent()            {}
 func (Viewed) isEvent()            {}
 func (Tick) isEvent()              {}
 func (Received) isEvent()          {}

@@ -29,7 +29,7 @@ func (m *Machine) CheckSigningLimit(v *cluster.Validator, limit duty.Watermark) 
 	if !m.since.placed || m.time.wrong {
 		return ErrUnplaced
 	}
-	if m.Clock.now.Mono-m.Clock.lastAsked > stallLimit || m.Clock.lastAsked < m.time.handoverAt {
+	if m.Clock.now.Mono-m.Clock.lastAsked > StallLimit || m.Clock.lastAsked < m.time.handoverAt {
 		if !m.time.reading {
 			m.readClocks()
 		}

@@ -12,7 +12,7 @@ func (m *Machine) Planned(epoch duty.Epoch) bool {
 		return false
 	case epoch < m.since.epoch:
 		return true
-	case epoch < m.since.firstOwned:
+	case !m.mayOwn(epoch):
 		return m.saved >= m.lastSave // we may write no plan for that epoch, but may have adopted one
 	}
 	list := m.attesters[epoch]
@@ -22,6 +22,9 @@ func (m *Machine) Planned(epoch duty.Epoch) bool {
 	for index := range list.slots {
 		v := m.cluster.During(index, epoch)
 		if v == nil || !m.Guard.Cleared(v) {
+			continue
+		}
+		if epoch < m.since.firstOwned && !m.owns(v) {
 			continue
 		}
 		plan, written := m.Guard.Written(v)

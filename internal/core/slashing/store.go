@@ -29,15 +29,17 @@ type Store struct {
 	asideName string
 	leaves    leafLog
 
-	memory sync.Mutex // never held during I/O
-	table  table
-	staged []entry
+	memory   sync.Mutex // never held during I/O
+	table    table
+	staged   []entry
+	stamping stamping
 
 	writer  sync.Mutex // taken before memory
 	log     disk.File  // nil unless all in the file is known to be durable
 	logged  int        // entries in the file
 	corrupt bool       // the corrupt file may still have the log's name
 	closed  bool
+	stamped PlanDigest // the last that the stamper has taken
 }
 
 // Open reads the store in fs, or starts one. A corrupt store is set aside and counts as empty; one of
@@ -158,6 +160,10 @@ func (s *Store) adoptedIn(from, until duty.Slot) map[cluster.GenerationID]Plan {
 func (s *Store) stage(e entry) {
 	s.memory.Lock()
 	defer s.memory.Unlock()
+	s.stageLocked(e)
+}
+
+func (s *Store) stageLocked(e entry) {
 	if merged, changed := s.table.merge(e); changed {
 		s.staged = append(s.staged, merged)
 	}
@@ -172,26 +178,26 @@ func (s *Store) Commit() error {
 	if s.closed {
 		return errors.New("the slashing store is closed")
 	}
-	entries, whole := s.unwritten()
+	entries, whole, stamp := s.unwritten()
 	write := s.extend
 	if whole {
 		write = s.rewrite
 	}
-	if err := write(entries); err != nil {
+	if err := s.stampAndWrite(stamp, func() error { return write(entries) }); err != nil {
 		return fmt.Errorf("writing the slashing store: %w", errors.Join(err, s.closeLog()))
 	}
 	return nil
 }
 
 // unwritten takes the staged entries, or all low watermarks if the log is untrusted or has grown too long.
-func (s *Store) unwritten() (entries []entry, whole bool) {
+func (s *Store) unwritten() (entries []entry, whole bool, _ stamping) {
 	s.memory.Lock()
 	defer s.memory.Unlock()
 	entries, s.staged = s.staged, nil
 	if s.log == nil || s.logged+len(entries) > 2*len(s.table.entries)+spareEntries {
-		return slices.Clone(s.table.entries), true
+		return slices.Clone(s.table.entries), true, s.stamping
 	}
-	return entries, false
+	return entries, false, s.stamping
 }
 
 func (s *Store) extend(entries []entry) error {

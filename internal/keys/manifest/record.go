@@ -72,6 +72,8 @@ type OperatorRecord struct {
 	MoreAddresses []string `codec:"101,more_addresses"`
 	// MovedAt is when the addresses last changed, in Unix milliseconds. See package addressbook.
 	MovedAt uint64 `codec:"102,moved_at_ms"`
+	// TPMIndex, unless it is zero, is the operator's cell in the TPM of the machine on which it was made. It never changes.
+	TPMIndex uint32 `codec:"103,tpm_index"`
 
 	Unknown  codec.Unknown
 	Original codec.Original

@@ -102,14 +102,15 @@ func lookAtStore(dir string, id uint32) (record.Store, error) {
 	return look, nil
 }
 
-// awaitFolder waits for the operator of a host that was killed, since it dies a moment after its host.
-func (m *member) awaitFolder(ctx context.Context) error {
+// awaitFolder waits for the last process of a killed operator: a worker dies a moment after its keeper, and both after their host.
+func awaitFolder(ctx context.Context, dir string) error {
+	const patience = time.Minute // a process does not die in the middle of an fsync
 	for began := time.Now(); ; {
-		lock, err := operator.Lock(m.dir())
+		lock, err := operator.Lock(dir)
 		if err == nil {
 			return lock.Close()
 		}
-		if !errors.Is(err, disk.ErrLocked) || time.Since(began) > stopGrace {
+		if !errors.Is(err, disk.ErrLocked) || time.Since(began) > patience {
 			return err
 		}
 		if err := machine.SleepUntil(ctx, time.Now().Add(heartbeat)); err != nil {

@@ -129,18 +129,19 @@ func copyFolder(from, to string) error {
 // host is one machine's part of a run, while it lasts.
 type host struct {
 	HostConfig
-	setup     *setup
-	group     *machine.Group
-	fabric    fabric
-	journal   *journal
-	past      *history // of this run, before a power cut
-	members   map[uint32]*member
-	zero      time.Time // when measured slot 0 begins; set before the timetable runs
-	measuring queue     // measuring
-	pinning   queue
-	watchers  sync.WaitGroup
-	running   atomic.Bool // the set-up is over
-	fail      context.CancelCauseFunc
+	setup      *setup
+	group      *machine.Group
+	fabric     fabric
+	journal    *journal
+	past       *history // of this run, before a power cut
+	members    map[uint32]*member
+	zero       time.Time // when measured slot 0 begins; set before the timetable runs
+	tpmSockets string    // the folder of swtpm's sockets, if it runs
+	measuring  queue     // measuring
+	pinning    queue
+	watchers   sync.WaitGroup
+	running    atomic.Bool // the set-up is over
+	fail       context.CancelCauseFunc
 }
 
 func runHost(ctx context.Context, cfg HostConfig, s *setup, group *machine.Group, over fabric) (err error) {
@@ -157,6 +158,11 @@ func runHost(ctx context.Context, cfg HostConfig, s *setup, group *machine.Group
 	ctx, h.fail = context.WithCancelCause(ctx)
 	defer h.fail(nil)
 	if err := h.open(); err != nil || h.past.finished {
+		return err
+	}
+
+	defer func() { err = errors.Join(err, os.RemoveAll(h.tpmSockets)) }()
+	if err := h.startTPMs(ctx); err != nil {
 		return err
 	}
 
@@ -234,7 +240,7 @@ func (h *host) notePowerCut(ctx context.Context) error {
 		cut := scenario.Fault{Operator: id, Do: scenario.Kill, FromMS: lastMS, Unplanned: true}
 		cut.Disk = scenario.DiskPowerLoss
 		// A real power cut has already dropped what was not synced, and the synced copy may be out of date.
-		return errors.Join(h.journal.write(entry{Began: &faultBegan{unplanned, cut}}), m.awaitFolder(ctx), m.syncedCopy().Forget(), m.recordStore())
+		return errors.Join(h.journal.write(entry{Began: &faultBegan{unplanned, cut}}), awaitFolder(ctx, m.dir()), m.syncedCopy().Forget(), m.recordStore())
 	})
 }
 

@@ -1,10 +1,11 @@
 package devnet
 
 import (
-	"bytes"
-	"encoding/json"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -31,28 +33,33 @@ const (
 
 // member is one operator as its host sees it: a folder, and the processes that have run from it.
 type member struct {
-	host    *host
-	id      uint32
-	threads int
-	before  usage // what it had used before the host lost power
+	host     *host
+	id       uint32
+	threads  int
+	before   usage        // what it had used before the host lost power
+	restarts atomic.Int64 // by `splitkey restart`
 
 	// Signals are sent on time. All else happens in order on this queue, which owns the next two fields.
 	work     queue
 	twins    map[int]*process // by their fault's place in the plan
 	diskLost bool             // since it last ran
 
-	mu        sync.Mutex
-	current   *process // nil while it is down
-	kills     int      // in force. Its first start ends one too
-	pauses    int
-	processes []*process
+	mu           sync.Mutex
+	current      *process // nil while it is down
+	spared       *process // its keeper, while only its worker is down
+	starts       int
+	kills        int // in force. Its first start ends one too
+	pauses       int
+	keeperPauses int // those of the pauses that hit the keeper too
+	processes    []*process
 }
 
-// process is one start of an operator, or of its twin.
+// process is one keeper of an operator, or of its twin, with its workers.
 type process struct {
 	*machine.Process
-	endedByUs atomic.Bool   // so its exit is no crash
-	setUpCPU  time.Duration // what it used before the measured slots
+	briefings io.WriteCloser // its input; nil for the real program
+	endedByUs atomic.Bool    // so its exit is no crash
+	setUpCPU  time.Duration  // what it used before the measured slots
 }
 
 // end signals the process. A scenario says when an operator goes, so SIGTERM does not let it wait for its moment.
@@ -62,6 +69,7 @@ func (p *process) end(signal syscall.Signal) {
 		p.Terminate()
 	} else {
 		p.Signal(signal)
+		p.SignalChild(signal)
 	}
 }
 
@@ -79,20 +87,31 @@ func (m *member) awake() bool {
 func (m *member) kill(f planned) (then func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	victim := m.current
+	victim, signalled := m.current, false
 	m.current = nil
 	m.kills++
-	signal := syscall.SIGKILL
-	if f.Graceful && m.pauses == 0 { // a paused process cannot shut down
-		signal = syscall.SIGTERM
-	}
-	if victim != nil {
+	if f.Only == scenario.OnlyWorker {
+		m.spared = cmp.Or(victim, m.spared)
+		signalled = victim != nil && victim.SignalChild(syscall.SIGKILL)
+	} else if victim, m.spared = cmp.Or(victim, m.spared), nil; victim != nil {
+		signal := syscall.SIGKILL
+		if f.Graceful && m.pauses == 0 { // a paused process cannot shut down
+			signal = syscall.SIGTERM
+		}
 		victim.end(signal)
 	}
 	at := time.Now()
-	return m.host.enqueue(&m.work, func() error {
-		if victim != nil {
+	return m.host.enqueue(&m.work, func() (err error) {
+		switch {
+		case victim == nil:
+		case f.Only == scenario.OnlyWorker:
+			err = m.awaitWorkersEnd(victim, signalled)
+		default:
 			<-victim.Exited()
+			err = awaitFolder(context.Background(), m.dir())
+		}
+		if err != nil {
+			return err
 		}
 		if f.resumed {
 			return nil
@@ -138,68 +157,78 @@ func (m *member) restart() (then func()) { return m.host.enqueue(&m.work, m.endK
 func (m *member) endKill() error {
 	m.mu.Lock()
 	m.kills--
-	down := m.kills > 0
+	down, started := m.kills > 0, m.spared
 	m.mu.Unlock()
 	if down {
 		return nil
 	}
-	if err := os.RemoveAll(filepath.Join(m.dir(), operator.StatusFile)); err != nil {
-		return err
+	err := errors.Join(os.RemoveAll(filepath.Join(m.dir(), operator.StatusFile)), os.RemoveAll(workerPIDPath(m.dir())))
+	wasSpared := started != nil
+	if err == nil && !wasSpared {
+		started, err = m.spawn(m.dir(), fmt.Sprint(m.id))
 	}
-	started, err := m.spawn(m.dir(), fmt.Sprint(m.id), m.syncedCopy())
 	if err != nil {
 		return err
 	}
 	at := time.Now()
 	m.mu.Lock()
 	if down = m.kills > 0; !down {
-		m.current = started
+		m.current, m.spared = started, nil
+		m.starts++
+		go m.followWorker(started, m.starts, 0)
 		if m.pauses > 0 {
-			started.Signal(syscall.SIGSTOP)
+			m.applyPauses()
 		}
 	}
 	m.mu.Unlock()
 	if down { // the next kill came while it was starting
-		started.end(syscall.SIGKILL)
-		<-started.Exited()
+		if !wasSpared {
+			started.end(syscall.SIGKILL)
+			<-started.Exited()
+			return awaitFolder(context.Background(), m.dir())
+		}
 		return nil
 	}
 	m.diskLost = false
-	go m.publishURL(started)
 	return errors.Join(
+		m.startWorker(started, m.syncedCopy()),
 		m.host.journal.write(entry{Started: &operatorStarted{m.id, at.UnixMilli()}}),
-		faults.Swap(filepath.Join(m.dir(), pidFile), fmt.Appendln(nil, started.PID())),
 	)
 }
 
-// publishURL says where the operator's status is, once it has chosen a port.
-func (m *member) publishURL(p *process) {
-	for {
-		select {
-		case <-p.Exited():
-			return
-		case <-time.After(pollInterval):
-		}
-		if client, err := monitor.Find(filepath.Join(m.dir(), operator.StatusFile)); err == nil {
-			if err := faults.Swap(filepath.Join(m.dir(), urlFile), fmt.Appendln(nil, client.URL())); err != nil {
-				say(m.host.Out, "Operator %d: %v", m.id, err)
-			}
-			return
-		}
+// publishURL says where the operator's status is, if it has chosen a port.
+func (m *member) publishURL() (chosen bool) {
+	client, err := monitor.Find(filepath.Join(m.dir(), operator.StatusFile))
+	if err != nil {
+		return false
 	}
+	if err := faults.Swap(filepath.Join(m.dir(), urlFile), fmt.Appendln(nil, client.URL())); err != nil {
+		say(m.host.Out, "Operator %d: %v", m.id, err)
+	}
+	return true
 }
 
 // unpublish removes the files that lead to a live process.
-func (m *member) unpublish() error {
-	return errors.Join(os.RemoveAll(filepath.Join(m.dir(), pidFile)), os.RemoveAll(filepath.Join(m.dir(), urlFile)))
+func (m *member) unpublish() (err error) {
+	for _, name := range []string{pidFile, keeperPIDFile, urlFile} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(m.dir(), name)))
+	}
+	return err
+}
+
+// countPause adds a pause to those in force, or with -1 takes it away. The caller holds the member's lock.
+func (m *member) countPause(f planned, change int) {
+	m.pauses += change
+	if f.Only != scenario.OnlyWorker {
+		m.keeperPauses += change
+	}
+	m.applyPauses()
 }
 
 func (m *member) pause(f planned) (then func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.pauses++; m.current != nil {
-		m.current.Signal(syscall.SIGSTOP)
-	}
+	m.countPause(f, 1)
 	at := time.Now()
 	return m.host.enqueue(&m.work, func() error { return m.host.noteBegan(f, at) })
 }
@@ -208,9 +237,7 @@ func (m *member) resume(f planned) (then func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	at := time.Now()
-	if m.pauses--; m.pauses == 0 && m.current != nil {
-		m.current.Signal(syscall.SIGCONT)
-	}
+	m.countPause(f, -1)
 	return m.host.enqueue(&m.work, func() error { return m.host.noteEnded(f, at) })
 }
 
@@ -220,12 +247,12 @@ func (m *member) startTwin(f planned) error {
 		return err
 	}
 	at := time.Now()
-	twin, err := m.spawn(dir, fmt.Sprintf("%d-twin", m.id), "")
+	twin, err := m.spawn(dir, fmt.Sprintf("%d-twin", m.id))
 	if err != nil {
 		return err
 	}
 	m.twins[f.place] = twin
-	return m.host.noteBegan(f, at)
+	return errors.Join(m.startWorker(twin, ""), m.host.noteBegan(f, at))
 }
 
 func (m *member) stopTwin(f planned) error {
@@ -233,15 +260,19 @@ func (m *member) stopTwin(f planned) error {
 	if twin == nil {
 		return nil // it could not start, which has ended the run
 	}
+	if pid := workerIn(m.scratch("twin", f.place)); pid != 0 {
+		m.host.check(m.host.group.Adopt(twin.Process, pid))
+	}
 	twin.Usage() // its peak of memory dies with it
 	twin.end(syscall.SIGKILL)
 	<-twin.Exited()
-	return errors.Join(m.host.noteEnded(f, time.Now()), os.RemoveAll(m.scratch("twin", f.place)))
+	err := awaitFolder(context.Background(), m.scratch("twin", f.place))
+	return errors.Join(err, m.host.noteEnded(f, time.Now()), os.RemoveAll(m.scratch("twin", f.place)))
 }
 
-// spawn starts a process of the operator from dir. name is that of its log.
-func (m *member) spawn(dir, name string, syncedCopy faults.SyncedCopy) (_ *process, err error) {
-	cmd, err := m.command(dir, syncedCopy)
+// spawn starts a keeper of the operator from dir. name is that of its log. Call startWorker next.
+func (m *member) spawn(dir, name string) (_ *process, err error) {
+	cmd, briefings, err := m.command(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -265,7 +296,7 @@ func (m *member) spawn(dir, name string, syncedCopy faults.SyncedCopy) (_ *proce
 	if err != nil {
 		return nil, fmt.Errorf("starting operator %s: %w", name, err)
 	}
-	p := &process{Process: child}
+	p := &process{Process: child, briefings: briefings}
 	m.mu.Lock()
 	m.processes = append(m.processes, p)
 	m.mu.Unlock()
@@ -274,18 +305,14 @@ func (m *member) spawn(dir, name string, syncedCopy faults.SyncedCopy) (_ *proce
 }
 
 // command returns the real program for an operator that needs no seam, and ours for one that does.
-func (m *member) command(dir string, syncedCopy faults.SyncedCopy) (*exec.Cmd, error) {
+func (m *member) command(dir string) (_ *exec.Cmd, briefings io.WriteCloser, err error) {
 	h := m.host
 	if !h.setup.needsSeams(m.id) {
-		return exec.Command(h.Programs.Splitkey, "run", "--dir", dir), nil
-	}
-	briefing, err := json.Marshal(h.briefing(m.id, syncedCopy))
-	if err != nil {
-		return nil, err
+		return exec.Command(h.Programs.Splitkey, "run", "--dir", dir), nil, nil
 	}
 	cmd := exec.Command(h.Programs.Devnet, "operator", "--dir", dir)
-	cmd.Stdin = bytes.NewReader(briefing)
-	return cmd, nil
+	briefings, err = cmd.StdinPipe()
+	return cmd, briefings, err
 }
 
 // stop ends all of the operator's processes. A process that is not paused is first asked to shut down.

@@ -9,7 +9,7 @@ import (
 
 // Rough costs, on the generous side of what runs have taken.
 const (
-	memoryOfProcess = 14 << 20
+	memoryOfProcess = 17 << 20 // with its keeper
 	memoryOfLink    = 32 << 10
 	memoryOfSeat    = 4 << 10
 	diskOfSeat      = 2 << 10 // its folder holds the whole committee's keys
@@ -50,7 +50,7 @@ func workloadOf(plan *scenario.Plan) workload {
 func (l workload) needs(operators Range, noPartials bool) machine.Needs {
 	faults := faultsOf(l.plan, operators)
 	needs := machine.Needs{
-		OpenFilesEach: spareFiles + 4*int64(operators.size()), // the launcher's, or the chain's
+		OpenFilesEach: spareFiles + 6*int64(operators.size()), // the launcher's, or the chain's
 		ReservedCores: mostCoresPinned(faults),
 	}
 	if l.plan.RealPackets() {
@@ -59,7 +59,7 @@ func (l workload) needs(operators Range, noPartials bool) machine.Needs {
 	epochs := int64(l.plan.Slots/l.plan.SlotsPerEpoch + 1)
 	for id := range operators.each {
 		processes := min(2, 1+int64(len(faults.Of(id).Doing(scenario.Twin))))
-		needs.Processes += processes
+		needs.Processes += 2 * processes // a keeper and a worker
 		needs.OpenFilesEach = max(needs.OpenFilesEach, spareFiles+2*l.peers[id])
 		needs.OpenFiles += processes * (spareFiles + l.peers[id])
 		needs.Memory += processes * (memoryOfProcess + l.peers[id]*memoryOfLink + l.seats[id]*memoryOfSeat)

@@ -14,11 +14,13 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/sysmon"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/node/keeper"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
@@ -33,12 +35,14 @@ type briefing struct {
 	Verdicts   string             // the folder of sharedVerdicts; empty to verify each proof itself
 	SyncedCopy faults.SyncedCopy  // empty for a twin, which no kill touches
 	Adversary  *adversaryBriefing // for a Byzantine operator
+	TPM        *tpmBriefing       // for an operator that has one
 }
 
 // needsSeams reports whether an operator cannot run as the plain `splitkey run`.
 func (s *setup) needsSeams(id uint32) bool {
 	timetable := s.timetable(id)
-	return !s.NoPartials || timetable.Network.MaxRTTMS() > 0 || len(timetable.Faults) > 0 || s.sharesVerdicts()
+	return !s.NoPartials || timetable.Network.MaxRTTMS() > 0 || len(timetable.Faults) > 0 || s.sharesVerdicts() ||
+		s.Plan.HasTPM(id) || s.killsWorkerOf(id)
 }
 
 // timetable returns what the seams of an operator must do. Where real packets carry the network's delays and faults,
@@ -59,6 +63,7 @@ func (h *host) briefing(id uint32, syncedCopy faults.SyncedCopy) briefing {
 		Chain:      h.setup.Chain,
 		Zero:       h.zero,
 		SyncedCopy: syncedCopy,
+		TPM:        h.tpmBriefing(id),
 	}
 	if !h.setup.NoPartials {
 		b.Record, b.Uses = h.Record, h.setup.Plan.HasIzar()
@@ -75,9 +80,8 @@ func (h *host) briefing(id uint32, syncedCopy faults.SyncedCopy) briefing {
 	return b
 }
 
-// Operator runs the operator whose folder is dir as `splitkey run` does, but with the seams
-// that a host describes on input.
-func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) error {
+// work is the worker's part of Operator.
+func work(ctx context.Context, dir string, input io.Reader, log io.Writer) error {
 	var b briefing
 	if err := json.NewDecoder(input).Decode(&b); err != nil || b.Timetable == nil {
 		return errors.Join(errors.New("only a devnet's host can start this command, with a timetable on its input"), err)
@@ -88,8 +92,17 @@ func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) e
 	}
 	sysmon.Slow()
 	b.Timetable.RealTime = true
-	stopped := ctx
-	ctx, fail := context.WithCancelCause(ctx)
+	worker, err := keeper.Attach()
+	if err != nil {
+		return err
+	}
+	stopped, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		wait.ForSignal(stopped, worker.Stops)
+		stop()
+	}()
+	ctx, fail := context.WithCancelCause(stopped)
 	defer fail(nil)
 	if !b.Zero.IsZero() {
 		b.Timetable.Start(b.Zero)
@@ -102,7 +115,8 @@ func Operator(ctx context.Context, dir string, input io.Reader, log io.Writer) e
 	if err != nil {
 		return err
 	}
-	if err := operator.Run(ctx, dir, config, readPassword, logger, operator.Controls{}, seams); err != nil || stopped.Err() != nil {
+	controls := operator.Controls{Keeper: &worker.Link, Parent: worker}
+	if err := operator.Run(ctx, dir, config, readPassword, logger, controls, seams); err != nil || stopped.Err() != nil {
 		return err
 	}
 	return context.Cause(ctx)
@@ -123,6 +137,9 @@ func (b *briefing) seams(base operator.Seams, log *slog.Logger, fail func(error)
 	}
 	seams.Links = b.Timetable.Links(p2p.Open)
 	seams.Call = b.Timetable.Call
+	if b.TPM != nil {
+		seams.TPM = b.TPM.open
+	}
 	if b.Verdicts != "" {
 		seams.Proof = sharedVerdicts(b.Verdicts).check
 	}

@@ -119,7 +119,7 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	if err != nil {
 		return err
 	}
-	if err := addLabels(plan, keys, records); err != nil {
+	if err := errors.Join(addLabels(plan, keys, records), pinTPMs(plan, keys, records)); err != nil {
 		return err
 	}
 	// A dealer's keys belong to the pool too, so that they pass the same start rules as any other.

@@ -46,6 +46,13 @@ func (s *Stage) Seams(
 	return b.seams(base, log, fail)
 }
 
+// WallClock returns the clock of an operator's machine, with the scenario's faults.
+func (s *Stage) WallClock(id uint32) func() time.Time {
+	timetable := s.host.setup.timetable(id)
+	timetable.Start(s.host.zero)
+	return timetable.Now
+}
+
 // CreateKeys has the running operators make the scenario's validators. The node must serve the chain before genesis.
 func (s *Stage) CreateKeys(ctx context.Context, over sockets.Network, nodeURL string) error {
 	return createKeys(ctx, s.job, over, nodeURL)

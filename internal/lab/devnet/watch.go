@@ -28,7 +28,11 @@ func (h *host) watchForCrash(p *process, name, logPath string) {
 		return
 	}
 	time.Sleep(4 * heartbeat) // if the power is going, it takes us too
-	crash := fmt.Sprintf("operator %s stopped by itself (%v): see %s", name, p.State(), logPath)
+	h.noteCrash(name, p.State().String(), logPath)
+}
+
+func (h *host) noteCrash(name, how, logPath string) {
+	crash := fmt.Sprintf("operator %s stopped by itself (%s): see %s", name, how, logPath)
 	say(h.Out, "FAILURE: %s\n%s", crash, logExcerpt(logPath))
 	if !h.running.Load() {
 		h.fail(fmt.Errorf("operator %s stopped before slot 0", name))

@@ -41,6 +41,7 @@ func (s *Scenario) check() error {
 		s.checkBlockRange("first_block_ms", s.FirstBlockMS),
 		within("import_spread_ms (at most an eighth of slot_ms)", s.ImportSpreadMS, 0, s.SlotMS/8),
 		within("empty_share", s.EmptyShare, 0, 1),
+		within("tpm_share", s.TPMShare, 0, 1),
 		within("proposal_share", s.ProposalShare, 0, 1),
 		within("block_kb", s.BlockKB, 0, maxBlockKB),
 		within("build_ms", s.BuildMS, 0, maxSlotMS),
@@ -53,7 +54,7 @@ func (s *Scenario) check() error {
 		return err
 	}
 	for i, e := range s.Events {
-		if err := cmp.Or(e.checkDetails(), s.checkTimes(e), s.checkWho(e)); err != nil {
+		if err := cmp.Or(e.checkDetails(), e.checkOnly(), s.checkTimes(e), s.checkWho(e)); err != nil {
 			return fmt.Errorf("event %d: %w", i+1, err)
 		}
 	}
@@ -182,6 +183,18 @@ func (s *Scenario) checkWho(e Event) error {
 		withinIfGiven("busiest", w.Busiest, 0, s.Operators),
 		withinIfGiven("region", w.Region, 0, len(s.Network.RTTMS)-1),
 	)
+}
+
+func (e Event) checkOnly() error {
+	switch {
+	case e.Only == "":
+		return nil
+	case e.Only == OnlyWorker && e.Do == Kill && e.Disk != DiskIntact:
+		return errors.New("`only: worker` goes only with `disk: intact`: remove one of the two keys")
+	case e.Only == OnlyWorker && (e.Move || e.Graceful):
+		return errors.New("move and graceful end the keeper too: remove `only: worker`")
+	}
+	return oneOf("only", e.Only, []string{OnlyWorker})
 }
 
 func (e Event) checkDetails() error {

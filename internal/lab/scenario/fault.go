@@ -46,8 +46,8 @@ var actions = map[Action]struct {
 	keys       []string // of Details
 	wholeChain bool     // takes no `who`
 }{
-	Kill:       {countsAs: Faulty, keys: []string{"disk", "stale_slots", "move", "graceful"}},
-	Pause:      {countsAs: Faulty},
+	Kill:       {countsAs: Faulty, keys: []string{"disk", "stale_slots", "move", "graceful", "only"}},
+	Pause:      {countsAs: Faulty, keys: []string{"only"}},
 	Isolate:    {countsAs: Faulty, keys: []string{"direction"}},
 	Partition:  {countsAs: Faulty},
 	Slow:       {countsAs: Faulty, keys: []string{"delay_ms"}},
@@ -87,6 +87,9 @@ const (
 	DiskEmpty     = "empty"
 	DiskCorrupt   = "corrupt"
 )
+
+// OnlyWorker has a kill or a pause spare the operator's keeper.
+const OnlyWorker = "worker"
 
 // The traffic that an isolated operator loses.
 const (
@@ -138,6 +141,7 @@ type Details struct {
 	StaleSlots float64 `yaml:"stale_slots,omitempty" json:"stale_slots,omitempty"`
 	Graceful   bool    `yaml:"graceful,omitempty" json:"graceful,omitempty"` // a kill by SIGTERM
 	Move       bool    `yaml:"move,omitempty" json:"move,omitempty"`         // back at a new address
+	Only       string  `yaml:"only,omitempty" json:"only,omitempty"`         // OnlyWorker, or empty for every process
 	Direction  string  `yaml:"direction,omitempty" json:"direction,omitempty"`
 	DelayMS    int64   `yaml:"delay_ms,omitempty" json:"delay_ms,omitempty"`
 	OffsetMS   int64   `yaml:"offset_ms,omitempty" json:"offset_ms,omitempty"`

@@ -95,7 +95,7 @@ func (s *Scenario) read(node *yaml.Node) error {
 		"slots": &s.Slots, "slot_ms": &s.SlotMS, "slots_per_epoch": &s.SlotsPerEpoch,
 		"deadline_ms": &s.DeadlineMS, "ethereum_times": &s.EthereumTimes,
 		"block_ms": &s.BlockMS, "first_block_ms": &s.FirstBlockMS,
-		"import_spread_ms": &s.ImportSpreadMS, "empty_share": &s.EmptyShare,
+		"import_spread_ms": &s.ImportSpreadMS, "empty_share": &s.EmptyShare, "tpm_share": &s.TPMShare,
 		"proposal_share": &s.ProposalShare, "block_kb": &s.BlockKB, "spare_ceremonies": &s.SpareDKGs, "network": &network, "events": &events,
 		"build_ms": &s.BuildMS, "own_blocks": &s.OwnBlocks, "dialects": &s.Dialects, "joiners": &s.Joiners,
 	}
@@ -139,6 +139,7 @@ func (e *Event) read(node *yaml.Node) error {
 	details := fields{
 		"disk": &e.Disk, "stale_slots": &e.StaleSlots, "graceful": &e.Graceful, "direction": &e.Direction, "delay_ms": &e.DelayMS,
 		"offset_ms": &e.OffsetMS, "how": &e.How, "lag_ms": &e.LagMS, "cores": &e.Cores, "with": &e.With, "move": &e.Move,
+		"only": &e.Only,
 	}
 	maps.Copy(all, details)
 	given, err := all.read(node)

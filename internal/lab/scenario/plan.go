@@ -13,8 +13,9 @@ import (
 // Plan is a scenario with all of its draws made. It survives a trip through JSON.
 type Plan struct {
 	Scenario   `json:"scenario"`
-	Committees [][]uint32 `json:"committees"` // by validator index, ids rising; validators may share a slice
-	Faults     Faults     `json:"faults"`     // in order of FromMS; one that lasts to the end has ToMS = EndMS()
+	Committees [][]uint32 `json:"committees"`     // by validator index, ids rising; validators may share a slice
+	Faults     Faults     `json:"faults"`         // in order of FromMS; one that lasts to the end has ToMS = EndMS()
+	TPMs       []uint32   `json:"tpms,omitempty"` // the operators that have one, ids rising
 }
 
 // Plan draws the committees and the faults. The same seed gives the same plan.
@@ -40,11 +41,31 @@ func (s *Scenario) Plan() (*Plan, error) {
 		}
 	}
 	slices.SortStableFunc(p.Faults, func(a, b Fault) int { return cmp.Compare(a.FromMS, b.FromMS) })
-	if err := p.checkReachable(); err != nil {
+	if err := cmp.Or(p.checkReachable(), p.drawTPMs()); err != nil {
 		return nil, err
 	}
 	return p, nil
 }
+
+// drawTPMs draws among the operators that never move, since a TPM stays in its machine.
+func (p *Plan) drawTPMs() error {
+	count := int(math.Round(p.TPMShare * float64(p.Operators)))
+	if count == 0 {
+		return nil
+	}
+	moves := p.Moves()
+	staying := slices.DeleteFunc(p.OperatorIDs(), func(id uint32) bool { return len(moves.Of(id)) > 0 })
+	if len(staying) < count {
+		return fmt.Errorf("tpm_share gives %d operators a TPM, but only %d never move, and an operator with a TPM cannot: "+
+			"lower tpm_share, or remove move", count, len(staying))
+	}
+	p.random("tpms").Shuffle(len(staying), func(i, j int) { staying[i], staying[j] = staying[j], staying[i] })
+	p.TPMs = slices.Sorted(slices.Values(staying[:count]))
+	return nil
+}
+
+// HasTPM reports whether an operator has a TPM.
+func (p *Plan) HasTPM(operator uint32) bool { return slices.Contains(p.TPMs, operator) }
 
 // leastReachable is how many operators a run with NAT must leave for the others to call.
 const leastReachable = 2

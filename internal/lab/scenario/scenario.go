@@ -41,6 +41,7 @@ type Scenario struct {
 	Dialects       []string        `yaml:"dialects,flow"`              // see Dialect
 	SpareDKGs      bool            `yaml:"spare_ceremonies,omitempty"` // Byzantine operators lie in duties only, and not in DKGs
 	Joiners        int             `yaml:"joiners,omitempty"`          // the last operators, which the pool has yet to admit
+	TPMShare       float64         `yaml:"tpm_share,omitempty"`        // of the operators, which have a TPM
 	Network        Network         `yaml:"network"`
 	Extras         `yaml:",inline"`
 	Events         []Event `yaml:"events"`

@@ -47,10 +47,11 @@ func (n *Network) carriedOut() (all scenario.Faults) {
 // The scenario's other faults keep their own time, in the chain or in the operator's seams.
 type timetable struct {
 	*Operator
-	steps  []step
-	kills  []*scenario.Fault // those that have begun since the operator last ran
-	downs  int               // kills in force
-	pauses int               // in force
+	steps        []step
+	kills        []*scenario.Fault // those that have begun since the operator last ran
+	downs        int               // kills in force
+	pauses       int               // in force
+	keeperPauses int               // those of the pauses that hit the keeper too
 }
 
 // step is something to do at a time of the plan.
@@ -107,7 +108,8 @@ func (t *timetable) addKill(f scenario.Fault, place int) {
 		}})
 	}
 	begin := func() error {
-		t.halt(f.Graceful && t.pauses == 0) // a paused process cannot shut down
+		// A paused process cannot shut down.
+		t.halt(scenario.Details{Graceful: f.Graceful && t.pauses == 0, Only: t.only(f)})
 		t.downs++
 		t.kills = append(t.kills, t.network.begin(f))
 		return t.damage(f, place, backup)
@@ -155,28 +157,43 @@ func (t *timetable) endKill() error {
 	return nil
 }
 
+// only returns what a kill or a pause is confined to.
+func (t *timetable) only(f scenario.Fault) string {
+	if t.network.spareKeepers {
+		return scenario.OnlyWorker
+	}
+	return f.Only
+}
+
+// countPause adds a pause to those in force, or with -1 takes it away.
+func (t *timetable) countPause(f scenario.Fault, change int) {
+	t.pauses += change
+	if t.only(f) == "" {
+		t.keeperPauses += change
+	}
+	t.applyPauses()
+}
+
 func (t *timetable) addPause(f scenario.Fault) {
 	var begun *scenario.Fault
 	t.add(f, func() error {
-		t.pauses++
-		t.applyPauses()
+		t.countPause(f, 1)
 		begun = t.network.begin(f)
 		return nil
 	}, func() error {
-		t.pauses--
-		t.applyPauses()
+		t.countPause(f, -1)
 		t.network.end(&begun)
 		return nil
 	})
 }
 
 func (t *timetable) applyPauses() {
-	switch p := t.process(); {
-	case p == nil:
-	case t.pauses > 0:
-		p.host.Freeze()
-	default:
-		p.host.Thaw()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.current != nil {
+		t.current.setPaused(t.pauses > 0, t.keeperPauses > 0)
+	} else if t.spared != nil {
+		t.spared.paused.Store(t.keeperPauses > 0)
 	}
 }
 
@@ -188,7 +205,7 @@ func (t *timetable) addTwin(f scenario.Fault, place int) {
 		if err := devnet.CopyForTwin(t.Dir, dir); err != nil {
 			return err
 		}
-		twin = t.spawn(dir, fmt.Sprint(t.ID, "-twin"), "")
+		twin = t.spawn(dir, fmt.Sprint(t.ID, "-twin"), "", nil)
 		begun = t.network.begin(f)
 		return nil
 	}, func() error {

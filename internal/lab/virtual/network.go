@@ -58,6 +58,8 @@ type Network struct {
 	background sync.WaitGroup // the chain and the scenario's events
 
 	withdrawalEpochs int
+	noKeepers        bool
+	spareKeepers     bool
 	chainUp          chan struct{} // closed once api is set
 	api              http.Handler
 
@@ -228,7 +230,7 @@ func (n *Network) start() {
 	n.must(n.stage.CreateKeys(n.ctx, n.Pool.host, n.Pool.Node.URL))
 	if devnet.DealsXMSSKeys(n.Plan) {
 		for _, o := range n.operators {
-			o.halt(true)
+			o.halt(scenario.Details{Graceful: true})
 		}
 		n.must(n.stage.DealXMSSKeys(n.ctx))
 		for _, o := range n.operators {

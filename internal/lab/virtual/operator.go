@@ -45,6 +45,7 @@ type Operator struct {
 
 	mu        sync.Mutex
 	current   *process   // nil while the operator is down
+	spared    *parent    // the keeper, while only the worker is down
 	processes []*process // all that were ever started, twins too
 }
 
@@ -98,7 +99,10 @@ func (o *Operator) Start() {
 }
 
 // Kill ends the operator at once, as SIGKILL does. Its disk stays intact.
-func (o *Operator) Kill() { o.takeDown(false) }
+func (o *Operator) Kill() { o.takeDown(scenario.Details{}) }
+
+// KillWorker is Kill, but spares the keeper until the next Start.
+func (o *Operator) KillWorker() { o.takeDown(scenario.Details{Only: scenario.OnlyWorker}) }
 
 // Stop asks the operator to end, as SIGTERM does, and returns once it has. Time may pass meanwhile.
 func (o *Operator) Stop() {
@@ -106,7 +110,7 @@ func (o *Operator) Stop() {
 		p.askToStop()
 		<-p.exited
 	}
-	o.takeDown(true)
+	o.takeDown(scenario.Details{Graceful: true})
 }
 
 // AskToStop is the beginning of Stop. Call Stop later, so that the record has the absence.
@@ -148,27 +152,28 @@ func (o *Operator) Restart(after time.Duration) {
 	o.Start()
 }
 
-func (o *Operator) takeDown(graceful bool) {
+func (o *Operator) takeDown(how scenario.Details) {
 	n := o.network
 	n.T.Helper()
 	if o.down != nil {
 		n.T.Fatalf("operator %d is down already", o.ID)
 	}
-	o.halt(graceful)
+	how.Disk = scenario.DiskIntact
+	o.halt(how)
 	n.end(&o.paused)
-	o.down = n.beginScripted(o.ID, scenario.Kill, scenario.Details{Disk: scenario.DiskIntact, Graceful: graceful})
+	o.down = n.beginScripted(o.ID, scenario.Kill, how)
 	n.must(o.recordStore())
 }
 
 // Pause stops the operator's loop and its traffic, as SIGSTOP does. Its clocks go on.
 func (o *Operator) Pause() {
-	o.process().host.Freeze()
+	o.process().setPaused(true, true)
 	o.paused = o.network.beginScripted(o.ID, scenario.Pause, scenario.Details{})
 }
 
 // Resume ends a Pause.
 func (o *Operator) Resume() {
-	o.process().host.Thaw()
+	o.process().setPaused(false, false)
 	o.network.end(&o.paused)
 }
 
@@ -344,13 +349,31 @@ func (o *Operator) setProcess(p *process) {
 	o.current = p
 }
 
-func (o *Operator) start() { o.setProcess(o.spawn(o.Dir, fmt.Sprint(o.ID), o.syncedCopy())) }
+// swapSpared replaces the keeper that has no worker, and returns the one before. Either may be nil.
+func (o *Operator) swapSpared(k *parent) *parent {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.spared, k = k, o.spared
+	return k
+}
 
-// halt ends the operator's process, if it has one.
-func (o *Operator) halt(graceful bool) {
+func (o *Operator) start() {
+	o.setProcess(o.spawn(o.Dir, fmt.Sprint(o.ID), o.syncedCopy(), o.swapSpared(nil)))
+}
+
+// halt ends the operator's processes, as a kill with these details does.
+func (o *Operator) halt(how scenario.Details) {
 	switch p := o.process(); {
+	case p == nil && how.Only == "":
+		if k := o.swapSpared(nil); k != nil {
+			k.end()
+		}
 	case p == nil:
-	case graceful:
+	case how.Only == scenario.OnlyWorker && p.keeper != nil:
+		p.killWorker()
+		p.keeper.takeOver()
+		o.swapSpared(p.keeper)
+	case how.Graceful:
 		p.host.Thaw()
 		p.stop()
 	default:

@@ -13,8 +13,10 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/memnet"
+	"github.com/splitkey/splitkey/internal/node/keeper"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
@@ -27,6 +29,7 @@ func wall() time.Time { return time.Now().Round(0) }
 // process is one call of operator.Run, with a host of its own on the network.
 type process struct {
 	host      *memnet.Host
+	keeper    *parent // nil with Options.NoKeepers
 	cancel    context.CancelFunc
 	stopAsked chan struct{}
 	askOnce   sync.Once
@@ -39,12 +42,15 @@ type process struct {
 	err    error // of operator.Run; set before exited is closed
 }
 
-// spawn starts a process of the operator from dir. name is that of its log.
-func (o *Operator) spawn(dir, name string, syncedCopy faults.SyncedCopy) *process {
+// spawn starts a process of the operator from dir. name is that of its log. With no keeper, it starts one too.
+func (o *Operator) spawn(dir, name string, syncedCopy faults.SyncedCopy, spared *parent) *process {
 	n := o.network
 	ctx, cancel := context.WithCancel(n.ctx)
 	p := &process{host: n.wires.Host(o.machine), cancel: cancel, exited: make(chan struct{})}
 	p.stopAsked, p.clockSet = make(chan struct{}), make(chan struct{}, 1)
+	if p.keeper = spared; spared == nil && !n.noKeepers {
+		p.keeper = newParent(n.ctx, o.wallClock(n.stage.WallClock(o.ID)))
+	}
 	o.mu.Lock()
 	o.processes = append(o.processes, p)
 	o.mu.Unlock()
@@ -82,12 +88,23 @@ func (o *Operator) run(ctx context.Context, p *process, dir, name string, synced
 	if err != nil {
 		return err
 	}
-	planned := seams.Now
-	seams.Now = func() time.Time { return planned().Add(time.Duration(o.clockOffset.Load())) }
+	seams.Now = o.wallClock(seams.Now)
+	if open := seams.TPM; open != nil {
+		seams.TPM = func(contents *sharedb.Contents) keeper.TPM { return ownTPM{open(contents), p} }
+	}
 	if o.Seams != nil {
 		o.Seams(&seams)
 	}
-	return operator.Run(ctx, dir, config, unlock, log, operator.Controls{Stop: p.stopAsked}, seams)
+	controls := operator.Controls{Stop: p.stopAsked}
+	if p.keeper != nil {
+		controls.Keeper = &p.keeper.link
+	}
+	return operator.Run(ctx, dir, config, unlock, log, controls, seams)
+}
+
+// wallClock adds what the script has done to the machine's clock to what the scenario does.
+func (o *Operator) wallClock(planned func() time.Time) func() time.Time {
+	return func() time.Time { return planned().Add(time.Duration(o.clockOffset.Load())) }
 }
 
 func unlock(path string) (vault.Password, error) {
@@ -110,9 +127,21 @@ func (p *process) watchClock(ctx context.Context, set func()) error {
 	return nil
 }
 
-// kill cuts the process off from the network and from its slashing store, and then ends it.
-// So nothing that operator.Run does on its way out has any effect, as after SIGKILL.
+// kill ends the process and its keeper.
 func (p *process) kill() {
+	p.killWorker()
+	p.endKeeper()
+}
+
+func (p *process) endKeeper() {
+	if p.keeper != nil {
+		p.keeper.end()
+	}
+}
+
+// killWorker cuts the process off from the network and from its slashing store, and then ends it.
+// So nothing that operator.Run does on its way out has any effect, as after SIGKILL.
+func (p *process) killWorker() {
 	p.endedByUs.Store(true)
 	p.killed.Store(true)
 	p.host.Close()
@@ -132,6 +161,19 @@ func (p *process) stop() {
 	p.endedByUs.Store(true)
 	p.cancel()
 	<-p.exited
+	p.endKeeper()
+}
+
+// setPaused stops or continues the process and its keeper.
+func (p *process) setPaused(worker, keeper bool) {
+	if p.keeper != nil {
+		p.keeper.paused.Store(keeper)
+	}
+	if worker {
+		p.host.Freeze()
+	} else {
+		p.host.Thaw()
+	}
 }
 
 var errKilled = errors.New("the process was killed")

@@ -281,6 +281,9 @@ var viewedFaults = []viewedFault{
 		name: "a corrupt store", keys: event("at: 0.8, for: 0.1, who: {ids: [1]}, do: kill, disk: corrupt"), at: 7.8,
 		concerns: "store_set_aside", says: "do not vouch",
 	}, {
+		name: "another machine's TPM", keys: "tpm_share: 1", harm: moveAwayFromTheTPM, at: 7.8,
+		concerns: "!tpm_unreachable", says: "ask the pool to replace",
+	}, {
 		name: "a damaged pool file", stopped: true,
 		harm: func(n *virtual.Network, o *virtual.Operator) {
 			overwrite(n, filepath.Join(o.Dir, operator.PoolsDir, "torn.json"), "{")

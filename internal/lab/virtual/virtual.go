@@ -57,6 +57,11 @@ type Options struct {
 	Nodes int
 	// WithdrawalEpochs is how long a validator that has exited waits for its stake. Zero is as on Ethereum.
 	WithdrawalEpochs int
+	// NoKeepers runs each operator with no keeper. SpareKeepers has each of the scenario's kills and pauses spare the
+	// keeper, even one that changes the disk, which no scenario file can say.
+	NoKeepers, SpareKeepers bool
+	// TPMs gives every operator a TPM, whatever the scenario says.
+	TPMs bool
 	// Before is called before any operator starts.
 	Before func(*Network)
 	// Allow lists the rules of the audit that the run may break. Any other finding fails the test.
@@ -74,6 +79,7 @@ func Run(t *testing.T, options Options, script func(*Network)) *audit.Result {
 		t.Fatalf("the scenario: %v", err)
 	}
 	n := &Network{Dir: filepath.Join(t.ArtifactDir(), "record"), Plan: plan, withdrawalEpochs: options.WithdrawalEpochs}
+	n.noKeepers, n.spareKeepers = options.NoKeepers, options.SpareKeepers
 	t.Cleanup(func() {
 		if t.Failed() {
 			n.showLogs(t)
@@ -126,6 +132,9 @@ func (o Options) plan() (*scenario.Plan, error) {
 	s, err := o.scenario()
 	if err != nil {
 		return nil, err
+	}
+	if o.TPMs {
+		s.TPMShare = 1
 	}
 	plan, err := s.Plan()
 	if err != nil {

@@ -16,7 +16,9 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/base/tpm"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/node/keeper"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -52,6 +54,7 @@ type Patient struct {
 	PasswordFile string // in place of the configured one
 	Unlock       operator.Unlock
 	Sockets      sockets.Network // nil for the system's network
+	Machine      tpm.Machine     // zero for this one
 
 	// Quick leaves out the check of the event streams, which has to wait for a block.
 	Quick bool
@@ -65,6 +68,7 @@ type exam struct {
 	record   manifest.OperatorRecord
 	live     *monitor.Overview // nil unless it answers
 	silence  error             // why it does not
+	pinned   keeper.TPM        // nil unless the vault has opened, and names one
 	check    string            // the name of the one under way
 	findings []Finding
 }
@@ -129,6 +133,8 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 	e.executionNodes(ctx)
 	e.check = "disk"
 	e.disk()
+	e.check = "tpm"
+	e.checkTPM()
 	e.check = "limits"
 	e.limits()
 	e.check = "reach"

@@ -81,6 +81,7 @@ func (e *exam) secretFile(path, ifMissing string) {
 
 func (e *exam) rehearse() {
 	found, err := operator.Rehearse(e.Dir, e.Config, e.Unlock)
+	e.pinned = found.TPM
 	switch {
 	case errors.Is(err, vault.ErrNoTerminal) && !e.stopped():
 		e.note(Warning, "Name the password's file with --password-file.",

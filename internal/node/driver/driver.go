@@ -55,6 +55,8 @@ type Folder struct {
 	// CheckStart is called once each start is placed, and must not wait. The views go to HearView.
 	// It may be nil if no validator has a pool.
 	CheckStart func(recovery.Start)
+	// Stamps may be nil. No start is then proven.
+	Stamps Stamps
 }
 
 // Driver is one process's driver.
@@ -68,7 +70,8 @@ type Driver struct {
 
 	knownShares map[shortID]bool // those from before this process, and those that the store has been told of
 
-	checked recovery.Start // the last that was given to CheckStart
+	checked  recovery.Start // the last that was given to CheckStart
+	stamping stamping
 
 	honest  *engine.Engine
 	machine engine.Machine // nil until the engine runs
@@ -113,11 +116,13 @@ func (d *Driver) step(event engine.Event) {
 	d.submits.flush()
 	d.auths.flush()
 	d.subscriptions.flush()
-	d.platform.SetAlarm(d.machine.Wake().Sub(now.Wall)-(d.platform.Now().Mono-now.Mono), d.tick)
+	due, stepped := now.Mono+d.machine.Wake().Sub(now.Wall), d.platform.Now().Mono
+	d.platform.SetAlarm(due-stepped, d.tick)
 	d.stateMu.Lock()
 	defer d.stateMu.Unlock()
 	wasHindered := isHindered(&d.state)
 	d.state = d.honest.State()
+	d.keepStamps(&d.state, stepped, due)
 	if !wasHindered && isHindered(&d.state) {
 		d.cfg.OnSetback()
 	}

@@ -98,6 +98,15 @@ func (c *Client) Reload(ctx context.Context) (outcome Reloaded, err error) {
 	return outcome, err
 }
 
+// Restart has the worker stop at its next good moment, and its keeper start the next. It waits for neither.
+func (c *Client) Restart(ctx context.Context) error {
+	_, err := c.call(ctx, http.MethodPost, restartPath)
+	return err
+}
+
+// SameProcess reports whether two clients were found while one and the same worker ran.
+func (c *Client) SameProcess(other *Client) bool { return c.contact.Token == other.contact.Token }
+
 // CheckReach has the operator ask other operators to call it, and returns who got through.
 func (c *Client) CheckReach(ctx context.Context) (reach relay.Reach, err error) {
 	body, err := c.call(ctx, http.MethodPost, reachPath)

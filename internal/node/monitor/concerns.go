@@ -29,6 +29,7 @@ var catalogue = []check{
 
 	{name: "runs_twice", severity: problem, find: runsTwice, verdict: "RUNS TWICE"},
 	{name: "unheard", severity: problem, find: peersHearNothing},
+	{name: "tpm_unreachable", severity: problem, find: tpmUnreachable},
 	{name: "fenced", severity: problem, find: fenced, verdict: "FENCED"},
 	{name: "duties_unknown", severity: problem, find: someDutiesUnknown},
 	{name: "list_missing", severity: problem, find: listMissing},

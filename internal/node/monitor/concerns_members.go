@@ -86,11 +86,13 @@ func fenced(r *review) []Concern {
 	return one(r.fenceFix(), "%d of its validators wait behind the fence", r.Fenced)
 }
 
+// fencePatience is within how many slots of a start the members that can confirm a plan have done so.
+const fencePatience = 3
+
 // fenceFix says what the fence waits for. It suggests a vouch only where waiting has failed, and nobody is away.
 func (r *review) fenceFix() string {
-	const patience = 3 // slots, within which members that can confirm a plan have done so
 	switch {
-	case r.Slot <= r.StartSlot+patience:
+	case r.Slot <= r.StartSlot+fencePatience:
 		return "Wait a few slots: the fence falls once 2f+1 other members confirm the plans."
 	case r.Uncleared > 0:
 		return r.clearingFix()

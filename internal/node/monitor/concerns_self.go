@@ -16,7 +16,7 @@ import (
 const recentSlots = 4
 
 func engineStuck(r *review) []Concern {
-	const fix = "Look at this machine's load. If it lasts, restart the operator."
+	const fix = "Look at this machine's load. If it lasts, run `splitkey restart`."
 	return when(r.lagsBy(time.Second), fix, "the engine is still in slot %d, which is over", r.Slot)
 }
 
@@ -65,6 +65,23 @@ func storeSetAside(r *review) []Concern {
 	const fix = "Check the disk, and do not vouch for it. The warning ends with the next start."
 	return when(r.SetAside != "", fix,
 		"the slashing store was corrupt at this start, and was set aside as %s", r.SetAside)
+}
+
+func tpmUnreachable(r *review) []Concern {
+	if r.Stamps.TPMFault == "" {
+		return nil
+	}
+	return []Concern{TPMOutOfReach(r.Stamps.TPMFault)}
+}
+
+// TPMOutOfReach returns the concern about an operator's TPM that cannot be read or written.
+func TPMOutOfReach(fault string) Concern {
+	return Concern{
+		Name: "tpm_unreachable",
+		Text: "its TPM is out of reach, so it writes no plan, and attests only under plans that 2f+1 others confirm: " + fault,
+		Fix: "Let the operator's user open the device, and run `splitkey restart`. If the TPM was cleared, " +
+			"or this is another machine, make a new operator and ask the pool to replace this one.",
+	}
 }
 
 func lackingShares(r *review) []Concern {
@@ -122,7 +139,7 @@ func staleSettings(r *review) []Concern {
 		const fix = "Mend config.yaml and run `splitkey reload`. A restart with that file may fail."
 		return one(fix, "its last reload changed nothing: %s", last.Refused)
 	}
-	return when(len(last.NeedRestart) > 0, "Restart the operator, or undo the change and reload.",
+	return when(len(last.NeedRestart) > 0, "Run `splitkey restart`, or undo the change and reload.",
 		"these settings have changed in config.yaml, and need a restart: %s", strings.Join(last.NeedRestart, ", "))
 }
 

@@ -29,6 +29,11 @@ func (s Snapshot) Condition() (c keyapi.Condition) {
 	if s.Running {
 		c.Disputed = cluster.Union(s.setbacks())
 	}
+	c.NoFinality = r.Finality.Stalled
+	c.FenceLasts = s.Fenced > 0 && s.Slot > s.StartSlot+fencePatience && !s.NodeSourceLags
+	if s.Fenced > 0 && s.Chain != nil {
+		c.FencedSince = s.Chain.EpochOf(s.StartSlot)
+	}
 	var hasOneRelay bool
 	if s.Pool != nil {
 		_, hasOneRelay = s.Reach.SoleRelays[*s.Pool]

@@ -29,6 +29,8 @@ func (f *fixed) Observe() Snapshot { return f.Snapshot }
 
 func (*fixed) Upcoming(context.Context) (engine.Upcoming, error) { return engine.Upcoming{}, nil }
 
+func (*fixed) Restart(context.Context) error { return nil }
+
 func (*fixed) CheckReach(context.Context) relay.Reach { return relay.Reach{} }
 
 func (*fixed) Vouch(context.Context) error { return nil }

@@ -27,6 +27,7 @@ type Operator interface {
 	Upcoming(context.Context) (engine.Upcoming, error)
 	Vouch(context.Context) error
 	Reload(context.Context) (Reloaded, error)
+	Restart(context.Context) error
 	CheckReach(context.Context) relay.Reach
 }
 
@@ -56,6 +57,7 @@ func Serve(over sockets.Network, address string, hosts []string, contactFile str
 	mux := routes(op)
 	mux.Handle("POST "+vouchPath, s.command(func(r *http.Request) (any, error) { return nil, op.Vouch(r.Context()) }))
 	mux.Handle("POST "+reloadPath, s.command(func(r *http.Request) (any, error) { return op.Reload(r.Context()) }))
+	mux.Handle("POST "+restartPath, s.command(func(r *http.Request) (any, error) { return nil, op.Restart(r.Context()) }))
 
 	mux.Handle("POST "+reachPath, unhurried(s.command(func(r *http.Request) (any, error) {
 		return op.CheckReach(r.Context()), nil

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/keeper"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/profiles"
@@ -33,6 +34,8 @@ type Status struct {
 	Total     tracker.Tally   `json:"total"`                     // of duties, since the start
 	OnChain   tracker.OnChain `json:"on_chain"`                  // since the start
 	FileLimit uint64          `json:"file_limit"`
+
+	Stamps keeper.Status `json:"stamps"` // what can prove its next start
 
 	Reach relay.Status `json:"reach"` // how others reach us
 
@@ -74,7 +77,8 @@ type Reloaded struct {
 	Notes       []string `json:"notes,omitempty"`
 }
 
-// contact is the file that leads to the service. Whoever can read it may vouch for the disk, and ask for a reload.
+// contact is the file that leads to the service. Whoever can read it may vouch for the disk, and ask for a reload
+// or a restart.
 type contact struct {
 	URL   string `json:"url"`
 	Token string `json:"token"`
@@ -87,6 +91,7 @@ const (
 	canStopPath  = "/v1/can-stop"
 	healthPath   = "/healthz"
 	reloadPath   = "/v1/reload"
+	restartPath  = "/v1/restart"
 	reachPath    = "/v1/reach"
 	vouchPath    = "/v1/vouch"
 )

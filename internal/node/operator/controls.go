@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/node/keeper"
 )
 
 // Controls are how a person steers a running operator. With the zero value, it runs until its context ends.
@@ -14,6 +15,20 @@ type Controls struct {
 	Reload <-chan struct{}
 	// Overrides are those that the configuration was loaded with. They go before the file at each reload too.
 	Overrides []Override
+	// Keeper has the stamp that proves a start. Parent holds the folder's lock, and starts the next worker.
+	// Each is nil if there is none.
+	Keeper *keeper.Link
+	Parent Parent
+}
+
+// stopped reports whether an ordinary stop has been asked for.
+func (c Controls) stopped() bool {
+	select {
+	case <-c.Stop:
+		return true
+	default:
+		return false
+	}
 }
 
 func (o *operator) awaitStop(ctx context.Context) {

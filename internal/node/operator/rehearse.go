@@ -4,12 +4,14 @@ import (
 	"io"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/node/keeper"
 )
 
 // Rehearsal is what a start would find in a folder that it can open.
 type Rehearsal struct {
 	Validators   int
-	CorruptStore bool // a start would set the slashing store aside
+	CorruptStore bool       // a start would set the slashing store aside
+	TPM          keeper.TPM // the one that the vault names, or nil
 }
 
 // Rehearse opens an operator's folder with the steps of Run, and returns the error that a start would end with.
@@ -29,5 +31,5 @@ func Rehearse(dir string, config Config, unlock Unlock) (Rehearsal, error) {
 	if _, err := o.openStore(); err != nil { // a store that cannot write has no file to close
 		return Rehearsal{}, err
 	}
-	return Rehearsal{Validators: o.shareDB.Contents().Count().Validators, CorruptStore: o.store.SetAside() != ""}, nil
+	return Rehearsal{Validators: o.shareDB.Contents().Count().Validators, CorruptStore: o.store.SetAside() != "", TPM: o.pinnedTPM()}, nil
 }

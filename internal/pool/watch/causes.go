@@ -159,6 +159,12 @@ var (
 		cause: "key_halted", severity: Critical, effect: blocking, title: "The migration has halted keys",
 		fix: "Other members may hold them than the log names, so they never sign again. Run `splitkey pool exit` for each.",
 	})
+	lockedOut = define(kind{
+		cause: "locked_out", severity: Critical, effect: blocking, title: "Validators are locked out while the chain does not finalise",
+		text: "cannot show that its disk has every plan, and does not attest",
+		fix: "Run `splitkey pool vouch`, once every operator has said that it restored no backup or snapshot " +
+			"since the chain last finalised.",
+	})
 	fenced = define(kind{
 		cause: "fenced", severity: Warning, effect: blocking, title: "Members wait behind their fences",
 		text: "waits behind its fence, and does not attest",
@@ -293,6 +299,11 @@ var (
 		text: "runs an earlier release, so it takes no part in any change",
 		fix:  "Ask it to upgrade. Until then it counts as faulty in each resharing.",
 	})
+	tpmUnreachable = define(kind{
+		cause: "tpm_unreachable", severity: Warning, title: "Operators cannot reach their TPMs",
+		text: "writes no plan, so it attests only while 2f+1 other members do",
+		fix:  "Ask it to run `splitkey doctor`. " + replaceFix,
+	})
 	noExecutionNode = define(kind{
 		cause: "no_execution_node", severity: Warning, title: "Operators have no working execution node",
 		text: "cannot follow the pool's log, so it counts as faulty in a resharing and after a restart",
@@ -333,7 +344,7 @@ var haltKinds = map[string]*kind{
 }
 
 // problemKinds reads the names of an operator's other problems. We see the rest in its seats.
-var problemKinds = map[string]*kind{"unknown_fork": forkAhead, "runs_twice": runsTwice, "list_missing": listMissing, "pool_log_unread": noExecutionNode, "execution_behind": noExecutionNode}
+var problemKinds = map[string]*kind{"unknown_fork": forkAhead, "runs_twice": runsTwice, "tpm_unreachable": tpmUnreachable, "list_missing": listMissing, "pool_log_unread": noExecutionNode, "execution_behind": noExecutionNode}
 
 var seatKinds = map[report.SeatState]*kind{
 	report.SeatSilent:               silent,

@@ -113,11 +113,37 @@ func (c committee) judge(epoch *duty.Epoch) {
 		c[i].trouble = c[i].findTrouble(said, c.f(), epoch)
 	}
 	if !c.signs(c.with(harmless)) {
+		c.findLockOut()
 		return // that is why the others get nothing through
 	}
 	for i := range c {
 		if c[i].trouble == nil && c.disputedBy(i) {
 			c[i].trouble = noAgreement
+		}
+	}
+}
+
+// findLockOut marks the fenced members of a committee that only finality or a vouch can free.
+// A vouch has its risk, so it takes more than f members to say that the chain does not finalise.
+func (c committee) findLockOut() {
+	var locked, noFinality places
+	for i := range c {
+		if c[i].views == nil {
+			continue
+		}
+		if c[i].Condition.NoFinality {
+			noFinality |= 1 << i
+		}
+		if c[i].trouble == fenced && c[i].Condition.FenceLasts {
+			locked |= 1 << i
+		}
+	}
+	if able := c.with(doubtful); noFinality.count() <= c.f() || c.signs(able) || !c.signs(able|locked) {
+		return
+	}
+	for i := range c {
+		if locked.has(i) {
+			c[i].trouble = lockedOut
 		}
 	}
 }

@@ -14,6 +14,8 @@ import (
 
 // Report is how the pool stands at one moment. It never changes.
 type Report struct {
+	// VouchFrom, unless it is zero, is the first epoch in which a vouch would free every member that is fenced.
+	VouchFrom duty.Epoch `json:"vouch_from,omitempty"`
 	Overview
 	Operators  []Operator  `json:"operators"`  // worst first
 	Validators []Validator `json:"validators"` // worst first
@@ -122,6 +124,7 @@ type Operator struct {
 	ID      cluster.OperatorID `json:"id"`
 	Name    string             `json:"name"`
 	Release string             `json:"release,omitempty"`
+	TPM     bool               `json:"tpm"`               // its record names one, so a reboot does not lock it out
 	Trouble Cause              `json:"trouble,omitempty"` // the one that costs it most seats
 	Seats   int                `json:"seats"`
 	// Failing counts the seats in which it cannot be counted on. Stopped counts those whose validators have stopped.

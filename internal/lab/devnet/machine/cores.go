@@ -68,6 +68,9 @@ func (g *Group) Reserve(want map[Owner]int) error {
 	err := errors.Join(confine(os.Getpid(), c.shared), confine(g.leader.Process.Pid, c.shared))
 	for p := range g.live {
 		err = errors.Join(err, confine(p.PID(), c.of(p.owner)))
+		if p.HasChild() {
+			err = errors.Join(err, confine(p.child.Load().Pid, c.of(p.owner)))
+		}
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -106,6 +107,7 @@ type Process struct {
 	cmd    *exec.Cmd
 	owner  Owner
 	exited chan struct{}
+	child  atomic.Pointer[child] // the last that was adopted
 
 	mu     sync.Mutex
 	reaped bool
@@ -148,7 +150,7 @@ func (p *Process) Usage() Usage {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.reaped {
-		now := usageOf(p.PID())
+		now := p.familyUsage()
 		p.usage = Usage{CPU: max(p.usage.CPU, now.CPU), PeakRSS: max(p.usage.PeakRSS, now.PeakRSS)}
 	}
 	return p.usage

@@ -12,11 +12,17 @@ import (
 )
 
 func usageOf(pid int) Usage {
+	return Usage{CPU: cpuOf(pid), PeakRSS: kibField(fmt.Sprintf("/proc/%d/status", pid), "VmHWM:")}
+}
+
+func privateMemory(pid int) int64 { return kibField(fmt.Sprintf("/proc/%d/status", pid), "RssAnon:") }
+
+func cpuOf(pid int) time.Duration {
 	// The process's CPU clock counts nanoseconds, where /proc counts ticks of 10 ms.
 	const schedulerClock = 2
 	var cpu unix.Timespec
 	_ = unix.ClockGettime(int32(^pid<<3|schedulerClock), &cpu) // zero if it has just exited
-	return Usage{CPU: time.Duration(cpu.Nano()), PeakRSS: kibField(fmt.Sprintf("/proc/%d/status", pid), "VmHWM:")}
+	return time.Duration(cpu.Nano())
 }
 
 // kibField returns in bytes a line such as "VmHWM: 12 kB", or 0 if there is none.

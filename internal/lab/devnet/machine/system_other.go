@@ -37,3 +37,7 @@ func ephemeralPorts() (low, high int) { return 49152, 65535 }
 func raiseThreadPriority()     {}
 func allowedCores() []int      { return nil }
 func confine(int, []int) error { return errors.ErrUnsupported }
+
+func cpuOf(pid int) time.Duration { return usageOf(pid).CPU }
+
+func privateMemory(int) int64 { return 0 }

@@ -11,7 +11,7 @@ const toneOf = operator => (operator.seats_stopped ? "bad" : operator.trouble ? 
 function operatorRow(operator) {
   const { id, name, trouble, seats, seats_failing: failing, seats_stopped: stopped, votes_owed: owed, votes_missed: missed } = operator;
   return [
-    rowHead(el("a", linkTo({ operator: id }), name)),
+    rowHead(el("a", linkTo({ operator: id }), name), operator.tpm ? el("span.quiet", " TPM") : ""),
     el("td", el(`span.${toneOf(operator)}.loud`, trouble ? causeWords(trouble) : "ready")),
     el("td.number", count(seats)),
     el("td.number", stopped ? el("span.bad.loud", count(stopped)) : el("span.quiet", "0")),

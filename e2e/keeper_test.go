@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/record"
+)
+
+func TestScriptARestartNeedsNoPerson(t *testing.T) {
+	s := awaitScript(t, "restart-without-a-person.sh")
+	s.run()
+}
+
+// Without finality, each of these absences over an epoch's start would lock the committee out for good.
+func TestKeepersAndTPMsProveTheStartsOfAWholeCommittee(t *testing.T) {
+	t.Parallel()
+	r := committee(t, `
+validators: 8
+slots: 22
+tpm_share: 1
+events:
+  - {at: 0, do: no_finality}
+  - {at: 3.5, for: 1, who: all, do: kill, only: worker}
+  - {at: 7.2, for: 2.3, who: all, do: pause, only: worker}
+  - {at: 15.5, for: 1, who: all, do: kill, disk: power_loss}
+`)
+	r.await("operators/1/keeper-pid")
+	if report := r.held(); report.LandedPossible != report.Possible {
+		t.Errorf("%d of %d possible duties landed", report.LandedPossible, report.Possible)
+	}
+	if log := r.log(1); strings.Count(log, "(keeper)") < 2 || !strings.Contains(log, "(tpm)") {
+		t.Errorf("want two starts that the keeper proves, and one that the TPM does:\n%s", log)
+	}
+}
+
+func TestARestartOfAWholeCommitteeMissesASlotAtMost(t *testing.T) {
+	t.Parallel()
+	const dutiesInASlot = 3
+	r := plain(t, "validators: 8\nslots: 16\nevents: [{at: 0, do: no_finality}]\n")
+	r.await("cluster.json")
+	clock := r.cluster()
+	for _, slot := range []int64{3, 9} { // the first of them waits for the next epoch
+		time.Sleep(time.Until(time.UnixMilli(clock.StartMS(clock.FirstSlot) + slot*clock.SlotMS)))
+		var commands sync.WaitGroup
+		for id := uint32(1); id <= 4; id++ {
+			commands.Go(func() {
+				output, code := splitkey(t, "", "restart", "--dir", record.OperatorDir(r.dir, id))
+				if code != 0 || strings.Contains(output, "not proven") {
+					t.Errorf("splitkey restart, exit %d:\n%s", code, output)
+				}
+			})
+		}
+		commands.Wait()
+	}
+	_ = r.cmd.Wait() // the audit knows nothing of the restarts, and would not excuse a slot
+	report, err := record.ReportFile.Load(r.dir)
+	r.must(err)
+	t.Logf("%d of %d duties landed", report.Landed, report.Duties)
+	if report.Duties-report.Landed > 2*dutiesInASlot || report.Slashable > 0 || strings.Contains(r.output.String(), "FAILURE") {
+		t.Errorf("two restarts have cost more than two slots:\n%s", &r.output)
+	}
+}

@@ -1,0 +1,50 @@
+#!/bin/bash
+# `splitkey restart` and a worker's death need no password and no vouch. A pause or a stop of both processes proves nothing.
+source "$(dirname "$0")/lib.sh"
+
+operator alice
+mkdir v1 v2
+cp "$(command -v splitkey)" v1/ && cp v1/splitkey v2/ && ln -s v1 current || exit 2
+run() { current/splitkey run --dir alice --password-file <(cat password) >> alice.log 2>&1 & keeper=$!; }
+worker() { cat alice/run/worker.pid; }
+starts=0
+placed() { [ "$(grep -c 'started in slot' alice.log)" -gt $starts ]; }
+next_start() { # WHAT PROOF
+  must within 60 placed
+  starts=$(grep -c 'started in slot' alice.log)
+  local proof=$(splitkey status --dir alice --json | sed -n 's/.*"proven_by": *"\([a-z]*\)".*/\1/p')
+  [ "$proof" = "$2" ] || fail "after $1 the start is proven by '$proof', and not by '$2'"
+}
+
+run; next_start "the first start" ""
+show splitkey run --dir alice && fail "a second keeper runs"
+
+mkdir old && printf '#!/bin/sh\necho "speaks: links 10, pool requests 7"\n' > old/splitkey && chmod +x old/splitkey
+before=$(worker)
+ln -sfn old current
+show splitkey restart --dir alice && fail "a program that knows no keeper was accepted"
+ln -sfn v2 current
+cp alice/config.yaml good.yaml && echo 'lisen: 1' >> alice/config.yaml
+show splitkey restart --dir alice && fail "bad settings were accepted"
+cp good.yaml alice/config.yaml
+[ "$(worker)" = "$before" ] || fail "a refused restart has ended the worker"
+
+show splitkey restart --dir alice || fail "the restart failed"
+next_start "a restart" keeper
+[ ! -e /proc/self ] || readlink /proc/$(worker)/exe | grep -q /v2/ || fail "the worker is not the new program"
+
+kill -KILL $(worker); next_start "the worker's death" keeper
+kill -STOP $(worker); sleep 4; kill -CONT $(worker); next_start "the worker's pause" keeper
+kill -STOP $keeper $(worker); sleep 4; kill -CONT $(worker) $keeper; next_start "a pause of both" ""
+
+if [ -e /proc/self ]; then
+  private=$(awk '/^RssAnon/ {print $2}' /proc/$keeper/status)
+  [ "$private" -le 5120 ] || fail "the keeper has $private KiB of private memory"
+fi
+
+kill -KILL $keeper; wait $keeper 2> /dev/null
+run; next_start "the keeper's death" ""
+kill $keeper $(worker) # as systemd does
+wait $keeper || fail "an ordinary stop ended with code $?"
+[ $failures = 0 ] || cat alice.log
+finish

@@ -1,0 +1,71 @@
+package recovery
+
+import (
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file says what a proven start counts as. Package keeper keeps the stamps that prove one.
+
+// Proof is what the stamps off the disk say of one start.
+type Proof struct {
+	Start, Signs uint64 // as Clock.Starts and Clock.Signs were when the stamps were asked for
+	Keeper, TPM  Match
+}
+
+// Match says whether one place has a stamp of just the plans in the store.
+type Match struct {
+	Matches bool
+	Doubt   duty.Epoch // no plan for a later epoch is missing from the store
+}
+
+// What has proven a start.
+const (
+	ByKeeper = "keeper"
+	ByTPM    = "tpm"
+)
+
+// HearProof takes the answer for which Config.AwaitsProofs has each start wait. It ignores one for an earlier start.
+func (m *Machine) HearProof(proof Proof) {
+	if proof.Start == m.Clock.Starts() && !m.since.placed {
+		m.since.proof = &proof
+		m.keepTime()
+	}
+}
+
+// doubtEpoch returns the last epoch for which the store may lack a plan, and what has proven that, if anything has.
+func (m *Machine) doubtEpoch(startEpoch duty.Epoch) (doubt duty.Epoch, provenBy string) {
+	doubt = startEpoch
+	proof := m.since.proof
+	if proof == nil {
+		return doubt, ""
+	}
+	if proof.TPM.Matches && proof.TPM.Doubt <= doubt {
+		doubt, provenBy = proof.TPM.Doubt, ByTPM
+	}
+	// A node's veto may come after the keeper's answer, and show that the keeper is part of a resumed snapshot.
+	if proof.Keeper.Matches && proof.Keeper.Doubt <= doubt && proof.Signs == m.Clock.Signs() {
+		doubt, provenBy = proof.Keeper.Doubt, ByKeeper
+	}
+	return doubt, provenBy
+}
+
+// countsAsStartedIn returns the epoch in which this start counts as made, for one validator. No image has written a
+// plan for its key after that epoch, in any generation. It is the start epoch, unless the start is proven.
+func (m *Machine) countsAsStartedIn(v *cluster.Validator) duty.Epoch {
+	s := &m.since
+	if s.doubt == s.startEpoch {
+		return s.startEpoch
+	}
+	return min(max(s.doubt, m.Guard.LastPlanned(v)), s.startEpoch)
+}
+
+// mayOwn reports whether this process owns an epoch for any validator, vouches apart.
+func (m *Machine) mayOwn(epoch duty.Epoch) bool {
+	return epoch >= m.since.firstOwned || epoch > m.since.doubt && !m.Chain.RulesIn(epoch).HashBased
+}
+
+// ownsByProof reports whether a proof lets us write a validator's plan for the start epoch.
+func (m *Machine) ownsByProof(v *cluster.Validator) bool {
+	return m.since.epoch > m.countsAsStartedIn(v)
+}

@@ -1,0 +1,200 @@
+package virtual_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tpm"
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/node/keeper"
+	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/watch"
+)
+
+var everyOldDisk = flag.Bool("every-old-disk", false, "run every small scenario with a lost disk or bait in each form")
+
+func TestWhichStartsAreProven(t *testing.T) {
+	t.Parallel()
+	const kill = "{at: 6.5, for: 2, who: {ids: [1]}, do: kill"
+	const pause = "{at: 6.5, for: 2, who: {ids: [1]}, do: pause"
+	const spell = "{at: 0, do: no_finality}, "
+	spared := virtual.Options{SpareKeepers: true, TPMs: true}
+	for name, c := range map[string]struct {
+		events  string
+		options virtual.Options
+		script  func(*virtual.Network, *virtual.Operator)
+		want    string
+	}{
+		"the worker is killed":       {events: kill + ", only: worker}", want: recovery.ByKeeper},
+		"the worker is paused":       {events: pause + ", only: worker}", want: recovery.ByKeeper},
+		"both are killed":            {events: kill + "}"},
+		"both are paused":            {events: pause + "}"},
+		"a lone keeper is paused":    {events: kill + ", only: worker}, {at: 7, for: 0.1, who: {ids: [1]}, do: pause}"},
+		"a lone keeper is killed":    {events: kill + ", only: worker}, {at: 7, for: 0.1, who: {ids: [1]}, do: kill}"},
+		"the clock takes a step":     {events: "{at: 6.5, for: 1, who: {ids: [1]}, do: clock, offset_ms: 3000}"},
+		"the disk is old":            {events: spell + kill + ", disk: stale, stale_slots: 3}", options: spared},
+		"the disk is empty":          {events: spell + kill + ", disk: empty}", options: spared},
+		"a TPM, and a stop":          {events: kill + ", graceful: true}", options: virtual.Options{TPMs: true}, want: recovery.ByTPM},
+		"a TPM, and no finality":     {events: spell + kill + ", disk: power_loss}", options: virtual.Options{TPMs: true}, want: recovery.ByTPM},
+		"a TPM, finality, and a cut": {events: kill + ", disk: power_loss}", options: virtual.Options{TPMs: true}},
+		"the worker dies under a veto": {script: func(n *virtual.Network, o *virtual.Operator) {
+			n.RunTo(6.5)
+			o.Nodes[0].SetClock(-time.Minute)
+			n.RunTo(7.5)
+			o.KillWorker()
+			o.Nodes[0].SetClock(0)
+			o.Start()
+		}},
+		"a node's clock jumps": {script: func(n *virtual.Network, o *virtual.Operator) {
+			n.RunTo(6.5)
+			o.Nodes[0].SetClock(time.Minute) // as it would for a resumed snapshot
+			n.RunTo(8.5)
+			o.Nodes[0].SetClock(0)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c.options.Scenario = "{validators: 4, slots: 12, slots_per_epoch: 4, events: [" + c.events + "]}"
+			virtual.Run(t, c.options, func(n *virtual.Network) {
+				if c.script != nil {
+					c.script(n, n.Operator(1))
+				}
+				n.RunTo(11.5)
+				if s := n.Operator(1).Status(); s.StartSlot < n.Slot(6) || s.ProvenBy != c.want {
+					n.T.Errorf("the start of slot %d is proven by %q, want %q", s.StartSlot, s.ProvenBy, c.want)
+				}
+			})
+		})
+	}
+}
+
+// These lose an epoch or more when their kills and pauses hit a whole machine that has no TPM.
+func TestProvenStartsLoseOnlyTheTimeAway(t *testing.T) {
+	t.Parallel()
+	for file, byTPMToo := range map[string]bool{
+		"brief/all-restart-at-the-edge": false, "brief/dead-member-and-restart-at-the-edge": false,
+		"costs/restart-as-finality-stops": false, "costs/away-two-slots": true,
+		"brief/dead-member-returns-without-finality": true, "brief/pause-without-finality": true,
+		"brief/silent-member-and-restart-without-finality": true,
+	} {
+		for form, options := range map[string]virtual.Options{"keeper": {SpareKeepers: true}, "tpm": {TPMs: true}} {
+			if options.TPMs && !byTPMToo {
+				continue
+			}
+			t.Run(path.Base(file)+"/"+form, func(t *testing.T) {
+				t.Parallel()
+				options.File = repository + "scenarios/" + file + ".yaml"
+				if report := virtual.Run(t, options, nil).Report; report.LandedPossible != report.Possible {
+					t.Errorf("only %d of %d possible duties landed", report.LandedPossible, report.Possible)
+				}
+			})
+		}
+	}
+}
+
+// Here keepers also live through the kills that change a disk, so that nothing but the stamp shows it to be old.
+func TestSeedsThatLoseDisksAreSafeWithAndWithoutStamps(t *testing.T) {
+	t.Parallel()
+	paths := must(filepath.Glob(repository + "scenarios/old-disk-and-*.yaml"))
+	if *everyOldDisk {
+		paths = slices.Concat(must(filepath.Glob(repository+"scenarios/*.yaml")), must(filepath.Glob(repository+"scenarios/*/*.yaml")))
+	}
+	tempts := func(f scenario.Fault) bool { return f.LosesDisk() || f.Do == scenario.Bait }
+	needsProcesses := func(f scenario.Fault) bool { return f.Do == scenario.Pin || f.How == "flood" || f.Move }
+	for _, file := range paths {
+		s := must(scenario.Load(file))
+		if s.Validators > 400 || s.Slots > 200 || s.Joiners > 0 || s.RealPackets() {
+			continue
+		}
+		if faults := must(s.Plan()).Faults; !slices.ContainsFunc(faults, tempts) || slices.ContainsFunc(faults, needsProcesses) {
+			continue
+		}
+		for form, options := range map[string]virtual.Options{
+			"neither": {NoKeepers: true}, "keeper": {SpareKeepers: true},
+			"tpm": {NoKeepers: true, TPMs: true}, "both": {SpareKeepers: true, TPMs: true},
+		} {
+			t.Run(strings.TrimSuffix(path.Base(file), ".yaml")+"/"+form, func(t *testing.T) {
+				t.Parallel()
+				options.File = file
+				virtual.Run(t, options, nil)
+			})
+		}
+	}
+}
+
+func TestThePoolNamesALockOutAndItsCommandEndsIt(t *testing.T) {
+	t.Parallel()
+	const restart = "{at: %v, for: 1, who: {ids: [1, 2, 3]}, do: kill}"
+	events := fmt.Sprintf(restart+", {at: 20, do: no_finality}, "+restart, 7.5, 31.5)
+	options := virtual.Options{Scenario: "{slots_per_epoch: 8, slots: 64, tpm_share: 0.25, events: [" + events + "]}"}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		expect := func(cause watch.Cause, want bool) watch.Finding {
+			f, _ := poolsFinding(n, cause)
+			if (f.Stopped > 0) != want {
+				n.T.Errorf("in slot %v, %s is %+v", n.Now(), cause, f)
+			}
+			return f
+		}
+		n.RunTo(13.5)
+		expect("fenced", true)
+		expect("locked_out", false) // finality ends this one
+		n.RunTo(36.5)
+		if f := expect("locked_out", true); !strings.HasPrefix(f.Fix, "Run `splitkey pool vouch`") {
+			n.T.Errorf("the fix is %q", f.Fix)
+		}
+		pool, node := n.Pool.Onlooker()
+		defer func() { _ = pool.Close() }()
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			return nil, watch.AwaitVouch(ctx, p, node, time.Second)
+		})
+		vouchForAll(n)
+		n.RunTo(50.5)
+		expect("locked_out", false)
+		n.ExpectAllLanded(43, 64)
+
+		for _, o := range must(watch.Look(n.T.Context(), must(watch.ReadRoster(n.T.Context(), pool)), node, time.Second)).Operators {
+			if o.TPM != n.Plan.HasTPM(uint32(o.ID)) {
+				n.T.Errorf("the operators %v have a TPM, and the pool sees %+v", n.Plan.TPMs, o)
+			}
+		}
+	})
+}
+
+// otherTPM is the TPM of another machine.
+type otherTPM struct{}
+
+func (otherTPM) Read() (tpm.Contents, error) { return tpm.Contents{}, tpm.ErrNoCell }
+func (otherTPM) Write(tpm.Contents) error    { return tpm.ErrNoCell }
+
+func moveAwayFromTheTPM(n *virtual.Network, o *virtual.Operator) {
+	o.Seams = func(s *operator.Seams) { s.TPM = func(*sharedb.Contents) keeper.TPM { return otherTPM{} } }
+	n.RunTo(0.8)
+	o.Restart(time.Second)
+}
+
+func TestAnOperatorAwayFromItsTPMAdoptsPlansAndWritesNone(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{slots: 16, slots_per_epoch: 4, proposal_share: 0}", TPMs: true, Allow: mayMissDuties}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		moveAwayFromTheTPM(n, n.Operator(1))
+		n.RunTo(8.9)
+		n.Operator(2).Kill()
+		n.ExpectAllLanded(9, 12)
+		n.RunTo(14.5)
+		if s := n.Operator(1).Status(); s.Fenced != 8 {
+			n.T.Errorf("with nobody to adopt from, %d of 8 validators are fenced", s.Fenced)
+		}
+	})
+}

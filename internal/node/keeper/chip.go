@@ -1,0 +1,157 @@
+package keeper
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tpm"
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+const (
+	// burstPause is the longest pause between the commits of one burst of plans. A large operator makes dozens in an epoch.
+	burstPause = time.Second
+	// retryPause is how often a TPM that is out of reach is tried.
+	retryPause = 5 * time.Second
+)
+
+// TPM is an operator's cell in its TPM. A *tpm.Cell is one.
+type TPM interface {
+	Read() (tpm.Contents, error)
+	Write(tpm.Contents) error
+}
+
+// CellOf returns the cell that an operator's record names, in the TPM at a path. Only that operator's identity opens it.
+func CellOf(path string, index uint32, identity ed25519.PrivateKey) *tpm.Cell {
+	return tpm.NewCell(path, index, derive(identity, "tpm"))
+}
+
+// A cell has a mark (1), the doubt epoch (8) and the digest (32). With any other mark it is blank.
+const stampMark = 1
+
+func (s stamp) encode() (c tpm.Contents) {
+	c[0] = stampMark
+	binary.BigEndian.PutUint64(c[1:], uint64(s.doubt))
+	copy(c[9:], s.digest[:])
+	return c
+}
+
+func decodeStamp(c tpm.Contents) (_ stamp, found bool) {
+	return stamp{duty.Epoch(binary.BigEndian.Uint64(c[1:])), slashing.PlanDigest(c[9:])}, c[0] == stampMark
+}
+
+// chip decides when a TPM is written.
+type chip struct {
+	tpm     TPM
+	current func() (_ stamp, known bool)
+	failure atomic.Pointer[error] // of the last use
+	chores  chan struct{}
+
+	mu        sync.Mutex    // held while the TPM works
+	holds     *tpm.Contents // nil unless we know
+	lastPlans time.Time
+	owesStamp bool // it was left blank for the rest of a burst
+}
+
+func newChip(cell TPM, current func() (stamp, bool)) *chip {
+	return &chip{tpm: cell, current: current, chores: make(chan struct{}, 1)}
+}
+
+func (c *chip) fault() error {
+	if err := c.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// note takes the outcome of a read or a write.
+func (c *chip) note(contents tpm.Contents, err error) error {
+	if err != nil {
+		c.holds = nil
+		c.failure.Store(&err)
+		wait.Signal(c.chores)
+		return fmt.Errorf("the TPM is out of reach: %w", err)
+	}
+	c.holds = &contents
+	c.failure.Store(nil)
+	return nil
+}
+
+func (c *chip) hold(contents tpm.Contents) error {
+	if c.holds != nil && *c.holds == contents {
+		return nil
+	}
+	return c.note(contents, c.tpm.Write(contents))
+}
+
+func (c *chip) read() (_ stamp, found bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.note(c.tpm.Read()) != nil {
+		return stamp{}, false
+	}
+	return decodeStamp(*c.holds)
+}
+
+// beforePlans returns nil only once the TPM has the current stamp, or is blank.
+func (c *chip) beforePlans(standsStill bool) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	inBurst := time.Since(c.lastPlans) < burstPause
+	c.lastPlans = time.Now()
+	c.owesStamp = standsStill && inBurst
+	if c.owesStamp {
+		wait.Signal(c.chores)
+	}
+	if s, known := c.current(); known && standsStill && !inBurst {
+		return c.hold(s.encode())
+	}
+	return c.hold(tpm.Contents{})
+}
+
+func (c *chip) run(ctx context.Context) {
+	for wait.ForSignal(ctx, c.chores) {
+		pause := burstPause / 4
+		if c.fault() != nil {
+			pause = retryPause
+		}
+		if wait.Sleep(ctx, pause) {
+			c.doChores()
+		}
+	}
+}
+
+// doChores tries a TPM that has failed, and stamps once a burst has ended. A failure asks for another round.
+func (c *chip) doChores() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.holds == nil && c.note(c.tpm.Read()) != nil || !c.owesStamp {
+		return
+	}
+	if time.Since(c.lastPlans) < burstPause {
+		wait.Signal(c.chores)
+	} else if c.holdCurrent() == nil {
+		c.owesStamp = false
+	}
+}
+
+func (c *chip) holdCurrent() error {
+	s, known := c.current()
+	if !known {
+		return nil
+	}
+	return c.hold(s.encode())
+}
+
+func (c *chip) leave() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.holdCurrent()
+}

@@ -1,0 +1,63 @@
+package keeper
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// stamp says that a store with these plans lacks none for an epoch after doubt.
+type stamp struct {
+	doubt  duty.Epoch
+	digest slashing.PlanDigest
+}
+
+// Page is the memory that a keeper shares with each of its workers in turn. Its zero value has no stamp.
+type Page struct {
+	due atomic.Int64 // when the worker next looks at its clocks, on the monotonic clock
+
+	// The stamp counts only while era is the keeper's own. So the keeper forgets by counting up, and never writes here.
+	era    atomic.Uint64
+	doubt  atomic.Uint64
+	digest [4]atomic.Uint64
+}
+
+// noEra marks a page with no stamp.
+const noEra = 0
+
+// write leaves no stamp if the process is killed halfway.
+func (p *Page) write(era uint64, s stamp) {
+	p.era.Store(noEra)
+	p.doubt.Store(uint64(s.doubt))
+	for i := range p.digest {
+		p.digest[i].Store(binary.BigEndian.Uint64(s.digest[8*i:]))
+	}
+	p.era.Store(era)
+}
+
+// read returns the stamp, if it was written in an era.
+func (p *Page) read(era uint64) (s stamp, found bool) {
+	s.doubt = duty.Epoch(p.doubt.Load())
+	for i := range p.digest {
+		binary.BigEndian.PutUint64(s.digest[8*i:], p.digest[i].Load())
+	}
+	return s, era != noEra && p.era.Load() == era
+}
+
+// pageSize leaves room for what a later worker may want to keep.
+const pageSize = 4096
+
+// mapPage maps a page for the rest of the process's life.
+func mapPage(file *os.File) (*Page, error) {
+	memory, err := syscall.Mmap(int(file.Fd()), 0, pageSize, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("mapping the keeper's memory: %w", err)
+	}
+	return (*Page)(unsafe.Pointer(unsafe.SliceData(memory))), nil
+}

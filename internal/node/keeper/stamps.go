@@ -1,0 +1,181 @@
+package keeper
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"sync"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// Link is a worker's way to its keeper.
+type Link struct {
+	Page *Page
+	// Look has the keeper call Watch.Look, and returns what that does.
+	Look func(context.Context) (era uint64, err error)
+	// SetAlarm has the keeper's alarm ring after a time, and at each Tick from then on. It never waits.
+	SetAlarm func(after time.Duration)
+}
+
+// Stamps is the worker's part: it keeps one store's stamp in the keeper and in the TPM. It is safe for concurrent use.
+type Stamps struct {
+	link    *Link         // nil with no keeper
+	chip    *chip         // nil with no TPM
+	alarmAt time.Duration // belongs to the caller of Expect
+
+	mu     sync.Mutex // never held while we wait
+	stamp  stamp      // its digest is of all the plans that the disk may have
+	known  bool       // the stamp's doubt epoch holds
+	placed bool       // and the last start has been placed with it
+	era    uint64     // in which we stamp for the keeper; noEra from a sign of a snapshot until the next start
+}
+
+// NewStamps begins to keep the stamp of a store that has just been opened. link and tpm may each be nil.
+func NewStamps(store *slashing.Store, identity ed25519.PrivateKey, link *Link, tpm TPM) *Stamps {
+	s := &Stamps{link: link}
+	if tpm != nil {
+		s.chip = newChip(tpm, s.current)
+	}
+	s.stamp.digest = store.StampWith(s, derive(identity, "plan digest"))
+	return s
+}
+
+// derive returns a secret of an operator's, for one purpose.
+func derive(identity ed25519.PrivateKey, purpose string) [32]byte {
+	mac := hmac.New(sha256.New, identity.Seed())
+	mac.Write([]byte("splitkey keeper: " + purpose))
+	return [32]byte(mac.Sum(nil))
+}
+
+func (s *Stamps) current() (_ stamp, known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stamp, s.known
+}
+
+// change makes a change, and brings the keeper's page up to date with it.
+func (s *Stamps) change(do func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	do()
+	switch {
+	case s.link == nil:
+	case s.known:
+		s.link.Page.write(s.era, s.stamp)
+	default:
+		s.link.Page.write(noEra, stamp{})
+	}
+}
+
+// Stamp implements slashing.Stamper.
+func (s *Stamps) Stamp(digest slashing.PlanDigest, standsStill bool) error {
+	s.change(func() { s.stamp.digest = digest })
+	if s.chip == nil {
+		return nil
+	}
+	return s.chip.beforePlans(standsStill)
+}
+
+// MayPlan implements slashing.Stamper. A TPM that misses a plan would prove a disk that lacks it.
+func (s *Stamps) MayPlan() bool { return s.chip == nil || s.chip.fault() == nil }
+
+// Prove begins a start: it compares the store with each place's stamp. Only the wait for the keeper ends with ctx.
+func (s *Stamps) Prove(ctx context.Context) (keeper, tpm recovery.Match) {
+	var era uint64 = noEra
+	if s.link != nil {
+		if answer, err := s.link.Look(ctx); err == nil { // a keeper that does not answer proves nothing
+			era = answer
+		}
+	}
+	var inTPM stamp
+	var inTPMFound bool
+	if s.chip != nil {
+		inTPM, inTPMFound = s.chip.read()
+	}
+	s.change(func() {
+		s.known, s.placed, s.era = false, false, era
+		if s.link != nil {
+			keeper = s.match(s.link.Page.read(era))
+		}
+		tpm = s.match(inTPM, inTPMFound)
+	})
+	return keeper, tpm
+}
+
+// match compares a stamp with the store. One that matches is kept, in case the process ends before its start is placed.
+func (s *Stamps) match(kept stamp, found bool) recovery.Match {
+	if !found || kept.digest != s.stamp.digest {
+		return recovery.Match{}
+	}
+	if !s.known || kept.doubt < s.stamp.doubt {
+		s.stamp.doubt, s.known = kept.doubt, true
+	}
+	return recovery.Match{Matches: true, Doubt: kept.doubt}
+}
+
+// Place ends a start, with the doubt epoch that package recovery has given it.
+func (s *Stamps) Place(doubt duty.Epoch) {
+	s.change(func() { s.stamp.doubt, s.known, s.placed = doubt, true, true })
+}
+
+// Forget takes the stamp from the keeper until the next start, at a sign of a snapshot.
+func (s *Stamps) Forget() {
+	s.change(func() {
+		s.era = noEra
+		s.known = s.known && s.placed // or the keeper's word alone could reach the TPM
+	})
+}
+
+// Expect says when the worker next looks at its clocks, so that the keeper may sleep until then.
+// Both times are on the monotonic clock.
+func (s *Stamps) Expect(now, due time.Duration) {
+	if s.link == nil {
+		return
+	}
+	s.link.Page.due.Store(int64(due))
+	if grace := s.alarmAt - due; grace < leastGrace || grace > mostGrace {
+		s.alarmAt = due + mostGrace - leastGrace
+		s.link.SetAlarm(s.alarmAt - now)
+	}
+}
+
+// Status is where an operator's stamp is kept.
+type Status struct {
+	Keeper   bool   `json:"keeper"`
+	Stamped  bool   `json:"keeper_has_stamp"`
+	TPM      bool   `json:"tpm"`
+	TPMFault string `json:"tpm_fault,omitempty"` // why the TPM is out of reach, so that no plan is written
+}
+
+// Status never waits.
+func (s *Stamps) Status() Status {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	status := Status{Keeper: s.link != nil, Stamped: s.known && s.era != noEra, TPM: s.chip != nil}
+	if s.chip != nil {
+		if err := s.chip.fault(); err != nil {
+			status.TPMFault = err.Error()
+		}
+	}
+	return status
+}
+
+// Run looks after the TPM, if there is one, until ctx ends.
+func (s *Stamps) Run(ctx context.Context) {
+	if s.chip != nil {
+		s.chip.run(ctx)
+	}
+}
+
+// Leave puts the stamp in the TPM, so that the next start is proven. Call it once the store is closed.
+func (s *Stamps) Leave() error {
+	if s.chip == nil {
+		return nil
+	}
+	return s.chip.leave()
+}

@@ -1,0 +1,79 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/splitkey/splitkey/internal/base/tpm"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/node/keeper"
+)
+
+// Parent is the keeper's process, as its worker sees it. A *keeper.Worker is one.
+type Parent interface {
+	Serving()
+	CheckSuccessor(context.Context) error
+}
+
+// ownTPM returns an operator's cell in this machine's TPM.
+func ownTPM(contents *sharedb.Contents) keeper.TPM {
+	return keeper.CellOf(tpm.Device, contents.Record.TPMIndex, contents.Identity)
+}
+
+// pinnedTPM returns the TPM that the vault names, or nil. Every backup of the vault names it too.
+func (o *operator) pinnedTPM() keeper.TPM {
+	contents := o.shareDB.Contents()
+	if contents.Record.TPMIndex == 0 {
+		return nil
+	}
+	return o.seams.TPM(contents)
+}
+
+func (o *operator) openStamps() (io.Closer, error) {
+	o.stamps = keeper.NewStamps(o.store, o.shareDB.Contents().Identity, o.controls.Keeper, o.pinnedTPM())
+	return leaving{o}, nil
+}
+
+// leaving stamps the TPM at a stop, once nothing can write a plan.
+type leaving struct{ *operator }
+
+func (l leaving) Close() error {
+	if err := l.stamps.Leave(); err != nil {
+		l.log.Warn("the TPM has no stamp of this stop, so it will not prove the next start", "error", err)
+	}
+	return nil
+}
+
+// RestartLine is what a worker logs as it begins a restart.
+const RestartLine = "a restart was asked for"
+
+// Restart implements monitor.Operator. It begins an ordinary stop, after which Run returns keeper.ErrRestart.
+func (o *operator) Restart(ctx context.Context) error {
+	if err := o.checkRestart(ctx); err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
+	if !o.restarting.Swap(true) {
+		o.log.Info(RestartLine)
+		o.platform.Post(func() { o.driver.Stop(o.platform.stop) })
+	}
+	return nil
+}
+
+// checkRestart returns why the next worker would not start.
+func (o *operator) checkRestart(ctx context.Context) error {
+	if o.controls.Parent == nil {
+		return errors.New("this operator runs with no keeper")
+	}
+	config, err := LoadConfig(filepath.Join(o.dir, ConfigFile), o.controls.Overrides...)
+	if err != nil {
+		return err
+	}
+	next := &operator{dir: o.dir, config: config, seams: o.seams, log: o.log}
+	if err := next.readSettings(); err != nil {
+		return err
+	}
+	return o.controls.Parent.CheckSuccessor(ctx)
+}
