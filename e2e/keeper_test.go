@@ -1,12 +1,16 @@
 package e2e
 
 import (
+	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/node/keeper"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 func TestScriptARestartNeedsNoPerson(t *testing.T) {
@@ -62,4 +66,9 @@ func TestARestartOfAWholeCommitteeMissesASlotAtMost(t *testing.T) {
 	if report.Duties-report.Landed > 2*dutiesInASlot || report.Slashable > 0 || strings.Contains(r.output.String(), "FAILURE") {
 		t.Errorf("two restarts have cost more than two slots:\n%s", &r.output)
 	}
+}
+
+// workerOf returns the id of the process that runs an operator.
+func (s *stage) workerOf(name string) int {
+	return must(strconv.Atoi(strings.TrimSpace(string(must(os.ReadFile(s.path(name, operator.RunDir, keeper.PIDFile)))))))
 }

@@ -140,7 +140,7 @@ func TestAnOperatorStaysSmallAndSignsThroughAFloodOfLines(t *testing.T) {
 		})
 	}
 
-	process := fmt.Sprint("/proc/", s.running["1"].PID())
+	process := fmt.Sprint("/proc/", s.workerOf("1"))
 	files := 0
 	for end := time.Now().Add(length); time.Now().Before(end); {
 		s.devnet("validators", "--wait", "90s") // for a new attestation

@@ -1299,4 +1299,5 @@ These follow [two-steps](../decisions/two-steps.md) and [M200](../bugs/M200.md).
 |---|---|---|
 | `TestStatusPage` | kills the process in `keeper-pid`, for that in `pid` | It wants the operator dead, and a keeper replaces its worker |
 | `commands-that-reach-nobody.sh` | pauses the workers as well as the processes that it started | Those are now the keepers, and the operators would have gone on answering |
+| `TestAnOperatorStaysSmallAndSignsThroughAFloodOfLines`, `ceremony.sh` | read the files and the memory of the worker | The process that they start is now the keeper, which has no line and no share |
 | `model/startcheck`, `model/xmss` | a start may be proven | That allows more. Every earlier control still fails |
