@@ -79,7 +79,7 @@ func (c *Cluster) checkValidator(v *Validator) error {
 		return CheckSize(n)
 	case len(v.Shares) != n:
 		return fmt.Errorf("it has %d share keys for %d operators", len(v.Shares), n)
-	case !slices.Equal(Union(v.committee.Members), Union(v.Operators)):
+	case !covers(v.committee.Members, v.Operators) || !covers(v.Operators, v.committee.Members):
 		return fmt.Errorf("operators %v and %v hash to the same committee id: change a member",
 			v.Operators, v.committee.Members)
 	}
@@ -94,4 +94,8 @@ func (c *Cluster) checkValidator(v *Validator) error {
 		}
 	}
 	return nil
+}
+
+func covers(all, some []OperatorID) bool {
+	return !slices.ContainsFunc(some, func(id OperatorID) bool { return !slices.Contains(all, id) })
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -136,6 +137,9 @@ type Cluster struct {
 	operators  []Operator
 	validators []*Validator
 	indices    []duty.ValidatorIndex // of validators: a search through the pointers would miss the cache at each step
+	// starts[i] is the first place in indices with an index of at least i << shift. So a search has few steps.
+	starts     []int32
+	shift      int
 	committees []*Committee
 	byID       map[CommitteeID]*Committee
 	seats      map[OperatorID][]*Committee
@@ -166,20 +170,53 @@ func Sift(network duty.Network, operators []Operator, validators []Validator) (*
 // assemble takes over both slices, sorts them, and forms the committees.
 func assemble(network duty.Network, operators []Operator, validators []Validator) *Cluster {
 	slices.SortFunc(operators, func(a, b Operator) int { return cmp.Compare(a.ID, b.ID) })
-	slices.SortFunc(validators, byIndexAndGeneration)
+	sortValidators(validators)
 	c := &Cluster{
-		Network:   network,
-		operators: operators,
-		byID:      map[CommitteeID]*Committee{},
-		seats:     map[OperatorID][]*Committee{},
+		Network:    network,
+		operators:  operators,
+		validators: slices.Grow([]*Validator(nil), len(validators)),
+		indices:    make([]duty.ValidatorIndex, 0, len(validators)),
+		byID:       map[CommitteeID]*Committee{},
+		seats:      map[OperatorID][]*Committee{},
 	}
+	bySeats := map[string]*Committee{}
+	var seats []byte
 	for i := range validators {
 		v := &validators[i]
-		v.committee = c.committeeOf(v)
+		seats = v.appendSeats(seats[:0])
+		if v.committee = bySeats[string(seats)]; v.committee == nil {
+			v.committee = c.committeeOf(v)
+			bySeats[string(seats)] = v.committee
+		}
 		v.committee.Validators = append(v.committee.Validators, v)
 		c.validators, c.indices = append(c.validators, v), append(c.indices, v.Index)
 	}
+	c.findStarts()
 	return c
+}
+
+// appendSeats appends all that a validator's committee depends on.
+func (v *Validator) appendSeats(b []byte) []byte {
+	for _, ids := range [...][]OperatorID{v.Operators, v.Numbers} {
+		b = binary.AppendUvarint(b, uint64(len(ids)))
+		for _, id := range ids {
+			b = binary.AppendUvarint(b, uint64(id))
+		}
+	}
+	return b
+}
+
+func (c *Cluster) findStarts() {
+	const inEach = 4
+	if len(c.indices) > 0 {
+		c.shift = max(0, bits.Len64(uint64(slices.Max(c.indices)))-bits.Len(uint(len(c.indices)/inEach)))
+	}
+	for place, index := range c.indices {
+		for len(c.starts) <= int(index>>c.shift) {
+			c.starts = append(c.starts, int32(place))
+		}
+	}
+	c.starts = append(c.starts, int32(len(c.indices)))
 }
 
 func (c *Cluster) committeeOf(v *Validator) *Committee {
@@ -214,7 +251,12 @@ func (c *Cluster) Validators() []*Validator { return c.validators }
 
 // Generations returns every generation of a validator, oldest first.
 func (c *Cluster) Generations(index duty.ValidatorIndex) []*Validator {
-	first, _ := slices.BinarySearch(c.indices, index)
+	part := uint64(index) >> c.shift
+	if part >= uint64(max(len(c.starts), 1)-1) {
+		return nil
+	}
+	first, _ := slices.BinarySearch(c.indices[c.starts[part]:c.starts[part+1]], index)
+	first += int(c.starts[part])
 	end := first
 	for end < len(c.indices) && c.indices[end] == index {
 		end++

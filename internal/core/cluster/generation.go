@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -34,8 +35,29 @@ type GenerationID struct {
 // GenerationID names v's generation.
 func (v *Validator) GenerationID() GenerationID { return GenerationID{v.PublicKey, v.Generation} }
 
-func byIndexAndGeneration(a, b Validator) int {
-	return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Generation, b.Generation))
+// sortValidators sorts by index and generation. A Validator is large, so each is moved only once.
+func sortValidators(validators []Validator) {
+	type key struct {
+		index      duty.ValidatorIndex
+		generation uint32
+		from       int
+	}
+	keys := make([]key, len(validators))
+	for i := range validators {
+		keys[i] = key{validators[i].Index, validators[i].Generation, i}
+	}
+	slices.SortFunc(keys, func(a, b key) int {
+		return cmp.Or(cmp.Compare(a.index, b.index), cmp.Compare(a.generation, b.generation))
+	})
+	for start := range keys {
+		first, to := validators[start], start
+		for keys[to].from != start {
+			from := keys[to].from
+			validators[to], keys[to].from = validators[from], to
+			to = from
+		}
+		validators[to], keys[to].from = first, to
+	}
 }
 
 // During returns the generation of a validator that signs in an epoch, or nil.

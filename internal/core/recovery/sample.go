@@ -1,6 +1,10 @@
 package recovery
 
-import "github.com/splitkey/splitkey/internal/core/cluster"
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+)
 
 // This file spares an operator with hundreds of peers from asking them all for reports after a start.
 //
@@ -21,12 +25,33 @@ func (m *Machine) sampleOf(members []cluster.OperatorID) []cluster.OperatorID {
 	if len(members) <= sampleSize {
 		return members
 	}
+	members = m.withoutTheLargest(members)
 	first := int((uint64(m.Self) + uint64(m.since.epoch)) % uint64(len(members)))
 	sample := make([]cluster.OperatorID, sampleSize)
 	for i := range sample {
 		sample[i] = members[(first+i*len(members)/sampleSize)%len(members)]
 	}
 	return sample
+}
+
+// withoutTheLargest drops the members that would send the most reports, as long as those are many and a sample is left.
+// To make and read 300,000 reports would hold up the votes of both sides for a second.
+func (m *Machine) withoutTheLargest(members []cluster.OperatorID) []cluster.OperatorID {
+	const manyReports = 4096
+	if len(m.cluster.Validators()) <= manyReports {
+		return members
+	}
+	reports := map[cluster.OperatorID]int{}
+	for _, member := range members {
+		for _, committee := range m.cluster.CommitteesOf(member) {
+			reports[member] += len(committee.Validators)
+		}
+	}
+	slices.SortStableFunc(members, func(a, b cluster.OperatorID) int { return reports[a] - reports[b] })
+	for len(members) > sampleSize && reports[members[len(members)-1]] > manyReports {
+		members = members[:len(members)-1]
+	}
+	return members
 }
 
 // nodeShowsFinality reports whether our beacon node names the epoch before our latest as the source.

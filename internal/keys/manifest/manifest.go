@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -29,8 +30,15 @@ func KeyOf(private ed25519.PrivateKey) Key { return Key(private.Public().(ed2551
 
 // Hash returns the digest of a statement's record. The record's kind and version keep one statement from passing for another.
 func Hash[T any](format codec.Format[T], statement T) Digest {
-	return sha256.Sum256(format.Encode(&statement))
+	room := hashRooms.Get().(*hashRoom)
+	defer hashRooms.Put(room)
+	return sha256.Sum256(format.Append(room[:0], &statement))
 }
+
+// hashRoom holds most records. A large operator hashes a sharing for each seat, and would else make gigabytes of garbage.
+type hashRoom [4096]byte
+
+var hashRooms = sync.Pool{New: func() any { return new(hashRoom) }}
 
 // SignedDigest returns what the signatures inside a lasting record are on. A record that was read in an earlier version
 // is hashed in that version: see codec.Original.

@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -33,6 +34,9 @@ type DB struct {
 	updating    chan struct{}
 	file        *vault.Paged
 	interrupted bool // the last save before Open did not end
+
+	fingerprinting sync.Mutex
+	fingerprinted  fingerprinted
 }
 
 // NewContents returns the contents of an operator that has no seat yet.

@@ -122,10 +122,9 @@ func NoteBackup(dir string, contents *sharedb.Contents) error {
 func forgetBackup(dir string) error { return os.RemoveAll(filepath.Join(dir, BackupNoteFile)) }
 
 // needsBackup reports whether the shares or the limits have changed since the last backup.
-func needsBackup(dir string, contents *sharedb.Contents) bool {
-	fingerprint := contents.Fingerprint()
+func needsBackup(dir string, db *sharedb.DB) bool {
 	noted, _ := os.ReadFile(filepath.Join(dir, BackupNoteFile)) // with no note, there is no backup that we know of
-	return fingerprint != manifest.Digest{} && !bytes.Equal(noted, noteOf(fingerprint))
+	return db.Contents().NeedsAnyBackup() && (noted == nil || !bytes.Equal(noted, noteOf(db.Fingerprint())))
 }
 
 func noteOf(fingerprint manifest.Digest) []byte { return fmt.Appendf(nil, "%x\n", fingerprint[:]) }

@@ -35,6 +35,7 @@ type message struct {
 	Unused           []tbls.PublicKey        `codec:"5,doppelganger_checks_passed"` // the format requires it, and nothing reads it
 	WantedProofs     []proofRequest          `codec:"6,wanted_proofs"`
 	Proofs           []shareProof            `codec:"7,proofs"`
+	Summary          manifest.Digest         `codec:"100,summary"` // see greeting.go
 	Unknown          codec.Unknown
 }
 
@@ -82,12 +83,16 @@ func (y *Syncer) handlePeerEvents(events []peerEvent) (saving time.Duration) {
 	for _, event := range events {
 		if event.frame == nil {
 			y.linked[event.from] = true
+			delete(y.summaries.theirs, event.from)
 			continue
 		}
 		msg, err := MessageFormat.Decode(event.frame[1:])
 		if err != nil {
 			y.dropMalformed(event.from, err)
 			continue
+		}
+		if msg.Summary != (manifest.Digest{}) {
+			y.summaries.theirs[event.from] = msg.Summary
 		}
 		y.exchangeProofs(c, event.from, msg)
 		y.compareGenerations(c, event.from, msg.GenerationCounts)
@@ -102,6 +107,7 @@ func (y *Syncer) handlePeerEvents(events []peerEvent) (saving time.Duration) {
 			}
 		}
 	}
+	y.settleSummaries()
 	if len(news) > 0 {
 		began := time.Now()
 		if err := y.Learn(news, nil); err != nil {
@@ -113,14 +119,6 @@ func (y *Syncer) handlePeerEvents(events []peerEvent) (saving time.Duration) {
 		y.Log.Error("the end of a doppelganger check is not saved", "error", err)
 	}
 	return saving
-}
-
-// greetLinked sends our generation counts over the new links. It returns how long to rest before the next greeting.
-func (y *Syncer) greetLinked() (rest time.Duration) {
-	began, c := time.Now(), y.ShareDB.Contents()
-	y.sendGenerationCounts(c, y.validatorsToSync(c, true), y.linked)
-	clear(y.linked)
-	return min(greetersRest*time.Since(began), longestRest)
 }
 
 // verifiedNews returns those of a frame's certificates that are new to us and correctly signed.
@@ -186,17 +184,22 @@ func partiesOfPendingShares(c *sharedb.Contents) map[tbls.PublicKey][]manifest.K
 }
 
 // validatorsToSync returns the validators whose generation counts we should send, each with the operators to send them
-// to. These are the validators for which we await news: of a certificate, or of the end of a doppelganger check. With
-// reshared set, it adds every validator that was ever reshared or imported, since a peer may have missed the last of that.
-func (y *Syncer) validatorsToSync(c *sharedb.Contents, reshared bool) map[tbls.PublicKey][]manifest.Key {
+// to. These are the validators for which we await news: of a certificate, or of the end of a doppelganger check.
+// For the operators in greeted, it adds every validator that was ever reshared or imported.
+func (y *Syncer) validatorsToSync(c *sharedb.Contents, greeted map[manifest.Key]bool) map[tbls.PublicKey][]manifest.Key {
 	whom := partiesOfPendingShares(c)
 	for key, v := range c.Validators {
 		held := v.Newest()
 		_, handedOver := c.Limit(sharedb.NameOf(&held.Sharing))
-		dealtAgain := held.Generation > 0 || held.Rank > 1 || held.Imported()
 		checking := !held.IsStop() && !held.Doppelganger.Passed()
-		if reshared && dealtAgain || handedOver || held.Superseded || checking {
+		if handedOver || held.Superseded || checking {
 			whom[key] = append(whom[key], v.Parties()...)
+		} else if len(greeted) > 0 && wasDealtAgain(held) {
+			for identity := range v.EachParty {
+				if greeted[identity] {
+					whom[key] = append(whom[key], identity)
+				}
+			}
 		}
 	}
 	y.rumours.addTellers(c, whom)
@@ -250,5 +253,6 @@ func (y *Syncer) announce(keys []tbls.PublicKey) {
 // syncWithPeers asks the peers for the news that we await. This makes up for lost frames.
 func (y *Syncer) syncWithPeers() {
 	c := y.ShareDB.Contents()
-	y.sendGenerationCounts(c, y.validatorsToSync(c, false), nil)
+	y.sendGenerationCounts(c, y.validatorsToSync(c, nil), nil)
+	y.settleSummaries()
 }

@@ -42,24 +42,26 @@ type Syncer struct {
 	crowded   badframes.Count // frames over their sender's allowance in the inbox
 
 	// Only Run uses these.
-	followed map[manifest.Digest]followed
-	behind   []tbls.PublicKey // validators of which a final log has a later generation than we do
-	rumours  rumours
-	linked   map[cluster.OperatorID]bool // the peers whose new links are not greeted yet
-	verdicts doppelganger.Verdicts
+	followed  map[manifest.Digest]followed
+	behind    []tbls.PublicKey // validators of which a final log has a later generation than we do
+	rumours   rumours
+	linked    map[cluster.OperatorID]bool // the peers whose new links are not greeted yet
+	summaries summaries
+	verdicts  doppelganger.Verdicts
 }
 
 // New returns a Syncer. It handles no frame from a peer until Run is called.
 func New(env keyenv.Env) *Syncer {
 	return &Syncer{
-		Env:      env,
-		self:     env.ShareDB.Contents().Record,
-		stale:    make(chan struct{}, 1),
-		proofs:   proofBook{noted: make(chan struct{}, 1)},
-		inbox:    newInbox(),
-		rumours:  rumours{},
-		linked:   map[cluster.OperatorID]bool{},
-		verdicts: doppelganger.Verdicts{ShareDB: env.ShareDB, MayPass: doppelganger.ByLogs(env)},
+		Env:       env,
+		self:      env.ShareDB.Contents().Record,
+		stale:     make(chan struct{}, 1),
+		proofs:    proofBook{noted: make(chan struct{}, 1)},
+		inbox:     newInbox(),
+		rumours:   rumours{},
+		linked:    map[cluster.OperatorID]bool{},
+		summaries: summaries{theirs: map[cluster.OperatorID]manifest.Digest{}, sentAt: map[cluster.OperatorID]time.Time{}},
+		verdicts:  doppelganger.Verdicts{ShareDB: env.ShareDB, MayPass: doppelganger.ByLogs(env)},
 	}
 }
 
