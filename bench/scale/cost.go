@@ -5,10 +5,15 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/node/keeper"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // cost is what one command has taken.
@@ -38,10 +43,21 @@ func field(pid int, file, name string) int64 {
 	return number
 }
 
+// workerOf returns the id of the process that does a command's work. For `splitkey run`, that is the keeper's child.
+func workerOf(cmd *exec.Cmd) int {
+	if slices.Contains(cmd.Args, "run") {
+		text, _ := os.ReadFile(filepath.Join(cmd.Args[slices.Index(cmd.Args, "--dir")+1], operator.RunDir, keeper.PIDFile))
+		if pid, err := strconv.Atoi(string(bytes.TrimSpace(text))); err == nil {
+			return pid
+		}
+	}
+	return cmd.Process.Pid
+}
+
 func usageOf(processes ...*exec.Cmd) (sum usage) {
 	const userTime, systemTime = 13, 14
 	for _, cmd := range processes {
-		pid := cmd.Process.Pid
+		pid := workerOf(cmd)
 		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 		if fields := strings.Fields(string(text)); len(fields) > systemTime {
 			sum.cpu += tick * time.Duration(must(strconv.Atoi(fields[userTime]))+must(strconv.Atoi(fields[systemTime])))

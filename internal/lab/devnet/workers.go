@@ -26,6 +26,8 @@ const (
 	keeperPIDFile = "keeper-pid"
 	// workerPause is how often a keeper's folder is looked at, until it names the new worker.
 	workerPause = 10 * time.Millisecond
+	// crashPause is how often a worker that serves is looked for.
+	crashPause = time.Second
 )
 
 // killsWorkerOf reports whether the scenario kills an operator's worker and spares its keeper.
@@ -108,8 +110,10 @@ func (m *member) followWorker(p *process, start, last int) {
 		faults.Swap(filepath.Join(m.dir(), keeperPIDFile), fmt.Appendln(nil, p.PID())),
 		faults.Swap(filepath.Join(m.dir(), pidFile), fmt.Appendln(nil, pid)),
 	))
-	for published := false; goesOn(pollInterval); {
-		published = published || m.publishURL()
+	for pause := pollInterval; goesOn(pause); {
+		if pause == pollInterval && m.publishURL() {
+			pause = crashPause
+		}
 		if pid == p.PID() || p.HasChild() {
 			continue
 		}

@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -63,9 +62,8 @@ type keeper struct {
 }
 
 // Run makes this process a keeper. It returns once a worker has stopped, or has failed in a way that no other would mend.
+// A worker dies with the thread that has started it, so no goroutine of this process may end while locked to its thread.
 func Run(cfg Config) error {
-	runtime.LockOSThread() // a worker dies with the thread that has started it
-	defer runtime.UnlockOSThread()
 	runtime.GOMAXPROCS(1)
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(memoryLimit)
@@ -212,26 +210,25 @@ func (k *keeper) runWorker(input io.Reader) (code int, served bool, _ error) {
 		return 0, false, err
 	}
 
-	var serving atomic.Bool
-	var helpers sync.WaitGroup
-	helpers.Go(func() { k.answer(ours, &serving) })
+	var noting sync.WaitGroup
 	pidFile := filepath.Join(k.RunDir, PIDFile)
-	helpers.Go(func() { _ = os.WriteFile(pidFile, fmt.Appendln(nil, cmd.Process.Pid), 0o600) }) // only people read it
+	noting.Go(func() { _ = os.WriteFile(pidFile, fmt.Appendln(nil, cmd.Process.Pid), 0o600) }) // only people read it
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		_ = cmd.Wait() // its state says how it ended
+		served = k.answer(ours) // until the worker ends, so that no thread has to wait for that
+		_ = cmd.Wait()          // its state says how it ended
 		k.watch.TakeOver()
 		k.alarm.set(Tick)
-		helpers.Wait()
+		noting.Wait()
 		_ = os.Remove(pidFile)
 	}()
 	debug.FreeOSMemory()
 	k.passSignals(ours, ended)
 	if status, known := cmd.ProcessState.Sys().(syscall.WaitStatus); known && status.Signaled() {
-		return 128 + int(status.Signal()), serving.Load(), nil
+		return 128 + int(status.Signal()), served, nil
 	}
-	return cmd.ProcessState.ExitCode(), serving.Load(), nil
+	return cmd.ProcessState.ExitCode(), served, nil
 }
 
 // passSignals sends each signal as an order. A terminal and systemd signal both processes, and a worker that got the
@@ -251,7 +248,7 @@ func (k *keeper) passSignals(to *line, ended <-chan struct{}) {
 	}
 }
 
-func (k *keeper) answer(l *line, serving *atomic.Bool) {
+func (k *keeper) answer(l *line) (served bool) {
 	for m := range l.receive {
 		switch m.Kind {
 		case askLook:
@@ -260,9 +257,10 @@ func (k *keeper) answer(l *line, serving *atomic.Bool) {
 		case askPassword:
 			go func() { l.send(k.password(m)) }() // a person may take any time
 		case tellServing:
-			serving.Store(true)
+			served = true
 		}
 	}
+	return served
 }
 
 func (k *keeper) password(m message) message {
