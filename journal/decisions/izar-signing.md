@@ -20,6 +20,16 @@ leanXMSS needs a coin toss and 100,000 hashes before each partial, and a leaf ma
 | eight at once (our AVX-512) | 19 ms to 4.7 ms |
 | the low watermark is the attestation's durable record | one fsync, and not two. It refuses the whole epoch, which is stricter than a use |
 
+`scenarios/bench/izar-wait.yaml`, as real processes on four shared cores, in turns. Every duty landed.
+
+| Seed | leanXMSS p50, p99 | BLS p50, p99 |
+|---|---|---|
+| 11 | 259, 534 ms | 203, 499 ms |
+| 12 | 267, 507 ms | 205, 481 ms |
+| 13 | 234, 486 ms | 185, 503 ms |
+
+There a slot's 128 grinds share the four cores. Before votes decided in two steps, one pair of runs gave 279 against 263 ms.
+
 ## Which leaf of a lane
 
 | Option | |

@@ -18,6 +18,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/node/driver"
+	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
 const periodSlots = txmss.PeriodEpochs * slotsPerEpoch
@@ -225,4 +226,27 @@ func TestAMemberThatHasStartedCollectsAtALeafThatItMayNotUse(t *testing.T) {
 	if submitted := len(z.submissionsOf(duty.KindProposerPreferences, firstSlot+3)); signed || submitted != 4 {
 		t.Errorf("the member that started has signed: %v; %d members have submitted", signed, submitted)
 	}
+}
+
+func TestTwoStartsInOnePeriodLoseItsLanesAndBlameNoDisk(t *testing.T) {
+	t.Parallel()
+	z := newIzarNetwork(t)
+	z.runTo(firstSlot+1, 0)
+	z.start(1, memdisk.New())
+	z.start(2, memdisk.New())
+	var reasons []tracker.Reason
+	z.intercept = func(m *member, action engine.Action) bool {
+		if settled, ok := action.(engine.Settled); ok && m.Self == 3 && settled.Traces[0].Duty.Kind == duty.KindProposerPreferences {
+			_, missed := tracker.New(3, z.chain).Settle(settled.Traces)
+			reasons = append(reasons, missed.Reason)
+		}
+		return z.watch(m, action)
+	}
+	z.proposeNext(firstSlot + 3)
+	z.expectLeaves(duty.KindProposerPreferences, firstSlot+3)
+	z.proposeNext(firstSlot + periodSlots)
+	if !slices.Equal(reasons, []tracker.Reason{tracker.NoQuorum}) {
+		t.Errorf("the miss has the reasons %v", reasons)
+	}
+	z.expectLeaves(duty.KindProposerPreferences, firstSlot+periodSlots, 23)
 }

@@ -12,6 +12,9 @@ import (
 // ErrBadShares says that good partials gave a false signature.
 var ErrBadShares = errors.New("the shares do not add up to the validator's key")
 
+// ErrNoCoin says that the signer was never asked for a leanXMSS partial.
+var ErrNoCoin = errors.New("too few members offered a leaf in time; one that has just started has none for a block")
+
 // DutyTrace is what became of a duty. The engine only notes these facts: none of them steers it.
 // Its times are from the start of the duty's slot, and zero for what never happened.
 type DutyTrace struct {
@@ -186,6 +189,9 @@ func (e *Engine) failure(t *task, d duty.Duty) *Failure {
 		return f
 	}
 	f.Refusal = set.err
+	if _, hashBased := t.scheme.(*leafScheme); hashBased && set.err == nil && set.requestedAt.IsZero() {
+		f.Refusal = ErrNoCoin
+	}
 	if t.owesSignatures() {
 		f.Lacking = t.scheme.lacking(set)
 	}

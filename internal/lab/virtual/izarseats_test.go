@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/report"
@@ -43,6 +45,14 @@ func expectIzarParts(n *virtual.Network, id uint32, want int) {
 	o := n.Operator(id)
 	if keys, tables := len(o.Shares().IzarKeys()), len(tablesOf(o)); keys != want || tables != want {
 		n.T.Fatalf("in slot %.0f operator %d has %d leanXMSS keys and %d tables, want %d", n.Now(), id, keys, tables, want)
+	}
+}
+
+func expectIzarConcern(n *virtual.Network, id uint32, name string) {
+	n.T.Helper()
+	warnings := must(n.Operator(id).Overview(time.Minute)).Warnings
+	if !slices.ContainsFunc(warnings, func(c monitor.Concern) bool { return string(c.Name) == name }) {
+		n.T.Errorf("operator %d has the concerns %+v, want %s", id, warnings, name)
 	}
 }
 
@@ -74,6 +84,7 @@ func TestIzarKeysFollowTwoReplacements(t *testing.T) {
 			n.T.Fatalf("the moves took until slot %.0f", n.Now())
 		}
 		n.ExpectAllLanded(0, 99)
+		expectIzarConcern(n, 6, "izar_key_renewal")
 		if troubles := n.Operator(6).Status().IzarKeys; len(troubles) != 4 || !troubles[0].Renew {
 			n.T.Errorf("after leavers from two seats, the status has %+v", troubles)
 		}
@@ -93,6 +104,7 @@ func TestIzarKeysWaitForTheNewcomersTable(t *testing.T) {
 		if limits, troubles := len(n.Operator(1).Shares().Limits), n.Operator(5).Status().IzarKeys; limits > 0 || len(troubles) != 4 {
 			n.T.Fatalf("with no table at the newcomer, %d validators were handed over, and its status has %+v", limits, troubles)
 		}
+		expectIzarConcern(n, 5, "izar_key_lacking")
 		if err := os.Remove(obstacle); err != nil {
 			n.T.Fatal(err)
 		}

@@ -48,6 +48,9 @@ type viewedFault struct {
 
 // notInVirtualTime are the concerns that only monitor's own table brings about, and why.
 var notInVirtualTime = map[monitor.ConcernName]string{
+	"izar_key_lacking": "it needs a network under Izar: see TestIzarKeysWaitForTheNewcomersTable",
+	"izar_key_renewal": "it needs a network under Izar: see TestIzarKeysFollowTwoReplacements",
+
 	"few_files":      "all operators share this process's limit",
 	"twin_reported":  "it takes a peer that lies in the links' own signals",
 	"doppelganger":   "it takes an imported keystore",

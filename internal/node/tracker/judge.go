@@ -65,6 +65,8 @@ func (e *entry) explain() (Reason, error) {
 		return DiskFailed, f.Refusal
 	case errors.Is(f.Refusal, engine.ErrBadShares):
 		return BadShares, nil
+	case errors.Is(f.Refusal, engine.ErrNoCoin):
+		return e.whyNoCoin(), f.Refusal
 	case f.Refusal != nil && !errors.Is(f.Refusal, slashing.ErrLate):
 		return Refused, f.Refusal
 	case !e.tookPart() && (f.NotBegun || e.Trace.Opened != 0 && e.Trace.Fetched == 0):
@@ -87,6 +89,16 @@ func (e *entry) whyUndecided() (Reason, error) {
 		return BeaconNode, e.Failure.Beacon
 	}
 	return NoAgreement, e.Failure.Misfit
+}
+
+func (e *entry) whyNoCoin() Reason {
+	switch {
+	case e.Trace.Decided > e.cutoff():
+		return TooLate
+	case e.alone():
+		return CutOff
+	}
+	return NoQuorum
 }
 
 func (e *entry) whyUnsigned() Reason {
@@ -119,6 +131,9 @@ func (e *entry) alone() bool { return e.count(Absent) == len(e.Trace.Members)-1 
 // awaitedPartials reports whether the others had to send us their partials, and had the time to.
 // What our slashing rules have refused, theirs may have refused too.
 func (e *entry) awaitedPartials() bool {
+	if e.Failure != nil && errors.Is(e.Failure.Refusal, engine.ErrNoCoin) {
+		return false // they may have had none either
+	}
 	return e.Trace.Collecting && e.Trace.Decided != 0 && e.Trace.Decided <= e.cutoff() && e.reason != Refused
 }
 
