@@ -27,8 +27,8 @@ type Client struct {
 	wall atomic.Pointer[func() time.Time] // Follow's clock, once Follow runs
 
 	validators atomic.Pointer[validatorSet]
-	izarKeys   atomic.Pointer[map[tbls.PublicKey]xmss.PublicKey] // from KnowIzarKeys
-	changed    chan struct{}                                     // tells Follow of new validators
+	izarKeys   atomic.Pointer[IzarKeys] // from KnowIzarKeys
+	changed    chan struct{}            // tells Follow of new validators
 
 	refused sync.Map // for each kind, the last duty for which Refused holds
 

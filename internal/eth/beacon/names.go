@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/splitkey/splitkey/internal/base/hextext"
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -18,18 +19,26 @@ import (
 // We name a validator by its BLS key for good. Izar's state has only its leanXMSS key or, if it registered none, the
 // first 40 bytes of its BLS key. This file translates between the two.
 
-// KnowIzarKeys tells the client the leanXMSS keys of validators that it does not follow. The map must not change afterwards.
-func (c *Client) KnowIzarKeys(keys map[tbls.PublicKey]xmss.PublicKey) { c.izarKeys.Store(&keys) }
+// IzarKeys returns the leanXMSS keys of some validators.
+type IzarKeys func() (map[tbls.PublicKey]xmss.PublicKey, error)
+
+// KnowIzarKeys says where to find the leanXMSS keys of validators that the client does not follow.
+// The client asks once, and not before the fork.
+func (c *Client) KnowIzarKeys(keys IzarKeys) { c.izarKeys.Store(new(IzarKeys(sync.OnceValues(keys)))) }
 
 // namesUnderIzar returns each "pubkey" under which Izar's state may have one of these validators.
-func (c *Client) namesUnderIzar(keys []tbls.PublicKey) map[string]tbls.PublicKey {
+func (c *Client) namesUnderIzar(keys []tbls.PublicKey) (_ map[string]tbls.PublicKey, err error) {
+	var told map[tbls.PublicKey]xmss.PublicKey
+	if ask := c.izarKeys.Load(); ask != nil {
+		told, err = (*ask)()
+	}
 	names, asked := map[string]tbls.PublicKey{}, map[tbls.PublicKey]bool{}
 	add := func(name xmss.PublicKey, key tbls.PublicKey) { names[string(hextext.Encode(name[:]))] = key }
 	for _, key := range keys {
 		asked[key] = true
 		add(xmss.PublicKey(key[:]), key)
-		if known := c.izarKeys.Load(); known != nil && (*known)[key] != (xmss.PublicKey{}) {
-			add((*known)[key], key)
+		if name, known := told[key]; known {
+			add(name, key)
 		}
 	}
 	if held := c.heldIzarKey.Load(); held != nil {
@@ -44,7 +53,7 @@ func (c *Client) namesUnderIzar(keys []tbls.PublicKey) map[string]tbls.PublicKey
 			add(*v.IzarKey, v.PublicKey)
 		}
 	}
-	return names
+	return names, err
 }
 
 // isUnderIzar reports whether one of the node's states has been upgraded. It asks only once the fork is near.
@@ -99,7 +108,9 @@ func (c *Client) lookUpAt(
 	}
 	names, ids := make(map[string]tbls.PublicKey, len(keys)), make([]string, len(keys))
 	if underIzar {
-		names = c.namesUnderIzar(keys)
+		if names, err = c.namesUnderIzar(keys); err != nil {
+			return nil, err
+		}
 		ids = slices.Sorted(maps.Keys(names))
 	} else {
 		for i, key := range keys {

@@ -11,6 +11,8 @@ import (
 //  1. The configuration has IZAR_FORK_VERSION and IZAR_FORK_EPOCH. Eth-Consensus-Version and "version" say Name.
 //  2. A validator keeps its index. From the fork on, its "pubkey" and "proposer_pubkey" are its leanXMSS key, also in
 //     lists of duties, and a look-up finds it under that key. We take its BLS key in those answers too.
+//     One that registered none has the first 40 bytes of its BLS key. A validator's entry has the specification's
+//     "execution_address" and "max_effective_balance", and no "withdrawal_credentials".
 //  3. A builder's "pubkey", and each of "builder_pubkeys", is its leanXMSS key: 0x and 80 hex digits.
 //  4. Each "signature" is a leanXMSS signature: 0x and 4,528 hex digits. So it is in the JSON of attestations,
 //     of proposer preferences, and of a builder's auth. The auth signs the same root as before.

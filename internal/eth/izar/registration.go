@@ -13,6 +13,12 @@ import (
 	"github.com/splitkey/splitkey/internal/base/xmss"
 )
 
+// The limits of a balance cap, in ether. In place of any other, the chain keeps the cap from before the fork.
+const (
+	LeastCap = 32
+	MostCap  = 8192
+)
+
 // Registration is what a withdrawal address sends to the contract of EIP-8483, with its fields in the call's order.
 type Registration struct {
 	Validator  phase0.BLSPubKey

@@ -139,7 +139,7 @@ func (r *run) judgePreferences(sofar *tally, v *validator, s duty.Slot, eligible
 // judgeAuths wants each listed builder to have had a valid auth while the proposal could still be made.
 func (r *run) judgeAuths(sofar *tally, v *validator, s duty.Slot, eligible, stressed bool) {
 	auths := r.preparations[extraDuty{committeeID{ethspec.BuilderAuth, s, 0}, v.Index}]
-	for b := range builders.Builder(r.scenario.BuildersAsked(int(s - r.cluster.FirstSlot))) {
+	for b := range builders.Builder(r.scenario.BuildersListed()) {
 		latency := int64(never)
 		inTime := func(a arrival) bool {
 			return b.Answers(a.BuilderURL) && a.atMS <= r.cluster.DutyDueMS(record.Proposal, s)

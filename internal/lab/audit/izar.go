@@ -33,10 +33,13 @@ func (r *run) loadIzar(dir string) error {
 		return nil
 	}
 	r.result.Report.Izar = new(record.IzarReport)
-	r.anchors = map[duty.ValidatorIndex]duty.Epoch{}
+	r.anchors, r.takeovers = map[duty.ValidatorIndex]duty.Epoch{}, map[duty.ValidatorIndex][]duty.Epoch{}
 	err := record.XMSSKeys.Each(dir, func(k record.XMSSKey) {
 		if v := r.byIndex[k.Validator]; v != nil {
 			v.xmss, r.anchors[v.Index] = k, k.Anchor
+			for _, t := range v.generations[1:] {
+				r.takeovers[v.Index] = append(r.takeovers[v.Index], t.from)
+			}
 		}
 	})
 	if optional(err) != nil { // with no keys, nothing lands
@@ -81,7 +84,7 @@ func (r *run) owing(s duty.Slot) []*validator {
 }
 
 // forLanes returns members' conditions for a validator's proposal. Under Izar, a member is also recovering after each
-// absence, until the next of the key's periods has begun.
+// absence, until the next of the key's periods has begun. So are all members of a generation that has taken over.
 func (t *Timeline) forLanes(v duty.ValidatorIndex, members []uint32, conditions []condition, s duty.Slot) []condition {
 	anchor, hasKey := t.anchors[v]
 	if !hasKey || !t.cluster.Network().UnderIzar(s) {
@@ -90,9 +93,10 @@ func (t *Timeline) forLanes(v duty.ValidatorIndex, members []uint32, conditions 
 	epoch := max(t.chain.EpochOf(s), anchor)
 	born := t.chain.FirstSlot(epoch - (epoch-anchor)%periodEpochs)
 	inThisPeriod := func(a absence) bool { return a.fromMS <= t.cluster.DueMS(s) && a.backSlot >= born }
+	tookOver := slices.ContainsFunc(t.takeovers[v], func(e duty.Epoch) bool { return born < t.chain.FirstSlot(e) && e <= epoch })
 	conditions = slices.Clone(conditions)
 	for k, id := range members {
-		if conditions[k] == healthy && slices.ContainsFunc(t.absences[id], inThisPeriod) {
+		if conditions[k] == healthy && (tookOver || slices.ContainsFunc(t.absences[id], inThisPeriod)) {
 			conditions[k] = recovering
 		}
 	}

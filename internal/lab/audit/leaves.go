@@ -14,7 +14,7 @@ import (
 // This file checks the leaves of the leanXMSS keys. A partial cannot be verified alone, so each one that an honest member
 // released counts as valid, for the use that it names. The signatures on the chain show that those names are true.
 
-// laneKinds has the kinds of duty that have one leaf in each period, in the order of their leaves.
+// laneKinds has the kinds of duty that have a lane of leaves in each period, in the order of their leaves.
 var laneKinds = []string{
 	duty.KindProposal.String(), duty.KindEnvelope.String(), duty.KindProposerPreferences.String(), duty.KindBuilderAuth.String(),
 }
@@ -108,7 +108,8 @@ func (r *run) leafFlaw(v *validator, u record.Use) string {
 	if u.Leaf == 0 || u.Leaf >= v.xmss.Leaves {
 		return "which no duty has"
 	}
-	perPeriod := duty.Epoch(periodEpochs + len(laneKinds))
+	width := duty.Epoch(max(v.xmss.Width, 1))
+	perPeriod := periodEpochs + width*duty.Epoch(len(laneKinds))
 	born, place := v.xmss.Anchor+duty.Epoch(u.Leaf-1)/perPeriod*periodEpochs, duty.Epoch(u.Leaf-1)%perPeriod
 	if place < periodEpochs {
 		if u.Kind != duty.KindAttestation.String() || born+place != r.chain.EpochOf(u.Slot) {
@@ -121,7 +122,7 @@ func (r *run) leafFlaw(v *validator, u record.Use) string {
 		return f.Do == scenario.Kill && bornMS+graceMS < f.ToMS && f.ToMS <= u.AtMS
 	}
 	switch {
-	case u.Kind != laneKinds[place-periodEpochs]:
+	case u.Kind != laneKinds[(place-periodEpochs)/width]:
 		return "which is for another kind of duty"
 	case u.AtMS+graceMS < bornMS:
 		return "before that leaf's period began"

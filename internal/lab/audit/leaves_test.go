@@ -83,13 +83,15 @@ func TestEachMisuseOfALeafIsFound(t *testing.T) {
 	}
 }
 
-func TestUnderIzarEvenAShortAbsenceExcusesBlocksUntilTheNextPeriod(t *testing.T) {
+func TestUnderIzarEvenAShortAbsenceOrAMoveExcusesBlocksUntilTheNextPeriod(t *testing.T) {
 	r, v := izarRun(t, killed(1, 4, scenario.DiskIntact), killed(2, 8, scenario.DiskIntact))
+	r.takeovers = map[duty.ValidatorIndex][]duty.Epoch{0: {8, 10}}
 	for slot, want := range map[duty.Slot]Class{
 		3:  {Possible: true, Eligible: true},
 		7:  {Possible: true, Eligible: true, Stressed: true},
 		15: {Possible: true, Excuse: StillRecovering},
 		16: {Possible: true, Eligible: true},
+		20: {Possible: true, Excuse: StillRecovering},
 	} {
 		if got := r.Classify(record.Duty{Kind: record.Proposal, Slot: slot}, v.Operators); got != want {
 			t.Errorf("the proposal of slot %d is %+v, want %+v", slot, got, want)

@@ -80,13 +80,13 @@ func (r *activeSet) keepOnly(crossed []duty.ValidatorIndex) {
 	r.crossed = crossed
 }
 
-// inTurn counts round the validators that Izar keeps or, before its upgrade, round all that an epoch has.
-func (r *activeSet) inTurn(turn int, e duty.Epoch) (_ duty.ValidatorIndex, found bool) {
+// byLot counts round the validators that Izar keeps or, before its upgrade, round all that an epoch has.
+func (r *activeSet) byLot(lot int, e duty.Epoch) (_ duty.ValidatorIndex, found bool) {
 	all := r.activated(e)
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if len(r.crossed) > 0 {
-		return r.crossed[turn%len(r.crossed)], true
+		return r.crossed[lot%len(r.crossed)], true
 	}
-	return duty.ValidatorIndex(turn % all), r.crossed == nil
+	return duty.ValidatorIndex(lot % all), r.crossed == nil
 }

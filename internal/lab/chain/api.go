@@ -38,7 +38,7 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 		"GET /eth/v1/beacon/states/{state}/finality_checkpoints": s.finality,
 		"GET /eth/v1/beacon/states/{state}/committees":           s.beaconCommittee,
 		"GET /eth/v1/beacon/states/{state}/sync_committees":      s.syncCommittee,
-		"GET /eth/v1/beacon/states/{state}/pending_deposits":     s.pendingDeposits,
+		"GET /eth/v1/beacon/states/{state}/pending_deposits":     s.untilIzar(s.pendingDeposits),
 		"GET /eth/v2/debug/beacon/states/{state}":                s.debugState,
 		"GET /eth/v1/beacon/states/{state}/fork":                 s.stateFork,
 		"GET /eth/v1/beacon/states/{state}/validators":           s.validators,

@@ -83,13 +83,13 @@ func weigh(gwei, percent uint64) *big.Int {
 
 // PoolsMarket returns the market of a proposer that does all that the scenario's policy asks.
 // A pool that lists no builder wants no builder's block.
-func (w *World) PoolsMarket(s duty.Slot) Market {
+func (w *World) PoolsMarket() Market {
 	if w.plan.BuildersListed() == 0 {
 		return Market{}
 	}
 	terms := Terms{MinBidGwei: uint64(w.plan.MinBidGwei), MaxPaymentGwei: math.MaxUint64, BoostPercent: 100}
 	market := Market{Gossip: &terms, Direct: map[builders.Builder]Terms{}}
-	for b := range builders.Builder(w.plan.BuildersAsked(w.number(s))) {
+	for b := range builders.Builder(w.plan.BuildersListed()) {
 		market.Direct[b] = terms
 	}
 	return market

@@ -158,7 +158,7 @@ func TestIndexZeroAgainstOneIsADoubleVote(t *testing.T) {
 func TestBidsDifferBetweenNodesAndRise(t *testing.T) {
 	w := NewWorld(planOf("{validators: 4, operators: 4, committee_sizes: {4: 1}, gloas_epoch: 0, builder_share: 0.5, " +
 		"bid_gwei: [1000000, 1000000], bid_spread: 0.1, bid_rise: 0.05}"))
-	market := w.PoolsMarket(w.first)
+	market := w.PoolsMarket()
 	first := w.View(1, 0).BestOffer(w.first, market)
 	other := w.View(2, 0).BestOffer(w.first, market)
 	later := w.View(1, 2*time.Second).BestOffer(w.first, market)

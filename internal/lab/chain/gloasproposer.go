@@ -293,7 +293,7 @@ func (s *server) offersOf(proposal duty.Duty) []record.Offer {
 		if !asked {
 			at = s.world.Start(proposal.Slot)
 		}
-		best := s.world.View(id, at).BestOffer(proposal.Slot, s.world.PoolsMarket(proposal.Slot))
+		best := s.world.View(id, at).BestOffer(proposal.Slot, s.world.PoolsMarket())
 		offers = append(offers, record.Offer{
 			Slot:     proposal.Slot,
 			Operator: id,

@@ -27,10 +27,10 @@ import (
 
 var (
 	errNotSSZ    = errors.New("under Izar, send this as SSZ")
-	errAfterIzar = &apiError{Code: http.StatusGone, Message: "Izar has ended this duty"}
+	errAfterIzar = &apiError{Code: http.StatusGone, Message: "Izar has removed this"}
 )
 
-// untilIzar serves an endpoint of a duty that the fork removes.
+// untilIzar serves an endpoint for something that the fork removes.
 func (s *server) untilIzar(serve func(*call) error) func(*call) error {
 	return func(c *call) error {
 		if s.world.underIzar(c.view.slot) {

@@ -46,14 +46,23 @@ func (s *server) withdrawalDelay() duty.Epoch {
 	return duty.Epoch(cmp.Or(s.WithdrawalEpochs, WithdrawalEpochs))
 }
 
+// activeEpochs is that of the active set, as the state of one epoch has it.
+func (s *server) activeEpochs(v duty.ValidatorIndex, state duty.Epoch) (activation, exit duty.Epoch) {
+	activation, exit = s.world.active.activeEpochs(v)
+	if a := s.registry.account(v); a.exitedAtIzar && state < s.world.IzarEpoch() {
+		exit = a.exitBeforeIzar
+	}
+	return activation, exit
+}
+
 // withdrawableEpoch returns ethspec.Never for a validator that is not leaving.
-func (s *server) withdrawableEpoch(v duty.ValidatorIndex) duty.Epoch {
-	_, exit := s.world.active.activeEpochs(v)
+func (s *server) withdrawableEpoch(v duty.ValidatorIndex, state duty.Epoch) duty.Epoch {
+	_, exit := s.activeEpochs(v, state)
 	if exit == ethspec.Never {
 		return ethspec.Never
 	}
-	if atIzar := s.registry.account(v).withdrawableAtIzar; atIzar > 0 {
-		return atIzar
+	if fork := s.world.IzarEpoch(); state >= fork && s.registry.account(v).exitedAtIzar {
+		return fork + unregisteredEpochs
 	}
 	delay := s.withdrawalDelay()
 	if s.isSlashed(v) {
@@ -63,7 +72,7 @@ func (s *server) withdrawableEpoch(v duty.ValidatorIndex) duty.Epoch {
 }
 
 func (s *server) isPaidOut(v duty.ValidatorIndex, epoch duty.Epoch) bool {
-	return epoch > s.withdrawableEpoch(v) && s.registry.account(v).credentials[0] != blsPrefix
+	return epoch > s.withdrawableEpoch(v, epoch) && s.registry.account(v).credentials[0] != blsPrefix
 }
 
 // balance returns a validator's deposits and what was consolidated into it, less what was withdrawn.

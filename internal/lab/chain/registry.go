@@ -34,12 +34,13 @@ type account struct {
 	withdrawals      []withdrawal
 
 	// From Izar's upgrade on.
-	registered         bool
-	xmssKey            xmss.PublicKey
-	vrfRoot            vrf.Node
-	izarCapGwei        uint64
-	movedAtIzar        int64      // what the fork's consolidations added to the balance
-	withdrawableAtIzar duty.Epoch // of a validator that the fork has exited
+	registered     bool
+	xmssKey        xmss.PublicKey
+	vrfRoot        vrf.Node
+	izarCapGwei    uint64
+	movedAtIzar    int64 // what the fork's consolidations added to the balance
+	exitedAtIzar   bool
+	exitBeforeIzar duty.Epoch // which a state of Heze still shows
 }
 
 // withdrawal is a part of a balance that the withdrawal address has asked for. It is paid after its epoch.

@@ -80,7 +80,9 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s.proposals = newProposals()
 	s.requests.places = map[duty.ValidatorIndex]int{}
 	for _, k := range cfg.XMSSKeys {
-		s.requests.write(pqRegistration{validator: k.Validator, target: k.Validator, key: xmss.PublicKey(k.Key), vrfRoot: vrf.Node(k.VRFRoot)})
+		s.requests.write(pqRegistration{
+			validator: k.Validator, target: k.Validator, key: xmss.PublicKey(k.Key), vrfRoot: vrf.Node(k.VRFRoot), capEther: mostIzarGwei / gweiPerEther,
+		})
 	}
 	if s.Ledger == nil {
 		s.Ledger = ledger.New(ledger.Config{})

@@ -40,14 +40,14 @@ func (w *World) upgradeKnownAt() time.Duration {
 	return w.Start(w.firstSlotOf(w.IzarEpoch()) - 1)
 }
 
-// izarProposer has the validators take turns. On Ethereum a key of 8,192 ETH proposes in one period of 17, and seldom
-// twice. A run has far more proposals for each key, and a draw would give most keys two in a period.
+// izarProposer draws from the validators that the fork keeps.
 func (w *World) izarProposer(s duty.Slot, known time.Duration) (duty.ValidatorIndex, bool) {
-	turn := int(w.sharesBefore(s, w.plan.ProposalShare)) + w.random("first turn").IntN(1<<30)
-	if known < w.upgradeKnownAt() {
-		turn++
+	sh := w.shuffleOf(s, known)
+	lot := w.random("proposer", uint64(s), uint64(sh.reshuffles)).IntN(1 << 30)
+	if sh.void {
+		lot++
 	}
-	return w.active.inTurn(turn, w.epochOf(s))
+	return w.active.byLot(lot, w.epochOf(s))
 }
 
 // upgradeToIzar needs the lock of the requests.
@@ -81,8 +81,9 @@ func (s *server) upgradeToIzar() {
 		a := s.registry.account(v)
 		if a.registered {
 			staying = append(staying, v)
-		} else if !s.isSlashed(v) && s.withdrawableEpoch(v) >= fork {
-			s.registry.change(v, func(a *account) { a.withdrawableAtIzar = fork + unregisteredEpochs })
+		} else if !s.isSlashed(v) && s.withdrawableEpoch(v, fork) >= fork {
+			_, exit := w.active.activeEpochs(v)
+			s.registry.change(v, func(a *account) { a.exitedAtIzar, a.exitBeforeIzar = true, exit })
 			w.active.leaveBy(v, fork)
 		}
 		crossings = append(crossings, record.Crossing{Validator: v, Key: heze.Bytes40(a.xmssKey), Gwei: s.balance(v, fork), Exited: !a.registered})

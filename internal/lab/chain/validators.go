@@ -15,14 +15,14 @@ import (
 
 // status returns a validator's status in the Beacon API.
 func (s *server) status(v duty.ValidatorIndex, now duty.Epoch) string {
-	activation, exit := s.world.active.activeEpochs(v)
+	activation, exit := s.activeEpochs(v, now)
 	slashed := s.isSlashed(v)
 	switch {
 	case now < activation:
 		return "pending_queued"
 	case s.isPaidOut(v, now):
 		return "withdrawal_done"
-	case now >= s.withdrawableEpoch(v):
+	case now >= s.withdrawableEpoch(v, now):
 		return "withdrawal_possible"
 	case now >= exit && slashed:
 		return "exited_slashed"
@@ -40,7 +40,7 @@ func (s *server) describeValidator(v duty.ValidatorIndex, epoch duty.Epoch) obje
 	a := s.registry.account(v)
 	status := s.status(v, epoch)
 	balance := s.balance(v, epoch)
-	activation, exit := s.world.active.activeEpochs(v)
+	activation, exit := s.activeEpochs(v, epoch)
 	validator := object{
 		"pubkey":                       s.keyIn(epoch, v),
 		"withdrawal_credentials":       a.credentials,
@@ -49,7 +49,7 @@ func (s *server) describeValidator(v duty.ValidatorIndex, epoch duty.Epoch) obje
 		"activation_eligibility_epoch": fmt.Sprint(max(activation, Lookahead) - Lookahead),
 		"activation_epoch":             fmt.Sprint(activation),
 		"exit_epoch":                   fmt.Sprint(exit),
-		"withdrawable_epoch":           fmt.Sprint(s.withdrawableEpoch(v)),
+		"withdrawable_epoch":           fmt.Sprint(s.withdrawableEpoch(v, epoch)),
 	}
 	if epoch >= s.world.IzarEpoch() {
 		a.izarFields(validator)

@@ -295,11 +295,8 @@ func (w *World) committeesPerSlot(e duty.Epoch) uint64 {
 
 // hasShare spreads a share of the slots evenly, so that even a short run has that share.
 func (w *World) hasShare(s duty.Slot, share float64) bool {
-	return w.measured(s) && w.sharesBefore(s+1, share) != w.sharesBefore(s, share)
-}
-
-func (w *World) sharesBefore(s duty.Slot, share float64) float64 {
-	return math.Ceil(float64(s-w.first)*share - 1e-9)
+	before := func(s duty.Slot) float64 { return math.Ceil(float64(s-w.first)*share - 1e-9) }
+	return w.measured(s) && before(s+1) != before(s)
 }
 
 func (w *World) builderBidsMost(s duty.Slot) bool { return w.hasShare(s, w.plan.BuilderShare) }

@@ -9,8 +9,10 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/vrf"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/izar"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -30,6 +32,7 @@ type XMSSKey struct {
 	Holdings    [txmss.Members]*izarkey.Holding
 
 	table   []byte
+	tree    *xmss.Tree
 	reveals *vrf.Tree
 }
 
@@ -58,6 +61,7 @@ func DealXMSS(order XMSSOrder) (*XMSSKey, error) {
 	if err != nil {
 		return nil, err
 	}
+	k.tree = dealt.Tree
 	k.Certificate = izarkey.Certificate{
 		Charter: dealt.Charter, Toss: dealt.Toss, Key: dealt.Tree.PublicKey(), Table: sha256.Sum256(k.table),
 		VRFFrom: order.VRFFrom, VRFSlots: order.VRFSlots, Generation: order.Validator.Generation,
@@ -83,4 +87,28 @@ func (k *XMSSKey) InstallTable(seat int, tables izarkey.Tables) error {
 		return err
 	}
 	return tables.Install(k.Holdings[seat], path, k.reveals)
+}
+
+// ProvePossession has the seats sign the key's registration, as its members would.
+func (k *XMSSKey) ProvePossession(chainID uint64) ([]byte, error) {
+	c := &k.Certificate
+	registration := izar.Registration{Validator: c.Charter.Validator, Key: c.Key}
+	request := txmss.Request{Key: c.Key, Leaf: txmss.PossessionLeaf, Message: registration.PossessionMessage(chainID)}
+	var coins, partials txmss.Shares
+	for seat, h := range k.Holdings {
+		coins[seat] = h.Secrets(c.Generation).CoinShare(request)
+	}
+	signing, err := request.Toss(&coins)
+	if err != nil {
+		return nil, err
+	}
+	entry := txmss.ParseEntry((*[txmss.EntrySize]byte)(k.table))
+	for seat, h := range k.Holdings {
+		partials[seat] = h.Secrets(c.Generation).Partial(signing, entry)
+	}
+	signature, err := signing.Combine(k.tree, entry, &partials)
+	if err != nil {
+		return nil, err
+	}
+	return signature.Bytes(), nil
 }

@@ -21,6 +21,7 @@ type XMSSKey struct {
 	VRFRoot   heze.Bytes40        `json:"vrf_root"`
 	Anchor    duty.Epoch          `json:"anchor_epoch"` // in which its first period begins
 	Leaves    uint32              `json:"leaves"`
+	Width     uint16              `json:"lane_width"` // each lane's leaves in a period
 }
 
 // Crossing is what the fork made of one validator.

@@ -84,14 +84,6 @@ func (s *Scenario) BuildersListed() int {
 	return s.ListedBuilders
 }
 
-// BuildersAsked returns how many of those a proposer asks directly in a slot. Under Izar it has a leaf for only one.
-func (s *Scenario) BuildersAsked(slot int) int {
-	if s.HasIzar() && slot >= *s.IzarEpoch*s.SlotsPerEpoch {
-		return min(s.BuildersListed(), 1)
-	}
-	return s.BuildersListed()
-}
-
 // UnderGloas reports whether Gloas holds in a slot. Slots count from measured slot 0, and are negative before it.
 func (s *Scenario) UnderGloas(slot int) bool {
 	return s.HasGloas() && slot >= *s.GloasEpoch*s.SlotsPerEpoch

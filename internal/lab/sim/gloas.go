@@ -47,7 +47,7 @@ func (p *process) gloasBlock(q duty.Query) (_ duty.Value, bait bool, err error) 
 	var market chain.Market
 	preferences := duty.Duty{Kind: duty.KindProposerPreferences, Slot: q.Slot, Validator: q.Proposer}
 	if q.Builder && p.landed[preferences] {
-		market = p.world.PoolsMarket(q.Slot)
+		market = p.world.PoolsMarket()
 	}
 	view := p.view()
 	order := chain.GloasOrder{Network: p.network, Offer: view.BestOffer(q.Slot, market)}

@@ -143,6 +143,7 @@ func (pool *Pool) connect(p *coordinator.Pool) *beacon.Client {
 	spec, err := p.ChainSpec()
 	n.must(err)
 	node.Require(p.Definition().Network, spec)
+	node.KnowIzarKeys(p.IzarKeys)
 	p.Beacon = node
 	n.must(devnet.ConnectExecution(p, pool.host, pool.Node.URL))
 	return node
