@@ -18,7 +18,7 @@ export CGO_ENABLED := 1
 TOOLS := $(CURDIR)/runs/tools
 export PATH := $(PATH):$(TOOLS)
 
-.PHONY: swtpm restarts old-disks deep-keeper
+.PHONY: izar swtpm restarts old-disks deep-keeper
 .PHONY: build help demo test packages virtual-tests sweeps scenarios whole-pages virtual-scenarios heads migration day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models deep-marks mutants mutants-compile contracts fuzz release release-twice release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
@@ -213,6 +213,10 @@ spin-models:
 
 go-models:
 	@$(begin-tests); $(call go-test,models,-count=1 -timeout 30m ./model/...); $(end-tests)
+
+izar: build ## a pool's whole way to the Izar fork, with faults: 14 minutes. EIP=eip-8483.md has that bytecode judge it too
+	bin/devnet run scenarios/izar.yaml --out runs/izar
+	$(if $(EIP),cd contracts/twin && go run ./judge $(abspath $(EIP)) $(CURDIR)/runs/izar)
 
 contracts: ## the contracts compile to the bytecode that we embed, and their twin agrees with geth; needs npm
 	cd contracts && npm ci --ignore-scripts --no-audit --no-fund && node build.js --check

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -37,6 +38,8 @@ func chainCommand() *cobra.Command {
 	cmd.Flags().IntVar(&open.ActivationEpochs, "activation-epochs", chain.Lookahead, "without DIR: how long a new validator is pending")
 	cmd.Flags().IntVar(&open.WithdrawalEpochs, "withdrawal-epochs", chain.WithdrawalEpochs,
 		"without DIR: how long a validator that has exited waits for its stake; a slashed one waits 32 times as long")
+	cmd.Flags().IntVar(&open.IzarEpochs, "izar-after", 0, "without DIR: begin under Heze, and cross to Izar after so many `EPOCHS`")
+	cli.Check(cmd, "izar-after", cli.Between(&open.IzarEpochs, 1, 100_000))
 	// Exercises every kind of duty. Off, since a first trial needs only attestations and blocks. Turn it on to try the
 	// others. Its gain was not measured: journal/decisions/judging-every-duty.md.
 	cmd.Flags().BoolVar(&open.AllDuties, "all-duties", false, "without DIR: also aggregation, a sync committee, a builder and blobs")
@@ -87,6 +90,22 @@ func depositCommand() *cobra.Command {
 		pending := func(v duty.ValidatorIndex) bool { return o.Validators[v].Activation > o.Epoch }
 		for err == nil && *wait && slices.ContainsFunc(made, pending) {
 			o, err = nextOverview(cmd.Context(), client())
+		}
+		return err
+	}
+	return cmd
+}
+
+func sendCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "send TRANSACTIONS.json...",
+		Short: "Stand in for the withdrawal addresses' wallets: send what `splitkey pool request` or `pool izar register` wrote",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	client := chainFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, paths []string) (err error) {
+		for i := 0; i < len(paths) && err == nil; i++ {
+			err = devnet.Send(cmd.Context(), client(), paths[i], cmd.OutOrStdout())
 		}
 		return err
 	}

@@ -73,7 +73,7 @@ func newCommand() *cobra.Command {
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
 	cobra.EnableCommandSorting = false
-	root.AddCommand(runCommand(), auditCommand(), soakCommand(), interopCommand(), chainCommand(), depositCommand(), elsewhereCommand(), departCommand(), validatorsCommand(),
+	root.AddCommand(runCommand(), auditCommand(), soakCommand(), interopCommand(), chainCommand(), depositCommand(), sendCommand(), elsewhereCommand(), departCommand(), validatorsCommand(),
 		prepareCommand(), depotCommand(), keysCommand(), hostCommand(), gatherCommand(), operatorCommand())
 	for _, cmd := range root.Commands() {
 		check := cmd.Args

@@ -19,11 +19,11 @@ import (
 
 func izarCreateCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "create 0xKEY...|--all",
+		Use:   "create --planned|0xKEY...|--all",
 		Short: "Have committees make the leanXMSS keys that their validators need under Izar",
 		Long: `Each validator's four members make its key together, and no machine ever holds it. The guardian mandates that.
 It takes no record and no gas. For a key of the usual size, each member sends 290 GB and stores 1.7 GB.
-So make keys only for the validators that the others will be consolidated into. A validator's key is never replaced.
+So make keys only for the targets of "pool izar plan", as --planned does. A validator's key is never replaced.
 
 This command follows the ceremonies, and keeps each certificate and a checked copy of its table in the folder's izar/.
 If you interrupt it, the members go on. Run it again to follow them; that needs no guardian.
@@ -31,6 +31,7 @@ It abandons a ceremony that has made no progress in 20 tries, or for a day.`,
 		Example: "  splitkey pool izar create 0x8f3a... --guardian guardian.key",
 	}
 	keys := validatorArgs(cmd)
+	planned, capEther := plannedFlag(cmd), capFlag(cmd)
 	o.draftFlags(cmd)
 	var options coordinator.CeremonyOptions
 	cmd.Flags().Uint32Var(&options.Leaves, "leaves", mandate.UsualLeaves,
@@ -43,9 +44,13 @@ It abandons a ceremony that has made no progress in 20 tries, or for a day.`,
 	cmd.Flags().BoolVar(&options.AcceptUnaudited, "accept-unaudited", false,
 		"accept that threshold leanXMSS has had no audit; mainnet needs this")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return o.withNamedOrAll(cmd, *keys, func(ctx context.Context, p openPool, keys []tbls.PublicKey) error {
+		create := func(ctx context.Context, p openPool, keys []tbls.PublicKey) error {
 			return p.reportIzarKeys(p.MakeIzarKeys(ctx, keys, options))
-		})
+		}
+		if *planned {
+			return o.withKeylessTargets(cmd, *capEther, create)
+		}
+		return o.withNamedOrAll(cmd, *keys, create)
 	}
 	return cmd
 }
@@ -98,7 +103,7 @@ func (p openPool) reportIzarKeys(outcome *report.Outcome, err error) error {
 	return p.report(outcome, err, func(validators string) {
 		cli.Say(p.cmd, "The members have the leanXMSS keys of %s. Their certificates and tables are in %s.",
 			validators, filepath.Join(p.dir, izarkey.Dir))
-		cli.Say(p.cmd, "Each member should back up its vault now. A key counts under Izar only once it is registered.")
+		cli.Say(p.cmd, "Each member should back up its vault now. A key counts under Izar only once `splitkey pool izar register` is done.")
 	}, "")
 }
 

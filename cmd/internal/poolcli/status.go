@@ -126,6 +126,9 @@ func (p openPool) printReport(report *watch.Report) {
 			report.Mandated)
 	}
 	p.printChain(report)
+	if report.Izar != nil {
+		cli.Say(p.cmd, "If the Izar fork came now, it would exit %s.", cli.Counted(report.Izar.WouldExit, "validator"))
+	}
 	if report.MembersInOrder() {
 		cli.Say(p.cmd,
 			"Every member answers and holds its share, and all have confirmed that their old shares are erased.")

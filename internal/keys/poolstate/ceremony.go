@@ -35,8 +35,7 @@ func CheckCeremonyTerms(network duty.Network, terms *mandate.Ceremony) error {
 	isMainnet := known.Name == "mainnet"
 	switch chainID, builtIn := anchor.ChainID(network); {
 	case isMainnet && !terms.AcceptsUnaudited:
-		return errors.New("threshold leanXMSS has no proof and has had no audit, and a flaw in it could cost the whole stake: " +
-			"read docs/ceremony.md, and give --accept-unaudited if you accept that on mainnet")
+		return ErrUnaudited
 	case isMainnet && terms.Epochs() < (&mandate.Ceremony{Leaves: mandate.UsualLeaves}).Epochs():
 		return fmt.Errorf("a validator's key is never replaced, so on mainnet it lasts at least as long as %d leaves of width 1", mandate.UsualLeaves)
 	case terms.Epochs() == 0:
@@ -46,3 +45,7 @@ func CheckCeremonyTerms(network duty.Network, terms *mandate.Ceremony) error {
 	}
 	return mandate.CheckLeaves(terms.Leaves)
 }
+
+// ErrUnaudited refuses to make or register a leanXMSS key on mainnet until a person has accepted the risk.
+var ErrUnaudited = errors.New("threshold leanXMSS has no proof and has had no audit, and a flaw in it could cost the whole stake: " +
+	"read docs/ceremony.md, and give --accept-unaudited if you accept that on mainnet")

@@ -4,40 +4,67 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/bits"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/heze"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
+	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/izarkeys"
 )
 
 // DealsXMSSKeys reports whether a plan's validators begin with leanXMSS keys, which are registered from genesis.
 func DealsXMSSKeys(plan *scenario.Plan) bool { return plan.HasIzar() && plan.IzarCapEther == 0 }
 
-// leavesFor returns the size of the smallest key that lasts a whole run.
-func leavesFor(plan *scenario.Plan) uint32 {
-	last := txmss.Layout{Leaves: 1 << 31}
-	leaf, _, _ := last.LaneLeaf(txmss.BuilderRequestLane, uint64((plan.Slots-1)/plan.SlotsPerEpoch)) // no run is that long
-	return 1 << bits.Len32(leaf)
+// layoutFor returns the smallest key that lasts a whole run, with a leaf for each of its blocks and builders. Its anchor is zero.
+func layoutFor(plan *scenario.Plan) txmss.Layout {
+	// After a reshuffle, a proposer signs its preferences and auths again.
+	redraws := 1 + min(len(plan.Faults.Doing(scenario.Reshuffle)), 3)
+	layout := txmss.Layout{Width: uint16(min(mostBlocks(plan)*max(plan.BuildersListed(), 1)*redraws, math.MaxUint16))}
+	periods := uint32((plan.Slots-1)/plan.SlotsPerEpoch/txmss.PeriodEpochs + 1)
+	layout.Leaves = 1 << bits.Len32(periods*layout.PeriodLeaves())
+	return layout
+}
+
+// mostBlocks returns for how many blocks a key needs leaves in one period. Preferences are signed up to two epochs ahead.
+func mostBlocks(plan *scenario.Plan) int {
+	window := (txmss.PeriodEpochs + 2) * plan.SlotsPerEpoch
+	if plan.IzarCapEther > 0 { // the proposers then depend on the pool's plan
+		share := float64(min(plan.IzarCapEther/deposit.EtherToActivate, plan.Validators)) / float64(plan.Validators)
+		return int(txmss.WidthFor(share * plan.ProposalShare * float64(window)))
+	}
+	world, most, recent := chain.NewWorld(plan), 1, map[duty.ValidatorIndex][]int{}
+	for slot := *plan.IzarEpoch * plan.SlotsPerEpoch; slot < plan.Slots; slot++ {
+		for _, d := range world.Owed(world.FirstSlot() + duty.Slot(slot)) {
+			if d.Kind == duty.KindProposal {
+				recent[d.Validator] = append(slices.DeleteFunc(recent[d.Validator], func(old int) bool { return old <= slot-window }), slot)
+				most = max(most, len(recent[d.Validator]))
+			}
+		}
+	}
+	return most
 }
 
 // dealXMSSKeys gives each validator of a prepared run a leanXMSS key. Its first period begins with slot 0.
 // All operators must be down.
 func dealXMSSKeys(ctx context.Context, job Job) error {
-	plan := job.Plan
-	say(job.Out, "Dealing leanXMSS keys of %d leaves for %d validators", leavesFor(plan), plan.Validators)
+	plan, layout := job.Plan, layoutFor(job.Plan)
+	say(job.Out, "Dealing leanXMSS keys of %d leaves for %d validators", layout.Leaves, plan.Validators)
 	public, err := dealer.LoadCluster(filepath.Join(job.Dir, clusterFile))
 	if err != nil {
 		return err
@@ -51,9 +78,9 @@ func dealXMSSKeys(ctx context.Context, job Job) error {
 		return err
 	}
 	first := uint64(chain.NewWorld(plan).FirstSlot())
+	layout.Anchor = first / uint64(plan.SlotsPerEpoch)
 	order := dealer.XMSSOrder{
-		Network: public.Network, Layout: txmss.Layout{Anchor: first / uint64(plan.SlotsPerEpoch), Leaves: leavesFor(plan)},
-		VRFFrom: first, VRFSlots: uint64(plan.Slots),
+		Network: public.Network, Layout: layout, VRFFrom: first, VRFSlots: uint64(plan.Slots),
 	}
 	validators := public.Validators()
 	keys, errs := make([]record.XMSSKey, len(validators)), make([]error, len(validators))
@@ -92,6 +119,12 @@ func (d *xmssDealing) deal(order dealer.XMSSOrder, v *cluster.Validator) (record
 		d.holdings[id] = append(d.holdings[id], key.Holdings[seat])
 		d.mu.Unlock()
 	}
+	if d.job.DKG && err == nil { // only then does the pool know the validator
+		finished := izarkeys.Key{Certificate: key.Certificate, ChainID: ledger.ChainID}
+		if finished.Possession, err = key.ProvePossession(ledger.ChainID); err == nil {
+			err = finished.Save(filepath.Join(d.job.Dir, poolDir))
+		}
+	}
 	return describeXMSSKey(v.Index, &key.Certificate), err
 }
 
@@ -108,7 +141,7 @@ func (d *xmssDealing) store(id uint32) (refused error) {
 func describeXMSSKey(v duty.ValidatorIndex, c *izarkey.Certificate) record.XMSSKey {
 	return record.XMSSKey{
 		Validator: v, Key: heze.Bytes40(c.Key), VRFRoot: heze.Bytes40(c.Charter.VRFRoot),
-		Anchor: duty.Epoch(c.Charter.Layout.Anchor), Leaves: c.Charter.Layout.Leaves,
+		Anchor: duty.Epoch(c.Charter.Layout.Anchor), Leaves: c.Charter.Layout.Leaves, Width: max(c.Charter.Layout.Width, 1),
 	}
 }
 

@@ -30,6 +30,7 @@ type OpenChain struct {
 	ActivationEpochs int
 	WithdrawalEpochs int    // zero is as on Ethereum
 	AllDuties        bool   // not only attestations and plain blocks
+	IzarEpochs       int    // if above zero, Heze holds from the start, and Izar so many epochs later
 	Record           string // the folder for what it received; none if empty
 	Out              io.Writer
 }
@@ -94,6 +95,9 @@ func (o OpenChain) Plan() *scenario.Plan {
 	s.SlotMS, s.DeadlineMS, s.SlotsPerEpoch = o.Slot.Milliseconds(), o.Slot.Milliseconds()*2/3, o.SlotsPerEpoch
 	if o.AllDuties {
 		s.Extras = scenario.Extras{Aggregation: true, SyncCommittee: 16, SyncPeriodEpochs: OpenSyncPeriod, BuilderShare: 0.5, Blobs: 1}
+	}
+	if o.IzarEpochs > 0 {
+		s.GloasEpoch, s.HezeEpoch, s.IzarEpoch = new(0), new(0), &o.IzarEpochs
 	}
 	return &scenario.Plan{Scenario: *s}
 }

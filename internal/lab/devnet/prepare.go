@@ -98,6 +98,9 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	if plan.Joiners > 0 && !job.DKG {
 		return errors.New("a scenario with joiners needs a pool that makes its keys: give --keys dkg")
 	}
+	if plan.IzarCapEther > 0 && (!job.DKG || plan.RealPackets()) {
+		return errors.New("a scenario with izar_cap_eth runs the pool's own commands: it needs --keys dkg, and no real packets")
+	}
 	if err := wipe(job.Dir); err != nil {
 		return err
 	}

@@ -87,10 +87,14 @@ func launch(ctx context.Context, job Job, programs Programs, over fabric) error 
 	cfg := HostConfig{Dir: job.Dir, Operators: everyone(s.Plan), Data: job.Dir, Record: job.Dir, Timeout: runTimeout, Programs: programs, Out: job.Out}
 	if job.DKG {
 		cfg.whenChainKnown = func() error {
-			if err := giveGenesisToPool(job.Dir); err != nil || !job.Serve {
+			err := giveGenesisToPool(job.Dir)
+			if err == nil && s.Plan.IzarCapEther > 0 {
+				go crossing{job, programs, group, chain.NewClient(s.Chain)}.run(ctx)
+			}
+			if err != nil || !job.Serve {
 				return err
 			}
-			_, err := group.Start(servePool(job, programs, s.Chain), machine.Nobody)
+			_, err = group.Start(servePool(job, programs, s.Chain), machine.Nobody)
 			return err
 		}
 		cfg.whenAllUp = func(ctx context.Context, h *host) error {

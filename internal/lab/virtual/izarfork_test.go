@@ -1,9 +1,16 @@
 package virtual_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/splitkey/splitkey/internal/eth/request"
+	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/pool/requests"
+	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
 func TestEveryDutyCrossesToIzarWithADealersKeys(t *testing.T) {
@@ -46,6 +53,30 @@ func TestAFalseLeanXMSSPartialIsTracedToItsSender(t *testing.T) {
 		}
 		if n.ExpectAllLanded(0, 4); caught == 0 {
 			n.T.Error("no honest member has found a false partial")
+		}
+	})
+}
+
+func TestThePoolAndEachMemberSeeARegistrationWithAnotherVRFRoot(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: `{validators: 1, slots: 100, slots_per_epoch: 1, gloas_epoch: 0, heze_epoch: 0, izar_epoch: 99,
+  proposal_share: 0}`}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		reader, node := n.Pool.Onlooker()
+		defer func() { _ = reader.Close() }()
+		roster := must(watch.ReadRoster(n.T.Context(), reader))
+		wrong := *roster.Staking[0].XMSS
+		wrong.VRFRoot[0]++
+		n.Ledger.SubmitFrom(reader.Definition().Withdrawal, must(request.Register(&wrong, ledger.ChainID)))
+		n.RunTo(97.9)
+		report := must(watch.Look(n.T.Context(), roster, node, time.Second))
+		if report.Izar.Fates[requests.WrongVRFRoot] != 1 || report.Findings[0].Cause != "izar_misregistered" {
+			n.T.Errorf("the pool sees %+v: %+v", report.Izar, report.Findings)
+		}
+		for _, o := range n.Operators() {
+			if warnings := fmt.Sprint(must(o.Overview(time.Second)).Warnings); !strings.Contains(warnings, "another VRF root") {
+				n.T.Errorf("operator %d warns of %s", o.ID, warnings)
+			}
 		}
 	})
 }

@@ -73,6 +73,7 @@ var catalogue = []check{
 
 	// Chores.
 	{name: "ceremony_stalled", severity: warning, find: ceremonyStalled, beforeChain: true},
+	{name: "izar_misregistered", severity: warning, find: izarMisregistered},
 	{name: "izar_key_renewal", severity: warning, find: izarKeyRenewal},
 	{name: "upgrade_due", severity: warning, find: upgradeDue},
 	{name: "needs_backup", severity: warning, find: needsBackup, beforeChain: true},

@@ -23,3 +23,11 @@ func (r *review) izarTroubles(renew bool, fix, format string) []Concern {
 	}
 	return when(true, fix, format, len(troubles), troubles[0].Validator, troubles[0].Why)
 }
+
+func izarMisregistered(r *review) []Concern {
+	if len(r.Misregistered) == 0 {
+		return nil
+	}
+	return when(true, "Tell the pool: it must run `splitkey pool izar check` well before the fork.",
+		"%d registrations for Izar are wrong: %s", len(r.Misregistered), r.Misregistered[0])
+}

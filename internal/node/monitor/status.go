@@ -57,6 +57,8 @@ type Status struct {
 
 	// Ceremonies has each leanXMSS key that is being made.
 	Ceremonies []keyapi.CeremonyProgress `json:"ceremonies,omitempty"`
+	// Misregistered says where the chain's registrations for Izar differ from our leanXMSS keys.
+	Misregistered []string `json:"izar_misregistered,omitempty"`
 	// IzarKeys has what is amiss with the finished ones.
 	IzarKeys []keymanager.IzarTrouble `json:"izar_keys,omitempty"`
 

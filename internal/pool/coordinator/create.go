@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,7 +69,7 @@ func (p *Pool) EarlierDeposits() string {
 func (p *Pool) Create(ctx context.Context) (*report.Outcome, error) {
 	c, err := p.beginWithSeats(ctx)
 	if err == nil {
-		err = c.openLedger()
+		err = cmp.Or(p.checkTakesDeposits(ctx), c.openLedger())
 	}
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -91,6 +92,9 @@ func (c *command) signExits(validators []*validator, mandates []mandate.Mandate)
 	now, err := c.now(c.ctx)
 	if err != nil {
 		return nil, nil, err
+	}
+	if now.Chain.RulesIn(now.Epoch()).HashBased {
+		return nil, nil, errors.New("since Izar, the chain takes no signed exit: run `splitkey pool request exit`")
 	}
 	onChain, err := c.Beacon.Validators(c.ctx, keysOf(validators))
 	if err != nil {
@@ -198,7 +202,7 @@ func (c *command) chooseTopUps(keys []tbls.PublicKey, gwei uint64) (*deposits.To
 	}
 	onChain, err := c.OnChain(c.ctx, keysOf(validators))
 	if err == nil {
-		err = c.checkHeadIsRecent(c.ctx)
+		err = cmp.Or(c.checkHeadIsRecent(c.ctx), c.checkTakesDeposits(c.ctx))
 	}
 	if err != nil {
 		return nil, err

@@ -35,6 +35,9 @@ func (cfg Config) showMetrics(w http.ResponseWriter, _ *http.Request, r *watch.R
 	for _, o := range r.Operators {
 		failing(o.Failing, "id", fmt.Sprint(o.ID), "operator", o.Name)
 	}
+	if r.Izar != nil {
+		m.Family("splitkey_pool_izar_would_exit", "The validators that the Izar fork would exit with their stake, if it came now.")(r.Izar.WouldExit)
+	}
 	if r.Gwei != nil {
 		m.Family("splitkey_pool_balance_gwei", "The sum of the validators' balances.")(*r.Gwei)
 	}

@@ -7,12 +7,13 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/izar"
 )
 
 // The limits of a balance cap under Izar, in ether.
 const (
-	LeastCap = deposit.EtherToActivate
-	MostCap  = 8192
+	LeastCap = izar.LeastCap
+	MostCap  = izar.MostCap
 
 	leastStakeGwei      = LeastCap * deposit.GweiPerEther
 	mostCompoundedEther = 2048
@@ -33,6 +34,7 @@ const (
 	NoAddress      Fate = "no_address"
 	WrongKey       Fate = "wrong_key"
 	UnknownKey     Fate = "unknown_key"
+	KeySpent       Fate = "key_spent"
 	WrongVRFRoot   Fate = "wrong_vrf_root"
 	WrongCap       Fate = "wrong_cap"
 	GivenAway      Fate = "given_away"
@@ -53,8 +55,9 @@ var Fates = []FateMeaning{
 	{GivenAway, "consolidated into a validator with ANOTHER WITHDRAWAL ADDRESS, which would get the stake"},
 	{NoAddress, "exited, and THE STAKE LOCKED FOR GOOD: change the credentials from 0x00 to an address first"},
 	{WrongKey, "left with ANOTHER KEY than the members hold"},
+	{KeySpent, "left with a key whose leaves end before the fork"},
 	{UnknownKey, "left with a key of which this folder has no certificate"},
-	{TargetUnsigned, "consolidated into a validator whose registered key is not the members'"},
+	{TargetUnsigned, "consolidated into a validator whose registered key the members cannot sign with"},
 	{Unregistered, "exited: the chain has no registration"},
 	{TargetUnfit, "exited: the target is leaving, or is not registered for itself"},
 	{NoRoom, "exited with stake: the target's cap leaves no room for it"},
@@ -65,7 +68,7 @@ var Fates = []FateMeaning{
 	{MovesOut, "consolidated into a validator outside the pool, with the same withdrawal address"},
 	{Leaving, "on the way out already"},
 	{Consolidated, "consolidated into a validator of the pool"},
-	{Crosses, "kept, with the members' leanXMSS key"},
+	{Crosses, "kept, with the certified leanXMSS key"},
 }
 
 // IsWell reports whether the fate needs nobody's action.
@@ -170,6 +173,8 @@ func (u *upgrade) fate(s *Stake) Fate {
 		return Unregistered
 	case r.Target != s.Index:
 		return u.sourcesFate(s, r)
+	case s.spent:
+		return KeySpent
 	case s.XMSS == nil:
 		return UnknownKey
 	case r.Key != s.XMSS.Key:

@@ -23,40 +23,44 @@ var mistakes = []struct {
 	fates []Fate
 	ether []int // after the fork
 }{
-	{"none", func(r *rig) { r.send(r.own(0, 96), r.into(1, 0), r.into(2, 0)) }, []Fate{Crosses, Consolidated, Consolidated}, []int{96, 0, 0}},
+	{"none", func(r *rig) { r.send(r.own(96), r.source(1), r.source(2)) }, []Fate{Crosses, Consolidated, Consolidated}, []int{96, 0, 0}},
 	{"nothing is sent", func(*rig) {}, []Fate{Unregistered, Unregistered, Unregistered}, []int{-32, -32, -32}},
-	{"a source goes first", func(r *rig) { r.send(r.into(1, 0), r.own(0, 96), r.into(2, 0)) },
+	{"a source goes first", func(r *rig) { r.send(r.source(1), r.own(96), r.source(2)) },
 		[]Fate{Crosses, Unregistered, Consolidated}, []int{64, -32, 0}},
-	{"another address sends", func(r *rig) { r.ledger.SubmitFrom(duty.Address{9}, r.own(0, 96), r.into(1, 0)) },
+	{"another address sends", func(r *rig) { r.ledger.SubmitFrom(duty.Address{9}, r.own(96), r.source(1)) },
 		[]Fate{Unregistered, Unregistered, Unregistered}, []int{-32, -32, -32}},
-	{"the default cap", func(r *rig) { r.send(r.own(0, 0), r.into(1, 0), r.into(2, 0)) }, []Fate{WrongCap, NoRoom, NoRoom}, []int{32, -32, -32}},
-	{"a cap past the limit", func(r *rig) { r.send(r.own(0, MostCap+1), r.into(1, 0)) }, []Fate{WrongCap, NoRoom, Unregistered}, []int{32, -32, -32}},
-	{"a low cap", func(r *rig) { r.send(r.own(0, 64), r.into(2, 0), r.into(1, 0)) }, []Fate{WrongCap, NoRoom, Consolidated}, []int{64, -32, 0}},
+	{"the default cap", func(r *rig) { r.send(r.own(0), r.source(1), r.source(2)) }, []Fate{WrongCap, NoRoom, NoRoom}, []int{32, -32, -32}},
+	{"a cap past the limit", func(r *rig) { r.send(r.own(MostCap+1), r.source(1)) }, []Fate{WrongCap, NoRoom, Unregistered}, []int{32, -32, -32}},
+	{"a low cap", func(r *rig) { r.send(r.own(64), r.source(2), r.source(1)) }, []Fate{WrongCap, NoRoom, Consolidated}, []int{64, -32, 0}},
 	{"another VRF root", func(r *rig) {
-		call := r.own(0, 96)
+		call := r.own(96)
 		call.Data[100] ^= 1 // the proof of possession does not cover it
-		r.send(call, r.into(1, 0), r.into(2, 0))
+		r.send(call, r.source(1), r.source(2))
 	}, []Fate{WrongVRFRoot, Consolidated, Consolidated}, []int{96, 0, 0}},
 	{"a false proof", func(r *rig) {
-		call := r.own(0, 96)
+		call := r.own(96)
 		call.Data[500] ^= 1
-		r.send(call, r.into(1, 0))
+		r.send(call, r.source(1))
 	}, []Fate{Unregistered, Unregistered, Unregistered}, []int{-32, -32, -32}},
 	{"another key", func(r *rig) {
-		r.send(r.own(0, 96), r.into(1, 0))
+		r.send(r.own(96), r.source(1))
 		r.giveKeys(0)
 	}, []Fate{WrongKey, TargetUnsigned, Unregistered}, []int{64, 0, -32}},
+	{"the key ends too soon", func(r *rig) {
+		r.send(r.own(96), r.source(1))
+		r.validators[0].XMSSEnd = r.read().Izar
+	}, []Fate{KeySpent, TargetUnsigned, Unregistered}, []int{64, 0, -32}},
 	{"the target exits", func(r *rig) {
-		r.send(r.own(0, 96), r.into(1, 0), r.into(2, 0))
+		r.send(r.own(96), r.source(1), r.source(2))
 		r.runTo(3)
 		r.send(request.Withdraw(r.name(0), 0, 1))
 	}, []Fate{Leaving, TargetUnfit, TargetUnfit}, []int{0, -32, -32}},
-	{"a stranger is the target", func(r *rig) { r.send(r.own(0, 96), request.ConsolidateAtIzar(r.name(1), r.stranger()), r.into(2, 0)) },
+	{"a stranger is the target", func(r *rig) { r.send(r.own(96), request.ConsolidateAtIzar(r.name(1), r.stranger()), r.source(2)) },
 		[]Fate{Crosses, GivenAway, Consolidated}, []int{64, 0, 0, 64}},
 	{"a stranger takes the room", func(r *rig) {
-		r.send(r.own(0, 96))
+		r.send(r.own(96))
 		r.ledger.SubmitFrom(chain.BareKeysAddress, request.ConsolidateAtIzar(r.stranger(), r.name(0)))
-		r.send(r.into(1, 0), r.into(2, 0))
+		r.send(r.source(1), r.source(2))
 	}, []Fate{Crosses, Consolidated, NoRoom}, []int{96, 0, -32, 0}},
 }
 
@@ -107,8 +111,8 @@ func TestARegistrationThatIsWrittenAgainAndNotFinalExitsItsSourcesToo(t *testing
 			r.expectFates(MostCap, NotFinal, NotFinal, NotFinal)
 			r.runTo(at)
 			r.expectFates(MostCap, Crosses, Consolidated, Consolidated)
-			r.send(r.own(0, MostCap))
-			r.runTo(izarEpoch - 0.5)
+			r.send(r.own(MostCap))
+			r.runTo(izarEpoch - 0.1)
 			if f := r.read().Forecast(0); f.WouldExit != 3 || !slices.Equal(r.cross(), []int{-32, -32, -32}) {
 				r.Errorf("%q: %+v, and then %v", events, f.Count, r.cross())
 			}

@@ -92,7 +92,8 @@ func (c *Chain) withKeysRegistered(capEther uint16) *Chain {
 	then := *c
 	then.FinalSlot = math.MaxUint64
 	then.Registrations = slices.DeleteFunc(slices.Clone(c.Registrations), func(r beacon.PQRegistration) bool {
-		return c.stake(r.Validator).XMSS != nil
+		s := c.stake(r.Validator)
+		return s.XMSS != nil || s.spent && r.Target == r.Validator
 	})
 	for _, s := range c.Stakes {
 		if s.XMSS != nil {
@@ -145,7 +146,9 @@ func (p *planning) pack(stakes []*Stake) {
 
 const noTarget = "its withdrawal address has no active validator of four members with room for it: see `splitkey pool resize`"
 
-func (s *Stake) canBeTarget() bool { return len(s.Members) == txmss.Members && s.Status.Active() }
+func (s *Stake) canBeTarget() bool {
+	return len(s.Members) == txmss.Members && s.Status.Active() && !s.spent && !s.Halted
+}
 
 func (t *Target) add(source *Stake) {
 	t.Sources, t.PlannedGwei = append(t.Sources, source), t.PlannedGwei+source.weight()

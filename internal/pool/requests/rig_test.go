@@ -60,7 +60,7 @@ func onChain(t *testing.T, validators int, events string, script func(*rig)) {
 		host := new(memnet.Network).Host(netip.MustParseAddrPort(address).Addr())
 		r := &rig{T: t, lab: chain.NewClient(address).Over(host), ledger: ledger.New(ledger.Config{})}
 		for _, v := range public.Validators() {
-			r.validators = append(r.validators, Validator{Key: v.PublicKey, Members: v.Operators})
+			r.validators = append(r.validators, Validator{Key: v.PublicKey, Members: v.Operators, XMSSEnd: Undated})
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		listener, served := must(host.Listen(address)), make(chan error)
@@ -130,14 +130,16 @@ func (r *rig) send(calls ...anchor.Call) { r.ledger.SubmitFrom(owner, calls...) 
 
 func (r *rig) name(v int) request.Name { return request.Name(r.validators[v].Key) }
 
-func (r *rig) own(v int, capEther uint16) anchor.Call {
-	registration := *r.validators[v].XMSS
+// own registers validator 0.
+func (r *rig) own(capEther uint16) anchor.Call {
+	registration := *r.validators[0].XMSS
 	registration.BalanceCap = capEther
 	return must(request.Register(&registration, ledger.ChainID))
 }
 
-func (r *rig) into(source, target int) anchor.Call {
-	return request.ConsolidateAtIzar(r.name(source), r.name(target))
+// source consolidates a validator into validator 0.
+func (r *rig) source(v int) anchor.Call {
+	return request.ConsolidateAtIzar(r.name(v), r.name(0))
 }
 
 // stranger adds a validator with another withdrawal address, which registers itself. It returns once that is active.

@@ -31,6 +31,8 @@ type Validator struct {
 	Key     tbls.PublicKey
 	Members []cluster.OperatorID
 	XMSS    *izar.Registration // nil unless the pool has the certificate of a leanXMSS key. Its cap is zero
+	XMSSEnd duty.Epoch         // the first epoch for which that key has no leaves
+	Halted  bool               // its members sign nothing, and make no key
 }
 
 // Stake is a validator as the chain has it.
@@ -44,6 +46,8 @@ type Stake struct {
 
 	LeavingGwei  uint64 // by pending withdrawals
 	ArrivingGwei uint64 // by pending consolidations
+
+	spent bool // its leanXMSS key ends before Izar. XMSS is then nil, and it can get no other
 }
 
 func (s *Stake) String() string { return fmt.Sprintf("validator %d (%v)", s.Index, s.Key) }
@@ -121,6 +125,9 @@ func (c *Chain) readStakes(ctx context.Context, node *beacon.Client, validators 
 	c.Stakes, err = readAccounts(ctx, node, slices.Collect(maps.Keys(byIndex)))
 	for _, s := range c.Stakes {
 		s.Validator = byIndex[s.Index]
+		if s.XMSS != nil && (s.XMSSEnd <= c.Epoch || s.XMSSEnd <= c.Izar && c.Izar != Undated) {
+			s.XMSS, s.spent = nil, true
+		}
 		if name := beacon.ListedKey(s.Name); !name.UnderIzar() && tbls.PublicKey(name) != s.Key {
 			return fmt.Errorf("the beacon node has given validator %d two keys: run this again", s.Index)
 		}

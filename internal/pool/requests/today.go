@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
@@ -100,6 +102,11 @@ func (c *Chain) checkNoSources(s *Stake) error {
 		}
 	}
 	return nil
+}
+
+// Forget drops the registrations of validators that are about to leave, so that none of them holds its target back.
+func (c *Chain) Forget(leaving []*Stake) {
+	c.Registrations = slices.DeleteFunc(c.Registrations, func(r beacon.PQRegistration) bool { return find(leaving, r.Validator) != nil })
 }
 
 // Withdraw has a part of a validator's balance paid to its withdrawal address.

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/requests"
 )
 
 // Report is how the pool stands at one moment. It never changes.
@@ -35,9 +36,10 @@ type Overview struct {
 	Signing map[Signing]int `json:"signing"`
 	Status  map[Status]int  `json:"status"`
 	// These are nil while they are not known.
-	Gwei       *uint64     `json:"balance_gwei,omitempty"`
-	Votes      *Votes      `json:"votes,omitempty"` // of VotesEpoch
-	VotesEpoch *duty.Epoch `json:"votes_epoch,omitempty"`
+	Gwei       *uint64         `json:"balance_gwei,omitempty"`
+	Votes      *Votes          `json:"votes,omitempty"` // of VotesEpoch
+	VotesEpoch *duty.Epoch     `json:"votes_epoch,omitempty"`
+	Izar       *requests.Count `json:"izar,omitempty"` // while that fork is ahead
 
 	Log      report.LogSummary `json:"log"`
 	Planned  int               `json:"planned"`

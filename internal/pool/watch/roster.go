@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/mender"
 	"github.com/splitkey/splitkey/internal/pool/placement"
 	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/requests"
 )
 
 // Roster is what the pool's log says, as of one reading. It never changes.
@@ -26,6 +27,9 @@ type Roster struct {
 	Caller    calls.Caller
 	Rule      []string // what the standing rule waits for
 	Shared    []placement.SharedCause
+
+	Staking        []requests.Validator
+	StakingProblem string // why the folder's leanXMSS keys cannot be read
 
 	seats map[cluster.OperatorID][]int32 // each member's, by their places in Validators
 }
@@ -51,6 +55,9 @@ func ReadRoster(ctx context.Context, p *coordinator.Pool) (*Roster, error) {
 	}
 	if spec, err := p.ChainSpec(); err == nil {
 		r.Clock = duty.NewChain(p.Definition().Network, spec)
+	}
+	if r.Staking, err = p.Staking(); err != nil {
+		r.StakingProblem = err.Error()
 	}
 	rule, err := mender.Assess(look)
 	if err != nil {

@@ -43,6 +43,7 @@ func Look(ctx context.Context, roster *Roster, node *beacon.Client, patience tim
 	reader := chainReader{node: node, history: history}
 	facts.Registry = reader.read(ctx, roster, patience)
 	facts.Earnings = readEarnings(ctx, node, roster.Clock, facts.Registry, new(Earnings), history)
+	facts.Izar = readOutlook(ctx, node, roster)
 	facts.Recent = history.Last(recentEpochs)
 	asking.Wait()
 	facts.Now = time.Now()
@@ -70,6 +71,7 @@ type Watcher struct {
 	changed       chan struct{} // some operator says that its log or its shares have changed
 	registry      atomic.Pointer[Registry]
 	earnings      atomic.Pointer[Earnings]
+	outlook       atomic.Pointer[Outlook]
 	report        atomic.Pointer[Report]
 	workers       sync.WaitGroup
 
@@ -98,11 +100,13 @@ func (w *Watcher) Run(ctx context.Context) error {
 	w.agents = map[cluster.OperatorID]*agent{}
 	w.rosterProblem.Store(new(string))
 	w.earnings.Store(new(Earnings))
+	w.outlook.Store(new(Outlook))
 	w.adopt(ctx, roster)
 	reader := &chainReader{node: w.Node, history: w.History}
 	w.registry.Store(reader.read(ctx, roster, roster.pace().patience()))
 	w.workers.Go(func() { w.followChain(ctx, reader) })
 	w.workers.Go(func() { w.followEarnings(ctx) })
+	w.workers.Go(func() { w.followIzar(ctx) })
 	w.awaitFirstWords(ctx)
 	w.workers.Go(func() { w.followRoster(ctx) })
 	w.workers.Go(func() { w.saveHistory(ctx) })
@@ -235,6 +239,7 @@ func (w *Watcher) facts() Facts {
 		Words:         make(map[cluster.OperatorID]*Word, len(w.agents)),
 		Registry:      w.registry.Load(),
 		Earnings:      w.earnings.Load(),
+		Izar:          *w.outlook.Load(),
 		Recent:        w.History.Last(recentEpochs),
 	}
 	for id, a := range w.agents {

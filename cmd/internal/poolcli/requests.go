@@ -1,0 +1,196 @@
+package poolcli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/pool/requests"
+)
+
+const aboutRequestFiles = `The transactions go into a new folder under requests/, both as one list and as batches for a Safe's Transaction Builder.
+Send them in one of the two forms, from each validator's withdrawal address.`
+
+// asking makes one validator's request.
+type asking func(*requests.Chain, *requests.Stake) (requests.Request, error)
+
+func requestCommand(o *poolOptions) *cobra.Command {
+	compound := o.requestCommand("compound", "Write the requests that change validators' credentials to type 0x02, which cannot be undone",
+		false, (*requests.Chain).Compound)
+	exit := o.requestCommand("exit", "Write the requests that exit validators without their keys; under Izar nothing else can",
+		true, (*requests.Chain).Exit)
+	return cli.Group("request", "Write the transactions by which a withdrawal address acts on its validators",
+		compound, consolidateCommand(o), withdrawCommand(o), exit)
+}
+
+func consolidateCommand(o *poolOptions) *cobra.Command {
+	var into string
+	var key []tbls.PublicKey
+	var target []*requests.Stake
+	cmd := o.requestCommand("consolidate", "Write the requests that exit validators, and move their stake into another of the pool's", true,
+		func(chain *requests.Chain, source *requests.Stake) (_ requests.Request, err error) {
+			if target == nil {
+				if target, err = chooseStakes(chain, key); err != nil {
+					return requests.Request{}, fmt.Errorf("--into: %w", err)
+				}
+			}
+			return chain.Consolidate(source, target[0])
+		})
+	cmd.Flags().StringVar(&into, "into", "", "the `0xKEY` of the target, which has type 0x02 and the same withdrawal address")
+	cli.Check(cmd, "into", func() (err error) {
+		if key, err = parseKeys([]string{into}); len(key) != 1 {
+			return errors.New("give one validator's public key, which has 96 hex digits")
+		}
+		return err
+	})
+	cli.RequireFlags(cmd, "into")
+	return cmd
+}
+
+func withdrawCommand(o *poolOptions) *cobra.Command {
+	var amount string
+	var gwei uint64
+	cmd := o.requestCommand("withdraw", "Write the requests that pay a part of validators' balances to their withdrawal addresses", false,
+		func(chain *requests.Chain, s *requests.Stake) (requests.Request, error) {
+			return chain.Withdraw(s, gwei)
+		})
+	cmd.Flags().StringVar(&amount, "amount", "", "what to take from each validator, in `ETH`, such as 8 or 0.25")
+	cli.Check(cmd, "amount", func() (err error) {
+		gwei, err = parseEther(amount)
+		return err
+	})
+	cli.RequireFlags(cmd, "amount")
+	return cmd
+}
+
+// decimalEther has no comma, which some write for thousands and some for the point.
+var decimalEther = regexp.MustCompile(`^\d{0,6}(\.\d{0,9})?$`)
+
+func parseEther(text string) (gwei uint64, _ error) {
+	text = strings.TrimSpace(text)
+	if decimalEther.MatchString(text) {
+		if ether, ok := new(big.Rat).SetString(text); ok && ether.Sign() > 0 {
+			return ether.Mul(ether, big.NewRat(deposit.GweiPerEther, 1)).Num().Uint64(), nil
+		}
+	}
+	return 0, errors.New("give an amount above zero and under a million, in digits with a point and at most nine places, such as 8 or 0.25")
+}
+
+// requestCommand returns a command that writes one request for each named validator. If the request endsValidator, it is
+// held against the registrations for Izar too.
+func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, ask asking) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: kind + " 0xKEY...|--all", Short: short,
+		Long: short + ".\nIt sends nothing, and writes nothing if the chain would ignore one of the requests.\n" + aboutRequestFiles,
+	}
+	keys := validatorArgs(cmd)
+	fee := cmd.Flags().Uint64("fee", 0, "what each request pays its contract, in `WEI`; none of it comes back (default: 8 times the price, and at least 1 gwei)")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			chain, err := p.readStakes(ctx)
+			if err == nil && endsValidator && slices.ContainsFunc(chain.Stakes, func(s *requests.Stake) bool { return s.XMSS != nil }) {
+				err = chain.ReadRegistrations(ctx, p.node)
+			}
+			if err != nil {
+				return err
+			}
+			stakes, err := chooseStakes(chain, *keys)
+			if err != nil {
+				return err
+			}
+			chain.Forget(stakes)
+			all, err := p.askEach(chain, stakes, ask)
+			if err != nil || len(all) == 0 {
+				return err
+			}
+			return p.priceAndWrite(ctx, kind, all, *fee)
+		})
+	}
+	return cmd
+}
+
+// chooseStakes returns the validators with these keys, each once. With no keys it returns all that are not leaving.
+func chooseStakes(chain *requests.Chain, keys []tbls.PublicKey) (chosen []*requests.Stake, _ error) {
+	wanted := map[tbls.PublicKey]bool{}
+	for _, key := range keys {
+		wanted[key] = true
+	}
+	for _, s := range chain.Stakes {
+		if wanted[s.Key] || len(keys) == 0 && !s.Status.Leaving() {
+			chosen = append(chosen, s)
+			delete(wanted, s.Key)
+		}
+	}
+	for key := range wanted {
+		return nil, fmt.Errorf("%v is no validator of this pool, or the chain does not have it yet", key)
+	}
+	return chosen, nil
+}
+
+func (p openPool) askEach(chain *requests.Chain, stakes []*requests.Stake, ask asking) (all []requests.Request, _ error) {
+	refused := 0
+	for _, s := range stakes {
+		r, err := ask(chain, s)
+		if err == nil {
+			all = append(all, r)
+			continue
+		}
+		if !errors.Is(err, requests.ErrNeedless) {
+			refused++
+		}
+		if len(stakes) <= mostListed || !errors.Is(err, requests.ErrNeedless) && refused <= mostListed {
+			p.cmd.PrintErrf("Validator %d (%v): %s.\n", s.Index, s.Key, cli.Printable(err.Error()))
+		}
+	}
+	if refused > 0 {
+		return nil, fmt.Errorf("the request cannot be made for %s, so nothing was written", cli.Counted(refused, "validator"))
+	}
+	if len(all) == 0 {
+		cli.Say(p.cmd, "No validator needs this request, so nothing was written.")
+	}
+	return all, nil
+}
+
+func (p openPool) priceAndWrite(ctx context.Context, kind string, all []requests.Request, chosenFee uint64) error {
+	chainID, err := p.Execution.ChainID(ctx)
+	if err != nil {
+		return err
+	}
+	fee, err := requests.Price(ctx, p.Execution, all, chosenFee)
+	if err != nil {
+		return err
+	}
+	if err := p.writeRequests(kind, chainID, all); err != nil {
+		return err
+	}
+	cli.Say(p.cmd, "Each pays a fee of %d wei, and fails if the contract's price has passed that by then.", fee)
+	return nil
+}
+
+func (p openPool) writeRequests(kind string, chainID uint64, all []requests.Request) error {
+	written, err := requests.Write(p.dir, kind, chainID, all)
+	if err != nil {
+		return err
+	}
+	from := fmt.Sprint(written.Addresses, " withdrawal addresses")
+	if written.Addresses == 1 {
+		from = all[0].From.String()
+	}
+	cli.Say(p.cmd, "Wrote %s, and sent none. Send each once, from %s, in one of these forms:", cli.Counted(len(all), "transaction"), from)
+	cli.Say(p.cmd, "  %s", filepath.Join(written.Dir, requests.TransactionsFile))
+	cli.Say(p.cmd, "  %s (%s for a Safe)", filepath.Join(written.Dir, "safe-*.json"), cli.Counted(written.Batches, "file"))
+	if written.Again {
+		cli.Say(p.cmd, "WARNING: An earlier command has written the same ones. Look whether those are on their way.")
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package watch
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/pool/requests"
+)
+
+// What Izar would do.
+var (
+	izarExits = define(kind{
+		cause: "izar_exits", severity: Warning, title: "The Izar fork would exit validators",
+		fix: "Run `splitkey pool izar plan`, which says what comes next. The keys can take weeks to make.",
+	})
+	izarMisregistered = define(kind{
+		cause: "izar_misregistered", severity: Critical, title: "Registrations for Izar do not match the pool's keys",
+		fix: "Run `splitkey pool izar check`, and find out who has used the withdrawal address.",
+	})
+	izarUnread = define(kind{
+		cause: "izar_unread", severity: Warning, title: "The registrations for Izar cannot be checked",
+		fix: "Name a beacon node that serves /eth/v2/debug/beacon/states, and use a folder whose izar/ has the certificates.",
+	})
+)
+
+// Outlook is what Izar would do with the validators. The zero value is for a chain on which that fork is not ahead.
+type Outlook struct {
+	Count   *requests.Count
+	Problem string
+}
+
+// readOutlook reads nothing until Heze has come, or Izar has a date.
+func readOutlook(ctx context.Context, node *beacon.Client, roster *Roster) Outlook {
+	if node == nil || roster.Clock == nil || len(roster.Staking) == 0 && roster.StakingProblem == "" {
+		return Outlook{}
+	}
+	clock, err := node.Chain(ctx)
+	if err != nil {
+		return Outlook{} // another finding says that the chain cannot be read
+	}
+	slot, _ := clock.SlotAt(time.Now())
+	isDated := slices.ContainsFunc(clock.Forks(), func(f duty.Fork) bool { return f.Name == duty.Izar })
+	if rules := clock.RulesAt(slot); rules.HashBased || !isDated && rules.Name != duty.Heze {
+		return Outlook{}
+	}
+	if roster.StakingProblem != "" {
+		return Outlook{Problem: roster.StakingProblem}
+	}
+	chain, err := requests.Read(ctx, node, roster.Staking)
+	if err == nil {
+		err = chain.ReadRegistrations(ctx, node)
+	}
+	if err != nil {
+		return Outlook{Problem: err.Error()}
+	}
+	return Outlook{Count: new(chain.Forecast(0).Count)}
+}
+
+// followIzar rests long, since each reading has the node encode its whole state.
+func (w *Watcher) followIzar(ctx context.Context) {
+	const restPerWork = 200
+	for ctx.Err() == nil {
+		began := time.Now()
+		w.outlook.Store(new(readOutlook(ctx, w.Node, w.roster.Load())))
+		wait.Sleep(ctx, min(max(w.pace().epoch, restPerWork*time.Since(began)), 6*time.Hour))
+	}
+}
+
+func (j *judge) judgeIzar() {
+	if j.Izar.Problem != "" {
+		j.findings.add(izarUnread, subject{text: j.Izar.Problem})
+	}
+	count := j.Izar.Count
+	if j.report.Izar = count; count == nil {
+		return
+	}
+	for _, meaning := range requests.Fates {
+		k := izarMisregistered
+		switch fate := meaning.Fate; {
+		case count.Fates[fate] == 0 || fate.IsWell():
+			continue
+		case fate.Exits():
+			k = izarExits
+		case fate == requests.UnknownKey, fate == requests.TargetUnsigned && count.Fates[requests.WrongKey] == 0:
+			k = izarUnread
+		}
+		j.findings.add(k, subject{text: "would be " + meaning.Words}).Validators = count.Fates[meaning.Fate]
+		j.findings[k].validators += count.Fates[meaning.Fate]
+	}
+	if exits := j.findings[izarExits]; exits != nil && count.Epoch == nil {
+		exits.severity = Note
+	}
+}
