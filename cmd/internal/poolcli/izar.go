@@ -239,14 +239,22 @@ A registration counts only if its LATEST write is final when Izar comes. So neve
 		fmt.Sprintf("write only for validators that have no registration; a public network needs this in the last %d epochs", requests.ClosingEpochs))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			network, isPublic := p.Definition().Network.Known()
-			if network.Name == "mainnet" && !*accepted {
-				return poolstate.ErrUnaudited
+			network := p.Definition().Network
+			if err := checkAccepted(network, *accepted); err != nil {
+				return err
 			}
+			_, isPublic := network.Known()
 			return p.register(ctx, *capEther, requests.Timing{Public: isPublic, FirstOnly: *firstOnly})
 		})
 	}
 	return cmd
+}
+
+func checkAccepted(network duty.Network, acceptsUnaudited bool) error {
+	if known, _ := network.Known(); known.Name == "mainnet" && !acceptsUnaudited {
+		return poolstate.ErrUnaudited
+	}
+	return nil
 }
 
 func (p openPool) register(ctx context.Context, capEther uint16, timing requests.Timing) error {

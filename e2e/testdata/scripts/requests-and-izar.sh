@@ -27,7 +27,7 @@ says 'it would exit 3 validators' pool status
 refuses '3 validators would be exited' pool izar check
 says 'create --planned` makes 1 key' pool izar plan
 refuses 'must wait for 1 key' pool izar register
-must pool izar create --planned --leaves 256 $guardian
+must pool izar create --planned --leaves 256 --width 2 $guardian
 send izar register
 within 30 quietly pool izar check --read-only || fail "the registrations never become final"
 says 'lacks nothing' pool izar register

@@ -48,7 +48,8 @@ func (c *Client) Accounts(
 		if len(statuses) > 0 {
 			filter["statuses"] = statuses
 		}
-		accounts, err := c.accounts(ctx, filter, len(chunk))
+		r := accountsRequest(filter, len(chunk))
+		accounts, err := askOfState(ctx, c, r, func(ctx context.Context, n *node) ([]Account, error) { return callForData[[]Account](ctx, n, r) })
 		if err != nil {
 			return nil, err
 		}
@@ -66,7 +67,13 @@ func (c *Client) AccountsByKey(ctx context.Context, keys []tbls.PublicKey, take 
 	var taking sync.Mutex
 	for chunk := range slices.Chunk(keys, keysAtOnce) {
 		requests.Go(func() error {
-			accounts, err := c.accounts(ctx, object{"ids": chunk}, len(chunk))
+			r := accountsRequest(object{"ids": chunk}, len(chunk))
+			accounts, err := askOfState(ctx, c, r, func(ctx context.Context, n *node) ([]Account, error) {
+				if underIzar, err := c.isUnderIzar(ctx, n, "head"); underIzar || err != nil {
+					return nil, err // the node may refuse a key of this length
+				}
+				return callForData[[]Account](ctx, n, r)
+			})
 			asked := make(map[tbls.PublicKey]bool, len(chunk))
 			for _, key := range chunk {
 				asked[key] = true
@@ -84,10 +91,10 @@ func (c *Client) AccountsByKey(ctx context.Context, keys []tbls.PublicKey, take 
 	return requests.Wait()
 }
 
-func (c *Client) accounts(ctx context.Context, filter object, count int) ([]Account, error) {
+func accountsRequest(filter object, count int) request {
 	r := request{path: "/eth/v1/beacon/states/head/validators", body: encode(filter)}
 	r.limit = maxAnswer + maxAccountBytes*int64(count)
-	return askOfState(ctx, c, r, func(ctx context.Context, n *node) ([]Account, error) { return callForData[[]Account](ctx, n, r) })
+	return r
 }
 
 // Reward is what the chain has paid for one validator's vote, in Gwei. A penalty is negative.

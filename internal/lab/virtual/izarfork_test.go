@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/request"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/requests"
@@ -79,4 +80,25 @@ func TestThePoolAndEachMemberSeeARegistrationWithAnotherVRFRoot(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestThePoolFindsItsValidatorsUnderIzar(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: `{validators: 2, slots: 2, gloas_epoch: 0, heze_epoch: 0, izar_epoch: 0, proposal_share: 0}`}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(1.5)
+		reader, node := n.Pool.Onlooker()
+		defer func() { _ = reader.Close() }()
+		report := must(watch.Look(n.T.Context(), must(watch.ReadRoster(n.T.Context(), reader)), node, time.Second))
+		if report.Status["active"] != 2 {
+			n.T.Errorf("the pool sees %v: %+v", report.Status, report.Findings)
+		}
+	})
+}
+
+// The pool proposes every block, so the chain has none while the liar and member 1 leave too few leaves.
+func TestMembersThatRestartWhileIzarsChainLacksTheirBlocksAreCleared(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M250", "eligible duties landed, which is under 99%")
+	virtual.Run(t, virtual.Options{File: "testdata/izar-with-every-block.yaml"}, nil)
 }

@@ -59,6 +59,8 @@ var notInVirtualTime = map[monitor.ConcernName]string{
 	"handover_open":  "it takes a switch of four epochs; handover_test.go has it",
 	"upgrade_due":    "it takes a build of the next release",
 	"index_unknown":  "it takes a new key; status-of-unindexed-validators.sh has it with real processes",
+
+	"izar_misregistered": "it takes a registration; TestThePoolAndEachMemberSeeARegistrationWithAnotherVRFRoot has it",
 }
 
 func event(text string) string { return "events: [{" + text + "}]" }
