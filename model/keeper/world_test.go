@@ -5,9 +5,10 @@ import "math/bits"
 // A plan is a slot within its epoch, and a source.
 type plan int8
 
+const none plan = -1
+
 const (
-	none    plan = -1
-	noLimit      = 9
+	noLimit = 9
 	// firstEpoch is the first in which sources can differ.
 	firstEpoch = 2
 )
