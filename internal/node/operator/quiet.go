@@ -35,6 +35,9 @@ func (o *operator) collectWhenQuiet(ctx context.Context) {
 		if changed || large && withGarbage > live+ampleHeap/4 {
 			runtime.GC() // which also moves the memory limit
 		}
+		if o.seams.tidy != nil {
+			o.seams.tidy()
+		}
 	}
 }
 

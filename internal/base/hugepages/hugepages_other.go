@@ -1,0 +1,6 @@
+//go:build !linux
+
+package hugepages
+
+// Gather needs Linux.
+func Gather() {}
