@@ -1,6 +1,0 @@
-//go:build !linux
-
-package hugepages
-
-// Gather needs Linux.
-func Gather() {}
