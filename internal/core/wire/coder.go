@@ -11,7 +11,7 @@ var ErrMalformed = errors.New("malformed frame")
 
 // Encode returns a frame's bytes, stamped with the sender's clock to the millisecond.
 func Encode(sent time.Time, f Frame) []byte {
-	c := coder{bytes: append(make([]byte, 0, 208), f.tag())}
+	c := coder{bytes: append(make([]byte, 0, 384), f.tag())}
 	c.moment(&sent)
 	f.code(&c)
 	return c.bytes

@@ -2,6 +2,7 @@ package duty
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -38,13 +39,25 @@ type Attestation struct {
 func (Attestation) Kind() Kind { return KindAttestation }
 
 // Root implements Message.
-func (a Attestation) Root() Root { return must(a.spec().HashTreeRoot()) }
+// It is needed for each frame of a vote, as Bytes is, and the library's reflection would cost several times as much.
+func (a Attestation) Root() Root {
+	source, target := merkle(leaf(a.Source.Epoch), a.Source.Root), merkle(leaf(a.Target.Epoch), a.Target.Root)
+	firstFour := merkle(merkle(leaf(a.Slot), leaf(a.Index)), merkle(a.Head, source))
+	return merkle(firstFour, merkle(merkle(target, Root{}), merkle(Root{}, Root{})))
+}
 
 // SignedIn implements Message.
 func (a Attestation) SignedIn(*Chain) Epoch { return a.Target.Epoch }
 
 // Bytes implements Message and Value.
-func (a Attestation) Bytes() []byte { return must(a.spec().MarshalSSZ()) }
+func (a Attestation) Bytes() []byte {
+	const size = 128
+	number := binary.LittleEndian.AppendUint64
+	b := number(make([]byte, 0, size), uint64(a.Slot))
+	b = append(number(b, a.Index), a.Head[:]...)
+	b = append(number(b, uint64(a.Source.Epoch)), a.Source.Root[:]...)
+	return append(number(b, uint64(a.Target.Epoch)), a.Target.Root[:]...)
+}
 
 // Message implements Value.
 func (a Attestation) Message() Message { return a }
