@@ -21,6 +21,10 @@ const (
 	// After such a beat we rest for restFactor times the wait, so that the handshakes under way can end.
 	restFactor  = 2
 	longestRest = 250 * time.Millisecond
+	// Dials that no duty needs within the horizon, in units of Config.Timeout, rest spareFactor times the wait.
+	// So they leave the processor to the duties, however many peers there are.
+	horizon     = 12
+	spareFactor = 50
 )
 
 // pacer begins dials as fast as our processor ends them, and those first whose peers are needed soonest.
@@ -29,6 +33,8 @@ const (
 // and not by the peers' answers. So peers that are dead, distant or stalling hold up no other.
 // journal/decisions/links-in-order.md has the reasons and the numbers.
 type pacer struct {
+	timeout time.Duration
+
 	mu      sync.Mutex
 	waiting []pacedDial
 	needs   map[ID]time.Time // forgotten once no dial waits
@@ -53,46 +59,79 @@ func (p *pacer) add(ctx context.Context, d pacedDial) {
 }
 
 func (p *pacer) run(ctx context.Context) {
-	for batch := firstBatch; p.begin(batch); {
-		due := time.Now().Add(beat)
-		wait.Sleep(ctx, beat)
-		runtime.Gosched() // a timer goes ahead of the goroutines that wait
-		if late := time.Since(due); late > lateBeat {
-			batch = max(1, batch/2)
-			wait.Sleep(ctx, min(restFactor*late, longestRest))
-		} else {
-			batch = min(batch+1+batch/4, mostBatch)
+	began := time.Now()
+	var spareUntil time.Time
+	for batch := firstBatch; !p.end(); {
+		sparing := time.Now().Before(spareUntil) && ctx.Err() == nil
+		if p.begin(batch, sparing) == 0 {
+			if sparing {
+				wait.Sleep(ctx, min(time.Until(spareUntil), longestRest))
+			}
+			continue
 		}
+		late := awaitBeat(ctx)
+		if late <= lateBeat {
+			batch = min(batch+1+batch/4, mostBatch)
+			continue
+		}
+		batch = max(1, batch/2)
+		if !sparing && p.mayHaveDuties(began) {
+			spareUntil = time.Now().Add(jitter(min(spareFactor*late, p.timeout)))
+		}
+		wait.Sleep(ctx, min(restFactor*late, longestRest))
 	}
 }
 
-// begin begins up to so many dials. If it has none, it reports false, and the pacer no longer runs.
-func (p *pacer) begin(batch int) bool {
-	for begun := 0; begun < batch; {
-		next, found := p.take(begun == 0)
+// awaitBeat returns how long we have had to wait for a processor, once a beat was over.
+func awaitBeat(ctx context.Context) (late time.Duration) {
+	due := time.Now().Add(beat)
+	wait.Sleep(ctx, beat)
+	runtime.Gosched() // a timer goes ahead of the goroutines that wait
+	return time.Since(due)
+}
+
+// mayHaveDuties is false once a beacon node has had time to list some, and none needs a link.
+func (p *pacer) mayHaveDuties(began time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.needs) > 0 || time.Since(began) < horizon/2*p.timeout
+}
+
+// end reports whether no dial waits. The pacer then no longer runs.
+func (p *pacer) end() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.waiting) == 0 {
+		p.waiting, p.needs, p.running = nil, nil, false
+	}
+	return !p.running
+}
+
+// begin begins up to so many dials. If it is sparing, it begins only those that are needed soon, or are the last few.
+func (p *pacer) begin(batch int, sparing bool) (begun int) {
+	for begun < batch {
+		next, found := p.take(sparing)
 		if !found {
-			return begun > 0
+			break
 		}
 		if next.begin() {
 			begun++
 		}
 	}
-	return true
+	return begun
 }
 
-func (p *pacer) take(orEnd bool) (next pacedDial, found bool) {
+func (p *pacer) take(sparing bool) (next pacedDial, found bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.waiting) == 0 {
-		p.waiting, p.needs, p.running = nil, nil, !orEnd
-		return next, false
-	}
+	never := time.Unix(1<<40, 0)
+	neededAt := func(d pacedDial) time.Time { return cmp.Or(p.needs[d.peer], never) }
 	if !p.sorted {
 		p.sorted = true
-		never := time.Unix(1<<40, 0)
-		slices.SortStableFunc(p.waiting, func(a, b pacedDial) int {
-			return cmp.Or(p.needs[a.peer], never).Compare(cmp.Or(p.needs[b.peer], never))
-		})
+		slices.SortStableFunc(p.waiting, func(a, b pacedDial) int { return neededAt(a).Compare(neededAt(b)) })
+	}
+	if len(p.waiting) == 0 || sparing && len(p.waiting) > mostBatch && time.Until(neededAt(p.waiting[0])) > horizon*p.timeout {
+		return next, false
 	}
 	next, p.waiting = p.waiting[0], p.waiting[1:]
 	return next, true

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -77,4 +78,23 @@ func TestAPeerThatAcknowledgesNoDatagramIsFoundSilent(t *testing.T) {
 		host.Thaw()
 		time.Sleep(time.Minute)
 	})
+}
+
+func TestAPacerThatSparesTheProcessorDialsOnlyWhomDutiesNeedSoon(t *testing.T) {
+	n := &network{pacer: pacer{timeout: realTimeout, running: true}}
+	var dialled []ID
+	for id := range ID(100) {
+		n.pacer.add(t.Context(), pacedDial{id, func() bool {
+			dialled = append(dialled, id)
+			return true
+		}})
+	}
+	for id, in := range map[ID]time.Duration{70: time.Minute, 80: 18 * time.Second, 90: 6 * time.Second} {
+		n.Need(id, time.Now().Add(in))
+	}
+	n.pacer.begin(mostBatch, true)
+	n.pacer.begin(2, false)
+	if !slices.Equal(dialled, []ID{90, 80, 70, 0}) {
+		t.Errorf("it has dialled %v", dialled)
+	}
 }

@@ -9,12 +9,19 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 )
 
+// manyDials wait only after a start, or a wide partition.
+const manyDials = 32
+
 // keepPeersTold keeps the peers told of whether they can count on us, and asks those that we have missed.
 // While all is well it looks once in each slot, and soon after any sign of a change.
 func (o *operator) keepPeersTold(ctx context.Context) {
 	var absences map[cluster.OperatorID]int
 	for pause := o.config.pace(); wait.Sleep(ctx, pause); {
 		fitness := o.observeFitness().Fitness()
+		if !fitness.Sound || o.links.WaitingDials() > manyDials {
+			// The peers then count on us for nothing, and need not hear of each link that comes up.
+			fitness.Sound, fitness.Unlinked = false, nil
+		}
 		o.profiles.SetFitness(fitness)
 		before := absences
 		absences = o.driver.Outcomes().Absentees()
