@@ -98,3 +98,28 @@ func TestAPacerThatSparesTheProcessorDialsOnlyWhomDutiesNeedSoon(t *testing.T) {
 		t.Errorf("it has dialled %v", dialled)
 	}
 }
+
+// BenchmarkTenThousandPeers links over a network in memory, so the time is that of both ends' cryptography.
+// The duties of the first two slots need half of the peers.
+func BenchmarkTenThousandPeers(b *testing.B) {
+	const peers = 10_000
+	c := newCrowd(b)
+	caller := listed(1, nowhere)
+	caller.Passive = true
+	for id := ID(2); id < peers+2; id++ {
+		c.list = append(c.list, c.newNode(b, id).run(caller).entry())
+	}
+	began := time.Now()
+	must(0, c.SetPeers(c.list))
+	for _, p := range c.list[:peers/2] {
+		c.Need(p.ID, began.Add(18*time.Second))
+	}
+	for half, unit := range []string{"s-for-the-needed", "s-for-all"} {
+		for _, p := range c.list[half*peers/2:][:peers/2] {
+			for c.VersionOf(p.ID) == 0 {
+				time.Sleep(beat)
+			}
+		}
+		b.ReportMetric(time.Since(began).Seconds(), unit)
+	}
+}

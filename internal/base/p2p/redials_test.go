@@ -37,14 +37,14 @@ type crowd struct {
 
 func addressOf(id ID) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, byte(id >> 8), byte(id)}) }
 
-func (c *crowd) newNode(t *testing.T, id ID) *node {
+func (c *crowd) newNode(t testing.TB, id ID) *node {
 	host := c.world.Host(addressOf(id))
 	n := &node{t: t, door: must(host.Listen(fmt.Sprint(addressOf(id), ":9000")))}
 	n.cfg = Config{Self: id, Identity: key(id), Timeout: realTimeout, Sockets: host}
 	return n
 }
 
-func newCrowd(t *testing.T) *crowd {
+func newCrowd(t testing.TB) *crowd {
 	c := new(crowd)
 	c.node = c.newNode(t, 1)
 	c.host = &countingHost{Host: c.world.Host(addressOf(1))}

@@ -93,7 +93,7 @@ func (y *Syncer) greetLinked() (rest time.Duration) {
 	y.sendGenerationCounts(c, y.validatorsToSync(c, inFull), y.linked)
 	clear(y.linked)
 	y.settleSummaries()
-	return min(greetersRest*time.Since(began), longestRest)
+	return min(greetersRest*time.Since(began)+time.Duration(len(c.Peers))*restForPeer, longestRest)
 }
 
 // settleSummaries sends the counts to each peer that has another summary than ours, or is of a release that sends none.

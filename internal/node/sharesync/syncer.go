@@ -72,7 +72,8 @@ func (y *Syncer) LogsChanged() { wait.Signal(y.stale) }
 // So after each look we rest, for so many times as long as it took.
 const (
 	followersRest = 9
-	greetersRest  = 49 // to greet new links takes such a look too, and a start makes thousands
+	greetersRest  = 49                   // to greet new links takes such a look too, and a start makes thousands
+	restForPeer   = 2 * time.Millisecond // more, so that the links of a large pool come in batches
 	longestRest   = 2 * time.Second
 )
 

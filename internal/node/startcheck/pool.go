@@ -104,7 +104,7 @@ func (p *pool) run(ctx context.Context) {
 		p.mu.Lock()
 		p.wait = w
 		p.mu.Unlock()
-		gathersUntil = time.Now().Add(max(gatherTime, time.Duration(len(p.peers))*gatherTimeForPeer))
+		gathersUntil = time.Now().Add(max(gatherTime, min(time.Duration(len(p.peers))*gatherTimeForPeer, longestGathering)))
 	}
 }
 

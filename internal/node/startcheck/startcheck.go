@@ -27,10 +27,11 @@ import (
 )
 
 // gatherTime lets answers pile up, since each new view has the engine look at all of its validators.
-// Each pass also goes through all peers, so it is followed by at least gatherTimeForPeer for each.
+// Each pass also goes through all peers, so it is followed by gatherTimeForPeer for each, up to longestGathering.
 const (
 	gatherTime        = 20 * time.Millisecond
-	gatherTimeForPeer = 400 * time.Microsecond
+	gatherTimeForPeer = 1500 * time.Microsecond
+	longestGathering  = time.Second
 )
 
 // Logs is what a Checker asks of a *logkeeper.Keeper.
