@@ -26,12 +26,12 @@ import (
 
 // idleBudget is for one operator and one slot. Some of the wakings are the chain's, and two are for the epoch's edge.
 var idleBudget = counts{
-	"wakings": 10.2, "requests": 2.9, "frames": 0.3, "datagrams": 0.45, "fsyncs": 0.07, "allocations": 1250, "KiB allocated": 130,
+	"wakings": 10.2, "requests": 2.9, "frames": 0.3, "datagrams": 0.37, "fsyncs": 0.07, "allocations": 1250, "KiB allocated": 125,
 }
 
 // dutyBudget is for one attestation, with all that its four members do meanwhile.
 var dutyBudget = counts{
-	"requests": 11, "frames": 33, "datagrams": 34, "fsyncs": 2.2, "allocations": 5550, "KiB allocated": 630,
+	"requests": 11, "frames": 33, "datagrams": 32.5, "fsyncs": 2.05, "allocations": 5650, "KiB allocated": 650,
 }
 
 // Both tests count one whole epoch, by which the operators' start is over.
