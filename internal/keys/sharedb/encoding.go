@@ -69,8 +69,14 @@ func (c *Contents) size() int {
 	)
 	size := 4096 + entrySize*(len(c.Peers)+len(c.Validators)+len(c.Pending)) + limitSize*len(c.Limits)
 	size += historySize * len(c.Histories)
-	for _, members := range c.SharedSeats() {
-		size += memberSize * members
+	for _, v := range c.Validators {
+		size += entrySize * (len(v.Generations) - 1)
+		for i := range v.Generations {
+			size += memberSize * len(v.Generations[i].Members)
+		}
+	}
+	for _, p := range c.Pending {
+		size += memberSize * len(p.Members)
 	}
 	return size
 }

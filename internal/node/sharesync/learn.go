@@ -140,6 +140,10 @@ func (y *Syncer) follow(log sharedb.Log) (followed, error) {
 	look := followed{needsPresent: y.ShareDB.Contents().NeedsPresent(log.Final)}
 	look.basis = y.basisOf(log, look.needsPresent)
 	now := y.Present()
+	if c := y.ShareDB.Contents(); !c.WouldFollow(log, now) {
+		look.lacking, look.behind = c.Lacking(log.Final), c.Behind(log.Final)
+		return look, nil
+	}
 	return look, y.ShareDB.Update(func(c *sharedb.Contents) bool {
 		changed := c.Follow(log, now)
 		look.lacking, look.behind = c.Lacking(log.Final), c.Behind(log.Final)

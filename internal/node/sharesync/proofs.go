@@ -48,16 +48,17 @@ type proofBook struct {
 	mu    sync.Mutex
 	epoch duty.Epoch
 	// awaited has the new members' proofs by place, for each sharing that we ask about. It has nil after a false proof.
-	awaited map[manifest.Digest][]tbls.Signature
-	ours    map[manifest.Digest]tbls.Signature // so that no peer can make us sign one twice
-	slow    map[manifest.Digest]bool           // the pools of which a member has failed to answer once more
-	noted   chan struct{}                      // is signalled when a proof has come
+	awaited      map[manifest.Digest][]tbls.Signature
+	ours         map[manifest.Digest]tbls.Signature // so that no peer can make us sign one twice
+	slow         map[manifest.Digest]bool           // the pools of which a member has failed to answer once more
+	askedForMany time.Time                          // when we last did, in this epoch
+	noted        chan struct{}                      // is signalled when a proof has come
 }
 
 // turnTo forgets another epoch's proofs. The caller holds mu.
 func (b *proofBook) turnTo(epoch duty.Epoch) {
 	if b.awaited == nil || b.epoch != epoch {
-		b.epoch = epoch
+		b.epoch, b.askedForMany = epoch, time.Time{}
 		b.awaited = map[manifest.Digest][]tbls.Signature{}
 		b.ours = map[manifest.Digest]tbls.Signature{}
 		b.slow = map[manifest.Digest]bool{}
@@ -94,6 +95,16 @@ func (b *proofBook) await(s *sharedb.CertifiedShare, epoch duty.Epoch) []tbls.Si
 		b.awaited[digest] = make([]tbls.Signature, len(s.Members))
 	}
 	return slices.Clone(b.awaited[digest])
+}
+
+func (b *proofBook) mayAskForMany(epoch duty.Epoch) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.turnTo(epoch); time.Since(b.askedForMany) < secondAnswerWait {
+		return false
+	}
+	b.askedForMany = time.Now()
+	return true
 }
 
 func (b *proofBook) giveUp(s *sharedb.CertifiedShare) {
@@ -231,7 +242,10 @@ func (y *Syncer) nextRound(
 func (y *Syncer) gatherProofs(
 	ctx context.Context, sharings []*sharedb.CertifiedShare, epoch duty.Epoch,
 ) []*sharedb.CertifiedShare {
-	y.askForProofs(sharings, epoch)
+	// Each change of the vault brings a call. To repeat thousands of requests each time would only delay their answers.
+	if len(sharings) <= proofsInFrame || y.proofs.mayAskForMany(epoch) {
+		y.askForProofs(sharings, epoch)
+	}
 	if chain := y.Host.Chain(); chain != nil {
 		if slot, _ := chain.SlotAt(y.Host.Now()); slot+2 >= chain.FirstSlot(epoch+1) {
 			y.awaitAnswers(ctx, sharings, epoch, firstAnswerWait)
@@ -332,8 +346,11 @@ func (y *Syncer) exchangeProofs(c *sharedb.Contents, from cluster.OperatorID, ms
 	}
 	var reply message
 	for _, request := range keyenv.AtMost(msg.WantedProofs, proofsInFrame) {
+		if y.CheckPresent(request.Epoch) != nil { // first, since a backlog is mostly of past epochs
+			continue
+		}
 		s := c.Validators[request.PublicKey].Find(request.Digest)
-		if s != nil && s.Share != nil && y.CheckPresent(request.Epoch) == nil {
+		if s != nil && s.Share != nil {
 			request.Unknown = "" // the peer must not choose the size of our frame
 			reply.Proofs = append(reply.Proofs, shareProof{request, y.ourProof(s, request.Epoch)})
 		}
