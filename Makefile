@@ -18,7 +18,7 @@ export CGO_ENABLED := 1
 TOOLS := $(CURDIR)/runs/tools
 export PATH := $(PATH):$(TOOLS)
 
-.PHONY: izar swtpm restarts old-disks deep-keeper
+.PHONY: izar whole-key swtpm restarts old-disks deep-keeper
 .PHONY: build help demo test packages virtual-tests sweeps scenarios whole-pages virtual-scenarios heads migration day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models deep-marks mutants mutants-compile contracts fuzz release release-twice release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
@@ -170,6 +170,9 @@ interop: build ## Prysm's client on our chain, then our operators on Prysm's, th
 	bin/devnet interop --out runs/interop $(INTEROP)
 	bin/devnet interop --out runs/interop-rewards --epochs 4 --lags 0s,300ms,300ms,300ms
 	bin/devnet interop --life --slot 2s --out runs/interop-life
+
+whole-key: ## four real operators make a leanXMSS key of 2^18 leaves through a crash, and it signs at its last leaf: half an hour of four cores, and 10 GB of disk
+	go test -count=1 -v ./e2e/ -run ACeremonysKey -ceremony-leaves 262144 -timeout 3h
 
 key-faults: ## kills at every step of a DKG; then replace a dead operator in 316 committees, with one Byzantine operator and with three: nine minutes
 	go test -count=1 -v ./e2e/ -run KillsAtEveryStep -every-victim -timeout 30m

@@ -21,6 +21,7 @@ part restart restart.txt "The whale's restart: 7 minutes"
 # A slot's work is over within a second, and only latency is read here, so half of the idle time can go.
 SLOT_MS=6000 part busiest busiest.txt "The busiest operator: 25 minutes"
 part proposals proposals.txt "A thousand proposals: 9 minutes"
+part ceremony ceremony.txt "The ceremony of a leanXMSS key: 2 minutes"
 part sizes sizes.csv "More and more validators: 11 minutes"
 
 cp "$out/run/latency.csv" "$out" && bench/plots.sh "$out" || failed=1

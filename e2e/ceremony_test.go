@@ -73,7 +73,7 @@ func TestScriptACeremonysKeySignsAtItsLastLeaf(t *testing.T) {
 // takesSnapshots is false for a key whose values do not fit a map.
 func takesSnapshots() bool { return runtime.GOOS == "linux" && *ceremonyLeaves <= 1<<13 }
 
-// takeSnapshots copies the memory and the folder of each process that the script lists in a file, into the folder that it
+// takeSnapshots copies the memory and the folder of each operator that the script lists in a file, into the folder that it
 // returns. The processes stand still meanwhile.
 func takeSnapshots(t *testing.T, ask string) string {
 	dir := t.TempDir()
@@ -83,23 +83,30 @@ func takeSnapshots(t *testing.T, ask string) string {
 			if err != nil {
 				continue
 			}
-			folders := map[int]string{}
+			processes := map[string][]int{} // by their operator's folder
 			for line := range strings.Lines(string(list)) {
-				if pid, folder, _ := strings.Cut(strings.TrimSpace(line), " "); takesSnapshots() {
-					folders[must(strconv.Atoi(pid))] = folder
+				if folder, pids, _ := strings.Cut(line, ":"); takesSnapshots() {
+					for _, pid := range strings.Fields(pids) {
+						processes[folder] = append(processes[folder], must(strconv.Atoi(pid)))
+					}
 				}
 			}
-			for pid := range folders {
-				err = errors.Join(err, syscall.Kill(pid, syscall.SIGSTOP))
+			signal := func(signal syscall.Signal) {
+				for _, pid := range slices.Concat(slices.Collect(maps.Values(processes))...) {
+					err = errors.Join(err, syscall.Kill(pid, signal))
+				}
 			}
-			for pid, folder := range folders {
+			signal(syscall.SIGSTOP)
+			for folder, pids := range processes {
 				taken++
-				err = errors.Join(err, copyMemory(pid, filepath.Join(dir, fmt.Sprint("memory-", taken))),
-					os.CopyFS(filepath.Join(dir, fmt.Sprint("disk-", taken)), os.DirFS(folder)))
+				memory := filepath.Join(dir, fmt.Sprint("memory-", taken))
+				err = errors.Join(err, os.Mkdir(memory, 0o700))
+				for _, pid := range pids {
+					err = errors.Join(err, copyMemory(pid, filepath.Join(memory, fmt.Sprint(pid))))
+				}
+				err = errors.Join(err, os.CopyFS(filepath.Join(dir, fmt.Sprint("disk-", taken)), os.DirFS(folder)))
 			}
-			for pid := range folders {
-				err = errors.Join(err, syscall.Kill(pid, syscall.SIGCONT))
-			}
+			signal(syscall.SIGCONT)
 			if err = errors.Join(err, os.Remove(ask)); err != nil {
 				t.Error(err)
 			}

@@ -127,6 +127,7 @@ var longScripts = map[string]time.Duration{
 	"backup-replaces-later-backup.sh":   120 * time.Second,
 	"refresh-fails-though-done.sh":      100 * time.Second,
 	"store-fails-after-handovers.sh":    100 * time.Second,
+	"ceremony.sh":                       100 * time.Second,
 	"sign-hides-committees.sh":          100 * time.Second,
 }
 

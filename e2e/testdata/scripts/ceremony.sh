@@ -16,7 +16,7 @@ pids[pool]=$!
 
 # snapshot has the test copy each operator's memory and disk.
 snapshot() {
-  for who in alice bob carol dave; do echo "$(cat $who/run/worker.pid) $PWD/$who"; done > ask
+  for who in alice bob carol dave; do echo "$PWD/$who:" ${pids[$who]} $(cat $who/run/worker.pid); done > ask
   mv ask "$RESULT/ask"
   while [ -e "$RESULT/ask" ]; do sleep 0.05; done
 }

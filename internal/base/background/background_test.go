@@ -19,7 +19,7 @@ import (
 // pair returns two ends. The first writes through an uplink.
 func pair(t *testing.T, u *uplink.Uplink, streams int) (near, far *Conn) {
 	a, b := net.Pipe()
-	near, far = NewConn(u.Carry(a), streams), NewConn((&uplink.Uplink{Mbit: 1000, Delay: u.Delay}).Carry(b), streams)
+	near, far = NewConn(u.Carry(a), streams), NewConn((&uplink.Uplink{Mbit: 1000, Delay: u.Delay, Loss: u.Loss}).Carry(b), streams)
 	t.Cleanup(func() {
 		near.Close()
 		far.Close()
@@ -103,6 +103,20 @@ func TestFloodsThatBeginApartDoNotRaiseTheQueueWithoutEnd(t *testing.T) {
 		}
 		if longest > 4*QueueTarget {
 			t.Errorf("a vote waits up to %v", longest)
+		}
+	})
+}
+
+func TestLostPacketsAreNotTakenForAQueue(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		u := &uplink.Uplink{Mbit: 30, Delay: 50 * time.Millisecond, Loss: 0.01}
+		for range 3 {
+			flood(t, u)
+		}
+		time.Sleep(time.Minute)
+		if used := float64(u.Sent()) * 8 / 60 / 1e6 / u.Mbit; used < 0.5 {
+			t.Errorf("%.0f%% of the uplink carries our bytes", 100*used)
 		}
 	})
 }

@@ -247,6 +247,11 @@ func (s *stream) sendInTurn(b []byte) error {
 // takeRoom waits until the window lets a frame go, and returns its length.
 func (c *Conn) takeRoom(most int) (int, error) {
 	c.mu.Lock()
+	pause := c.window.pause(most, time.Now())
+	c.mu.Unlock()
+	time.Sleep(pause)
+
+	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.window.isFull() && c.err == nil {
 		c.hasRoom.Wait()

@@ -84,7 +84,7 @@ func TestALieInABatchCostsNoFinishedBatch(t *testing.T) {
 	t.Parallel()
 	c := newCommittee(t, 2*batchLeaves)
 	c.makeAllButForget()
-	kept := c.salt(0, 1)
+	kept := c.secondSalt()
 	for meeting := range uint32(2) {
 		_, errs := c.meet(func(from, _ txmss.Seat, stream, nth int, payload []byte) bool {
 			if from == 1 && stream == 0 && nth == 9 {
@@ -96,7 +96,7 @@ func TestALieInABatchCostsNoFinishedBatch(t *testing.T) {
 			t.Fatal(errs, c.members[0].Progress())
 		}
 	}
-	if c.finish(nil); c.salt(0, 1) != kept {
+	if c.finish(nil); c.secondSalt() != kept {
 		t.Error("a finished batch was made again")
 	}
 }
@@ -134,9 +134,9 @@ func TestABatchIsKeptOnlyIfEachMemberHasMadeIt(t *testing.T) {
 	} {
 		c := newCommittee(t, 2*batchLeaves)
 		c.makeAllButForget()
-		before := c.salt(0, 1)
+		before := c.secondSalt()
 		harm(c)
-		if c.finish(nil); c.salt(0, 1) == before {
+		if c.finish(nil); c.secondSalt() == before {
 			t.Errorf("%s: the batch was kept", name)
 		}
 	}

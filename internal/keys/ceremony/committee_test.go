@@ -133,9 +133,9 @@ func (c *committee) checkKey(certificate *izarkey.Certificate) (rows []*xmss.Row
 
 func (c *committee) table(seat int) []byte { return must(os.ReadFile(c.members[seat].TablePath())) }
 
-// salt tells in which run a batch was made.
-func (c *committee) salt(seat, batch int) [32]byte {
-	return [32]byte(c.table(seat)[batch*batchLeaves*txmss.EntrySize:])
+// secondSalt tells in which run the second batch was made.
+func (c *committee) secondSalt() [32]byte {
+	return [32]byte(c.table(0)[batchLeaves*txmss.EntrySize:])
 }
 
 func (c *committee) restart() {

@@ -1,8 +1,9 @@
 // Package uplink puts a rate and a delay on all that one machine writes to its streams. Unlike package packets, it needs
-// no root, works in virtual time, and carries gigabits on one core. It has no loss, and its queue has no end.
+// no root, works in virtual time, and carries gigabits on one core. Its queue has no end.
 package uplink
 
 import (
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -20,6 +21,8 @@ const (
 type Uplink struct {
 	Mbit  float64
 	Delay time.Duration // one way
+	// Loss is the share of packets that come a round trip and a quarter late, as if sent again, and hold up their stream.
+	Loss float64
 
 	mu   sync.Mutex
 	free time.Time // when the queue will be empty
@@ -109,6 +112,9 @@ func (u *Uplink) Carry(raw net.Conn) net.Conn {
 func (c *conn) Write(b []byte) (int, error) {
 	p := parcels.Get().(*parcel)
 	p.bytes, p.due = append(p.bytes[:0], b...), c.uplink.Take(len(b))
+	if rand.Float64() < c.uplink.Loss*float64(len(b)/payloadSize+1) {
+		p.due = p.due.Add(c.uplink.Delay * 5 / 2)
+	}
 	select {
 	case c.underWay <- p:
 		return len(b), nil
