@@ -1301,3 +1301,13 @@ These follow [two-steps](../decisions/two-steps.md) and [M200](../bugs/M200.md).
 | `commands-that-reach-nobody.sh` | pauses the workers as well as the processes that it started | Those are now the keepers, and the operators would have gone on answering |
 | `TestAnOperatorStaysSmallAndSignsThroughAFloodOfLines`, `ceremony.sh` | read the files and the memory of the worker | The process that they start is now the keeper, which has no line and no share |
 | `model/startcheck`, `model/xmss` | a start may be proven | That allows more. Every earlier control still fails |
+
+## The ceremony
+
+No fault test has changed. These guards gained entries:
+
+| Test | Change |
+|---|---|
+| `TestNoStructInAnEntryGainsAField` | its list has the order's field 100. An entry that sets it is as unreadable as before: see `TestAnEntryWithACeremonyIsUnreadable` |
+| `TestOnlyTheHotKeyMayAskForAStepThatSignsOrStores` | four more steps answer a reader. `TestACeremonyTakesTheGuardiansMandateAndItsOwnMembers` has whom `join-ceremony` and `fetch-table` refuse |
+| `TestEveryConcernHasAFault` | `ceremony_stalled` takes an hour, and so has a test of its own |

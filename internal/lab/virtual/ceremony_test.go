@@ -313,6 +313,29 @@ func TestNoCeremonyIsAbandonedOnceAnHonestMemberHasItsKey(t *testing.T) {
 	})
 }
 
+func TestAStalledCeremonyIsAConcernUntilItIsAbandoned(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{validators: 1, slots: 310}", Before: func(n *virtual.Network) { stallParty(n.Operator(4), 0) }}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		expectWarning := func(want bool) {
+			n.T.Helper()
+			if got := fmt.Sprint(n.Operator(1).Status().Warnings); strings.Contains(got, "ceremony_stalled") != want ||
+				strings.Contains(got, "operator-4 has not joined") != want {
+				n.T.Errorf("the warnings are %s", got)
+			}
+		}
+		n.RunTo(1)
+		expectCeremonyToFail(n, makeIzarKeys(16, 3*time.Second, n.Pool.Keys()...), "The members go on")
+		n.Operator(4).Kill()
+		n.RunTo(295)
+		expectWarning(false)
+		n.RunTo(305)
+		expectWarning(true)
+		n.Pool.Do(abandonCeremonies(n.Pool.Keys()...))
+		expectWarning(false)
+	})
+}
+
 func TestAReplacementEndsACeremony(t *testing.T) {
 	t.Parallel()
 	options := virtual.Options{Scenario: "{operators: 5, slots_per_epoch: 4}", Committee: []uint32{1, 2, 3, 4}, Before: func(n *virtual.Network) {

@@ -48,6 +48,7 @@ type viewedFault struct {
 
 // notInVirtualTime are the concerns that only monitor's own table brings about, and why.
 var notInVirtualTime = map[monitor.ConcernName]string{
+	"ceremony_stalled": "it takes an hour: see TestAStalledCeremonyIsAConcernUntilItIsAbandoned",
 	"izar_key_lacking": "it needs a network under Izar: see TestIzarKeysWaitForTheNewcomersTable",
 	"izar_key_renewal": "it needs a network under Izar: see TestIzarKeysFollowTwoReplacements",
 
