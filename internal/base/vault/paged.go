@@ -56,16 +56,12 @@ type Paged struct {
 
 // CreatePaged is Create for a paged vault.
 func CreatePaged(fs disk.FS, name, kind string, password Password, cost Cost, whole *Change) (*Paged, error) {
-	isAbsent := func() error { return checkAbsent(fs, name) }
-	if err := isAbsent(); err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-	v, err := derive(fs, name, kind, password, cost)
+	v, err := deriveIfAbsent(fs, name, kind, password, cost)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	p := &Paged{sealer: sealer{vault: v}}
-	return p, p.rewriteIf(whole, isAbsent)
+	return p, p.rewriteIf(whole, func() error { return checkAbsent(fs, name) })
 }
 
 // WithPassword returns the same vault under another password. The file keeps the old one until the result is rewritten.

@@ -86,11 +86,7 @@ type Vault struct {
 
 // Create writes a new vault. Its kind, such as "operator", keeps it from being taken for another.
 func Create(fs disk.FS, name, kind string, password Password, cost Cost, contents []byte) (*Vault, error) {
-	isAbsent := func() error { return checkAbsent(fs, name) }
-	if err := isAbsent(); err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-	v, err := derive(fs, name, kind, password, cost)
+	v, err := deriveIfAbsent(fs, name, kind, password, cost)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
@@ -99,10 +95,18 @@ func Create(fs disk.FS, name, kind string, password Password, cost Cost, content
 		return nil, err
 	}
 	// Another process may have made the vault while we derived its key.
-	if err := disk.ReplaceIf(fs, name, sealed, isAbsent); err != nil {
+	if err := disk.ReplaceIf(fs, name, sealed, func() error { return checkAbsent(fs, name) }); err != nil {
 		return nil, fmt.Errorf("saving %s: %w", name, err)
 	}
 	return v, nil
+}
+
+// deriveIfAbsent spares the slow derivation if the vault exists already.
+func deriveIfAbsent(fs disk.FS, name, kind string, password Password, cost Cost) (*Vault, error) {
+	if err := checkAbsent(fs, name); err != nil {
+		return nil, err
+	}
+	return derive(fs, name, kind, password, cost)
 }
 
 func checkAbsent(fs disk.FS, name string) error {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/mpc"
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/vrf"
@@ -146,22 +147,14 @@ func (m *Member) noteMade(all, fresh int, took time.Duration) {
 }
 
 // compute does long work on one of the processors. It does not wait for the work once ctx has ended.
-func compute[T any](ctx context.Context, processors mpc.Processor, work func() (T, error)) (none T, _ error) {
-	var result T
-	done := make(chan error, 1)
-	go func() {
+func compute[T any](ctx context.Context, processors mpc.Processor, work func() (T, error)) (T, error) {
+	return fanout.Await(ctx, func() (T, error) {
 		processors.Acquire()
 		defer processors.Release()
-		err := ctx.Err()
-		if err == nil {
-			result, err = work()
+		if err := ctx.Err(); err != nil {
+			var none T
+			return none, err
 		}
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return result, err
-	case <-ctx.Done():
-		return none, context.Cause(ctx)
-	}
+		return work()
+	})
 }

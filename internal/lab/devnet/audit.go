@@ -6,6 +6,7 @@ import (
 	"io"
 	"path/filepath"
 
+	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/report"
@@ -13,7 +14,7 @@ import (
 
 // Audit judges the record in dir, writes its reports, prints the verdict, and reports whether the audit's rules held.
 func Audit(ctx context.Context, dir string, out io.Writer) (held bool, err error) {
-	result, err := interruptible(ctx, func() (*audit.Result, error) { return audit.Judge(dir) })
+	result, err := fanout.Await(ctx, func() (*audit.Result, error) { return audit.Judge(dir) })
 	if err != nil {
 		return false, err
 	}

@@ -25,23 +25,6 @@ func inParallel(ctx context.Context, operators Range, do func(id uint32) error) 
 	return context.Cause(ctx)
 }
 
-// interruptible stops waiting for a long computation when ctx ends, since the program is about to.
-func interruptible[T any](ctx context.Context, compute func() (T, error)) (none T, _ error) {
-	var value T
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		value, err = compute()
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return value, err
-	case <-ctx.Done():
-		return none, context.Cause(ctx)
-	}
-}
-
 // queue runs jobs one after another, without holding up the one goroutine that adds them.
 type queue struct{ last chan struct{} }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -114,7 +115,7 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 		say(job.Out, "Dealing keys for %d validators to %d operators", plan.Validators, plan.Operators)
 		order.Committees = plan.Committees
 	}
-	keys, err := interruptible(ctx, func() (*dealer.Keys, error) { return dealer.Deal(order, rand.Reader) })
+	keys, err := fanout.Await(ctx, func() (*dealer.Keys, error) { return dealer.Deal(order, rand.Reader) })
 	if err != nil {
 		return err
 	}
