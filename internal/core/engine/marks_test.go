@@ -99,12 +99,24 @@ func TestALoneBlockBesideAMemberThatHasJustDiedCostsNoDuty(t *testing.T) {
 			t.Parallel()
 			for early := range cluster.OperatorID(4) {
 				for _, lag := range []time.Duration{2100, 2700, 3200, 5000} {
-					if _, landed := loneBlock(t, s, early+1, lag*time.Millisecond).landed[s]; !landed {
-						t.Errorf("member %d is early by %d ms: the duty was missed", early+1, lag)
+					n := loneBlock(t, s, early+1, lag*time.Millisecond)
+					if _, landed := n.landed[s]; !landed || n.votes[s].Head != blockOf(s-1) {
+						t.Errorf("member %d is early by %d ms; landed: %v, with the head %v", early+1, lag, landed, n.votes[s].Head)
 					}
 				}
 			}
 		})
+	}
+}
+
+func TestALastingLagBesideADeadMemberCostsNoDuty(t *testing.T) {
+	t.Parallel()
+	const s = firstSlot + 2
+	n := loneBlock(t, s, 1, 5*time.Second)
+	for later := duty.Slot(s + 1); later < s+2*slotsPerEpoch; later++ {
+		if n.marksIn(later) {
+			t.Errorf("a vote of slot %d was marked", later)
+		}
 	}
 }
 
@@ -255,8 +267,19 @@ func TestAMemberThatRestartsAfterItsMarkSaysNoMoreInThatSlot(t *testing.T) {
 	const s = firstSlot + 2
 	n := newChainNetwork(t, 4)
 	n.runTo(s, -step)
-	n.members[2].headless, n.members[3].headless, n.members[4].headless = true, true, true
+	n.members[3].headless, n.members[4].headless = true, true
+	marked := false
+	n.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
+		vote, votes := f.(*wire.Consensus)
+		if marked = marked || votes && vote.Marked && from == 1; votes && to > 2 {
+			return nil
+		}
+		return f
+	}
 	n.runTo(s, 100*time.Millisecond)
+	if _, landed := n.landed[s]; landed || !marked {
+		t.Fatalf("before the restart, it has marked: %v; the vote has landed: %v", marked, landed)
+	}
 	n.start(1, n.members[1].disk)
 	n.tamper = func(from, _ cluster.OperatorID, f wire.Frame) wire.Frame {
 		if vote, votes := f.(*wire.Consensus); votes && from == 1 {

@@ -106,6 +106,8 @@ func TestAMarkWithNoProofIsRefused(t *testing.T) {
 		spoil(&l)
 		c.marking(0, marker{}).refuses(l, qbft.ErrMalformed)
 	}
+	led := newCast(t, 4)
+	led.marking(0, marker{}).refuses(led.marks("a", 3)[0], qbft.ErrMalformed)
 	forged := c.marks("a", 3)[0]
 	forged.Sightings[0] = sighting(2, digest("b"))
 	c.marking(0, marker{}).refuses(forged, qbft.ErrSignature)
