@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -38,4 +40,16 @@ func TestALargeOperatorPlansThePresentSlotFirstAndTheRestInParts(t *testing.T) {
 	o.run(200 * time.Millisecond)
 	expect(t, "a plan in the last part, later", planned(count-2), true)
 	expect(t, "a wish for the source", o.WantsSource(), false)
+
+	reportsIn := func(frames []recovery.Outgoing) (reports int) {
+		for _, sent := range frames {
+			if frame, isReports := sent.Frame.(*wire.Reports); isReports {
+				reports += len(frame.Reports)
+			}
+		}
+		return reports
+	}
+	expect(t, "the reports that leave at once", reportsIn(o.receives(&wire.ReportRequest{}, o.peer(), o.peer())), 0)
+	o.run(300 * time.Millisecond)
+	expect(t, "the reports that leave in parts", reportsIn(o.sent), count)
 }

@@ -7,7 +7,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -35,8 +34,8 @@ type DB struct {
 	file        *vault.Paged
 	interrupted bool // the last save before Open did not end
 
-	fingerprinting sync.Mutex
-	fingerprinted  fingerprinted
+	fingerprint derived[manifest.Digest]
+	count       derived[Count]
 }
 
 // NewContents returns the contents of an operator that has no seat yet.

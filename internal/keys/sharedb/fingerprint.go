@@ -4,27 +4,10 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"slices"
-	"weak"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
-
-// fingerprinted keeps no old contents in memory.
-type fingerprinted struct {
-	contents    weak.Pointer[Contents]
-	fingerprint manifest.Digest
-}
-
-// Fingerprint is that of the present contents. It is worked out once for each state.
-func (db *DB) Fingerprint() manifest.Digest {
-	db.fingerprinting.Lock()
-	defer db.fingerprinting.Unlock()
-	if c := db.Contents(); db.fingerprinted.contents != weak.Make(c) {
-		db.fingerprinted = fingerprinted{weak.Make(c), c.Fingerprint()}
-	}
-	return db.fingerprinted.fingerprint
-}
 
 // NeedsAnyBackup reports whether the fingerprint is other than zero, as a rule at once.
 func (c *Contents) NeedsAnyBackup() bool {
