@@ -14,6 +14,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"runtime"
 	"runtime/debug"
 	"slices"
 
@@ -64,7 +65,22 @@ type derivation struct {
 	Salt [16]byte
 }
 
+// warmHeap leaves free pages in the heap that have been written to. Argon2 reads each page before it writes it. So
+// a fresh page would fault twice, and the second time interrupt every core, which takes longer than the derivation.
+func warmHeap(bytes int) {
+	const page, slack = 4 << 10, 8 << 20 // the slack is for what others allocate meanwhile
+	debug.FreeOSMemory()                 // or the garbage would add to our peak
+	memory := make([]byte, bytes, bytes+slack)
+	for i := 0; i < len(memory); i += page {
+		memory[i] = 1
+	}
+	runtime.GC()
+}
+
 func (d derivation) cipher(password []byte) (cipher.AEAD, error) {
+	if d.Cost != Light {
+		warmHeap(int(d.Cost.KiB) << 10)
+	}
 	key := argon2.IDKey(password, d.Salt[:], uint32(d.Cost.Passes), d.Cost.KiB, d.Cost.Lanes, 32)
 	if d.Cost != Light {
 		debug.FreeOSMemory() // or an operator would keep five times the memory that it needs
