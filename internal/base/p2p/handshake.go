@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/big"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,10 +22,31 @@ const (
 	keepAliveIdle = 5 * time.Minute
 )
 
+// certified is a key with its certificate. Both are public.
+type certified struct {
+	key         ed25519.PublicKey
+	certificate []byte
+}
+
+// lastCertified spares each of a pool's thousands of calls a sixth of its cost.
+var lastCertified atomic.Pointer[certified]
+
+func certificateOf(identity ed25519.PrivateKey) ([]byte, error) {
+	key, _ := identity.Public().(ed25519.PublicKey)
+	if last := lastCertified.Load(); last != nil && last.key.Equal(key) {
+		return last.certificate, nil
+	}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key, identity)
+	if err == nil {
+		lastCertified.Store(&certified{key, certificate})
+	}
+	return certificate, err
+}
+
 // newTLSConfig returns a configuration that takes any certificate. Every handshake must pin it first.
 func newTLSConfig(identity ed25519.PrivateKey) (*tls.Config, error) {
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, identity.Public(), identity)
+	certificate, err := certificateOf(identity)
 	if err != nil {
 		return nil, fmt.Errorf("making a certificate of our identity: %w", err)
 	}

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -111,7 +112,7 @@ func (s Step[Q, A]) Ask(c *Conn, questions []Q, work time.Duration) (results []R
 				break
 			}
 		}
-		if err := cmp.Or(c.SetDeadline(time.Now().Add(work)), c.write(RequestFormat.Encode(&r))); err != nil {
+		if err := cmp.Or(c.SetDeadline(time.Now().Add(work)), write(c, RequestFormat, &r, size)); err != nil {
 			return nil, err
 		}
 		response, err := read(c, ResponseFormat, len(r.Questions)*s.most)
@@ -193,21 +194,29 @@ func (s Step[Q, A]) Serve(c *Conn, r Request, answer func([]Q) ([]A, []error)) e
 	}
 	answers, refusals := answer(questions)
 	results := make([]Result[codec.Raw], len(questions))
+	size := 0
 	for i := range results {
 		if refusals[i] != nil {
 			results[i].Refusal = refusals[i].Error()
 		} else {
 			results[i].Answer = codec.Marshal(answers[i])
 		}
+		size += len(results[i].Refusal) + len(results[i].Answer) + framing
 	}
-	return c.write(ResponseFormat.Encode(&Response{Results: results}))
+	return write(c, ResponseFormat, &Response{Results: results}, size)
 }
 
-func (c *Conn) write(record []byte) error {
-	_, err := c.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(record))), record...))
+// framing is more than a record or a result adds to its contents.
+const framing = 64
+
+// write sends a message whose contents take about so many bytes.
+func write[T any](c *Conn, format codec.Format[T], message *T, size int) error {
+	const prefix = 4
+	data := format.Append(make([]byte, prefix, prefix+size+2*framing), message)
+	binary.BigEndian.PutUint32(data, uint32(len(data)-prefix))
+	_, err := c.Write(data)
 	return err
 }
-
 func read[T any](c *Conn, format codec.Format[T], limit int) (*T, error) {
 	var size uint32
 	if err := binary.Read(c, binary.BigEndian, &size); err != nil {
@@ -216,9 +225,24 @@ func read[T any](c *Conn, format codec.Format[T], limit int) (*T, error) {
 	if int(size) > limit {
 		return nil, fmt.Errorf("a message of %d bytes is too long", size)
 	}
-	data, err := io.ReadAll(io.LimitReader(c, int64(size)))
+	data, err := c.readUpTo(int(size))
 	if err != nil {
 		return nil, err
 	}
 	return format.Decode(data)
+}
+
+// readUpTo returns fewer bytes if the connection ends. It takes memory only as they arrive, and copies few of them twice.
+func (c *Conn) readUpTo(size int) (data []byte, err error) {
+	const first, growth = 16 << 10, 8
+	for read := 0; len(data) < size && err == nil; data = data[:len(data)+read] {
+		if len(data) == cap(data) {
+			data = slices.Grow(data, min(size, max(first, growth*len(data)))-len(data))
+		}
+		read, err = c.Read(data[len(data):min(size, cap(data))])
+	}
+	if errors.Is(err, io.EOF) {
+		return data, nil
+	}
+	return data, err
 }

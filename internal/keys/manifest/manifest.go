@@ -51,11 +51,6 @@ func Sign(private ed25519.PrivateKey, d Digest) Signature {
 	return Signature(ed25519.Sign(private, d[:]))
 }
 
-// Signed reports whether s is k's signature on d.
-func (k Key) Signed(d Digest, s Signature) bool {
-	return s != Signature{} && ed25519.Verify(k[:], d[:], s[:])
-}
-
 // Load reads a file of one format, and leaves the checking of its signatures to the caller.
 func Load[T any](path string, format codec.Format[T]) (*T, error) {
 	data, err := typed.ReadFile(path)

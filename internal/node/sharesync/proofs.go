@@ -48,17 +48,27 @@ type proofBook struct {
 	mu    sync.Mutex
 	epoch duty.Epoch
 	// awaited has the new members' proofs by place, for each sharing that we ask about. It has nil after a false proof.
-	awaited      map[manifest.Digest][]tbls.Signature
-	ours         map[manifest.Digest]tbls.Signature // so that no peer can make us sign one twice
-	slow         map[manifest.Digest]bool           // the pools of which a member has failed to answer once more
-	askedForMany time.Time                          // when we last did, in this epoch
-	noted        chan struct{}                      // is signalled when a proof has come
+	awaited map[manifest.Digest][]tbls.Signature
+	ours    map[manifest.Digest]tbls.Signature // so that no peer can make us sign one twice
+	slow    map[manifest.Digest]bool           // the pools of which a member has failed to answer once more
+	noted   chan struct{}                      // is signalled when a proof has come
+
+	lastTurn duty.Slot // in which we have asked about many sharings
+}
+
+// takeTurn reports true once in each slot.
+func (b *proofBook) takeTurn(slot duty.Slot) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	isFirst := b.lastTurn != slot
+	b.lastTurn = slot
+	return isFirst
 }
 
 // turnTo forgets another epoch's proofs. The caller holds mu.
 func (b *proofBook) turnTo(epoch duty.Epoch) {
 	if b.awaited == nil || b.epoch != epoch {
-		b.epoch, b.askedForMany = epoch, time.Time{}
+		b.epoch = epoch
 		b.awaited = map[manifest.Digest][]tbls.Signature{}
 		b.ours = map[manifest.Digest]tbls.Signature{}
 		b.slow = map[manifest.Digest]bool{}
@@ -95,16 +105,6 @@ func (b *proofBook) await(s *sharedb.CertifiedShare, epoch duty.Epoch) []tbls.Si
 		b.awaited[digest] = make([]tbls.Signature, len(s.Members))
 	}
 	return slices.Clone(b.awaited[digest])
-}
-
-func (b *proofBook) mayAskForMany(epoch duty.Epoch) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.turnTo(epoch); time.Since(b.askedForMany) < secondAnswerWait {
-		return false
-	}
-	b.askedForMany = time.Now()
-	return true
 }
 
 func (b *proofBook) giveUp(s *sharedb.CertifiedShare) {
@@ -242,14 +242,18 @@ func (y *Syncer) nextRound(
 func (y *Syncer) gatherProofs(
 	ctx context.Context, sharings []*sharedb.CertifiedShare, epoch duty.Epoch,
 ) []*sharedb.CertifiedShare {
-	// Each change of the vault brings a call. To repeat thousands of requests each time would only delay their answers.
-	if len(sharings) <= proofsInFrame || y.proofs.mayAskForMany(epoch) {
-		y.askForProofs(sharings, epoch)
-	}
+	endsSoon := false
 	if chain := y.Host.Chain(); chain != nil {
-		if slot, _ := chain.SlotAt(y.Host.Now()); slot+2 >= chain.FirstSlot(epoch+1) {
-			y.awaitAnswers(ctx, sharings, epoch, firstAnswerWait)
+		slot, _ := chain.SlotAt(y.Host.Now())
+		// Each change of the vault brings a call. Asking again while the answers are on their way only slows them.
+		if len(sharings) > proofsInFrame && !y.proofs.takeTurn(slot) {
+			return nil
 		}
+		endsSoon = slot+2 >= chain.FirstSlot(epoch+1)
+	}
+	y.askForProofs(sharings, epoch)
+	if endsSoon {
+		y.awaitAnswers(ctx, sharings, epoch, firstAnswerWait)
 	}
 	return slices.DeleteFunc(slices.Clone(sharings), func(s *sharedb.CertifiedShare) bool { return !y.isAnswered(s, epoch) })
 }
