@@ -108,7 +108,7 @@ func (s dutySource) fetchSlots(
 
 // only returns a source that takes the duties of some of its validators, and of no others.
 func (s dutySource) only(indices []duty.ValidatorIndex) dutySource {
-	s.validatorSet = &validatorSet{validators: s.validators, indices: indices}
+	s.validatorSet = &validatorSet{validators: s.validators, indices: indices, lookUp: s.lookUp}
 	return s
 }
 

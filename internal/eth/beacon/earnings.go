@@ -126,11 +126,13 @@ func (c *Client) Rewards(ctx context.Context, epoch duty.Epoch, indices []duty.V
 	})
 }
 
-// Proposals returns the blocks that some validators owe in an epoch.
+// Proposals returns the blocks that some validators owe in an epoch. The indices are in order. lookUp is asked only about
+// the proposers, and returns zero for a stranger.
 func (c *Client) Proposals(
-	ctx context.Context, chain *duty.Chain, epoch duty.Epoch, validators []FollowedValidator,
+	ctx context.Context, chain *duty.Chain, epoch duty.Epoch,
+	indices []duty.ValidatorIndex, lookUp func(duty.ValidatorIndex) FollowedValidator,
 ) ([]duty.Duty, error) {
-	source := dutySource{client: c, chain: chain, validatorSet: newValidatorSet(validators)}
+	source := dutySource{client: c, chain: chain, validatorSet: &validatorSet{indices: indices, lookUp: lookUp}}
 	list, err := source.fetch(ctx, listID{duty.KindProposal, epoch}, requestTimeout)
 	return list.duties, err
 }

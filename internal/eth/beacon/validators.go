@@ -27,6 +27,8 @@ func (v FollowedValidator) equal(other FollowedValidator) bool {
 type validatorSet struct {
 	validators []FollowedValidator   // by index; a map would take half as much again
 	indices    []duty.ValidatorIndex // in order
+
+	lookUp func(duty.ValidatorIndex) FollowedValidator // if set, it takes the place of validators
 }
 
 // newValidatorSet keeps only one of several validators with one index.
@@ -43,6 +45,9 @@ func newValidatorSet(validators []FollowedValidator) *validatorSet {
 
 // find returns the zero value for an index that is not in the set.
 func (s *validatorSet) find(index duty.ValidatorIndex) FollowedValidator {
+	if s.lookUp != nil {
+		return s.lookUp(index)
+	}
 	byIndex := func(v FollowedValidator, index duty.ValidatorIndex) int { return cmp.Compare(v.Index, index) }
 	at, found := slices.BinarySearchFunc(s.validators, index, byIndex)
 	if !found {

@@ -34,6 +34,7 @@ type seal struct {
 type Notes struct {
 	folder   *Folder
 	deposits []tbls.PublicKey // sorted
+	prefixes []uint32         // of those; they fit into a processor's cache
 	erasures map[manifest.Digest]bool
 	plans    map[manifest.Digest]bool
 	stored   manifest.Digest // of the seal in the store, if the key below has signed that
@@ -64,7 +65,8 @@ func (f *Folder) NotesBy(signer manifest.Key) (*Notes, error) {
 	if n.by == (manifest.Key{}) || !signer.Signed(n.stored, stored.Signature) {
 		stored, n = new(seal), &Notes{folder: f}
 	}
-	n.deposits, n.erasures, n.plans = stored.Deposits, setOf(stored.Erasures), setOf(stored.Plans)
+	n.setDeposits(stored.Deposits)
+	n.erasures, n.plans = setOf(stored.Erasures), setOf(stored.Plans)
 	f.notes = n
 	return n, nil
 }
@@ -108,15 +110,29 @@ func (n *Notes) Planned(ticket manifest.Digest) bool { return n.plans[ticket] }
 
 // HasDeposit reports whether a holder of the hot key has noted that a key's deposit was written.
 func (n *Notes) HasDeposit(key tbls.PublicKey) bool {
-	_, noted := slices.BinarySearchFunc(n.deposits, key, tbls.PublicKey.Compare)
-	return noted
+	from, _ := slices.BinarySearch(n.prefixes, prefixOf(key))
+	for i := from; i < len(n.prefixes) && n.prefixes[i] == prefixOf(key); i++ {
+		if n.deposits[i] == key {
+			return true
+		}
+	}
+	return false
+}
+
+func prefixOf(key tbls.PublicKey) uint32 { return binary.BigEndian.Uint32(key[:]) }
+
+func (n *Notes) setDeposits(sorted []tbls.PublicKey) {
+	n.deposits, n.prefixes = sorted, make([]uint32, len(sorted))
+	for i, key := range sorted {
+		n.prefixes[i] = prefixOf(key)
+	}
 }
 
 // AddDeposits notes that the deposits of some keys were written, as a batch. Who has planned their tickets then matters no more.
 func (n *Notes) AddDeposits(batch int, keys []tbls.PublicKey, tickets ...manifest.Digest) error {
 	n.deposits = append(n.deposits, keys...)
 	slices.SortFunc(n.deposits, tbls.PublicKey.Compare)
-	n.deposits = slices.Compact(n.deposits)
+	n.setDeposits(slices.Compact(n.deposits))
 	for _, ticket := range tickets {
 		delete(n.plans, ticket)
 	}

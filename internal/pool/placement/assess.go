@@ -50,6 +50,9 @@ func (f Failure) worseThan(g Failure) bool {
 	return cmp.Or(f.Exposed-g.Exposed, f.Stopped-g.Stopped, f.Touched-g.Touched) > 0
 }
 
+// usualLabels is how many labels an operator has at most, as a rule.
+const usualLabels = 4
+
 // Assess reports on committees whose seats are not yet counted in ops. Members that are not in ops are passed over.
 func Assess(ops []Operator, committees [][]cluster.OperatorID) Assessment {
 	r := newRoster(slices.SortedFunc(slices.Values(ops), func(a, b Operator) int {
@@ -71,6 +74,11 @@ func Assess(ops []Operator, committees [][]cluster.OperatorID) Assessment {
 	}
 
 	harm := damage{alone: make([]Failure, len(causes)), touched: make([][]int32, len(causes))}
+	seats := 0
+	for _, members := range committees {
+		seats += len(members)
+	}
+	harm.committees, harm.hits = make([]hitList, 0, len(committees)), make([]hit, 0, seats*(1+min(len(keys), usualLabels)))
 	for _, members := range committees {
 		harm.begin(len(members))
 		for k, id := range members {

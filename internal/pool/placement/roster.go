@@ -148,12 +148,14 @@ func (r *roster) search(members []int, size int, candidates []int, steps *int) [
 		return members
 	}
 	var failed []int // whoever has the same labels would fail too
+	full := r.fullLabels(members, size)
+	isFull := func(l int) bool { return slices.Contains(full, l) }
 	for i, o := range candidates {
 		*steps--
 		if *steps <= 0 {
 			break
 		}
-		if !r.admits(members, size, o) ||
+		if slices.ContainsFunc(r.has[o], isFull) || slices.Contains(members, o) ||
 			slices.ContainsFunc(failed, func(f int) bool { return slices.Equal(r.has[f], r.has[o]) }) {
 			continue
 		}
@@ -239,4 +241,16 @@ func (r *roster) places() map[cluster.OperatorID]int {
 		places[r.ops[o].ID] = o
 	}
 	return places
+}
+
+// fullLabels returns those that no further member of a committee may have.
+func (r *roster) fullLabels(members []int, size int) (full []int) {
+	for _, m := range members {
+		for _, l := range r.has[m] {
+			if r.sharing(members, l) >= r.mostSharing(r.labels[l].key, size) {
+				full = append(full, l)
+			}
+		}
+	}
+	return full
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 	"unique"
 
@@ -117,12 +118,15 @@ func (c *chainReader) readAccounts(
 	const mostAwaited = 500 // keys with no deposit that are worth a request in every slot
 	whole := epoch >= c.wholeFrom
 	accounts := make(map[tbls.PublicKey]*Account, len(keys))
-	var unread, awaited []tbls.PublicKey
+	unread := make([]tbls.PublicKey, 0, max(0, len(keys)-len(c.last.Accounts)))
+	var awaited []tbls.PublicKey
 	var known []duty.ValidatorIndex
 	keyOf := map[duty.ValidatorIndex]tbls.PublicKey{}
 	for _, key := range keys {
 		account, read := c.last.Accounts[key]
-		accounts[key] = account
+		if read {
+			accounts[key] = account
+		}
 		switch {
 		case account != nil:
 			known, keyOf[account.Index] = append(known, account.Index), key
@@ -139,8 +143,14 @@ func (c *chainReader) readAccounts(
 	if err != nil {
 		return nil, err
 	}
-	// Under Izar only this finds them.
-	found, err := c.node.Validators(ctx, slices.DeleteFunc(unread, func(key tbls.PublicKey) bool { return accounts[key] != nil }))
+	if len(awaited) == 0 && len(accounts) == len(keys) {
+		unread = nil
+	}
+	unread = slices.DeleteFunc(unread, func(key tbls.PublicKey) bool { return accounts[key] != nil })
+	for _, key := range unread {
+		accounts[key] = nil
+	}
+	found, err := c.node.Validators(ctx, unread) // under Izar only this finds them
 	if err != nil {
 		return nil, err
 	}
@@ -184,8 +194,9 @@ func (c *chainReader) countBlocks(ctx context.Context, chain *duty.Chain, first 
 		c.proposals = map[duty.Epoch][]duty.Duty{}
 	}
 	maps.DeleteFunc(c.proposals, func(epoch duty.Epoch, _ []duty.Duty) bool { return epoch < first })
+	ours := sync.OnceValue(c.last.byIndex)
 	for epoch := first; epoch <= chain.EpochOf(head); epoch++ {
-		owed, err := c.proposalsIn(ctx, chain, epoch)
+		owed, err := c.proposalsIn(ctx, chain, epoch, ours)
 		if err != nil {
 			continue
 		}
@@ -204,20 +215,38 @@ func (c *chainReader) countBlocks(ctx context.Context, chain *duty.Chain, first 
 	}
 }
 
-func (c *chainReader) proposalsIn(ctx context.Context, chain *duty.Chain, epoch duty.Epoch) ([]duty.Duty, error) {
+// indexed has the validators that have accounts. It sorts no keys, since only the few that propose are looked for.
+type indexed struct {
+	keys            []tbls.PublicKey
+	indices, sorted []duty.ValidatorIndex
+}
+
+func (x indexed) lookUp(index duty.ValidatorIndex) beacon.FollowedValidator {
+	if at := slices.Index(x.indices, index); at >= 0 {
+		return beacon.FollowedValidator{Index: index, PublicKey: x.keys[at]}
+	}
+	return beacon.FollowedValidator{}
+}
+
+func (r *Registry) byIndex() indexed {
+	keys, indices := make([]tbls.PublicKey, 0, len(r.Accounts)), make([]duty.ValidatorIndex, 0, len(r.Accounts))
+	for key, account := range r.Accounts {
+		if account != nil {
+			keys, indices = append(keys, key), append(indices, account.Index)
+		}
+	}
+	return indexed{keys, indices, slices.Sorted(slices.Values(indices))}
+}
+
+func (c *chainReader) proposalsIn(ctx context.Context, chain *duty.Chain, epoch duty.Epoch, index func() indexed) ([]duty.Duty, error) {
 	if owed, known := c.proposals[epoch]; known {
 		return owed, nil
 	}
-	var ours []beacon.FollowedValidator
-	for key, account := range c.last.Accounts {
-		if account != nil {
-			ours = append(ours, beacon.FollowedValidator{Index: account.Index, PublicKey: key})
-		}
-	}
+	ours := index()
 	// A node may have to replay a past epoch's state. That must not hold up the next reading for long.
 	ctx, cancel := context.WithTimeout(ctx, max(chain.SlotLength/4, time.Second))
 	defer cancel()
-	owed, err := c.node.Proposals(ctx, chain, epoch, ours)
+	owed, err := c.node.Proposals(ctx, chain, epoch, ours.sorted, ours.lookUp)
 	if err == nil {
 		c.proposals[epoch] = owed
 	}

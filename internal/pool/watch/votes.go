@@ -1,8 +1,10 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -49,6 +51,7 @@ func readEarnings(
 			owing = append(owing, account.Index)
 		}
 	}
+	slices.Sort(owing)
 	rewards, err := node.Rewards(ctx, epoch, owing)
 	var earnings *Earnings
 	if err == nil {
@@ -63,18 +66,19 @@ func readEarnings(
 	return earnings
 }
 
+// countVotes takes the indices in order.
 func countVotes(epoch duty.Epoch, owing []duty.ValidatorIndex, rewards []beacon.Reward) (*Earnings, error) {
-	byIndex := make(map[duty.ValidatorIndex]beacon.Reward, len(rewards))
-	for _, reward := range rewards {
-		byIndex[reward.Index] = reward
-	}
+	slices.SortStableFunc(rewards, func(a, b beacon.Reward) int { return cmp.Compare(a.Index, b.Index) })
 	total := &Votes{Owed: len(owing)}
 	votes := make(map[duty.ValidatorIndex]Vote, len(owing))
 	for _, index := range owing {
-		reward, given := byIndex[index]
-		if !given {
+		for len(rewards) > 1 && rewards[1].Index <= index {
+			rewards = rewards[1:]
+		}
+		if len(rewards) == 0 || rewards[0].Index != index {
 			return nil, fmt.Errorf("the rewards of epoch %d lack validator %d", epoch, index)
 		}
+		reward := rewards[0]
 		total.Gwei += reward.Source + reward.Target + reward.Head + reward.Inactivity
 		total.Leak = total.Leak || reward.Source == 0 || reward.Target == 0
 		vote := voteOf(reward)
