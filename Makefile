@@ -43,7 +43,7 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSeco
 	ARefreshDoesNotBringAnEnded AMemberThatHasStoppedServing OneMemberDoesNotBlockItsOwn OldSharesStopOnce \
 	AMemberWhoseNodeIsUpgradedLate OneRelayCannotKeep ASecondPoolCannotSwell \
 	ALiarThatRepeatsPackets DrawnOldDisks DrawnVerdicts OneHistoryOfEachKind EachReleasesFolders TheMigrationFinishes \
-	FloodsThatBeginApart ALieAtEachStepIsCaught EachLieIsBeatenThoughTheHeads
+	AnErasureThatIsTooLong FloodsThatBeginApart ALieAtEachStepIsCaught EachLieIsBeatenThoughTheHeads
 tests-named = ^Test($(subst $() ,|,$(strip $(1))))
 SWEEPS := $(call tests-named,$(sweep-names))
 

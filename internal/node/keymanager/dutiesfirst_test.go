@@ -11,8 +11,10 @@ import (
 )
 
 // beginMany begins to move operator 4's seat to operator 5, for more than a few keys at once.
-func (p *pool) beginMany() (old, next []*dealt) {
-	for range keyenv.FewKeys + 2 {
+func (p *pool) beginMany() (old, next []*dealt) { return p.beginSoMany(keyenv.FewKeys + 2) }
+
+func (p *pool) beginSoMany(keys int) (old, next []*dealt) {
+	for range keys {
 		old = append(old, p.create(1, 2, 3, 4))
 	}
 	p.until(old[len(old)-1].first)
@@ -118,6 +120,36 @@ func TestAnErasureOfManyKeysWaitsForTheAttestations(t *testing.T) {
 			if p.op[4].holds(d) {
 				p.Error("an old share is not erased")
 			}
+		}
+	})
+}
+
+// Checks take no virtual time, so the wait for the attestations stands in for them.
+func TestAnErasureThatIsTooLongForItsEpochIsDoneInParts(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		const keys, firstPart = 130, 128
+		for _, m := range p.op {
+			m.setCapacity(keys)
+		}
+		old, next := p.beginSoMany(keys)
+		first := next[keys-1].first
+		p.until(first)
+		heldAfterPollAt := func(slot time.Duration) (held int) {
+			time.Sleep(time.Until(p.startOf(first + 2).Add(slot * p.chain.SlotLength)))
+			must(p.op[4].follower.Poll(p.Context()))
+			for _, d := range old {
+				if p.op[4].holds(d) {
+					held++
+				}
+			}
+			return held
+		}
+		if held := heldAfterPollAt(-1); held != keys-firstPart {
+			p.Errorf("%d old shares are left after the epoch's last slot, want %d", held, keys-firstPart)
+		}
+		heldAfterPollAt(0)
+		if held := heldAfterPollAt(1); held > 0 {
+			p.Errorf("%d old shares are left in the next epoch", held)
 		}
 	})
 }

@@ -154,8 +154,10 @@ func (y *Syncer) Proved(
 	ctx context.Context, sharings []*sharedb.CertifiedShare, epoch duty.Epoch,
 ) []*sharedb.CertifiedShare {
 	var proved []*sharedb.CertifiedShare
-	for i, s := range y.gatherProofs(ctx, sharings, epoch) {
-		if i >= keyenv.FewKeys && !y.giveWay(ctx, epoch) {
+	gathered := y.gatherProofs(ctx, sharings, epoch)
+	began := y.Host.Now()
+	for i, s := range gathered {
+		if i >= proofsInFrame && y.hasUsedItsPart(began, epoch) || i >= keyenv.FewKeys && !y.giveWay(ctx, epoch) {
 			break
 		}
 		proofs := y.proofs.await(s, epoch)
@@ -190,6 +192,13 @@ func (y *Syncer) Proved(
 		y.proofs.giveUp(s)
 	}
 	return nil
+}
+
+// hasUsedItsPart reports whether one call's checks have taken a quarter of what was left of the epoch. If they ran to
+// its end, nothing would be erased, and every epoch would repeat them.
+func (y *Syncer) hasUsedItsPart(began time.Time, epoch duty.Epoch) bool {
+	chain := y.Host.Chain()
+	return chain != nil && y.Host.Now().Sub(began) > chain.Start(chain.FirstSlot(epoch+1)).Sub(began)/4
 }
 
 // giveWay waits while duties come first. It reports false at once if the epoch would end meanwhile, and its proofs with it.
