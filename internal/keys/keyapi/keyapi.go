@@ -235,11 +235,13 @@ func read[T any](c *Conn, format codec.Format[T], limit int) (*T, error) {
 // readUpTo returns fewer bytes if the connection ends. It takes memory only as they arrive, and copies few of them twice.
 func (c *Conn) readUpTo(size int) (data []byte, err error) {
 	const first, growth = 16 << 10, 8
-	for read := 0; len(data) < size && err == nil; data = data[:len(data)+read] {
+	for len(data) < size && err == nil {
 		if len(data) == cap(data) {
 			data = slices.Grow(data, min(size, max(first, growth*len(data)))-len(data))
 		}
+		var read int
 		read, err = c.Read(data[len(data):min(size, cap(data))])
+		data = data[:len(data)+read]
 	}
 	if errors.Is(err, io.EOF) {
 		return data, nil

@@ -1,7 +1,9 @@
 package sharesync
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +24,8 @@ import (
 
 const (
 	proofsInFrame = 128
+	// timeForSharing is about twice what one sharing's proofs take to make and to check.
+	timeForSharing = 6 * time.Millisecond
 	// firstAnswerWait is how long a call waits for first answers, if a later call might come too late.
 	firstAnswerWait = 500 * time.Millisecond
 	// secondAnswerWait is how long the members have for their second answers.
@@ -105,6 +109,14 @@ func (b *proofBook) await(s *sharedb.CertifiedShare, epoch duty.Epoch) []tbls.Si
 		b.awaited[digest] = make([]tbls.Signature, len(s.Members))
 	}
 	return slices.Clone(b.awaited[digest])
+}
+
+func (b *proofBook) hasAsked(s *sharedb.CertifiedShare, epoch duty.Epoch) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.turnTo(epoch)
+	_, asked := b.awaited[s.Digest()]
+	return asked
 }
 
 func (b *proofBook) giveUp(s *sharedb.CertifiedShare) {
@@ -255,8 +267,11 @@ func (y *Syncer) gatherProofs(
 	if chain := y.Host.Chain(); chain != nil {
 		slot, _ := chain.SlotAt(y.Host.Now())
 		// Each change of the vault brings a call. Asking again while the answers are on their way only slows them.
-		if len(sharings) > proofsInFrame && !y.proofs.takeTurn(slot) {
-			return nil
+		if len(sharings) > proofsInFrame {
+			if !y.proofs.takeTurn(slot) {
+				return nil
+			}
+			sharings = y.window(sharings, epoch, max(proofsInFrame, int(chain.SlotLength/timeForSharing)))
 		}
 		endsSoon = slot+2 >= chain.FirstSlot(epoch+1)
 	}
@@ -265,6 +280,26 @@ func (y *Syncer) gatherProofs(
 		y.awaitAnswers(ctx, sharings, epoch, firstAnswerWait)
 	}
 	return slices.DeleteFunc(slices.Clone(sharings), func(s *sharedb.CertifiedShare) bool { return !y.isAnswered(s, epoch) })
+}
+
+// window returns the sharings that we have asked about in this epoch, and as many more as one slot can check. A proof
+// that is not checked in its epoch was signed in vain. All members take them in one order, so that each signs few.
+// That changes with the epoch, so none waits for ever behind those of a silent member.
+func (y *Syncer) window(sharings []*sharedb.CertifiedShare, epoch duty.Epoch, room int) (asked []*sharedb.CertifiedShare) {
+	var fresh []*sharedb.CertifiedShare
+	for _, s := range sharings {
+		if !y.proofs.hasAsked(s, epoch) {
+			fresh = append(fresh, s)
+		} else if asked = append(asked, s); y.isAnswered(s, epoch) {
+			room--
+		}
+	}
+	const golden = 0x9e3779b97f4a7c15 // its multiples are spread evenly
+	rank := func(s *sharedb.CertifiedShare) uint64 {
+		return binary.BigEndian.Uint64(s.PublicKey[1:]) + golden*uint64(epoch)
+	}
+	slices.SortFunc(fresh, func(a, b *sharedb.CertifiedShare) int { return cmp.Compare(rank(a), rank(b)) })
+	return append(asked, keyenv.AtMost(fresh, max(0, room))...)
 }
 
 // askForProofs asks for the proofs that are missing.
