@@ -175,19 +175,24 @@ func (n *network) expectNoLostRound() {
 // With the liars a quorum is near the leader, but its round needs the far members.
 func TestALeaderDoesNotLoseItsRoundByWaitingForTheReportsOfLiars(t *testing.T) {
 	t.Parallel()
-	n := newChainNetwork(t, 7)
-	inTurn := func(k qbft.Round) *member { return n.members[n.leader(splitSlot, 2+k)] }
-	for k, lag := range []time.Duration{farHop, step, step, step, step, farHop, farHop} {
-		inTurn(qbft.Round(k)).lag = lag
+	for _, liarsSign := range []bool{false, true} {
+		n := newChainNetwork(t, 7)
+		inTurn := func(k qbft.Round) *member { return n.members[n.leader(splitSlot, 2+k)] }
+		for k, lag := range []time.Duration{farHop, step, step, step, step, farHop, farHop} {
+			inTurn(qbft.Round(k)).lag = lag
+		}
+		n.runTo(splitSlot, -step)
+		for k := qbft.Round(4); k < 7; k++ {
+			inTurn(k).headless = true
+		}
+		n.tamperWith([2]*member{inTurn(1), inTurn(2)}, func(_, to cluster.OperatorID, m *wire.Consensus) bool {
+			if !liarsSign { // or the leader would have a proof, and no need to wait
+				m.Marked, m.Sightings = false, nil
+			}
+			return m.Round == 1 && m.Type == qbft.Prepare && to == inTurn(0).Self
+		})
+		n.expectNoLostRound()
 	}
-	n.runTo(splitSlot, -step)
-	for k := qbft.Round(4); k < 7; k++ {
-		inTurn(k).headless = true
-	}
-	n.tamperWith([2]*member{inTurn(1), inTurn(2)}, func(_, to cluster.OperatorID, m *wire.Consensus) bool {
-		return m.Round == 1 && m.Type == qbft.Prepare && to == inTurn(0).Self
-	})
-	n.expectNoLostRound()
 }
 
 // The liars show their first votes to two members only, and those two commit.

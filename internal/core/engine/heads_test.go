@@ -125,13 +125,18 @@ func TestAValueThatWasInvalidCountsOnceOurNodeAgreesWithIt(t *testing.T) {
 
 // The block comes a moment before the wait ends, so the first votes for it cross the others' votes for its parent.
 func TestTheBlockIsNamedIfFPlusOneMembersHaveItWhenTheWaitEnds(t *testing.T) {
+	t.Run("with sightings", func(t *testing.T) { expectTheBlockOfFPlusOne(t, false) })
+	t.Run("beside the earlier program", func(t *testing.T) { expectTheBlockOfFPlusOne(t, true) })
+}
+
+func expectTheBlockOfFPlusOne(t *testing.T, predatesMarks bool) {
 	for _, size := range []int{4, 7} {
 		f := size / 3
 		for haveIt, behind := range map[int]duty.Slot{f: 1, f + 1: 0} {
 			t.Run(fmt.Sprint(haveIt, " of ", size), func(t *testing.T) {
 				n := newChainNetwork(t, size)
 				for id, m := range n.members {
-					m.lag = 100 * time.Millisecond
+					m.lag, m.predatesMarks = 100*time.Millisecond, predatesMarks
 					m.blockLag = n.attestationWait + step
 					if int(id) <= haveIt {
 						m.blockLag = n.attestationWait - step
