@@ -43,6 +43,9 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSeco
 	ARefreshDoesNotBringAnEnded AMemberThatHasStoppedServing OneMemberDoesNotBlockItsOwn OldSharesStopOnce \
 	AMemberWhoseNodeIsUpgradedLate OneRelayCannotKeep ASecondPoolCannotSwell \
 	ALiarThatRepeatsPackets DrawnOldDisks DrawnVerdicts OneHistoryOfEachKind EachReleasesFolders TheMigrationFinishes \
+	ACertificateThatTurnsUp AMigrationErasesNoShares AFormerGuardiansWordDoesNot ARestoredPoolDoesNotMigrate \
+	AMigratedPoolImportsNothing AnAcceptedKeysFormerMembers ThreeFloodsFill ARestartAtEachStepCosts ABatchIsKeptOnly \
+	APagedVaultSurvivesAny ALiarInAnySeatStopsNoLeaf \
 	AnErasureThatIsTooLong FloodsThatBeginApart ALieAtEachStepIsCaught EachLieIsBeatenThoughTheHeads
 tests-named = ^Test($(subst $() ,|,$(strip $(1))))
 SWEEPS := $(call tests-named,$(sweep-names))
@@ -108,7 +111,7 @@ part-slots   := -skip '$(SCRIPTS)|$(ALONE)|$(done-already)'
 part-scripts := -run '$(SCRIPTS)'
 part-alone   := -run '$(ALONE)' -skip '$(done-already)'
 
-scenarios: ## every test with real processes, as many at once as the cores can carry; the largest needs more than two cores
+scenarios: swtpm ## every test with real processes, as many at once as the cores can carry; the largest needs more than two cores
 	@$(begin-tests); \
 	$(foreach part,$(PARTS),$(call go-test,$(part),-timeout 3h -count=1 ./e2e/ $(part-$(part)));) \
 	$(end-tests)
