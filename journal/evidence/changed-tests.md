@@ -1276,7 +1276,7 @@ A second reader compared `43b5092e`, but for the samples: **stricter.** No check
 
 ## Proven marks
 
-These follow [two-steps](../decisions/two-steps.md) and [M200](../bugs/M200.md). They have had no second reader.
+These follow [two-steps](../decisions/two-steps.md) and [M200](../bugs/M200.md). A second reader's verdicts are [below](#a-second-reading-of-marks-the-keeper-the-ceremony-and-the-rest).
 
 | Test | Change | Why |
 |---|---|---|
@@ -1293,7 +1293,7 @@ These follow [two-steps](../decisions/two-steps.md) and [M200](../bugs/M200.md).
 
 ## The keeper
 
-`splitkey run` became two processes. No check, limit or seed has changed. Nobody else has read these changes yet.
+`splitkey run` became two processes. No check, limit or seed has changed.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1311,3 +1311,33 @@ No fault test has changed. These guards gained entries:
 | `TestNoStructInAnEntryGainsAField` | its list has the order's field 100. An entry that sets it is as unreadable as before: see `TestAnEntryWithACeremonyIsUnreadable` |
 | `TestOnlyTheHotKeyMayAskForAStepThatSignsOrStores` | four more steps answer a reader. `TestACeremonyTakesTheGuardiansMandateAndItsOwnMembers` has whom `join-ceremony` and `fetch-table` refuse |
 | `TestEveryConcernHasAFault` | `ceremony_stalled` takes an hour, and so has a test of its own |
+
+## A second reading of marks, the keeper, the ceremony and the rest
+
+A model that wrote none of them read each change to an existing test, script, scenario, mutant, model, and to the checks of the audit and the simulation,
+from `3fc78cb5` to `dc78db35`. It ran the tests that it restored. No scenario file changed.
+
+| Change | Verdict |
+|---|---|
+| `TestAMemberThatRestartsAfterItsMarkSaysNoMoreInThatSlot`, which had no row | **Looser, and restored.** Nobody marks a lone block now, so the member restarted without ever having marked. It now gets a second sighting, and the test checks that it has marked and that nothing has landed |
+| `TestALoneBlockBesideAMemberThatHasJustDiedCostsNoDuty` | **Looser, and mended.** It took any head. It now wants the previous slot's. The old demand, the lone block itself, held only with the setting on, and the new rule does not meet it |
+| `TestALastingLagCostsNoDutyAfterItsFirstSlot` | **Looser, and restored** as `TestALastingLagBesideADeadMemberCostsNoDuty`. Its replacement ran one slot, for two epochs |
+| `TestMarksLandEveryDutyBesideALiar` | **Looser, and restored** as `TestMarksLandEveryDutyBesideALiarAndAMemberThatNeverMarks`. The run in which one honest member does not mark went with the setting, but a liar can still bring that about, by showing one member the earlier version |
+| `TestTheBlockIsNamedIfFPlusOne…` and `TestALeaderDoesNotLoseItsRoundByWaiting…`, whose text had not changed | **Looser, and restored.** Sightings spared the leader its wait, so the mutant of each survived. Both now run with and without sightings |
+| The simulation | **Looser, and restored.** No seed had a member that does not mark. One seed in ten now has some such members, or only such, and timely seeds are no longer exempt |
+| `qbft`'s `marks_test.go` | **One check was lost, and is restored:** a mark in a first round with a leader is refused. The rest is as strict. The random play discounts marks only once every honest member has waived, and still holds each decision to the one value |
+| `TestAVoteTowardsTheLeaderAlone…`, `TestAHeadThatOnlyALiarNames…`, the two tests of blind receipts, the adversary, `model/marks` | As strict or stricter. The model now lands without the late block |
+| `TestMembersMarkOnlyABlock…`, `TestMarksReturnOnce…`, the mutant `marks-late-block-ignored` | Their subjects are gone. Each row that remains must still land, and `marks-proof-ignored` has the mutant's place |
+| `TestAnAttestationTakesTwoFarHopsBesideADeadMember` | As strict: a third far hop would break its bound, which is on the p99 and no longer on the median |
+| The mutant `second-start-forgets-the-block` | It is still caught, but by a weaker witness: no seed shows that it ends in a slashing |
+| The other twelve changed mutants | The same bugs in moved code |
+| The keeper's four rows | As strict. Had the two tests of memory stayed with the keeper's process, they would have checked nothing |
+| The ceremony's three rows | As strict, but incomplete. Seven steps more answer a reader, not four: also `glance`, `check-seat` and `fetch-seat`. Three concerns of Izar are exempt too, and each names the test that has it |
+| `TestNoStructInAnEntryGainsAField` | It failed for the record's field 103, which is now listed. The fold never judges that field, as the test demands |
+| The budgets of an idle slot and of a duty | Stricter: six limits fell |
+| `TestMutePeersDoNotUseUpTheDials`, `TestSlowHandshakesDoNotWiden…`, `TestFullLineMovesOnAsItDrains` | The same: 128 mute peers as before, and the same checks |
+| `TestARestartVerifiesOnlyTheProofs…` | Stricter: another operator must not take the verdicts |
+| The audit | The same before Izar. Each new excuse holds only under Izar, or in the slot before it |
+| The samples that were written anew | No release has any of them |
+
+The other changes only follow new names, or add cases.
