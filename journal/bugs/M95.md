@@ -18,4 +18,4 @@ It was left out: liars can make such reports, and `model/turns.pml` has no block
 **Since [warm links](../decisions/large-blocks.md)** both stories above land their blocks, because the copies come in time. The cause stands.
 Of 58 runs with dead members and hops of 140 or 200 ms, 8 lose the block, where 10 did. All 8 have 7 members, and were among the 10.
 
-**Tests.** `TestMixedBlocksBesideADeadMemberLandOnFarLinks` and `TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid` (`internal/core/engine`). Marked as expected to fail: `TestMixedBlocksBesideTwoDeadMembersLandOnFarLinks`.
+**Tests.** `TestMixedBlocksBesideADeadMemberLandOnFarLinks` and `TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid` (`internal/core/engine`). `TestMixedBlocksBesideTwoDeadMembersLandOnFarLinks` passes since far links are warmed sooner. Marked as expected to fail: `TestMixedBlocksBesideTwoDeadMembersLandWithRoundTripsOf400ms`.

@@ -3,7 +3,7 @@
 **2027-01-08 · holds**
 
 **Result:** Members warm their links while the nodes build, and all send their large bulks from then on. Those whose copies get through trust no leader. Where no copy can come in time, the members say so, and skip the wait.
-The blocks' p50 on `home.yaml` fell from 2,974 to 1,903 ms. Three targets were missed: 1,900 ms for the slowest block of six blobs, 1,800 ms under Gloas, and 99% beside two liars on five continents.
+The blocks' p50 on `home.yaml` fell from 2,974 to 1,903 ms. Three targets were missed: 1,900 ms for the slowest block of six blobs, 1,800 ms under Gloas, and 99% beside two liars on five continents, where [97.6% land](#far-links).
 
 ## The problem
 
@@ -53,6 +53,34 @@ One row looked worse, by chance. With two crashes at a drawn moment, 7 members a
 With whole operators and the real adversary, on five continents with 21 blobs and 28 proposals, two liars that withhold left 23 blocks both before and after, and mixed liars all 28. That was a new seed.
 On the seed of the trials they left 25 and 26 before, and 27 and 28 in the last trial. The adversary now also feigns queues and shortfalls.
 In the trials' traces, a turn of some 450 ms ended just before an honest leader's votes did, and the liars then used up the time.
+
+## Far links
+
+Traces of the blocks that two liars cost on five continents all had one story. On links of 280 ms the build left windows of some 50 KiB, so copies took until 2.5 s or later. Two honest leaders were deposed after 400 ms each, and the liars after them were trusted.
+
+The scenario is `bench/far-large-blocks.yaml` in virtual time: whole operators, the real adversary, no limit on uplinks, and liars that lead one after the other. A seed does not repeat exactly.
+
+| Step | Blocks landed | Seeds |
+|---|---|---|
+| before | 127 of 140 | 8201, 8202, 8231 to 8233 |
+| links are warmed from the slot before | 42 of 45, in runs of 15 slots. The honest round was now cut off between its votes and its COMMITs | 8201 to 8203 |
+| and a member that holds the bulk stays for two hops; holding 2f bulks ends trust; turns are shared out to the last round change | 83 of 84 | 8211 to 8213 |
+| and the first leader borrows time while all are copying | 215 of 224, in two forms, on seeds that were new at the time | 8231 to 8233, 8241 to 8245 |
+| and a far link gets 1 MiB of padding, so that a copy takes two round trips | 167 of 168 | 8251 to 8256, all new |
+| as landed: that padding begins a round trip later, and stops at a long queue. It had clogged uplinks of 10 Mbit/s | 164 of 168 | 8271 to 8276, all new |
+
+`BenchmarkLargeBlocks`, on 40 draws from 7000 on, lost these blocks at 100 Mbit/s on five continents. There the uplink is the limit, and 99% is far off.
+
+| | 4 members, liar | 7, liars | 4, crash | 7, crashes |
+|---|---|---|---|---|
+| before | 3 | 13 | 0 | 1 |
+| after | 0 | 9 | 0 | 1 |
+
+Of 42 runs with mixed blocks and two dead members ([M95](../bugs/M95.md)), 3 lose the block, where 8 did.
+Each loss that we traced in the last forms had one honest leader first, whose turn ended some 100 ms too soon, and then both liars.
+
+Tried and dropped: padding by each link's round trip, equal shares of it, and early warming of links under 222 ms. At 20 Mbit/s the last two lost 107 of 640 blocks beside faults, against 96.
+Longer turns on full uplinks lost blocks to blind receipts. So committees with no far link pad as before, and the slowest block of six blobs and the p50 under Gloas were not worked on.
 
 ## Rivals
 

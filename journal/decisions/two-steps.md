@@ -39,6 +39,16 @@ Whole operators in virtual time, on seeds 8101, 8102 and 8103, at the sizes give
 The last column has three changes together: a far committee gathers no votes, its collectors stop waiting for a last partial at 300 ms, and it calls a spare collector.
 Storm's seed 8101 misses duties of a member that recovers beside a liar, and their number is not repeatable: 11 and 33 with three steps, and 9, 18 and 28 with marks. The other seeds missed none.
 
+Real processes ran `bench/storm-small.yaml` with 40 operators and 3,000 validators, old and new at once on four cores that tests kept busy. Every eligible duty landed.
+
+| Seed | Three steps: stressed p50 / p99, ms | As landed | Possible duties missed |
+|---|---|---|---|
+| 8301 | 322 / 620 | 259 / 525 | 0 and 0 |
+| 8302 | 336 / 626 | 269 / 536 | 26 and 9 |
+| 8303 | 330 / 625 | 260 / 531 | 0 and 0 |
+
+The new build also has cheaper pairings, and took the same CPU a duty. The first 100 seeds of each of the simulation's 12 ranges pass.
+
 # Marks with a policy
 
 ## Why they were off

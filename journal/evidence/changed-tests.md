@@ -1289,6 +1289,7 @@ These follow [two-steps](../decisions/two-steps.md) and [M200](../bugs/M200.md).
 | The simulation | Every seed uses marks. A mark is lost as often as a COMMIT | |
 | The adversary | It sights its first votes, marks whatever the gang can prove, and waives falsely | A mark with no proof is now refused |
 | `TestBlindReceiptsDeposeNoHonestLeaderAtTheLastCall` | No longer marked. `TestBlindReceiptsHideNoShortfall` has the mark | It passes |
+| `TestMixedBlocksBesideTwoDeadMembersLandOnFarLinks` | No longer marked. `...LandWithRoundTripsOf400ms` has the mark of M95 | It passes |
 | The mutant `second-start-forgets-the-block` | Caught by `TestASecondStartDoesNotForgetABlockFromTheFuture`, and no longer by a seed | Seed 3000004201 runs otherwise with marks, and no longer shows it |
 
 ## The keeper

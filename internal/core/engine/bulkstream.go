@@ -39,6 +39,7 @@ type stream struct {
 	sent     int  // bytes of the bulk
 	received int  // of those, the ones that have receipts
 	padded   int  // bytes
+	clogged  bool // the latest piece met a long queue, which more padding would leave in the bulk's way
 	willing  bool // the member has answered a padding. The release before does not, and has no budget for every member's bulk
 
 	underWay int       // bytes with no receipt

@@ -109,3 +109,18 @@ func TestAFloodOfPaddingGetsOnlySoManyReceipts(t *testing.T) {
 	}
 	p.expectBlock(1, p.build+100*time.Millisecond)
 }
+
+// The build gives these links three round trips. The copy would then take five more.
+func TestFarLinksAreWarmedFromTheSlotBefore(t *testing.T) {
+	p := slowlyBuilt(t, 4, twentyOneBlobs)
+	p.setLag(farHop)
+	p.expectBlock(1, 2400*time.Millisecond)
+}
+
+// Equal shares of the time before the last call would be over before any copy, and a liar would lead then.
+func TestAFarLeaderKeepsItsTurnWhileAllAreCopying(t *testing.T) {
+	p := slowlyBuilt(t, 7, twentyOneBlobs)
+	p.setLag(farHop)
+	p.stallAsLeaders(p.leaders[2:4], 0)
+	p.expectBlock(1, 2500*time.Millisecond)
+}

@@ -117,6 +117,12 @@ func (m *tripMeter) distance() time.Duration {
 	return slices.Min(m.trips[:])
 }
 
+// longestTrip returns the longest of the latest round trips. With none, it takes the peer's clock to be right.
+func (m *tripMeter) longestTrip() time.Duration {
+	seeming, _ := wire.RoundTrip(m.inward, m.inward)
+	return cmp.Or(slices.Max(m.trips[:]), seeming)
+}
+
 // span returns the distance of the farthest member. A liar can raise it, so it only decides whether to spend work for time.
 func (in *instance) span() (trip time.Duration) {
 	for _, m := range in.meters {

@@ -50,7 +50,9 @@ func (e *Engine) route(id wire.Instance, f taskFrame) {
 	}
 	t := e.slot.taskByID[id]
 	if t == nil {
-		e.hold(id, f)
+		if !e.deliverWarming(id, f) {
+			e.hold(id, f)
+		}
 		return
 	}
 	taken := e.deliver(t, f)
@@ -77,7 +79,9 @@ func (e *Engine) hold(id wire.Instance, f taskFrame) {
 
 // deliver gives a frame to its task, if the task is ready for it.
 func (e *Engine) deliver(t *task, f taskFrame) (taken bool) {
-	t.hear(f.from.id)
+	if !warmedEarly(t, f) {
+		t.hear(f.from.id)
+	}
 	switch frame := f.frame.(type) {
 	case *wire.Consensus:
 		if t.agreement == nil || !e.may(toWork) {

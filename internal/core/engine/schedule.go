@@ -20,6 +20,7 @@ type turn struct {
 func (e *Engine) schedule() {
 	s := e.slot
 	e.expectBlocks()
+	e.expectProposals()
 	e.inbox.syncDuties = 0
 	s.attestsNext = e.Chain.EpochOf(s.number+1) == e.Chain.EpochOf(s.number) &&
 		slices.ContainsFunc(e.duties[s.number+1], func(d duty.Duty) bool { return d.Kind == duty.KindAttestation })

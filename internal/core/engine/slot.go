@@ -167,6 +167,7 @@ func (e *Engine) advanceAll() {
 		return
 	}
 	e.fetchAhead()
+	e.warmFarLinks()
 	for _, t := range e.slot.tasks {
 		e.advance(t)
 	}

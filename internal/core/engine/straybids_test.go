@@ -37,8 +37,13 @@ func TestMixedBlocksBesideADeadMemberLandOnFarLinks(t *testing.T) {
 
 // Three leaders have large blocks of their own, the next two have bids, and the last two are dead.
 func TestMixedBlocksBesideTwoDeadMembersLandOnFarLinks(t *testing.T) {
-	known.Bug(t, "M95", "the block was lost")
 	takeStrayBids(t, 7, 2, 3, farHop, false)
+}
+
+// The first leader has a bid, the next two are dead, and the others have large blocks of their own.
+func TestMixedBlocksBesideTwoDeadMembersLandWithRoundTripsOf400ms(t *testing.T) {
+	known.Bug(t, "M95", "the block was lost")
+	takeStrayBids(t, 7, 1, 0, 200*time.Millisecond, false)
 }
 
 // takeStrayBids has the members lead in this order, from some turn on: the bidders, the faulty, and the others.

@@ -70,7 +70,7 @@ func (e *Engine) newTask(id wire.Instance) *task {
 		t.collector = &collector{instance: &t.instance, suspects: e.suspects, concurs: t.concurs}
 	}
 	if id.Kind.HasBulk() {
-		t.bulk = newBulkStore(&t.instance)
+		t.bulk = e.bulkStoreFor(&t.instance)
 	}
 	t.trace = newTrace(t)
 	return t
