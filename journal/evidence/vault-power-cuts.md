@@ -19,3 +19,10 @@ One machine cannot answer that: a killed process leaves its page cache behind, a
 Committees with no cut member missed duties too. The logs were lost with the machines, so the cause is not traced.
 
 **The second question.** Did the capped disks cost those duties, or the cuts? A run with the same cuts and no cap tells.
+
+## The second run
+
+The same build and cuts, with no cap. No share was lost in 40 starts, but none found a save that was cut. The promises held: 45,434 of 45,513 eligible duties landed, and all 9,684 stressed ones.
+So the cap probably cost most of the first run's duties.
+
+The 79 misses had no faulty member. Those that were looked at fell at the edges of epochs in the last refresh. Members had promised a limit late in an epoch of 4 s, and the certificates came after the next had begun.
