@@ -288,3 +288,5 @@ func (p *process) PredatesMarks(peer cluster.OperatorID) bool {
 	m := p.network.members[peer]
 	return m != nil && m.predatesMarks
 }
+
+func (p *process) Soon(do func()) { do() }

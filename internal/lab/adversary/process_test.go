@@ -183,3 +183,5 @@ func (p *process) checkStart(start recovery.Start) {
 }
 
 func (*process) PredatesMarks(cluster.OperatorID) bool { return false }
+
+func (p *process) Soon(do func()) { do() }

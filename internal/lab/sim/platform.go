@@ -134,3 +134,6 @@ func (p *process) kill() {
 		t.stop()
 	}
 }
+
+// Soon need not wait, since an event takes no time here.
+func (p *process) Soon(do func()) { do() }

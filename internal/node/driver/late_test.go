@@ -20,6 +20,7 @@ type overloaded struct {
 
 func (p *overloaded) Wall() time.Time           { return p.now }
 func (*overloaded) After(time.Duration, func()) {}
+func (*overloaded) Soon(do func())              { do() }
 
 // takingNode is a beacon node that takes every signature.
 type takingNode struct {

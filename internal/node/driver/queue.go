@@ -156,12 +156,17 @@ func (o *outbox[T]) flush() {
 	if o.holding || len(o.items) == 0 {
 		return
 	}
+	o.holding = true
+	o.driver.platform.Soon(o.sendItems)
+}
+
+func (o *outbox[T]) sendItems() {
 	release := sync.OnceFunc(func() {
 		o.holding = false
 		o.flush()
 	})
 	batch := o.items
-	o.items, o.holding = nil, true
+	o.items = nil
 	o.driver.platform.After(o.driver.chain.Span(duty.BatchWait), release)
 	o.sending++
 	o.try(batch, release)
