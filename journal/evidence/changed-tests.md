@@ -1342,3 +1342,15 @@ from `3fc78cb5` to `dc78db35`. It ran the tests that it restored. No scenario fi
 | The samples that were written anew | No release has any of them |
 
 The other changes only follow new names, or add cases.
+
+## Paced dials, and one alarm for the lab's delays
+
+No second reader has checked these yet. No assertion, limit or seed has changed.
+
+| Test | Change |
+|---|---|
+| The lab's delays, in `lab/faults/line.go` | One goroutine delivers for all peers, where each had its own. Delays, jitter, order and windows are the same, and lines with frames due take turns. A busy engine now also holds up the delayed frames for other parts |
+| `TestFullLineMovesOnAsItDrains` | It makes its line by the new constructor, with the system's alarm |
+| `TestMutePeersDoNotUseUpTheDials` | Its 128 mute peers are named by another constant |
+| `TestSlowHandshakesDoNotWidenTheSearchForRelays` | Its set-up has moved into a function that a new test shares |
+| The platforms of the engine's, the driver's and the adversary's tests, and of `lab/sim` | Each has the new `Soon`, which runs at once, so their order of events is the same |

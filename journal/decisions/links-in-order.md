@@ -1,0 +1,40 @@
+# Links in the order of need
+
+**2027-01-08 · commit 49d65d11 · holds**
+
+**Result:** On five cores, 200 operators set up in 138 s of CPU, where they took 702. When all of them restart, every possible duty lands from the second slot.
+**One target is missed:** what a restart costs each operator still grows with its peers.
+
+All runs had storm's three continents and 300 seats for each operator, on five cores that other work shared. Each figure is one run.
+
+## The problem
+
+We profiled a third of storm.yaml to find the cost of its duties, and found relays. Of 40 ms a duty, 13 went into handshakes, nearly all for lines, although nobody was behind NAT.
+Dials began at 640 a second however busy the machine was. So the first test of each port timed out, and everybody took itself for hidden.
+Each handshake with a relay that then ran out of time had two more candidates dialled, and its retries had no bound. That kept the machine busy, and the tests failing, until slot 4.
+
+## The options
+
+| Option | Result |
+|---|---|
+| A window of handshakes that slow answers narrow, as for [redials](redials.md) | Not built. A second pool's stalling peers could keep it shut |
+| **A pace by our own wait for a processor; no relays until each peer is tried; a handshake that times out widens no search** | The set-up took 28 s for 136, and 138 s of CPU for 702. We did not measure the three apart |
+| That, with peers in the order of their first duty | 200 restarted operators landed 12 of 416 duties in the second slot. The order was right, but the links that nobody needed yet filled the cores |
+| **The same, and dials that no duty needs in two slots rest 50 times as long as we have waited** | All 416 landed. Before genesis no need is known, so the set-up takes 32 s for 23 |
+| **Tell no peer which links we lack, while we are unsound or still dialling** | 52 profiles for an operator and a slot, for 127. It came with the row above |
+| Resuming TLS | Not built. After a restart a ticket must come from the disk, as a secret. It would spare two of a handshake's five signatures and neither key exchange: under a fifth of the handshake by our estimate, and handshakes are a third of a start |
+
+In the second row's run, two operators stood still for 1.2 s just before slot 0, while all 200 exchanged their views. They went on as after a restart, and the run exited 1, with 928 of 942 stressed duties.
+That load is twice the full scenario's for each core. We then let the views' acknowledgements wait, which cut needless repairs, and did not repeat that run.
+
+## What a restart costs
+
+| Operators, and so peers | 50 | 100 | 200 |
+|---|---|---|---|
+| CPU for each, ms | 216 | about 340 | about 520 |
+
+The first is from `bench/mass-restart.sh`, and the others are from profiles. At 200, handshakes took 150 ms, the key manager's greetings 50, the views 35, and opening the folder 55.
+The last includes a signature check for each of the pool's founders, which grows with the pool for good. The rest stops growing at 3.8 peers for each seat.
+
+`bench/many-peers.sh` linked the 5,000 needed of 10,000 peers in 6.6 s, and all in 37 s, with both ends on two cores. No operator with so many peers has run duties.
+The views were gathered for 0.4 ms a peer, twice, which would have been 8 s there. That is now a second at most.
