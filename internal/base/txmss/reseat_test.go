@@ -44,3 +44,13 @@ func TestAProofNeedsTheKeysInCommonAndIsNoEcho(t *testing.T) {
 		t.Error("another seat, the verifier itself or an earlier challenge gives the proof")
 	}
 }
+
+func TestALaterMoveGivesAnEarlierLeaverNoKeyBack(t *testing.T) {
+	s := must(Deal(Terms{Layout: Layout{Leaves: 1}}, func(*Entry) error { return nil })).Secrets
+	const leaver, nextLeaver, liar, stayer = 0, 1, 2, 3
+	truth := s[stayer].Reseated(leaver, 1).Reseated(nextLeaver, 2)
+	found := s[leaver].Reseated(leaver, 1).Reseated(nextLeaver, 2) // it has the second move's mask key
+	if found.Coins[1<<liar] == truth.Coins[1<<liar] || found.Veils[1<<liar] == truth.Veils[1<<liar] {
+		t.Error("the first leaver has the keys that the liar lacks")
+	}
+}

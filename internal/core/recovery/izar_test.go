@@ -40,3 +40,12 @@ func TestUnderIzarAValidatorThatDoesNotAttestHasAPlan(t *testing.T) {
 	o.do(func() { o.HearAttesters(5, []duty.Duty{}) })
 	expect(t, "a plan in its report", o.report().Reports[0].Planned, true)
 }
+
+func TestUnderIzarAProofNeverGivesTheStartEpoch(t *testing.T) {
+	o := underIzar(t, 30)
+	o.plans(35, 2)
+	o.restartProven(73, midSlot, 1)
+	o.refuses(75, 6)
+	o.runTo(80, midSlot)
+	o.plans(85, 7)
+}

@@ -142,6 +142,21 @@ func TestALeafSignsUnderOneRandomizer(t *testing.T) {
 	r.sign(slashing.ErrLeafUsed, r.at(26, 2, recorded))
 }
 
+func TestAnAttestationGetsNoSecondRandomizerAfterAStartOrAMove(t *testing.T) {
+	r, vote := newLeafRig(t), attest(0, 170, 16)
+	r.sign(nil, r.at(26, 1, vote))
+	r.sign(slashing.ErrConflict, r.at(26, 2, vote))
+	r.startIn(169, r.disk) // as if every clock were wrong
+	r.sign(slashing.ErrConflict, r.at(26, 2, vote))
+
+	share := r.shares[r.validator.GenerationID()]
+	r.validator.Generation++
+	r.shares[r.validator.GenerationID()] = share
+	r.sign(slashing.ErrConflict, r.at(26, 2, vote))
+	r.startIn(170, memdisk.New())
+	r.sign(slashing.ErrLate, r.at(26, 2, vote))
+}
+
 func TestALanesLeafMustBeBornAfterTheStart(t *testing.T) {
 	r := newLeafRig(t)
 	r.sign(slashing.ErrNoLeaf, r.at(9, 1, propose(0, 6, 1)))
