@@ -336,6 +336,35 @@ func TestAStalledCeremonyIsAConcernUntilItIsAbandoned(t *testing.T) {
 	})
 }
 
+func TestAThiefOfTheHotKeyErasesNoCeremonyWhoseKeyExists(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "slots: 16", Before: func(n *virtual.Network) {
+		withholdSignature(n.Operator(4), 1, make(chan struct{}, 2))
+	}}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(1)
+		key := n.Pool.Keys()[0]
+		expectCeremonyToFail(n, makeIzarKeys(16, 300*time.Millisecond, key), "The members go on")
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			ask := func(step keyapi.Step[tbls.PublicKey, keyapi.None], id cluster.OperatorID) error {
+				conn, _, err := p.Caller().Call(ctx, p.Caller().Operators[id])
+				return must(step.AskOne(must(conn, err), key, time.Minute)).Err()
+			}
+			must(0, errors.Join(ask(keyapi.HaltCeremony, 2), ask(keyapi.HaltCeremony, 3)))
+			killAll(n, 1, 4)
+			whileDown := ask(keyapi.EraseCeremony, 2)
+			startAll(n, 1, 4)
+			n.RunFor(10 * time.Second)
+			if whileDown == nil || ask(keyapi.EraseCeremony, 2) == nil || ask(keyapi.EraseCeremony, 3) == nil {
+				n.T.Error("a member has erased the secrets of a certified key")
+			}
+			return nil, nil
+		})
+		n.Pool.Do(makeIzarKeys(16, time.Minute, key))
+		expectIzarKeys(n, 1)
+	})
+}
+
 func TestAReplacementEndsACeremony(t *testing.T) {
 	t.Parallel()
 	options := virtual.Options{Scenario: "{operators: 5, slots_per_epoch: 4}", Committee: []uint32{1, 2, 3, 4}, Before: func(n *virtual.Network) {

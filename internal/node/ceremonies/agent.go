@@ -248,8 +248,8 @@ func (a *Agent) Erase(pool manifest.Digest, validator tbls.PublicKey) error {
 		if j == nil {
 			return nil
 		}
-		if !j.isHalted() {
-			return errors.New("the ceremony is not halted")
+		if err := j.checkErasable(); err != nil {
+			return err
 		}
 		a.Log.Info("the pool has abandoned a ceremony", "validator", validator)
 		return a.erase(j)

@@ -150,10 +150,8 @@ func (j *job) try(ctx context.Context, certificate *izarkey.Certificate) (err er
 // certificate returns our charter's certificate: one that a peer has already, or else that of a meeting.
 func (j *job) certificate(ctx context.Context) (*izarkey.Certificate, error) {
 	if j.member.HasCharter() {
-		for _, standing := range j.askAll(ctx) {
-			if _, err := j.member.Holding(standing.Certificate); err == nil {
-				return standing.Certificate, nil
-			}
+		if certificate, _ := j.findCertificate(ctx); certificate != nil {
+			return certificate, nil
 		}
 	}
 	log := j.Logs.Head(j.order.Pool)
@@ -180,22 +178,54 @@ func (j *job) certificate(ctx context.Context) (*izarkey.Certificate, error) {
 	return j.member.Meet(ctx, venue)
 }
 
+// findCertificate returns our charter's certificate if another member shows it, or else nil.
+func (j *job) findCertificate(ctx context.Context) (_ *izarkey.Certificate, allAnswered bool) {
+	standings, allAnswered := j.askAll(ctx)
+	for _, standing := range standings {
+		if _, err := j.member.Holding(standing.Certificate); err == nil {
+			return standing.Certificate, allAnswered
+		}
+	}
+	return nil, allAnswered
+}
+
+// checkErasable takes up a halted ceremony again if its key exists. The pool checks that too, but its hot key may be stolen.
+func (j *job) checkErasable() error {
+	if !j.isHalted() {
+		return errors.New("the ceremony is not halted")
+	}
+	if !j.member.Progress().Pledged {
+		return nil
+	}
+	certificate, allAnswered := j.findCertificate(j.running)
+	if certificate != nil {
+		return cmp.Or(j.resume(certificate), errors.New("another member has its certified key"))
+	}
+	if final := j.Logs.Final(j.order.Pool); !allAnswered && (final == nil || !j.order.IsOvertaken(final)) {
+		return errors.New("we have signed its certificate, and a member that may have the key does not answer")
+	}
+	return nil
+}
+
 // askAll returns what each other member says of the key. It is zero for one that does not answer.
-func (j *job) askAll(ctx context.Context) (standings [txmss.Members]keyapi.CeremonyStanding) {
+func (j *job) askAll(ctx context.Context) (standings [txmss.Members]keyapi.CeremonyStanding, allAnswered bool) {
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
 	var calls sync.WaitGroup
+	var answers atomic.Int32
 	for _, seat := range j.otherSeats() {
 		calls.Go(func() {
 			if conn, err := j.dial(ctx, seat); err == nil {
 				context.AfterFunc(ctx, func() { _ = conn.Close() })
-				result, _ := keyapi.ShowIzarKey.AskOne(conn, j.order.Validator, answerTime)
-				standings[seat] = result.Answer
+				if result, err := keyapi.ShowIzarKey.AskOne(conn, j.order.Validator, answerTime); cmp.Or(err, result.Err()) == nil {
+					standings[seat] = result.Answer
+					answers.Add(1)
+				}
 			}
 		})
 	}
 	calls.Wait()
-	return standings
+	return standings, answers.Load() == txmss.Members-1
 }
 
 func (j *job) otherSeats() (seats []txmss.Seat) {
@@ -266,7 +296,7 @@ func (j *job) prove(ctx context.Context) error {
 		if pause > longestPause || !wait.Sleep(ctx, pause) {
 			return errors.New("too few members have sent their shares of the proof of possession")
 		}
-		standings := j.askAll(ctx)
+		standings, _ := j.askAll(ctx)
 		for _, seat := range j.otherSeats() {
 			if h.Possession = j.member.Hear(seat, standings[seat]); h.Possession != nil {
 				break
