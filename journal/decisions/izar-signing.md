@@ -50,7 +50,7 @@ One leaf a period was a wrong guess for small networks, where each validator pro
 
 Whoever has three seats' secrets can derive them, and has the whole key anyway. The price is that nothing public names the new keys.
 The newcomer gets each from two members, and cannot tell which of two that differ lies. It then refuses both, and the old committee carries on.
-A refresh changes no key, so it does not heal a stolen vault, whose mask keys would stay good in any case. This is argued and tested, and has no model.
+A refresh changes no key, so it does not heal a stolen vault, whose mask keys would stay good in any case. [The first attack](../evidence/leanxmss-attack.md) put this into the model, and found that a key taken on one word must be asked for again.
 
 A handover first waited for three successors with keys. That could hold up the replacement of a dead member for the time of a table's transfer, and gain nothing.
 It now waits only while the leaver has a link.

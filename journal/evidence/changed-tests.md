@@ -1354,3 +1354,11 @@ No second reader has checked these yet. No assertion, limit or seed has changed.
 | `TestMutePeersDoNotUseUpTheDials` | Its 128 mute peers are named by another constant |
 | `TestSlowHandshakesDoNotWidenTheSearchForRelays` | Its set-up has moved into a function that a new test shares |
 | The platforms of the engine's, the driver's and the adversary's tests, and of `lab/sim` | Each has the new `Soon`, which runs at once, so their order of events is the same |
+
+## The attack on leanXMSS
+
+Nobody else has read this change yet.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestANewcomerTakesNothingFalse` | In the row of a silent member while duties wait, the keys must be marked as unconfirmed. Each refusal must also leave nothing to sign with | A newcomer now keeps its mask keys beside a refusal, and asks again for a key that rests on one word |

@@ -33,7 +33,7 @@ func capFlag(cmd *cobra.Command) *uint16 {
 	return ether
 }
 
-// readStakes reads the log, and then what the chain has of each validator.
+// readStakes reads the log, what the members hold of the leanXMSS keys, and what the chain has of each validator.
 func (p openPool) readStakes(ctx context.Context) (*requests.Chain, error) {
 	if err := p.ReadLog(ctx); err != nil {
 		return nil, err
@@ -41,7 +41,7 @@ func (p openPool) readStakes(ctx context.Context) (*requests.Chain, error) {
 	if _, err := p.Chain(ctx); err != nil {
 		return nil, err
 	}
-	validators, err := p.Staking()
+	validators, err := p.ConfirmedStaking(ctx)
 	if err := cmp.Or(err, p.CheckCurrent()); err != nil {
 		return nil, err
 	}
@@ -287,6 +287,9 @@ func (p openPool) register(ctx context.Context, capEther uint16, timing requests
 	case keyless > 0:
 		return fmt.Errorf("%s must wait for %s: run %s, and then this again",
 			cli.Counted(left, "validator"), cli.Counted(keyless, "key"), izarStep("create --planned", capEther))
+	case plan.Unseen() != nil:
+		return fmt.Errorf("nothing is written for %v or its sources, since fewer than three of its members show its key: "+
+			"see that they run, and run this again", plan.Unseen())
 	case left > 0:
 		return fmt.Errorf("--first-only leaves out %s: %s lists them", cli.Counted(left, "validator"), izarStep("check", capEther))
 	case len(all) == 0:

@@ -15,11 +15,15 @@ import (
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/vrf"
 	"github.com/splitkey/splitkey/internal/base/xmss"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
 // CertificateFormat is that of a Certificate.
 var CertificateFormat = codec.Define[Certificate]("leanXMSS certificate", 1)
+
+// mostVRFSlots bounds the work that a key's makers can give a later member, which grows the VRF tree anew.
+const mostVRFSlots = 256 * mandate.MostLeaves
 
 // Certificate says that a charter's four members have made a key. It is public, and never changes.
 type Certificate struct {
@@ -47,6 +51,9 @@ func (c *Certificate) Sign(identity ed25519.PrivateKey) manifest.Signature {
 func (c *Certificate) Verify() error {
 	if err := xmss.CheckLeaves(int(c.Charter.Layout.Leaves)); err != nil {
 		return err
+	}
+	if c.Charter.Layout.Leaves > mandate.MostLeaves || c.VRFSlots > mostVRFSlots {
+		return errors.New("the leanXMSS key is larger than any that a ceremony makes")
 	}
 	if c.Key.Parameter() != c.Charter.Parameter(c.Toss) {
 		return errors.New("the leanXMSS key does not belong to its charter")
@@ -82,9 +89,11 @@ type Seating struct {
 	Generation uint32         `codec:"1,generation"`
 	Members    []manifest.Key `codec:"2,members"` // by seat
 	// These are ours. They are empty for a generation in which we do not sign.
-	Coins   txmss.Keys `codec:"3,coin_keys"`
-	Veils   txmss.Keys `codec:"4,veil_keys"`
-	Unknown codec.Unknown
+	Coins txmss.Keys `codec:"3,coin_keys"`
+	Veils txmss.Keys `codec:"4,veil_keys"`
+	// Unconfirmed says that those are still to come, or that one rests on a single member's word. We then go on asking.
+	Unconfirmed bool `codec:"100,unconfirmed"`
+	Unknown     codec.Unknown
 }
 
 // NewHolding returns a founding member's holding. generation is that of the BLS sharing whose members made the key.
@@ -129,6 +138,12 @@ func (h *Holding) Seating(generation uint32) *Seating {
 		}
 	}
 	return nil
+}
+
+// IsConfirmed reports whether we have a generation's secrets beyond doubt. The holding may be nil.
+func (h *Holding) IsConfirmed(generation uint32) bool {
+	s := h.Seating(generation)
+	return s != nil && !s.Unconfirmed
 }
 
 // Secrets returns what we sign with in a generation, or nil. The holding may be nil.

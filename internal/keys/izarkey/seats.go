@@ -3,6 +3,7 @@ package izarkey
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/txmss"
@@ -126,14 +127,17 @@ func (ls Lineups) SeatsWithLeavers() (seats int) {
 	return seats
 }
 
-// With returns a copy of the holding that signs in one more generation.
-func (h *Holding) With(l *Lineup, coins, veils txmss.Keys) *Holding {
-	seating := Seating{Generation: l.Generation, Coins: coins, Veils: veils}
+// With returns the holding with these secrets for a lineup's generation. It is h if that has just those.
+func (h *Holding) With(l *Lineup, coins, veils txmss.Keys, confirmed bool) *Holding {
+	if s := h.Seating(l.Generation); s != nil && maps.Equal(s.Coins, coins) && maps.Equal(s.Veils, veils) && s.Unconfirmed != confirmed {
+		return h
+	}
+	seating := Seating{Generation: l.Generation, Coins: coins, Veils: veils, Unconfirmed: !confirmed}
 	for _, member := range l.Members {
 		seating.Members = append(seating.Members, member.Identity)
 	}
 	with := *h
-	with.Seatings = append(slices.Clone(h.Seatings), seating)
+	with.Seatings = append(slices.DeleteFunc(slices.Clone(h.Seatings), func(s Seating) bool { return s.Generation == l.Generation }), seating)
 	slices.SortFunc(with.Seatings, func(a, b Seating) int { return int(a.Generation) - int(b.Generation) })
 	return &with
 }
@@ -150,7 +154,7 @@ func (h *Holding) Advanced(ls Lineups) *Holding {
 		} else if changed {
 			secrets = secrets.Reseated(seat, ls[i].Generation)
 		}
-		h = h.With(&ls[i], secrets.Coins, secrets.Veils)
+		h = h.With(&ls[i], secrets.Coins, secrets.Veils, h.IsConfirmed(ls[i-1].Generation))
 	}
 	return h
 }

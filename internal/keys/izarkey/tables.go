@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/vrf"
@@ -35,6 +37,21 @@ func (t Tables) TablePath(key xmss.PublicKey) string { return t.path(key, "table
 
 func (t Tables) path(key xmss.PublicKey, extension string) string {
 	return filepath.Join(string(t), fmt.Sprintf("%x.%s", key[:], extension))
+}
+
+// diskReserve stays free, since an operator whose slashing store cannot grow signs nothing.
+const diskReserve = 1 << 30
+
+// CheckRoom fails unless the disk can spare so many bytes for tables.
+func (t Tables) CheckRoom(size int64) error {
+	var stats unix.Statfs_t
+	if err := unix.Statfs(filepath.Dir(string(t)), &stats); err != nil {
+		return err
+	}
+	if free, needed := float64(stats.Bavail)*float64(stats.Bsize), float64(size+diskReserve); free < needed {
+		return fmt.Errorf("our disk has %.1f GB free, and needs %.1f", free/1e9, needed/1e9)
+	}
+	return nil
 }
 
 // Scan reads a whole table, and returns the key's tree and the table's hash.

@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/report"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/mandatefile"
@@ -298,3 +299,5 @@ func (w *world) checkUnderHistory(old *sharing, epoch, source duty.Epoch, histor
 	w.fail("two committees: %v could sign in epoch %d with source %d, and in epoch %d its owner got the history %+v",
 		old, epoch, source, history.epoch, history.watermark)
 }
+
+func (*beaconNode) PQRegistrations(context.Context) ([]beacon.PQRegistration, error) { return nil, nil }

@@ -50,6 +50,7 @@ type viewedFault struct {
 var notInVirtualTime = map[monitor.ConcernName]string{
 	"ceremony_stalled": "it takes an hour: see TestAStalledCeremonyIsAConcernUntilItIsAbandoned",
 	"izar_key_lacking": "it needs a network under Izar: see TestIzarKeysWaitForTheNewcomersTable",
+	"izar_key_at_risk": "it needs a leanXMSS key: see TestIzarKeysCrossOnlyWhileTheirMembersHoldThem",
 	"izar_key_renewal": "it needs a network under Izar: see TestIzarKeysFollowTwoReplacements",
 
 	"few_files":      "all operators share this process's limit",

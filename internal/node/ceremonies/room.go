@@ -1,13 +1,10 @@
 package ceremonies
 
 import (
-	"fmt"
 	"net"
-	"path/filepath"
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/splitkey/splitkey/internal/base/txmss"
@@ -15,23 +12,12 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// diskReserve stays free, since an operator whose slashing store cannot grow signs nothing.
-const diskReserve = 1 << 30
-
 // checkDisk fails unless the disk has room for the rest of each table, and for so many bytes more.
 func (a *Agent) checkDisk(more int64) error {
-	needed := more + diskReserve
 	for _, p := range a.List(manifest.Digest{}) {
-		needed += int64(p.Leaves-p.Made) * txmss.EntrySize
+		more += int64(p.Leaves-p.Made) * txmss.EntrySize
 	}
-	var stats unix.Statfs_t
-	if err := unix.Statfs(filepath.Dir(string(a.tables)), &stats); err != nil {
-		return err
-	}
-	if free := float64(stats.Bavail) * float64(stats.Bsize); free < float64(needed) {
-		return fmt.Errorf("our disk has %.1f GB free, and needs %.1f", free/1e9, float64(needed)/1e9)
-	}
-	return nil
+	return a.tables.CheckRoom(more)
 }
 
 // Relays take 1 MiB a second from us for one hidden peer, and 2 MiB for all. Blocks need the bursts that a lower rate

@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/profiles"
 )
 
@@ -80,12 +81,15 @@ func (s Snapshot) Fitness() profiles.Fitness {
 	return f
 }
 
-// awaitsLeaves reports whether a leanXMSS key has no leaf for a block that was born after our start.
+// awaitsLeaves reports whether we lack a part of a leanXMSS key, or it has no leaf for a block that was born after our start.
 func (s Snapshot) awaitsLeaves() bool {
-	if s.Cluster == nil || s.StartSlot == 0 || !s.Chain.RulesAt(s.Slot).HashBased {
+	if s.Cluster == nil || s.Chain == nil || !s.Chain.RulesAt(s.Slot).HashBased {
 		return false
 	}
-	return slices.ContainsFunc(s.Cluster.Validators(), func(v *cluster.Validator) bool {
+	if slices.ContainsFunc(s.IzarKeys, keymanager.IzarTrouble.IsOurLack) {
+		return true
+	}
+	return s.StartSlot > 0 && slices.ContainsFunc(s.Cluster.Validators(), func(v *cluster.Validator) bool {
 		if v.Izar == nil {
 			return false
 		}

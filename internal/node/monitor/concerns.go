@@ -70,6 +70,7 @@ var catalogue = []check{
 	{name: "peers_failing", severity: warning, find: peersFailing},
 	{name: "peer_runs_twice", severity: warning, find: peerRunsTwice},
 	{name: "izar_key_lacking", severity: warning, find: izarKeyLacking},
+	{name: "izar_key_at_risk", severity: warning, find: izarKeyAtRisk},
 
 	// Chores.
 	{name: "ceremony_stalled", severity: warning, find: ceremonyStalled, beforeChain: true},

@@ -8,16 +8,24 @@ import (
 
 func izarKeyLacking(r *review) []Concern {
 	const fix = "The other members send what is missing by themselves, once they run. If that lasts, tell the pool."
-	return r.izarTroubles(false, fix, "we cannot sign under Izar with %d leanXMSS keys, such as that of %v: %s")
+	return r.izarTroubles(keymanager.IzarTrouble.IsOurLack, fix, "we cannot sign under Izar with %d leanXMSS keys, such as that of %v: %s")
 }
 
 func izarKeyRenewal(r *review) []Concern {
 	const fix = "Tell the pool: it must consolidate each into a new validator."
-	return r.izarTroubles(true, fix, "%d leanXMSS keys must be renewed, such as that of %v: %s")
+	renews := func(t keymanager.IzarTrouble) bool { return t.Renew }
+	return r.izarTroubles(renews, fix, "%d leanXMSS keys must be renewed, such as that of %v: %s")
 }
 
-func (r *review) izarTroubles(renew bool, fix, format string) []Concern {
-	troubles := slices.DeleteFunc(slices.Clone(r.IzarKeys), func(t keymanager.IzarTrouble) bool { return t.Renew != renew })
+func izarKeyAtRisk(r *review) []Concern {
+	const fix = "Tell the pool and those operators at once: a key is lost for good with the secrets of two members. " +
+		"They must upgrade, or restore their newest vault."
+	ofFellows := func(t keymanager.IzarTrouble) bool { return t.OfFellows }
+	return r.izarTroubles(ofFellows, fix, "other members lack their parts of %d leanXMSS keys, such as that of %v: %s")
+}
+
+func (r *review) izarTroubles(counts func(keymanager.IzarTrouble) bool, fix, format string) []Concern {
+	troubles := slices.DeleteFunc(slices.Clone(r.IzarKeys), func(t keymanager.IzarTrouble) bool { return !counts(t) })
 	if len(troubles) == 0 {
 		return nil
 	}

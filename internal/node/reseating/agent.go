@@ -42,7 +42,8 @@ type Agent struct {
 	holdings map[sharedb.Ticket]*izarkey.Holding // of listed
 	told     map[sharedb.Ticket]bool             // a fellow has challenged us, and we may lack something
 	lacking  map[sharedb.Ticket]Trouble
-	proved   map[fellow]uint32 // the generation for which each has last proved its part
+	proved   map[fellow]uint32    // the generation for which each has last proved its part
+	failing  map[fellow]time.Time // since when each has answered without its secrets
 	checked  map[xmss.PublicKey]tableCheck
 }
 
@@ -58,7 +59,7 @@ func New(env keyenv.Env, tables izarkey.Tables) *Agent {
 		Env: env, tables: tables, self: env.ShareDB.Contents().Record.Identity,
 		woken: make(chan struct{}, 1), tablesWoken: make(chan struct{}, 1),
 		told: map[sharedb.Ticket]bool{}, lacking: map[sharedb.Ticket]Trouble{},
-		proved: map[fellow]uint32{}, checked: map[xmss.PublicKey]tableCheck{},
+		proved: map[fellow]uint32{}, failing: map[fellow]time.Time{}, checked: map[xmss.PublicKey]tableCheck{},
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/wait"
@@ -73,13 +74,18 @@ func (a *Agent) noteProof(k *key, c *challenge) (holds bool) {
 	seat, _ := k.lineups.SeatOf(c.to.Identity)
 	ours := k.secretsIn(c.question.Generation)
 	want, got := prove(ours, seat, ours.Seat, c.question.Challenge, c.to.Identity), c.answer
-	holds = got != nil && got.HasTable && got.Masks == want.Masks &&
-		(len(ours.Coins) == 0 || got.Coins == want.Coins && got.Veils == want.Veils)
+	hasSecrets := got != nil && got.Masks == want.Masks && (len(ours.Coins) == 0 || got.Coins == want.Coins && got.Veils == want.Veils)
+	f := fellow{k.ticket, c.to.Identity}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	delete(a.proved, fellow{k.ticket, c.to.Identity})
-	if holds {
-		a.proved[fellow{k.ticket, c.to.Identity}] = c.question.Generation
+	delete(a.proved, f)
+	if holds = hasSecrets && got.HasTable; holds {
+		a.proved[f] = c.question.Generation
+	}
+	if hasSecrets {
+		delete(a.failing, f)
+	} else if a.failing[f].IsZero() && (got != nil || c.refusal != "" && c.refusal != errNotFinal.Error()) {
+		a.failing[f] = time.Now()
 	}
 	return holds
 }

@@ -24,7 +24,7 @@ const formerGenerations = 3
 // errUnheardOf says that no two members have shown a key. One alone may lie.
 var errUnheardOf = errors.New("too few members have answered")
 
-// want is a generation in which we have a BLS share, and no secrets of the leanXMSS key.
+// want is a generation in which we have a BLS share, and no confirmed secrets of the leanXMSS key.
 type want struct {
 	generation uint32
 	gifts      []*gift
@@ -47,9 +47,11 @@ func (a *Agent) fetch(ctx context.Context, log *poolstate.State, keys []*key) {
 		h := k.holding
 		var lack error
 		for _, w := range wants[k] {
-			if taken, err := w.take(log, k.logged, a.self, h); err == nil {
+			taken, err := w.take(log, k.logged, a.self, h)
+			if taken != nil && taken != h {
 				h, changes[k] = taken, taken
-			} else if h != nil || !errors.Is(err, errUnheardOf) {
+			}
+			if err != nil && !errors.Is(err, errUnheardOf) {
 				lack = err
 			}
 		}
@@ -65,7 +67,7 @@ func (a *Agent) wants(log *poolstate.State, k *key) (wants []*want) {
 	c := a.ShareDB.Contents()
 	held, known := c.Of(log.Pool, k.logged.PublicKey)
 	for generation := range k.logged.NextGeneration() {
-		if k.holding != nil && (k.holding.Seating(generation) != nil || generation < k.holding.Certificate.Generation) {
+		if k.holding != nil && (k.holding.IsConfirmed(generation) || generation < k.holding.Certificate.Generation) {
 			continue
 		}
 		if _, share := c.ShareOf(k.logged.PublicKey, k.logged.Generations[generation].Sharing); share == nil {
@@ -87,6 +89,8 @@ func (a *Agent) wants(log *poolstate.State, k *key) (wants []*want) {
 }
 
 // take returns our holding with the generation's secrets. h is nil if we have nothing of the key.
+// If only coin or veil keys are missing, it returns a holding beside the error. The leaver may be the last honest holder
+// of one of our mask keys, and may be gone at the next try.
 func (w *want) take(log *poolstate.State, v *poolstate.Validator, self manifest.Key, h *izarkey.Holding) (*izarkey.Holding, error) {
 	isNew := h == nil
 	if isNew {
@@ -107,7 +111,7 @@ func (w *want) take(log *poolstate.State, v *poolstate.Validator, self manifest.
 	switch {
 	case !sits || !isNew && seat != h.Seat:
 		return nil, errors.New("the pool's log does not give us the seat")
-	case h.Seating(w.generation) != nil:
+	case h.IsConfirmed(w.generation):
 		return h, nil // it follows from a generation that we have just taken
 	case isNew:
 		h.Seat = seat
@@ -115,12 +119,15 @@ func (w *want) take(log *poolstate.State, v *poolstate.Validator, self manifest.
 			return nil, err
 		}
 	}
-	coins, coinErr := w.agreed(lineup, seat, func(s *keyapi.SeatSecrets) txmss.Keys { return s.Coins })
-	veils, veilErr := w.agreed(lineup, seat, func(s *keyapi.SeatSecrets) txmss.Keys { return s.Veils })
+	coins, coinsConfirmed, coinErr := w.agreed(lineup, seat, func(s *keyapi.SeatSecrets) txmss.Keys { return s.Coins })
+	veils, veilsConfirmed, veilErr := w.agreed(lineup, seat, func(s *keyapi.SeatSecrets) txmss.Keys { return s.Veils })
 	if err := cmp.Or(coinErr, veilErr); err != nil {
-		return nil, err
+		if h.Seating(w.generation) == nil {
+			h = h.With(lineup, nil, nil, false)
+		}
+		return h, err
 	}
-	return h.With(lineup, coins, veils).Advanced(lineups), nil
+	return h.With(lineup, coins, veils, coinsConfirmed && veilsConfirmed).Advanced(lineups), nil
 }
 
 // vouchedKey returns what two members say alike of the key, or nil. One charter may have two certificates, of which
@@ -162,9 +169,11 @@ func (w *want) masks(lineup *izarkey.Lineup, h *izarkey.Holding) (txmss.Keys, er
 
 // agreed picks our coin keys, or our veil keys. Nothing public names those, so both other holders of each must send the
 // same. One's word is taken only if the other has no such keys, or is silent while duties wait. A false key then costs
-// duties, and gives nothing away.
-func (w *want) agreed(lineup *izarkey.Lineup, seat txmss.Seat, of func(*keyapi.SeatSecrets) txmss.Keys) (txmss.Keys, error) {
-	keys := txmss.Keys{}
+// duties, and gives nothing away. Every later generation's key would follow from it, so it does not count as confirmed.
+func (w *want) agreed(
+	lineup *izarkey.Lineup, seat txmss.Seat, of func(*keyapi.SeatSecrets) txmss.Keys,
+) (keys txmss.Keys, confirmed bool, _ error) {
+	keys, confirmed = txmss.Keys{}, true
 	for _, lacking := range txmss.SetsOf(1) {
 		if lacking.Has(seat) {
 			continue
@@ -185,11 +194,11 @@ func (w *want) agreed(lineup *izarkey.Lineup, seat txmss.Seat, of func(*keyapi.S
 		}
 		switch {
 		case awaited || len(sent) == 0:
-			return nil, fmt.Errorf("operators %v have yet to send a secret that we have in common", holders)
+			return nil, false, fmt.Errorf("operators %v have yet to send a secret that we have in common", holders)
 		case len(slices.Compact(sent)) > 1:
-			return nil, fmt.Errorf("operators %v differ on a secret, so one of them lies", holders)
+			return nil, false, fmt.Errorf("operators %v differ on a secret, so one of them lies", holders)
 		}
-		keys[lacking] = sent[0]
+		keys[lacking], confirmed = sent[0], confirmed && len(sent) == len(holders)
 	}
-	return keys, nil
+	return keys, confirmed, nil
 }

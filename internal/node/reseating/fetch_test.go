@@ -2,7 +2,9 @@ package reseating
 
 import (
 	"crypto/ed25519"
+	"math"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -87,6 +89,12 @@ func TestANewcomerTakesNothingFalse(t *testing.T) {
 		"one member's word":               {true, func(g []*gift) { g[0].answer, g[1].answer, g[2].answer = nil, nil, nil }, "too few"},
 	} {
 		h, err := m.take(c.inForce, c.change)
+		if err != nil && h.Secrets(1) != nil {
+			t.Errorf("%s: it has secrets to sign with, beside the error %v", name, err)
+		}
+		if err == nil && c.inForce { // one member's word
+			h.Seatings[0].Unconfirmed = !h.Seatings[0].Unconfirmed
+		}
 		if c.refusal == "" && !reflect.DeepEqual(h, honest) || c.refusal != "" && (err == nil || !strings.Contains(err.Error(), c.refusal)) {
 			t.Errorf("%s: the error is %v, want %q", name, err, c.refusal)
 		}
@@ -105,11 +113,110 @@ func TestSecretsGoOnlyToTheSeatThatTheLogNames(t *testing.T) {
 	if len(given.Masks) != 1 || len(given.Coins) != 2 || len(given.Veils) != 2 {
 		t.Errorf("the newcomer got %d, %d and %d keys", len(given.Masks), len(given.Coins), len(given.Veils))
 	}
+	for lacking, old := range m.agents[1].find(m.agents[1].ShareDB.Contents(), m.State, m.name.Ticket).holding.Secrets(0).Coins {
+		if given.Coins[lacking] == old {
+			t.Error("the new generation has a coin key of the leaver's generation")
+		}
+	}
 	for _, members := range [][]cluster.OperatorID{{2, 3, 4, 5}, {3, 5, 6, 7}} {
 		m.dealt = m.Reshare(m.dealt, members)
 		m.name.Generation++
 		if _, err := m.agents[3].Give(m.State, identityOf(members[2]), m.name); err == nil {
 			t.Errorf("operator %d got secrets for the committee %v", members[2], members)
 		}
+	}
+}
+
+// seat gives a newcomer a vault, with what it has taken so far.
+func (m *move) seat(id cluster.OperatorID, h *izarkey.Holding) {
+	c := sharedb.NewContents(testpool.Identity(id), testpool.Record(id))
+	share := m.dealt.Secrets[m.dealt.Members.PlaceOf(identityOf(id))]
+	c.Pending[m.dealt.Digest()] = sharedb.PendingShare{Sharing: m.dealt.Sharing, Share: share, Izar: h}
+	m.agents[id] = New(keyenv.Env{ShareDB: testpool.Must(sharedb.Create(memdisk.New(), vault.PasswordOf("p"), vault.Light, c))}, "")
+}
+
+// review has a member derive what it can, and ask the operators that run for the rest. It returns its secrets.
+func (m *move) review(id cluster.OperatorID) *txmss.Secrets {
+	a := m.agents[id]
+	find := func() *key { return a.find(a.ShareDB.Contents(), m.State, m.name.Ticket) }
+	a.advance(m.State, []*key{find()})
+	k := find()
+	for _, w := range a.wants(m.State, k) {
+		for _, g := range w.gifts {
+			if giver := m.agents[g.to.ID]; giver == nil {
+				continue
+			} else if answer, err := giver.Give(m.State, a.self, g.question); err != nil {
+				g.refusal = err.Error()
+			} else {
+				g.answer = &answer
+			}
+		}
+		if h, _ := w.take(m.State, k.logged, a.self, k.holding); h != nil {
+			a.save(map[*key]*izarkey.Holding{k: h})
+		}
+	}
+	return find().holding.Secrets(m.dealt.Generation)
+}
+
+// expectWholeWithout replaces a liar, while operator 4 is gone. All members must then have the same keys.
+func (m *move) expectWholeWithout(t *testing.T, liar cluster.OperatorID) {
+	delete(m.agents, 4)
+	delete(m.agents, liar)
+	members := slices.DeleteFunc([]cluster.OperatorID{1, 2, 3, 5, 6}, func(id cluster.OperatorID) bool { return id == liar })
+	m.dealt = m.Reshare(m.dealt, members)
+	m.seat(5, m.agents[5].find(m.agents[5].ShareDB.Contents(), m.State, m.name.Ticket).holding)
+	m.seat(6, nil)
+	for _, id := range slices.Repeat(members, 2) {
+		m.review(id)
+	}
+	for _, id := range members {
+		for _, other := range members {
+			ours, theirs := m.review(id), m.review(other)
+			if ours == nil || theirs == nil || !reflect.DeepEqual(ours.For(theirs.Seat), theirs.For(ours.Seat).For(theirs.Seat)) {
+				t.Fatalf("operators %d and %d lack their secrets, or differ on them", id, other)
+			}
+		}
+		a := m.agents[id]
+		if len(a.wants(m.State, a.find(a.ShareDB.Contents(), m.State, m.name.Ticket))) > 0 {
+			t.Errorf("operator %d goes on asking", id)
+		}
+	}
+}
+
+func TestAKeyThatWasTakenOnALiarsWordIsMendedLater(t *testing.T) {
+	m := newMove()
+	m.seat(5, testpool.Must(m.take(true, func(g []*gift) {
+		g[0].answer.Coins[1<<1], g[2].answer = txmss.Key{1}, nil // operator 3 is restarting
+	})))
+	m.expectWholeWithout(t, 1)
+}
+
+func TestANewcomerKeepsItsMaskKeysThoughALiarSpoilsTheRest(t *testing.T) {
+	m := newMove()
+	h, _ := m.take(false, func(g []*gift) {
+		spoil(g[0].answer.Masks)
+		spoil(g[0].answer.Coins)
+	})
+	m.seat(5, h)
+	m.expectWholeWithout(t, 1)
+}
+
+func TestNoKeyFillsANewcomersDiskOrTakesItsProcessorForDays(t *testing.T) {
+	m := newMove()
+	a, h := m.agents[1], testpool.Must(m.take(false, func([]*gift) {}))
+	slow := h.Certificate
+	slow.VRFSlots = 1 << 32
+	for seat := range slow.Signatures {
+		slow.Signatures[seat] = slow.Sign(testpool.Identity(cluster.OperatorID(seat + 1)))
+	}
+	if slow.Verify() == nil {
+		t.Error("a certificate may name a VRF tree of any size")
+	}
+	a.tables, h.Certificate.Charter.Layout.Leaves = izarkey.TablesIn(t.TempDir()), math.MaxUint32
+	if a.tables.CheckRoom(math.MaxUint32*txmss.EntrySize) == nil {
+		t.Skip("this disk has room for 27 TB")
+	}
+	if err := a.fetchTable(t.Context(), sharedb.Ticket{}, h); err == nil || !strings.Contains(err.Error(), "GB free") {
+		t.Errorf("a table of 27 TB gave the error %v", err)
 	}
 }

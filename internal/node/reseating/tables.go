@@ -86,6 +86,9 @@ func (a *Agent) keepTable(ctx context.Context, ticket sharedb.Ticket, h *izarkey
 }
 
 func (a *Agent) fetchTable(ctx context.Context, ticket sharedb.Ticket, h *izarkey.Holding) error {
+	if err := a.tables.CheckRoom(int64(h.Certificate.Charter.Layout.Leaves) * txmss.EntrySize); err != nil {
+		return err
+	}
 	log := a.Logs.Final(ticket.Pool)
 	if log == nil {
 		return keyenv.ErrNoLog

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -19,10 +20,15 @@ const renewalNotice = 180 * 24 * time.Hour
 // Trouble is something about one validator's leanXMSS key that a person should know.
 type Trouble struct {
 	Validator tbls.PublicKey `json:"pubkey"`
-	// Renew says that the key works, and must make way for a new one. Otherwise we lack a part of it.
-	Renew bool   `json:"renew"`
-	Why   string `json:"why"`
+	// Renew says that the key works, and must make way for a new one.
+	Renew bool `json:"renew"`
+	// OfFellows says that other members lack their parts.
+	OfFellows bool   `json:"of_fellows"`
+	Why       string `json:"why"`
 }
+
+// IsOurLack reports whether we cannot sign with the key.
+func (t Trouble) IsOurLack() bool { return !t.Renew && !t.OfFellows }
 
 func (a *Agent) noteLack(k *key, lack error) {
 	a.mu.Lock()
@@ -41,7 +47,9 @@ func (a *Agent) Troubles(pool manifest.Digest) (troubles []Trouble) {
 		}
 	}
 	for ticket, h := range held {
-		add(ticket, Trouble{h.Certificate.Charter.Validator, true, a.whyRenew(ticket, &h.Certificate)})
+		c := &h.Certificate
+		add(ticket, Trouble{Validator: c.Charter.Validator, Renew: true, Why: a.whyRenew(ticket, c)})
+		add(ticket, Trouble{Validator: c.Charter.Validator, OfFellows: true, Why: a.whoLacks(ticket)})
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -59,6 +67,28 @@ func (a *Agent) Troubles(pool manifest.Digest) (troubles []Trouble) {
 	}
 	slices.SortFunc(troubles, func(x, y Trouble) int { return cmp.Or(x.Validator.Compare(y.Validator), cmp.Compare(x.Why, y.Why)) })
 	return troubles
+}
+
+// whoLacks names the members that have been without their secrets for longer than a repair takes. They may not know it:
+// one member's word that there is a key does not count, and the earlier release has no such keys.
+func (a *Agent) whoLacks(ticket sharedb.Ticket) string {
+	log, repairTime := a.Logs.Final(ticket.Pool), 2*a.SyncInterval()
+	if log == nil {
+		return ""
+	}
+	members := log.Committee(log.Validator(ticket.Number).Members())
+	var lacking []cluster.OperatorID
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, member := range members {
+		if since, fails := a.failing[fellow{ticket, member.Identity}]; fails && time.Since(since) > repairTime {
+			lacking = append(lacking, member.ID)
+		}
+	}
+	if len(lacking) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("operators %v answer, and do not prove their secrets", lacking)
 }
 
 func (a *Agent) whyRenew(ticket sharedb.Ticket, c *izarkey.Certificate) string {

@@ -24,6 +24,7 @@ type Beacon interface {
 	Justified(ctx context.Context, present duty.Epoch) (duty.Epoch, error)
 	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
 	Withdrawn(context.Context, []tbls.PublicKey) ([]tbls.PublicKey, error)
+	PQRegistrations(context.Context) ([]beacon.PQRegistration, error)
 }
 
 // ChainSpec returns the pool's chain spec. It fails while a test network's pool has no genesis time.

@@ -258,3 +258,5 @@ func (w *world) Validators(_ context.Context, keys []tbls.PublicKey) (map[tbls.P
 func (w *world) Withdrawn(_ context.Context, keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
 	return slices.DeleteFunc(slices.Clone(keys), func(key tbls.PublicKey) bool { return !slices.Contains(w.paidOut, key) }), nil
 }
+
+func (*world) PQRegistrations(context.Context) ([]beacon.PQRegistration, error) { return nil, nil }

@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/izar"
 	"github.com/splitkey/splitkey/internal/keys/ceremony"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 const extension = ".certificate"
@@ -46,6 +47,15 @@ func (k *Key) verify() error {
 		k.registration = *registration
 	}
 	return err
+}
+
+// CheckMakers fails unless a log has the key's makers as its validator's committee. Any four keys can sign a certificate.
+func (k *Key) CheckMakers(poolDir string, log *poolstate.State, v *poolstate.Validator) error {
+	if _, err := k.Certificate.Lineups(log, v); err != nil {
+		return fmt.Errorf("%s: %w. Never register that key: move the file away, and find out who has put it there",
+			pathOf(poolDir, k.Validator()), err)
+	}
+	return nil
 }
 
 // TablePath returns where a pool's folder has its copy of the key's table.

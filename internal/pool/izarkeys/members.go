@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/txmss"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/ceremony"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
@@ -213,4 +214,30 @@ func (p Pool) checkCopy(k *Key) error {
 		return errors.New("the table is not the certified key's")
 	}
 	return err
+}
+
+// Custody is what a validator's members say of its leanXMSS key.
+type Custody struct {
+	Key               xmss.PublicKey // that most of them show; zero if none shows one
+	Holders, Answered int
+}
+
+// Custodies asks each validator's newest members.
+func (p Pool) Custodies(ctx context.Context, validators []*poolstate.Validator) map[tbls.PublicKey]Custody {
+	conns := p.Caller.Connect(ctx, nil)
+	defer conns.Close()
+	committees := make([]*committee, len(validators))
+	for i, v := range validators {
+		committees[i] = &committee{Validator: v}
+	}
+	ask(conns, committees)
+	custodies := map[tbls.PublicKey]Custody{}
+	for _, c := range committees {
+		custody := Custody{Answered: len(c.standings)}
+		if certificate, holders := c.certified(); certificate != nil {
+			custody.Key, custody.Holders = certificate.Key, len(holders)
+		}
+		custodies[c.PublicKey] = custody
+	}
+	return custodies
 }

@@ -35,6 +35,8 @@ const (
 	WrongKey       Fate = "wrong_key"
 	UnknownKey     Fate = "unknown_key"
 	KeySpent       Fate = "key_spent"
+	KeyLost        Fate = "key_lost"
+	KeyUnseen      Fate = "key_unseen"
 	WrongVRFRoot   Fate = "wrong_vrf_root"
 	WrongCap       Fate = "wrong_cap"
 	GivenAway      Fate = "given_away"
@@ -55,6 +57,8 @@ var Fates = []FateMeaning{
 	{GivenAway, "consolidated into a validator with ANOTHER WITHDRAWAL ADDRESS, which would get the stake"},
 	{NoAddress, "exited, and THE STAKE LOCKED FOR GOOD: change the credentials from 0x00 to an address first"},
 	{WrongKey, "left with ANOTHER KEY than the members hold"},
+	{KeyLost, "left with A KEY THAT THE MEMBERS HAVE LOST, unless they restore newer vaults"},
+	{KeyUnseen, "left with a key that may be lost: fewer than three members answer and show it"},
 	{KeySpent, "left with a key whose leaves end before the fork"},
 	{UnknownKey, "left with a key of which this folder has no certificate"},
 	{TargetUnsigned, "consolidated into a validator whose registered key the members cannot sign with"},
@@ -173,12 +177,16 @@ func (u *upgrade) fate(s *Stake) Fate {
 		return Unregistered
 	case r.Target != s.Index:
 		return u.sourcesFate(s, r)
+	case s.XMSSLost:
+		return KeyLost
 	case s.spent:
 		return KeySpent
 	case s.XMSS == nil:
 		return UnknownKey
 	case r.Key != s.XMSS.Key:
 		return WrongKey
+	case s.XMSSUnseen:
+		return KeyUnseen
 	case r.Slot > u.FinalSlot:
 		return NotFinal
 	case r.VRFRoot != s.XMSS.VRFRoot:
@@ -197,7 +205,7 @@ func (u *upgrade) sourcesFate(s *Stake, r *beacon.PQRegistration) Fate {
 		return GivenAway
 	case !u.isTarget(target):
 		return TargetUnfit
-	case isOurs && (target.XMSS == nil || target.XMSS.Key != u.registered[r.Target].Key):
+	case u.stoppedKeys[u.registered[r.Target].Key], isOurs && (target.XMSS == nil || target.XMSS.Key != u.registered[r.Target].Key):
 		return TargetUnsigned
 	case u.leftOver[s.Index]:
 		return NoRoom

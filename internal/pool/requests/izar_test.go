@@ -50,6 +50,10 @@ var mistakes = []struct {
 		r.send(r.own(96), r.source(1))
 		r.validators[0].XMSSEnd = r.read().Izar
 	}, []Fate{KeySpent, TargetUnsigned, Unregistered}, []int{64, 0, -32}},
+	{"the members lose the key", func(r *rig) {
+		r.send(r.own(96), r.source(1))
+		r.validators[0].XMSSLost = true
+	}, []Fate{KeyLost, TargetUnsigned, Unregistered}, []int{64, 0, -32}},
 	{"the target exits", func(r *rig) {
 		r.send(r.own(96), r.source(1), r.source(2))
 		r.runTo(3)
@@ -118,6 +122,20 @@ func TestARegistrationThatIsWrittenAgainAndNotFinalExitsItsSourcesToo(t *testing
 			}
 		})
 	}
+}
+
+func TestTheSourcesOfAStoppedTargetGetAnother(t *testing.T) {
+	onChain(t, 3, "", func(r *rig) {
+		r.giveKeys(0)
+		r.validators[0].Stopped = true
+		r.send(r.own(96), r.source(1), r.source(2)) // a file from before the stop
+		r.runTo(5)
+		r.expectFates(96, TargetUnsigned, TargetUnsigned)
+		r.register(96)
+		if ether := r.cross(); !slices.Equal(ether, []int{32, 64, 0}) {
+			r.Errorf("after the fork: %v", ether)
+		}
+	})
 }
 
 func TestSixHundredValidatorsCrossAsThreeKeys(t *testing.T) {

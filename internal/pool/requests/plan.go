@@ -54,6 +54,16 @@ func (p *Plan) Keyless() (keys []tbls.PublicKey) {
 	return keys
 }
 
+// Unseen returns a target that Register passes over since its members do not show its key, or nil.
+func (p *Plan) Unseen() *Stake {
+	for _, t := range p.Targets {
+		if t.XMSSUnseen && len(t.Unwritten) > 0 {
+			return t.Stake
+		}
+	}
+	return nil
+}
+
 // planning is a plan in the making.
 type planning struct {
 	Plan
@@ -93,7 +103,7 @@ func (c *Chain) withKeysRegistered(capEther uint16) *Chain {
 	then.FinalSlot = math.MaxUint64
 	then.Registrations = slices.DeleteFunc(slices.Clone(c.Registrations), func(r beacon.PQRegistration) bool {
 		s := c.stake(r.Validator)
-		return s.XMSS != nil || s.spent && r.Target == r.Validator
+		return s.XMSS != nil || (s.spent || c.stoppedKeys[r.Key]) && r.Target == r.Validator
 	})
 	for _, s := range c.Stakes {
 		if s.XMSS != nil {
@@ -231,7 +241,7 @@ type Timing struct {
 }
 
 // Register returns the requests that the chain lacks of a plan, with the targets' before all sources'. It leaves out the
-// targets that have no key yet, and their sources.
+// targets whose members have no key yet or do not show it, and their sources.
 func (c *Chain) Register(p *Plan, chainID uint64, timing Timing) (all []Request, _ error) {
 	switch {
 	case c.Epoch < c.Heze:
@@ -246,7 +256,7 @@ func (c *Chain) Register(p *Plan, chainID uint64, timing Timing) (all []Request,
 	for _, t := range p.Targets {
 		staysWrong := timing.FirstOnly && now.registered[t.Index] != nil && slices.Contains(t.Unwritten, t.Stake)
 		for _, s := range t.Unwritten {
-			if t.XMSS == nil || staysWrong || timing.FirstOnly && now.registered[s.Index] != nil {
+			if t.XMSS == nil || t.XMSSUnseen || staysWrong || timing.FirstOnly && now.registered[s.Index] != nil {
 				continue
 			}
 			if s != t.Stake {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
@@ -33,6 +34,10 @@ type Validator struct {
 	XMSS    *izar.Registration // nil unless the pool has the certificate of a leanXMSS key. Its cap is zero
 	XMSSEnd duty.Epoch         // the first epoch for which that key has no leaves
 	Halted  bool               // its members sign nothing, and make no key
+	Stopped bool               // it is the pool's no more, and nobody signs with its leanXMSS key
+
+	XMSSUnseen bool // the members were asked, and fewer than three show that key
+	XMSSLost   bool // two of them answer without it
 }
 
 // Stake is a validator as the chain has it.
@@ -47,7 +52,7 @@ type Stake struct {
 	LeavingGwei  uint64 // by pending withdrawals
 	ArrivingGwei uint64 // by pending consolidations
 
-	spent bool // its leanXMSS key ends before Izar. XMSS is then nil, and it can get no other
+	spent bool // its leanXMSS key is lost, or ends before Izar. XMSS is then nil, and it can get no other
 }
 
 func (s *Stake) String() string { return fmt.Sprintf("validator %d (%v)", s.Index, s.Key) }
@@ -68,6 +73,8 @@ type Chain struct {
 	// ReadRegistrations fills these.
 	Registrations []beacon.PQRegistration // in the state's order: the pool's, and those that concern them
 	Others        []*Stake                // the strangers that those name
+
+	stoppedKeys map[xmss.PublicKey]bool // the leanXMSS keys of stopped validators
 }
 
 // Read asks a node in sync about some validators.
@@ -91,7 +98,14 @@ func Read(ctx context.Context, node *beacon.Client, validators []Validator) (*Ch
 		Epoch: clock.EpochOf(present), Heze: forkEpoch(clock, "heze"), Izar: forkEpoch(clock, izar.Name),
 		FinalSlot: clock.FirstSlot(state.Finalized), ServiceEpochs: state.ServiceEpochs,
 	}
-	if err := c.readStakes(ctx, node, validators); err != nil {
+	c.stoppedKeys = map[xmss.PublicKey]bool{}
+	for _, v := range validators {
+		if v.Stopped && v.XMSS != nil {
+			c.stoppedKeys[v.XMSS.Key] = true
+		}
+	}
+	running := slices.DeleteFunc(slices.Clone(validators), func(v Validator) bool { return v.Stopped })
+	if err := c.readStakes(ctx, node, running); err != nil {
 		return nil, err
 	}
 	return c, c.addQueues(ctx, node, state)
@@ -125,7 +139,7 @@ func (c *Chain) readStakes(ctx context.Context, node *beacon.Client, validators 
 	c.Stakes, err = readAccounts(ctx, node, slices.Collect(maps.Keys(byIndex)))
 	for _, s := range c.Stakes {
 		s.Validator = byIndex[s.Index]
-		if s.XMSS != nil && (s.XMSSEnd <= c.Epoch || s.XMSSEnd <= c.Izar && c.Izar != Undated) {
+		if s.XMSS != nil && (s.XMSSLost || s.XMSSEnd <= c.Epoch || s.XMSSEnd <= c.Izar && c.Izar != Undated) {
 			s.XMSS, s.spent = nil, true
 		}
 		if name := beacon.ListedKey(s.Name); !name.UnderIzar() && tbls.PublicKey(name) != s.Key {
