@@ -1,6 +1,6 @@
 # Secrets at rest
 
-**2027-01-04 · commit 375cba2 · holds**
+**2027-01-04 · commit 375cba2 · holds, but an operator's vault is [now written in part](paged-vault.md)**
 
 **Result:** All of an operator's secrets are in one encrypted file, under one key derived from the password. It opens in 0.89 s, where 300 separate keystores would take over two minutes.
 

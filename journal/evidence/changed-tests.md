@@ -1362,3 +1362,12 @@ Nobody else has read this change yet.
 | Test | Change | Why |
 |---|---|---|
 | `TestANewcomerTakesNothingFalse` | In the row of a silent member while duties wait, the keys must be marked as unconfirmed. Each refusal must also leave nothing to sign with | A newcomer now keeps its mask keys beside a refusal, and asks again for a key that rests on one word |
+
+## The paged vault
+
+These have had no second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| The mutant `erases-on-a-reading` | The same bug, planted a few lines earlier. It was run, and is caught | Its old line now runs only when a policy changes |
+| `lab/memdisk` | It also has writes in place. Its appends and their random draws are the same | The vault changes in place |
