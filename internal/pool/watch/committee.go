@@ -162,6 +162,7 @@ func (c committee) disputedBy(member int) bool {
 func (t *testimony) add(seen view) {
 	if seen&seenUnlinked != 0 {
 		t.unlinked++
+		seen &^= seenAbsent | seenLongAbsent // the broken link is why, and is what must be mended
 	} else {
 		t.linked++
 	}
