@@ -1371,3 +1371,15 @@ These have had no second reader.
 |---|---|---|
 | The mutant `erases-on-a-reading` | The same bug, planted a few lines earlier. It was run, and is caught | Its old line now runs only when a policy changes |
 | `lab/memdisk` | It also has writes in place. Its appends and their random draws are the same | The vault changes in place |
+
+## Large pools
+
+Nobody but their author has read these changes yet.
+
+| Change | Why |
+|---|---|
+| `logkeeper`'s test of stored verdicts | A verdict is now a signature. The test also wants another operator to take none |
+| `TestOnlyTheHotKeyMayAsk…` lists `glance` among the steps that only read | The step is new |
+| The coordinator's tests of imports, limits, handovers and rival commands use `In(state)` | It takes the place of the summary's lists of members |
+| The samples of the pool state, the stored record and `first-lane.state` were written anew | No release has written those formats |
+| The mutants of the allowance, of a new hot key's switches, of the log's history and of a published certificate | Their lines have moved or changed. They compile; not all were run again |
