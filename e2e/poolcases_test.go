@@ -218,8 +218,9 @@ func playPoolCases(t *testing.T, snapshot func(name string, _ sight, _ *watch.Re
 // serve starts what `splitkey pool serve` does.
 func (w *watched) serve() (stop func()) {
 	p, node := w.Pool.Onlooker()
+	w.ageOperatorTwo(p)
 	w.watcher = &watch.Watcher{
-		ReadRoster: func(ctx context.Context) (*watch.Roster, error) { return w.readRoster(ctx, p) },
+		ReadRoster: func(ctx context.Context) (*watch.Roster, error) { return watch.ReadRoster(ctx, p) },
 		Node:       node, History: new(watch.History), Log: slog.New(slog.DiscardHandler),
 	}
 	w.service = dashboard.Handler(dashboard.Config{Report: w.watcher.Report, History: w.watcher.History.Last})
@@ -236,8 +237,9 @@ func (w *watched) serve() (stop func()) {
 // look does what `splitkey pool status` does.
 func (w *watched) look() *watch.Report {
 	p, node := w.Pool.Onlooker()
+	w.ageOperatorTwo(p)
 	defer func() { check(p.Close()) }()
-	return must(watch.Look(w.T.Context(), must(w.readRoster(w.T.Context(), p)), node, p.Timeout))
+	return must(watch.Look(w.T.Context(), must(watch.ReadRoster(w.T.Context(), p)), node, p.Timeout))
 }
 
 // seeNoFalseAlarm looks every second, over two epochs' edges, up to slot 20.
@@ -348,6 +350,7 @@ func (w *watched) importSecret(secret *tbls.SecretKey) {
 // voteTwice is a client that has kept the whole key.
 func (w *watched) voteTwice(secret *tbls.SecretKey, index duty.ValidatorIndex) {
 	p, node := w.Pool.Onlooker()
+	w.ageOperatorTwo(p)
 	defer func() { check(p.Close()) }()
 	chain := must(node.Chain(w.T.Context()))
 	slot, _ := chain.SlotAt(time.Now())
@@ -414,20 +417,16 @@ func (l *cuttableLinks) SetPeers(peers []p2p.Peer) error {
 	return l.Links.SetPeers(peers)
 }
 
-func (w *watched) readRoster(ctx context.Context, p *coordinator.Pool) (*watch.Roster, error) {
-	roster, err := watch.ReadRoster(ctx, p)
-	if err != nil {
-		return nil, err
-	}
-	dial := roster.Caller.Dial
-	roster.Caller.Dial = func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
+// ageOperatorTwo has each of the pool's connections to operator 2 go by isOld.
+func (w *watched) ageOperatorTwo(p *coordinator.Pool) {
+	dial := p.Dial
+	p.Dial = func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
 		conn, err := dial(ctx, to, key)
 		if err == nil && to.ID == cluster.OperatorID(2) {
 			conn.Conn = oldConn{conn.Conn, &w.isOld}
 		}
 		return conn, err
 	}
-	return roster, nil
 }
 
 // oldRelease is as long as this build's name, so that it can take its place in an answer.

@@ -1383,3 +1383,11 @@ Nobody but their author has read these changes yet.
 | The coordinator's tests of imports, limits, handovers and rival commands use `In(state)` | It takes the place of the summary's lists of members |
 | The samples of the pool state, the stored record and `first-lane.state` were written anew | No release has written those formats |
 | The mutants of the allowance, of a new hot key's switches, of the log's history and of a published certificate | Their lines have moved or changed. They compile; not all were run again |
+
+## The old release of the pool's cases
+
+This has had no second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestThePoolSeesEachCase/an_old_version` | Its stand-in for an old release is on every connection of the pool, and not only on those dialled after the roster was read. No check has changed | The watcher now goes on with the roster's connections, so the fault never happened, and the test failed |
