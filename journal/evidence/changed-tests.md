@@ -1357,10 +1357,11 @@ No second reader has checked these yet. No assertion, limit or seed has changed.
 
 ## The attack on leanXMSS
 
-Nobody else has read this change yet.
+Nobody else has read these changes yet.
 
 | Test | Change | Why |
 |---|---|---|
+| The liar in `lab/cheat` | It passes a ceremony's streams on, and spoils each table that it sends | It crashed on those streams |
 | `TestANewcomerTakesNothingFalse` | In the row of a silent member while duties wait, the keys must be marked as unconfirmed. Each refusal must also leave nothing to sign with | A newcomer now keeps its mask keys beside a refusal, and asks again for a key that rests on one word |
 
 ## The paged vault

@@ -20,14 +20,17 @@ Each test was seen to fail without its fix.
 | M296 | `--can-stop` counted on a peer that had lost its table | That peer no longer calls itself sound | `TestIzarKeysThatAFellowLacksForbidOurStop` |
 | M297 | A newcomer fetched tables with no look at its disk, which the slashing store needs. A certificate could name a VRF tree of any size | The ceremony's reserve holds here too, and sizes are bounded | `TestNoKeyFillsANewcomersDiskOrTakesItsProcessorForDays` |
 
+The lab had a bug too: its liar crashed when it was asked for a table. It now sends a false one, which no member takes: `TestIzarKeysTakeNoTableFromALiar`.
+
 ## What held
 
-The first two rows are sweeps in virtual time, run once with all fixes but T295's, and not kept.
+The first three rows are sweeps in virtual time, each run once and not kept. The first two lacked only T295's fix.
 
 | Attack | Result |
 |---|---|
 | A backup at each of a meeting's 31 messages, restored after the ceremony: at one member, and at three at once | One member always came back with the same key and proof. Three did in 11 runs. In the other 20, two or more stayed without secrets, and the fourth member said so |
 | 24 drawn runs of 200 slots with blocks. Two moves and a refresh ran beside redrawn duties and a kill every 1 to 8 slots: of the worker or the whole, with empty stores, old stores, old vaults or lost tables. Half had TPMs. None had a liar or a vouch | No leaf had two uses. After a last refresh, each member had its parts, and each duty of the last 7 slots landed |
+| 16 more such runs, with a liar in the duties throughout, and vouches after starts at members whose vaults were current | The same |
 | A refresh, the standing rule, and a second import, under Izar | They work, and each now has a test |
 | One attestation under two randomizers | The record in memory refuses it, in any generation. After a start the low watermark does, and after a restored disk the start slot and the plan. `TestAnAttestationGetsNoSecondRandomizerAfterAStartOrAMove` |
 | The offer of 8 leaves, by reading | A coin share spends no leaf. A liar can choose among 64 codewords at most, which is 6 bits |

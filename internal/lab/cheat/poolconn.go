@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync/atomic"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -22,20 +23,42 @@ type poolConn struct {
 	net.Conn
 	cheat   *cheat
 	request []byte
+	// takenOver is the step after which the connection carries streams, and no more requests. It is set before they begin.
+	takenOver string
+	spoilt    atomic.Bool
 }
 
 func (p *poolConn) Read(b []byte) (int, error) {
 	n, err := p.Conn.Read(b)
-	p.request = append(p.request, b[:n]...)
+	if p.takenOver == "" {
+		p.request = append(p.request, b[:n]...)
+	}
 	return n, err
 }
 
+// writeStream spoils a table while we cheat.
+func (p *poolConn) writeStream(frame []byte) (int, error) {
+	const longestHeader = 64
+	if p.takenOver == keyapi.FetchTable.Name && len(frame) > longestHeader && len(p.cheat.how()) > 0 && !p.spoilt.Swap(true) {
+		p.cheat.log.Info("cheating", "by", "a false table")
+		frame = slices.Clone(frame)
+		frame[len(frame)-1] ^= 1
+	}
+	return p.Conn.Write(frame)
+}
+
 func (p *poolConn) Write(b []byte) (int, error) {
+	if p.takenOver != "" {
+		return p.writeStream(b)
+	}
 	r, err := keyapi.RequestFormat.Decode(p.request[lengthSize:])
 	if err != nil {
 		return 0, err
 	}
 	p.request = nil
+	if r.Step == keyapi.FetchTable.Name || r.Step == keyapi.JoinCeremony.Name {
+		p.takenOver = r.Step
+	}
 	ways := p.cheat.how()
 	if len(ways) == 0 {
 		return p.Conn.Write(b)

@@ -220,3 +220,21 @@ func TestIzarKeysThatAFellowLacksForbidOurStop(t *testing.T) {
 		expect(11, false)
 	})
 }
+
+func TestIzarKeysTakeNoTableFromALiar(t *testing.T) {
+	t.Parallel()
+	options := izarSeats("slots: 24, proposal_share: 0, events: [{at: 0, who: {ids: [3]}, do: lie, how: mixed}]")
+	options.Allow = mayMissDuties
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(1)
+		killAll(n, 2, 4)
+		must(0, os.RemoveAll(string(izarkey.TablesIn(n.Operator(1).Dir))))
+		n.RunTo(12)
+		if !strings.Contains(n.Operator(3).Log(), "a false table") || len(tablesOf(n.Operator(1))) > 0 {
+			n.T.Errorf("the liar was not asked, or operator 1 has taken its tables: %v", tablesOf(n.Operator(1)))
+		}
+		startAll(n, 2, 4)
+		n.RunTo(24)
+		expectIzarParts(n, 1, 4)
+	})
+}
