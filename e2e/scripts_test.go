@@ -120,7 +120,7 @@ var longScripts = map[string]time.Duration{
 	"store-lost-after-founders-left.sh": 230 * time.Second,
 	"restored-former-members.sh":        200 * time.Second,
 	"former-members-never-erase.sh":     200 * time.Second,
-	"requests-and-izar.sh":              160 * time.Second,
+	"requests-and-izar.sh":              240 * time.Second,
 	"policy-misses-a-committee.sh":      160 * time.Second,
 	"commands-that-reach-nobody.sh":     140 * time.Second,
 	"saves-replace-links.sh":            130 * time.Second,

@@ -1316,10 +1316,11 @@ No fault test has changed. These guards gained entries:
 ## A second reading of marks, the keeper, the ceremony and the rest
 
 A model that wrote none of them read each change to an existing test, script, scenario, mutant, model, and to the checks of the audit and the simulation,
-from `3fc78cb5` to `dc78db35`. It ran the tests that it restored. No scenario file changed.
+from `3fc78cb5` to `d9abb2ae`. It ran the tests that it restored. No scenario file changed.
 
 | Change | Verdict |
 |---|---|
+| `TestFarCommitteesLandLargeBlocksBesideFaultyMembers`, which had no row | **Deleted with no reason given, in `7c15e2e6`, and restored** unchanged. It passes |
 | `TestAMemberThatRestartsAfterItsMarkSaysNoMoreInThatSlot`, which had no row | **Looser, and restored.** Nobody marks a lone block now, so the member restarted without ever having marked. It now gets a second sighting, and the test checks that it has marked and that nothing has landed |
 | `TestALoneBlockBesideAMemberThatHasJustDiedCostsNoDuty` | **Looser, and mended.** It took any head. It now wants the previous slot's. The old demand, the lone block itself, held only with the setting on, and the new rule does not meet it |
 | `TestALastingLagCostsNoDutyAfterItsFirstSlot` | **Looser, and restored** as `TestALastingLagBesideADeadMemberCostsNoDuty`. Its replacement ran one slot, for two epochs |
@@ -1335,6 +1336,7 @@ from `3fc78cb5` to `dc78db35`. It ran the tests that it restored. No scenario fi
 | The keeper's four rows | As strict. Had the two tests of memory stayed with the keeper's process, they would have checked nothing |
 | The ceremony's three rows | As strict, but incomplete. Seven steps more answer a reader, not four: also `glance`, `check-seat` and `fetch-seat`. Three concerns of Izar are exempt too, and each names the test that has it |
 | `TestNoStructInAnEntryGainsAField` | It failed for the record's field 103, which is now listed. The fold never judges that field, as the test demands |
+| `TestMixedBlocksBesideTwoDeadMembersLandOnFarLinks` | Stricter: it must pass, and a harder case has the mark |
 | The budgets of an idle slot and of a duty | Stricter: six limits fell |
 | `TestMutePeersDoNotUseUpTheDials`, `TestSlowHandshakesDoNotWiden…`, `TestFullLineMovesOnAsItDrains` | The same: 128 mute peers as before, and the same checks |
 | `TestARestartVerifiesOnlyTheProofs…` | Stricter: another operator must not take the verdicts |
@@ -1358,6 +1360,7 @@ No second reader has checked these yet. No assertion, limit or seed has changed.
 ## The attack on leanXMSS
 
 Nobody else has read these changes yet.
+A second reader found this **stricter**: it still compares the whole holding, and has two checks more.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1366,7 +1369,7 @@ Nobody else has read these changes yet.
 
 ## The paged vault
 
-These have had no second reader.
+A second reader found these **as strict**.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1375,7 +1378,7 @@ These have had no second reader.
 
 ## Large pools
 
-Nobody but their author has read these changes yet.
+A second reader found these **as strict**, and the first stricter. CI has since caught each of the mutants.
 
 | Change | Why |
 |---|---|
@@ -1385,10 +1388,11 @@ Nobody but their author has read these changes yet.
 | The samples of the pool state, the stored record and `first-lane.state` were written anew | No release has written those formats |
 | The mutants of the allowance, of a new hot key's switches, of the log's history and of a published certificate | Their lines have moved or changed. They compile; not all were run again |
 
-## The old release of the pool's cases
+## The old release of the pool's cases, and the way to Izar
 
-This has had no second reader.
+These have had no second reader.
 
 | Test | Change | Why |
 |---|---|---|
 | `TestThePoolSeesEachCase/an_old_version` | Its stand-in for an old release is on every connection of the pool, and not only on those dialled after the roster was read. No check has changed | The watcher now goes on with the roster's connections, so the fault never happened, and the test failed |
+| `requests-and-izar.sh` | The fork comes after 100 epochs, for 60, and the wait for it is longer by as much. No check has changed | The commands before the fork raced it, and lost on a busy machine. The script has no fault, and asserts nothing about speed |

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Each command of docs/registration.md must do what that page says: before Izar, and after it.
-chain_flags='--slot 1s --withdrawal-epochs 1 --izar-after 60'
+chain_flags='--slot 1s --withdrawal-epochs 1 --izar-after 100'
 source "$(dirname "$0")/lib.sh"
 
 says() { local text=$1; shift; show "$@"; grep -q -- "$text" last.out || fail "it does not say: $text"; }
@@ -34,7 +34,7 @@ says 'lacks nothing' pool izar register
 says 'it would exit 0 validators' pool status
 refuses 'another balance cap' pool izar check --cap 4096
 
-within 150 chain_has '"balance_gwei":128000000000' || fail "Izar did not consolidate"
+within 230 chain_has '"balance_gwei":128000000000' || fail "Izar did not consolidate"
 attest
 says '1 active, 3 exited' pool status
 refuses 'registration is over' pool izar register
