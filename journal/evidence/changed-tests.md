@@ -1273,7 +1273,6 @@ The opening and the logged validator each have one more required field. No relea
 `TestAnAcceptedKeysFormerMembersSignNothingAfterTheirHandover` lost its mark, and gained three checks.
 A second reader compared `43b5092e`, but for the samples: **stricter.** No check or wait has changed, and `TestWhenAPoolMayMigrate` and the model each have one more.
 
-
 ## Proven marks
 
 These follow [two-steps](../decisions/two-steps.md) and [M200](../bugs/M200.md). A second reader's verdicts are [below](#a-second-reading-of-marks-the-keeper-the-ceremony-and-the-rest).
@@ -1396,3 +1395,13 @@ These have had no second reader.
 |---|---|---|
 | `TestThePoolSeesEachCase/an_old_version` | Its stand-in for an old release is on every connection of the pool, and not only on those dialled after the roster was read. No check has changed | The watcher now goes on with the roster's connections, so the fault never happened, and the test failed |
 | `requests-and-izar.sh` | The fork comes after 100 epochs, for 60, and the wait for it is longer by as much. No check has changed | The commands before the fork raced it, and lost on a busy machine. The script has no fault, and asserts nothing about speed |
+
+## The crossing to Izar
+
+These follow [izar-runs](izar-runs.md). They have had no second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `scenarios/faults/all-duties-across-izar.yaml` | Has `proposal_share: 0.5`. Its first form, with 1, runs unchanged in virtual time as a marked test | That form fails: [M250](../bugs/M250.md) |
+| `scenarios/izar-short.yaml` | Reshaped before its first commit, with 4 keys for 8. The first form passed too | More time for the ceremonies, and more eligible proposals |
+| Every scenario with round trips and no real packets | Each piece of a call between operators is delayed, where only the first read after a write was | A ceremony got one piece for each one-way trip |
