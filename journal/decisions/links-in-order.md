@@ -25,15 +25,16 @@ Each handshake with a relay that then ran out of time had two more candidates di
 | Resuming TLS | Not built. After a restart a ticket must come from the disk, as a secret. It would spare two of a handshake's five signatures and neither key exchange: under a fifth of the handshake by our estimate, and handshakes are a third of a start |
 
 In the second row's run, two operators stood still for 1.2 s just before slot 0, while all 200 exchanged their views. They went on as after a restart, and the run exited 1, with 928 of 942 stressed duties.
-That load is twice the full scenario's for each core. We then let the views' acknowledgements wait, which cut needless repairs, and did not repeat that run.
+That load is twice the full scenario's for each core. We then let the views' acknowledgements wait, which cut needless repairs. With all later changes the same seed landed all 942, at 16.1 ms a duty.
+But two operators again stood still for over a second, earlier in the set-up, so that risk remains at such a load.
 
 ## What a restart costs
 
 | Operators, and so peers | 50 | 100 | 200 |
 |---|---|---|---|
-| CPU for each, ms | 216 | about 340 | about 520 |
+| CPU for each, ms | 216 | about 340 | 575 |
 
-The first is from `bench/mass-restart.sh`, and the others are from profiles. At 200, handshakes took 150 ms, the key manager's greetings 50, the views 35, and opening the folder 55.
+The middle one is from a profile, and the others are from `bench/mass-restart.sh`. At 200, handshakes took 150 ms, the key manager's greetings 50, the views 35, and opening the folder 55.
 The last includes a signature check for each of the pool's founders, which grows with the pool for good. The rest stops growing at 3.8 peers for each seat.
 
 `bench/many-peers.sh` linked the 5,000 needed of 10,000 peers in 6.6 s, and all in 37 s, with both ends on two cores. No operator with so many peers has run duties.
