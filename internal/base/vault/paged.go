@@ -77,19 +77,43 @@ func (p *Paged) Sizes() (now, base int) { return offsetOf(p.pages), offsetOf(p.b
 func (p *Paged) Rewrite(whole *Change) error { return p.rewriteIf(whole, func() error { return nil }) }
 
 func (p *Paged) rewriteIf(whole *Change, check func() error) error {
+	file, err := p.sealWhole(whole)
+	if err != nil {
+		return err
+	}
+	if err := disk.ReplaceIf(p.vault.fs, p.vault.name, file, check); err != nil {
+		return fmt.Errorf("saving %s: %w", p.vault.name, err)
+	}
+	p.mark, p.base = slices.Clone(pageOf(file, markPage)), p.pages
+	return nil
+}
+
+// Copy returns a file with a single change, under the same password.
+func (p *Paged) Copy(whole *Change) ([]byte, error) {
+	return (&Paged{sealer: sealer{vault: p.vault}}).sealWhole(whole)
+}
+
+// sealWhole begins a new file, and returns it.
+func (p *Paged) sealWhole(whole *Change) ([]byte, error) {
 	p.mark, p.pages, p.secrets = nil, firstChangePage, map[uint32][]SecretName{}
 	_, _ = rand.Read(p.fileID[:]) // never fails
 	file, err := p.encode(make([]byte, offsetOf(firstChangePage)), whole, nil, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	mark := p.sealMark(p.pages)
-	copy(file, slices.Concat(p.sealHeader(), mark))
-	if err := disk.ReplaceIf(p.vault.fs, p.vault.name, file, check); err != nil {
-		return fmt.Errorf("saving %s: %w", p.vault.name, err)
+	copy(file, slices.Concat(p.sealHeader(), p.sealMark(p.pages)))
+	return file, nil
+}
+
+// Sync makes the file that OpenPaged has read durable, and its name too. Call it before the first Append, which syncs
+// no name: whoever put the file there may have been killed first, or may have been cp.
+func (p *Paged) Sync() error {
+	if f, err := p.vault.fs.Edit(p.vault.name); err == nil { // otherwise nothing is appended to it either
+		if err := errors.Join(f.Sync(), f.Close()); err != nil {
+			return err
+		}
 	}
-	p.mark, p.base = mark, p.pages
-	return nil
+	return p.vault.fs.SyncDir()
 }
 
 // Append saves a change, atomically and durably. Once it has returned nil, no file holds the erased secrets.

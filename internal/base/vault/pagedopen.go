@@ -33,7 +33,7 @@ func OpenPaged(fs disk.FS, name, kind string, password Password) (*Paged, *Opene
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", name, err)
 	}
-	if line := firstLine.FindSubmatch(file); line != nil && string(line[1]) == Version {
+	if IsUnpaged(file) {
 		v, contents, err := Open(fs, name, kind, password)
 		return &Paged{sealer: sealer{vault: v}}, &Opened{Data: [][]byte{contents}, Unpaged: true}, err
 	}
@@ -47,6 +47,12 @@ func OpenPaged(fs disk.FS, name, kind string, password Password) (*Paged, *Opene
 		return nil, nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return p, opened, nil
+}
+
+// IsUnpaged reports whether a file is one of Create's, which never changes in place.
+func IsUnpaged(file []byte) bool {
+	line := firstLine.FindSubmatch(file)
+	return line != nil && string(line[1]) == Version
 }
 
 func (p *Paged) unlock(page []byte, kind string, password Password) error {

@@ -32,7 +32,8 @@ type DB struct {
 	// updating is a lock. A handover holds it while it waits on timers, and virtual time stands still for a sync.Mutex.
 	updating    chan struct{}
 	file        *vault.Paged
-	interrupted bool // the last save before Open did not end
+	interrupted bool // the last save before Open did not end, or its file could not be synced
+	unsynced    bool // what Open has read may be in the kernel's cache alone
 
 	fingerprint derived[manifest.Digest]
 	count       derived[Count]
@@ -92,7 +93,7 @@ func openFile(fs disk.FS, name string, password vault.Password) (*DB, error) {
 		return nil, fmt.Errorf("%s: %w: %w", name, vault.ErrVersion, err)
 	}
 	db := newDB(file, c)
-	db.interrupted = opened.Interrupted
+	db.interrupted, db.unsynced = opened.Interrupted, true
 	return db, nil
 }
 
@@ -124,10 +125,13 @@ func (db *DB) ChangePassword(password vault.Password, cost vault.Cost) error {
 }
 
 // Update calls change on a copy of the contents. If change returns true, the copy is saved, and only then becomes the
-// state that Contents returns.
+// state that Contents returns. Either way, nil means that this state is durable: a caller may confirm what it has found stored.
 func (db *DB) Update(change func(*Contents) bool) error {
 	db.updating <- struct{}{}
 	defer func() { <-db.updating }()
+	if err := db.settle(); err != nil {
+		return fmt.Errorf("cannot finish the last save of the keys; check the disk: %w", err)
+	}
 	c := db.Contents().Clone()
 	if !change(c) {
 		return nil
@@ -163,15 +167,33 @@ func save(write func(*vault.Change) error, change *vault.Change) error {
 	return write(change)
 }
 
-// FinishLastSave writes the vault whole if a crash has interrupted its last save. What Open has read is then durable,
+// FinishLastSave syncs the vault, or writes it whole if a crash has interrupted its last save. What Open has read is then durable,
 // and the shares that it lacks are gone. Only the holder of the folder may call it.
 func (db *DB) FinishLastSave() (wasInterrupted bool, _ error) {
 	db.updating <- struct{}{}
 	defer func() { <-db.updating }()
-	if !db.interrupted {
-		return false, nil
+	wasInterrupted = db.interrupted
+	return wasInterrupted, db.settle()
+}
+
+func (db *DB) settle() error {
+	if db.unsynced && !db.interrupted {
+		db.interrupted = db.file.Sync() != nil // a second fsync would not report what the first has lost
+	}
+	if db.unsynced = false; !db.interrupted {
+		return nil
 	}
 	err := save(db.file.Rewrite, db.Contents().whole())
 	db.interrupted = err != nil
-	return true, err
+	return err
+}
+
+// Copy returns a vault's file with just the present contents. The file in use may be in the middle of a save, and so
+// still have a share that is erased.
+func (db *DB) Copy() ([]byte, error) {
+	db.updating <- struct{}{}
+	defer func() { <-db.updating }()
+	whole := db.Contents().whole()
+	defer clear(whole.Added)
+	return db.file.Copy(whole)
 }

@@ -48,7 +48,7 @@ func BackUp(dir, path string, password vault.Password) (Backup, error) {
 	if err != nil {
 		return Backup{}, err
 	}
-	if err := disk.Save(path, sealed); err != nil {
+	if err := saveCopy(path, sealed, db); err != nil {
 		return Backup{}, err
 	}
 	copied, err := readBackup(path, password)
@@ -64,6 +64,16 @@ func BackUp(dir, path string, password vault.Password) (Backup, error) {
 		backup.Lacking += copied.Lacking(log.Final)
 	}
 	return backup, nil
+}
+
+// saveCopy keeps a vault that earlier releases can open as it is. Any other may have been read during a save.
+func saveCopy(path string, sealed []byte, db *sharedb.DB) (err error) {
+	if !vault.IsUnpaged(sealed) {
+		if sealed, err = db.Copy(); err != nil {
+			return err
+		}
+	}
+	return disk.Save(path, sealed)
 }
 
 // hasAnotherPassword reports whether a vault, which held sealed, no longer opens with the password.
