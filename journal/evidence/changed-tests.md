@@ -1405,3 +1405,11 @@ These follow [izar-runs](izar-runs.md). They have had no second reader.
 | `scenarios/faults/all-duties-across-izar.yaml` | Has `proposal_share: 0.5`. Its first form, with 1, runs unchanged in virtual time as a marked test | That form fails: [M250](../bugs/M250.md) |
 | `scenarios/izar-short.yaml` | Reshaped before its first commit, with 4 keys for 8. The first form passed too | More time for the ceremonies, and more eligible proposals |
 | Every scenario with round trips and no real packets | Each piece of a call between operators is delayed, where only the first read after a write was | A ceremony got one piece for each one-way trip |
+
+## The attack on the keeper
+
+No check, limit or seed has changed. Nobody else has read this change yet.
+
+| Test | Change | Why |
+|---|---|---|
+| the rig of `internal/node/keeper/stamps_test.go` | its `Place` also says that a committee has agreed on a vote, and its clocks can be slewed | The TPM takes no stamp before that vote. `TestTheTPMTakesNoDoubtEpochThatOnlyOurClocksHaveGiven` has the time between |

@@ -128,6 +128,13 @@ func LockFile(dir string) (*os.File, error) {
 	return f, nil
 }
 
+// IsLockOf reports whether a result of LockFile is still the file that others would lock.
+func IsLockOf(dir string, lock *os.File) bool {
+	held, heldErr := lock.Stat()
+	named, namedErr := os.Stat(filepath.Join(dir, lockName))
+	return heldErr == nil && namedErr == nil && os.SameFile(held, named)
+}
+
 type heldLock struct{ *os.File }
 
 // Close unlocks first. A child process that is being started has a copy of the file, which would keep the lock.

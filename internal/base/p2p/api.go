@@ -59,7 +59,7 @@ type Config struct {
 	// HasTime reports whether a frame could bear it if its loss were repaired half a second later than usual.
 	// That saves acknowledgements. It must not block. With nil, no frame could.
 	HasTime func(frame []byte) bool
-	// OnChange is called whenever Peers, Linked or Unlinked of the Stats may have changed. It may be nil.
+	// OnChange is called whenever Peers, Linked, Unlinked or SelfTwinReporters of the Stats may have changed. It may be nil.
 	// It must not block, or call the links.
 	OnChange func()
 }

@@ -37,5 +37,8 @@ func (l *link) noteTwinReport(reported bool) {
 			"A PEER SAYS THAT A SECOND PROCESS HOLDS OUR IDENTITY: one peer may be lying, "+
 				"but if the status lists several, find the other process and stop it now", "reporter", l.peer.ID)
 	}
-	l.reportsTwin = reported
+	if l.reportsTwin != reported {
+		l.reportsTwin = reported
+		l.peer.network.announceChange()
+	}
 }

@@ -21,6 +21,7 @@ type Stamper interface {
 //
 // The digest is the exclusive or of one hash for each plan, so a new plan costs two hashes, however many keys there are.
 // A beacon node chooses the plans, and could make such a sum come out as an older one. So the hashes have a secret key.
+// The sum begins with that key's own hash, so that two operators' stores differ even if neither has a plan.
 type stamping struct {
 	stamper     Stamper // nil if nobody keeps stamps
 	key         [32]byte
@@ -46,7 +47,7 @@ func (s *Store) StampWith(stamper Stamper, key [32]byte) PlanDigest {
 	defer s.writer.Unlock()
 	s.memory.Lock()
 	defer s.memory.Unlock()
-	s.stamping = stamping{stamper: stamper, key: key}
+	s.stamping = stamping{stamper: stamper, key: key, digest: sha256.Sum256(key[:])}
 	for i := range s.table.entries {
 		s.stamping.toggle(&s.table.entries[i])
 	}

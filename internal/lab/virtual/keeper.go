@@ -23,7 +23,10 @@ func newParent(ctx context.Context, now func() time.Time) *parent {
 	k := &parent{alarm: time.NewTimer(keeper.Tick)}
 	ctx, k.end = context.WithCancel(ctx)
 	page := new(keeper.Page)
-	k.watch = keeper.NewWatch(page, func() (mono, set time.Duration) { return monotonic(), now().Sub(wall()) })
+	k.watch = keeper.NewWatch(page, func() (mono, set, parted time.Duration) {
+		set = now().Sub(wall())
+		return monotonic(), set, set
+	})
 	k.link = keeper.Link{
 		Page:     page,
 		Look:     func(context.Context) (uint64, error) { return k.watch.Look(), nil },

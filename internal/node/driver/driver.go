@@ -150,6 +150,7 @@ func (d *Driver) perform(action engine.Action) {
 		d.writes.push(write{save: &a})
 	case engine.Sign:
 		for one := range slices.Chunk(a.Requests, 1) {
+			d.noteAgreement(one[0].Duty.Kind)
 			d.writes.pushAs(priorityOf(one[0].Duty, false), write{requests: one})
 		}
 	case engine.Combine:

@@ -16,6 +16,7 @@ const keeperPatience = 2 * time.Second
 type Stamps interface {
 	Prove(context.Context) (keeper, tpm recovery.Match)
 	Place(doubt duty.Epoch)
+	BearOut()
 	Forget()
 	Expect(now, due time.Duration)
 }
@@ -23,6 +24,7 @@ type Stamps interface {
 // stamping is how far the stamps have followed the clock. Each number is as Clock.Starts or Clock.Signs.
 type stamping struct {
 	asked, answered, placed uint64
+	agreed, borneOut        uint64
 	signs                   uint64
 }
 
@@ -32,10 +34,7 @@ func (d *Driver) keepStamps(state *engine.State, now, due time.Duration) {
 	if stamps == nil {
 		return
 	}
-	if signs := d.clock.Signs(); signs != s.signs {
-		s.signs = signs
-		stamps.Forget()
-	}
+	d.passSigns()
 	start := d.clock.Starts()
 	if s.answered == start {
 		// Until the keeper has answered, the time that we last gave it must stand: by that it tells its own stall.
@@ -46,6 +45,25 @@ func (d *Driver) keepStamps(state *engine.State, now, due time.Duration) {
 	if state.Placed && s.placed != start {
 		s.placed = start
 		stamps.Place(state.DoubtEpoch)
+	}
+	if s.agreed == start && s.borneOut != start {
+		s.borneOut = start
+		stamps.BearOut()
+	}
+}
+
+// passSigns takes the stamp from the keeper if the clock has seen a new sign of a snapshot.
+func (d *Driver) passSigns() {
+	if stamps, signs := d.folder.Stamps, d.clock.Signs(); stamps != nil && signs != d.stamping.signs {
+		d.stamping.signs = signs
+		stamps.Forget()
+	}
+}
+
+// noteAgreement takes a duty that we are about to sign. A vote for a head shows that a quorum is in our slot.
+func (d *Driver) noteAgreement(kind duty.Kind) {
+	if kind.WaitsForHead() {
+		d.stamping.agreed = d.clock.Starts()
 	}
 }
 

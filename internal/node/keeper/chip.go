@@ -57,7 +57,7 @@ type chip struct {
 	mu        sync.Mutex    // held while the TPM works
 	holds     *tpm.Contents // nil unless we know
 	lastPlans time.Time
-	owesStamp bool // it was left blank for the rest of a burst
+	owesStamp bool // it was left blank for the rest of a burst, or until there is a stamp for it
 }
 
 func newChip(cell TPM, current func() (stamp, bool)) *chip {
@@ -106,11 +106,12 @@ func (c *chip) beforePlans(standsStill bool) error {
 	defer c.mu.Unlock()
 	inBurst := time.Since(c.lastPlans) < burstPause
 	c.lastPlans = time.Now()
-	c.owesStamp = standsStill && inBurst
+	s, known := c.current()
+	c.owesStamp = standsStill && (inBurst || !known)
 	if c.owesStamp {
 		wait.Signal(c.chores)
 	}
-	if s, known := c.current(); known && standsStill && !inBurst {
+	if standsStill && !c.owesStamp {
 		return c.hold(s.encode())
 	}
 	return c.hold(tpm.Contents{})
@@ -137,21 +138,17 @@ func (c *chip) doChores() {
 	}
 	if time.Since(c.lastPlans) < burstPause {
 		wait.Signal(c.chores)
-	} else if c.holdCurrent() == nil {
+	} else if s, known := c.current(); known && c.hold(s.encode()) == nil {
 		c.owesStamp = false
 	}
-}
-
-func (c *chip) holdCurrent() error {
-	s, known := c.current()
-	if !known {
-		return nil
-	}
-	return c.hold(s.encode())
 }
 
 func (c *chip) leave() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.holdCurrent()
+	s, known := c.current()
+	if !known {
+		return nil
+	}
+	return c.hold(s.encode())
 }

@@ -7,11 +7,12 @@
 //     folder's lock meanwhile. It has the stamp in memory only, so stopping the operator ends the stamp.
 //   - The stamp is a doubt epoch, and a digest of the last own plan for every key. It changes before a plan is written.
 //   - A start that is not proven stamps its own epoch as the doubt epoch.
-//   - The keeper's stamp is forgotten at any sign of a snapshot: a stall of the keeper, a step of the clock, a node's
-//     jump or veto, or a block from the future. There is then none until the worker has gone through a start.
+//   - The keeper's stamp is forgotten at any sign of a snapshot: a stall of the keeper, a step or a gain of the clock,
+//     a node's jump or veto, a block from the future, or a twin. There is then none until the worker has gone through a start.
 //     A stall of the worker alone is a start too, but keeps the stamp.
 //   - A TPM may hold the stamp too. Before each plan is written, the TPM is up to date or blank. To spare its flash, it
-//     holds a stamp only while the source stands still, and after a stop.
+//     holds a stamp only while the source stands still, and after a stop. It takes a new doubt epoch only once a
+//     committee has agreed on a vote since the start.
 //   - The operator record names the TPM. Where that TPM is out of reach, the operator writes no plan.
 //
 // model/keeper searches these rules, and slashes a validator with any one of them weakened.

@@ -141,6 +141,10 @@ func (k *keeper) keep() error {
 		if err != nil || k.stopping {
 			return err
 		}
+		if !disk.IsLockOf(k.RunDir, k.lock) {
+			return fmt.Errorf("%s was removed or replaced, so the keeper can no longer keep other processes out of the folder: "+
+				"start the operator again", k.RunDir)
+		}
 		began := time.Now()
 		code, served, err := k.runWorker(input)
 		k.served = k.served || served

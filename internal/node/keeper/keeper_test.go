@@ -228,3 +228,21 @@ func TestAKeeperWhoseNextWorkerCannotStartKeepsTheStampAndTheFolder(t *testing.T
 	}
 	second.endsWith(1)
 }
+
+// A restore replaces the lock's file too, so the lock that the keeper holds no longer keeps anybody out.
+func TestAKeeperStartsNoWorkerInAFolderThatWasReplaced(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "run")
+	first := startKeeper(t, dir)
+	worker := first.nextWorker()
+	first.asks("prove", "false")
+	if err := os.Rename(dir, dir+".old"); err != nil {
+		t.Fatal(err)
+	}
+	startKeeper(t, dir).nextWorker()
+	first.signal(worker, syscall.SIGKILL)
+	if said := first.hears(); !strings.Contains(said, "removed or replaced") {
+		t.Fatalf("beside the second keeper's worker, the first keeper has started %q", said)
+	}
+	first.endsWith(1)
+}

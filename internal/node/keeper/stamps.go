@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -28,11 +29,12 @@ type Stamps struct {
 	chip    *chip         // nil with no TPM
 	alarmAt time.Duration // belongs to the caller of Expect
 
-	mu     sync.Mutex // never held while we wait
-	stamp  stamp      // its digest is of all the plans that the disk may have
-	known  bool       // the stamp's doubt epoch holds
-	placed bool       // and the last start has been placed with it
-	era    uint64     // in which we stamp for the keeper; noEra from a sign of a snapshot until the next start
+	mu       sync.Mutex // never held while we wait
+	stamp    stamp      // its digest is of all the plans that the disk may have
+	known    bool       // the stamp's doubt epoch holds
+	placed   bool       // and the last start has been placed with it
+	borneOut bool       // the doubt epoch rests on more than our own clocks, so the TPM may keep it
+	era      uint64     // in which we stamp for the keeper; noEra from a sign of a snapshot until the next start
 }
 
 // NewStamps begins to keep the stamp of a store that has just been opened. link and tpm may each be nil.
@@ -52,10 +54,11 @@ func derive(identity ed25519.PrivateKey, purpose string) [32]byte {
 	return [32]byte(mac.Sum(nil))
 }
 
+// current returns the stamp, if there is one for the TPM.
 func (s *Stamps) current() (_ stamp, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.stamp, s.known
+	return s.stamp, s.known && s.borneOut
 }
 
 // change makes a change, and brings the keeper's page up to date with it.
@@ -103,6 +106,7 @@ func (s *Stamps) Prove(ctx context.Context) (keeper, tpm recovery.Match) {
 			keeper = s.match(s.link.Page.read(era))
 		}
 		tpm = s.match(inTPM, inTPMFound)
+		s.borneOut = tpm.Matches
 	})
 	return keeper, tpm
 }
@@ -120,7 +124,19 @@ func (s *Stamps) match(kept stamp, found bool) recovery.Match {
 
 // Place ends a start, with the doubt epoch that package recovery has given it.
 func (s *Stamps) Place(doubt duty.Epoch) {
-	s.change(func() { s.stamp.doubt, s.known, s.placed = doubt, true, true })
+	s.change(func() {
+		s.borneOut = s.borneOut && doubt >= s.stamp.doubt
+		s.stamp.doubt, s.known, s.placed = doubt, true, true
+	})
+}
+
+// BearOut says that a committee has agreed on a vote with us since the last Place, so our clocks are not behind.
+// If they were, the doubt epoch would be too early for an old disk. The keeper forgets once the clock is put right, but a TPM would not.
+func (s *Stamps) BearOut() {
+	s.change(func() { s.borneOut = s.borneOut || s.placed })
+	if s.chip != nil {
+		wait.Signal(s.chip.chores)
+	}
 }
 
 // Forget takes the stamp from the keeper until the next start, at a sign of a snapshot.

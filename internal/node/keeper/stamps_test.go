@@ -53,6 +53,7 @@ type machine struct {
 	disk      *memdisk.Disk
 	tpm       *fakeTPM
 	mono, set time.Duration
+	slewed    time.Duration
 	watch     *keeper.Watch
 	link      *keeper.Link
 	alarms    int
@@ -71,7 +72,7 @@ func booted(t testing.TB, withTPM *fakeTPM) *machine {
 
 func (m *machine) reboot() {
 	page := new(keeper.Page)
-	m.watch = keeper.NewWatch(page, func() (mono, set time.Duration) { return m.mono, m.set })
+	m.watch = keeper.NewWatch(page, func() (mono, set, parted time.Duration) { return m.mono, m.set, m.set + m.slewed })
 	m.link = &keeper.Link{
 		Page: page, SetAlarm: func(time.Duration) { m.alarms++ },
 		Look: func(context.Context) (uint64, error) { return m.watch.Look(), nil },
@@ -91,6 +92,12 @@ func (m *machine) start(image *memdisk.Disk) {
 		cell = m.tpm
 	}
 	m.Stamps, m.guard = keeper.NewStamps(store, identity, m.link, cell), slashing.NewGuard(store, chain)
+}
+
+// Place ends a start, after which the committee agrees on a vote.
+func (m *machine) Place(doubt duty.Epoch) {
+	m.Stamps.Place(doubt)
+	m.BearOut()
 }
 
 func (m *machine) expect(byKeeper, byTPM recovery.Match) {
@@ -128,6 +135,14 @@ func (m *machine) ticks(d time.Duration) {
 	}
 }
 
+// creeps adds to one of the clocks at each of some ticks.
+func (m *machine) creeps(clock *time.Duration, by time.Duration, ticks int) {
+	for range ticks {
+		*clock += by
+		m.ticks(keeper.Tick)
+	}
+}
+
 func TestOnlyADiskWithEveryPlanIsProven(t *testing.T) {
 	m := booted(t, nil)
 	m.plans(0, 45, 3)
@@ -147,6 +162,17 @@ func TestOnlyADiskWithEveryPlanIsProven(t *testing.T) {
 	m.expect(noMatch, noMatch)
 	m.Place(5)
 	m.start(memdisk.New())
+	m.expect(noMatch, noMatch)
+}
+
+// Somebody tries a machine with a new operator, and then puts the files of one that has run elsewhere in its folder.
+func TestAStampProvesNoOtherOperatorsStore(t *testing.T) {
+	m := booted(t, nil)
+	store, err := slashing.Open(memdisk.New(), slashing.Owner{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.Stamps = keeper.NewStamps(store, ed25519.NewKeyFromSeed(identity[ed25519.SeedSize:]), m.link, nil)
 	m.expect(noMatch, noMatch)
 }
 
@@ -188,6 +214,9 @@ func TestTheKeeperForgetsAtEachSignOfASnapshot(t *testing.T) {
 		"both stall":                     {func(m *machine) { m.Expect(0, 12*time.Second); m.mono += 13001 * time.Millisecond }, false},
 		"both stall, and then it wakes":  {func(m *machine) { m.mono += time.Minute; m.ticks(time.Minute) }, false},
 		"the clock is put forward":       {func(m *machine) { m.set += 1001 * time.Millisecond }, false},
+		"it is put forward bit by bit":   {func(m *machine) { m.creeps(&m.set, 300*time.Millisecond, 4) }, false},
+		"it is slewed forward":           {func(m *machine) { m.creeps(&m.slewed, keeper.Tick/12, 60) }, false},
+		"it drifts for two hours":        {func(m *machine) { m.creeps(&m.slewed, keeper.Tick/2000, 28_800) }, true},
 		"the clock is put back":          {func(m *machine) { m.set -= time.Minute }, false},
 		"the worker sees a sign":         {func(m *machine) { m.Forget() }, false},
 		"it stalls while it has no work": {func(m *machine) { m.Expect(0, time.Minute); m.watch.TakeOver(); m.mono += 2 * time.Second }, false},
@@ -253,6 +282,29 @@ func TestTheTPMHasAStampOnlyWithoutFinalityAndAfterAStop(t *testing.T) {
 	}
 	powerCut(m.disk, matchSince(7), 7)
 	powerCut(m.plans(0, 85, 7), noMatch, 8) // it is blank
+}
+
+func TestTheTPMTakesNoDoubtEpochThatOnlyOurClocksHaveGiven(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := booted(t, new(fakeTPM))
+		m.plans(0, 55, 3)
+		m.reboot()
+		m.start(m.disk)
+		go m.Run(t.Context())
+		m.expect(noMatch, matchSince(3))
+		m.Stamps.Place(1)
+		m.plans(1, 25, 0)
+		time.Sleep(time.Minute)
+		if err := m.Leave(); err != nil || m.tpm.contents != (tpm.Contents{}) {
+			t.Fatalf("the TPM holds %x: %v", m.tpm.contents, err)
+		}
+		m.BearOut()
+		time.Sleep(time.Second)
+		synctest.Wait()
+		m.reboot()
+		m.start(m.disk)
+		m.expect(noMatch, matchSince(1))
+	})
 }
 
 func TestNoPlanIsWrittenWhereTheTPMIsOutOfReach(t *testing.T) {

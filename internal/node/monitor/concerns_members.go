@@ -45,18 +45,19 @@ func peersHearNothing(r *review) []Concern {
 func runsTwice(r *review) []Concern {
 	const fix = "Stop one of the two at once, and see that it cannot start again. " +
 		"Until then this operator counts as Byzantine."
-	return when(r.honestPeerReportsTwin(), fix, "two processes hold this operator's identity, as seen by %s",
+	return when(r.RunsTwice(), fix, "two processes hold this operator's identity, as seen by %s",
 		r.nameAll(r.Links.SelfTwinReporters))
 }
 
 func twinReported(r *review) []Concern {
 	const fix = "Look for another copy of this folder, and stop it. So few peers may also be lying."
 	reporters := r.Links.SelfTwinReporters
-	return when(len(reporters) > 0 && !r.honestPeerReportsTwin(), fix,
+	return when(len(reporters) > 0 && !r.RunsTwice(), fix,
 		"this operator may run twice, says %s", r.nameAll(reporters))
 }
 
-func (s Snapshot) honestPeerReportsTwin() bool { return s.oneIsHonest(s.Links.SelfTwinReporters) }
+// RunsTwice reports whether an honest peer says that two processes hold our identity.
+func (s Snapshot) RunsTwice() bool { return s.oneIsHonest(s.Links.SelfTwinReporters) }
 
 // oneIsHonest reports whether some peers are more than f members of a committee. Fewer must not be able to make us unready.
 func (s Snapshot) oneIsHonest(peers []p2p.ID) bool {

@@ -22,14 +22,15 @@ func (o *operator) onLinkChange() {
 	o.doubtFitness()
 }
 
-// countLinks returns Peers, Linked and Unlinked of the links' statistics. The caller must not change the list.
+// countLinks returns Peers, Linked, Unlinked and SelfTwinReporters of the links' statistics.
+// The caller must not change the lists.
 func (o *operator) countLinks() p2p.Stats {
 	changes := o.linkage.changes.Load() // first, so that a change during the count is counted the next time
 	if last := o.linkage.last.Load(); last != nil && last.after == changes {
 		return last.stats
 	}
 	all := o.links.Stats()
-	stats := p2p.Stats{Peers: all.Peers, Linked: all.Linked, Unlinked: all.Unlinked}
+	stats := p2p.Stats{Peers: all.Peers, Linked: all.Linked, Unlinked: all.Unlinked, SelfTwinReporters: all.SelfTwinReporters}
 	o.linkage.last.Store(&linkCount{changes, stats})
 	return stats
 }

@@ -17,7 +17,11 @@ const manyDials = 32
 func (o *operator) keepPeersTold(ctx context.Context) {
 	var absences map[cluster.OperatorID]int
 	for pause := o.config.pace(); wait.Sleep(ctx, pause); {
-		fitness := o.observeFitness().Fitness()
+		observed := o.observeFitness()
+		if observed.RunsTwice() {
+			o.stamps.Forget() // the twin writes plans that our disk lacks
+		}
+		fitness := observed.Fitness()
 		if !fitness.Sound || o.links.WaitingDials() > manyDials {
 			// The peers then count on us for nothing, and need not hear of each link that comes up.
 			fitness.Sound, fitness.Unlinked = false, nil
