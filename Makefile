@@ -45,7 +45,8 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSeco
 	ALiarThatRepeatsPackets DrawnOldDisks DrawnVerdicts OneHistoryOfEachKind EachReleasesFolders TheMigrationFinishes \
 	ACertificateThatTurnsUp AMigrationErasesNoShares AFormerGuardiansWordDoesNot ARestoredPoolDoesNotMigrate \
 	AMigratedPoolImportsNothing AnAcceptedKeysFormerMembers ThreeFloodsFill ARestartAtEachStepCosts ABatchIsKeptOnly \
-	APagedVaultSurvivesAny ALiarInAnySeatStopsNoLeaf \
+	APagedVaultSurvivesAny ALiarInAnySeatStopsNoLeaf AMigrationFromAStaleFolder ALoneBidThatOnlySome FStallingLeadersLeave \
+	SlowChecksCostNoSum SplitHeadsLandWithFDead ThreeHeadsBesideDead ALineThatHasEndedWaits ALateHandoverOfLiars APoolThatHasMovedMany \
 	AnErasureThatIsTooLong FloodsThatBeginApart ALieAtEachStepIsCaught EachLieIsBeatenThoughTheHeads
 tests-named = ^Test($(subst $() ,|,$(strip $(1))))
 SWEEPS := $(call tests-named,$(sweep-names))
