@@ -1315,7 +1315,7 @@ No fault test has changed. These guards gained entries:
 ## A second reading of marks, the keeper, the ceremony and the rest
 
 A model that wrote none of them read each change to an existing test, script, scenario, mutant, model, and to the checks of the audit and the simulation,
-from `3fc78cb5` to `d9abb2ae`. It ran the tests that it restored. No scenario file changed.
+from `3fc78cb5` to `592dd158`. It ran the tests that it restored. No scenario file of `3fc78cb5` changed.
 
 | Change | Verdict |
 |---|---|
@@ -1346,7 +1346,7 @@ The other changes only follow new names, or add cases.
 
 ## Paced dials, and one alarm for the lab's delays
 
-No second reader has checked these yet. No assertion, limit or seed has changed.
+No assertion, limit or seed has changed. A second reader found these **as strict**: no frame leaves sooner than it did, and the windows are the same.
 
 | Test | Change |
 |---|---|
@@ -1358,8 +1358,7 @@ No second reader has checked these yet. No assertion, limit or seed has changed.
 
 ## The attack on leanXMSS
 
-Nobody else has read these changes yet.
-A second reader found this **stricter**: it still compares the whole holding, and has two checks more.
+A second reader found these **stricter**. The liar has one lie more. The test still compares the whole holding, and has two checks more.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1398,7 +1397,8 @@ These have had no second reader.
 
 ## The crossing to Izar
 
-These follow [izar-runs](izar-runs.md). They have had no second reader.
+These follow [izar-runs](izar-runs.md). A second reader found the last two **as strict**.
+The first is **looser**: its workload was lightened after it failed. Its first form stays as an expected failure, so CI holds nothing there until the bug is mended.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1408,7 +1408,7 @@ These follow [izar-runs](izar-runs.md). They have had no second reader.
 
 ## The attack on the keeper
 
-No check, limit or seed has changed. Nobody else has read this change yet.
+No check, limit or seed has changed. A second reader found this **as strict**: each old test reaches the state that it had, and a new one has the time before it.
 
 | Test | Change | Why |
 |---|---|---|
