@@ -11,7 +11,21 @@
 **Open.** Nothing here is slashable for us.
 
 - A proposer publishes two blocks, each gets f + 1 sightings and an honest mark, and a faulty member withholds its waiver. Of four members that one must lie, since three make only one proof.
-- A liar sights the block towards one member and votes for the older head towards another. The first one's mark is held up for over an eighth of the wait, and the other commits without a SECOND. This is argued, and is the model's mixed world; no test plays it.
+- A liar sights the block towards one member and votes for the older head towards another. The first one's mark is held up for over an eighth of the wait, and the other commits without a SECOND.
+  One member is then held by its mark and one by its COMMIT. For all that either can tell, the other is the liar and the silent member has decided. So no rule can release one of them afterwards.
 
-**Tests.** `TestALoneBlockBesideAMemberThatHasJustDiedCostsNoDuty`, `TestAMarkedBlockThatNoOtherHonestNodeEverHasLands` and `TestMarksOnTwoBlocksOfOneSlotCostNoDuty` pass.
-Marked as expected to fail: `TestMarksOnTwoBlocksOfOneSlotCostNoDutyBesideADeadMember` (all `internal/core/engine`).
+**Why the late mark is not mended.** It can only be prevented: a member would send a SECOND before each COMMIT for a value with no proof, unless it has all members' first votes for that value.
+That keeps agreement, since the model lets any member second at any quorum. We built it in two forms, each of three lines.
+
+| SECONDs unless all have voted | A mark 100 to 800 ms after the wait | Cost in the engine's tests |
+|---|---|---|
+| never, as now | 12 of 12 votes missed | |
+| in the first round | all landed, but the same lie in the second round should work as before | a hop in each empty or late slot beside a slow or dead member. Three tests land later than they allow |
+| in every round | all landed | a hop in each round. `TestOnSlowLinksTheRoundsAreAsLongAsTheyNeed`, one case of `TestThreeHeadsBesideDeadMembersAreSettledOnFarLinks` and four cases of `TestTwoLyingLeadersOfSevenCannotUseUpTheSlotOnFarLinks` **miss their duties** |
+
+The whole mend loses duties to f faulty members on far links. The bug takes f liars, a further member's outage, and a block that the other nodes lack when the wait ends.
+
+**Why two blocks are not mended.** The silent member may have decided on marks, if one of those that mark the other block lies. The model's control `fewerWaivers` releases without it, and breaks agreement.
+
+**Tests.** `TestALoneBlockBesideAMemberThatHasJustDiedCostsNoDuty`, `TestAMarkedBlockThatNoOtherHonestNodeEverHasLands`, `TestAMarkThatComesJustInTimeBesideALiarCostsNoDuty` and `TestMarksOnTwoBlocksOfOneSlotCostNoDuty` pass.
+Marked as expected to fail: `TestMarksOnTwoBlocksOfOneSlotCostNoDutyBesideADeadMember` and `TestALateMarkBesideALiarCostsNoDuty` (all `internal/core/engine`).
