@@ -4,11 +4,20 @@
 
 **What happens.** The pool proposes every block. Beside a liar, one member restarts, so the committee has [no leaves for blocks](../../docs/izar.md#leaves) until the next period. In that gap two members restart.
 A [view](../../docs/safety.md#when-a-validator-changes-hands) needs finality, or blocks in half of the slots, and the chain has neither. So they are not cleared, and a member that is not cleared signs no block. 126 of 216 eligible duties landed.
-The status names the cause, and `splitkey vouch`. That is no way out for a member whose disk was restored.
+
+**What a vouch does.** The status names the cause, and `splitkey vouch`. We stopped such a chain in virtual time with no liar, and vouched at both members 7 epochs later.
+
+| Their slashing stores | Result |
+|---|---|
+| both intact | every duty lands from the next epoch |
+| one emptied | its vouch is refused. The other's is enough: every duty lands from the next epoch |
+| both emptied, as in the scenario | both are refused, and nothing lands again |
+
+After a refusal the status used to go on advising a vouch there. It now sends the person to another member.
 
 The same events lose nothing under BLS, or if others propose half of the blocks.
 
-**Why it is not fixed.** The rule on blocks keeps a member from trusting a fork that finality has left. A chain that has stopped looks the same to it. No pool proposes so many of a public network's blocks.
+**Why it is not fixed.** The rule on blocks keeps a member from trusting a fork that finality has left. A chain that has stopped looks the same to it. A clearing for blocks alone would not help either: a pool with most of the blocks has most of the stake, so nothing finalises without its votes, and two members with no store cannot vote without finality. No pool proposes so many of a public network's blocks.
 
 **Tests.** Marked as expected to fail: `TestMembersThatRestartWhileIzarsChainLacksTheirBlocksAreCleared` (`internal/lab/virtual`), which is the scenario as it first failed.
-`scenarios/faults/all-duties-across-izar.yaml` has the same events with `proposal_share: 0.5`, and passes.
+`scenarios/faults/all-duties-across-izar.yaml` has the same events with `proposal_share: 0.5`, and passes. `TestOneVouchStartsAChainThatRestartsUnderIzarHaveStopped` plays the table's second row.

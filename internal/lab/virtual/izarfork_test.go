@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/request"
+	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
@@ -101,4 +102,38 @@ func TestMembersThatRestartWhileIzarsChainLacksTheirBlocksAreCleared(t *testing.
 	t.Parallel()
 	known.Bug(t, "M250", "eligible duties landed, which is under 99%")
 	virtual.Run(t, virtual.Options{File: "testdata/izar-with-every-block.yaml"}, nil)
+}
+
+// The first restarts cost the period's blocks, and the second ones fall into that gap. The next period begins in slot 16.
+func TestOneVouchStartsAChainThatRestartsUnderIzarHaveStopped(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Allow: []audit.Rule{audit.Liveness}, Scenario: `{validators: 4, slots: 26, slots_per_epoch: 2,
+  gloas_epoch: 0, heze_epoch: 0, izar_epoch: 0, own_blocks: true, proposal_share: 1, block_kb: 4, spare_ceremonies: true}`}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		expectAdvice := func(id uint32, want string) {
+			if got := fmt.Sprint(must(n.Operator(id).Overview(time.Second)).Problems); !strings.Contains(got, want) {
+				n.T.Errorf("operator %d: want %q, got %s", id, want, got)
+			}
+		}
+		n.RunTo(2.4)
+		n.Operator(1).Restart(time.Second)
+		n.Operator(2).Restart(time.Second)
+		n.RunTo(10.4)
+		n.Operator(1).Kill()
+		n.Operator(1).EmptyStore()
+		n.Operator(1).Start()
+		n.Operator(2).Restart(time.Second)
+		n.ExpectNoneLanded(12, 20)
+
+		if vouch(n, 1) == nil {
+			n.T.Error("a vouch for an emptied store was taken")
+		}
+		expectAdvice(1, "Have a member whose store was never lost run `splitkey vouch`")
+		expectAdvice(2, "blocks in half of the slots")
+		expectAdvice(2, "`splitkey vouch` ends it too")
+		if err := vouch(n, 2); err != nil {
+			n.T.Fatal(err)
+		}
+		n.ExpectAllLanded(22, 26)
+	})
 }

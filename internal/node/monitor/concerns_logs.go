@@ -17,8 +17,11 @@ func uncleared(r *review) []Concern {
 
 // clearingFix says what the start check waits for.
 func (r *review) clearingFix() string {
-	const otherWays = "It also ends in an epoch in which 2f+1 other members plan. " +
-		"If no part of this folder was ever restored, emptied, copied or run twice, `splitkey vouch` ends it too."
+	const byPlans = "It also ends in an epoch in which 2f+1 other members plan."
+	byVouch := "If no part of this folder was ever restored, emptied, copied or run twice, `splitkey vouch` ends it too."
+	if r.refusesVouch() {
+		byVouch = vouchElsewhere
+	}
 	var fixes []string
 	if r.InDoubt > 0 {
 		fixes = append(fixes, "The pool's log has a resharing or a stop of theirs that is due: "+
@@ -41,7 +44,7 @@ func (r *review) clearingFix() string {
 	if len(fixes) == 0 {
 		fixes = append(fixes, "If that lasts, it does not serve their pool: take the pool's definition again with `splitkey serve`.")
 	}
-	return strings.Join(append(fixes, otherWays), " ")
+	return strings.Join(append(fixes, byPlans, byVouch), " ")
 }
 
 func someOf(names []string) string {

@@ -113,15 +113,19 @@ func (r *review) fenceFix() string {
 	const lockedOut = "The chain does not finalise, and every member is linked, but too few report a plan. " +
 		"Ask the others what their status says. If they are fenced too, only finality or a vouch helps. "
 	switch {
-	case r.SetAside != "" || r.VouchRefused > 0:
-		return lockedOut + "This store cannot be vouched for. " +
-			"Have a member whose store was never lost run `splitkey vouch`."
+	case r.refusesVouch():
+		return lockedOut + vouchElsewhere
 	case r.Vouched:
 		return lockedOut + "This disk is vouched for, and that was not enough: see the runbook on finality."
 	}
 	return lockedOut + "If this data folder was never restored, emptied, copied or run twice, " +
 		"`splitkey vouch` ends the wait. Read the runbook on finality first."
 }
+
+const vouchElsewhere = "This store cannot be vouched for. Have a member whose store was never lost run `splitkey vouch`."
+
+// refusesVouch reports whether the slashing store is known to be newer than some shares.
+func (r *review) refusesVouch() bool { return r.SetAside != "" || r.VouchRefused > 0 }
 
 func validatorsStopped(r *review) []Concern {
 	stopped := r.risk.Stopped - r.risk.StoppedHere
