@@ -31,6 +31,8 @@ type Backup struct {
 // BackUp copies an operator's vault to a file, opens that copy, and notes what it holds. The operator may be running.
 // BackUp replaces only an earlier backup of the same operator.
 func BackUp(dir, path string, password vault.Password) (Backup, error) {
+	original := filepath.Join(dir, sharedb.File)
+	before, _ := os.ReadFile(original) // OpenShareDB explains a failure
 	db, err := OpenShareDB(dir, password)
 	if err != nil {
 		return Backup{}, err
@@ -40,7 +42,6 @@ func BackUp(dir, path string, password vault.Password) (Backup, error) {
 	for pool, stored := range logkeeper.StoredLogs(filepath.Join(dir, PoolsDir), db.Contents().Record.Identity, genesis) {
 		logs[pool] = sharedb.Log{Final: stored.Final, Reach: stored.Reach}
 	}
-	original := filepath.Join(dir, sharedb.File)
 	if err := checkReplaceable(path, original, password, db.Contents(), logs); err != nil {
 		return Backup{}, fmt.Errorf("%s was left as it is: %w; name another file", path, err)
 	}
@@ -57,7 +58,7 @@ func BackUp(dir, path string, password vault.Password) (Backup, error) {
 	}
 	backup := Backup{Contents: copied, Unnoted: NoteBackup(dir, copied)}
 	// This look comes after the note, since ChangePassword removes the note after its change.
-	if hasAnotherPassword(original, sealed, password) {
+	if hasAnotherPassword(original, before, password) {
 		backup.Unnoted = errors.Join(errors.New("the vault has got another password meanwhile"), forgetBackup(dir))
 	}
 	for _, log := range logs {
@@ -76,9 +77,9 @@ func saveCopy(path string, sealed []byte, db *sharedb.DB) (err error) {
 	return disk.Save(path, sealed)
 }
 
-// hasAnotherPassword reports whether a vault, which held sealed, no longer opens with the password.
-func hasAnotherPassword(path string, sealed []byte, password vault.Password) bool {
-	if present, _ := os.ReadFile(path); bytes.Equal(present, sealed) {
+// hasAnotherPassword reports whether a vault no longer opens with the password. before is what it held before it did.
+func hasAnotherPassword(path string, before []byte, password vault.Password) bool {
+	if present, _ := os.ReadFile(path); bytes.Equal(present, before) {
 		return false
 	}
 	_, err := readBackup(path, password)
