@@ -18,7 +18,11 @@ The members of S310, S313 and S314 count as Byzantine by the promises' letter. B
 
 ## What held
 
-- **Changes in place.** A scratch build hashed the vault's contents before and after each update's callback. In over 70,000 such checks, in the tests of the key manager and its neighbours and a part of `lab/virtual`, no stored state had changed.
+- **Changes in place.** A scratch build hashed the vault's contents before and after each update's callback. In 92,074 such checks no stored state had changed.
+  Those were the tests of the key manager and its neighbours, and the first eight minutes of `pool/coordinator` and `lab/virtual`.
+- **Real processes.** A pool that 943b0e31 had made was upgraded one by one, migrated and refreshed. One member was then restored from its new backup, and attested with another dead.
+  SIGHUP and SIGTERM to either process, a second signal, SIGTERM to both in the first 0.4 s, and Ctrl-C at the password did as documented.
+- **The TPM's figure.** After the mends, `spell.yaml` with `tpm_share: 1` again landed all 13,495 possible duties on swtpm, in one run.
 - **By reading only.** No report or confirmation leaves before its plan is stamped and synced. A hanging write cannot overtake a later one in one process's TPM. The vault's nonces are random, so a restore repeats none.
 - **Marks, by reading only.** A sighting covers the network, the kind and a value with its slot, so it can be replayed only to another committee in that slot, where it is true too.
   Only a value at first hand is sighted. A marker's release needs the decider's own waiver, or evidence that f + 1 honest markers rule out.
