@@ -31,6 +31,7 @@
 // All members of all keys of one command begin at the same moment, and each proof takes a signature and a pairing.
 // So with more than a few switches due, a member neither asks for proofs nor checks them while attestations are being made.
 // Only in an epoch's last slot does it ask all the same, and check the switches that others have begun to hand over.
+// Nor is it the first to hand a key over once the certificates come too slowly for what is left of the epoch: see pace.go.
 package handover
 
 import (
@@ -73,6 +74,8 @@ type Agent struct {
 	// Only Run uses these.
 	scanned map[manifest.Digest]weak.Pointer[poolstate.State]
 	askers  map[party]*asker
+	pace    pace
+	mayLead bool // what hasTimeToLead has last said
 }
 
 // New returns an Agent, which does nothing until Run is called.
@@ -110,6 +113,7 @@ func (a *Agent) Run(ctx context.Context) {
 			slot, _ := chain.SlotAt(a.Host.Now())
 			now := chain.EpochOf(slot)
 			a.scan()
+			a.mayLead = a.hasTimeToLead(now)
 			hasMore := a.checkProofs(now)
 			began := time.Now()
 			a.handOver(now)
@@ -165,8 +169,12 @@ func (a *Agent) isUrgent(s *openSwitch) bool {
 
 func (a *Agent) endsSoon(epoch duty.Epoch) bool {
 	chain := a.Host.Chain()
-	left := chain.Start(chain.FirstSlot(epoch + 1)).Sub(a.Host.Now())
-	return left <= chain.SlotLength+chain.Span(duty.KeyWorkLead)
+	return a.leftOf(epoch) <= chain.SlotLength+chain.Span(duty.KeyWorkLead)
+}
+
+func (a *Agent) leftOf(epoch duty.Epoch) time.Duration {
+	chain := a.Host.Chain()
+	return chain.Start(chain.FirstSlot(epoch + 1)).Sub(a.Host.Now())
 }
 
 // wayToGive returns how long our work waits for duties.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -35,7 +36,7 @@ func (a *Agent) handOver(now duty.Epoch) {
 		ours := s.statement(chain, now+1).Sign(a.self.ID, identity)
 		a.mu.Lock()
 		s.add(now, ours)
-		s.round.waits = nil
+		s.round.waits, s.round.signedAt = nil, time.Now()
 		a.mu.Unlock()
 	}
 }
@@ -73,6 +74,10 @@ func (a *Agent) checkParties(c *sharedb.Contents, s *openSwitch, now duty.Epoch)
 	if !a.hasBegun(c, s, now) {
 		return errors.New("our own generation has not begun")
 	}
+	// We check no proof of a switch that we put off, so only proofs that have not come say more.
+	if a.putsOff(c, s) && (s.isStop() || s.followed || len(s.round.unchecked) >= s.lackingProofs()) {
+		return errors.New("its members have too many handovers for this epoch, so it waits for the next")
+	}
 	if err := a.checkSuccessors(s); err != nil {
 		return err
 	}
@@ -80,8 +85,7 @@ func (a *Agent) checkParties(c *sharedb.Contents, s *openSwitch, now duty.Epoch)
 		return err
 	}
 	// This is no rule of safety. A limit that the others cannot follow in time would stop the validator for an epoch.
-	chain := a.Host.Chain()
-	left := chain.Start(chain.FirstSlot(now + 1)).Sub(a.Host.Now())
+	chain, left := a.Host.Chain(), a.leftOf(now)
 	if _, stored := c.Limit(s.ending()); !stored && left < Margin(chain, s.former.F(), len(s.round.handovers)) {
 		return errors.New("the next epoch is about to begin, so the other members could not follow us in time")
 	}

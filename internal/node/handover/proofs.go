@@ -69,12 +69,12 @@ func (a *Agent) checkProofs(now duty.Epoch) (hasMore bool) {
 // An epoch may be too short for them all, and a key stops if only some of its members hand it over. So the switches that
 // others have handed over come first, and all members take the rest in one order.
 func (a *Agent) checkable(now duty.Epoch) (checkable []*openSwitch) {
-	patience := 2 * Tick(a.Host.Chain())
+	patience, c := 2*Tick(a.Host.Chain()), a.ShareDB.Contents()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, s := range a.switches {
 		r := &s.round
-		if r.epoch != now || s.sharing == nil || len(r.unchecked) == 0 || !a.needsProofs(s) {
+		if r.epoch != now || s.sharing == nil || len(r.unchecked) == 0 || !a.needsProofs(s) || a.putsOff(c, s) {
 			continue
 		}
 		if len(r.unchecked) >= s.lackingProofs() || time.Since(r.firstCame) >= patience {

@@ -69,7 +69,8 @@ type round struct {
 	unchecked map[cluster.OperatorID]tbls.Signature // the proofs of successors that are not in proved
 	firstCame time.Time                             // when the first proof came
 	handovers []manifest.Handover
-	waits     error // why we have not handed over
+	waits     error     // why we have not handed over
+	signedAt  time.Time // when we have; zero again once the certificate is saved
 }
 
 // roundOf forgets what belongs to another epoch.
@@ -212,5 +213,9 @@ func (a *Agent) certify() {
 	c := a.ShareDB.Contents()
 	for _, s := range done {
 		s.unsaved, s.settled = nil, !c.IsNews(s.unsaved)
+		if r := &s.round; !r.signedAt.IsZero() {
+			a.pace.note(r.epoch, time.Since(r.signedAt))
+			r.signedAt = time.Time{}
+		}
 	}
 }

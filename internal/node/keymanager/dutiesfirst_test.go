@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/node/handover"
 	"github.com/splitkey/splitkey/internal/node/keyenv"
 )
 
@@ -151,5 +152,44 @@ func TestAnErasureThatIsTooLongForItsEpochIsDoneInParts(t *testing.T) {
 		if held := heldAfterPollAt(1); held > 0 {
 			p.Errorf("%d old shares are left in the next epoch", held)
 		}
+	})
+}
+
+// Operators 3 and 4 take six ticks for each handover. A limit of the other two alone would stop the key for an epoch.
+func TestNoHandoverBeginsThatSlowMembersCouldNotFinishInItsEpoch(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		const keys = 2 * (keyenv.FewKeys + 1)
+		var old, next []*dealt
+		for _, m := range p.op {
+			m.setCapacity(keys)
+		}
+		for range keys {
+			old = append(old, p.create(1, 2, 3, 4))
+		}
+		p.until(old[keys-1].first)
+		for i, d := range old {
+			if i == keys/2 {
+				p.nextEpoch()
+			}
+			next = append(next, p.begin(d, 1, 2, 3, 5))
+		}
+		tick, early, late := handover.Tick(p.chain), next[0], next[keys-1]
+		setAll := func(change func(*member), numbers ...id) {
+			for _, number := range numbers {
+				p.op[number].set(func() { change(p.op[number]) })
+			}
+		}
+		setAll(func(m *member) { m.nodeDelay = 6 * tick }, 3, 4)
+		time.Sleep(time.Until(p.startOf(early.first).Add(-tick)))
+		p.expectCertified(early, early.first, 1, 2, 3, 4)
+
+		setAll(func(m *member) { m.nodeLag = 1 }, 1, 2, 3, 4)
+		time.Sleep(time.Until(p.startOf(late.first).Add(-11 * tick / 2)))
+		setAll(func(m *member) { m.nodeLag = 0 }, 1, 2, 3, 4)
+		time.Sleep(time.Until(p.startOf(late.first).Add(-time.Millisecond)))
+		p.expectLimit(1, old[keys-1], 0)
+		p.expectLimit(2, old[keys-1], 0)
+		time.Sleep(time.Until(p.startOf(late.first + 1).Add(-tick)))
+		p.expectCertified(late, late.first+1, 1, 2, 3, 4)
 	})
 }

@@ -95,6 +95,7 @@ func (r *Runner) waitingFor(jobs []*Job) string {
 
 // window returns when a job's certificate can come at the earliest, and when it is overdue. Former members try once in
 // each epoch, from the one before the first epoch. So each command sees one whole try, however late it is.
+// Members put off what does not fit into an epoch, so no job is overdue while others are still being handed over.
 // It gives up in the middle of an epoch: at the start, no member can say yet what holds up its new try.
 func (r *Runner) window(j *Job, began time.Time, timeout time.Duration) (due, overdue time.Time) {
 	final := r.Log.Final()
@@ -103,7 +104,7 @@ func (r *Runner) window(j *Job, began time.Time, timeout time.Duration) (due, ov
 	}
 	startOf := func(epoch duty.Epoch) time.Time { return final.Chain().Start(final.Chain().FirstSlot(epoch)) }
 	first := r.generationOf(j).FirstEpoch
-	return startOf(first - 1), startOf(max(first, final.EpochAt(began)) + 2).Add(final.EpochLength() / 2)
+	return startOf(first - 1), startOf(max(first, final.EpochAt(began), r.latestFrom) + 2).Add(final.EpochLength() / 2)
 }
 
 // lookAtAll is look for a few jobs at a time. The time that it spends on the others does not make a job overdue.
@@ -153,6 +154,11 @@ func (r *Runner) look(ctx context.Context, jobs []*Job, began time.Time, round i
 	for _, j := range lacking {
 		if j.Certificate != nil {
 			found = append(found, j.Certificate)
+		}
+	}
+	for _, c := range found {
+		if c.Generation > 0 { // a committee of liars could name any epoch
+			r.latestFrom = max(r.latestFrom, min(c.LowWatermark.Target, r.Log.Final().EpochAt(time.Now())+1))
 		}
 	}
 	if err := cmp.Or(r.Folder.Store.SaveCertificates(found), ctx.Err()); err != nil {

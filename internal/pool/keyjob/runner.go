@@ -67,7 +67,8 @@ type Runner struct {
 	Retire func([]*Job) error
 
 	done, total int
-	jobs        []*Job // the last of each validator
+	latestFrom  duty.Epoch // the latest epoch for which we have seen a job handed over
+	jobs        []*Job     // the last of each validator
 	blamed      map[cluster.OperatorID]bool
 	at          map[manifest.Digest]int        // where jobs has each ticket
 	failures    map[cluster.OperatorID][]error // of each operator's connections, since its last good one
