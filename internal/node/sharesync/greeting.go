@@ -75,6 +75,24 @@ func (s *summaries) update(c *sharedb.Contents) {
 	}
 }
 
+// fewCounts stands in for the summary of a peer that makes none, and so differs from every summary.
+var fewCounts = manifest.Digest{1}
+
+// hearSummary answers if we have too few counts for a summary of our own, as after a restore from an old disk.
+// The peer would else wait out its patience before it sends us what we have missed.
+func (y *Syncer) hearSummary(from cluster.OperatorID, theirs manifest.Digest) {
+	y.summaries.theirs[from] = theirs
+	if !y.linked[from] { // else our counts may be outdated, and greetLinked answers
+		y.answerIfFew(from)
+	}
+}
+
+func (y *Syncer) answerIfFew(id cluster.OperatorID) {
+	if theirs, heard := y.summaries.theirs[id]; heard && theirs != fewCounts && y.summaries.ours[id].counts <= mostUnsummarised {
+		y.send(id, message{Summary: fewCounts})
+	}
+}
+
 // greetLinked greets the new links. It returns how long to rest before the next greeting.
 func (y *Syncer) greetLinked() (rest time.Duration) {
 	began, c, s := time.Now(), y.ShareDB.Contents(), &y.summaries
@@ -88,6 +106,7 @@ func (y *Syncer) greetLinked() (rest time.Duration) {
 			}
 		} else {
 			inFull[c.Peers[id].Identity] = true
+			y.answerIfFew(id)
 		}
 	}
 	y.sendGenerationCounts(c, y.validatorsToSync(c, inFull), y.linked)

@@ -57,3 +57,22 @@ func TestLargePeersSendAllCountsOnlyIfTheyDiffer(t *testing.T) {
 		t.Errorf("a peer that sends no summary has got %d counts", ours.counts())
 	}
 }
+
+func TestAPeerFromAnOldDiskGetsTheCountsWithNoWait(t *testing.T) {
+	large, fromLarge := greetedByLarge(t, func(*sharedb.CertifiedShare) {})
+	restored, _ := syncerOf(t, manifest.Certificate{})
+	fromRestored := new(sentFrames)
+	restored.Host = fromRestored
+	deliver := func(to *Syncer, messages []*message) {
+		for _, msg := range messages {
+			to.handlePeerEvents([]peerEvent{{2, MessageFormat.Append([]byte{Tag}, msg)}})
+		}
+	}
+	deliver(restored, fromLarge.messages)
+	if deliver(large, fromRestored.messages); fromLarge.counts() <= mostUnsummarised {
+		t.Errorf("it has got %d counts", fromLarge.counts())
+	}
+	if deliver(restored, fromRestored.messages); len(fromRestored.messages) > 1 {
+		t.Error("two peers with few counts would answer each other for ever")
+	}
+}

@@ -92,7 +92,7 @@ func (y *Syncer) handlePeerEvents(events []peerEvent) (saving time.Duration) {
 			continue
 		}
 		if msg.Summary != (manifest.Digest{}) {
-			y.summaries.theirs[event.from] = msg.Summary
+			y.hearSummary(event.from, msg.Summary)
 		}
 		y.exchangeProofs(c, event.from, msg)
 		y.compareGenerations(c, event.from, msg.GenerationCounts)
