@@ -114,11 +114,13 @@ func Write(path string, log Log, records iter.Seq2[lane.Record, error], certific
 	return err
 }
 
-// The index ends with an entry that has the file's size in the place of a hash.
-func lastEntry(file os.FileInfo) (last indexEntry) {
-	last.Position = math.MaxUint32
-	binary.BigEndian.PutUint64(last.Hash[:], uint64(file.Size()))
-	return last
+// The index ends with a hash of the file's size and of the other entries. A damaged position would else pass for a
+// validator that the file lacks.
+func lastEntry(file os.FileInfo, others []indexEntry) indexEntry {
+	hash := sha256.New()
+	_ = binary.Write(hash, binary.BigEndian, file.Size()) // a hash never fails
+	_ = binary.Write(hash, binary.BigEndian, others)
+	return indexEntry{Position: math.MaxUint32, Hash: [16]byte(hash.Sum(nil))}
 }
 
 func (w *Writer) saveIndex() error {
@@ -127,7 +129,7 @@ func (w *Writer) saveIndex() error {
 		return err
 	}
 	return disk.SaveFrom(w.path+IndexSuffix, func(to *bufio.Writer) error {
-		return binary.Write(to, binary.BigEndian, append(w.index, lastEntry(info)))
+		return binary.Write(to, binary.BigEndian, append(w.index, lastEntry(info, w.index)))
 	})
 }
 
@@ -135,7 +137,8 @@ func (w *Writer) openIndex(present *os.File, head int) {
 	data, _ := os.ReadFile(w.path + IndexSuffix) // there may be none
 	entries := make([]indexEntry, len(data)/binary.Size(indexEntry{}))
 	_, _ = binary.Decode(data, binary.BigEndian, entries) // the data is long enough
-	if info, err := present.Stat(); err == nil && len(entries) > 0 && entries[len(entries)-1] == lastEntry(info) {
+	last := len(entries) - 1
+	if info, err := present.Stat(); err == nil && last >= 0 && entries[last] == lastEntry(info, entries[:last]) {
 		// The list's bracket stands where each later certificate has a comma before it.
 		w.earlier, w.unread = bufio.NewReaderSize(io.NewSectionReader(present, int64(head-1), info.Size()), 256<<10), entries
 	}

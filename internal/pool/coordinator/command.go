@@ -18,6 +18,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/calls"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/keyjob"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/sender"
 	"github.com/splitkey/splitkey/internal/pool/survey"
@@ -45,8 +46,7 @@ type command struct {
 
 	izarCertificates map[tbls.PublicKey]*izarkey.Certificate // nil unless the command moves validators
 
-	deposits     []deposits.Signed // those that are yet to be written
-	lackDeposits int               // see signDeposits
+	deposits map[*keyjob.Job]*deposits.Signed // those that are yet to be written; see signDeposits
 
 	spentSeries []string // the files that are of no use once those are final
 

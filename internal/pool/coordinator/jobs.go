@@ -16,7 +16,7 @@ func (c *command) newRunner() *keyjob.Runner {
 	r := &keyjob.Runner{
 		Folder: c.folder, Log: c.log, Sender: c.sender, Caller: c.Caller,
 		Without: c.options.Without, Pace: c.FirstBatch, Progress: c.Progress,
-		AtOnce: c.AtOnce, Retire: c.retire, ManyBatches: c.keepConnections,
+		AtOnce: c.AtOnce, Retire: c.signDeposits, ManyBatches: c.keepConnections,
 	}
 	return r.Begin(c.silent)
 }
@@ -32,13 +32,22 @@ func (c *command) finish(r *keyjob.Runner, err error) (*report.Outcome, error) {
 // conclude writes the deposits and the cluster file, and sums the command up. It waits for nothing.
 func (c *command) conclude(r *keyjob.Runner, err error) (*report.Outcome, error) {
 	c.Progress("saving", 0, len(r.Jobs()))
-	unsigned := c.retire(filter(r.Jobs(), func(j *keyjob.Job) bool { return j.Certificate != nil }))
+	unsigned := c.signDeposits(filter(r.Jobs(), func(j *keyjob.Job) bool { return j.Certificate != nil }))
 	outcome := r.Outcome()
-	outcome.NoDeposit = c.lackDeposits
+	// Only a validator's last job counts. An earlier one may have had the same deposit signed.
+	var signed []deposits.Signed
+	for _, j := range r.Jobs() {
+		if first, isOwed := c.deposits[j]; first != nil {
+			signed = append(signed, *first)
+		} else if isOwed {
+			outcome.NoDeposit++
+		}
+	}
+	c.deposits = nil
 	// The cluster file comes first, since `splitkey verify` needs it to check the deposits.
 	err = errors.Join(err, unsigned, c.publish(r))
 	if c.ledger != nil {
-		err = errors.Join(err, c.ledger.Write(c.deposits, outcome))
+		err = errors.Join(err, c.ledger.Write(signed, outcome))
 	}
 	return outcome, err
 }
@@ -56,16 +65,12 @@ func (c *command) await(r *keyjob.Runner) error {
 	return c.settle()
 }
 
-// retire does all that takes some jobs' certificates.
-func (c *command) retire(jobs []*keyjob.Job) error {
-	signed, lacking, err := c.signDeposits(jobs)
-	c.deposits, c.lackDeposits = append(c.deposits, signed...), c.lackDeposits+lacking
-	return err
-}
-
-// signDeposits has the members sign the first deposit of each finished job that lacks one. It also counts the resharings
+// signDeposits has the members sign the first deposit of each finished job that lacks one. It notes nil for the resharings
 // that get none, and yet do not fail for that: they have taken effect.
-func (c *command) signDeposits(jobs []*keyjob.Job) (signed []deposits.Signed, lacking int, _ error) {
+func (c *command) signDeposits(jobs []*keyjob.Job) error {
+	if c.deposits == nil {
+		c.deposits = map[*keyjob.Job]*deposits.Signed{}
+	}
 	done := map[manifest.Digest]*keyjob.Job{}
 	var tickets []manifest.Digest
 	for _, j := range filter(jobs, func(j *keyjob.Job) bool { return j.Err == nil && j.Phase == keyjob.Done }) {
@@ -73,14 +78,14 @@ func (c *command) signDeposits(jobs []*keyjob.Job) (signed []deposits.Signed, la
 	}
 	validators, err := c.withoutDeposit(c.current(tickets))
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
 	var all []*deposits.First
 	for _, v := range validators {
 		if j := done[v.Ticket]; len(j.Holders) == len(j.Certificate.Members) && j.AllReceipts() != nil {
 			all = append(all, &deposits.First{Certificate: j.Certificate, Receipts: j.AllReceipts()})
 		} else {
-			lacking++
+			c.deposits[j] = nil
 		}
 	}
 	c.ask(func(conns *calls.Conns) { deposits.SignFirst(conns, c.Definition().Network, all) })
@@ -90,12 +95,12 @@ func (c *command) signDeposits(jobs []*keyjob.Job) (signed []deposits.Signed, la
 		switch {
 		case first.Err == nil:
 			sharing := c.State().Validator(j.Ticket).Generations[0].Sharing
-			signed = append(signed, deposits.Signed{Data: first.Data, Ticket: j.Ticket, FirstSharing: sharing, MadeNow: j.MadeNow()})
+			c.deposits[j] = &deposits.Signed{Data: first.Data, Ticket: j.Ticket, FirstSharing: sharing, MadeNow: j.MadeNow()}
 		case j.Generation == 0:
 			j.Err = fmt.Errorf("it has no deposit yet, since %w", first.Err)
 		default:
-			lacking++
+			c.deposits[j] = nil
 		}
 	}
-	return signed, lacking, nil
+	return nil
 }

@@ -2,9 +2,11 @@ package coordinator_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -100,4 +102,46 @@ func TestACommitteeThatAgreesOnAFalseSignatureFailsOnlyItsOwnKey(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestADamagedIndexDropsNoCertificateThatOnlyTheFileHas(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		old := w.store()
+		w.create(four, four, four)
+		path := w.path("pool", folder.ClusterFile) + clusterfile.IndexSuffix
+		index := must(os.ReadFile(path))
+		for _, m := range four {
+			w.nodes[m].kill()
+		}
+		w.restoreBesideClusterFile(old)
+		index[0] ^= 1
+		w.ok(os.WriteFile(path, index, 0o600))
+		w.equal("certificates", len(w.clusterFileAfterResume().Validators), 3)
+	})
+}
+
+func TestACommandWaitsForAsLongAsHandoversKeepComing(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		const keys = 6
+		w.create(slices.Repeat([][]id{four}, keys)...)
+		var turns sync.Map // the one key of each epoch
+		for _, n := range w.nodes {
+			n.hasTimeFor.Store(new(func(key tbls.PublicKey) bool {
+				first, _ := turns.LoadOrStore(w.epoch(), key)
+				return first == key
+			}))
+		}
+		w.equal("done", w.refresh().Done, keys)
+	})
+}
+
+// The refresh first finishes the new keys, and then reshares them. So each key has two jobs that could sign its deposit.
+func TestKeysThatOneCommandFinishesAndResharesGetOneDepositEach(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.plan(four, four, four)
+		w.killedAt("waiting for finality", 1, func(ctx context.Context) { _, _ = w.pool.Create(ctx) })
+		w.pool.AtOnce = 2
+		w.equal("done", w.refresh().Done, 3)
+		w.equal("generation and deposits", []int{int(w.certificates()[0].Generation), len(w.deposits("pool"))}, []int{1, 3})
+	})
 }

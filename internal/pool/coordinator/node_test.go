@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -34,6 +35,8 @@ type node struct {
 	cutFrom atomic.Uint32          // a bit for each operator to which it has no link
 	// unplacedFor is how many more times it says that its beacon node has not placed it in time.
 	unplacedFor atomic.Int64
+	// hasTimeFor, if set, says whether it hands a key over now.
+	hasTimeFor atomic.Pointer[func(tbls.PublicKey) bool]
 
 	w        *world
 	record   manifest.OperatorRecord
@@ -238,5 +241,8 @@ func (n *node) CheckSigningLimit(*cluster.Validator, duty.Watermark) error {
 }
 
 func (n *node) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
+	if has := n.hasTimeFor.Load(); has != nil && !(*has)(v.PublicKey) {
+		return errors.New("we have no time for it")
+	}
 	return n.CheckSigningLimit(v, limit)
 }
