@@ -28,6 +28,14 @@ func (p *pace) note(now duty.Epoch, took time.Duration) {
 	p.present = max(p.present, took)
 }
 
+// noteCertified ends the wait of our handover, if a round has one.
+func (p *pace) noteCertified(r *round) {
+	if !r.signedAt.IsZero() {
+		p.note(max(r.epoch, p.epoch), time.Since(r.signedAt))
+		r.signedAt = time.Time{}
+	}
+}
+
 // hasTimeToLead reports whether a handover that we begin now would end well within the epoch.
 // In the epoch's first half it always says so, so that neither a liar nor a stuck key holds up the others for good.
 func (a *Agent) hasTimeToLead(now duty.Epoch) bool {

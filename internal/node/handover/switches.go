@@ -120,6 +120,9 @@ func (a *Agent) scan() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.switches, func(name switchName, s *openSwitch) bool {
+		if !s.round.signedAt.IsZero() && hasCertificate(c, s.finalSwitch) { // from a peer's frame, or from the pool
+			a.pace.noteCertified(&s.round)
+		}
 		if scanned[name.pool] == a.scanned[name.pool] {
 			return hasCertificate(c, s.finalSwitch)
 		}
@@ -213,9 +216,6 @@ func (a *Agent) certify() {
 	c := a.ShareDB.Contents()
 	for _, s := range done {
 		s.unsaved, s.settled = nil, !c.IsNews(s.unsaved)
-		if r := &s.round; !r.signedAt.IsZero() {
-			a.pace.note(r.epoch, time.Since(r.signedAt))
-			r.signedAt = time.Time{}
-		}
+		a.pace.noteCertified(&s.round)
 	}
 }
