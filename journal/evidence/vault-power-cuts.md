@@ -26,3 +26,4 @@ The same build and cuts, with no cap. No share was lost in 40 starts, but none f
 So the cap probably cost most of the first run's duties.
 
 The 79 misses had no faulty member. Those that were looked at fell at the edges of epochs in the last refresh. Members had promised a limit late in an epoch of 4 s, and the certificates came after the next had begun.
+[The trace and the fix](large-pools-attack.md#misses-at-mass-handovers) came later.
