@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/http/httptrace"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -71,7 +72,15 @@ func (c *lateCheck) left() time.Duration {
 // checkedConn writes only what its present request's check allows.
 type checkedConn struct {
 	net.Conn
-	check atomic.Pointer[lateCheck]
+	check   atomic.Pointer[lateCheck]
+	closing sync.Mutex
+}
+
+// Close returns only once the kernel has dropped what it holds. A second Close of a socket would not wait for the first.
+func (c *checkedConn) Close() error {
+	c.closing.Lock()
+	defer c.closing.Unlock()
+	return c.Conn.Close()
 }
 
 func (c *checkedConn) Write(p []byte) (int, error) {
