@@ -36,6 +36,7 @@ type side struct {
 // pair is geth and the twin, whose blocks have the same numbers and times. Neither has the contracts yet.
 type pair struct {
 	*testing.T
+	began      duty.Slot // the last slot before any block
 	backend    *simulated.Backend
 	ledger     *ledger.Ledger
 	geth, twin side
@@ -62,6 +63,9 @@ func newPair(t *testing.T, amsterdam bool) *pair {
 		e.Genesis.Config = &rules
 	})
 	t.Cleanup(func() { _ = p.backend.Close() })
+	// A slot is a second of geth's clock. The twin visits each, so it must not begin in 1970.
+	p.began = duty.Slot(time.Now().Add(-time.Minute).Unix())
+	p.slot.Store(uint64(p.began))
 	p.ledger.Begin(duty.ChainSpec{SlotMS: 1000, SlotsPerEpoch: 1}, p)
 	server := httptest.NewServer(p.ledger.Node(ledger.Faultless))
 	t.Cleanup(server.Close)
@@ -77,7 +81,7 @@ func connect(url string) side {
 // The pair is the twin's consensus layer.
 
 func (p *pair) Head(uint32) duty.Slot          { return duty.Slot(p.slot.Load()) }
-func (p *pair) Block(s duty.Slot) (bool, bool) { return s == p.Head(0), false }
+func (p *pair) Block(s duty.Slot) (bool, bool) { return s == p.Head(0) && s > p.began, false }
 func (p *pair) Final(duty.Slot) duty.Slot      { return 0 }
 func (p *pair) Fork(uint32) (duty.Slot, bool)  { return 0, false }
 

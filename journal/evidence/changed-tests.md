@@ -1386,7 +1386,7 @@ A second reader found these **as strict**, and the first stricter. CI has since 
 | The samples of the pool state, the stored record and `first-lane.state` were written anew | No release has written those formats |
 | The mutants of the allowance, of a new hot key's switches, of the log's history and of a published certificate | Their lines have moved or changed. They compile; not all were run again |
 
-## The old release of the pool's cases, and the way to Izar
+## Three tests that were wrong
 
 These have had no second reader.
 
@@ -1394,6 +1394,7 @@ These have had no second reader.
 |---|---|---|
 | `TestThePoolSeesEachCase/an_old_version` | Its stand-in for an old release is on every connection of the pool, and not only on those dialled after the roster was read. No check has changed | The watcher now goes on with the roster's connections, so the fault never happened, and the test failed |
 | `requests-and-izar.sh` | The fork comes after 100 epochs, for 60, and the wait for it is longer by as much. No check has changed | The commands before the fork raced it, and lost on a busy machine. The script has no fault, and asserts nothing about speed |
+| `newPair` in `contracts/twin` | The twin begins a minute ago, and not in 1970. No check has changed | It walked 1.8 billion empty slots in its first request, which timed out on a busy machine |
 
 ## The crossing to Izar
 
