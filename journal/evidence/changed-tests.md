@@ -1414,3 +1414,7 @@ No check, limit or seed has changed. A second reader found this **as strict**: e
 | Test | Change | Why |
 |---|---|---|
 | the rig of `internal/node/keeper/stamps_test.go` | its `Place` also says that a committee has agreed on a vote, and its clocks can be slewed | The TPM takes no stamp before that vote. `TestTheTPMTakesNoDoubtEpochThatOnlyOurClocksHaveGiven` has the time between |
+
+## The twelfth check
+
+`TestAgreementHoldsWhicheverMembersMark` now also draws, in its mixed committees, members that commit with no SECOND ([M320](../bugs/M320.md)). It asserts what it did. Nobody else has read that line.

@@ -2,7 +2,7 @@
 
 **2027-01-05 · commit c99aaf23 · holds**
 
-**Result:** Seventy promises, and [thirty more](#promised-since-the-second-release) of 2027-01-08, each with its source and a way to check it from outside. [The bugs](../README.md#bugs) cite them by number.
+**Result:** Seventy promises, and [45 more](#promised-since-the-second-release) of 2027-01-08, each with its source and a way to check it from outside. [The bugs](../README.md#bugs) cite them by number.
 
 They were listed by somebody who wrote none of the code. **Each broken promise is a bug, even if a document admits it.**
 Where a document narrows the brief or a standing rule, the brief's wording holds: see [the last section](#where-the-documents-narrow-or-contradict).
@@ -163,6 +163,28 @@ These were added on 2027-01-08. Their lister wrote none of that code, and none o
 | P99 | Marks get no validator slashed, and no head signed that no honest node has validated. A lone block costs no duty. | two-steps.md | P1 beside a liar, under lost disks and bait; `late-halves.yaml` |
 | P100 | A handover of many keys gives way to duties. | safety.md | P4 in the epoch before a large switch |
 
+## Promised with the keeper and leanXMSS
+
+These were added on 2027-01-08, from what changed after `3fc78cb5`. Their lister wrote none of that code, and none of those pages.
+
+| Id | Promise | Source | How a record checks it |
+|---|---|---|---|
+| P101 | Proven marks cost no duty and no right head, but for the page's two cases. A committee with a member of the earlier release uses COMMITs. | two-steps.md | The same seeds as at `3fc78cb5`, with late blocks and liars. P4 in a mixed fleet whose nodes lag |
+| P102 | After `splitkey restart`, or a kill or a stall of the worker, a member loses only the time away and its start slot. That holds for all members at once, at an epoch's edge, and without finality. | keeper.md | Every possible duty lands under `only: worker`. P1 under bait |
+| P103 | A TPM does the same for a stop, and without finality for a power cut. No old disk is proven. | keeper.md; safety.md | P1 and P10 with `tpm_share`, old disks and bait |
+| P104 | The keeper replaces a dead worker at once, and takes its worker with it. `splitkey restart` changes nothing if the settings or the new program are bad. | keeper.md | Signal each process, and list what runs. Spoil each, and compare `run/worker.pid` |
+| P105 | A save to the vault is whole or absent after any kill or power cut, and a confirmed one is there. An earlier release's vault opens whole. A backup is whole during saves. | formats.md; runbook.md | Kill members, fill disks and make backups during resharings. Each key must be safe afterwards |
+| P106 | Every duty lands across Izar, with any three of four members. After a start, a member signs no block until the key's next period. | izar.md | P1 and P4 with `izar_epoch`, beside a liar |
+| P107 | No leaf signs for two uses, from any disk. | safety.md | `uses/` under old disks and bait |
+| P108 | A leanXMSS key follows its validator through a move. One old vault, or a lost table, is repaired. | izar.md | P106 after each |
+| P109 | No machine holds a ceremony's key. A restart or an old disk costs only leaves, and one liar can only block it. Duties go on meanwhile. | ceremony.md | Kill members and the command. The key must verify and sign, and P4 hold |
+| P110 | Once `pool izar check` passes, the fork exits no stake. | registration.md | `crossings.jsonl` |
+| P111 | A pool can have 400,000 validators. `cluster.json` is current, also after its index is lost. | CHANGELOG; pool.md | `verify` after killed commands, and with a damaged index |
+| P112 | A lost vote or partial is sent again within 1.25 round trips and 640 ms, or 140 ms for a proposal or near a deadline. | network.md | P4 and the longest wait, on far links that lose few packets, with f members dead |
+| P113 | Hundreds of operators can start at once, and dead peers do not slow the others' links. | network.md; CHANGELOG | P15 when all restart |
+| P114 | A key that a migration has halted never signs a vote or a block again, and can exit. | migration.md | Accept a doubted key, and restore its members |
+| P115 | A pool's status names a lock-out, and `pool vouch` ends it. | pool.md | Restart over f members across an epoch's edge, without finality |
+
 ## Where the documents narrow or contradict
 
 | Promise | The brief or the rule | What the documents make of it |
@@ -175,9 +197,10 @@ These were added on 2027-01-08. Their lister wrote none of that code, and none o
 | P4, P94 | At most f faulty members | migration.md gives up a committee in which a member restarts on the earlier release beside f faulty ones, once over f witnesses have upgraded ([M180](../bugs/M180.md)) |
 | P4, P9 | A restart may cost time only | safety.md gives up a validator whose members all restart while its switch is due, until the new shares begin. Without finality that has no end |
 | P4, P99 | Duties | two-steps.md gives up a vote on two blocks of one slot beside a faulty member, and on a late mark beside a liar ([M190](../bugs/M190.md)) |
+| P4, P9, P106 | A restart may cost time only | izar.md gives up a validator's blocks for up to 8 epochs after a move, or after one start beside a faulty member. On a small chain that can last for good ([M250](../bugs/M250.md)) |
 | P5 | Never signed late | The audit forgives a partial up to a second and a round trip after the deadline, forgives any lateness if either end is faulty, and has no rule against a late submission |
 | P9, P25 | A fault may cost time only | SECURITY.md says that f members cannot stop a validator. safety.md says that they can: a liar counts among the silent members of a lock-out, and can leave a mending or a resharing stopped at its limit |
-| P1 | Up to f Byzantine members | safety.md counts them over the validator's whole life. It also counts as Byzantine an honest member that is resumed from a snapshot, or that loses its disk while all its clocks are wrong. `vouch`, `--risk-slashing` and two flags of `pool migrate` can slash |
+| P1 | Up to f Byzantine members | safety.md counts them over the validator's whole life. It also counts as Byzantine an honest member that is resumed from a snapshot, or that loses its disk while all its clocks are wrong. `vouch`, `--risk-slashing` and one flag of `pool migrate` can slash |
 | P1, P10 | An old disk is an ordinary fault | The CHANGELOG says "any old or empty disk is safe". safety.md says that restored former members sign with their old shares if 2f + 1 of them lie or are deceived, and that an image with the earlier program is deceived |
 | P8 | No operator ever holds the whole key | An imported key is whole on the importing machine. Old shares in backups count towards a threshold for ever. With three operators of its own, a thief of the guardian takes every key |
 | P11 | Nothing irreplaceable is lost | safety.md lets a key be lost, or left able only to exit, after a handover to members that are then gone. `deposits/` has no second copy |

@@ -74,3 +74,6 @@ func (m *marker) Timely() bool {
 
 // AwaitsReports implements qbft.Marker.
 func (m *marker) AwaitsReports() bool { return m.putChoiceOff(nil) }
+
+// LastChance implements qbft.Marker. The first f leaders' shares of the budget end before then.
+func (m *marker) LastChance() bool { return m.reached(m.pace.due.Add(-m.timer.budget().finish())) }

@@ -24,6 +24,8 @@ type Marker interface {
 	Timely() bool
 	// AwaitsReports reports whether we, as the leader, can wait longer. If so, Resume must end the wait.
 	AwaitsReports() bool
+	// LastChance reports whether too little time is left for a later leader to finish.
+	LastChance() bool
 }
 
 // UseMarks has the instance mark its first vote as a Marker says. Call it before anything else.
@@ -64,6 +66,10 @@ func (i *Instance) sparesCommit() bool {
 	united := i.round == 1 && first.commits.voters == 0 && len(first.prepares.counts) == 1
 	return united && i.marks.voters.has(i.self) && (i.decision != nil || i.marker.Timely())
 }
+
+// sparesSeconds reports whether we commit against a mark at once. Seconds help only later leaders, and cost a hop.
+// Otherwise Byzantine members could mark, use up their own rounds, and so take from the last round a hop that it lacks.
+func (i *Instance) sparesSeconds() bool { return i.marker != nil && i.marker.LastChance() }
 
 // waive: once two values have marks, a member that has not decided promises never to decide on marks.
 // The waivers of all members release every marker. Fewer would not do, since any one member may have decided.

@@ -12,8 +12,8 @@ import (
 // marker takes "a" and "c" for blocks of the slot, and sights them. A genuine sighting has its digest for a signature.
 // As a leader it waits for reports while it is patient.
 type marker struct {
-	self          qbft.Member
-	late, patient bool
+	self                   qbft.Member
+	late, patient, hurried bool
 }
 
 func sighting(signer qbft.Member, d qbft.Digest) qbft.Sighting {
@@ -28,6 +28,7 @@ func (m *marker) Sight(d qbft.Digest, value []byte) (qbft.Sighting, bool) {
 func (*marker) Genuine(d qbft.Digest, s qbft.Sighting) bool { return s == sighting(s.Signer, d) }
 func (m *marker) Timely() bool                              { return !m.late }
 func (m *marker) AwaitsReports() bool                       { return m.patient }
+func (m *marker) LastChance() bool                          { return m.hurried }
 
 func (a *actor) marksBy(m *marker) *actor {
 	m.self, a.marks = a.self, true
@@ -159,6 +160,12 @@ func TestACommitAgainstAMarkWaitsForAQuorumOfSeconds(t *testing.T) {
 	split(c.sighted(3, "a")).says("COMMIT(1, b)")
 }
 
+func TestACommitAgainstAMarkDoesNotWaitIfNoLaterLeaderCouldFinish(t *testing.T) {
+	c := newCast(t, 4).leaderless()
+	a := c.marking(0, marker{hurried: true}).offers("b").says("PREPARE(1, b)")
+	a.hears(c.marks("a", 3)...).hears(c.prepares(1, "b", 1, 2)...).says("COMMIT(1, b)")
+}
+
 func TestAFalseClaimDoesNotDrawALeaderAwayFromAMarkedValue(t *testing.T) {
 	c := newCast(t, 4).leaderless()
 	a := c.marking(1, marker{patient: true}).hears(c.sighted(0, "a")).offers("a").says("MARKED(1, a)")
@@ -216,6 +223,7 @@ func TestAgreementHoldsWhicheverMembersMark(t *testing.T) {
 		}
 		for k := range markers {
 			markers[k].late = !mixed || a.chance(false)
+			markers[k].hurried = mixed && a.chance(false)
 		}
 		for r := qbft.Round(1); r <= 4; r++ {
 			a.playRound(r)
