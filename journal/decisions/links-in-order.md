@@ -39,3 +39,24 @@ The last includes a signature check for each of the pool's founders, which grows
 
 `bench/many-peers.sh` linked the 5,000 needed of 10,000 peers in 6.6 s, and all in 37 s, with both ends on two cores. No operator with so many peers has run duties.
 The views were gathered for 0.4 ms a peer, twice, which would have been 8 s there. That is now a second at most.
+
+## Late acknowledgements on lossy links
+
+The same change lets a clean link's acknowledgement wait, so its first loss is repaired 500 ms later. We feared for the tail where losses are too rare to turn the copies on.
+
+Real processes ran 1,600 validators on 24 operators for 24 slots, on storm's continents and real packets, with a liar, a slow member, late nodes, three kills and three pauses.
+The first two builds ran side by side on four shared cores. The third is the second with no frame patient. Each cell has the stressed p99 in ms, of some 580 duties, and the possible duties that were missed.
+
+| Loss | Seed | `3fc78cb5` | `8d2a6494` | That, with prompt acknowledgements |
+|---|---|---|---|---|
+| 3% | 9401 | 632; 35 | 540; 31 | |
+| 3% | 9402 | 619; 12 | 546; 7 | |
+| 3% | 9403 | 623; 0 | 562; 0 | |
+| 0.2% | 9401 | 761; 12 | 599; 29 | 636; 9 |
+| 0.2% | 9402 | 618; 23 | 583; 2 | 523; 29 |
+| 0.2% | 9403 | 730; 0 | 625; 0 | 541; 0 |
+| 0.02% | 9401 | 625; 15 | 533; 13 | 559; 17 |
+
+Every eligible duty landed in every run, and the rule stays. The second build also has proven marks, which likely make its gain.
+By itself the rule may cost some 35 ms of p99 at 0.2%, which is within the spread of these runs.
+In the fourth row the first two builds both had 70 validators fenced at one restarted member. Their duties beside the liar land only when it happens to help.
