@@ -34,8 +34,8 @@ The margin allows each member one tick to judge, here 125 ms. With a backlog, me
 
 | | Duties missed, of 10,836 | The command took |
 |---|---|---|
-| Before | 72 | 39 s |
-| After | 0 | 49 s |
+| Before, two runs | 72 and 126 | 39 and 41 s |
+| After, three runs | 0, 0 and 0 | 49, 43 and 43 s |
 
 ## Read, with nothing found
 
