@@ -1388,7 +1388,7 @@ A second reader found these **as strict**, and the first stricter. CI has since 
 
 ## Three tests that were wrong
 
-These have had no second reader.
+A second reader found the first and the last **as strict**. The script has the same checks, and 80 s more for its commands.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1417,4 +1417,4 @@ No check, limit or seed has changed. A second reader found this **as strict**: e
 
 ## The twelfth check
 
-`TestAgreementHoldsWhicheverMembersMark` now also draws, in its mixed committees, members that commit with no SECOND ([M320](../bugs/M320.md)). It asserts what it did. Nobody else has read that line.
+`TestAgreementHoldsWhicheverMembersMark` now also draws, in its mixed committees, members that commit with no SECOND ([M320](../bugs/M320.md)). It asserts what it did. A second reader found it **stricter**, and the fix safe: a COMMIT still needs a quorum of PREPAREs, which no held marker joins.
