@@ -326,3 +326,21 @@ Failing that, an ordinary operator could dial only for the coming slots: it uses
 - The baseline and `2f254f1` at full length in the same alternation.
 - Calm's p99 on a machine whose processors are its own.
 - A million validators with keys from a DKG.
+
+## Storm at full size, at 4037640c
+
+`4037640c` and the last release, `943b0e31`, took turns on 32 cores. Each cell has the runs of seeds 9201, 9202 and 9203.
+
+| | `4037640c` | `943b0e31` | Target |
+|---|---|---|---|
+| stressed p99, ms | 647, 672, 639 | 673, 686, 652 | 520: **missed** |
+| p50, ms | 398, 401, 394 | 408, 414, 412 | 220: **missed** |
+| CPU a duty, ms | 28.8, 29.9, 28.7 | 37.2, 38.2, 38.4 | 6: **missed** |
+| CPU of the whole run, median, s | 2,988 | 2,953 | |
+| set-up, s | 40 to 56 | 29 to 30 | |
+| largest honest operator, MiB | 102, 135, 103 | 93, 94, 94 | |
+| time that the cores waited for their host, s | 25, 72, 24 | 10, 36, 43 | |
+
+All 600 operators work in the same instant, so about 100 ms of the p50 is the queue for the machine's cores.
+
+One trial of `afa23cd0` on seed 9300 gave a stressed p50 and p99 of 362 and 579 ms, at 19.8 ms a duty. Its cores waited 11 s for their host.
