@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/mpc"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -67,6 +68,10 @@ func (g *meeting) missing(b *batches) (missing []int, _ error) {
 	return append(missing, 0), err
 }
 
+// verdictTime keeps the connections open after a failed check. To close them drops what is under way, so the other
+// members would lose the verdict, and blame the network for a lie.
+const verdictTime = time.Second
+
 // makeBatches deals the batches out to the parties, so that each is tried once. The first failure ends the run.
 func (g *meeting) makeBatches(c *chartered, b *batches, missing []int) error {
 	run, err := g.all.NewRun(c.parameter(), c.Masks)
@@ -82,6 +87,9 @@ func (g *meeting) makeBatches(c *chartered, b *batches, missing []int) error {
 				entries, err := party.Make(uint32(missing[i]*b.leaves), b.leaves)
 				if err == nil {
 					err = b.put(missing[i], entries)
+				}
+				if errors.Is(err, mpc.ErrLie) {
+					wait.Sleep(g.ctx, verdictTime)
 				}
 				if failures[number] = err; err != nil {
 					g.end(err)
