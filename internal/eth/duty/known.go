@@ -7,6 +7,8 @@ type KnownNetwork struct {
 	Spec    ChainSpec
 	Forks   []Fork // those that we sign for, oldest first
 
+	CapellaEpoch Epoch
+
 	BlobLimits []Limit // BLOB_SCHEDULE
 	GasLimits  []Limit // GAS_LIMIT_SCHEDULE
 }
@@ -23,8 +25,9 @@ var knownNetworks = []KnownNetwork{
 			{Name: Fulu, Version: Version{0x06}, Epoch: 411392},
 			{Name: Gloas, Version: Version{0x07}, Epoch: 505600},
 		},
-		BlobLimits: []Limit{{412672, 15}, {419072, 21}},
-		GasLimits:  []Limit{{505600, 200_000_000}},
+		CapellaEpoch: 194048,
+		BlobLimits:   []Limit{{412672, 15}, {419072, 21}},
+		GasLimits:    []Limit{{505600, 200_000_000}},
 	},
 	{
 		Name: "sepolia",
@@ -38,8 +41,9 @@ var knownNetworks = []KnownNetwork{
 			{Name: Fulu, Version: Version{0x90, 0x00, 0x00, 0x75}, Epoch: 272640},
 			{Name: Gloas, Version: Version{0x90, 0x00, 0x00, 0x76}, Epoch: 353024},
 		},
-		BlobLimits: []Limit{{274176, 15}, {275712, 21}},
-		GasLimits:  []Limit{{353024, 200_000_000}},
+		CapellaEpoch: 56832,
+		BlobLimits:   []Limit{{274176, 15}, {275712, 21}},
+		GasLimits:    []Limit{{353024, 200_000_000}},
 	},
 	{
 		Name: "hoodi",
@@ -97,4 +101,17 @@ func (n Network) Spec(signed ChainSpec) ChainSpec {
 		return known.Spec
 	}
 	return signed
+}
+
+// CapellaEpoch returns the first epoch of Capella. A schedule that lacks that fork began after it.
+func (c *Chain) CapellaEpoch() Epoch {
+	if known, ok := (Network{GenesisValidatorsRoot: c.GenesisValidatorsRoot}).Known(); ok {
+		return known.CapellaEpoch
+	}
+	for _, fork := range c.Forks() {
+		if fork.Version == c.CapellaVersion {
+			return fork.Epoch
+		}
+	}
+	return 0
 }

@@ -121,6 +121,10 @@ func (n *beaconNode) liesAboutWithdrawals() bool {
 	return n.w.leaving.lying && (liar == n || liar == nil && n.whose == thePools)
 }
 
+func (*beaconNode) Accounts(context.Context, []duty.ValidatorIndex, ...beacon.ValidatorStatus) ([]beacon.Account, error) {
+	return nil, nil
+}
+
 // Withdrawn draws no dice, and notes no case unless it lies.
 func (n *beaconNode) Withdrawn(_ context.Context, keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
 	n.w.mu.Lock()

@@ -34,7 +34,8 @@ func (pc *poolConnection) showExits(mandates []mandate.Mandate) ([]keyapi.None, 
 
 // exit serves the Exit step with our partial signatures.
 // The chain rejects an exit with another validator's index, but a pool may save an exit and find that out years later.
-// So the pool's index must be the one that we have, if we have one.
+// So the pool's index must be the one that we have, if we have one. Before the deposit any index is signed:
+// the mandate allows this key's exit, and the signature can end no other validator.
 func (pc *poolConnection) exit(orders []keyapi.ExitOrder) ([]keyapi.ExitPartial, []error) {
 	c := pc.ShareDB.Contents()
 	chain := pc.Host.Chain()

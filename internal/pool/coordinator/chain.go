@@ -23,6 +23,7 @@ type Beacon interface {
 	HeadSlot() duty.Slot // as CurrentSlot has found it
 	Justified(ctx context.Context, present duty.Epoch) (duty.Epoch, error)
 	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
+	Accounts(context.Context, []duty.ValidatorIndex, ...beacon.ValidatorStatus) ([]beacon.Account, error)
 	Withdrawn(context.Context, []tbls.PublicKey) ([]tbls.PublicKey, error)
 	PQRegistrations(context.Context) ([]beacon.PQRegistration, error)
 }

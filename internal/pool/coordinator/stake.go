@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/calls"
@@ -35,6 +36,18 @@ func (p *Pool) SignExits(ctx context.Context, keys []tbls.PublicKey) ([]deposits
 	if err != nil {
 		return nil, nil, err
 	}
+	mandates, err := p.mandateExits(validators)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(mandates) == 0 {
+		return nil, new(report.Outcome), nil
+	}
+	return c.signExits(validators, mandates, nil)
+}
+
+// mandateExits has the guardian mandate the exits of some validators.
+func (p *Pool) mandateExits(validators []*validator) ([]mandate.Mandate, error) {
 	until := time.Now().Add(exitTime)
 	if !p.HasQuorum() {
 		until = time.Now().Add(offlineExitTime)
@@ -44,13 +57,10 @@ func (p *Pool) SignExits(ctx context.Context, keys []tbls.PublicKey) ([]deposits
 		order.Validators = append(order.Validators, v.Named())
 	}
 	file, err := p.draft(mandate.Order{Exit: &order})
-	if err != nil {
-		return nil, nil, err
+	if err != nil || file == nil {
+		return nil, err
 	}
-	if file == nil {
-		return nil, new(report.Outcome), nil
-	}
-	return c.signExits(validators, file.Mandates)
+	return file.Mandates, nil
 }
 
 // SignMandatedExits is SignExits with mandates that were signed on other machines, and must cover the keys.
@@ -61,12 +71,19 @@ func (p *Pool) SignMandatedExits(
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := p.checkExitMandates(mandates); err != nil {
+		return nil, nil, err
+	}
+	return c.signExits(validators, mandates, nil)
+}
+
+func (p *Pool) checkExitMandates(mandates []mandate.Mandate) error {
 	for i := range mandates {
 		if err := p.State().CheckExit(&mandates[i], time.Now()); err != nil {
-			return nil, nil, err
+			return err
 		}
 	}
-	return c.signExits(validators, mandates)
+	return nil
 }
 
 // beginExiting finds freed validators too: a thief of the guardian's keys can free one that is active, and its members
@@ -88,7 +105,10 @@ func (p *Pool) beginExiting(ctx context.Context, keys []tbls.PublicKey) (*comman
 	return c, validators, err
 }
 
-func (c *command) signExits(validators []*validator, mandates []mandate.Mandate) (exits []deposits.Exit, outcome *report.Outcome, _ error) {
+// signExits goes by the chain's indices, unless firstIndex is set: see SignEarlyExits.
+func (c *command) signExits(
+	validators []*validator, mandates []mandate.Mandate, firstIndex *duty.ValidatorIndex,
+) (exits []deposits.Exit, outcome *report.Outcome, _ error) {
 	now, err := c.now(c.ctx)
 	if err != nil {
 		return nil, nil, err
@@ -100,13 +120,20 @@ func (c *command) signExits(validators []*validator, mandates []mandate.Mandate)
 	if err != nil {
 		return nil, nil, fmt.Errorf("the beacon node: %w", err)
 	}
+	epoch := now.Epoch()
+	if firstIndex != nil {
+		if onChain, err = c.expectedStates(keysOf(validators), *firstIndex, onChain); err != nil {
+			return nil, nil, err
+		}
+		epoch = min(epoch, now.Chain.CapellaEpoch())
+	}
 	keys, err := c.surveyed(validators)
 	if err != nil {
 		return nil, nil, err
 	}
 	c.Progress("signing", 0, len(keys))
 	c.ask(func(conns *calls.Conns) {
-		exits, outcome = deposits.SignExits(conns, keys, onChain, mandates, now.Chain, now.Epoch())
+		exits, outcome = deposits.SignExits(conns, keys, onChain, mandates, now.Chain, epoch)
 	})
 	return exits, outcome, nil
 }

@@ -255,6 +255,10 @@ func (w *world) Validators(_ context.Context, keys []tbls.PublicKey) (map[tbls.P
 	return known, nil
 }
 
+func (*world) Accounts(context.Context, []duty.ValidatorIndex, ...beacon.ValidatorStatus) ([]beacon.Account, error) {
+	return nil, nil
+}
+
 func (w *world) Withdrawn(_ context.Context, keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
 	return slices.DeleteFunc(slices.Clone(keys), func(key tbls.PublicKey) bool { return !slices.Contains(w.paidOut, key) }), nil
 }

@@ -25,6 +25,14 @@ type Exit struct {
 		Index duty.ValidatorIndex `json:"validator_index,string"`
 	} `json:"message"`
 	Signature tbls.Signature `json:"signature"`
+
+	PublicKey tbls.PublicKey `json:"-"` // zero in an exit that was read from a file
+}
+
+// IsSignedBy reports whether a key has signed the exit for this chain.
+func (e Exit) IsSignedBy(key tbls.PublicKey, chain *duty.Chain) bool {
+	root := chain.ExitRoot(e.Message.Epoch, e.Message.Index)
+	return tbls.Verify(key, tbls.Hash(root[:]), e.Signature)
 }
 
 // exiting is one validator whose members are asked for an exit.
@@ -54,7 +62,7 @@ func SignExits(
 	var all []*exiting
 	for _, k := range keys {
 		state, known := onChain[k.PublicKey]
-		e := &exiting{untried: signers(k), err: errNoCertificate}
+		e := &exiting{exit: Exit{PublicKey: k.PublicKey}, untried: signers(k), err: errNoCertificate}
 		e.exit.Message.Epoch, e.exit.Message.Index = epoch, state.Index
 		if !known {
 			e.untried, e.err = nil, errors.New("the chain does not know it yet")
