@@ -1,0 +1,231 @@
+package watch
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/pool/report"
+)
+
+// lookUp begins each validator's report, and returns its account or nil. In a large pool each look misses the caches.
+func (j *judge) lookUp() []*Account {
+	const atOnce = 4096
+	accounts := make([]*Account, len(j.Roster.Validators))
+	fanout.Cores(1+len(accounts)/atOnce, func(part int) {
+		for i := part * atOnce; i < min(len(accounts), (part+1)*atOnce); i++ {
+			logged, v := &j.Roster.Validators[i], &j.report.Validators[i]
+			*v = Validator{PublicKey: logged.PublicKey, Generation: logged.Generation, FromEpoch: logged.FromEpoch}
+			if accounts[i] = j.Registry.Accounts[v.PublicKey]; accounts[i] != nil && j.report.Votes != nil {
+				v.Vote = j.Earnings.Votes[accounts[i].Index]
+			}
+		}
+	})
+	return accounts
+}
+
+// seatOf returns the latest that we know of a member's seat.
+func (j *judge) seatOf(logged *report.ValidatorSummary, member int) report.Seat {
+	if word := j.speakers[logged.Members[member]].Word; word != nil {
+		if seat, asked := word.Seats[logged.Sharing]; asked { // otherwise the roster's own survey is the later one
+			return seat
+		}
+	}
+	return logged.Seats[member]
+}
+
+// judgeValidator fills in v. It builds the committee in members, and returns that for the next call to use.
+func (j *judge) judgeValidator(v *Validator, logged *report.ValidatorSummary, account *Account, members committee) committee {
+	j.readAccount(v, account)
+	owesIndex := j.owedVotes(v, account)
+	for i, id := range logged.Members {
+		member := place{id: id, speaker: j.speakers[id], seat: j.seatOf(logged, i), owesIndex: owesIndex}
+		member.needsImport = logged.Needs == report.NeedsImport
+		member.isHalted = logged.Needs == report.NeedsExit
+		member.isHeld = j.epoch != nil && *j.epoch < logged.HeldUntil
+		// A start passes within two slots, and so costs a validator nothing that has no duties yet.
+		if member.halt == starting && (v.Status == NotDeposited || v.Status == DepositQueued || v.Status == Pending) {
+			member.speaker = &speaker{Word: member.Word, views: member.views}
+		}
+		members = append(members, member)
+	}
+	members.judge(j.epoch)
+	v.Ready = members.with(harmless).count()
+	v.Signing = members.signing()
+	if v.Status == Exited || v.Status == Slashed {
+		v.Signing = Ended
+	}
+	j.report.Signing[v.Signing]++
+	j.report.Status[v.Status]++
+
+	v.Members = make([]Member, len(members))
+	for i := range members {
+		v.Members[i].ID = members[i].id
+	}
+	if v.Signing != Ended {
+		j.noteMembers(v, members)
+		j.noteLinks(v, members)
+		j.noteWork(v, logged)
+	}
+	return members
+}
+
+// owedVotes reports whether a validator's present members have owed it a vote in an earlier epoch.
+// A member that knows no index asks its node once in each epoch.
+func (j *judge) owedVotes(v *Validator, account *Account) bool {
+	return account != nil && account.Status.Active() && j.epoch != nil &&
+		*j.epoch > max(account.Activation, v.FromEpoch)
+}
+
+func (j *judge) readAccount(v *Validator, account *Account) {
+	current := j.Registry.Problem == ""
+	v.Status = StatusUnknown
+	if account == nil {
+		if _, read := j.Registry.Accounts[v.PublicKey]; read && current {
+			j.readDeposit(v)
+		}
+		return
+	}
+	v.Index = &account.Index
+	if v.Vote == VoteMissed {
+		j.findings.count(v, votesMissed, subject{text: fmt.Sprint("the chain has no vote of epoch ", j.Earnings.Epoch)})
+	}
+	status := statusOf(account)
+	if current || status == Exited || status == Slashed { // no later reading can change those two
+		v.Status = status
+	}
+	if current {
+		v.Gwei = &account.Gwei
+		*j.report.Gwei += account.Gwei
+	}
+	// The alarm ends once the stake is free, some five weeks later.
+	if status == Slashed && !strings.HasPrefix(string(account.Status), "withdrawal") {
+		j.findings.count(v, slashed, subject{text: fmt.Sprintf("validator %d is SLASHED", account.Index)})
+	}
+}
+
+func statusOf(account *Account) Status {
+	switch s := account.Status; {
+	case account.Slashed:
+		return Slashed
+	case s.Active() && s.Leaving():
+		return Exiting
+	case s.Active():
+		return Active
+	case strings.HasPrefix(string(s), "exited"), strings.HasPrefix(string(s), "withdrawal"):
+		return Exited
+	case strings.HasPrefix(string(s), "pending"):
+		return Pending
+	}
+	return StatusUnknown
+}
+
+func (j *judge) noteMembers(v *Validator, members committee) {
+	for i := range members {
+		member := &members[i]
+		operator := j.operators[member.id]
+		operator.Seats++
+		if v.Vote != VoteUnknown {
+			operator.VotesOwed++
+		}
+		if v.Vote == VoteMissed {
+			operator.VotesMissed++
+		}
+		if member.stopsAfter(j.epoch) {
+			const text = "has handed it over, and STOPS SIGNING in epoch %d until the resharing is finished"
+			j.findings.count(v, willStop, subject{operator: member.id, text: fmt.Sprintf(text, member.seat.StopsAt)})
+		}
+		if member.trouble == nil {
+			continue
+		}
+		v.Members[i].Trouble = member.trouble.cause
+		if member.trouble == keyHalted {
+			continue // the finding names the key, and no member
+		}
+		j.findings.count(v, member.trouble, subject{operator: member.id})
+		j.troubles[trouble{member.id, member.trouble}]++
+		operator.Failing++
+		if v.Signing == Stopped {
+			operator.Stopped++
+		}
+		// A lasting trouble with a share must not hide behind a passing one of the whole operator.
+		if member.trouble == member.halt && member.seat.State != report.SeatSigning &&
+			!member.stopsAfter(j.epoch) {
+			j.findings.count(v, member.seatKind(), subject{operator: member.id})
+		}
+	}
+}
+
+// noteLinks names the broken links between members that are otherwise ready.
+// A case is about whoever says so. Thus a liar cannot put an honest member's name on a finding.
+func (j *judge) noteLinks(v *Validator, members committee) {
+	ready := members.with(harmless)
+	for a := range members {
+		if members[a].frail != 0 {
+			j.findings.count(v, oneRelay, subject{operator: members[a].id})
+		}
+		if !ready.has(a) || members[a].unlinked&ready == 0 {
+			continue
+		}
+		for b := range members {
+			if !ready.has(b) || !members[a].unlinked.has(b) {
+				continue
+			}
+			other := j.Roster.Names[members[b].id]
+			switch {
+			case !members[b].unlinked.has(a):
+				j.findings.count(v, brokenLink, subject{members[a].id, "says that it has no link to " + other})
+			case a < b:
+				j.findings.count(v, brokenLink, subject{members[a].id, "and " + other + " cannot link"})
+			}
+		}
+	}
+}
+
+func (j *judge) noteWork(v *Validator, logged *report.ValidatorSummary) {
+	for _, id := range logged.Retired {
+		j.findings.count(v, retired, subject{operator: id})
+	}
+	for _, id := range logged.Unerased {
+		j.findings.count(v, unerased, subject{operator: id})
+	}
+	deposited := logged.Needs == report.NeedsDeposit && v.Index != nil
+	switch text := needTexts[logged.Needs]; {
+	case logged.Needs == report.NeedsExit:
+		j.findings.count(v, keyHalted, subject{text: fmt.Sprintf("the key %v is halted", v.PublicKey)})
+	case logged.Needs == report.NeedsHandover:
+		j.findings.count(v, switching, subject{text: fmt.Sprintf("%s, from epoch %d", text, logged.SwitchesAt)})
+	case logged.HandoverWaits != "":
+		j.findings.count(v, unfinished, subject{text: text + ". Of one former member, " + logged.HandoverWaits})
+	case logged.Needs != "" && !deposited:
+		j.findings.count(v, unfinished, subject{text: text})
+	}
+}
+
+// sortValidators puts the worst first, and otherwise keeps the log's order.
+func sortValidators(all []Validator) {
+	ranks := make([][]int32, 1+2*len(Signings))
+	for i := range all {
+		v := &all[i]
+		rank := 2 + 2*slices.Index(Signings, v.Signing)
+		if v.Vote == VoteMissed {
+			rank--
+		}
+		if slices.Contains(v.Causes, slashed.cause) {
+			rank = 0
+		}
+		ranks[rank] = append(ranks[rank], int32(i))
+	}
+	// A copy would be the largest thing in memory, so each cycle of the order is followed in place.
+	from := slices.Concat(ranks...)
+	for first := range int32(len(from)) {
+		at := first
+		for from[at] != first {
+			next := from[at]
+			all[at], all[next] = all[next], all[at]
+			from[at], at = at, next
+		}
+		from[at] = at
+	}
+}
