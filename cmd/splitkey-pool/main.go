@@ -11,9 +11,9 @@ import (
 
 func main() {
 	poolcli.PaceCollector()
-	root := poolcli.Root()
-	if !slices.Contains(os.Args[1:], "pool") { // called by its own name
-		root.SetArgs(append([]string{"pool"}, os.Args[1:]...))
+	args := os.Args[1:]
+	if !slices.Contains(args, "pool") { // called by its own name
+		args = append([]string{"pool"}, args...)
 	}
-	cli.Main(root)
+	cli.Main(poolcli.Root(), args)
 }

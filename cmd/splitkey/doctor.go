@@ -21,7 +21,7 @@ func doctorCommand(o *options) *cobra.Command {
 		Long:  short + ".\n\n" + doctorHelp + "\n\n" + settingsHelp,
 		Args:  cobra.NoArgs,
 	}
-	asJSON := cli.JSONFlag(cmd)
+	cli.Returns[[]doctor.Finding](cmd)
 	// Saves the wait for a block. Off, since only that check finds a proxy that holds events back. Turn it on for a
 	// repeat, if nothing has changed in front of the node. Its gain was not measured: journal/decisions/late-events.md.
 	quick := cmd.Flags().Bool("quick", false, "do not wait for a block, which the check of the event streams needs")
@@ -32,15 +32,16 @@ func doctorCommand(o *options) *cobra.Command {
 		patient.Unlock = o.password
 		patient.Machine = o.machine
 		patient.Quick = *quick
-		if !*asJSON {
+		if !cli.AsJSON(cmd) {
 			patient.Progress = func(text string) { cmd.PrintErrln(text) }
 		}
 		findings := patient.Examine(cmd.Context())
 		failures := doctor.Failures(findings)
-		if err := cli.Show(cmd, *asJSON, findings, printFindings); err != nil || failures == 0 {
-			return err
+		cli.Show(cmd, findings, printFindings)
+		if failures == 0 {
+			return nil
 		}
-		return fmt.Errorf("%s failed", cli.Counted(failures, "check"))
+		return cli.Unhealthy.Errorf("%s failed", cli.Counted(failures, "check"))
 	}
 	return cmd
 }

@@ -2,6 +2,8 @@
 package main
 
 import (
+	"os"
+
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
@@ -9,7 +11,9 @@ import (
 	"github.com/splitkey/splitkey/internal/node/keeper"
 )
 
-func main() { cli.Main(commandWith(&options{ownsProcess: true, machine: tpm.ThisMachine()})) }
+func main() {
+	cli.Main(commandWith(&options{ownsProcess: true, machine: tpm.ThisMachine()}), os.Args[1:])
+}
 
 func commandWith(o *options) *cobra.Command {
 	root := cli.Root(&o.dir, &o.passwordFile)

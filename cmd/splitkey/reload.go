@@ -22,7 +22,7 @@ Beacon nodes, and most other settings, change at once or with the next slot. If 
 Only listen, password_file, max_clock_skew, signing_table, pool_log_mib and deadline need a restart.`,
 		Args: cobra.NoArgs,
 	}
-	asJSON := cli.JSONFlag(cmd)
+	cli.Returns[monitor.Reloaded](cmd)
 	cmd.RunE = o.withOperator(func(cmd *cobra.Command, client *monitor.Client) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), 15*time.Second)
 		defer cancel()
@@ -30,7 +30,8 @@ Only listen, password_file, max_clock_skew, signing_table, pool_log_mib and dead
 		if err != nil {
 			return err
 		}
-		return cli.Show(cmd, *asJSON, outcome, printReloaded)
+		cli.Show(cmd, outcome, printReloaded)
+		return nil
 	})
 	return cmd
 }

@@ -116,11 +116,10 @@ func (s *shell) run(line, want string, fails bool) (output string) {
 	if strings.HasPrefix(strings.TrimPrefix(line, "__complete "), "pool ") {
 		cmd = poolcli.Root()
 	}
-	cmd.SetArgs(strings.Fields(strings.ReplaceAll(line, "BEACON", s.beacon)))
 	cmd.SetIn(strings.NewReader("yes\n"))
 	cmd.SetOut(&out)
 	cmd.SetErr(&out)
-	err := cmd.ExecuteContext(s.Context())
+	err := cli.Execute(s.Context(), cmd, strings.Fields(strings.ReplaceAll(line, "BEACON", s.beacon)))
 	if fmt.Fprint(&out, err); (err != nil) != fails || !strings.Contains(out.String(), want) || strings.Contains(out.String(), secret) {
 		s.Errorf("splitkey %s\nwant %q, and failure %v; got:\n%s", line, want, fails, &out)
 	}

@@ -26,6 +26,11 @@ const mostShown = 5
 // answerTimeout is how long an operator may take to tell its status, before it counts as hung.
 const answerTimeout = 10 * time.Second
 
+// liveness is the result of `status --alive`.
+type liveness struct {
+	Alive bool `json:"alive"`
+}
+
 func statusCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
@@ -43,7 +48,10 @@ and a problem that does not pass by itself.`,
 	// Spares the restarts that a check of readiness would cause while a beacon node is down. Off, since it hides every
 	// other fault. Turn it on in a container's health check. Its gain was not measured: journal/decisions/release.md.
 	alive := cmd.Flags().Bool("alive", false, "print nothing, and exit 1 only if the operator needs a restart")
-	asJSON := cli.JSONFlag(cmd)
+	cli.Returns[monitor.Overview](cmd)
+	cli.Returns[monitor.StopAdvice](cmd)
+	cli.Returns[cli.List[tracker.Duty]](cmd)
+	cli.Returns[liveness](cmd)
 	slot := cmd.Flags().String("slot", "", "show the timelines of this slot's duties")
 	validator := cmd.Flags().String("validator", "",
 		"show the timelines of the duties of the validator with this `INDEX`")
@@ -53,30 +61,33 @@ and a problem that does not pass by itself.`,
 		ctx, cancel := context.WithTimeout(cmd.Context(), answerTimeout)
 		defer cancel()
 		if *alive {
-			return client.CheckAlive(ctx)
+			err := client.CheckAlive(ctx)
+			cli.Return(cmd, liveness{Alive: err == nil})
+			return err
 		}
 		if *canStop {
 			advice, err := client.CanStop(ctx, *absence)
 			if err != nil {
 				return err
 			}
-			return showStopAdvice(cmd, *asJSON, advice, *absence)
+			return showStopAdvice(cmd, advice, *absence)
 		}
 		if *slot != "" || *validator != "" {
 			duties, err := client.Duties(ctx, *slot, *validator)
 			if err != nil {
 				return err
 			}
-			return cli.Show(cmd, *asJSON, duties, printTimelines)
+			cli.Show(cmd, cli.List[tracker.Duty](duties), printTimelines)
+			return nil
 		}
 		overview, err := client.Overview(ctx)
 		if err != nil {
 			return err
 		}
-		err = cli.Show(cmd, *asJSON, overview, func(cmd *cobra.Command, v monitor.Overview) {
+		cli.Show(cmd, overview, func(cmd *cobra.Command, v monitor.Overview) {
 			printOverview(cmd, v, client.URL())
 		})
-		return cmp.Or(err, checkHealth(overview))
+		return cli.Unhealthy.Wrap(checkHealth(overview))
 	})
 	return cmd
 }
@@ -94,8 +105,8 @@ func checkHealth(v monitor.Overview) error {
 	return nil
 }
 
-func showStopAdvice(cmd *cobra.Command, asJSON bool, advice monitor.StopAdvice, absence time.Duration) error {
-	err := cli.Show(cmd, asJSON, advice, func(cmd *cobra.Command, advice monitor.StopAdvice) {
+func showStopAdvice(cmd *cobra.Command, advice monitor.StopAdvice, absence time.Duration) error {
+	cli.Show(cmd, advice, func(cmd *cobra.Command, advice monitor.StopAdvice) {
 		if advice.CanStop {
 			cli.Say(cmd, "Yes: the operator can be away for %v from now.", absence)
 		}
@@ -103,10 +114,10 @@ func showStopAdvice(cmd *cobra.Command, asJSON bool, advice monitor.StopAdvice, 
 			cli.Say(cmd, "%s", cli.Printable(line))
 		}
 	})
-	if err == nil && !advice.CanStop {
-		return fmt.Errorf("do not stop the operator for %v now", absence)
+	if !advice.CanStop {
+		return cli.Unhealthy.Errorf("do not stop the operator for %v now", absence)
 	}
-	return err
+	return nil
 }
 
 // withOperator returns the action of a command that speaks to the running operator.
@@ -247,7 +258,7 @@ func headline(d tracker.Duty) string {
 	return line
 }
 
-func printTimelines(cmd *cobra.Command, duties []tracker.Duty) {
+func printTimelines(cmd *cobra.Command, duties cli.List[tracker.Duty]) {
 	if len(duties) == 0 {
 		cli.Say(cmd, "No such duty is remembered. Each is shown from its deadline on, "+
 			"and only the latest ones and the latest misses are kept.")

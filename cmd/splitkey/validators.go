@@ -33,13 +33,14 @@ The list comes from keys.vault, so the operator may be running or stopped.
 "splitkey status" says how they are doing.`,
 		Args: cobra.NoArgs,
 	}
-	asJSON := cli.JSONFlag(cmd)
+	cli.Returns[[]seat](cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		_, db, err := o.openFolder(cmd)
 		if err != nil {
 			return err
 		}
-		return cli.Show(cmd, *asJSON, seatsIn(db.Contents()), printSeats)
+		cli.Show(cmd, seatsIn(db.Contents()), printSeats)
+		return nil
 	}
 	return cmd
 }

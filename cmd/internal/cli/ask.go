@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"strings"
 
@@ -25,7 +24,7 @@ func Confirm(cmd *cobra.Command, action, phrase string) error {
 		}
 		refused := strings.EqualFold(answer, "no") || strings.EqualFold(answer, "n")
 		if refused || err != nil || try == confirmTries {
-			return errors.New("not confirmed; nothing was changed")
+			return NotConfirmed.Errorf("not confirmed; nothing was changed")
 		}
 		cmd.PrintErrf("Type %q in full, or \"no\": ", phrase)
 	}
@@ -45,7 +44,7 @@ func AskForFlags(cmd *cobra.Command, questions []Question) error {
 			cmd.PrintErrf("%s\n> ", q.Text)
 			answer, err := readLine(cmd.InOrStdin())
 			if answer == "" && err != nil {
-				return fmt.Errorf("no answer came, so nothing was changed; a script can give --%s", q.Flag)
+				return NotConfirmed.Errorf("no answer came, so nothing was changed; a script can give --%s", q.Flag)
 			}
 			if err := q.take(cmd, answer); err != nil {
 				cmd.PrintErrf("That will not do: %v\n", err)

@@ -25,17 +25,16 @@ const (
 	PasswordVariable = "SPLITKEY_PASSWORD_FILE"
 )
 
-// Main runs a program's command line, and exits with 1 if the command fails.
-func Main(root *cobra.Command) {
-	err := root.ExecuteContext(context.Background())
+// Main runs a program's command line, and exits with ExitCode if the command fails.
+func Main(root *cobra.Command, args []string) {
+	err := Execute(context.Background(), root, args)
 	if err == nil {
 		return
 	}
-	printed, isPrinted := errors.AsType[PrintedError](err)
-	if !isPrinted {
+	if _, isPrinted := errors.AsType[PrintedError](err); !isPrinted {
 		PrintError(os.Stderr, err)
 	}
-	os.Exit(max(printed.Code, 1))
+	os.Exit(ExitCode(err))
 }
 
 // PrintError prints why a command failed.
@@ -66,6 +65,8 @@ type PrintedError struct {
 
 func (e PrintedError) Error() string { return e.Err.Error() }
 
+func (e PrintedError) Unwrap() error { return e.Err }
+
 // Root returns the command `splitkey` with no subcommand yet. Its flags fill dir and passwordFile.
 func Root(dir, passwordFile *string) *cobra.Command {
 	root := &cobra.Command{
@@ -80,6 +81,9 @@ func Root(dir, passwordFile *string) *cobra.Command {
 		"the operator's or the pool's `FOLDER`, or $"+DirVariable)
 	flags.StringVar(passwordFile, "password-file", "",
 		"a private `FILE` with that folder's password (default: $"+PasswordVariable+", or ask)")
+	// Gives a program the result. Off, since a person reads text more easily. Turn it on in scripts. Its gain was not
+	// measured: journal/decisions/automation.md.
+	flags.Bool(jsonFlag, false, "print the result or the error as one JSON document, and all else to the standard error")
 	_ = root.MarkPersistentFlagDirname("dir") // for completion; fails only if there is no such flag
 	cobra.EnableCommandSorting = false
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
@@ -92,7 +96,12 @@ func Root(dir, passwordFile *string) *cobra.Command {
 // The group has an action of its own, or else cobra would answer a misspelt subcommand with help and exit 0.
 func Group(name, short string, commands ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs}
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if AsJSON(cmd) {
+			return Usage.Errorf("name a command; see `%s --help`", cmd.CommandPath())
+		}
+		return cmd.Help()
+	}
 	cmd.AddCommand(commands...)
 	return cmd
 }

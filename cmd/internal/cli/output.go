@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"runtime"
 	"strings"
@@ -18,7 +17,7 @@ import (
 
 // Say prints a line of a command's result.
 func Say(cmd *cobra.Command, format string, args ...any) {
-	fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
+	fmt.Fprintf(Words(cmd), format+"\n", args...)
 }
 
 // Counted returns "1 validator" or "2 validators".
@@ -95,23 +94,9 @@ func InParallel(cmd *cobra.Command, step string, workers, count int, do func(i i
 	return cmp.Or(faults...)
 }
 
-// JSONFlag adds --json to a command.
-// It gives a program the result. Off, since a person reads text more easily. Turn it on in scripts. Its gain was not
-// measured, and it has no journal entry.
-func JSONFlag(cmd *cobra.Command) *bool { return cmd.Flags().Bool("json", false, "print JSON") }
-
-// Show prints a result for a program or for a person.
-func Show[T any](cmd *cobra.Command, asJSON bool, result T, inWords func(*cobra.Command, T)) error {
-	if asJSON {
-		return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
-	}
-	inWords(cmd, result)
-	return nil
-}
-
 // Table lines up rows whose cells are parted by tabs.
 func Table(cmd *cobra.Command, rows []string) {
-	w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	w := tabwriter.NewWriter(Words(cmd), 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, strings.Join(rows, "\n"))
 	_ = w.Flush() // a failure to print cannot be printed either
 }

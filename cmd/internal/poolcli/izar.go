@@ -120,13 +120,14 @@ A validator is only ever consolidated into one with the same withdrawal address.
 every validator must keep running. The plan follows from the chain and this folder's keys, and changes nothing.`,
 		Args: cobra.NoArgs,
 	}
-	capEther, asJSON := capFlag(cmd), cli.JSONFlag(cmd)
+	capEther := capFlag(cmd)
+	cli.Returns[shownPlan](cmd)
 	o.readOnlyFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.beforeIzar(cmd, func(_ context.Context, p openPool, chain *requests.Chain) error {
 			plan := chain.Plan(*capEther)
-			err := cli.Show(cmd, *asJSON, showPlan(chain, plan), func(_ *cobra.Command, shown shownPlan) { p.printIzarPlan(chain, shown, *capEther) })
-			return cmp.Or(err, checkPlaced(plan))
+			cli.Show(cmd, showPlan(chain, plan), func(_ *cobra.Command, shown shownPlan) { p.printIzarPlan(chain, shown, *capEther) })
+			return checkPlaced(plan)
 		})
 	}
 	return cmd
@@ -306,20 +307,21 @@ func izarCheckCommand(o *poolOptions) *cobra.Command {
 It fails unless every registration is right and final. It reads the node's whole state: some hundreds of MB on mainnet.`,
 		Args: cobra.NoArgs,
 	}
-	capEther, asJSON := capFlag(cmd), cli.JSONFlag(cmd)
+	capEther := capFlag(cmd)
+	cli.Returns[requests.Forecast](cmd)
 	o.readOnlyFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.beforeIzar(cmd, func(_ context.Context, p openPool, chain *requests.Chain) error {
 			forecast := chain.Forecast(*capEther)
-			err := cli.Show(cmd, *asJSON, forecast, func(cmd *cobra.Command, f requests.Forecast) {
+			cli.Show(cmd, forecast, func(cmd *cobra.Command, f requests.Forecast) {
 				printForecast(cmd, f)
 				p.sayIzarsDate(chain)
 			})
-			if err == nil && forecast.Troubled > 0 {
-				err = fmt.Errorf("the pool has %s not ready for Izar: %s says what to do",
+			if forecast.Troubled > 0 {
+				return cli.Unhealthy.Errorf("the pool has %s not ready for Izar: %s says what to do",
 					cli.Counted(forecast.Troubled, "validator"), izarStep("plan", *capEther))
 			}
-			return err
+			return nil
 		})
 	}
 	return cmd

@@ -16,7 +16,7 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 		Short: "Rank the operators by what their fellow members have seen, and name the one to replace",
 		Args:  cobra.NoArgs,
 	}
-	asJSON := cli.JSONFlag(cmd)
+	cli.Returns[report.Scorecard](cmd)
 	o.readOnlyFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		o.mayBeBehind = true // the ranking rests on what the operators say
@@ -32,7 +32,8 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 			if behind := p.CheckCurrent(); behind != nil {
 				cmd.PrintErrf("WARNING: %s.\nSo the newest operators and seats may be missing.\n", cli.Printable(behind.Error()))
 			}
-			return cli.Show(cmd, *asJSON, scorecard, printScorecard)
+			cli.Show(cmd, scorecard, printScorecard)
+			return nil
 		})
 	}
 	return cmd

@@ -1,7 +1,6 @@
 package poolcli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/pool/placement"
 	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
@@ -26,46 +26,47 @@ func statusCommand(o *poolOptions) *cobra.Command {
 			"It fails if any validator cannot sign, or cannot be shown to.",
 		Args: cobra.NoArgs,
 	}
-	// Gives a program every validator. Off, since a person wants the summary. Turn it on in scripts. Its gain was not
-	// measured, and it has no journal entry.
-	asJSON := cmd.Flags().Bool("json", false, "print every validator, as JSON")
+	cli.Returns[watch.Report](cmd)
+	cli.Returns[report.Summary](cmd)
+	cli.Returns[placement.Assessment](cmd)
 	// Shows loads and the worst correlated failure with no network. Off, since it asks nobody, and so says nothing of
 	// health. Turn it on to judge a placement. Its gain was not measured: journal/decisions/placement-by-the-pool.md.
 	load := cmd.Flags().Bool("load", false,
 		"ask nobody, and print the load on each operator and the worst correlated failure")
-	cmd.MarkFlagsMutuallyExclusive("json", "load")
 	o.readOnlyFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			if *load {
 				o.mayBeBehind = true
-				_, err := fmt.Fprint(cmd.OutOrStdout(), p.Assess())
+				assessment := p.Assess()
+				cli.Return(cmd, assessment)
+				_, err := fmt.Fprint(cli.Words(cmd), assessment)
 				return err
 			}
-			return p.showStatus(ctx, *asJSON, o.readOnly)
+			return p.showStatus(ctx, o.readOnly)
 		})
 	}
 	return cmd
 }
 
-func (p openPool) showStatus(ctx context.Context, asJSON, readOnly bool) error {
+func (p openPool) showStatus(ctx context.Context, readOnly bool) error {
 	roster, err := watch.ReadRoster(ctx, p.Pool)
 	if err != nil {
 		return err
 	}
 	if !roster.Log.HasHotKey && !readOnly {
-		err := cli.Show(p.cmd, asJSON, roster.Summary, func(*cobra.Command, report.Summary) {
+		cli.Show(p.cmd, roster.Summary, func(*cobra.Command, report.Summary) {
 			p.printLog(roster.Log)
 		})
-		return cmp.Or(err, fmt.Errorf("the members were not asked about the validators: %w", p.CheckHotKey()))
+		return fmt.Errorf("the members were not asked about the validators: %w", p.CheckHotKey())
 	}
 	p.Progress("asking the operators and the chain how the validators are doing", 0, len(roster.Validators))
 	report, err := watch.Look(ctx, roster, p.node, p.Timeout)
 	if err != nil {
 		return err
 	}
-	err = cli.Show(p.cmd, asJSON, report, func(*cobra.Command, *watch.Report) { p.printReport(report) })
-	return cmp.Or(err, report.Err())
+	cli.Show(p.cmd, report, func(*cobra.Command, *watch.Report) { p.printReport(report) })
+	return cli.Unhealthy.Wrap(report.Err())
 }
 
 type operatorNames map[cluster.OperatorID]string

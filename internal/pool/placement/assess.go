@@ -15,19 +15,20 @@ import (
 
 // Assessment is how well some committees are spread.
 type Assessment struct {
-	Validators int
-	Load       []Operator     // by name, with the committees' seats counted
-	Unlabelled map[string]int // for each label, how many operators do not give it
-	Shared     []SharedCause  // the labels that more than f members of a committee have
-	One, Two   Failure        // the worst of one cause, and of two at once
+	Validators int            `json:"validators"`
+	Load       []Operator     `json:"load"`         // by name, with the committees' seats counted
+	Unlabelled map[string]int `json:"unlabelled"`   // for each label, how many operators do not give it
+	Shared     []SharedCause  `json:"shared"`       // the labels that more than f members of a committee have
+	One        Failure        `json:"worst_of_one"` // cause
+	Two        Failure        `json:"worst_of_two"` // causes at once
 }
 
 // Failure is what happens if all operators with some labels, or some single operators, fail together.
 type Failure struct {
-	Causes  []string
-	Touched int // validators that lose a member
-	Stopped int // validators that lose more than f members, and cannot sign. If those members were Byzantine, the validators could be slashed.
-	Exposed int // validators that lose a threshold of members, which together hold the key
+	Causes  []string `json:"causes"`
+	Touched int      `json:"touched"` // validators that lose a member
+	Stopped int      `json:"stopped"` // validators that lose more than f members, and cannot sign. If those members were Byzantine, the validators could be slashed.
+	Exposed int      `json:"exposed"` // validators that lose a threshold of members, which together hold the key
 }
 
 // add counts, or with a weight of -1 discounts, a committee that loses the members whose bits are set.

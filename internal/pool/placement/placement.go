@@ -18,12 +18,12 @@ import (
 // Operator is a candidate for seats. Labels are compared without regard to case. Operators that lack a label do not
 // count as sharing it.
 type Operator struct {
-	ID       cluster.OperatorID
-	Name     string // for reports
-	Capacity int
-	Seats    int               // taken already
-	Labels   map[string]string // the hard ones
-	Soft     map[string]string // the other labels
+	ID       cluster.OperatorID `json:"id"`
+	Name     string             `json:"name"` // for reports
+	Capacity int                `json:"capacity"`
+	Seats    int                `json:"seats"`  // taken already
+	Labels   map[string]string  `json:"labels"` // the hard ones
+	Soft     map[string]string  `json:"soft"`   // the other labels
 
 	// While ChooseCommittees runs: how many seats it has given this operator, and how many are its part of the request.
 	gained, quota int
