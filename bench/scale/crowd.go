@@ -124,7 +124,7 @@ func (c *crowd) order(w *world, withdrawal duty.Address) mandate.Order {
 		for len(members) < size {
 			members = cluster.Union(members, []cluster.OperatorID{c.records[rand.N(len(c.records))].ID})
 		}
-		order.Create.Keys = append(order.Create.Keys, mandate.NewKey{Ticket: testpool.Ticket(number), Members: members})
+		order.Create.Keys = append(order.Create.Keys, mandate.NewKey{ValidatorID: testpool.ValidatorID(number), Members: members})
 	}
 	return order
 }
@@ -156,9 +156,9 @@ func (c *crowd) switches(record int, expiry duty.Epoch) poolstate.Entry {
 }
 
 func (c *crowd) sharing(number int) *manifest.Sharing {
-	v := c.ordered.Validator(testpool.Ticket(number))
+	v := c.ordered.Validator(testpool.ValidatorID(number))
 	return &manifest.Sharing{
-		ValidatorParameters: v.ValidatorParameters, Ticket: v.Ticket, PublicKey: c.keys[number],
+		ValidatorParameters: v.ValidatorParameters, ValidatorID: v.ValidatorID, PublicKey: c.keys[number],
 		Members: c.ordered.Committee(v.Open.Members), Shares: slices.Repeat(c.keys[number:number+1], len(v.Open.Members)),
 	}
 }

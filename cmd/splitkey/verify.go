@@ -92,7 +92,7 @@ func verifyDeposits(
 		if !listed {
 			return fmt.Errorf("%v is not in the cluster file, or has two deposits", d.PublicKey)
 		}
-		topUp := mandate.TopUp{Ticket: v.Ticket, Key: mandate.BLS(v.PublicKey), Credentials: d.Credentials, Gwei: d.Gwei}
+		topUp := mandate.TopUp{ValidatorID: v.ValidatorID, Key: mandate.BLS(v.PublicKey), Credentials: d.Credentials, Gwei: d.Gwei}
 		isMandated := d.Message == v.Deposit() || state.AllowsTopUp(topUp)
 		if !isMandated || d.GenesisForkVersion != file.Definition.Network.GenesisForkVersion {
 			return fmt.Errorf("the deposit of %v has other credentials, "+

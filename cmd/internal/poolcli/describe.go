@@ -87,12 +87,12 @@ func details(order *mandate.Order) (lines []string) {
 	return lines
 }
 
-// keysOf names the keys of some tickets, as far as the log has them.
-func keysOf(tickets []manifest.Digest, log *poolstate.State) (lines []string) {
-	for _, ticket := range tickets {
-		line := fmt.Sprintf("ticket %x", ticket[:6])
-		if log != nil && log.Validator(ticket).Newest() != nil {
-			line = log.Validator(ticket).PublicKey.String()
+// keysOf names the keys of some validator ids, as far as the log has them.
+func keysOf(validatorIDs []manifest.Digest, log *poolstate.State) (lines []string) {
+	for _, validatorID := range validatorIDs {
+		line := fmt.Sprintf("validator id %x", validatorID[:6])
+		if log != nil && log.Validator(validatorID).Newest() != nil {
+			line = log.Validator(validatorID).PublicKey.String()
 		}
 		lines = append(lines, line)
 	}

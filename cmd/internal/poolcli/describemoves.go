@@ -42,7 +42,7 @@ func describeMoves(cmd *cobra.Command, moves []mandate.Move, log *poolstate.Stat
 			if shown[i].former != nil && !slices.Contains(shown[i].former, id) {
 				shown[i].newcomers++
 			}
-			if shown[i].former != nil && !slices.Contains(log.Validator(move.Ticket).Generations[0].Members, id) {
+			if shown[i].former != nil && !slices.Contains(log.Validator(move.ValidatorID).Generations[0].Members, id) {
 				shown[i].joined++
 			}
 		}

@@ -23,7 +23,7 @@ func TestTheNewMembersOfEarlierDraftsAreAddedUp(t *testing.T) {
 		var said strings.Builder
 		cmd := new(cobra.Command)
 		cmd.SetOut(&said)
-		describeMoves(cmd, []mandate.Move{p.State.Validator(key.Sharing.Ticket).MoveTo(members{1, 7, 8, last})}, p.State)
+		describeMoves(cmd, []mandate.Move{p.State.Validator(key.Sharing.ValidatorID).MoveTo(members{1, 7, 8, last})}, p.State)
 		if strings.Contains(said.String(), "With the earlier resharings") != isThreshold {
 			t.Errorf("a move to operator %d reads:\n%s", last, &said)
 		}

@@ -142,7 +142,7 @@ func (p openPool) sayMembers(keys []coordinator.WholeKey) {
 	}
 	names := p.names()
 	for _, key := range publicKeysOf(keys) {
-		if members := p.State().Validator(manifest.ImportTicket(key)).Members(); len(members) > 0 {
+		if members := p.State().Validator(manifest.ImportID(key)).Members(); len(members) > 0 {
 			cli.Say(p.cmd, "%v\n  its shares are with %s", key, names.list(members))
 		}
 	}
@@ -152,7 +152,7 @@ func (p openPool) sayMembers(keys []coordinator.WholeKey) {
 func (p openPool) sayIfPolicyStays(keys []coordinator.WholeKey, asked manifest.OwnPolicy) {
 	differing := 0
 	for _, key := range publicKeysOf(keys) {
-		changes := p.State().PolicyChanges(manifest.ImportTicket(key))
+		changes := p.State().PolicyChanges(manifest.ImportID(key))
 		if last := changes[len(changes)-1].Policy; last.With(asked) != last {
 			differing++
 		}

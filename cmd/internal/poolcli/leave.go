@@ -166,7 +166,7 @@ func (p openPool) stop(
 			p.cmd.PrintErrf("DO NOT RUN %v ELSEWHERE: another pool has claimed it, and may sign for it.\n", key)
 			continue
 		}
-		if p.FinalState().Validator(manifest.ImportTicket(key)).StoppedUnused() {
+		if p.FinalState().Validator(manifest.ImportID(key)).StoppedUnused() {
 			cli.Say(p.cmd, "This pool never signed for %v, and now never will. Its history from before the import still holds.", key)
 		} else if _, isStopped := stopped[key]; !isStopped {
 			p.cmd.PrintErrf("DO NOT RUN %v ELSEWHERE: the pool may still sign for it.\n", key)

@@ -203,17 +203,17 @@ func (p openPool) sayPolicies(keys []tbls.PublicKey) error {
 		say(p.State().Policies)
 		return nil
 	}
-	tickets := map[tbls.PublicKey]manifest.Digest{}
+	validatorIDs := map[tbls.PublicKey]manifest.Digest{}
 	for _, v := range slices.Backward(p.State().InOrder()) {
-		tickets[v.PublicKey] = v.Ticket
+		validatorIDs[v.PublicKey] = v.ValidatorID
 	}
 	for _, key := range keys[:min(len(keys), mostListed)] {
-		ticket, known := tickets[key]
+		validatorID, known := validatorIDs[key]
 		if !known {
 			return fmt.Errorf("%v is no validator of this pool", key)
 		}
 		cli.Say(p.cmd, "%v", key)
-		say(p.State().PolicyChanges(ticket))
+		say(p.State().PolicyChanges(validatorID))
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ func largeBidBlock(t *testing.T, q duty.Query, by cluster.OperatorID, spoilt boo
 }
 
 // The members hear of the duty only at the last call, so a liar can have its outline prepared with a go-ahead.
-// It then shows the spoilt bulk to all but the second leader.
+// It then shows the spoilt block body to all but the second leader.
 func TestALeaderIsNotBlamedForABlockThatItHadToProposeAgain(t *testing.T) {
 	g := newGloasNetwork(t, 4, firstSlot, duty.PolicyChange{Policy: duty.Policy{Builder: true}})
 	first := duty.Duty{Kind: duty.KindProposal, Slot: proposalSlot}
@@ -73,7 +73,7 @@ func TestALeaderIsNotBlamedForABlockThatItHadToProposeAgain(t *testing.T) {
 	proposedAgain := false
 	g.tamper = func(from, _ cluster.OperatorID, f wire.Frame) wire.Frame {
 		if _, pads := f.(*wire.Padding); pads {
-			return nil // members whose own bulks get through heed no go-ahead
+			return nil // members whose own block bodies get through heed no go-ahead
 		}
 		vote, votes := f.(*wire.Consensus)
 		if !votes || vote.Instance != id {
@@ -100,7 +100,7 @@ func TestALeaderIsNotBlamedForABlockThatItHadToProposeAgain(t *testing.T) {
 	outline = spoilt.Outline().Bytes()
 	tell(&wire.GoAhead{Instance: id, Outline: qbft.DigestOf(outline)}, 2, 3, 4)
 	tell(&wire.Consensus{Instance: id, Message: qbft.Message{Type: qbft.Propose, Round: 1, Value: outline}}, 2, 3, 4)
-	piece := wire.Piece{Instance: id, BulkSize: uint32(len(spoilt.Bytes()))}
+	piece := wire.Piece{Instance: id, BodySize: uint32(len(spoilt.Bytes()))}
 	for piece.Bytes = range slices.Chunk(spoilt.Bytes(), wire.MaxPiece) {
 		tell(&piece, 3, 4)
 		piece.Index++

@@ -63,7 +63,7 @@ func TestBlindReceiptsDeposeNoHonestLeaderAtTheLastCall(t *testing.T) {
 	slowlyBuilt(t, 7, twentyOneBlobs).expectBlockBesideBlindReceipts(0, 20)
 }
 
-// The liar seems to hold every bulk, so nobody declares a shortfall. Two turns run out, and it leads at the last call.
+// The liar seems to hold every block body, so nobody declares a shortfall. Two turns run out, and it leads at the last call.
 func TestBlindReceiptsHideNoShortfall(t *testing.T) {
 	p := slowlyBuilt(t, 4, twentyOneBlobs)
 	known.Bug(t, "M200", `no block landed`)

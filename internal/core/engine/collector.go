@@ -15,9 +15,9 @@ import (
 // As a rule there are f+1: at least one of them is healthy, and one is enough to submit the signature.
 // For a kind that needs no agreement, such as a RANDAO reveal, every member collects.
 // Each member needs that signature for a further duty, or for its own beacon node.
-// For a kind with a bulk every member collects too, since any one of them may be the only healthy holder of the bulk.
+// For a kind with a block body every member collects too, since any one of them may be the only healthy holder of the block body.
 func Collectors(c *cluster.Committee, id wire.Instance) []cluster.OperatorID {
-	if !id.Kind.Agreed() || id.Kind.HasBulk() {
+	if !id.Kind.Agreed() || id.Kind.HasBody() {
 		return c.Members
 	}
 	return inTurn(c, id, c.F()+1)
@@ -149,7 +149,7 @@ func (c *collector) worthWaiting(set *partialSet, trusted int) time.Duration {
 		return min(c.chain.Span(duty.SuspectWait), c.timeLeft()/2)
 	case slices.ContainsFunc(c.committee.Members, c.suspects):
 		return 0
-	case c.id.Kind.HasBulk():
+	case c.id.Kind.HasBody():
 		return 0 // one pairing is nothing beside a later block
 	case c.id.Kind.Unhurried():
 		return c.timeLeft() / 2

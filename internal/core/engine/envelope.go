@@ -5,7 +5,7 @@ import "github.com/splitkey/splitkey/internal/eth/duty"
 // A proposer that has built its own payload owes an envelope, from Gloas on.
 //
 // The envelope needs no consensus of its own, since the decided outline of the block gives the envelope's root.
-// So the members sign the block and the envelope at the same moment. The envelope travels in the block's bulk.
+// So the members sign the block and the envelope at the same moment. The envelope travels in the block's body.
 // Every member that can publish the block can therefore publish the envelope, and does so right after the block.
 
 // settleEnvelope gives an envelope's task its message, once a self-built block is decided.

@@ -13,7 +13,7 @@ const (
 	heldPerDuty  = 8 << 10 // two slots' messages for one duty, with round changes
 )
 
-// taskFrame is a peer's frame for one task: a message of consensus, partials, an offer, or a frame about a bulk.
+// taskFrame is a peer's frame for one task: a message of consensus, partials, an offer, or a frame about a block body.
 type taskFrame struct {
 	from  *peer
 	frame wire.Frame
@@ -51,7 +51,7 @@ func (in *inbox) hold(id wire.Instance, f taskFrame) (held bool) {
 	allowance := wire.SmallFrame + heldPerDuty*shared/in.slotsPerEpoch
 	allowance += heldPerDuty * min(in.syncDuties, shared)
 	if slices.Contains(in.blockSenders, f.from.id) {
-		allowance += largeBulk + wire.SmallFrame // a larger bulk waits for our receipts
+		allowance += largeBody + wire.SmallFrame // a larger block body waits for our receipts
 	}
 	if account.heldBytes+f.cost() > allowance {
 		return false

@@ -10,7 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/wire"
 )
 
-// coldLinks loses all padding, so a bulk is sent only in its turn, and meets closed windows.
+// coldLinks loses all padding, so a block body is sent only in its turn, and meets closed windows.
 // It comes after any tamper that is set already.
 func (n *network) coldLinks() {
 	tamper := n.tamper
@@ -40,7 +40,7 @@ func TestALargeBlockLandsAtOnceOnLinksThatWereWarmedDuringTheBuild(t *testing.T)
 }
 
 // The first leader dies as it proposes. The second one's block must be with the others when its round begins.
-func TestALaterLeadersBulkIsNotBegunAfresh(t *testing.T) {
+func TestALaterLeadersBodyIsNotBegunAfresh(t *testing.T) {
 	p := slowlyBuilt(t, 4, sixBlobs)
 	p.setLag(5 * step)
 	p.runTo(proposalSlot, p.build+step)

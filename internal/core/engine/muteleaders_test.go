@@ -28,7 +28,7 @@ func (p *proposal) mute(members []cluster.OperatorID) {
 	}
 }
 
-// The links are too far for a large bulk, so honest leaders lose their turns. The faulty leaders come after them.
+// The links are too far for a large block body, so honest leaders lose their turns. The faulty leaders come after them.
 // A lag of 190 ms in 4 s is like one of 140 ms in the 3 s of Gloas.
 func TestMuteLeadersAfterTheLastCallCostNoLargeBlock(t *testing.T) {
 	t.Parallel()
@@ -62,8 +62,8 @@ func TestMuteLeadersAfterTheLastCallCostNoLargeBlock(t *testing.T) {
 	}
 }
 
-// Uplinks carry 10 Mbit/s, hops take 140 ms, and two members are dead. No leader's bulk fits in an equal share of the time.
-func TestAMiddlingBulkOnThinFarLinksKeepsItsLeaderItsRound(t *testing.T) {
+// Uplinks carry 10 Mbit/s, hops take 140 ms, and two members are dead. No leader's block body fits in an equal share of the time.
+func TestAMiddlingBodyOnThinFarLinksKeepsItsLeaderItsRound(t *testing.T) {
 	t.Parallel()
 	const bytesPerStep, hop = 12_500, 14 * step
 	for _, dead := range [][]int{{1, 2}, {2, 3}, {1, 3}} {

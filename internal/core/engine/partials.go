@@ -220,7 +220,7 @@ func (e *Engine) onCombined(answer Combined) {
 func (e *Engine) useSignature(t *task, set *partialSet) {
 	switch {
 	case t.value != nil && t.whole() == nil:
-		// The members that hold the bulk submit it. So will we, if it comes.
+		// The members that hold the block body submit it. So will we, if it comes.
 	case t.id.Kind == duty.KindEnvelope:
 		e.wakeAt(e.now.Wall) // for publishEnvelope
 	case t.id.Kind.Submitted():

@@ -11,7 +11,7 @@ import (
 
 var (
 	errUnknownKind = errors.New("it names no kind of duty that this build knows")
-	errNoBulk      = errors.New("it is about a bulk, and its kind of duty has none")
+	errNoBody      = errors.New("it is about a block body, and its kind of duty has none")
 	errStray       = errors.New("it is about a committee that we do not share; a few are usual when seats change")
 )
 
@@ -99,7 +99,7 @@ func (e *Engine) deliver(t *task, f taskFrame) (taken bool) {
 	case *wire.Coins, *wire.LeafPartials:
 		return e.deliverLeafFrame(t, f)
 	case *wire.Piece, *wire.Receipt, *wire.GoAhead, *wire.Padding, *wire.Shortfall:
-		e.deliverBulk(t, f)
+		e.deliverBody(t, f)
 	case *wire.Offer:
 		if t.agreement == nil || !e.may(toWork) {
 			return false

@@ -9,7 +9,7 @@ import (
 
 // This file spares a committee on thin uplinks the wait for copies that cannot come. model/shortfall.pml checks the rule.
 //
-// A member whose uplink cannot bring its bulk to f others by the last call declares a shortfall.
+// A member whose uplink cannot bring its block body to f others by the last call declares a shortfall.
 // If each of the first f+1 leaders does, their turns would run out, and the last of them would be trusted at the last call.
 // So the members go to that leader at once. One honest leader among them that declares nothing keeps them all waiting.
 
@@ -38,7 +38,7 @@ func (l *load) note(size int, waited time.Duration, carried int, trip time.Durat
 // full reports whether the stream's way has had no room to spare.
 func (l *load) full() bool { return l.queued > leastWindow && 3*l.queued >= l.delivered }
 
-func (b *bulkSender) fullStreams() (full int) {
+func (b *bodySender) fullStreams() (full int) {
 	for _, s := range b.streams {
 		if s.load.full() {
 			full++
@@ -47,9 +47,9 @@ func (b *bulkSender) fullStreams() (full int) {
 	return full
 }
 
-// timeForCopies returns how long our uplink needs until so many members hold the bulk, or 0 unless it has shown its limit.
+// timeForCopies returns how long our uplink needs until so many members hold the block body, or 0 unless it has shown its limit.
 // That takes f+1 full streams, since f members can feign a queue, and no stream that has room.
-func (b *bulkSender) timeForCopies(holders int) time.Duration {
+func (b *bodySender) timeForCopies(holders int) time.Duration {
 	var perSecond float64
 	for _, s := range b.streams {
 		switch {
@@ -69,16 +69,16 @@ func (b *bulkSender) timeForCopies(holders int) time.Duration {
 // declareShortfall tells the members, once, that our copies will not be whole by the last call.
 func (a *agreement) declareShortfall() {
 	f := a.voters.F()
-	needed := max(a.bulk.sender.timeForCopies(f), a.bulk.sender.timeForWindows(f))
+	needed := max(a.blockBody.sender.timeForCopies(f), a.blockBody.sender.timeForWindows(f))
 	earliestCall, _ := a.pace.lastCalls() // liars that claim to be far can bring the last call forward
 	if needed > 0 && !a.fellShort() && a.now.Wall.Add(needed).After(later(earliestCall, a.lastCall())) {
-		a.bulk.short = a.bulk.short.with(a.committee.Position(a.self))
+		a.blockBody.short = a.blockBody.short.with(a.committee.Position(a.self))
 		a.broadcast(a.committee.Members, &wire.Shortfall{Instance: a.id})
 		a.wakeAt(a.now.Wall) // for the round timer
 	}
 }
 
-func (a *agreement) fellShort() bool { return a.bulk.short.has(a.committee.Position(a.self)) }
+func (a *agreement) fellShort() bool { return a.blockBody.short.has(a.committee.Position(a.self)) }
 
 // firstLeaders returns the leaders of so many rounds.
 func (a *agreement) firstLeaders(rounds int) (leaders placeSet) {
@@ -93,8 +93,8 @@ func (a *agreement) firstLeaders(rounds int) (leaders placeSet) {
 // call. They follow only the votes of f+1 others.
 func (a *agreement) waitIsVain() bool {
 	alive := a.heardInSlot() | a.proposalTimer.heardEarly
-	hopeful := a.firstLeaders(a.voters.F()+1) & alive &^ a.bulk.short
-	return a.fellShort() && hopeful == 0 && a.bulk.short.size() >= a.voters.Quorum()
+	hopeful := a.firstLeaders(a.voters.F()+1) & alive &^ a.blockBody.short
+	return a.fellShort() && hopeful == 0 && a.blockBody.short.size() >= a.voters.Quorum()
 }
 
 // turnIsVain reports whether we leave the present round at once, on the way to the (f+1)th leader.
@@ -106,5 +106,5 @@ func (a *agreement) turnIsVain() bool {
 // Liars can declare theirs to some members only. That must not cost this leader the last call.
 func (a *agreement) mayHaveComeEarly() bool {
 	f := a.voters.F()
-	return int(a.round()) == f+1 && a.bulk.short.size() > f && a.bulk.short.has(int(a.voters.Leader(a.round())))
+	return int(a.round()) == f+1 && a.blockBody.short.size() > f && a.blockBody.short.has(int(a.voters.Leader(a.round())))
 }

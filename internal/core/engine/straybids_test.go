@@ -32,7 +32,7 @@ func TestHonestNodesWithDifferentGasLimitsLoseNoBlock(t *testing.T) {
 // The first leader is dead, the next two have large blocks of their own, and the last has a bid.
 func TestMixedBlocksBesideADeadMemberLandOnFarLinks(t *testing.T) {
 	takeStrayBids(t, 4, 1, 3, farHop, false)
-	takeStrayBids(t, 4, 1, 0, farHop, false) // the bidder leads first, and its small bulk shows nothing about the links
+	takeStrayBids(t, 4, 1, 0, farHop, false) // the bidder leads first, and its small block body shows nothing about the links
 }
 
 // Three leaders have large blocks of their own, the next two have bids, and the last two are dead.

@@ -24,7 +24,7 @@ type task struct {
 	before    *task      // the task whose signature went into the query, such as a proposal's RANDAO reveal
 	own       duty.Value // the beacon node's answer, or nil
 	agreement *agreement // nil until we join consensus
-	bulk      *bulkStore // nil for a kind with no bulk
+	blockBody *bodyStore // nil for a kind with no block body
 
 	value       duty.Value   // the decided value; for an envelope, what we have submitted
 	message     duty.Message // what to sign, or nil until that is settled
@@ -69,8 +69,8 @@ func (e *Engine) newTask(id wire.Instance) *task {
 	if slices.Contains(Collectors(committee, id), e.Self) {
 		t.collector = &collector{instance: &t.instance, suspects: e.suspects, concurs: t.concurs}
 	}
-	if id.Kind.HasBulk() {
-		t.bulk = e.bulkStoreFor(&t.instance)
+	if id.Kind.HasBody() {
+		t.blockBody = e.bodyStoreFor(&t.instance)
 	}
 	t.trace = newTrace(t)
 	return t
@@ -113,7 +113,7 @@ func (e *Engine) advance(t *task) {
 		e.settleMessage(t)
 	}
 	t.scheme.prepare(e, t)
-	e.sendBulk(t)
+	e.sendBody(t)
 	if t.message == nil {
 		return
 	}
@@ -219,8 +219,8 @@ func (e *Engine) agree(t *task) {
 	if t.own != nil {
 		t.mark(&t.trace.Fetched)
 	}
-	if t.bulk != nil {
-		t.bulk.keepOwn(t.own)
+	if t.blockBody != nil {
+		t.blockBody.keepOwn(t.own)
 	}
 	if t.agreement == nil {
 		if !e.mayJoin(t, view) {

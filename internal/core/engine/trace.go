@@ -145,7 +145,7 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 	}
 	trace.Trace = t.trace
 	if t.value != nil && t.whole() == nil {
-		t.trace.Collecting = false // the bulk never came, so the signature was not ours to submit
+		t.trace.Collecting = false // the block body never came, so the signature was not ours to submit
 	}
 	if d.Kind == duty.KindEnvelope && t.value == nil {
 		t.trace.Collecting = false // likewise, or its block never came

@@ -37,7 +37,7 @@ func (p *proposal) deliverAfter(wait time.Duration, from, to cluster.OperatorID,
 }
 
 // stallAsLeaders makes some members Byzantine. They vote for nothing and submit nothing. As leaders they propose after
-// a delay, give the go-ahead at once, and send a byte of their bulks every 100 ms.
+// a delay, give the go-ahead at once, and send a byte of their block bodies every 100 ms.
 func (p *proposal) stallAsLeaders(liars []cluster.OperatorID, delay time.Duration) {
 	p.hold = func(m *member, action engine.Action) bool {
 		send, sends := action.(engine.Send)
@@ -57,7 +57,7 @@ func (p *proposal) stallAsLeaders(liars []cluster.OperatorID, delay time.Duratio
 			tell(0, vote)
 			tell(0, &wire.GoAhead{Instance: p.id, Outline: qbft.DigestOf(vote.Value)})
 			for index := range uint32(40) {
-				piece := &wire.Piece{Instance: p.id, BulkSize: uint32(p.sizes[m.Self]), Index: index, Bytes: []byte{0}}
+				piece := &wire.Piece{Instance: p.id, BodySize: uint32(p.sizes[m.Self]), Index: index, Bytes: []byte{0}}
 				tell(time.Duration(index)*100*time.Millisecond, piece)
 			}
 		}
@@ -102,7 +102,7 @@ func TestFourStallingLeadersLeaveTheFifthItsTimeAfterALongBuild(t *testing.T) {
 	p.expectBlock(5, chain.Deadline)
 }
 
-// The honest first leader's block is the only large one, and its bulk is too slow. Two stalling leaders follow.
+// The honest first leader's block is the only large one, and its block body is too slow. Two stalling leaders follow.
 func TestARoundThatIsLostToItsBlocksSizeCountsAsNoFaultyLeaders(t *testing.T) {
 	t.Parallel()
 	p := newProposal(t, 7, smallBlock)
@@ -190,7 +190,7 @@ func TestEvenAfterTheLastCallOnlyTheLeadersGoAheadCounts(t *testing.T) {
 	}
 }
 
-// One member of 4 is dead, and no bulk fits in a turn. The last call's proposal reaches one member too late, and it
+// One member of 4 is dead, and no block body fits in a turn. The last call's proposal reaches one member too late, and it
 // leaves the round. It is alone, so nobody has to follow it. But the two others are no quorum.
 func TestBesideADeadMemberNobodyWaitsInARoundThatAnotherHasLeft(t *testing.T) {
 	t.Parallel()
@@ -210,7 +210,7 @@ func TestBesideADeadMemberNobodyWaitsInARoundThatAnotherHasLeft(t *testing.T) {
 }
 
 // Each frame takes 10 to 70 ms, on links with no limit. Jitter is no queue, and must not keep the windows small.
-func TestALargeBulkIsNotSlowedByJitter(t *testing.T) {
+func TestALargeBodyIsNotSlowedByJitter(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -88,7 +88,7 @@ func BenchmarkLargeBlocks(b *testing.B) {
 	}
 }
 
-// drawProposal runs a proposal in which f drawn members are liars, or crash while the bulks are sent, or are healthy.
+// drawProposal runs a proposal in which f drawn members are liars, or crash while the block bodies are sent, or are healthy.
 func drawProposal(t testing.TB, seed uint64, members, size, mbit int, trips [][]int, fault string) *proposal {
 	random := rand.New(rand.NewPCG(seed, 0))
 	p := newProposal(t, members, size)

@@ -22,31 +22,31 @@ const (
 	farLink = usualBuild * 2 / 9
 )
 
-// expectProposals makes the bulkStore of each proposal of the next slot, and forgets those of earlier slots.
+// expectProposals makes the bodyStore of each proposal of the next slot, and forgets those of earlier slots.
 func (e *Engine) expectProposals() {
-	e.warming = slices.DeleteFunc(e.warming, func(s *bulkStore) bool { return s.id.Slot < e.slot.number })
+	e.warming = slices.DeleteFunc(e.warming, func(s *bodyStore) bool { return s.id.Slot < e.slot.number })
 	for _, d := range e.duties[e.slot.number+1] {
 		if d.Kind != duty.KindProposal || e.validatorOf(d) == nil || e.warmingFor(e.instanceOf(d)) != nil {
 			continue
 		}
-		e.warming = append(e.warming, e.newTask(e.instanceOf(d)).bulk)
+		e.warming = append(e.warming, e.newTask(e.instanceOf(d)).blockBody)
 	}
 }
 
-func (e *Engine) warmingFor(id wire.Instance) *bulkStore {
-	if at := slices.IndexFunc(e.warming, func(s *bulkStore) bool { return s.id == id }); at >= 0 {
+func (e *Engine) warmingFor(id wire.Instance) *bodyStore {
+	if at := slices.IndexFunc(e.warming, func(s *bodyStore) bool { return s.id == id }); at >= 0 {
 		return e.warming[at]
 	}
 	return nil
 }
 
-// bulkStoreFor returns a new task's bulkStore, which may have warmed links already.
-func (e *Engine) bulkStoreFor(in *instance) *bulkStore {
+// bodyStoreFor returns a new task's bodyStore, which may have warmed links already.
+func (e *Engine) bodyStoreFor(in *instance) *bodyStore {
 	store := e.warmingFor(in.id)
 	if store == nil {
-		return newBulkStore(in)
+		return newBodyStore(in)
 	}
-	e.warming = slices.DeleteFunc(e.warming, func(s *bulkStore) bool { return s == store })
+	e.warming = slices.DeleteFunc(e.warming, func(s *bodyStore) bool { return s == store })
 	store.instance, store.sender.instance = in, in
 	return store
 }

@@ -27,7 +27,7 @@ func TestSampleFrames(t *testing.T) {
 		"report-request":       &wire.ReportRequest{},
 		"reports":              &wire.Reports{Epoch: 6, NodeSource: 5, Reports: reports},
 		"confirmation-request": &wire.ConfirmationRequest{Plans: plans},
-		"piece":                &wire.Piece{Instance: instance(duty.KindProposal), BulkSize: 300, Index: 2, Bytes: []byte{7}},
+		"piece":                &wire.Piece{Instance: instance(duty.KindProposal), BodySize: 300, Index: 2, Bytes: []byte{7}},
 		"go-ahead":             &wire.GoAhead{Instance: instance(duty.KindProposal), Outline: [32]byte{31: 1}},
 		"padding":              &wire.Padding{Instance: instance(duty.KindProposal), Index: wire.MaxPieces, Bytes: []byte{0}},
 		"shortfall":            &wire.Shortfall{Instance: instance(duty.KindProposal)},

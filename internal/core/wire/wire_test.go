@@ -76,7 +76,7 @@ func samples() []wire.Frame {
 		&wire.ConfirmationRequest{Plans: plans(1).Plans},
 		&wire.Confirmations{},
 		plans(2),
-		&wire.Piece{Instance: instance(duty.KindProposal), BulkSize: 300, Index: 2, Bytes: []byte("pay")},
+		&wire.Piece{Instance: instance(duty.KindProposal), BodySize: 300, Index: 2, Bytes: []byte("pay")},
 		&wire.Receipt{Instance: instance(duty.KindProposal), Index: 2},
 		&wire.Offer{Instance: instance(duty.KindProposal), Offer: duty.Offer{Gwei: 1 << 63, SelfBuilt: true}},
 		&wire.Padding{Instance: instance(duty.KindProposal), Index: wire.MaxPieces, Bytes: []byte{0}},
@@ -121,7 +121,7 @@ func TestFramesChangeOnlyWithTheVersion(t *testing.T) {
 }
 
 func TestFullestFramesAreSmall(t *testing.T) {
-	piece := &wire.Piece{BulkSize: duty.MaxBlock, Index: wire.MaxPieces - 1, Bytes: make([]byte, wire.MaxPiece)}
+	piece := &wire.Piece{BodySize: duty.MaxBlock, Index: wire.MaxPieces - 1, Bytes: make([]byte, wire.MaxPiece)}
 	if size := len(checkRoundTrip(t, stamp, piece)); size > wire.SmallFrame || wire.SmallFrame > p2p.MaxFrame {
 		t.Errorf("a full piece takes %d bytes, and the links carry %d", size, p2p.MaxFrame)
 	}

@@ -229,7 +229,7 @@ func parseBlock(answer queryAnswer) (duty.Value, error) {
 	case blinded && ssz:
 		return duty.ParseBlindedBlock(answer.body)
 	case ssz:
-		return duty.ParseBulk(duty.KindProposal, answer.body)
+		return duty.ParseBody(duty.KindProposal, answer.body)
 	case blinded:
 		block, err := parseData[apielectra.BlindedBeaconBlock](answer.body)
 		if err != nil {

@@ -52,8 +52,8 @@ func (r *Rules) joinBidBlock(ssz []byte, envelope *Envelope) (*BidBlock, error) 
 	return r.decodeBidBlock(ssz, envelope, encoded)
 }
 
-// parseBidBulk reads what BidBlock.Bytes gave from untrusted bytes, and keeps them.
-func parseBidBulk(encoded []byte) (*BidBlock, error) {
+// parseBidBody reads what BidBlock.Bytes gave from untrusted bytes, and keeps them.
+func parseBidBody(encoded []byte) (*BidBlock, error) {
 	r, rest := cutMark(encoded)
 	var length uint32
 	read, err := binary.Decode(rest, binary.LittleEndian, &length)
@@ -119,7 +119,7 @@ func (b *BidBlock) SelfBuilt() bool { return b.outline.SelfBuilt() }
 // Message implements Value.
 func (b *BidBlock) Message() Message { return b.outline.Message() }
 
-// Outline implements Bulky.
+// Outline implements Outlined.
 func (b *BidBlock) Outline() Outline { return b.outline }
 
 // Bytes implements Value.

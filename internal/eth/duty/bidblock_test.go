@@ -65,7 +65,7 @@ func TestAnOutlineGivesTheRootsOfASelfBuiltBlockAndItsEnvelope(t *testing.T) {
 	}
 	for _, lengths := range [][]int{nil, {0}, {1, 32, 33, 160, 161}, {700, 100_000}, many} {
 		contents := selfBuilt(nil, lengths...)
-		received := must(ParseBulk(KindProposal, must(NewSelfBuiltBlock(contents)).Bytes())).(*BidBlock)
+		received := must(ParseBody(KindProposal, must(NewSelfBuiltBlock(contents)).Bytes())).(*BidBlock)
 		noError(t, received.Fits(gloasProposer))
 		outline := must(ParseValue(KindProposal, received.Outline().Bytes())).(*BidOutline)
 		if outline.Message().Root() != must(contents.Block.HashTreeRoot()) {
@@ -140,7 +140,7 @@ func FuzzParseBidBlock(f *testing.F) {
 	f.Add(must(NewHezeBlock(later)).Bytes())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		allocation.Check(t, b, func() {
-			if block, err := ParseBulk(KindProposal, b); err == nil {
+			if block, err := ParseBody(KindProposal, b); err == nil {
 				_ = block.Fits(gloasProposer)
 			}
 		})

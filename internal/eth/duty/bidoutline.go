@@ -50,11 +50,11 @@ type bidOutlineFields struct {
 	BidBranch    [6]Root      // up to node 5
 	Payload      payloadProof // of a self-built block, and otherwise zero
 
-	Size   uint32   // of the bulk
-	Digest [32]byte // the bulk's SHA-256
+	Size   uint32   // of the block body
+	Digest [32]byte // the block body's SHA-256
 }
 
-func (r *Rules) newBidOutline(block blockParts, payload payloadProof, bulk []byte) (*BidOutline, error) {
+func (r *Rules) newBidOutline(block blockParts, payload payloadProof, blockBody []byte) (*BidOutline, error) {
 	b := block.common
 	fields := bidOutlineFields{
 		Slot:         Slot(b.Slot),
@@ -64,8 +64,8 @@ func (r *Rules) newBidOutline(block blockParts, payload payloadProof, bulk []byt
 		RandaoReveal: tbls.Signature(b.Body.RANDAOReveal),
 		BidSignature: tbls.Signature(b.Body.SignedExecutionPayloadBid.Signature),
 		Payload:      payload,
-		Size:         uint32(len(bulk)),
-		Digest:       sha256.Sum256(bulk),
+		Size:         uint32(len(blockBody)),
+		Digest:       sha256.Sum256(blockBody),
 	}
 	tree, err := treeOf(block.body)
 	if err != nil {
@@ -134,8 +134,8 @@ func (o *BidOutline) Message() Message { return o.header }
 // Bytes implements Value.
 func (o *BidOutline) Bytes() []byte { return o.encoded }
 
-// BulkSize implements Outline.
-func (o *BidOutline) BulkSize() int { return int(o.fields.Size) }
+// BodySize implements Outline.
+func (o *BidOutline) BodySize() int { return int(o.fields.Size) }
 
 // Fits implements Value.
 func (o *BidOutline) Fits(v View) error {

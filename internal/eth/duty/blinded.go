@@ -50,7 +50,7 @@ func ParseBlindedBlock(ssz []byte) (*BlindedBlock, error) {
 		return nil, fmt.Errorf("blinded block: %w", err)
 	}
 	encoded := append([]byte(blindedMark), ssz...)
-	outline.nameBulk(encoded)
+	outline.nameBody(encoded)
 	return &BlindedBlock{b, outline, encoded}, nil
 }
 
@@ -60,7 +60,7 @@ func (b *BlindedBlock) Spec() *electra.BlindedBeaconBlock { return b.block }
 // Message implements Value.
 func (b *BlindedBlock) Message() Message { return b.outline.Message() }
 
-// Outline implements Bulky.
+// Outline implements Outlined.
 func (b *BlindedBlock) Outline() Outline { return b.outline }
 
 // Bytes implements Value.

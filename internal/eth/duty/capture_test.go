@@ -43,7 +43,7 @@ func capturedMessages(t *testing.T, c *Chain, file string) map[string]Message {
 	noError(t, signed.UnmarshalSSZ(captured(t, strings.Replace(file, ".json", ".ssz", 1))))
 	built, err := NewBlock(&fulu.BlockContents{Block: signed.Message})
 	noError(t, err)
-	block, err := ParseBulk(KindProposal, built.Bytes())
+	block, err := ParseBody(KindProposal, built.Bytes())
 	noError(t, err)
 
 	header := answer[struct{ Header struct{ Message Header } }](t, strings.Replace(file, "signed_block", "header", 1)).Header.Message

@@ -48,7 +48,7 @@ type traits struct {
 
 	parseMessage func([]byte) (Message, error)
 	parseValue   func([]byte) (Value, error)                // for kinds that are agreed on
-	parseBulk    func([]byte) (Bulky, error)                // for those of them whose values are outlines
+	parseBody    func([]byte) (Outlined, error)             // for those of them whose values are outlines
 	onlyMessage  func(*Chain, Duty, ProposerConfig) Message // for kinds that are not
 }
 
@@ -175,10 +175,10 @@ type Message interface {
 }
 
 // Value is what a committee agrees on: a block's outline, or for other kinds the message itself.
-// A block is a Value too: see Bulky.
+// A block is a Value too: see Outlined.
 type Value interface {
 	Message() Message
-	// Bytes is what ParseValue reads, or for a Bulky value ParseBulk. It must not be changed.
+	// Bytes is what ParseValue reads, or for a Outlined value ParseBody. It must not be changed.
 	Bytes() []byte
 	// Fits returns why the value is not valid for a member with this view.
 	Fits(View) error

@@ -210,7 +210,7 @@ func FuzzParseValue(f *testing.F) {
 		runtime.ReadMemStats(&before)
 		v, err := ParseValue(Kind(kind), b)
 		if err != nil {
-			v, err = ParseBulk(Kind(kind), b)
+			v, err = ParseBody(Kind(kind), b)
 		}
 		runtime.ReadMemStats(&after)
 		if used := after.TotalAlloc - before.TotalAlloc; used > 1<<20+64*uint64(len(b)) {
@@ -243,7 +243,7 @@ func FuzzParseValue(f *testing.F) {
 func TestABlockThatWouldTakeSecondsToHashIsRefused(t *testing.T) {
 	for count, fits := range map[int]bool{maxTransactions: true, maxTransactions + 1: false} {
 		encoded := must(contents(slices.Repeat([]bellatrix.Transaction{{1}}, count)...).MarshalSSZ())
-		if _, err := ParseBulk(KindProposal, encoded); (err == nil) != fits {
+		if _, err := ParseBody(KindProposal, encoded); (err == nil) != fits {
 			t.Errorf("%d transactions: %v", count, err)
 		}
 	}

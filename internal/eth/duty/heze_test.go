@@ -26,7 +26,7 @@ func hezeSelfBuilt(registrations int) *heze.BlockContents {
 func TestABlockAndItsOutlineFitOnlyTheirOwnFork(t *testing.T) {
 	blocks := map[string]*BidBlock{Gloas: must(NewSelfBuiltBlock(selfBuilt(nil))), Heze: must(NewHezeBlock(hezeSelfBuilt(1)))}
 	for fork, block := range blocks {
-		received := []Value{must(ParseBulk(KindProposal, block.Bytes())), must(ParseValue(KindProposal, block.Outline().Bytes()))}
+		received := []Value{must(ParseBody(KindProposal, block.Bytes())), must(ParseValue(KindProposal, block.Outline().Bytes()))}
 		for _, ours := range ForkNames() {
 			view := gloasProposer
 			view.Fork = ours

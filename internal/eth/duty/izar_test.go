@@ -57,7 +57,7 @@ func TestIzarsSampleBlocksHaveTheRootsOfTheirOutlines(t *testing.T) {
 			t.Fatalf("block %d: %v", i, err)
 		}
 		outline := must(ParseValue(KindProposal, block.Outline().Bytes()))
-		if root := outline.Message().Root(); root != sample.Root || must(parseBidBulk(block.Bytes())).Message().Root() != root {
+		if root := outline.Message().Root(); root != sample.Root || must(parseBidBody(block.Bytes())).Message().Root() != root {
 			t.Errorf("block %d has the root %x", i, root)
 		}
 		for cut := range len(outline.Bytes()) - len(must(block.Bid().MarshalSSZ())) {

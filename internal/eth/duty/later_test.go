@@ -194,7 +194,7 @@ func TestGraffiti(t *testing.T) {
 }
 
 func TestABlindedBlockFitsOnlyWithABuilder(t *testing.T) {
-	v := must(ParseBulk(KindProposal, blindedBlock().Bytes()))
+	v := must(ParseBody(KindProposal, blindedBlock().Bytes()))
 	if v.Message().Root() != must(blindedBlock().Spec().HashTreeRoot()) {
 		t.Error("the header's root is not the block's")
 	}
@@ -226,7 +226,7 @@ func TestBlobsMustMatchTheirCommitmentsAndFitTheLinks(t *testing.T) {
 		full := contents(make(bellatrix.Transaction, c.payload))
 		full.Block.Body.BlobKZGCommitments = make([]deneb.KZGCommitment, c.commitments)
 		full.Blobs, full.KZGProofs = make([]deneb.Blob, c.blobs), make([]deneb.KZGProof, c.proofs)
-		v, err := ParseBulk(KindProposal, must(full.MarshalSSZ()))
+		v, err := ParseBody(KindProposal, must(full.MarshalSSZ()))
 		if view.Fork = c.fork; err == nil {
 			err = v.Fits(view)
 		}

@@ -55,8 +55,8 @@ type BlockOutline struct {
 	FeeRecipientBranch [8]Root // up to the root of the body's other fields
 
 	Blinded bool
-	Size    uint32   // of the bulk
-	Digest  [32]byte // the bulk's SHA-256, which also covers the blobs
+	Size    uint32   // of the block body
+	Digest  [32]byte // the block body's SHA-256, which also covers the blobs
 }
 
 func parseOutline(b []byte) (Value, error) {
@@ -96,8 +96,8 @@ func (o BlockOutline) Bytes() []byte {
 	return must(binary.Append([]byte{blockOutlineForm}, binary.LittleEndian, o))
 }
 
-// BulkSize implements Outline.
-func (o BlockOutline) BulkSize() int { return int(o.Size) }
+// BodySize implements Outline.
+func (o BlockOutline) BodySize() int { return int(o.Size) }
 
 // Fits implements Value.
 // A builder takes the fees, and pays by a transaction that we cannot see. So a blinded block's recipient is unchecked.
@@ -118,10 +118,10 @@ func (o BlockOutline) Fits(v View) error {
 	)
 }
 
-// nameBulk fills in the bulk's size and digest.
-func (o *BlockOutline) nameBulk(bulk []byte) {
-	o.Size = uint32(len(bulk))
-	o.Digest = sha256.Sum256(bulk)
+// nameBody fills in the block body's size and digest.
+func (o *BlockOutline) nameBody(blockBody []byte) {
+	o.Size = uint32(len(blockBody))
+	o.Digest = sha256.Sum256(blockBody)
 }
 
 // takeBranches fills in the Merkle branches from a block's body.

@@ -31,7 +31,7 @@ var proposalTraits = traits{
 	needs:        KindRandaoReveal,
 	parseMessage: parseHeader,
 	parseValue:   parseOutline,
-	parseBulk:    parseBlock,
+	parseBody:    parseBlock,
 }
 
 // Header is the specification's BeaconBlockHeader, and marshals to the Beacon API's JSON.
@@ -101,9 +101,9 @@ func NewBlock(contents *fulu.BlockContents) (*Block, error) {
 	return newBlock(contents, encoded)
 }
 
-func parseBlock(b []byte) (Bulky, error) {
+func parseBlock(b []byte) (Outlined, error) {
 	if rules, _ := cutMark(b); rules.SeparatePayload {
-		return parseBidBulk(b)
+		return parseBidBody(b)
 	}
 	if ssz, blinded := bytes.CutPrefix(b, []byte(blindedMark)); blinded {
 		return ParseBlindedBlock(ssz)
@@ -131,11 +131,11 @@ func newBlock(contents *fulu.BlockContents, encoded []byte) (*Block, error) {
 	if err != nil {
 		return nil, fmt.Errorf("block: %w", err)
 	}
-	outline.nameBulk(encoded)
+	outline.nameBody(encoded)
 	return &Block{contents, outline, encoded}, nil
 }
 
-// outlineOf returns a block's outline, but for the bulk's size and digest.
+// outlineOf returns a block's outline, but for the block body's size and digest.
 func outlineOf(b *electra.BeaconBlock) (BlockOutline, error) {
 	outline := BlockOutline{
 		Slot:         Slot(b.Slot),
@@ -166,7 +166,7 @@ func (b *Block) Contents() *fulu.BlockContents { return b.contents }
 // Message implements Value.
 func (b *Block) Message() Message { return b.outline.Message() }
 
-// Outline implements Bulky.
+// Outline implements Outlined.
 func (b *Block) Outline() Outline { return b.outline }
 
 // Bytes implements Value.

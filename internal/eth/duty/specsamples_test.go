@@ -49,7 +49,7 @@ func TestRootsAreTheExecutableSpecifications(t *testing.T) {
 				ours := must(parseBlock(sample.SSZ))
 				messages = []Message{ours.Message(), must(ParseValue(KindProposal, ours.outline.Bytes())).Message()}
 			case "ExecutionPayloadEnvelope":
-				both := must(ParseBulk(KindProposal, withEnvelope(t, fork, samples[i-1].SSZ, sample.SSZ).Bytes())).(*BidBlock)
+				both := must(ParseBody(KindProposal, withEnvelope(t, fork, samples[i-1].SSZ, sample.SSZ).Bytes())).(*BidBlock)
 				messages = []Message{both.Envelope().Message(), both.outline.Envelope()}
 			default:
 				messages = []Message{must(ParseMessage(simple[sample.Type], sample.SSZ))}

@@ -18,15 +18,15 @@ var orderFormat = codec.Define[Order]("ceremony order", 1)
 
 // Order is what a mandate and the pool's log say of one validator's ceremony. All four members must have the same.
 type Order struct {
-	Pool       manifest.Digest `codec:"1,pool_id"`
-	Network    duty.Root       `codec:"2,genesis_validators_root"`
-	ChainID    uint64          `codec:"3,chain_id"`
-	Ticket     manifest.Digest `codec:"4,ticket"`
-	Validator  tbls.PublicKey  `codec:"5,pubkey"`
-	Generation uint32          `codec:"6,generation"`
-	Members    []manifest.Key  `codec:"7,members"` // by seat
-	Leaves     uint32          `codec:"8,leaves"`
-	Width      uint16          `codec:"9,width"`
+	Pool        manifest.Digest `codec:"1,pool_id"`
+	Network     duty.Root       `codec:"2,genesis_validators_root"`
+	ChainID     uint64          `codec:"3,chain_id"`
+	ValidatorID manifest.Digest `codec:"4,ticket"`
+	Validator   tbls.PublicKey  `codec:"5,pubkey"`
+	Generation  uint32          `codec:"6,generation"`
+	Members     []manifest.Key  `codec:"7,members"` // by seat
+	Leaves      uint32          `codec:"8,leaves"`
+	Width       uint16          `codec:"9,width"`
 }
 
 // Digest names the order.
@@ -42,14 +42,14 @@ func (o *Order) SeatOf(identity manifest.Key) (_ txmss.Seat, isMember bool) {
 }
 
 // NewOrder returns the order for one of a pool's validators, or says why it can have no ceremony now.
-func NewOrder(log *poolstate.State, ticket manifest.Digest, terms *mandate.Ceremony) (*Order, error) {
-	v := log.Validator(ticket)
+func NewOrder(log *poolstate.State, validatorID manifest.Digest, terms *mandate.Ceremony) (*Order, error) {
+	v := log.Validator(validatorID)
 	if err := checkSettled(v); err != nil {
 		return nil, err
 	}
 	o := &Order{
 		Pool: log.Pool, Network: log.Definition.Network.GenesisValidatorsRoot, ChainID: terms.ChainID,
-		Ticket: ticket, Validator: v.PublicKey, Generation: v.NextGeneration() - 1, Leaves: terms.Leaves, Width: terms.Width,
+		ValidatorID: validatorID, Validator: v.PublicKey, Generation: v.NextGeneration() - 1, Leaves: terms.Leaves, Width: terms.Width,
 	}
 	for _, member := range log.Committee(v.Newest().Members) {
 		o.Members = append(o.Members, member.Identity)
@@ -76,13 +76,13 @@ func checkSettled(v *poolstate.Validator) error {
 
 // IsOvertaken reports whether a log has given the validator a later generation, or has let it go. That ends the ceremony.
 func (o *Order) IsOvertaken(log *poolstate.State) bool {
-	v := log.Validator(o.Ticket)
+	v := log.Validator(o.ValidatorID)
 	return v != nil && (v.GivenUp || v.HasLeft() || v.NextGeneration() > o.Generation+1)
 }
 
 // CheckStands fails unless a log has the order's generation as the validator's newest, and no move of it.
 func (o *Order) CheckStands(log *poolstate.State) error {
-	v := log.Validator(o.Ticket)
+	v := log.Validator(o.ValidatorID)
 	if err := checkSettled(v); err != nil {
 		return err
 	}

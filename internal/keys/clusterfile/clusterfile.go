@@ -99,10 +99,10 @@ func (f *File) Verify(checked func()) (*poolstate.State, error) {
 func (f *File) Lacks(state *poolstate.State) (count int) {
 	listed := map[manifest.Digest]bool{}
 	for _, c := range f.Validators {
-		listed[c.Ticket] = true
+		listed[c.ValidatorID] = true
 	}
 	for v := range state.Validators() {
-		if v.HasSeats() && !listed[v.Ticket] {
+		if v.HasSeats() && !listed[v.ValidatorID] {
 			count++
 		}
 	}

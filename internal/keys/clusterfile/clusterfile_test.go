@@ -17,8 +17,8 @@ import (
 // sample returns a file with one new key. Its members and its key sign what change makes of the sharing.
 func sample(change func(*manifest.Sharing)) *File {
 	pool := testpool.New(testpool.Definition(5))
-	testpool.Must(0, pool.Order(testpool.Create(testpool.IDs(1, 4), testpool.Ticket(0))))
-	dealt := pool.Deal(testpool.Ticket(0), testpool.Secret(0))
+	testpool.Must(0, pool.Order(testpool.Create(testpool.IDs(1, 4), testpool.ValidatorID(0))))
+	dealt := pool.Deal(testpool.ValidatorID(0), testpool.Secret(0))
 	change(&dealt.Sharing)
 	testpool.Must(0, pool.Switch(dealt))
 	return &File{

@@ -146,10 +146,10 @@ func (w *Writer) openIndex(present *os.File, head int) {
 
 // Earlier is what the present file has of one validator.
 type Earlier struct {
-	writer *Writer
-	ticket manifest.Digest
-	entry  indexEntry
-	text   []byte
+	writer      *Writer
+	validatorID manifest.Digest
+	entry       indexEntry
+	text        []byte
 	// IsNewest says that the text is as it was written, and is of the validator's newest sharing.
 	IsNewest bool
 }
@@ -157,7 +157,7 @@ type Earlier struct {
 // Read passes over the present file up to a validator.
 func (w *Writer) Read(v *poolstate.Validator) Earlier {
 	const gap, longest = len(",\n\t\t"), 1 << 20
-	e := Earlier{writer: w, ticket: v.Ticket}
+	e := Earlier{writer: w, validatorID: v.ValidatorID}
 	for ; len(w.unread) > 1 && int(w.unread[0].Position) <= v.Position; w.unread = w.unread[1:] {
 		text := make([]byte, gap+int(min(w.unread[0].Length, longest)))
 		_, _ = io.ReadFull(w.earlier, text) // the hash then differs
@@ -174,22 +174,22 @@ func (e Earlier) Certificate() *manifest.Certificate {
 	if e.writer.earlier != nil && e.text == nil {
 		return nil
 	}
-	if c, err := manifest.CertificateFormat.DecodeText(e.text); err == nil && c.Ticket == e.ticket {
+	if c, err := manifest.CertificateFormat.DecodeText(e.text); err == nil && c.ValidatorID == e.validatorID {
 		return c
 	}
-	return e.writer.parsed()[e.ticket]
+	return e.writer.parsed()[e.validatorID]
 }
 
 func (w *Writer) parse() map[manifest.Digest]*manifest.Certificate {
-	byTicket := map[manifest.Digest]*manifest.Certificate{}
+	byID := map[manifest.Digest]*manifest.Certificate{}
 	if present, err := Load(w.path); err == nil { // else there is none, or it is damaged
 		for _, c := range present.Validators {
 			if c != nil {
-				byTicket[c.Ticket] = c
+				byID[c.ValidatorID] = c
 			}
 		}
 	}
-	return byTicket
+	return byID
 }
 
 // Keep copies a text that IsNewest.

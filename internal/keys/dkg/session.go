@@ -30,7 +30,7 @@ const PoolDealer cluster.OperatorID = 0
 // Session is one attempt at a DKG, a resharing or an import, for one validator.
 type Session struct {
 	manifest.ValidatorParameters `codec:"1,parameters"`
-	Ticket                       manifest.Digest `codec:"2,ticket"`
+	ValidatorID                  manifest.Digest `codec:"2,ticket"`
 	// Attempt is random, so that nothing said in one attempt counts in another.
 	Attempt manifest.Digest    `codec:"3,attempt"`
 	Members manifest.Committee `codec:"4,members"`
@@ -50,7 +50,7 @@ type Session struct {
 // NewSession returns an attempt at a validator's open move. An import's Importer is left to the caller.
 func NewSession(log *poolstate.State, v *poolstate.Validator, previous *manifest.Certificate, expiry duty.Epoch) Session {
 	s := Session{
-		ValidatorParameters: v.ValidatorParameters, Ticket: v.Ticket, Previous: previous, Expiry: expiry,
+		ValidatorParameters: v.ValidatorParameters, ValidatorID: v.ValidatorID, Previous: previous, Expiry: expiry,
 		Mandate: v.Open.Mandate, Generation: v.Open.Generation,
 		Members: log.Committee(v.Open.Members), Former: log.Committee(v.Members()),
 	}
@@ -102,7 +102,7 @@ func (s *Session) IsImport() bool { return s.Previous == nil && s.Imported() }
 
 // Check fails unless the session carries out exactly a move that is open in the pool's log, and may be dealt now.
 func (s *Session) Check(log poolstate.Tips) error {
-	v, err := log.ToDeal(s.Ticket)
+	v, err := log.ToDeal(s.ValidatorID)
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (s *Session) Check(log poolstate.Tips) error {
 	switch {
 	case s.Previous == nil:
 		return nil
-	case s.Previous.Ticket != s.Ticket:
+	case s.Previous.ValidatorID != s.ValidatorID:
 		return errors.New("the session would deal the shares of another validator")
 	case s.Previous.Generation < v.LastImportUpTo(s.Generation):
 		// The new shares would skip the later import's doppelganger check.
@@ -137,14 +137,14 @@ func (s *Session) canProduce(sharing *manifest.Sharing) bool {
 	case s.Previous != nil:
 		return sharing.PublicKey == s.Previous.PublicKey
 	}
-	return manifest.CheckTicket(sharing.Ticket, sharing.PublicKey, sharing.Imported()) == nil
+	return manifest.CheckValidatorID(sharing.ValidatorID, sharing.PublicKey, sharing.Imported()) == nil
 }
 
 // sharing returns the session's outcome. The keys are the validator's key and then the share keys.
 func (s *Session) sharing(keys []tbls.PublicKey, transcript manifest.Digest) manifest.Sharing {
 	return manifest.Sharing{
 		ValidatorParameters: s.ValidatorParameters,
-		Ticket:              s.Ticket,
+		ValidatorID:         s.ValidatorID,
 		PublicKey:           keys[0],
 		Generation:          s.Generation,
 		Members:             s.Members,

@@ -16,10 +16,10 @@ func TestASessionMustBeExactlyWhatTheLogHasOpen(t *testing.T) {
 	notFinal := pool.State
 	previous := pool.Certificate(pool.Import(testpool.Secret(2), testpool.IDs(1, 4), pool.State.Watermark(5)))
 	before := pool.State
-	move := before.Validator(previous.Ticket).MoveTo(testpool.IDs(2, 5))
+	move := before.Validator(previous.ValidatorID).MoveTo(testpool.IDs(2, 5))
 	must(0, pool.Order(mandate.Order{Reshare: []mandate.Move{move}}))
 	mandated := func() *Session {
-		return new(NewSession(pool.State, pool.State.Validator(previous.Ticket), new(*previous), 9))
+		return new(NewSession(pool.State, pool.State.Validator(previous.ValidatorID), new(*previous), 9))
 	}
 	log := poolstate.Tips{Final: before, Head: pool.State}
 	if err := mandated().Check(log); err != nil {

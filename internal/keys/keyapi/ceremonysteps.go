@@ -34,8 +34,8 @@ var (
 
 // CeremonyOrder has a member begin the ceremony of one of the validators that a mandate names.
 type CeremonyOrder struct {
-	Mandate mandate.Mandate `codec:"1,mandate"`
-	Ticket  manifest.Digest `codec:"2,ticket"`
+	Mandate     mandate.Mandate `codec:"1,mandate"`
+	ValidatorID manifest.Digest `codec:"2,ticket"`
 }
 
 // CeremonyCall offers a connection for a ceremony's next meeting.

@@ -41,8 +41,8 @@ var (
 
 // GenerationName names one generation of one of the pool's validators.
 type GenerationName struct {
-	Ticket     manifest.Digest `codec:"1,ticket"`
-	Generation uint32          `codec:"2,generation"`
+	ValidatorID manifest.Digest `codec:"1,ticket"`
+	Generation  uint32          `codec:"2,generation"`
 }
 
 // Opening asks an operator to take part in a session.

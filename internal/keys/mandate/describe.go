@@ -99,7 +99,7 @@ func (o *OpenLane) summary() string {
 		text += fmt.Sprintf(", and HALT for good the validators at the positions %v", o.Halted)
 	}
 	if len(o.Overruled) > 0 {
-		text += fmt.Sprintf(", and DROP the unproved histories of the tickets %v", o.Overruled)
+		text += fmt.Sprintf(", and DROP the unproved histories of the validator ids %v", o.Overruled)
 	}
 	return text
 }

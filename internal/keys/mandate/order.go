@@ -17,7 +17,7 @@ type Order struct {
 	Reshare []Move  `codec:"3,reshare"`
 	Stop    []Move  `codec:"4,stop"` // imported keys, with no members
 
-	Withdraw []manifest.Digest `codec:"5,withdraw"` // closes the open moves of these tickets
+	Withdraw []manifest.Digest `codec:"5,withdraw"` // closes the open moves of these validator ids
 	GiveUp   []manifest.Digest `codec:"6,give_up"`  // new keys that will get no deposit; no share is erased for it
 	Free     []Named           `codec:"7,free"`     // validators that the chain has paid out
 	TopUp    []TopUp           `codec:"8,top_up"`
@@ -57,10 +57,10 @@ func (o *Order) TakesRecord() bool { return o.Exit == nil && o.Ceremony == nil }
 
 // Move gives a validator's next generation to a list of members.
 type Move struct {
-	Ticket     manifest.Digest      `codec:"1,ticket"`
-	Key        ValidatorKey         `codec:"2,key"` // zero for a key that is yet to be made
-	Generation uint32               `codec:"3,generation"`
-	Members    []cluster.OperatorID `codec:"4,members"`
+	ValidatorID manifest.Digest      `codec:"1,ticket"`
+	Key         ValidatorKey         `codec:"2,key"` // zero for a key that is yet to be made
+	Generation  uint32               `codec:"3,generation"`
+	Members     []cluster.OperatorID `codec:"4,members"`
 }
 
 // Create orders new keys.
@@ -72,10 +72,10 @@ type Create struct {
 	Keys        []NewKey            `codec:"5,keys"`
 }
 
-// NewKey is the move of a key that is yet to be made. Its ticket is random.
+// NewKey is the move of a key that is yet to be made. Its validator id is random.
 type NewKey struct {
-	Ticket  manifest.Digest      `codec:"1,ticket"`
-	Members []cluster.OperatorID `codec:"2,members"`
+	ValidatorID manifest.Digest      `codec:"1,ticket"`
+	Members     []cluster.OperatorID `codec:"2,members"`
 }
 
 // Import orders whole keys to be split. For a key that the log has, this is a second import, and Own does not count.
@@ -89,7 +89,7 @@ func (o *Order) Moves() (moves []Move) {
 	switch {
 	case o.Create != nil:
 		for _, key := range o.Create.Keys {
-			moves = append(moves, Move{Ticket: key.Ticket, Members: key.Members})
+			moves = append(moves, Move{ValidatorID: key.ValidatorID, Members: key.Members})
 		}
 		return moves
 	case o.Import != nil:
@@ -107,7 +107,7 @@ func (o Order) WithMoves(moves []Move) Order {
 		create := *o.Create
 		create.Keys = nil
 		for _, move := range moves {
-			create.Keys = append(create.Keys, NewKey{move.Ticket, move.Members})
+			create.Keys = append(create.Keys, NewKey{move.ValidatorID, move.Members})
 		}
 		return Order{Create: &create}
 	case o.Import != nil:
@@ -118,15 +118,15 @@ func (o Order) WithMoves(moves []Move) Order {
 	return Order{Reshare: moves}
 }
 
-// Named names a validator by its ticket, and shows the guardian its key.
+// Named names a validator by its validator id, and shows the guardian its key.
 type Named struct {
-	Ticket manifest.Digest `codec:"1,ticket"`
-	Key    ValidatorKey    `codec:"2,key"`
+	ValidatorID manifest.Digest `codec:"1,ticket"`
+	Key         ValidatorKey    `codec:"2,key"`
 }
 
 // TopUp lets a validator's members sign a further deposit.
 type TopUp struct {
-	Ticket      manifest.Digest     `codec:"1,ticket"`
+	ValidatorID manifest.Digest     `codec:"1,ticket"`
 	Key         ValidatorKey        `codec:"2,key"`
 	Credentials deposit.Credentials `codec:"3,withdrawal_credentials"`
 	Gwei        uint64              `codec:"4,gwei"`
@@ -197,7 +197,7 @@ type OpenLane struct {
 	Overruled []manifest.Digest `codec:"5,overruled_tickets"` // of which only proved histories stay
 
 	// Unfinished has the positions of the validators whose last move or stop is logged, and has no certificate. Each
-	// becomes a switch of the lane, which the members finish. Tickets would not fit a notice.
+	// becomes a switch of the lane, which the members finish. Validator ids would not fit a notice.
 	Unfinished []uint32 `codec:"6,unfinished_positions"`
 
 	// Lineage has the old log's changes of guardian and its takeovers, as package poollog encodes them. It shows a reader

@@ -73,10 +73,10 @@ func (o *Order) named() (named []Named) {
 		return o.Ceremony.Validators
 	}
 	for _, move := range o.Moves() {
-		named = append(named, Named{move.Ticket, move.Key})
+		named = append(named, Named{move.ValidatorID, move.Key})
 	}
 	for _, topUp := range o.TopUp {
-		named = append(named, Named{topUp.Ticket, topUp.Key})
+		named = append(named, Named{topUp.ValidatorID, topUp.Key})
 	}
 	return append(named, o.Free...)
 }
@@ -130,8 +130,8 @@ func (o Order) Split() []Order {
 		return []Order{o}
 	}
 	return slices.Concat(
-		chunks(o.Withdraw, MaxItems, func(tickets []manifest.Digest) Order { return Order{Withdraw: tickets} }),
-		chunks(o.GiveUp, MaxItems, func(tickets []manifest.Digest) Order { return Order{GiveUp: tickets} }),
+		chunks(o.Withdraw, MaxItems, func(validatorIDs []manifest.Digest) Order { return Order{Withdraw: validatorIDs} }),
+		chunks(o.GiveUp, MaxItems, func(validatorIDs []manifest.Digest) Order { return Order{GiveUp: validatorIDs} }),
 		chunks(o.Free, MaxItems, func(named []Named) Order { return Order{Free: named} }),
 		chunks(o.TopUp, MaxItems, func(topUps []TopUp) Order { return Order{TopUp: topUps} }),
 		chunks(o.Retire, MaxItems, func(ids []cluster.OperatorID) Order { return Order{Retire: ids} }),

@@ -143,7 +143,7 @@ func (f *File) StateBefore() (*poolstate.State, error) {
 
 // MembersBefore returns the members from which a move takes a key, or nil if a file's log does not show them.
 func MembersBefore(state *poolstate.State, move mandate.Move) []cluster.OperatorID {
-	v := state.Validator(move.Ticket)
+	v := state.Validator(move.ValidatorID)
 	if v == nil || v.Named().Key != move.Key || move.Generation != v.NextGeneration() {
 		return nil
 	}

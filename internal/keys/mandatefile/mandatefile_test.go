@@ -76,7 +76,7 @@ func TestLoadRefuses(t *testing.T) {
 func TestTheLogShowsWhoHoldsAKeyNow(t *testing.T) {
 	pool := testpool.New(testpool.Definition(6))
 	dealt := pool.Reshare(pool.Create(testpool.IDs(1, 4), 1)[0], testpool.IDs(2, 5))
-	move := pool.State.Validator(dealt.Ticket).MoveTo(testpool.IDs(3, 6))
+	move := pool.State.Validator(dealt.ValidatorID).MoveTo(testpool.IDs(3, 6))
 	drafts := testpool.Must(pool.State.Draft(pool.Now, mandate.Order{Reshare: []mandate.Move{move}}))
 	withRecords := func(count int) *File {
 		log := &clusterfile.Log{Definition: *pool.State.Definition, Records: pool.Records[:count]}

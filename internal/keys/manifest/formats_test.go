@@ -53,7 +53,7 @@ func signedSamples(unknown codec.Unknown) statements {
 	definition = must(definition.Sign(hotKey))
 	certificate := func(change func(*Sharing)) (*Certificate, *tbls.SecretKey) {
 		secret := must(tbls.GenerateKey(random))
-		s := Sharing{Ticket: Digest{3}, PublicKey: secret.PublicKey(), Members: members[1:], Transcript: Digest{4}}
+		s := Sharing{ValidatorID: Digest{3}, PublicKey: secret.PublicKey(), Members: members[1:], Transcript: Digest{4}}
 		s.Unknown = unknown
 		s.Network = network.GenesisValidatorsRoot
 		s.Pool = definition.ID()
@@ -114,9 +114,9 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.CheckFilled(t, oldHandoverFormat)
 	samples.CheckFilled(t, importWatermarkFormat)
 	samples.CheckFilled(t, shareProofFormat)
-	samples.CheckFilled(t, importTicketFormat)
-	ticket := ImportTicket(tbls.PublicKey{1})
-	samples.Same(t, "import-ticket.digest", ticket[:])
+	samples.CheckFilled(t, importIDFormat)
+	validatorID := ImportID(tbls.PublicKey{1})
+	samples.Same(t, "import-ticket.digest", validatorID[:])
 	samples.Same(t, "reader-key.seed", ReaderKey(Digest{1}).Seed())
 }
 

@@ -14,8 +14,8 @@ var sharingFormat = codec.Define[Sharing]("sharing", 2)
 
 // These statements are never stored. Each is built again to check it, so its version can never rise.
 var (
-	importTicketFormat = codec.Define[importedKey]("import ticket", 1)
-	shareProofFormat   = codec.Define[shareProof]("share proof", 1)
+	importIDFormat   = codec.Define[importedKey]("import ticket", 1)
+	shareProofFormat = codec.Define[shareProof]("share proof", 1)
 )
 
 // ValidatorParameters are what stays the same through a validator's life, whoever holds its shares.
@@ -35,7 +35,7 @@ func (p ValidatorParameters) Imported() bool { return p.Gwei == 0 }
 // Sharing is the public outcome of one session. A member signs a sharing only once its own share is on disk.
 type Sharing struct {
 	ValidatorParameters `codec:"1,parameters"`
-	Ticket              Digest           `codec:"2,ticket"` // names the validator in its pool's log
+	ValidatorID         Digest           `codec:"2,ticket"` // names the validator in its pool's log
 	PublicKey           tbls.PublicKey   `codec:"3,pubkey"`
 	Generation          uint32           `codec:"4,generation"` // how often it has been reshared
 	Members             Committee        `codec:"5,members"`
@@ -69,7 +69,7 @@ func (s *Sharing) ComesFrom(earlier *Sharing) bool {
 }
 
 func (s *Sharing) sameValidator(other *Sharing) bool {
-	sameKey := s.PublicKey == other.PublicKey && s.Ticket == other.Ticket
+	sameKey := s.PublicKey == other.PublicKey && s.ValidatorID == other.ValidatorID
 	return sameKey && s.ValidatorParameters == other.ValidatorParameters
 }
 
@@ -146,28 +146,28 @@ func (s *Sharing) CountProofs(proofs []tbls.Signature, entry Digest, epoch duty.
 	return len(s.ProvedPlaces(proofs, entry, epoch))
 }
 
-// importedKey is what an import's ticket is made from.
+// importedKey is what an import's validator id is made from.
 type importedKey struct {
 	PublicKey tbls.PublicKey `codec:"1,pubkey"`
 }
 
 const importMark = "imported"
 
-// ImportTicket derives an import's ticket from the key, so that two imports of one key count as the same validator.
-func ImportTicket(key tbls.PublicKey) Digest {
-	ticket := Hash(importTicketFormat, importedKey{key})
-	copy(ticket[:], importMark)
-	return ticket
+// ImportID derives an import's validator id from the key, so that two imports of one key count as the same validator.
+func ImportID(key tbls.PublicKey) Digest {
+	validatorID := Hash(importIDFormat, importedKey{key})
+	copy(validatorID[:], importMark)
+	return validatorID
 }
 
-// CheckTicket fails unless a ticket suits its validator. An import must have its own key's ticket, and no generated
-// key may have an import's ticket. So no sharing can pass for the import of another key.
-func CheckTicket(ticket Digest, key tbls.PublicKey, imported bool) error {
-	if imported && ticket != ImportTicket(key) {
-		return errors.New("its ticket is not the imported key's")
+// CheckValidatorID fails unless a validator id suits its validator. An import must have its own key's validator id, and no generated
+// key may have an import's validator id. So no sharing can pass for the import of another key.
+func CheckValidatorID(validatorID Digest, key tbls.PublicKey, imported bool) error {
+	if imported && validatorID != ImportID(key) {
+		return errors.New("its validator id is not the imported key's")
 	}
-	if !imported && string(ticket[:len(importMark)]) == importMark {
-		return errors.New("its ticket is an import's")
+	if !imported && string(validatorID[:len(importMark)]) == importMark {
+		return errors.New("its validator id is an import's")
 	}
 	return nil
 }

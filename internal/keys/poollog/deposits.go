@@ -15,7 +15,7 @@ const maxTopUps = 16
 
 // TopUp lets a validator's members sign a further deposit.
 type TopUp struct {
-	Ticket      manifest.Digest     `codec:"1,ticket"`
+	ValidatorID manifest.Digest     `codec:"1,ticket"`
 	PublicKey   tbls.PublicKey      `codec:"2,pubkey"`
 	Credentials deposit.Credentials `codec:"3,withdrawal_credentials"`
 	Gwei        uint64              `codec:"4,gwei"`
@@ -27,7 +27,7 @@ type TopUp struct {
 //
 // The log does not know an imported key's address. Its members sign only once the chain has the key.
 func (s *State) allowTopUp(topUp TopUp) error {
-	v, err := s.edit(topUp.Ticket, topUp.PublicKey)
+	v, err := s.edit(topUp.ValidatorID, topUp.PublicKey)
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func (s *State) allowTopUp(topUp TopUp) error {
 			v.PublicKey, v.Credentials.Address())
 	}
 	kept := v.topUps[max(0, len(v.topUps)-maxTopUps+1):]
-	allowed := mandate.TopUp{Ticket: v.Ticket, Key: mandate.BLS(v.PublicKey), Credentials: topUp.Credentials, Gwei: topUp.Gwei}
+	allowed := mandate.TopUp{ValidatorID: v.ValidatorID, Key: mandate.BLS(v.PublicKey), Credentials: topUp.Credentials, Gwei: topUp.Gwei}
 	v.topUps = append(slices.Clip(kept), allowed)
 	return allowed.Deposit().Check()
 }

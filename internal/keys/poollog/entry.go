@@ -46,17 +46,17 @@ type Change struct {
 
 // Outcome names a sharing, and a watermark over which that sharing is to sign.
 type Outcome struct {
-	Ticket     manifest.Digest `codec:"1,ticket"`
-	PublicKey  tbls.PublicKey  `codec:"2,pubkey"`
-	Generation uint32          `codec:"3,generation"`
-	Sharing    manifest.Digest `codec:"4,sharing_digest"`
-	Watermark  duty.Watermark  `codec:"5,watermark"`
-	Owner      tbls.Proof      `codec:"6,owner_proof"` // zero, or an import's: see State.Prove
+	ValidatorID manifest.Digest `codec:"1,ticket"`
+	PublicKey   tbls.PublicKey  `codec:"2,pubkey"`
+	Generation  uint32          `codec:"3,generation"`
+	Sharing     manifest.Digest `codec:"4,sharing_digest"`
+	Watermark   duty.Watermark  `codec:"5,watermark"`
+	Owner       tbls.Proof      `codec:"6,owner_proof"` // zero, or an import's: see State.Prove
 }
 
 // OutcomeOf returns a sharing as an entry names it.
 func OutcomeOf(s *manifest.Sharing, watermark duty.Watermark) Outcome {
-	return Outcome{s.Ticket, s.PublicKey, s.Generation, s.Digest(), watermark, tbls.Proof{}}
+	return Outcome{s.ValidatorID, s.PublicKey, s.Generation, s.Digest(), watermark, tbls.Proof{}}
 }
 
 // Takeover returns the takeover that the entry carries out, or nil.

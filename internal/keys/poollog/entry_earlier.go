@@ -40,11 +40,11 @@ type changeV2 struct {
 }
 
 type outcomeV2 struct {
-	Ticket     manifest.Digest `codec:"1,ticket"`
-	PublicKey  tbls.PublicKey  `codec:"2,pubkey"`
-	Generation uint32          `codec:"3,generation"`
-	Sharing    manifest.Digest `codec:"4,sharing_digest"`
-	Watermark  duty.Watermark  `codec:"5,watermark"`
+	ValidatorID manifest.Digest `codec:"1,ticket"`
+	PublicKey   tbls.PublicKey  `codec:"2,pubkey"`
+	Generation  uint32          `codec:"3,generation"`
+	Sharing     manifest.Digest `codec:"4,sharing_digest"`
+	Watermark   duty.Watermark  `codec:"5,watermark"`
 }
 
 func entryFromV1(old entryV1) Entry {
@@ -69,7 +69,7 @@ func entryToV2(e Entry) (_ entryV2, fits bool) {
 func outcomesFromV2(old []outcomeV2) []Outcome {
 	outcomes := slices.Grow([]Outcome(nil), len(old))
 	for _, o := range old {
-		outcomes = append(outcomes, Outcome{o.Ticket, o.PublicKey, o.Generation, o.Sharing, o.Watermark, tbls.Proof{}})
+		outcomes = append(outcomes, Outcome{o.ValidatorID, o.PublicKey, o.Generation, o.Sharing, o.Watermark, tbls.Proof{}})
 	}
 	return outcomes
 }
@@ -77,7 +77,7 @@ func outcomesFromV2(old []outcomeV2) []Outcome {
 func outcomesToV2(outcomes []Outcome) []outcomeV2 {
 	old := make([]outcomeV2, len(outcomes))
 	for i, o := range outcomes {
-		old[i] = outcomeV2{o.Ticket, o.PublicKey, o.Generation, o.Sharing, o.Watermark}
+		old[i] = outcomeV2{o.ValidatorID, o.PublicKey, o.Generation, o.Sharing, o.Watermark}
 	}
 	return old
 }

@@ -25,9 +25,9 @@ type stopStatement struct {
 // Stop gives one generation of an imported key to no members. The key's last members hand that generation over as they
 // would any other, and the watermark of their handover is the history with which the key's owner leaves.
 type Stop struct {
-	Ticket     manifest.Digest `codec:"1,ticket"`
-	PublicKey  tbls.PublicKey  `codec:"2,pubkey"`
-	Generation uint32          `codec:"3,generation"`
+	ValidatorID manifest.Digest `codec:"1,ticket"`
+	PublicKey   tbls.PublicKey  `codec:"2,pubkey"`
+	Generation  uint32          `codec:"3,generation"`
 	// Owner proves that somebody still has the whole key. The members erase their shares after a stop.
 	Owner tbls.Proof `codec:"4,owner_proof"`
 }
@@ -35,7 +35,7 @@ type Stop struct {
 // NewStop returns the stop of an imported key, with its owner's proof for a chain of mandates: see [State.ChainStart].
 func NewStop(chain manifest.Digest, whole *tbls.SecretKey, generation uint32) (Stop, error) {
 	key := whole.PublicKey()
-	stop := Stop{Ticket: manifest.ImportTicket(key), PublicKey: key, Generation: generation}
+	stop := Stop{ValidatorID: manifest.ImportID(key), PublicKey: key, Generation: generation}
 	var err error
 	stop.Owner, err = whole.Prove(stop.statement(chain), rand.Reader)
 	return stop, err
@@ -52,7 +52,7 @@ func (stop Stop) isProvedFor(chain manifest.Digest) bool {
 
 func movesOf(stops []Stop) (moves []Move) {
 	for _, stop := range stops {
-		moves = append(moves, Move{Ticket: stop.Ticket, PublicKey: stop.PublicKey, Generation: stop.Generation})
+		moves = append(moves, Move{ValidatorID: stop.ValidatorID, PublicKey: stop.PublicKey, Generation: stop.Generation})
 	}
 	return moves
 }
@@ -60,7 +60,7 @@ func movesOf(stops []Stop) (moves []Move) {
 // openStop opens a move to no members. A stopped validator can be stopped again in the same generation, because a
 // thief of the hot key can log a false digest for a stop.
 func (s *State) openStop(stop Stop) error {
-	v, err := s.edit(stop.Ticket, stop.PublicKey)
+	v, err := s.edit(stop.ValidatorID, stop.PublicKey)
 	if err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (s *State) StopSharing(v *Validator) (manifest.Sharing, error) {
 	former, err := s.Operators.Committee(v.Generations[generation-1].Members)
 	return manifest.Sharing{
 		ValidatorParameters: v.ValidatorParameters,
-		Ticket:              v.Ticket,
+		ValidatorID:         v.ValidatorID,
 		PublicKey:           v.PublicKey,
 		Generation:          generation,
 		Former:              former,
@@ -135,7 +135,7 @@ func (s *State) StopSharing(v *Validator) (manifest.Sharing, error) {
 // free ends a validator's seats in the log. Each member goes on signing, exits too, until its own beacon nodes have
 // finalised the validator's withdrawal. So the order alone erases no share.
 func (s *State) free(named Named) error {
-	v, err := s.edit(named.Ticket, named.PublicKey)
+	v, err := s.edit(named.ValidatorID, named.PublicKey)
 	if err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ type Order struct {
 	Create   *Create           `codec:"1,create"`
 	Import   *Import           `codec:"2,import"`
 	Reshare  []Move            `codec:"3,reshare"`
-	Withdraw []manifest.Digest `codec:"4,withdraw"` // closes the open moves of these tickets
+	Withdraw []manifest.Digest `codec:"4,withdraw"` // closes the open moves of these validator ids
 	GiveUp   []manifest.Digest `codec:"5,give_up"`  // new keys that will get no deposit; no share is erased for it
 
 	Policy    *PoolPolicy          `codec:"6,policy"`
@@ -101,13 +101,13 @@ type Order struct {
 
 // Move gives one generation of one validator to a list of members.
 type Move struct {
-	Ticket     manifest.Digest      `codec:"1,ticket"`
-	PublicKey  tbls.PublicKey       `codec:"2,pubkey"` // zero for a key that is yet to be made
-	Generation uint32               `codec:"3,generation"`
-	Members    []cluster.OperatorID `codec:"4,members"`
+	ValidatorID manifest.Digest      `codec:"1,ticket"`
+	PublicKey   tbls.PublicKey       `codec:"2,pubkey"` // zero for a key that is yet to be made
+	Generation  uint32               `codec:"3,generation"`
+	Members     []cluster.OperatorID `codec:"4,members"`
 }
 
-// Create orders new keys. Their tickets are random.
+// Create orders new keys. Their validator ids are random.
 type Create struct {
 	Credentials deposit.Credentials `codec:"1,withdrawal_credentials"`
 	Gwei        uint64              `codec:"2,gwei"`
@@ -128,10 +128,10 @@ type ValidatorsPolicy struct {
 	Validators []Named            `codec:"3,validators"`
 }
 
-// Named names a validator by its ticket, and shows the guardian its key.
+// Named names a validator by its validator id, and shows the guardian its key.
 type Named struct {
-	Ticket    manifest.Digest `codec:"1,ticket"`
-	PublicKey tbls.PublicKey  `codec:"2,pubkey"`
+	ValidatorID manifest.Digest `codec:"1,ticket"`
+	PublicKey   tbls.PublicKey  `codec:"2,pubkey"`
 }
 
 // Takeover continues the log after one of its entries, with other witnesses. A higher number overrules a lower.

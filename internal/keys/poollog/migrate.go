@@ -37,18 +37,18 @@ func (s *State) carryAll(opening *mandate.OpenLane) (validators []*poolstate.Val
 		if len(v.Generations) == 0 {
 			continue
 		}
-		validators = append(validators, s.carry(v, s.KeptHistory(opening, v.Ticket)))
+		validators = append(validators, s.carry(v, s.KeptHistory(opening, v.ValidatorID)))
 	}
 	return validators
 }
 
 // KeptHistory returns the history with which an opening leaves an imported key. With nil, only proved ones count.
-func (s *State) KeptHistory(opening *mandate.OpenLane, ticket manifest.Digest) duty.Watermark {
-	if opening == nil || slices.Contains(opening.Overruled, ticket) {
-		return s.OwnersHistory(ticket, duty.Watermark{})
+func (s *State) KeptHistory(opening *mandate.OpenLane, validatorID manifest.Digest) duty.Watermark {
+	if opening == nil || slices.Contains(opening.Overruled, validatorID) {
+		return s.OwnersHistory(validatorID, duty.Watermark{})
 	}
 	last, slots := opening.Furthest, duty.Slot(s.Definition.ChainSpec.SlotsPerEpoch)
-	return s.OwnersHistory(ticket, duty.Watermark{Source: last, Target: last, Slot: duty.Slot(last+1) * slots})
+	return s.OwnersHistory(validatorID, duty.Watermark{Source: last, Target: last, Slot: duty.Slot(last+1) * slots})
 }
 
 // carry returns a validator as the lane has it. Each generation gets the whole history, since an import of the old log
@@ -56,7 +56,7 @@ func (s *State) KeptHistory(opening *mandate.OpenLane, ticket manifest.Digest) d
 func (s *State) carry(old *Validator, history duty.Watermark) *poolstate.Validator {
 	v := &poolstate.Validator{
 		ValidatorParameters: old.ValidatorParameters,
-		Ticket:              old.Ticket,
+		ValidatorID:         old.ValidatorID,
 		Position:            old.Position,
 		PublicKey:           old.PublicKey,
 		GivenUp:             old.GivenUp,

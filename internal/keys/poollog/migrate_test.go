@@ -22,9 +22,9 @@ import (
 )
 
 var (
-	whole       = testpool.Secret(1)
-	wholeTicket = manifest.ImportTicket(whole.PublicKey())
-	ownersMark  = duty.Watermark{Source: 2, Target: 3, Slot: 100}
+	whole      = testpool.Secret(1)
+	wholeID    = manifest.ImportID(whole.PublicKey())
+	ownersMark = duty.Watermark{Source: 2, Target: 3, Slot: 100}
 )
 
 // withImport returns an old log in which the first four operators have an imported key, and that key's certificate.
@@ -54,9 +54,9 @@ func TestALaneGoesOnFromTheOldLog(t *testing.T) {
 		t.Errorf("the first epoch is %d, and the first watermark's is 5", got)
 	}
 
-	reshare := mandate.Order{Reshare: []mandate.Move{p.State.Validator(wholeTicket).MoveTo(testpool.IDs(3, 6))}}
+	reshare := mandate.Order{Reshare: []mandate.Move{p.State.Validator(wholeID).MoveTo(testpool.IDs(3, 6))}}
 	failsWith(t, p.Order(reshare), nil)
-	dealt := p.Deal(wholeTicket, whole)
+	dealt := p.Deal(wholeID, whole)
 	failsWith(t, p.Switch(dealt), nil)
 	if c := p.Certificate(dealt); c.Generation != 2 || c.History != ownersMark || !c.Former.Equal(moved.Members) {
 		t.Errorf("the first certificate on the lane is %+v", c)
@@ -156,19 +156,19 @@ func TestWhichHistoriesStay(t *testing.T) {
 	}{
 		"one that an import can have chosen": {mandate.OpenLane{Furthest: 50}, near.Max(ownersMark)},
 		"none that goes further":             {mandate.OpenLane{Furthest: 49}, ownersMark},
-		"none that is overruled":             {mandate.OpenLane{Furthest: 50, Overruled: []manifest.Digest{{1}, wholeTicket}}, ownersMark},
+		"none that is overruled":             {mandate.OpenLane{Furthest: 50, Overruled: []manifest.Digest{{1}, wholeID}}, ownersMark},
 		"those of other keys":                {mandate.OpenLane{Furthest: 50, Overruled: []manifest.Digest{{1}}}, near.Max(ownersMark)},
 	} {
 		old := oldlog.New(oldlog.Definition(4))
 		old.Order(oldlog.Import(whole.PublicKey(), testpool.IDs(1, 4)))
-		unproved := poollog.Outcome{Ticket: wholeTicket, PublicKey: whole.PublicKey(), Watermark: near}
+		unproved := poollog.Outcome{ValidatorID: wholeID, PublicKey: whole.PublicKey(), Watermark: near}
 		old.Append(poollog.Change{Sharings: []poollog.Outcome{unproved}})
 		unproved.Watermark = duty.Watermark{Source: 1 << 40, Target: 1 << 40}
 		old.Append(poollog.Change{Watermarks: []poollog.Outcome{unproved}})
 		old.Import(whole, testpool.IDs(1, 4), ownersMark)
 		order := old.Opening()
 		order.Furthest, order.Overruled = c.opening.Furthest, c.opening.Overruled
-		if got := old.Open(order).State.Validator(wholeTicket).History(); got != c.want {
+		if got := old.Open(order).State.Validator(wholeID).History(); got != c.want {
 			t.Errorf("%s: the history is %+v", name, got)
 		}
 	}
@@ -178,10 +178,10 @@ func TestWhatEndsWithTheOldLog(t *testing.T) {
 	four := testpool.IDs(1, 4)
 	old, _ := withImport()
 	old.Order(oldlog.Create(four, manifest.Digest{1}))
-	old.Order(poollog.Order{Reshare: []poollog.Move{{Ticket: wholeTicket, PublicKey: whole.PublicKey(), Generation: 1, Members: four}}})
+	old.Order(poollog.Order{Reshare: []poollog.Move{{ValidatorID: wholeID, PublicKey: whole.PublicKey(), Generation: 1, Members: four}}})
 	old.Order(poollog.Order{Delay: new(time.Hour)})
 	old.Order(poollog.Order{Rule: &poollog.StandingRule{Spares: four, After: time.Hour, Pause: time.Hour}})
-	if s := old.Open(old.Opening()).State; s.Count() != 1 || s.Validator(wholeTicket).Open != nil || s.Rule != nil || len(s.Waiting) > 0 {
+	if s := old.Open(old.Opening()).State; s.Count() != 1 || s.Validator(wholeID).Open != nil || s.Rule != nil || len(s.Waiting) > 0 {
 		t.Errorf("the lane begins with %d validators, and %+v", s.Count(), s.Terms)
 	}
 }
@@ -203,16 +203,16 @@ func TestTheLargestOpeningFitsANotice(t *testing.T) {
 
 func TestEveryTermAndValidatorIsCarriedOver(t *testing.T) {
 	old, first := withImport()
-	created := poollog.Outcome{Ticket: manifest.Digest{1}, PublicKey: tbls.PublicKey{1}}
-	old.Order(oldlog.Create(testpool.IDs(1, 4), created.Ticket))
+	created := poollog.Outcome{ValidatorID: manifest.Digest{1}, PublicKey: tbls.PublicKey{1}}
+	old.Order(oldlog.Create(testpool.IDs(1, 4), created.ValidatorID))
 	old.Append(poollog.Change{Sharings: []poollog.Outcome{created}})
-	topUp := poollog.TopUp{Ticket: created.Ticket, PublicKey: created.PublicKey, Credentials: old.State.Validators[created.Ticket].Credentials, Gwei: 2e9}
+	topUp := poollog.TopUp{ValidatorID: created.ValidatorID, PublicKey: created.PublicKey, Credentials: old.State.Validators[created.ValidatorID].Credentials, Gwei: 2e9}
 	own := manifest.OwnPolicy{Graffiti: "own"}
 	policy := manifest.Policy{FeeRecipient: duty.Address{5}}
 	for _, order := range []poollog.Order{
 		{TopUp: []poollog.TopUp{topUp}},
 		{Policy: &poollog.PoolPolicy{From: 20, Policy: policy}},
-		{OwnPolicy: &poollog.ValidatorsPolicy{From: 30, Own: own, Validators: []poollog.Named{{Ticket: wholeTicket, PublicKey: first.PublicKey}}}},
+		{OwnPolicy: &poollog.ValidatorsPolicy{From: 30, Own: own, Validators: []poollog.Named{{ValidatorID: wholeID, PublicKey: first.PublicKey}}}},
 		{Vouch: &poollog.Vouch{Epoch: 7}},
 		{Retire: []cluster.OperatorID{8}},
 		{Placement: &poollog.PlacementChange{
@@ -228,21 +228,21 @@ func TestEveryTermAndValidatorIsCarriedOver(t *testing.T) {
 			old.Append(poollog.Change{Confirm: new(old.State.LastMandate)})
 		}
 	}
-	stop := testpool.Must(old.State.StopSharing(old.State.Validators[wholeTicket]))
+	stop := testpool.Must(old.State.StopSharing(old.State.Validators[wholeID]))
 	old.Append(poollog.Change{Sharings: []poollog.Outcome{poollog.OutcomeOf(&stop, testpool.Watermark(9))}})
 	s := old.Open(old.Opening()).State
 	hard, _ := s.Placement.Labels(testpool.Record(1))
 	for name, holds := range map[string]bool{
-		"the top-up":     s.AllowsTopUp(mandate.TopUp{Ticket: topUp.Ticket, Key: mandate.BLS(topUp.PublicKey), Credentials: topUp.Credentials, Gwei: 2e9}),
-		"the policies":   reflect.DeepEqual(s.PolicyAt(wholeTicket, 30), policy.With(own)),
+		"the top-up":     s.AllowsTopUp(mandate.TopUp{ValidatorID: topUp.ValidatorID, Key: mandate.BLS(topUp.PublicKey), Credentials: topUp.Credentials, Gwei: 2e9}),
+		"the policies":   reflect.DeepEqual(s.PolicyAt(wholeID, 30), policy.With(own)),
 		"the vouch":      s.Vouched == 7,
 		"the retirement": !s.Admitted(8),
 		"the placement":  s.Placement.Barred(7) && hard["region"] == "eu",
 		"the admission":  s.Admitted(20) && s.Arrival(20) == 1,
 		"the address":    len(s.WithdrawalAddresses()) == 2,
 		"the delay":      s.Delay == time.Hour,
-		"the stop":       s.Validator(wholeTicket).Stopped() && new(s.StopSharing(s.Validator(wholeTicket))).Digest() == stop.Digest(),
-		"the order":      s.InOrder()[1].Ticket == created.Ticket && s.Tickets == 2,
+		"the stop":       s.Validator(wholeID).Stopped() && new(s.StopSharing(s.Validator(wholeID))).Digest() == stop.Digest(),
+		"the order":      s.InOrder()[1].ValidatorID == created.ValidatorID && s.ValidatorIDs == 2,
 		"the kinds":      s.InOrder()[0].Generations[0].Kind == poolstate.Import && s.InOrder()[1].Newest().Kind == poolstate.Create,
 	} {
 		if !holds {

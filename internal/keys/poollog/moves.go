@@ -17,27 +17,27 @@ import (
 const MaxImportWatermarks = 32
 
 // edit replaces a validator by a copy that the caller may change. The slices in the copy are still shared.
-func (s *State) edit(ticket manifest.Digest, key tbls.PublicKey) (*Validator, error) {
-	old := s.Validators[ticket]
+func (s *State) edit(validatorID manifest.Digest, key tbls.PublicKey) (*Validator, error) {
+	old := s.Validators[validatorID]
 	if old == nil || old.PublicKey != key {
 		return nil, fmt.Errorf("%v is no validator of this pool", key)
 	}
 	edited := *old
-	s.Validators[ticket] = &edited
+	s.Validators[validatorID] = &edited
 	return &edited, nil
 }
 
-// editOrAdd is edit for an order that may bring a new ticket. It reports whether the ticket is new.
+// editOrAdd is edit for an order that may bring a new validator id. It reports whether the validator id is new.
 func (s *State) editOrAdd(move Move) (_ *Validator, added bool, _ error) {
-	if s.Validators[move.Ticket] != nil {
-		v, err := s.edit(move.Ticket, move.PublicKey)
+	if s.Validators[move.ValidatorID] != nil {
+		v, err := s.edit(move.ValidatorID, move.PublicKey)
 		return v, false, err
 	}
-	v := &Validator{Ticket: move.Ticket, Position: s.Tickets, PublicKey: move.PublicKey}
+	v := &Validator{ValidatorID: move.ValidatorID, Position: s.ValidatorIDs, PublicKey: move.PublicKey}
 	v.Network = s.Definition.Network.GenesisValidatorsRoot
 	v.Pool = s.Pool
-	s.Tickets++
-	s.Validators[move.Ticket] = v
+	s.ValidatorIDs++
+	s.Validators[move.ValidatorID] = v
 	return v, true, nil
 }
 
@@ -54,16 +54,16 @@ func (s *State) openCreations(order *Create) error {
 		return err
 	}
 	return forEach(order.Moves, func(move Move) error {
-		if err := manifest.CheckTicket(move.Ticket, move.PublicKey, false); err != nil {
+		if err := manifest.CheckValidatorID(move.ValidatorID, move.PublicKey, false); err != nil {
 			return err
 		}
 		if move.PublicKey != (tbls.PublicKey{}) || move.Generation != 0 {
 			return errors.New("a key that is yet to be made has no public key and no generation")
 		}
-		// A ticket that has a sharing has a key, so editOrAdd refuses it: no ticket is made twice.
+		// A validator id that has a sharing has a key, so editOrAdd refuses it: no validator id is made twice.
 		v, _, err := s.editOrAdd(move)
 		if err != nil {
-			return errors.New("the log has a key for this ticket already")
+			return errors.New("the log has a key for this validator id already")
 		}
 		v.Credentials = order.Credentials
 		v.Gwei = order.Gwei
@@ -77,7 +77,7 @@ func (s *State) openImports(order *Import) error {
 		return err
 	}
 	return forEach(order.Moves, func(move Move) error {
-		if err := manifest.CheckTicket(move.Ticket, move.PublicKey, true); err != nil {
+		if err := manifest.CheckValidatorID(move.ValidatorID, move.PublicKey, true); err != nil {
 			return err
 		}
 		v, added, err := s.editOrAdd(move)
@@ -100,7 +100,7 @@ func (s *State) openImports(order *Import) error {
 // openResharing allows the next generation, and another dealing of any earlier one but the first. The newest alone
 // would not do: the only shares left of a key may be older, and a thief of the hot key can log one that nobody holds.
 func (s *State) openResharing(move Move) error {
-	v, err := s.edit(move.Ticket, move.PublicKey)
+	v, err := s.edit(move.ValidatorID, move.PublicKey)
 	if err != nil {
 		return err
 	}
@@ -180,8 +180,8 @@ func (s *State) checkNewcomers(v *Validator, move Move) error {
 	return nil
 }
 
-func (s *State) withdraw(ticket manifest.Digest) error {
-	old := s.Validators[ticket]
+func (s *State) withdraw(validatorID manifest.Digest) error {
+	old := s.Validators[validatorID]
 	if old == nil || old.Open == nil {
 		return poolstate.ErrNoOpenMove
 	}
@@ -216,9 +216,9 @@ func (s *State) closeMoves(old *Validator, closes func(*OpenMove) bool) {
 	if closes(v.Open) {
 		v.closeOpen()
 	}
-	s.Validators[v.Ticket] = &v
+	s.Validators[v.ValidatorID] = &v
 	if v.Open == nil && len(v.Generations) == 0 {
-		delete(s.Validators, v.Ticket)
+		delete(s.Validators, v.ValidatorID)
 	}
 }
 
@@ -227,14 +227,14 @@ func (v *Validator) closeOpen() {
 	v.Postponed = nil
 }
 
-func (s *State) giveUp(ticket manifest.Digest) error {
-	old := s.Validators[ticket]
+func (s *State) giveUp(validatorID manifest.Digest) error {
+	old := s.Validators[validatorID]
 	if old == nil || old.Imported() || len(old.Generations) != 1 || old.Open != nil {
 		return errors.New("only a generated key that was never reshared can be given up")
 	}
 	edited := *old
 	edited.GivenUp = true
-	s.Validators[ticket] = &edited
+	s.Validators[validatorID] = &edited
 	return nil
 }
 
@@ -243,7 +243,7 @@ func (s *State) giveUp(ticket manifest.Digest) error {
 // After a takeover the outcome may be a dropped one, with which members already sign. So its watermark may be an early
 // one, and the log may have its sharing.
 func (s *State) addSharing(outcome Outcome) error {
-	old := s.Validators[outcome.Ticket]
+	old := s.Validators[outcome.ValidatorID]
 	if old == nil || old.Open == nil || old.Open.Generation != outcome.Generation {
 		return fmt.Errorf("validator %v: %w", outcome.PublicKey, poolstate.ErrNoOpenMove)
 	}
@@ -255,7 +255,7 @@ func (s *State) addSharing(outcome Outcome) error {
 		return fmt.Errorf("the sharing is not of validator %v", old.PublicKey)
 	}
 	v := *old
-	s.Validators[outcome.Ticket] = &v
+	s.Validators[outcome.ValidatorID] = &v
 	v.PublicKey = outcome.PublicKey
 	v.Generations = slices.Clone(v.Generations)
 	if int(outcome.Generation) == len(v.Generations) {
@@ -279,7 +279,7 @@ func (s *State) addSharing(outcome Outcome) error {
 }
 
 func (s *State) addWatermark(outcome Outcome) error {
-	v, err := s.edit(outcome.Ticket, outcome.PublicKey)
+	v, err := s.edit(outcome.ValidatorID, outcome.PublicKey)
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func TestAPostponedMoveOpensAgainUnlessItsNewcomerIsRetiredOrItIsWithdrawn(t *te
 	r.refuses(Change{Sharings: outcome(2, 4, 7)}, "no mandate for it is open")
 
 	r = withPostponedMove(t)
-	r.order(Order{Withdraw: []manifest.Digest{theTicket}})
+	r.order(Order{Withdraw: []manifest.Digest{theID}})
 	r.refuses(Change{Sharings: outcome(1, 3, 6)}, "no mandate for it is open")
 	r.refuses(Change{Sharings: outcome(2, 4, 7)}, "no mandate for it is open")
 }

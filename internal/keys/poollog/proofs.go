@@ -71,8 +71,8 @@ func (by author) counts(watermark, furthest duty.Watermark) bool {
 
 // OwnersHistory returns a watermark over each in the log that an imported key's owner may have chosen.
 // Without a proof, one counts only if it lies under furthest.
-func (s *State) OwnersHistory(ticket manifest.Digest, furthest duty.Watermark) (history duty.Watermark) {
-	v := s.Validators[ticket]
+func (s *State) OwnersHistory(validatorID manifest.Digest, furthest duty.Watermark) (history duty.Watermark) {
+	v := s.Validators[validatorID]
 	if v == nil || len(v.Generations) == 0 {
 		return history
 	}

@@ -36,7 +36,7 @@ func TestAWatermarkThatComesBackAfterATakeoverStillCounts(t *testing.T) {
 		s.noteAuthor(&logged, dropped)
 		logged.Watermarks = append(logged.Watermarks, dropped.Watermark)
 		s.Validators = map[manifest.Digest]*Validator{{}: {Generations: []Generation{{Sharings: []LoggedSharing{logged}}}}}
-		if got := s.OwnersHistory(dropped.Ticket, duty.Watermark{Target: 99}).Covers(dropped.Watermark); got != counts {
+		if got := s.OwnersHistory(dropped.ValidatorID, duty.Watermark{Target: 99}).Covers(dropped.Watermark); got != counts {
 			t.Errorf("with the first proof under takeover %d, it counts: %v", takeover, got)
 		}
 	}

@@ -22,11 +22,11 @@ func (m *Mandate) checkShape() error {
 	if err := m.Order.checkShape(); err != nil || len(m.Dropped) == 0 {
 		return err
 	}
-	tickets := map[manifest.Digest]bool{}
+	validatorIDs := map[manifest.Digest]bool{}
 	for _, move := range m.Moves() {
-		tickets[move.Ticket] = true
+		validatorIDs[move.ValidatorID] = true
 	}
-	if len(m.Stop) > 0 || len(m.Dropped) != len(m.Moves()) || len(m.Dropped) != len(tickets) {
+	if len(m.Stop) > 0 || len(m.Dropped) != len(m.Moves()) || len(m.Dropped) != len(validatorIDs) {
 		return errors.New("a mandate that names dropped sharings has one move for each, of different keys, and no stop")
 	}
 	return nil
@@ -46,7 +46,7 @@ func (s *State) openMoves(mandate *Mandate) (err error) {
 		return err
 	}
 	for i, sharing := range mandate.Dropped {
-		s.Validators[mandate.Moves()[i].Ticket].Open.Dropped = &sharing // no other state has this move
+		s.Validators[mandate.Moves()[i].ValidatorID].Open.Dropped = &sharing // no other state has this move
 	}
 	return nil
 }

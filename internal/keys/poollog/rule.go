@@ -111,7 +111,7 @@ func (s *State) mend(mending *Mending) error {
 		if err := s.CheckAccusation(accusation); err != nil {
 			return err
 		}
-		v, err := s.edit(seat.Ticket, seat.PublicKey)
+		v, err := s.edit(seat.ValidatorID, seat.PublicKey)
 		if err != nil {
 			return err
 		}
@@ -141,7 +141,7 @@ func (s *State) CheckAccusation(a Accusation) error {
 	if a.At.Time().Before(s.Rule.ReadyFor(a.Leaver)) {
 		return fmt.Errorf("the standing rule replaces one operator in %v at most", s.Rule.Pause)
 	}
-	v := s.Validators[a.Move.Ticket]
+	v := s.Validators[a.Move.ValidatorID]
 	if v == nil || v.PublicKey != a.Move.PublicKey {
 		return fmt.Errorf("%v is no validator of this pool", a.Move.PublicKey)
 	}

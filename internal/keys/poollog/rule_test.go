@@ -32,8 +32,8 @@ type ruled struct {
 }
 
 var (
-	ruledTicket = manifest.Digest{1}
-	ruledKey    = tbls.PublicKey{1}
+	ruledID  = manifest.Digest{1}
+	ruledKey = tbls.PublicKey{1}
 )
 
 func newRuled(t *testing.T, size cluster.OperatorID) *ruled {
@@ -45,7 +45,7 @@ func newRuled(t *testing.T, size cluster.OperatorID) *ruled {
 		}
 	})
 	r := &ruled{T: t, state: poollog.NewState(definition), now: testpool.Genesis, epoch: 10}
-	r.ok(r.order(oldlog.Create(testpool.IDs(1, size), ruledTicket)))
+	r.ok(r.order(oldlog.Create(testpool.IDs(1, size), ruledID)))
 	r.ok(r.deal())
 	r.ok(r.signRule())
 	return r
@@ -83,17 +83,17 @@ func (r *ruled) signRule() error {
 	return r.order(poollog.Order{Rule: rule})
 }
 
-func (r *ruled) validator() *poollog.Validator { return r.state.Validators[ruledTicket] }
+func (r *ruled) validator() *poollog.Validator { return r.state.Validators[ruledID] }
 
 func (r *ruled) move(to members) poollog.Move {
 	generation := uint32(len(r.validator().Generations))
-	return poollog.Move{Ticket: ruledTicket, PublicKey: ruledKey, Generation: generation, Members: to}
+	return poollog.Move{ValidatorID: ruledID, PublicKey: ruledKey, Generation: generation, Members: to}
 }
 
 // deal logs a sharing for the open move.
 func (r *ruled) deal() error {
 	r.epoch++
-	outcome := poollog.Outcome{Ticket: ruledTicket, PublicKey: ruledKey, Sharing: manifest.Digest{byte(r.epoch)}}
+	outcome := poollog.Outcome{ValidatorID: ruledID, PublicKey: ruledKey, Sharing: manifest.Digest{byte(r.epoch)}}
 	outcome.Generation = uint32(len(r.validator().Generations))
 	if outcome.Generation > 0 {
 		outcome.Watermark = testpool.Watermark(r.epoch)

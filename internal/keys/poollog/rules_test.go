@@ -23,7 +23,7 @@ var (
 	firstFour = ids{1, 2, 3, 4}
 	otherFour = ids{1, 2, 3, 5}
 	theKey    = tbls.PublicKey{0xaa}
-	theTicket = manifest.ImportTicket(theKey)
+	theID     = manifest.ImportID(theKey)
 )
 
 // replica is the log of a pool of eight operators.
@@ -87,11 +87,11 @@ func expect(t *testing.T, err error, want string) {
 }
 
 func reshare(generation uint32, members ids) Order {
-	return Order{Reshare: []Move{{theTicket, theKey, generation, members}}}
+	return Order{Reshare: []Move{{theID, theKey, generation, members}}}
 }
 
 func outcome(generation uint32, sharing byte, epoch duty.Epoch) []Outcome {
-	return []Outcome{{theTicket, theKey, generation, manifest.Digest{sharing}, testpool.Watermark(epoch), tbls.Proof{}}}
+	return []Outcome{{theID, theKey, generation, manifest.Digest{sharing}, testpool.Watermark(epoch), tbls.Proof{}}}
 }
 
 // withKey returns a replica in which theKey has generation 0, with the first four operators.
@@ -119,7 +119,7 @@ func TestEachGenerationHasOneListOfMembers(t *testing.T) {
 	r.order(reshare(1, otherFour))
 	r.refuses(Change{Sharings: outcome(1, 2, 6)}, "has this sharing")
 	r.change(Change{Sharings: outcome(1, 3, 6)})
-	generation := r.State.Validators[theTicket].Generations[1]
+	generation := r.State.Validators[theID].Generations[1]
 	if !slices.Equal(generation.Members, otherFour) || len(generation.Sharings) != 2 {
 		t.Errorf("generation 1 is %+v", generation)
 	}
@@ -161,12 +161,12 @@ func TestAWatermarkComesAfterTheLastAndLiesAtAnEpochsStart(t *testing.T) {
 
 func TestAMadeUpNewKeyDoesNotBlockThatKeysImport(t *testing.T) {
 	r := newReplica(t)
-	ticket := manifest.Digest{1}
-	r.order(oldlog.Create(otherFour, ticket))
-	r.change(Change{Sharings: []Outcome{{Ticket: ticket, PublicKey: theKey}}})
+	validatorID := manifest.Digest{1}
+	r.order(oldlog.Create(otherFour, validatorID))
+	r.change(Change{Sharings: []Outcome{{ValidatorID: validatorID, PublicKey: theKey}}})
 	r.order(oldlog.Import(theKey, firstFour))
-	r.refuses(r.mandate(oldlog.Create(firstFour, ticket)), "has a key for this ticket")
-	r.order(Order{GiveUp: []manifest.Digest{ticket}})
+	r.refuses(r.mandate(oldlog.Create(firstFour, validatorID)), "has a key for this validator id")
+	r.order(Order{GiveUp: []manifest.Digest{validatorID}})
 	for v := range r.State.Seats(5) {
 		t.Errorf("operator 5 still has a seat in %v", v.PublicKey)
 	}
@@ -177,7 +177,7 @@ func TestWhatTheLogRefuses(t *testing.T) {
 	toThief := oldlog.Create(firstFour, manifest.Digest{1})
 	toThief.Create.Credentials[31]++
 	misnamed := oldlog.Import(tbls.PublicKey{9}, firstFour)
-	misnamed.Import.Moves[0].Ticket = theTicket
+	misnamed.Import.Moves[0].ValidatorID = theID
 	namesake := testpool.Record(9)
 	namesake.ID = 1
 	namesake = testpool.Must(namesake.Sign(testpool.Identity(9)))
@@ -188,15 +188,15 @@ func TestWhatTheLogRefuses(t *testing.T) {
 		"at most 256":                      {Retire: slices.Repeat(ids{8}, MaxItems+1)},
 		"takes no entry":                   {Exit: []tbls.PublicKey{theKey}},
 		"address in the pool's definition": toThief,
-		"its ticket is an import's":        oldlog.Create(firstFour, theTicket),
+		"its validator id is an import's":  oldlog.Create(firstFour, theID),
 		"not the imported key's":           misnamed,
 		"has not admitted operator 9":      reshare(1, ids{1, 2, 3, 9}),
 		"two seats":                        reshare(1, ids{1, 2, 3, 3}),
 		"size of a committee":              reshare(1, ids{1, 2, 3}),
 		"gets no new seat":                 reshare(1, ids{1, 2, 3, 7}),
-		"no validator of this pool":        {Reshare: []Move{{theTicket, tbls.PublicKey{9}, 1, firstFour}}},
-		"no mandate for it is open":        {Withdraw: []manifest.Digest{theTicket}},
-		"can be given up":                  {GiveUp: []manifest.Digest{theTicket}},
+		"no validator of this pool":        {Reshare: []Move{{theID, tbls.PublicKey{9}, 1, firstFour}}},
+		"no mandate for it is open":        {Withdraw: []manifest.Digest{theID}},
+		"can be given up":                  {GiveUp: []manifest.Digest{theID}},
 		"burn the fees":                    {Policy: &PoolPolicy{From: 20}},
 		"graffiti":                         {OwnPolicy: &ValidatorsPolicy{Own: manifest.OwnPolicy{Graffiti: "\xff"}}},
 		"name other witnesses first":       {Retire: ids{1}},
@@ -217,7 +217,7 @@ func TestWhatTheLogRefuses(t *testing.T) {
 	ofAnotherKey := outcome(1, 2, 5)
 	ofAnotherKey[0].PublicKey[1]++
 	r.refuses(Change{Sharings: ofAnotherKey}, "is not of validator")
-	r.order(Order{Withdraw: []manifest.Digest{theTicket}})
+	r.order(Order{Withdraw: []manifest.Digest{theID}})
 	r.refuses(Change{Sharings: outcome(1, 2, 5)}, "no mandate for it is open")
 }
 
@@ -283,7 +283,7 @@ func TestAnEarlierStateNeverChanges(t *testing.T) {
 		return testpool.Must(base.Next(new(oldlog.Next(base, Change{Watermarks: outcome(1, 2, epoch)}))))
 	}
 	for want, state := range map[duty.Epoch]*State{5: base, 6: next(6), 7: next(7)} {
-		watermarks := state.Validators[theTicket].Newest().Sharings[0].Watermarks
+		watermarks := state.Validators[theID].Newest().Sharings[0].Watermarks
 		if got := watermarks[len(watermarks)-1].Target; got != want {
 			t.Errorf("the last watermark is for epoch %d, want %d", got, want)
 		}

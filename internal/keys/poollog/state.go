@@ -24,7 +24,7 @@ type State struct {
 	Takeover   Moment          // the number of the last takeover, or zero
 	Witnesses  manifest.Committee
 	Waiting    []Waiting                      // oldest first; a cancelled one stays here, since a cancellation has no entry
-	Validators map[manifest.Digest]*Validator // by ticket
+	Validators map[manifest.Digest]*Validator // by validator id
 
 	ownersProve bool              // each import that is logged from now on has a proof, unless it is a thief's
 	chains      []manifest.Digest // the start of each chain of mandates, oldest first
@@ -59,10 +59,10 @@ type Waiting struct {
 	Mandate *Mandate
 }
 
-// Validator is all that the log says of one ticket.
+// Validator is all that the log says of one validator id.
 type Validator struct {
 	manifest.ValidatorParameters
-	Ticket      manifest.Digest
+	ValidatorID manifest.Digest
 	Position    int            // orders the validators as their first mandates named them
 	PublicKey   tbls.PublicKey // zero until a new key has a sharing
 	Open        *OpenMove      // nil unless a mandate waits to be carried out
@@ -148,7 +148,7 @@ func (s *State) Seats(id cluster.OperatorID) iter.Seq[*Validator] {
 
 // Has reports whether the log has an outcome's sharing, with its watermark.
 func (s *State) Has(o Outcome) bool {
-	v := s.Validators[o.Ticket]
+	v := s.Validators[o.ValidatorID]
 	if v == nil || uint64(o.Generation) >= uint64(len(v.Generations)) {
 		return false
 	}

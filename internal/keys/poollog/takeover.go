@@ -18,14 +18,14 @@ func (m *Mandate) beginsChain() bool {
 func (s *State) beginChain() {
 	s.LastMandate = s.Entry
 	s.chains = append(slices.Clip(s.chains), s.Entry)
-	for ticket, old := range s.Validators {
+	for validatorID, old := range s.Validators {
 		if old.Open == nil {
 			continue
 		}
 		s.closeMoves(old, func(*OpenMove) bool { return true })
 		if old.Stopping() {
 			// The stop's sharing may be among the dropped entries, and comes back only by a mandate with this proof.
-			s.Validators[ticket].spent = old.spent[:len(old.spent)-1]
+			s.Validators[validatorID].spent = old.spent[:len(old.spent)-1]
 		}
 	}
 }

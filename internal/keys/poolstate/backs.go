@@ -20,7 +20,7 @@ var errNotAsMandated = errors.New("the sharing is not what the guardian has mand
 // Find returns the generation that a sharing is of. The log holds only the sharing's digest, so Find also compares the
 // sharing itself with what the guardian has mandated.
 func (s *State) Find(sharing *manifest.Sharing) (*Generation, error) {
-	generation := s.Validator(sharing.Ticket).Generation(sharing.Generation)
+	generation := s.Validator(sharing.ValidatorID).Generation(sharing.Generation)
 	if generation == nil || !generation.Has(sharing.Digest()) {
 		return nil, ErrNotLogged
 	}
@@ -33,7 +33,7 @@ func (s *State) Find(sharing *manifest.Sharing) (*Generation, error) {
 // Mandates reports whether a sharing has the key, the parameters, the members and the former members that the log has
 // for its generation.
 func (s *State) Mandates(sharing *manifest.Sharing) bool {
-	v := s.Validator(sharing.Ticket)
+	v := s.Validator(sharing.ValidatorID)
 	generation := v.Generation(sharing.Generation)
 	return generation != nil && s.fits(v, sharing, generation.Members)
 }
@@ -71,7 +71,7 @@ func (s *State) StopSharing(v *Validator) manifest.Sharing {
 		generation--
 	}
 	sharing := manifest.Sharing{
-		ValidatorParameters: v.ValidatorParameters, Ticket: v.Ticket, PublicKey: v.PublicKey, Generation: generation,
+		ValidatorParameters: v.ValidatorParameters, ValidatorID: v.ValidatorID, PublicKey: v.PublicKey, Generation: generation,
 	}
 	if generation > 0 {
 		sharing.Former = s.Committee(v.Generations[generation-1].Members)
@@ -135,7 +135,7 @@ func (s *State) Backs(c *manifest.Certificate) error {
 	case c.Generation > 0 && (watermark != s.Watermark(watermark.Target) || watermark.Target < max(generation.FirstEpoch, 1)):
 		return fmt.Errorf("its watermark is not that of epoch %d, or of a later one", max(generation.FirstEpoch, 1))
 	}
-	return s.Validator(c.Ticket).CheckFirstReceipts(c)
+	return s.Validator(c.ValidatorID).CheckFirstReceipts(c)
 }
 
 // CheckFirstReceipts fails for a new key's certificate that lacks a receipt. Once the key is reshared a threshold will do:

@@ -113,7 +113,7 @@ func TestABuildStopsReadingAtAVersionThatItLacks(t *testing.T) {
 	expect(t, err, ErrVersion)
 	_, err = p.State.Draft(p.Now, harmless)
 	expect(t, err, ErrVersion)
-	_, err = Tips{Final: p.State, Head: p.State}.ToDeal(theTicket)
+	_, err = Tips{Final: p.State, Head: p.State}.ToDeal(theID)
 	expect(t, err, ErrVersion)
 	expect(t, p.State.CheckExit(p.Exit(p.key().Named()), p.Now), ErrVersion)
 	if !testpool.Must(Restore(usualDefinition, 0, p.State.Snapshot())).Halted() {

@@ -54,7 +54,7 @@ func (t *Terms) CheckDeposit(definition *manifest.PoolDefinition, credentials de
 //
 // The log does not know an imported key's address. Its members sign only once the chain has the key.
 func (s *State) allowTopUp(topUp mandate.TopUp) error {
-	v, err := s.editNamed(topUp.Ticket, topUp.Key)
+	v, err := s.editNamed(topUp.ValidatorID, topUp.Key)
 	if err != nil {
 		return err
 	}
@@ -72,6 +72,6 @@ func (s *State) allowTopUp(topUp mandate.TopUp) error {
 
 // AllowsTopUp reports whether the guardian has ordered this top-up, of a validator that still has its seats.
 func (s *State) AllowsTopUp(topUp mandate.TopUp) bool {
-	v := s.Validator(topUp.Ticket)
+	v := s.Validator(topUp.ValidatorID)
 	return v != nil && v.HasSeats() && slices.Contains(v.TopUps, topUp)
 }

@@ -27,7 +27,7 @@ var (
 	otherFour = ids{1, 2, 3, 5}
 	theSecret = testpool.Secret(1000)
 	theKey    = mandate.BLS(theSecret.PublicKey())
-	theTicket = manifest.ImportTicket(theKey.BLS)
+	theID     = manifest.ImportID(theKey.BLS)
 
 	// Operator 13 has the provider of operator 1.
 	usualDefinition = testpool.Definition(14, func(d *manifest.PoolDefinition) {
@@ -63,7 +63,7 @@ func withKey(t *testing.T) pool {
 
 func (p pool) fork() pool { return pool{p.Fork(), p.t} }
 
-func (p pool) key() *Validator { return p.State.Validator(theTicket) }
+func (p pool) key() *Validator { return p.State.Validator(theID) }
 
 // essence is all of a state that a void record must leave alone.
 func essence(s *State) string {
@@ -104,7 +104,7 @@ func (p pool) confirms(digest manifest.Digest, want any) {
 }
 
 // proved returns the switch for theKey's open move.
-func (p pool) proved() Entry { return p.Switches(p.Deal(theTicket, theSecret)) }
+func (p pool) proved() Entry { return p.Switches(p.Deal(theID, theSecret)) }
 
 func expect(t *testing.T, err error, want any) {
 	t.Helper()
@@ -121,7 +121,7 @@ func expect(t *testing.T, err error, want any) {
 }
 
 func move(generation uint32, members ids) []mandate.Move {
-	return []mandate.Move{{Ticket: theTicket, Key: theKey, Generation: generation, Members: members}}
+	return []mandate.Move{{ValidatorID: theID, Key: theKey, Generation: generation, Members: members}}
 }
 
 func reshare(generation uint32, members ids) Order { return Order{Reshare: move(generation, members)} }

@@ -110,7 +110,7 @@ func (s *State) Spent() int64 {
 	return spent
 }
 
-func (s *State) allowance() int64 { return Allowance + AllowanceEach*int64(s.Tickets) }
+func (s *State) allowance() int64 { return Allowance + AllowanceEach*int64(s.ValidatorIDs) }
 
 // chargeOf names the hot key's payment for a body.
 func (s *State) chargeOf(h anchor.Header) manifest.Digest {

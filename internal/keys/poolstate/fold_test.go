@@ -121,11 +121,11 @@ func TestEachValidatorAddsAnAllowanceForTenRefreshes(t *testing.T) {
 	for range 10 {
 		var order mandate.Order
 		for _, d := range dealt {
-			order.Reshare = append(order.Reshare, p.State.Validator(d.Ticket).MoveTo(members))
+			order.Reshare = append(order.Reshare, p.State.Validator(d.ValidatorID).MoveTo(members))
 		}
 		p.orders(order, nil)
 		for i, d := range dealt {
-			dealt[i] = p.Deal(d.Ticket, d.Whole)
+			dealt[i] = p.Deal(d.ValidatorID, d.Whole)
 		}
 		expect(t, p.Switch(dealt...), nil)
 	}
@@ -223,7 +223,7 @@ func TestASnapshotGoesOnAsTheStateWould(t *testing.T) {
 	p.orders(Order{Cancel: digests{{1}}}, nil)
 	p.orders(admit(20), nil)
 	p.orders(Order{Placement: &mandate.PlacementChange{Bar: ids{7}}}, nil)
-	p.writes(p.Mending(4, 10, theTicket), nil)
+	p.writes(p.Mending(4, 10, theID), nil)
 	p.writes(p.proved(), nil)
 	p.lands(p.Sent()[2], ErrCopy)
 	p.lands(p.Seal(p.HotKey, Entry{}), ErrUnreadable)

@@ -19,7 +19,7 @@ func (v *Validator) LastImportUpTo(generation uint32) (last uint32) {
 // ProvesImportOf reports whether a key's owner has imported it into this pool, and has not stopped it. Any pool can name
 // any key in a mandate, and the old log could do so in a sharing too. So only a switch counts, or a proved history.
 func (s *State) ProvesImportOf(key tbls.PublicKey) bool {
-	v := s.Validator(manifest.ImportTicket(key))
+	v := s.Validator(manifest.ImportID(key))
 	if s.Damaged() {
 		return true // it only forbids
 	}

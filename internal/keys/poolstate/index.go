@@ -10,12 +10,12 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// index says at which positions a ticket may be. It only grows, and all states that follow from one share it, whatever
-// their branch. So it is a mere hint: a state checks the ticket of the validator that it has at such a position.
+// index says at which positions a validator id may be. It only grows, and all states that follow from one share it, whatever
+// their branch. So it is a mere hint: a state checks the validator id of the validator that it has at such a position.
 //
-// It is a hash table with no room for the tickets themselves, since a map of those would take five times the memory.
+// It is a hash table with no room for the validator ids themselves, since a map of those would take five times the memory.
 type index struct {
-	seed    [16]byte    // a pool chooses its tickets, and must not be able to make them collide
+	seed    [16]byte    // a pool chooses its validator ids, and must not be able to make them collide
 	damaged atomic.Bool // see State.Damaged
 
 	mu      sync.RWMutex
@@ -23,7 +23,7 @@ type index struct {
 	used    int
 }
 
-// indexEntry has a ticket's fingerprint in its upper half, and a position plus one in its lower.
+// indexEntry has a validator id's fingerprint in its upper half, and a position plus one in its lower.
 type indexEntry uint64
 
 const indexEntrySize = 8
@@ -34,24 +34,24 @@ func newIndex() *index {
 	return x
 }
 
-func (x *index) fingerprint(ticket manifest.Digest) indexEntry {
-	var seeded [len(x.seed) + len(ticket)]byte
-	copy(seeded[copy(seeded[:], x.seed[:]):], ticket[:])
+func (x *index) fingerprint(validatorID manifest.Digest) indexEntry {
+	var seeded [len(x.seed) + len(validatorID)]byte
+	copy(seeded[copy(seeded[:], x.seed[:]):], validatorID[:])
 	sum := sha256.Sum256(seeded[:])
 	return indexEntry(binary.BigEndian.Uint32(sum[:]))
 }
 
 func (x *index) entryOf(v *Validator) indexEntry {
-	return x.fingerprint(v.Ticket)<<32 | indexEntry(v.Position+1)
+	return x.fingerprint(v.ValidatorID)<<32 | indexEntry(v.Position+1)
 }
 
 func (x *index) firstSlot(fingerprint indexEntry) int {
 	return int(fingerprint * indexEntry(len(x.entries)) >> 32)
 }
 
-// candidates adds to a list each position that a ticket may have.
-func (x *index) candidates(positions []int, ticket manifest.Digest) []int {
-	fingerprint := x.fingerprint(ticket)
+// candidates adds to a list each position that a validator id may have.
+func (x *index) candidates(positions []int, validatorID manifest.Digest) []int {
+	fingerprint := x.fingerprint(validatorID)
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	for slot := x.firstSlot(fingerprint); x.used > 0 && x.entries[slot] != 0; slot = (slot + 1) % len(x.entries) {

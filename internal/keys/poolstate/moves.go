@@ -21,32 +21,32 @@ func (s *State) edit(old *Validator) *Validator {
 	return &edited
 }
 
-// named returns the validator that has both this ticket and this key.
-func (s *State) named(ticket manifest.Digest, key mandate.ValidatorKey) (*Validator, error) {
-	v := s.Validator(ticket)
+// named returns the validator that has both this validator id and this key.
+func (s *State) named(validatorID manifest.Digest, key mandate.ValidatorKey) (*Validator, error) {
+	v := s.Validator(validatorID)
 	if v == nil || mandate.BLS(v.PublicKey) != key {
 		return nil, fmt.Errorf("%v is no validator of this pool", key)
 	}
 	return v, nil
 }
 
-func (s *State) editNamed(ticket manifest.Digest, key mandate.ValidatorKey) (*Validator, error) {
-	v, err := s.named(ticket, key)
+func (s *State) editNamed(validatorID manifest.Digest, key mandate.ValidatorKey) (*Validator, error) {
+	v, err := s.named(validatorID, key)
 	if err != nil {
 		return nil, err
 	}
 	return s.edit(v), nil
 }
 
-// editOrAdd is editNamed for an order that may bring a new ticket, which then gets this policy.
+// editOrAdd is editNamed for an order that may bring a new validator id, which then gets this policy.
 func (s *State) editOrAdd(move mandate.Move, own manifest.OwnPolicy) (*Validator, error) {
-	if s.Validator(move.Ticket) != nil {
-		return s.editNamed(move.Ticket, move.Key)
+	if s.Validator(move.ValidatorID) != nil {
+		return s.editNamed(move.ValidatorID, move.Key)
 	}
-	v := &Validator{Ticket: move.Ticket, Position: s.Tickets, PublicKey: move.Key.BLS, OwnPolicies: ownFromTheStart(own)}
+	v := &Validator{ValidatorID: move.ValidatorID, Position: s.ValidatorIDs, PublicKey: move.Key.BLS, OwnPolicies: ownFromTheStart(own)}
 	v.Network = s.Definition.Network.GenesisValidatorsRoot
 	v.Pool = s.Pool
-	s.Tickets++
+	s.ValidatorIDs++
 	s.validators = s.validators.adding(v)
 	return v, nil
 }
@@ -56,7 +56,7 @@ func (s *State) editImported(move mandate.Move, own manifest.OwnPolicy) (*Valida
 	if move.Key.BLS == (tbls.PublicKey{}) {
 		return nil, errors.New("an imported validator needs its key")
 	}
-	if err := manifest.CheckTicket(move.Ticket, move.Key.BLS, true); err != nil {
+	if err := manifest.CheckValidatorID(move.ValidatorID, move.Key.BLS, true); err != nil {
 		return nil, fmt.Errorf("validator %v is no imported key: %w", move.Key, err)
 	}
 	return s.editOrAdd(move, own)
@@ -68,13 +68,13 @@ func (s *State) openCreations(order *mandate.Order) error {
 		return err
 	}
 	return forEach(order.Moves(), func(move mandate.Move) error {
-		if err := manifest.CheckTicket(move.Ticket, tbls.PublicKey{}, false); err != nil {
+		if err := manifest.CheckValidatorID(move.ValidatorID, tbls.PublicKey{}, false); err != nil {
 			return err
 		}
-		// A ticket that has a switch has a key, so editOrAdd refuses it: no ticket is made twice.
+		// A validator id that has a switch has a key, so editOrAdd refuses it: no validator id is made twice.
 		v, err := s.editOrAdd(move, terms.Own)
 		if err != nil {
-			return errors.New("the log has a key for this ticket already")
+			return errors.New("the log has a key for this validator id already")
 		}
 		v.Credentials = terms.Credentials
 		v.Gwei = terms.Gwei
@@ -97,7 +97,7 @@ func (s *State) openImports(order *mandate.Import) error {
 }
 
 func (s *State) openResharing(move mandate.Move) error {
-	v, err := s.editNamed(move.Ticket, move.Key)
+	v, err := s.editNamed(move.ValidatorID, move.Key)
 	if err != nil {
 		return err
 	}
@@ -161,8 +161,8 @@ func (s *State) checkNewcomers(v *Validator, move mandate.Move) error {
 	return nil
 }
 
-func (s *State) withdraw(ticket manifest.Digest) error {
-	v := s.Validator(ticket)
+func (s *State) withdraw(validatorID manifest.Digest) error {
+	v := s.Validator(validatorID)
 	if v == nil || v.Open == nil {
 		return ErrNoOpenMove
 	}
@@ -193,8 +193,8 @@ func (s *State) closeMove(v *Validator) {
 	s.edit(v).Open = nil
 }
 
-func (s *State) giveUp(ticket manifest.Digest) error {
-	v := s.Validator(ticket)
+func (s *State) giveUp(validatorID manifest.Digest) error {
+	v := s.Validator(validatorID)
 	if v == nil || v.Imported() || len(v.Generations) != 1 || v.Open != nil {
 		return errors.New("only a generated key that was never reshared can be given up")
 	}
@@ -205,7 +205,7 @@ func (s *State) giveUp(ticket manifest.Digest) error {
 // free ends a validator's seats in the log. Each member goes on signing, exits too, until its own beacon nodes have
 // finalised the validator's withdrawal. So the order alone erases no share.
 func (s *State) free(named mandate.Named) error {
-	v, err := s.editNamed(named.Ticket, named.Key)
+	v, err := s.editNamed(named.ValidatorID, named.Key)
 	if err != nil {
 		return err
 	}

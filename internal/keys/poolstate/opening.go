@@ -56,7 +56,7 @@ func Unopened(definition manifest.PoolDefinition, genesis uint32, terms Terms, v
 
 func (s *State) addAll(validators []*Validator) {
 	for _, v := range validators {
-		if old := s.Validator(v.Ticket); old != nil {
+		if old := s.Validator(v.ValidatorID); old != nil {
 			s.validators = s.validators.without(old)
 		}
 		s.validators = s.validators.adding(v)

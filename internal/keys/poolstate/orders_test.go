@@ -25,7 +25,7 @@ func TestWhichOrdersAreVoid(t *testing.T) {
 	ofAnotherScheme := testpool.Create(firstFour, manifest.Digest{1})
 	ofAnotherScheme.Create.Scheme++
 	misnamed := testpool.Import(anotherKey.BLS, firstFour)
-	misnamed.Import.Moves[0].Ticket = theTicket
+	misnamed.Import.Moves[0].ValidatorID = theID
 	namesake := testpool.Record(20)
 	namesake.ID = 1
 	namesake = testpool.Must(namesake.Sign(testpool.Identity(20)))
@@ -40,7 +40,7 @@ func TestWhichOrdersAreVoid(t *testing.T) {
 		"address in the pool's definition": toThief,
 		"scheme 3":                         ofAnotherScheme,
 		"scheme 0":                         {Guardian: &mandate.Guardian{Threshold: 1, Keys: make([]mandate.SigningKey, 1)}},
-		"its ticket is an import's":        testpool.Create(firstFour, theTicket),
+		"its validator id is an import's":  testpool.Create(firstFour, theID),
 		"not the imported key's":           misnamed,
 		"needs its key":                    testpool.Import([48]byte{}, firstFour),
 		"has not admitted operator 20":     reshare(1, ids{1, 2, 3, 20}),
@@ -48,9 +48,9 @@ func TestWhichOrdersAreVoid(t *testing.T) {
 		"two seats":                        reshare(1, ids{1, 2, 3, 3}),
 		"size of a committee":              reshare(1, ids{1, 2, 3}),
 		"gets no new seat":                 reshare(1, ids{1, 2, 3, 7}),
-		"no validator of this pool":        {Reshare: []mandate.Move{{Ticket: theTicket, Key: anotherKey, Generation: 1, Members: firstFour}}},
-		"no mandate for it is open":        {Withdraw: digests{theTicket}},
-		"can be given up":                  {GiveUp: digests{theTicket}},
+		"no validator of this pool":        {Reshare: []mandate.Move{{ValidatorID: theID, Key: anotherKey, Generation: 1, Members: firstFour}}},
+		"no mandate for it is open":        {Withdraw: digests{theID}},
+		"can be given up":                  {GiveUp: digests{theID}},
 		"burn the fees":                    {Policy: &mandate.PoolPolicy{From: 20}},
 		"comes too late":                   {Policy: &mandate.PoolPolicy{From: 13, Policy: usualDefinition.Policy}},
 		"in epoch 14 at the earliest":      {OwnPolicy: &mandate.ValidatorsPolicy{From: 13}},
@@ -72,7 +72,7 @@ func TestAMandateIsCarriedOutOnceAndOnlyInItsPool(t *testing.T) {
 	p := withKey(t)
 	once, rival := p.Mandate(reshare(1, otherFour)), p.Mandate(reshare(1, ids{5, 6, 7, 8}))
 	p.writes(Entry{Mandate: once}, nil)
-	p.orders(Order{Withdraw: digests{theTicket}}, nil)
+	p.orders(Order{Withdraw: digests{theID}}, nil)
 	p.writes(Entry{Mandate: once}, ErrStale)
 	p.writes(Entry{Mandate: rival}, ErrStale)
 
@@ -116,13 +116,13 @@ func TestAMadeUpNewKeyCanBeGivenUp(t *testing.T) {
 	p := newPool(t)
 	dealt := p.Create(otherFour, 1)[0]
 	p.orders(testpool.Import(dealt.PublicKey, firstFour), nil)
-	p.orders(testpool.Create(firstFour, dealt.Ticket), "has a key for this ticket")
-	p.orders(Order{GiveUp: digests{dealt.Ticket}}, nil)
+	p.orders(testpool.Create(firstFour, dealt.ValidatorID), "has a key for this validator id")
+	p.orders(Order{GiveUp: digests{dealt.ValidatorID}}, nil)
 	p.orders(Order{Retire: ids{5}}, nil)
 	if p.State.Serving(5) {
 		t.Error("operator 5 still has a seat")
 	}
-	p.orders(Order{Reshare: []mandate.Move{p.State.Validator(dealt.Ticket).MoveTo(firstFour)}}, "was given up")
+	p.orders(Order{Reshare: []mandate.Move{p.State.Validator(dealt.ValidatorID).MoveTo(firstFour)}}, "was given up")
 }
 
 func TestARetirementClosesTheMovesToANewcomer(t *testing.T) {
@@ -170,15 +170,15 @@ func TestADepositLeadsOnlyToThePoolsAddresses(t *testing.T) {
 	p.confirms(waiting, nil)
 	p.orders(create, nil)
 
-	v := p.State.Validator(p.Create(firstFour, 1)[0].Ticket)
-	topUp := mandate.TopUp{Ticket: v.Ticket, Key: v.Named().Key, Credentials: credentials, Gwei: 1e9}
+	v := p.State.Validator(p.Create(firstFour, 1)[0].ValidatorID)
+	topUp := mandate.TopUp{ValidatorID: v.ValidatorID, Key: v.Named().Key, Credentials: credentials, Gwei: 1e9}
 	p.orders(Order{TopUp: []mandate.TopUp{topUp}}, "must name its withdrawal address")
 	topUp.Credentials = v.Credentials
-	ofImport := mandate.TopUp{Ticket: theTicket, Key: theKey, Credentials: credentials, Gwei: 1e9}
+	ofImport := mandate.TopUp{ValidatorID: theID, Key: theKey, Credentials: credentials, Gwei: 1e9}
 	before := p.State
 	p.orders(Order{TopUp: []mandate.TopUp{topUp, ofImport}}, nil)
 	allowed := p.State
-	p.orders(Order{GiveUp: digests{v.Ticket}}, nil)
+	p.orders(Order{GiveUp: digests{v.ValidatorID}}, nil)
 	p.orders(Order{TopUp: []mandate.TopUp{topUp}}, "no further deposit")
 	if before.AllowsTopUp(topUp) || !allowed.AllowsTopUp(topUp) || p.State.AllowsTopUp(topUp) {
 		t.Error("a top-up is allowed from its order, and while the validator has seats")
@@ -191,7 +191,7 @@ func poolPolicy(from duty.Epoch, fees byte) Order {
 
 func ownPolicy(from duty.Epoch, fees byte) Order {
 	own := manifest.OwnPolicy{FeeRecipient: duty.Address{fees}}
-	named := []mandate.Named{{Ticket: theTicket, Key: theKey}}
+	named := []mandate.Named{{ValidatorID: theID, Key: theKey}}
 	return Order{OwnPolicy: &mandate.ValidatorsPolicy{From: from, Own: own, Validators: named}}
 }
 
@@ -202,7 +202,7 @@ func TestAPolicyHoldsFromItsEpoch(t *testing.T) {
 		p.orders(order, nil)
 	}
 	for epoch, want := range map[duty.Epoch]byte{13: 2, 14: 3, 29: 3, 30: 4, 39: 4, 40: 3, 9000: 3} {
-		if got := p.State.PolicyAt(theTicket, epoch); got.FeeRecipient[0] != want || got.Builder != (epoch >= 14) {
+		if got := p.State.PolicyAt(theID, epoch); got.FeeRecipient[0] != want || got.Builder != (epoch >= 14) {
 			t.Errorf("epoch %d has %+v, want fee recipient %d", epoch, got, want)
 		}
 	}
@@ -210,10 +210,10 @@ func TestAPolicyHoldsFromItsEpoch(t *testing.T) {
 		t.Errorf("another validator has %+v", got)
 	}
 	want := []OwnPolicyChange{{From: 35, Own: manifest.OwnPolicy{FeeRecipient: duty.Address{4}}}, {From: 40}}
-	if got := p.State.OwnPoliciesFrom(theTicket, 35); !slices.Equal(got, want) {
+	if got := p.State.OwnPoliciesFrom(theID, 35); !slices.Equal(got, want) {
 		t.Errorf("its own policies are %+v", got)
 	}
-	if changes := p.State.PolicyChanges(theTicket); len(changes) != 4 {
+	if changes := p.State.PolicyChanges(theID); len(changes) != 4 {
 		t.Errorf("the changes are %+v", changes)
 	}
 }
@@ -230,14 +230,14 @@ func TestThePoliciesAroundAnEpochAreThoseOfTheWholeList(t *testing.T) {
 		}
 	}
 	_, s, err := p.State.Rehearse(p.Now, orders...)
-	all := testpool.Must(s, err).PolicyChanges(theTicket)
+	all := testpool.Must(s, err).PolicyChanges(theID)
 	begun := 0
 	for epoch := range duty.Epoch(72) {
 		if begun < len(all) && all[begun].From == epoch {
 			begun++
 		}
 		want := all[max(begun-3, 0):min(begun+3, len(all))]
-		if got := s.PolicyChangesAround(theTicket, epoch, 3); !slices.Equal(got, want) {
+		if got := s.PolicyChangesAround(theID, epoch, 3); !slices.Equal(got, want) {
 			t.Fatalf("around epoch %d: got %v, want %v", epoch, got, want)
 		}
 	}
@@ -320,7 +320,7 @@ func TestTheLargestOrdersAreSplitIntoRecordsThatFit(t *testing.T) {
 	for i := range mandates {
 		expect(t, p.Write(Entry{Mandate: &mandates[i]}), nil)
 	}
-	if all := p.State.InOrder(); len(all) != 2*mandate.MaxItems+1 || all[300].Ticket != imports.Moves()[300].Ticket {
+	if all := p.State.InOrder(); len(all) != 2*mandate.MaxItems+1 || all[300].ValidatorID != imports.Moves()[300].ValidatorID {
 		t.Error("the log does not have the validators in their order")
 	}
 }
@@ -328,7 +328,7 @@ func TestTheLargestOrdersAreSplitIntoRecordsThatFit(t *testing.T) {
 func TestADraftOrATrialFailsAsItsRecordWould(t *testing.T) {
 	p := withKey(t)
 	before := essence(p.State)
-	_, err := p.State.Draft(p.Now, reshare(1, otherFour), Order{Withdraw: digests{theTicket, theTicket}})
+	_, err := p.State.Draft(p.Now, reshare(1, otherFour), Order{Withdraw: digests{theID, theID}})
 	expect(t, err, ErrNoOpenMove)
 	_, err = p.State.Draft(p.Now.Add(testpool.Epoch), poolPolicy(14, 3))
 	expect(t, err, ErrUntimely)
@@ -336,7 +336,7 @@ func TestADraftOrATrialFailsAsItsRecordWould(t *testing.T) {
 	expect(t, err, "this build reads no log")
 
 	entry := Entry{Expiry: 10, Mandate: p.Mandate(reshare(1, otherFour))}
-	if trial := testpool.Must(p.State.Try(&entry, p.Now)); trial.Validator(theTicket).Open == nil || essence(p.State) != before {
+	if trial := testpool.Must(p.State.Try(&entry, p.Now)); trial.Validator(theID).Open == nil || essence(p.State) != before {
 		t.Error("a trial must change only the state that it returns")
 	}
 	_, err = p.State.Try(&entry, p.Now.Add(testpool.Epoch))

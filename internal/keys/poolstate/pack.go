@@ -11,11 +11,11 @@ import (
 )
 
 // packedPage is a page in about a quarter of its memory. Neighbours come from the same mandates and records, and so
-// differ in little but their tickets, keys, members and sharings.
+// differ in little but their validator ids, keys, members and sharings.
 type packedPage struct {
 	Shapes []Validator `codec:"1,shapes"` // with zero for those, and for the position
 	Count  uint8       `codec:"2,count"`
-	// Rows has for each validator: its place, the number of its shape, its ticket and key, the members of any open move,
+	// Rows has for each validator: its place, the number of its shape, its validator id and key, the members of any open move,
 	// and the members and the sharing of each generation. A byte before the key or the members gives their length.
 	Rows []byte `codec:"3,rows"`
 }
@@ -54,8 +54,8 @@ func (p *packedPage) takeRow(v Validator) Validator {
 	if v.PublicKey == (tbls.PublicKey{}) {
 		key = nil
 	}
-	p.Rows = append(append(append(p.Rows, v.Ticket[:]...), byte(len(key))), key...)
-	v.Ticket, v.Position, v.PublicKey = manifest.Digest{}, 0, tbls.PublicKey{}
+	p.Rows = append(append(append(p.Rows, v.ValidatorID[:]...), byte(len(key))), key...)
+	v.ValidatorID, v.Position, v.PublicKey = manifest.Digest{}, 0, tbls.PublicKey{}
 	if v.Open != nil {
 		v.Open = new(*v.Open)
 		takeMembers(&v.Open.Members)
@@ -127,7 +127,7 @@ func (r *rowReader) members() (ids []cluster.OperatorID) {
 
 // fill turns a copy of a shape into the next row's validator.
 func (r *rowReader) fill(v *Validator) {
-	copy(v.Ticket[:], r.take(len(v.Ticket)))
+	copy(v.ValidatorID[:], r.take(len(v.ValidatorID)))
 	copy(v.PublicKey[:], r.take(r.count()))
 	if v.Open != nil {
 		v.Open = new(*v.Open)

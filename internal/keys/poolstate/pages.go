@@ -12,7 +12,7 @@ import (
 // pageSize is how many positions a page has. Commands work in the order of positions, so a record touches few pages.
 const pageSize = 64
 
-// validators is a state's validators, by position and by ticket. Like a table, it never changes.
+// validators is a state's validators, by position and by validator id. Like a table, it never changes.
 type validators struct {
 	pages table[*page] // by pageKey, with no gap
 	count int
@@ -105,19 +105,19 @@ func (t validators) at(position int) *Validator {
 	return t.unpacked(c.packed, position/pageSize, true)[position%pageSize]
 }
 
-func (t validators) get(ticket manifest.Digest) *Validator {
+func (t validators) get(validatorID manifest.Digest) *Validator {
 	if t.count == 0 {
 		return nil
 	}
-	for _, position := range t.index.candidates(make([]int, 0, 2), ticket) {
-		if v := t.at(position); v != nil && v.Ticket == ticket {
+	for _, position := range t.index.candidates(make([]int, 0, 2), validatorID) {
+		if v := t.at(position); v != nil && v.ValidatorID == validatorID {
 			return v
 		}
 	}
 	return nil
 }
 
-// adding takes a validator whose ticket and position are free.
+// adding takes a validator whose validator id and position are free.
 func (t validators) adding(v *Validator) validators {
 	t.index.add(t.index.entryOf(v))
 	t.count++

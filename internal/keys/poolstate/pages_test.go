@@ -25,7 +25,7 @@ func (m *memoryStorage) Append(data []byte) (int64, error) {
 	return int64(len(m.data) - len(data)), nil
 }
 
-// Branches give one position to several tickets, and one ticket several positions.
+// Branches give one position to several validator ids, and one validator id several positions.
 func TestEachBranchStaysAsAMapWasWhereverItsPagesLie(t *testing.T) {
 	draw := rand.New(rand.NewPCG(3, 4))
 	owner := manifest.Key{1}
@@ -58,8 +58,8 @@ func TestEachBranchStaysAsAMapWasWhereverItsPagesLie(t *testing.T) {
 		all := slices.SortedFunc(maps.Values(wanted[i]), func(a, b *Validator) int { return a.Position - b.Position })
 		owners := slices.DeleteFunc(slices.Clone(all), func(v *Validator) bool { return !s.concerns(owner)(v) })
 		for _, v := range all {
-			if !reflect.DeepEqual(s.Validator(v.Ticket), v) {
-				t.Fatalf("state %d has another validator %v", i, v.Ticket)
+			if !reflect.DeepEqual(s.Validator(v.ValidatorID), v) {
+				t.Fatalf("state %d has another validator %v", i, v.ValidatorID)
 			}
 		}
 		same := func(a, b []*Validator) bool { return bytes.Equal(codec.Marshal(a), codec.Marshal(b)) }
@@ -71,18 +71,18 @@ func TestEachBranchStaysAsAMapWasWhereverItsPagesLie(t *testing.T) {
 }
 
 func changeAtRandom(s *State, want map[manifest.Digest]*Validator, draw *rand.Rand) {
-	ticket := manifest.Digest{byte(draw.IntN(200)), byte(draw.IntN(2))}
+	validatorID := manifest.Digest{byte(draw.IntN(200)), byte(draw.IntN(2))}
 	members := []cluster.OperatorID{cluster.OperatorID(1 + draw.IntN(30)), 1 << 31}
-	switch v := s.Validator(ticket); {
+	switch v := s.Validator(validatorID); {
 	case v == nil:
-		want[ticket], _ = s.editOrAdd(mandate.Move{Ticket: ticket}, manifest.OwnPolicy{})
-		want[ticket].Open = &OpenMove{Kind: Create, Members: members}
+		want[validatorID], _ = s.editOrAdd(mandate.Move{ValidatorID: validatorID}, manifest.OwnPolicy{})
+		want[validatorID].Open = &OpenMove{Kind: Create, Members: members}
 	case draw.IntN(4) == 0:
 		s.validators = s.validators.without(v)
-		delete(want, ticket)
+		delete(want, validatorID)
 	default:
 		v = s.edit(v)
-		v.PublicKey[0], v.Open, v.Freed, want[ticket] = 1, nil, draw.IntN(2) == 0, v
-		v.Generations = append(slices.Clip(v.Generations), Generation{Members: members, Sharing: ticket, Record: draw.Uint64N(2)})
+		v.PublicKey[0], v.Open, v.Freed, want[validatorID] = 1, nil, draw.IntN(2) == 0, v
+		v.Generations = append(slices.Clip(v.Generations), Generation{Members: members, Sharing: validatorID, Record: draw.Uint64N(2)})
 	}
 }

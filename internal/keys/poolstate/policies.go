@@ -15,9 +15,9 @@ import (
 
 // A pool can log any number of policies, and a member looks at those of each seat. So nothing here goes through all.
 
-// PolicyAt returns a validator's policy in an epoch. For an unknown ticket it returns the pool's.
-func (s *State) PolicyAt(ticket manifest.Digest, epoch duty.Epoch) manifest.Policy {
-	own := s.ownPolicies(ticket)
+// PolicyAt returns a validator's policy in an epoch. For an unknown validator id it returns the pool's.
+func (s *State) PolicyAt(validatorID manifest.Digest, epoch duty.Epoch) manifest.Policy {
+	own := s.ownPolicies(validatorID)
 	ofPool, ofOwn := s.begunBy(own, epoch)
 	policy := s.Policies[ofPool-1].Policy
 	if ofOwn == 0 {
@@ -33,18 +33,18 @@ func (s *State) begunBy(own []OwnPolicyChange, epoch duty.Epoch) (ofPool, ofOwn 
 }
 
 // PolicyChanges returns each policy that a validator has had or will have, by epoch. The first is from epoch 0.
-func (s *State) PolicyChanges(ticket manifest.Digest) []mandate.PoolPolicy {
-	return s.PolicyChangesAround(ticket, 0, math.MaxInt32)
+func (s *State) PolicyChanges(validatorID manifest.Digest) []mandate.PoolPolicy {
+	return s.PolicyChangesAround(validatorID, 0, math.MaxInt32)
 }
 
 // PolicyChangesAtMost bounds the length of PolicyChanges.
-func (s *State) PolicyChangesAtMost(ticket manifest.Digest) int {
-	return len(s.Policies) + len(s.ownPolicies(ticket))
+func (s *State) PolicyChangesAtMost(validatorID manifest.Digest) int {
+	return len(s.Policies) + len(s.ownPolicies(validatorID))
 }
 
 // PolicyChangesAround is PolicyChanges for the last few that have begun by an epoch, and for as many after it.
-func (s *State) PolicyChangesAround(ticket manifest.Digest, epoch duty.Epoch, few int) []mandate.PoolPolicy {
-	own := s.ownPolicies(ticket)
+func (s *State) PolicyChangesAround(validatorID manifest.Digest, epoch duty.Epoch, few int) []mandate.PoolPolicy {
+	own := s.ownPolicies(validatorID)
 	ofPool, ofOwn := s.begunBy(own, epoch)
 	var epochs []duty.Epoch
 	for _, change := range around(s.Policies, ofPool, few) {
@@ -58,7 +58,7 @@ func (s *State) PolicyChangesAround(ticket manifest.Digest, epoch duty.Epoch, fe
 	begun := sort.Search(len(epochs), func(i int) bool { return epochs[i] > epoch })
 	var changes []mandate.PoolPolicy
 	for _, from := range around(epochs, begun, few) {
-		changes = append(changes, mandate.PoolPolicy{From: from, Policy: s.PolicyAt(ticket, from)})
+		changes = append(changes, mandate.PoolPolicy{From: from, Policy: s.PolicyAt(validatorID, from)})
 	}
 	return changes
 }
@@ -68,8 +68,8 @@ func around[T any](list []T, cut, few int) []T {
 	return list[max(cut-few, 0) : cut+min(few, len(list)-cut)]
 }
 
-func (s *State) ownPolicies(ticket manifest.Digest) []OwnPolicyChange {
-	v := s.Validator(ticket)
+func (s *State) ownPolicies(validatorID manifest.Digest) []OwnPolicyChange {
+	v := s.Validator(validatorID)
 	if v == nil {
 		return nil
 	}
@@ -83,8 +83,8 @@ type OwnPolicyChange struct {
 }
 
 // OwnPoliciesFrom returns a validator's own policy in an epoch, which may be zero, and then each that is due later.
-func (s *State) OwnPoliciesFrom(ticket manifest.Digest, epoch duty.Epoch) []OwnPolicyChange {
-	own := s.ownPolicies(ticket)
+func (s *State) OwnPoliciesFrom(validatorID manifest.Digest, epoch duty.Epoch) []OwnPolicyChange {
+	own := s.ownPolicies(validatorID)
 	present := OwnPolicyChange{From: epoch}
 	_, begun := s.begunBy(own, epoch)
 	if begun > 0 {
@@ -109,7 +109,7 @@ func (s *State) setPolicy(change mandate.PoolPolicy) error {
 
 func (s *State) setOwnPolicy(change *mandate.ValidatorsPolicy) error {
 	for _, named := range change.Validators {
-		v, err := s.editNamed(named.Ticket, named.Key)
+		v, err := s.editNamed(named.ValidatorID, named.Key)
 		if err != nil {
 			return err
 		}

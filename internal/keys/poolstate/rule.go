@@ -161,7 +161,7 @@ func (s *State) mend(mending *Mending) error {
 		if err := s.CheckAccusation(accusation, now); err != nil {
 			return err
 		}
-		v := s.edit(s.Validator(seat.Ticket))
+		v := s.edit(s.Validator(seat.ValidatorID))
 		if err := s.CheckAccusers(v.Members(), mending.Leaver, accusation.Digest(), seat.Accusers); err != nil {
 			return fmt.Errorf("validator %v: %w", v.PublicKey, err)
 		}
@@ -188,7 +188,7 @@ func (s *State) CheckAccusation(a Accusation, now time.Time) error {
 	if now.Before(s.Rule.ReadyFor(a.Leaver)) {
 		return fmt.Errorf("the standing rule replaces one operator in %v at most", s.Rule.Pause)
 	}
-	v, err := s.named(a.Move.Ticket, a.Move.Key)
+	v, err := s.named(a.Move.ValidatorID, a.Move.Key)
 	if err != nil {
 		return err
 	}

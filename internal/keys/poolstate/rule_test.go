@@ -42,7 +42,7 @@ func (p pool) accused(leaver cluster.OperatorID, moves []mandate.Move, by ...clu
 
 func (p pool) mends(leaver, spare cluster.OperatorID, want any) {
 	p.t.Helper()
-	p.writes(p.Mending(leaver, spare, theTicket), want)
+	p.writes(p.Mending(leaver, spare, theID), want)
 }
 
 // replaces mends a seat, deals it, and lets the rule's pause pass.
@@ -81,7 +81,7 @@ func TestAnAccusationLastsTwoEpochs(t *testing.T) {
 	p := newRuled(t, 4)
 	p.InEpoch(20)
 	signed := p.Now
-	mending := p.Mending(4, 10, theTicket)
+	mending := p.Mending(4, 10, theID)
 	for after, want := range map[time.Duration]any{
 		-MaxLead - slot: ErrUntimely, -MaxLead: nil, 2 * testpool.Epoch: nil, 2*testpool.Epoch + slot: ErrUntimely,
 	} {
@@ -135,7 +135,7 @@ func TestMendingsNeverAddUpToOverFSeats(t *testing.T) {
 
 func TestTheRulePausesBetweenLeaversByBlockTime(t *testing.T) {
 	p := newRuled(t, 7)
-	heldBack := p.Mending(7, 10, theTicket)
+	heldBack := p.Mending(7, 10, theID)
 	p.Wait(2 * testpool.Epoch)
 	p.writes(heldBack, nil)
 	p.Wait(rulesPause - slot)
@@ -183,7 +183,7 @@ func TestWhatEndsARule(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newRuled(t, 4)
-			mending := p.Mending(4, 10, theTicket)
+			mending := p.Mending(4, 10, theID)
 			p.writes(mending, nil)
 			if end(p); p.key().Open != nil {
 				t.Error("the rule's move is still open")

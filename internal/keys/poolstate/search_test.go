@@ -77,7 +77,7 @@ func TestNoOrderOfRecordsGivesAGenerationToOthersThanItsHolders(t *testing.T) {
 	open := func(p pool, name string, entry Entry) {
 		records[name] = p.Seal(p.HotKey, entry)
 		p.lands(records[name], nil)
-		dealt := p.Deal(theTicket, theSecret)
+		dealt := p.Deal(theID, theSecret)
 		sharings[dealt.Digest()] = &dealt.Sharing
 		records["the switch for "+name] = p.Seal(p.HotKey, p.Switches(dealt))
 	}
@@ -86,15 +86,15 @@ func TestNoOrderOfRecordsGivesAGenerationToOthersThanItsHolders(t *testing.T) {
 	open(ordered, "another move", Entry{Mandate: ordered.Mandate(reshare(1, ids{5, 6, 7, 8}))})
 	ordered.lands(records["the switch for another move"], nil)
 	open(ordered, "a stop", Entry{Mandate: ordered.Mandate(Order{Stop: move(2, nil)})})
-	open(mended, "a mending", mended.Mending(4, 10, theTicket))
-	open(mended, "another mending", mended.Mending(4, 11, theTicket))
+	open(mended, "a mending", mended.Mending(4, 10, theID))
+	open(mended, "another mending", mended.Mending(4, 11, theID))
 	records["the end of mendings"] = start.Seal(start.HotKey, closeMendings)
 	hotKey := start.Mandate(start.State.NewHotKey(manifest.Key{1}, start.Now))
 	records["a hot key"] = start.Seal(testpool.GuardianKey, Entry{Mandate: hotKey})
 
 	expiry := start.State.Expiry(start.Now)
 	searchLanes(t, start, records, 2, 8*testpool.Epoch, func(name string, earlier counted, before *State, after *testpool.Pool) error {
-		old, v := before.Validator(theTicket), after.State.Validator(theTicket)
+		old, v := before.Validator(theID), after.State.Validator(theID)
 		newest, isNew := v.Newest(), len(v.Generations) > len(old.Generations)
 		switch {
 		case name != "a hot key" && (earlier.has("a hot key") || after.State.EpochAt(after.Now) > expiry):

@@ -71,7 +71,7 @@ type Terms struct {
 	Policies       []mandate.PoolPolicy `codec:"15,policies"`        // by epoch; the first is from epoch 0
 	Vouched        duty.Epoch           `codec:"16,vouched"`         // the latest epoch that a vouch has named
 	AddedAddresses []duty.Address       `codec:"17,added_addresses"` // see WithdrawalAddresses
-	Tickets        int                  `codec:"18,tickets"`         // how many the log has had
+	ValidatorIDs   int                  `codec:"18,tickets"`         // how many the log has had
 }
 
 // HotKey is the key that seals the pool's records. A higher number replaces a lower.
@@ -184,8 +184,10 @@ func (s *State) Serving(id cluster.OperatorID) bool {
 	return s.Admitted(id)
 }
 
-// Validator returns the validator with this ticket, or nil.
-func (s *State) Validator(ticket manifest.Digest) *Validator { return s.validators.get(ticket) }
+// Validator returns the validator with this validator id, or nil.
+func (s *State) Validator(validatorID manifest.Digest) *Validator {
+	return s.validators.get(validatorID)
+}
 
 // Count returns how many validators the log has, with those that have left or are yet to be made.
 func (s *State) Count() int { return s.validators.count }
@@ -196,7 +198,7 @@ func (s *State) Validators() iter.Seq[*Validator] {
 }
 
 // Like yields the validators that pass a test, and unpacks no page that has none. The test must not look at a validator's
-// ticket, position, key, members or sharings.
+// validator id, position, key, members or sharings.
 func (s *State) Like(test func(*Validator) bool) iter.Seq[*Validator] {
 	return func(yield func(*Validator) bool) {
 		for number := range s.validators.pages.size {

@@ -26,13 +26,13 @@ func everyKind() *testpool.Pool {
 	imported := p.Import(theSecret, firstFour, duty.Watermark{Source: 8, Target: 9, Slot: 300})
 	p.Import(theSecret, otherFour, duty.Watermark{Source: 9, Target: 30, Slot: 200})
 	p.Reshare(created[0], otherFour)
-	first, third := p.State.Validator(created[0].Ticket), p.State.Validator(created[2].Ticket)
+	first, third := p.State.Validator(created[0].ValidatorID), p.State.Validator(created[2].ValidatorID)
 	for _, order := range []Order{
 		testpool.Create(firstFour, manifest.Digest{1}),
 		{Withdraw: digests{{1}}},
-		{GiveUp: digests{created[1].Ticket}},
+		{GiveUp: digests{created[1].ValidatorID}},
 		{Free: []mandate.Named{third.Named()}},
-		{TopUp: []mandate.TopUp{{Ticket: first.Ticket, Key: first.Named().Key, Credentials: first.Credentials, Gwei: 2e9}}},
+		{TopUp: []mandate.TopUp{{ValidatorID: first.ValidatorID, Key: first.Named().Key, Credentials: first.Credentials, Gwei: 2e9}}},
 		poolPolicy(20, 3), ownPolicy(30, 4), poolPolicy(11, 3), reshare(9, firstFour), {OpenLane: &mandate.OpenLane{}},
 		{Vouch: &mandate.Vouch{Epoch: 7}},
 		{Retire: ids{9}},
@@ -44,10 +44,10 @@ func everyKind() *testpool.Pool {
 	} {
 		_ = p.Order(order)
 	}
-	_ = p.Write(p.Mending(1, 10, first.Ticket))
-	_ = p.Switch(p.Deal(first.Ticket, created[0].Whole))
+	_ = p.Write(p.Mending(1, 10, first.ValidatorID))
+	_ = p.Switch(p.Deal(first.ValidatorID, created[0].Whole))
 	p.Wait(rulesPause)
-	_ = p.Write(p.Mending(10, 11, first.Ticket))
+	_ = p.Write(p.Mending(10, 11, first.ValidatorID))
 	_ = p.Write(closeMendings)
 	p.Stop(imported)
 	for _, order := range []Order{admit(20), {WithdrawalAddress: &duty.Address{9}}, {Delay: new(time.Hour)}} {
@@ -128,7 +128,7 @@ func FuzzSnapshot(f *testing.F) {
 			return
 		}
 		for v := range state.Validators() {
-			_, _ = state.StopSharing(v), state.PolicyAt(v.Ticket, 0)
+			_, _ = state.StopSharing(v), state.PolicyAt(v.ValidatorID, 0)
 		}
 		if _, err := Restore(usualDefinition, 0, state.Snapshot()); err != nil {
 			t.Errorf("its own snapshot is refused: %v", err)
@@ -171,13 +171,13 @@ func BenchmarkFold(b *testing.B) {
 
 // createUnshared is Pool.Create with no shares, since the fold sees none.
 func createUnshared(p *testpool.Pool, first, count int) {
-	var tickets digests
+	var validatorIDs digests
 	var dealt []*testpool.Dealt
 	for i := range count {
 		whole := testpool.Secret(first + i)
-		tickets = append(tickets, testpool.Ticket(first+i))
-		dealt = append(dealt, &testpool.Dealt{Sharing: manifest.Sharing{Ticket: tickets[i], PublicKey: whole.PublicKey()}, Whole: whole})
+		validatorIDs = append(validatorIDs, testpool.ValidatorID(first+i))
+		dealt = append(dealt, &testpool.Dealt{Sharing: manifest.Sharing{ValidatorID: validatorIDs[i], PublicKey: whole.PublicKey()}, Whole: whole})
 	}
-	testpool.Must(0, p.Order(testpool.Create(firstFour, tickets...)))
+	testpool.Must(0, p.Order(testpool.Create(firstFour, validatorIDs...)))
 	testpool.Must(0, p.Switch(dealt...))
 }

@@ -25,11 +25,11 @@ var proofFormat = codec.Define[proofStatement]("switch proof", 1)
 
 // Switch carries out a validator's open move.
 type Switch struct {
-	Ticket     manifest.Digest      `codec:"1,ticket"`
-	Key        mandate.ValidatorKey `codec:"2,key"`
-	Generation uint32               `codec:"3,generation"` // the one that begins
-	Sharing    manifest.Digest      `codec:"4,sharing_digest"`
-	History    duty.Watermark       `codec:"5,history"` // an import's: over all that the key has signed elsewhere
+	ValidatorID manifest.Digest      `codec:"1,ticket"`
+	Key         mandate.ValidatorKey `codec:"2,key"`
+	Generation  uint32               `codec:"3,generation"` // the one that begins
+	Sharing     manifest.Digest      `codec:"4,sharing_digest"`
+	History     duty.Watermark       `codec:"5,history"` // an import's: over all that the key has signed elsewhere
 }
 
 // Switches is the switches of one record.
@@ -57,7 +57,7 @@ type proofStatement struct {
 // SwitchOf returns the switch for a sharing, if that sharing is just what the validator's open move orders.
 // The history is zero unless the move is an import.
 func (s *State) SwitchOf(sharing *manifest.Sharing, history duty.Watermark) (Switch, error) {
-	sw := Switch{sharing.Ticket, mandate.BLS(sharing.PublicKey), sharing.Generation, sharing.Digest(), history}
+	sw := Switch{sharing.ValidatorID, mandate.BLS(sharing.PublicKey), sharing.Generation, sharing.Digest(), history}
 	v, err := s.checkSwitch(sw)
 	if err != nil {
 		return Switch{}, err
@@ -98,7 +98,7 @@ func (v *Validator) mayHaveKey(key tbls.PublicKey) bool {
 
 // checkSwitch checks all but the proof, and returns the switch's validator.
 func (s *State) checkSwitch(sw Switch) (*Validator, error) {
-	v := s.Validator(sw.Ticket)
+	v := s.Validator(sw.ValidatorID)
 	switch {
 	case v == nil || v.Open == nil || v.Open.Generation != sw.Generation:
 		return nil, fmt.Errorf("validator %v: %w", sw.Key, ErrNoOpenMove)

@@ -16,7 +16,7 @@ func TestAGenerationHasOneSwitch(t *testing.T) {
 	p := withKey(t)
 	p.orders(reshare(1, ids{5, 6, 7, 8}), nil)
 	p.orders(reshare(1, otherFour), nil)
-	dealt := p.Deal(theTicket, theSecret)
+	dealt := p.Deal(theID, theSecret)
 	rival := *dealt
 	rival.Transcript[0]++
 	first, second := p.Switches(dealt), p.Switches(&rival)
@@ -79,7 +79,7 @@ func TestAProofServesNoOtherMandate(t *testing.T) {
 	// The owner may have destroyed the key since it withdrew a stop.
 	p.orders(Order{Stop: move(1, nil)}, nil)
 	withdrawn := p.proved()
-	p.orders(Order{Withdraw: digests{theTicket}}, nil)
+	p.orders(Order{Withdraw: digests{theID}}, nil)
 	p.writes(withdrawn, ErrNoOpenMove)
 	p.orders(Order{Stop: move(1, nil)}, nil)
 	p.writes(withdrawn, ErrBadProof)
@@ -88,7 +88,7 @@ func TestAProofServesNoOtherMandate(t *testing.T) {
 func TestAThresholdOfTheNewSharesProvesASwitch(t *testing.T) {
 	p := withKey(t)
 	p.orders(reshare(1, otherFour), nil)
-	dealt := p.Deal(theTicket, theSecret)
+	dealt := p.Deal(theID, theSecret)
 	sw := testpool.Must(p.State.SwitchOf(&dealt.Sharing, duty.Watermark{}))
 	message := testpool.Must(p.State.ProofMessage(sw, 20))
 	var partials []tbls.Partial
@@ -100,8 +100,8 @@ func TestAThresholdOfTheNewSharesProvesASwitch(t *testing.T) {
 
 func TestARecordOfSwitchesCountsWholeOrNotAtAll(t *testing.T) {
 	p := newPool(t)
-	p.orders(testpool.Create(firstFour, testpool.Ticket(0), testpool.Ticket(1)), nil)
-	honest, unheld := p.Deal(testpool.Ticket(0), testpool.Secret(0)), p.Deal(testpool.Ticket(1), testpool.Secret(1))
+	p.orders(testpool.Create(firstFour, testpool.ValidatorID(0), testpool.ValidatorID(1)), nil)
+	honest, unheld := p.Deal(testpool.ValidatorID(0), testpool.Secret(0)), p.Deal(testpool.ValidatorID(1), testpool.Secret(1))
 	unheld.Whole = testpool.Secret(2)
 	p.writes(p.Switches(honest, unheld), ErrBadProof)
 	unheld.PublicKey = tbls.Zero
@@ -116,11 +116,11 @@ func TestLaterGenerationsInheritEachHistory(t *testing.T) {
 	final := p.State
 	p.Import(theSecret, ids{5, 6, 7, 8}, duty.Watermark{Source: 2, Target: 50, Slot: 100})
 	want := duty.Watermark{Source: 5, Target: 50, Slot: 900}
-	if got := (Tips{Final: final, Head: p.State}).History(theTicket); got != want {
+	if got := (Tips{Final: final, Head: p.State}).History(theID); got != want {
 		t.Errorf("a member heeds %+v", got)
 	}
 	p.orders(reshare(3, firstFour), nil)
-	dealt := p.Deal(theTicket, theSecret)
+	dealt := p.Deal(theID, theSecret)
 	_, err := p.State.SwitchOf(&dealt.Sharing, want)
 	expect(t, err, "only an import has a history")
 
@@ -148,7 +148,7 @@ func TestAStopIsForGood(t *testing.T) {
 	for v := range p.State.Seats(1) {
 		t.Errorf("operator 1 still has a seat in %v", v.PublicKey)
 	}
-	created := p.State.Validator(p.Create(firstFour, 1)[0].Ticket)
+	created := p.State.Validator(p.Create(firstFour, 1)[0].ValidatorID)
 	p.orders(Order{Stop: []mandate.Move{created.MoveTo(nil)}}, "no imported key")
 }
 
@@ -177,7 +177,7 @@ func TestTheLogBacksOnlyWhatTheGuardianMandated(t *testing.T) {
 		"a deposit":             func(s *manifest.Sharing) { s.Gwei = 32e9 },
 	} {
 		p := base.fork()
-		forged := p.Deal(theTicket, theSecret)
+		forged := p.Deal(theID, theSecret)
 		forge(&forged.Sharing)
 		if _, err := p.State.SwitchOf(&forged.Sharing, duty.Watermark{}); err == nil {
 			t.Errorf("a member would prove a sharing with %s", name)
@@ -246,7 +246,7 @@ func TestWhatMustBeFinalBeforeMembersDeal(t *testing.T) {
 		},
 		"a standing rule": func(p pool) func() {
 			p.orders(usualRule, nil)
-			return func() { p.writes(p.Mending(4, 10, theTicket), nil) }
+			return func() { p.writes(p.Mending(4, 10, theID), nil) }
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -255,11 +255,11 @@ func TestWhatMustBeFinalBeforeMembersDeal(t *testing.T) {
 			before := p.State
 			open := prepare(p)
 			after := p.State
-			_, err := Tips{Final: after, Head: after}.ToDeal(theTicket)
+			_, err := Tips{Final: after, Head: after}.ToDeal(theID)
 			expect(t, err, ErrNoOpenMove)
 			open()
 			for final, want := range map[*State]any{before: ErrNotFinal, after: nil} {
-				_, err := Tips{Final: final, Head: p.State}.ToDeal(theTicket)
+				_, err := Tips{Final: final, Head: p.State}.ToDeal(theID)
 				expect(t, err, want)
 			}
 		})

@@ -9,7 +9,7 @@ import (
 // table is a map that never changes: each edit returns another, which shares all but one path with this one. So a
 // record costs the same in a pool of any size, and a void one leaves nothing to undo. The zero value is empty.
 //
-// It is a trie on the key's nibbles, from the last, since all tickets of imports begin alike.
+// It is a trie on the key's nibbles, from the last, since all validator ids of imports begin alike.
 type table[V any] struct {
 	root *tableNode[V]
 	size int

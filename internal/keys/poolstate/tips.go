@@ -24,8 +24,8 @@ var ErrNotFinal = errors.New("it is not final yet")
 //
 // A dealing cannot be taken back, and a fork can lack a cancellation, or claim any time. So all that waits for the
 // delay must be final: the guardian, and the admission of each receiver. So must a standing rule.
-func (t Tips) ToDeal(ticket manifest.Digest) (*Validator, error) {
-	v := t.Head.Validator(ticket)
+func (t Tips) ToDeal(validatorID manifest.Digest) (*Validator, error) {
+	v := t.Head.Validator(validatorID)
 	switch {
 	case t.Head.Halted():
 		return nil, ErrVersion
@@ -36,7 +36,7 @@ func (t Tips) ToDeal(ticket manifest.Digest) (*Validator, error) {
 	case v.Open.ByRule() && (t.Final.Rule == nil || t.Final.Rule.Mandate != t.Head.Rule.Mandate):
 		return nil, fmt.Errorf("the standing rule: %w", ErrNotFinal)
 	}
-	seated := t.Final.Validator(ticket).Members()
+	seated := t.Final.Validator(validatorID).Members()
 	for _, id := range v.Open.Members {
 		if !t.Final.Admitted(id) && !slices.Contains(seated, id) {
 			return nil, fmt.Errorf("the admission of %s: %w", t.Head.Operators[id].Name, ErrNotFinal)
@@ -46,6 +46,6 @@ func (t Tips) ToDeal(ticket manifest.Digest) (*Validator, error) {
 }
 
 // History returns a watermark over each history that a key's owner has proved. It only forbids, so the head's counts.
-func (t Tips) History(ticket manifest.Digest) duty.Watermark {
-	return t.Final.Validator(ticket).History().Max(t.Head.Validator(ticket).History())
+func (t Tips) History(validatorID manifest.Digest) duty.Watermark {
+	return t.Final.Validator(validatorID).History().Max(t.Head.Validator(validatorID).History())
 }

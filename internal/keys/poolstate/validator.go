@@ -13,11 +13,11 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// Validator is all that the log says of one ticket.
+// Validator is all that the log says of one validator id.
 type Validator struct {
 	manifest.ValidatorParameters `codec:"1,parameters"`
 
-	Ticket      manifest.Digest `codec:"2,ticket"`
+	ValidatorID manifest.Digest `codec:"2,ticket"`
 	Position    int             `codec:"3,position"`    // orders the validators as their first mandates named them
 	PublicKey   tbls.PublicKey  `codec:"4,pubkey"`      // zero until a new key has a switch
 	Open        *OpenMove       `codec:"5,open_move"`   // nil unless a mandate waits to be carried out
@@ -148,12 +148,12 @@ func (v *Validator) History() duty.Watermark {
 
 // Named returns the validator as an order names it.
 func (v *Validator) Named() mandate.Named {
-	return mandate.Named{Ticket: v.Ticket, Key: mandate.BLS(v.PublicKey)}
+	return mandate.Named{ValidatorID: v.ValidatorID, Key: mandate.BLS(v.PublicKey)}
 }
 
 // MoveTo returns the move of the next generation to some members, or for a stop to none.
 func (v *Validator) MoveTo(members []cluster.OperatorID) mandate.Move {
-	return mandate.Move{Ticket: v.Ticket, Key: mandate.BLS(v.PublicKey), Generation: v.NextGeneration(), Members: members}
+	return mandate.Move{ValidatorID: v.ValidatorID, Key: mandate.BLS(v.PublicKey), Generation: v.NextGeneration(), Members: members}
 }
 
 // Stopping reports whether a validator's open move is a stop. The guardian can still withdraw that move.

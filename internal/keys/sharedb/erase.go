@@ -26,7 +26,7 @@ func (c *Contents) Replaced() map[tbls.PublicKey]*CertifiedShare {
 
 // replaces leaves out a pending share of the same generation, which goes when it has expired.
 func (s *CertifiedShare) replaces(p *PendingShare) bool {
-	return TicketOf(&s.Sharing) == TicketOf(&p.Sharing) && s.Generation > p.Generation
+	return IDOf(&s.Sharing) == IDOf(&p.Sharing) && s.Generation > p.Generation
 }
 
 // Erase drops every share that one of these sharings has replaced, and returns for how many validators it did.

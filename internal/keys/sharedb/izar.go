@@ -93,16 +93,16 @@ func describeIzarKey(h *izarkey.Holding, v *cluster.Validator, ids map[manifest.
 }
 
 // IzarKeys returns each leanXMSS key that we have a part of, beside a certified share or a pending one.
-func (c *Contents) IzarKeys() map[Ticket]*izarkey.Holding {
-	keys := map[Ticket]*izarkey.Holding{}
+func (c *Contents) IzarKeys() map[ValidatorID]*izarkey.Holding {
+	keys := map[ValidatorID]*izarkey.Holding{}
 	for _, p := range c.Pending {
 		if p.Izar != nil {
-			keys[TicketOf(&p.Sharing)] = p.Izar
+			keys[IDOf(&p.Sharing)] = p.Izar
 		}
 	}
 	for _, v := range c.Validators {
 		if v.Izar != nil {
-			keys[TicketOf(&v.Newest().Sharing)] = v.Izar
+			keys[IDOf(&v.Newest().Sharing)] = v.Izar
 		}
 	}
 	return keys
@@ -122,7 +122,7 @@ func (c *Contents) IzarKeyOf(pool manifest.Digest, logged *poolstate.Validator) 
 
 // isOf looks at the sharing itself, since another pool's log may name any digest.
 func (p *PendingShare) isOf(pool manifest.Digest, logged *poolstate.Validator) bool {
-	return TicketOf(&p.Sharing) == Ticket{pool, logged.Ticket} && p.PublicKey == logged.PublicKey
+	return IDOf(&p.Sharing) == ValidatorID{pool, logged.ValidatorID} && p.PublicKey == logged.PublicKey
 }
 
 // SetIzarKey replaces what IzarKeyOf returns. A newcomer gets its part before the handover, and so before its certificate.

@@ -12,28 +12,28 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
-// Ticket names a validator from its mandate onwards, before it has a key.
-type Ticket struct {
+// ValidatorID names a validator from its mandate onwards, before it has a key.
+type ValidatorID struct {
 	Pool   manifest.Digest
 	Number manifest.Digest
 }
 
-// TicketOf returns a sharing's ticket.
-func TicketOf(s *manifest.Sharing) Ticket { return Ticket{s.Pool, s.Ticket} }
+// IDOf returns a sharing's validator id.
+func IDOf(s *manifest.Sharing) ValidatorID { return ValidatorID{s.Pool, s.ValidatorID} }
 
 // Taken returns the validators that count against our capacity: those of which we hold the newest share, or a pending
 // share. A validator that the chain has paid out does not count.
-func (c *Contents) Taken() map[Ticket]bool {
-	taken := map[Ticket]bool{}
+func (c *Contents) Taken() map[ValidatorID]bool {
+	taken := map[ValidatorID]bool{}
 	for _, p := range c.Pending {
-		taken[TicketOf(&p.Sharing)] = true
+		taken[IDOf(&p.Sharing)] = true
 	}
 	for _, v := range c.Validators {
 		if v.Newest().Share != nil {
-			taken[TicketOf(&v.Newest().Sharing)] = true
+			taken[IDOf(&v.Newest().Sharing)] = true
 		}
 		if v.Withdrawn {
-			delete(taken, TicketOf(&v.Newest().Sharing))
+			delete(taken, IDOf(&v.Newest().Sharing))
 		}
 	}
 	return taken
@@ -76,16 +76,16 @@ func Back(log Log, cert *manifest.Certificate, now Present) (Backed, error) {
 	if err := log.Final.Backs(cert); err != nil {
 		return Backed{}, err
 	}
-	v := log.Final.Validator(cert.Ticket)
+	v := log.Final.Validator(cert.ValidatorID)
 	backed := Backed{
 		Certificate: cert,
 		Reach:       log.reachBy(now),
 		Logged:      v.Generation(cert.Generation),
 		FirstEpoch:  log.Final.FirstEpoch(&cert.Sharing),
 		Later:       len(v.Generations) - int(cert.Generation) - 1,
-		AllHistory:  log.history(cert.Ticket),
+		AllHistory:  log.history(cert.ValidatorID),
 		LastImport:  v.LastImportUpTo(cert.Generation),
-		Policies:    policiesOf(log.Final, cert.Ticket, now, nil),
+		Policies:    policiesOf(log.Final, cert.ValidatorID, now, nil),
 	}
 	if backed.Later > 0 {
 		backed.NextEpoch = v.Generations[cert.Generation+1].FirstEpoch
@@ -116,7 +116,7 @@ func (c *Contents) CheckFits(s *manifest.Sharing) error {
 	if !known {
 		return nil
 	}
-	if s.ValidatorParameters != v.Newest().ValidatorParameters || s.Ticket != v.Newest().Ticket {
+	if s.ValidatorParameters != v.Newest().ValidatorParameters || s.ValidatorID != v.Newest().ValidatorID {
 		return errors.New("we serve this key as another validator")
 	}
 	same := v.Latest(s.Generation)
@@ -135,7 +135,7 @@ func (c *Contents) Concerns(cert *manifest.Certificate) bool {
 		return true
 	}
 	for _, p := range c.Pending {
-		if p.PublicKey == cert.PublicKey && TicketOf(&p.Sharing) == TicketOf(&cert.Sharing) {
+		if p.PublicKey == cert.PublicKey && IDOf(&p.Sharing) == IDOf(&cert.Sharing) {
 			return true
 		}
 	}

@@ -52,7 +52,7 @@ func (c *Contents) hasErased(s *CertifiedShare) bool {
 		return false
 	}
 	oldest := v.Generations[0]
-	if TicketOf(&oldest.Sharing) != TicketOf(&s.Sharing) || oldest.Digest() == s.Digest() {
+	if IDOf(&oldest.Sharing) != IDOf(&s.Sharing) || oldest.Digest() == s.Digest() {
 		return false
 	}
 	// The old log has dropped a sharing with no rank, so the one before it may be all that is left.

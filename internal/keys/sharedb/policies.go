@@ -22,11 +22,11 @@ type Present struct {
 }
 
 // policiesOf returns the policies that we should keep of a validator, in place of those that we have kept so far.
-func policiesOf(log *poolstate.State, ticket manifest.Digest, now Present, kept []duty.PolicyChange) []duty.PolicyChange {
+func policiesOf(log *poolstate.State, validatorID manifest.Digest, now Present, kept []duty.PolicyChange) []duty.PolicyChange {
 	if !now.Known {
 		now.Epoch = math.MaxUint64 // as a rule, few policies lie ahead
 	}
-	changes := log.PolicyChangesAround(ticket, now.Epoch, mostPolicies+1)
+	changes := log.PolicyChangesAround(validatorID, now.Epoch, mostPolicies+1)
 	if len(changes) > mostPolicies {
 		if !now.Known && len(kept) > 0 {
 			return kept
@@ -50,14 +50,14 @@ func policiesOf(log *poolstate.State, ticket manifest.Digest, now Present, kept 
 }
 
 // NeedsPresent reports whether a validator may have more policies than we keep. Only then does the present epoch count.
-func NeedsPresent(log *poolstate.State, ticket manifest.Digest) bool {
-	return log.PolicyChangesAtMost(ticket) > mostPolicies
+func NeedsPresent(log *poolstate.State, validatorID manifest.Digest) bool {
+	return log.PolicyChangesAtMost(validatorID) > mostPolicies
 }
 
 // NeedsPresent is that for any of our validators. Follow must then come in each epoch.
 func (c *Contents) NeedsPresent(log *poolstate.State) bool {
 	for _, v := range c.Validators {
-		if v.Newest().Pool == log.Pool && NeedsPresent(log, v.Newest().Ticket) {
+		if v.Newest().Pool == log.Pool && NeedsPresent(log, v.Newest().ValidatorID) {
 			return true
 		}
 	}

@@ -62,6 +62,6 @@ func isFreed(log *poolstate.State, s *manifest.Sharing) bool {
 	if log == nil {
 		return false
 	}
-	v := log.Validator(s.Ticket)
+	v := log.Validator(s.ValidatorID)
 	return v != nil && v.Freed && v.PublicKey == s.PublicKey
 }

@@ -80,7 +80,7 @@ type adversary struct {
 	fetched  map[duty.Query]*value // nil while the beacon node is being asked
 	digests  map[duty.Message]*tbls.Digest
 
-	assemblies map[bulkName]*wire.Assembly // of this slot's bulks
+	assemblies map[bodyName]*wire.Assembly // of this slot's block bodies
 	delays     map[link]wire.Delay         // as the honest members have told each other
 
 	nextProbe duty.Slot // the first slot in which the honest members have not been asked for their plans
@@ -117,7 +117,7 @@ func New(honest engine.Machine, cfg Config) engine.Machine {
 		plotByID:   map[wire.Instance]*plot{},
 		fetched:    map[duty.Query]*value{},
 		digests:    map[duty.Message]*tbls.Digest{},
-		assemblies: map[bulkName]*wire.Assembly{},
+		assemblies: map[bodyName]*wire.Assembly{},
 		memory:     memory{signings: map[duty.ValidatorIndex][]*signing{}},
 		delays:     map[link]wire.Delay{},
 	}
@@ -231,7 +231,7 @@ func (a *adversary) keepTime(now time.Time) {
 	if slot == a.slot {
 		return
 	}
-	a.slot, a.planned, a.opened, a.flood.bulk = slot, false, false, nil
+	a.slot, a.planned, a.opened, a.flood.blockBody = slot, false, false, nil
 	a.dropPlots(func(p *plot) bool { return p.id.Slot != slot && p.born+1 != slot })
 	clear(a.digests)
 	clear(a.assemblies)

@@ -60,7 +60,7 @@ func (a *adversary) pushBait(p *plot) {
 	}
 	a.lead(p, "lead bait", p.bait, func(r qbft.Round, v *value, grounds []qbft.RoundChangeReport) {
 		a.say(bait, p, p.everyone(), propose(r, v, grounds))
-		a.sendBulk(bait, p, p.everyone(), v.bulk(), a.now, 0)
+		a.sendBody(bait, p, p.everyone(), v.blockBody(), a.now, 0)
 	})
 	for _, o := range p.proposals {
 		m := move{"back bait", o.round, o.digest}

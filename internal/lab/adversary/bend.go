@@ -30,7 +30,7 @@ func (a *adversary) takePart(p *plot) {
 			a.eachStory(p, v, func(told *value, to []qbft.Member) {
 				a.memory.seeBlock(told.whole)
 				a.bend(p, to, propose(r, told, grounds))
-				a.bendBulk(p, to, r, told)
+				a.bendBody(p, to, r, told)
 			})
 		})
 	}

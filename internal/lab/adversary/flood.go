@@ -10,17 +10,17 @@ import (
 
 const (
 	burstCommittees = 4 // each gets one of every kind of small frame
-	bulkFrames      = 16
+	bodyFrames      = 16
 	hugeValue       = 2 << 20
 )
 
 // floodState holds the slot's large frames. They are sent again and again, so that the links' queues share them.
 type floodState struct {
-	next time.Time
-	bulk []bulkFrame
+	next      time.Time
+	blockBody []bodyFrame
 }
 
-type bulkFrame struct {
+type bodyFrame struct {
 	plot  *plot
 	bytes []byte
 }
@@ -45,10 +45,10 @@ func (a *adversary) floodIfDue() {
 			a.send(flood, a.now, p, p.honest, frame)
 		}
 	}
-	if len(a.flood.bulk) < bulkFrames {
-		a.flood.bulk = append(a.flood.bulk, a.newBulk())
+	if len(a.flood.blockBody) < bodyFrames {
+		a.flood.blockBody = append(a.flood.blockBody, a.newBody())
 	}
-	b := a.flood.bulk[a.random.IntN(len(a.flood.bulk))]
+	b := a.flood.blockBody[a.random.IntN(len(a.flood.blockBody))]
 	a.sendBytes(flood, a.now, b.plot, b.plot.honest, b.bytes)
 }
 
@@ -63,15 +63,15 @@ func (a *adversary) decoy(s duty.Slot) *plot {
 	return a.newPlot(id)
 }
 
-// newBulk returns a frame for the next slot, which its receivers may be tempted to keep.
-func (a *adversary) newBulk() bulkFrame {
+// newBody returns a frame for the next slot, which its receivers may be tempted to keep.
+func (a *adversary) newBody() bodyFrame {
 	p := a.decoy(a.slot + 1)
 	var frame wire.Frame
-	switch made := len(a.flood.bulk); {
-	case made == bulkFrames-1:
+	switch made := len(a.flood.blockBody); {
+	case made == bodyFrames-1:
 		frame = p.frame(decision(rawValue(make([]byte, hugeValue))))
 	case made == 0:
-		frame = &wire.Piece{Instance: p.id, BulkSize: duty.MaxBlock, Bytes: make([]byte, wire.MaxPiece)}
+		frame = &wire.Piece{Instance: p.id, BodySize: duty.MaxBlock, Bytes: make([]byte, wire.MaxPiece)}
 	case made == 1:
 		p.id.Slot = a.slot
 		frame = &wire.Padding{Instance: p.id, Index: wire.MaxPieces, Bytes: make([]byte, wire.MaxPiece)}
@@ -83,5 +83,5 @@ func (a *adversary) newBulk() bulkFrame {
 		p.id.Kind = duty.KindRandaoReveal
 		frame = &wire.Partials{Instance: p.id, Message: a.onlyMessage(p), Signatures: make([]wire.PartialSignature, wire.MaxItems)}
 	}
-	return bulkFrame{p, wire.Encode(a.now, frame)}
+	return bodyFrame{p, wire.Encode(a.now, frame)}
 }

@@ -17,7 +17,7 @@ const (
 // memory is what honest members were seen to sign, or to agree on.
 type memory struct {
 	signings map[duty.ValidatorIndex][]*signing
-	blocks   []duty.Bulky // a header's signature can be submitted only with its block
+	blocks   []duty.Outlined // a header's signature can be submitted only with its block
 }
 
 // signing is one message of one validator, with those honest partials on it that came our way.
@@ -78,8 +78,8 @@ func offends(message, other duty.Message) bool {
 }
 
 // seeBlock remembers a block, unless that is nil.
-func (m *memory) seeBlock(block duty.Bulky) {
-	same := func(b duty.Bulky) bool { return bytes.Equal(b.Outline().Bytes(), block.Outline().Bytes()) }
+func (m *memory) seeBlock(block duty.Outlined) {
+	same := func(b duty.Outlined) bool { return bytes.Equal(b.Outline().Bytes(), block.Outline().Bytes()) }
 	if block != nil && !slices.ContainsFunc(m.blocks, same) {
 		m.blocks = keepLast(m.blocks, block, blocksKept)
 	}

@@ -255,7 +255,7 @@ func (a *adversary) findOwnValue(p *plot) {
 		a.fetched[p.query] = nil
 		a.actions = append(a.actions, engine.Fetch{Query: p.query})
 	}
-	if own != nil && p.id.Kind.HasBulk() {
+	if own != nil && p.id.Kind.HasBody() {
 		p.began[1] = a.now // the honest members' timers start once their own blocks are built
 	}
 	if p.own = own; own != nil && a.isBait(p, own, p.id.Slot) {
@@ -295,7 +295,7 @@ func (a *adversary) onFetched(f engine.Fetched) {
 		delete(a.fetched, f.Query)
 		return
 	}
-	block, _ := f.Value.(duty.Bulky)
+	block, _ := f.Value.(duty.Outlined)
 	a.memory.seeBlock(block)
 	if own, asked := a.fetched[f.Query]; asked && own == nil {
 		a.fetched[f.Query] = valueOf(f.Value)

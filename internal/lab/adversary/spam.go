@@ -136,7 +136,7 @@ func (a *adversary) proposeEarly(p *plot, r qbft.Round, v *value, fake forgery, 
 	p.proposals = append(p.proposals, proposal{r, v})
 	a.memory.seeBlock(v.whole)
 	a.say(roundSpam, p, to, propose(r, v, fake.grounds(p, r, v)))
-	a.sendBulk(roundSpam, p, to, v.bulk(), a.now, 0)
+	a.sendBody(roundSpam, p, to, v.blockBody(), a.now, 0)
 }
 
 // back casts both votes for a value at once.

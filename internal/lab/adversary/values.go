@@ -15,13 +15,13 @@ type value struct {
 	bytes   []byte
 	digest  qbft.Digest
 	message duty.Message   // nil if the bytes are no value
-	whole   duty.Bulky     // the block, if the bytes are its outline and we hold it
+	whole   duty.Outlined  // the block, if the bytes are its outline and we hold it
 	edits   map[int]*value // its variants and, below zero, its spoilt forms
 }
 
 func valueOf(v duty.Value) *value {
 	made := rawValue(duty.ForConsensus(v).Bytes())
-	made.whole, _ = v.(duty.Bulky)
+	made.whole, _ = v.(duty.Outlined)
 	made.message = v.Message()
 	return made
 }
@@ -110,7 +110,7 @@ func (v *value) edit(name int, attestation func(*duty.Attestation), block func(*
 	return edited
 }
 
-// editBlock is edit for a block. Without the block's bulk, it can change only the outline.
+// editBlock is edit for a block. Without the block's body, it can change only the outline.
 func (v *value) editBlock(name int, change func(*electra.BeaconBlock)) *value {
 	if v.whole == nil {
 		// After its form, every outline begins with the slot, the proposer, the parent's root and the state's root.
@@ -127,7 +127,7 @@ func (v *value) editBlock(name int, change func(*electra.BeaconBlock)) *value {
 		}
 		return valueOf(outline)
 	}
-	copied, _ := duty.ParseBulk(duty.KindProposal, v.whole.Bytes())
+	copied, _ := duty.ParseBody(duty.KindProposal, v.whole.Bytes())
 	switch b := copied.(type) {
 	case *duty.BlindedBlock:
 		if name > 0 {

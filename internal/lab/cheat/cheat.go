@@ -80,7 +80,7 @@ func Conn(conn net.Conn, m *keymanager.Manager, number int, how func() []string,
 func newCheat(m *keymanager.Manager, how func() []string, log *slog.Logger) *cheat {
 	return &cheat{
 		Manager: m, identity: m.ShareDB.Contents().Identity, how: how, log: log,
-		byTicket:  map[manifest.Digest]trick{},
+		byID:      map[manifest.Digest]trick{},
 		bySession: map[manifest.Digest]attempt{},
 	}
 }
@@ -93,7 +93,7 @@ type cheat struct {
 	firstTrick int
 
 	mu        sync.Mutex
-	byTicket  map[manifest.Digest]trick
+	byID      map[manifest.Digest]trick
 	bySession map[manifest.Digest]attempt
 }
 
@@ -116,12 +116,12 @@ func (c *cheat) chooseTrick(session dkg.Session) trick {
 	forged, _ := session.Split(secret, c.identity)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.byTicket[session.Ticket] == "" {
-		c.byTicket[session.Ticket] = tricks[(c.firstTrick+len(c.byTicket))%len(tricks)]
-		c.log.Info("cheating", "by", c.byTicket[session.Ticket])
+	if c.byID[session.ValidatorID] == "" {
+		c.byID[session.ValidatorID] = tricks[(c.firstTrick+len(c.byID))%len(tricks)]
+		c.log.Info("cheating", "by", c.byID[session.ValidatorID])
 	}
-	c.bySession[session.Digest()] = attempt{c.byTicket[session.Ticket], session.Members, forged}
-	return c.byTicket[session.Ticket]
+	c.bySession[session.Digest()] = attempt{c.byID[session.ValidatorID], session.Members, forged}
+	return c.byID[session.ValidatorID]
 }
 
 func (c *cheat) inSession(session manifest.Digest) attempt {
@@ -130,10 +130,10 @@ func (c *cheat) inSession(session manifest.Digest) attempt {
 	return c.bySession[session]
 }
 
-func (c *cheat) inTicket(ticket manifest.Digest) trick {
+func (c *cheat) inValidatorID(validatorID manifest.Digest) trick {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.byTicket[ticket]
+	return c.byID[validatorID]
 }
 
 func (c *cheat) inSharing(name keyapi.SharingName) trick {
@@ -141,5 +141,5 @@ func (c *cheat) inSharing(name keyapi.SharingName) trick {
 	if sharing == nil {
 		return ""
 	}
-	return c.inTicket(sharing.Ticket)
+	return c.inValidatorID(sharing.ValidatorID)
 }

@@ -168,7 +168,7 @@ func (c *cheat) store(choice keyapi.Choice, r *keyapi.Receipt) trick {
 
 // showSwitch passes off a handover at another watermark as one for the next epoch, and hides the true ones.
 func (c *cheat) showSwitch(q keyapi.SwitchQuestion, p *keyapi.SwitchProgress) trick {
-	t, chain := c.inTicket(q.Ticket), c.Host.Chain()
+	t, chain := c.inValidatorID(q.ValidatorID), c.Host.Chain()
 	statement := manifest.HandoverStatement{Sharing: c.loggedSharing(q.GenerationName)}
 	switch t {
 	case falseProof:
@@ -192,8 +192,8 @@ func (c *cheat) showSwitch(q keyapi.SwitchQuestion, p *keyapi.SwitchProgress) tr
 
 func (c *cheat) loggedSharing(name keyapi.GenerationName) manifest.Digest {
 	for _, pool := range c.Logs.Pools() {
-		if log := c.Logs.Final(pool); log != nil && log.Validator(name.Ticket).Generation(name.Generation) != nil {
-			return log.Validator(name.Ticket).Generation(name.Generation).Sharing
+		if log := c.Logs.Final(pool); log != nil && log.Validator(name.ValidatorID).Generation(name.Generation) != nil {
+			return log.Validator(name.ValidatorID).Generation(name.Generation).Sharing
 		}
 	}
 	return manifest.Digest{}

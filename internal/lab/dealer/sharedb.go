@@ -50,7 +50,7 @@ func PoliciesOf(v *cluster.Validator) []duty.PolicyChange {
 func (k *Keys) Sharing(v *cluster.Validator, records map[cluster.OperatorID]manifest.OperatorRecord) manifest.Sharing {
 	r := manifest.Sharing{
 		ValidatorParameters: manifest.ValidatorParameters{Network: k.Cluster.Network.GenesisValidatorsRoot, Pool: k.Pool},
-		Ticket:              manifest.Digest(v.PublicKey[:]), PublicKey: v.PublicKey, Generation: v.Generation, Shares: v.Shares,
+		ValidatorID:         manifest.Digest(v.PublicKey[:]), PublicKey: v.PublicKey, Generation: v.Generation, Shares: v.Shares,
 	}
 	for _, member := range v.Operators {
 		r.Members = append(r.Members, records[member].Member())

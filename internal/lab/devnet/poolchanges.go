@@ -36,9 +36,9 @@ func RecordPoolChanges(recordDir, poolDir string, founders int) (err error) {
 	}
 	defer func() { err = errors.Join(err, p.Close()) }()
 	state := p.State()
-	var tickets []manifest.Digest
+	var validatorIDs []manifest.Digest
 	for v := range state.Validators() {
-		tickets = append(tickets, v.Ticket)
+		validatorIDs = append(validatorIDs, v.ValidatorID)
 	}
 	// A pool that is only read has the certificates of imported keys alone.
 	db, err := store.Open(context.Background(), filepath.Join(poolDir, folder.StoreFile), state.Pool, nil)
@@ -46,14 +46,14 @@ func RecordPoolChanges(recordDir, poolDir string, founders int) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, db.Close()) }()
-	certificates, err := db.Certificates(tickets)
+	certificates, err := db.Certificates(validatorIDs)
 	if err != nil {
 		return err
 	}
 	var successors []record.Successor
 	for i := range certificates {
 		c := &certificates[i]
-		v := state.Validator(c.Ticket)
+		v := state.Validator(c.ValidatorID)
 		if v != nil && v.Position < founders && c.Generation > 0 {
 			successors = append(successors, successorOf(v.Position, c))
 		}
@@ -128,7 +128,7 @@ func laterPolicies(state *poolstate.State, founders int) (policies []record.Poli
 		if v.Position >= founders {
 			break
 		}
-		for _, change := range state.PolicyChanges(v.Ticket)[1:] {
+		for _, change := range state.PolicyChanges(v.ValidatorID)[1:] {
 			policies = append(policies, record.Policy{
 				Validator:    duty.ValidatorIndex(v.Position),
 				FromEpoch:    change.From,

@@ -40,7 +40,7 @@ func aimOfMembers(holds func(members []id) bool) aim {
 func aimOfImport(keys []coordinator.WholeKey) aim {
 	keys = slices.Clone(keys)
 	find := func(v *poolstate.Validator) int {
-		return slices.IndexFunc(keys, func(key coordinator.WholeKey) bool { return manifest.ImportTicket(key.Secret.PublicKey()) == v.Ticket })
+		return slices.IndexFunc(keys, func(key coordinator.WholeKey) bool { return manifest.ImportID(key.Secret.PublicKey()) == v.ValidatorID })
 	}
 	return aim{
 		concerns: func(v *poolstate.Validator) bool { return find(v) >= 0 },
@@ -71,7 +71,7 @@ func (c *command) checkDone(began *poolstate.State) {
 	w := c.w
 	final := w.finalLog()
 	for now := range w.log.latest.Validators() {
-		earlier, v := began.Validator(now.Ticket), final.Validator(now.Ticket)
+		earlier, v := began.Validator(now.ValidatorID), final.Validator(now.ValidatorID)
 		if c.aim.concerns != nil && !c.aim.concerns(now) {
 			continue
 		}

@@ -378,7 +378,7 @@ func (w *world) checkUnderHandovers(old *sharing, epoch duty.Epoch) {
 			epoch < made.limit.Target && w.sources[epoch] <= made.limit.Source {
 			continue
 		}
-		former := w.log.latest.Validator(old.Ticket).Generation(made.of.Generation).Members
+		former := w.log.latest.Validator(old.ValidatorID).Generation(made.of.Generation).Members
 		cheats := slices.DeleteFunc(slices.Clone(former), func(member id) bool { return !w.operator(member).cheat })
 		if len(honest)+len(cheats) > 2*f(len(former)) {
 			w.fail("two committees: %v could sign in epoch %d with source %d, and %v have handed generation %d over at %+v",
@@ -397,7 +397,7 @@ func (w *world) noteHandover(p *process, q keyapi.SwitchQuestion, progress keyap
 		return false
 	}
 	log := w.log.latest
-	v := log.Validator(q.Ticket)
+	v := log.Validator(q.ValidatorID)
 	made := promise{sharedb.GenerationName{Pool: log.Pool, PublicKey: v.PublicKey, Generation: q.Generation - 1}, log.Watermark(progress.From)}
 	w.keys.handedOver[made] = cluster.Union(w.keys.handedOver[made], []id{p.record.ID})
 	limit, stored := p.manager.ShareDB.Contents().Limit(made.of)

@@ -247,7 +247,7 @@ func (w *world) finishStops(run func(task) error) {
 		key := whole.Secret.PublicKey()
 		owed := false
 		w.locked(func() {
-			v := w.log.latest.Validator(manifest.ImportTicket(key))
+			v := w.log.latest.Validator(manifest.ImportID(key))
 			owed = v != nil && v.Stopped() && (len(v.Generations) == 1 || !w.overFGone(v.Generations[len(v.Generations)-2].Members))
 		})
 		var err error

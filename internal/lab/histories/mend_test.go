@@ -131,7 +131,7 @@ func (w *world) carryOutOpenStops(run func(task) error, keys []tbls.PublicKey) {
 	for _, whole := range w.wholeKeys {
 		key, isOpen := whole.Secret.PublicKey(), false
 		w.locked(func() {
-			v := w.log.latest.Validator(manifest.ImportTicket(key))
+			v := w.log.latest.Validator(manifest.ImportID(key))
 			isOpen = v != nil && v.Stopping()
 		})
 		if isOpen && slices.Contains(keys, key) {
@@ -171,7 +171,7 @@ func (w *world) sortKeys() (owed, stranded []tbls.PublicKey) {
 }
 
 func (w *world) canBeImportedAgain(key tbls.PublicKey) bool {
-	v := w.log.latest.Validator(manifest.ImportTicket(key))
+	v := w.log.latest.Validator(manifest.ImportID(key))
 	return v != nil && !slices.ContainsFunc(v.Generations, func(g poolstate.Generation) bool { return w.overFGone(g.Members) })
 }
 
@@ -233,7 +233,7 @@ func (w *world) checkNothingHangs(run func(task) error) {
 // may sign on meanwhile, but may not deal.
 func (w *world) lacksLastImport(key tbls.PublicKey) (lacks bool) {
 	w.locked(func() {
-		if v := w.log.latest.Validator(manifest.ImportTicket(key)); v != nil && !v.HasLeft() {
+		if v := w.log.latest.Validator(manifest.ImportID(key)); v != nil && !v.HasLeft() {
 			for _, g := range v.Generations {
 				s := w.keys.sharings[g.Sharing]
 				lacks = (lacks || g.Kind == poolstate.Import) && (s == nil || !w.isLive(s))

@@ -184,7 +184,7 @@ func (w *world) checkRule(before, after *poolstate.State, entry *poolstate.Entry
 		w.cameUp(caseRuleEnded)
 	}
 	for v := range after.Validators() {
-		old := before.Validator(v.Ticket)
+		old := before.Validator(v.ValidatorID)
 		switch {
 		case old == nil || !old.Open.ByRule() || old.Open == v.Open:
 		case len(v.Generations) > len(old.Generations):
@@ -212,7 +212,7 @@ func (w *world) checkRule(before, after *poolstate.State, entry *poolstate.Entry
 	}
 	w.noteLinks()
 	for _, seat := range mending.Seats {
-		w.checkMendedSeat(before.Validator(seat.Ticket), mending, seat)
+		w.checkMendedSeat(before.Validator(seat.ValidatorID), mending, seat)
 	}
 }
 

@@ -84,7 +84,7 @@ func forgeSwitch(w *world, sealer ed25519.PrivateKey, d dice) *anchor.Append {
 			continue
 		}
 		sw := poolstate.Switch{
-			Ticket: v.Ticket, Key: mandate.BLS(v.PublicKey), Generation: v.Open.Generation, Sharing: manifest.Digest(d.noise(32)),
+			ValidatorID: v.ValidatorID, Key: mandate.BLS(v.PublicKey), Generation: v.Open.Generation, Sharing: manifest.Digest(d.noise(32)),
 		}
 		expiry := state.Expiry(time.Now())
 		message, err := state.ProofMessage(sw, expiry)

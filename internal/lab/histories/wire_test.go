@@ -202,7 +202,7 @@ func (x *wire) lie(request *keyapi.Request, response *keyapi.Response) {
 		switch {
 		case request.Step == keyapi.ShowSwitch.Name && x.dice.oneIn(2):
 			q := decode[keyapi.SwitchQuestion](question)
-			if g := w.log.latest.Validator(q.Ticket).Generation(q.Generation); g != nil {
+			if g := w.log.latest.Validator(q.ValidatorID).Generation(q.Generation); g != nil {
 				w.cameUp(caseCheatHandsOver)
 				next := w.epoch() + 1
 				statement := manifest.HandoverStatement{Sharing: g.Sharing, Watermark: w.log.latest.Watermark(next)}

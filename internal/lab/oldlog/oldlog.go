@@ -58,17 +58,17 @@ func Decide(state *poollog.State, change poollog.Change) poollog.Decided {
 	return poollog.Decided{Entry: entry, Quorum: Votes(poollog.Commit, 1, entry, witnesses...)}
 }
 
-// Create returns an order for one new key of 32 ETH with each ticket.
-func Create(members []cluster.OperatorID, tickets ...manifest.Digest) poollog.Order {
+// Create returns an order for one new key of 32 ETH with each validator id.
+func Create(members []cluster.OperatorID, validatorIDs ...manifest.Digest) poollog.Order {
 	create := &poollog.Create{Credentials: testpool.Must(deposit.NewCredentials(deposit.Execution, duty.Address{1})), Gwei: 32e9}
-	for _, ticket := range tickets {
-		create.Moves = append(create.Moves, poollog.Move{Ticket: ticket, Members: members})
+	for _, validatorID := range validatorIDs {
+		create.Moves = append(create.Moves, poollog.Move{ValidatorID: validatorID, Members: members})
 	}
 	return poollog.Order{Create: create}
 }
 
 // Import returns an order to import a key.
 func Import(key tbls.PublicKey, members []cluster.OperatorID) poollog.Order {
-	move := poollog.Move{Ticket: manifest.ImportTicket(key), PublicKey: key, Members: members}
+	move := poollog.Move{ValidatorID: manifest.ImportID(key), PublicKey: key, Members: members}
 	return poollog.Order{Import: &poollog.Import{Moves: []poollog.Move{move}}}
 }

@@ -66,9 +66,9 @@ func (p *Pool) Open(order *mandate.OpenLane) *testpool.Pool {
 }
 
 // Create makes a key, and returns its certificate.
-func (p *Pool) Create(ticket manifest.Digest, whole *tbls.SecretKey, members []cluster.OperatorID) *manifest.Certificate {
-	p.Order(Create(members, ticket))
-	c := p.deal(ticket, whole, nil)
+func (p *Pool) Create(validatorID manifest.Digest, whole *tbls.SecretKey, members []cluster.OperatorID) *manifest.Certificate {
+	p.Order(Create(members, validatorID))
+	c := p.deal(validatorID, whole, nil)
 	p.Append(poollog.Change{Sharings: []poollog.Outcome{poollog.OutcomeOf(&c.Sharing, duty.Watermark{})}})
 	return c
 }
@@ -76,7 +76,7 @@ func (p *Pool) Create(ticket manifest.Digest, whole *tbls.SecretKey, members []c
 // Import imports a key with a proved history, and returns its certificate.
 func (p *Pool) Import(whole *tbls.SecretKey, members []cluster.OperatorID, history duty.Watermark) *manifest.Certificate {
 	p.Order(Import(whole.PublicKey(), members))
-	c := p.deal(manifest.ImportTicket(whole.PublicKey()), whole, nil)
+	c := p.deal(manifest.ImportID(whole.PublicKey()), whole, nil)
 	testpool.Must(0, c.SetLowWatermark(history, whole))
 	proved := testpool.Must(p.State.Prove(poollog.OutcomeOf(&c.Sharing, history), whole))
 	p.Append(poollog.Change{Sharings: []poollog.Outcome{proved}})
@@ -87,9 +87,9 @@ func (p *Pool) Import(whole *tbls.SecretKey, members []cluster.OperatorID, histo
 func (p *Pool) Reshare(
 	from *manifest.Certificate, whole *tbls.SecretKey, members []cluster.OperatorID, epoch duty.Epoch,
 ) *manifest.Certificate {
-	move := poollog.Move{Ticket: from.Ticket, PublicKey: from.PublicKey, Generation: from.Generation + 1, Members: members}
+	move := poollog.Move{ValidatorID: from.ValidatorID, PublicKey: from.PublicKey, Generation: from.Generation + 1, Members: members}
 	p.Order(poollog.Order{Reshare: []poollog.Move{move}})
-	c := p.deal(from.Ticket, whole, from.Members)
+	c := p.deal(from.ValidatorID, whole, from.Members)
 	c.LowWatermark = testpool.Watermark(epoch)
 	for _, member := range c.Former {
 		c.Handovers = append(c.Handovers, c.SignOldHandover(member.ID, testpool.Identity(member.ID), c.LowWatermark))
@@ -98,11 +98,11 @@ func (p *Pool) Reshare(
 	return c
 }
 
-// deal returns a sharing for a ticket's open move, with its receipts.
-func (p *Pool) deal(ticket manifest.Digest, whole *tbls.SecretKey, former manifest.Committee) *manifest.Certificate {
-	v := p.State.Validators[ticket]
+// deal returns a sharing for a validator id's open move, with its receipts.
+func (p *Pool) deal(validatorID manifest.Digest, whole *tbls.SecretKey, former manifest.Committee) *manifest.Certificate {
+	v := p.State.Validators[validatorID]
 	dealt := testpool.Dealt{Sharing: manifest.Sharing{
-		ValidatorParameters: v.ValidatorParameters, Ticket: ticket, PublicKey: whole.PublicKey(), Generation: v.Open.Generation,
+		ValidatorParameters: v.ValidatorParameters, ValidatorID: validatorID, PublicKey: whole.PublicKey(), Generation: v.Open.Generation,
 		Members: testpool.Must(p.State.Operators.Committee(v.Open.Members)), Former: former, Transcript: v.Open.Mandate,
 	}}
 	secrets := testpool.Must(tbls.Split(whole, len(dealt.Members), dealt.Members.Threshold(), rand.NewChaCha8(dealt.Digest())))

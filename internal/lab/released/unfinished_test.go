@@ -155,13 +155,13 @@ func (r *revival) leaveUnfinished(isStop bool) manifest.Sharing {
 	for _, share := range shares {
 		next.Shares = append(next.Shares, share.PublicKey())
 	}
-	move := poollog.Move{Ticket: next.Ticket, PublicKey: next.PublicKey, Generation: next.Generation, Members: next.Members.IDs()}
+	move := poollog.Move{ValidatorID: next.ValidatorID, PublicKey: next.PublicKey, Generation: next.Generation, Members: next.Members.IDs()}
 	order := poollog.Order{Reshare: []poollog.Move{move}}
 	if isStop {
 		order = poollog.Order{Stop: []poollog.Stop{testpool.Must(poollog.NewStop(state.Pool, whole, next.Generation))}}
 	}
 	if decide(poollog.Change{Mandate: oldlog.Mandate(state, order, guardian)}); isStop {
-		next = testpool.Must(state.StopSharing(state.Validators[next.Ticket]))
+		next = testpool.Must(state.StopSharing(state.Validators[next.ValidatorID]))
 	}
 	watermark := r.unfinishedAt()
 	decide(poollog.Change{Sharings: []poollog.Outcome{poollog.OutcomeOf(&next, watermark)}})

@@ -15,8 +15,8 @@ func TestTheJudgeExcusesNoBlockThatWasLostWithItsLeader(t *testing.T) {
 	for _, do := range []scenario.Action{scenario.Kill, scenario.Lie} {
 		fault := scenario.Fault{Do: do}
 		fault.How = scenario.LieWithhold
-		s := &simulation{random: rand.New(scenario.Stream(firstBulkSeed, "run"))}
-		s.setUp(firstBulkSeed)
+		s := &simulation{random: rand.New(scenario.Stream(firstBodySeed, "run"))}
+		s.setUp(firstBodySeed)
 		s.weather.Timely, s.consensusOff = true, false
 		clear(s.successions)
 		s.plan.Blobs = 6

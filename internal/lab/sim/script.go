@@ -183,8 +183,8 @@ func (a *scriptWriter) drawScenario(seed uint64) *scenario.Scenario {
 		addEthereum(s)
 		addGloas(s)
 		addHeze(s)
-	} else if inRange(seed, firstBulkSeed) {
-		addBulk(s)
+	} else if inRange(seed, firstBodySeed) {
+		addBody(s)
 	} else if inRange(seed, firstTargetSeed) {
 		addOwnBlocks(s)
 	} else if seed >= firstBusySeed && seed%2 == 0 && !aimed(seed) {

@@ -142,7 +142,7 @@ func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{
 		0, firstBusySeed, firstHandoverSeed, firstClockSeed, firstRestoreSeed, firstTargetSeed, firstEthereumSeed,
-		firstFinalitySeed, firstUptimeSeed, firstGloasSeed, firstBulkSeed, firstHezeSeed,
+		firstFinalitySeed, firstUptimeSeed, firstGloasSeed, firstBodySeed, firstHezeSeed,
 	} {
 		if last, wrapped := seed(uint64(i)), seed(uint64(i)+ranges); last != first+rangeLength-1 || wrapped != first {
 			t.Errorf("the range from %d gets seeds %d and %d, not its last and then its first", first, last, wrapped)
@@ -298,7 +298,7 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 	}
 }
 
-func TestBlocksWhoseBulksTakeManyPieces(t *testing.T) {
+func TestBlocksWhoseBodiesTakeManyPieces(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, firstBulkSeed, 2, 1)
+	runSeeds(t, firstBodySeed, 2, 1)
 }

@@ -15,27 +15,29 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
-// Ticket returns the same ticket for the same number.
-func Ticket(number int) manifest.Digest { return sha256.Sum256(fmt.Append(nil, "ticket ", number)) }
+// ValidatorID returns the same validator id for the same number.
+func ValidatorID(number int) manifest.Digest {
+	return sha256.Sum256(fmt.Append(nil, "ticket ", number))
+}
 
 // Secret returns the same validator's key for the same number.
 func Secret(number int) *tbls.SecretKey {
-	return Must(tbls.GenerateKey(rand.NewChaCha8(Ticket(number))))
+	return Must(tbls.GenerateKey(rand.NewChaCha8(ValidatorID(number))))
 }
 
-// Create returns an order for one new key of 32 ETH with each ticket.
-func Create(members []cluster.OperatorID, tickets ...manifest.Digest) mandate.Order {
+// Create returns an order for one new key of 32 ETH with each validator id.
+func Create(members []cluster.OperatorID, validatorIDs ...manifest.Digest) mandate.Order {
 	credentials := Must(deposit.NewCredentials(deposit.Execution, duty.Address{1}))
 	create := &mandate.Create{Scheme: mandate.SchemeBLS, Credentials: credentials, Gwei: 32e9}
-	for _, ticket := range tickets {
-		create.Keys = append(create.Keys, mandate.NewKey{Ticket: ticket, Members: members})
+	for _, validatorID := range validatorIDs {
+		create.Keys = append(create.Keys, mandate.NewKey{ValidatorID: validatorID, Members: members})
 	}
 	return mandate.Order{Create: create}
 }
 
 // Import returns an order for a key's first import.
 func Import(key tbls.PublicKey, members []cluster.OperatorID) mandate.Order {
-	move := mandate.Move{Ticket: manifest.ImportTicket(key), Key: mandate.BLS(key), Members: members}
+	move := mandate.Move{ValidatorID: manifest.ImportID(key), Key: mandate.BLS(key), Members: members}
 	return mandate.Order{Import: &mandate.Import{Moves: []mandate.Move{move}}}
 }
 
@@ -47,9 +49,9 @@ type Dealt struct {
 	History duty.Watermark    // for the switch of an import
 }
 
-// Deal returns a sharing of a key for a ticket's open move. The same state gives the same sharing.
-func (p *Pool) Deal(ticket manifest.Digest, whole *tbls.SecretKey) *Dealt {
-	v := p.State.Validator(ticket)
+// Deal returns a sharing of a key for a validator id's open move. The same state gives the same sharing.
+func (p *Pool) Deal(validatorID manifest.Digest, whole *tbls.SecretKey) *Dealt {
+	v := p.State.Validator(validatorID)
 	d := &Dealt{Sharing: p.State.StopSharing(v), Whole: whole}
 	if v.Stopping() {
 		return d
@@ -87,7 +89,7 @@ func (p *Pool) Switches(dealt ...*Dealt) poolstate.Entry {
 	var signatures []tbls.Signature
 	for _, d := range dealt {
 		sw := poolstate.Switch{
-			Ticket: d.Ticket, Key: mandate.BLS(d.PublicKey), Generation: d.Generation, Sharing: d.Digest(), History: d.History,
+			ValidatorID: d.ValidatorID, Key: mandate.BLS(d.PublicKey), Generation: d.Generation, Sharing: d.Digest(), History: d.History,
 		}
 		list = append(list, sw)
 		signatures = append(signatures, d.Whole.Sign(Must(p.State.ProofMessage(sw, expiry))))
@@ -113,18 +115,18 @@ func (p *Pool) Certificate(d *Dealt) *manifest.Certificate {
 
 // The methods below add an order and its switches, and panic if either is void.
 
-// Create makes new keys. Their tickets and secrets are numbered by the log's count of tickets.
+// Create makes new keys. Their validator ids and secrets are numbered by the log's count of validator ids.
 func (p *Pool) Create(members []cluster.OperatorID, count int) (dealt []*Dealt) {
-	first := p.State.Tickets
-	var tickets []manifest.Digest
+	first := p.State.ValidatorIDs
+	var validatorIDs []manifest.Digest
 	for i := range count {
-		tickets = append(tickets, Ticket(first+i))
+		validatorIDs = append(validatorIDs, ValidatorID(first+i))
 	}
-	for _, part := range Create(members, tickets...).Split() {
+	for _, part := range Create(members, validatorIDs...).Split() {
 		Must(0, p.Order(part))
 	}
-	for i, ticket := range tickets {
-		dealt = append(dealt, p.Deal(ticket, Secret(first+i)))
+	for i, validatorID := range validatorIDs {
+		dealt = append(dealt, p.Deal(validatorID, Secret(first+i)))
 	}
 	return Must(dealt, p.Switch(dealt...))
 }
@@ -133,35 +135,35 @@ func (p *Pool) Create(members []cluster.OperatorID, count int) (dealt []*Dealt) 
 func (p *Pool) Import(whole *tbls.SecretKey, members []cluster.OperatorID, history duty.Watermark) *Dealt {
 	order := Import(whole.PublicKey(), members)
 	move := &order.Import.Moves[0]
-	move.Generation = p.State.Validator(move.Ticket).NextGeneration()
+	move.Generation = p.State.Validator(move.ValidatorID).NextGeneration()
 	return p.carryOut(order, whole, history)
 }
 
 // Reshare moves a key to some members.
 func (p *Pool) Reshare(d *Dealt, members []cluster.OperatorID) *Dealt {
-	move := p.State.Validator(d.Ticket).MoveTo(members)
+	move := p.State.Validator(d.ValidatorID).MoveTo(members)
 	return p.carryOut(mandate.Order{Reshare: []mandate.Move{move}}, d.Whole, duty.Watermark{})
 }
 
 // Stop stops an imported key.
 func (p *Pool) Stop(d *Dealt) *Dealt {
-	move := p.State.Validator(d.Ticket).MoveTo(nil)
+	move := p.State.Validator(d.ValidatorID).MoveTo(nil)
 	return p.carryOut(mandate.Order{Stop: []mandate.Move{move}}, d.Whole, duty.Watermark{})
 }
 
 func (p *Pool) carryOut(order mandate.Order, whole *tbls.SecretKey, history duty.Watermark) *Dealt {
 	Must(0, p.Order(order))
-	d := p.Deal(order.Moves()[0].Ticket, whole)
+	d := p.Deal(order.Moves()[0].ValidatorID, whole)
 	d.History = history
 	return Must(d, p.Switch(d))
 }
 
 // Mending returns the entry that gives a leaver's seat to a spare in some validators, and does not add it.
 // All the other members accuse the leaver, now.
-func (p *Pool) Mending(leaver, spare cluster.OperatorID, tickets ...manifest.Digest) poolstate.Entry {
+func (p *Pool) Mending(leaver, spare cluster.OperatorID, validatorIDs ...manifest.Digest) poolstate.Entry {
 	mending := &poolstate.Mending{Leaver: leaver, At: mandate.MomentOf(p.Now)}
-	for _, ticket := range tickets {
-		v := p.State.Validator(ticket)
+	for _, validatorID := range validatorIDs {
+		v := p.State.Validator(validatorID)
 		staying := slices.DeleteFunc(slices.Clone(v.Members()), func(id cluster.OperatorID) bool { return id == leaver })
 		seat := poolstate.MendedSeat{Move: v.MoveTo(cluster.Union(staying, []cluster.OperatorID{spare}))}
 		digest := poolstate.Accusation{Rule: p.State.Rule.Mandate, Leaver: leaver, At: mending.At, Move: seat.Move}.Digest()

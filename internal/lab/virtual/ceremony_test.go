@@ -439,7 +439,7 @@ func TestACeremonyTakesTheGuardiansMandateAndItsOwnMembers(t *testing.T) {
 				edit(terms)
 				m := mandate.Mandate{Pool: p.State().Pool, Order: mandate.Order{Ceremony: terms}}
 				m.Sign(signer)
-				refused(want)(keyapi.BeginCeremony.AskOne(call(hotKey, to), keyapi.CeremonyOrder{Mandate: m, Ticket: validators[v].Ticket}, time.Minute))
+				refused(want)(keyapi.BeginCeremony.AskOne(call(hotKey, to), keyapi.CeremonyOrder{Mandate: m, ValidatorID: validators[v].ValidatorID}, time.Minute))
 			}
 			password := must(vault.ReadPassword(filepath.Join(n.Pool.Dir, "password"), "password"))
 			guardian := must(folder.LoadGuardianKey(filepath.Join(n.Pool.Dir, "guardian.vault"), password))

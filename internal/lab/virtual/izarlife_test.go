@@ -106,7 +106,7 @@ func TestIzarKeysThatCountForbidAStopAndOutlastASecondImport(t *testing.T) {
 		}
 		first := n.Chain.EpochOf(n.Slot(0))
 		try(n, n.Pool, importWith(secrets[0], duty.Watermark{Source: first, Target: first + 6})) // which says that the history is late
-		if n.Pool.Log().Validator(manifest.ImportTicket(keys[0])).NextGeneration() != 2 {
+		if n.Pool.Log().Validator(manifest.ImportID(keys[0])).NextGeneration() != 2 {
 			n.T.Fatal("the key was not imported again")
 		}
 		n.RunTo(112)

@@ -218,7 +218,7 @@ func (pool *Pool) DieAtSwitch(command Command) (first duty.Epoch) {
 // firstEpochSince returns the first epoch of a switch that only the later state has, or zero.
 func firstEpochSince(before, after *poolstate.State) duty.Epoch {
 	for v := range after.Validators() {
-		if v.NextGeneration() > before.Validator(v.Ticket).NextGeneration() {
+		if v.NextGeneration() > before.Validator(v.ValidatorID).NextGeneration() {
 			return v.Newest().FirstEpoch
 		}
 	}

@@ -69,7 +69,7 @@ func (th *thief) harvest() (wholeKeys int) {
 		_, _ = keyapi.Meet.Ask(conns[id], th.madeUp(), time.Minute)
 	}
 	for _, c := range th.certificates {
-		v := *th.State.Validator(c.Ticket)
+		v := *th.State.Validator(c.ValidatorID)
 		if v.Open == nil {
 			v.Open = &poolstate.OpenMove{Kind: poolstate.Reshare, Members: c.Members.IDs()}
 		}
@@ -107,7 +107,7 @@ func combineDeals(session dkg.Session, dealers map[cluster.OperatorID]*keyapi.Co
 
 func (th *thief) toMadeUp() (order mandate.Order) {
 	for _, c := range th.certificates {
-		move := mandate.Move{Ticket: c.Ticket, Key: mandate.BLS(c.PublicKey), Generation: 1, Members: testpool.IDs(61, 64)}
+		move := mandate.Move{ValidatorID: c.ValidatorID, Key: mandate.BLS(c.PublicKey), Generation: 1, Members: testpool.IDs(61, 64)}
 		order.Reshare = append(order.Reshare, move)
 	}
 	return order
@@ -145,7 +145,7 @@ func TestAThiefOfTheHotKeyGetsNothingAndANewKeyShutsItOut(t *testing.T) {
 		key := th.certificates[0].PublicKey
 		conn := th.call(1)
 		th.Guardian = []ed25519.PrivateKey{th.HotKey}
-		forged := th.Exit(th.State.Validator(th.certificates[0].Ticket).Named())
+		forged := th.Exit(th.State.Validator(th.certificates[0].ValidatorID).Named())
 		_, shown := askOne(conn, keyapi.ShowExits, *forged)
 		partial, _ := askOne(conn, keyapi.Exit, keyapi.ExitOrder{PublicKey: key, Epoch: n.Epoch()})
 		if shown == nil || len(partial) > 0 {

@@ -157,11 +157,11 @@ func (a *Agent) Begin(log poolstate.Tips, q keyapi.CeremonyOrder) error {
 	if err := cmp.Or(a.CheckFreshHead(pool), log.Head.CheckCeremony(m, a.Host.Now()), m.Verify(pool, log.Final.Guardian)); err != nil {
 		return err
 	}
-	order, err := ceremony.NewOrder(log.Final, q.Ticket, m.Ceremony)
+	order, err := ceremony.NewOrder(log.Final, q.ValidatorID, m.Ceremony)
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(m.Ceremony.Validators, log.Final.Validator(q.Ticket).Named()) {
+	if !slices.Contains(m.Ceremony.Validators, log.Final.Validator(q.ValidatorID).Named()) {
 		return errors.New("the mandate does not name the validator")
 	}
 	if err := order.CheckStands(log.Head); err != nil {

@@ -72,7 +72,7 @@ func (a *Agent) SendTable(log *poolstate.State, caller manifest.Key, validator t
 		return nil, errors.New("we have no leanXMSS key of the validator")
 	}
 	var members []cluster.OperatorID
-	if logged := log.Validator(v.Newest().Ticket); logged != nil {
+	if logged := log.Validator(v.Newest().ValidatorID); logged != nil {
 		for _, generation := range logged.Generations {
 			members = append(members, generation.Members...)
 		}

@@ -44,7 +44,7 @@ func (s *Sessions) Open(log poolstate.Tips, openings []keyapi.Opening) ([]keyapi
 	for i := range openings {
 		o := &openings[i]
 		if refusals[i] == nil && o.Members.Has(d.self.ID) {
-			refusals[i] = seats.reserve(sharedb.Ticket{Pool: o.Pool, Number: o.Ticket})
+			refusals[i] = seats.reserve(sharedb.ValidatorID{Pool: o.Pool, Number: o.ValidatorID})
 		}
 		if refusals[i] != nil {
 			continue
@@ -86,11 +86,11 @@ func (d *Dealer) shareToDeal(
 	if !held.Doppelganger.Passed() {
 		return nil, errors.New("the key is still under its doppelganger check, or has failed it")
 	}
-	if err := d.checkLeaver(head, head.Validator(o.Ticket).Open); err != nil {
+	if err := d.checkLeaver(head, head.Validator(o.ValidatorID).Open); err != nil {
 		return nil, err
 	}
 	if o.Former.Has(d.self.ID) {
-		if err := judge.Rehearse(head, keyapi.GenerationName{Ticket: o.Ticket, Generation: o.Generation - 1}); err != nil {
+		if err := judge.Rehearse(head, keyapi.GenerationName{ValidatorID: o.ValidatorID, Generation: o.Generation - 1}); err != nil {
 			return nil, err
 		}
 	}
@@ -154,7 +154,7 @@ func (s *Sessions) stillOpen(log poolstate.Tips, name manifest.Digest) (*dkg.Par
 	if session == nil {
 		return nil, nil, errNotOpen
 	}
-	v, err := log.ToDeal(session.Ticket)
+	v, err := log.ToDeal(session.ValidatorID)
 	if err != nil || v.Open.Mandate != session.Mandate {
 		return nil, nil, errors.New("the pool's log has closed its mandate")
 	}

@@ -22,14 +22,14 @@ type room struct {
 const mostAttempts = 8
 
 type attempt struct {
-	ticket sharedb.Ticket
-	hotKey manifest.Key
+	validatorID sharedb.ValidatorID
+	hotKey      manifest.Key
 }
 
 func roomIn(c *sharedb.Contents, pool manifest.Digest) *room {
 	r := &room{newSeatCounter(c), oldSharesOf(c, pool), map[attempt]int{}, map[tbls.PublicKey][]manifest.Digest{}}
 	for _, p := range c.Pending {
-		r.attempts[attempt{sharedb.TicketOf(&p.Sharing), p.HotKey}]++
+		r.attempts[attempt{sharedb.IDOf(&p.Sharing), p.HotKey}]++
 		r.dealtBy[p.PublicKey] = append(r.dealtBy[p.PublicKey], p.Pool)
 	}
 	return r
@@ -43,12 +43,12 @@ func (r *room) reserve(p *sharedb.PendingShare) error {
 				"or wait until that share has expired; or discard this import and name other members")
 		}
 	}
-	name := attempt{sharedb.TicketOf(&p.Sharing), p.HotKey}
+	name := attempt{sharedb.IDOf(&p.Sharing), p.HotKey}
 	if r.attempts[name] >= mostAttempts {
 		return fmt.Errorf("we keep %d shares of it whose switches have yet to expire: wait for that, "+
 			"or name a new hot key with `splitkey pool hot-key`", mostAttempts)
 	}
-	if err := r.seats.reserve(name.ticket); err != nil {
+	if err := r.seats.reserve(name.validatorID); err != nil {
 		return err
 	}
 	if err := r.old.reserve(&p.Sharing); err != nil {
@@ -61,7 +61,7 @@ func (r *room) reserve(p *sharedb.PendingShare) error {
 // seatCounter counts our seats against our capacity while one request is served.
 type seatCounter struct {
 	capacity int
-	taken    map[sharedb.Ticket]bool
+	taken    map[sharedb.ValidatorID]bool
 	outgoing int
 	unstaked map[manifest.Digest][]tbls.PublicKey // see Contents.LeftUnstaked
 }
@@ -71,20 +71,20 @@ func newSeatCounter(c *sharedb.Contents) *seatCounter {
 }
 
 // reserve takes a seat for a validator, unless that validator has one already.
-func (seats *seatCounter) reserve(ticket sharedb.Ticket) error {
-	if !seats.taken[ticket] && len(seats.taken) >= seats.capacity {
+func (seats *seatCounter) reserve(validatorID sharedb.ValidatorID) error {
+	if !seats.taken[validatorID] && len(seats.taken) >= seats.capacity {
 		return fmt.Errorf("our capacity of %d validators is used up", seats.capacity)
 	}
 	// A rebalance gives a full operator new seats before the old shares are erased. So those have as much room again.
-	if !seats.taken[ticket] && (len(seats.taken)+seats.outgoing)/2 >= seats.capacity {
+	if !seats.taken[validatorID] && (len(seats.taken)+seats.outgoing)/2 >= seats.capacity {
 		return fmt.Errorf("our capacity of %d validators is used up, since we still hold the shares of %d that have "+
 			"moved on: have their new members run, or replace those", seats.capacity, seats.outgoing)
 	}
-	if left := len(seats.unstaked[ticket.Pool]); !seats.taken[ticket] && left/sharedb.MostLeftUnstaked >= seats.capacity {
+	if left := len(seats.unstaked[validatorID.Pool]); !seats.taken[validatorID] && left/sharedb.MostLeftUnstaked >= seats.capacity {
 		return fmt.Errorf("our capacity of %d validators is used up for this pool, which has moved %d away from us that "+
 			"the chain shows no stake for: deposit those, or have us raise the capacity", seats.capacity, left)
 	}
-	seats.taken[ticket] = true
+	seats.taken[validatorID] = true
 	return nil
 }
 
@@ -95,7 +95,7 @@ const sharesInASeat = 16 + mostAttempts
 // oldShares counts one pool's shares while one request is served. Those beyond the seats may be as many as our capacity.
 type oldShares struct {
 	capacity int
-	held     map[manifest.Digest]int // by ticket
+	held     map[manifest.Digest]int // by validator id
 	beyond   int
 }
 
@@ -104,30 +104,30 @@ func oldSharesOf(c *sharedb.Contents, pool manifest.Digest) *oldShares {
 	for _, v := range c.Validators {
 		for i := range v.Generations {
 			if held := &v.Generations[i]; held.Pool == pool && held.Share != nil {
-				old.count(held.Ticket)
+				old.count(held.ValidatorID)
 			}
 		}
 	}
 	for _, p := range c.Pending {
 		if p.Pool == pool {
-			old.count(p.Ticket)
+			old.count(p.ValidatorID)
 		}
 	}
 	return old
 }
 
-func (old *oldShares) count(ticket manifest.Digest) {
-	if old.held[ticket]++; old.held[ticket] > sharesInASeat {
+func (old *oldShares) count(validatorID manifest.Digest) {
+	if old.held[validatorID]++; old.held[validatorID] > sharesInASeat {
 		old.beyond++
 	}
 }
 
 // reserve takes the room for one more share of a validator.
 func (old *oldShares) reserve(s *manifest.Sharing) error {
-	if held := old.held[s.Ticket]; held >= sharesInASeat && old.beyond >= old.capacity {
+	if held := old.held[s.ValidatorID]; held >= sharesInASeat && old.beyond >= old.capacity {
 		return fmt.Errorf("we still hold %d shares of it, since some member never proves its own: have us raise our "+
 			"capacity of %d (`splitkey record --capacity`), and then reshare it among members that all run", held, old.capacity)
 	}
-	old.count(s.Ticket)
+	old.count(s.ValidatorID)
 	return nil
 }

@@ -55,7 +55,7 @@ func (s *Sessions) finish(choice keyapi.Choice) (p sharedb.PendingShare, err err
 	if p.Sharing, p.Share, err = session.Finish(choice.Dealers); err != nil {
 		return p, err
 	}
-	err = manifest.CheckTicket(p.Ticket, p.PublicKey, p.Imported())
+	err = manifest.CheckValidatorID(p.ValidatorID, p.PublicKey, p.Imported())
 	if err == nil && p.Import && p.Generation == 0 {
 		err = s.dealer.CheckNoOtherPoolHas(s.pool, p.PublicKey)
 	}
@@ -104,7 +104,7 @@ func proofMessage(head *poolstate.State, p *sharedb.PendingShare, receipts []man
 	if p.Import {
 		return nil, errors.New("only the whole key may prove an import")
 	}
-	if v := head.Validator(p.Ticket); v == nil || v.Open == nil || v.Open.Mandate != p.Mandate || p.Expiry == 0 {
+	if v := head.Validator(p.ValidatorID); v == nil || v.Open == nil || v.Open.Mandate != p.Mandate || p.Expiry == 0 {
 		return nil, errors.New("the pool's log has closed its mandate")
 	}
 	if err := p.CheckReceipts(receipts); err != nil {

@@ -25,7 +25,7 @@ func ByLogs(env keyenv.Env) Gate {
 			return keyenv.ErrNoLog
 		}
 		// The owner imports again because the key has signed since, or still does.
-		if v := log.Validator(imported.Ticket); imported.Generation < v.LastImportUpTo(v.NextGeneration()) {
+		if v := log.Validator(imported.ValidatorID); imported.Generation < v.LastImportUpTo(v.NextGeneration()) {
 			return errors.New("its pool's log has a later import of it, whose certificate we lack")
 		}
 		return env.CheckNoOtherPoolHas(imported.Pool, imported.PublicKey)

@@ -157,8 +157,8 @@ func (d *Driver) perform(action engine.Action) {
 		d.combines.pushAs(priorityOf(a.Duty, a.Alone), a)
 	case engine.Grind:
 		d.grinds.pushAs(priorityOf(a.Duty, false), a)
-	case engine.ParseBulk:
-		d.bulks.push(a)
+	case engine.ParseBody:
+		d.blockBodies.push(a)
 	case engine.Submit:
 		d.combines.drop(func(job engine.Combine) bool { return job.Duty == a.Duty }) // the last partial came after all
 		if a.Duty.Kind == duty.KindBuilderAuth {

@@ -24,7 +24,7 @@ type queues struct {
 	writes        *queue[write]
 	combines      *queue[engine.Combine]
 	grinds        *queue[engine.Grind]
-	bulks         *queue[engine.ParseBulk]
+	blockBodies   *queue[engine.ParseBody]
 	reseats       *queue[struct{}]
 	submits       outbox[duty.Signed]
 	auths         outbox[duty.Signed] // apart, since a builder may be slow, and no duty waits for it
@@ -48,7 +48,7 @@ func (d *Driver) makeQueues() {
 		writes:        newQueue(d.platform, writeBatch, d.write),
 		combines:      newQueue(d.platform, combineBatch, combiners...),
 		grinds:        d.newGrinders(),
-		bulks:         newQueue(d.platform, 1, d.parseBulk),
+		blockBodies:   newQueue(d.platform, 1, d.parseBody),
 		reseats:       newQueue(d.platform, wholeQueue, d.reseat),
 		submits:       outbox[duty.Signed]{driver: d, due: d.lastDue, send: d.submit},
 		auths:         outbox[duty.Signed]{driver: d, due: d.lastDue, send: d.cfg.Beacon.Submit},
@@ -100,7 +100,7 @@ func (d *Driver) combine(combiner Combiner, jobs []engine.Combine) (done func())
 	return stepAll(d, combiner.Run(slices.DeleteFunc(jobs, overdue)))
 }
 
-func (d *Driver) parseBulk(jobs []engine.ParseBulk) (done func()) {
+func (d *Driver) parseBody(jobs []engine.ParseBody) (done func()) {
 	parsed := jobs[0].Run()
 	return func() { d.step(parsed) }
 }

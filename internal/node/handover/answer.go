@@ -18,7 +18,7 @@ func (a *Agent) Show(pool manifest.Digest, caller manifest.Key, questions []keya
 		if log == nil {
 			return none, keyenv.ErrNoLog
 		}
-		v := log.Validator(q.Ticket)
+		v := log.Validator(q.ValidatorID)
 		if v.Generation(q.Generation) == nil {
 			return none, errors.New("that switch is not final here")
 		}
@@ -69,7 +69,7 @@ func (a *Agent) Waits(ending *manifest.Sharing) string {
 	now, _, _ := a.Epoch()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	s := a.switches[switchName{ending.Pool, keyapi.GenerationName{Ticket: ending.Ticket, Generation: ending.Generation + 1}}]
+	s := a.switches[switchName{ending.Pool, keyapi.GenerationName{ValidatorID: ending.ValidatorID, Generation: ending.Generation + 1}}]
 	switch {
 	case s == nil || !s.isDue(now):
 		return ""

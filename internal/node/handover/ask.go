@@ -191,7 +191,7 @@ func (a *Agent) hearCertificate(log *poolstate.State, s *openSwitch, cert *manif
 	a.mu.Lock()
 	needless := s.settled || s.unsaved != nil
 	a.mu.Unlock()
-	if needless || cert.Ticket != s.Ticket || cert.Generation < s.Generation || log.Backs(cert) != nil || cert.Verify() != nil {
+	if needless || cert.ValidatorID != s.ValidatorID || cert.Generation < s.Generation || log.Backs(cert) != nil || cert.Verify() != nil {
 		return
 	}
 	a.mu.Lock()

@@ -84,7 +84,7 @@ func (j *Judge) Rehearse(log *poolstate.State, name keyapi.GenerationName) error
 
 func (j *Judge) rehearse(log *poolstate.State, name keyapi.GenerationName) error {
 	c := j.env.ShareDB.Contents()
-	v := log.Validator(name.Ticket)
+	v := log.Validator(name.ValidatorID)
 	if v.Newest() == nil || name.Generation != v.NextGeneration()-1 {
 		return errors.New("that is not its newest generation in our log")
 	}

@@ -82,7 +82,7 @@ func (a *Agent) checkable(now duty.Epoch) (checkable []*openSwitch) {
 		}
 	}
 	slices.SortFunc(checkable, func(x, y *openSwitch) int {
-		return cmp.Or(len(y.round.handovers)-len(x.round.handovers), bytes.Compare(x.Ticket[:], y.Ticket[:]))
+		return cmp.Or(len(y.round.handovers)-len(x.round.handovers), bytes.Compare(x.ValidatorID[:], y.ValidatorID[:]))
 	})
 	return checkable
 }

@@ -173,7 +173,7 @@ func (a *Agent) findSwitches(c *sharedb.Contents, log *poolstate.State, found ma
 
 func finalSwitchOf(log *poolstate.State, v *poolstate.Validator, generation uint32) *finalSwitch {
 	return &finalSwitch{
-		switchName: switchName{log.Pool, keyapi.GenerationName{Ticket: v.Ticket, Generation: generation}},
+		switchName: switchName{log.Pool, keyapi.GenerationName{ValidatorID: v.ValidatorID, Generation: generation}},
 		key:        v.PublicKey,
 		logged:     v.Generations[generation],
 		former:     log.Committee(v.Generations[generation-1].Members),

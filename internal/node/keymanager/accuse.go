@@ -43,7 +43,7 @@ func (pc *poolConnection) accuse(accusations []poolstate.Accusation) ([]manifest
 		}
 		validator, _ := c.Of(pc.pool, a.Move.Key.BLS)
 		held := validator.Latest(a.Move.Generation - 1)
-		if held == nil || held.Share == nil || !held.Doppelganger.Passed() || held.Ticket != a.Move.Ticket {
+		if held == nil || held.Share == nil || !held.Doppelganger.Passed() || held.ValidatorID != a.Move.ValidatorID {
 			return none, errors.New("we have no share of its newest generation in service")
 		}
 		if err := pc.m.watch.checkSuspected(pc.log.Head, a.Leaver); err != nil {

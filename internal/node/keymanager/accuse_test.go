@@ -15,7 +15,7 @@ func TestAMemberAccusesAndDealsByTheRuleOnlyWhileTheLeaverIsDead(t *testing.T) {
 		p.order(mandate.Order{Rule: &mandate.StandingRule{Spares: []id{5}, After: after, Pause: time.Hour}})
 		old := p.create(1, 2, 3, 4)
 		accusation := func() poolstate.Accusation {
-			move := p.State.Validator(old.Ticket).MoveTo([]id{1, 2, 3, 5})
+			move := p.State.Validator(old.ValidatorID).MoveTo([]id{1, 2, 3, 5})
 			return poolstate.Accusation{Rule: p.State.Rule.Mandate, Leaver: 4, At: mandate.MomentOf(time.Now()), Move: move}
 		}
 		p.refused("do not find op4 dead", refusal(ask(p.call(1), keyapi.Accuse, accusation())))
@@ -33,7 +33,7 @@ func TestAMemberAccusesAndDealsByTheRuleOnlyWhileTheLeaverIsDead(t *testing.T) {
 			seat.Accusers = append(seat.Accusers, poolstate.Accuser{Member: number, Signature: must(ask(p.call(number), keyapi.Accuse, a))})
 		}
 		p.write(poolstate.Entry{Mending: &poolstate.Mending{Leaver: 4, At: a.At, Seats: []poolstate.MendedSeat{seat}}}, p.HotKey)
-		opening := keyapi.Opening{Session: p.session(old.Ticket, old)}
+		opening := keyapi.Opening{Session: p.session(old.ValidatorID, old)}
 		dealer := p.call(1)
 		if !must(ask(dealer, keyapi.Open, opening)).Deals {
 			p.Fatal("it does not deal while the leaver is dead")
@@ -41,7 +41,7 @@ func TestAMemberAccusesAndDealsByTheRuleOnlyWhileTheLeaverIsDead(t *testing.T) {
 		request := must(ask(p.call(5), keyapi.Open, opening)).Requests[0]
 		p.link(1, 4)
 		p.refused("do not find op4 dead", refusal(ask(dealer, keyapi.Deal, request)))
-		if must(ask(dealer, keyapi.Open, keyapi.Opening{Session: p.session(old.Ticket, old)})).Deals {
+		if must(ask(dealer, keyapi.Open, keyapi.Opening{Session: p.session(old.ValidatorID, old)})).Deals {
 			p.Error("it deals although the leaver is back")
 		}
 	})
@@ -55,7 +55,7 @@ func (p *pool) underRule() (key *dealt, accuse func(member id, ahead time.Durati
 	p.order(mandate.Order{Rule: &mandate.StandingRule{Spares: []id{5}, After: rulesTime, Pause: time.Hour}})
 	key = p.create(1, 2, 3, 4)
 	return key, func(member id, ahead time.Duration) error {
-		move := p.State.Validator(key.Ticket).MoveTo([]id{1, 2, 3, 5})
+		move := p.State.Validator(key.ValidatorID).MoveTo([]id{1, 2, 3, 5})
 		at := mandate.MomentOf(time.Now().Add(ahead))
 		return refusal(ask(p.call(member), keyapi.Accuse, poolstate.Accusation{Rule: p.State.Rule.Mandate, Leaver: 4, At: at, Move: move}))
 	}

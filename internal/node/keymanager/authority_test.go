@@ -57,11 +57,11 @@ func TestAnExitTakesTheGuardiansMandateForThatKey(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		leaving, staying := p.finalisesAtOnce().create(1, 2, 3, 4), p.create(1, 2, 3, 4)
 		c := p.call(1)
-		forged := p.Exit(p.State.Validator(staying.Ticket).Named())
+		forged := p.Exit(p.State.Validator(staying.ValidatorID).Named())
 		forged.Signatures = nil
 		forged.Sign(p.HotKey)
 		p.refused("quorum", refusal(ask(c, keyapi.ShowExits, *forged)))
-		must(ask(c, keyapi.ShowExits, *p.Exit(p.State.Validator(leaving.Ticket).Named())))
+		must(ask(c, keyapi.ShowExits, *p.Exit(p.State.Validator(leaving.ValidatorID).Named())))
 		must(ask(c, keyapi.Exit, keyapi.ExitOrder{PublicKey: leaving.PublicKey}))
 		p.refused("takes a mandate", refusal(ask(c, keyapi.Exit, keyapi.ExitOrder{PublicKey: staying.PublicKey})))
 		p.op[1].poll()
@@ -76,7 +76,7 @@ func TestAnExitsMandateCountsOnlyWithinItsLimits(t *testing.T) {
 			"expired":         func(e *mandate.Exit) { e.Until = mandate.MomentOf(time.Now().Add(-time.Second)) },
 			"another hot key": func(e *mandate.Exit) { e.HotKey = mandate.Ed25519(manifest.KeyOf(newKey())) },
 		} {
-			order := p.Exit(p.State.Validator(d.Ticket).Named()).Order
+			order := p.Exit(p.State.Validator(d.ValidatorID).Named()).Order
 			spoil(order.Exit)
 			c := p.call(1)
 			p.refused(why, refusal(ask(c, keyapi.ShowExits, *p.Mandate(order))))
@@ -87,7 +87,7 @@ func TestAnExitsMandateCountsOnlyWithinItsLimits(t *testing.T) {
 
 func TestAMemberWithAnOldReadingObeysNoReplacedGuardian(t *testing.T) {
 	inWorld(t, func(p *pool) {
-		named := p.State.Validator(p.create(1, 2, 3, 4).Ticket).Named()
+		named := p.State.Validator(p.create(1, 2, 3, 4).ValidatorID).Named()
 		stolenExit := p.Exit(named)
 		p.setNodes(func(n *node) { n.stalled, n.headedAt = p.epoch()-2, p.epoch() }, 1)
 		p.nextEpoch()

@@ -18,7 +18,7 @@ func TestNobodyDealsWithoutAnOpenMandateAndTheHotKey(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		old := p.create(1, 2, 3, 4)
 		p.orderMove(old, 1, 2, 3, 5)
-		opening := keyapi.Opening{Session: p.session(old.Ticket, old)}
+		opening := keyapi.Opening{Session: p.session(old.ValidatorID, old)}
 		p.refused("EOF", refusal(ask(p.callAs(manifest.ReaderKey(p.State.Pool), 1), keyapi.Open, opening)))
 
 		madeUp := opening
@@ -31,7 +31,7 @@ func TestNobodyDealsWithoutAnOpenMandateAndTheHotKey(t *testing.T) {
 		dealer := p.call(1)
 		must(ask(dealer, keyapi.Open, opening))
 		request := must(ask(p.call(5), keyapi.Open, opening)).Requests[0]
-		p.order(mandate.Order{Withdraw: []manifest.Digest{old.Ticket}})
+		p.order(mandate.Order{Withdraw: []manifest.Digest{old.ValidatorID}})
 		p.orderMove(old, 1, 2, 3, 5)
 		p.refused("has closed its mandate", refusal(ask(dealer, keyapi.Deal, request)))
 	})
@@ -48,14 +48,14 @@ func TestAMemberDealsOnlyWhileItsNodeFinalises(t *testing.T) {
 				p.orderMove(old, 1, 2, 3, 5)
 				p.setNodes(stall, 1)
 				p.until(15)
-				opening := keyapi.Opening{Session: p.session(old.Ticket, old)}
+				opening := keyapi.Opening{Session: p.session(old.ValidatorID, old)}
 				dealer := p.call(1)
 				must(ask(dealer, keyapi.Open, opening))
 				request := must(ask(p.call(5), keyapi.Open, opening)).Requests[0]
-				stored := p.deal(p.session(old.Ticket, old))
+				stored := p.deal(p.session(old.ValidatorID, old))
 				p.nextEpoch()
 				p.refused(why, refusal(ask(dealer, keyapi.Deal, request)))
-				p.refused(why, refusal(ask(dealer, keyapi.Open, keyapi.Opening{Session: p.session(old.Ticket, old)})))
+				p.refused(why, refusal(ask(dealer, keyapi.Open, keyapi.Opening{Session: p.session(old.ValidatorID, old)})))
 				p.refused(why, refusal(ask(dealer, keyapi.Rehearse, old.generation())))
 				p.refused(why, refusal(ask(dealer, keyapi.ProveSwitch, keyapi.SwitchRequest{SharingName: stored.name(), Receipts: stored.receipts})))
 			})
@@ -70,17 +70,17 @@ func TestNobodyDealsToAnOperatorWhoseAdmissionIsNotFinal(t *testing.T) {
 		p.order(mandate.Order{Admit: []manifest.OperatorRecord{newcomer.record}})
 		p.write(poolstate.Entry{Confirm: new(p.State.LastMandate)}, p.HotKey)
 		p.orderMove(old, 1, 2, 3, 8)
-		p.refused("not final", refusal(ask(p.call(1), keyapi.Open, keyapi.Opening{Session: p.session(old.Ticket, old)})))
+		p.refused("not final", refusal(ask(p.call(1), keyapi.Open, keyapi.Opening{Session: p.session(old.ValidatorID, old)})))
 		p.awaitFinal()
-		must(ask(p.call(1), keyapi.Open, keyapi.Opening{Session: p.session(old.Ticket, old)}))
+		must(ask(p.call(1), keyapi.Open, keyapi.Opening{Session: p.session(old.ValidatorID, old)}))
 	})
 }
 
 func TestASessionMustExpireSoon(t *testing.T) {
 	inWorld(t, func(p *pool) {
-		ticket := p.orderKey(1, 2, 3, 4)
+		validatorID := p.orderKey(1, 2, 3, 4)
 		for _, expiry := range []duty.Epoch{0, p.epoch() - 1, p.epoch() + 19} {
-			opening := keyapi.Opening{Session: p.session(ticket, nil)}
+			opening := keyapi.Opening{Session: p.session(validatorID, nil)}
 			opening.Expiry = expiry
 			p.refused("would expire", refusal(ask(p.call(1), keyapi.Open, opening)))
 		}
@@ -102,7 +102,7 @@ func TestAMemberHelpsWithAProofOnlyOnTheReceiptsOfItsMembers(t *testing.T) {
 		p.awaitFinal()
 
 		p.orderMove(old, 1, 2, 3, 5)
-		next := p.deal(p.session(old.Ticket, old))
+		next := p.deal(p.session(old.ValidatorID, old))
 		p.refused("2 members have not signed", prove(next, 2, 3))
 		p.ok(prove(next, 3))
 		forged := *next
@@ -141,7 +141,7 @@ func TestANewKeyGoesIntoServiceAndGetsItsDepositOnlyOnceItsSwitchIsFinal(t *test
 				p.Errorf("operator %d signs no duty, or no deposit", number)
 			}
 		}
-		p.order(mandate.Order{GiveUp: []manifest.Digest{d.Ticket}})
+		p.order(mandate.Order{GiveUp: []manifest.Digest{d.ValidatorID}})
 		p.refused("given it up", refusal(ask(p.call(1), keyapi.SignDeposit, keyapi.SwitchRequest{SharingName: d.name()})))
 	})
 }
@@ -150,13 +150,13 @@ func TestNoAttemptPushesOutAPendingShare(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		old := p.create(1, 2, 3, 4)
 		p.orderMove(old, 1, 2, 3, 5)
-		oldest := p.deal(p.session(old.Ticket, old))
+		oldest := p.deal(p.session(old.ValidatorID, old))
 		for range 7 {
-			p.deal(p.session(old.Ticket, old))
+			p.deal(p.session(old.ValidatorID, old))
 		}
-		p.refused("have yet to expire", refusal(p.tryDeal(p.session(old.Ticket, old), nil)))
+		p.refused("have yet to expire", refusal(p.tryDeal(p.session(old.ValidatorID, old), nil)))
 		p.newHotKey()
-		p.deal(p.session(old.Ticket, old))
+		p.deal(p.session(old.ValidatorID, old))
 		p.until(p.log(oldest).first)
 		if !p.op[5].signs(oldest) {
 			p.Error("the first attempt's share does not sign")
@@ -166,8 +166,8 @@ func TestNoAttemptPushesOutAPendingShare(t *testing.T) {
 
 func TestAPendingShareIsDroppedOnlyOnceItsSwitchHasExpiredUnused(t *testing.T) {
 	inWorld(t, func(p *pool) {
-		ticket := p.orderKey(1, 2, 3, 4)
-		unused, late := p.deal(p.session(ticket, nil)), p.deal(p.session(ticket, nil))
+		validatorID := p.orderKey(1, 2, 3, 4)
+		unused, late := p.deal(p.session(validatorID, nil)), p.deal(p.session(validatorID, nil))
 		p.op[4].setDeaf(true) // so it gets no certificate, having seen no receipt
 		p.until(late.expiry)
 		p.log(late)
@@ -213,12 +213,12 @@ func TestAPendingShareIsNotDroppedOnOneNodesWord(t *testing.T) {
 // One open move allows any number of sessions. Those of an import are the quickest to open.
 func TestAHotKeysConnectionsTogetherHoldBoundedSessions(t *testing.T) {
 	inWorld(t, func(p *pool) {
-		ticket := p.orderImport(newSecret(), 1, 2, 3, 4).Ticket
+		validatorID := p.orderImport(newSecret(), 1, 2, 3, 4).ValidatorID
 		var calls []*call
 		for range 5 {
 			openings := make([]keyapi.Opening, keyapi.MaxQuestions/2)
 			for i := range openings {
-				openings[i].Session = p.session(ticket, nil)
+				openings[i].Session = p.session(validatorID, nil)
 			}
 			c := p.call(1)
 			calls = append(calls, c)

@@ -32,7 +32,7 @@ func (pc *poolConnection) signDeposits(requests []keyapi.SwitchRequest) ([][]byt
 			return nil, errors.New("an imported key takes no first deposit")
 		case !held.FullyHeld() && (slices.Contains(r.Receipts, manifest.Signature{}) || held.CheckReceipts(r.Receipts) != nil):
 			return nil, errors.New("not every member has signed that it holds its share")
-		case pc.log.Head.Validator(held.Ticket).GivenUp:
+		case pc.log.Head.Validator(held.ValidatorID).GivenUp:
 			return nil, errors.New("the pool has given it up")
 		}
 		return signPartial(held.Share, held.Deposit().SigningRoot(c.Record.Network.GenesisForkVersion)), nil
@@ -53,11 +53,11 @@ func (pc *poolConnection) topUp(requests []keyapi.TopUpRequest) ([][]byte, []err
 		}
 		validator, _ := c.Of(pc.pool, r.Key.BLS)
 		held := validator.Find(r.Sharing)
-		// A thief of the hot key can log our key under another ticket, whose address is another.
-		if held == nil || held.Share == nil || held.Ticket != r.Ticket {
+		// A thief of the hot key can log our key under another validator id, whose address is another.
+		if held == nil || held.Share == nil || held.ValidatorID != r.ValidatorID {
 			return nil, sharedb.ErrUnknown
 		}
-		// A lying node can show this very ticket with another address, so our certificate decides.
+		// A lying node can show this very validator id with another address, so our certificate decides.
 		if !held.Imported() && held.Credentials.Address() != r.Credentials.Address() {
 			return nil, errors.New("the key was made for another withdrawal address")
 		}

@@ -65,7 +65,7 @@ func TestWorkThatOutlastsATickCostsNoRoundOfQuestions(t *testing.T) {
 		var rounds atomic.Int64
 		p.op[5].set(func() {
 			p.op[5].lie = func(q keyapi.SwitchQuestion) (keyapi.SwitchProgress, error) {
-				if q.Ticket == next[0].Ticket {
+				if q.ValidatorID == next[0].ValidatorID {
 					rounds.Add(1)
 					wait.Sleep(p.Context(), 8900*time.Millisecond)
 				}

@@ -24,7 +24,7 @@ func (pc *poolConnection) showExits(mandates []mandate.Mandate) ([]keyapi.None, 
 			return none, err
 		}
 		for _, named := range m.Exit.Validators {
-			if v, known := c.Of(pc.pool, named.Key.BLS); known && v.Newest().Ticket == named.Ticket {
+			if v, known := c.Of(pc.pool, named.Key.BLS); known && v.Newest().ValidatorID == named.ValidatorID {
 				pc.exits[named.Key.BLS] = true
 			}
 		}

@@ -71,11 +71,11 @@ func TestImportedSharesAreDealtOnlyOnceTheirCheckHasPassed(t *testing.T) {
 		old := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)
 		p.awaitFinal()
 		p.orderMove(old, 1, 2, 3, 5)
-		if must(ask(p.call(1), keyapi.Open, keyapi.Opening{Session: p.session(old.Ticket, old)})).Deals {
+		if must(ask(p.call(1), keyapi.Open, keyapi.Opening{Session: p.session(old.ValidatorID, old)})).Deals {
 			p.Fatal("it deals during its check")
 		}
 		p.listenUntil(old.first+1, 1, 2, 3)
-		next := p.log(p.deal(p.session(old.Ticket, old)))
+		next := p.log(p.deal(p.session(old.ValidatorID, old)))
 		if p.until(next.first); !p.op[5].signs(next) {
 			p.Error("the new member waits for a check of its own")
 		}
@@ -183,7 +183,7 @@ func TestNoMemberStoresAShareOfAKeyThatAnotherOfItsPoolsHas(t *testing.T) {
 		p.refused("another pool has dealt us", refusal(other.tryDeal(other.orderImport(whole, 1, 5, 6, 7), whole)))
 		p.log(d)
 		p.stop(1)
-		p.refused("imported into the pool", refusal(other.tryDeal(other.session(d.Ticket, nil), whole)))
+		p.refused("imported into the pool", refusal(other.tryDeal(other.session(d.ValidatorID, nil), whole)))
 	})
 }
 
@@ -263,7 +263,7 @@ func TestALateVerdictLeavesNoEmptyValidatorInTheVault(t *testing.T) {
 				victim := first.op[1]
 				second := first.secondPoolOf(victim)
 				d := second.importAlone(first.watermark(1000))
-				second.order(mandate.Order{Free: []mandate.Named{second.State.Validator(d.Ticket).Named()}})
+				second.order(mandate.Order{Free: []mandate.Named{second.State.Validator(d.ValidatorID).Named()}})
 				time.Sleep(time.Minute)
 
 				victim.disk.SetHook(func(op memdisk.Op) error {

@@ -18,7 +18,7 @@ import (
 func TestATopUpTakesAFinalMandate(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		d := p.create(1, 2, 3, 4)
-		topUp := mandate.TopUp{Ticket: d.Ticket, Key: mandate.BLS(d.PublicKey), Credentials: d.Credentials, Gwei: 1e9}
+		topUp := mandate.TopUp{ValidatorID: d.ValidatorID, Key: mandate.BLS(d.PublicKey), Credentials: d.Credentials, Gwei: 1e9}
 		request := keyapi.TopUpRequest{TopUp: topUp, Sharing: d.Digest()}
 		p.order(mandate.Order{TopUp: []mandate.TopUp{topUp}})
 		p.refused("takes a mandate", refusal(ask(p.call(1), keyapi.TopUp, request)))
@@ -30,24 +30,24 @@ func TestATopUpTakesAFinalMandate(t *testing.T) {
 }
 
 // The first deposit that reaches the chain chooses the withdrawal address.
-func TestAnImportedKeyIsToppedUpOnlyOnceOurNodeKnowsItAndUnderItsOwnTicket(t *testing.T) {
+func TestAnImportedKeyIsToppedUpOnlyOnceOurNodeKnowsItAndUnderItsOwnValidatorID(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		d := p.finalisesAtOnce().logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)
-		topUp := func(ticket manifest.Digest) error {
+		topUp := func(validatorID manifest.Digest) error {
 			credentials := testpool.Create(nil).Create.Credentials
-			order := mandate.TopUp{Ticket: ticket, Key: mandate.BLS(d.PublicKey), Credentials: credentials, Gwei: 1e9}
+			order := mandate.TopUp{ValidatorID: validatorID, Key: mandate.BLS(d.PublicKey), Credentials: credentials, Gwei: 1e9}
 			p.order(mandate.Order{TopUp: []mandate.TopUp{order}})
 			p.ticks(1)
 			return refusal(ask(p.call(1), keyapi.TopUp, keyapi.TopUpRequest{TopUp: order, Sharing: d.Digest()}))
 		}
-		p.refused("could be its first deposit", topUp(d.Ticket))
+		p.refused("could be its first deposit", topUp(d.ValidatorID))
 		p.op[1].poll()
-		p.ok(topUp(d.Ticket))
+		p.ok(topUp(d.ValidatorID))
 
 		// Whoever has the whole key can log it as a new key too.
-		ticket := p.orderKey(4, 5, 6, 7)
-		p.log(&dealt{Sharing: p.Deal(ticket, d.whole).Sharing, whole: d.whole, expiry: p.State.Expiry(time.Now())})
-		p.refused("no share of it", topUp(ticket))
+		validatorID := p.orderKey(4, 5, 6, 7)
+		p.log(&dealt{Sharing: p.Deal(validatorID, d.whole).Sharing, whole: d.whole, expiry: p.State.Expiry(time.Now())})
+		p.refused("no share of it", topUp(validatorID))
 	})
 }
 
@@ -62,7 +62,7 @@ func TestASeatIsFreedByOurNodeAndErasedOnlyWithAFinalMandateToo(t *testing.T) {
 			}).Poll(p.Context()))
 			return m.holds(d), len(m.stored().Taken()) > 0
 		}
-		p.order(mandate.Order{Free: []mandate.Named{p.State.Validator(d.Ticket).Named()}})
+		p.order(mandate.Order{Free: []mandate.Named{p.State.Validator(d.ValidatorID).Named()}})
 		if holds, seated := poll(1, d.PublicKey); !holds || seated {
 			p.Errorf("on its node's word alone it holds its share: %v, and counts its seat: %v", holds, seated)
 		}

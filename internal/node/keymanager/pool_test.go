@@ -152,7 +152,7 @@ func (d *dealt) name() keyapi.SharingName {
 }
 
 func (d *dealt) generation() keyapi.GenerationName {
-	return keyapi.GenerationName{Ticket: d.Ticket, Generation: d.Generation}
+	return keyapi.GenerationName{ValidatorID: d.ValidatorID, Generation: d.Generation}
 }
 
 // certificate has the handovers of the first 2f+1 former members for an epoch, whether or not they would give them.
@@ -169,12 +169,12 @@ func (p *pool) certificate(d *dealt, from duty.Epoch) *manifest.Certificate {
 }
 
 // session returns a session for a validator's open move. previous is nil unless shares are dealt.
-func (p *pool) session(ticket manifest.Digest, previous *dealt) dkg.Session {
+func (p *pool) session(validatorID manifest.Digest, previous *dealt) dkg.Session {
 	var cert *manifest.Certificate
 	if previous != nil {
 		cert = p.certificate(previous, previous.first)
 	}
-	s := dkg.NewSession(p.State, p.State.Validator(ticket), cert, p.State.Expiry(time.Now()))
+	s := dkg.NewSession(p.State, p.State.Validator(validatorID), cert, p.State.Expiry(time.Now()))
 	s.Importer = manifest.KeyOf(p.HotKey)
 	return s
 }
@@ -252,14 +252,14 @@ func (p *pool) log(d *dealt) *dealt {
 		proof = must(tbls.Combine(partials))
 	}
 	p.write(must(poolstate.NewSwitches([]poolstate.Switch{change}, []tbls.Signature{proof}, d.expiry)), p.HotKey)
-	d.first = p.State.Validator(d.Ticket).Newest().FirstEpoch
+	d.first = p.State.Validator(d.ValidatorID).Newest().FirstEpoch
 	return d
 }
 
-func (p *pool) orderKey(members ...id) (ticket manifest.Digest) {
-	must(rand.Read(ticket[:]))
-	p.order(testpool.Create(members, ticket))
-	return ticket
+func (p *pool) orderKey(members ...id) (validatorID manifest.Digest) {
+	must(rand.Read(validatorID[:]))
+	p.order(testpool.Create(members, validatorID))
+	return validatorID
 }
 
 // create makes a key, and waits until each member has its certificate.
@@ -273,9 +273,9 @@ func (p *pool) create(members ...id) *dealt {
 func (p *pool) orderImport(whole *tbls.SecretKey, members ...id) dkg.Session {
 	order := testpool.Import(whole.PublicKey(), members)
 	move := &order.Import.Moves[0]
-	move.Generation = p.State.Validator(move.Ticket).NextGeneration()
+	move.Generation = p.State.Validator(move.ValidatorID).NextGeneration()
 	p.order(order)
-	return p.session(move.Ticket, nil)
+	return p.session(move.ValidatorID, nil)
 }
 
 // logImport takes an import as far as its record.
@@ -288,13 +288,13 @@ func (p *pool) logImport(whole *tbls.SecretKey, history duty.Watermark, members 
 func newSecret() *tbls.SecretKey { return must(tbls.GenerateKey(rand.Reader)) }
 
 func (p *pool) orderMove(of *dealt, members ...id) {
-	p.order(mandate.Order{Reshare: []mandate.Move{p.State.Validator(of.Ticket).MoveTo(members)}})
+	p.order(mandate.Order{Reshare: []mandate.Move{p.State.Validator(of.ValidatorID).MoveTo(members)}})
 }
 
 // begin takes a resharing of one generation's shares as far as its record.
 func (p *pool) begin(of *dealt, members ...id) *dealt {
 	p.orderMove(of, members...)
-	return p.log(p.deal(p.session(of.Ticket, of)))
+	return p.log(p.deal(p.session(of.ValidatorID, of)))
 }
 
 // reshare waits until the members have finished a resharing, and its first epoch has begun.
@@ -305,8 +305,8 @@ func (p *pool) reshare(of *dealt, members ...id) *dealt {
 }
 
 func (p *pool) logStop(of *dealt) *dealt {
-	p.order(mandate.Order{Stop: []mandate.Move{p.State.Validator(of.Ticket).MoveTo(nil)}})
-	stop := p.State.StopSharing(p.State.Validator(of.Ticket))
+	p.order(mandate.Order{Stop: []mandate.Move{p.State.Validator(of.ValidatorID).MoveTo(nil)}})
+	stop := p.State.StopSharing(p.State.Validator(of.ValidatorID))
 	return p.log(&dealt{Sharing: stop, whole: of.whole, expiry: p.State.Expiry(time.Now())})
 }
 

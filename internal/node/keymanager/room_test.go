@@ -14,10 +14,10 @@ func TestAFullOperatorGetsANewSeatBeforeTheOldShareIsErased(t *testing.T) {
 		p.finalisesAtOnce().op[4].setCapacity(2)
 		p.create(1, 2, 3, 4)
 		leaving := p.create(1, 2, 3, 4)
-		ticket := p.orderKey(1, 4, 5, 6)
-		p.refused("capacity of 2", refusal(p.tryDeal(p.session(ticket, nil), nil)))
+		validatorID := p.orderKey(1, 4, 5, 6)
+		p.refused("capacity of 2", refusal(p.tryDeal(p.session(validatorID, nil), nil)))
 		p.until(p.begin(leaving, 2, 3, 5, 6).first + 1)
-		if coming := p.deal(p.session(ticket, nil)); !p.op[4].holds(coming) || !p.op[4].holds(leaving) {
+		if coming := p.deal(p.session(validatorID, nil)); !p.op[4].holds(coming) || !p.op[4].holds(leaving) {
 			p.Error("it must hold both shares")
 		}
 	})
@@ -30,7 +30,7 @@ func TestUnerasedSharesOfOneKeyDoNotSwellTheVaultWithoutBound(t *testing.T) {
 		p.op[4].setCapacity(1)
 		refresh := func() error {
 			p.orderMove(d, 1, 2, 3, 4)
-			next, err := p.tryDeal(p.session(d.Ticket, d), nil)
+			next, err := p.tryDeal(p.session(d.ValidatorID, d), nil)
 			if err == nil {
 				d = p.log(next)
 				p.commit(p.certificate(d, d.first), 1, 2, 3, 4)

@@ -24,11 +24,11 @@ func TestSampleFiles(t *testing.T) {
 func (w *world) order(mandates int) {
 	w.write(func() {
 		for range mandates {
-			tickets := make([]manifest.Digest, mandate.MaxItems)
-			for i := range tickets {
-				tickets[i] = testpool.Ticket(w.State.Count() + i)
+			validatorIDs := make([]manifest.Digest, mandate.MaxItems)
+			for i := range validatorIDs {
+				validatorIDs[i] = testpool.ValidatorID(w.State.Count() + i)
 			}
-			must(w, w.Order(testpool.Create(members, tickets...)))
+			must(w, w.Order(testpool.Create(members, validatorIDs...)))
 		}
 	})
 	for len(w.ledger.Records(w.State.Lane.ID)) < w.sent {
@@ -149,7 +149,7 @@ func TestOnlyAnOperatorWithSeveralPoolsBoundsALog(t *testing.T) {
 func FuzzFiles(f *testing.F) {
 	p := newTestPool()
 	first := p.State
-	must(f, p.Order(testpool.Create(members, testpool.Ticket(0))))
+	must(f, p.Order(testpool.Create(members, testpool.ValidatorID(0))))
 	f.Add(RecordFormat.Encode(&storedRecord{Lane: first.Lane.ID, Record: p.Records[0]}))
 	f.Add(MarkFormat.Encode(&finalMark{Lane: first.Lane.ID}))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0})

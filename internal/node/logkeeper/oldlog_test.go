@@ -24,7 +24,7 @@ func runMigrating(t *testing.T, test func(migrating)) {
 	var m migrating
 	run(t, func() *testpool.Pool {
 		m.old = oldlog.New(oldlog.Definition(8))
-		m.key = m.old.Create(testpool.Ticket(100), testpool.Secret(100), members)
+		m.key = m.old.Create(testpool.ValidatorID(100), testpool.Secret(100), members)
 		return m.old.Lane()
 	}, func(w *world) {
 		m.world = w
@@ -142,7 +142,7 @@ func TestAWitnessThatHasLostEntriesDoesNotCount(t *testing.T) {
 
 func TestAViewShowsALockFromBeforeTheUpgradeUntilTheOpening(t *testing.T) {
 	runMigrating(t, func(w migrating) {
-		moved := poollog.Outcome{Ticket: w.key.Ticket, PublicKey: w.key.PublicKey, Generation: 1}
+		moved := poollog.Outcome{ValidatorID: w.key.ValidatorID, PublicKey: w.key.PublicKey, Generation: 1}
 		entry := oldlog.Next(w.old.State, poollog.Change{Sharings: []poollog.Outcome{moved}})
 		lock := &poollog.Lock{Entry: entry, Prepares: oldlog.Votes(poollog.Prepare, 1, entry, 1, 2, 3)}
 		folder := w.folderWith(w.old.Entries)
@@ -204,7 +204,7 @@ func TestRestoredFolderFindsTheLaneOfAMigratedPool(t *testing.T) {
 		entries := w.old.Entries
 
 		other := oldlog.New(*w.State.Definition)
-		other.Create(testpool.Ticket(101), testpool.Secret(101), members)
+		other.Create(testpool.ValidatorID(101), testpool.Secret(101), members)
 		behind, forked := w.upgrade(entries[:1], 1), w.upgrade(other.Entries, 2)
 		forged := w.upgrade([]poollog.Decided{entries[0], {Entry: entries[1].Entry}}, 3)
 		for _, k := range []*running{behind, forked, forged} {

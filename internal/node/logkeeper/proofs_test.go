@@ -10,7 +10,7 @@ import (
 
 func TestARestartVerifiesOnlyTheProofsThatHaveNotHeld(t *testing.T) {
 	run(t, newTestPool, func(w *world) {
-		forged := testpool.Ticket(1)
+		forged := testpool.ValidatorID(1)
 		w.write(func() {
 			w.Create(members, 1)
 			must(w, w.Order(testpool.Create(members, forged)))

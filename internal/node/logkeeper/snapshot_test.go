@@ -42,7 +42,7 @@ func TestDamagedPagesChangeNoVerdict(t *testing.T) {
 					if seats := slices.Collect(k.Final(poolID).Seats(5)); len(seats) != 1 {
 						w.Errorf("the operator has %d seats", len(seats))
 					}
-					w.write(func() { must(w, w.Switch(w.Deal(testpool.Ticket(0), testpool.Secret(0)))) })
+					w.write(func() { must(w, w.Switch(w.Deal(testpool.ValidatorID(0), testpool.Secret(0)))) })
 					w.finalise()
 					w.expect(k, w.State.Count(), w.State.Count(), "")
 					if !bytes.Equal(k.Final(poolID).Snapshot(), w.State.Snapshot()) {

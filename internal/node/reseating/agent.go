@@ -39,9 +39,9 @@ type Agent struct {
 
 	mu       sync.Mutex
 	listed   weak.Pointer[sharedb.Contents]
-	holdings map[sharedb.Ticket]*izarkey.Holding // of listed
-	told     map[sharedb.Ticket]bool             // a fellow has challenged us, and we may lack something
-	lacking  map[sharedb.Ticket]Trouble
+	holdings map[sharedb.ValidatorID]*izarkey.Holding // of listed
+	told     map[sharedb.ValidatorID]bool             // a fellow has challenged us, and we may lack something
+	lacking  map[sharedb.ValidatorID]Trouble
 	proved   map[fellow]uint32    // the generation for which each has last proved its part
 	failing  map[fellow]time.Time // since when each has answered without its secrets
 	checked  map[xmss.PublicKey]tableCheck
@@ -49,8 +49,8 @@ type Agent struct {
 
 // fellow is another member of one key.
 type fellow struct {
-	ticket   sharedb.Ticket
-	identity manifest.Key
+	validatorID sharedb.ValidatorID
+	identity    manifest.Key
 }
 
 // New returns an Agent, which does nothing until Run is called.
@@ -58,13 +58,13 @@ func New(env keyenv.Env, tables izarkey.Tables) *Agent {
 	return &Agent{
 		Env: env, tables: tables, self: env.ShareDB.Contents().Record.Identity,
 		woken: make(chan struct{}, 1), tablesWoken: make(chan struct{}, 1),
-		told: map[sharedb.Ticket]bool{}, lacking: map[sharedb.Ticket]Trouble{},
+		told: map[sharedb.ValidatorID]bool{}, lacking: map[sharedb.ValidatorID]Trouble{},
 		proved: map[fellow]uint32{}, failing: map[fellow]time.Time{}, checked: map[xmss.PublicKey]tableCheck{},
 	}
 }
 
 // held returns the vault's keys, which must not be changed.
-func (a *Agent) held() map[sharedb.Ticket]*izarkey.Holding {
+func (a *Agent) held() map[sharedb.ValidatorID]*izarkey.Holding {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if c := a.ShareDB.Contents(); a.listed.Value() != c {
@@ -107,15 +107,15 @@ func (a *Agent) Run(ctx context.Context) {
 
 // key is one validator's leanXMSS key, as we know it in one review.
 type key struct {
-	ticket  sharedb.Ticket
-	logged  *poolstate.Validator
-	holding *izarkey.Holding // nil if we have only been told of it
-	lineups izarkey.Lineups  // likewise
+	validatorID sharedb.ValidatorID
+	logged      *poolstate.Validator
+	holding     *izarkey.Holding // nil if we have only been told of it
+	lineups     izarkey.Lineups  // likewise
 }
 
 // find returns nil if the log lacks the validator, or the making of its key.
-func (a *Agent) find(c *sharedb.Contents, log *poolstate.State, ticket manifest.Digest) *key {
-	k := &key{ticket: sharedb.Ticket{Pool: log.Pool, Number: ticket}, logged: log.Validator(ticket)}
+func (a *Agent) find(c *sharedb.Contents, log *poolstate.State, validatorID manifest.Digest) *key {
+	k := &key{validatorID: sharedb.ValidatorID{Pool: log.Pool, Number: validatorID}, logged: log.Validator(validatorID)}
 	if k.logged == nil {
 		return nil
 	}
@@ -131,28 +131,28 @@ func (a *Agent) find(c *sharedb.Contents, log *poolstate.State, ticket manifest.
 func (a *Agent) review(ctx context.Context) {
 	held := a.held()
 	a.mu.Lock()
-	tickets := maps.Clone(a.told)
+	validatorIDs := maps.Clone(a.told)
 	clear(a.told)
-	for ticket := range a.lacking {
-		tickets[ticket] = true
+	for validatorID := range a.lacking {
+		validatorIDs[validatorID] = true
 	}
 	hadTables := len(a.checked) > 0
 	a.mu.Unlock()
-	for ticket := range held {
-		tickets[ticket] = true
+	for validatorID := range held {
+		validatorIDs[validatorID] = true
 	}
-	if len(tickets) == 0 && !hadTables {
+	if len(validatorIDs) == 0 && !hadTables {
 		return
 	}
 	wait.Signal(a.tablesWoken)
 	for _, pool := range a.Logs.Pools() {
 		log := a.Logs.Final(pool)
 		find := func() (keys []*key) {
-			for ticket := range tickets {
-				if ticket.Pool != pool {
+			for validatorID := range validatorIDs {
+				if validatorID.Pool != pool {
 					continue
 				}
-				if k := a.find(a.ShareDB.Contents(), log, ticket.Number); k != nil {
+				if k := a.find(a.ShareDB.Contents(), log, validatorID.Number); k != nil {
 					keys = append(keys, k)
 				}
 			}
@@ -191,8 +191,8 @@ func (a *Agent) save(changes map[*key]*izarkey.Holding) (saved bool) {
 	}
 	err := a.ShareDB.Update(func(c *sharedb.Contents) bool {
 		for k, h := range changes {
-			if c.IzarKeyOf(k.ticket.Pool, k.logged) == k.holding {
-				c.SetIzarKey(k.ticket.Pool, k.logged, h)
+			if c.IzarKeyOf(k.validatorID.Pool, k.logged) == k.holding {
+				c.SetIzarKey(k.validatorID.Pool, k.logged, h)
 			}
 		}
 		return true

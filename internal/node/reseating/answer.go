@@ -27,7 +27,7 @@ func (k *key) secretsIn(generation uint32) *txmss.Secrets {
 
 // Prove serves keyapi.CheckSeat, by a pool's final log.
 func (a *Agent) Prove(log *poolstate.State, caller manifest.Key, q keyapi.SeatChallenge) (none keyapi.SeatProof, _ error) {
-	k := a.find(a.ShareDB.Contents(), log, q.Ticket)
+	k := a.find(a.ShareDB.Contents(), log, q.ValidatorID)
 	if k == nil || k.logged.Generation(q.Generation) == nil {
 		return none, errNotFinal
 	}
@@ -35,7 +35,7 @@ func (a *Agent) Prove(log *poolstate.State, caller manifest.Key, q keyapi.SeatCh
 		hasCaller := func(g poolstate.Generation) bool { return log.Committee(g.Members).PlaceOf(caller) >= 0 }
 		if slices.ContainsFunc(k.logged.Generations, hasCaller) {
 			a.mu.Lock()
-			a.told[k.ticket] = true
+			a.told[k.validatorID] = true
 			a.mu.Unlock()
 			wait.Signal(a.woken)
 		}
@@ -62,7 +62,7 @@ func prove(s *txmss.Secrets, prover, verifier txmss.Seat, challenge [32]byte, id
 
 // Give serves keyapi.FetchSeat, by a pool's final log. The connection must have ML-KEM.
 func (a *Agent) Give(log *poolstate.State, caller manifest.Key, q keyapi.GenerationName) (none keyapi.SeatSecrets, _ error) {
-	k := a.find(a.ShareDB.Contents(), log, q.Ticket)
+	k := a.find(a.ShareDB.Contents(), log, q.ValidatorID)
 	switch {
 	case k == nil || k.logged.Generation(q.Generation) == nil:
 		return none, errNotFinal

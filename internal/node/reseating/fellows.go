@@ -51,10 +51,10 @@ func (a *Agent) challenge(ctx context.Context, log *poolstate.State, keys []*key
 // challenges asks everybody while a move is open, or we have left. Otherwise a proof stands until the next link.
 func (a *Agent) challenges(k *key) (challenges []*challenge) {
 	newest := k.lineups.Newest()
-	v, known := a.ShareDB.Contents().Of(k.ticket.Pool, k.logged.PublicKey)
+	v, known := a.ShareDB.Contents().Of(k.validatorID.Pool, k.logged.PublicKey)
 	_, sits := newest.SeatOf(a.self)
 	isSettled := sits && known && v.Newest().Generation >= newest.Generation
-	name := keyapi.GenerationName{Ticket: k.ticket.Number, Generation: newest.Generation}
+	name := keyapi.GenerationName{ValidatorID: k.validatorID.Number, Generation: newest.Generation}
 	for _, member := range newest.Members {
 		if member.Identity != a.self && (!isSettled || !a.hasProved(k, member, newest.Generation)) {
 			challenges = append(challenges, &challenge{to: member, question: keyapi.SeatChallenge{GenerationName: name, Challenge: txmss.DrawKey()}})
@@ -66,7 +66,7 @@ func (a *Agent) challenges(k *key) (challenges []*challenge) {
 func (a *Agent) hasProved(k *key, member manifest.Member, generation uint32) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	proved, has := a.proved[fellow{k.ticket, member.Identity}]
+	proved, has := a.proved[fellow{k.validatorID, member.Identity}]
 	return has && proved == generation
 }
 
@@ -75,7 +75,7 @@ func (a *Agent) noteProof(k *key, c *challenge) (holds bool) {
 	ours := k.secretsIn(c.question.Generation)
 	want, got := prove(ours, seat, ours.Seat, c.question.Challenge, c.to.Identity), c.answer
 	hasSecrets := got != nil && got.Masks == want.Masks && (len(ours.Coins) == 0 || got.Coins == want.Coins && got.Veils == want.Veils)
-	f := fellow{k.ticket, c.to.Identity}
+	f := fellow{k.validatorID, c.to.Identity}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	delete(a.proved, f)
@@ -97,7 +97,7 @@ func (a *Agent) CheckHandover(pool manifest.Digest, to keyapi.GenerationName) er
 	if log == nil {
 		return keyenv.ErrNoLog
 	}
-	k := a.find(c, log, to.Ticket)
+	k := a.find(c, log, to.ValidatorID)
 	if k == nil || k.holding == nil || to.Generation <= k.holding.Certificate.Generation || k.logged.Generation(to.Generation) == nil {
 		return nil
 	}

@@ -80,7 +80,7 @@ func (a *Agent) wants(log *poolstate.State, k *key) (wants []*want) {
 		w := &want{generation: generation, inForce: known && held.Newest().Generation >= generation}
 		for _, member := range log.Committee(ids) {
 			if member.Identity != a.self {
-				w.gifts = append(w.gifts, &gift{to: member, question: keyapi.GenerationName{Ticket: k.ticket.Number, Generation: generation}})
+				w.gifts = append(w.gifts, &gift{to: member, question: keyapi.GenerationName{ValidatorID: k.validatorID.Number, Generation: generation}})
 			}
 		}
 		wants = append(wants, w)

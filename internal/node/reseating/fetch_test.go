@@ -45,7 +45,7 @@ func newMove() *move {
 		m.agents[id] = New(keyenv.Env{ShareDB: testpool.Must(sharedb.Create(memdisk.New(), vault.PasswordOf("p"), vault.Light, c))}, "")
 	}
 	m.dealt = m.Reshare(first, []cluster.OperatorID{1, 2, 3, 5})
-	m.name = keyapi.GenerationName{Ticket: first.Ticket, Generation: 1}
+	m.name = keyapi.GenerationName{ValidatorID: first.ValidatorID, Generation: 1}
 	return m
 }
 
@@ -57,7 +57,7 @@ func (m *move) take(inForce bool, change func(gifts []*gift)) (*izarkey.Holding,
 		w.gifts = append(w.gifts, &gift{to: member, answer: &answer})
 	}
 	change(w.gifts)
-	return w.take(m.State, m.State.Validator(m.name.Ticket), identityOf(5), nil)
+	return w.take(m.State, m.State.Validator(m.name.ValidatorID), identityOf(5), nil)
 }
 
 func spoil(keys txmss.Keys) {
@@ -113,7 +113,7 @@ func TestSecretsGoOnlyToTheSeatThatTheLogNames(t *testing.T) {
 	if len(given.Masks) != 1 || len(given.Coins) != 2 || len(given.Veils) != 2 {
 		t.Errorf("the newcomer got %d, %d and %d keys", len(given.Masks), len(given.Coins), len(given.Veils))
 	}
-	for lacking, old := range m.agents[1].find(m.agents[1].ShareDB.Contents(), m.State, m.name.Ticket).holding.Secrets(0).Coins {
+	for lacking, old := range m.agents[1].find(m.agents[1].ShareDB.Contents(), m.State, m.name.ValidatorID).holding.Secrets(0).Coins {
 		if given.Coins[lacking] == old {
 			t.Error("the new generation has a coin key of the leaver's generation")
 		}
@@ -138,7 +138,7 @@ func (m *move) seat(id cluster.OperatorID, h *izarkey.Holding) {
 // review has a member derive what it can, and ask the operators that run for the rest. It returns its secrets.
 func (m *move) review(id cluster.OperatorID) *txmss.Secrets {
 	a := m.agents[id]
-	find := func() *key { return a.find(a.ShareDB.Contents(), m.State, m.name.Ticket) }
+	find := func() *key { return a.find(a.ShareDB.Contents(), m.State, m.name.ValidatorID) }
 	a.advance(m.State, []*key{find()})
 	k := find()
 	for _, w := range a.wants(m.State, k) {
@@ -164,7 +164,7 @@ func (m *move) expectWholeWithout(t *testing.T, liar cluster.OperatorID) {
 	delete(m.agents, liar)
 	members := slices.DeleteFunc([]cluster.OperatorID{1, 2, 3, 5, 6}, func(id cluster.OperatorID) bool { return id == liar })
 	m.dealt = m.Reshare(m.dealt, members)
-	m.seat(5, m.agents[5].find(m.agents[5].ShareDB.Contents(), m.State, m.name.Ticket).holding)
+	m.seat(5, m.agents[5].find(m.agents[5].ShareDB.Contents(), m.State, m.name.ValidatorID).holding)
 	m.seat(6, nil)
 	for _, id := range slices.Repeat(members, 2) {
 		m.review(id)
@@ -177,7 +177,7 @@ func (m *move) expectWholeWithout(t *testing.T, liar cluster.OperatorID) {
 			}
 		}
 		a := m.agents[id]
-		if len(a.wants(m.State, a.find(a.ShareDB.Contents(), m.State, m.name.Ticket))) > 0 {
+		if len(a.wants(m.State, a.find(a.ShareDB.Contents(), m.State, m.name.ValidatorID))) > 0 {
 			t.Errorf("operator %d goes on asking", id)
 		}
 	}
@@ -216,7 +216,7 @@ func TestNoKeyFillsANewcomersDiskOrTakesItsProcessorForDays(t *testing.T) {
 	if a.tables.CheckRoom(math.MaxUint32*txmss.EntrySize) == nil {
 		t.Skip("this disk has room for 27 TB")
 	}
-	if err := a.fetchTable(t.Context(), sharedb.Ticket{}, h); err == nil || !strings.Contains(err.Error(), "GB free") {
+	if err := a.fetchTable(t.Context(), sharedb.ValidatorID{}, h); err == nil || !strings.Contains(err.Error(), "GB free") {
 		t.Errorf("a table of 27 TB gave the error %v", err)
 	}
 }

@@ -47,18 +47,18 @@ func (a *Agent) keepTables(ctx context.Context) {
 	held := a.held()
 	a.removeErased(held)
 	for _, present := range []bool{false, true} {
-		for ticket, h := range held {
+		for validatorID, h := range held {
 			a.mu.Lock()
 			isFresh := time.Since(a.checked[h.Certificate.Key].at) < readingInterval
 			a.mu.Unlock()
 			if ctx.Err() == nil && a.tables.Has(&h.Certificate) == present && (!isFresh || !a.hasTable(h)) {
-				a.keepTable(ctx, ticket, h)
+				a.keepTable(ctx, validatorID, h)
 			}
 		}
 	}
 }
 
-func (a *Agent) keepTable(ctx context.Context, ticket sharedb.Ticket, h *izarkey.Holding) {
+func (a *Agent) keepTable(ctx context.Context, validatorID sharedb.ValidatorID, h *izarkey.Holding) {
 	a.mu.Lock()
 	last := a.checked[h.Certificate.Key].unsound
 	a.mu.Unlock()
@@ -77,7 +77,7 @@ func (a *Agent) keepTable(ctx context.Context, ticket sharedb.Ticket, h *izarkey
 	if a.noteTable(h, flaw, file); flaw == nil {
 		return
 	}
-	if err := a.fetchTable(ctx, ticket, h); err != nil {
+	if err := a.fetchTable(ctx, validatorID, h); err != nil {
 		a.noteTable(h, fmt.Errorf("%w, and no member has sent it: %w", flaw, err), file)
 		return
 	}
@@ -85,15 +85,15 @@ func (a *Agent) keepTable(ctx context.Context, ticket sharedb.Ticket, h *izarkey
 	a.Log.Info("another member has sent us the table of a leanXMSS key", "path", a.tables.TablePath(h.Certificate.Key))
 }
 
-func (a *Agent) fetchTable(ctx context.Context, ticket sharedb.Ticket, h *izarkey.Holding) error {
+func (a *Agent) fetchTable(ctx context.Context, validatorID sharedb.ValidatorID, h *izarkey.Holding) error {
 	if err := a.tables.CheckRoom(int64(h.Certificate.Charter.Layout.Leaves) * txmss.EntrySize); err != nil {
 		return err
 	}
-	log := a.Logs.Final(ticket.Pool)
+	log := a.Logs.Final(validatorID.Pool)
 	if log == nil {
 		return keyenv.ErrNoLog
 	}
-	lineups, err := h.Certificate.Lineups(log, log.Validator(ticket.Number))
+	lineups, err := h.Certificate.Lineups(log, log.Validator(validatorID.Number))
 	if err := errors.Join(err, os.MkdirAll(string(a.tables), 0o700)); err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (a *Agent) fetchTable(ctx context.Context, ticket sharedb.Ticket, h *izarke
 
 // removeErased deletes the files of the keys that this process has erased from the vault. It leaves any other stray
 // table alone, since the vault may be an old one.
-func (a *Agent) removeErased(held map[sharedb.Ticket]*izarkey.Holding) {
+func (a *Agent) removeErased(held map[sharedb.ValidatorID]*izarkey.Holding) {
 	kept := map[xmss.PublicKey]bool{}
 	for _, h := range held {
 		kept[h.Certificate.Key] = true

@@ -33,36 +33,36 @@ func (t Trouble) IsOurLack() bool { return !t.Renew && !t.OfFellows }
 func (a *Agent) noteLack(k *key, lack error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if delete(a.lacking, k.ticket); lack != nil {
-		a.lacking[k.ticket] = Trouble{Validator: k.logged.PublicKey, Why: lack.Error()}
+	if delete(a.lacking, k.validatorID); lack != nil {
+		a.lacking[k.validatorID] = Trouble{Validator: k.logged.PublicKey, Why: lack.Error()}
 	}
 }
 
 // Troubles returns those of a pool's keys, or of all if its id is zero.
 func (a *Agent) Troubles(pool manifest.Digest) (troubles []Trouble) {
 	held := a.held()
-	add := func(ticket sharedb.Ticket, trouble Trouble) {
-		if trouble.Why != "" && (pool == manifest.Digest{} || pool == ticket.Pool) {
+	add := func(validatorID sharedb.ValidatorID, trouble Trouble) {
+		if trouble.Why != "" && (pool == manifest.Digest{} || pool == validatorID.Pool) {
 			troubles = append(troubles, trouble)
 		}
 	}
-	for ticket, h := range held {
+	for validatorID, h := range held {
 		c := &h.Certificate
-		add(ticket, Trouble{Validator: c.Charter.Validator, Renew: true, Why: a.whyRenew(ticket, c)})
-		add(ticket, Trouble{Validator: c.Charter.Validator, OfFellows: true, Why: a.whoLacks(ticket)})
+		add(validatorID, Trouble{Validator: c.Charter.Validator, Renew: true, Why: a.whyRenew(validatorID, c)})
+		add(validatorID, Trouble{Validator: c.Charter.Validator, OfFellows: true, Why: a.whoLacks(validatorID)})
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for ticket, trouble := range a.lacking {
-		add(ticket, trouble)
+	for validatorID, trouble := range a.lacking {
+		add(validatorID, trouble)
 	}
-	for ticket, h := range held {
+	for validatorID, h := range held {
 		if err := a.checked[h.Certificate.Key].err; err != nil {
 			why := "its table is missing or damaged"
 			if pool == (manifest.Digest{}) { // a pool is not told our paths
 				why += ": " + err.Error()
 			}
-			add(ticket, Trouble{Validator: h.Certificate.Charter.Validator, Why: why})
+			add(validatorID, Trouble{Validator: h.Certificate.Charter.Validator, Why: why})
 		}
 	}
 	slices.SortFunc(troubles, func(x, y Trouble) int { return cmp.Or(x.Validator.Compare(y.Validator), cmp.Compare(x.Why, y.Why)) })
@@ -71,17 +71,17 @@ func (a *Agent) Troubles(pool manifest.Digest) (troubles []Trouble) {
 
 // whoLacks names the members that have been without their secrets for longer than a repair takes. They may not know it:
 // one member's word that there is a key does not count, and the earlier release has no such keys.
-func (a *Agent) whoLacks(ticket sharedb.Ticket) string {
-	log, repairTime := a.Logs.Final(ticket.Pool), 2*a.SyncInterval()
+func (a *Agent) whoLacks(validatorID sharedb.ValidatorID) string {
+	log, repairTime := a.Logs.Final(validatorID.Pool), 2*a.SyncInterval()
 	if log == nil {
 		return ""
 	}
-	members := log.Committee(log.Validator(ticket.Number).Members())
+	members := log.Committee(log.Validator(validatorID.Number).Members())
 	var lacking []cluster.OperatorID
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, member := range members {
-		if since, fails := a.failing[fellow{ticket, member.Identity}]; fails && time.Since(since) > repairTime {
+		if since, fails := a.failing[fellow{validatorID, member.Identity}]; fails && time.Since(since) > repairTime {
 			lacking = append(lacking, member.ID)
 		}
 	}
@@ -91,7 +91,7 @@ func (a *Agent) whoLacks(ticket sharedb.Ticket) string {
 	return fmt.Sprintf("operators %v answer, and do not prove their secrets", lacking)
 }
 
-func (a *Agent) whyRenew(ticket sharedb.Ticket, c *izarkey.Certificate) string {
+func (a *Agent) whyRenew(validatorID sharedb.ValidatorID, c *izarkey.Certificate) string {
 	if chain := a.Host.Chain(); chain != nil {
 		layout := c.Charter.Layout
 		end := chain.Start(min(chain.FirstSlot(duty.Epoch(layout.End())), duty.Slot(c.VRFFrom+c.VRFSlots)))
@@ -100,8 +100,8 @@ func (a *Agent) whyRenew(ticket sharedb.Ticket, c *izarkey.Certificate) string {
 			return "it runs out on " + end.UTC().Format(time.DateOnly)
 		}
 	}
-	if log := a.Logs.Final(ticket.Pool); log != nil {
-		if lineups, err := c.Lineups(log, log.Validator(ticket.Number)); err == nil && lineups.SeatsWithLeavers() > 1 {
+	if log := a.Logs.Final(validatorID.Pool); log != nil {
+		if lineups, err := c.Lineups(log, log.Validator(validatorID.Number)); err == nil && lineups.SeatsWithLeavers() > 1 {
 			return fmt.Sprintf("members have left %d of its seats, and three seats' secrets are the whole key", lineups.SeatsWithLeavers())
 		}
 	}

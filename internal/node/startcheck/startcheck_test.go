@@ -290,7 +290,7 @@ func (m migrated) View(_ context.Context, pool manifest.Digest, start duty.Epoch
 
 func TestMigration(t *testing.T) {
 	old := oldlog.New(oldlog.Definition(5))
-	kept, moved := old.Create(testpool.Ticket(1), testpool.Secret(1), members), old.Create(testpool.Ticket(2), testpool.Secret(2), members)
+	kept, moved := old.Create(testpool.ValidatorID(1), testpool.Secret(1), members), old.Create(testpool.ValidatorID(2), testpool.Secret(2), members)
 	old.Reshare(moved, testpool.Secret(2), []id{2, 3, 4, 5}, 8)
 	pool, head := old.Lane(), poollog.Head{Height: 7}
 	var view atomic.Pointer[logkeeper.View]

@@ -133,12 +133,12 @@ func TestACapturedCommitteeDestroysNoOtherValidator(t *testing.T) {
 		victim := made[0]
 		w.forge(captured, func(s *manifest.Sharing) {
 			s.PublicKey = victim.PublicKey
-			s.Ticket = victim.Ticket
+			s.ValidatorID = victim.ValidatorID
 			s.Former = victim.Members
 		})
 		w.fails("cannot produce", must(w.pool.Refresh(w.Context(), []tbls.PublicKey{made[1].PublicKey})))
 		if _, stops := w.nodes[1].limit(victim); stops ||
-			len(w.pool.State().Validator(victim.Ticket).Generations) > 1 {
+			len(w.pool.State().Validator(victim.ValidatorID).Generations) > 1 {
 			w.Error("the refresh of another validator has moved this one")
 		}
 	})

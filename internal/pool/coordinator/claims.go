@@ -36,7 +36,7 @@ func (c *command) planClaims(all []importing) (claiming, error) {
 			return plan, fmt.Errorf("validator %v: %w, so nothing was imported. Take it back there with `splitkey pool stop`, "+
 				"which releases the claim. Only if that pool is lost for good, see --risk-slashing", k.Public, claims.ErrTaken)
 		}
-		if isStuck || c.FinalState().Validator(all[i].ticket).Newest() == nil {
+		if isStuck || c.FinalState().Validator(all[i].validatorID).Newest() == nil {
 			plan.keys = append(plan.keys, k)
 		}
 	}
@@ -46,8 +46,8 @@ func (c *command) planClaims(all []importing) (claiming, error) {
 
 // claimWait returns how many epochs a key's claim takes to become final, on a healthy chain. It is zero for a key that
 // an earlier run has ordered, so that the same command can finish that.
-func (c *command) claimWait(ticket manifest.Digest) duty.Epoch {
-	if c.State().Validator(ticket) != nil {
+func (c *command) claimWait(validatorID manifest.Digest) duty.Epoch {
+	if c.State().Validator(validatorID) != nil {
 		return 0
 	}
 	return poolstate.Lead - 1
@@ -89,7 +89,7 @@ func (c *command) perhapsSent(keys []WholeKey) map[tbls.PublicKey]bool {
 	var secrets []*tbls.SecretKey
 	for _, key := range keys {
 		public := key.Secret.PublicKey()
-		if v := c.State().Validator(manifest.ImportTicket(public)); isImporting(v) && v.Newest() == nil {
+		if v := c.State().Validator(manifest.ImportID(public)); isImporting(v) && v.Newest() == nil {
 			sent[public], secrets = true, append(secrets, key.Secret)
 		}
 	}
@@ -112,15 +112,15 @@ func (p *Pool) ReleaseClaims(ctx context.Context, secrets []*tbls.SecretKey) (re
 	if err := c.read(); err != nil {
 		return 0, err
 	}
-	var tickets []manifest.Digest
+	var validatorIDs []manifest.Digest
 	for _, secret := range secrets {
-		tickets = append(tickets, manifest.ImportTicket(secret.PublicKey()))
+		validatorIDs = append(validatorIDs, manifest.ImportID(secret.PublicKey()))
 	}
-	if err := c.survey(c.current(tickets)); err != nil {
+	if err := c.survey(c.current(validatorIDs)); err != nil {
 		return 0, err
 	}
 	secrets = slices.DeleteFunc(slices.Clone(secrets), func(secret *tbls.SecretKey) bool {
-		return !c.hasEnded(manifest.ImportTicket(secret.PublicKey()))
+		return !c.hasEnded(manifest.ImportID(secret.PublicKey()))
 	})
 	book, keys, err := claims.Open(ctx, c.sender, secrets)
 	if err != nil {
@@ -133,11 +133,11 @@ func (p *Pool) ReleaseClaims(ctx context.Context, secrets []*tbls.SecretKey) (re
 
 // hasEnded reports whether a surveyed key's stop is final, and has its certificate if the pool ever had the key.
 // The fold takes no import after a stop, so a command that still goes by the claim can do nothing with it.
-func (c *command) hasEnded(ticket manifest.Digest) bool {
-	v := c.FinalState().Validator(ticket)
+func (c *command) hasEnded(validatorID manifest.Digest) bool {
+	v := c.FinalState().Validator(validatorID)
 	if v == nil || !v.Stopped() {
 		return false
 	}
-	_, isCertified := c.keys[ticket].StopHistory()
+	_, isCertified := c.keys[validatorID].StopHistory()
 	return v.StoppedUnused() || isCertified
 }

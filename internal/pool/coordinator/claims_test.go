@@ -55,7 +55,7 @@ func (r rivals) importInto(ctx context.Context, p *coordinator.Pool) (*report.Ou
 
 func (r rivals) secrets() []*tbls.SecretKey { return []*tbls.SecretKey{r.keys[0].Secret} }
 
-func (r rivals) ticket() manifest.Digest { return manifest.ImportTicket(r.keys[0].Secret.PublicKey()) }
+func (r rivals) validatorID() manifest.Digest { return manifest.ImportID(r.keys[0].Secret.PublicKey()) }
 
 func (r rivals) claimKey() wallet.Key {
 	whole := r.keys[0].Secret.Bytes()
@@ -139,7 +139,7 @@ func TestAKeyGoesToAnotherPoolOnlyAfterItsStopsCertificate(t *testing.T) {
 		_, o, err := r.pool.Stop(r.Context(), r.secrets())
 		r.ok(err)
 		r.fails("have not handed it over", o)
-		r.equal("the stop is final", r.pool.FinalState().Validator(r.ticket()).Stopped(), true)
+		r.equal("the stop is final", r.pool.FinalState().Validator(r.validatorID()).Stopped(), true)
 		r.equal("released with no certificate", r.release(), 0)
 		r.refused(isTaken, errorOf(r.importInto(r.Context(), r.other)))
 
@@ -293,7 +293,7 @@ func TestAKeyThatIsImportedAlreadyGetsNoClaim(t *testing.T) {
 		r.pass(4)
 		r.keys[0].History = duty.Watermark{Source: r.epoch() + 5, Target: r.epoch() + 6}
 		must(r.importInto(r.Context(), r.pool))
-		r.equal("generations", r.pool.FinalState().Validator(r.ticket()).NextGeneration(), 2)
+		r.equal("generations", r.pool.FinalState().Validator(r.validatorID()).NextGeneration(), 2)
 		r.equal("the claim", r.claim(), anchor.Claim{Count: 2})
 	})
 }

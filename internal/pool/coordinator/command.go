@@ -147,7 +147,7 @@ func (c *command) findFunded() error {
 	}
 	c.funded = map[manifest.Digest]bool{}
 	for _, v := range givenUp {
-		c.funded[v.Ticket] = c.ledger.MayBeWritten(v.PublicKey) || c.keys[v.Ticket].IsOnChain()
+		c.funded[v.ValidatorID] = c.ledger.MayBeWritten(v.PublicKey) || c.keys[v.ValidatorID].IsOnChain()
 	}
 	return nil
 }
@@ -204,7 +204,7 @@ func (c *command) surveyed(validators []*validator) (keys []*survey.Key, _ error
 		return nil, err
 	}
 	for _, v := range validators {
-		keys = append(keys, c.keys[v.Ticket])
+		keys = append(keys, c.keys[v.ValidatorID])
 	}
 	return keys, nil
 }
@@ -214,7 +214,7 @@ func (c *command) planner() planner.Pool {
 	state := c.State()
 	pool := planner.Pool{
 		Log: state, Operators: c.roster(), Keys: c.keys, Funded: c.funded, IzarKeys: c.izarCertificates,
-		Planned:  filter(c.planned, func(key mandate.NewKey) bool { return state.Validator(key.Ticket) == nil }),
+		Planned:  filter(c.planned, func(key mandate.NewKey) bool { return state.Validator(key.ValidatorID) == nil }),
 		Excluded: slices.Concat(c.options.LeftOut, c.links.CutOff()),
 	}
 	for id, record := range state.Operators {
@@ -255,7 +255,7 @@ func (c *command) linked(plan func() ([]mandate.Order, error)) ([]mandate.Order,
 		var committees [][]cluster.OperatorID
 		for _, order := range orders {
 			for _, move := range order.Moves() {
-				if len(planner.Newcomers(c.State().Validator(move.Ticket), move.Members)) > 0 {
+				if len(planner.Newcomers(c.State().Validator(move.ValidatorID), move.Members)) > 0 {
 					committees = append(committees, move.Members)
 				}
 			}
@@ -301,7 +301,7 @@ func (c *command) withoutDeposit(validators []*validator) ([]*validator, error) 
 	if err := c.openLedger(); err != nil {
 		return nil, err
 	}
-	return filter(validators, func(v *validator) bool { return c.isUnwritten(v, c.keys[v.Ticket]) }), nil
+	return filter(validators, func(v *validator) bool { return c.isUnwritten(v, c.keys[v.ValidatorID]) }), nil
 }
 
 // isUnwritten takes the validator's survey, or nil. A row with no seal may be from an earlier hot key. It counts once
@@ -317,17 +317,17 @@ func keysOf(validators []*validator) (keys []tbls.PublicKey) {
 	return keys
 }
 
-func ticketsOf(validators []*validator) (tickets []manifest.Digest) {
+func validatorIDsOf(validators []*validator) (validatorIDs []manifest.Digest) {
 	for _, v := range validators {
-		tickets = append(tickets, v.Ticket)
+		validatorIDs = append(validatorIDs, v.ValidatorID)
 	}
-	return tickets
+	return validatorIDs
 }
 
-// current returns the validators with these tickets, as the head has them. It leaves out those that it lacks.
-func (p *Pool) current(tickets []manifest.Digest) (validators []*validator) {
-	for _, ticket := range tickets {
-		if v := p.State().Validator(ticket); v != nil {
+// current returns the validators with these validator ids, as the head has them. It leaves out those that it lacks.
+func (p *Pool) current(validatorIDs []manifest.Digest) (validators []*validator) {
+	for _, validatorID := range validatorIDs {
+		if v := p.State().Validator(validatorID); v != nil {
 			validators = append(validators, v)
 		}
 	}

@@ -126,7 +126,7 @@ func (c *command) create(r *keyjob.Runner, made []*validator) error {
 	}
 	var jobs []*keyjob.Job
 	for _, v := range made {
-		jobs = append(jobs, keyjob.Finish(c.keys[v.Ticket]))
+		jobs = append(jobs, keyjob.Finish(c.keys[v.ValidatorID]))
 	}
 	for _, v := range c.State().InOrder() {
 		if v.Open != nil && v.Open.Kind == poolstate.Create {
@@ -138,7 +138,7 @@ func (c *command) create(r *keyjob.Runner, made []*validator) error {
 
 // dropPlanIfFinal removes a plan that no reorg can take out of the log any more.
 func (c *command) dropPlanIfFinal() error {
-	isOpen := func(key mandate.NewKey) bool { return c.FinalState().Validator(key.Ticket) == nil }
+	isOpen := func(key mandate.NewKey) bool { return c.FinalState().Validator(key.ValidatorID) == nil }
 	if len(c.planned) == 0 || slices.ContainsFunc(c.planned, isOpen) {
 		return nil
 	}
@@ -165,7 +165,7 @@ func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 		open := filter(c.State().InOrder(), func(v *validator) bool { return v.Open != nil })
 		givenUp := filter(c.current(lost), func(v *validator) bool { return !v.GivenUp })
 		count = max(count, len(open)+len(givenUp))
-		return []mandate.Order{{Withdraw: ticketsOf(open)}, {GiveUp: ticketsOf(givenUp)}}, nil
+		return []mandate.Order{{Withdraw: validatorIDsOf(open)}, {GiveUp: validatorIDsOf(givenUp)}}, nil
 	})
 	if err != nil || count == 0 {
 		return planned, err
@@ -173,7 +173,7 @@ func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 	return planned + count, c.publish(nil)
 }
 
-// lostKeys returns the tickets of those of some validators that may be given up.
+// lostKeys returns the validator ids of those of some validators that may be given up.
 func (c *command) lostKeys(validators []*validator) (lost []manifest.Digest, _ error) {
 	lacking, err := c.withoutDeposit(validators)
 	if err != nil {
@@ -183,7 +183,7 @@ func (c *command) lostKeys(validators []*validator) (lost []manifest.Digest, _ e
 	dealtHere := c.folder.DealtHere()
 	for _, k := range keys {
 		if c.mayGiveUp(k, dealtHere) {
-			lost = append(lost, k.Ticket)
+			lost = append(lost, k.ValidatorID)
 		}
 	}
 	return lost, err
@@ -206,7 +206,7 @@ func (c *command) checkGivingUp(mandates []mandate.Mandate) error {
 		return err
 	}
 	for _, v := range named {
-		if !slices.Contains(lost, v.Ticket) {
+		if !slices.Contains(lost, v.ValidatorID) {
 			return fmt.Errorf("the key %v can be finished by now, or may have its deposit, so it is not given up; "+
 				"nothing was changed: run `splitkey pool discard` again", v.PublicKey)
 		}

@@ -71,9 +71,9 @@ func TestAThiefOfTheGuardianHidesNoValidatorFromAnExit(t *testing.T) {
 		t.Run(order, func(t *testing.T) {
 			inWorld(t, 4, func(w *world) {
 				c := w.create(four)[0]
-				hide := mandate.Order{Free: []mandate.Named{w.pool.State().Validator(c.Ticket).Named()}}
+				hide := mandate.Order{Free: []mandate.Named{w.pool.State().Validator(c.ValidatorID).Named()}}
 				if order == "give up" {
-					hide = mandate.Order{GiveUp: []manifest.Digest{c.Ticket}}
+					hide = mandate.Order{GiveUp: []manifest.Digest{c.ValidatorID}}
 				}
 				_ = w.order(hide)
 
@@ -130,7 +130,7 @@ func TestADraftOfDiscardGivesUpNoKeyThatHasGotItsDeposit(t *testing.T) {
 func TestAFundedKeyThatWasGivenUpIsShownAndMoved(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		c := w.create(four)[0]
-		w.ok(w.order(mandate.Order{GiveUp: []manifest.Digest{c.Ticket}}))
+		w.ok(w.order(mandate.Order{GiveUp: []manifest.Digest{c.ValidatorID}}))
 		for _, n := range w.nodes {
 			n.change(func(contents *sharedb.Contents) {
 				contents.Change(c.PublicKey, func(v *sharedb.ValidatorShares) { v.Indexed, v.Index = true, duty.ValidatorIndex(c.PublicKey[9]) })
@@ -146,7 +146,7 @@ func TestAFundedKeyThatWasGivenUpIsShownAndMoved(t *testing.T) {
 		w.done(w.pool.Create(w.Context()))
 
 		_, _ = w.pool.Replace(w.Context(), 4, 5)
-		if v := w.pool.State().Validator(c.Ticket); v.GivenUp || w.validators()[0].Members.Has(4) {
+		if v := w.pool.State().Validator(c.ValidatorID); v.GivenUp || w.validators()[0].Members.Has(4) {
 			w.Error("the retired operator keeps its seat")
 		}
 		w.allCanExit(1)
@@ -156,7 +156,7 @@ func TestAFundedKeyThatWasGivenUpIsShownAndMoved(t *testing.T) {
 func TestAGivenUpKeyWithARetiredMemberHoldsUpNoOtherKey(t *testing.T) {
 	inWorld(t, 8, func(w *world) {
 		c := w.create(four, []id{5, 6, 7, 8})[0]
-		w.ok(w.order(mandate.Order{GiveUp: []manifest.Digest{c.Ticket}}))
+		w.ok(w.order(mandate.Order{GiveUp: []manifest.Digest{c.ValidatorID}}))
 		w.ok(w.order(mandate.Order{Retire: []id{4}}))
 		w.onChain[c.PublicKey] = beacon.ValidatorState{Credentials: c.Credentials}
 		outcome := w.refresh()
@@ -171,7 +171,7 @@ func TestAGivenUpKeyWithARetiredMemberHoldsUpNoOtherKey(t *testing.T) {
 func TestAStaleDraftOfDiscardIsRefused(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		c := w.create(four)[0]
-		discard := w.signed(mandate.Order{GiveUp: []manifest.Digest{c.Ticket}})
+		discard := w.signed(mandate.Order{GiveUp: []manifest.Digest{c.ValidatorID}})
 		w.refused("is not given up", w.pool.Apply(w.Context(), discard))
 	})
 }

@@ -130,10 +130,10 @@ func TestAPolicyKeepsWhatIsScheduled(t *testing.T) {
 
 func TestAValidatorsPolicyKeepsWhatIsNotNamed(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
-		ticket := w.create(four)[0].Ticket
+		validatorID := w.create(four)[0].ValidatorID
 		must(w.pool.ChangeOwnPolicy(w.Context(), nil, 0, func(own *manifest.OwnPolicy) { own.FeeRecipient = duty.Address{9} }))
 		first := must(w.pool.ChangeOwnPolicy(w.Context(), nil, 0, func(own *manifest.OwnPolicy) { own.Graffiti = "own" }))
-		w.equal("the policy", w.pool.FinalState().PolicyAt(ticket, first), manifest.Policy{FeeRecipient: duty.Address{9}, Graffiti: "own"})
+		w.equal("the policy", w.pool.FinalState().PolicyAt(validatorID, first), manifest.Policy{FeeRecipient: duty.Address{9}, Graffiti: "own"})
 	})
 }
 

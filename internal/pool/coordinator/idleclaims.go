@@ -19,9 +19,9 @@ func (c *command) openClaims(secrets []*tbls.SecretKey) (*claims.Book, []*claims
 		addresses = append(addresses, folder.ClaimAddress{PublicKey: k.Public, Address: k.Address()})
 	}
 	return book, keys, c.folder.NoteOpenClaims(addresses, func(key tbls.PublicKey) bool {
-		ticket := manifest.ImportTicket(key)
-		v := c.State().Validator(ticket)
-		return c.FinalState().Validator(ticket).Newest() != nil && !v.Stopping() && !v.Stopped()
+		validatorID := manifest.ImportID(key)
+		v := c.State().Validator(validatorID)
+		return c.FinalState().Validator(validatorID).Newest() != nil && !v.Stopping() && !v.Stopped()
 	})
 }
 
@@ -30,7 +30,7 @@ func (c *command) openClaims(secrets []*tbls.SecretKey) (*claims.Book, []*claims
 func (c *command) idleClaims() (idle []tbls.PublicKey, _ error) {
 	noted, err := c.folder.OpenClaims()
 	noted = filter(noted, func(n folder.ClaimAddress) bool {
-		v := c.State().Validator(manifest.ImportTicket(n.PublicKey))
+		v := c.State().Validator(manifest.ImportID(n.PublicKey))
 		return v != nil && v.Stopped() || v.Newest() == nil
 	})
 	if err != nil || len(noted) == 0 {

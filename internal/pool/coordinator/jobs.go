@@ -72,17 +72,17 @@ func (c *command) signDeposits(jobs []*keyjob.Job) error {
 		c.deposits = map[*keyjob.Job]*deposits.Signed{}
 	}
 	done := map[manifest.Digest]*keyjob.Job{}
-	var tickets []manifest.Digest
+	var validatorIDs []manifest.Digest
 	for _, j := range filter(jobs, func(j *keyjob.Job) bool { return j.Err == nil && j.Phase == keyjob.Done }) {
-		done[j.Ticket], tickets = j, append(tickets, j.Ticket)
+		done[j.ValidatorID], validatorIDs = j, append(validatorIDs, j.ValidatorID)
 	}
-	validators, err := c.withoutDeposit(c.current(tickets))
+	validators, err := c.withoutDeposit(c.current(validatorIDs))
 	if err != nil {
 		return err
 	}
 	var all []*deposits.First
 	for _, v := range validators {
-		if j := done[v.Ticket]; len(j.Holders) == len(j.Certificate.Members) && j.AllReceipts() != nil {
+		if j := done[v.ValidatorID]; len(j.Holders) == len(j.Certificate.Members) && j.AllReceipts() != nil {
 			all = append(all, &deposits.First{Certificate: j.Certificate, Receipts: j.AllReceipts()})
 		} else {
 			c.deposits[j] = nil
@@ -90,12 +90,12 @@ func (c *command) signDeposits(jobs []*keyjob.Job) error {
 	}
 	c.ask(func(conns *calls.Conns) { deposits.SignFirst(conns, c.Definition().Network, all) })
 	for _, first := range all {
-		j := done[first.Certificate.Ticket]
+		j := done[first.Certificate.ValidatorID]
 		j.Faults = append(j.Faults, first.Faults...)
 		switch {
 		case first.Err == nil:
-			sharing := c.State().Validator(j.Ticket).Generations[0].Sharing
-			c.deposits[j] = &deposits.Signed{Data: first.Data, Ticket: j.Ticket, FirstSharing: sharing, MadeNow: j.MadeNow()}
+			sharing := c.State().Validator(j.ValidatorID).Generations[0].Sharing
+			c.deposits[j] = &deposits.Signed{Data: first.Data, ValidatorID: j.ValidatorID, FirstSharing: sharing, MadeNow: j.MadeNow()}
 		case j.Generation == 0:
 			j.Err = fmt.Errorf("it has no deposit yet, since %w", first.Err)
 		default:

@@ -63,7 +63,7 @@ func (w *world) stopKey(secret *tbls.SecretKey) (duty.Watermark, error) {
 
 // orderStop stands for a stop that an offline guardian has signed.
 func (w *world) orderStop(c *manifest.Certificate) error {
-	return w.order(mandate.Order{Stop: []mandate.Move{{Ticket: c.Ticket, Key: mandate.BLS(c.PublicKey), Generation: c.Generation + 1}}})
+	return w.order(mandate.Order{Stop: []mandate.Move{{ValidatorID: c.ValidatorID, Key: mandate.BLS(c.PublicKey), Generation: c.Generation + 1}}})
 }
 
 // stoppedUnder fails unless the disks of a threshold of the members keep a generation under a history.
@@ -130,7 +130,7 @@ func TestErasingTakesBothAMandateAndTheMembersOwnNode(t *testing.T) {
 		if len(freeing.Freed) > 0 || freeing.Unconfirmed != 1 || len(w.nodes[2].stored().Taken()) != 1 {
 			w.Fatalf("two members' word gives %+v, or a seat stays free after its node's word has changed", freeing)
 		}
-		w.ok(w.order(mandate.Order{Free: []mandate.Named{w.pool.State().Validator(c.Ticket).Named()}}))
+		w.ok(w.order(mandate.Order{Free: []mandate.Named{w.pool.State().Validator(c.ValidatorID).Named()}}))
 		w.followWithdrawals(1)
 		if got := w.signers(c); !slices.Equal(got, []id{2, 3, 4}) {
 			w.Fatalf("%v keep their shares", got)

@@ -120,7 +120,7 @@ func TestASecondImportIsNotDoneIfItIsWithdrawnWhileAnotherKeyWaitsForItsClaim(t 
 		keys := append(w.imported(), wholeKeys(1)...)
 		w.setChecks(sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected}, four...)
 		w.at(claimWait, 2, func() {
-			w.ok(w.order(mandate.Order{Withdraw: []manifest.Digest{manifest.ImportTicket(keys[0].Secret.PublicKey())}}))
+			w.ok(w.order(mandate.Order{Withdraw: []manifest.Digest{manifest.ImportID(keys[0].Secret.PublicKey())}}))
 		})
 		w.fails("has withdrawn its mandate", must(w.importKeys(keys)))
 	})

@@ -97,9 +97,9 @@ func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID, suspects ...
 	c.readIzarKeys()
 	m := &mending{command: c, runner: c.newRunner(), leaver: leaver}
 	m.excluded = slices.Concat(suspects, slices.Collect(maps.Keys(c.silent)))
-	tickets := ticketsOf(seats)
-	for tries := 0; tries < poolstate.MendingsAtOnce && len(tickets) > 0 && err == nil; tries++ {
-		tickets, err = m.try(tickets)
+	validatorIDs := validatorIDsOf(seats)
+	for tries := 0; tries < poolstate.MendingsAtOnce && len(validatorIDs) > 0 && err == nil; tries++ {
+		validatorIDs, err = m.try(validatorIDs)
 	}
 	return c.finish(m.runner, err)
 }
@@ -117,11 +117,11 @@ func (m *mending) spares() planner.Pool {
 }
 
 // try opens a move for each seat that needs one, and deals the open moves. It returns the seats whose spare has failed.
-func (m *mending) try(tickets []manifest.Digest) (again []manifest.Digest, _ error) {
+func (m *mending) try(validatorIDs []manifest.Digest) (again []manifest.Digest, _ error) {
 	var refusals []planner.Refusal
 	orders, _ := m.linked(func() ([]mandate.Order, error) {
 		var order mandate.Order
-		order.Reshare, refusals = m.spares().Mendings(m.leaver, m.current(tickets))
+		order.Reshare, refusals = m.spares().Mendings(m.leaver, m.current(validatorIDs))
 		return []mandate.Order{order}, nil
 	})
 	for moves := range slices.Chunk(orders[0].Reshare, poolstate.MaxMended) {
@@ -131,21 +131,21 @@ func (m *mending) try(tickets []manifest.Digest) (again []manifest.Digest, _ err
 		}
 		refusals = append(refusals, unaccused...)
 	}
-	for _, refusal := range filter(refusals, func(r planner.Refusal) bool { return m.runner.Last(r.Ticket) == nil }) {
-		m.runner.Add(keyjob.Refused(refusal.Ticket, refusal.Reason))
+	for _, refusal := range filter(refusals, func(r planner.Refusal) bool { return m.runner.Last(r.ValidatorID) == nil }) {
+		m.runner.Add(keyjob.Refused(refusal.ValidatorID, refusal.Reason))
 	}
 	var jobs []*keyjob.Job
 	pool := m.spares()
-	for _, v := range filter(m.current(tickets), func(v *validator) bool { return pool.HasGoodMending(v, m.leaver) }) {
-		jobs = append(jobs, keyjob.Reshare(v, m.keys[v.Ticket]))
+	for _, v := range filter(m.current(validatorIDs), func(v *validator) bool { return pool.HasGoodMending(v, m.leaver) }) {
+		jobs = append(jobs, keyjob.Reshare(v, m.keys[v.ValidatorID]))
 	}
 	if err := m.runner.Switch(m.ctx, jobs...); err != nil {
 		return nil, err
 	}
 	for _, j := range filter(jobs, func(j *keyjob.Job) bool { return j.Err != nil }) {
-		members := m.keys[j.Ticket].Members()
+		members := m.keys[j.ValidatorID].Members()
 		for _, fault := range filter(j.Faults, func(f dkg.Fault) bool { return !slices.Contains(members, f.Operator) }) {
-			m.excluded, again = cluster.Union(m.excluded, []cluster.OperatorID{fault.Operator}), append(again, j.Ticket)
+			m.excluded, again = cluster.Union(m.excluded, []cluster.OperatorID{fault.Operator}), append(again, j.ValidatorID)
 		}
 	}
 	return slices.Compact(again), nil
@@ -174,7 +174,7 @@ func (m *mending) open(moves []mandate.Move) (refusals []planner.Refusal, _ erro
 	m.ask(func(conns *calls.Conns) {
 		calls.Ask(conns, keyapi.Accuse, all, func(a *accused, ask calls.Asker[poolstate.Accusation, manifest.Signature]) {
 			accusation := accusationOf(a)
-			for _, id := range filter(state.Validator(a.Ticket).Members(), func(id cluster.OperatorID) bool { return id != m.leaver }) {
+			for _, id := range filter(state.Validator(a.ValidatorID).Members(), func(id cluster.OperatorID) bool { return id != m.leaver }) {
 				ask(id, accusation, func(signature manifest.Signature, err error) {
 					if err == nil && !roster[id].Identity.Signed(accusation.Digest(), signature) {
 						err = errors.New("it did not sign")
@@ -189,12 +189,12 @@ func (m *mending) open(moves []mandate.Move) (refusals []planner.Refusal, _ erro
 		})
 	})
 	for _, a := range all {
-		threshold := survey.Threshold(state.Validator(a.Ticket).Members())
+		threshold := survey.Threshold(state.Validator(a.ValidatorID).Members())
 		if len(a.Accusers) >= threshold {
 			a.Accusers, a.refusal = a.Accusers[:threshold], state.CheckAccusation(accusationOf(a), time.Now())
 		}
 		if a.refusal != nil {
-			refusals = append(refusals, planner.Refusal{Ticket: a.Ticket, Reason: a.refusal})
+			refusals = append(refusals, planner.Refusal{ValidatorID: a.ValidatorID, Reason: a.refusal})
 		} else {
 			record.Seats = append(record.Seats, a.MendedSeat)
 		}

@@ -80,7 +80,7 @@ func TestAThiefsHistoryStrandsNoMember(t *testing.T) {
 func (w *world) forgeSwitch(history duty.Watermark) {
 	v, state := w.theValidator(), w.pool.State()
 	junk := poolstate.Switch{
-		Ticket: v.Ticket, Key: mandate.BLS(v.PublicKey), Generation: v.Open.Generation, Sharing: manifest.Digest{1},
+		ValidatorID: v.ValidatorID, Key: mandate.BLS(v.PublicKey), Generation: v.Open.Generation, Sharing: manifest.Digest{1},
 		History: history,
 	}
 	if v.Stopping() {

@@ -162,9 +162,9 @@ func TestAReplacedOperatorLosesItsPlannedAndItsMandatedSeats(t *testing.T) {
 				w.done(w.pool.Replace(w.Context(), 4, 5))
 				w.done(w.pool.Create(w.Context()))
 				c := w.validators()[1]
-				if c.Members.Has(4) || w.pool.State().PolicyAt(c.Ticket, w.epoch()).Graffiti != own.Graffiti {
+				if c.Members.Has(4) || w.pool.State().PolicyAt(c.ValidatorID, w.epoch()).Graffiti != own.Graffiti {
 					w.Errorf("the new key is with %v, under %+v",
-						c.Members.IDs(), w.pool.State().PolicyAt(c.Ticket, w.epoch()))
+						c.Members.IDs(), w.pool.State().PolicyAt(c.ValidatorID, w.epoch()))
 				}
 			})
 		})

@@ -68,7 +68,7 @@ func TestAnOperatorKeepsToItsOwnConditions(t *testing.T) {
 		w.refused("not what the guardian has mandated", ask(conn, keyapi.Open, keyapi.Opening{Session: elsewhere}))
 		w.refused("the address in the pool's definition", w.order(mandate.Order{Create: &mandate.Create{
 			Scheme: mandate.SchemeBLS, Credentials: elsewhere.Credentials, Gwei: elsewhere.Gwei,
-			Keys: []mandate.NewKey{{Ticket: manifest.Digest{1}, Members: four}},
+			Keys: []mandate.NewKey{{ValidatorID: manifest.Digest{1}, Members: four}},
 		}}))
 		_, impostor, _ := ed25519.GenerateKey(nil)
 		w.refused("not admitted", ask(conn, keyapi.Meet, must(w.nodes[2].record.Sign(impostor))))

@@ -120,7 +120,9 @@ func TestAWriterOfTheStoreCannotMakeASilentFormerMemberLookErased(t *testing.T) 
 		if !slices.Contains(w.status().Validators[0].Unerased, 4) {
 			w.Fatal("operator 4 counts as erased from the start")
 		}
-		w.tamper(func(s *store.Store) { w.ok(s.SaveErasures(store.Erasures{{Ticket: c.Ticket, Operator: 4}: 1})) })
+		w.tamper(func(s *store.Store) {
+			w.ok(s.SaveErasures(store.Erasures{{ValidatorID: c.ValidatorID, Operator: 4}: 1}))
+		})
 		if !slices.Contains(w.status().Validators[0].Unerased, 4) {
 			w.Error("the status no longer names operator 4, which has its share")
 		}

@@ -39,7 +39,7 @@ func (p *Pool) ChangeOwnPolicy(
 		schedules := make([]ownpolicy.Schedule, len(validators))
 		for i, v := range validators {
 			schedules[i].Validator = v.Named()
-			schedules[i].Policies = p.State().OwnPoliciesFrom(v.Ticket, first)
+			schedules[i].Policies = p.State().OwnPoliciesFrom(v.ValidatorID, first)
 		}
 		return ownpolicy.Change(schedules, change), err
 	})

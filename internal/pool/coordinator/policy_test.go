@@ -339,7 +339,7 @@ func TestAChangeOfOwnPolicyKeepsTheRestAndItsSchedule(t *testing.T) {
 					return poolstate.OwnPolicyChange{From: from, Own: manifest.OwnPolicy{FeeRecipient: duty.Address{account}, Graffiti: "x"}}
 				}
 				for v, want := range [][]poolstate.OwnPolicyChange{{due(soon, 4)}, {due(soon, 5), due(later, 6)}} {
-					if got := w.pool.State().OwnPoliciesFrom(made[v].Ticket, soon); !slices.Equal(got, want) {
+					if got := w.pool.State().OwnPoliciesFrom(made[v].ValidatorID, soon); !slices.Equal(got, want) {
 						w.Errorf("validator %d has %v, want %v", v, got, want)
 					}
 				}

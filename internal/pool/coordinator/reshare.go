@@ -45,11 +45,11 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 	})
 	known := map[manifest.Digest]bool{}
 	for _, v := range scope {
-		known[v.Ticket] = true
+		known[v.ValidatorID] = true
 	}
 	outcome, err := m.move(planner.Replace(leaver).EvenIfLogged(m.keys))
 	for v := range c.State().Seats(leaver) {
-		if !known[v.Ticket] {
+		if !known[v.ValidatorID] {
 			outcome.Add(errors.New("the mender, or another copy of the pool, has given the leaver a seat meanwhile"), nil, nil)
 		}
 	}
@@ -148,7 +148,7 @@ func (p *Pool) Resume(ctx context.Context) (*report.Outcome, error) {
 	}
 	for _, v := range c.current(m.scope) {
 		if v.Stopping() || v.Open != nil && v.Open.Kind == poolstate.Import {
-			m.runner.Add(keyjob.Refused(v.Ticket, c.planner().Admit(v)))
+			m.runner.Add(keyjob.Refused(v.ValidatorID, c.planner().Admit(v)))
 		}
 	}
 	return m.resume()
@@ -216,11 +216,11 @@ func (c *command) newMover(scope []*validator, concerns func(lastMembers []clust
 	c.readIzarKeys()
 	stalled, err := c.unfinishedStops(concerns)
 	m := &mover{
-		command: c, runner: c.newRunner(), scope: ticketsOf(scope),
+		command: c, runner: c.newRunner(), scope: validatorIDsOf(scope),
 		tried: map[manifest.Digest]poolstate.OpenMove{}, noted: map[manifest.Digest]uint32{},
 	}
 	for _, k := range stalled {
-		m.runner.Add(keyjob.Refused(k.Ticket, planner.ErrStalledStop))
+		m.runner.Add(keyjob.Refused(k.ValidatorID, planner.ErrStalledStop))
 	}
 	m.noteSwitches(scope)
 	return m, err
@@ -230,8 +230,8 @@ func (c *command) newMover(scope []*validator, concerns func(lastMembers []clust
 func (m *mover) noteSwitches(surveyed []*validator) {
 	var jobs []*keyjob.Job
 	for _, v := range surveyed {
-		m.noted[v.Ticket] = v.NextGeneration()
-		k := m.keys[v.Ticket]
+		m.noted[v.ValidatorID] = v.NextGeneration()
+		k := m.keys[v.ValidatorID]
 		if k != nil && (k.AwaitsCertificate() || k.Certificate(k.Last()) != nil && (k.LacksCommit() || k.HasMemberBehind())) {
 			jobs = append(jobs, keyjob.Finish(k))
 		}
@@ -243,7 +243,7 @@ func (m *mover) noteSwitches(surveyed []*validator) {
 // asks, and so has got no job. But it is done only with its certificate.
 func (m *mover) noteRivalsSwitches() error {
 	overtaken := filter(m.current(m.scope), func(v *validator) bool {
-		return v.NextGeneration() > m.noted[v.Ticket] && m.runner.Last(v.Ticket) == nil && !v.HasLeft()
+		return v.NextGeneration() > m.noted[v.ValidatorID] && m.runner.Last(v.ValidatorID) == nil && !v.HasLeft()
 	})
 	if len(overtaken) == 0 {
 		return nil
@@ -280,7 +280,7 @@ func (m *mover) move(request planner.Request) (*report.Outcome, error) {
 			return m.conclude(m.runner, err)
 		}
 		for _, j := range m.finishing {
-			if last := m.runner.Last(j.Ticket); last == nil || errors.Is(last.Err, planner.ErrUnderWay) {
+			if last := m.runner.Last(j.ValidatorID); last == nil || errors.Is(last.Err, planner.ErrUnderWay) {
 				m.runner.Add(j)
 			}
 		}
@@ -288,8 +288,8 @@ func (m *mover) move(request planner.Request) (*report.Outcome, error) {
 		if err := m.await(m.runner); err != nil || len(deferred) == 0 || pass == 2 {
 			return m.conclude(m.runner, err)
 		}
-		m.scope = filter(deferred, func(ticket manifest.Digest) bool {
-			last := m.runner.Last(ticket)
+		m.scope = filter(deferred, func(validatorID manifest.Digest) bool {
+			last := m.runner.Last(validatorID)
 			return last.Err == nil || errors.Is(last.Err, planner.ErrUnderWay)
 		})
 		if err := m.survey(m.current(m.scope)); err != nil {
@@ -303,8 +303,8 @@ func (m *mover) move(request planner.Request) (*report.Outcome, error) {
 func (m *mover) send(request planner.Request) (deferred []manifest.Digest, _ error) {
 	for scope := m.scope; ; {
 		failed := map[manifest.Digest]bool{}
-		for ticket := range m.tried {
-			failed[ticket] = m.runner.Last(ticket).Err != nil
+		for validatorID := range m.tried {
+			failed[validatorID] = m.runner.Last(validatorID).Err != nil
 		}
 		var refusals []planner.Refusal
 		err := m.order(func() ([]mandate.Order, error) {
@@ -316,10 +316,10 @@ func (m *mover) send(request planner.Request) (deferred []manifest.Digest, _ err
 		})
 		for _, refusal := range refusals {
 			if errors.Is(refusal.Reason, planner.ErrUnderWay) {
-				deferred = append(deferred, refusal.Ticket)
+				deferred = append(deferred, refusal.ValidatorID)
 			}
-			if !failed[refusal.Ticket] {
-				m.runner.Add(keyjob.Refused(refusal.Ticket, refusal.Reason))
+			if !failed[refusal.ValidatorID] {
+				m.runner.Add(keyjob.Refused(refusal.ValidatorID, refusal.Reason))
 			}
 		}
 		if err != nil {
@@ -331,7 +331,7 @@ func (m *mover) send(request planner.Request) (deferred []manifest.Digest, _ err
 		}
 		scope = nil
 		for _, j := range filter(jobs, func(j *keyjob.Job) bool { return j.Err != nil }) {
-			scope = append(scope, j.Ticket)
+			scope = append(scope, j.ValidatorID)
 		}
 	}
 }
@@ -340,23 +340,23 @@ var errOverruled = errors.New("another copy of the pool has withdrawn its mandat
 
 // asAsked returns those of some validators for which the log has what a request asks for. Any other may have an open move
 // too, which is an earlier command's or a rival's. To deal that would seat the wrong members, and call them done.
-func (m *mover) asAsked(request planner.Request, scope []manifest.Digest, refusals []planner.Refusal) (tickets []manifest.Digest) {
+func (m *mover) asAsked(request planner.Request, scope []manifest.Digest, refusals []planner.Refusal) (validatorIDs []manifest.Digest) {
 	refused := map[manifest.Digest]bool{}
 	for _, refusal := range refusals {
-		refused[refusal.Ticket] = true
+		refused[refusal.ValidatorID] = true
 	}
 	candidates := m.planner().Candidates()
 	for _, v := range m.current(scope) {
-		if refused[v.Ticket] || v.Newest() == nil || v.HasLeft() {
+		if refused[v.ValidatorID] || v.Newest() == nil || v.HasLeft() {
 			continue
 		}
 		if members, err := request.Choose(v, candidates); members != nil || err != nil {
-			m.runner.Add(keyjob.Refused(v.Ticket, errOverruled))
+			m.runner.Add(keyjob.Refused(v.ValidatorID, errOverruled))
 			continue
 		}
-		tickets = append(tickets, v.Ticket)
+		validatorIDs = append(validatorIDs, v.ValidatorID)
 	}
-	return tickets
+	return validatorIDs
 }
 
 // untriedMoves returns a job for each open resharing that this command has not tried to deal.
@@ -366,15 +366,15 @@ func (m *mover) untriedMoves(scope []manifest.Digest) (jobs []*keyjob.Job) {
 		if !survey.HasMandate(v) || v.Open.Kind != poolstate.Reshare {
 			continue
 		}
-		if tried, found := m.tried[v.Ticket]; found && tried.Generation == v.Open.Generation && slices.Equal(tried.Members, v.Open.Members) {
+		if tried, found := m.tried[v.ValidatorID]; found && tried.Generation == v.Open.Generation && slices.Equal(tried.Members, v.Open.Members) {
 			continue
 		}
 		if refusal := pool.Admit(v); refusal != nil {
-			m.runner.Add(keyjob.Refused(v.Ticket, refusal))
+			m.runner.Add(keyjob.Refused(v.ValidatorID, refusal))
 			continue
 		}
-		m.tried[v.Ticket] = *v.Open
-		jobs = append(jobs, keyjob.Reshare(v, m.keys[v.Ticket]))
+		m.tried[v.ValidatorID] = *v.Open
+		jobs = append(jobs, keyjob.Reshare(v, m.keys[v.ValidatorID]))
 	}
 	return jobs
 }

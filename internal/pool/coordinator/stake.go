@@ -100,7 +100,7 @@ func (p *Pool) beginExiting(ctx context.Context, keys []tbls.PublicKey) (*comman
 		if v.Stopped() { // the witnesses' log may have left that unfinished, and the shares are then the only way out
 			return len(keys) > 0 && v.Newest().OfOldLog()
 		}
-		return !v.GivenUp || c.funded[v.Ticket] || len(keys) > 0
+		return !v.GivenUp || c.funded[v.ValidatorID] || len(keys) > 0
 	}), keys)
 	return c, validators, err
 }
@@ -273,7 +273,7 @@ func (p *Pool) Free(ctx context.Context, keys []tbls.PublicKey) (freeing Freeing
 	}
 	err = c.orderForGood(func() ([]mandate.Order, error) {
 		var order mandate.Order
-		for _, k := range filter(confirmed, func(k *survey.Key) bool { return !p.State().Validator(k.Ticket).HasLeft() }) {
+		for _, k := range filter(confirmed, func(k *survey.Key) bool { return !p.State().Validator(k.ValidatorID).HasLeft() }) {
 			order.Free = append(order.Free, k.Named())
 		}
 		return []mandate.Order{order}, nil

@@ -18,7 +18,7 @@ func (w *world) stillSigns(c *manifest.Certificate) {
 	w.Helper()
 	w.pass(poolstate.Lead + 1)
 	w.ok(w.pool.ReadLog(w.Context()))
-	w.equal("stopped", w.pool.State().Validator(c.Ticket).Stopped(), false)
+	w.equal("stopped", w.pool.State().Validator(c.ValidatorID).Stopped(), false)
 	for _, m := range c.Members.IDs() {
 		if limit, stored := w.nodes[m].limit(c); stored {
 			w.Errorf("operator %d signs nothing from epoch %d on", m, limit.Target)
@@ -98,7 +98,7 @@ func TestAForgedCertificateInTheStoreExportsNoHistory(t *testing.T) {
 				secret, old := w.importedAndSigning()
 				release := w.stallStop(secret)
 				state := w.pool.State()
-				v := state.Validator(old.Ticket)
+				v := state.Validator(old.ValidatorID)
 				forged := manifest.Certificate{Sharing: state.StopSharing(v), History: v.History()}
 				forged.LowWatermark = state.Watermark(v.Newest().FirstEpoch)
 				if madeUp {

@@ -59,7 +59,7 @@ func (w *world) dealAsThief(session dkg.Session) (*manifest.Certificate, error) 
 
 // logAsThief sends a sharing's switch. Its proof is by a key, or if that is nil by the members.
 func (w *world) logAsThief(state *poolstate.State, c *manifest.Certificate, expiry duty.Epoch, by *tbls.SecretKey) {
-	one := poolstate.Switch{Ticket: c.Ticket, Key: mandate.BLS(c.PublicKey), Generation: c.Generation, Sharing: c.Digest()}
+	one := poolstate.Switch{ValidatorID: c.ValidatorID, Key: mandate.BLS(c.PublicKey), Generation: c.Generation, Sharing: c.Digest()}
 	message := must(state.ProofMessage(one, expiry))
 	proof := poolstate.Proof{Scheme: mandate.SchemeBLS}
 	if by != nil {
@@ -116,7 +116,7 @@ func TestAStolenHotKeyMovesNoShareAndExitsNoValidator(t *testing.T) {
 			next.Handovers = append(next.Handovers, next.SignHandover(m.ID, w.nodes[m.ID].identity, next.LowWatermark))
 		}
 		w.ok(next.Verify())
-		move := mandate.Move{Ticket: c.Ticket, Key: mandate.BLS(c.PublicKey), Generation: 1, Members: lastFour}
+		move := mandate.Move{ValidatorID: c.ValidatorID, Key: mandate.BLS(c.PublicKey), Generation: 1, Members: lastFour}
 		w.sendAsThief(poolstate.Entry{Mandate: new(w.forgedMandate(mandate.Order{Reshare: []mandate.Move{move}}))})
 		w.logAsThief(state, &next, session.Expiry, must(tbls.GenerateKey(rand.Reader)))
 		w.pass(poolstate.Lead + 1)
@@ -152,7 +152,7 @@ func TestAThiefsKeyDoesNotPassForTheImport(t *testing.T) {
 		w.refused("not what the guardian has mandated", ask(conn, keyapi.Open, keyapi.Opening{Session: session}))
 
 		// Nor does a sharing that exists only in a record.
-		madeUp := manifest.Certificate{Sharing: manifest.Sharing{Ticket: session.Ticket, PublicKey: keys[0].Secret.PublicKey()}}
+		madeUp := manifest.Certificate{Sharing: manifest.Sharing{ValidatorID: session.ValidatorID, PublicKey: keys[0].Secret.PublicKey()}}
 		w.logAsThief(w.pool.State(), &madeUp, session.Expiry, thiefs)
 		w.pass(1)
 		w.done(w.importKeys(keys))
@@ -195,7 +195,7 @@ func TestEachCureForAThiefsAttemptsWorks(t *testing.T) {
 	}
 }
 
-func TestOtherMembersUnderAMandatesTicketGetNoDeposit(t *testing.T) {
+func TestOtherMembersUnderAMandatesValidatorIDGetNoDeposit(t *testing.T) {
 	inWorld(t, 8, func(w *world) {
 		session := w.mandated(four)
 		session.Members = w.pool.State().Committee(lastFour)
@@ -204,7 +204,7 @@ func TestOtherMembersUnderAMandatesTicketGetNoDeposit(t *testing.T) {
 		// Those four are the thief's, and sign whatever it likes. One of the real members shows their certificate.
 		secret := must(tbls.GenerateKey(rand.Reader))
 		forged := &manifest.Certificate{Sharing: manifest.Sharing{
-			ValidatorParameters: session.ValidatorParameters, Ticket: session.Ticket, Members: session.Members, PublicKey: secret.PublicKey(),
+			ValidatorParameters: session.ValidatorParameters, ValidatorID: session.ValidatorID, Members: session.Members, PublicKey: secret.PublicKey(),
 		}}
 		for _, share := range must(tbls.Split(secret, 4, 3, rand.Reader)) {
 			forged.Shares = append(forged.Shares, share.PublicKey())
@@ -224,8 +224,8 @@ func TestOtherMembersUnderAMandatesTicketGetNoDeposit(t *testing.T) {
 	})
 }
 
-// The capacity counts tickets, and one ticket may be dealt many times. The log lets only one key have it.
-func TestOneTicketDoesNotBypassTheCapacity(t *testing.T) {
+// The capacity counts validator ids, and one validator id may be dealt many times. The log lets only one key have it.
+func TestOneValidatorIDDoesNotBypassTheCapacity(t *testing.T) {
 	shape{operators: 4, capacity: 1}.run(t, func(w *world) {
 		session := w.mandated(four)
 		var dealt []*manifest.Certificate

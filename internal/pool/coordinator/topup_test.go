@@ -211,7 +211,7 @@ func TestATopUpGoesToTheSameAddress(t *testing.T) {
 		thiefs := must(deposit.NewCredentials(deposit.Execution, duty.Address{9}))
 		_, err := w.topUp(thiefs)
 		w.refused("THE CHAIN PAYS IT OUT TO", err)
-		topUp := mandate.TopUp{Ticket: c.Ticket, Key: mandate.BLS(c.PublicKey), Credentials: thiefs, Gwei: 1e9}
+		topUp := mandate.TopUp{ValidatorID: c.ValidatorID, Key: mandate.BLS(c.PublicKey), Credentials: thiefs, Gwei: 1e9}
 		w.refused("withdrawal address", w.order(mandate.Order{TopUp: []mandate.TopUp{topUp}}))
 	})
 }

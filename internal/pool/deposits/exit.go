@@ -91,12 +91,12 @@ func tryNextSharings(conns *calls.Conns, all []*exiting, mandates []mandate.Mand
 	members := map[manifest.Digest][]cluster.OperatorID{}
 	for _, e := range all {
 		e.signing, e.untried = &calls.Signing{Sharing: &e.untried[0].Sharing}, e.untried[1:]
-		members[e.signing.Sharing.Ticket] = e.signing.Sharing.Members.IDs()
+		members[e.signing.Sharing.ValidatorID] = e.signing.Sharing.Members.IDs()
 	}
 	calls.Ask(conns, keyapi.ShowExits, mandates, func(m mandate.Mandate, ask calls.Asker[mandate.Mandate, keyapi.None]) {
 		var ids []cluster.OperatorID
 		for _, named := range m.Exit.Validators {
-			ids = cluster.Union(ids, members[named.Ticket])
+			ids = cluster.Union(ids, members[named.ValidatorID])
 		}
 		for _, id := range ids {
 			ask(id, m, calls.Ignore) // a member that refuses the mandate refuses its exits too

@@ -146,7 +146,7 @@ func (l *Ledger) Earlier() string { return l.latest.path }
 // Signed is a first deposit that the members have signed.
 type Signed struct {
 	deposit.Data
-	Ticket       manifest.Digest
+	ValidatorID  manifest.Digest
 	FirstSharing manifest.Digest
 	MadeNow      bool // this command has made the key, so its deposit cannot have been sent
 }
@@ -170,7 +170,7 @@ func (l *Ledger) Write(signed []Signed, outcome *report.Outcome) (err error) {
 	for i := range signed {
 		s := &signed[i]
 		sharings = append(sharings, s.FirstSharing)
-		if s.MadeNow || l.notes.Planned(s.Ticket) && dealtHere[s.FirstSharing] {
+		if s.MadeNow || l.notes.Planned(s.ValidatorID) && dealtHere[s.FirstSharing] {
 			ours = append(ours, s)
 			outcome.Resumed = outcome.Resumed || !s.MadeNow
 		} else {
@@ -198,11 +198,11 @@ func (l *Ledger) writeBatch(name string, deposits []*Signed) (path string, _ err
 	if err := disk.SaveFrom(path, func(to *bufio.Writer) error { return writeList(to, deposits) }); err != nil {
 		return "", err
 	}
-	keys, tickets := make([]tbls.PublicKey, len(deposits)), make([]manifest.Digest, len(deposits))
+	keys, validatorIDs := make([]tbls.PublicKey, len(deposits)), make([]manifest.Digest, len(deposits))
 	for i, d := range deposits {
-		keys[i], tickets[i] = d.PublicKey, d.Ticket
+		keys[i], validatorIDs[i] = d.PublicKey, d.ValidatorID
 	}
-	return path, l.notes.AddDeposits(l.last, keys, tickets...)
+	return path, l.notes.AddDeposits(l.last, keys, validatorIDs...)
 }
 
 // writeList writes what json.MarshalIndent would, an entry at a time. The buffer keeps any error of its own.

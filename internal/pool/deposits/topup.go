@@ -40,7 +40,7 @@ func ChooseTopUps(
 	t := &TopUps{folder: f}
 	for _, k := range keys {
 		state := onChain[k.PublicKey]
-		order := mandate.TopUp{Ticket: k.Ticket, Key: mandate.BLS(k.PublicKey), Credentials: state.Credentials, Gwei: gwei}
+		order := mandate.TopUp{ValidatorID: k.ValidatorID, Key: mandate.BLS(k.PublicKey), Credentials: state.Credentials, Gwei: gwei}
 		if err := cmp.Or(checkTopUp(k, state), order.Deposit().Check()); err != nil {
 			return nil, fmt.Errorf("validator %v: %w; no deposit was written", k.PublicKey, err)
 		}

@@ -24,7 +24,7 @@ type seal struct {
 	Pool      manifest.Digest    `codec:"1,pool_id"`
 	Deposits  []tbls.PublicKey   `codec:"2,deposits"`
 	Erasures  []manifest.Digest  `codec:"3,erasures"` // by erasureDigest
-	Plans     []manifest.Digest  `codec:"4,plans"`    // tickets
+	Plans     []manifest.Digest  `codec:"4,plans"`    // validator ids
 	Signature manifest.Signature `codec:"5,signature,unsigned"`
 	Unknown   codec.Unknown
 	Original  codec.Original
@@ -106,7 +106,7 @@ func (n *Notes) save() error {
 }
 
 // Planned reports whether a validator was planned with this store.
-func (n *Notes) Planned(ticket manifest.Digest) bool { return n.plans[ticket] }
+func (n *Notes) Planned(validatorID manifest.Digest) bool { return n.plans[validatorID] }
 
 // HasDeposit reports whether a holder of the hot key has noted that a key's deposit was written.
 func (n *Notes) HasDeposit(key tbls.PublicKey) bool {
@@ -128,13 +128,13 @@ func (n *Notes) setDeposits(sorted []tbls.PublicKey) {
 	}
 }
 
-// AddDeposits notes that the deposits of some keys were written, as a batch. Who has planned their tickets then matters no more.
-func (n *Notes) AddDeposits(batch int, keys []tbls.PublicKey, tickets ...manifest.Digest) error {
+// AddDeposits notes that the deposits of some keys were written, as a batch. Who has planned their validator ids then matters no more.
+func (n *Notes) AddDeposits(batch int, keys []tbls.PublicKey, validatorIDs ...manifest.Digest) error {
 	n.deposits = append(n.deposits, keys...)
 	slices.SortFunc(n.deposits, tbls.PublicKey.Compare)
 	n.setDeposits(slices.Compact(n.deposits))
-	for _, ticket := range tickets {
-		delete(n.plans, ticket)
+	for _, validatorID := range validatorIDs {
+		delete(n.plans, validatorID)
 	}
 	if err := n.save(); err != nil {
 		return err
@@ -143,7 +143,7 @@ func (n *Notes) AddDeposits(batch int, keys []tbls.PublicKey, tickets ...manifes
 }
 
 func erasureDigest(seat store.Seat, generation uint32) manifest.Digest {
-	row := binary.BigEndian.AppendUint32(seat.Ticket[:], uint32(seat.Operator))
+	row := binary.BigEndian.AppendUint32(seat.ValidatorID[:], uint32(seat.Operator))
 	return sha256.Sum256(binary.BigEndian.AppendUint32(row, generation))
 }
 

@@ -61,7 +61,7 @@ func (f *Folder) storedPlan() (*plan, manifest.Digest, error) {
 	}
 	order := mandate.Create{Scheme: mandate.SchemeBLS, Credentials: old.Order.Credentials, Gwei: old.Order.Gwei, Own: old.Order.Own}
 	for _, move := range old.Order.Moves {
-		order.Keys = append(order.Keys, mandate.NewKey{Ticket: move.Ticket, Members: move.Members})
+		order.Keys = append(order.Keys, mandate.NewKey{ValidatorID: move.ValidatorID, Members: move.Members})
 	}
 	return &plan{Order: order, Signature: old.Signature}, manifest.SignedDigest(oldPlanFormat, *old), nil
 }
@@ -73,7 +73,7 @@ func (f *Folder) SavePlan(order mandate.Create) error {
 		return err
 	}
 	for _, key := range order.Keys {
-		notes.plans[key.Ticket] = true
+		notes.plans[key.ValidatorID] = true
 	}
 	signed := plan{Order: order}
 	signed.Signature = manifest.Sign(f.hotKey, manifest.SignedDigest(planFormat, signed))

@@ -25,7 +25,7 @@ func TestAPlanFromBeforeTheMigrationOpensWhole(t *testing.T) {
 	old.Signature = manifest.Sign(f.HotKey(), manifest.SignedDigest(oldPlanFormat, old))
 	want := mandate.Create{
 		Scheme: mandate.SchemeBLS, Credentials: old.Order.Credentials, Gwei: 32e9, Own: old.Order.Own,
-		Keys: []mandate.NewKey{{Ticket: manifest.Digest{7}, Members: members}},
+		Keys: []mandate.NewKey{{ValidatorID: manifest.Digest{7}, Members: members}},
 	}
 	after := func(err error) (mandate.Create, error) {
 		if err != nil {

@@ -92,7 +92,7 @@ func (p Pool) Make(ctx context.Context, request Request) (*report.Outcome, error
 	log, logRead, outcome := p.ReadLog(), time.Now(), new(report.Outcome)
 	var pending []*making
 	for _, v := range request.Validators {
-		order, unfit := ceremony.NewOrder(log, v.Ticket, request.Terms)
+		order, unfit := ceremony.NewOrder(log, v.ValidatorID, request.Terms)
 		pending = append(pending, &making{committee: &committee{Validator: v}, order: order, unfit: unfit})
 	}
 	for pause := shortestPause; ; pause = min(pause+pause/4, longestPause) {
@@ -213,7 +213,7 @@ func (m *maker) begin(k *making) error {
 	for _, member := range lacking {
 		m.unfinished[member] = append(m.unfinished[member], keyapi.CeremonyProgress{Validator: k.PublicKey})
 	}
-	return firstOf(tell(m.conns, keyapi.BeginCeremony, lacking, keyapi.CeremonyOrder{Mandate: mandates[at], Ticket: k.Ticket}))
+	return firstOf(tell(m.conns, keyapi.BeginCeremony, lacking, keyapi.CeremonyOrder{Mandate: mandates[at], ValidatorID: k.ValidatorID}))
 }
 
 // commonCeremony returns the ceremony that all members who answer have, if they are two or more.

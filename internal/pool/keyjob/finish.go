@@ -77,7 +77,7 @@ func (r *Runner) countFinal() (step string, final, total int) {
 
 // generationOf returns a job's generation once its switch is final, and otherwise nil.
 func (r *Runner) generationOf(j *Job) *poolstate.Generation {
-	return r.Log.Final().Validator(j.Ticket).Generation(j.Generation)
+	return r.Log.Final().Validator(j.ValidatorID).Generation(j.Generation)
 }
 
 func (r *Runner) waitingFor(jobs []*Job) string {
@@ -173,7 +173,7 @@ func (r *Runner) look(ctx context.Context, jobs []*Job, began time.Time, round i
 func (r *Runner) fetchCertificates(conns *calls.Conns, jobs []*Job, round int, askEvery map[*Job]bool) {
 	final := r.Log.Final()
 	calls.Ask(conns, keyapi.Show, jobs, func(j *Job, ask calls.Asker[keyapi.SharingName, keyapi.Shown]) {
-		name := keyapi.SharingName{PublicKey: final.Validator(j.Ticket).PublicKey, Digest: r.generationOf(j).Sharing}
+		name := keyapi.SharingName{PublicKey: final.Validator(j.ValidatorID).PublicKey, Digest: r.generationOf(j).Sharing}
 		asked := r.parties(j)
 		if sound := slices.DeleteFunc(slices.Clone(asked), func(id cluster.OperatorID) bool {
 			return len(r.failures[id]) > 0
@@ -203,7 +203,7 @@ func (r *Runner) certifyStops(conns *calls.Conns, jobs []*Job) {
 		return j.Kind != poolstate.Stop || j.Generation == 0 || j.Certificate != nil
 	})
 	calls.Ask(conns, keyapi.ShowSwitch, jobs, func(j *Job, ask calls.Asker[keyapi.SwitchQuestion, keyapi.SwitchProgress]) {
-		sharing := final.StopSharing(final.Validator(j.Ticket))
+		sharing := final.StopSharing(final.Validator(j.ValidatorID))
 		for _, id := range r.parties(j) {
 			ask(id, j.switchQuestion(), func(progress keyapi.SwitchProgress, _ error) {
 				if j.Certificate == nil && len(progress.Handovers) >= sharing.Former.Threshold() {
@@ -215,7 +215,7 @@ func (r *Runner) certifyStops(conns *calls.Conns, jobs []*Job) {
 }
 
 func (j *Job) switchQuestion() keyapi.SwitchQuestion {
-	return keyapi.SwitchQuestion{GenerationName: keyapi.GenerationName{Ticket: j.Ticket, Generation: j.Generation}}
+	return keyapi.SwitchQuestion{GenerationName: keyapi.GenerationName{ValidatorID: j.ValidatorID, Generation: j.Generation}}
 }
 
 // commit hands each certificate to its members and former members, and ends the jobs whose members hold enough shares.

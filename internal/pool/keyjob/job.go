@@ -41,10 +41,10 @@ const (
 
 // Job takes one generation of one validator to its certificate.
 type Job struct {
-	Ticket     manifest.Digest
-	Generation uint32
-	Kind       poolstate.Kind
-	Phase      Phase
+	ValidatorID manifest.Digest
+	Generation  uint32
+	Kind        poolstate.Kind
+	Phase       Phase
 
 	// Err says why the job has not left its phase.
 	Err    error
@@ -93,7 +93,7 @@ func (j *Job) AllReceipts() []manifest.Signature {
 }
 
 func ordered(v *poolstate.Validator) *Job {
-	return &Job{Ticket: v.Ticket, Generation: v.Open.Generation, Kind: v.Open.Kind, order: *v.Open}
+	return &Job{ValidatorID: v.ValidatorID, Generation: v.Open.Generation, Kind: v.Open.Kind, order: *v.Open}
 }
 
 // Create returns the job for a new key's open move.
@@ -134,13 +134,15 @@ func Stop(v *poolstate.Validator, secret *tbls.SecretKey) *Job {
 // Finish returns the job for a validator's newest generation, whose switch the log has.
 func Finish(k *survey.Key) *Job {
 	return &Job{
-		Ticket: k.Ticket, Generation: k.Last(), Kind: k.Newest().Kind, Phase: Logged,
+		ValidatorID: k.ValidatorID, Generation: k.Last(), Kind: k.Newest().Kind, Phase: Logged,
 		Certificate: k.Certificate(k.Last()), order: poolstate.OpenMove{Members: k.Members()},
 	}
 }
 
 // Refused returns a job that has failed before it began.
-func Refused(ticket manifest.Digest, why error) *Job { return &Job{Ticket: ticket, Err: why} }
+func Refused(validatorID manifest.Digest, why error) *Job {
+	return &Job{ValidatorID: validatorID, Err: why}
+}
 
 // StopsUnused reports whether the job stops a key that the pool never had. That is Done as soon as it is final.
 func (j *Job) StopsUnused() bool { return j.Kind == poolstate.Stop && j.Generation == 0 }
@@ -164,7 +166,7 @@ var errWithdrawn = errors.New("another copy of the pool has withdrawn its mandat
 
 // follow moves a job to the phase that the head shows. Another command may have carried the same move out.
 func (j *Job) follow(head *poolstate.State) {
-	v := head.Validator(j.Ticket)
+	v := head.Validator(j.ValidatorID)
 	switch g := v.Generation(j.Generation); {
 	case g != nil && g.Kind == j.Kind && slices.Equal(g.Members, j.order.Members):
 		j.Phase, j.Err = Logged, nil

@@ -129,7 +129,7 @@ func (a *attempt) rehearse(jobs []*Job) {
 	}
 	calls.Ask(a.conns, keyapi.Rehearse, all, func(r *rehearsal, ask calls.Asker[keyapi.GenerationName, keyapi.None]) {
 		for _, id := range a.former(r.Job) {
-			ask(id, keyapi.GenerationName{Ticket: r.Ticket, Generation: r.Generation - 1}, func(_ keyapi.None, err error) {
+			ask(id, keyapi.GenerationName{ValidatorID: r.ValidatorID, Generation: r.Generation - 1}, func(_ keyapi.None, err error) {
 				if err != nil {
 					r.blame(id, err)
 					return
@@ -201,7 +201,7 @@ func (a *attempt) sign(jobs []*Job, expiry duty.Epoch) {
 
 func (a *attempt) signSwitch(j *Job, signing *calls.Signing, expiry duty.Epoch) (err error) {
 	if j.Kind == poolstate.Stop {
-		j.sharing = new(a.head.StopSharing(a.head.Validator(j.Ticket)))
+		j.sharing = new(a.head.StopSharing(a.head.Validator(j.ValidatorID)))
 	}
 	p := &provedSwitch{expiry: expiry}
 	if p.Switch, err = a.head.SwitchOf(j.sharing, j.history); err != nil {

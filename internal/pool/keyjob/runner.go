@@ -70,7 +70,7 @@ type Runner struct {
 	latestFrom  duty.Epoch // the latest epoch for which we have seen a job handed over
 	jobs        []*Job     // the last of each validator
 	blamed      map[cluster.OperatorID]bool
-	at          map[manifest.Digest]int        // where jobs has each ticket
+	at          map[manifest.Digest]int        // where jobs has each validator id
 	failures    map[cluster.OperatorID][]error // of each operator's connections, since its last good one
 	lagging     map[cluster.OperatorID]bool    // those whose nodes we have waited for in vain
 	evidence    map[cluster.OperatorID]string  // the files that this command has saved
@@ -91,8 +91,8 @@ func (r *Runner) Begin(silent map[cluster.OperatorID]error) *Runner {
 func (r *Runner) Jobs() []*Job { return r.jobs }
 
 // Last returns the command's last job for a validator, or nil.
-func (r *Runner) Last(ticket manifest.Digest) *Job {
-	at, known := r.at[ticket]
+func (r *Runner) Last(validatorID manifest.Digest) *Job {
+	at, known := r.at[validatorID]
 	if !known {
 		return nil
 	}
@@ -113,11 +113,11 @@ func (r *Runner) AtFault() []cluster.OperatorID {
 // Add makes each of some jobs the last of its validator, and runs none.
 func (r *Runner) Add(jobs ...*Job) {
 	for _, j := range jobs {
-		if earlier := r.Last(j.Ticket); earlier != nil {
+		if earlier := r.Last(j.ValidatorID); earlier != nil {
 			j.Faults, j.released = earlier.Faults, earlier.released
-			r.jobs[r.at[j.Ticket]] = j
+			r.jobs[r.at[j.ValidatorID]] = j
 		} else {
-			r.at[j.Ticket] = len(r.jobs)
+			r.at[j.ValidatorID] = len(r.jobs)
 			r.jobs = append(r.jobs, j)
 		}
 	}
@@ -182,7 +182,7 @@ func whyStopped(ctx context.Context, err error) error {
 func (r *Runner) awaitRightToDeal(ctx context.Context, jobs []*Job) error {
 	return r.Sender.Until(ctx, func() (step string, ready, total int) {
 		for _, j := range jobs {
-			if _, err := r.Log.Tips().ToDeal(j.Ticket); !errors.Is(err, poolstate.ErrNotFinal) {
+			if _, err := r.Log.Tips().ToDeal(j.ValidatorID); !errors.Is(err, poolstate.ErrNotFinal) {
 				ready++
 			}
 		}
@@ -213,7 +213,7 @@ func (r *Runner) firstOf(jobs []*Job) []*Job {
 
 // former returns the members of the generation that a job ends.
 func (r *Runner) former(j *Job) []cluster.OperatorID {
-	if g := r.Log.Head().Validator(j.Ticket).Generation(j.Generation - 1); g != nil {
+	if g := r.Log.Head().Validator(j.ValidatorID).Generation(j.Generation - 1); g != nil {
 		return g.Members
 	}
 	return nil
@@ -337,7 +337,7 @@ func (r *Runner) dropFalseProofs(jobs []*Job) []*Job {
 
 // HasVerified reports whether one of the jobs has checked the signatures of this very certificate. r may be nil.
 func (r *Runner) HasVerified(c *manifest.Certificate) bool {
-	return r != nil && r.Last(c.Ticket) != nil && r.Last(c.Ticket).verified == hashOf(c)
+	return r != nil && r.Last(c.ValidatorID) != nil && r.Last(c.ValidatorID).verified == hashOf(c)
 }
 
 // land waits for the jobs' records. One rival's switch makes a whole record void, so the others in it are sent again.
@@ -369,7 +369,7 @@ func (r *Runner) Outcome() *report.Outcome {
 			j.Err = errors.New("its switch is in the log, and the command has ended before it had a certificate")
 		}
 		outcome.Add(j.Err, j.Faults, operators)
-		v := head.Validator(j.Ticket)
+		v := head.Validator(j.ValidatorID)
 		switch {
 		case j.Err == nil && j.StopsUnused():
 		case j.Err == nil:

@@ -96,7 +96,7 @@ func (a *attempt) newSession(j *Job, expiry duty.Epoch) (_ *session, err error) 
 	if j.Kind == poolstate.Reshare {
 		previous = j.dealers[0]
 	}
-	terms := dkg.NewSession(a.head, a.head.Validator(j.Ticket), previous, expiry)
+	terms := dkg.NewSession(a.head, a.head.Validator(j.ValidatorID), previous, expiry)
 	s := &session{job: j}
 	if j.Kind == poolstate.Import {
 		terms.Importer = manifest.KeyOf(a.conns.Key)

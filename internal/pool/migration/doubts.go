@@ -93,7 +93,7 @@ func (l *OldLog) locked() (entries []*poollog.Entry) {
 func (l *OldLog) lockDoubts() (doubts []Doubt) {
 	for _, entry := range l.locked() {
 		for _, o := range slices.Concat(entry.Sharings, entry.Watermarks) {
-			if o.Generation > 0 || o.Ticket == manifest.ImportTicket(o.PublicKey) {
+			if o.Generation > 0 || o.ValidatorID == manifest.ImportID(o.PublicKey) {
 				doubts = append(doubts, doubtOfHolders(o.PublicKey, "an entry that moves or imports it may have been decided, and nobody shows it"))
 			} else {
 				doubts = append(doubts, doubt(o.PublicKey, "an entry that makes it may have been decided, and the migrated pool will "+
@@ -122,7 +122,7 @@ func (l *OldLog) memberDoubts(
 		return nil, err
 	}
 	for _, v := range validators {
-		k := keys[v.Ticket]
+		k := keys[v.ValidatorID]
 		uncertified, holders := k.Certificate(k.Last()) == nil, v.Members()
 		if uncertified && k.Last() > 0 { // the former members would hand over, and may have done so to others
 			holders = cluster.Union(holders, k.Generation(k.Last()-1).Members)
@@ -197,8 +197,8 @@ func (l *OldLog) droppedDoubts(ctx context.Context, s *store.Store) (doubts []Do
 func (l *OldLog) historyDoubts(opening *mandate.OpenLane, present duty.Epoch) (doubts []Doubt) {
 	passed := manifest.WatermarkOf(present+1, uint64(l.State.Definition.ChainSpec.SlotsPerEpoch))
 	for _, v := range l.State.InOrder() {
-		kept := l.State.KeptHistory(opening, v.Ticket)
-		if proved := l.State.KeptHistory(nil, v.Ticket); !v.HasLeft() && !passed.Max(proved).Covers(kept) {
+		kept := l.State.KeptHistory(opening, v.ValidatorID)
+		if proved := l.State.KeptHistory(nil, v.ValidatorID); !v.HasLeft() && !passed.Max(proved).Covers(kept) {
 			doubts = append(doubts, doubt(v.PublicKey, fmt.Sprintf("it has a history with no proof, under which it will not "+
 				"sign before epoch %d. If you did not import it so, name it with --overrule-history", kept.Target)))
 		}

@@ -17,7 +17,7 @@ var unlogged = testpool.Secret(2).PublicKey()
 
 func TestALockOnANewKeysFirstSharingRaisesADoubt(t *testing.T) {
 	f := newFleet(t)
-	f.lockOn(poollog.Outcome{Ticket: manifest.Digest{1}, PublicKey: unlogged}, 1, 2, 3)
+	f.lockOn(poollog.Outcome{ValidatorID: manifest.Digest{1}, PublicKey: unlogged}, 1, 2, 3)
 	if _, err := f.draft(Choices{}); err == nil || !strings.Contains(err.Error(), "SEND NO DEPOSIT") {
 		t.Errorf("got %v, want a doubt", err)
 	}

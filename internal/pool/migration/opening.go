@@ -72,11 +72,11 @@ func (l *OldLog) Outdated() (old, silent []cluster.OperatorID) {
 func (l *OldLog) Opening(ctx context.Context, s *store.Store, present duty.Epoch, choices Choices) (*mandate.OpenLane, error) {
 	order := &mandate.OpenLane{End: l.State.Entry, Furthest: present + mostLead, Lineage: poollog.Lineage(l.Entries)}
 	for _, key := range choices.Overruled {
-		ticket := manifest.ImportTicket(key)
-		if l.State.Validators[ticket] == nil {
+		validatorID := manifest.ImportID(key)
+		if l.State.Validators[validatorID] == nil {
 			return nil, fmt.Errorf("%v is no imported key of this pool", key)
 		}
-		order.Overruled = append(order.Overruled, ticket)
+		order.Overruled = append(order.Overruled, validatorID)
 	}
 	var err error
 	order.Witnesses, err = l.signedEnds()

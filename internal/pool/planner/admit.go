@@ -12,8 +12,8 @@ import (
 
 // Refusal says why a validator gets no move.
 type Refusal struct {
-	Ticket manifest.Digest
-	Reason error
+	ValidatorID manifest.Digest
+	Reason      error
 }
 
 // Why a validator cannot be reshared now.
@@ -33,7 +33,7 @@ var (
 //
 // A validator whose members are only silent passes. Its dealing then fails, and names them.
 func (p Pool) Admit(v *validator) error {
-	k := p.Keys[v.Ticket]
+	k := p.Keys[v.ValidatorID]
 	switch {
 	case v.Halted:
 		return poolstate.ErrHalted

@@ -51,7 +51,7 @@ func (p Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions, 
 	order.Gwei = cmp.Or(options.Gwei, deposit.EtherToActivate*deposit.GweiPerEther)
 	order.Credentials, err = deposit.NewCredentials(prefix, cmp.Or(options.Withdrawal, p.Log.Definition.Withdrawal))
 	for _, members := range committees {
-		order.Keys = append(order.Keys, mandate.NewKey{Ticket: randomDigest(), Members: members})
+		order.Keys = append(order.Keys, mandate.NewKey{ValidatorID: randomDigest(), Members: members})
 	}
 	return order, err
 }

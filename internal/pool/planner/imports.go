@@ -76,10 +76,10 @@ type Importing struct {
 func (p Pool) Imports(keys []Importing, size int, options ValidatorOptions, leftOut []cluster.OperatorID) (mandate.Order, error) {
 	var first, second []mandate.Move
 	for _, key := range keys {
-		ticket := manifest.ImportTicket(key.Key)
-		switch v := p.Log.Validator(ticket); {
+		validatorID := manifest.ImportID(key.Key)
+		switch v := p.Log.Validator(validatorID); {
 		case v == nil:
-			first = append(first, mandate.Move{Ticket: ticket, Key: mandate.BLS(key.Key)})
+			first = append(first, mandate.Move{ValidatorID: validatorID, Key: mandate.BLS(key.Key)})
 		case v.Halted:
 			return mandate.Order{}, fmt.Errorf("validator %v: %w", key.Key, poolstate.ErrHalted)
 		case v.HasLeft() || v.Stopping():
@@ -102,7 +102,7 @@ func (p Pool) Imports(keys []Importing, size int, options ValidatorOptions, left
 // needsNewImport reports whether a key cannot sign without one: a member has seen it run elsewhere, or too few shares are
 // left to deal. Silent members may only be cut off from us, so they count as lost only if the owner leaves them out.
 func (p Pool) needsNewImport(v *validator, leftOut []cluster.OperatorID) bool {
-	k := p.Keys[v.Ticket]
+	k := p.Keys[v.ValidatorID]
 	if k == nil || k.NextGeneration() != v.NextGeneration() {
 		return false
 	}
@@ -119,8 +119,8 @@ func (p Pool) needsNewImport(v *validator, leftOut []cluster.OperatorID) bool {
 // stop signing. So Stop refuses one that it expects to stall.
 // A key that the pool never had gets a stop if the pool has claimed it, since only that ends the claim.
 func (p Pool) Stop(key tbls.PublicKey, isClaimed bool) ([]mandate.Move, error) {
-	ticket := manifest.ImportTicket(key)
-	v := p.Log.Validator(ticket)
+	validatorID := manifest.ImportID(key)
+	v := p.Log.Validator(validatorID)
 	switch {
 	case v != nil && v.Freed:
 		return nil, errors.New("the pool has freed it")
@@ -129,12 +129,12 @@ func (p Pool) Stop(key tbls.PublicKey, isClaimed bool) ([]mandate.Move, error) {
 	case v != nil && (v.Stopped() || v.Stopping()):
 		return nil, nil
 	case v.Newest() == nil && isClaimed:
-		return []mandate.Move{{Ticket: ticket, Key: mandate.BLS(key)}}, nil
+		return []mandate.Move{{ValidatorID: validatorID, Key: mandate.BLS(key)}}, nil
 	case v.Newest() == nil:
 		return nil, errors.New("this pool has not imported it")
 	}
 	unable := slices.DeleteFunc(slices.Clone(v.Members()), func(id cluster.OperatorID) bool {
-		k := p.Keys[v.Ticket]
+		k := p.Keys[v.ValidatorID]
 		return k != nil && k.Holdings[id] != nil
 	})
 	if spare := cluster.Tolerated(len(v.Members())); len(unable) > spare {

@@ -21,7 +21,7 @@ func TestAFormerMemberGetsOnlyItsOwnSeatOfAnIzarKey(t *testing.T) {
 	log.Reshare(dealt, []cluster.OperatorID{1, 2, 3, 5})
 	log.Create([]cluster.OperatorID{1, 2, 3, 6}, 2) // so that operator 4 has the fewest seats
 	p := Pool{Log: log.State, Operators: log.State.Operators, IzarKeys: map[tbls.PublicKey]*izarkey.Certificate{dealt.PublicKey: key}}
-	v := log.State.Validator(dealt.Ticket)
+	v := log.State.Validator(dealt.ValidatorID)
 	for name, c := range map[string]struct {
 		request Request
 		want    []cluster.OperatorID

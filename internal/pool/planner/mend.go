@@ -35,16 +35,16 @@ func (p Pool) Mendings(leaver cluster.OperatorID, seats []*validator) (moves []m
 			continue
 		}
 		refusal := p.Admit(v)
-		if refusal == nil && len(p.Keys[v.Ticket].Dealers()) == 0 {
+		if refusal == nil && len(p.Keys[v.ValidatorID].Dealers()) == 0 {
 			refusal = errors.New("too few of its members say that they hold its newest shares")
 		}
 		choose := func() ([]cluster.OperatorID, error) {
 			return refit(candidates, without(v.Members(), leaver), len(v.Members()))
 		}
 		if refusal != nil {
-			refusals = append(refusals, Refusal{v.Ticket, refusal})
+			refusals = append(refusals, Refusal{v.ValidatorID, refusal})
 		} else if members, err := p.withIzarKey(v, candidates, choose); err != nil {
-			refusals = append(refusals, Refusal{v.Ticket, errNoSpare})
+			refusals = append(refusals, Refusal{v.ValidatorID, errNoSpare})
 		} else {
 			moves = append(moves, v.MoveTo(members))
 		}

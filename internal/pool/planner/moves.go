@@ -67,7 +67,7 @@ func MoveTo(members []cluster.OperatorID) Request {
 // and one whose last resharing is yet to take effect and gave every member a share. So the command can be run again.
 func Refresh(surveyed survey.Snapshot, present duty.Epoch) Request {
 	return Request{Choose: func(v *validator, _ []placement.Operator) ([]cluster.OperatorID, error) {
-		k := surveyed[v.Ticket]
+		k := surveyed[v.ValidatorID]
 		if !v.Stopping() && survey.HasMandate(v) || k.NextGeneration() != v.NextGeneration() {
 			return nil, nil
 		}
@@ -84,7 +84,7 @@ func Refresh(surveyed survey.Snapshot, present duty.Epoch) Request {
 // Resume asks for nothing but new shares where the newest are lost.
 func Resume(surveyed survey.Snapshot) Request {
 	return Request{Choose: func(v *validator, _ []placement.Operator) ([]cluster.OperatorID, error) {
-		k := surveyed[v.Ticket]
+		k := surveyed[v.ValidatorID]
 		if v.Open == nil && k != nil && k.NextGeneration() == v.NextGeneration() && k.Last() > 0 && k.HasLost(k.Last()) {
 			return v.Members(), nil
 		}
@@ -98,7 +98,7 @@ func (r Request) EvenIfLogged(surveyed survey.Snapshot) Request {
 	choose, dealAgain := r.Choose, Resume(surveyed).Choose
 	r.Choose = func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error) {
 		members, err := choose(v, candidates)
-		if k := surveyed[v.Ticket]; members != nil || err != nil || k == nil || k.Certificate(k.Last()) != nil {
+		if k := surveyed[v.ValidatorID]; members != nil || err != nil || k == nil || k.Certificate(k.Last()) != nil {
 			return members, err
 		}
 		return dealAgain(v, candidates)
@@ -107,7 +107,7 @@ func (r Request) EvenIfLogged(surveyed survey.Snapshot) Request {
 }
 
 // Moves returns the orders that a request still needs for some validators, and why others cannot be moved.
-// failed has the tickets whose open moves this command has tried in vain. Their excluded newcomers are exchanged,
+// failed has the validator ids whose open moves this command has tried in vain. Their excluded newcomers are exchanged,
 // because a dead or Byzantine operator stays the least loaded, and every command would choose it again.
 func (p Pool) Moves(
 	request Request, scope []manifest.Digest, failed map[manifest.Digest]bool,
@@ -116,8 +116,8 @@ func (p Pool) Moves(
 	var takenBack, moves []mandate.Move
 	var undealt []*validator
 	var unplaced error
-	for _, ticket := range scope {
-		v := p.Log.Validator(ticket)
+	for _, validatorID := range scope {
+		v := p.Log.Validator(validatorID)
 		if v == nil || v.HasLeft() {
 			continue
 		}
@@ -126,11 +126,11 @@ func (p Pool) Moves(
 			continue
 		}
 		members, err := p.withIzarKey(v, candidates, func() ([]cluster.OperatorID, error) {
-			return p.nextMembers(request, v, candidates, failed[ticket])
+			return p.nextMembers(request, v, candidates, failed[validatorID])
 		})
 		switch {
 		case err != nil:
-			refusals = append(refusals, Refusal{ticket, err})
+			refusals = append(refusals, Refusal{validatorID, err})
 			if p.Admit(v) == nil {
 				unplaced = err
 			}
@@ -248,7 +248,7 @@ type Rebalancing struct {
 	PassedOver int // validators that cannot be reshared now, since a member is silent or a change is under way, or that have leanXMSS keys
 	After      placement.Assessment
 
-	members map[manifest.Digest][]cluster.OperatorID // by ticket
+	members map[manifest.Digest][]cluster.OperatorID // by validator id
 }
 
 // Rebalance chooses other members for the validators that placement.Rebalance would move. It needs all surveyed.
@@ -260,7 +260,7 @@ func (p Pool) Rebalance() Rebalancing {
 	}
 	all := p.Validators()
 	movable := slices.DeleteFunc(slices.Clone(all), func(v *validator) bool {
-		isSilent := func(id cluster.OperatorID) bool { return p.Keys[v.Ticket].Holdings[id] == nil }
+		isSilent := func(id cluster.OperatorID) bool { return p.Keys[v.ValidatorID].Holdings[id] == nil }
 		return v.Newest() == nil || p.IzarKeys[v.PublicKey] != nil || survey.HasMandate(v) ||
 			p.Admit(v) != nil || slices.ContainsFunc(v.Members(), isSilent)
 	})
@@ -270,12 +270,12 @@ func (p Pool) Rebalance() Rebalancing {
 	}
 	r := Rebalancing{PassedOver: len(all) - len(movable), members: map[manifest.Digest][]cluster.OperatorID{}}
 	for i, members := range placement.Rebalance(operators, committees, p.MayGainSeat, newRand()) {
-		r.members[movable[i].Ticket] = members
+		r.members[movable[i].ValidatorID] = members
 	}
 	r.Validators = len(r.members)
 	after := p.Committees()
 	for i, v := range all {
-		if members := r.members[v.Ticket]; members != nil {
+		if members := r.members[v.ValidatorID]; members != nil {
 			after[i] = members
 		}
 	}
@@ -286,9 +286,9 @@ func (p Pool) Rebalance() Rebalancing {
 // Request carries the rebalancing out. It asks for each move once, on the generation that was surveyed.
 func (r Rebalancing) Request(surveyed survey.Snapshot) Request {
 	return Request{Choose: func(v *validator, _ []placement.Operator) ([]cluster.OperatorID, error) {
-		if k := surveyed[v.Ticket]; k == nil || k.NextGeneration() != v.NextGeneration() || survey.HasMandate(v) {
+		if k := surveyed[v.ValidatorID]; k == nil || k.NextGeneration() != v.NextGeneration() || survey.HasMandate(v) {
 			return nil, nil
 		}
-		return r.members[v.Ticket], nil
+		return r.members[v.ValidatorID], nil
 	}}
 }

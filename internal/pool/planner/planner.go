@@ -29,7 +29,7 @@ type Pool struct {
 	Operators manifest.Roster // their latest records
 	Keys      survey.Snapshot // of the validators that the request concerns
 	Planned   []mandate.NewKey
-	// Funded has the tickets of keys that the log has given up, and that may have their deposits all the same.
+	// Funded has the validator ids of keys that the log has given up, and that may have their deposits all the same.
 	// Their members go on signing, so they count as validators. Any resharing takes one back.
 	Funded map[manifest.Digest]bool
 	// Cheats are those against which the folder has evidence. They count as barred before the log says so.
@@ -46,7 +46,7 @@ type validator = poolstate.Validator
 func (p Pool) Validators() []*validator { return slices.DeleteFunc(p.Log.InOrder(), p.isGone) }
 
 func (p Pool) isGone(v *validator) bool {
-	return v.HasLeft() || v.GivenUp && !p.Funded[v.Ticket] || v.Stopping() && v.Newest() == nil
+	return v.HasLeft() || v.GivenUp && !p.Funded[v.ValidatorID] || v.Stopping() && v.Newest() == nil
 }
 
 // Like yields those of Validators that pass a test, and keeps none in memory: see [poolstate.State.Like].
@@ -62,8 +62,8 @@ func (p Pool) Like(test func(*validator) bool) iter.Seq[*validator] {
 
 // Find returns those of some validators that have these keys, each once. With no keys it returns all that have shares.
 //
-// A thief of the hot key can log a key of its own under a new validator's ticket, but not a key that it lacks. So two
-// tickets never have one key, unless the old log has left them so. The later one is then the thief's.
+// A thief of the hot key can log a key of its own under a new validator's id, but not a key that it lacks. So two
+// validator ids never have one key, unless the old log has left them so. The later one is then the thief's.
 func Find(among []*validator, keys []tbls.PublicKey) (found []*validator, _ error) {
 	wanted, seen := map[tbls.PublicKey]bool{}, map[tbls.PublicKey]bool{}
 	for _, key := range keys {

@@ -86,7 +86,7 @@ func (s *Store) copyTable(source database, t table) error {
 	insert := fmt.Sprintf(`INSERT INTO %s VALUES (%s) ON CONFLICT DO NOTHING`, t.name, strings.Join(places, ", "))
 	statements := []statement{t.create()}
 	query := do(`SELECT * FROM ` + t.name)
-	if t.name == "certificates" { // an import's ticket begins with that word
+	if t.name == "certificates" { // an import's validator id begins with that word
 		query = do(query.text+` WHERE ticket >= $1 AND ticket < $2`, []byte("imported"), []byte("importee"))
 	}
 	err := source.eachRow(query, columns, func() error {

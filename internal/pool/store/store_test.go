@@ -27,7 +27,7 @@ func open(t testing.TB, path string) *store.Store {
 // certificate returns one of the size that a committee of four has. It is signed by nobody.
 func certificate(validator int, generation uint32) *manifest.Certificate {
 	c := &manifest.Certificate{Receipts: make([]manifest.Signature, 4), Handovers: make([]manifest.Handover, 3)}
-	c.Ticket = manifest.Digest{byte(validator), byte(validator >> 8)}
+	c.ValidatorID = manifest.Digest{byte(validator), byte(validator >> 8)}
 	c.Generation = generation
 	c.Members = make(manifest.Committee, 4)
 	c.Former = c.Members
@@ -97,7 +97,7 @@ func BenchmarkALargePool(b *testing.B) {
 	b.Run("saving one", save(all[:1]))
 	b.Run("reading one", func(b *testing.B) {
 		for b.Loop() {
-			if _, err := s.Certificates([]manifest.Digest{all[0].Ticket}); err != nil {
+			if _, err := s.Certificates([]manifest.Digest{all[0].ValidatorID}); err != nil {
 				b.Fatal(err)
 			}
 		}

@@ -16,9 +16,9 @@ import (
 const KeptGenerations = 3
 
 // Certificates returns the stored certificates of some validators. Nothing has verified them.
-func (s *Store) Certificates(tickets []manifest.Digest) (all []manifest.Certificate, _ error) {
-	const ticketsInQuery = 500
-	for chunk := range slices.Chunk(tickets, ticketsInQuery) {
+func (s *Store) Certificates(validatorIDs []manifest.Digest) (all []manifest.Certificate, _ error) {
+	const validatorIDsInQuery = 500
+	for chunk := range slices.Chunk(validatorIDs, validatorIDsInQuery) {
 		var places []string
 		var arguments []any
 		for i := range chunk {
@@ -49,9 +49,9 @@ func (s *Store) SaveCertificates(certificates []*manifest.Certificate) error {
 		lastUnused := int64(c.Generation) - KeptGenerations
 		statements = append(statements,
 			do(`DELETE FROM certificates WHERE ticket = $1 AND (sharing = $2 OR generation <= $3)`,
-				c.Ticket[:], sharing[:], lastUnused),
+				c.ValidatorID[:], sharing[:], lastUnused),
 			do(`INSERT INTO certificates VALUES ($1, $2, $3, $4)`,
-				c.Ticket[:], sharing[:], c.Generation, manifest.CertificateFormat.Encode(c)))
+				c.ValidatorID[:], sharing[:], c.Generation, manifest.CertificateFormat.Encode(c)))
 	}
 	return s.change(statements...)
 }
@@ -74,8 +74,8 @@ func (s *Store) SaveOperatorRecords(all []manifest.OperatorRecord) error {
 
 // Seat is one operator's place in one validator.
 type Seat struct {
-	Ticket   manifest.Digest
-	Operator cluster.OperatorID
+	ValidatorID manifest.Digest
+	Operator    cluster.OperatorID
 }
 
 // Erasures holds, for a seat, the operator's last word that it has no share from before a generation.
@@ -84,12 +84,12 @@ type Erasures map[Seat]uint32
 // Erasures returns all that operators have said of their erasures.
 func (s *Store) Erasures() (Erasures, error) {
 	erasures := Erasures{}
-	var ticket []byte
+	var validatorID []byte
 	var seat Seat
 	var generation uint32
-	columns := []any{&ticket, &seat.Operator, &generation}
+	columns := []any{&validatorID, &seat.Operator, &generation}
 	err := s.eachRow(do(`SELECT ticket, operator, generation FROM erasures`), columns, func() error {
-		err := fill(seat.Ticket[:], ticket)
+		err := fill(seat.ValidatorID[:], validatorID)
 		erasures[seat] = generation
 		return err
 	})
@@ -102,7 +102,7 @@ func (s *Store) SaveErasures(erasures Erasures) error {
 	for seat, generation := range erasures {
 		statements = append(statements, do(
 			`INSERT INTO erasures VALUES ($1, $2, $3) ON CONFLICT (ticket, operator) DO UPDATE SET generation = $3`,
-			seat.Ticket[:], seat.Operator, generation))
+			seat.ValidatorID[:], seat.Operator, generation))
 	}
 	return s.change(statements...)
 }

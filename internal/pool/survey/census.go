@@ -34,7 +34,7 @@ func Census(conns *calls.Conns, validators iter.Seq[*poolstate.Validator], take 
 		if rolls.fill(v) {
 			take(&rolls.key)
 		} else {
-			take(surveyed[v.Ticket])
+			take(surveyed[v.ValidatorID])
 		}
 	}
 }

@@ -121,7 +121,7 @@ func (k *Key) Erasures(current uint32, said store.Erasures) {
 		if oldest < 0 {
 			oldest = int(current)
 		}
-		said[store.Seat{Ticket: k.Ticket, Operator: id}] = uint32(oldest)
+		said[store.Seat{ValidatorID: k.ValidatorID, Operator: id}] = uint32(oldest)
 	}
 }
 
@@ -129,7 +129,7 @@ func (k *Key) Erasures(current uint32, said store.Erasures) {
 func (k *Key) Unerased(current uint32, erasures store.Erasures) (ids []cluster.OperatorID) {
 	for number, generation := range k.Generations[:current] {
 		for _, id := range generation.Members {
-			if erasures[store.Seat{Ticket: k.Ticket, Operator: id}] <= uint32(number) {
+			if erasures[store.Seat{ValidatorID: k.ValidatorID, Operator: id}] <= uint32(number) {
 				ids = cluster.Union(ids, []cluster.OperatorID{id})
 			}
 		}

@@ -20,7 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
-// Snapshot is what the log and the members said of some validators at one time, by ticket. It never changes.
+// Snapshot is what the log and the members said of some validators at one time, by validator id. It never changes.
 type Snapshot map[manifest.Digest]*Key
 
 // Key is one validator that has a generation, as the log had it when its members were asked.
@@ -45,7 +45,7 @@ func Holdings(conns *calls.Conns, validators []*poolstate.Validator) Snapshot {
 			return
 		}
 		k := &Key{Validator: v, Holdings: map[cluster.OperatorID]*keyapi.Holding{}}
-		snapshot[v.Ticket] = k
+		snapshot[v.ValidatorID] = k
 		for _, id := range everMembers(v) {
 			ask(id, v.PublicKey, func(h keyapi.Holding, err error) {
 				if err == nil {
@@ -85,7 +85,7 @@ func Take(conns *calls.Conns, log *poolstate.State, s *store.Store, validators [
 	})
 	s.NoteFalse(int(unsound.Load()))
 	for i := range stored {
-		if k := snapshot[stored[i].Ticket]; sound[i] && k != nil {
+		if k := snapshot[stored[i].ValidatorID]; sound[i] && k != nil {
 			k.add(&stored[i])
 		}
 	}

@@ -6,12 +6,12 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// The seeds from firstBulkSeed on have many proposals, whose bulks take many pieces, and nodes that take time to build.
+// The seeds from firstBodySeed on have many proposals, whose block bodies take many pieces, and nodes that take time to build.
 // Half of them have large blocks, whose pieces are paced by receipts.
-const firstBulkSeed = 10_000_000_000
+const firstBodySeed = 10_000_000_000
 
-// addBulk draws the blocks. It has a stream of its own.
-func addBulk(s *scenario.Scenario) {
+// addBody draws the blocks. It has a stream of its own.
+func addBody(s *scenario.Scenario) {
 	random := rand.New(scenario.Stream(s.Seed, "bulk"))
 	s.ProposalShare = 0.75
 	s.BlockKB = 40

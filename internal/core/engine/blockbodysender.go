@@ -21,16 +21,16 @@ const (
 // zeros is what every padding is cut from.
 var zeros [wire.MaxPiece]byte
 
-// bulkSender sends our own bulk, and before it the padding that warms the links while our node builds.
+// bodySender sends our own block body, and before it the padding that warms the links while our node builds.
 //
-// A bulk that is not large goes to every member at once, because the members wait for it before they vote.
-// A large bulk could fill our uplink for seconds, so each stream paces it.
+// A block body that is not large goes to every member at once, because the members wait for it before they vote.
+// A large block body could fill our uplink for seconds, so each stream paces it.
 //
 // One whole copy is worth more than many parts. So the member that has most comes first.
 // Each window goes by its own member's receipts. So a member that answers slowly, or not at all, holds no other up.
-type bulkSender struct {
+type bodySender struct {
 	*instance
-	bulk      []byte // nil while we only pad
+	blockBody []byte // nil while we only pad
 	outline   qbft.Digest
 	paced     progress // from when our speed is measured
 	wentAhead bool
@@ -39,14 +39,14 @@ type bulkSender struct {
 	carried   int       // the bytes of all pieces and paddings that have receipts
 }
 
-// progress is how far the bulk had got at a moment.
+// progress is how far the block body had got at a moment.
 type progress struct {
 	at      time.Time
 	lacking int // the bytes that all members together had yet to give receipts for
 }
 
-func newBulkSender(in *instance) *bulkSender {
-	b := &bulkSender{instance: in}
+func newBodySender(in *instance) *bodySender {
+	b := &bodySender{instance: in}
 	for _, id := range inTurn(in.committee, in.id, len(in.committee.Members)) {
 		if id != in.self {
 			b.streams = append(b.streams, &stream{to: id, window: leastWindow, unheard: map[uint32]sentPiece{}})
@@ -55,12 +55,12 @@ func newBulkSender(in *instance) *bulkSender {
 	return b
 }
 
-// take ends the padding, and has sendUntil send a value's bulk.
-func (b *bulkSender) take(value duty.Bulky) {
-	if b.bulk != nil {
+// take ends the padding, and has sendUntil send a value's block body.
+func (b *bodySender) take(value duty.Outlined) {
+	if b.blockBody != nil {
 		return
 	}
-	b.bulk, b.outline = value.Bytes(), qbft.DigestOf(value.Outline().Bytes())
+	b.blockBody, b.outline = value.Bytes(), qbft.DigestOf(value.Outline().Bytes())
 
 	// If the padding has filled the uplink, warm windows would share it out evenly. The f nearest members must come first.
 	warm := slices.DeleteFunc(slices.Clone(b.streams), func(s *stream) bool { return s.emptyTrip == 0 })
@@ -79,21 +79,21 @@ func (b *bulkSender) take(value duty.Bulky) {
 	}
 }
 
-// lacking returns how many bytes have yet to get receipts, for so many members to hold the bulk.
-func (b *bulkSender) lacking(holders int) (bytes int) {
+// lacking returns how many bytes have yet to get receipts, for so many members to hold the block body.
+func (b *bodySender) lacking(holders int) (bytes int) {
 	furthestFirst := func(s, other *stream) int { return other.received - s.received }
 	for _, s := range slices.SortedFunc(slices.Values(b.streams), furthestFirst)[:holders] {
-		bytes += len(b.bulk) - s.received
+		bytes += len(b.blockBody) - s.received
 	}
 	return bytes
 }
 
-// reachesBy reports whether so many members should hold the bulk by a moment.
+// reachesBy reports whether so many members should hold the block body by a moment.
 // It goes by our windows and our uplink's known limit, or else by our speed.
 //
 // f members can give receipts for pieces that they have not read. Their streams then seem to have room, which hides
 // the limit. So once f+1 streams are full, the windows alone are not believed.
-func (b *bulkSender) reachesBy(holders int, moment time.Time) bool {
+func (b *bodySender) reachesBy(holders int, moment time.Time) bool {
 	left := moment.Sub(b.now.Wall)
 	if float64(b.lacking(holders)) <= b.speed()*left.Seconds() {
 		return true
@@ -103,22 +103,22 @@ func (b *bulkSender) reachesBy(holders int, moment time.Time) bool {
 	return forWindows > 0 && !limitHidden && max(forWindows, forCopies) <= left
 }
 
-// speed returns how many bytes a second have got receipts since f members have held the bulk, or 0 until then.
+// speed returns how many bytes a second have got receipts since f members have held the block body, or 0 until then.
 // Those f may have read none of it.
-func (b *bulkSender) speed() float64 {
+func (b *bodySender) speed() float64 {
 	if b.paced.at.IsZero() {
 		return 0
 	}
 	return float64(b.paced.lacking-b.lacking(len(b.streams))) / max(queueTarget, b.now.Wall.Sub(b.paced.at)).Seconds()
 }
 
-// timeForWindows returns how long our windows need until so many members hold the bulk, or 0 unless 2f have answered.
+// timeForWindows returns how long our windows need until so many members hold the block body, or 0 unless 2f have answered.
 // So f members that feign a slow link cannot make f copies seem slow.
-func (b *bulkSender) timeForWindows(holders int) time.Duration {
+func (b *bodySender) timeForWindows(holders int) time.Duration {
 	var times []time.Duration
 	for _, s := range b.streams {
 		if s.emptyTrip > 0 {
-			times = append(times, s.timeFor(len(b.bulk)-s.received))
+			times = append(times, s.timeFor(len(b.blockBody)-s.received))
 		}
 	}
 	if len(times) < 2*b.committee.F() {
@@ -129,14 +129,14 @@ func (b *bulkSender) timeForWindows(holders int) time.Duration {
 }
 
 // pad opens the windows, ours and those of TCP.
-func (b *bulkSender) pad() {
+func (b *bodySender) pad() {
 	for _, s := range b.streams {
 		b.padStream(s)
 	}
 }
 
 // padStream sends the padding that is due. A member that does not answer the first padding gets no other.
-func (b *bulkSender) padStream(s *stream) {
+func (b *bodySender) padStream(s *stream) {
 	if s.paddings == 0 {
 		b.sendPadding(s, firstPiece)
 	}
@@ -147,7 +147,7 @@ func (b *bulkSender) padStream(s *stream) {
 
 // wantsPadding reports whether a link that has answered may get more. A far one has a limit of its own:
 // the near links would use up all padding before it had answered twice.
-func (b *bulkSender) wantsPadding(s *stream) bool {
+func (b *bodySender) wantsPadding(s *stream) bool {
 	if s.emptyTrip >= farLink {
 		return s.padded < mostFarPadding && !s.clogged
 	}
@@ -155,25 +155,25 @@ func (b *bulkSender) wantsPadding(s *stream) bool {
 }
 
 // mayGoOn reports whether a stream's next piece may leave now.
-func (b *bulkSender) mayGoOn(s *stream) bool {
+func (b *bodySender) mayGoOn(s *stream) bool {
 	if s.pieceSize() == 0 {
 		return false
 	}
 	return b.reached(s.next.Add(-pacingGrain)) || b.awaited(s.next)
 }
 
-// holders returns how many other members have given receipts for all of the bulk.
-func (b *bulkSender) holders() (count int) {
+// holders returns how many other members have given receipts for all of the block body.
+func (b *bodySender) holders() (count int) {
 	for _, s := range b.streams {
-		if b.bulk != nil && s.received == len(b.bulk) {
+		if b.blockBody != nil && s.received == len(b.blockBody) {
 			count++
 		}
 	}
 	return count
 }
 
-// sendUntil sends what may be sent now, unless so many other members hold the bulk.
-func (b *bulkSender) sendUntil(holders int) {
+// sendUntil sends what may be sent now, unless so many other members hold the block body.
+func (b *bodySender) sendUntil(holders int) {
 	if b.holders() >= holders {
 		return
 	}
@@ -183,17 +183,17 @@ func (b *bulkSender) sendUntil(holders int) {
 		}
 	}
 	for _, s := range b.streams {
-		for len(b.bulk) <= largeBulk && s.sent < len(b.bulk) {
+		for len(b.blockBody) <= largeBody && s.sent < len(b.blockBody) {
 			b.sendPiece(s, leastWindow) // each round trip of a cold link then brings a piece at least
 		}
-		for s.sent < len(b.bulk) && b.mayGoOn(s) {
+		for s.sent < len(b.blockBody) && b.mayGoOn(s) {
 			b.sendPiece(s, s.pieceSize())
 		}
 	}
 }
 
-// sendAhead is sendUntil for a large bulk that we have not proposed. It serves only the members that answer padding.
-func (b *bulkSender) sendAhead(holders int) {
+// sendAhead is sendUntil for a large block body that we have not proposed. It serves only the members that answer padding.
+func (b *bodySender) sendAhead(holders int) {
 	if b.holders() >= holders {
 		return
 	}
@@ -201,16 +201,16 @@ func (b *bulkSender) sendAhead(holders int) {
 		if s.paddings == 0 {
 			b.sendPadding(s, firstPiece)
 		}
-		for s.willing && s.sent < len(b.bulk) && b.mayGoOn(s) {
+		for s.willing && s.sent < len(b.blockBody) && b.mayGoOn(s) {
 			b.sendPiece(s, s.pieceSize())
 		}
 	}
 }
 
-// goAheadIfLate tells the members to wait no longer for a large bulk, as soon as that can count for any.
-func (b *bulkSender) goAheadIfLate(fellShort bool) {
+// goAheadIfLate tells the members to wait no longer for a large block body, as soon as that can count for any.
+func (b *bodySender) goAheadIfLate(fellShort bool) {
 	// The way between two other members is hardly longer than one by way of us.
-	if !b.wentAhead && len(b.bulk) > largeBulk && (fellShort || b.awaited(b.earliestCall(2*b.farTrip()))) {
+	if !b.wentAhead && len(b.blockBody) > largeBody && (fellShort || b.awaited(b.earliestCall(2*b.farTrip()))) {
 		b.wentAhead = true
 		b.broadcast(b.committee.Members, &wire.GoAhead{Instance: b.id, Outline: b.outline})
 	}
@@ -218,17 +218,17 @@ func (b *bulkSender) goAheadIfLate(fellShort bool) {
 
 // foremost reports whether a stream is among the f that have got furthest. With us, their members make f+1 holders.
 // The furthest unfinished stream always is, since a holder may be faulty.
-func (b *bulkSender) foremost(s *stream) bool {
+func (b *bodySender) foremost(s *stream) bool {
 	ahead := 0
 	for _, other := range b.streams {
-		if other.received > s.received && other.received < len(b.bulk) {
+		if other.received > s.received && other.received < len(b.blockBody) {
 			ahead++
 		}
 	}
 	return ahead < max(1, b.committee.F()-b.holders())
 }
 
-func (b *bulkSender) sendPadding(s *stream, size int) {
+func (b *bodySender) sendPadding(s *stream, size int) {
 	index := uint32(wire.MaxPieces + s.paddings)
 	b.send(s.to, &wire.Padding{Instance: b.id, Index: index, Bytes: zeros[:size]})
 	s.noteSent(index, sentPiece{size, b.now.Wall, b.carried})
@@ -237,19 +237,19 @@ func (b *bulkSender) sendPadding(s *stream, size int) {
 	b.padded += size
 }
 
-func (b *bulkSender) sendPiece(s *stream, size int) {
-	left := len(b.bulk) - s.sent
+func (b *bodySender) sendPiece(s *stream, size int) {
+	left := len(b.blockBody) - s.sent
 	least := (left-1)/(wire.MaxPieces-s.pieces) + 1 // for the rest to fit in the pieces that remain
 	size = min(max(size, least), left)
 	index := uint32(s.pieces)
-	b.send(s.to, &wire.Piece{Instance: b.id, BulkSize: uint32(len(b.bulk)), Index: index, Bytes: b.bulk[s.sent : s.sent+size]})
+	b.send(s.to, &wire.Piece{Instance: b.id, BodySize: uint32(len(b.blockBody)), Index: index, Bytes: b.blockBody[s.sent : s.sent+size]})
 	s.noteSent(index, sentPiece{size, b.now.Wall, b.carried})
 	s.pieces++
 	s.sent += size
 }
 
 // onReceipt takes a receipt that a member stamped at arrived, and fits that member's window.
-func (b *bulkSender) onReceipt(from cluster.OperatorID, index uint32, arrived time.Time) {
+func (b *bodySender) onReceipt(from cluster.OperatorID, index uint32, arrived time.Time) {
 	for _, s := range b.streams {
 		piece, unheard := s.unheard[index]
 		if s.to != from || !unheard {
@@ -260,7 +260,7 @@ func (b *bulkSender) onReceipt(from cluster.OperatorID, index uint32, arrived ti
 		s.clogged = waited > mostJitter
 		s.fitWindow(piece.size, waited, b.foremost(s))
 		s.load.note(piece.size, waited, b.carried-piece.carried, b.now.Wall.Sub(piece.at))
-		if index < wire.MaxPieces && s.received == len(b.bulk) {
+		if index < wire.MaxPieces && s.received == len(b.blockBody) {
 			if b.holders() == b.committee.F() {
 				b.paced = progress{b.now.Wall, b.lacking(len(b.streams))}
 			}
@@ -270,7 +270,7 @@ func (b *bulkSender) onReceipt(from cluster.OperatorID, index uint32, arrived ti
 }
 
 // handOn gives the streams that come first, now that one has finished, the windows that their padding had opened.
-func (b *bulkSender) handOn() {
+func (b *bodySender) handOn() {
 	for _, s := range b.streams {
 		if b.foremost(s) {
 			s.window, s.warmed = max(s.window, s.warmed), 0

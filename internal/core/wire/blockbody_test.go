@@ -9,7 +9,7 @@ import (
 )
 
 func piece(size, index uint32, text string) *wire.Piece {
-	return &wire.Piece{BulkSize: size, Index: index, Bytes: []byte(text)}
+	return &wire.Piece{BodySize: size, Index: index, Bytes: []byte(text)}
 }
 
 func TestPiecesMayComeInAnyOrderAndTwice(t *testing.T) {
@@ -42,6 +42,6 @@ func TestPiecesThatDoNotFitAreRefused(t *testing.T) {
 		}
 	}
 	if _, err := new(wire.Assembly).Add(piece(duty.MaxBlock+1, 0, "a")); err == nil {
-		t.Error("a bulk may be larger than the largest block")
+		t.Error("a block body may be larger than the largest block")
 	}
 }

@@ -141,7 +141,7 @@ func (p *proposal) withhold(favoured ...cluster.OperatorID) {
 	}
 }
 
-// delayPieces holds up all but the first piece of each bulk.
+// delayPieces holds up all but the first piece of each block body.
 func (p *proposal) delayPieces() {
 	p.hold = func(m *member, action engine.Action) bool {
 		send, sends := action.(engine.Send)
@@ -201,7 +201,7 @@ func TestTheOnlyHonestHolderSubmitsTheBlock(t *testing.T) {
 	}
 }
 
-func TestABulkThatTheOutlineDoesNotNameIsNotVotedFor(t *testing.T) {
+func TestABodyThatTheOutlineDoesNotNameIsNotVotedFor(t *testing.T) {
 	p := newProposal(t, 4, smallBlock)
 	p.tamper = func(from, _ cluster.OperatorID, f wire.Frame) wire.Frame {
 		if piece, ok := f.(*wire.Piece); ok && from == p.leaders[0] && piece.Index == 2 {
@@ -213,13 +213,13 @@ func TestABulkThatTheOutlineDoesNotNameIsNotVotedFor(t *testing.T) {
 }
 
 // On a cold link, a lost packet holds the pieces up for longer than any message takes.
-func TestARoundOutlastsAGapInTheBulk(t *testing.T) {
+func TestARoundOutlastsAGapInTheBody(t *testing.T) {
 	p := newProposal(t, 4, smallBlock)
 	p.delayPieces()
 	p.expectBlock(1, time.Second)
 }
 
-func TestAVoteForAnotherValueDoesNotCutTheWaitForABulkShort(t *testing.T) {
+func TestAVoteForAnotherValueDoesNotCutTheWaitForABodyShort(t *testing.T) {
 	p := newProposal(t, 4, smallBlock)
 	p.delayPieces()
 	p.runTo(proposalSlot, -step)
@@ -232,22 +232,22 @@ func TestAVoteForAnotherValueDoesNotCutTheWaitForABulkShort(t *testing.T) {
 }
 
 // Two nodes can build the same block, as when they take one builder's bid.
-func TestALeaderSendsItsBulkAlthoughAnotherMembersCopyCameFirst(t *testing.T) {
+func TestALeaderSendsItsBodyAlthoughAnotherMembersCopyCameFirst(t *testing.T) {
 	p := newProposal(t, 4, smallBlock)
 	p.build = 300 * time.Millisecond
 	p.runTo(proposalSlot, 100*time.Millisecond)
-	bulk := p.block(p.leaders[0], smallBlock).Bytes()
-	piece := wire.Piece{Instance: p.id, BulkSize: uint32(len(bulk))}
-	for piece.Bytes = range slices.Chunk(bulk, wire.MaxPiece) {
+	blockBody := p.block(p.leaders[0], smallBlock).Bytes()
+	piece := wire.Piece{Instance: p.id, BodySize: uint32(len(blockBody))}
+	for piece.Bytes = range slices.Chunk(blockBody, wire.MaxPiece) {
 		p.post(p.leaders[0], engine.Received{From: p.leaders[3], Frame: wire.Encode(p.now, &piece)})
 		piece.Index++
 	}
 	p.expectBlock(1, 400*time.Millisecond)
 }
 
-// The bulk would take seven round trips of 200 ms, which is more than any leader's turn. Nobody signs before the last
+// The block body would take seven round trips of 200 ms, which is more than any leader's turn. Nobody signs before the last
 // call. Then the third leader proposes with its go-ahead, and four messages follow.
-func TestALargeBlockWaitsForASlowBulkUntilTheLastCallAndNoLonger(t *testing.T) {
+func TestALargeBlockWaitsForASlowBodyUntilTheLastCallAndNoLonger(t *testing.T) {
 	p := newProposal(t, 7, largeBlock)
 	p.setLag(100 * time.Millisecond)
 	p.build = 1100 * time.Millisecond
@@ -287,7 +287,7 @@ func TestADeafLeaderGivesNoGoAhead(t *testing.T) {
 }
 
 // The leader's beacon node has failed since it built the block. Two members are nearer than the others.
-func TestALargeBulkFollowsTheDecisionToFMembers(t *testing.T) {
+func TestALargeBodyFollowsTheDecisionToFMembers(t *testing.T) {
 	p := newProposal(t, 7, largeBlock)
 	p.setLag(4 * step)
 	for _, id := range p.leaders[:3] {
@@ -297,12 +297,12 @@ func TestALargeBulkFollowsTheDecisionToFMembers(t *testing.T) {
 	p.beginAt(lastCall)
 	p.expectBlock(1, lastCall+500*time.Millisecond)
 	if len(p.submitted) != 2 {
-		t.Errorf("%v got the bulk, want two members", p.submitted)
+		t.Errorf("%v got the block body, want two members", p.submitted)
 	}
 }
 
 // The leader's uplink carries 10 Mbit/s, in the order of sending. No frame may wait long for it.
-func TestALargeBulkLeavesTheUplinksQueueShort(t *testing.T) {
+func TestALargeBodyLeavesTheUplinksQueueShort(t *testing.T) {
 	const bytesPerStep = 12_500
 	p := newProposal(t, 4, 2<<20)
 	p.setLag(step)
@@ -331,10 +331,10 @@ func TestALargeBulkLeavesTheUplinksQueueShort(t *testing.T) {
 
 func TestVotesGoOnWhileALiarsBlocksAreParsed(t *testing.T) {
 	p := newProposal(t, 4, smallBlock)
-	var parses []engine.ParseBulk
+	var parses []engine.ParseBody
 	victim := p.leaders[1]
 	p.hold = func(m *member, action engine.Action) bool {
-		parse, isParse := action.(engine.ParseBulk)
+		parse, isParse := action.(engine.ParseBody)
 		if isParse && m.Self == victim {
 			parses = append(parses, parse)
 		}
@@ -356,12 +356,12 @@ func TestVotesGoOnWhileALiarsBlocksAreParsed(t *testing.T) {
 	p.drain()
 }
 
-func TestOnlyOneBulkOfAMemberIsParsed(t *testing.T) {
+func TestOnlyOneBodyOfAMemberIsParsed(t *testing.T) {
 	p := newProposal(t, 4, smallBlock)
 	p.runTo(proposalSlot, time.Second)
 	parses := 0
 	p.hold = func(_ *member, action engine.Action) bool {
-		if _, isParse := action.(engine.ParseBulk); isParse {
+		if _, isParse := action.(engine.ParseBody); isParse {
 			parses++
 		}
 		return false
@@ -369,7 +369,7 @@ func TestOnlyOneBulkOfAMemberIsParsed(t *testing.T) {
 	liar := p.leaders[2]
 	victim := p.members[p.leaders[1]]
 	send := func(id wire.Instance, index uint32) {
-		piece := &wire.Piece{Instance: id, BulkSize: 100, Index: index, Bytes: make([]byte, 100)}
+		piece := &wire.Piece{Instance: id, BodySize: 100, Index: index, Bytes: make([]byte, 100)}
 		p.post(victim.Self, engine.Received{From: liar, Frame: wire.Encode(p.now, piece)})
 		p.drain()
 	}
@@ -378,7 +378,7 @@ func TestOnlyOneBulkOfAMemberIsParsed(t *testing.T) {
 	}
 	send(p.instance(proposalSlot), 0)
 	if malformed := victim.State().Counters.Malformed; parses != 1 || malformed != 4 {
-		t.Errorf("%d bulks were parsed, and %d were refused. Want 1, and all 4", parses, malformed)
+		t.Errorf("%d block bodies were parsed, and %d were refused. Want 1, and all 4", parses, malformed)
 	}
 }
 
@@ -429,7 +429,7 @@ func TestALeaderThatLiedLatelyIsPassedOver(t *testing.T) {
 	}
 	p.withhold()
 	p.expectBlock(2, 300*time.Millisecond)
-	// That time is for the next leader's bulk. The passing over takes none: that leader proposes once it has its block.
+	// That time is for the next leader's block body. The passing over takes none: that leader proposes once it has its block.
 	if p.proposedAt > step {
 		t.Errorf("the next leader proposed only after %v", p.proposedAt)
 	}
@@ -461,14 +461,14 @@ func BenchmarkLiarsBlocks(b *testing.B) {
 			total += took
 			longest = max(longest, took)
 			for _, action := range actions {
-				if parse, ok := action.(engine.ParseBulk); ok {
+				if parse, ok := action.(engine.ParseBody); ok {
 					timed(parse.Run())
 				}
 			}
 		}
-		bulk := p.block(p.leaders[2], duty.MaxBlock-largeBlock).Bytes()
-		piece := wire.Piece{Instance: p.id, BulkSize: uint32(len(bulk))}
-		for piece.Bytes = range slices.Chunk(bulk, wire.MaxPiece) {
+		blockBody := p.block(p.leaders[2], duty.MaxBlock-largeBlock).Bytes()
+		piece := wire.Piece{Instance: p.id, BodySize: uint32(len(blockBody))}
+		for piece.Bytes = range slices.Chunk(blockBody, wire.MaxPiece) {
 			timed(engine.Received{From: p.leaders[2], Frame: wire.Encode(p.now, &piece)})
 			piece.Index++
 		}

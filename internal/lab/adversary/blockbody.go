@@ -10,38 +10,38 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// This file attacks the bulk that follows a block's outline, as its sender and as its receiver.
+// This file attacks the block body that follows a block's outline, as its sender and as its receiver.
 
-// manyCopies is the size up to which the adversary's own uplink can carry a bulk to every member in time.
+// manyCopies is the size up to which the adversary's own uplink can carry a block body to every member in time.
 const manyCopies = 512 << 10
 
 // slowReceipt is how long a liar keeps a receipt back: short enough not to be taken for dead.
 const slowReceipt = 250 * time.Millisecond
 
-// bulkName names the one bulk that a member may send in an instance.
-type bulkName struct {
+// bodyName names the one block body that a member may send in an instance.
+type bodyName struct {
 	id   wire.Instance
 	from cluster.OperatorID
 }
 
-// bulk returns the bytes behind an outline, or nil if we have none.
-func (v *value) bulk() []byte {
+// blockBody returns the bytes behind an outline, or nil if we have none.
+func (v *value) blockBody() []byte {
 	if v.whole == nil {
 		return nil
 	}
 	return v.whole.Bytes()
 }
 
-// bendBulk sends the bulk of a value that we have proposed. The lies decide who gets what, and when.
-func (a *adversary) bendBulk(p *plot, to []qbft.Member, r qbft.Round, v *value) {
-	bulk := v.bulk()
-	if bulk == nil {
+// bendBody sends the block body of a value that we have proposed. The lies decide who gets what, and when.
+func (a *adversary) bendBody(p *plot, to []qbft.Member, r qbft.Round, v *value) {
+	blockBody := v.blockBody()
+	if blockBody == nil {
 		return
 	}
-	if len(bulk) > wire.SmallFrame && !p.lies.has(stall) {
+	if len(blockBody) > wire.SmallFrame && !p.lies.has(stall) {
 		a.send(p.bendingLies(), a.now, p, to, &wire.GoAhead{Instance: p.id, Outline: v.digest}) // whatever the size
 	}
-	if len(bulk) > manyCopies {
+	if len(blockBody) > manyCopies {
 		// One of these is healthy. The uplink would carry no copy in time, if it had to carry them all.
 		to = p.among(to, p.honest[:max(1, p.voters.F()-len(p.accomplices))])
 		to = slices.DeleteFunc(to, func(m qbft.Member) bool { return slices.Contains(p.accomplices, m) })
@@ -54,36 +54,36 @@ func (a *adversary) bendBulk(p *plot, to []qbft.Member, r qbft.Round, v *value) 
 		to = p.among(to, p.enough()[:min(way, len(p.enough()))]) // to nobody, to one, or to two
 	case p.lies.has(withhold):
 		// All pieces come, but the last byte is not the one that the outline names.
-		bulk = slices.Clone(bulk)
-		bulk[len(bulk)-1] ^= 1
+		blockBody = slices.Clone(blockBody)
+		blockBody[len(blockBody)-1] ^= 1
 	case p.lies.has(stall):
 		// The first piece comes with the proposal, and the others just before the members give up on them.
 		start = a.stallUntil(p, r)
 		share := a.due(p).Sub(start) / time.Duration(max(2, p.voters.F()+2-int(r)))
 		pause = a.lastMoment(p, start.Add(share)).Sub(start)
 	}
-	a.sendBulk(p.bendingLies(), p, to, bulk, start, pause)
+	a.sendBody(p.bendingLies(), p, to, blockBody, start, pause)
 }
 
-// sendBulk sends a bulk in pieces: a short one at start, and the others a pause later.
-func (a *adversary) sendBulk(l lies, p *plot, to []qbft.Member, bulk []byte, start time.Time, pause time.Duration) {
-	if len(bulk) == 0 {
+// sendBody sends a block body in pieces: a short one at start, and the others a pause later.
+func (a *adversary) sendBody(l lies, p *plot, to []qbft.Member, blockBody []byte, start time.Time, pause time.Duration) {
+	if len(blockBody) == 0 {
 		return
 	}
-	piece := wire.Piece{Instance: p.id, BulkSize: uint32(len(bulk)), Bytes: bulk[:1]}
+	piece := wire.Piece{Instance: p.id, BodySize: uint32(len(blockBody)), Bytes: blockBody[:1]}
 	a.send(l, start, p, to, &piece)
-	for piece.Bytes = range slices.Chunk(bulk[1:], wire.MaxPiece) {
+	for piece.Bytes = range slices.Chunk(blockBody[1:], wire.MaxPiece) {
 		piece.Index++
 		a.send(l, start.Add(pause), p, to, &piece)
 	}
 }
 
-// depose attacks an honest leader while its bulk is on the way, in half of the proposals. It reports whether it has.
-// The gang votes towards that leader alone, so that f+1 members seem to hold the bulk. And it asks for the last round,
+// depose attacks an honest leader while its block body is on the way, in half of the proposals. It reports whether it has.
+// The gang votes towards that leader alone, so that f+1 members seem to hold the block body. And it asks for the last round,
 // so that the first honest member to leave a round takes all others along.
 func (a *adversary) depose(p *plot, o proposal) bool {
 	leader := p.voters.Leader(o.round)
-	if !p.id.Kind.HasBulk() || !p.lies.has(withhold) || p.keys[leader] != nil || a.gangRandom(p.id, "depose").IntN(2) == 0 {
+	if !p.id.Kind.HasBody() || !p.lies.has(withhold) || p.keys[leader] != nil || a.gangRandom(p.id, "depose").IntN(2) == 0 {
 		return false
 	}
 	a.say(withhold, p, []qbft.Member{leader}, p.vote(qbft.Prepare, o.round, o.value))
@@ -118,7 +118,7 @@ func (a *adversary) onPiece(from cluster.OperatorID, piece *wire.Piece) {
 	if a.inGang(from) {
 		return
 	}
-	name := bulkName{piece.Instance, from}
+	name := bodyName{piece.Instance, from}
 	if a.assemblies[name] == nil {
 		a.assemblies[name] = new(wire.Assembly)
 	}
@@ -128,7 +128,7 @@ func (a *adversary) onPiece(from cluster.OperatorID, piece *wire.Piece) {
 		return
 	}
 	if pieces.Complete() {
-		if block, err := duty.ParseBulk(piece.Instance.Kind, pieces.Join()); err == nil {
+		if block, err := duty.ParseBody(piece.Instance.Kind, pieces.Join()); err == nil {
 			a.memory.seeBlock(block)
 		}
 	}

@@ -9,20 +9,20 @@ import (
 )
 
 const (
-	// MaxPiece is the most bytes of a bulk that one frame carries.
+	// MaxPiece is the most bytes of a block body that one frame carries.
 	MaxPiece = 48 << 10
-	// MaxPieces is the most pieces that a bulk is cut into.
+	// MaxPieces is the most pieces that a block body is cut into.
 	MaxPieces = 2048
 )
 
-// ErrPieces says that a member's pieces cannot be those of one bulk.
+// ErrPieces says that a member's pieces cannot be those of one block body.
 var ErrPieces = errors.New("the pieces do not fit together")
 
-// Piece is a part of the bulk of its sender's own value in an instance. A member has one bulk for each instance.
+// Piece is a part of the block body of its sender's own value in an instance. A member has one block body for each instance.
 // The pieces may differ in length, and may come in any order.
 type Piece struct {
 	Instance Instance
-	BulkSize uint32
+	BodySize uint32
 	Index    uint32 // from 0
 	Bytes    []byte
 }
@@ -33,7 +33,7 @@ type Receipt struct {
 	Index    uint32
 }
 
-// GoAhead is a leader's word that its large bulk has not reached the members in time for their votes.
+// GoAhead is a leader's word that its large block body has not reached the members in time for their votes.
 type GoAhead struct {
 	Instance Instance
 	Outline  qbft.Digest
@@ -46,7 +46,7 @@ type Padding struct {
 	Bytes    []byte
 }
 
-// Shortfall is a member's word that its uplink cannot bring its large bulk to f others by the last call.
+// Shortfall is a member's word that its uplink cannot bring its large block body to f others by the last call.
 type Shortfall struct {
 	Instance Instance
 }
@@ -75,7 +75,7 @@ func (*Receipt) tag() byte   { return tagReceipt }
 
 func (f *Piece) code(c *coder) {
 	f.Instance.code(c)
-	number(c, &f.BulkSize)
+	number(c, &f.BodySize)
 	number(c, &f.Index)
 	c.blob(&f.Bytes)
 }
@@ -90,7 +90,7 @@ func (f *GoAhead) code(c *coder) {
 	codeDigest(c, &f.Outline)
 }
 
-// Assembly gathers the pieces of one bulk. It holds only bytes that have come, whatever size they claim.
+// Assembly gathers the pieces of one block body. It holds only bytes that have come, whatever size they claim.
 type Assembly struct {
 	size     int
 	received int
@@ -103,7 +103,7 @@ func (a *Assembly) Add(p *Piece) (fresh bool, err error) {
 	if index < len(a.pieces) && a.pieces[index] != nil {
 		return false, nil
 	}
-	size := int(p.BulkSize)
+	size := int(p.BodySize)
 	switch {
 	case index >= MaxPieces, len(p.Bytes) == 0, size > duty.MaxBlock:
 		return false, ErrPieces
@@ -122,5 +122,5 @@ func (a *Assembly) Add(p *Piece) (fresh bool, err error) {
 // Complete reports whether all bytes have come. From then on, Add changes nothing.
 func (a *Assembly) Complete() bool { return a.received > 0 && a.received == a.size }
 
-// Join returns the bulk, once the assembly is complete.
+// Join returns the block body, once the assembly is complete.
 func (a *Assembly) Join() []byte { return slices.Concat(a.pieces...) }

@@ -27,7 +27,7 @@ const (
 	pacingGrain = 5 * time.Millisecond
 )
 
-// stream is the way of our padding and our bulk to one member.
+// stream is the way of our padding and our block body to one member.
 //
 // The member answers each piece with a receipt. The bytes under way grow while the pieces arrive as fast as on an empty
 // path, and shrink when they arrive slower. So no queue builds up, even in a router that we cannot see.
@@ -36,11 +36,11 @@ type stream struct {
 	unheard  map[uint32]sentPiece // by the index that the receipt will have
 	pieces   int
 	paddings int
-	sent     int  // bytes of the bulk
+	sent     int  // bytes of the block body
 	received int  // of those, the ones that have receipts
 	padded   int  // bytes
-	clogged  bool // the latest piece met a long queue, which more padding would leave in the bulk's way
-	willing  bool // the member has answered a padding. The release before does not, and has no budget for every member's bulk
+	clogged  bool // the latest piece met a long queue, which more padding would leave in the block body's way
+	willing  bool // the member has answered a padding. The release before does not, and has no budget for every member's block body
 
 	underWay int       // bytes with no receipt
 	window   int       // how many may be under way
@@ -100,7 +100,7 @@ func (s *stream) noteSent(index uint32, piece sentPiece) {
 
 // noteReceipt takes a piece's receipt, which the member stamped at arrived. It returns how long the piece has waited in queues.
 //
-// Only the way there counts: the member's own bulk may fill the way back.
+// Only the way there counts: the member's own block body may fill the way back.
 // No piece overtakes another in a queue. So the time that one gains on an earlier one is jitter, which no smaller window
 // would cure.
 func (s *stream) noteReceipt(index uint32, arrived, now time.Time) (waited time.Duration) {
