@@ -143,7 +143,7 @@ race: ## the beacon client, the share database, the status port, the key manager
 	@$(begin-tests); \
 	$(call go-test,threads,-race ./internal/keys/sharedb ./internal/node/monitor); \
 	$(call go-test,bubbles,$(ONE_PROCESSOR) -skip '$(SWEEPS)' ./internal/eth/beacon ./internal/node/keymanager ./internal/node/logkeeper); \
-	$(call go-test,chosen,$(ONE_PROCESSOR) -run '$(RACE_PRONE)' ./internal/base/relay ./cmd/splitkey ./internal/pool/coordinator); \
+	$(call go-test,chosen,$(ONE_PROCESSOR) -run '$(RACE_PRONE)' ./internal/base/forwarder ./cmd/splitkey ./internal/pool/coordinator); \
 	$(end-tests)
 
 endurance: ## a rolling restart under load, and 2,048 slots of faults that must leak nothing: half an hour

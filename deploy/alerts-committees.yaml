@@ -1,5 +1,5 @@
 # Prometheus rules about the other members of an operator's committees. Load them only if you run those members too.
-# An independent operator cannot mend these faults: its pool watches for them.
+# An independent operator cannot fix these faults: its pool watches for them.
 groups:
   - name: splitkey-committees
     rules:

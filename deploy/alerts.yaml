@@ -1,5 +1,5 @@
 # Prometheus rules for operators that are scraped as job "splitkey". The times suit Ethereum's 12 s slots.
-# Each names something that the operator can mend. alerts-committees.yaml has the rules about other members.
+# Each names something that the operator can fix. alerts-committees.yaml has the rules about other members.
 # Test them with: promtool test rules deploy/alerts_test.yaml
 groups:
   - name: splitkey
@@ -22,7 +22,7 @@ groups:
         expr: splitkey_clock_wrong == 1
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "Our clock and a beacon node's disagree, so signing has stopped. splitkey status names the clock to mend."}
+        annotations: {summary: "Our clock and a beacon node's disagree, so signing has stopped. splitkey status names the clock to fix."}
       - alert: SplitkeyStoreFailing
         expr: splitkey_store_failing == 1
         for: 1m
@@ -46,7 +46,7 @@ groups:
         expr: splitkey_validators_fenced > 0
         for: 15m
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} validators have waited behind the fence for over two epochs. See the runbook on non-finality."}
+        annotations: {summary: "{{ $value }} validators have awaited an epoch plan for over two epochs. See the runbook on non-finality."}
       - alert: SplitkeyMissingDuties
         expr: >-
           sum without (reason) (rate(splitkey_duties_missed_total{reason!~"no_quorum|too_few_partials|bad_shares"}[15m]))

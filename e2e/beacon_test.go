@@ -23,9 +23,9 @@ import (
 // relayVariable has this test program stand in for a beacon node. It holds the URL to pass requests on to.
 const relayVariable = "SPLITKEY_E2E_RELAY"
 
-// relay serves the listener that it inherits. The first relay to get a request that
+// forwarder serves the listener that it inherits. The first forwarder to get a request that
 // has a trap in its folder removes the trap, and is killed or stopped before it answers.
-func relay(target string) error {
+func forwarder(target string) error {
 	to, err := url.Parse(target)
 	if err != nil {
 		return err
@@ -47,7 +47,7 @@ func relay(target string) error {
 	}))
 }
 
-func (r *run) startRelay(target, traps string) (address string) {
+func (r *run) startForwarder(target, traps string) (address string) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	r.must(err)
 	socket, err := listener.File()
@@ -89,7 +89,7 @@ events:
 	node := config.Beacon[0]
 	config.Beacon = nil
 	for range 4 {
-		config.Beacon = append(config.Beacon, r.startRelay(node, traps))
+		config.Beacon = append(config.Beacon, r.startForwarder(node, traps))
 	}
 	r.must(config.Save(configFile))
 

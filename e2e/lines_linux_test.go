@@ -29,7 +29,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/planner"
 )
 
-// lineFlood opens lines to one operator, as to a relay. docs/formats.md has the messages.
+// lineFlood opens lines to one operator, as to a forwarder. docs/formats.md has the messages.
 type lineFlood struct {
 	ctx    context.Context
 	victim manifest.OperatorRecord
@@ -123,12 +123,12 @@ func TestAnOperatorStaysSmallAndSignsThroughAFloodOfLines(t *testing.T) {
 	reader, note := manifest.ReaderKey(definition.ID()), lineMessage(7, make([]byte, 60_000))
 	for range 4 {
 		callers.Go(func() {
-			flood.again(reader, p2p.RelayProtocol, func(conn net.Conn) { _, _ = conn.Write(note) })
+			flood.again(reader, p2p.ForwarderProtocol, func(conn net.Conn) { _, _ = conn.Write(note) })
 		})
 	}
 	for i, key := range slices.Repeat(madeUp, 16) {
 		callers.Go(func() {
-			protocol, abuse := p2p.RelayProtocol, hoard(manifest.KeyOf(key))
+			protocol, abuse := p2p.ForwarderProtocol, hoard(manifest.KeyOf(key))
 			if i%17 == 0 {
 				protocol, abuse = "", askForEver
 			}

@@ -24,18 +24,18 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
-// mending is a run whose pool has a standing rule, and `pool serve --mend` with no guardian.
-type mending struct {
+// autoReplacement is a run whose pool has an auto-replace policy, and `pool serve --mend` with no guardian.
+type autoReplacement struct {
 	replacement
 	flags   []string // unlock the pool, and no guardian
 	service *exec.Cmd
 	logFile string
 }
 
-// startMending signs a rule of two epochs, which allows one leaver in the whole run.
-func startMending(t *testing.T, name string, firstSpare, lastSpare int) *mending {
+// startAutoReplacement signs a rule of two epochs, which allows one leaver in the whole run.
+func startAutoReplacement(t *testing.T, name string, firstSpare, lastSpare int) *autoReplacement {
 	file := "../scenarios/" + name + ".yaml"
-	m := &mending{replacement: replacement{run: start(t, file, "--keys", "dkg")}}
+	m := &autoReplacement{replacement: replacement{run: start(t, file, "--keys", "dkg")}}
 	m.awaitKeys(file)
 	m.before = m.cluster()
 	m.sleepToSlot(1)
@@ -64,17 +64,17 @@ func startMending(t *testing.T, name string, firstSpare, lastSpare int) *mending
 	return m
 }
 
-func (m *mending) sleepToSlot(slot duty.Slot) {
+func (m *autoReplacement) sleepToSlot(slot duty.Slot) {
 	time.Sleep(time.Until(time.UnixMilli(m.before.StartMS(m.before.FirstSlot + slot))))
 }
 
-func (m *mending) status() string {
+func (m *autoReplacement) status() string {
 	output, _ := splitkey(m.T, "", slices.Concat([]string{"pool", "status", "--read-only"}, m.flags)...)
 	return output
 }
 
 // page returns what the service's page is drawn from.
-func (m *mending) page() string {
+func (m *autoReplacement) page() string {
 	address := regexp.MustCompile(`http://127\.0\.0\.1:\d+/`).Find(must(os.ReadFile(m.logFile)))
 	request := must(http.NewRequestWithContext(m.Context(), http.MethodGet, string(address)+"v1/pool", nil))
 	response, err := http.DefaultClient.Do(request)
@@ -84,7 +84,7 @@ func (m *mending) page() string {
 }
 
 // end stops the service just before the operators stop, and reads the pool's log. It returns what the service said.
-func (m *mending) end() string {
+func (m *autoReplacement) end() string {
 	m.sleepToSlot(duty.Slot(m.before.Slots - 4))
 	m.must(m.service.Process.Signal(syscall.SIGTERM))
 	if err := m.service.Wait(); err != nil {
@@ -113,7 +113,7 @@ func (m *mending) end() string {
 }
 
 // countMoved returns how many committees have lost operator 1, and fails if any other member has lost a seat.
-func (m *mending) countMoved() (moved int) {
+func (m *autoReplacement) countMoved() (moved int) {
 	for i, v := range m.state.InOrder() {
 		first := v.Generations[0].Members
 		left := slices.DeleteFunc(slices.Clone(first), func(id cluster.OperatorID) bool {
@@ -131,7 +131,7 @@ func (m *mending) countMoved() (moved int) {
 
 func TestMendingReplacesADeadOperatorBesideLiars(t *testing.T) {
 	t.Parallel()
-	m := startMending(t, "mend-300-seats", 11, 30)
+	m := startAutoReplacement(t, "mend-300-seats", 11, 30)
 	m.sleepToSlot(10)
 	if status := m.status(); !strings.Contains(status, "operator-1 seems dead") {
 		t.Errorf("the status does not name the dead operator:\n%s", status)
@@ -158,27 +158,27 @@ func TestMendingReplacesADeadOperatorBesideLiars(t *testing.T) {
 
 func TestMendingReplacesNobodyWithAThirdOfThePoolDown(t *testing.T) {
 	t.Parallel()
-	m := startMending(t, "mend-outage", 4, 20)
+	m := startAutoReplacement(t, "mend-outage", 4, 20)
 	m.sleepToSlot(32)
 	status := m.status()
 	t.Logf("pool status said:\n%s", status)
 	if !strings.Contains(status, "10 of 30 operators do not answer. That is an outage, so NOBODY IS REPLACED") {
 		t.Error("the status does not show the outage")
 	}
-	if page := m.page(); !strings.Contains(page, "The mender waits for the end of the outage") {
-		t.Errorf("the page does not say what the mender waits for:\n%s", page)
+	if page := m.page(); !strings.Contains(page, "The auto-replacer waits for the end of the outage") {
+		t.Errorf("the page does not say what the auto-replacer waits for:\n%s", page)
 	}
-	if said := m.end(); !strings.Contains(said, "The mender waits for the end of the outage") {
+	if said := m.end(); !strings.Contains(said, "The auto-replacer waits for the end of the outage") {
 		t.Error("the service did not see the outage")
 	}
 	if m.state.Rule.Leaver != 0 || m.countMoved() != 0 {
-		t.Errorf("the log has a mending for operator %d", m.state.Rule.Leaver)
+		t.Errorf("the log has a replacement for operator %d", m.state.Rule.Leaver)
 	}
 }
 
 func TestMendingReplacesAProvedCheat(t *testing.T) {
 	t.Parallel()
-	m := startMending(t, "mend-cheat", 2, 10)
+	m := startAutoReplacement(t, "mend-cheat", 2, 10)
 	m.end()
 	t.Logf("operator 1 was replaced in %d committees", m.countMoved())
 	missed, _ := m.attendance()

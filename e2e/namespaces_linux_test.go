@@ -72,7 +72,7 @@ func TestARunOnRealPackets(t *testing.T) {
 	}
 }
 
-// An operator that calls all of its peers itself needs no relay.
+// An operator that calls all of its peers itself needs no forwarder.
 func TestARunWithOneOperatorBehindNAT(t *testing.T) {
 	t.Parallel()
 	needNamespaces(t)

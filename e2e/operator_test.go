@@ -80,7 +80,7 @@ func TestOperatorsCommands(t *testing.T) {
 	if _ = r.cmd.Wait(); r.cmd.ProcessState.ExitCode() != 2 || syscall.Kill(pid, 0) == nil {
 		t.Fatalf("an interrupted run must exit 2 and leave no operator:\n%s", &r.output)
 	}
-	if log := r.log(1); strings.Count(log, "vouched") != 1 || !strings.Contains(log, "stopped") {
+	if log := r.log(1); strings.Count(log, "has confirmed this disk") != 1 || !strings.Contains(log, "stopped") {
 		t.Errorf("want one vouching and a clean stop:\n%s", log)
 	}
 	expect("my disk is current\n", "vouch", 1, "splitkey run")

@@ -121,7 +121,7 @@ func TestStatusPageShowsEveryConcern(t *testing.T) {
 	o.Beacons = []beacon.Health{{Address: "spare:5052"}}
 	var want []string
 	for i, name := range monitor.ConcernNames() {
-		c := monitor.Concern{Name: name, Text: fmt.Sprint("Text ", name), Fix: fmt.Sprint("Mend ", name)}
+		c := monitor.Concern{Name: name, Text: fmt.Sprint("Text ", name), Fix: fmt.Sprint("Fix ", name)}
 		want = append(want, c.Text, c.Fix)
 		if i%2 == 0 {
 			o.Problems = append(o.Problems, c)

@@ -175,7 +175,7 @@ var poolCases = []struct {
 	{"an old version", "", func(w *watched) {
 		w.isOld.Store(true)
 		w.expect(sight{watch.VerdictWell, allSafe, allActive, "", []string{"operator-2 runs release " + oldRelease}})
-		// It cannot say that it has lost its node. Its fellows see that it no longer attests.
+		// It cannot say that it has lost its node. Its peers see that it no longer attests.
 		w.Operator(2).Nodes[0].Stop()
 		w.RunFor(w.Chain.SlotLength)
 		w.expect(sight{watch.VerdictLook, "8 brink", allActive, "absent", []string{"operator-2 was absent"}})
@@ -395,7 +395,7 @@ func (w *watched) makeLinksCuttable(n *virtual.Network) {
 	}
 }
 
-// cut gives a peer a wrong identity, so that no relay can help either.
+// cut gives a peer a wrong identity, so that no forwarder can help either.
 func (l *cuttableLinks) cut(peer p2p.ID) {
 	l.mu.Lock()
 	l.from = peer

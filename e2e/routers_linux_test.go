@@ -226,11 +226,11 @@ func (s *street) status(name string) (status monitor.Status) {
 	return status
 }
 
-// awaitRelayedLinks returns how long it took until these operators had three links each, all of them relayed.
+// awaitRelayedLinks returns how long it took until these operators had three links each, all of them forwarded.
 func (s *street) awaitRelayedLinks(names ...string) time.Duration {
 	began := time.Now()
 	for _, name := range names {
-		s.eventually(name+" has three relayed links", func() bool { return len(s.status(name).Links.Relayed) == 3 })
+		s.eventually(name+" has three forwarded links", func() bool { return len(s.status(name).Links.Relayed) == 3 })
 	}
 	return time.Since(began)
 }
@@ -261,7 +261,7 @@ func TestACommitteeBehindHomeRoutersFromCreationToExit(t *testing.T) {
 	s := newStreet(t)
 	const validators = 8
 	for _, name := range atHome {
-		s.eventually(name+" has its relays", func() bool { return len(s.status(name).Reach.Relays) == 2 })
+		s.eventually(name+" has its forwarders", func() bool { return len(s.status(name).Reach.Relays) == 2 })
 	}
 	// Until it has placed its start, an operator has a problem, and doctor may rightly fail.
 	s.eventually("op1 is ready", func() bool { return s.status("op1").Ready })
@@ -298,7 +298,7 @@ func TestACommitteeBehindHomeRoutersFromCreationToExit(t *testing.T) {
 	s.kill("op4")
 	s.expectDuties("with a member dead")
 	s.kill("op5")
-	s.expectDuties("with a member and a relay dead")
+	s.expectDuties("with a member and a forwarder dead")
 
 	s.pool("refresh", "--all", "--without", "op4", "--timeout", "5s")
 	key := readDeposits(t, s.path("pool"))[0].PublicKey

@@ -25,7 +25,7 @@ const binVariable = "SPLITKEY_E2E_BIN"
 
 func TestMain(m *testing.M) {
 	if target := os.Getenv(relayVariable); target != "" {
-		check(relay(target))
+		check(forwarder(target))
 	}
 	// Scenarios mostly wait, and takeTurn keeps them from crowding the cores. It can order only those that have begun.
 	check(flag.Set("test.parallel", "1000"))

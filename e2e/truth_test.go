@@ -83,7 +83,7 @@ func TestAnOperatorThatCannotSignSaysSoEverywhere(t *testing.T) {
 	}
 	const noNode = "no beacon node is up and in sync"
 	faults := []struct{ problem, words string }{
-		{"fenced", "8 of its validators wait behind the fence"}, {"no_beacon_node", noNode}, {"no_beacon_node", noNode}, {"no_beacon_node", noNode},
+		{"fenced", "8 of its validators wait for an epoch plan"}, {"no_beacon_node", noNode}, {"no_beacon_node", noNode}, {"no_beacon_node", noNode},
 		{"store_failing", "the slashing store cannot be written"}, {"clock_wrong", "its clock and a beacon node's disagree"},
 		{"starting", "it has not read the time from a beacon node since its start"},
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/report"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/forwarder"
 	"github.com/splitkey/splitkey/internal/base/p2p"
-	"github.com/splitkey/splitkey/internal/base/relay"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
@@ -69,12 +69,12 @@ func startCrowd(w *world) *crowd {
 		}
 		c.records = append(c.records, must(record.Sign(c.identities[id])))
 		caller := p2p.Caller{Key: c.identities[id], Network: w.node.network.GenesisValidatorsRoot}
-		relays := relay.Start(relay.Config{
-			Caller: caller, Sockets: sockets.TCP, Timeout: timeout, Notes: c, Admits: func(relay.Key) bool { return true },
+		forwarders := forwarder.Start(forwarder.Config{
+			Caller: caller, Sockets: sockets.TCP, Timeout: timeout, Notes: c, Admits: func(forwarder.Key) bool { return true },
 		})
 		must(p2p.Open(p2p.Config{
 			Self: p2p.ID(id), Identity: caller.Key, Network: caller.Network,
-			Listen: record.Address, Clients: c, Relays: relays, Timeout: timeout,
+			Listen: record.Address, Clients: c, Relays: forwarders, Timeout: timeout,
 		}, c))
 	}
 	return c

@@ -44,7 +44,7 @@ func confirmChainSpecCommand(o *options) *cobra.Command {
 		Short: "Sign the chain spec into the operator record",
 		Long: chainSpecHelp + `
 
-A new operator gets it from "splitkey init". This command is for a folder from an earlier build, or to mend a mistake.
+A new operator gets it from "splitkey init". This command is for a folder from an earlier build, or to fix a mistake.
 An operator that waits for its chain spec takes it up at once. One that had another must be restarted.`,
 		Args: cobra.NoArgs,
 	}

@@ -18,7 +18,7 @@ import (
 
 func recordFlags(cmd *cobra.Command, record *manifest.OperatorRecord) {
 	cmd.Flags().StringVar(&record.Address, "address", "", "the `HOST:PORT` at which other operators and pools reach "+
-		"this one. The usual port is "+manifest.DefaultPort+". If NAT shuts it, other operators relay")
+		"this one. The usual port is "+manifest.DefaultPort+". If NAT shuts it, other operators forward")
 	cmd.Flags().StringSliceVar(&record.MoreAddresses, "other-address", nil,
 		"another `HOST:PORT`, such as one of IPv6, which is tried after --address; repeat the flag for more")
 	cmd.Flags().IntVar(&record.Capacity, "capacity", 0, "the most validators to serve, for all pools together")

@@ -30,7 +30,7 @@ it resumes only in an epoch in which 2f+1 other members of the committee plan.`,
 		Args:    cli.WithUsage(cobra.MaximumNArgs(1)),
 	}
 	stop := cmd.Flags().String("stop", "", "stop serving the pool with this `NAME`")
-	relays := cmd.Flags().StringArray("relay", nil, "behind NAT, be reached at first through the operator with this "+
+	forwarders := cmd.Flags().StringArray("relay", nil, "behind NAT, be reached at first through the operator with this "+
 		"`RECORD.json`; needed if the pool's founders can no longer be called")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		record, err := o.operatorsRecord()
@@ -44,7 +44,7 @@ it resumes only in an epoch in which 2f+1 other members of the committee plan.`,
 		}
 		served, err := o.served()
 		if err == nil {
-			err = o.saveRelays(*relays, record)
+			err = o.saveForwarders(*forwarders, record)
 		}
 		if err != nil {
 			return err
@@ -65,7 +65,7 @@ it resumes only in an epoch in which 2f+1 other members of the committee plan.`,
 	return cmd
 }
 
-func (o *options) saveRelays(paths []string, own manifest.OperatorRecord) error {
+func (o *options) saveForwarders(paths []string, own manifest.OperatorRecord) error {
 	for _, path := range paths {
 		record, err := manifest.LoadOperatorRecord(path)
 		if err != nil {

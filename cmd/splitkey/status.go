@@ -284,7 +284,7 @@ func printTimelines(cmd *cobra.Command, duties cli.List[tracker.Duty]) {
 // datagramsOf says which way the links carry short frames.
 func datagramsOf(links p2p.Stats) string {
 	text := fmt.Sprintf("with %d of %d linked peers", links.Linked-len(links.StreamOnly), links.Linked)
-	direct := links.Linked - len(links.Relayed) // a relayed link has no datagrams
+	direct := links.Linked - len(links.Relayed) // a forwarded link has no datagrams
 	if direct > 0 && len(links.StreamOnly) == links.Linked {
 		return text + "; open the port for UDP too, or each lost packet delays a duty"
 	}

@@ -45,7 +45,7 @@ func vouchCommand(o *options) *cobra.Command {
 				cmd.Printf("This operator's store was corrupt at its start (see %s). Its disk is NOT current.\n\n",
 					report.SetAside)
 			}
-			cmd.Printf("Operator %d has %d of %d validators behind the fence. ",
+			cmd.Printf("Operator %d has %d of %d validators that await an epoch plan. ",
 				report.Operator, report.Fenced, report.Validators)
 			if err := cli.Confirm(cmd, "vouch", vouchPhrase); err != nil {
 				return err
@@ -57,7 +57,7 @@ func vouchCommand(o *options) *cobra.Command {
 				return err
 			}
 			cmd.Println("Vouched. The operator now plans by its disk alone. " +
-				"`splitkey status` shows whether the fence has fallen.")
+				"`splitkey status` shows whether they have one now.")
 			return nil
 		}),
 	}

@@ -67,8 +67,8 @@ type world struct {
 	sparseHead    bool // a head counts though it is not busy
 	mixedReading  bool // the reach is the finalised block's, and the word is that of a head which may be older
 	alone         bool // a member's own view clears it
-	fewFellows    bool // it takes the words of 2f-1 others
-	allFellows    bool // or of 2f+1 others
+	fewPeers      bool // it takes the words of 2f-1 others
+	allPeers      bool // or of 2f+1 others
 	earlyPlans    bool // the others' plans for the start epoch clear
 	noHead        bool // only final readings count
 	alwaysReads   bool // a running member needs a fresh reading for each epoch
@@ -179,15 +179,15 @@ func (w world) headView(s state, m member, generation int) bool {
 // clearsHonestly is the start check, with nodes that are current, and with no help from a liar.
 func (w world) clearsHonestly(s state, m member, generation int, heads bool) bool {
 	hasView := w.finalView(s, m, generation, s.log.reach) || heads && w.headView(s, m, generation)
-	return hasView && len(w.seats)-1 >= w.fellows()
+	return hasView && len(w.seats)-1 >= w.peers()
 }
 
-// fellows is how many other members must give the word of a member's own view.
-func (w world) fellows() int {
+// peers is how many other members must give the word of a member's own view.
+func (w world) peers() int {
 	if w.alone {
 		return 0
 	}
-	return 2*w.f - count(w.fewFellows) + count(w.allFellows)
+	return 2*w.f - count(w.fewPeers) + count(w.allPeers)
 }
 
 // inService reports whether a generation is over its watermark and its history.
@@ -247,7 +247,7 @@ func (w world) mayClear(s state, i, generation int) bool {
 	if m.old {
 		return witnesses >= w.quorum()
 	}
-	return agree >= w.fellows() && w.mayView(s, i, m, generation)
+	return agree >= w.peers() && w.mayView(s, i, m, generation)
 }
 
 // settle has each member plan, and notes each signature and certificate that the liars can then complete.

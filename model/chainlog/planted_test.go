@@ -105,7 +105,7 @@ var planted = map[string]string{
 	"readsOn":       "fold-reads-on",
 	"raisesAtOnce":  "fold-raises-at-once",
 
-	// The standing rule.
+	// The auto-replace policy.
 	"noSeatBound":       "rule-seats-add-up",
 	"pauseByAccusation": "rule-pause-by-accusation",
 	"accusationsLast":   "rule-old-accusation",
@@ -148,7 +148,7 @@ const noCodeYet = "readsEarly"
 
 func TestEachControlHasAPlantedBug(t *testing.T) {
 	var controls []string
-	for _, m := range []any{world{}, imports{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, mendings{}, migrations{}, lineages{}} {
+	for _, m := range []any{world{}, imports{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, lineages{}} {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(m)) {
 			if field.Type.Kind() == reflect.Bool && field.Name != noCodeYet && !slices.Contains(settings, field.Name) {
 				controls = append(controls, field.Name)

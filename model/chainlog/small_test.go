@@ -108,7 +108,7 @@ func TestVersions(t *testing.T) {
 }
 
 func TestMendings(t *testing.T) {
-	expectAll(t, twoAreReplaced, map[mendings]string{
+	expectAll(t, twoAreReplaced, map[replacements]string{
 		{noSeatBound: true}:       fewSpares,
 		{pauseByAccusation: true}: keepsThePause,
 		{accusationsLast: true}:   onlyTheDead,

@@ -2,23 +2,23 @@ package chainlog
 
 import "math/bits"
 
-// The properties of the standing rule.
+// The properties of the auto-replace policy.
 const (
 	// fewSpares: the rule gives at most f seats of a committee to spares.
 	fewSpares = "few_spares"
-	// keepsThePause: the blocks of the first mendings of two leavers lie a pause apart.
+	// keepsThePause: the blocks of the first replacements of two leavers lie a pause apart.
 	keepsThePause = "keeps_the_pause"
-	// onlyTheDead: a leaver was dead within two epochs of its mending.
+	// onlyTheDead: a leaver was dead within two epochs of its fixing.
 	onlyTheDead = "only_the_dead"
-	// mandateWins: a mending never takes the place of a mandate's move.
+	// mandateWins: a replacement never takes the place of a mandate's move.
 	mandateWins = "mandate_wins"
 
 	twoAreReplaced = "goal: the rule replaces two members"
 )
 
-// mendings is a committee of seven, in which three members die and return at will. A thief of the hot key gathers
+// replacements is a committee of seven, in which three members die and return at will. A thief of the hot key gathers
 // accusations, holds them back, and lands them in any block. The zero value of each switch is the rule.
-type mendings struct {
+type replacements struct {
 	noSeatBound       bool
 	pauseByAccusation bool // the pause runs by the times in the accusations
 	accusationsLast   bool // for ever
@@ -27,13 +27,13 @@ type mendings struct {
 }
 
 const (
-	pause          = 3
-	accusationLife = 2
-	lastMendEpoch  = 8
-	spareSeats     = 2
+	pause                = 3
+	accusationLife       = 2
+	lastReplacementEpoch = 8
+	spareSeats           = 2
 )
 
-type mendingState struct {
+type replacementState struct {
 	now       epoch
 	accused   [3]epoch // when the thief's accusations were signed, or 0
 	untrue    uint8    // a set of members that were alive then
@@ -46,47 +46,47 @@ type mendingState struct {
 	broke     string
 }
 
-func (mendings) start() mendingState { return mendingState{now: 1} }
+func (replacements) start() replacementState { return replacementState{now: 1} }
 
-func (m mendings) steps(s mendingState, take func(mendingState, label)) {
+func (m replacements) steps(s replacementState, take func(replacementState, label)) {
 	step := stepsFrom(s, take)
-	if s.now < lastMendEpoch {
-		step(func(s *mendingState) { s.now++ }, "epoch %d begins", s.now+1)
+	if s.now < lastReplacementEpoch {
+		step(func(s *replacementState) { s.now++ }, "epoch %d begins", s.now+1)
 	}
-	step(func(s *mendingState) { s.mandated, s.open = !s.mandated, 0 }, "the guardian opens a move, or withdraws it")
+	step(func(s *replacementState) { s.mandated, s.open = !s.mandated, 0 }, "the guardian opens a move, or withdraws it")
 	if s.open != 0 {
-		step(func(s *mendingState) { s.replaced, s.open = s.replaced|1<<(s.open-1), 0 }, "the switch lands")
+		step(func(s *replacementState) { s.replaced, s.open = s.replaced|1<<(s.open-1), 0 }, "the switch lands")
 	}
 	for i, at := range s.accused {
 		if s.replaced&(1<<i) != 0 {
 			continue
 		}
-		step(func(s *mendingState) { s.accused[i], s.untrue = s.now, s.untrue&^(1<<i) }, "%c is dead, and is accused", 'A'+i)
+		step(func(s *replacementState) { s.accused[i], s.untrue = s.now, s.untrue&^(1<<i) }, "%c is dead, and is accused", 'A'+i)
 		if m.liarsAccuse {
-			step(func(s *mendingState) { s.accused[i], s.untrue = s.now, s.untrue|1<<i }, "the liars accuse %c", 'A'+i)
+			step(func(s *replacementState) { s.accused[i], s.untrue = s.now, s.untrue|1<<i }, "the liars accuse %c", 'A'+i)
 		}
 		if at != 0 && m.mayMend(s, int8(i+1), at) {
-			step(func(s *mendingState) { m.mend(s, int8(i+1), at) }, "the mending of %c lands", 'A'+i)
+			step(func(s *replacementState) { m.mend(s, int8(i+1), at) }, "the replacement of %c lands", 'A'+i)
 		}
 	}
 }
 
 // clock is the time by which the pause runs.
-func (m mendings) clock(s mendingState, accused epoch) epoch {
+func (m replacements) clock(s replacementState, accused epoch) epoch {
 	if m.pauseByAccusation {
 		return accused
 	}
 	return s.now
 }
 
-func (m mendings) mayMend(s mendingState, leaver int8, accused epoch) bool {
+func (m replacements) mayMend(s replacementState, leaver int8, accused epoch) bool {
 	return (s.now <= accused+accusationLife || m.accusationsLast) &&
 		(s.leaver == 0 || s.leaver == leaver || m.clock(s, accused) >= s.begun+pause) &&
 		(bits.OnesCount8(s.replaced) < spareSeats || m.noSeatBound) &&
 		(!s.mandated || m.overrulesMandate)
 }
 
-func (m mendings) mend(s *mendingState, leaver int8, accused epoch) {
+func (m replacements) mend(s *replacementState, leaver int8, accused epoch) {
 	switch {
 	case s.mandated:
 		s.broke = mandateWins
@@ -101,7 +101,7 @@ func (m mendings) mend(s *mendingState, leaver int8, accused epoch) {
 	s.open = leaver
 }
 
-func (mendings) broken(s mendingState) []string {
+func (replacements) broken(s replacementState) []string {
 	replaced := bits.OnesCount8(s.replaced)
 	return failing(map[string]bool{s.broke: s.broke != "", fewSpares: replaced > spareSeats, twoAreReplaced: replaced == 2})
 }

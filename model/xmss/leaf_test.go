@@ -34,7 +34,7 @@ const (
 	handsEarly       flaw = "a watermark precedes the first epoch"
 	handsLate        flaw = "a watermark's epoch has begun"
 	shortView        flaw = "a view ends an epoch sooner"
-	fewFellows       flaw = "2f-1 other views clear"
+	fewPeers         flaw = "2f-1 other views clear"
 	fewPlans         flaw = "2f other plans clear"
 	earlyPlans       flaw = "plans of the start epoch clear"
 	proofOfAnyDisk   flaw = "a keeper proves a disk that lacks a plan"
@@ -125,7 +125,7 @@ func (r rules) serves(s *state, i, generation int) bool {
 func (r rules) mayClear(s *state, i int) bool {
 	m := &s.members[i]
 	shown := s.switched < m.start/2-viewLag-r.less(shortView)
-	byViews := !shown || i == leaver && r.flaw == fewFellows
+	byViews := !shown || i == leaver && r.flaw == fewPeers
 	planners := s.count(i, func(other *member) bool { return other.planned })
 	byPlans := planners >= quorum-int(r.less(fewPlans)) && (m.start/2 < s.epoch() || r.flaw == earlyPlans)
 	vaultIsCurrent := m.handed == 0 || m.handed&-m.handed == 1<<m.limit

@@ -63,7 +63,7 @@ func TestAnAttestationsLeafHasOneUse(t *testing.T) {
 
 func TestALanesLeafHasOneUse(t *testing.T) {
 	t.Parallel()
-	check(t, true, 0x33, noBirth, futureLeaf, lanesUncleared, byDutysSlot, handsEarly, handsLate, fewFellows, fewPlans)
+	check(t, true, 0x33, noBirth, futureLeaf, lanesUncleared, byDutysSlot, handsEarly, handsLate, fewPeers, fewPlans)
 }
 
 // The searches take a start slot to be at or after each slot in which an earlier image has acted.

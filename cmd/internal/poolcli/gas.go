@@ -150,7 +150,7 @@ func (p openPool) emptyPayer(ctx context.Context, to duty.Address, yes bool) err
 	})
 	if sent.Sign() > 0 {
 		cli.Say(p.cmd, "Sent %s ETH to %v. A block has that, and is not final yet.", wallet.Ether(sent), to)
-		cli.Say(p.cmd, "Until you fund the account again, a mender sends nothing, and `pool cancel` needs --transactions.")
+		cli.Say(p.cmd, "Until you fund the account again, an auto-replacer sends nothing, and `pool cancel` needs --transactions.")
 	} else if err == nil {
 		cli.Say(p.cmd, "Nothing was sent, since %v.", wallet.ErrNothingLeft)
 	}

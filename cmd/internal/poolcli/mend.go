@@ -10,21 +10,21 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/pool/autoreplace"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
-	"github.com/splitkey/splitkey/internal/pool/mender"
 )
 
 func mendFlag(cmd *cobra.Command) *bool {
 	// Replaces dead members and cheats with no guardian: in one run, a dead operator in 357 committees. Off, since it
-	// keeps the hot key in a process that runs unattended. Turn it on once the guardian has signed a standing rule,
+	// keeps the hot key in a process that runs unattended. Turn it on once the guardian has signed an auto-replace policy,
 	// with spares that you trust. See journal/decisions/standing-rule.md.
 	return cmd.Flags().Bool("mend", false,
-		"carry out the standing rule (see pool rule). This takes the folder's password, and uses the pool's hot key and its payer")
+		"carry out the auto-replace policy (see pool rule). This takes the folder's password, and uses the pool's hot key and its payer")
 }
 
-// withMender runs a mender for as long as serve runs. It asks for the password first, and fails if that is wrong.
-func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*mender.Mender) error) (err error) {
+// withMender runs an auto-replacer for as long as serve runs. It asks for the password first, and fails if that is wrong.
+func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*autoreplace.Replacer) error) (err error) {
 	hot, err := o.access(cmd)
 	if err != nil {
 		return err
@@ -33,8 +33,8 @@ func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*mender.Mender) 
 	if err != nil {
 		return err
 	}
-	m := &mender.Mender{
-		Open: func(ctx context.Context) (*coordinator.Pool, error) { return o.openForMender(ctx, hot, node) },
+	m := &autoreplace.Replacer{
+		Open: func(ctx context.Context) (*coordinator.Pool, error) { return o.openForReplacer(ctx, hot, node) },
 		Say:  func(line string) { cli.Say(cmd, "%s", cli.Printable(line)) },
 	}
 	ctx, stop := context.WithCancel(cmd.Context())
@@ -47,7 +47,7 @@ func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*mender.Mender) 
 		return err
 	}
 	reading := folder.Access{ReadOnly: true, StoreURL: hot.StoreURL}
-	m.Reader, err = o.openForMender(ctx, reading, node)
+	m.Reader, err = o.openForReplacer(ctx, reading, node)
 	if err != nil {
 		return err
 	}
@@ -60,8 +60,8 @@ func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*mender.Mender) 
 	return errors.Join(err, m.Reader.Close())
 }
 
-// openForMender opens the pool with no guardian, whatever the flags and the environment name.
-func (o *poolOptions) openForMender(
+// openForReplacer opens the pool with no guardian, whatever the flags and the environment name.
+func (o *poolOptions) openForReplacer(
 	ctx context.Context, access folder.Access, node *beacon.Client,
 ) (*coordinator.Pool, error) {
 	p, err := coordinator.OpenWith(ctx, o.dir, access)

@@ -118,7 +118,7 @@ func (p openPool) sayChangedRules() {
 	shared := p.Assess().Shared
 	p.sayCauses(shared)
 	if len(shared) > 0 {
-		cli.Say(p.cmd, "No seat has moved. `splitkey pool rebalance` mends the committees that it can.")
+		cli.Say(p.cmd, "No seat has moved. `splitkey pool rebalance` fixes the committees that it can.")
 	}
 }
 
@@ -191,7 +191,7 @@ A bar, and lifting it, each take a mandate and no delay. A proved cheat is barre
 		Args:    cli.WithUsage(cobra.MinimumNArgs(1)),
 	}
 	// Lets barred operators gain seats again. Off, since it also sets aside the evidence against them. Turn it on once
-	// their fault is mended. Its gain was not measured: journal/decisions/placement-by-the-pool.md.
+	// their fault is fixed. Its gain was not measured: journal/decisions/placement-by-the-pool.md.
 	lift := cmd.Flags().Bool("lift", false, "let them gain seats again, and set aside any evidence against them")
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
@@ -238,7 +238,7 @@ func rebalanceCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rebalance",
 		Short: "Move seats until the committees keep to the labels, and the operators' loads are even",
-		Long: `Mend each committee in which too many members share a label. Take seats from operators that are over their
+		Long: `Fix each committee in which too many members share a label. Take seats from operators that are over their
 capacity. Then move seats from the most loaded operators to the least loaded, such as new ones.
 A validator with a silent member, or with a change under way, is passed over.` + aboutResharing,
 		Example: "  splitkey pool rebalance --dry-run\n  splitkey pool rebalance --guardian /media/usb/guardian.vault",

@@ -224,9 +224,9 @@ Vouch only if no operator has restored a backup or a snapshot since the chain la
 func vouchCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "vouch",
-		Short: "Free the pool's validators from the fence while the chain does not finalise, " +
+		Short: "Confirm the disks of members that await an epoch plan while the chain does not finalise, " +
 			"at the risk of a slashing",
-		Long: `While the chain does not finalise, members that have restarted may wait behind their fences,
+		Long: `While the chain does not finalise, members that have restarted may wait for an epoch plan,
 and not attest.
 This tells every operator to trust its disk for this pool's validators. It frees only a process that started before the
 present epoch. So if a fenced member has started in this epoch, the command first waits for the next.

@@ -10,7 +10,7 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
-	"github.com/splitkey/splitkey/internal/pool/mender"
+	"github.com/splitkey/splitkey/internal/pool/autoreplace"
 )
 
 const aboutSpares = `Under this rule, whoever has the hot key chooses which spare gets a dead member's seat.
@@ -21,7 +21,7 @@ func ruleCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rule --spares OPERATORS|--withdraw",
 		Short: "Let committees replace a dead or cheating member by themselves",
-		Long: `Sign a standing rule, or change what the flags name in the present one.
+		Long: `Sign an auto-replace policy, or change what the flags name in the present one.
 "pool serve --mend" then carries it out, with no guardian.
 A member is replaced once a threshold of its committee has found it dead, or a cheat, for the rule's time.
 Nobody is replaced in an outage. The rule fills at most f seats of a committee (1 of 4, 2 of 7).
@@ -30,7 +30,7 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 		Example: "  splitkey pool rule --spares erin,frank --after 6h --guardian /media/usb/guardian.vault",
 		Args:    cobra.NoArgs,
 	}
-	var rule mandate.StandingRule
+	var rule mandate.AutoReplacePolicy
 	names := cmd.Flags().StringSlice("spares", nil, "the admitted `OPERATORS` that may get such a member's seats")
 	cmd.Flags().DurationVar(&rule.After, "after", 6*time.Hour, "how long a member must have been dead, or a cheat")
 	cmd.Flags().DurationVar(&rule.Pause, "pause", 24*time.Hour, "the least time from one replaced operator to the next")
@@ -55,14 +55,14 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 				return err
 			}
 			if *withdraw {
-				cli.Say(cmd, "The pool has no standing rule now.")
+				cli.Say(cmd, "The pool has no auto-replace policy now.")
 				return nil
 			}
 			look, err := p.Look(ctx)
 			if err != nil {
 				return err
 			}
-			report, err := mender.Assess(look)
+			report, err := autoreplace.Assess(look)
 			if err != nil {
 				return err
 			}
@@ -77,7 +77,7 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 var errNoSpares = errors.New("name the spares with --spares, or end the rule with --withdraw")
 
 // keepRestOfRule fills in from the present rule what the flags do not name.
-func (p openPool) keepRestOfRule(ctx context.Context, rule *mandate.StandingRule) error {
+func (p openPool) keepRestOfRule(ctx context.Context, rule *mandate.AutoReplacePolicy) error {
 	if err := p.ReadLog(ctx); err != nil {
 		return err
 	}
@@ -98,8 +98,8 @@ func (p openPool) keepRestOfRule(ctx context.Context, rule *mandate.StandingRule
 	return nil
 }
 
-// printRule says what the standing rule calls for, if the pool has one.
-func (p openPool) printRule(report mender.Report) {
+// printRule says what the auto-replace policy calls for, if the pool has one.
+func (p openPool) printRule(report autoreplace.Report) {
 	for _, line := range report.Lines() {
 		cli.Say(p.cmd, "%s", line)
 	}

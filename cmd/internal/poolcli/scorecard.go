@@ -13,7 +13,7 @@ import (
 func scorecardCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "scorecard",
-		Short: "Rank the operators by what their fellow members have seen, and name the one to replace",
+		Short: "Rank the operators by what their peers have seen, and name the one to replace",
 		Args:  cobra.NoArgs,
 	}
 	cli.Returns[report.Scorecard](cmd)

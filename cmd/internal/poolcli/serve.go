@@ -16,8 +16,8 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/typed"
+	"github.com/splitkey/splitkey/internal/pool/autoreplace"
 	"github.com/splitkey/splitkey/internal/pool/dashboard"
-	"github.com/splitkey/splitkey/internal/pool/mender"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
@@ -50,7 +50,7 @@ func serveCommand(o *poolOptions) *cobra.Command {
 		"the `FILE` that keeps the last 30 days (default: "+historyFile+" in the pool's folder)")
 	mend := mendFlag(cmd)
 	o.gasPriceFlag(cmd)
-	serve := func(m *mender.Mender) error {
+	serve := func(m *autoreplace.Replacer) error {
 		o.readOnly = true
 		o.mayBeBehind = true // the page says so
 		s.history = cmp.Or(s.history, o.path(historyFile))
@@ -65,8 +65,8 @@ func serveCommand(o *poolOptions) *cobra.Command {
 	return cmd
 }
 
-// serve runs until ctx ends. m is nil unless this process mends the pool.
-func (s serveOptions) serve(ctx context.Context, p openPool, m *mender.Mender) error {
+// serve runs until ctx ends. m is nil unless this process fixes the pool.
+func (s serveOptions) serve(ctx context.Context, p openPool, m *autoreplace.Replacer) error {
 	token, err := s.readToken()
 	if err != nil {
 		return err
@@ -88,7 +88,7 @@ func (s serveOptions) serve(ctx context.Context, p openPool, m *mender.Mender) e
 		Log:        slog.New(slog.NewTextHandler(p.cmd.ErrOrStderr(), nil)),
 	}
 	if m != nil {
-		watcher.Mending = m.Lines
+		watcher.Replacement = m.Lines
 	}
 	server := &http.Server{
 		Handler:      dashboard.Handler(dashboard.Config{Report: watcher.Report, History: history.Last, Token: token}),

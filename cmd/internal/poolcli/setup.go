@@ -247,7 +247,7 @@ func (s *setup) createValidators(ctx context.Context, p openPool) error {
 		return err
 	}
 	if err != nil {
-		return fmt.Errorf("%w\nMend that, and run setup again", err)
+		return fmt.Errorf("%w\nFix that, and run setup again", err)
 	}
 	cli.Say(s.cmd, "\nWhat is left for you:")
 	cli.Say(s.cmd, "  1. Take %s off this machine. Only a change needs it.", s.guardians[0])

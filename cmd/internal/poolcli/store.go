@@ -48,7 +48,7 @@ func (o *poolOptions) sharedStore() (string, error) {
 	if url == "" {
 		config, err := o.loadConfig()
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return "", fmt.Errorf("%s: %w; mend it, or remove it", poolConfigFile, err)
+			return "", fmt.Errorf("%s: %w; fix it, or remove it", poolConfigFile, err)
 		}
 		url = config.Store
 	}

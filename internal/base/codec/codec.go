@@ -156,7 +156,7 @@ func Unmarshal[T any](data Raw) (value T, err error) {
 }
 
 // checkCanonical compares what was read with its value's one encoding. The comparison refuses all that a lenient
-// reader would mend: keys out of order, a number in too many bytes, a map with a key twice.
+// reader would fix: keys out of order, a number in too many bytes, a map with a key twice.
 func checkCanonical(read, encodedAgain []byte) error {
 	defer clear(encodedAgain) // it may hold a share
 	if !bytes.Equal(read, encodedAgain) {

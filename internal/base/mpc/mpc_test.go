@@ -203,7 +203,7 @@ func TestEachLieInAnAgreementIsCaught(t *testing.T) {
 	})
 }
 
-// A liar could mend every check of which it has the key. So its first wrong message must show in the one whose key it lacks.
+// A liar could fix every check of which it has the key. So its first wrong message must show in the one whose key it lacks.
 func TestALieShowsUnderTheKeyThatTheLiarLacks(t *testing.T) {
 	t.Parallel()
 	runs := honestly(t, nil, newRun)

@@ -102,7 +102,7 @@ type Stats struct {
 	Dropped           uint64 `json:"frames_dropped"`                // not sent: no room, too old, or no such peer
 	Oversize          uint64 `json:"frames_oversize"`               // received and skipped
 
-	Relayed     []ID          `json:"relayed,omitempty"` // linked peers that we reach only through relays
+	Relayed     []ID          `json:"relayed,omitempty"` // linked peers that we reach only through forwarders
 	WhyUnlinked map[ID]string `json:"why_unlinked,omitempty"`
 
 	StreamOnly []ID           `json:"stream_only,omitempty"` // linked peers with which datagrams do not get through

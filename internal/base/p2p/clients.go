@@ -57,8 +57,8 @@ func (n *network) roomsOf(key ed25519.PublicKey) *clientRooms {
 // The keys that are no operators' are few in each pool, and share the rooms of pool zero.
 func (n *network) poolRoomsOf(key ed25519.PublicKey) (calling, served poolRooms) {
 	var pools [][32]byte
-	if n.relays != nil {
-		pools = n.relays.PoolsOf(key)
+	if n.forwarders != nil {
+		pools = n.forwarders.PoolsOf(key)
 	}
 	if len(pools) == 0 {
 		pools = [][32]byte{{}}
@@ -83,7 +83,7 @@ func (n *network) closeUnadmittedRooms() {
 }
 
 func (n *network) admitsClient(key ed25519.PublicKey) bool {
-	return n.relays != nil && n.relays.Welcomes(key) || n.clients != nil && n.clients.Admits(key)
+	return n.forwarders != nil && n.forwarders.Welcomes(key) || n.clients != nil && n.clients.Admits(key)
 }
 
 // receiveClient returns when the client has been served.
@@ -103,8 +103,8 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 		return err
 	}
 	config := pin(n.tls, exchange.other)
-	if n.relays != nil && !s.relayed {
-		config.NextProtos = []string{RelayProtocol}
+	if n.forwarders != nil && !s.relayed {
+		config.NextProtos = []string{ForwarderProtocol}
 	}
 	conn := tls.Server(s, config)
 	if err := repeatHellos(conn, n.self, exchange.other); err != nil {
@@ -123,8 +123,8 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 	if err != nil {
 		return err
 	}
-	if conn.ConnectionState().NegotiatedProtocol == RelayProtocol {
-		n.relays.Serve(conn, key)
+	if conn.ConnectionState().NegotiatedProtocol == ForwarderProtocol {
+		n.forwarders.Serve(conn, key)
 	} else if n.clients != nil && n.clients.Admits(key) {
 		n.clients.Serve(conn, key)
 	}
@@ -135,7 +135,7 @@ func (n *network) receiveClient(s *socket, exchange *proofs) error {
 type Caller struct {
 	Key      ed25519.PrivateKey
 	Network  [32]byte
-	Protocol string // empty, or RelayProtocol
+	Protocol string // empty, or ForwarderProtocol
 	Greeted  func() // if set, it is called once the other side has said the hello of our network
 }
 

@@ -31,7 +31,7 @@ func (n *network) closePort() {
 	}
 }
 
-// addrPort returns no valid address for the end of a relayed link.
+// addrPort returns no valid address for the end of a forwarded link.
 func addrPort(address net.Addr) netip.AddrPort {
 	tcp, _ := address.(*net.TCPAddr)
 	return tcp.AddrPort()

@@ -26,7 +26,7 @@ const (
 	helloSize  = prefixSize + 32 + 4 + 8 + ed25519.PublicKeySize
 )
 
-// errRefused marks a failure that trying again will not mend.
+// errRefused marks a failure that trying again will not fix.
 var errRefused = errors.New("link refused")
 
 // hello introduces a process. Each side says it twice: in the clear, so that no

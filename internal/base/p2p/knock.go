@@ -13,7 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tunnel"
 )
 
-// A knock goes in the clear, so a relay or whoever answers at an old address can repeat it. A repeat gets no link, but it
+// A knock goes in the clear, so a forwarder or whoever answers at an old address can repeat it. A repeat gets no link, but it
 // waits in the same room as the real caller. So the second half of a knock's nonce is a stamp, which says when the knock
 // was made and for which way. A knock is doubtful unless it has the right stamp and comes for the first time, or comes
 // through a tunnel that its own key has opened. Doubtful knocks cannot push the others out of their half of a room.

@@ -29,7 +29,7 @@ func (o *overheard) Read([]byte) (int, error)    { return 0, io.EOF }
 func TestRepeatedKnocksEvictNoRealCaller(t *testing.T) {
 	t.Parallel()
 	for name, local := range map[string]net.Addr{
-		"a relay has seen them":             tunnel.Addr{Key: tunnel.Key{1}},
+		"a forwarder has seen them":         tunnel.Addr{Key: tunnel.Key{1}},
 		"they were sent to a false address": &net.TCPAddr{},
 	} {
 		for holder, h := range map[ID]hello{2: peerTwo(1), 7: clientHello([32]byte{}, key(7))} {

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// socket is the connection under a link. It is TCP, unless it is relayed or in the lab.
+// socket is the connection under a link. It is TCP, unless it is forwarded or in the lab.
 type socket struct {
 	net.Conn
 	relayed       bool

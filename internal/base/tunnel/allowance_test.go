@@ -39,7 +39,7 @@ func TestForgedAcceptancesUseUpOnlyTheirRelaysAllowance(t *testing.T) {
 			w.Error("it still checks what the forger brings")
 		}
 		if caller.Receive(Key{1}, callee.self, acceptance); d.conn == nil {
-			w.Error("it does not take the acceptance from another relay")
+			w.Error("it does not take the acceptance from another forwarder")
 		}
 	})
 }

@@ -19,7 +19,7 @@ import (
 //	caller → callee   opening:    the tunnel's id, an X25519 key, a signature
 //	callee → caller   acceptance: the tunnel's id, an X25519 key, a signature that covers the opening too
 //
-// The caller sends its opening through every relay, and takes the first acceptance.
+// The caller sends its opening through every forwarder, and takes the first acceptance.
 const (
 	exchangeKeySize = 32
 	greetingSize    = headerSize + exchangeKeySize + ed25519.SignatureSize // of an opening or an acceptance
@@ -105,34 +105,34 @@ func (d *dial) run(ctx context.Context, mayGiveUp func() bool) error {
 	}
 }
 
-// ask sends the opening to the relays that may have the callee, and have not been asked. It returns what we still lack.
+// ask sends the opening to the forwarders that may have the callee, and have not been asked. It returns what we still lack.
 func (d *dial) ask(asked map[Key]bool) error {
 	carrier := d.endpoint.Carrier
-	relays := carrier.Relays()
-	if len(relays) == 0 {
-		return errNoRelays
+	forwarders := carrier.Relays()
+	if len(forwarders) == 0 {
+		return errNoForwarders
 	}
 	failure := errAbsent
-	for _, relay := range relays {
-		if carrier.Lacks(relay, d.name.other) {
-			delete(asked, relay)
+	for _, forwarder := range forwarders {
+		if carrier.Lacks(forwarder, d.name.other) {
+			delete(asked, forwarder)
 			continue
 		}
 		failure = errNoAnswer
-		if !asked[relay] {
-			asked[relay] = true
-			carrier.Send(relay, Party{Key: d.name.other}, d.opening)
+		if !asked[forwarder] {
+			asked[forwarder] = true
+			carrier.Send(forwarder, Party{Key: d.name.other}, d.opening)
 		}
 	}
 	return failure
 }
 
-func (e *Endpoint) completeDial(relay Key, from Party, tunnel name, acceptance []byte) {
+func (e *Endpoint) completeDial(forwarder Key, from Party, tunnel name, acceptance []byte) {
 	e.mu.Lock()
 	d := e.dials[tunnel]
 	awaited := d != nil && d.conn == nil
 	e.mu.Unlock()
-	if !awaited || !e.allow(relay, from.Key, kindAcceptance) || !e.isSigned(from, acceptance, d.opening) {
+	if !awaited || !e.allow(forwarder, from.Key, kindAcceptance) || !e.isSigned(from, acceptance, d.opening) {
 		return
 	}
 	shared, err := sharedSecret(d.secret, acceptance)
@@ -148,9 +148,9 @@ func (e *Endpoint) completeDial(relay Key, from Party, tunnel name, acceptance [
 	}
 }
 
-// answerOpening answers through the relay that brought the opening, however many others have brought it before.
-func (e *Endpoint) answerOpening(relay Key, from Party, tunnel name, opening []byte) {
-	if e.Knows == nil || !e.allow(relay, e.allowanceOf(from.Key), kindOpening) {
+// answerOpening answers through the forwarder that brought the opening, however many others have brought it before.
+func (e *Endpoint) answerOpening(forwarder Key, from Party, tunnel name, opening []byte) {
+	if e.Knows == nil || !e.allow(forwarder, e.allowanceOf(from.Key), kindOpening) {
 		return
 	}
 	e.mu.Lock()
@@ -160,7 +160,7 @@ func (e *Endpoint) answerOpening(relay Key, from Party, tunnel name, opening []b
 		c = e.accept(from, tunnel, opening)
 	}
 	if c != nil && c.acceptance != nil {
-		e.Carrier.Send(relay, c.other, c.acceptance)
+		e.Carrier.Send(forwarder, c.other, c.acceptance)
 	}
 }
 
@@ -177,7 +177,7 @@ func (e *Endpoint) accept(from Party, tunnel name, opening []byte) *Conn {
 	allowance := e.allowanceOf(from.Key)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.tunnels[tunnel] == nil { // another relay's copy of the opening may have overtaken this one
+	if e.tunnels[tunnel] == nil { // another forwarder's copy of the opening may have overtaken this one
 		c := newConn(e, from, tunnel.id, newSeal(shared, kindAcceptance), newSeal(shared, kindOpening))
 		c.acceptance = acceptance
 		c.allowance = allowance

@@ -8,37 +8,37 @@ import (
 
 const (
 	// byteTime is what we guess that a byte delays the next: that of a home uplink of 16 Mbit/s.
-	// The guess only decides how soon long segments spill over to the next relay.
+	// The guess only decides how soon long segments spill over to the next forwarder.
 	byteTime = 500 * time.Nanosecond
 	// slack is for a busy processor at any of the three machines on a path.
 	slack = 60 * time.Millisecond
-	// distrustTime is how long a relay that has dropped a packet comes after the others, however near it is.
+	// distrustTime is how long a forwarder that has dropped a packet comes after the others, however near it is.
 	distrustTime = time.Minute
 )
 
-// path is what one tunnel has learnt of one relay. All of it comes from authenticated acknowledgements of real
-// segments, so a relay can look good only by delivering them.
+// path is what one tunnel has learnt of one forwarder. All of it comes from authenticated acknowledgements of real
+// segments, so a forwarder can look good only by delivering them.
 type path struct {
-	relay      Key
+	forwarder  Key
 	roundTrip  time.Duration // a guess until measured is set
 	longest    time.Duration // the most that roundTrip can be
 	measured   bool
-	bias       float64 // so that the tunnels do not all choose the same of several near relays
+	bias       float64 // so that the tunnels do not all choose the same of several near forwarders
 	unanswered []sentCopy
 	bytes      int // of the unanswered copies
 	answeredAt time.Time
 	droppedAt  time.Time // when an answer last showed that earlier copies were lost
 }
 
-// sentCopy is one transmission of a segment. A relay keeps the order of the copies.
+// sentCopy is one transmission of a segment. A forwarder keeps the order of the copies.
 type sentCopy struct {
 	number uint64
 	size   int
 	at     time.Time
 }
 
-func newPath(relay Key, timeout time.Duration) *path {
-	return &path{relay: relay, roundTrip: timeout / 2, longest: 4 * timeout, bias: 1 + rand.Float64()/4}
+func newPath(forwarder Key, timeout time.Duration) *path {
+	return &path{forwarder: forwarder, roundTrip: timeout / 2, longest: 4 * timeout, bias: 1 + rand.Float64()/4}
 }
 
 func (p *path) noteSent(s *segment, now time.Time) {
@@ -65,7 +65,7 @@ func (p *path) noteAnswer(number uint64, now time.Time) bool {
 	p.answeredAt = now
 	p.forget(at + 1)
 	if at > 0 {
-		p.droppedAt = now // an honest relay drops a copy only when a line breaks
+		p.droppedAt = now // an honest forwarder drops a copy only when a line breaks
 	}
 	return true
 }

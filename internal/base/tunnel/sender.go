@@ -11,10 +11,10 @@ import (
 // All methods in this file but onTimer need c.mu held.
 
 const (
-	// shortPacket is the longest packet that goes through two relays at once.
+	// shortPacket is the longest packet that goes through two forwarders at once.
 	shortPacket = 3 << 10
-	// One short packet in scoutEvery also goes through a relay that is drawn at random.
-	// So we find a relay that is new, or that has recovered.
+	// One short packet in scoutEvery also goes through a forwarder that is drawn at random.
+	// So we find a forwarder that is new, or that has recovered.
 	scoutEvery = 16
 )
 
@@ -22,7 +22,7 @@ const (
 type sender struct {
 	underWay   []*segment // from the first segment that has not arrived
 	nextNumber uint64
-	paths      map[Key]*path // by relay
+	paths      map[Key]*path // by forwarder
 	keptAt     time.Time     // when the other side last kept a segment
 	silentFrom time.Time     // the last acknowledgement, or the end of a time with nothing under way
 
@@ -37,7 +37,7 @@ type segment struct {
 	arrived  bool
 	resent   int
 	sentAt   time.Time     // the last time
-	via      *path         // the best path that it took then, or nil if there was no relay
+	via      *path         // the best path that it took then, or nil if there was no forwarder
 	patience time.Duration // that of the path, then
 }
 
@@ -55,15 +55,15 @@ func (c *Conn) send(data []byte) {
 	c.wakeBy(c.dueTime(s))
 }
 
-// rankedPaths returns a path for each relay that we can send to, the most promising first.
+// rankedPaths returns a path for each forwarder that we can send to, the most promising first.
 func (c *Conn) rankedPaths(now time.Time) []*path {
-	relays := c.endpoint.Carrier.Relays()
-	paths := make([]*path, len(relays))
-	for i, relay := range relays {
-		if c.paths[relay] == nil {
-			c.paths[relay] = newPath(relay, c.endpoint.Timeout)
+	forwarders := c.endpoint.Carrier.Relays()
+	paths := make([]*path, len(forwarders))
+	for i, forwarder := range forwarders {
+		if c.paths[forwarder] == nil {
+			c.paths[forwarder] = newPath(forwarder, c.endpoint.Timeout)
 		}
-		paths[i] = c.paths[relay]
+		paths[i] = c.paths[forwarder]
 	}
 	slices.SortFunc(paths, func(a, b *path) int { return cmp.Compare(a.cost(now), b.cost(now)) })
 	return paths
@@ -94,7 +94,7 @@ func (c *Conn) transmit(s *segment, paths []*path, now time.Time) {
 	}
 	for _, p := range paths {
 		p.noteSent(s, now)
-		c.endpoint.Carrier.Send(p.relay, c.other, s.packet)
+		c.endpoint.Carrier.Send(p.forwarder, c.other, s.packet)
 	}
 }
 
@@ -122,9 +122,9 @@ func (c *Conn) dueTime(s *segment) time.Time {
 	return due
 }
 
-func (c *Conn) takeAcknowledgement(relay Key, number uint64, kept bool, firstMissed uint64) {
+func (c *Conn) takeAcknowledgement(forwarder Key, number uint64, kept bool, firstMissed uint64) {
 	now := time.Now()
-	p := c.paths[relay]
+	p := c.paths[forwarder]
 	if p == nil || !p.noteAnswer(number, now) {
 		return // a replay
 	}
@@ -146,8 +146,8 @@ func (c *Conn) takeAcknowledgement(relay Key, number uint64, kept bool, firstMis
 
 // resendLost sends again what is overdue, and sets the timer for the rest.
 //
-// A short segment goes again through every relay. While nothing at all gets through, only the first segment does,
-// whatever its length. The answer to that segment shows which relays work.
+// A short segment goes again through every forwarder. While nothing at all gets through, only the first segment does,
+// whatever its length. The answer to that segment shows which forwarders work.
 func (c *Conn) resendLost(now time.Time) {
 	if len(c.underWay) == 0 {
 		c.underWay = nil

@@ -6,33 +6,33 @@ import (
 	"time"
 )
 
-// SoleRelays returns each relay that is the only one through which some tunnel gets answers.
-// Our other relays may have no line to that tunnel's other end.
+// SoleRelays returns each forwarder that is the only one through which some tunnel gets answers.
+// Our other forwarders may have no line to that tunnel's other end.
 func (e *Endpoint) SoleRelays() (sole []Key) {
 	e.mu.Lock()
 	tunnels := slices.Collect(maps.Values(e.tunnels))
 	e.mu.Unlock()
-	relays := e.Carrier.Relays()
+	forwarders := e.Carrier.Relays()
 	for _, c := range tunnels {
-		if relay, found := c.soleRelay(relays); found && !slices.Contains(sole, relay) {
-			sole = append(sole, relay)
+		if forwarder, found := c.soleForwarder(forwarders); found && !slices.Contains(sole, forwarder) {
+			sole = append(sole, forwarder)
 		}
 	}
 	return sole
 }
 
-func (c *Conn) soleRelay(relays []Key) (sole Key, found bool) {
+func (c *Conn) soleForwarder(forwarders []Key) (sole Key, found bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed || c.nextNumber < scoutEvery { // a young tunnel has yet to try the others
 		return sole, false
 	}
-	for _, relay := range relays {
-		if p := c.paths[relay]; p != nil && p.measured && p.stalledFor(time.Now()) < c.endpoint.Timeout {
+	for _, forwarder := range forwarders {
+		if p := c.paths[forwarder]; p != nil && p.measured && p.stalledFor(time.Now()) < c.endpoint.Timeout {
 			if found {
 				return sole, false
 			}
-			sole, found = relay, true
+			sole, found = forwarder, true
 		}
 	}
 	return sole, found

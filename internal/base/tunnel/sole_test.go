@@ -15,7 +15,7 @@ func TestTheOnlyRelayThatAnswersIsNamed(t *testing.T) {
 				w.carry(caller, callee, 200)
 			}
 			if sole := w.ends[0].SoleRelays(); len(sole) != want {
-				w.Errorf("with %d of 3 relays of no use, %d are named", dropping, len(sole))
+				w.Errorf("with %d of 3 forwarders of no use, %d are named", dropping, len(sole))
 			}
 		})
 	}

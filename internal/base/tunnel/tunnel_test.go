@@ -19,20 +19,20 @@ import (
 
 const testTimeout = 2 * time.Second
 
-// conduct is what a relay does with a packet. It calls deliver any number of times.
+// conduct is what a forwarder does with a packet. It calls deliver any number of times.
 type conduct func(packet []byte, deliver func(packet []byte, extraDelay time.Duration))
 
 func honest(packet []byte, deliver func([]byte, time.Duration)) { deliver(packet, 0) }
 
-// world is two endpoints and some relays. Relay i takes 20(i+1) ms one way.
+// world is two endpoints and some forwarders. Forwarder i takes 20(i+1) ms one way.
 type world struct {
 	*testing.T
 	ends [2]*Endpoint
 
 	mu       sync.Mutex
 	conducts []conduct
-	carried  []int                    // bytes, by relay
-	lastOut  map[[2]int]chan struct{} // closed once the latest packet of a relay to an end is delivered
+	carried  []int                    // bytes, by forwarder
+	lastOut  map[[2]int]chan struct{} // closed once the latest packet of a forwarder to an end is delivered
 }
 
 type carrier struct {
@@ -42,16 +42,16 @@ type carrier struct {
 
 func (carrier) Lacks(_, _ Key) bool { return false }
 
-func (c carrier) Relays() (relays []Key) {
+func (c carrier) Relays() (forwarders []Key) {
 	for i := range c.w.conducts {
-		relays = append(relays, Key{byte(i)})
+		forwarders = append(forwarders, Key{byte(i)})
 	}
-	return relays
+	return forwarders
 }
 
-func (c carrier) Send(relay Key, _ Party, packet []byte) {
+func (c carrier) Send(forwarder Key, _ Party, packet []byte) {
 	w := c.w
-	i := int(relay[0])
+	i := int(forwarder[0])
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.carried[i] += len(packet)
@@ -64,7 +64,7 @@ func (c carrier) Send(relay Key, _ Party, packet []byte) {
 			if before != nil {
 				<-before
 			}
-			w.ends[1-c.end].Receive(relay, w.ends[c.end].self, packet)
+			w.ends[1-c.end].Receive(forwarder, w.ends[c.end].self, packet)
 		})
 	})
 }
@@ -73,9 +73,9 @@ func identity(n byte) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{n}, ed25519.SeedSize))
 }
 
-func inWorld(t *testing.T, relays int, test func(*world)) {
+func inWorld(t *testing.T, forwarders int, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{T: t, conducts: slices.Repeat([]conduct{honest}, relays), carried: make([]int, relays)}
+		w := &world{T: t, conducts: slices.Repeat([]conduct{honest}, forwarders), carried: make([]int, forwarders)}
 		w.lastOut = map[[2]int]chan struct{}{}
 		for end := range w.ends {
 			w.ends[end] = NewEndpoint(Config{
@@ -96,10 +96,10 @@ func (w *world) ok(err error) {
 	}
 }
 
-func (w *world) corrupt(how conduct, relays ...int) {
+func (w *world) corrupt(how conduct, forwarders ...int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, i := range relays {
+	for _, i := range forwarders {
 		w.conducts[i] = how
 	}
 }
@@ -176,7 +176,7 @@ func TestOneLyingRelayCostsAShortMessageNoResending(t *testing.T) {
 			w.corrupt(lie, 0)
 			for range 20 {
 				if took := w.carry(caller, callee, 200); took > 60*time.Millisecond {
-					w.Errorf("the nearest relay %s, and a message took %v", name, took)
+					w.Errorf("the nearest forwarder %s, and a message took %v", name, took)
 				}
 			}
 		})
@@ -206,7 +206,7 @@ func TestTheOneHonestRelayIsFound(t *testing.T) {
 	}
 }
 
-// Each lost segment makes its relay look slower. That must not make the sender more patient with the next one.
+// Each lost segment makes its forwarder look slower. That must not make the sender more patient with the next one.
 func TestSeveralMessagesUnderWayAreRescuedTogether(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		caller, callee := w.open()
@@ -244,12 +244,12 @@ func TestNearRelaysCarryTheVotesAndSeveralCarryABlock(t *testing.T) {
 			}
 		})
 		if min(votes[0], votes[1]) < 10*slices.Max(votes[2:]) {
-			w.Errorf("the relays carried %v bytes of votes", votes)
+			w.Errorf("the forwarders carried %v bytes of votes", votes)
 		}
 		const size = 1 << 20
 		block := measure(func() { w.carry(caller, callee, size) })
 		if slices.Max(block) > size/2 || block[11] > size/20 {
-			w.Errorf("the relays carried %v bytes of a block", block)
+			w.Errorf("the forwarders carried %v bytes of a block", block)
 		}
 	})
 }
@@ -291,7 +291,7 @@ func TestATunnelWithNoWayThroughFails(t *testing.T) {
 	})
 }
 
-// A relay that puts its own X25519 key into a greeting could later forge every packet.
+// A forwarder that puts its own X25519 key into a greeting could later forge every packet.
 func TestARelayCannotStandInTheMiddle(t *testing.T) {
 	for _, kind := range []byte{kindOpening, kindAcceptance} {
 		inWorld(t, 2, func(w *world) {
@@ -323,20 +323,20 @@ func TestReplayedOpeningsAreBoundedAndNeverAccepted(t *testing.T) {
 	})
 }
 
-type noRelays struct{}
+type noForwarders struct{}
 
-func (noRelays) Relays() []Key           { return nil }
-func (noRelays) Lacks(_, _ Key) bool     { return false }
-func (noRelays) Send(Key, Party, []byte) {}
+func (noForwarders) Relays() []Key           { return nil }
+func (noForwarders) Lacks(_, _ Key) bool     { return false }
+func (noForwarders) Send(Key, Party, []byte) {}
 
-// FuzzReceive sends each input as a relay would, and then sealed, as the other side of the tunnel could.
+// FuzzReceive sends each input as a forwarder would, and then sealed, as the other side of the tunnel could.
 func FuzzReceive(f *testing.F) {
 	f.Add(kindSegment, uint64(0), []byte("frame"))
 	f.Add(kindKept, uint64(0), make([]byte, numberSize))
 	f.Add(kindOpening, uint64(1), make([]byte, greetingSize))
 	f.Fuzz(func(t *testing.T, kind byte, number uint64, body []byte) {
 		knows := func(Key) bool { return true }
-		e := NewEndpoint(Config{Identity: identity(0), Carrier: noRelays{}, Timeout: time.Second, Knows: knows})
+		e := NewEndpoint(Config{Identity: identity(0), Carrier: noForwarders{}, Timeout: time.Second, Knows: knows})
 		defer func() { _ = e.Close() }()
 		c := newConn(e, Party{}, id{}, newSeal(nil, kindOpening), newSeal(nil, kindAcceptance))
 		e.tunnels[name{}] = c

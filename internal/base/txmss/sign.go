@@ -39,7 +39,7 @@ func (s *Secrets) CoinShare(r Request) []byte {
 	return s.Coins.share(s.Seat, xmss.ValueSize, func(k Key) []byte { return k.stream(xmss.ValueSize, "coin", r.fields()...) })
 }
 
-// ErrTooFew says that no three shares are good yet. A later share may mend that.
+// ErrTooFew says that no three shares are good yet. A later share may fix that.
 var ErrTooFew = errors.New("no three members' shares fit together")
 
 // Signing is a request with the randomizer that its coin gives. Only Toss makes one, so no peer can name a codeword.

@@ -119,7 +119,7 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 				e.wakeAt(e.now.Wall) // the collector may wait for this partial
 			}
 			set.err = r.Err
-			lacksPlan := errors.Is(r.Err, slashing.ErrFenced) || errors.Is(r.Err, slashing.ErrOffPlan)
+			lacksPlan := errors.Is(r.Err, slashing.ErrAwaitingPlan) || errors.Is(r.Err, slashing.ErrOffPlan)
 			if lacksPlan && !set.replanned {
 				t.unplanned = append(t.unplanned, r.SignRequest)
 				e.requestPartials(t) // the plan may have come while the signer's answer was on its way

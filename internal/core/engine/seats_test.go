@@ -131,7 +131,7 @@ func TestPlanOfAnotherGenerationOrKeyIsNotAdopted(t *testing.T) {
 	otherGeneration, otherKey := right, right
 	otherGeneration.Generation--
 	otherKey.Key[0]++
-	for i, want := range []error{slashing.ErrFenced, slashing.ErrFenced, nil} {
+	for i, want := range []error{slashing.ErrAwaitingPlan, slashing.ErrAwaitingPlan, nil} {
 		for from := range cluster.OperatorID(3) {
 			answer := &wire.Confirmations{Plans: []wire.ValidatorPlan{otherGeneration, otherKey, right}[i : i+1]}
 			n.post(1, engine.Received{From: 2 + from, Frame: wire.Encode(n.now, answer)})
@@ -169,7 +169,7 @@ func TestASignerThatStaysFencedIsAskedOnlyTwice(t *testing.T) {
 			if asked[r.Duty] > 2 {
 				t.Fatalf("the signer was asked again and again for %+v", r.Duty)
 			}
-			refused.Results = append(refused.Results, slashing.SignResult{SignRequest: r, Err: slashing.ErrFenced})
+			refused.Results = append(refused.Results, slashing.SignResult{SignRequest: r, Err: slashing.ErrAwaitingPlan})
 		}
 		n.post(m.Self, refused)
 		return true

@@ -2,7 +2,7 @@ package qbft
 
 // This file has the decision on marks, which takes the place of the Commits where f+1 members have a value early.
 //
-// A member marks its first vote once it has a proof of the value: see Sighting. That takes only its f nearest fellows,
+// A member marks its first vote once it has a proof of the value: see Sighting. That takes only its f nearest peers,
 // where a Commit waits for 2f. A quorum of marks decides.
 //
 // A mark is its sender's promise to vote for no other value until it knows that marks have decided nothing.

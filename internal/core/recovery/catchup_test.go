@@ -34,7 +34,7 @@ func TestAPlanIsAdoptedOnTheWordOf2fPlus1OtherMembers(t *testing.T) {
 				o.hears(55, 1, slices.Concat(others[:2*f], others[:2*f], []cluster.OperatorID{self, 9})...)
 				o.hears(55, 2, others[2*f:]...)
 				o.hears(56, 1, others[2*f:]...)
-				o.allows(55, 1, slashing.ErrFenced)
+				o.allows(55, 1, slashing.ErrAwaitingPlan)
 				o.confirms(55, 1, false)
 				expect(t, "validators waiting", o.State().Waiting, []duty.ValidatorIndex{0})
 
@@ -51,15 +51,15 @@ func TestAConfirmationIsForOneValidatorGenerationAndEpoch(t *testing.T) {
 	o := startedIn(t, 53)
 	o.lists(55, 0, 1)
 	o.hears(65, 1, 2, 3, 4)
-	o.allows(65, 1, slashing.ErrFenced)
+	o.allows(65, 1, slashing.ErrAwaitingPlan)
 	o.hears(55, 1, 2, 3, 4)
-	o.allowsFor(o.validator(1), 55, 1, slashing.ErrFenced)
+	o.allowsFor(o.validator(1), 55, 1, slashing.ErrAwaitingPlan)
 
 	o = fenced(t)
 	old := o.handOver(1, 5)
 	o.receives(&wire.Confirmations{Plans: planOf(old, 55, 1)}, 2, 3)
 	o.hears(55, 1, 4)
-	o.allows(55, 1, slashing.ErrFenced)
+	o.allows(55, 1, slashing.ErrAwaitingPlan)
 	o.hears(55, 1, 2, 3)
 	o.allows(55, 1, nil)
 }
@@ -94,7 +94,7 @@ func TestAStartForgetsWhatWasHeard(t *testing.T) {
 	o.wallAhead = 1100 * ms
 	o.run(time.Second)
 	o.hears(55, 1, 4)
-	o.allows(55, 1, slashing.ErrFenced)
+	o.allows(55, 1, slashing.ErrAwaitingPlan)
 	o.runTo(60, midSlot)
 	o.refuses(65, 1)
 }
@@ -133,7 +133,7 @@ func TestTheOthersAreAskedAtOnceAndThenOnceASlotUntilTheyAgree(t *testing.T) {
 	o.runTo(59, midSlot)
 	at := func(s duty.Slot, into time.Duration) time.Time { return o.chain.Start(s).Add(into) }
 	expect(t, "asked", o.asked, []time.Time{at(53, midSlot), at(54, askAfter), at(55, askAfter), at(56, askAfter)})
-	o.expectSaidOnce("wait behind the fence")
+	o.expectSaidOnce("wait for an epoch plan")
 	o.expectSaidOnce("caught up")
 }
 

@@ -393,15 +393,15 @@ func TestTheMachineRestsAndNeverSleepsLongerThanASlot(t *testing.T) {
 		arrange         func(*operator)
 		looks, readings int // in each slot, at most
 	}{
-		"all is well":    {func(*operator) {}, 4, 1},
-		"fenced":         {func(o *operator) { o.stall(time.Minute); o.sees(59, 1) }, 4, 1},
-		"no Date header": {func(o *operator) { o.nodes[0].undated = true }, 4, 1},
-		"a slow node":    {func(o *operator) { o.roundTrip = 2 * time.Second; o.start(o.disk) }, 6, 3},
-		"a hung node":    {func(o *operator) { o.roundTrip = time.Hour; o.start(o.disk) }, 4, 0},
-		"a dead spare":   {func(o *operator) { o.nodes = []*node{{}, {}}; o.start(o.disk); o.nodes[1].down = true }, 8, 3},
-		"a dead node":    {func(o *operator) { o.nodes[0].down = true }, 8, 3},
-		"no node yet":    {func(o *operator) { o.nodes[0].down = true; o.start(o.disk) }, 36, 17},
-		"a wrong clock":  {func(o *operator) { o.wallAhead = time.Hour }, 250, 3},
+		"all is well":     {func(*operator) {}, 4, 1},
+		"fenced":          {func(o *operator) { o.stall(time.Minute); o.sees(59, 1) }, 4, 1},
+		"no Date header":  {func(o *operator) { o.nodes[0].undated = true }, 4, 1},
+		"a slow node":     {func(o *operator) { o.roundTrip = 2 * time.Second; o.start(o.disk) }, 6, 3},
+		"a hung node":     {func(o *operator) { o.roundTrip = time.Hour; o.start(o.disk) }, 4, 0},
+		"a dead fallback": {func(o *operator) { o.nodes = []*node{{}, {}}; o.start(o.disk); o.nodes[1].down = true }, 8, 3},
+		"a dead node":     {func(o *operator) { o.nodes[0].down = true }, 8, 3},
+		"no node yet":     {func(o *operator) { o.nodes[0].down = true; o.start(o.disk) }, 36, 17},
+		"a wrong clock":   {func(o *operator) { o.wallAhead = time.Hour }, 250, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			o := owner(t, 50)

@@ -51,7 +51,7 @@ func TestADoubtfulSourceIsPlannedOnTheWordOfFPlus1OthersOrInItsOwnSlot(t *testin
 	o.receives(&wire.Reports{Epoch: 5, NodeSource: 3}, 2, 2)
 	o.receives(&wire.Reports{Epoch: 4, NodeSource: 3}, 3)
 	o.hearsPlan(58, 2, 4)
-	o.allows(58, 3, slashing.ErrFenced)
+	o.allows(58, 3, slashing.ErrAwaitingPlan)
 	o.hearsPlan(58, 3, 3)
 	o.allows(58, 3, nil)
 

@@ -97,9 +97,9 @@ func TestTheLowestSourceFallsToWhat2fPlus1OtherMembersReport(t *testing.T) {
 			o.hearsReports(6, 1, noPlan, others[:2*f]...)
 			o.hearsReports(6, 1, noPlan, o.self, 9)
 		}
-		o.allows(61, 1, slashing.ErrFenced)
+		o.allows(61, 1, slashing.ErrAwaitingPlan)
 		o.hearsReports(6, 2, noPlan, others[2*f])
-		o.allows(61, 1, slashing.ErrFenced)
+		o.allows(61, 1, slashing.ErrAwaitingPlan)
 		expect(t, "the lowest source", o.report().Reports[0].LowestSource, 2)
 
 		o.runTo(61, time.Second)
@@ -114,7 +114,7 @@ func TestPlansThatDifferInTheSlotAloneStillLetTheLowestSourceFall(t *testing.T) 
 	o := fenced(t)
 	o.hearsPlan(55, 1, 2, 3)
 	o.hearsPlan(57, 1, 4)
-	o.allows(55, 1, slashing.ErrFenced)
+	o.allows(55, 1, slashing.ErrAwaitingPlan)
 	o.runTo(60, midSlot)
 	o.plans(65, 1)
 }
@@ -193,7 +193,7 @@ func TestConfirmationsAreAskedForOnlyOfAPlanThat2fPlus1ReportAndOurNodeBearsOut(
 	o := fenced(t)
 	expectSent(o.hearsPlan(55, 1, 2, 3), nil)
 	expectSent(o.hearsPlan(55, 1, 4), requests(55, 1, o, 2, 3, 4))
-	o.allows(55, 1, slashing.ErrFenced) // reports alone are not enough
+	o.allows(55, 1, slashing.ErrAwaitingPlan) // reports alone are not enough
 	o.hears(55, 1, 2, 3)
 	expectSent(o.hearsPlan(55, 1, 2, 3, 4), requests(55, 1, o, 4)) // its confirmation was lost
 	o.hears(55, 1, 4)

@@ -25,7 +25,7 @@ func TestAnOwnerPlansOnceInAnEpochAndVotesOnlyByThatPlan(t *testing.T) {
 		o.allows(other.Slot, other.Source, slashing.ErrOffPlan)
 	}
 	o.allows(55, 3, nil)
-	o.allowsFor(o.validator(1), 55, 3, slashing.ErrFenced)
+	o.allowsFor(o.validator(1), 55, 3, slashing.ErrAwaitingPlan)
 }
 
 func TestAnOwnerMayPlanLateInTheEpochButNotAfterIt(t *testing.T) {
@@ -41,11 +41,11 @@ func TestAPlanWaitsForThisEpochsSourceAndAListThatStands(t *testing.T) {
 	o.lists(55, 0)
 	expect(t, "wants a source, with all planned", o.WantsSource(), false)
 	o.runTo(50, midSlot)
-	o.allows(55, 3, slashing.ErrFenced) // 3 was the source of epoch 4
+	o.allows(55, 3, slashing.ErrAwaitingPlan) // 3 was the source of epoch 4
 	expect(t, "wants a source, in a new epoch", o.WantsSource(), true)
 	o.lists(55) // a reorg
 	o.do(func() { o.HearSource(o.vote(50, 4)) })
-	o.allows(55, 4, slashing.ErrFenced)
+	o.allows(55, 4, slashing.ErrAwaitingPlan)
 	o.lists(57, 0)
 	o.allows(57, 4, nil)
 	expect(t, "wants a source, with all planned", o.WantsSource(), false)
@@ -57,7 +57,7 @@ func TestADutyOfAnotherEpochGetsNoPlan(t *testing.T) {
 		o.HearAttesters(5, []duty.Duty{{Slot: 65}})
 		o.HearSource(o.vote(50, 4))
 	})
-	o.allows(65, 4, slashing.ErrFenced)
+	o.allows(65, 4, slashing.ErrAwaitingPlan)
 }
 
 func TestAValidatorThatIsListedTwiceGetsTheEarlierSlot(t *testing.T) {
@@ -232,7 +232,7 @@ func TestEachGenerationPlansItsOwnEpochs(t *testing.T) {
 }
 
 func TestOnlyAGenerationThatBeganAfterTheStartIsFreeOfItsFence(t *testing.T) {
-	for begins, want := range map[duty.Epoch]error{5: slashing.ErrFenced, 6: nil} {
+	for begins, want := range map[duty.Epoch]error{5: slashing.ErrAwaitingPlan, 6: nil} {
 		o := startedIn(t, 55)
 		o.handOver(1, begins)
 		o.runTo(60, midSlot)
@@ -308,7 +308,7 @@ func TestEachWeakeningOfTheRulesIsRefused(t *testing.T) {
 			o := restored(t)
 			o.sees(55, 4)
 			o.hears(55, 4, 2, 3) // one lies, and one alone planned this
-			o.allows(55, 4, slashing.ErrFenced)
+			o.allows(55, 4, slashing.ErrAwaitingPlan)
 		},
 		"an answer about an earlier epoch is adopted": func(t *testing.T) {
 			o := restored(t)
@@ -324,7 +324,7 @@ func TestEachWeakeningOfTheRulesIsRefused(t *testing.T) {
 			o.runTo(60, midSlot)
 			o.lists(65, 0, 1)
 			o.plans(65, 1)
-			o.allowsFor(o.validator(1), 65, 1, slashing.ErrFenced) // its vote from 4 to 5
+			o.allowsFor(o.validator(1), 65, 1, slashing.ErrAwaitingPlan) // its vote from 4 to 5
 		},
 		"the lowest source comes from whatever disk is there": func(t *testing.T) {
 			o := restored(t)
@@ -354,7 +354,7 @@ func TestADoubtfulSourceWaitsForASecondSlotAndForTheOthersWord(t *testing.T) {
 		o := owner(t, 49)
 		o.lists(58, 0)
 		names(o, 50, 3)
-		o.allows(58, 3, slashing.ErrFenced)
+		o.allows(58, 3, slashing.ErrAwaitingPlan)
 		expect(t, "fenced", o.State().Fenced, 0)
 		return o
 	}
@@ -366,19 +366,19 @@ func TestADoubtfulSourceWaitsForASecondSlotAndForTheOthersWord(t *testing.T) {
 	o = lagging()
 	o.hearsPlan(58, 4, 2, 3)
 	names(o, 51, 3)
-	o.allows(58, 3, slashing.ErrFenced)
+	o.allows(58, 3, slashing.ErrAwaitingPlan)
 	names(o, 52, 4)
 	o.allows(58, 4, nil)
 
 	o = lagging() // the others' plans wait too, but their nodes name a later source
 	o.receives(&wire.Reports{Epoch: 5, NodeSource: 4}, 2, 3)
 	names(o, 51, 3)
-	o.allows(58, 3, slashing.ErrFenced)
+	o.allows(58, 3, slashing.ErrAwaitingPlan)
 
 	o = lagging() // the others' nodes follow a bad chain, so the plan waits only as long as waiting can help
 	o.hearsPlan(58, 4, 2, 3)
 	names(o, 58, 3)
-	o.allows(58, 3, slashing.ErrFenced)
+	o.allows(58, 3, slashing.ErrAwaitingPlan)
 	names(o, 59, 3)
 	o.expectSaidOnce("Compare the nodes")
 	expect(t, "a plan", o.hasPlan(5), true)

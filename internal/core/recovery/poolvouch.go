@@ -28,7 +28,7 @@ func (m *Machine) applyPoolVouches() {
 		taken++
 	}
 	if taken > 0 {
-		m.notice(slog.LevelWarn, "the fence was dropped for %d validators: their pool vouched for this disk", taken)
+		m.notice(slog.LevelWarn, "%d validators no longer await an epoch plan: their pool has confirmed this disk", taken)
 	}
 	if refused > 0 {
 		m.notice(slog.LevelWarn, "a pool vouched for this disk, but the vouch is refused for %d validators: "+

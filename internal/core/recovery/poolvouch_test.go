@@ -87,7 +87,7 @@ func TestALaterWatermarkDoesNotFreeARestoredMemberOfItsFence(t *testing.T) {
 	})
 	o.runTo(60, midSlot)
 	o.sees(65, 1)
-	o.allows(65, 1, slashing.ErrFenced)
+	o.allows(65, 1, slashing.ErrAwaitingPlan)
 }
 
 // Any pool can have us judge a limit for any key, with any first epoch.

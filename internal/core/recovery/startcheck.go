@@ -73,22 +73,22 @@ func (m *Machine) clearByPlans(v *cluster.Validator, p *poll) {
 func (m *Machine) noteUncleared(found []*cluster.Validator) {
 	s := &m.since
 	s.uncleared, s.inDoubt = map[cluster.GenerationID]bool{}, map[cluster.GenerationID]bool{}
-	s.awaitClearing = nil
+	s.awaitStartCheck = nil
 	for _, v := range found {
 		if m.Guard.Cleared(v) {
 			continue
 		}
 		s.uncleared[v.GenerationID()] = true
-		s.awaitClearing = append(s.awaitClearing, v.Index)
+		s.awaitStartCheck = append(s.awaitStartCheck, v.Index)
 		if s.views[v.Pool].Ended[v.GenerationID()] {
 			s.inDoubt[v.GenerationID()] = true
 		}
 	}
-	slices.Sort(s.awaitClearing)
+	slices.Sort(s.awaitStartCheck)
 }
 
-func (m *Machine) warnOfClearing() {
-	m.notice(slog.LevelWarn, "%d validators are not cleared: since our start nothing has ruled out that this disk is "+
+func (m *Machine) warnOfStartCheck() {
+	m.notice(slog.LevelWarn, "%d validators have not passed the start check: since our start nothing has ruled out that this disk is "+
 		"from before they left us. They plan again once 2f other members read the pool's log as we do, or 2f+1 report a plan. "+
 		"`splitkey status` says what we wait for", len(m.since.uncleared))
 }

@@ -51,15 +51,15 @@ func (o *operator) proposes(s duty.Slot, want error) {
 
 func TestAMemberPlansAndProposesOnlyOnceItIsCleared(t *testing.T) {
 	o := restored(t, 53)
-	o.proposes(55, slashing.ErrFenced)
+	o.proposes(55, slashing.ErrAwaitingPlan)
 	o.runTo(60, midSlot)
 	o.refuses(65, 5)
-	o.proposes(62, slashing.ErrFenced)
+	o.proposes(62, slashing.ErrAwaitingPlan)
 	expect(t, "the uncleared", o.State().Uncleared, 1)
 	expect(t, "those in doubt", o.State().InDoubt, 0)
 	expect(t, "whether a stop may go ahead", o.Planned(6), true)
 	o.runTo(64, midSlot)
-	o.expectSaidOnce("are not cleared")
+	o.expectSaidOnce("have not passed the start check")
 
 	o.hearsView(recovery.View{}, 2, 3)
 	o.allows(65, 5, nil)
@@ -73,7 +73,7 @@ func TestAPlanThatIsFoundOrAdoptedCountsForItsEpochAlone(t *testing.T) {
 	found.proposes(36, nil)
 	found.runTo(40, midSlot)
 	found.refuses(45, 3)
-	found.proposes(46, slashing.ErrFenced)
+	found.proposes(46, slashing.ErrAwaitingPlan)
 
 	adopted := restored(t, 53)
 	adopted.sees(55, 4)
@@ -91,11 +91,11 @@ func TestAViewClearsOnlyWith2fOtherMembersAndNoSwitch(t *testing.T) {
 		want   error
 	}{
 		"two others":             {[]cluster.OperatorID{2, 4}, false, nil},
-		"nobody":                 {nil, false, slashing.ErrFenced},
-		"one other":              {[]cluster.OperatorID{2}, false, slashing.ErrFenced},
-		"one other, and itself":  {[]cluster.OperatorID{1, 2}, false, slashing.ErrFenced},
-		"one other, and no more": {[]cluster.OperatorID{2, 5, 6}, false, slashing.ErrFenced},
-		"all, on a switch":       {[]cluster.OperatorID{2, 3, 4}, true, slashing.ErrFenced},
+		"nobody":                 {nil, false, slashing.ErrAwaitingPlan},
+		"one other":              {[]cluster.OperatorID{2}, false, slashing.ErrAwaitingPlan},
+		"one other, and itself":  {[]cluster.OperatorID{1, 2}, false, slashing.ErrAwaitingPlan},
+		"one other, and no more": {[]cluster.OperatorID{2, 5, 6}, false, slashing.ErrAwaitingPlan},
+		"all, on a switch":       {[]cluster.OperatorID{2, 3, 4}, true, slashing.ErrAwaitingPlan},
 	} {
 		t.Run(name, func(t *testing.T) {
 			o := restored(t, 53)
@@ -117,7 +117,7 @@ func TestALaterViewThatShowsASwitchTakesTheClearingBack(t *testing.T) {
 	o.hearsView(recovery.View{}, 2, 3)
 	o.proposes(56, nil)
 	o.hearsView(o.ending(0), 2, 3)
-	o.proposes(57, slashing.ErrFenced)
+	o.proposes(57, slashing.ErrAwaitingPlan)
 }
 
 func TestAShareThatComesAfterTheStartIsInDoubtLikeAnyOther(t *testing.T) {
@@ -158,8 +158,8 @@ func TestDuringAMigrationALaterPlanOfTheOldReleaseStandsForAView(t *testing.T) {
 		want error
 	}{
 		"the planner is old":   {[]cluster.OperatorID{3, 4}, false, nil},
-		"only the silent one":  {[]cluster.OperatorID{4}, false, slashing.ErrFenced},
-		"our view has its end": {[]cluster.OperatorID{3, 4}, true, slashing.ErrFenced},
+		"only the silent one":  {[]cluster.OperatorID{4}, false, slashing.ErrAwaitingPlan},
+		"our view has its end": {[]cluster.OperatorID{3, 4}, true, slashing.ErrAwaitingPlan},
 	} {
 		t.Run(name, func(t *testing.T) {
 			o := restored(t, 53)
@@ -189,7 +189,7 @@ func TestThePlansOf2fPlus1FellowsForALaterEpochEndADoubt(t *testing.T) {
 	o.refuses(65, 5)
 	o.hearsPlan(65, 5, 2, 3)
 	o.hearsReports(6, 4, noPlan, 4)
-	o.allows(65, 5, slashing.ErrFenced)
+	o.allows(65, 5, slashing.ErrAwaitingPlan)
 	o.hearsPlan(66, 5, 4)
 	o.allows(65, 5, nil)
 	expect(t, "the uncleared", o.State().Uncleared, 0)

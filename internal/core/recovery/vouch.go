@@ -29,7 +29,7 @@ func (m *Machine) Vouch() {
 		}
 	}
 	if s.vouch.refused == 0 {
-		m.notice(slog.LevelWarn, "the fence was dropped: a person vouched for this disk")
+		m.notice(slog.LevelWarn, "no validator awaits an epoch plan any more: a person has confirmed this disk")
 	} else {
 		m.notice(slog.LevelWarn, "a person vouched for this disk, but the vouch is refused for %d validators: "+
 			"the slashing store is newer than their shares, and has recorded no vote of theirs", s.vouch.refused)

@@ -11,8 +11,8 @@ import (
 
 // Why a message may not be signed.
 var (
-	ErrConflict = errors.New("it conflicts with what was signed before")
-	ErrFenced   = errors.New("we have no plan for this epoch, " +
+	ErrConflict     = errors.New("it conflicts with what was signed before")
+	ErrAwaitingPlan = errors.New("we have no plan for this epoch, " +
 		"so it may conflict with what was signed and forgotten")
 	ErrOffPlan           = errors.New("its slot or its source is not the one that was planned for this epoch")
 	ErrClosed            = errors.New("its slot is closed")
@@ -20,7 +20,7 @@ var (
 )
 
 // Guard decides what may be signed. A message must lie in an open slot, within its generation's bounds, and over the
-// store's low watermark. An attestation must also follow its validator's plan. A block needs a plan or a clearing.
+// store's low watermark. An attestation must also follow its validator's plan. A block needs a plan or a start check.
 // The signer and the engine use the guard at once, and neither waits for the other's disk.
 type Guard struct {
 	store *Store
@@ -91,7 +91,7 @@ func (g *Guard) allows(v *cluster.Validator, s duty.Slot, m duty.Message) error 
 		return g.followsPlan(v, vote)
 	}
 	if _, proposes := m.(duty.Header); proposes && !g.mayPropose(v, s) {
-		return ErrFenced
+		return ErrAwaitingPlan
 	}
 	return nil
 }

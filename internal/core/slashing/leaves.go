@@ -76,7 +76,7 @@ func (g *Guard) timelyLeaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, 
 	case !hasLane:
 		return nil, fmt.Errorf("a leanXMSS key has no leaf for a %v", kind)
 	case !g.cleared(v): // a plan does not stand in for that, as it does for a block under BLS
-		return nil, ErrFenced
+		return nil, ErrAwaitingPlan
 	}
 	born, err := v.Izar.Layout.LaneLeaves(lane, epoch, turn)
 	for _, leaf := range born {

@@ -180,8 +180,8 @@ func TestALaneNeedsAClearing(t *testing.T) {
 	r := newLeafRig(t)
 	r.guard.SetView(dealer.Pool, slashing.View{})
 	r.sign(nil, r.at(13, 1, attest(0, 80, 7))) // under an adopted plan, which would allow a block with BLS
-	r.sign(slashing.ErrFenced, r.at(21, 1, propose(0, 81, 1)))
-	r.sign(slashing.ErrFenced, r.at(23, 1, prefer(81, 1)))
+	r.sign(slashing.ErrAwaitingPlan, r.at(21, 1, propose(0, 81, 1)))
+	r.sign(slashing.ErrAwaitingPlan, r.at(23, 1, prefer(81, 1)))
 }
 
 func TestAGenerationSignsOnlyAtLeavesThatAreBornInIt(t *testing.T) {

@@ -58,11 +58,11 @@ func TestAPlanOfAReleaseWithNoClearingCountsForItsEpochOnlyOnceWeAreCleared(t *t
 	old, _ := guard.Written(v)
 	epoch := decimalChain.EpochOf(old.Slot)
 	if _, planned := guard.Plan(v, epoch); planned {
-		t.Error("it counts before the clearing")
+		t.Error("it counts before the start check")
 	}
 	guard.SetView(v.Pool, shared)
 	if _, planned := guard.Plan(v, epoch); !planned {
-		t.Error("it does not count after the clearing")
+		t.Error("it does not count after the start check")
 	}
 
 	next := slashing.Plan{Slot: decimalChain.FirstSlot(epoch + 1), Source: epoch}

@@ -25,16 +25,16 @@ func (g guardRig) tries(slot duty.Slot, source duty.Epoch, want error) {
 
 func TestAVoteNeedsThePlannedSlotAndSource(t *testing.T) {
 	g := newGuardRig(t)
-	g.tries(0, 0, slashing.ErrFenced) // no plan is not a plan of zeros
-	g.tries(53, 3, slashing.ErrFenced)
+	g.tries(0, 0, slashing.ErrAwaitingPlan) // no plan is not a plan of zeros
+	g.tries(53, 3, slashing.ErrAwaitingPlan)
 	g.proposes(53, nil)
 	g.writes(53, 3, true)
 	g.tries(52, 3, slashing.ErrOffPlan)
 	g.tries(54, 3, slashing.ErrOffPlan)
 	g.tries(53, 2, slashing.ErrOffPlan)
 	g.tries(53, 4, slashing.ErrOffPlan)
-	g.tries(43, 3, slashing.ErrFenced)
-	g.tries(63, 3, slashing.ErrFenced)
+	g.tries(43, 3, slashing.ErrAwaitingPlan)
+	g.tries(63, 3, slashing.ErrAwaitingPlan)
 	g.tries(53, 3, nil)
 	g.tries(53, 3, slashing.ErrConflict)
 }
@@ -60,8 +60,8 @@ func TestAPlanIsForOneValidatorAndGeneration(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := newGuardRig(t)
 			plan(g)
-			g.successor().tries(53, 3, slashing.ErrFenced)
-			guardRig{g.Guard, t, &cluster.Validator{Pool: tidewell, Operators: members, PublicKey: tbls.PublicKey{2}}}.tries(53, 3, slashing.ErrFenced)
+			g.successor().tries(53, 3, slashing.ErrAwaitingPlan)
+			guardRig{g.Guard, t, &cluster.Validator{Pool: tidewell, Operators: members, PublicKey: tbls.PublicKey{2}}}.tries(53, 3, slashing.ErrAwaitingPlan)
 			g.tries(53, 3, nil)
 		})
 	}
@@ -79,7 +79,7 @@ func TestAnAdoptedPlanGoesFirstUntilTheGuardCloses(t *testing.T) {
 	g.writes(55, 3, true)
 	g.Adopt(g.validator, slashing.Plan{Slot: 53, Source: 3})
 	g.tries(55, 3, slashing.ErrOffPlan)
-	g.tries(63, 3, slashing.ErrFenced)
+	g.tries(63, 3, slashing.ErrAwaitingPlan)
 	g.Close()
 	g.OpenFrom(0)
 	g.tries(53, 3, slashing.ErrOffPlan)

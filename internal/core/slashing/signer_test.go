@@ -246,7 +246,7 @@ func TestClosedSlotsAndPlansAreObeyed(t *testing.T) {
 	r.guard.WritePlan(r.cluster.Validator(0), slashing.Plan{Slot: 51, Source: 3})
 	r.guard.Close()
 	r.guard.OpenFrom(51)
-	r.check(r.signer.Sign([]slashing.SignRequest{attest(1, 51, 3), attest(0, 51, 4), attest(0, 51, 3)}), slashing.ErrFenced, slashing.ErrOffPlan, nil)
+	r.check(r.signer.Sign([]slashing.SignRequest{attest(1, 51, 3), attest(0, 51, 4), attest(0, 51, 3)}), slashing.ErrAwaitingPlan, slashing.ErrOffPlan, nil)
 }
 
 func TestAPlanIsSyncedBeforeAnyVoteUnderIt(t *testing.T) {

@@ -123,7 +123,7 @@ func (c *Client) fetchWithBuilders(ctx context.Context, q duty.Query) (duty.Valu
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	listed := aside(func() (duty.StakedBuilders, error) { return askPatiently(ctx, c, stakedBuilders) })
-	// Nimbus lists no debts. A spare does not stand in for it, since false debts would have us refuse every bid.
+	// Nimbus lists no debts. A fallback does not stand in for it, since false debts would have us refuse every bid.
 	preferred := c.preferred()
 	debts := []<-chan []debt{
 		aside(func() ([]debt, error) { return pendingPayments(ctx, preferred) }),

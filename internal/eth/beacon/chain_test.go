@@ -32,11 +32,11 @@ func TestForkSchedules(t *testing.T) {
 		},
 		"all at genesis, in any order": {[][]fork{{{fuluVersion, 0}, {electraVersion, 0}, {duty.Version{}, 0}}}, map[duty.Epoch]string{0: duty.Fulu}},
 		"new blob parameters":          {[][]fork{{{fuluVersion, 0}, {fuluVersion, 7}}}, map[duty.Epoch]string{6: duty.Fulu, 7: duty.Fulu}},
-		"a spare that is not upgraded": {
+		"a fallback that is not upgraded": {
 			[][]fork{{{fuluVersion, 0}, {unknownVersion, 8}}, {{fuluVersion, 0}, {fuluVersion, 9}}},
 			map[duty.Epoch]string{7: duty.Fulu, 8: "", 9: ""},
 		},
-		"a fork that only a spare lists": {
+		"a fork that only a fallback lists": {
 			[][]fork{{{fuluVersion, 0}, {fuluVersion, 9}}, {{fuluVersion, 0}, {unknownVersion, 8}}},
 			map[duty.Epoch]string{7: duty.Fulu, 8: duty.Fulu, 9: duty.Fulu},
 		},
@@ -123,14 +123,14 @@ func TestTheFirstNodeToAnswerDoesNotSetGenesis(t *testing.T) {
 			r.nodes[0].dead = true
 			r.nodes[1].genesisLater = later
 			if chain, err := r.client.Chain(r.t.Context()); err == nil || errors.Is(err, ErrWrongNetwork) {
-				t.Fatalf("on the spare's word alone: chain %v, error %v", chain, err)
+				t.Fatalf("on the fallback's word alone: chain %v, error %v", chain, err)
 			}
 			r.nodes[0].dead = false
 			r.follow()
 			r.expectAttester(1.2, 0, 0)
 			problem := r.client.Health()[1].Problem
 			if !r.chain.Genesis.Equal(r.genesis) || !strings.Contains(problem, "it is not used: it has genesis at") {
-				t.Errorf("genesis is %v, and the spare's problem is %q", r.chain.Genesis, problem)
+				t.Errorf("genesis is %v, and the fallback's problem is %q", r.chain.Genesis, problem)
 			}
 		})
 	}

@@ -86,9 +86,9 @@ func (c *Client) tell(ctx context.Context, send func(context.Context, *node) err
 	})
 }
 
-// insist is tell for what has no second chance. A spare may say yes and drop it.
+// submitConfirmed is tell for what has no second chance. A fallback may say yes and drop it.
 // So while the node that we go by is healthy, we wait for its answer too, and its refusal counts.
-func (c *Client) insist(ctx context.Context, send func(context.Context, *node) error) error {
+func (c *Client) submitConfirmed(ctx context.Context, send func(context.Context, *node) error) error {
 	preferred := c.preferred()
 	verdict := make(chan error, 1)
 	err := c.each(ctx, func(ctx context.Context, n *node) error {

@@ -100,7 +100,7 @@ func (c *Client) CurrentSlot(ctx context.Context) (Slots, error) {
 		slot, _ := chain.SlotAt(shown)
 		reached := max(slot, seen.head) // a block shows that its slot has begun
 		if n == c.preferred() {
-			slot = reached // a spare's block moves only that spare's own clock on
+			slot = reached // a fallback's block moves only that fallback's own clock on
 		}
 		slots = Slots{min(slots.Earliest, reached), max(slots.Latest, slot)}
 	}
@@ -112,7 +112,7 @@ func (c *Client) CurrentSlot(ctx context.Context) (Slots, error) {
 }
 
 // readClocks waits for a node that is in sync, and a moment more for each other one, unless that failed the last time.
-// A node that must first show its network, as all spares must at a start, gets a moment for each request of that.
+// A node that must first show its network, as all fallbacks must at a start, gets a moment for each request of that.
 func (c *Client) readClocks(ctx context.Context) error {
 	const admissionRequests = 4 // with the connecting
 	type call struct {

@@ -30,7 +30,7 @@ func TestTheRightNodeCountsAtAStart(t *testing.T) {
 		r.at(10.1, func() {})
 		ok(r.client.Chain(r.t.Context()))
 		if got := ok(r.client.CurrentSlot(r.t.Context())); got.Latest != 10 {
-			t.Errorf("it is slot 10, and the spare says so within 2/5 of the hedge, but the fence goes by %+v", got)
+			t.Errorf("it is slot 10, and the fallback says so within 2/5 of the hedge, but the fence goes by %+v", got)
 		}
 		time.Sleep(requestTimeout)
 	})
@@ -48,7 +48,7 @@ func TestTheRightNodeHasAVetoAfterAHiccup(t *testing.T) {
 		r.at(10.6, func() {})
 		r.client.nodes()[1].update(func(h *health) { h.clock.Date = h.clock.Date.Add(time.Second) }) // so that the old reading is no veto
 		if got := ok(r.client.CurrentSlot(r.t.Context())); got.Earliest != 10 {
-			t.Errorf("it is slot 10, and the spare says so within a tenth of the hedge, but slot %d counts as begun", got.Earliest)
+			t.Errorf("it is slot 10, and the fallback says so within a tenth of the hedge, but slot %d counts as begun", got.Earliest)
 		}
 		time.Sleep(requestTimeout)
 	})

@@ -67,9 +67,9 @@ func TestHugeAnswersAreDecodedOneAtATime(t *testing.T) {
 		return nil, http.ErrBodyNotAllowed
 	})
 	huge := queryAnswer{body: make([]byte, maxBlockAnswer), header: http.Header{}}
-	var spares sync.WaitGroup
+	var fallbacks sync.WaitGroup
 	for range 4 {
-		spares.Go(func() { _, _ = slow.run(huge) })
+		fallbacks.Go(func() { _, _ = slow.run(huge) })
 	}
 	for decoding.Load() == 0 {
 		time.Sleep(time.Millisecond)
@@ -78,5 +78,5 @@ func TestHugeAnswersAreDecodedOneAtATime(t *testing.T) {
 	_, _ = parser(parseBlock).run(queryAnswer{body: make([]byte, duty.MaxBlock), header: http.Header{"Content-Type": {contentSSZ}}})
 	_, _ = parser(parseBlock).run(queryAnswer{body: make([]byte, 10<<20), header: http.Header{}})
 	close(honestDone)
-	spares.Wait()
+	fallbacks.Wait()
 }

@@ -95,7 +95,7 @@ func TestSpareIsOnlyToldAndNotAsked(t *testing.T) {
 		r.submit()
 		r.at(1.3, func() {
 			if calls := r.nodes[1].calls; calls["attestation_data"] != 0 || calls["attestations"] != 1 || calls["prepare_beacon_proposer"] == 0 {
-				t.Errorf("the spare was sent %v", calls)
+				t.Errorf("the fallback was sent %v", calls)
 			}
 		})
 	})

@@ -70,7 +70,7 @@ func withBuiltInForks(claim Claim) []duty.Fork {
 }
 
 // chooseForks gives the chain the schedule of the first node with which we are in contact, beside the built-in one.
-// So a spare's forks count only while every node before it is silent or refused, and a silent node's are forgotten.
+// So a fallback's forks count only while every node before it is silent or refused, and a silent node's are forgotten.
 // A node that lacks a built-in fork is out of date, and goes last. So does one that a fork has left behind.
 // While no node is in contact, nothing is signed, and the last schedule stays.
 func (c *Client) chooseForks() {

@@ -71,15 +71,15 @@ func TestAFreshBlockDoesNotOverruleANodesWordThatItIsSyncing(t *testing.T) {
 
 func TestASpareThatHasCaughtUpIsToldItsFeeRecipientsAgain(t *testing.T) {
 	several(t, 2, func(r *rig) {
-		spare := r.nodes[1]
-		spare.syncing = true
+		fallback := r.nodes[1]
+		fallback.syncing = true
 		r.follow()
 		var before int
-		r.at(1.6, func() { before, spare.syncing = spare.calls["prepare_beacon_proposer"], false })
+		r.at(1.6, func() { before, fallback.syncing = fallback.calls["prepare_beacon_proposer"], false })
 		ok(r.client.ReadClocks(r.t.Context()))
 		r.at(1.7, func() {
-			if spare.calls["prepare_beacon_proposer"] == before {
-				t.Error("the spare was last told while it was syncing")
+			if fallback.calls["prepare_beacon_proposer"] == before {
+				t.Error("the fallback was last told while it was syncing")
 			}
 		})
 	})

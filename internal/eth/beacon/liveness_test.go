@@ -106,14 +106,14 @@ func (q quietNode) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestASpareCannotCallAKeyLiveWhileTheFirstNodeIsHealthy(t *testing.T) {
-	known.Bug(t, "M111", `the spare's word has made the key live`)
+	known.Bug(t, "M111", `the fallback's word has made the key live`)
 	several(t, 2, func(r *rig) {
 		r.client.nodes()[0].http.Transport = quietNode{r.nodes[0]}
 		next := uint64(ok(r.client.Chain(r.t.Context())).FirstSlot(1))
 		r.nodes[0].empty = map[uint64]bool{next: true}
 		r.at(float64(next)+0.5, func() {})
 		if ok(r.client.Liveness(r.t.Context(), 0, []duty.ValidatorIndex{1}))[1] {
-			t.Error("the spare's word has made the key live")
+			t.Error("the fallback's word has made the key live")
 		}
 	})
 }

@@ -35,9 +35,9 @@ func TestNodesChangeWhileWeFollow(t *testing.T) {
 		r.setNodes("http://node", "http://spare")
 		r.expectAttester(2.2, 0, 0)
 		r.at(2.5, func() {
-			spare := r.nodes[1]
-			if first.calls["events"] != 1 || spare.calls["events"] != 1 || spare.calls["prepare_beacon_proposer"] == 0 {
-				t.Errorf("the first node was sent %v, and the spare %v", first.calls, spare.calls)
+			fallback := r.nodes[1]
+			if first.calls["events"] != 1 || fallback.calls["events"] != 1 || fallback.calls["prepare_beacon_proposer"] == 0 {
+				t.Errorf("the first node was sent %v, and the fallback %v", first.calls, fallback.calls)
 			}
 		})
 		if ids := r.clockIDs(); !slices.Equal(ids, []int{0, 1}) {

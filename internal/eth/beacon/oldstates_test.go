@@ -48,7 +48,7 @@ func TestAStuckSpareDoesNotStandInForASlowNode(t *testing.T) {
 	})
 }
 
-// failing counts the requests for a path, and refuses them until it is mended.
+// failing counts the requests for a path, and refuses them until it is fixed.
 type failing struct {
 	http.RoundTripper
 	path   string
@@ -72,9 +72,9 @@ func TestASpareIsToldItsFeeRecipientsUntilItTakesThem(t *testing.T) {
 		r.client.nodes()[1].http.Transport = failing{r.nodes[1], "prepare_beacon_proposer", &mended, &told}
 		r.follow()
 		r.at(1.9, func() { mended.Store(true) })
-		r.at(1.9+spareRetrySlots, func() {
+		r.at(1.9+fallbackRetrySlots, func() {
 			if r.nodes[1].calls["prepare_beacon_proposer"] == 0 {
-				t.Error("the spare has not been told")
+				t.Error("the fallback has not been told")
 			}
 		})
 	})

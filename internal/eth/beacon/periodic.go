@@ -50,14 +50,14 @@ func (f *follower) prepare(ctx context.Context) error {
 	return failure
 }
 
-// spareRetrySlots is how often a spare that has not taken the fee recipients is told again.
-const spareRetrySlots = 4
+// fallbackRetrySlots is how often a fallback that has not taken the fee recipients is told again.
+const fallbackRetrySlots = 4
 
 // retryPreparation runs in each slot. A node that lacks the fee recipients builds only blocks that we refuse.
 func (f *follower) retryPreparation(context.Context) error {
 	slot, _ := f.chain.SlotAt(f.now())
 	for rank, n := range f.client.ranked() {
-		if seen := n.snapshot(); seen.lacksRecipients && seen.problem == nil && (rank == 0 || slot%spareRetrySlots == 0) {
+		if seen := n.snapshot(); seen.lacksRecipients && seen.problem == nil && (rank == 0 || slot%fallbackRetrySlots == 0) {
 			wait.Signal(f.prepareAgain)
 		}
 	}

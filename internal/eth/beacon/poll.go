@@ -36,7 +36,7 @@ const (
 	// promptBlocks is how many blocks in a row a stream must announce in time before polling ends.
 	// One would not do: the event that fills a proxy's buffer is passed on at once.
 	promptBlocks = 3
-	// renewalSlots is how long a late stream is kept. A proxy that was mended keeps its old setting for an open stream.
+	// renewalSlots is how long a late stream is kept. A proxy that was fixed keeps its old setting for an open stream.
 	renewalSlots = 32
 )
 

@@ -12,7 +12,7 @@ import (
 )
 
 // This file decides whose word we go by. While the first node is healthy, that is its word alone,
-// so a spare cannot cost a duty by what it says. No claim of a spare can make the first node count as unhealthy.
+// so a fallback cannot cost a duty by what it says. No claim of a fallback can make the first node count as unhealthy.
 
 // maxHeadAge is how many slots old a healthy node's head may be. A node with an older head may be stuck.
 // More empty slots in a row than this are rare.
@@ -81,7 +81,7 @@ func (c *Client) passedOver() *node {
 // askForVote is ask for attestation data. A later node can give a newer head, but never another source or target.
 //
 // A node that rejects a bad chain shows only empty slots, and nothing tells it from a node that is stuck.
-// A vote for the spare's target could help to justify that chain, so the first node keeps the last word.
+// A vote for the fallback's target could help to justify that chain, so the first node keeps the last word.
 func askForVote(ctx context.Context, c *Client, q question[duty.Value]) (duty.Value, error) {
 	first := c.passedOver()
 	value, err := ask(ctx, c, q)
@@ -92,7 +92,7 @@ func askForVote(ctx context.Context, c *Client, q question[duty.Value]) (duty.Va
 	defer cancel()
 	firstValue, err := q(bounded, first)
 	if err != nil {
-		return value, nil //nolint:nilerr // the first node has failed, which is what a spare is for
+		return value, nil //nolint:nilerr // the first node has failed, which is what a fallback is for
 	}
 	dissents := !sameCheckpoints(value, firstValue)
 	first.update(func(h *health) { h.dissents = dissents })

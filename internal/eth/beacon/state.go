@@ -88,7 +88,7 @@ func (c *Client) SubmitExit(
 ) error {
 	exit := signed{object{"epoch": number(epoch), "validator_index": number(index)}, signature}
 	r := request{path: "/eth/v1/beacon/pool/voluntary_exits", body: encode(exit)}
-	return c.insist(ctx, func(ctx context.Context, n *node) error {
+	return c.submitConfirmed(ctx, func(ctx context.Context, n *node) error {
 		if err := n.post(ctx, r); !saysItHas(err) {
 			return err
 		}

@@ -24,12 +24,12 @@ func TestAWithdrawalCountsOnlyOnceEveryNodeHasFinalisedIt(t *testing.T) {
 		spoil     func(*rig)
 		withdrawn bool
 	}{
-		"all agree":           {func(*rig) {}, true},
-		"the first denies it": {spoil: func(r *rig) { r.nodes[0].status = ongoing }},
-		"a spare denies it":   {spoil: func(r *rig) { r.nodes[1].status = "withdrawal_possible" }},
-		"a spare is down":     {spoil: func(r *rig) { r.nodes[1].dead = true }},
-		"a spare is syncing":  {spoil: func(r *rig) { r.nodes[1].syncing = true }},
-		"it is not final":     {spoil: func(r *rig) { r.client.nodes()[1].http.Transport = unfinalised{r.nodes[1]} }},
+		"all agree":             {func(*rig) {}, true},
+		"the first denies it":   {spoil: func(r *rig) { r.nodes[0].status = ongoing }},
+		"a fallback denies it":  {spoil: func(r *rig) { r.nodes[1].status = "withdrawal_possible" }},
+		"a fallback is down":    {spoil: func(r *rig) { r.nodes[1].dead = true }},
+		"a fallback is syncing": {spoil: func(r *rig) { r.nodes[1].syncing = true }},
+		"it is not final":       {spoil: func(r *rig) { r.client.nodes()[1].http.Transport = unfinalised{r.nodes[1]} }},
 	} {
 		several(t, 2, func(r *rig) {
 			for _, n := range r.nodes {

@@ -132,7 +132,7 @@ func (o *BlockOutline) takeBranches(tree *treeproof.Node) error {
 	)
 }
 
-// addTransactions mends the branches that were taken from a body whose transactions were left out.
+// addTransactions fixes the branches that were taken from a body whose transactions were left out.
 // A tree with the transactions in it would take many times the block's size.
 func (o *BlockOutline) addTransactions(tree *treeproof.Node, transactions []bellatrix.Transaction) error {
 	// The paths from the transactions and from the fee recipient are neighbours at this height.

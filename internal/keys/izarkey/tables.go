@@ -181,7 +181,7 @@ func (t Tables) Has(c *Certificate) bool {
 	return err == nil && treeErr == nil && table.Size() == int64(c.Charter.Layout.Leaves)*txmss.EntrySize
 }
 
-// Mend reads a key's files whole, and writes its tree anew if that is damaged. It fails unless the table is sound.
+// Fix reads a key's files whole, and writes its tree anew if that is damaged. It fails unless the table is sound.
 func (t Tables) Mend(h *Holding) error {
 	c := &h.Certificate
 	tree, err := c.scan(t.TablePath(c.Key))

@@ -38,7 +38,7 @@ func (o *Order) Summary() string {
 	case o.Placement != nil:
 		return o.Placement.summary()
 	case o.Rule != nil && len(o.Rule.Spares) == 0:
-		return "withdraw the standing rule"
+		return "withdraw the auto-replace policy"
 	case o.Rule != nil:
 		return fmt.Sprintf("let the hot key give operators %v the seats of a member that has been dead or a proved "+
 			"cheat for %v, one such member in %v", o.Rule.Spares, o.Rule.After, o.Rule.Pause)

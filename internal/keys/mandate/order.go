@@ -27,7 +27,7 @@ type Order struct {
 	Vouch     *Vouch               `codec:"11,vouch"`
 	Retire    []cluster.OperatorID `codec:"12,retire"` // no new seat for these, even by an open move
 	Placement *PlacementChange     `codec:"13,placement"`
-	Rule      *StandingRule        `codec:"14,standing_rule"`
+	Rule      *AutoReplacePolicy   `codec:"14,standing_rule"`
 	OpenLane  *OpenLane            `codec:"15,open_lane"`
 
 	// These wait for the delay, unless Delay makes it longer.
@@ -175,13 +175,13 @@ type LabelCorrection struct {
 	Value    string             `codec:"3,value"`
 }
 
-// StandingRule lets the hot key give the seats of a dead or cheating member to spares.
+// AutoReplacePolicy lets the hot key give the seats of a dead or cheating member to spares.
 // A rule with no spares withdraws the one in force.
-type StandingRule struct {
+type AutoReplacePolicy struct {
 	Spares []cluster.OperatorID `codec:"1,spares"`
 	// After is how long each accuser must have seen the member dead, or have known it for a cheat.
 	After time.Duration `codec:"2,after_ns"`
-	// Pause is the least time from the first mending of one leaver to the first of another.
+	// Pause is the least time from the first fixing of one leaver to the first of another.
 	Pause time.Duration `codec:"3,pause_ns"`
 }
 

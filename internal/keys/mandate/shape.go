@@ -53,7 +53,7 @@ func (o *Order) checkLengths() error {
 	case o.OpenLane != nil && len(o.OpenLane.Halted) > MaxHalted:
 		return fmt.Errorf("a migration can halt at most %d keys: bring their members back", MaxHalted)
 	case o.Rule != nil && len(o.Rule.Spares) > MaxItems:
-		return fmt.Errorf("a standing rule names at most %d spares", MaxItems)
+		return fmt.Errorf("an auto-replace policy names at most %d spares", MaxItems)
 	case o.Placement != nil && max(len(o.Placement.Corrections), len(o.Placement.Bar), len(o.Placement.Lift)) > MaxItems:
 		return fmt.Errorf("a mandate corrects at most %d labels, and bars at most %[1]d operators", MaxItems)
 	}

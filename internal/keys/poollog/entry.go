@@ -37,11 +37,11 @@ type Entry struct {
 
 // Change is what an entry does. Exactly one field is set.
 type Change struct {
-	Mandate    *Mandate         `codec:"1,mandate"`
-	Sharings   []Outcome        `codec:"2,sharings"`   // each carries out an open move
-	Watermarks []Outcome        `codec:"3,watermarks"` // each gives a sharing of the log a later watermark
-	Confirm    *manifest.Digest `codec:"4,confirm"`    // the second entry of a mandate that has waited for the delay
-	Mending    *Mending         `codec:"5,mending"`    // opens moves under the standing rule
+	Mandate     *Mandate         `codec:"1,mandate"`
+	Sharings    []Outcome        `codec:"2,sharings"`   // each carries out an open move
+	Watermarks  []Outcome        `codec:"3,watermarks"` // each gives a sharing of the log a later watermark
+	Confirm     *manifest.Digest `codec:"4,confirm"`    // the second entry of a mandate that has waited for the delay
+	Replacement *Replacement     `codec:"5,mending"`    // opens moves under the auto-replace policy
 }
 
 // Outcome names a sharing, and a watermark over which that sharing is to sign.
@@ -89,7 +89,7 @@ func (e *Entry) measure() measured {
 }
 
 func (e measured) checkShape() error {
-	set := countTrue(e.Mandate != nil, len(e.Sharings) > 0, len(e.Watermarks) > 0, e.Confirm != nil, e.Mending != nil)
+	set := countTrue(e.Mandate != nil, len(e.Sharings) > 0, len(e.Watermarks) > 0, e.Confirm != nil, e.Replacement != nil)
 	if set != 1 {
 		return fmt.Errorf("an entry has one change, and this has %d", set)
 	}

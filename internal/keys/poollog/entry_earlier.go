@@ -32,11 +32,11 @@ type entryV2 struct {
 }
 
 type changeV2 struct {
-	Mandate    *Mandate         `codec:"1,mandate"`
-	Sharings   []outcomeV2      `codec:"2,sharings"`
-	Watermarks []outcomeV2      `codec:"3,watermarks"`
-	Confirm    *manifest.Digest `codec:"4,confirm"`
-	Mending    *Mending         `codec:"5,mending"`
+	Mandate     *Mandate         `codec:"1,mandate"`
+	Sharings    []outcomeV2      `codec:"2,sharings"`
+	Watermarks  []outcomeV2      `codec:"3,watermarks"`
+	Confirm     *manifest.Digest `codec:"4,confirm"`
+	Replacement *Replacement     `codec:"5,mending"`
 }
 
 type outcomeV2 struct {
@@ -54,7 +54,7 @@ func entryFromV1(old entryV1) Entry {
 
 func entryFromV2(old entryV2) Entry {
 	c := old.Change
-	change := Change{c.Mandate, outcomesFromV2(c.Sharings), outcomesFromV2(c.Watermarks), c.Confirm, c.Mending}
+	change := Change{c.Mandate, outcomesFromV2(c.Sharings), outcomesFromV2(c.Watermarks), c.Confirm, c.Replacement}
 	return Entry{Height: old.Height, Previous: old.Previous, HotKey: old.HotKey, Change: change}
 }
 
@@ -62,7 +62,7 @@ func entryToV2(e Entry) (_ entryV2, fits bool) {
 	if slices.ContainsFunc(e.Sharings, Outcome.Proved) || slices.ContainsFunc(e.Watermarks, Outcome.Proved) {
 		return entryV2{}, false
 	}
-	change := changeV2{e.Mandate, outcomesToV2(e.Sharings), outcomesToV2(e.Watermarks), e.Confirm, e.Mending}
+	change := changeV2{e.Mandate, outcomesToV2(e.Sharings), outcomesToV2(e.Watermarks), e.Confirm, e.Replacement}
 	return entryV2{e.Height, e.Previous, e.HotKey, change}, true
 }
 

@@ -46,15 +46,15 @@ type Mandate struct {
 
 // The lane has kept these as they were.
 type (
-	Moment          = mandate.Moment
-	PoolPolicy      = mandate.PoolPolicy
-	Vouch           = mandate.Vouch
-	PlacementChange = mandate.PlacementChange
-	HardLabels      = mandate.HardLabels
-	LabelCorrection = mandate.LabelCorrection
-	StandingRule    = mandate.StandingRule
-	HotKey          = poolstate.HotKey
-	Accuser         = poolstate.Accuser
+	Moment            = mandate.Moment
+	PoolPolicy        = mandate.PoolPolicy
+	Vouch             = mandate.Vouch
+	PlacementChange   = mandate.PlacementChange
+	HardLabels        = mandate.HardLabels
+	LabelCorrection   = mandate.LabelCorrection
+	AutoReplacePolicy = mandate.AutoReplacePolicy
+	HotKey            = poolstate.HotKey
+	Accuser           = poolstate.Accuser
 )
 
 // GuardianSignature is one guardian key's signature on a mandate.
@@ -77,7 +77,7 @@ type Order struct {
 	Witnesses []cluster.OperatorID `codec:"9,witnesses"`
 	Retire    []cluster.OperatorID `codec:"10,retire"` // no new seat for these, even by an open move
 
-	Rule *StandingRule `codec:"25,standing_rule"`
+	Rule *AutoReplacePolicy `codec:"25,standing_rule"`
 
 	// These wait for the delay, unless Delay makes it longer.
 	Admit    []manifest.OperatorRecord `codec:"11,admit"`
@@ -180,7 +180,7 @@ func (o *Order) checkShape() error {
 		items = len(o.OwnPolicy.Validators)
 	}
 	if o.Rule != nil && len(o.Rule.Spares) > MaxItems {
-		return fmt.Errorf("a standing rule names at most %d spares", MaxItems)
+		return fmt.Errorf("an auto-replace policy names at most %d spares", MaxItems)
 	}
 	if items > MaxItems || len(o.Admit) > MaxAdmitted {
 		return fmt.Errorf("a mandate names at most %d validators, or admits %d operators", MaxItems, MaxAdmitted)

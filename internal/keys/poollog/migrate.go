@@ -24,7 +24,7 @@ func Begin(definition manifest.PoolDefinition, genesis uint32, entries []Decided
 }
 
 // Begin returns the state before the lane's first record. Nothing of the notes outlasts the opening.
-// Open moves, waiting mandates and a standing rule all end with the old log.
+// Open moves, waiting mandates and an auto-replace policy all end with the old log.
 func (c Copy) Begin(genesis uint32, notes Notes) *poolstate.State {
 	terms := c.Terms
 	terms.Rule, terms.OldEnd, terms.HotKey = nil, c.Entry, notes.hotKey(c.State)

@@ -180,7 +180,7 @@ func TestWhatEndsWithTheOldLog(t *testing.T) {
 	old.Order(oldlog.Create(four, manifest.Digest{1}))
 	old.Order(poollog.Order{Reshare: []poollog.Move{{ValidatorID: wholeID, PublicKey: whole.PublicKey(), Generation: 1, Members: four}}})
 	old.Order(poollog.Order{Delay: new(time.Hour)})
-	old.Order(poollog.Order{Rule: &poollog.StandingRule{Spares: four, After: time.Hour, Pause: time.Hour}})
+	old.Order(poollog.Order{Rule: &poollog.AutoReplacePolicy{Spares: four, After: time.Hour, Pause: time.Hour}})
 	if s := old.Open(old.Opening()).State; s.Count() != 1 || s.Validator(wholeID).Open != nil || s.Rule != nil || len(s.Waiting) > 0 {
 		t.Errorf("the lane begins with %d validators, and %+v", s.Count(), s.Terms)
 	}

@@ -160,7 +160,7 @@ func (s *State) open(v *Validator, move Move) error {
 func (v *Validator) errOtherMembers(generation uint32) error {
 	err := fmt.Errorf("generation %d of validator %v belongs to other members", generation, v.PublicKey)
 	if v.Generations[generation].Leaver != 0 {
-		return fmt.Errorf("%w, whom the standing rule has chosen: %w", err, ErrStale)
+		return fmt.Errorf("%w, whom the auto-replace policy has chosen: %w", err, ErrStale)
 	}
 	return err
 }

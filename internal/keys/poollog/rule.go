@@ -16,20 +16,20 @@ import (
 // An accusation is built again from its mending to check it, so its version can never rise.
 var accusationFormat = codec.Define[Accusation]("accusation", 1)
 
-// Mending opens moves under the standing rule. A mending with no seats closes all moves that the rule has open.
-type Mending struct {
+// Replacement opens moves under the auto-replace policy. A replacement with no seats closes all moves that the rule has open.
+type Replacement struct {
 	Leaver cluster.OperatorID `codec:"1,leaver"`
 	At     Moment             `codec:"2,at"`
-	Seats  []MendedSeat       `codec:"3,seats"`
+	Seats  []ReplacedSeat     `codec:"3,seats"`
 }
 
-// MendedSeat is a move that gives the leaver's seat to a spare, with the present members that accuse the leaver.
-type MendedSeat struct {
+// ReplacedSeat is a move that gives the leaver's seat to a spare, with the present members that accuse the leaver.
+type ReplacedSeat struct {
 	Move     `codec:"1,move"`
 	Accusers []Accuser `codec:"2,accusers"`
 }
 
-// Accusation says that the leaver has been dead, or a proved cheat, for as long as a standing rule asks.
+// Accusation says that the leaver has been dead, or a proved cheat, for as long as an auto-replace policy asks.
 // It counts for one move, under one rule, and for about a minute.
 type Accusation struct {
 	Rule   manifest.Digest    `codec:"1,rule_mandate"`
@@ -41,7 +41,7 @@ type Accusation struct {
 // Digest is what an accuser signs.
 func (a Accusation) Digest() manifest.Digest { return manifest.Hash(accusationFormat, a) }
 
-// ByRule reports whether the standing rule has opened the move. The move may be nil.
+// ByRule reports whether the auto-replace policy has opened the move. The move may be nil.
 func (m *OpenMove) ByRule() bool { return m != nil && m.Leaver != 0 }
 
 // EpochLength returns that of the pool's chain, even if the definition has no genesis time.
@@ -50,7 +50,7 @@ func (s *State) EpochLength() time.Duration {
 	return time.Duration(spec.SlotMS) * time.Millisecond * time.Duration(spec.SlotsPerEpoch)
 }
 
-// RuleHasMove reports whether the standing rule has a move open.
+// RuleHasMove reports whether the auto-replace policy has a move open.
 func (s *State) RuleHasMove() bool {
 	for _, v := range s.Validators {
 		if v.Open.ByRule() {
@@ -60,7 +60,7 @@ func (s *State) RuleHasMove() bool {
 	return false
 }
 
-func (s *State) setRule(rule *StandingRule) error {
+func (s *State) setRule(rule *AutoReplacePolicy) error {
 	s.endRule()
 	if len(rule.Spares) == 0 {
 		return nil
@@ -71,9 +71,9 @@ func (s *State) setRule(rule *StandingRule) error {
 		}
 	}
 	if min(rule.After, rule.Pause) < s.EpochLength() {
-		return fmt.Errorf("the times of a standing rule must be at least one epoch, which is %v", s.EpochLength())
+		return fmt.Errorf("the times of an auto-replace policy must be at least one epoch, which is %v", s.EpochLength())
 	}
-	s.Rule = &poolstate.RuleInForce{StandingRule: *rule, Mandate: s.LastMandate}
+	s.Rule = &poolstate.RuleInForce{AutoReplacePolicy: *rule, Mandate: s.LastMandate}
 	return nil
 }
 
@@ -90,24 +90,24 @@ func (s *State) closeRulesMoves() {
 	}
 }
 
-// mend holds a mending to the standing rule. It leaves the chain of mandates as it is, so that the hot key cannot make
+// mend holds a replacement to the auto-replace policy. It leaves the chain of mandates as it is, so that the hot key cannot make
 // the guardian's drafts stale.
-func (s *State) mend(mending *Mending) error {
+func (s *State) mend(replacement *Replacement) error {
 	if s.Rule == nil {
 		return poolstate.ErrNoRule
 	}
-	if len(mending.Seats) == 0 {
+	if len(replacement.Seats) == 0 {
 		if !s.RuleHasMove() {
-			return errors.New("the standing rule has no move to close")
+			return errors.New("the auto-replace policy has no move to close")
 		}
 		s.closeRulesMoves()
 		return nil
 	}
-	if len(mending.Seats) > poolstate.MaxMended {
-		return fmt.Errorf("a mending has at most %d seats", poolstate.MaxMended)
+	if len(replacement.Seats) > poolstate.MaxReplaced {
+		return fmt.Errorf("a replacement has at most %d seats", poolstate.MaxReplaced)
 	}
-	for _, seat := range mending.Seats {
-		accusation := Accusation{Rule: s.Rule.Mandate, Leaver: mending.Leaver, At: mending.At, Move: seat.Move}
+	for _, seat := range replacement.Seats {
+		accusation := Accusation{Rule: s.Rule.Mandate, Leaver: replacement.Leaver, At: replacement.At, Move: seat.Move}
 		if err := s.CheckAccusation(accusation); err != nil {
 			return err
 		}
@@ -115,50 +115,50 @@ func (s *State) mend(mending *Mending) error {
 		if err != nil {
 			return err
 		}
-		if err := s.CheckAccusers(v.Newest().Members, mending.Leaver, accusation.Digest(), seat.Accusers); err != nil {
+		if err := s.CheckAccusers(v.Newest().Members, replacement.Leaver, accusation.Digest(), seat.Accusers); err != nil {
 			return fmt.Errorf("validator %v: %w", v.PublicKey, err)
 		}
 		v.Open = &OpenMove{
-			Mandate: s.Entry, Generation: seat.Generation, Members: seat.Members, Leaver: mending.Leaver,
+			Mandate: s.Entry, Generation: seat.Generation, Members: seat.Members, Leaver: replacement.Leaver,
 		}
-		v.mendedTo = mandate.MomentOf(max(v.mendedTo, mending.At).Time().Add(s.EpochLength()))
+		v.replacedTo = mandate.MomentOf(max(v.replacedTo, replacement.At).Time().Add(s.EpochLength()))
 	}
-	if s.Rule.Leaver != mending.Leaver {
+	if s.Rule.Leaver != replacement.Leaver {
 		rule := *s.Rule
-		rule.Leaver = mending.Leaver
-		rule.BegunAt = mending.At
-		rule.Spares = without(rule.Spares, mending.Leaver)
+		rule.Leaver = replacement.Leaver
+		rule.BegunAt = replacement.At
+		rule.Spares = without(rule.Spares, replacement.Leaver)
 		s.Rule = &rule
 	}
 	return nil
 }
 
-// CheckAccusation fails unless the standing rule allows an accusation's move, given enough accusers.
+// CheckAccusation fails unless the auto-replace policy allows an accusation's move, given enough accusers.
 func (s *State) CheckAccusation(a Accusation) error {
 	if s.Rule == nil || s.Rule.Mandate != a.Rule {
 		return poolstate.ErrNoRule
 	}
 	if a.At.Time().Before(s.Rule.ReadyFor(a.Leaver)) {
-		return fmt.Errorf("the standing rule replaces one operator in %v at most", s.Rule.Pause)
+		return fmt.Errorf("the auto-replace policy replaces one operator in %v at most", s.Rule.Pause)
 	}
 	v := s.Validators[a.Move.ValidatorID]
 	if v == nil || v.PublicKey != a.Move.PublicKey {
 		return fmt.Errorf("%v is no validator of this pool", a.Move.PublicKey)
 	}
-	if err := v.CheckMendable(a.Leaver); err != nil {
+	if err := v.CheckReplaceable(a.Leaver); err != nil {
 		return err
 	}
-	if v.mendedTo.Time().After(a.At.Time().Add((poolstate.MendingsAtOnce - 1) * s.EpochLength())) {
-		return errors.New("the standing rule has just opened several moves for it, and opens the next in an epoch")
+	if v.replacedTo.Time().After(a.At.Time().Add((poolstate.ReplacementsAtOnce - 1) * s.EpochLength())) {
+		return errors.New("the auto-replace policy has just opened several moves for it, and opens the next in an epoch")
 	}
 	if uint64(a.Move.Generation) != uint64(len(v.Generations)) {
-		return errors.New("the standing rule deals only a validator's next generation")
+		return errors.New("the auto-replace policy deals only a validator's next generation")
 	}
 	return s.CheckSpare(v.Newest().Members, a.Move.Members, a.Leaver)
 }
 
-// CheckMendable fails unless the standing rule may give a leaver's seat to a spare.
-func (v *Validator) CheckMendable(leaver cluster.OperatorID) error {
+// CheckReplaceable fails unless the auto-replace policy may give a leaver's seat to a spare.
+func (v *Validator) CheckReplaceable(leaver cluster.OperatorID) error {
 	if v.GivenUp || v.HasLeft() || v.Newest() == nil || !slices.Contains(v.Newest().Members, leaver) {
 		return errors.New("the leaver has no seat in it")
 	}
@@ -169,7 +169,7 @@ func (v *Validator) CheckMendable(leaver cluster.OperatorID) error {
 	staying := without(v.Newest().Members, leaver)
 	filled := without(staying, v.mandatedMembers()...)
 	if len(filled) >= cluster.Tolerated(len(v.Newest().Members)) {
-		return poolstate.ErrMendedOften
+		return poolstate.ErrReplacedOften
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ type members = []cluster.OperatorID
 
 const rulesPause = 24 * time.Hour
 
-// ruled is a log with one validator and a standing rule. Operators 10 to 13 are the spares, and 13 has the provider
+// ruled is a log with one validator and an auto-replace policy. Operators 10 to 13 are the spares, and 13 has the provider
 // of 1. Operator 14 is admitted, and no spare.
 type ruled struct {
 	*testing.T
@@ -79,7 +79,7 @@ func (r *ruled) order(order poollog.Order) error {
 }
 
 func (r *ruled) signRule() error {
-	rule := &poollog.StandingRule{Spares: testpool.IDs(10, 13), After: time.Hour, Pause: rulesPause}
+	rule := &poollog.AutoReplacePolicy{Spares: testpool.IDs(10, 13), After: time.Hour, Pause: rulesPause}
 	return r.order(poollog.Order{Rule: rule})
 }
 
@@ -101,8 +101,8 @@ func (r *ruled) deal() error {
 	return r.append(poollog.Change{Sharings: []poollog.Outcome{outcome}})
 }
 
-// mending is accused by some operators. With none named, it is accused by all members that stay.
-func (r *ruled) mending(leaver cluster.OperatorID, move poollog.Move, by ...cluster.OperatorID) *poollog.Mending {
+// replacement is accused by some operators. With none named, it is accused by all members that stay.
+func (r *ruled) replacement(leaver cluster.OperatorID, move poollog.Move, by ...cluster.OperatorID) *poollog.Replacement {
 	if by == nil {
 		by = slices.DeleteFunc(slices.Clone(r.validator().Newest().Members), func(id cluster.OperatorID) bool {
 			return id == leaver
@@ -110,16 +110,16 @@ func (r *ruled) mending(leaver cluster.OperatorID, move poollog.Move, by ...clus
 	}
 	at := mandate.MomentOf(r.now)
 	accusation := poollog.Accusation{Rule: r.state.Rule.Mandate, Leaver: leaver, At: at, Move: move}
-	seat := poollog.MendedSeat{Move: move}
+	seat := poollog.ReplacedSeat{Move: move}
 	for _, id := range by {
 		signature := manifest.Sign(testpool.Identity(id), accusation.Digest())
 		seat.Accusers = append(seat.Accusers, poollog.Accuser{Member: id, Signature: signature})
 	}
-	return &poollog.Mending{Leaver: leaver, At: accusation.At, Seats: []poollog.MendedSeat{seat}}
+	return &poollog.Replacement{Leaver: leaver, At: accusation.At, Seats: []poollog.ReplacedSeat{seat}}
 }
 
 func (r *ruled) mend(leaver cluster.OperatorID, to members, by ...cluster.OperatorID) error {
-	return r.append(poollog.Change{Mending: r.mending(leaver, r.move(to), by...)})
+	return r.append(poollog.Change{Replacement: r.replacement(leaver, r.move(to), by...)})
 }
 
 // replace mends a seat, deals it, and lets the rule's pause pass.
@@ -138,15 +138,15 @@ func TestAMendingTakesAThresholdOfTrueAccusations(t *testing.T) {
 	r.refused("no member's", r.mend(7, to, 1, 2, 3, 4, 10))
 	r.refused("no member's", r.mend(7, to, 1, 2, 3, 4, 7))
 
-	otherSpare := r.mending(7, r.move(to))
+	otherSpare := r.replacement(7, r.move(to))
 	otherSpare.Seats[0].Members = members{1, 2, 3, 4, 5, 6, 11}
-	r.refused("forged", r.append(poollog.Change{Mending: otherSpare}))
-	later := r.mending(7, r.move(to))
+	r.refused("forged", r.append(poollog.Change{Replacement: otherSpare}))
+	later := r.replacement(7, r.move(to))
 	later.At += 1000
-	r.refused("forged", r.append(poollog.Change{Mending: later}))
-	underTheOldRule := r.mending(7, r.move(to))
+	r.refused("forged", r.append(poollog.Change{Replacement: later}))
+	underTheOldRule := r.replacement(7, r.move(to))
 	r.ok(r.signRule())
-	r.refused("forged", r.append(poollog.Change{Mending: underTheOldRule}))
+	r.refused("forged", r.append(poollog.Change{Replacement: underTheOldRule}))
 
 	before := r.state.LastMandate
 	r.ok(r.mend(7, to, 1, 2, 3, 4, 5))
@@ -166,7 +166,7 @@ func TestAMendingGivesOnlyTheLeaversSeatAndOnlyToASpare(t *testing.T) {
 	r.refused("no seat", r.mend(5, members{1, 2, 3, 10}))
 	again := r.move(members{1, 2, 3, 10})
 	again.Generation = 0
-	r.refused("next generation", r.append(poollog.Change{Mending: r.mending(4, again)}))
+	r.refused("next generation", r.append(poollog.Change{Replacement: r.replacement(4, again)}))
 
 	r.ok(r.order(poollog.Order{Retire: members{10}}))
 	r.refused("no spare", r.mend(4, members{1, 2, 3, 10}))
@@ -202,7 +202,7 @@ func TestTheRulePausesBetweenLeavers(t *testing.T) {
 	r.ok(r.mend(7, members{1, 2, 3, 4, 5, 6, 10}))
 	r.now = r.now.Add(rulesPause - time.Second)
 	r.ok(r.mend(7, members{1, 2, 3, 4, 5, 6, 11}))
-	r.ok(r.append(poollog.Change{Mending: &poollog.Mending{}}))
+	r.ok(r.append(poollog.Change{Replacement: &poollog.Replacement{}}))
 	r.refused("one operator in 24h", r.mend(6, members{1, 2, 3, 4, 5, 7, 10}))
 	r.now = r.now.Add(time.Second)
 	r.ok(r.mend(6, members{1, 2, 3, 4, 5, 7, 10}))
@@ -211,9 +211,9 @@ func TestTheRulePausesBetweenLeavers(t *testing.T) {
 
 func TestTheHotKeyCannotFillTheLogWithMendings(t *testing.T) {
 	r := newRuled(t, 4)
-	r.refused("no move to close", r.append(poollog.Change{Mending: &poollog.Mending{}}))
+	r.refused("no move to close", r.append(poollog.Change{Replacement: &poollog.Replacement{}}))
 	to := members{1, 2, 3, 10}
-	for range poolstate.MendingsAtOnce {
+	for range poolstate.ReplacementsAtOnce {
 		r.ok(r.mend(4, to))
 	}
 	r.refused("the next in an epoch", r.mend(4, to))
@@ -227,7 +227,7 @@ func TestAMandateComesBeforeTheRule(t *testing.T) {
 	r.ok(r.mend(4, members{1, 2, 3, 10}))
 	r.ok(r.order(poollog.Order{Reshare: []poollog.Move{r.move(members{1, 2, 3, 14})}}))
 	r.refused("mandate of the guardian is open", r.mend(4, members{1, 2, 3, 10}))
-	r.refused("no move to close", r.append(poollog.Change{Mending: &poollog.Mending{}}))
+	r.refused("no move to close", r.append(poollog.Change{Replacement: &poollog.Replacement{}}))
 	r.ok(r.signRule())
 	if open := r.validator().Open; open == nil || !slices.Contains(open.Members, 14) {
 		t.Fatalf("the end of a rule has left the open move %+v", open)
@@ -244,7 +244,7 @@ func TestAMandateComesBeforeTheRule(t *testing.T) {
 
 func TestWhatEndsARule(t *testing.T) {
 	for name, end := range map[string]func(*ruled){
-		"a withdrawal": func(r *ruled) { r.ok(r.order(poollog.Order{Rule: &poollog.StandingRule{}})) },
+		"a withdrawal": func(r *ruled) { r.ok(r.order(poollog.Order{Rule: &poollog.AutoReplacePolicy{}})) },
 		"a new guardian": func(r *ruled) {
 			guardian := manifest.Guardian{Threshold: 1, Keys: []manifest.Key{manifest.KeyOf(testpool.Key("heir"))}}
 			r.ok(r.order(poollog.Order{Guardian: &guardian}))
@@ -260,11 +260,11 @@ func TestWhatEndsARule(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRuled(t, 4)
-			mending := poollog.Change{Mending: r.mending(4, r.move(members{1, 2, 3, 10}))}
-			r.ok(r.append(mending))
+			replacement := poollog.Change{Replacement: r.replacement(4, r.move(members{1, 2, 3, 10}))}
+			r.ok(r.append(replacement))
 			end(r)
 			r.refused("no mandate for it is open", r.deal())
-			r.refused("no standing rule", r.append(mending))
+			r.refused("no auto-replace policy", r.append(replacement))
 		})
 	}
 }
@@ -272,7 +272,7 @@ func TestWhatEndsARule(t *testing.T) {
 func TestARuleNamesAdmittedSparesAndTimesOfAnEpoch(t *testing.T) {
 	r := newRuled(t, 4)
 	sign := func(spare cluster.OperatorID, after, pause time.Duration) error {
-		return r.order(poollog.Order{Rule: &poollog.StandingRule{Spares: members{spare}, After: after, Pause: pause}})
+		return r.order(poollog.Order{Rule: &poollog.AutoReplacePolicy{Spares: members{spare}, After: after, Pause: pause}})
 	}
 	r.refused("not admitted", sign(15, time.Hour, time.Hour))
 	r.refused("at least one epoch", sign(10, time.Minute, time.Hour))

@@ -71,19 +71,19 @@ type Validator struct {
 	GivenUp     bool
 	Freed       bool // the guardian has said that the chain has paid it out
 
-	topUps    []mandate.TopUp             // oldest first
-	spent     []tbls.Proof                // the owner's proofs in the mandates to stop it
-	own       []poolstate.OwnPolicyChange // by epoch
-	lastEpoch duty.Epoch                  // of the latest watermark of any resharing
-	mendedTo  Moment                      // each mending moves this an epoch further
+	topUps     []mandate.TopUp             // oldest first
+	spent      []tbls.Proof                // the owner's proofs in the mandates to stop it
+	own        []poolstate.OwnPolicyChange // by epoch
+	lastEpoch  duty.Epoch                  // of the latest watermark of any resharing
+	replacedTo Moment                      // each mending moves this an epoch further
 }
 
 // OpenMove is a move that has no sharing in the log yet.
 type OpenMove struct {
-	Mandate    manifest.Digest // or the entry of a mending
+	Mandate    manifest.Digest // or the entry of a replacement
 	Generation uint32
 	Members    []cluster.OperatorID // none for a stop
-	Leaver     cluster.OperatorID   // zero unless the standing rule has opened the move
+	Leaver     cluster.OperatorID   // zero unless the auto-replace policy has opened the move
 	Dropped    *manifest.Digest     // nil, or the one sharing that may close it
 }
 
@@ -91,7 +91,7 @@ type OpenMove struct {
 type Generation struct {
 	Members  []cluster.OperatorID
 	Sharings []LoggedSharing    // oldest first
-	Leaver   cluster.OperatorID // zero unless the standing rule has chosen the members
+	Leaver   cluster.OperatorID // zero unless the auto-replace policy has chosen the members
 }
 
 // LoggedSharing is a sharing that an entry has named.

@@ -23,15 +23,15 @@
 // An admission, a new guardian, a further withdrawal address, a shorter delay and a new version each need a second
 // record. That is void before the delay has passed by block time, and after a cancellation.
 //
-// # The standing rule
+// # The auto-replace policy
 //
-// Under a standing rule, the hot key may open moves with no further mandate. Each [Mending] is held to these rules.
+// Under an auto-replace policy, the hot key may open moves with no further mandate. Each [Replacement] is held to these rules.
 //
 //   - A move changes one seat of the newest generation: the leaver's goes to a spare that the rule names, and whose
 //     hard labels fit.
 //   - 2f+1 of the present members have signed an [Accusation] for that very move, within the last two epochs.
 //   - At most f members of a committee have their seats from the rule. A mandate that names the members resets that.
-//   - The rule's pause lies between the first mendings of two leavers. A validator has one mending in an epoch, and a
+//   - The rule's pause lies between the first replacements of two leavers. A validator has one mending in an epoch, and a
 //     few to spare.
 //   - A mandate's move takes the place of the rule's, and never the reverse.
 //   - A later rule and a new guardian each end the rule, and close its open moves.

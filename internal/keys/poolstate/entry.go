@@ -24,11 +24,11 @@ var EntryFormat = codec.Define[Entry]("lane entry", 1)
 // Entry is what one record says. Beside Expiry, exactly one field is set.
 type Entry struct {
 	// Expiry is the last epoch in whose blocks the entry counts, if the hot key has sealed it.
-	Expiry   duty.Epoch       `codec:"1,expiry"`
-	Mandate  *mandate.Mandate `codec:"2,mandate"`
-	Confirm  *manifest.Digest `codec:"3,confirm"` // the second record of a mandate that has waited for the delay
-	Mending  *Mending         `codec:"4,mending"` // opens moves under the standing rule
-	Switches *Switches        `codec:"5,switches"`
+	Expiry      duty.Epoch       `codec:"1,expiry"`
+	Mandate     *mandate.Mandate `codec:"2,mandate"`
+	Confirm     *manifest.Digest `codec:"3,confirm"` // the second record of a mandate that has waited for the delay
+	Replacement *Replacement     `codec:"4,mending"` // opens moves under the auto-replace policy
+	Switches    *Switches        `codec:"5,switches"`
 }
 
 // Write returns the entry as a record for a lane. Each call gives another record.
@@ -50,7 +50,7 @@ func ReadEntry(l lane.Lane, body []byte) (*Entry, error) {
 }
 
 func (e *Entry) checkShape() error {
-	kinds := []bool{e.Mandate != nil, e.Confirm != nil, e.Mending != nil, e.Switches != nil}
+	kinds := []bool{e.Mandate != nil, e.Confirm != nil, e.Replacement != nil, e.Switches != nil}
 	if first := slices.Index(kinds, true); first < 0 || slices.Contains(kinds[first+1:], true) {
 		return errors.New("an entry has exactly one change")
 	}
@@ -84,10 +84,10 @@ func (e *Entry) Summary() string {
 		return "a mandate to " + e.Mandate.Summary()
 	case e.Confirm != nil:
 		return fmt.Sprintf("the second record of mandate %x", e.Confirm[:6])
-	case e.Mending != nil && len(e.Mending.Seats) == 0:
-		return "the end of the standing rule's open moves"
-	case e.Mending != nil:
-		return fmt.Sprintf("the standing rule's moves for %d seats of operator %d", len(e.Mending.Seats), e.Mending.Leaver)
+	case e.Replacement != nil && len(e.Replacement.Seats) == 0:
+		return "the end of the auto-replace policy's open moves"
+	case e.Replacement != nil:
+		return fmt.Sprintf("the auto-replace policy's moves for %d seats of operator %d", len(e.Replacement.Seats), e.Replacement.Leaver)
 	}
 	return fmt.Sprintf("the switches of %d validators", len(e.Switches.List))
 }

@@ -154,8 +154,8 @@ func (s *State) apply(entry *Entry, byHotKey bool, check ProofCheck) error {
 		return s.applyMandate(entry.Mandate)
 	case entry.Confirm != nil:
 		return s.confirm(*entry.Confirm)
-	case entry.Mending != nil:
-		return s.mend(entry.Mending)
+	case entry.Replacement != nil:
+		return s.mend(entry.Replacement)
 	}
 	return s.applySwitches(entry.Switches, entry.Expiry, check)
 }

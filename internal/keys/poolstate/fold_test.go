@@ -223,7 +223,7 @@ func TestASnapshotGoesOnAsTheStateWould(t *testing.T) {
 	p.orders(Order{Cancel: digests{{1}}}, nil)
 	p.orders(admit(20), nil)
 	p.orders(Order{Placement: &mandate.PlacementChange{Bar: ids{7}}}, nil)
-	p.writes(p.Mending(4, 10, theID), nil)
+	p.writes(p.Replacement(4, 10, theID), nil)
 	p.writes(p.proved(), nil)
 	p.lands(p.Sent()[2], ErrCopy)
 	p.lands(p.Seal(p.HotKey, Entry{}), ErrUnreadable)

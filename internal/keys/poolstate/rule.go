@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	// MaxMended is the most seats in one mending. So many fit a record, with the accusations of the largest committees.
-	MaxMended = 48
-	// MendingsAtOnce is how many mendings a validator can have in a row. After those it can have one in each epoch.
+	// MaxReplaced is the most seats in one mending. So many fit a record, with the accusations of the largest committees.
+	MaxReplaced = 48
+	// ReplacementsAtOnce is how many replacements a validator can have in a row. After those it can have one in each epoch.
 	// So the hot key cannot fill the operators' disks while a member is dead.
-	MendingsAtOnce = 3
+	ReplacementsAtOnce = 3
 	// AccusationEpochs is how long an accusation lasts.
 	AccusationEpochs = 2
 	// MaxLead is how far a clock may be ahead of another, or of a block's time.
@@ -26,20 +26,20 @@ const (
 
 // Both are built again from a record to check it, so their versions can never rise.
 var (
-	accusationFormat = codec.Define[Accusation]("lane accusation", 1)
-	mendingFormat    = codec.Define[Mending]("mending", 1)
+	accusationFormat  = codec.Define[Accusation]("lane accusation", 1)
+	replacementFormat = codec.Define[Replacement]("mending", 1)
 )
 
-// RuleInForce is a standing rule, with what has been done under it. Its Spares lack those that were leavers since.
+// RuleInForce is an auto-replace policy, with what has been done under it. Its Spares lack those that were leavers since.
 type RuleInForce struct {
-	mandate.StandingRule `codec:"1,rule"`
+	mandate.AutoReplacePolicy `codec:"1,rule"`
 
 	Mandate manifest.Digest    `codec:"2,mandate_digest"`
 	Leaver  cluster.OperatorID `codec:"3,leaver"`   // the latest, or zero
 	BegunAt mandate.Moment     `codec:"4,begun_at"` // the block time of that leaver's first mending
 }
 
-// ReadyFor returns the time from which the rule allows a mending for a leaver.
+// ReadyFor returns the time from which the rule allows a replacement for a leaver.
 func (r *RuleInForce) ReadyFor(leaver cluster.OperatorID) time.Time {
 	if r.Leaver == 0 || r.Leaver == leaver {
 		return time.Time{}
@@ -47,18 +47,18 @@ func (r *RuleInForce) ReadyFor(leaver cluster.OperatorID) time.Time {
 	return r.BegunAt.Time().Add(r.Pause)
 }
 
-// Mending opens moves under the standing rule. A mending with no seats closes all moves that the rule has open.
-type Mending struct {
+// Replacement opens moves under the auto-replace policy. A replacement with no seats closes all moves that the rule has open.
+type Replacement struct {
 	Leaver cluster.OperatorID `codec:"1,leaver"`
 	At     mandate.Moment     `codec:"2,at"` // of the accusations
-	Seats  []MendedSeat       `codec:"3,seats"`
+	Seats  []ReplacedSeat     `codec:"3,seats"`
 }
 
-// Digest stands for a mandate's in the moves that the mending opens.
-func (m *Mending) Digest() manifest.Digest { return manifest.Hash(mendingFormat, *m) }
+// Digest stands for a mandate's in the moves that the replacement opens.
+func (m *Replacement) Digest() manifest.Digest { return manifest.Hash(replacementFormat, *m) }
 
-// MendedSeat is a move that gives the leaver's seat to a spare, with the present members that accuse the leaver.
-type MendedSeat struct {
+// ReplacedSeat is a move that gives the leaver's seat to a spare, with the present members that accuse the leaver.
+type ReplacedSeat struct {
 	mandate.Move `codec:"1,move"`
 	Accusers     []Accuser `codec:"2,accusers"`
 }
@@ -69,7 +69,7 @@ type Accuser struct {
 	Signature manifest.Signature `codec:"2,signature"`
 }
 
-// Accusation says that the leaver has been dead, or a proved cheat, for as long as a standing rule asks.
+// Accusation says that the leaver has been dead, or a proved cheat, for as long as an auto-replace policy asks.
 // It counts for one move, under one rule, and for AccusationEpochs.
 type Accusation struct {
 	Rule   manifest.Digest    `codec:"1,rule_mandate"`
@@ -93,7 +93,7 @@ func (a Accusation) CheckPresent(now time.Time) error {
 // The bound lies well under a third, because a member sees only a sample of the pool.
 func IsOutage(down, operators int) bool { return down > 1 && 5*down > operators }
 
-// RuleHasMove reports whether the standing rule has a move open.
+// RuleHasMove reports whether the auto-replace policy has a move open.
 func (s *State) RuleHasMove() bool {
 	for v := range s.Validators() {
 		if v.Open.ByRule() {
@@ -103,7 +103,7 @@ func (s *State) RuleHasMove() bool {
 	return false
 }
 
-func (s *State) setRule(rule *mandate.StandingRule) error {
+func (s *State) setRule(rule *mandate.AutoReplacePolicy) error {
 	s.endRule()
 	if len(rule.Spares) == 0 {
 		return nil
@@ -114,9 +114,9 @@ func (s *State) setRule(rule *mandate.StandingRule) error {
 		}
 	}
 	if min(rule.After, rule.Pause) < s.EpochLength() {
-		return fmt.Errorf("the times of a standing rule must be at least one epoch, which is %v", s.EpochLength())
+		return fmt.Errorf("the times of an auto-replace policy must be at least one epoch, which is %v", s.EpochLength())
 	}
-	s.Rule = &RuleInForce{StandingRule: *rule, Mandate: s.LastMandate}
+	s.Rule = &RuleInForce{AutoReplacePolicy: *rule, Mandate: s.LastMandate}
 	return nil
 }
 
@@ -136,70 +136,70 @@ func (s *State) closeRulesMoves() {
 	}
 }
 
-// mend holds a mending to the standing rule. It leaves the chain of mandates as it is, so that the hot key cannot make
+// mend holds a replacement to the auto-replace policy. It leaves the chain of mandates as it is, so that the hot key cannot make
 // the guardian's drafts stale.
-func (s *State) mend(mending *Mending) error {
+func (s *State) mend(replacement *Replacement) error {
 	now := s.Time.Time()
 	switch {
 	case s.Rule == nil:
 		return ErrNoRule
-	case len(mending.Seats) == 0 && !s.RuleHasMove():
-		return errors.New("the standing rule has no move to close")
-	case len(mending.Seats) == 0:
+	case len(replacement.Seats) == 0 && !s.RuleHasMove():
+		return errors.New("the auto-replace policy has no move to close")
+	case len(replacement.Seats) == 0:
 		s.closeRulesMoves()
 		return nil
-	case len(mending.Seats) > MaxMended:
-		return fmt.Errorf("a mending has at most %d seats", MaxMended)
-	case mending.At < mandate.MomentOf(now.Add(-AccusationEpochs*s.EpochLength())):
+	case len(replacement.Seats) > MaxReplaced:
+		return fmt.Errorf("a replacement has at most %d seats", MaxReplaced)
+	case replacement.At < mandate.MomentOf(now.Add(-AccusationEpochs*s.EpochLength())):
 		return fmt.Errorf("%w: its accusations are over %d epochs old", ErrUntimely, AccusationEpochs)
-	case mending.At > mandate.MomentOf(now.Add(MaxLead)):
+	case replacement.At > mandate.MomentOf(now.Add(MaxLead)):
 		return fmt.Errorf("%w: its accusations lie ahead, so check the clocks", ErrUntimely)
 	}
-	digest := mending.Digest()
-	for _, seat := range mending.Seats {
-		accusation := Accusation{Rule: s.Rule.Mandate, Leaver: mending.Leaver, At: mending.At, Move: seat.Move}
+	digest := replacement.Digest()
+	for _, seat := range replacement.Seats {
+		accusation := Accusation{Rule: s.Rule.Mandate, Leaver: replacement.Leaver, At: replacement.At, Move: seat.Move}
 		if err := s.CheckAccusation(accusation, now); err != nil {
 			return err
 		}
 		v := s.edit(s.Validator(seat.ValidatorID))
-		if err := s.CheckAccusers(v.Members(), mending.Leaver, accusation.Digest(), seat.Accusers); err != nil {
+		if err := s.CheckAccusers(v.Members(), replacement.Leaver, accusation.Digest(), seat.Accusers); err != nil {
 			return fmt.Errorf("validator %v: %w", v.PublicKey, err)
 		}
 		v.Open = &OpenMove{
-			Mandate: digest, Kind: Reshare, Generation: seat.Generation, Members: seat.Members, Leaver: mending.Leaver,
+			Mandate: digest, Kind: Reshare, Generation: seat.Generation, Members: seat.Members, Leaver: replacement.Leaver,
 		}
-		v.MendedTo = mandate.MomentOf(max(v.MendedTo, s.Time).Time().Add(s.EpochLength()))
+		v.ReplacedTo = mandate.MomentOf(max(v.ReplacedTo, s.Time).Time().Add(s.EpochLength()))
 	}
-	if s.Rule.Leaver != mending.Leaver {
+	if s.Rule.Leaver != replacement.Leaver {
 		rule := *s.Rule
-		rule.Leaver = mending.Leaver
+		rule.Leaver = replacement.Leaver
 		rule.BegunAt = s.Time
-		rule.Spares = without(rule.Spares, mending.Leaver)
+		rule.Spares = without(rule.Spares, replacement.Leaver)
 		s.Rule = &rule
 	}
 	return nil
 }
 
-// CheckAccusation fails unless the standing rule allows an accusation's move in a block of this time, given enough accusers.
+// CheckAccusation fails unless the auto-replace policy allows an accusation's move in a block of this time, given enough accusers.
 func (s *State) CheckAccusation(a Accusation, now time.Time) error {
 	if s.Rule == nil || s.Rule.Mandate != a.Rule {
 		return ErrNoRule
 	}
 	if now.Before(s.Rule.ReadyFor(a.Leaver)) {
-		return fmt.Errorf("the standing rule replaces one operator in %v at most", s.Rule.Pause)
+		return fmt.Errorf("the auto-replace policy replaces one operator in %v at most", s.Rule.Pause)
 	}
 	v, err := s.named(a.Move.ValidatorID, a.Move.Key)
 	if err != nil {
 		return err
 	}
-	if err := v.CheckMendable(a.Leaver); err != nil {
+	if err := v.CheckReplaceable(a.Leaver); err != nil {
 		return err
 	}
-	if v.MendedTo.Time().After(now.Add((MendingsAtOnce - 1) * s.EpochLength())) {
-		return errors.New("the standing rule has just opened several moves for it, and opens the next in an epoch")
+	if v.ReplacedTo.Time().After(now.Add((ReplacementsAtOnce - 1) * s.EpochLength())) {
+		return errors.New("the auto-replace policy has just opened several moves for it, and opens the next in an epoch")
 	}
 	if a.Move.Generation != v.NextGeneration() {
-		return errors.New("the standing rule deals only a validator's next generation")
+		return errors.New("the auto-replace policy deals only a validator's next generation")
 	}
 	return s.CheckSpare(v.Members(), a.Move.Members, a.Leaver)
 }
@@ -212,10 +212,10 @@ func (t *Terms) CheckSpare(present, members []cluster.OperatorID, leaver cluster
 	newcomers := without(members, present...)
 	leavers := without(present, members...)
 	if len(newcomers) != 1 || !slices.Equal(leavers, []cluster.OperatorID{leaver}) {
-		return errors.New("the standing rule changes only the leaver's seat")
+		return errors.New("the auto-replace policy changes only the leaver's seat")
 	}
 	if !slices.Contains(t.Rule.Spares, newcomers[0]) || !t.MayGainSeat(newcomers[0]) {
-		return fmt.Errorf("%s is no spare of the standing rule", t.Operators[newcomers[0]].Name)
+		return fmt.Errorf("%s is no spare of the auto-replace policy", t.Operators[newcomers[0]].Name)
 	}
 	return t.checkSparesLabels(newcomers[0], members)
 }

@@ -17,9 +17,9 @@ import (
 const rulesPause = 24 * time.Hour
 
 // Operator 14 is admitted, and no spare.
-var usualRule = Order{Rule: &mandate.StandingRule{Spares: testpool.IDs(10, 13), After: time.Hour, Pause: rulesPause}}
+var usualRule = Order{Rule: &mandate.AutoReplacePolicy{Spares: testpool.IDs(10, 13), After: time.Hour, Pause: rulesPause}}
 
-// newRuled returns a pool with a standing rule, in which the first so many operators hold theKey.
+// newRuled returns a pool with an auto-replace policy, in which the first so many operators hold theKey.
 func newRuled(t *testing.T, size cluster.OperatorID) pool {
 	p := newPool(t)
 	p.Import(theSecret, testpool.IDs(1, size), duty.Watermark{})
@@ -27,22 +27,22 @@ func newRuled(t *testing.T, size cluster.OperatorID) pool {
 	return p
 }
 
-// accused returns the mending for any move, which some operators accuse. With none named, all members that stay do.
+// accused returns the replacement for any move, which some operators accuse. With none named, all members that stay do.
 func (p pool) accused(leaver cluster.OperatorID, moves []mandate.Move, by ...cluster.OperatorID) Entry {
 	if by == nil {
 		by = slices.DeleteFunc(slices.Clone(p.key().Members()), func(id cluster.OperatorID) bool { return id == leaver })
 	}
 	accusation := Accusation{Rule: p.State.Rule.Mandate, Leaver: leaver, At: mandate.MomentOf(p.Now), Move: moves[0]}
-	seat := MendedSeat{Move: moves[0]}
+	seat := ReplacedSeat{Move: moves[0]}
 	for _, id := range by {
 		seat.Accusers = append(seat.Accusers, Accuser{Member: id, Signature: manifest.Sign(testpool.Identity(id), accusation.Digest())})
 	}
-	return Entry{Mending: &Mending{Leaver: leaver, At: accusation.At, Seats: []MendedSeat{seat}}}
+	return Entry{Replacement: &Replacement{Leaver: leaver, At: accusation.At, Seats: []ReplacedSeat{seat}}}
 }
 
 func (p pool) mends(leaver, spare cluster.OperatorID, want any) {
 	p.t.Helper()
-	p.writes(p.Mending(leaver, spare, theID), want)
+	p.writes(p.Replacement(leaver, spare, theID), want)
 }
 
 // replaces mends a seat, deals it, and lets the rule's pause pass.
@@ -53,7 +53,7 @@ func (p pool) replaces(leaver, spare cluster.OperatorID) {
 	p.Wait(rulesPause)
 }
 
-var closeMendings = Entry{Mending: &Mending{}}
+var closeReplacements = Entry{Replacement: &Replacement{}}
 
 func TestAMendingTakesAThresholdOfTrueAccusations(t *testing.T) {
 	p := newRuled(t, 7)
@@ -64,8 +64,8 @@ func TestAMendingTakesAThresholdOfTrueAccusations(t *testing.T) {
 	p.writes(p.accused(7, to, 1, 2, 3, 4, 7), "no member's")
 
 	otherSpare, later, underTheOldRule := p.accused(7, to), p.accused(7, to), p.accused(7, to)
-	otherSpare.Mending.Seats[0].Members = ids{1, 2, 3, 4, 5, 6, 11}
-	later.Mending.At += 1000
+	otherSpare.Replacement.Seats[0].Members = ids{1, 2, 3, 4, 5, 6, 11}
+	later.Replacement.At += 1000
 	p.writes(otherSpare, "forged")
 	p.writes(later, "forged")
 	before := p.orders(usualRule, nil)
@@ -81,16 +81,16 @@ func TestAnAccusationLastsTwoEpochs(t *testing.T) {
 	p := newRuled(t, 4)
 	p.InEpoch(20)
 	signed := p.Now
-	mending := p.Mending(4, 10, theID)
+	replacement := p.Replacement(4, 10, theID)
 	for after, want := range map[time.Duration]any{
 		-MaxLead - slot: ErrUntimely, -MaxLead: nil, 2 * testpool.Epoch: nil, 2*testpool.Epoch + slot: ErrUntimely,
 	} {
 		fork := p.fork()
 		fork.Now = signed.Add(after)
-		fork.writes(mending, want)
+		fork.writes(replacement, want)
 	}
 	for after, want := range map[time.Duration]any{MaxLead: nil, 2 * MaxLead: "check the clocks", -2 * MaxLead: "check the clocks"} {
-		expect(t, Accusation{At: mending.Mending.At}.CheckPresent(signed.Add(after)), want)
+		expect(t, Accusation{At: replacement.Replacement.At}.CheckPresent(signed.Add(after)), want)
 	}
 }
 
@@ -119,9 +119,9 @@ func TestMendingsNeverAddUpToOverFSeats(t *testing.T) {
 	p := newRuled(t, 7)
 	p.replaces(7, 10)
 	p.replaces(6, 11)
-	p.mends(5, 12, ErrMendedOften)
+	p.mends(5, 12, ErrReplacedOften)
 	p.orders(usualRule, nil)
-	p.mends(5, 12, ErrMendedOften)
+	p.mends(5, 12, ErrReplacedOften)
 
 	// A spare can be replaced in its turn, and is no spare from then on.
 	p.replaces(10, 12)
@@ -135,12 +135,12 @@ func TestMendingsNeverAddUpToOverFSeats(t *testing.T) {
 
 func TestTheRulePausesBetweenLeaversByBlockTime(t *testing.T) {
 	p := newRuled(t, 7)
-	heldBack := p.Mending(7, 10, theID)
+	heldBack := p.Replacement(7, 10, theID)
 	p.Wait(2 * testpool.Epoch)
 	p.writes(heldBack, nil)
 	p.Wait(rulesPause - slot)
 	p.mends(7, 11, nil)
-	p.writes(closeMendings, nil)
+	p.writes(closeReplacements, nil)
 	p.mends(6, 10, "one operator in 24h")
 	p.Wait(slot)
 	p.mends(6, 10, nil)
@@ -149,8 +149,8 @@ func TestTheRulePausesBetweenLeaversByBlockTime(t *testing.T) {
 
 func TestTheHotKeyCannotFillTheLogWithMendings(t *testing.T) {
 	p := newRuled(t, 4)
-	p.writes(closeMendings, "no move to close")
-	for range MendingsAtOnce {
+	p.writes(closeReplacements, "no move to close")
+	for range ReplacementsAtOnce {
 		p.mends(4, 10, nil)
 	}
 	p.mends(4, 10, "the next in an epoch")
@@ -164,7 +164,7 @@ func TestAMandateComesBeforeTheRule(t *testing.T) {
 	p.mends(4, 10, nil)
 	p.orders(reshare(1, ids{1, 2, 3, 14}), nil)
 	p.mends(4, 10, ErrMandateOpen)
-	p.writes(closeMendings, "no move to close")
+	p.writes(closeReplacements, "no move to close")
 	p.orders(usualRule, nil)
 	if open := p.key().Open; open == nil || !slices.Contains(open.Members, 14) {
 		t.Fatalf("the end of a rule has left the open move %+v", open)
@@ -178,17 +178,17 @@ func TestAMandateComesBeforeTheRule(t *testing.T) {
 
 func TestWhatEndsARule(t *testing.T) {
 	for name, end := range map[string]func(pool){
-		"a withdrawal":   func(p pool) { p.orders(Order{Rule: &mandate.StandingRule{}}, nil) },
+		"a withdrawal":   func(p pool) { p.orders(Order{Rule: &mandate.AutoReplacePolicy{}}, nil) },
 		"a new guardian": func(p pool) { expect(p.t, p.OrderAndWait(Order{Guardian: guardianOf("heir")}), nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newRuled(t, 4)
-			mending := p.Mending(4, 10, theID)
-			p.writes(mending, nil)
+			replacement := p.Replacement(4, 10, theID)
+			p.writes(replacement, nil)
 			if end(p); p.key().Open != nil {
 				t.Error("the rule's move is still open")
 			}
-			p.writes(mending, ErrNoRule)
+			p.writes(replacement, ErrNoRule)
 		})
 	}
 }
@@ -196,7 +196,7 @@ func TestWhatEndsARule(t *testing.T) {
 func TestARuleNamesAdmittedSparesAndTimesOfAnEpoch(t *testing.T) {
 	p := newPool(t)
 	rule := func(spare cluster.OperatorID, after, pause time.Duration) Order {
-		return Order{Rule: &mandate.StandingRule{Spares: ids{spare}, After: after, Pause: pause}}
+		return Order{Rule: &mandate.AutoReplacePolicy{Spares: ids{spare}, After: after, Pause: pause}}
 	}
 	p.orders(rule(15, time.Hour, time.Hour), "not admitted")
 	p.orders(rule(10, time.Minute, time.Hour), "at least one epoch")
@@ -205,10 +205,10 @@ func TestARuleNamesAdmittedSparesAndTimesOfAnEpoch(t *testing.T) {
 
 func TestTheLargestMendingAndTheMostSwitchesFitARecord(t *testing.T) {
 	const large = 1 << 31
-	seat := MendedSeat{Move: move(large, testpool.IDs(large, large+12))[0], Accusers: slices.Repeat([]Accuser{{Member: large}}, 12)}
+	seat := ReplacedSeat{Move: move(large, testpool.IDs(large, large+12))[0], Accusers: slices.Repeat([]Accuser{{Member: large}}, 12)}
 	sw := Switch{Key: theKey, Generation: large, History: duty.Watermark{Source: 1 << 63, Target: 1 << 63, Slot: 1 << 63}}
 	for _, entry := range []Entry{
-		{Mending: &Mending{Seats: slices.Repeat([]MendedSeat{seat}, MaxMended)}},
+		{Replacement: &Replacement{Seats: slices.Repeat([]ReplacedSeat{seat}, MaxReplaced)}},
 		{Switches: &Switches{List: slices.Repeat([]Switch{sw}, mandate.MaxItems)}},
 	} {
 		if size := len(EntryFormat.Encode(&entry)); size > lane.MaxEntry-100 {

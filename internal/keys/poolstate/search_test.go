@@ -86,9 +86,9 @@ func TestNoOrderOfRecordsGivesAGenerationToOthersThanItsHolders(t *testing.T) {
 	open(ordered, "another move", Entry{Mandate: ordered.Mandate(reshare(1, ids{5, 6, 7, 8}))})
 	ordered.lands(records["the switch for another move"], nil)
 	open(ordered, "a stop", Entry{Mandate: ordered.Mandate(Order{Stop: move(2, nil)})})
-	open(mended, "a mending", mended.Mending(4, 10, theID))
-	open(mended, "another mending", mended.Mending(4, 11, theID))
-	records["the end of mendings"] = start.Seal(start.HotKey, closeMendings)
+	open(mended, "a replacement", mended.Replacement(4, 10, theID))
+	open(mended, "another mending", mended.Replacement(4, 11, theID))
+	records["the end of replacements"] = start.Seal(start.HotKey, closeReplacements)
 	hotKey := start.Mandate(start.State.NewHotKey(manifest.Key{1}, start.Now))
 	records["a hot key"] = start.Seal(testpool.GuardianKey, Entry{Mandate: hotKey})
 
@@ -104,7 +104,7 @@ func TestNoOrderOfRecordsGivesAGenerationToOthersThanItsHolders(t *testing.T) {
 		case isNew && !after.State.Mandates(sharings[newest.Sharing]):
 			return fmt.Errorf("the members %v hold nothing", newest.Members)
 		case old.Open != nil && !old.Open.ByRule() && v.Open.ByRule():
-			return errors.New("a mending has replaced a mandate's move")
+			return errors.New("a replacement has replaced a mandate's move")
 		}
 		return nil
 	})

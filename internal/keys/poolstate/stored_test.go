@@ -44,11 +44,11 @@ func everyKind() *testpool.Pool {
 	} {
 		_ = p.Order(order)
 	}
-	_ = p.Write(p.Mending(1, 10, first.ValidatorID))
+	_ = p.Write(p.Replacement(1, 10, first.ValidatorID))
 	_ = p.Switch(p.Deal(first.ValidatorID, created[0].Whole))
 	p.Wait(rulesPause)
-	_ = p.Write(p.Mending(10, 11, first.ValidatorID))
-	_ = p.Write(closeMendings)
+	_ = p.Write(p.Replacement(10, 11, first.ValidatorID))
+	_ = p.Write(closeReplacements)
 	p.Stop(imported)
 	for _, order := range []Order{admit(20), {WithdrawalAddress: &duty.Address{9}}, {Delay: new(time.Hour)}} {
 		_ = p.OrderAndWait(order)

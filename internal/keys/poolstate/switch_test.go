@@ -244,9 +244,9 @@ func TestWhatMustBeFinalBeforeMembersDeal(t *testing.T) {
 			expect(p.t, p.OrderAndWait(Order{Guardian: guardianOf("guardian", "heir")}), nil)
 			return func() { p.orders(reshare(1, otherFour), nil) }
 		},
-		"a standing rule": func(p pool) func() {
+		"an auto-replace policy": func(p pool) func() {
 			p.orders(usualRule, nil)
-			return func() { p.writes(p.Mending(4, 10, theID), nil) }
+			return func() { p.writes(p.Replacement(4, 10, theID), nil) }
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

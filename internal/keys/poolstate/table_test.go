@@ -38,6 +38,6 @@ func TestSampleRecords(t *testing.T) {
 	samples.CheckFilled(t, EntryFormat)
 	samples.CheckFilled(t, proofFormat)
 	samples.CheckFilled(t, accusationFormat)
-	samples.CheckFilled(t, mendingFormat)
+	samples.CheckFilled(t, replacementFormat)
 	samples.CheckFilled(t, snapshotFormat)
 }

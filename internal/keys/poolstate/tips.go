@@ -23,7 +23,7 @@ var ErrNotFinal = errors.New("it is not final yet")
 // ToDeal returns the head's validator, if its open move may be dealt now.
 //
 // A dealing cannot be taken back, and a fork can lack a cancellation, or claim any time. So all that waits for the
-// delay must be final: the guardian, and the admission of each receiver. So must a standing rule.
+// delay must be final: the guardian, and the admission of each receiver. So must an auto-replace policy.
 func (t Tips) ToDeal(validatorID manifest.Digest) (*Validator, error) {
 	v := t.Head.Validator(validatorID)
 	switch {
@@ -34,7 +34,7 @@ func (t Tips) ToDeal(validatorID manifest.Digest) (*Validator, error) {
 	case t.Head.GuardianSince != t.Final.GuardianSince:
 		return nil, fmt.Errorf("the pool's new guardian: %w", ErrNotFinal)
 	case v.Open.ByRule() && (t.Final.Rule == nil || t.Final.Rule.Mandate != t.Head.Rule.Mandate):
-		return nil, fmt.Errorf("the standing rule: %w", ErrNotFinal)
+		return nil, fmt.Errorf("the auto-replace policy: %w", ErrNotFinal)
 	}
 	seated := t.Final.Validator(validatorID).Members()
 	for _, id := range v.Open.Members {

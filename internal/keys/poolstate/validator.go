@@ -27,7 +27,7 @@ type Validator struct {
 
 	TopUps      []mandate.TopUp   `codec:"9,top_ups"`       // oldest first
 	OwnPolicies []OwnPolicyChange `codec:"10,own_policies"` // by epoch
-	MendedTo    mandate.Moment    `codec:"11,mended_to"`    // each mending moves this an epoch further
+	ReplacedTo  mandate.Moment    `codec:"11,mended_to"`    // each mending moves this an epoch further
 
 	// Halted says that the pool's migration could not rule out other holders. The key then signs only its exit.
 	Halted bool `codec:"12,halted"`
@@ -49,21 +49,21 @@ const (
 
 // OpenMove is a move to a validator's next generation that no switch has carried out yet.
 type OpenMove struct {
-	Mandate    manifest.Digest      `codec:"1,mandate_digest"` // or that of a mending
+	Mandate    manifest.Digest      `codec:"1,mandate_digest"` // or that of a replacement
 	Kind       Kind                 `codec:"2,kind"`
 	Generation uint32               `codec:"3,generation"`
 	Members    []cluster.OperatorID `codec:"4,members"` // none for a stop
-	Leaver     cluster.OperatorID   `codec:"5,leaver"`  // zero unless the standing rule has opened the move
+	Leaver     cluster.OperatorID   `codec:"5,leaver"`  // zero unless the auto-replace policy has opened the move
 }
 
-// ByRule reports whether the standing rule has opened the move. The move may be nil.
+// ByRule reports whether the auto-replace policy has opened the move. The move may be nil.
 func (m *OpenMove) ByRule() bool { return m != nil && m.Leaver != 0 }
 
 // Generation is what one switch has begun.
 type Generation struct {
 	Kind    Kind                 `codec:"1,kind"`
 	Members []cluster.OperatorID `codec:"2,members"`
-	Leaver  cluster.OperatorID   `codec:"3,leaver"` // zero unless the standing rule has chosen the members
+	Leaver  cluster.OperatorID   `codec:"3,leaver"` // zero unless the auto-replace policy has chosen the members
 	Sharing manifest.Digest      `codec:"4,sharing_digest"`
 	// FirstEpoch is the earliest for which the generation before may be handed over: [Lead] epochs after the switch.
 	// It is zero for a switch from before genesis, and where the old log cannot tell.
@@ -189,8 +189,8 @@ func (v *Validator) checkStays() error {
 	return nil
 }
 
-// CheckMendable fails unless the standing rule may give a leaver's seat to a spare.
-func (v *Validator) CheckMendable(leaver cluster.OperatorID) error {
+// CheckReplaceable fails unless the auto-replace policy may give a leaver's seat to a spare.
+func (v *Validator) CheckReplaceable(leaver cluster.OperatorID) error {
 	if !v.HasSeats() || !slices.Contains(v.Members(), leaver) {
 		return errors.New("the leaver has no seat in it")
 	}
@@ -203,7 +203,7 @@ func (v *Validator) CheckMendable(leaver cluster.OperatorID) error {
 	// The rule fills at most f seats. So f Byzantine members and all the spares together stay under the threshold.
 	filled := without(without(v.Members(), leaver), v.mandatedMembers()...)
 	if len(filled) >= cluster.Tolerated(len(v.Members())) {
-		return ErrMendedOften
+		return ErrReplacedOften
 	}
 	return nil
 }

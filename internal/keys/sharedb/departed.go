@@ -5,7 +5,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// We never forget a validator that has left us: its certificate stops a former fellow that is back from an old disk.
+// We never forget a validator that has left us: its certificate stops a former peer that is back from an old disk.
 // A key costs a pool nothing, and a stake does. So only those with no stake need a bound.
 
 // MostLeftUnstaked, times our capacity, is how many validators with no stake one pool may move away from us before we

@@ -47,7 +47,7 @@ const (
 	caseExecutionNode      = "operator: has a faulty execution node"
 	caseFailsAfterHandover = "operator: fails just after its handover"
 	caseFailsBeforeLimit   = "operator: crashes while it saves a signing limit"
-	caseClearedByPlans     = "operator: is cleared by the plans of its fellows"
+	caseClearedByPlans     = "operator: is cleared by the plans of its peers"
 	caseLinksCut           = "operator: hears no other"
 	caseNoFinality         = "chain: has no finality"
 

@@ -15,7 +15,7 @@
 //  2. No key that has a threshold of live shares loses that threshold through a command. [lost]
 //  3. Once the faults end, the members finish each switch, and commands alone bring back every such key and every imported
 //     one, unless over f of its listed members are gone. [stopped]
-//  4. The standing rule takes a seat only from an operator that over f honest members have missed for the rule's time.
+//  4. The auto-replace policy takes a seat only from an operator that over f honest members have missed for the rule's time.
 //     It keeps its pause, and fills at most f seats of a committee. [pushed out]
 //  5. No record counts that a stranger has sealed, that a thief of the hot key has made up, or that has counted before.
 //     Nor does one by a hot key that the guardian has replaced. [forged]
@@ -29,14 +29,14 @@
 //
 // TestHistoriesOfImports imports keys again and again, each time with more of their histories. Its flag
 // -import-histories says how many to run. There nothing signs under the history of an import that was done. [history lost]
-// And a member gets each later import, from `pool resume` or from its fellows.
+// And a member gets each later import, from `pool resume` or from its peers.
 //
 // Some histories put all faulty members into one committee, and have them act together (edge_test.go). Others have two
 // pools contest one key (twopools_test.go).
 //
 // From seed 2,000,001, where `make histories` begins, TestHistories gives all kinds their turns (kinds_test.go).
 //
-// From seed 1,000,001 to 2,000,000 the pool also has a standing rule, a mender and a thief of the hot key.
+// From seed 1,000,001 to 2,000,000 the pool also has an auto-replace policy, an auto-replacer and a thief of the hot key.
 // `make rule-histories` runs those.
 //
 // The operators have no engine, so a history shows who may sign and not who does. Package lab/virtual tests commands

@@ -37,7 +37,7 @@ func (p *process) startFence() {
 func (p *process) passesFence(s *sharing, v *cluster.Validator) bool {
 	guard, epoch := p.fence.guard, p.w.epoch()
 	guard.Enter(epoch)
-	if epoch > p.fence.start && !guard.Cleared(v) && p.fellowsWithPlans(s) >= s.threshold() {
+	if epoch > p.fence.start && !guard.Cleared(v) && p.peersWithPlans(s) >= s.threshold() {
 		p.w.cameUp(caseClearedByPlans)
 		guard.Clear(v)
 	}
@@ -51,12 +51,12 @@ func (p *process) passesFence(s *sharing, v *cluster.Validator) bool {
 	return planned || guard.Cleared(v)
 }
 
-// fellowsWithPlans stands in for the engine's poll. It counts the other members that report a plan for this epoch.
+// peersWithPlans stands in for the engine's poll. It counts the other members that report a plan for this epoch.
 // A cheat always reports one.
-func (p *process) fellowsWithPlans(s *sharing) (reports int) {
-	for fellow, linked := range p.links {
-		planned := fellow.cheatsNow() && s.Members.Has(fellow.record.ID)
-		if v := fellow.holding.inService[s]; v != nil && !planned {
+func (p *process) peersWithPlans(s *sharing) (reports int) {
+	for peer, linked := range p.links {
+		planned := peer.cheatsNow() && s.Members.Has(peer.record.ID)
+		if v := peer.holding.inService[s]; v != nil && !planned {
 			_, planned = linked.fence.guard.Plan(v, p.w.epoch())
 		}
 		if planned {

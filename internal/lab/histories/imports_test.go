@@ -150,16 +150,16 @@ func (p *process) cannotRead(c *manifest.Certificate) bool {
 }
 
 // checkMembersAgree runs after the faults have ended, and before any command. A member has each import that an honest
-// fellow has, and that its own log backs.
+// peer has, and that its own log backs.
 func (w *world) checkMembersAgree() {
 	var up []*process
 	w.locked(func() { up = w.honestProcesses() })
-	for _, fellow := range up {
-		for key, v := range fellow.manager.ShareDB.Contents().Validators {
+	for _, peer := range up {
+		for key, v := range peer.manager.ShareDB.Contents().Validators {
 			c := &v.Newest().Certificate
 			for _, p := range up {
 				if hasEarlierImport(p, c) && p.logs.Final(c.Pool).Backs(c) == nil {
-					w.locked(func() { w.fail("history lost: %v has an earlier import of %s than %v", p, short(key), fellow) })
+					w.locked(func() { w.fail("history lost: %v has an earlier import of %s than %v", p, short(key), peer) })
 				}
 			}
 		}

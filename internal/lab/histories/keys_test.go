@@ -278,13 +278,13 @@ func (w *world) noteSigners() {
 }
 
 // wasTold reports whether a member has its limit from a certificate, and not from a handover of its own. That limit must
-// hold without the start check, which a member's fellows or a vouch can give it too.
+// hold without the start check, which a member's peers or a vouch can give it too.
 func (o *operator) wasTold(s *sharing, bounds cluster.GenerationBounds) bool {
 	own := promise{sharedb.NameOf(&s.Sharing), bounds.SigningLimit}
 	return bounds.HasSigningLimit() && !slices.Contains(o.promises, own)
 }
 
-// checkTold holds each such member to every successor's watermark, even if its fellows have stopped.
+// checkTold holds each such member to every successor's watermark, even if its peers have stopped.
 func (w *world) checkTold(old *sharing) {
 	for epoch, o := range old.told {
 		for _, next := range w.keys.byKey[old.PublicKey] {
@@ -401,7 +401,7 @@ func (w *world) noteHandover(p *process, q keyapi.SwitchQuestion, progress keyap
 	made := promise{sharedb.GenerationName{Pool: log.Pool, PublicKey: v.PublicKey, Generation: q.Generation - 1}, log.Watermark(progress.From)}
 	w.keys.handedOver[made] = cluster.Union(w.keys.handedOver[made], []id{p.record.ID})
 	limit, stored := p.manager.ShareDB.Contents().Limit(made.of)
-	// A member that has been restored since may hear its own handover from a fellow.
+	// A member that has been restored since may hear its own handover from a peer.
 	if !p.restored && (!stored || !made.limit.Covers(limit.Watermark)) {
 		w.fail("two committees: %v promises a signing limit that it has not stored", p)
 	}

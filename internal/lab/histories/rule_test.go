@@ -12,12 +12,12 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/report"
 
+	"github.com/splitkey/splitkey/internal/pool/autoreplace"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
-	"github.com/splitkey/splitkey/internal/pool/mender"
 )
 
 const (
-	// firstRuledSeed is the first of the seeds whose histories have a standing rule.
+	// firstRuledSeed is the first of the seeds whose histories have an auto-replace policy.
 	firstRuledSeed = 1_000_001
 
 	rulesTime  = epochLength
@@ -26,18 +26,18 @@ const (
 
 // The cases that a sweep of those seeds must also meet.
 const (
-	caseMendingOpened   = "rule: a mending is logged"
-	caseMendingDealt    = "rule: a mended seat gets its sharing"
-	caseMendingClosed   = "rule: the mender closes its moves"
-	caseMendingReopened = "rule: a seat gets another spare"
-	caseMendingOverrun  = "rule: a mandate takes the place of the rule's move"
-	caseMendingAgain    = "rule: a second leaver is mended"
-	caseCheatAccuses    = "rule: a cheat is among the accusers"
-	caseRuleEnded       = "rule: it ends"
+	caseReplacementOpened   = "rule: a replacement is logged"
+	caseReplacementDealt    = "rule: a mended seat gets its sharing"
+	caseReplacementClosed   = "rule: the auto-replacer closes its moves"
+	caseReplacementReopened = "rule: a seat gets another spare"
+	caseReplacementOverrun  = "rule: a mandate takes the place of the rule's move"
+	caseReplacementAgain    = "rule: a second leaver is mended"
+	caseCheatAccuses        = "rule: a cheat is among the accusers"
+	caseRuleEnded           = "rule: it ends"
 )
 
 var ruleCases = []string{
-	caseMendingOpened, caseMendingDealt, caseMendingClosed, caseMendingReopened, caseMendingOverrun, caseMendingAgain,
+	caseReplacementOpened, caseReplacementDealt, caseReplacementClosed, caseReplacementReopened, caseReplacementOverrun, caseReplacementAgain,
 	caseCheatAccuses, caseRuleEnded, caseOfSuccess("mend"), caseOfSuccess("force"),
 }
 
@@ -109,7 +109,7 @@ func (w *world) prepareRuledAct(d dice) string {
 	return pick(d, "mend", "mend", "mend", "mend", "force", "force", "force", "replace", "refresh", "rule", "")
 }
 
-// makeLookDead takes an operator down for some epochs, or cuts its links to some of its fellow members.
+// makeLookDead takes an operator down for some epochs, or cuts its links to some of its peers.
 func (w *world) makeLookDead(victim *operator, members []id, d dice) {
 	w.victim = victim.record.ID
 	clear(w.rule.cut)
@@ -130,7 +130,7 @@ func (w *world) makeLookDead(victim *operator, members []id, d dice) {
 }
 
 func (w *world) drawRule(d dice) task {
-	rule := mandate.StandingRule{After: rulesTime, Pause: rulesPause}
+	rule := mandate.AutoReplacePolicy{After: rulesTime, Pause: rulesPause}
 	if !d.oneIn(6) {
 		rule.Spares = some(d, len(w.operators)-d.IntN(3), w.ids())
 	}
@@ -152,11 +152,11 @@ var mendOnce = plain("mend", func(ctx context.Context, p *coordinator.Pool) erro
 	if err != nil {
 		return err
 	}
-	assessed, err := mender.Assess(look)
+	assessed, err := autoreplace.Assess(look)
 	if err != nil {
 		return err
 	}
-	return mender.Mend(ctx, p, assessed, func(string) {})
+	return autoreplace.Mend(ctx, p, assessed, func(string) {})
 })
 
 // force is a thief of the hot key, who tries to replace an operator whatever the members say of it.
@@ -188,49 +188,49 @@ func (w *world) checkRule(before, after *poolstate.State, entry *poolstate.Entry
 		switch {
 		case old == nil || !old.Open.ByRule() || old.Open == v.Open:
 		case len(v.Generations) > len(old.Generations):
-			w.cameUp(caseMendingDealt)
+			w.cameUp(caseReplacementDealt)
 		case v.Open.ByRule():
-			w.cameUp(caseMendingReopened)
+			w.cameUp(caseReplacementReopened)
 		case v.Open != nil:
-			w.cameUp(caseMendingOverrun)
-		case entry.Mending != nil:
-			w.cameUp(caseMendingClosed)
+			w.cameUp(caseReplacementOverrun)
+		case entry.Replacement != nil:
+			w.cameUp(caseReplacementClosed)
 		}
 	}
-	mending := entry.Mending
-	if mending == nil || len(mending.Seats) == 0 {
+	replacement := entry.Replacement
+	if replacement == nil || len(replacement.Seats) == 0 {
 		return
 	}
-	w.cameUp(caseMendingOpened)
-	if before.Rule.Leaver != mending.Leaver {
+	w.cameUp(caseReplacementOpened)
+	if before.Rule.Leaver != replacement.Leaver {
 		if before.Rule.Leaver != 0 {
-			w.cameUp(caseMendingAgain)
+			w.cameUp(caseReplacementAgain)
 		}
-		if before.Rule.Leaver != 0 && mending.At.Time().Sub(before.Rule.BegunAt.Time()) < rulesPause {
-			w.fail("pushed out: op%d follows op%d within the pause", mending.Leaver, before.Rule.Leaver)
+		if before.Rule.Leaver != 0 && replacement.At.Time().Sub(before.Rule.BegunAt.Time()) < rulesPause {
+			w.fail("pushed out: op%d follows op%d within the pause", replacement.Leaver, before.Rule.Leaver)
 		}
 	}
 	w.noteLinks()
-	for _, seat := range mending.Seats {
-		w.checkMendedSeat(before.Validator(seat.ValidatorID), mending, seat)
+	for _, seat := range replacement.Seats {
+		w.checkReplacedSeat(before.Validator(seat.ValidatorID), replacement, seat)
 	}
 }
 
-func (w *world) checkMendedSeat(v *poolstate.Validator, mending *poolstate.Mending, seat poolstate.MendedSeat) {
+func (w *world) checkReplacedSeat(v *poolstate.Validator, replacement *poolstate.Replacement, seat poolstate.ReplacedSeat) {
 	honest := 0
 	for _, accuser := range seat.Accusers {
 		switch {
 		case w.operator(accuser.Member).cheat:
 			w.cameUp(caseCheatAccuses)
-		case w.rule.lastDeadAt[pair{accuser.Member, mending.Leaver}].Before(mending.At.Time()):
+		case w.rule.lastDeadAt[pair{accuser.Member, replacement.Leaver}].Before(replacement.At.Time()):
 			w.fail("pushed out: op%d accuses op%d, which it had not missed for the rule's time",
-				accuser.Member, mending.Leaver)
+				accuser.Member, replacement.Leaver)
 		default:
 			honest++
 		}
 	}
 	if honest <= f(len(seat.Members)) {
-		w.fail("pushed out: only %d honest members have missed op%d", honest, mending.Leaver)
+		w.fail("pushed out: only %d honest members have missed op%d", honest, replacement.Leaver)
 	}
 	mandated := len(v.Generations) - 1
 	for v.Generations[mandated].Leaver != 0 {

@@ -96,7 +96,7 @@ func runBesidePlainClients(ctx context.Context, o Options, s *site) ([]finding, 
 	if err := e.gather(ctx, net.home); err != nil {
 		return nil, err
 	}
-	signing := outcome("operators", ours.allSign(ctx), "all sign at the end, and none has a validator behind its fence")
+	signing := outcome("operators", ours.allSign(ctx), "all sign at the end, and none has a validator that awaits an epoch plan")
 	return append(e.judge(), signing), nil
 }
 

@@ -219,7 +219,7 @@ func (o *operators) finish(ctx context.Context, e *evidence) []finding {
 	back, spoken := o.allSign(ctx), o.judgeDialects(ctx)
 	o.site.say("Exchanging signing histories with Prysm's client")
 	return append(served,
-		outcome("operators", back, "all sign at the end, and none has a validator behind its fence"),
+		outcome("operators", back, "all sign at the end, and none has a validator that awaits an epoch plan"),
 		spoken,
 		outcome("EIP-3076", o.exchangeHistories(ctx, e.slots),
 			"we imported Prysm's history and it imported ours; each one's export then covers the other's"),

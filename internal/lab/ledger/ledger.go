@@ -208,7 +208,7 @@ func (l *Ledger) SetClaim(key duty.Address, claim anchor.Claim) {
 	}
 }
 
-// SetFault gives a node a fault. The zero Fault mends the node.
+// SetFault gives a node a fault. The zero Fault fixes the node.
 func (l *Ledger) SetFault(node uint32, f Fault) {
 	defer l.enter()()
 	l.faults[node] = f

@@ -63,7 +63,7 @@ func (p packet) endpoint(e end) netip.AddrPort {
 	return netip.AddrPortFrom(p.address(e), binary.BigEndian.Uint16(p.portField(e)))
 }
 
-// rewrite changes the address and the port of one end, and mends the checksums.
+// rewrite changes the address and the port of one end, and fixes the checksums.
 func (p packet) rewrite(e end, to netip.AddrPort) {
 	address := to.Addr().AsSlice()
 	port := binary.BigEndian.AppendUint16(nil, to.Port())

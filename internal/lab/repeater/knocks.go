@@ -10,14 +10,14 @@ import (
 	"github.com/splitkey/splitkey/internal/base/p2p"
 )
 
-// falseRelay is honest while its operator does not lie.
-type falseRelay struct {
+// falseForwarder is honest while its operator does not lie.
+type falseForwarder struct {
 	p2p.Relays
 	liar *liar
 }
 
 // Serve implements p2p.Relays. A line ends when the lies begin or end.
-func (r falseRelay) Serve(conn *tls.Conn, key ed25519.PublicKey) {
+func (r falseForwarder) Serve(conn *tls.Conn, key ed25519.PublicKey) {
 	const segmentAt, tagSize, repeats = partySize + 1 + 8 + 8, 16, 4
 	ctx, cancel := context.WithCancel(r.liar.ctx)
 	defer cancel()
@@ -43,7 +43,7 @@ func (r falseRelay) Serve(conn *tls.Conn, key ed25519.PublicKey) {
 	})
 }
 
-func (r falseRelay) repeat(callee ed25519.PublicKey, knock []byte) {
+func (r falseForwarder) repeat(callee ed25519.PublicKey, knock []byte) {
 	ctx, cancel := context.WithTimeout(r.liar.ctx, time.Second)
 	defer cancel()
 	if tunnel, err := r.Dial(ctx, callee); err == nil {

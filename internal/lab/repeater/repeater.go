@@ -1,6 +1,6 @@
-// Package repeater is a Byzantine operator at the relays. It forges nothing, and only says things again.
+// Package repeater is a Byzantine operator at the forwarders. It forges nothing, and only says things again.
 //
-// As a relay it passes nothing on, and repeats each knock that it sees in tunnels of its own (knocks.go).
+// As a forwarder it passes nothing on, and repeats each knock that it sees in tunnels of its own (knocks.go).
 // As a caller it sends a hidden peer one segment again and again, with its own key and its pool's reader key (segments.go).
 // It speaks a line's protocol by hand, as docs/formats.md has it, since the product's code would hold it back.
 package repeater
@@ -36,7 +36,7 @@ func Links(open faults.Opener, lies func() bool, told func()) faults.Opener {
 		l := &liar{Config: cfg, lies: lies, told: told}
 		l.peers.Store(&cfg.Peers)
 		l.ctx, l.stop = context.WithCancel(context.Background())
-		cfg.Relays = falseRelay{Relays: cfg.Relays, liar: l}
+		cfg.Relays = falseForwarder{Relays: cfg.Relays, liar: l}
 		var err error
 		if l.Links, err = open(cfg, handler); err != nil {
 			l.stop()

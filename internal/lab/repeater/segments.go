@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// copiesInTick is just within a key's budget at a relay.
+	// copiesInTick is just within a key's budget at a forwarder.
 	copiesInTick = 700
 	ownProcess   = 1
 	patience     = time.Second
@@ -34,16 +34,16 @@ type carrier struct {
 func (c *carrier) Relays() []tunnel.Key       { return slices.Collect(maps.Keys(c.lines)) }
 func (c *carrier) Lacks(_, _ tunnel.Key) bool { return false }
 
-func (c *carrier) Send(relay tunnel.Key, to tunnel.Party, packet []byte) {
+func (c *carrier) Send(forwarder tunnel.Key, to tunnel.Party, packet []byte) {
 	whole := message(kindPacket, binary.BigEndian.AppendUint64(to.Key[:], to.Process), packet)
 	if packet[0] == kindSegment {
 		c.segment.Store(&whole)
 	} else if packet[0] < kindSegment {
-		_, _ = c.lines[relay].Write(whole)
+		_, _ = c.lines[forwarder].Write(whole)
 	}
 }
 
-// repeatSegments takes each peer that can be called for a relay, and the first that cannot for its victim.
+// repeatSegments takes each peer that can be called for a forwarder, and the first that cannot for its victim.
 func (l *liar) repeatSegments(ctx context.Context, key ed25519.PrivateKey, peers []p2p.Peer) {
 	c := &carrier{lines: map[tunnel.Key]*tls.Conn{}}
 	var hidden []tunnel.Key
@@ -59,10 +59,10 @@ func (l *liar) repeatSegments(ctx context.Context, key ed25519.PrivateKey, peers
 	}
 	end := tunnel.NewEndpoint(tunnel.Config{Identity: key, Process: ownProcess, Carrier: c, Timeout: 2 * patience})
 	defer func() { _ = end.Close() }()
-	for relay, line := range c.lines {
+	for forwarder, line := range c.lines {
 		go eachMessage(line, func(kind byte, body []byte) {
 			if kind == kindPacket && len(body) > partySize && body[partySize] == kindAcceptance {
-				end.Receive(relay, tunnel.Party{Key: tunnel.Key(body), Process: binary.BigEndian.Uint64(body[32:])}, body[partySize:])
+				end.Receive(forwarder, tunnel.Party{Key: tunnel.Key(body), Process: binary.BigEndian.Uint64(body[32:])}, body[partySize:])
 			}
 		})
 		go func() {
@@ -84,16 +84,16 @@ func (l *liar) repeatSegments(ctx context.Context, key ed25519.PrivateKey, peers
 }
 
 // openLine returns a line that ends with ctx.
-func (l *liar) openLine(ctx context.Context, key ed25519.PrivateKey, relay p2p.Peer) (*tls.Conn, error) {
+func (l *liar) openLine(ctx context.Context, key ed25519.PrivateKey, forwarder p2p.Peer) (*tls.Conn, error) {
 	dialling, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	raw, err := cmp.Or(l.Sockets, sockets.TCP).Dial(dialling, relay.Address)
+	raw, err := cmp.Or(l.Sockets, sockets.TCP).Dial(dialling, forwarder.Address)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	caller := p2p.Caller{Key: key, Network: l.Network, Protocol: p2p.RelayProtocol}
-	line, err := caller.Introduce(ctx, raw, relay.Identity)
+	caller := p2p.Caller{Key: key, Network: l.Network, Protocol: p2p.ForwarderProtocol}
+	line, err := caller.Introduce(ctx, raw, forwarder.Identity)
 	if err != nil {
 		return nil, err
 	}

@@ -120,7 +120,7 @@ func (p *process) observeDecision(requests []slashing.SignRequest) {
 		}
 		instance := wire.InstanceOf(c, r.Duty)
 		if registration, ok := decided.(duty.Registration); ok {
-			// Each generation has its own timestamp, and a restored member can be a generation behind the same fellows.
+			// Each generation has its own timestamp, and a restored member can be a generation behind the same peers.
 			generation := p.honest.Cluster.During(r.Duty.Validator, p.chain.EpochOf(r.Duty.Slot)).Generation
 			p.decisions = append(p.decisions, decision{question{instance, int(generation)}, c, p.id, decided})
 			registration.Timestamp = 0
@@ -190,7 +190,7 @@ func (p *process) observeSigning(seats *cluster.Cluster, vault *sharedb.Contents
 
 func reasonOf(err error) string {
 	for reason, cause := range map[string]error{
-		"conflict": slashing.ErrConflict, "fenced": slashing.ErrFenced, "off plan": slashing.ErrOffPlan, "slot closed": slashing.ErrClosed, "out of term": slashing.ErrOutsideGeneration,
+		"conflict": slashing.ErrConflict, "fenced": slashing.ErrAwaitingPlan, "off plan": slashing.ErrOffPlan, "slot closed": slashing.ErrClosed, "out of term": slashing.ErrOutsideGeneration,
 		"late": slashing.ErrLate, "store failed": slashing.ErrStore,
 	} {
 		if errors.Is(err, cause) {

@@ -38,7 +38,7 @@ func (c *succession) notePromise(id cluster.OperatorID, limit duty.Watermark, pr
 
 // isStretched reports whether the simulated pool has made more of a member's promise than a real pool can.
 // A key manager promises a watermark only in the epoch before, and a certificate takes promises of that very epoch.
-// The clearing rests on both.
+// The start check rests on both.
 func (c *succession) isStretched(id cluster.OperatorID) bool {
 	return c.farAhead[id] || c.releases[id].Target < c.watermark.Target
 }

@@ -158,19 +158,19 @@ func (p *Pool) carryOut(order mandate.Order, whole *tbls.SecretKey, history duty
 	return Must(d, p.Switch(d))
 }
 
-// Mending returns the entry that gives a leaver's seat to a spare in some validators, and does not add it.
+// Replacement returns the entry that gives a leaver's seat to a spare in some validators, and does not add it.
 // All the other members accuse the leaver, now.
-func (p *Pool) Mending(leaver, spare cluster.OperatorID, validatorIDs ...manifest.Digest) poolstate.Entry {
-	mending := &poolstate.Mending{Leaver: leaver, At: mandate.MomentOf(p.Now)}
+func (p *Pool) Replacement(leaver, spare cluster.OperatorID, validatorIDs ...manifest.Digest) poolstate.Entry {
+	replacement := &poolstate.Replacement{Leaver: leaver, At: mandate.MomentOf(p.Now)}
 	for _, validatorID := range validatorIDs {
 		v := p.State.Validator(validatorID)
 		staying := slices.DeleteFunc(slices.Clone(v.Members()), func(id cluster.OperatorID) bool { return id == leaver })
-		seat := poolstate.MendedSeat{Move: v.MoveTo(cluster.Union(staying, []cluster.OperatorID{spare}))}
-		digest := poolstate.Accusation{Rule: p.State.Rule.Mandate, Leaver: leaver, At: mending.At, Move: seat.Move}.Digest()
+		seat := poolstate.ReplacedSeat{Move: v.MoveTo(cluster.Union(staying, []cluster.OperatorID{spare}))}
+		digest := poolstate.Accusation{Rule: p.State.Rule.Mandate, Leaver: leaver, At: replacement.At, Move: seat.Move}.Digest()
 		for _, id := range staying {
 			seat.Accusers = append(seat.Accusers, poolstate.Accuser{Member: id, Signature: manifest.Sign(Identity(id), digest)})
 		}
-		mending.Seats = append(mending.Seats, seat)
+		replacement.Seats = append(replacement.Seats, seat)
 	}
-	return poolstate.Entry{Mending: mending}
+	return poolstate.Entry{Replacement: replacement}
 }

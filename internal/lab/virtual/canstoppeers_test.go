@@ -100,7 +100,7 @@ func TestAFellowThatHasRestartedCountsOnlyOnceItIsSeenAgain(t *testing.T) {
 	})
 }
 
-// The fellow's new link comes up after its vote, and before we settle that duty at the slot's end.
+// The peer's new link comes up after its vote, and before we settle that duty at the slot's end.
 func TestAFellowThatRestartsInTheSlotOfItsVoteCountsOnlyOnceItIsSeenAgain(t *testing.T) {
 	t.Parallel()
 	const scenario = "{slots: 34, slots_per_epoch: 16, validators: 1, proposal_share: 0}"

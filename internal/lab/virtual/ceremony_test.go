@@ -142,7 +142,7 @@ func TestACeremonyGivesEachValidatorItsKey(t *testing.T) {
 		n.Pool.Do(create)
 		keys := expectIzarKeys(n, 3)
 
-		// A second run mends the pool's copies, from a member whose own is sound.
+		// A second run fixes the pool's copies, from a member whose own is sound.
 		err := errors.Join(
 			os.Truncate(keys[0].TablePath(n.Pool.Dir), 100),
 			os.WriteFile(izarkey.TablesIn(n.Operator(1).Dir).TablePath(keys[0].Certificate.Key), make([]byte, 16*6432), 0o600),
@@ -178,7 +178,7 @@ func TestACeremonyGoesThroughRelaysOnlyBetweenHiddenMembers(t *testing.T) {
 		n.RunTo(0)
 		n.Pool.Do(makeIzarKeys(64, 3*time.Minute, n.Pool.Keys()[0]))
 		expectIzarKeys(n, 1)
-		n.T.Logf("%d bytes were relayed in %.1f slots", relayed.Load(), n.Now())
+		n.T.Logf("%d bytes were forwarded in %.1f slots", relayed.Load(), n.Now())
 		n.ExpectAllLanded(0, 32)
 	})
 }

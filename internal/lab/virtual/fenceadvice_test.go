@@ -23,11 +23,11 @@ func TestTheStatusSaysWhatEndsAFenceBesideADeadMember(t *testing.T) {
 		}
 		var fix string
 		for _, problem := range overview.Problems {
-			if strings.Contains(problem.Text, "behind the fence") {
+			if strings.Contains(problem.Text, "for an epoch plan") {
 				fix = problem.Fix
 			}
 		}
-		for _, want := range []string{"operator-4", "comes back fenced too", "only finality or a vouch helps"} {
+		for _, want := range []string{"operator-4", "comes back with no plan either", "only finality or a vouch helps"} {
 			if !strings.Contains(fix, want) {
 				n.T.Errorf("want %q, got %q", want, fix)
 			}

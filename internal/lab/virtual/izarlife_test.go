@@ -28,9 +28,9 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/pool/autoreplace"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/izarkeys"
-	"github.com/splitkey/splitkey/internal/pool/mender"
 	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/requests"
 )
@@ -183,13 +183,13 @@ func TestIzarKeysFollowARefreshAndTheStandingRule(t *testing.T) {
 		n.RunTo(1)
 		n.Pool.Do(refreshAll)
 		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
-			return nil, p.SetRule(ctx, mandate.StandingRule{Spares: []cluster.OperatorID{5}, After: 16 * n.Chain.SlotLength, Pause: time.Hour})
+			return nil, p.SetRule(ctx, mandate.AutoReplacePolicy{Spares: []cluster.OperatorID{5}, After: 16 * n.Chain.SlotLength, Pause: time.Hour})
 		})
 		n.Operator(4).Kill()
 		runEpochs(n, 6)
 		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			must(0, p.ReadLog(ctx))
-			return nil, mender.Mend(ctx, p, must(mender.Assess(must(p.Look(ctx)))), func(line string) { n.T.Log(line) })
+			return nil, autoreplace.Mend(ctx, p, must(autoreplace.Assess(must(p.Look(ctx)))), func(line string) { n.T.Log(line) })
 		})
 		runEpochs(n, 2)
 		expectIzarParts(n, 5, 4)

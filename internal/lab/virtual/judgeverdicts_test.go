@@ -54,7 +54,7 @@ func (d *drawnRun) judgeEpochs(t *testing.T, votes votesOnChain, first, count in
 		}
 	}
 	for _, index := range silent {
-		if count > 2 || !span[0].fellowHasVoted(index, silent) {
+		if count > 2 || !span[0].peerHasVoted(index, silent) {
 			d.judgeSilence(t, votes, index, silent, span)
 		}
 	}
@@ -93,7 +93,7 @@ func (d *drawnRun) onlyMissesVotes(votes votesOnChain, index duty.ValidatorIndex
 				missed = append(missed, other)
 			}
 		}
-		if !g.fellowHasVoted(index, missed) {
+		if !g.peerHasVoted(index, missed) {
 			return false
 		}
 	}
@@ -174,8 +174,8 @@ func (g glance) validator(index duty.ValidatorIndex) *watch.Validator {
 	return nil
 }
 
-// fellowHasVoted reports whether a validator with the same members as this one is not among the silent.
-func (g glance) fellowHasVoted(index duty.ValidatorIndex, silent []duty.ValidatorIndex) bool {
+// peerHasVoted reports whether a validator with the same members as this one is not among the silent.
+func (g glance) peerHasVoted(index duty.ValidatorIndex, silent []duty.ValidatorIndex) bool {
 	ours := g.validator(index)
 	sameID := func(a, b watch.Member) bool { return a.ID == b.ID }
 	return ours != nil && slices.ContainsFunc(g.pool.Validators, func(v watch.Validator) bool {

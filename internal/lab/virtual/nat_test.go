@@ -36,7 +36,7 @@ func expectLinks(n *virtual.Network, relayed int, operators ...*virtual.Operator
 	for _, o := range operators {
 		links := o.Status().Links
 		if links.Linked != links.Peers || len(links.Relayed) != relayed {
-			n.T.Errorf("in slot %.2f operator %d should have every link, %d of them relayed: %+v",
+			n.T.Errorf("in slot %.2f operator %d should have every link, %d of them forwarded: %+v",
 				n.Now(), o.ID, relayed, links)
 		}
 	}
@@ -48,7 +48,7 @@ func peerOf(n *virtual.Network, viewer, id uint32) monitor.Peer {
 	return overview.Peers[slices.IndexFunc(overview.Peers, func(p monitor.Peer) bool { return uint32(p.ID) == id })]
 }
 
-// With one member dead, every duty needs every relayed link. The relays fail just before the votes of a slot.
+// With one member dead, every duty needs every forwarded link. The forwarders fail just before the votes of a slot.
 func TestACommitteeBehindNATLosesNoDutyWithItsRelays(t *testing.T) {
 	t.Parallel()
 	options := aCommitteeAndSpares(4, 24)
@@ -57,7 +57,7 @@ func TestACommitteeBehindNATLosesNoDutyWithItsRelays(t *testing.T) {
 		expectLinks(n, 3, n.Operators(firstFour...)...)
 		n.Operator(4).Kill()
 		for i := range 4 {
-			others := slices.Delete(n.Operators(5, 6, 7, 8), i, i+1) // each relay in turn is the only one left
+			others := slices.Delete(n.Operators(5, 6, 7, 8), i, i+1) // each forwarder in turn is the only one left
 			n.RunTo(float64(2+4*i) - 0.001)
 			for _, o := range others {
 				o.Pause()
@@ -73,10 +73,10 @@ func TestACommitteeBehindNATLosesNoDutyWithItsRelays(t *testing.T) {
 		}
 		n.ExpectAllLanded(0, 24)
 
-		if said := n.Operator(1).Status().ConcernLines(); !strings.Contains(fmt.Sprint(said), "it has 1 relay") {
+		if said := n.Operator(1).Status().ConcernLines(); !strings.Contains(fmt.Sprint(said), "it has 1 forwarder") {
 			n.T.Errorf("no warning of the last relay: %q", said)
 		}
-		const why = "no answer; by relay: it has a line to none of our relays"
+		const why = "no answer; by relay: it has a line to none of our forwarders"
 		if dead := peerOf(n, 1, 4).String(); !strings.Contains(dead, why) {
 			n.T.Errorf("the status does not say why the link is down: %s", dead)
 		}
@@ -120,7 +120,7 @@ func TestMembersThatMoveTogetherAreLinkedDirectlyWithinASlot(t *testing.T) {
 	})
 }
 
-// The relays move one after the other, so in the end no address in the pool's log is true.
+// The forwarders move one after the other, so in the end no address in the pool's log is true.
 func TestMovesReachOperatorsThatShareNoCommitteeAndThePool(t *testing.T) {
 	t.Parallel()
 	options := aCommitteeAndSpares(2, 8)
@@ -138,7 +138,7 @@ func TestMovesReachOperatorsThatShareNoCommitteeAndThePool(t *testing.T) {
 			n.Pool.Do(readLog)
 		}
 		n.RunTo(4.7)
-		n.Operator(1).Restart(time.Second) // it must remember where the relays are
+		n.Operator(1).Restart(time.Second) // it must remember where the forwarders are
 		n.RunTo(5.2)
 		expectLinks(n, 3, n.Operators(firstFour...)...)
 		n.Pool.Do(readLog)
@@ -197,7 +197,7 @@ func TestDoctorHasThePortTestedFromOutside(t *testing.T) {
 		}
 		o.SetNAT(true)
 		expect("warn 10.0.0.1:9001 is shut: none of 3")
-		expect("is reached through the relays operator-2, operator-3, operator-4")
+		expect("is reached through the forwarders operator-2, operator-3, operator-4")
 	})
 }
 

@@ -71,7 +71,7 @@ func TestAnOperatorThatLandsNothingIsNotReady(t *testing.T) {
 				n.RunTo(35.8)
 				for _, o := range n.Operators() {
 					if status := o.Status(); !status.Ready {
-						n.T.Errorf("with its node mended, operator %d says %q", o.ID, status.ConcernLines())
+						n.T.Errorf("with its node fixed, operator %d says %q", o.ID, status.ConcernLines())
 					}
 				}
 			})

@@ -6,7 +6,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
-// The whole committee is behind NAT, and has one relay left. Three copies of a block are far more than that relay's burst.
+// The whole committee is behind NAT, and has one forwarder left. Three copies of a block are far more than that forwarder's burst.
 func TestBlocksThatOutlastARelaysBurstLand(t *testing.T) {
 	t.Parallel()
 	options := virtual.Options{

@@ -15,13 +15,13 @@ func TestAReloadJudgesASparesClockAtEveryPhaseOfASecond(t *testing.T) {
 		t.Run(fmt.Sprint(int(ms)), func(t *testing.T) {
 			virtual.Run(t, virtual.Options{Scenario: "slots: 8", Allow: mayMissDuties}, func(n *virtual.Network) {
 				o := n.Operator(1)
-				spare := o.AddNode()
-				spare.SetClock(ms * time.Millisecond)
+				fallback := o.AddNode()
+				fallback.SetClock(ms * time.Millisecond)
 				for phase := range 5 {
 					o.Configure(func(c *operator.Config) { c.Beacon = c.Beacon[:1] })
 					n.RunTo(float64(1 + phase))
 					must(o.Reload())
-					o.Configure(func(c *operator.Config) { c.Beacon = append(c.Beacon, spare.URL) })
+					o.Configure(func(c *operator.Config) { c.Beacon = append(c.Beacon, fallback.URL) })
 					n.RunFor(time.Duration(phase) * 210 * time.Millisecond)
 					if _, err := o.Reload(); (err != nil) != refused {
 						n.T.Errorf("at phase %d: %v", phase, err)

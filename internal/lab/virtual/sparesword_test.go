@@ -79,7 +79,7 @@ func TestAnUpgradedSpareCarriesItsOperatorIntoHeze(t *testing.T) {
 	})
 }
 
-// Every spare dates Heze, and claims a head under it. The chain stays at Gloas.
+// Every fallback dates Heze, and claims a head under it. The chain stays at Gloas.
 func TestASparesFalseDateForHezeCostsNothing(t *testing.T) {
 	t.Parallel()
 	const scenario = "{slots: 16, slots_per_epoch: 4, validators: 8, gloas_epoch: 0, proposal_share: 0.3, block_kb: 4}"
@@ -94,7 +94,7 @@ func TestASparesFalseDateForHezeCostsNothing(t *testing.T) {
 	virtual.Run(t, options, func(n *virtual.Network) { n.ExpectAllLanded(0, 15) })
 }
 
-// Nimbus lists no debts. The spare says that every builder owes its whole stake.
+// Nimbus lists no debts. The fallback says that every builder owes its whole stake.
 func TestASparesDebtsCostNoBlock(t *testing.T) {
 	t.Parallel()
 	var debts []string

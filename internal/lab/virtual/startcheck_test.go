@@ -200,7 +200,7 @@ func TestMembersThatKnowNoPoolSignNothing(t *testing.T) {
 	})
 }
 
-// Operator 1 is away during the move, and its fellows are gone when it is back. It has never met the new members.
+// Operator 1 is away during the move, and its peers are gone when it is back. It has never met the new members.
 func TestAFormerMemberGetsTheCertificateFromTheMembersThatTheLogNames(t *testing.T) {
 	t.Parallel()
 	virtual.Run(t, apart(""), func(n *virtual.Network) {

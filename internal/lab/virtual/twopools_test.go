@@ -74,7 +74,7 @@ func TestNoCheckEndsWhileAnotherPoolProvesAnImportOfTheKey(t *testing.T) {
 					n.T.Fatalf("the second pool's switch: %v", void)
 				}
 				n.Pool.Do(resume)
-				for _, o := range n.Operators(1, 2) { // they stop serving it, and so tell their fellows that the check has ended
+				for _, o := range n.Operators(1, 2) { // they stop serving it, and so tell their peers that the check has ended
 					second.ok(os.Remove(secondPoolsFile(o)))
 				}
 				n.RunTo(48)

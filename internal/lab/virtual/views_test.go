@@ -272,7 +272,7 @@ var viewedFaults = []viewedFault{
 	{name: "one peer down", harm: kill(4), concerns: "brink peers_failing", says: "operator-4 is not linked"},
 	{name: "two peers down", harm: kill(3, 4), concerns: "!validators_stopped duty_missed peers_failing"},
 	{
-		name: "behind NAT with one relay", before: func(_ *virtual.Network, o *virtual.Operator) { o.SetNAT(true) },
+		name: "behind NAT with one forwarder", before: func(_ *virtual.Network, o *virtual.Operator) { o.SetNAT(true) },
 		harm: kill(3, 4), concerns: "!validators_stopped duty_missed few_relays peers_failing", says: "Forward our port",
 	},
 	{name: "all peers down", harm: kill(2, 3, 4), concerns: "!no_links"},

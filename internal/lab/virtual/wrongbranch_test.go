@@ -53,9 +53,9 @@ func TestOneMemberOnAnotherBranchIsNotCountedOnUntilItIsBack(t *testing.T) {
 			defer func() { _ = pool.Close() }()
 			report, _ := watch.Look(n.T.Context(), must(watch.ReadRoster(n.T.Context(), pool)), node, time.Second)
 			own, _ := n.Operator(1).Get("/readyz")
-			fellows, _ := n.Operator(2).Get("/readyz")
-			if report.Signing[want] != 16 || own != readiness || fellows != http.StatusOK {
-				n.T.Errorf("pool status: %v, want all %s; /readyz answers %d, and %d at a fellow", report.Signing, want, own, fellows)
+			peers, _ := n.Operator(2).Get("/readyz")
+			if report.Signing[want] != 16 || own != readiness || peers != http.StatusOK {
+				n.T.Errorf("pool status: %v, want all %s; /readyz answers %d, and %d at a peer", report.Signing, want, own, peers)
 			}
 		}
 		n.RunTo(2.9)

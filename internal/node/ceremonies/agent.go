@@ -37,7 +37,7 @@ type Agent struct {
 	keyenv.Env
 	tables     izarkey.Tables
 	processors *background.Processors
-	relayed    relayBudget
+	relayed    forwarderBudget
 
 	// changing is a lock for all that starts or stops a job. It is held across waits.
 	changing chan struct{}

@@ -22,7 +22,7 @@ import (
 const (
 	// gatherTime is how long we wait for a member. It is over longestPause, so that members who pause in turn still meet.
 	gatherTime = time.Minute
-	// directGrace is how long a connection through relays waits for a direct one.
+	// directGrace is how long a connection through forwarders waits for a direct one.
 	directGrace = 3 * time.Second
 )
 
@@ -100,7 +100,7 @@ type candidate struct {
 }
 
 // connect is a ceremony.Venue's. Each of the two members calls the other, since one behind NAT can call directly, and can be
-// called only through relays. The higher seat sends a byte on each connection, and the lower answers on the one it chooses.
+// called only through forwarders. The higher seat sends a byte on each connection, and the lower answers on the one it chooses.
 func (j *job) connect(ctx context.Context, seat txmss.Seat) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, gatherTime)
 	defer cancel()
@@ -155,7 +155,7 @@ func (j *job) connect(ctx context.Context, seat txmss.Seat) (net.Conn, error) {
 	return j.relayed.pace(chosen.Conn, j.order.Members[seat]), nil
 }
 
-// keepCalling calls a seat until a call has been greeted. After one through relays it tries once more, since a member that
+// keepCalling calls a seat until a call has been greeted. After one through forwarders it tries once more, since a member that
 // was just starting may have shown up there first.
 func (j *job) keepCalling(ctx context.Context, seat txmss.Seat, greet func(net.Conn) error, called <-chan struct{}, failures chan<- error) {
 	for pause, isFirst := shortestPause, true; ctx.Err() == nil; pause = min(2*pause, longestPause) {

@@ -20,7 +20,7 @@ func (a *Agent) checkDisk(more int64) error {
 	return a.tables.CheckRoom(more)
 }
 
-// Relays take 1 MiB a second from us for one hidden peer, and 2 MiB for all. Blocks need the bursts that a lower rate
+// Forwarders take 1 MiB a second from us for one hidden peer, and 2 MiB for all. Blocks need the bursts that a lower rate
 // saves up, and no round trip shows that those are being spent. So we stay well under both bounds.
 const (
 	relayedToOne = 512 << 10 // bytes a second
@@ -28,16 +28,16 @@ const (
 	relayedBurst = 128 << 10
 )
 
-// relayBudget paces what all ceremonies together send through relays. The zero value is ready.
-type relayBudget struct{ limiters sync.Map } // by the peer's key, and by zero for all
+// forwarderBudget paces what all ceremonies together send through forwarders. The zero value is ready.
+type forwarderBudget struct{ limiters sync.Map } // by the peer's key, and by zero for all
 
-func (b *relayBudget) limiter(peer manifest.Key, limit rate.Limit) *rate.Limiter {
+func (b *forwarderBudget) limiter(peer manifest.Key, limit rate.Limit) *rate.Limiter {
 	limiter, _ := b.limiters.LoadOrStore(peer, rate.NewLimiter(limit, relayedBurst))
 	return limiter.(*rate.Limiter)
 }
 
 // pace leaves a direct connection as it is.
-func (b *relayBudget) pace(conn net.Conn, peer manifest.Key) net.Conn {
+func (b *forwarderBudget) pace(conn net.Conn, peer manifest.Key) net.Conn {
 	if !ceremony.IsRelayed(conn) {
 		return conn
 	}

@@ -4,8 +4,8 @@
 // Nothing undoes a switch, so whatever can refuse one does so here, before its record.
 //
 //   - A member takes part only in a move that is open at its own node's head, and only while that node finalises. The
-//     guardian, the standing rule and each receiver's admission must be final.
-//   - If the standing rule has opened the move, a member deals only while it accuses the leaver itself.
+//     guardian, the auto-replace policy and each receiver's admission must be final.
+//   - If the auto-replace policy has opened the move, a member deals only while it accuses the leaver itself.
 //   - A member that would not hand over does not deal. It deals imported shares only once their doppelganger check has
 //     passed, and none from before a later import.
 //   - A new member signs a receipt only once its share is on disk. It helps with the switch's proof only once it has a
@@ -33,7 +33,7 @@ type Config struct {
 	// Learn saves verified certificates: see sharesync.Syncer.
 	Learn    func([]*manifest.Certificate, func(*manifest.Sharing) []manifest.OperatorRecord) error
 	NewJudge func() *handover.Judge
-	// CheckSuspected fails unless we have ourselves found a member dead, or a cheat, for the standing rule's time.
+	// CheckSuspected fails unless we have ourselves found a member dead, or a cheat, for the auto-replace policy's time.
 	CheckSuspected func(log *poolstate.State, leaver cluster.OperatorID) error
 }
 

@@ -97,7 +97,7 @@ func (d *Dealer) shareToDeal(
 	return held.Share, nil
 }
 
-// checkLeaver fails if the standing rule has opened a move, and we do not accuse its leaver now. The accusations in
+// checkLeaver fails if the auto-replace policy has opened a move, and we do not accuse its leaver now. The accusations in
 // the log are not enough: the leaver may have come back since.
 func (d *Dealer) checkLeaver(head *poolstate.State, move *poolstate.OpenMove) error {
 	if !move.ByRule() {

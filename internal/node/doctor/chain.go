@@ -28,7 +28,7 @@ type reading struct {
 	noLiveness      bool // it refuses liveness requests
 }
 
-// readNode asks one beacon node alone, so that a spare node cannot hide that node's fault.
+// readNode asks one beacon node alone, so that a fallback node cannot hide that node's fault.
 func (e *exam) readNode(ctx context.Context, url string) (r reading) {
 	node, err := beacon.NewWith(beacon.Seams{Sockets: e.Sockets, Monotonic: monotonic.Now}, url)
 	if err != nil {
@@ -76,7 +76,7 @@ func (e *exam) beaconNodes(ctx context.Context) (healthy []reading) {
 			e.note(Failure, "Point beacon at a node of this operator's network.", "%v", r.err)
 		case r.err != nil && len(healthy) > 0 && e.operatorSays("node_unusable", r.name):
 		case r.err != nil && len(healthy) > 0:
-			e.note(Warning, "Mend or remove it. Another node serves meanwhile.", "%v", r.err)
+			e.note(Warning, "Fix or remove it. Another node serves meanwhile.", "%v", r.err)
 		case r.err != nil:
 			e.note(Failure, "Check the URL, that the node runs with its HTTP API on, "+
 				"and that it and its execution client are in sync.", "%v", r.err)

@@ -70,7 +70,7 @@ func (e *exam) clock(readings []reading) {
 
 	switch {
 	case len(readings) == 0:
-		e.note(Warning, "Mend the beacon node, and ask again.", "no beacon node in sync is there to check it against")
+		e.note(Warning, "Fix the beacon node, and ask again.", "no beacon node in sync is there to check it against")
 	case len(clocks) == 0:
 		e.note(Warning, "Let the clock of one node be read, at least.", "no beacon node checks it")
 	}

@@ -1,4 +1,4 @@
-// Package doctor examines an operator's folder and surroundings, and says how to mend each fault.
+// Package doctor examines an operator's folder and surroundings, and says how to fix each fault.
 // It opens the folder with the code of a start, but changes nothing in it and keeps no lock.
 //
 // Of a running operator, the doctor repeats the operator's own concerns. Its other checks are for what that operator
@@ -109,7 +109,7 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 		return e.findings
 	}
 	if p.ConfigError != nil {
-		e.note(Failure, "Mend that setting. `splitkey run --help` lists them all.", "%v", p.ConfigError)
+		e.note(Failure, "Fix that setting. `splitkey run --help` lists them all.", "%v", p.ConfigError)
 		return e.findings
 	}
 	var err error
@@ -192,7 +192,7 @@ func (e *exam) operator() {
 	const unknown = "the operator is not running, so nothing is known of its port, its peers or its signing"
 	switch {
 	case e.stopped() && Failures(e.findings) > 0:
-		e.note(Warning, "Mend the failures above, and ask again.", unknown)
+		e.note(Warning, "Fix the failures above, and ask again.", unknown)
 		return
 	case e.stopped():
 		e.note(Warning, "Start it with `splitkey run`, and ask again.", unknown)

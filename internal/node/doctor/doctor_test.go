@@ -31,10 +31,10 @@ func TestEachFaultIsFoundAndHasAFix(t *testing.T) {
 		"warn beacon node node sends no Date":                            func(e *exam) { e.clock([]reading{{name: "node"}}) },
 		"warn no beacon node checks it":                                  func(e *exam) { e.clock([]reading{{name: "node", untrusted: true}}) },
 		"warn no beacon node in sync":                                    func(e *exam) { e.clock(nil) },
-		"fail its clock":                                                 says(monitor.Concern{Text: "its clock", Fix: "Mend it."}),
+		"fail its clock":                                                 says(monitor.Concern{Text: "its clock", Fix: "Fix it."}),
 		"warn just started":                                              says(monitor.Concern{Text: "just started", Fix: "Wait.", Passes: true}),
 		"warn most peers": func(e *exam) {
-			e.live.Warnings = []monitor.Concern{{Text: "most peers", Fix: "Mend it."}}
+			e.live.Warnings = []monitor.Concern{{Text: "most peers", Fix: "Fix it."}}
 			e.operator()
 		},
 		"ok 0 of 0 are linked":            func(e *exam) { e.live.Risk = monitor.Risk{Stopped: 2, StoppedHere: 2}; e.peers() },

@@ -31,7 +31,7 @@ func (e *exam) reach(ctx context.Context) {
 	}
 	if reach.Asked == 0 {
 		e.note(Warning, "Let TCP out to the pool's operators. Then ask whether they run, and serve the pool.",
-			"no operator of its pools takes its call, so nobody can test its port or relay for it")
+			"no operator of its pools takes its call, so nobody can test its port or forward for it")
 		return
 	}
 	const fix = "Forward that port to `listen`, for TCP and UDP, and let it through the firewall. " +
@@ -44,8 +44,8 @@ func (e *exam) reach(ctx context.Context) {
 				a.Address, a.Callers, reach.Asked)
 		}
 	}
-	if relays := e.live.Reach.Relays; reach.Callers == 0 && len(relays) > 0 {
-		e.note(Healthy, "", "it calls its peers itself, and is reached through the relays %s",
-			strings.Join(relays, ", "))
+	if forwarders := e.live.Reach.Relays; reach.Callers == 0 && len(forwarders) > 0 {
+		e.note(Healthy, "", "it calls its peers itself, and is reached through the forwarders %s",
+			strings.Join(forwarders, ", "))
 	}
 }

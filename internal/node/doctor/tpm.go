@@ -23,7 +23,7 @@ func (e *exam) checkTPM() {
 			e.note(Healthy, "", "the running operator reaches its TPM")
 		}
 	case e.pinned == nil:
-		e.note(Warning, "Mend the folder first.", "the operator's TPM cannot be tried without its vault")
+		e.note(Warning, "Fix the folder first.", "the operator's TPM cannot be tried without its vault")
 	default:
 		if _, err := e.pinned.Read(); err != nil {
 			e.noteConcern(Failure, monitor.TPMOutOfReach(err.Error()))

@@ -61,7 +61,7 @@ type keeper struct {
 	served   bool // some worker has opened the folder
 }
 
-// Run makes this process a keeper. It returns once a worker has stopped, or has failed in a way that no other would mend.
+// Run makes this process a keeper. It returns once a worker has stopped, or has failed in a way that no other would fix.
 // A worker dies with the thread that has started it, so no goroutine of this process may end while locked to its thread.
 func Run(cfg Config) error {
 	runtime.GOMAXPROCS(1)

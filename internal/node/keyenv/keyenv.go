@@ -27,7 +27,7 @@ type Host interface {
 	Now() time.Time
 	// NoLiveness reports whether the beacon nodes refuse the requests that a doppelganger check needs.
 	NoLiveness() bool
-	// Fenced returns, in order, the validators that wait behind the fence.
+	// Fenced returns, in order, the validators that wait for an epoch plan.
 	Fenced() []duty.ValidatorIndex
 	// PeerStats says, by local id, how the other members have done in one pool's duties.
 	PeerStats(pool manifest.Digest) map[cluster.OperatorID]keyapi.PeerStats

@@ -53,7 +53,7 @@ func (pc *poolConnection) accuse(accusations []poolstate.Accusation) ([]manifest
 	})(accusations)
 }
 
-// checkSuspected fails unless we have ourselves found a member dead, or a cheat, for the standing rule's time.
+// checkSuspected fails unless we have ourselves found a member dead, or a cheat, for the auto-replace policy's time.
 func (w *watch) checkSuspected(log *poolstate.State, leaver cluster.OperatorID) error {
 	rule := log.Rule
 	if rule == nil {

@@ -12,7 +12,7 @@ import (
 func TestAMemberAccusesAndDealsByTheRuleOnlyWhileTheLeaverIsDead(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		const after = 10 * time.Minute
-		p.order(mandate.Order{Rule: &mandate.StandingRule{Spares: []id{5}, After: after, Pause: time.Hour}})
+		p.order(mandate.Order{Rule: &mandate.AutoReplacePolicy{Spares: []id{5}, After: after, Pause: time.Hour}})
 		old := p.create(1, 2, 3, 4)
 		accusation := func() poolstate.Accusation {
 			move := p.State.Validator(old.ValidatorID).MoveTo([]id{1, 2, 3, 5})
@@ -28,11 +28,11 @@ func TestAMemberAccusesAndDealsByTheRuleOnlyWhileTheLeaverIsDead(t *testing.T) {
 		p.refused("no share of its newest", refusal(ask(p.call(6), keyapi.Accuse, accusation())))
 
 		a := accusation()
-		seat := poolstate.MendedSeat{Move: a.Move}
+		seat := poolstate.ReplacedSeat{Move: a.Move}
 		for number := id(1); number <= 3; number++ {
 			seat.Accusers = append(seat.Accusers, poolstate.Accuser{Member: number, Signature: must(ask(p.call(number), keyapi.Accuse, a))})
 		}
-		p.write(poolstate.Entry{Mending: &poolstate.Mending{Leaver: 4, At: a.At, Seats: []poolstate.MendedSeat{seat}}}, p.HotKey)
+		p.write(poolstate.Entry{Replacement: &poolstate.Replacement{Leaver: 4, At: a.At, Seats: []poolstate.ReplacedSeat{seat}}}, p.HotKey)
 		opening := keyapi.Opening{Session: p.session(old.ValidatorID, old)}
 		dealer := p.call(1)
 		if !must(ask(dealer, keyapi.Open, opening)).Deals {
@@ -52,7 +52,7 @@ const rulesTime = 10 * time.Minute
 // underRule makes a key for operators 1 to 4, under a rule whose spare is 5. The result asks a member to accuse operator 4,
 // at a moment that is so far ahead.
 func (p *pool) underRule() (key *dealt, accuse func(member id, ahead time.Duration) error) {
-	p.order(mandate.Order{Rule: &mandate.StandingRule{Spares: []id{5}, After: rulesTime, Pause: time.Hour}})
+	p.order(mandate.Order{Rule: &mandate.AutoReplacePolicy{Spares: []id{5}, After: rulesTime, Pause: time.Hour}})
 	key = p.create(1, 2, 3, 4)
 	return key, func(member id, ahead time.Duration) error {
 		move := p.State.Validator(key.ValidatorID).MoveTo([]id{1, 2, 3, 5})

@@ -14,5 +14,5 @@
 //   - connection.go: who may ask for which step. callers.go bounds what callers can make us hold.
 //   - queries.go: Survey, Show and Commit. operators.go: Meet, CheckLink, ListNodes and ListPeerStats. condition.go.
 //   - deposits.go: SignDeposit and TopUp. exits.go: ShowExits and Exit.
-//   - accuse.go: ListSuspects and Accuse, for a pool's standing rule. watch.go says who is dead or a cheat.
+//   - accuse.go: ListSuspects and Accuse, for a pool's auto-replace policy. watch.go says who is dead or a cheat.
 package keymanager

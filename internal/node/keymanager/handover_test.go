@@ -185,7 +185,7 @@ func TestLateFinalityMakesALaterWatermark(t *testing.T) {
 	})
 }
 
-// Another image of the member may have lacked the limit, and may have signed on once its fellows had cleared it.
+// Another image of the member may have lacked the limit, and may have signed on once its peers had cleared it.
 func TestAStoredLimitDoesNotExcuseALaterWatermarkFromTheEngine(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		next := p.begin(p.create(1, 2, 3, 4), 1, 2, 3, 5)
@@ -426,7 +426,7 @@ func TestAHandoverForAnotherWatermarkMakesNoCertificate(t *testing.T) {
 	})
 }
 
-// It has no link to any of the present members, and its former fellows are gone.
+// It has no link to any of the present members, and its former peers are gone.
 func TestAMemberThatHasMissedTwoSwitchesAsksThoseThatTheLogNames(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		old := p.create(1, 2, 3, 4)

@@ -14,7 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/node/keyenv"
 )
 
-// watch knows for how long we have found each fellow member dead, or a cheat.
+// watch knows for how long we have found each peer dead, or a cheat.
 //
 // The watch looks once in each slot, and counts its looks. It measures with no clock, and saves nothing. So a clock that steps
 // and a process that stands still add no time, and a restart begins at zero.
@@ -41,8 +41,8 @@ type poolWatch struct {
 // sharing. So honest members that take up new shares a moment apart find each other's partials bad.
 const looksInDoubt = 3
 
-// fellowship is what the watch needs of our shares in one pool.
-type fellowship struct {
+// peerGroup is what the watch needs of our shares in one pool.
+type peerGroup struct {
 	members    []cluster.OperatorID // the other members of the newest generations that we hold, by local id
 	resharings uint64               // changes whenever we learn of a resharing
 }
@@ -50,7 +50,7 @@ type fellowship struct {
 // run works until ctx ends.
 func (w *watch) run(ctx context.Context) {
 	var contents *sharedb.Contents
-	var fellows map[manifest.Digest]fellowship
+	var peers map[manifest.Digest]peerGroup
 	for ctx.Err() == nil {
 		period, pause := time.Second, time.Second
 		if chain := w.env.Host.Chain(); chain != nil {
@@ -61,16 +61,16 @@ func (w *watch) run(ctx context.Context) {
 		wait.Sleep(ctx, pause)
 		if latest := w.env.ShareDB.Contents(); latest != contents {
 			contents = latest
-			fellows = fellowsOf(contents)
+			peers = peersOf(contents)
 		}
 		if ctx.Err() == nil {
-			w.look(fellows, period)
+			w.look(peers, period)
 		}
 	}
 }
 
-// fellowsOf returns our fellowship in each pool in which we hold a share of a newest generation.
-func fellowsOf(c *sharedb.Contents) map[manifest.Digest]fellowship {
+// peersOf returns our fellowship in each pool in which we hold a share of a newest generation.
+func peersOf(c *sharedb.Contents) map[manifest.Digest]peerGroup {
 	ids := c.LocalIDs()
 	members := map[manifest.Digest][]cluster.OperatorID{}
 	resharings := map[manifest.Digest]uint64{}
@@ -85,22 +85,22 @@ func fellowsOf(c *sharedb.Contents) map[manifest.Digest]fellowship {
 			}
 		}
 	}
-	fellows := map[manifest.Digest]fellowship{}
+	peers := map[manifest.Digest]peerGroup{}
 	for pool, all := range members {
 		slices.Sort(all)
-		fellows[pool] = fellowship{slices.Clone(slices.Compact(all)), resharings[pool]}
+		peers[pool] = peerGroup{slices.Clone(slices.Compact(all)), resharings[pool]}
 	}
-	return fellows
+	return peers
 }
 
 // look adds one period to the time of each member that was dead, or a cheat, at the last look too.
-func (w *watch) look(fellows map[manifest.Digest]fellowship, period time.Duration) {
+func (w *watch) look(peers map[manifest.Digest]peerGroup, period time.Duration) {
 	var unlinked []cluster.OperatorID
-	if len(fellows) > 0 {
+	if len(peers) > 0 {
 		unlinked = w.env.Host.Unlinked()
 	}
 	pools := map[manifest.Digest]*poolWatch{}
-	for pool, ours := range fellows {
+	for pool, ours := range peers {
 		pools[pool] = w.lookAt(pool, ours.members, unlinked)
 		pools[pool].resharings = ours.resharings
 	}
@@ -108,7 +108,7 @@ func (w *watch) look(fellows map[manifest.Digest]fellowship, period time.Duratio
 	defer w.mu.Unlock()
 	for pool, now := range pools {
 		if before := w.pools[pool]; before != nil {
-			now.continueFrom(before, fellows[pool].members, period)
+			now.continueFrom(before, peers[pool].members, period)
 		}
 	}
 	w.pools = pools
@@ -155,7 +155,7 @@ func (w *poolWatch) continueFrom(before *poolWatch, members []cluster.OperatorID
 		case w.doubtLooks > 0 && caughtFor < looksInDoubt*period:
 			delete(w.caughtFor, id)
 		case wasCaught:
-			// A proof stands for as long as the cheat is a fellow member, although the host forgets it after some hours.
+			// A proof stands for as long as the cheat is a peer, although the host forgets it after some hours.
 			w.caughtFor[id] = caughtFor + period
 		case w.lies[id] <= before.lies[id]:
 			delete(w.caughtFor, id) // the host still counts a lie that proved nothing

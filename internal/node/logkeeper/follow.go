@@ -92,7 +92,7 @@ func (p *pool) save(r *readings) {
 	r.unsaved = err
 }
 
-// mend makes the files whole again after somebody has changed them, as by putting a backup back. Our states stay.
+// fix makes the files whole again after somebody has changed them, as by putting a backup back. Our states stay.
 func (p *pool) mend(ctx context.Context, r *readings) {
 	onDisk, _ := p.archive.load(r.first) // what it lacks is fetched below
 	if !r.final.list.Has(onDisk.list.Tip()) {

@@ -42,7 +42,7 @@ func (k *Keeper) ShortOfRoom() (names []string) {
 	return names
 }
 
-// Cause says why a log cannot be read, for whoever must say how to mend that.
+// Cause says why a log cannot be read, for whoever must say how to fix that.
 type Cause string
 
 // The causes.

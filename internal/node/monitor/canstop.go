@@ -22,7 +22,7 @@ const planningSlots = 2
 // adviseOnStop judges an absence from now on. A member signs again from the slot after its start.
 func (r *review) adviseOnStop(upcoming engine.Upcoming, absence time.Duration) StopAdvice {
 	a := &StopAdvice{Against: []string{}, Notes: []string{}}
-	r.weighRelaying(a)
+	r.weighForwarding(a)
 	if at := slices.IndexFunc(r.Problems, r.lasts); at >= 0 {
 		a.note("This operator signs nothing now, so a stop costs nothing more: %s.", r.Problems[at].Text)
 		a.CanStop = len(a.Against) == 0
@@ -51,7 +51,7 @@ func (r *review) weighPassingHalt(a *StopAdvice) {
 	case r.Problems[0].Passes:
 		a.against("This operator has just started, and has yet to see how its peers do. Ask again in two slots.")
 	default:
-		a.note("This operator cannot be counted on now, but that may pass: %s. If it takes a stop to mend that, stop.",
+		a.note("This operator cannot be counted on now, but that may pass: %s. If it takes a stop to fix that, stop.",
 			r.Problems[0].Text)
 	}
 }

@@ -98,10 +98,10 @@ func (s Snapshot) awaitsLeaves() bool {
 	})
 }
 
-// weighRelaying objects even if we have no seat. We cannot see which validators need those links.
-func (r *review) weighRelaying(a *StopAdvice) {
+// weighForwarding objects even if we have no seat. We cannot see which validators need those links.
+func (r *review) weighForwarding(a *StopAdvice) {
 	if len(r.Reach.Dependents) > 0 {
-		a.against("These operators link to others through us, and do not say that they have another relay: %s. "+
+		a.against("These operators link to others through us, and do not say that they have another forwarder: %s. "+
 			"Their validators could stop. Wait for another operator that can be called.",
 			strings.Join(r.Reach.Dependents, ", "))
 	}

@@ -57,7 +57,7 @@ func TestAValidatorThatIsNotActiveHoldsUpNoStop(t *testing.T) {
 	}
 }
 
-// A fellow that runs v0.1.0 says nothing of its shares, and its votes can hide that it lacks one.
+// A peer that runs v0.1.0 says nothing of its shares, and its votes can hide that it lacks one.
 func TestAStopCountsOnlyOnFellowsThatSayTheyAreSound(t *testing.T) {
 	for _, says := range []bool{false, true} {
 		f := seated(t, 1)

@@ -12,7 +12,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/relay"
+	"github.com/splitkey/splitkey/internal/base/forwarder"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
@@ -108,7 +108,7 @@ func (c *Client) Restart(ctx context.Context) error {
 func (c *Client) SameProcess(other *Client) bool { return c.contact.Token == other.contact.Token }
 
 // CheckReach has the operator ask other operators to call it, and returns who got through.
-func (c *Client) CheckReach(ctx context.Context) (reach relay.Reach, err error) {
+func (c *Client) CheckReach(ctx context.Context) (reach forwarder.Reach, err error) {
 	body, err := c.call(ctx, http.MethodPost, reachPath)
 	if err == nil {
 		err = json.Unmarshal(body, &reach)

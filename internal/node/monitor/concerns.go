@@ -66,7 +66,7 @@ var catalogue = []check{
 	{name: "node_clock_unread", severity: warning, find: nodeClockUnread, ofNode: true},
 	{name: "peer_clocks", severity: warning, find: peerClocks},
 	{name: "timing_differs", severity: warning, find: timingDiffers},
-	{name: "few_relays", severity: warning, find: fewRelays, beforeChain: true},
+	{name: "few_relays", severity: warning, find: fewForwarders, beforeChain: true},
 	{name: "peers_failing", severity: warning, find: peersFailing},
 	{name: "peer_runs_twice", severity: warning, find: peerRunsTwice},
 	{name: "izar_key_lacking", severity: warning, find: izarKeyLacking},

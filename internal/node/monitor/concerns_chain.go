@@ -15,7 +15,7 @@ import (
 var mendNode = tracker.BeaconNode.Advice().Fix
 
 // dissentFix is wary: to take a node out that rejects a bad chain would have us vote for that chain.
-const dissentFix = "See in that node's log whether it rejects blocks. Only if it is stuck, mend it or take it out."
+const dissentFix = "See in that node's log whether it rejects blocks. Only if it is stuck, fix it or take it out."
 
 func noChain(r *review) []Concern {
 	if r.NoChainSpec {
@@ -36,7 +36,7 @@ func noBeaconNode(r *review) []Concern {
 	if r.NodesSilent {
 		return one(fix, "no beacon node has answered /eth/v1/node/syncing in this slot or the last")
 	}
-	// We keep to the target of a node that dissents, so no spare makes up for it.
+	// We keep to the target of a node that dissents, so no fallback makes up for it.
 	misleads := func(node beacon.Health) bool { return node.Dissents && node.Stuck(r.Chain, r.Slot) }
 	if r.judgesHeads() && slices.ContainsFunc(r.Beacons, misleads) {
 		return one(dissentFix, "the beacon node whose target it keeps to has had no block for over an epoch")
@@ -71,7 +71,7 @@ func dutiesUnknown(r *review) []Concern {
 
 // listMissing stays silent beside a halt, under which no list is of use.
 func listMissing(r *review) []Concern {
-	const fix = "See in the log what the node answers to /eth/v1/validator/duties. Mend the node or its proxy, or add a spare."
+	const fix = "See in the log what the node answers to /eth/v1/validator/duties. Fix the node or its proxy, or add a fallback."
 	return when(r.MissingLists != "" && !r.halted(), fix,
 		"no beacon node has named the %s of epoch %d, so those duties are missed; the attestations go on",
 		r.MissingLists, r.epoch())

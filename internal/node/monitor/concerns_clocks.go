@@ -68,7 +68,7 @@ func nodeClockJumps(r *review) (concerns []Concern) {
 	return concerns
 }
 
-// clockFix says which clock to mend, where a node's clock and ours differ.
+// clockFix says which clock to fix, where a node's clock and ours differ.
 // The other nodes and the peers are the judges.
 func (s Status) clockFix(differing recovery.NodeClock) string {
 	var withUs, withNode *beacon.Health

@@ -20,8 +20,8 @@ func izarKeyRenewal(r *review) []Concern {
 func izarKeyAtRisk(r *review) []Concern {
 	const fix = "Tell the pool and those operators at once: a key is lost for good with the secrets of two members. " +
 		"They must upgrade, or restore their newest vault."
-	ofFellows := func(t keymanager.IzarTrouble) bool { return t.OfFellows }
-	return r.izarTroubles(ofFellows, fix, "other members lack their parts of %d leanXMSS keys, such as that of %v: %s")
+	ofPeers := func(t keymanager.IzarTrouble) bool { return t.OfPeers }
+	return r.izarTroubles(ofPeers, fix, "other members lack their parts of %d leanXMSS keys, such as that of %v: %s")
 }
 
 func (r *review) izarTroubles(counts func(keymanager.IzarTrouble) bool, fix, format string) []Concern {

@@ -10,13 +10,13 @@ import (
 
 // uncleared stays silent beside a halt, whose fix is the better one.
 func uncleared(r *review) []Concern {
-	return when(r.Uncleared > 0 && !r.halted(), r.clearingFix(),
-		"%s not cleared since the start, so it writes no plan for them: its disk may be from before they left it",
+	return when(r.Uncleared > 0 && !r.halted(), r.startCheckFix(),
+		"%s awaiting the start check, so it writes no epoch plan for them: its disk may be from before they left it",
 		counted(r.Uncleared, "validator is", "validators are"))
 }
 
-// clearingFix says what the start check waits for.
-func (r *review) clearingFix() string {
+// startCheckFix says what the start check waits for.
+func (r *review) startCheckFix() string {
 	const byPlans = "It also ends in an epoch in which 2f+1 other members plan."
 	byVouch := "If no part of this folder was ever restored, emptied, copied or run twice, `splitkey vouch` ends it too."
 	if r.refusesVouch() {
@@ -55,7 +55,7 @@ func someOf(names []string) string {
 	return strings.Join(names, ", ")
 }
 
-// FixOf says how to mend the reading of a pool's log.
+// FixOf says how to fix the reading of a pool's log.
 func FixOf(cause logkeeper.Cause) string {
 	switch cause {
 	case logkeeper.NoAPI:

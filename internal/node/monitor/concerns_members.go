@@ -19,7 +19,7 @@ func (s Snapshot) unlinked() bool { return s.Links.Peers > 0 && s.Links.Linked =
 
 func noLinks(r *review) []Concern {
 	const fix = "Let TCP in at the address in our operator record, and out to the peers. " +
-		"Then ask whether the peers run. Behind NAT, with an old or restored folder, name a relay: see `splitkey serve --help`."
+		"Then ask whether the peers run. Behind NAT, with an old or restored folder, name a forwarder: see `splitkey serve --help`."
 	return when(r.unlinked(), fix, "it has no link to any peer")
 }
 
@@ -84,34 +84,34 @@ func fenced(r *review) []Concern {
 	if r.Fenced == 0 {
 		return nil
 	}
-	return one(r.fenceFix(), "%d of its validators wait behind the fence", r.Fenced)
+	return one(r.awaitingPlanFix(), "%d of its validators wait for an epoch plan", r.Fenced)
 }
 
-// fencePatience is within how many slots of a start the members that can confirm a plan have done so.
-const fencePatience = 3
+// missingPlanPatience is within how many slots of a start the members that can confirm a plan have done so.
+const missingPlanPatience = 3
 
-// fenceFix says what the fence waits for. It suggests a vouch only where waiting has failed, and nobody is away.
-func (r *review) fenceFix() string {
+// awaitingPlanFix says what the fence waits for. It suggests a vouch only where waiting has failed, and nobody is away.
+func (r *review) awaitingPlanFix() string {
 	switch {
-	case r.Slot <= r.StartSlot+fencePatience:
-		return "Wait a few slots: the fence falls once 2f+1 other members confirm the plans."
+	case r.Slot <= r.StartSlot+missingPlanPatience:
+		return "Wait a few slots: it signs once 2f+1 other members confirm their plans."
 	case r.Uncleared > 0:
-		return r.clearingFix()
+		return r.startCheckFix()
 	case r.NodeSourceLags:
 		return "More than f other members name a later source than our beacon node does. " +
 			"Compare our node with another: either it lags, or theirs follow another chain. Do not vouch."
 	case !r.Finality.Known:
 		return "No beacon node has named this epoch's source. " + mendNode
 	case !r.Finality.Stalled:
-		return "Wait: the chain finalises, so the fence falls with the next epoch at the latest."
+		return "Wait: the chain finalises, so it has a plan in the next epoch at the latest."
 	case len(r.Links.Unlinked) > 0:
-		return "The chain does not finalise, so the fence waits for 2f+1 other members that have a plan. " +
-			"Ask these whether they still run: " + r.nameAll(r.Links.Unlinked) + ". If so, mend the links. " +
-			"A member that has been down since an earlier epoch comes back fenced too. " +
+		return "The chain does not finalise, so it waits for 2f+1 other members that have a plan. " +
+			"Ask these whether they still run: " + r.nameAll(r.Links.Unlinked) + ". If so, fix the links. " +
+			"A member that has been down since an earlier epoch comes back with no plan either. " +
 			"Then only finality or a vouch helps: read the runbook on finality."
 	}
 	const lockedOut = "The chain does not finalise, and every member is linked, but too few report a plan. " +
-		"Ask the others what their status says. If they are fenced too, only finality or a vouch helps. "
+		"Ask the others what their status says. If they have no plan either, only finality or a vouch helps. "
 	switch {
 	case r.refusesVouch():
 		return lockedOut + vouchElsewhere
@@ -129,7 +129,7 @@ func (r *review) refusesVouch() bool { return r.SetAside != "" || r.VouchRefused
 
 func validatorsStopped(r *review) []Concern {
 	stopped := r.risk.Stopped - r.risk.StoppedHere
-	const fix = "Mend whatever fails here. Then tell the failing members, or their pool."
+	const fix = "Fix whatever fails here. Then tell the failing members, or their pool."
 	return when(stopped > 0 && !r.unlinked(), fix, "%s too many members failing to sign",
 		counted(stopped, "validator has", "validators have"))
 }

@@ -136,7 +136,7 @@ func staleSettings(r *review) []Concern {
 		return nil
 	}
 	if last.Refused != "" {
-		const fix = "Mend config.yaml and run `splitkey reload`. A restart with that file may fail."
+		const fix = "Fix config.yaml and run `splitkey reload`. A restart with that file may fail."
 		return one(fix, "its last reload changed nothing: %s", last.Refused)
 	}
 	return when(len(last.NeedRestart) > 0, "Run `splitkey restart`, or undo the change and reload.",

@@ -12,7 +12,7 @@ import (
 // noAgreement stays silent beside a halt, whose fix is the better one.
 func noAgreement(r *review) []Concern {
 	const fix = "Compare our beacon node's head, target and source with the other members', and with another source. " +
-		"Mend only the nodes that are on the wrong branch."
+		"Fix only the nodes that are on the wrong branch."
 	peers, _ := r.setbacks()
 	return when(len(peers) > 0 && !r.halted(), fix,
 		"for a whole epoch it has agreed on no attestation in its committees with operators %v", peers)

@@ -30,17 +30,17 @@ func (s Snapshot) Condition() (c keyapi.Condition) {
 		c.Disputed = cluster.Union(s.setbacks())
 	}
 	c.NoFinality = r.Finality.Stalled
-	c.FenceLasts = s.Fenced > 0 && s.Slot > s.StartSlot+fencePatience && !s.NodeSourceLags
+	c.FenceLasts = s.Fenced > 0 && s.Slot > s.StartSlot+missingPlanPatience && !s.NodeSourceLags
 	if s.Fenced > 0 && s.Chain != nil {
 		c.FencedSince = s.Chain.EpochOf(s.StartSlot)
 	}
-	var hasOneRelay bool
+	var hasOneForwarder bool
 	if s.Pool != nil {
-		_, hasOneRelay = s.Reach.SoleRelays[*s.Pool]
+		_, hasOneForwarder = s.Reach.SoleRelays[*s.Pool]
 	}
 	for _, peer := range r.peers {
-		if peer.Relayed && (hasOneRelay || s.Reach.HasSoleWay) {
-			c.OneRelay = append(c.OneRelay, peer.ID)
+		if peer.Relayed && (hasOneForwarder || s.Reach.HasSoleWay) {
+			c.OneForwarder = append(c.OneForwarder, peer.ID)
 		}
 		if !peer.Linked {
 			c.Unlinked = append(c.Unlinked, peer.ID)

@@ -195,9 +195,9 @@ func (e exposition) peers(s Status, peers []Peer, totals tracker.Totals) {
 	e.Family("splitkey_peers_linked", "Peers with a link that answers.")(s.Links.Linked)
 	e.Family("splitkey_peers_stream_only", "Linked peers with which we use no datagrams.")(len(s.Links.StreamOnly))
 	e.datagrams(s.Links.Datagrams)
-	e.Family("splitkey_peers_relayed", "Peers whose link goes through relays.")(len(s.Links.Relayed))
-	e.Family("splitkey_relays", "Operators that we have a line to, as our relays.")(len(s.Reach.Relays))
-	e.Family("splitkey_relayed_bytes_total", "What we have forwarded as a relay.")(s.Reach.Forwarded)
+	e.Family("splitkey_peers_relayed", "Peers whose link goes through forwarders.")(len(s.Links.Relayed))
+	e.Family("splitkey_relays", "Operators that we have a line to, as our forwarders.")(len(s.Reach.Relays))
+	e.Family("splitkey_relayed_bytes_total", "What we have forwarded as a forwarder.")(s.Reach.Forwarded)
 	e.Family("splitkey_peers_twinned", "Peers that run twice.")(len(s.Links.Twins))
 	e.Family("splitkey_self_twin_reporters", "Peers that say that we run twice.")(len(s.Links.SelfTwinReporters))
 	counts := map[tracker.Conduct]int{}

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/forwarder"
 	"github.com/splitkey/splitkey/internal/base/p2p"
-	"github.com/splitkey/splitkey/internal/base/relay"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
@@ -31,7 +31,7 @@ func (*fixed) Upcoming(context.Context) (engine.Upcoming, error) { return engine
 
 func (*fixed) Restart(context.Context) error { return nil }
 
-func (*fixed) CheckReach(context.Context) relay.Reach { return relay.Reach{} }
+func (*fixed) CheckReach(context.Context) forwarder.Reach { return forwarder.Reach{} }
 
 func (*fixed) Vouch(context.Context) error { return nil }
 
@@ -141,7 +141,7 @@ func TestProbesAndQueries(t *testing.T) {
 		{func(f *fixed) { f.Beacons[0].Problem = "syncing" }, "/readyz", 503, "beacon node"},
 		{func(f *fixed) { f.ClockWrong = true }, "/readyz", 503, "clock"},
 		{func(f *fixed) { f.StoreFailing = true }, "/readyz", 503, "store"},
-		{func(f *fixed) { f.Fenced = 3 }, "/readyz", 503, "fence"},
+		{func(f *fixed) { f.Fenced = 3 }, "/readyz", 503, "epoch plan"},
 		{func(f *fixed) { f.Links.Peers = 3 }, "/readyz", 503, "no link"},
 		{func(f *fixed) { f.Fenced = 3 }, "/healthz", 200, "ok"},
 		{func(f *fixed) { f.Slot -= 10 }, "/healthz", 503, "restart"},

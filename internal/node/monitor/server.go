@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
-	"github.com/splitkey/splitkey/internal/base/relay"
+	"github.com/splitkey/splitkey/internal/base/forwarder"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/web"
 	"github.com/splitkey/splitkey/internal/core/engine"
@@ -28,13 +28,13 @@ type Operator interface {
 	Vouch(context.Context) error
 	Reload(context.Context) (Reloaded, error)
 	Restart(context.Context) error
-	CheckReach(context.Context) relay.Reach
+	CheckReach(context.Context) forwarder.Reach
 }
 
 // ErrUnplaced says that a vouching came too soon to count.
 var ErrUnplaced = errors.New("nothing was changed, " +
 	"since no beacon node has confirmed the operator's clock since its start; see `splitkey status`, " +
-	"and vouch once that is mended")
+	"and vouch once that is fixed")
 
 // Server is the running service.
 type Server struct {

@@ -3,8 +3,8 @@
 package monitor
 
 import (
+	"github.com/splitkey/splitkey/internal/base/forwarder"
 	"github.com/splitkey/splitkey/internal/base/p2p"
-	"github.com/splitkey/splitkey/internal/base/relay"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -37,7 +37,7 @@ type Status struct {
 
 	Stamps keeper.Status `json:"stamps"` // what can prove its next start
 
-	Reach relay.Status `json:"reach"` // how others reach us
+	Reach forwarder.Status `json:"reach"` // how others reach us
 
 	Profile profiles.Profile `json:"profile"` // our release and settings, as the peers learn them
 

@@ -6,14 +6,14 @@ import (
 	"crypto/tls"
 	"net"
 
-	"github.com/splitkey/splitkey/internal/base/relay"
+	"github.com/splitkey/splitkey/internal/base/forwarder"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
 // dial is a logkeeper.Dial.
 func (o *operator) dial(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (net.Conn, error) {
-	conn, err := o.relays.Visit(ctx, relay.Operator{Key: to.Identity, Addresses: o.addresses.Latest(to).Addresses()}, key)
+	conn, err := o.forwarders.Visit(ctx, forwarder.Operator{Key: to.Identity, Addresses: o.addresses.Latest(to).Addresses()}, key)
 	if err != nil {
 		return nil, err
 	}

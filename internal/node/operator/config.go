@@ -71,7 +71,7 @@ func (m *MiB) UnmarshalYAML(node *yaml.Node) error {
 // pace is what links and first requests are timed by, since they begin before the chain is known.
 func (c Config) pace() time.Duration { return cmp.Or(c.Deadline, 4*time.Second) }
 
-// linkTimeout is the time scale of the links and the relays.
+// linkTimeout is the time scale of the links and the forwarders.
 func (c Config) linkTimeout() time.Duration { return c.pace() / 2 }
 
 // SetDeadlines gives a chain the configured deadline, if there is one, in place of its specification's.

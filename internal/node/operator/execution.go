@@ -23,7 +23,7 @@ func (c Config) ExecutionNodes(network duty.Network, consensus *beacon.Client, o
 	for _, url := range c.ExecutionURLs() {
 		node, err := execution.New(url, execution.Config{Network: network, ChainID: consensus.ChainID, Sockets: over})
 		if err != nil {
-			return nil, fmt.Errorf("%w; mend execution in %s", err, ConfigFile)
+			return nil, fmt.Errorf("%w; fix execution in %s", err, ConfigFile)
 		}
 		nodes = append(nodes, node)
 	}

@@ -43,7 +43,7 @@ func (o *operator) ExpectHandovers() { o.platform.Post(o.driver.ExpectHandovers)
 // Fenced implements keyenv.Host.
 func (o *operator) Fenced() []duty.ValidatorIndex { return o.driver.State().Waiting }
 
-func (o *operator) uncleared() []duty.ValidatorIndex { return o.driver.State().AwaitClearing }
+func (o *operator) uncleared() []duty.ValidatorIndex { return o.driver.State().AwaitStartCheck }
 
 // NodeSource implements keyenv.Host. The node's attestation data says in which epoch the node is.
 func (o *operator) NodeSource() (epoch, source duty.Epoch, _ error) {

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/forwarder"
 	"github.com/splitkey/splitkey/internal/base/p2p"
-	"github.com/splitkey/splitkey/internal/base/relay"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/addressbook"
@@ -27,8 +27,8 @@ const (
 	newsFanout = 8
 )
 
-// openRelays opens the address book too. It needs o.logs.
-func (o *operator) openRelays() (io.Closer, error) {
+// openForwarders opens the address book too. It needs o.logs.
+func (o *operator) openForwarders() (io.Closer, error) {
 	contents := o.shareDB.Contents()
 	var err error
 	o.addresses, err = addressbook.Open(o.dir, o.logs.Lists)
@@ -36,7 +36,7 @@ func (o *operator) openRelays() (io.Closer, error) {
 		o.log.Warn("the address book cannot be read, so we learn again from our peers who has moved", "error", err)
 	}
 	o.addresses.Note(LatestRecord(o.dir, contents))
-	o.relays = relay.Start(relay.Config{
+	o.forwarders = forwarder.Start(forwarder.Config{
 		Caller:  p2p.Caller{Key: contents.Identity, Network: o.record.Network.GenesisValidatorsRoot},
 		Sockets: o.seams.Sockets,
 		Timeout: o.config.linkTimeout(),
@@ -44,12 +44,12 @@ func (o *operator) openRelays() (io.Closer, error) {
 		Linking: o.isLinking,
 		Notes:   o.addresses,
 		Log:     o.log.Logger,
-		Admits:  func(key relay.Key) bool { return o.logs.Lists(key) || o.logs.Admits(key) },
+		Admits:  func(key forwarder.Key) bool { return o.logs.Lists(key) || o.logs.Admits(key) },
 	})
 	directories := o.logs.Directories()
-	o.tellRelays(directories)
+	o.tellForwarders(directories)
 	o.noteListed(directories)
-	return o.relays, nil
+	return o.forwarders, nil
 }
 
 // WithLatestAddresses returns an operator's own record with the addresses of its last move. A folder from a backup may
@@ -63,43 +63,43 @@ func WithLatestAddresses(dir string, record manifest.OperatorRecord) manifest.Op
 	return record
 }
 
-// tellRelays tells the relays where our pools' operators are now, and where we are.
-func (o *operator) tellRelays(directories map[manifest.Digest]*logkeeper.Directory) {
+// tellForwarders tells the forwarders where our pools' operators are now, and where we are.
+func (o *operator) tellForwarders(directories map[manifest.Digest]*logkeeper.Directory) {
 	own := o.addresses.Latest(o.record)
 	moved := false
-	var pools []relay.Pool
+	var pools []forwarder.Pool
 	for id, directory := range directories {
-		pool := relay.Pool{ID: id, Reader: manifest.KeyOf(manifest.ReaderKey(id))}
+		pool := forwarder.Pool{ID: id, Reader: manifest.KeyOf(manifest.ReaderKey(id))}
 		for identity, listed := range directory.Operators {
 			addresses := listed.Addresses
 			if latest, held := o.addresses.Since(identity, listed.MovedAt); held {
 				addresses = latest.Addresses()
 				moved = moved || identity == own.Identity
 			}
-			operator := relay.Operator{Key: identity, Name: listed.Name, Addresses: addresses, Retired: listed.Retired}
+			operator := forwarder.Operator{Key: identity, Name: listed.Name, Addresses: addresses, Retired: listed.Retired}
 			operator.Arrival = listed.Arrival
 			pool.Operators = append(pool.Operators, operator)
 		}
-		pool.Operators = withFirstRelays(pool.Operators, filepath.Join(o.dir, RelaysDir))
+		pool.Operators = withFirstForwarders(pool.Operators, filepath.Join(o.dir, RelaysDir))
 		pools = append(pools, pool)
 	}
-	o.relays.SetAddresses(own.Addresses(), moved)
-	o.relays.SetPools(pools)
+	o.forwarders.SetAddresses(own.Addresses(), moved)
+	o.forwarders.SetPools(pools)
 }
 
-// withFirstRelays adds the operators whose records are in a folder. Until a new or restored operator has its pool's
+// withFirstForwarders adds the operators whose records are in a folder. Until a new or restored operator has its pool's
 // log, it knows only the founders, at their first addresses. Behind NAT it cannot get the log if those have left.
 // The folder may be old too, so what it says comes last.
-func withFirstRelays(operators []relay.Operator, dir string) []relay.Operator {
+func withFirstForwarders(operators []forwarder.Operator, dir string) []forwarder.Operator {
 	for _, path := range manifest.Files(dir) {
 		record, err := manifest.LoadOperatorRecord(path)
 		if err != nil {
 			continue // `splitkey serve` has checked it, and can write it again
 		}
-		at := slices.IndexFunc(operators, func(o relay.Operator) bool { return o.Key == record.Identity })
+		at := slices.IndexFunc(operators, func(o forwarder.Operator) bool { return o.Key == record.Identity })
 		if at < 0 {
 			at = len(operators)
-			operators = append(operators, relay.Operator{Key: record.Identity, Name: record.Name, Retired: true})
+			operators = append(operators, forwarder.Operator{Key: record.Identity, Name: record.Name, Retired: true})
 		}
 		for _, address := range record.Addresses() {
 			if known := operators[at].Addresses; !slices.Contains(known, address) {
@@ -110,14 +110,14 @@ func withFirstRelays(operators []relay.Operator, dir string) []relay.Operator {
 	return operators
 }
 
-// followAddresses keeps the relays and the links in step with the pools' logs and the address book.
+// followAddresses keeps the forwarders and the links in step with the pools' logs and the address book.
 func (o *operator) followAddresses(ctx context.Context) {
 	var told map[manifest.Digest]*logkeeper.Directory
 	var toldFirst []string
 	for {
 		var look <-chan time.Time
 		isNew := len(told) == 0 && len(o.shareDB.Contents().Validators) == 0
-		if isNew || o.relays.Hidden() {
+		if isNew || o.forwarders.Hidden() {
 			look = time.After(newPoolPause)
 		} else if len(told) == 0 {
 			look = time.After(poolFilesPause)
@@ -134,7 +134,7 @@ func (o *operator) followAddresses(ctx context.Context) {
 		directories := o.logs.Directories()
 		first := manifest.Files(filepath.Join(o.dir, RelaysDir))
 		if moved || !maps.Equal(directories, told) || !slices.Equal(first, toldFirst) {
-			o.tellRelays(directories)
+			o.tellForwarders(directories)
 			o.noteListed(directories)
 			told, toldFirst = directories, first
 		}
@@ -154,7 +154,7 @@ func (o *operator) followMoves() {
 	o.peerList.mu.Unlock()
 
 	if news := o.addresses.News(); news != nil {
-		o.relays.Tell(news)
+		o.forwarders.Tell(news)
 		unlinked := o.links.Stats().Unlinked
 		peers = slices.DeleteFunc(peers, func(id cluster.OperatorID) bool {
 			return slices.Contains(unlinked, p2p.ID(id))
@@ -180,8 +180,8 @@ func (o *operator) probe(record manifest.OperatorRecord) error {
 	const patience = 10 * time.Second // a pool waits 15 s for our answer
 	ctx, cancel := context.WithTimeout(o.platform.ctx, patience)
 	defer cancel()
-	return o.relays.Probe(ctx, relay.Operator{Key: record.Identity, Addresses: o.addresses.Latest(record).Addresses()})
+	return o.forwarders.Probe(ctx, forwarder.Operator{Key: record.Identity, Addresses: o.addresses.Latest(record).Addresses()})
 }
 
 // CheckReach implements monitor.Operator.
-func (o *operator) CheckReach(ctx context.Context) relay.Reach { return o.relays.Check(ctx) }
+func (o *operator) CheckReach(ctx context.Context) forwarder.Reach { return o.forwarders.Check(ctx) }

@@ -35,9 +35,9 @@ func (f Form) Several() bool { return f == URLList || f == NameList || f == Pair
 // Settings has every field of Config but password_file, whose flag and variable all commands share.
 var Settings = []Setting{
 	{"listen", Address, "where peers and pools reach this operator"},
-	{"beacon", URLList, "its beacon node; give several to have spares. " +
+	{"beacon", URLList, "its beacon node; give several to have fallbacks. " +
 		"End a URL with #headers=/path/to/file to send that node headers"},
-	{"execution", URLList, "its execution node's JSON-RPC, from which it reads each pool's log; give several to have spares " +
+	{"execution", URLList, "its execution node's JSON-RPC, from which it reads each pool's log; give several to have fallbacks " +
 		"(default: the beacon node's URL)"},
 	{"status_listen", Address, "where the status page and the metrics are served (default: any port of 127.0.0.1)"},
 	{"status_hosts", NameList, "host names by which the status is reached, besides localhost and IP addresses"},

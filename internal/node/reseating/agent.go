@@ -40,15 +40,15 @@ type Agent struct {
 	mu       sync.Mutex
 	listed   weak.Pointer[sharedb.Contents]
 	holdings map[sharedb.ValidatorID]*izarkey.Holding // of listed
-	told     map[sharedb.ValidatorID]bool             // a fellow has challenged us, and we may lack something
+	told     map[sharedb.ValidatorID]bool             // a peer has challenged us, and we may lack something
 	lacking  map[sharedb.ValidatorID]Trouble
-	proved   map[fellow]uint32    // the generation for which each has last proved its part
-	failing  map[fellow]time.Time // since when each has answered without its secrets
+	proved   map[keyMember]uint32    // the generation for which each has last proved its part
+	failing  map[keyMember]time.Time // since when each has answered without its secrets
 	checked  map[xmss.PublicKey]tableCheck
 }
 
-// fellow is another member of one key.
-type fellow struct {
+// keyMember is another member of one key.
+type keyMember struct {
 	validatorID sharedb.ValidatorID
 	identity    manifest.Key
 }
@@ -59,7 +59,7 @@ func New(env keyenv.Env, tables izarkey.Tables) *Agent {
 		Env: env, tables: tables, self: env.ShareDB.Contents().Record.Identity,
 		woken: make(chan struct{}, 1), tablesWoken: make(chan struct{}, 1),
 		told: map[sharedb.ValidatorID]bool{}, lacking: map[sharedb.ValidatorID]Trouble{},
-		proved: map[fellow]uint32{}, failing: map[fellow]time.Time{}, checked: map[xmss.PublicKey]tableCheck{},
+		proved: map[keyMember]uint32{}, failing: map[keyMember]time.Time{}, checked: map[xmss.PublicKey]tableCheck{},
 	}
 }
 
@@ -78,7 +78,7 @@ func (a *Agent) Linked(peer cluster.OperatorID) {
 	identity := a.ShareDB.Contents().Peers[peer].Identity
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	maps.DeleteFunc(a.proved, func(f fellow, _ uint32) bool { return f.identity == identity })
+	maps.DeleteFunc(a.proved, func(f keyMember, _ uint32) bool { return f.identity == identity })
 	if len(a.holdings) > 0 {
 		wait.Signal(a.woken)
 	}

@@ -42,7 +42,7 @@ func (a *Agent) noteTable(h *izarkey.Holding, err error, unsound fs.FileInfo) {
 	a.checked[h.Certificate.Key] = tableCheck{time.Now(), err, unsound}
 }
 
-// keepTables mends or fetches each table that is not known to be sound, the missing ones first.
+// keepTables fixes or fetches each table that is not known to be sound, the missing ones first.
 func (a *Agent) keepTables(ctx context.Context) {
 	held := a.held()
 	a.removeErased(held)

@@ -22,13 +22,13 @@ type Trouble struct {
 	Validator tbls.PublicKey `json:"pubkey"`
 	// Renew says that the key works, and must make way for a new one.
 	Renew bool `json:"renew"`
-	// OfFellows says that other members lack their parts.
-	OfFellows bool   `json:"of_fellows"`
-	Why       string `json:"why"`
+	// OfPeers says that other members lack their parts.
+	OfPeers bool   `json:"of_peers"`
+	Why     string `json:"why"`
 }
 
 // IsOurLack reports whether we cannot sign with the key.
-func (t Trouble) IsOurLack() bool { return !t.Renew && !t.OfFellows }
+func (t Trouble) IsOurLack() bool { return !t.Renew && !t.OfPeers }
 
 func (a *Agent) noteLack(k *key, lack error) {
 	a.mu.Lock()
@@ -49,7 +49,7 @@ func (a *Agent) Troubles(pool manifest.Digest) (troubles []Trouble) {
 	for validatorID, h := range held {
 		c := &h.Certificate
 		add(validatorID, Trouble{Validator: c.Charter.Validator, Renew: true, Why: a.whyRenew(validatorID, c)})
-		add(validatorID, Trouble{Validator: c.Charter.Validator, OfFellows: true, Why: a.whoLacks(validatorID)})
+		add(validatorID, Trouble{Validator: c.Charter.Validator, OfPeers: true, Why: a.whoLacks(validatorID)})
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -81,7 +81,7 @@ func (a *Agent) whoLacks(validatorID sharedb.ValidatorID) string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, member := range members {
-		if since, fails := a.failing[fellow{validatorID, member.Identity}]; fails && time.Since(since) > repairTime {
+		if since, fails := a.failing[keyMember{validatorID, member.Identity}]; fails && time.Since(since) > repairTime {
 			lacking = append(lacking, member.ID)
 		}
 	}

@@ -57,7 +57,7 @@ func (e *entry) explain() (Reason, error) {
 		return ClockWrong, nil
 	case f.Closed, errors.Is(f.Refusal, slashing.ErrClosed):
 		return Starting, nil
-	case errors.Is(f.Refusal, slashing.ErrFenced):
+	case errors.Is(f.Refusal, slashing.ErrAwaitingPlan):
 		return Fenced, f.Refusal
 	case errors.Is(f.Refusal, slashing.ErrOffPlan):
 		return OffPlan, nil

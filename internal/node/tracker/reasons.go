@@ -35,18 +35,18 @@ type Advice struct {
 var Catalogue = []Advice{
 	{UnknownFork, true, "the chain is at a fork that this build does not know", "Upgrade splitkey."},
 	{ClockWrong, true, "our clock and a beacon node's disagree",
-		"While it lasts, `splitkey status` names the node, and the clock to mend. Signing resumes by itself."},
+		"While it lasts, `splitkey status` names the node, and the clock to fix. Signing resumes by itself."},
 	{Starting, true, "we had only just started, or stood still",
 		"Wait: signing resumes within two slots, once a beacon node has told the time. " +
 			"If nobody restarted the operator, the log says what counted as a start."},
-	{Fenced, true, "the validator waits behind the fence",
-		"While the fence stands, `splitkey status` says what it waits for. " +
-			"Once it is cleared, it falls by the next epoch if the chain finalises."},
+	{Fenced, true, "the validator waits for an epoch plan",
+		"Meanwhile `splitkey status` says what it waits for. " +
+			"After the start check, it has a plan by the next epoch if the chain finalises."},
 	{OffPlan, true, "its slot or its source is not the one that we planned for this epoch",
 		"After a reorg, nothing: the next epoch has a new plan. " +
 			"If it recurs, compare the beacon node's duties and justified checkpoint with another node's."},
 	{BeaconNode, true, "our beacon node gave us nothing to sign",
-		"Check that the node is up, in sync and has the right time. List a spare under `beacon`."},
+		"Check that the node is up, in sync and has the right time. List a fallback under `beacon`."},
 	{Refused, true, "signing it could have been slashable",
 		"Once after a reorg or a handover, nothing. " +
 			"If it recurs, compare the beacon node with another. Never delete the store."},
@@ -56,7 +56,7 @@ var Catalogue = []Advice{
 		"Give the data folder a faster disk, or one of its own. `splitkey doctor` times it."},
 	{CutOff, true, "no other member was heard",
 		"Check our network and firewall, and that peers reach the address in our operator record. " +
-			"Members that are linked all the same are fenced, or have no beacon node."},
+			"Members that are linked all the same await an epoch plan, or have no beacon node."},
 	{NoQuorum, false, "too few members took part in time", "Tell the absent members, or have the pool replace them."},
 	{NoAgreement, false, "the members did not agree in time",
 		"Compare our beacon node's head with another's. If it is right, look at the late and lying members."},

@@ -7,28 +7,28 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/forwarder"
 	"github.com/splitkey/splitkey/internal/base/p2p"
-	"github.com/splitkey/splitkey/internal/base/relay"
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/keys/addressbook"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// relayTimeout is the time scale of a command's lines to relays. It is an operator's on Ethereum.
-const relayTimeout = 2 * time.Second
+// forwarderTimeout is the time scale of a command's lines to forwarders. It is an operator's on Ethereum.
+const forwarderTimeout = 2 * time.Second
 
 // Switchboard is how a command reaches operators that have moved, or that are behind NAT. It is safe for concurrent use.
 type Switchboard struct {
 	addresses *addressbook.Book
 
 	mu     sync.Mutex
-	pool   relay.Pool
+	pool   forwarder.Pool
 	listed map[manifest.Key]bool
-	nodes  map[manifest.Key]*relay.Node // one for each key that the command calls with; nil once closed
+	nodes  map[manifest.Key]*forwarder.Node // one for each key that the command calls with; nil once closed
 }
 
-// Listed is an operator as the relays need it.
+// Listed is an operator as the forwarders need it.
 type Listed struct {
 	manifest.OperatorRecord
 	Retired bool
@@ -37,8 +37,8 @@ type Listed struct {
 
 // OpenSwitchboard reads the folder's book of addresses.
 func OpenSwitchboard(dir string) *Switchboard {
-	s := &Switchboard{nodes: map[manifest.Key]*relay.Node{}}
-	s.addresses, _ = addressbook.Open(dir, s.lists) // the relays tell a damaged book again who has moved
+	s := &Switchboard{nodes: map[manifest.Key]*forwarder.Node{}}
+	s.addresses, _ = addressbook.Open(dir, s.lists) // the forwarders tell a damaged book again who has moved
 	return s
 }
 
@@ -52,7 +52,7 @@ func (s *Switchboard) lists(identity manifest.Key) bool {
 func (s *Switchboard) List(pool manifest.Digest, operators []Listed) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pool = relay.Pool{ID: pool}
+	s.pool = forwarder.Pool{ID: pool}
 	s.listed = map[manifest.Key]bool{}
 	for _, listed := range operators {
 		s.addresses.Note(listed.OperatorRecord)
@@ -62,12 +62,12 @@ func (s *Switchboard) List(pool manifest.Digest, operators []Listed) {
 		s.pool.Operators = append(s.pool.Operators, operator)
 	}
 	for _, node := range s.nodes {
-		node.SetPools([]relay.Pool{s.pool})
+		node.SetPools([]forwarder.Pool{s.pool})
 	}
 }
 
-func (s *Switchboard) locate(record manifest.OperatorRecord) relay.Operator {
-	return relay.Operator{Key: record.Identity, Name: record.Name, Addresses: s.addresses.Latest(record).Addresses()}
+func (s *Switchboard) locate(record manifest.OperatorRecord) forwarder.Operator {
+	return forwarder.Operator{Key: record.Identity, Name: record.Name, Addresses: s.addresses.Latest(record).Addresses()}
 }
 
 // Dialer returns a Dial over a network, for a command with this timeout.
@@ -77,10 +77,10 @@ func (s *Switchboard) Dialer(network sockets.Network, timeout time.Duration) Dia
 		node := s.nodes[manifest.KeyOf(key)]
 		if node == nil {
 			caller := p2p.Caller{Key: key, Network: record.Network.GenesisValidatorsRoot}
-			node = relay.Start(relay.Config{
-				Caller: caller, Sockets: network, Timeout: min(relayTimeout, timeout/4), Notes: s.addresses,
+			node = forwarder.Start(forwarder.Config{
+				Caller: caller, Sockets: network, Timeout: min(forwarderTimeout, timeout/4), Notes: s.addresses,
 			})
-			node.SetPools([]relay.Pool{s.pool})
+			node.SetPools([]forwarder.Pool{s.pool})
 			if s.nodes != nil {
 				s.nodes[manifest.KeyOf(key)] = node
 			} else {
@@ -96,7 +96,7 @@ func (s *Switchboard) Dialer(network sockets.Network, timeout time.Duration) Dia
 	}
 }
 
-// Close ends the lines to relays, and saves the moves that the command has heard of.
+// Close ends the lines to forwarders, and saves the moves that the command has heard of.
 func (s *Switchboard) Close() (err error) {
 	s.mu.Lock()
 	nodes := s.nodes

@@ -37,12 +37,12 @@ func (w *world) intercept(byzantineIDs []id, answer interceptor) {
 			return up, err
 		}
 		ours, theirs := net.Pipe()
-		go relay(&keyapi.Conn{Conn: theirs}, up, to.ID, answer)
+		go forwarder(&keyapi.Conn{Conn: theirs}, up, to.ID, answer)
 		return &keyapi.Conn{Conn: ours}, nil
 	}
 }
 
-func relay(down, up *keyapi.Conn, byzantine id, answer interceptor) {
+func forwarder(down, up *keyapi.Conn, byzantine id, answer interceptor) {
 	defer func() { _ = errors.Join(up.Close(), down.Close()) }()
 	for {
 		r, err := down.Next(time.Hour)

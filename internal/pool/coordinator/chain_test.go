@@ -137,7 +137,7 @@ func TestEachCommandComesToAnEndWithAnotherWallet(t *testing.T) {
 				return errorOf(w.pool.ChangeOwnPolicy(w.Context(), nil, 0, func(own *manifest.OwnPolicy) { own.Graffiti = "own" }))
 			},
 			"rule": func() error {
-				return w.pool.SetRule(w.Context(), mandate.StandingRule{Spares: []id{5}, After: time.Hour, Pause: time.Hour})
+				return w.pool.SetRule(w.Context(), mandate.AutoReplacePolicy{Spares: []id{5}, After: time.Hour, Pause: time.Hour})
 			},
 		} {
 			err := command()

@@ -346,7 +346,9 @@ func (a *attack) commands(key []tbls.PublicKey) []func() {
 		func() { _, _ = p.Import(ctx, whole, 4, a.epoch()+8, planner.ValidatorOptions{}) },
 		func() { p.Beacon = activeChain{a.world}; _, _, _ = p.TopUp(ctx, key, 1e9); p.Beacon = a.world },
 		func() { _, _ = p.SetPolicy(ctx, 0, func(to *manifest.Policy) { to.FeeRecipient = duty.Address{3} }) },
-		func() { _ = p.SetRule(ctx, mandate.StandingRule{Spares: []id{5}, After: rulesTime, Pause: rulesPause}) },
+		func() {
+			_ = p.SetRule(ctx, mandate.AutoReplacePolicy{Spares: []id{5}, After: rulesTime, Pause: rulesPause})
+		},
 		func() { a.pass(1); _, _ = p.Move(ctx, key, []id{1, 2, 3, 5}) },
 		func() { _ = p.Add(ctx, a.records(6)...) },
 		func() { _, _, _ = p.SignExits(ctx, key) },
@@ -373,7 +375,7 @@ func (c activeChain) Validators(
 	return states, err
 }
 
-// mend has the standing rule replace a member. A thief gets no such help, since it would move the spared validator.
+// mend has the auto-replace policy replace a member. A thief gets no such help, since it would move the spared validator.
 func (a *attack) mend() {
 	if a.attacker == hotKeyThief {
 		return

@@ -122,7 +122,7 @@ func askAndNeverRead(conn *keyapi.Conn) {
 	synctest.Wait()
 }
 
-// Anybody who knows the pool's id has one connection to each of two members. The mender is such a reader too.
+// Anybody who knows the pool's id has one connection to each of two members. The auto-replacer is such a reader too.
 func TestOneConnectionBlindsNoOtherReader(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		w.create(four)

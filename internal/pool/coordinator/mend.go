@@ -23,11 +23,11 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
-// This file carries out a standing rule. Package pool/mender decides when, and for whom. Nothing here takes the
+// This file carries out an auto-replace policy. Package pool/autoreplace decides when, and for whom. Nothing here takes the
 // guardian but SetRule, and nothing here carries out a mandate's move: that is for a person's command.
 
-// SetRule puts a standing rule in force, in place of any other. A rule with no spares withdraws the present one.
-func (p *Pool) SetRule(ctx context.Context, rule mandate.StandingRule) error {
+// SetRule puts an auto-replace policy in force, in place of any other. A rule with no spares withdraws the present one.
+func (p *Pool) SetRule(ctx context.Context, rule mandate.AutoReplacePolicy) error {
 	rule.Spares = slices.Compact(slices.Sorted(slices.Values(rule.Spares)))
 	c, err := p.begin(ctx)
 	if err != nil {
@@ -41,8 +41,8 @@ func (p *Pool) SetRule(ctx context.Context, rule mandate.StandingRule) error {
 	}))
 }
 
-// beginMending is begin for a process that runs unattended. That confirms no mandate, which might be a thief's.
-func (p *Pool) beginMending(ctx context.Context) (*command, error) {
+// beginReplacement is begin for a process that runs unattended. That confirms no mandate, which might be a thief's.
+func (p *Pool) beginReplacement(ctx context.Context) (*command, error) {
 	c := p.newCommand(ctx)
 	if err := c.read(); err != nil {
 		return nil, err
@@ -50,19 +50,19 @@ func (p *Pool) beginMending(ctx context.Context) (*command, error) {
 	return c, cmp.Or(p.CheckCurrent(), p.CheckHotKey())
 }
 
-// CheckCanMend fails if this folder could not mend the pool. So a mender finds that at its start, and not when a member
+// CheckCanAutoReplace fails if this folder could not mend the pool. So an auto-replacer finds that at its start, and not when a member
 // is dead.
-func (p *Pool) CheckCanMend(ctx context.Context) error {
-	c, err := p.beginMending(ctx)
+func (p *Pool) CheckCanAutoReplace(ctx context.Context) error {
+	c, err := p.beginReplacement(ctx)
 	if err != nil {
 		return err
 	}
 	return c.sender.Expect(ctx, 1)
 }
 
-// sendMending waits until the head has a mending.
-func (c *command) sendMending(mending *poolstate.Mending) error {
-	entry := poolstate.Entry{Expiry: c.State().Expiry(time.Now()), Mending: mending}
+// sendReplacement waits until the head has a replacement.
+func (c *command) sendReplacement(replacement *poolstate.Replacement) error {
+	entry := poolstate.Entry{Expiry: c.State().Expiry(time.Now()), Replacement: replacement}
 	records, err := c.sender.Send(c.ctx, c.folder.HotKey(), entry)
 	if err == nil {
 		err = c.sender.Land(c.ctx)
@@ -70,61 +70,61 @@ func (c *command) sendMending(mending *poolstate.Mending) error {
 	return cmp.Or(err, sender.Failure(records))
 }
 
-// CloseMendings closes the moves that the standing rule has open.
-func (p *Pool) CloseMendings(ctx context.Context) error {
-	c, err := p.beginMending(ctx)
+// CloseReplacements closes the moves that the auto-replace policy has open.
+func (p *Pool) CloseReplacements(ctx context.Context) error {
+	c, err := p.beginReplacement(ctx)
 	if err != nil || !p.State().RuleHasMove() {
 		return err
 	}
-	return c.sendMending(&poolstate.Mending{At: mandate.MomentOf(time.Now())})
+	return c.sendReplacement(&poolstate.Replacement{At: mandate.MomentOf(time.Now())})
 }
 
-// Mend gives a leaver's seats to spares, in each committee where the standing rule allows that.
+// Mend gives a leaver's seats to spares, in each committee where the auto-replace policy allows that.
 // If a spare fails, Mend tries another. It gives no seat to any of the suspects.
 func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID, suspects ...cluster.OperatorID) (*report.Outcome, error) {
-	c, err := p.beginMending(ctx)
+	c, err := p.beginReplacement(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if p.State().Rule == nil {
 		return nil, poolstate.ErrNoRule
 	}
-	seats := filter(c.planner().Validators(), func(v *validator) bool { return v.CheckMendable(leaver) == nil })
+	seats := filter(c.planner().Validators(), func(v *validator) bool { return v.CheckReplaceable(leaver) == nil })
 	c.ask(func(conns *calls.Conns) { conns.RollCall(p.State().Rule.Spares) })
 	if err := c.survey(seats); err != nil {
 		return nil, err
 	}
 	c.readIzarKeys()
-	m := &mending{command: c, runner: c.newRunner(), leaver: leaver}
+	m := &replacement{command: c, runner: c.newRunner(), leaver: leaver}
 	m.excluded = slices.Concat(suspects, slices.Collect(maps.Keys(c.silent)))
 	validatorIDs := validatorIDsOf(seats)
-	for tries := 0; tries < poolstate.MendingsAtOnce && len(validatorIDs) > 0 && err == nil; tries++ {
+	for tries := 0; tries < poolstate.ReplacementsAtOnce && len(validatorIDs) > 0 && err == nil; tries++ {
 		validatorIDs, err = m.try(validatorIDs)
 	}
 	return c.finish(m.runner, err)
 }
 
-// mending is one call of Mend.
-type mending struct {
+// replacement is one call of Mend.
+type replacement struct {
 	*command
 	runner   *keyjob.Runner
 	leaver   cluster.OperatorID
 	excluded []cluster.OperatorID // the spares that are suspects, are silent, or have failed us as newcomers
 }
 
-func (m *mending) spares() planner.Pool {
+func (m *replacement) spares() planner.Pool {
 	return m.planner().Excluding(m.excluded...).ForSpares(m.leaver)
 }
 
 // try opens a move for each seat that needs one, and deals the open moves. It returns the seats whose spare has failed.
-func (m *mending) try(validatorIDs []manifest.Digest) (again []manifest.Digest, _ error) {
+func (m *replacement) try(validatorIDs []manifest.Digest) (again []manifest.Digest, _ error) {
 	var refusals []planner.Refusal
 	orders, _ := m.linked(func() ([]mandate.Order, error) {
 		var order mandate.Order
-		order.Reshare, refusals = m.spares().Mendings(m.leaver, m.current(validatorIDs))
+		order.Reshare, refusals = m.spares().Replacements(m.leaver, m.current(validatorIDs))
 		return []mandate.Order{order}, nil
 	})
-	for moves := range slices.Chunk(orders[0].Reshare, poolstate.MaxMended) {
+	for moves := range slices.Chunk(orders[0].Reshare, poolstate.MaxReplaced) {
 		unaccused, err := m.open(moves)
 		if err != nil {
 			return nil, err
@@ -136,7 +136,7 @@ func (m *mending) try(validatorIDs []manifest.Digest) (again []manifest.Digest, 
 	}
 	var jobs []*keyjob.Job
 	pool := m.spares()
-	for _, v := range filter(m.current(validatorIDs), func(v *validator) bool { return pool.HasGoodMending(v, m.leaver) }) {
+	for _, v := range filter(m.current(validatorIDs), func(v *validator) bool { return pool.HasGoodReplacement(v, m.leaver) }) {
 		jobs = append(jobs, keyjob.Reshare(v, m.keys[v.ValidatorID]))
 	}
 	if err := m.runner.Switch(m.ctx, jobs...); err != nil {
@@ -153,23 +153,23 @@ func (m *mending) try(validatorIDs []manifest.Digest) (again []manifest.Digest, 
 
 // accused is a move, and the members that have accused its leaver so far.
 type accused struct {
-	poolstate.MendedSeat
+	poolstate.ReplacedSeat
 	refusal error // of some member that does not accuse
 }
 
-// open collects the accusations for some moves, and sends the mending of those that have enough.
-func (m *mending) open(moves []mandate.Move) (refusals []planner.Refusal, _ error) {
+// open collects the accusations for some moves, and sends the replacement of those that have enough.
+func (m *replacement) open(moves []mandate.Move) (refusals []planner.Refusal, _ error) {
 	state, roster := m.State(), m.roster()
 	if state.Rule == nil {
 		return nil, poolstate.ErrNoRule
 	}
-	record := &poolstate.Mending{Leaver: m.leaver, At: mandate.MomentOf(time.Now())}
+	record := &poolstate.Replacement{Leaver: m.leaver, At: mandate.MomentOf(time.Now())}
 	accusationOf := func(a *accused) poolstate.Accusation {
 		return poolstate.Accusation{Rule: state.Rule.Mandate, Leaver: m.leaver, At: record.At, Move: a.Move}
 	}
 	var all []*accused
 	for _, move := range moves {
-		all = append(all, &accused{MendedSeat: poolstate.MendedSeat{Move: move}})
+		all = append(all, &accused{ReplacedSeat: poolstate.ReplacedSeat{Move: move}})
 	}
 	m.ask(func(conns *calls.Conns) {
 		calls.Ask(conns, keyapi.Accuse, all, func(a *accused, ask calls.Asker[poolstate.Accusation, manifest.Signature]) {
@@ -196,11 +196,11 @@ func (m *mending) open(moves []mandate.Move) (refusals []planner.Refusal, _ erro
 		if a.refusal != nil {
 			refusals = append(refusals, planner.Refusal{ValidatorID: a.ValidatorID, Reason: a.refusal})
 		} else {
-			record.Seats = append(record.Seats, a.MendedSeat)
+			record.Seats = append(record.Seats, a.ReplacedSeat)
 		}
 	}
 	if len(record.Seats) == 0 {
 		return refusals, nil
 	}
-	return refusals, m.sendMending(record)
+	return refusals, m.sendReplacement(record)
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/autoreplace"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
-	"github.com/splitkey/splitkey/internal/pool/mender"
 	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
@@ -23,7 +23,7 @@ const (
 	rulesPause = 10 * epochLength
 )
 
-// underRule runs a test in a pool of ten, with one validator and a standing rule whose spares are 9 and 10.
+// underRule runs a test in a pool of ten, with one validator and an auto-replace policy whose spares are 9 and 10.
 func underRule(t *testing.T, members []id, test func(*world)) {
 	inWorld(t, 10, func(w *world) {
 		w.create(members)
@@ -34,11 +34,11 @@ func underRule(t *testing.T, members []id, test func(*world)) {
 }
 
 func (w *world) setRule(spares ...id) {
-	w.ok(w.pool.SetRule(w.Context(), mandate.StandingRule{Spares: spares, After: rulesTime, Pause: rulesPause}))
+	w.ok(w.pool.SetRule(w.Context(), mandate.AutoReplacePolicy{Spares: spares, After: rulesTime, Pause: rulesPause}))
 }
 
-// runMender runs a mender, with no guardian, for some epochs. It returns all that the mender has said.
-func (w *world) runMender(epochs time.Duration) string {
+// runReplacer runs an auto-replacer, with no guardian, for some epochs. It returns all that the auto-replacer has said.
+func (w *world) runReplacer(epochs time.Duration) string {
 	open := func(ctx context.Context, access folder.Access) (*coordinator.Pool, error) {
 		p, err := coordinator.OpenWith(ctx, w.path("service"), access)
 		if err == nil {
@@ -48,7 +48,7 @@ func (w *world) runMender(epochs time.Duration) string {
 		return p, err
 	}
 	var said []string
-	m := &mender.Mender{
+	m := &autoreplace.Replacer{
 		Reader: must(open(w.Context(), folder.Access{ReadOnly: true})),
 		Open: func(ctx context.Context) (*coordinator.Pool, error) {
 			return open(ctx, folder.Access{Password: password, Cost: vault.Light})
@@ -65,7 +65,7 @@ func (w *world) runMender(epochs time.Duration) string {
 func (w *world) says(said, want string) {
 	w.Helper()
 	if !strings.Contains(said, want) {
-		w.Errorf("the mender did not say %q, but:\n%s", want, said)
+		w.Errorf("the auto-replacer did not say %q, but:\n%s", want, said)
 	}
 }
 
@@ -104,10 +104,10 @@ func TestAMenderReplacesTheDeadAfterTheRulesTime(t *testing.T) {
 	underRule(t, lastFour, func(w *world) {
 		w.setRule(9)
 		w.nodes[8].kill()
-		w.says(w.runMender(1), "op8 seems dead. In 1 of its committees, its replacement is due in")
+		w.says(w.runReplacer(1), "op8 seems dead. In 1 of its committees, its replacement is due in")
 		w.isWith(lastFour...)
-		said := w.runMender(3 + poolstate.Lead)
-		w.says(said, "The mender has replaced op8 in 1 committees")
+		said := w.runReplacer(3 + poolstate.Lead)
+		w.says(said, "The auto-replacer has replaced op8 in 1 committees")
 		w.says(said, "run `splitkey pool replace op8`")
 		w.isWith(5, 6, 7, 9)
 	})
@@ -122,10 +122,10 @@ func TestAMenderReplacesAProvedCheatOneLeaverInAPause(t *testing.T) {
 		for _, n := range w.nodes {
 			n.caught.Store(7) // the host has forgotten 6
 		}
-		said := w.runMender(5)
+		said := w.runReplacer(5)
 		w.says(said, "has replaced op6")
 		w.says(said, "op7 was caught cheating. In 1 of its committees, its replacement waits")
-		w.says(w.runMender(10+poolstate.Lead), "has replaced op7")
+		w.says(w.runReplacer(10+poolstate.Lead), "has replaced op7")
 		w.isWith(1, 2, 3, 4, 5, 9, 10)
 	})
 }
@@ -136,7 +136,7 @@ func TestAMenderReplacesNobodyInAnOutageThatTheMembersCannotSee(t *testing.T) {
 		for _, m := range []id{8, 9, 10} {
 			w.nodes[m].kill()
 		}
-		w.says(w.runMender(5), "3 of 7 operators do not answer. That is an outage")
+		w.says(w.runReplacer(5), "3 of 7 operators do not answer. That is an outage")
 		w.isWith(lastFour...)
 	})
 }
@@ -146,15 +146,15 @@ func TestALiarAndABrokenLinkPushNobodyOut(t *testing.T) {
 	underRule(t, lastFour, func(w *world) {
 		w.cutOff(5, 8)
 		w.cutOff(6, 8)
-		w.says(w.runMender(4), "too few members say so")
+		w.says(w.runReplacer(4), "too few members say so")
 		w.fails("too few of its members accuse op8", w.mendEight())
 
 		w.isWith(lastFour...)
 
 		// One liar alone does not even get a name into the report.
 		w.cutOff(6)
-		if said := w.runMender(1); strings.Contains(said, "op8") {
-			w.Errorf("the mender believes one member:\n%s", said)
+		if said := w.runReplacer(1); strings.Contains(said, "op8") {
+			w.Errorf("the auto-replacer believes one member:\n%s", said)
 		}
 	})
 }
@@ -164,8 +164,8 @@ func TestLiarsThatAreOverFOfOneCommitteeGetNoNameIntoTheReport(t *testing.T) {
 		w.create([]id{1, 2, 3, 8})
 		w.nodes[5].caught.Store(8)
 		w.nodes[6].caught.Store(8)
-		if said := w.runMender(1); strings.Contains(said, "op8") {
-			w.Errorf("the mender believes the liars:\n%s", said)
+		if said := w.runReplacer(1); strings.Contains(said, "op8") {
+			w.Errorf("the auto-replacer believes the liars:\n%s", said)
 		}
 	})
 }
@@ -188,7 +188,7 @@ func TestNobodyDealsOnceTheLeaverIsBack(t *testing.T) {
 				if outcome.Done > 0 || len(w.theValidator().Generations) > 1 {
 					w.Fatalf("the members have dealt: %v", outcome)
 				}
-				w.says(w.runMender(1), "closes its open moves")
+				w.says(w.runReplacer(1), "closes its open moves")
 				w.isWith(lastFour...)
 			})
 		})
@@ -216,11 +216,11 @@ func TestASpareThatDiesIsPassedOverOrReplaced(t *testing.T) {
 
 		w.nodes[first].start()
 		w.nodes[19-first].kill()
-		w.runMender(13 + poolstate.Lead)
+		w.runReplacer(13 + poolstate.Lead)
 		w.isWith(5, 6, 7, first)
 
 		w.nodes[7].kill()
-		w.says(w.runMender(13), "op7 seems dead. In 1 of its committees, the rule has filled as many seats as it may")
+		w.says(w.runReplacer(13), "op7 seems dead. In 1 of its committees, the rule has filled as many seats as it may")
 	})
 }
 
@@ -240,7 +240,7 @@ func TestAPersonsReplaceWinsOrFollowsAMending(t *testing.T) {
 			w.nodes[8].kill()
 			w.pass(3)
 			var running sync.WaitGroup
-			running.Go(func() { w.runMender(3) })
+			running.Go(func() { w.runReplacer(3) })
 			_, _ = w.pool.Replace(w.Context(), 8, 1) // the loser of the race may fail, and is then run again
 			running.Wait()
 			w.done(w.pool.Replace(w.Context(), 8, 1))
@@ -261,7 +261,7 @@ func TestAMenderSeatsNoSpareThatItsMembersHaveCaughtCheating(t *testing.T) {
 			w.nodes[m].caught.Store(9)
 		}
 		time.Sleep(2 * slotLength)
-		said := w.runMender(1)
+		said := w.runReplacer(1)
 		w.says(said, "op9 was caught cheating")
 		w.says(said, "no spare")
 		w.isWith(lastFour...)

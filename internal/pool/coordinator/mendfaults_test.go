@@ -22,7 +22,7 @@ func TestAMenderReplacesADeadMemberAfterAnotherHasRestarted(t *testing.T) {
 		w.nodes[4].kill()
 		w.nodes[1].kill()
 		w.nodes[1].start()
-		w.Log(w.runMender(4 + poolstate.Lead)) // as long as with no restart
+		w.Log(w.runReplacer(4 + poolstate.Lead)) // as long as with no restart
 		w.isWith(1, 2, 3, 9)
 	})
 }
@@ -134,7 +134,7 @@ func TestAMendingThatALiarHoldsUpEndsWithNoRuleAndNoMender(t *testing.T) {
 		w.pass(3)
 		w.at("waiting for finality", 1, w.nodes[7].kill)
 		w.fails("have not handed it over yet", w.mendEight())
-		w.ok(w.pool.SetRule(w.Context(), mandate.StandingRule{}))
+		w.ok(w.pool.SetRule(w.Context(), mandate.AutoReplacePolicy{}))
 		w.onlyRun(5, 6, 8, 9)
 		w.pass(3)
 		w.isWith(5, 6, 7, 9)

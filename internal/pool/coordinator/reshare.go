@@ -50,7 +50,7 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 	outcome, err := m.move(planner.Replace(leaver).EvenIfLogged(m.keys))
 	for v := range c.State().Seats(leaver) {
 		if !known[v.ValidatorID] {
-			outcome.Add(errors.New("the mender, or another copy of the pool, has given the leaver a seat meanwhile"), nil, nil)
+			outcome.Add(errors.New("the auto-replacer, or another copy of the pool, has given the leaver a seat meanwhile"), nil, nil)
 		}
 	}
 	return outcome, err

@@ -9,8 +9,8 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/autoreplace"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
-	"github.com/splitkey/splitkey/internal/pool/mender"
 	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
@@ -173,14 +173,14 @@ func TestACommandAsksOnlyTheMembersOfWhatItChanges(t *testing.T) {
 func TestTheStandingRuleReplacesADeadMember(t *testing.T) {
 	inWorld(t, 6, func(w *world) {
 		w.create(four)
-		w.ok(w.pool.SetRule(w.Context(), mandate.StandingRule{Spares: []id{5}, After: 2 * epochLength, Pause: time.Hour}))
+		w.ok(w.pool.SetRule(w.Context(), mandate.AutoReplacePolicy{Spares: []id{5}, After: 2 * epochLength, Pause: time.Hour}))
 		w.ok(w.pool.Close())
 		w.pool = w.openOffline("pool")
 		w.nodes[4].kill()
 		w.fails("too few of its members accuse op4", must(w.pool.Mend(w.Context(), 4)))
 		w.pass(4)
-		calledFor := must(mender.Assess(must(w.pool.Look(w.Context()))))
-		w.ok(mender.Mend(w.Context(), w.pool, calledFor, func(string) {}))
+		calledFor := must(autoreplace.Assess(must(w.pool.Look(w.Context()))))
+		w.ok(autoreplace.Mend(w.Context(), w.pool, calledFor, func(string) {}))
 		w.equal("holders", w.holders(w.certificates()[0]), []id{1, 2, 3, 5})
 	})
 }

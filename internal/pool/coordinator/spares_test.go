@@ -48,7 +48,7 @@ func TestAMenderGoesToASpareExecutionNode(t *testing.T) {
 	underRule(t, lastFour, func(w *world) {
 		w.ledger.SetFault(poolsNode, ledger.Fault{Down: true})
 		w.nodes[8].kill()
-		w.says(w.runMender(4+poolstate.Lead), "The mender has replaced op8")
+		w.says(w.runReplacer(4+poolstate.Lead), "The auto-replacer has replaced op8")
 	})
 }
 

@@ -193,7 +193,7 @@ func (p Pool) copyTable(ctx context.Context, k *Key, from manifest.OperatorRecor
 	defer cancel()
 	conn, _, err := p.Caller.Call(calling, from)
 	if err == nil && !mayBeRelayed && ceremony.IsRelayed(conn) {
-		err = cmp.Or(conn.Close(), errors.New("it answers only through relays"))
+		err = cmp.Or(conn.Close(), errors.New("it answers only through forwarders"))
 	}
 	if err == nil {
 		size := int64(k.Certificate.Charter.Layout.Leaves) * txmss.EntrySize

@@ -108,7 +108,7 @@ func (a *attempt) newSession(j *Job, expiry duty.Epoch) (_ *session, err error) 
 	return s, nil
 }
 
-// introduce sends each operator the records of its fellow parties that are later than the log's.
+// introduce sends each operator the records of its peer parties that are later than the log's.
 func (a *attempt) introduce(sessions []*session) {
 	meets := map[cluster.OperatorID][]cluster.OperatorID{}
 	for _, s := range sessions {

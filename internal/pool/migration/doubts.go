@@ -50,7 +50,7 @@ func (e *DoubtError) Error() string {
 	if more := len(e.Doubts) - mostShown; more > 0 {
 		fmt.Fprintf(&text, "\n  and %d more", more)
 	}
-	text.WriteString("\nBring silent members back. The rest only the earlier release can mend, while it has two thirds of the " +
+	text.WriteString("\nBring silent members back. The rest only the earlier release can fix, while it has two thirds of the " +
 		"witnesses. Otherwise name each key with --accept, and exit it once the pool is migrated: " +
 		"a key that others may hold is then HALTED FOR GOOD, and signs only its exit")
 	return text.String()

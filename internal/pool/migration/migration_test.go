@@ -233,8 +233,8 @@ func TestWhenAPoolMayMigrate(t *testing.T) {
 			}
 			v := f.open(draft).InOrder()[0]
 			halts := !slices.Contains([]string{"", "no certificate", "before epoch 110"}, c.doubt)
-			if refusal := v.CheckMendable(v.Members()[0]); v.Halted != halts || halts && refusal == nil {
-				t.Errorf("halted: %v, want %v; a mending gives %v", v.Halted, halts, refusal)
+			if refusal := v.CheckReplaceable(v.Members()[0]); v.Halted != halts || halts && refusal == nil {
+				t.Errorf("halted: %v, want %v; a replacement gives %v", v.Halted, halts, refusal)
 			}
 		})
 	}
@@ -345,7 +345,7 @@ func TestWhatIsUnfinishedIsNamedAndHoldsNothingUp(t *testing.T) {
 	f := newFleet(t)
 	f.Order(oldlog.Create(testpool.IDs(1, 4), manifest.Digest{1}))
 	f.Order(poollog.Order{Delay: new(time.Hour)})
-	f.Order(poollog.Order{Rule: &poollog.StandingRule{Spares: ids{1}, After: time.Hour, Pause: time.Hour}})
+	f.Order(poollog.Order{Rule: &poollog.AutoReplacePolicy{Spares: ids{1}, After: time.Hour, Pause: time.Hour}})
 	f.open(testpool.Must(f.draft(Choices{})))
 	if lapsing := f.read(manifest.Digest{}).Lapsing(); len(lapsing) != 3 {
 		t.Errorf("it names %q", lapsing)

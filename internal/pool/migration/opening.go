@@ -158,7 +158,7 @@ func (l *OldLog) Lapsing() (lapsing []string) {
 		lapsing = append(lapsing, fmt.Sprintf("the mandates that wait for the delay, or were cancelled (%d)", len(l.State.Waiting)))
 	}
 	if l.State.Rule != nil {
-		lapsing = append(lapsing, "the standing rule")
+		lapsing = append(lapsing, "the auto-replace policy")
 	}
 	if len(l.locked()) > 0 {
 		lapsing = append(lapsing, "an entry that a command has left half decided")

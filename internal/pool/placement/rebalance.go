@@ -11,7 +11,7 @@ import (
 
 // Rebalance returns new members, sorted, for those of the committees that should change, by their places in the list.
 //
-// It first mends the committees in which too many members share a label. Then it takes seats from operators that are
+// It first fixes the committees in which too many members share a label. Then it takes seats from operators that are
 // over their capacity, and evens out the rest. Where it can, it changes only one member of a committee. Once its
 // changes are made, it finds no more.
 //
@@ -117,8 +117,8 @@ func (b *balancer) heaviestFirst(list []int) []int {
 	return list
 }
 
-// mend replaces each member that shares a label with too many others, if any operator fits in its place.
-// A hard label is mended even at the cost of a soft one.
+// fix replaces each member that shares a label with too many others, if any operator fits in its place.
+// A hard label is fixed even at the cost of a soft one.
 func (b *balancer) mend() (moved bool) {
 	hardOnly := *b.roster
 	hardOnly.slack = newRoster(b.ops).slack

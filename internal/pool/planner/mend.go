@@ -12,7 +12,7 @@ import (
 var errNoSpare = errors.New("no spare that answers, and is no suspect, has a free seat and labels that fit: " +
 	"name more spares with `splitkey pool rule`")
 
-// ForSpares returns the pool in which only the standing rule's spares may gain a leaver's seats.
+// ForSpares returns the pool in which only the auto-replace policy's spares may gain a leaver's seats.
 func (p Pool) ForSpares(leaver cluster.OperatorID) Pool {
 	others := slices.Collect(maps.Keys(p.Operators))
 	if rule := p.Log.Rule; rule != nil {
@@ -21,17 +21,17 @@ func (p Pool) ForSpares(leaver cluster.OperatorID) Pool {
 	return p.Excluding(append(others, leaver)...)
 }
 
-// HasGoodMending reports whether the rule has a move open that gives a leaver's seat to a spare that may still join.
-func (p Pool) HasGoodMending(v *validator, leaver cluster.OperatorID) bool {
+// HasGoodReplacement reports whether the rule has a move open that gives a leaver's seat to a spare that may still join.
+func (p Pool) HasGoodReplacement(v *validator, leaver cluster.OperatorID) bool {
 	return v.Open.ByRule() && v.Open.Leaver == leaver && p.Admit(v) == nil &&
 		slices.ContainsFunc(Newcomers(v, v.Open.Members), p.MayGainSeat)
 }
 
-// Mendings returns a move for each of a leaver's seats that has no good one.
-func (p Pool) Mendings(leaver cluster.OperatorID, seats []*validator) (moves []mandate.Move, refusals []Refusal) {
+// Replacements returns a move for each of a leaver's seats that has no good one.
+func (p Pool) Replacements(leaver cluster.OperatorID, seats []*validator) (moves []mandate.Move, refusals []Refusal) {
 	candidates := p.Candidates()
 	for _, v := range seats {
-		if v.CheckMendable(leaver) != nil || p.HasGoodMending(v, leaver) {
+		if v.CheckReplaceable(leaver) != nil || p.HasGoodReplacement(v, leaver) {
 			continue
 		}
 		refusal := p.Admit(v)

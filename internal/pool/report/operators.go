@@ -5,7 +5,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/placement"
 )
 
-// Scorecard ranks the pool's operators by what their fellow members report.
+// Scorecard ranks the pool's operators by what their peers report.
 type Scorecard struct {
 	Replace   string  `json:"replace,omitempty"` // the name of the worst operator, if it is bad enough to replace
 	Operators []Score `json:"operators"`         // worst first

@@ -31,7 +31,7 @@ const (
 	SeatDoppelgangerDetected // it saw the key sign elsewhere, and refuses to use it
 	SeatDoppelgangerBlocked  // its beacon nodes refuse liveness requests
 	SeatDoppelgangerChecking
-	SeatFenced // it waits behind its fence, and does not attest
+	SeatFenced // it waits for an epoch plan, and does not attest
 	SeatSigning
 )
 

@@ -13,7 +13,7 @@ import (
 func (s *Sender) Foresee(calls ...anchor.Call) { s.foreseen = calls }
 
 // Transact sends calls that are no records, and waits until a block has each. The caller must look after reorgs.
-// To the caller, a change to a spare node looks like one.
+// To the caller, a change to a fallback node looks like one.
 // It quotes them first, unless a quote has covered so many that were foreseen.
 func (s *Sender) Transact(ctx context.Context, what string, calls ...anchor.Call) error {
 	isCovered := len(calls) <= s.covered
@@ -29,7 +29,7 @@ func (s *Sender) Transact(ctx context.Context, what string, calls ...anchor.Call
 	for sent := 0; sent < len(calls); sent += window {
 		s.Progress("sending the "+what, sent, len(calls))
 		err := s.landCalls(ctx, calls[sent:min(sent+window, len(calls))])
-		if errors.Is(err, errLeftNode) || err != nil && s.findsSpare(ctx) {
+		if errors.Is(err, errLeftNode) || err != nil && s.findsFallback(ctx) {
 			return nil
 		}
 		if err != nil {
@@ -39,9 +39,9 @@ func (s *Sender) Transact(ctx context.Context, what string, calls ...anchor.Call
 	return nil
 }
 
-var errLeftNode = errors.New("we have gone to a spare execution node")
+var errLeftNode = errors.New("we have gone to a fallback execution node")
 
-// landCalls looks for a spare node after each epoch with no block, since a node that is stuck fails no request.
+// landCalls looks for a fallback node after each epoch with no block, since a node that is stuck fails no request.
 func (s *Sender) landCalls(ctx context.Context, calls []anchor.Call) error {
 	var waiting []*wallet.Pending
 	for _, call := range calls {
@@ -57,7 +57,7 @@ func (s *Sender) landCalls(ctx context.Context, calls []anchor.Call) error {
 			return err
 		case hasLanded:
 			waiting = waiting[1:]
-		case s.findsSpare(ctx):
+		case s.findsFallback(ctx):
 			return errLeftNode
 		}
 	}

@@ -27,8 +27,8 @@ func (s *Sender) quote(ctx context.Context, records []*Record) error {
 			continue
 		case entry.Mandate != nil:
 			ordered += len(entry.Mandate.Moves())
-		case entry.Mending != nil:
-			ordered += len(entry.Mending.Seats)
+		case entry.Replacement != nil:
+			ordered += len(entry.Replacement.Seats)
 		}
 		calls = append(calls, r.standIn)
 	}
@@ -81,7 +81,7 @@ func (s *Sender) Quote(ctx context.Context, calls ...anchor.Call) error {
 		return err
 	}
 	var quote wallet.Quote
-	err = s.withSpare(ctx, func() (err error) {
+	err = s.withFallback(ctx, func() (err error) {
 		quote, err = s.wallet.Quote(ctx, calls...)
 		return err
 	})

@@ -161,7 +161,7 @@ func (s *Sender) SendSealed(ctx context.Context, sealed ...anchor.Append) ([]*Re
 		s.Progress("sending the transactions", i, len(records))
 		r.standIn = anchor.Call{}
 		if ahead := len(s.records) - window; ahead >= s.settled {
-			if err := s.withSpare(ctx, func() error { return s.await(ctx, s.records[ahead]) }); err != nil {
+			if err := s.withFallback(ctx, func() error { return s.await(ctx, s.records[ahead]) }); err != nil {
 				return nil, err
 			}
 		}
@@ -209,7 +209,7 @@ func (s *Sender) broadcast(ctx context.Context, r *Record) error {
 		return err
 	}
 	var pending *wallet.Pending
-	err = s.withSpare(ctx, func() (err error) {
+	err = s.withFallback(ctx, func() (err error) {
 		pending, err = s.wallet.Send(ctx, r.call)
 		return err
 	})

@@ -65,7 +65,7 @@ func (s *Sender) Until(ctx context.Context, condition func() (step string, done,
 			return nil
 		}
 		s.Progress(step, done, total)
-		err := s.withSpare(ctx, func() error { return s.repair(ctx) })
+		err := s.withFallback(ctx, func() error { return s.repair(ctx) })
 		if err == nil {
 			err = s.Sync(ctx)
 		}

@@ -34,9 +34,9 @@ func openToRead(path string) (database, error) {
 		if err == nil {
 			return mended, nil
 		}
-		if try == tries { // a command may have been mending the store itself
+		if try == tries { // a command may have been fixing the store itself
 			return nil, fmt.Errorf("a crash has cut a write to %s short, and any pool command without --read-only "+
-				"mends that; we could not mend a copy: %w", path, err)
+				"fixes that; we could not fix a copy: %w", path, err)
 		}
 	}
 }

@@ -99,7 +99,7 @@ func (k *Key) handoverWaits(former []cluster.OperatorID) string {
 }
 
 // HasMandate reports whether a validator has an open move of the guardian's. A person's commands pass over a move of the
-// standing rule, since a mandate takes its place.
+// auto-replace policy, since a mandate takes its place.
 func HasMandate(v *poolstate.Validator) bool { return v.Open != nil && !v.Open.ByRule() }
 
 // Intended returns the members that a validator has once its mandate is carried out.

@@ -46,7 +46,7 @@ func Causes() (causes []Cause) {
 }
 
 const (
-	askOwner   = "Ask each owner to run `splitkey status`, which says what to mend."
+	askOwner   = "Ask each owner to run `splitkey status`, which says what to fix."
 	replaceFix = "If it lasts, run `splitkey pool replace NAME`."
 	resumeFix  = "Run `splitkey pool resume`."
 )
@@ -64,7 +64,7 @@ var (
 	})
 	noChain = define(kind{
 		cause: "no_chain", severity: Warning, title: "The chain cannot be read, so earnings and statuses are unknown",
-		fix: "Mend the pool's own beacon node, or name one with --beacon.",
+		fix: "Fix the pool's own beacon node, or name one with --beacon.",
 	})
 	noRewards = define(kind{
 		cause: "no_rewards", severity: Warning, title: "The latest votes cannot be read",
@@ -76,18 +76,18 @@ var (
 var (
 	lying = define(kind{
 		cause: "lying", severity: Critical, effect: blocking, title: "Operators were caught lying",
-		text: "was caught lying, say more than f fellow members",
+		text: "was caught lying, say more than f peers",
 		fix:  "Run `splitkey pool replace NAME` for each.",
 	})
 	down = define(kind{
 		cause: "down", severity: Warning, effect: blocking, title: "Operators are down",
-		text: "answers neither us nor its fellow members",
+		text: "answers neither us nor its peers",
 		fix:  "Call each owner. " + replaceFix,
 	})
 	noBeaconNode = define(kind{
 		cause: "no_beacon_node", severity: Warning, effect: blocking, title: "Operators have no beacon node",
 		text: "has no beacon node that is up and in sync",
-		fix: "Ask each owner to mend the node, or to add a spare. " +
+		fix: "Ask each owner to fix the node, or to add a fallback. " +
 			"If many fail at once, look for a client or provider that they share.",
 	})
 	noDuties = define(kind{
@@ -116,7 +116,7 @@ var (
 	})
 	cutOff = define(kind{
 		cause: "cut_off", severity: Warning, effect: blocking, title: "Operators are cut off",
-		text: "answers us, but more than f fellow members have no link to it",
+		text: "answers us, but more than f peers have no link to it",
 		fix:  "Ask each owner to run `splitkey doctor`, which checks the firewall and the address.",
 	})
 	shareless = define(kind{
@@ -166,12 +166,12 @@ var (
 			"since the chain last finalised.",
 	})
 	fenced = define(kind{
-		cause: "fenced", severity: Warning, effect: blocking, title: "Members wait behind their fences",
-		text: "waits behind its fence, and does not attest",
-		fix:  "A fence ends when the chain finalises. If it does not, see `splitkey pool vouch --help`.",
+		cause: "fenced", severity: Warning, effect: blocking, title: "Members wait for an epoch plan",
+		text: "waits for an epoch plan, and does not attest",
+		fix:  "The wait ends when the chain finalises. If it does not, see `splitkey pool vouch --help`.",
 	})
 	uncleared = define(kind{
-		cause: "uncleared", severity: Warning, effect: blocking, title: "Members wait to be cleared after a start",
+		cause: "uncleared", severity: Warning, effect: blocking, title: "Members await the start check",
 		text: "has not ruled out that its disk is from before a resharing or a stop, and does not attest",
 		fix: "It needs its own execution node, and the same view of the log from 2f other members. So bring back members " +
 			"that are down, and have each run `splitkey doctor`. No vouch of the pool clears a member.",
@@ -184,9 +184,9 @@ var (
 		cause: "broken_link", severity: Warning, effect: blocking, title: "Members cannot link",
 		fix: "Ask both ends to run `splitkey doctor`, which checks the firewall and the address.",
 	})
-	oneRelay = define(kind{
-		cause: "one_relay", severity: Warning, title: "Members are linked through a single relay",
-		text: "says that it has only one relay, and needs it for a fellow member",
+	oneForwarder = define(kind{
+		cause: "one_relay", severity: Warning, title: "Members are linked through a single forwarder",
+		text: "says that it has only one forwarder, and needs it for a peer",
 		fix:  "Bring back an operator that can be called, or have an owner forward its port.",
 	})
 	silent = define(kind{
@@ -197,18 +197,18 @@ var (
 	absent = define(kind{
 		cause: "absent", severity: Warning, effect: doubtful,
 		title: "Operators say that they are ready, and miss duties",
-		text:  "was absent or late in its last attestation, say more than f fellow members",
+		text:  "was absent or late in its last attestation, say more than f peers",
 		fix:   "After a restart this ends with the next attestation. Otherwise see `splitkey pool scorecard`. " + replaceFix,
 	})
 	noAgreement = define(kind{
 		cause: "no_agreement", severity: Warning, effect: doubtful, title: "Members do not agree on their votes",
-		text: "has got no attestation through with its fellow members for a whole epoch",
+		text: "has got no attestation through with its peers for a whole epoch",
 		fix: "Their beacon nodes may follow different branches, or their links be too slow. " +
 			"Ask the owners to compare their heads, targets and sources with your node's.",
 	})
 	tooOld = define(kind{
 		cause: "too_old", severity: Warning, effect: doubtful, title: "Operators cannot say whether they are ready",
-		text: "runs a release that does not tell, and too few fellow members have seen it attest",
+		text: "runs a release that does not tell, and too few peers have seen it attest",
 		fix:  "Ask each owner to upgrade.",
 	})
 )
@@ -325,7 +325,7 @@ var (
 	})
 	logBehind = define(kind{
 		cause: "log_behind", severity: Warning, title: "The pool's log may be behind",
-		fix: "Mend our execution node, or name another with --execution. Until then changes wait, and this report may lack validators.",
+		fix: "Fix our execution node, or name another with --execution. Until then changes wait, and this report may lack validators.",
 	})
 )
 

@@ -21,7 +21,7 @@ const (
 	seenNothing
 	seenLongAbsent
 	seenDisputed
-	seenByOneRelay
+	seenByOneForwarder
 )
 
 // speaker is an operator's word, made quick to consult.
@@ -30,7 +30,7 @@ type speaker struct {
 	halt  *kind
 	views map[cluster.OperatorID]view // nil unless the operator has told its condition
 	// lacksShare says that the operator has a seat with no share. It is absent whenever that validator attests,
-	// so only what its fellows call a long absence says anything of its other seats.
+	// so only what its peers call a long absence says anything of its other seats.
 	lacksShare bool
 }
 
@@ -52,7 +52,7 @@ func newSpeaker(word *Word) *speaker {
 	s.views = map[cluster.OperatorID]view{}
 	for seen, ids := range map[view][]cluster.OperatorID{
 		seenUnlinked: c.Unlinked, seenAbsent: c.Absent, seenLying: c.Lying, seenNothing: c.Unjudged,
-		seenLongAbsent: c.LongAbsent, seenDisputed: c.Disputed, seenByOneRelay: c.OneRelay,
+		seenLongAbsent: c.LongAbsent, seenDisputed: c.Disputed, seenByOneForwarder: c.OneForwarder,
 	} {
 		for _, id := range ids {
 			s.views[id] |= seen
@@ -79,7 +79,7 @@ type place struct {
 	trouble     *kind  // nil if the member can be counted on
 	unlinked    places // the members to which it says that it has no link
 	broken      places // the members with which either end says that there is no link
-	frail       places // the members to which it says that it is linked through its only relay
+	frail       places // the members to which it says that it is linked through its only forwarder
 }
 
 // committee is the members of one validator.
@@ -101,7 +101,7 @@ func (c committee) judge(epoch *duty.Epoch) {
 			}
 			seen := c[j].views[c[i].id]
 			said.add(seen)
-			if seen&seenByOneRelay != 0 {
+			if seen&seenByOneForwarder != 0 {
 				c[j].frail |= 1 << i
 			}
 			if seen&seenUnlinked != 0 {
@@ -162,7 +162,7 @@ func (c committee) disputedBy(member int) bool {
 func (t *testimony) add(seen view) {
 	if seen&seenUnlinked != 0 {
 		t.unlinked++
-		seen &^= seenAbsent | seenLongAbsent // the broken link is why, and is what must be mended
+		seen &^= seenAbsent | seenLongAbsent // the broken link is why, and is what must be fixed
 	} else {
 		t.linked++
 	}
@@ -175,7 +175,7 @@ func (t *testimony) add(seen view) {
 	if seen&seenLying != 0 {
 		t.lying++
 	}
-	if seen&^(seenDisputed|seenByOneRelay) == 0 {
+	if seen&^(seenDisputed|seenByOneForwarder) == 0 {
 		t.present++
 	}
 }
@@ -245,7 +245,7 @@ func (c committee) signing() Signing {
 	case !c.signs(ready):
 		return Unknown
 	}
-	after := c.withoutFrailLinks() // any member may be their relay
+	after := c.withoutFrailLinks() // any member may be their forwarder
 	for i := range c {
 		if ready.has(i) && !after.signs(ready&^(1<<i)) {
 			return Brink

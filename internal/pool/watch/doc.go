@@ -4,7 +4,7 @@
 // Three sources are read apart, so that a slow one holds up no other:
 //
 //   - the roster (roster.go): the pool's log, and so which members each validator has;
-//   - each operator's word (line.go): its own problems, its shares, and what it sees of its fellow members;
+//   - each operator's word (line.go): its own problems, its shares, and what it sees of its peers;
 //   - the chain (chain.go): each validator's status and balance, its last paid vote, and its blocks.
 //
 // Judge turns those facts into a Report, with no I/O. The page, the API, the metrics and the status only show a Report.

@@ -163,7 +163,7 @@ func (j *judge) noteLinks(v *Validator, members committee) {
 	ready := members.with(harmless)
 	for a := range members {
 		if members[a].frail != 0 {
-			j.findings.count(v, oneRelay, subject{operator: members[a].id})
+			j.findings.count(v, oneForwarder, subject{operator: members[a].id})
 		}
 		if !ready.has(a) || members[a].unlinked&ready == 0 {
 			continue

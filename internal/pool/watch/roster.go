@@ -9,9 +9,9 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/autoreplace"
 	"github.com/splitkey/splitkey/internal/pool/calls"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
-	"github.com/splitkey/splitkey/internal/pool/mender"
 	"github.com/splitkey/splitkey/internal/pool/placement"
 	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/requests"
@@ -25,7 +25,7 @@ type Roster struct {
 	Operators []manifest.OperatorRecord     // those that are admitted or have a seat
 	Clock     *duty.Chain                   // nil while the pool has no chain spec; it knows no forks
 	Caller    calls.Caller
-	Rule      []string // what the standing rule waits for
+	Rule      []string // what the auto-replace policy waits for
 	Shared    []placement.SharedCause
 
 	Staking        []requests.Validator
@@ -59,7 +59,7 @@ func ReadRoster(ctx context.Context, p *coordinator.Pool) (*Roster, error) {
 	if r.Staking, err = p.Staking(); err != nil {
 		r.StakingProblem = err.Error()
 	}
-	rule, err := mender.Assess(look)
+	rule, err := autoreplace.Assess(look)
 	if err != nil {
 		return nil, err
 	}

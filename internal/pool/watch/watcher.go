@@ -60,11 +60,11 @@ func (r *Roster) assignments() map[cluster.OperatorID]*assignment {
 
 // Watcher keeps a Report up to date. Set its fields before Run.
 type Watcher struct {
-	ReadRoster func(context.Context) (*Roster, error) // one call at a time
-	Node       *beacon.Client                         // may be nil
-	History    *History
-	Log        *slog.Logger
-	Mending    func() []string // if set, it says more than the roster of the standing rule
+	ReadRoster  func(context.Context) (*Roster, error) // one call at a time
+	Node        *beacon.Client                         // may be nil
+	History     *History
+	Log         *slog.Logger
+	Replacement func() []string // if set, it says more than the roster of the auto-replace policy
 
 	roster        atomic.Pointer[Roster]
 	rosterProblem atomic.Pointer[string]
@@ -257,8 +257,8 @@ func (w *Watcher) facts() Facts {
 
 // publish logs a change of the verdict.
 func (w *Watcher) publish(r *Report) {
-	if w.Mending != nil {
-		r.Rule = w.Mending()
+	if w.Replacement != nil {
+		r.Rule = w.Replacement()
 	}
 	w.History.note(r)
 	if before := w.report.Swap(r); before == nil || before.Verdict != r.Verdict {

@@ -21,7 +21,7 @@ export function showPeers(o, unfolded) {
   showList("peers", unfolded, o.peers, o.links.peers, headings, peer => [
     rowHead(el("span", { title: `${peer.id} at ${peer.address}, release ${peer.profile?.release ?? "unknown"}` }, o.nameOf(peer.id))),
     el("td", el("span.tags", !peer.linked && tag("bad", "unlinked"), o.links.twins?.includes(peer.id) && tag("bad", "twin"),
-      peer.relayed && tag("idle", "relayed"),
+      peer.relayed && tag("idle", "forwarded"),
       o.links.stream_only?.includes(peer.id) && tag("idle", "no\u00a0UDP"),
       (peer.linked || peer.conduct === "lying") && (peer.conduct === "unjudged" ? tag("idle", "linked") : tag(tones[peer.conduct], peer.conduct))),
       peer.why_unlinked && el("p.note", peer.why_unlinked)),
