@@ -24,6 +24,10 @@ export PATH := $(PATH):$(TOOLS)
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
 
+.PHONY: docs
+docs: ## write docs/reference again from the code
+	SPLITKEY_WRITE_DOCS=1 go test -count=1 -vet=off -run '^TestReference' $$(dirname $$(grep -rl --include='*_test.go' '^func TestReference' ./cmd ./internal) | sort -u)
+
 help: ## this list
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-18s %s\n", $$1, $$2 }' Makefile
 
@@ -117,7 +121,7 @@ scenarios: swtpm ## every test with real processes, as many at once as the cores
 	$(foreach part,$(PARTS),$(call go-test,$(part),-timeout 3h -count=1 ./e2e/ $(part-$(part)));) \
 	$(end-tests)
 
-whole-pages: ## the walk-through of docs/pool.md in one run, where `make scenarios` runs its parts side by side: seven minutes
+whole-pages: ## the pool's walk-through in one run, where `make scenarios` runs its parts side by side: seven minutes
 	go test -count=1 -timeout 30m ./e2e/ -run PoolsWalkThrough -whole-pages
 
 virtual-scenarios: ## the fault scenarios again, as whole operators in virtual time: a quarter of an hour of one core

@@ -46,7 +46,7 @@ groups:
         expr: splitkey_validators_fenced > 0
         for: 15m
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} validators have awaited an epoch plan for over two epochs. See the runbook on non-finality."}
+        annotations: {summary: "{{ $value }} validators have awaited an epoch plan for over two epochs. See docs/troubleshooting.md on finality."}
       - alert: SplitkeyMissingDuties
         expr: >-
           sum without (reason) (rate(splitkey_duties_missed_total{reason!~"no_quorum|too_few_partials|bad_shares"}[15m]))

@@ -1,4 +1,4 @@
-# One operator in a container. docs/runbook.md has the steps, under "Install".
+# One operator in a container. docs/operator.md has the steps, under "Install".
 services:
   operator:
     image: splitkey:${SPLITKEY_VERSION:?set it to the version that `docker load` printed}

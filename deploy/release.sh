@@ -63,7 +63,8 @@ for arch in amd64 arm64; do
   echo "Building Splitkey $version for $arch"
   name=splitkey-$version-linux-$arch
   build "$arch" "$work/$name"
-  install -D -m 644 -t "$work/$name/docs" docs/*
+  install -D -m 644 -t "$work/$name/docs" docs/*.*
+  install -D -m 644 -t "$work/$name/docs/reference" docs/reference/*
   install -m 644 README.md SECURITY.md LICENSE CHANGELOG.md deploy/{splitkey.service,compose.yaml,dashboard.json} \
     deploy/{alerts,alerts-committees,alerts-pool}.yaml "$work/$name/"
   pack -C "$work" -c "$name" | gzip -n >"$out/$name.tar.gz"

@@ -46,7 +46,7 @@ type fleet struct {
 	*stage
 	began       time.Time
 	environment []string
-	steps       [][]string     // of docs/migration.md
+	steps       [][]string     // of docs/pool.md
 	counted     chain.Overview // since which no attestation may be missed
 }
 
@@ -60,7 +60,7 @@ func newFleet(t *testing.T, release string) *fleet {
 	t.Cleanup(f.group.Close)
 	t.Cleanup(f.showLogsOfAFailure)
 	f.began, f.address = time.Now(), ports.Addresses[0]
-	if f.steps = stepPattern.FindAllStringSubmatch(string(must(os.ReadFile("../docs/migration.md"))), -1); len(f.steps) != migrateStep+1 {
+	if f.steps = stepPattern.FindAllStringSubmatch(walkThroughOf("migration"), -1); len(f.steps) != migrateStep+1 {
 		t.Fatalf("the page has %d steps", len(f.steps))
 	}
 	f.ok(disk.Save(f.path("password"), []byte(stagePassword)))
@@ -183,7 +183,7 @@ func (f *fleet) start(release string, names ...string) {
 	}
 }
 
-// restart kills some operators, and waits until they are ready again, as the runbook says.
+// restart kills some operators, and waits until they are ready again, as docs/operator.md says.
 func (f *fleet) restart(release string, names ...string) {
 	f.Helper()
 	f.kill(names...)

@@ -24,7 +24,7 @@ import (
 
 var longMigration = flag.Bool("long-migration", false, "migrate more validators, and kill an operator after each kill of the command")
 
-// The steps of docs/migration.md.
+// The steps of testdata/walkthroughs/migration.md.
 const (
 	prepareStep = iota
 	statusStep

@@ -24,13 +24,13 @@ var (
 
 const stepMark = "=== step\n"
 
-var wholePages = flag.Bool("whole-pages", false, "walk through docs/pool.md in one run, as a reader does")
+var wholePages = flag.Bool("whole-pages", false, "do the pool's walk-through in one run")
 
-func TestOperatorsWalkThrough(t *testing.T) { walkThrough(t, document("operator.md")) }
+func TestOperatorsWalkThrough(t *testing.T) { walkThrough(t, walkThroughOf("operator")) }
 
 func TestPoolsWalkThrough(t *testing.T) {
 	if *wholePages {
-		walkThrough(t, document("pool.md"))
+		walkThrough(t, walkThroughOf("pool"))
 		return
 	}
 	parts := poolsParts(t)
@@ -47,9 +47,9 @@ func TestPoolsStakeWalkThrough(t *testing.T) {
 	walkThrough(t, parts.keys+parts.stake)
 }
 
-// poolsParts cuts docs/pool.md up. Each change waits for finality, so its parts run side by side, each after those that it needs.
+// poolsParts cuts the pool's walk-through up. Each change waits for finality, so its parts run side by side, each after those that it needs.
 func poolsParts(t *testing.T) (parts struct{ keys, replacing, seating, mending, stake string }) {
-	rest := document("pool.md")
+	rest := walkThroughOf("pool")
 	upTo := func(heading string) string {
 		before, after, found := strings.Cut(rest, "\n## "+heading+"\n")
 		if !found {
@@ -66,13 +66,47 @@ func poolsParts(t *testing.T) (parts struct{ keys, replacing, seating, mending, 
 	return parts
 }
 
-func TestSetupWalkThrough(t *testing.T) { walkThrough(t, document("setup.md")) }
+func TestSetupWalkThrough(t *testing.T) { walkThrough(t, document("getting-started.md")) }
 
 func TestSharedStoreWalkThrough(t *testing.T) {
-	walkThrough(t, document("shared-store.md"), "database="+startPostgres(t).url)
+	walkThrough(t, walkThroughOf("shared-store"), "database="+startPostgres(t).url)
 }
 
 func document(name string) string { return string(must(os.ReadFile(filepath.Join("../docs", name)))) }
+
+// walkThroughOf returns the steps that stand behind a page's examples, with all that they need around them.
+func walkThroughOf(name string) string {
+	return string(must(os.ReadFile(filepath.Join("testdata", "walkthroughs", name+".md"))))
+}
+
+// A page shows a tested command in a block marked sh, and one that no test runs as it stands in a block marked bash.
+func TestThePagesShowOnlyStepsOfAWalkThrough(t *testing.T) {
+	for page, names := range map[string][]string{"operator.md": {"operator"}, "pool.md": {"pool", "shared-store", "migration"}} {
+		var tested [][]string
+		for _, name := range names {
+			tested = append(tested, stepPattern.FindAllStringSubmatch(walkThroughOf(name), -1)...)
+		}
+		for _, shown := range stepPattern.FindAllStringSubmatch(document(page), -1) {
+			var expected []string // by the steps that run these commands
+			for line := range strings.Lines(shown[1]) {
+				command, _, _ := strings.Cut(line, "  # ")
+				whole := regexp.MustCompile(`(?m)^(until )?` + regexp.QuoteMeta(strings.TrimRight(command, " \n")) + `($|;| [|&>])`)
+				steps := slices.DeleteFunc(slices.Clone(tested), func(step []string) bool { return !whole.MatchString(step[1]) })
+				if len(steps) == 0 {
+					t.Errorf("docs/%s shows a command that no walk-through runs: %s", page, line)
+				}
+				for _, step := range steps {
+					expected = slices.AppendSeq(expected, strings.Lines(step[2]))
+				}
+			}
+			for line := range strings.Lines(shown[2]) {
+				if !slices.Contains(expected, line) {
+					t.Errorf("docs/%s shows a line that no walk-through expects of those commands: %s", page, line)
+				}
+			}
+		}
+	}
+}
 
 // walkThrough runs a document's commands in one shell, with nothing changed but the ports.
 func walkThrough(t *testing.T, text string, variables ...string) {

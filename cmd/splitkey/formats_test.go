@@ -17,7 +17,7 @@ import (
 	_ "github.com/splitkey/splitkey/internal/pool/coordinator" // for the formats that only the pool's program has
 )
 
-const formatsDocument, fieldsDocument = "docs/formats.md", "docs/formats-fields.md"
+const formatsDocument, fieldsDocument = "docs/formats.md", "docs/reference/formats.md"
 
 // schemaDocument compares the document's tables with Go's types. It follows the document's links, and so needs no name from Go.
 type schemaDocument struct {

@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -63,11 +62,7 @@ func TestEverySettingMeansTheSameInAllThreePlaces(t *testing.T) {
 	}
 }
 
-func TestEveryKeyOfTheFileIsASettingAndIsDocumented(t *testing.T) {
-	runbook, err := os.ReadFile("../../docs/runbook.md")
-	if err != nil {
-		t.Fatal(err)
-	}
+func TestEveryKeyOfTheFileIsASetting(t *testing.T) {
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[operator.Config]()) {
 		key, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
 		if key == "" {
@@ -75,9 +70,6 @@ func TestEveryKeyOfTheFileIsASettingAndIsDocumented(t *testing.T) {
 		}
 		if variableName(key) != cli.PasswordVariable && !slices.ContainsFunc(operator.Settings, func(s operator.Setting) bool { return s.Key == key }) {
 			t.Errorf("add %s to operator.Settings", key)
-		}
-		if !strings.Contains(string(runbook), "`"+key+"`") {
-			t.Errorf("add %s to the settings in docs/runbook.md", key)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 # M10: One stale `Date` header counts as a start
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues). A fix was tried, and undone. None can keep every snapshot noticed that is noticed today.
+**Status.** Open. Found at `c99aaf23`, and listed under the [known issues](../../docs/limits.md#known-issues). A fix was tried, and undone. None can keep every snapshot noticed that is noticed today.
 
 **Found by** the independent reviews and fault tests of `c99aaf23`.
 

@@ -1,6 +1,6 @@
 # M111: a spare's false "live" can refuse an imported key while the first node is healthy
 
-**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). **Found by** a tester who attacked the beacon client, with real processes.
+**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). **Found by** a tester who attacked the beacon client, with real processes.
 
 **How it showed.** The first node had no block yet of the epoch after the check, and the spare said that the key was live. Both keys of the run stayed refused. Breaks P26. It is the cost that [S11](S11.md) records.
 

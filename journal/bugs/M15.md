@@ -1,6 +1,6 @@
 # M15: A reshuffle, or a source that rises in mid-epoch, costs the rest of the epoch
 
-**Status.** Open. Found at `c99aaf23`, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Open. Found at `c99aaf23`, and listed under the [known issues](../../docs/limits.md#known-issues).
 
 **Found by** the independent reviews and fault tests of `c99aaf23`.
 

@@ -1,6 +1,6 @@
 # M151: A half-upgraded committee misses its vote on a payload that is late or withheld
 
-**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). It ends with the upgrade.
+**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It ends with the upgrade.
 
 **How it showed.** Two members of four run `943b0e31`, and the payload never comes. They vote at 6 s and give up at 9 s. The other two sign from 9 s on. Nothing is slashable.
 

@@ -1,6 +1,6 @@
 # M152: Restarted members whose nodes have three heads can miss an attestation
 
-**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). It takes the place of the wrong index that [W3](W3.md) left.
+**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It takes the place of the wrong index that [W3](W3.md) left.
 
 **How it showed.** No head has f + 1 votes, so the committee falls back on its target. That vote states whether the target's payload is present, and fewer than f + 1 members have heard so from their nodes. Nothing is slashable.
 

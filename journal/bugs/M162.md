@@ -1,6 +1,6 @@
 # M162: A former guardian can bar a pool's migration for good
 
-**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
 
 **What happens.** A former guardian sends an opening with an end that no log has. If the old log has a takeover, or the guardian in force also came before that one, its lineage could be that of a longer log. Readers then take no later opening.
 The validators sign on, but upgraded members sign no exit, and only fellows or a vouch clear a restart.

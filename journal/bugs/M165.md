@@ -1,6 +1,6 @@
 # M165: A thief of the hot key holds up a move with eight attempts
 
-**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). The release with witnesses did not have it.
+**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). The release with witnesses did not have it.
 
 **What happens.** The thief deals an open move eight times, and logs no switch. Each new member then keeps eight pending shares of that key under that hot key, and refuses a ninth.
 The owner's command fails, and names both cures: to wait until those shares expire, or `pool hot-key`. Only the second lasts. The old members sign on.

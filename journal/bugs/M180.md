@@ -1,6 +1,6 @@
 # M180: In a half-upgraded pool, one restart on the earlier release beside one faulty member stops a committee
 
-**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). It breaks P4, P9 and P84 of [the promises](../evidence/promises.md).
+**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It breaks P4, P9 and P84 of [the promises](../evidence/promises.md).
 
 **What happens.** The earlier release is cleared after a start by 2f + 1 witnesses, or by 2f + 1 fellows that report a plan. An upgraded witness does not answer it.
 So once over f witnesses have upgraded, only the fellows are left. In a committee of four with one dead or lying member there are two, and the committee stops.

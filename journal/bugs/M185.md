@@ -1,6 +1,6 @@
 # M185: A committee that restarts while its switch is overdue signs nothing until the handover
 
-**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
 
 **What happens.** A move is logged, finality stops, and over f members restart once its first epoch is near or past. Their views show the switch, so they are not cleared, although nobody has handed over.
 [The eleventh check](../evidence/eleventh-check.md) lost 18 eligible votes in that way.

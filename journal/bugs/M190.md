@@ -1,6 +1,6 @@
 # M190: Marks on two blocks of one slot can cost a vote, beside a faulty member
 
-**Status.** Mended for lone blocks. Open for two blocks and for a late mark, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Mended for lone blocks. Open for two blocks and for a late mark, and listed under the [known issues](../../docs/limits.md#known-issues).
 
 **How it showed.** One to f members marked the slot's block, f + 1 members' nodes did not import it by the deadline, and the rest were silent. No value got a quorum.
 

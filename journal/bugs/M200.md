@@ -1,6 +1,6 @@
 # M200: Receipts for unread pieces cost a large block
 
-**Status.** Open in part, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Open in part, and listed under the [known issues](../../docs/limits.md#known-issues).
 
 A member heeds no go-ahead while it thinks that its own copies will get through (`needsNoTrust`). Its speed counted every member's receipts.
 So liars that answer pieces unread made thin uplinks seem fast. Blocks were lost although the first f + 1 leaders were honest.

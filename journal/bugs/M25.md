@@ -1,6 +1,6 @@
 # M25: A member that is away while a faulty one is replaced gets no share
 
-**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). It is what remains of [M7](M7.md).
+**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It is what remains of [M7](M7.md).
 
 **How it showed.** Of seven members one is dead, and another is briefly down. `pool replace` seats a newcomer, and leaves the second member out. The committee has six shares, as it had before, but does not get its seventh by itself. The command names that member, and asks for a refresh.
 

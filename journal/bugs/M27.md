@@ -1,6 +1,6 @@
 # M27: After a long build, f stalling leaders in a row still use up a proposal's time
 
-**Status.** Open. It is what the fix of [M12](M12.md) leaves, and is listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Open. It is what the fix of [M12](M12.md) leaves, and is listed under the [known issues](../../docs/limits.md#known-issues).
 
 **How it showed.** In the engine's test network: 13 members, round trips of 200 ms, a build of 2.2 s of 4, and the first four leaders stall. Breaks P4 of [the promises](../evidence/promises.md).
 

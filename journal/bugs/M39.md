@@ -1,6 +1,6 @@
 # M39: On far links, three heads and faulty leaders cost an epoch's first vote
 
-**Status.** Fixed for 4 members with round trips of up to 280 ms, which is the longest between continents. Open for 400 ms, and for some orders of 7 leaders at 280 ms. It is listed under the README's [known issues](../../README.md#known-issues). It was there at `c99aaf23`, and the rule of [W27](W27.md) made it likelier.
+**Status.** Fixed for 4 members with round trips of up to 280 ms, which is the longest between continents. Open for 400 ms, and for some orders of 7 leaders at 280 ms. It is listed under the [known issues](../../docs/limits.md#known-issues). It was there at `c99aaf23`, and the rule of [W27](W27.md) made it likelier.
 
 **How it showed.** In an epoch's first slot the honest nodes had three heads, and f members were dead, or echoed each first vote and fell silent. Breaks P4 of [the promises](../evidence/promises.md). Nothing is slashable.
 These are the misses in 12 drawn orders of the leaders, before the fix and after, by the length of a hop.

@@ -1,6 +1,6 @@
 # M4: A leader that dies after its go-ahead loses a block of over 272 KiB
 
-**Status.** Fixed wherever a leader can copy its block to f members within its turn. The rest is open, and listed under the README's [known issues](../../README.md#known-issues).
+**Status.** Fixed wherever a leader can copy its block to f members within its turn. The rest is open, and listed under the [known issues](../../docs/limits.md#known-issues).
 
 **Found by** the independent reviews and fault tests of `c99aaf23`.
 

@@ -1,6 +1,6 @@
 # M95: On far links, large blocks beside bids and a faulty member can lose a Gloas proposal
 
-**Status.** Open, and listed under the README's [known issues](../../README.md#known-issues). It was there at `c06a5065`.
+**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It was there at `c06a5065`.
 
 **How it showed.** One honest node of four took a bid, and two built blocks of 1 MiB. The first leader died as the slot began. With round trips of 280 ms the block was lost.
 That happened in 14 of [228 runs](M94.md), none of them with round trips of 100 ms. With no bidder, none of 66 lost it. Breaks P4 of [the promises](../evidence/promises.md). Nothing is slashable.

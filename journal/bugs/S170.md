@@ -19,6 +19,6 @@ Views compare only the lane's word, which is the same for everybody. So they wer
 | Stop at each valid lineage | A former guardian bars any pool's migration for good. The control `mindsFormer` |
 | **A lineage with takeovers, judged against the reader's own copy** | Chosen. It holds in all 365 states of [its model](../../model/chainlog/lineage.go) |
 
-**The price.** A reader cannot know that its copy is whole. So the guardian in force can bar the migration with a made-up end, and so can a former one if the log has a takeover: see [the limits](../../docs/migration.md#limits). [M160](M160.md) had the same root.
+**The price.** A reader cannot know that its copy is whole. So the guardian in force can bar the migration with a made-up end, and so can a former one if the log has a takeover: see [the limits](../../docs/pool.md#migrate-an-old-pool). [M160](M160.md) had the same root.
 
 **Tests.** `TestAFormerGuardiansWordDoesNotMigrateAPoolASecondTime`, `TestARestoredPoolDoesNotMigrateASecondTime` (`internal/lab/released`), `TestAShortOldLogTakesNoSecondOpening` (`internal/node/logkeeper`), `TestNoTwoCopiesOfTheOldLogTakeDifferentOpenings` (`internal/keys/poollog`), and the control `opensAgain` of [the model](../../model/chainlog/migration.go).

@@ -15,7 +15,7 @@ The model found three more ways for such a plan to count: as the plan that a sta
 
 **Cost.** None where the witnesses answer and nothing is in doubt: the upgraded member signs under the plan that it finds as soon as they have.
 Otherwise it does not sign, and its fellows on v0.1.0 cannot clear it. That is so while over f witnesses are down, with an unfinished resharing or stop in the log, and in a pool that has had a takeover.
-[The runbook](../../docs/runbook.md#upgrade) says what to do then.
+[The runbook](../../docs/operator.md#upgrade) says what to do then.
 
 **Tests.** `TestAPlanOfAReleaseWithNoClearingEndsNoDoubt` showed it. Also `TestAPlanOfAReleaseWithNoClearingCountsForItsEpochOnlyOnceWeAreCleared`,
 `TestFellowsOfAReleaseWithNoClearingCountOnlyOnceWeAreCleared`, `TestPlanFramesOfVersion9AreReadAndWrittenAndKnownAsSuch`, and the model's controls `old*`.

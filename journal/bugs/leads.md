@@ -22,7 +22,7 @@ What was read or seen once at c99aaf23, and not reproduced then. Each became a b
 | SQLite needs `synchronous=EXTRA` | fixed with [L4](L4.md) | `TestSQLiteSyncsTheRemovalOfItsJournal` |
 | `Log.branch` holds unchecked entries without bound | [C17](C17.md), fixed | `TestAPoolCannotFillTheMemoryWithTheEntriesBeforeATakeover` |
 | Over 65,536 holds make a log's notes unreadable | [C18](C18.md), fixed | `TestTheWitnessesLetOnlySoManyMandatesWait` |
-| No command removes a dropped pool's shares, seats and peers | true, and no promise breaks | By reading. `serve --stop` says that those validators keep running, and to erase their shares unasked could lose a key. They take no more than [the capacity allows](C10.md). To be rid of them, [have the pool replace you first](../../docs/operator.md#leave). If it will not, `splitkey record --capacity` makes room for other pools, or those can move their seats to a new operator. What stays in the vault even then is [C15](C15.md) and [C29](C29.md) |
+| No command removes a dropped pool's shares, seats and peers | true, and no promise breaks | By reading. `serve --stop` says that those validators keep running, and to erase their shares unasked could lose a key. They take no more than [the capacity allows](C10.md). To be rid of them, [have the pool replace you first](../../docs/operator.md). If it will not, `splitkey record --capacity` makes room for other pools, or those can move their seats to a new operator. What stays in the vault even then is [C15](C15.md) and [C29](C29.md) |
 | Twelve latecomers can grind their keys to be all of a pool's relays | [M30](M30.md), fixed | `TestLatecomersCannotBeAllOfAPoolsRelays` |
 | Whoever knows a pool's id can fill a hidden operator's downlink | [M31](M31.md), fixed | `TestReadersCannotFillAHiddenOperatorsDownlink` |
 | One peer's false losses triple our datagrams | [C21](C21.md), fixed | `TestOnePeersFalseLossesCostNoOtherPeerACopy` |

@@ -36,7 +36,7 @@ against Prysm's captured exchanges. We keep the library's block types and SSZ.
 
 ## Clients other than Prysm
 
-Our client had met only Prysm, and had taken three of its habits for the API. We read the other five clients' sources; [beacon-nodes.md](../../docs/beacon-nodes.md#how-the-clients-differ) has the table.
+Our client had met only Prysm, and had taken three of its habits for the API. We read the other five clients' sources; [beacon-nodes.md](../../internal/eth/beacon/README.md) has the table.
 
 **A quiet stream.** We dropped the event stream after 7/4 of a slot of silence, which worked only because Prysm sends a keep-alive in each slot.
 In a test of 8 slots, 4 of them empty and with no keep-alives, that rule opened 4 streams and made 16 requests for duties. The new rule opens 1 and makes 4.

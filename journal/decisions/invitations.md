@@ -43,4 +43,4 @@ We thought of deriving both ends' TLS keys from one secret, which halves the lin
 | stops setup after the pool is made, with one operator still lacking the definition | a second setup prints a new link, which only the first operators can use |
 | gives the password through a pipe | each password is now read once in a command. `join` needs it twice |
 
-`cmd/splitkey/join_test.go` does each of these but the last, and a test runs [setup.md](../../docs/setup.md) as written.
+`cmd/splitkey/join_test.go` does each of these but the last, and a test runs [setup.md](../../docs/getting-started.md) as written.

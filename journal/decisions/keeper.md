@@ -2,7 +2,7 @@
 
 **Problem.** A disk cannot show that it is current, so every start sat out its epoch, and without finality a committee could be locked out until a person vouched ([M14](../bugs/M14.md)).
 
-**Decision.** Keep a stamp of the plans in a parent process, for everybody, and in a TPM for those who want it. [docs/keeper.md](../../docs/keeper.md) has the figures.
+**Decision.** Keep a stamp of the plans in a parent process, for everybody, and in a TPM for those who want it. [docs/keeper.md](../../docs/operator.md#stop-and-restart) has the figures.
 
 ## Where the stamp could live
 

@@ -3,7 +3,7 @@
 **2027-01-05 · commit daa219af · holds**
 
 **Result:** `splitkey pool serve` and `pool status` share one judge. On whole operators in virtual time, both are right two slots after each fault that we tried.
-On a chain of Prysm, every epoch's votes and blocks are those that the blocks themselves show. [The guide](../../docs/pool-watch.md) has the rules.
+On a chain of Prysm, every epoch's votes and blocks are those that the blocks themselves show. [The guide](../../docs/pool.md#watch-the-pool) has the rules.
 
 **Problem.** With every beacon node down, `pool status` printed "62 of 62 validators can sign", and exited 0. It asked who holds a share, and never whether that operator could sign.
 

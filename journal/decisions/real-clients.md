@@ -5,7 +5,7 @@
 **Result:** A committee on any one of five simulated clients crosses Gloas with every duty. No real node was run.
 
 The simulated chain followed the specifications, and the clients do not quite. We read Lighthouse `b31bb4ede9`, Teku `9db6b2fb5`, Nimbus `0608140f3`, Prysm `3721702773` and Grandine `b3b821a4`,
-and gave the chain a dialect for each. [docs/beacon-nodes.md](../../docs/beacon-nodes.md#how-the-clients-differ) has the table.
+and gave the chain a dialect for each. [docs/beacon-nodes.md](../../internal/eth/beacon/README.md) has the table.
 
 ## When a payload vote may go
 

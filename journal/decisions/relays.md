@@ -41,7 +41,7 @@ The tests of `internal/base/tunnel` have five relays, in virtual time. A liar dr
 | the nearest four, from the start | 100 ms; 340 ms if they drop only long packets | 100 ms |
 | the nearest four, once they are trusted | 340 ms | 100 ms |
 
-The price is that each vote on a relayed link takes the sender's uplink twice. A relay's work is bounded for each key, and for all keys together ([network.md](../../docs/network.md#what-a-relay-can-do)).
+The price is that each vote on a relayed link takes the sender's uplink twice. A relay's work is bounded for each key, and for all keys together ([network.md](../../docs/operator.md#network)).
 
 ## Whether we can be called
 

@@ -4,7 +4,7 @@
 
 **Result:** A pool can keep its store in PostgreSQL. Commands take turns by a lock on their sessions. A command whose store dies says whether its mandate is in the log. `--read-only` needs no key and no lock.
 
-[docs/shared-store.md](../../docs/shared-store.md) has the steps.
+[docs/shared-store.md](../../docs/pool.md#share-a-store) has the steps.
 
 ## The problem
 

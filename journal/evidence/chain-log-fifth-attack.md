@@ -5,7 +5,7 @@ Each trial ran the real fold on logs in memory, with the helpers of `internal/ke
 
 ## Found
 
-Neither is fixed. Both are now among [the migration's limits](../../docs/migration.md#limits).
+Neither is fixed. Both are now among [the migration's limits](../../docs/pool.md#migrate-an-old-pool).
 
 **A log that forks with no takeover can take a second opening.** A pool changes its guardian from A to B, and migrates. Then 2f + 1 witnesses come back from before that change, on the earlier release, and decide a change from A to C.
 To that copy, the true opening is a former guardian's: its lineage lacks C, and neither log has a takeover. So the copy passes over it, is not `Unexplained`, and takes C's opening. Restored members could then sign as in S170, which was not run.

@@ -1418,3 +1418,12 @@ No check, limit or seed has changed. A second reader found this **as strict**: e
 ## The twelfth check
 
 `TestAgreementHoldsWhicheverMembersMark` now also draws, in its mixed committees, members that commit with no SECOND ([M320](../bugs/M320.md)). It asserts what it did. A second reader found it **stricter**, and the fix safe: a COMMIT still needs a quorum of PREPAREs, which no held marker joins.
+
+## The short manual
+
+| Test | Change | Why |
+|---|---|---|
+| The walk-throughs of an operator, a pool, a shared store and a migration | Their steps moved from `docs/` to `e2e/testdata/walkthroughs/`, with every command and expected line unchanged. `TestThePagesShowOnlyStepsOfAWalkThrough` holds the pages' excerpts to them | The pages show only the commands that a user types |
+| `TestSetupWalkThrough` | It runs `docs/getting-started.md`: the same steps under other names, with the pool's password from the environment | The other pages' examples use those names |
+| `TestTheCatalogueIsInTheDocuments`, `TestTheDocumentListsEveryCause`, and the documents' halves of `TestEachConcernHasARowHere` and `TestEveryKeyOfTheFileIsASetting` | Replaced by the `TestReference…` tests, which compare whole generated pages | The tables are now made from the code |
+| `TestTheReadmeListsExactlyTheMarkedBugs` | It is `TestTheLimitsListExactlyTheMarkedBugs`, and reads `docs/limits.md` | The known issues have moved there |

@@ -114,7 +114,7 @@ A model that wrote none of them read the contracts, `eth/anchor`, `eth/execution
 | A reorg that made a record its lane's first left it short of gas | A failed call is estimated and sent again, unless it would fail again. A limit that always covers a first record would have the account hold up to four times as much, under Amsterdam |
 | A node with no receipts still cost four copies | The wallet looks in the blocks' lists of transactions first |
 
-Requests were held to the source of geth, Besu `bdb9e5c3` and Reth `f14d6ab2`. Of Nethermind and Erigon we read only single files, of differing commits. [execution-nodes.md](../../docs/execution-nodes.md#how-the-clients-differ) has the table.
+Requests were held to the source of geth, Besu `bdb9e5c3` and Reth `f14d6ab2`. Of Nethermind and Erigon we read only single files, of differing commits. [execution-nodes.md](../../internal/eth/execution/README.md) has the table.
 `eth_getLogs` and the rules of the transaction pools were not read for those four.
 
 Found sound: a claim names its chain and its contract, and a copy of it changes nothing. Whoever deploys first puts the same code there.

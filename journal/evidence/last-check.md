@@ -10,8 +10,8 @@ Power cuts on real machines are in [power-cuts.md](power-cuts.md), and earlier c
 
 ## What is promised, and what the records show
 
-The list is from the project's requirements, the README, [safety.md](../../docs/safety.md), [SECURITY.md](../../SECURITY.md), [outcomes.md](../../docs/outcomes.md) and the
-[runbook](../../docs/runbook.md). The evidence is from the 32 runs on `21a2ca4`.
+The list is from the project's requirements, the README, [safety.md](../../docs/safety.md), [SECURITY.md](../../SECURITY.md), [outcomes.md](../../docs/reference/outcomes.md) and the
+[runbook](../../docs/operator.md). The evidence is from the 32 runs on `21a2ca4`.
 
 | Promise | Verdict | Evidence |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Why each limit stays
 
 Every limit in SECURITY.md, and in docs/safety.md, gloas.md and network.md, was read against the code's journal, starting from `c06a5065`. Nothing was run for this page.
-A limit that links to one of the README's [known issues](../../README.md#known-issues) has that bug's test, and is not listed again.
+A limit that links to one of the [known issues](../../docs/limits.md#known-issues) has that bug's test, and is not listed again.
 
 ## Removed or corrected
 

@@ -64,6 +64,6 @@ This is by reading, unless a run is named.
 
 These three are from reading, and have no test:
 
-- Whoever knows a pool's id can flood a hidden operator through its relays. [network.md](../../docs/network.md) now says so.
+- Whoever knows a pool's id can flood a hidden operator through its relays. [network.md](../../docs/operator.md#network) now says so.
 - One peer that reports false losses has an operator send three copies of each datagram to all its peers.
 - The nearest member gets a large bulk first, and a liar can take it slowly. That costs an honest leader its round if the others' own blocks are small.

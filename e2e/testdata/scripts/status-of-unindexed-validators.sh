@@ -1,5 +1,5 @@
 #!/bin/bash
-# docs/pool-watch.md: `pool status` "fails if any validator cannot sign, or cannot be shown to".
+# docs/pool.md: `pool status` "fails if any validator cannot sign, or cannot be shown to".
 # The members' beacon node refuses to look validators up, and serves all else. So no member learns the index of an
 # active validator, and it never attests. The pool's own node is sound. CONTROL=1 refuses nothing.
 source "$(dirname "$0")/lib.sh"

@@ -19,12 +19,16 @@ type Sample func(value any, labels ...string)
 
 // Family begins a metric, whose name says what type it is.
 func (m Metrics) Family(name, help string) Sample {
-	kind := "gauge"
-	if strings.HasSuffix(name, "_total") {
-		kind = "counter"
-	}
-	m.Describe(name, kind, help)
+	m.Describe(name, MetricType(name), help)
 	return m.Series(name)
+}
+
+// MetricType returns the type that Family gives a metric.
+func MetricType(name string) string {
+	if strings.HasSuffix(name, "_total") {
+		return "counter"
+	}
+	return "gauge"
 }
 
 // Describe begins a metric of any type.

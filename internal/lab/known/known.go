@@ -1,7 +1,7 @@
 // Package known marks a test as expected to fail, because it shows a bug that is still open.
 //
 // A marked test really runs, in a process of its own, so that it may panic. If it fails as expected, it ends as a skip
-// that names the bug. If it passes, or fails in another way, it fails. The README lists the same bugs under
+// that names the bug. If it passes, or fails in another way, it fails. docs/limits.md lists the same bugs under
 // "Known issues", and a test of this package holds the list to the marks.
 package known
 
@@ -74,7 +74,7 @@ func (m mark) judge(name, output string, failed bool) (string, error) {
 		return fmt.Sprintf("known bug %s: it did not show this time", m.id), nil
 	case !failed:
 		return "", fmt.Errorf("the test passes, but is marked as showing %s. If that bug is fixed, "+
-			"remove its marks and its entry under the README's \"Known issues\"", m.id)
+			"remove its marks and its entry in docs/limits.md", m.id)
 	}
 	for _, line := range neverExpected.FindAllString(output, -1) {
 		if !m.failure.MatchString(line) {

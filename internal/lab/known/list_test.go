@@ -12,18 +12,18 @@ import (
 
 var repository = os.DirFS("../../..")
 
-func TestTheReadmeListsExactlyTheMarkedBugs(t *testing.T) {
+func TestTheLimitsListExactlyTheMarkedBugs(t *testing.T) {
 	listed := listedBugs(t)
 	marked, markedByChance := markedBugs(t)
 	for _, id := range listed {
 		if marked[id] == "" {
-			t.Errorf("the README lists %s, and no test is marked with known.Bug for it", id)
+			t.Errorf("docs/limits.md lists %s, and no test is marked with known.Bug for it", id)
 		}
 	}
 	maps.Copy(marked, markedByChance)
 	for id, file := range marked {
 		if !slices.Contains(listed, id) {
-			t.Errorf("%s marks a test as showing %s, which the README's \"Known issues\" do not list", file, id)
+			t.Errorf("%s marks a test as showing %s, which docs/limits.md does not list", file, id)
 		}
 	}
 }
@@ -44,17 +44,19 @@ func read(t *testing.T, file string) string {
 	return string(text)
 }
 
-// listedBugs returns the ids of the README's entries, each of which begins like "- [M4](journal/bugs/M4.md)".
+// listedBugs returns the ids of the known issues. Each is a table's row that ends in a comment, as in "<!-- M4 --> |".
 func listedBugs(t *testing.T) (ids []string) {
-	_, section, found := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	_, section, found := strings.Cut(read(t, "docs/limits.md"), "\n## Known issues\n")
 	if !found {
-		t.Fatal("the README has no heading \"Known issues\"")
+		t.Fatal("docs/limits.md has no heading \"Known issues\"")
 	}
 	section, _, _ = strings.Cut(section, "\n## ")
-	for _, entry := range regexp.MustCompile(`(?m)^- (?:\[(\w+)\]\(journal/bugs/(\w+)\.md\))?.*`).FindAllStringSubmatch(section, -1) {
-		if id := entry[1]; id == "" || id != entry[2] || slices.Contains(ids, id) {
-			t.Errorf("this entry must begin with a link to its own file in journal/bugs, and be the only one: %s", entry[0])
-		} else {
+	for _, entry := range regexp.MustCompile(`(?m)^[-|] .*?(?:<!-- (\w+) --> \|)?$`).FindAllStringSubmatch(section, -1) {
+		switch id := entry[1]; {
+		case strings.HasPrefix(entry[0], "| What happens |"):
+		case id == "" || slices.Contains(ids, id):
+			t.Errorf("this entry must end in its bug's id, as in `<!-- M4 --> |`, and be the only one: %s", entry[0])
+		default:
 			ids = append(ids, id)
 		}
 	}

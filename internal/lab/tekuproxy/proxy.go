@@ -1,5 +1,5 @@
 // Package tekuproxy stands before a beacon node, and answers as Teku 26.8 does where the two may differ.
-// The differences were read in Teku's source. docs/beacon-nodes.md lists them.
+// The differences were read in Teku's source. internal/eth/beacon/README.md lists them.
 package tekuproxy
 
 import (

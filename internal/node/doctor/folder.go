@@ -90,7 +90,7 @@ func (e *exam) rehearse() {
 		e.note(Failure, "Put the vault's password in a private file, and name that with password_file.",
 			cannotStart, err)
 	case err != nil:
-		e.note(Failure, "Fix that before the next start. The runbook says how to restore each file.", cannotStart, err)
+		e.note(Failure, "Fix that before the next start. docs/operator.md says how to restore each file.", cannotStart, err)
 	case found.CorruptStore:
 		e.note(Warning, "Check the disk, and do not vouch for it.",
 			"the slashing store is corrupt. A start sets it aside, and catches up as from an empty one")

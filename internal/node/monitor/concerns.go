@@ -12,72 +12,157 @@ import (
 //
 // To add a concern, add a line here, and put its facts into the Snapshot. A cause goes before what follows from it,
 // but among the warnings what puts duties at risk goes first, and chores go last: the first concern is the headline.
-// Every view and the alert rules then have the concern. The tests ask for a row of their own, and a row in
-// docs/outcomes.md. The facts of a halt also belong in the smaller snapshot that the operator makes for Fitness.
+// Every view and the alert rules then have the concern. The comment above its line goes into
+// docs/reference/concerns.md, and the tests ask for a row of their own.
+// The facts of a halt also belong in the smaller snapshot that the operator makes for Fitness.
 var catalogue = []check{
+	// No beacon node has named the chain since the process began, or nobody has confirmed the chain spec.
 	{name: "no_chain", severity: halt, find: noChain, beforeChain: true},
+	// Each node is down, hangs, is syncing or optimistic, has had no block for over an epoch, or has not answered yet. Or
+	// the node that decides our target has had no block for that long, while a fallback node has.
 	{name: "no_beacon_node", severity: halt, find: noBeaconNode},
+	// The engine is over a second behind the clock.
 	{name: "engine_stuck", severity: halt, find: engineStuck},
+	// The chain is at a fork that this build does not sign for.
 	{name: "unknown_fork", severity: halt, find: atUnknownFork},
+	// A beacon node's clock is over a second ahead of ours, or over two behind, and so has a veto. The text names the
+	// node. Or a node has a block from the future.
 	{name: "clock_wrong", severity: halt, find: clockWrong, ofNode: true},
+	// The last write to the slashing store failed.
 	{name: "store_failing", severity: halt, find: storeFailing},
+	// In the last two slots that needed a partial of ours we released none, since the store was synced too late.
 	{name: "store_slow", severity: halt, find: storeSlow},
+	// No peer is linked.
 	{name: "no_links", severity: halt, find: noLinks},
+	// In the last two slots that had a duty we did none, and heard no other member.
 	{name: "alone", severity: halt, find: alone},
+	// Since the last start no beacon node has told the time, or the slot of that start is not over.
 	{name: "starting", severity: halt, find: starting},
+	// No beacon node has named this epoch's attesters or its source, or the list of attesters is empty.
 	{name: "duties_unknown", severity: halt, find: dutiesUnknown},
 
+	// More than f members of one committee see two processes with our identity.
 	{name: "runs_twice", severity: problem, find: runsTwice, verdict: "RUNS TWICE"},
+	// More than f members of one committee have a link to us, and say that nothing of ours arrives on it.
 	{name: "unheard", severity: problem, find: peersHearNothing},
+	// The operator was made with a TPM that it cannot reach. It attests only under epoch plans that 2f + 1 other members
+	// confirm.
 	{name: "tpm_unreachable", severity: problem, find: tpmUnreachable},
+	// Some validators await their epoch plans, and do not attest here. They do their other duties, but propose only once
+	// their start check has passed.
 	{name: "fenced", severity: problem, find: fenced, verdict: "FENCED"},
+	// This epoch's list of attesters and the last one's leave out validators that are active.
 	{name: "duties_unknown", severity: problem, find: someDutiesUnknown},
+	// No beacon node has named this epoch's proposers, sync committee or payload committees. Those duties are missed, and
+	// the attestations go on.
 	{name: "list_missing", severity: problem, find: listMissing},
+	// Some validators have more than f members failing.
 	{name: "validators_stopped", severity: problem, find: validatorsStopped, verdict: "VALIDATORS STOPPED"},
+	// In some committee the members take part, but we have agreed on no attestation for a whole epoch. Our beacon node, or
+	// some of theirs, may follow another branch.
 	{name: "no_agreement", severity: problem, find: noAgreement},
+	// The next epoch begins a fork that this build does not sign for.
 	{name: "unknown_fork", severity: problem, find: unknownForkNext, verdict: "ABOUT TO STOP"},
+	// An imported key waits for its doppelganger check, and every beacon node refuses liveness requests.
 	{name: "no_liveness", severity: problem, find: noLiveness},
+	// The limit on open files is too low for our peers.
 	{name: "few_files", severity: problem, find: fewFiles, beforeChain: true},
+	// In some committee we have missed every attestation for a whole epoch, or our beacon node has accepted none that we
+	// collected, and no other problem says why. It ends with the next one that goes through.
 	{name: "nothing_signed", severity: problem, find: nothingSigned},
 
+	// Some validators have reached their signing limit here, and we have no certificate of their next generation. They may
+	// have stopped: ask the pool to run `pool resume`.
 	{name: "handover_open", severity: warning, find: handoverOpen},
+	// Its last reading of a pool's log has failed, so that pool's validators cannot be moved, and a restart can hold them
+	// up. As a rule the execution node is at fault. The fix says which cause it is.
 	{name: "pool_log_unread", severity: warning, find: poolLogUnread, beforeChain: true},
+	// The head of its execution node is over an epoch old, with the same effect.
 	{name: "execution_behind", severity: warning, find: executionBehind},
+	// The start check of some validators has not passed, so the operator writes no epoch plan for them. The fix says whom
+	// it waits for.
 	{name: "uncleared", severity: warning, find: uncleared},
+	// Some validators have no index, and the last request for indices has failed. They may be active, and we cannot sign
+	// for them.
 	{name: "index_unknown", severity: warning, find: indexUnknown},
+	// We missed a duty in the last four slots, and no problem stops all signing. The text has the reason.
 	{name: "duty_missed", severity: warning, find: dutyMissed},
+	// Some peers say that we run twice, but so few that they may all be lying.
 	{name: "twin_reported", severity: warning, find: twinReported, beforeChain: true},
+	// An imported key is live on another client, so we do not sign for it.
 	{name: "doppelganger", severity: warning, find: doppelganger, beforeChain: true},
+	// The source that our node names is older than the last epoch.
 	{name: "no_finality", severity: warning, find: noFinality},
+	// Some validators are one failure from stopping: f of their members are failing.
 	{name: "brink", severity: warning, find: brink},
+	// A fork that this build does not sign for is scheduled for a later epoch. The text has the date.
 	{name: "fork_ahead", severity: warning, find: unknownForkAhead},
+	// The slashing store was corrupt at this start.
 	{name: "store_set_aside", severity: warning, find: storeSetAside, beforeChain: true},
+	// A file in `pools/` does not load, so its pool's commands are refused. The log says so within a minute.
 	{name: "pool_file_damaged", severity: warning, find: poolFileDamaged, beforeChain: true},
+	// It cannot save its copy of a pool's log, and keeps it in memory. Check the disk.
 	{name: "pool_log_damaged", severity: warning, find: poolLogDamaged, beforeChain: true},
+	// It serves several pools, and one's log takes three quarters of `pool_log_mib` or more. A full log takes no more
+	// records, so that pool can change nothing here, and the operator has no view of a start. Ask the pool why, and raise
+	// the setting.
 	{name: "pool_log_large", severity: warning, find: poolLogLarge, beforeChain: true},
+	// A pool's log gives it seats for which it has no share, as after a restore from an old backup.
+	// `splitkey_validators_lacking_share` counts them. Restore a later backup, or ask the pool to refresh.
 	{name: "lacking_shares", severity: warning, find: lackingShares, beforeChain: true},
+	// An ordinary stop waits for its moment.
 	{name: "stopping", severity: warning, find: stopping, beforeChain: true},
+	// A beacon node is down, hangs, is syncing or optimistic, has lost its execution client, has had no block for over an
+	// epoch, or is on another chain.
 	{name: "node_unusable", severity: warning, find: nodeUnusable, ofNode: true, beforeChain: true},
+	// A beacon node has other forks in its schedule than those that we go by: the built-in ones, and then the first
+	// node's.
 	{name: "node_forks_differ", severity: warning, find: nodeForksDiffer, ofNode: true},
+	// A pool wants builders' blocks, and a beacon node reaches no builder.
 	{name: "node_lacks_builders", severity: warning, find: nodeLacksBuilders, ofNode: true},
+	// A beacon node announces its blocks late or never, as behind a proxy that buffers. So we poll for its head every 100
+	// ms, until three blocks have been announced in time.
 	{name: "late_events", severity: warning, find: lateEvents, ofNode: true},
+	// A beacon node's clock is so far behind ours that it holds up each slot by 850 ms or more. The text names the node.
 	{name: "slow_node_clock", severity: warning, find: slowNodeClock, ofNode: true},
+	// A beacon node's clock has jumped ahead twice in the last 32 slots. Each jump counts as a start.
 	{name: "node_clock_jumps", severity: warning, find: nodeClockJumps, ofNode: true},
+	// A beacon node cannot check our clock: it sends no `Date` header, or a cache answers for it, or an nginx on this
+	// machine replaces the header.
 	{name: "node_clock_unread", severity: warning, find: nodeClockUnread, ofNode: true},
+	// Most peers' clocks seem far from ours. That is the only sign of a wrong clock that the beacon node shares. Slow
+	// links look the same, so it stops nothing.
 	{name: "peer_clocks", severity: warning, find: peerClocks},
+	// A peer says that its `deadline` or `attestation_wait` is not ours. Members that begin a duty at different moments
+	// split more often.
 	{name: "timing_differs", severity: warning, find: timingDiffers},
+	// Nobody can call the operator, and it is connected to fewer than two forwarders.
 	{name: "few_relays", severity: warning, find: fewForwarders, beforeChain: true},
+	// Some peers are not linked, were absent or late in their last attestation with us, or have lied.
 	{name: "peers_failing", severity: warning, find: peersFailing},
+	// Two processes hold a peer's identity.
 	{name: "peer_runs_twice", severity: warning, find: peerRunsTwice},
+	// We lack the secrets or the table of a leanXMSS key. The other members send them, and the text says who has not.
 	{name: "izar_key_lacking", severity: warning, find: izarKeyLacking},
+	// Other members of a leanXMSS key answer, and have not proved their secrets for 8 slots. With two such members the key
+	// is lost, unless one restores a newer vault.
 	{name: "izar_key_at_risk", severity: warning, find: izarKeyAtRisk},
 
 	// Chores.
+
+	// A ceremony has made no progress for an hour. The text has the last failure; a ceremony needs all four members.
 	{name: "ceremony_stalled", severity: warning, find: ceremonyStalled, beforeChain: true},
+	// A validator has registered another leanXMSS key or VRF root than we hold, or no valid cap. We look about every 64
+	// epochs under Heze.
 	{name: "izar_misregistered", severity: warning, find: izarMisregistered},
+	// A leanXMSS key is near its last leaf, or members have left two of its seats. The pool must consolidate into a new
+	// validator.
 	{name: "izar_key_renewal", severity: warning, find: izarKeyRenewal},
+	// A peer speaks a later version of the links. That works, but its next upgrade may cut the link.
 	{name: "upgrade_due", severity: warning, find: upgradeDue},
+	// Its shares or signing limits have changed since `splitkey backup` last ran.
 	{name: "needs_backup", severity: warning, find: needsBackup, beforeChain: true},
+	// The last reload was refused, or left changes that need a restart.
 	{name: "stale_settings", severity: warning, find: staleSettings, beforeChain: true},
 }
 

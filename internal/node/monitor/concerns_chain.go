@@ -234,6 +234,6 @@ func (s Snapshot) describeFinality() Finality {
 
 func noFinality(r *review) []Concern {
 	const fix = "Check with another source that this is not only your node's view. " +
-		"Until the chain finalises, put off restores, moves and long stops: see the runbook on finality."
+		"Until the chain finalises, put off restores, moves and long stops: see docs/troubleshooting.md on finality."
 	return when(r.Finality.Stalled, fix, "%s", r.Finality.Text)
 }

@@ -108,7 +108,7 @@ func (r *review) awaitingPlanFix() string {
 		return "The chain does not finalise, so it waits for 2f+1 other members that have a plan. " +
 			"Ask these whether they still run: " + r.nameAll(r.Links.Unlinked) + ". If so, fix the links. " +
 			"A member that has been down since an earlier epoch comes back with no plan either. " +
-			"Then only finality or a vouch helps: read the runbook on finality."
+			"Then only finality or a vouch helps: read docs/troubleshooting.md on finality."
 	}
 	const lockedOut = "The chain does not finalise, and every member is linked, but too few report a plan. " +
 		"Ask the others what their status says. If they have no plan either, only finality or a vouch helps. "
@@ -116,10 +116,10 @@ func (r *review) awaitingPlanFix() string {
 	case r.refusesVouch():
 		return lockedOut + vouchElsewhere
 	case r.Vouched:
-		return lockedOut + "This disk is vouched for, and that was not enough: see the runbook on finality."
+		return lockedOut + "This disk is vouched for, and that was not enough: see docs/troubleshooting.md on finality."
 	}
 	return lockedOut + "If this data folder was never restored, emptied, copied or run twice, " +
-		"`splitkey vouch` ends the wait. Read the runbook on finality first."
+		"`splitkey vouch` ends the wait. Read docs/troubleshooting.md on finality first."
 }
 
 const vouchElsewhere = "This store cannot be vouched for. Have a member whose store was never lost run `splitkey vouch`."

@@ -3,7 +3,6 @@ package monitor
 import (
 	"fmt"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -218,21 +217,11 @@ func TestEachConcernShowsAloneAndEverywhere(t *testing.T) {
 	}
 }
 
-func TestEachConcernHasARowHereAndInTheDocuments(t *testing.T) {
-	document, err := os.ReadFile("../../../docs/outcomes.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, problems, _ := strings.Cut(string(document), "\n| Problem |")
-	problems, warnings, _ := strings.Cut(problems, "\n| Warning |")
-	warnings, _, _ = strings.Cut(warnings, "\n\n")
+func TestEachConcernHasARowHere(t *testing.T) {
 	for _, c := range catalogue {
-		table, mark := problems, "!"
+		mark := "!"
 		if c.severity == warning {
-			table, mark = warnings, ""
-		}
-		if !strings.Contains(table, fmt.Sprintf("\n| `%s` |", c.name)) {
-			t.Errorf("%s has no row in docs/outcomes.md", c.name)
+			mark = ""
 		}
 		shows := func(f snapshotFault) bool { return slices.Contains(strings.Fields(f.concerns), mark+string(c.name)) }
 		if !slices.ContainsFunc(snapshotFaults, shows) {

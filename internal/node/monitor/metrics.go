@@ -28,12 +28,9 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 	e := exposition{web.Metrics{Writer: w}}
 	totals := s.Tracker.Totals()
 	r := s.review()
-	problemNames := namesOf(func(c check) bool { return c.severity != warning })
-	warningNames := namesOf(func(c check) bool { return c.severity == warning })
 	e.Family("splitkey_build_info", "Always 1.")(1, "version", buildinfo.Version())
 	e.Family("splitkey_ready", "1 if /readyz finds no problem.")(r.Ready)
-	e.concerns("problem", "1 while this keeps the operator from being ready.", problemNames, r.Problems)
-	e.concerns("warning", "1 while this needs a look, though the operator signs.", warningNames, r.Warnings)
+	e.concerns(r.Status)
 	e.Family("splitkey_clock_wrong", "1 while our clock and a beacon node's disagree.")(s.ClockWrong)
 	e.Family("splitkey_store_failing", "1 while the slashing store cannot be written.")(s.StoreFailing)
 	e.Family("splitkey_unknown_fork_in_seconds",
@@ -67,10 +64,17 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 }
 
 // concerns writes a series for each name, whether or not it holds.
-func (e exposition) concerns(kind, help string, names []ConcernName, holding []Concern) {
-	holds := e.Family("splitkey_"+kind, help)
-	for _, name := range names {
-		holds(slices.ContainsFunc(holding, func(c Concern) bool { return c.Name == name }), kind, string(name))
+func (e exposition) concerns(s Status) {
+	holds := func(name ConcernName, among []Concern) bool {
+		return slices.ContainsFunc(among, func(c Concern) bool { return c.Name == name })
+	}
+	problems := e.Family("splitkey_problem", "1 while this keeps the operator from being ready.")
+	for _, name := range namesOf(func(c check) bool { return c.severity != warning }) {
+		problems(holds(name, s.Problems), "problem", string(name))
+	}
+	warnings := e.Family("splitkey_warning", "1 while this needs a look, though the operator signs.")
+	for _, name := range namesOf(func(c check) bool { return c.severity == warning }) {
+		warnings(holds(name, s.Warnings), "warning", string(name))
 	}
 }
 
@@ -98,19 +102,21 @@ func (e exposition) beacons(s Status) {
 }
 
 func (e exposition) nodeClocks(s Status) {
-	write := func(name, help string, value func(recovery.NodeClock) any) {
-		sample := e.Family("splitkey_beacon_node_clock_"+name, help)
+	write := func(sample web.Sample, value func(recovery.NodeClock) any) {
 		for i, node := range s.Beacons {
 			if clock, found := s.ClockOf(node); found {
 				sample(value(clock), "node", node.Address, "place", fmt.Sprint(i+1))
 			}
 		}
 	}
-	write("offset_seconds", "How far the beacon node's clock is ahead of ours, or behind if negative.",
+	write(e.Family("splitkey_beacon_node_clock_offset_seconds",
+		"How far the beacon node's clock is ahead of ours, or behind if negative."),
 		func(c recovery.NodeClock) any { return float64(c.OffsetMS) / 1000 })
-	write("delay_seconds", "For how long the beacon node's clock held up the last slot.",
+	write(e.Family("splitkey_beacon_node_clock_delay_seconds",
+		"For how long the beacon node's clock held up the last slot."),
 		func(c recovery.NodeClock) any { return float64(c.DelayMS) / 1000 })
-	write("veto", "1 while the beacon node's clock is so far from ours that nothing is signed.",
+	write(e.Family("splitkey_beacon_node_clock_veto",
+		"1 while the beacon node's clock is so far from ours that nothing is signed."),
 		func(c recovery.NodeClock) any { return c.Vetoes })
 }
 
@@ -164,8 +170,7 @@ func (e exposition) onChain(c tracker.OnChain) {
 }
 
 func (e exposition) phases(totals tracker.Totals) {
-	const name = "splitkey_phase_seconds"
-	e.Describe(name, "histogram", "The time that attestations spent in each phase.")
+	e.Describe("splitkey_phase_seconds", "histogram", "The time that attestations spent in each phase.")
 	for i, h := range totals.Phases {
 		phase, count := string(tracker.Phases[i]), 0
 		for k, n := range h.Buckets {
@@ -174,10 +179,10 @@ func (e exposition) phases(totals tracker.Totals) {
 			if k < len(tracker.Bounds) {
 				bound = fmt.Sprint(tracker.Bounds[k].Seconds())
 			}
-			e.Series(name+"_bucket")(count, "phase", phase, "le", bound)
+			e.Series("splitkey_phase_seconds_bucket")(count, "phase", phase, "le", bound)
 		}
-		e.Series(name+"_sum")(h.Sum.Seconds(), "phase", phase)
-		e.Series(name+"_count")(count, "phase", phase)
+		e.Series("splitkey_phase_seconds_sum")(h.Sum.Seconds(), "phase", phase)
+		e.Series("splitkey_phase_seconds_count")(count, "phase", phase)
 	}
 }
 

@@ -33,22 +33,36 @@ const (
 func (f Form) Several() bool { return f == URLList || f == NameList || f == Pairs }
 
 // Settings has every field of Config but password_file, whose flag and variable all commands share.
+// The comment above a setting follows its help in docs/reference/settings.md.
 var Settings = []Setting{
+	// It is the one port to open, for TCP and UDP. `init` takes it from the address. A change needs a restart.
 	{"listen", Address, "where peers and pools reach this operator"},
 	{"beacon", URLList, "its beacon node; give several to have fallbacks. " +
 		"End a URL with #headers=/path/to/file to send that node headers"},
 	{"execution", URLList, "its execution node's JSON-RPC, from which it reads each pool's log; give several to have fallbacks " +
 		"(default: the beacon node's URL)"},
+	// They have no password, so keep them off the internet.
 	{"status_listen", Address, "where the status page and the metrics are served (default: any port of 127.0.0.1)"},
+	// The name in `status_listen` needs no entry. Any other name gets 403, which prevents DNS rebinding.
 	{"status_hosts", NameList, "host names by which the status is reached, besides localhost and IP addresses"},
+	// When all is well, `info` has the start, the stop and changes of validators, and `warn` has nothing.
 	{"log_level", Text, "debug, info, warn or error (default: info)"},
+	// The log goes to standard error. If nothing reads it, the operator keeps the latest 256 KiB, and marks the gap.
 	{"log_format", Text, "text or json (default: text)"},
+	// A change applies from the next slot.
 	{"graffiti", Text, "what its validators write in their blocks, if their pool has not said"},
+	// The flag and the variable add to the file's entries. A change applies from the next slot.
 	{"graffiti_of", Pairs, "the same for single validators, by public key"},
+	// A change needs a restart.
 	{"max_clock_skew", Duration, "how far a clock may be from true time (default and most: 500ms)"},
+	// SECURITY.md describes the arithmetic that `auto` uses. A change needs a restart.
 	{"signing_table", Text, "off: sign with blst's own code, however many shares sign one message (default: auto)"},
+	// The status warns at three quarters. A full log takes no more changes, and holds up the start check. A change needs a restart.
 	{"pool_log_mib", Number, "if it serves several pools, how many MiB each pool's log may take (default: 2048)"},
+	// It is for test chains. Gloas takes a quarter off it. A change needs a restart.
 	{"deadline", Duration, "when attestations and blocks are due (default: as the chain says)"},
+	// Gloas takes a quarter off it. A shorter wait yields in a slot in which another pool waits longer,
+	// since a node may keep its first answer. A change applies from the next slot.
 	{"attestation_wait", Duration,
 		"how long to wait for the slot's block, if the pool has not said " +
 			"(default: a third of the slot, or half of a set deadline)"},

@@ -1,5 +1,5 @@
 // Package tracker says how each duty ended, why, and through whose fault. It judges the engine's
-// duty traces, and remembers a bounded number of them. docs/outcomes.md has the catalogue.
+// duty traces, and remembers a bounded number of them. docs/reference/outcomes.md has the catalogue.
 package tracker
 
 import (
@@ -35,8 +35,21 @@ var Faults = []Conduct{Absent, Late, Lying}
 // Phase is a stretch of a duty's way.
 type Phase string
 
-// Phases lists the phases in their order.
-var Phases = [...]Phase{"wait", "fetch", "agree", "sign", "collect", "submit"}
+// Phases lists the phases in their order, each with the event that ends it.
+var Phases = [...]Phase{
+	// The slot's block is here, or we wait no longer. For a proposal: the slot has begun, and the RANDAO reveal is signed.
+	"wait",
+	// Our beacon node has given us a value.
+	"fetch",
+	// The committee has decided.
+	"agree",
+	// The slashing store is synced, and our partial signature is released.
+	"sign",
+	// We have the whole signature. Only collectors get this far.
+	"collect",
+	// Our beacon node has accepted it.
+	"submit",
+}
 
 // Duty is one duty's end and timeline. Its times are milliseconds from the start of its slot.
 type Duty struct {

@@ -1,10 +1,7 @@
 package tracker
 
 import (
-	"fmt"
-	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -25,18 +22,6 @@ func signed(s duty.Slot, fourth engine.MemberTrace) engine.DutyTrace {
 	return engine.DutyTrace{
 		Duty: duty.Duty{Kind: duty.KindAttestation, Slot: s}, Done: true, Released: 30 * ms,
 		Trace: &engine.TaskTrace{Members: members, Round: 1, Opened: 5 * ms, Fetched: 10 * ms, Decided: 20 * ms},
-	}
-}
-
-func TestTheCatalogueIsInTheDocuments(t *testing.T) {
-	text, err := os.ReadFile("../../../docs/outcomes.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, a := range Catalogue {
-		if row := fmt.Sprintf("| `%s` | %s | %s |", a.Reason, a.Meaning, a.Fix); !strings.Contains(string(text), row) {
-			t.Errorf("docs/outcomes.md lacks\n%s", row)
-		}
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
-// Cause names a kind of finding, in the API, the metrics and docs/pool-watch.md.
+// Cause names a kind of finding, in the API, the metrics and docs/reference/findings.md.
 type Cause string
 
 // effect is what a cause means for the member that has it.
@@ -242,7 +242,7 @@ var (
 	})
 	noFinality = define(kind{
 		cause: "no_finality", severity: Warning, title: "The chain does not finalise",
-		fix: "Put off restores, moves and long stops: see the runbook on finality.",
+		fix: "Put off restores, moves and long stops: see docs/troubleshooting.md on finality.",
 	})
 	notDeposited = define(kind{
 		cause: "not_deposited", severity: Note, title: "Validators are not on the chain",

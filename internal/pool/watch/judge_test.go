@@ -2,9 +2,7 @@ package watch
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -157,16 +155,5 @@ func TestTheHistoryOutlivesARestartAndIsNeverOverwrittenByMistake(t *testing.T) 
 	}
 	if all := history.Last(2 * KeptEpochs); len(all) != KeptEpochs || all[0].Votes.Owed != 5 {
 		t.Errorf("%d epochs, from %+v", len(all), all[0])
-	}
-}
-
-func TestTheDocumentListsEveryCause(t *testing.T) {
-	text, err := os.ReadFile("../../../docs/pool-watch.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	listed := func(cause Cause) bool { return strings.Contains(string(text), "`"+string(cause)+"`") }
-	if missing := slices.DeleteFunc(Causes(), listed); len(missing) > 0 {
-		t.Errorf("docs/pool-watch.md lacks %v", missing)
 	}
 }
