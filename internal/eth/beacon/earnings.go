@@ -36,6 +36,9 @@ type Account struct {
 		Slashed    bool       `json:"slashed"`
 		Activation duty.Epoch `json:"activation_epoch,string"`
 		Exit       duty.Epoch `json:"exit_epoch,string"`
+
+		EffectiveGwei uint64     `json:"effective_balance,string"`
+		Withdrawable  duty.Epoch `json:"withdrawable_epoch,string"`
 	} `json:"validator"`
 }
 
@@ -48,7 +51,7 @@ func (c *Client) Accounts(
 		if len(statuses) > 0 {
 			filter["statuses"] = statuses
 		}
-		r := accountsRequest(filter, len(chunk))
+		r := accountsRequest(headID, filter, len(chunk))
 		accounts, err := askOfState(ctx, c, r, func(ctx context.Context, n *node) ([]Account, error) { return callForData[[]Account](ctx, n, r) })
 		if err != nil {
 			return nil, err
@@ -67,7 +70,7 @@ func (c *Client) AccountsByKey(ctx context.Context, keys []tbls.PublicKey, take 
 	var taking sync.Mutex
 	for chunk := range slices.Chunk(keys, keysAtOnce) {
 		requests.Go(func() error {
-			r := accountsRequest(object{"ids": chunk}, len(chunk))
+			r := accountsRequest(headID, object{"ids": chunk}, len(chunk))
 			accounts, err := askOfState(ctx, c, r, func(ctx context.Context, n *node) ([]Account, error) {
 				if underIzar, err := c.isUnderIzar(ctx, n, "head"); underIzar || err != nil {
 					return nil, err // the node may refuse a key of this length
@@ -91,8 +94,8 @@ func (c *Client) AccountsByKey(ctx context.Context, keys []tbls.PublicKey, take 
 	return requests.Wait()
 }
 
-func accountsRequest(filter object, count int) request {
-	r := request{path: "/eth/v1/beacon/states/head/validators", body: encode(filter)}
+func accountsRequest(state string, filter object, count int) request {
+	r := request{path: "/eth/v1/beacon/states/" + state + "/validators", body: encode(filter)}
 	r.limit = maxAnswer + maxAccountBytes*int64(count)
 	return r
 }
@@ -113,17 +116,24 @@ func (c *Client) Rewards(ctx context.Context, epoch duty.Epoch, indices []duty.V
 	if len(indices) == 0 {
 		return nil, nil // an empty list would ask for every validator of the chain
 	}
-	r := request{path: fmt.Sprint("/eth/v1/beacon/rewards/attestations/", epoch), body: encode(numbers(indices))}
-	r.limit = maxAnswer + maxRewardBytes*int64(len(indices))
+	r := rewardsRequest(epoch, indices)
 	return askOfState(ctx, c, r, func(ctx context.Context, n *node) ([]Reward, error) {
-		answer, err := callForData[struct {
-			Total []Reward `json:"total_rewards"`
-		}](ctx, n, r)
+		answer, err := callForData[rewardList](ctx, n, r)
 		if err == nil && len(answer.Total) == 0 {
 			err = n.failed(r, errors.New("the answer has no rewards"))
 		}
 		return answer.Total, err
 	})
+}
+
+type rewardList struct {
+	Total []Reward `json:"total_rewards"`
+}
+
+func rewardsRequest(epoch duty.Epoch, indices []duty.ValidatorIndex) request {
+	r := request{path: fmt.Sprint("/eth/v1/beacon/rewards/attestations/", epoch), body: encode(numbers(indices))}
+	r.limit = maxAnswer + maxRewardBytes*int64(len(indices))
+	return r
 }
 
 // Proposals returns the blocks that some validators owe in an epoch. The indices are in order. lookUp is asked only about

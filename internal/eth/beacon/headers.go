@@ -19,7 +19,7 @@ type Header struct {
 	Proposer duty.ValidatorIndex
 }
 
-// readHeader returns the header of a block, which is named by headID or by its root.
+// readHeader returns the header of a block, which is named by headID, its slot or its root.
 func (n *node) readHeader(ctx context.Context, id string) (Header, error) {
 	r := request{path: "/eth/v1/beacon/headers/" + id}
 	answer, err := callForData[struct {
@@ -41,7 +41,7 @@ func (n *node) readHeader(ctx context.Context, id string) (Header, error) {
 		return Header{}, n.failed(r, errNoData)
 	case block.Slot > maxSlot:
 		return Header{}, n.failed(r, errors.New("the slot is out of range"))
-	case id != headID && id != answer.Root.String():
+	case id != headID && id != answer.Root.String() && id != fmt.Sprint(block.Slot):
 		return Header{}, n.failed(r, errors.New("the answer is the header of another block"))
 	}
 	return Header{Slot: block.Slot, Root: answer.Root, Parent: block.Parent, Proposer: block.Proposer}, nil

@@ -53,17 +53,24 @@ func (c *Client) quantity(ctx context.Context, method string, params ...any) (ui
 
 // Balance returns an account's wei.
 func (c *Client) Balance(ctx context.Context, account duty.Address) (*big.Int, error) {
-	const maxText = 2 + 64
 	var text string
 	if err := c.call(ctx, &text, "eth_getBalance", account, "latest"); err != nil {
 		return nil, err
 	}
-	if digits, prefixed := strings.CutPrefix(text, "0x"); prefixed && len(text) <= maxText {
-		if wei, ok := new(big.Int).SetString(digits, 16); ok && wei.Sign() >= 0 {
-			return wei, nil
-		}
+	if wei, ok := parseWei(text); ok {
+		return wei, nil
 	}
 	return nil, c.failed("eth_getBalance", fmt.Errorf("%.80q is no balance", text))
+}
+
+func parseWei(text string) (*big.Int, bool) {
+	const maxText = 2 + 64
+	digits, prefixed := strings.CutPrefix(text, "0x")
+	if !prefixed || len(text) > maxText {
+		return nil, false
+	}
+	wei, ok := new(big.Int).SetString(digits, 16)
+	return wei, ok && wei.Sign() >= 0
 }
 
 // HasCode reports whether there is a contract at an address.

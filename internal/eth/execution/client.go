@@ -1,5 +1,5 @@
-// Package execution is the JSON-RPC client of one execution node: readings of a lane, its records, claims, and what a
-// wallet needs to send transactions.
+// Package execution is the JSON-RPC client of one execution node: readings of a lane, its records, claims, what a
+// wallet needs to send transactions, and whom a block has paid.
 //
 // An operator calls only eth_chainId, eth_getBlockByNumber, eth_getBlockByHash, eth_call, and eth_getLogs for one block
 // at a time. Describe also tries web3_clientVersion.
@@ -203,7 +203,7 @@ func (c *Client) exchange(ctx context.Context, method string, params []any) (sta
 	}
 	defer func() { _ = response.Body.Close() }()
 	limit := int64(maxAnswer)
-	if method == "eth_getLogs" {
+	if method == "eth_getLogs" || method == "eth_getBlockReceipts" {
 		limit = maxLogs
 	}
 	body, err = io.ReadAll(http.MaxBytesReader(nil, response.Body, limit))

@@ -46,6 +46,9 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 		"GET /eth/v1/beacon/states/{state}/validators/{id}":      s.validator,
 		"POST /eth/v1/validator/liveness/{epoch}":                s.liveness,
 		"POST /eth/v1/beacon/rewards/attestations/{epoch}":       s.attestationRewards,
+		"GET /eth/v1/beacon/rewards/blocks/{block}":              s.blockRewards,
+		"POST /eth/v1/beacon/rewards/sync_committee/{block}":     s.syncRewards,
+		"GET /eth/v1/beacon/blinded_blocks/{block}":              s.pastBlindedBlock,
 		"POST /eth/v1/beacon/pool/voluntary_exits":               s.untilIzar(s.submitExit),
 		"POST /eth/v1/validator/prepare_beacon_proposer":         s.untilGloas(s.prepareProposers),
 		"GET /eth/v1/events":                                     s.events,
@@ -62,7 +65,7 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 		"POST /eth/v1/validator/duties/sync/{epoch}":             s.untilIzar(s.syncDuties),
 		"POST /eth/v1/validator/sync_committee_subscriptions":    s.subscribeSyncMembers,
 		"GET /eth/v1/beacon/blocks/{block}/root":                 blockRoot,
-		"GET /eth/v1/beacon/headers/{block}":                     blockHeader,
+		"GET /eth/v1/beacon/headers/{block}":                     s.blockHeader,
 		"POST /eth/v1/beacon/pool/sync_committees":               s.submitExtras(ethspec.SyncMessage),
 		"GET /eth/v1/validator/sync_committee_contribution":      s.untilIzar(s.contribution),
 		"POST /eth/v1/validator/contribution_and_proofs":         s.submitExtras(ethspec.Contribution),
@@ -107,7 +110,11 @@ func (s *server) node(serve func(*call) error) handler {
 		if s.Plan.HasIzar() {
 			s.catchUp()
 		}
-		return serve(&call{w, r, body, view})
+		c := &call{w, r, body, view}
+		if slot, named := c.stateSlot(); named && !s.hasState(view, slot) {
+			return errNoState
+		}
+		return serve(c)
 	}
 }
 
@@ -211,6 +218,9 @@ func (s *server) proposerDuties(c *call) error {
 	epoch, err := c.number("epoch")
 	if err != nil {
 		return err
+	}
+	if s.hasPruned(c.view, s.world.firstSlotOf(duty.Epoch(epoch))) {
+		return errNoState
 	}
 	duties, bait := c.view.ProposerDuties(duty.Epoch(epoch))
 	s.countBait(bait)

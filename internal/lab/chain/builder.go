@@ -58,12 +58,18 @@ func (b *builder) bid(proposer tbls.PublicKey, block *electra.BeaconBlock, now t
 	if i < 0 {
 		return nil
 	}
+	blinded := blind(block, builderAddress)
+	b.payloads[ethspec.RootOf(blinded.Body.ExecutionPayloadHeader)] = newestFirst[i].feeRecipient
+	return blinded
+}
+
+// blind returns a block with a header in place of its payload.
+func blind(block *electra.BeaconBlock, coinbase bellatrix.ExecutionAddress) *apielectra.BlindedBeaconBlock {
 	body, payload := block.Body, block.Body.ExecutionPayload
 	header := &deneb.ExecutionPayloadHeader{
-		FeeRecipient: builderAddress, BlockNumber: payload.BlockNumber, GasLimit: payload.GasLimit,
+		FeeRecipient: coinbase, BlockNumber: payload.BlockNumber, GasLimit: payload.GasLimit,
 		BaseFeePerGas: payload.BaseFeePerGas, BlockHash: payload.BlockHash, TransactionsRoot: phase0.Root(payload.BlockHash),
 	}
-	b.payloads[ethspec.RootOf(header)] = newestFirst[i].feeRecipient
 	return &apielectra.BlindedBeaconBlock{
 		Slot: block.Slot, ProposerIndex: block.ProposerIndex, ParentRoot: block.ParentRoot, StateRoot: block.StateRoot,
 		Body: &apielectra.BlindedBeaconBlockBody{

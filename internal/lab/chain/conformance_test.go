@@ -76,6 +76,7 @@ func tryEverything(t *testing.T) (trials []trial) {
 		"beacon/genesis", "config/spec", "config/fork_schedule", "node/syncing", "node/health", "node/version", "beacon/blocks/head/root",
 		"beacon/states/head/finality_checkpoints", "beacon/states/head/validators?id=1,2&status=active", "beacon/states/head/validators/1",
 		"validator/duties/proposer/1000", "beacon/blocks/1999/root", "beacon/headers/head", "beacon/headers/1999",
+		"beacon/blinded_blocks/1999", "beacon/rewards/blocks/1999",
 	} {
 		try(200, nil, "GET /eth/v1/%s", path)
 	}
@@ -89,6 +90,7 @@ func tryEverything(t *testing.T) (trials []trial) {
 	try(200, nil, "GET /eth/v1/beacon/states/head/committees?slot=%d&index=0", data.Slot)
 	try(200, nil, "GET /eth/v1/beacon/states/head/sync_committees?epoch=1000")
 	try(200, nil, "GET /eth/v1/beacon/states/head/pending_deposits")
+	try(200, []string{}, "POST /eth/v1/beacon/rewards/sync_committee/1999")
 
 	proposal := b.world.Owed(data.Slot)[0]
 	reveal := b.query(proposal).RandaoReveal

@@ -89,6 +89,7 @@ func (rec *recorder) landExtra(e extra) string {
 		slot.done[t] = true
 	}
 	if e.Kind == ethspec.SyncMessage {
+		rec.landed.noteSyncMessage(e.Slot, e.Validator, e.Head)
 		rec.votePool.Add(e.Slot, e.Validator, duty.SyncMessage{Slot: e.Slot, Head: e.Head}, e.Signature)
 	}
 	return "accepted"

@@ -62,7 +62,7 @@ func (v View) blockWithRoot(root duty.Root) (block, error) {
 	return block{}, errNoBlock
 }
 
-func (c *call) sendBlock(b block, data object) error {
+func (c *call) sendBlock(b block, data any) error {
 	finalized := b.slot <= c.view.world.firstSlotOf(c.view.finalized())
 	return sendJSON(c, object{"execution_optimistic": c.view.optimistic(), "finalized": finalized, "data": data})
 }
@@ -76,7 +76,7 @@ func blockRoot(c *call) error {
 }
 
 // blockHeader gives a block's true slot, root and parent. The rest is made up, so the header does not hash to the root.
-func blockHeader(c *call) error {
+func (s *server) blockHeader(c *call) error {
 	b, err := c.view.findBlock(c.request.PathValue("block"))
 	if err != nil {
 		return err
@@ -87,7 +87,7 @@ func blockHeader(c *call) error {
 		StateRoot: w.root("state", uint64(b.slot)),
 		BodyRoot:  w.root("body", uint64(b.slot)),
 	}
-	header.Proposer, _ = w.ownProposer(b.slot)
+	header.Proposer = s.proposerOf(b.slot)
 	if b.slot > 0 {
 		header.ParentRoot = w.rootOn(c.view.branch(), w.canonicalAt(b.slot-1))
 	}

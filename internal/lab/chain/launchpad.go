@@ -72,6 +72,8 @@ func (s *server) routeLaunchpad(mux *http.ServeMux) {
 		"POST /lab/transactions": s.sendTransactions,
 		"POST /lab/elsewhere":    s.setElsewhere,
 		"POST /lab/departures":   s.depart,
+		"POST /lab/books":        s.books,
+		"POST /lab/pruning":      s.setPruning,
 		"GET /lab/validators":    s.overview,
 	} {
 		mux.Handle(route, s.node(serve))

@@ -152,6 +152,7 @@ func (s *server) carryOut(departure Departure, now duty.Epoch) error {
 	switch {
 	case departure.Slashed:
 		s.registry.change(v, func(a *account) { a.slashedElsewhere = true })
+		s.landed.noteSlashing(v, now)
 	case credentials[0] == blsPrefix || duty.Address(credentials[12:]) != departure.Caller:
 		return fmt.Errorf("%v is not the withdrawal address of validator %d", departure.Caller, v)
 	case departure.Target == departure.Key:

@@ -96,6 +96,8 @@ func (s *server) spec(c *call) error {
 		"EPOCHS_PER_SYNC_COMMITTEE_PERIOD":         int64(s.world.syncPeriod()),
 		"SYNC_COMMITTEE_SIZE":                      int64(s.chain.SyncCommitteeSize),
 		"SLOTS_PER_HISTORICAL_ROOT":                historicalSlots,
+		"MIN_SLASHING_PENALTY_QUOTIENT_ELECTRA":    slashingQuotient,
+		"EPOCHS_PER_SLASHINGS_VECTOR":              int64(s.withdrawalDelay() * slashedWaitsLonger),
 		"SHARD_COMMITTEE_PERIOD":                   0,
 		"MIN_VALIDATOR_WITHDRAWABILITY_DELAY":      int64(s.withdrawalDelay()),
 	} {
@@ -167,6 +169,9 @@ func (s *server) finality(c *call) error {
 	w := s.world
 	checkpoint := func(e duty.Epoch) duty.Checkpoint { return duty.Checkpoint{Epoch: e, Root: w.Head(w.firstSlotOf(e))} }
 	now := w.epochOf(c.view.headSlot())
+	if slot, named := c.stateSlot(); named {
+		now = w.epochOf(slot)
+	}
 	return c.sendState(object{
 		"current_justified":  checkpoint(w.Source(now)),
 		"previous_justified": checkpoint(w.Source(max(now, 1) - 1)),

@@ -102,10 +102,15 @@ func (s *server) landBlock(block submission) time.Duration {
 	if !isBlock || block.block.Flaw != "" || !s.validlySigned(block) {
 		return s.now()
 	}
+	land := s.world.Land
 	if bid := block.block.Bid; bid != nil && bid.SelfBuilt {
-		return s.world.LandSelfBuilt(header, s.now)
+		land = s.world.LandSelfBuilt
 	}
-	return s.world.Land(header, s.now)
+	at := land(header, s.now)
+	if s.world.own.get(header.Slot).root == block.block.Root {
+		s.landed.noteBlock(block)
+	}
+	return at
 }
 
 func (s *server) validlySigned(sub submission) bool {

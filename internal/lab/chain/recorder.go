@@ -44,6 +44,7 @@ type recorder struct {
 	zero     time.Time // when measured slot 0 begins
 	offersOf func(proposal duty.Duty) []record.Offer
 	dir      string
+	landed   *landings
 
 	queueMu  sync.Mutex
 	queue    inbox
@@ -55,7 +56,6 @@ type recorder struct {
 	rosters     map[duty.Slot]map[duty.Duty]time.Time // what is owed, and when it first arrived in time
 	closed      []SlotStats
 	scores      []Score // by validator
-	landedVotes map[duty.Epoch]map[duty.ValidatorIndex]duty.Attestation
 	slots       *record.Appender[record.Slot]
 	imports     *record.Appender[record.Import]
 	duties      *record.Appender[record.Duty]
@@ -76,7 +76,7 @@ func (s *server) openRecorder(chain *duty.Chain) (*recorder, error) {
 	rec.finish, rec.votePool = sync.OnceValue(rec.complete), s.world.NewVotePool()
 	rec.zero = chain.Start(s.world.first)
 	rec.offersOf = s.offersOf
-	rec.dir = s.Dir
+	rec.dir, rec.landed = s.Dir, s.landed
 	return rec, errors.Join(
 		create(record.Slots, s.Dir, &rec.slots), create(record.Duties, s.Dir, &rec.duties), create(record.Submissions, s.Dir, &rec.submissions),
 		create(record.Committees, s.Dir, &rec.committees), create(record.Extras, s.Dir, &rec.extras), create(record.Blocks, s.Dir, &rec.blocks),
@@ -201,6 +201,7 @@ func (rec *recorder) judgeSubmissions(queue []submission) {
 // eject gives a slashed validator its exit epoch, unless it is one of the scenario's plan.
 func (rec *recorder) eject(v duty.ValidatorIndex) {
 	if int(v) >= rec.world.active.founders {
+		rec.landed.noteSlashing(v, rec.world.epochOf(rec.nextToClose()))
 		rec.world.active.leave(v, rec.world.epochOf(rec.nextToClose())+1+Lookahead)
 	}
 }
@@ -231,7 +232,9 @@ func (rec *recorder) land(s submission) string {
 	}
 	roster[s.duty] = s.at
 	if vote, isVote := s.message.(duty.Attestation); isVote {
-		rec.noteVote(s.duty.Validator, vote)
+		rec.landed.noteVote(s.duty.Validator, vote)
+	} else if s.block != nil && !rec.world.plan.OwnBlocks {
+		rec.landed.noteBlock(s)
 	}
 	if rec.world.plan.Aggregation && s.duty.Kind == duty.KindAttestation && !rec.world.underIzar(s.duty.Slot) {
 		rec.votePool.Add(s.duty.Slot, s.duty.Validator, s.message, tbls.Signature(s.signature))
@@ -274,6 +277,7 @@ func (rec *recorder) closeSlot(s duty.Slot) {
 	delete(rec.rosters, s)
 	rec.closeExtras(s, &stats)
 	rec.closed = append(rec.closed, stats)
+	rec.landed.judged.Store(uint64(s))
 	if rec.onSlot != nil {
 		rec.onSlot(stats, len(rec.judge.slashed))
 	}

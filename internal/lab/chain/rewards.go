@@ -1,50 +1,31 @@
 package chain
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
+	"strconv"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// What a vote earns, in Gwei. These are about mainnet's figures for 32 ETH.
-const (
-	sourceReward = 2400
-	targetReward = 4400
-	headReward   = 2300
-)
+// This file serves the Beacon API's rewards.
 
-// noteVote keeps a vote that has landed, for its reward.
-func (rec *recorder) noteVote(v duty.ValidatorIndex, vote duty.Attestation) {
-	if rec.landedVotes == nil {
-		rec.landedVotes = map[duty.Epoch]map[duty.ValidatorIndex]duty.Attestation{}
-	}
-	epoch := vote.Target.Epoch
-	if rec.landedVotes[epoch] == nil {
-		rec.landedVotes[epoch] = map[duty.ValidatorIndex]duty.Attestation{}
-		delete(rec.landedVotes, epoch-rewardedEpochs)
-	}
-	rec.landedVotes[epoch][v] = vote
+var errNoState = &apiError{Code: http.StatusNotFound, Message: "the node has no such state"}
+
+// stateSlot returns the slot by which a request names a state, if it does.
+func (c *call) stateSlot() (_ duty.Slot, named bool) {
+	slot, err := strconv.ParseUint(c.request.PathValue("state"), 10, 64)
+	return duty.Slot(slot), err == nil
 }
 
-// rewardedEpochs is how far back a node answers. A real one has pruned its older states too.
-const rewardedEpochs = 8
+func (s *server) hasState(view View, slot duty.Slot) bool {
+	return slot <= view.slot && !s.hasPruned(view, slot)
+}
 
-// rewardOf returns what a validator's vote of an epoch has earned. The chain always pays as if it finalised.
-func (rec *recorder) rewardOf(v duty.ValidatorIndex, epoch duty.Epoch) (source, target, head int) {
-	rec.mu.Lock()
-	vote, landed := rec.landedVotes[epoch][v]
-	rec.mu.Unlock()
-	w := rec.world
-	switch {
-	case !landed:
-		return -sourceReward, -targetReward, 0
-	case vote.Target.Root != w.Head(w.firstSlotOf(epoch)):
-		return sourceReward, -targetReward, 0
-	case vote.Head != w.Head(vote.Slot):
-		return sourceReward, targetReward, 0
-	}
-	return sourceReward, targetReward, headReward
+func (s *server) hasPruned(view View, slot duty.Slot) bool {
+	return s.pruning.Load() && slot < s.world.firstSlotOf(view.finalized())
 }
 
 // attestationRewards gives a validator that was not active zeros, as Prysm and Lighthouse do.
@@ -53,24 +34,61 @@ func (s *server) attestationRewards(c *call) error {
 	if err != nil {
 		return err
 	}
-	now := c.view.epoch()
-	if epoch+2 > now || epoch+rewardedEpochs <= now || !s.world.measured(s.world.firstSlotOf(epoch)) {
+	if epoch+2 > c.view.epoch() || s.hasPruned(c.view, s.world.firstSlotOf(epoch+2)-1) || !s.world.measured(s.world.firstSlotOf(epoch)) {
 		return &apiError{Code: http.StatusNotFound, Message: fmt.Sprint("the node has no rewards of epoch ", epoch)}
 	}
-	rewards := make([]object, len(validators))
+	rewards, payOf := make([]object, len(validators)), s.votePayer(epoch)
 	for i, v := range validators {
 		if v >= s.registry.size() {
 			return badRequest(fmt.Errorf("there is no validator %d", v))
 		}
-		var source, target, head int
-		activation, exit := s.world.active.activeEpochs(v)
-		if activation <= epoch && epoch < exit {
-			source, target, head = s.recorder.rewardOf(v, epoch)
-		}
+		pay := payOf(v)
 		rewards[i] = object{
-			"validator_index": fmt.Sprint(v), "inactivity": "0",
-			"source": fmt.Sprint(source), "target": fmt.Sprint(target), "head": fmt.Sprint(head),
+			"validator_index": fmt.Sprint(v), "inactivity": fmt.Sprint(pay.inactivity),
+			"source": fmt.Sprint(pay.source), "target": fmt.Sprint(pay.target), "head": fmt.Sprint(pay.head),
 		}
 	}
 	return c.sendState(object{"ideal_rewards": []object{}, "total_rewards": rewards})
+}
+
+// rewardedBlock returns the block that a request names, if the node has the state before it.
+func (s *server) rewardedBlock(c *call) (block, error) {
+	b, err := c.view.findBlock(c.request.PathValue("block"))
+	if err == nil && (b.slot == 0 || s.hasPruned(c.view, b.slot-1)) {
+		err = errNoState
+	}
+	return b, err
+}
+
+func (s *server) blockRewards(c *call) error {
+	b, err := s.rewardedBlock(c)
+	if err != nil {
+		return err
+	}
+	total := s.world.blockPay(b.slot)
+	forSync := total / 28
+	return c.sendBlock(b, object{
+		"proposer_index": fmt.Sprint(s.proposerOf(b.slot)), "total": fmt.Sprint(total),
+		"attestations": fmt.Sprint(total - forSync), "sync_aggregate": fmt.Sprint(forSync),
+		"proposer_slashings": "0", "attester_slashings": "0",
+	})
+}
+
+// syncRewards lists none of the strangers who fill the committee.
+func (s *server) syncRewards(c *call) error {
+	var asked []string
+	if err := json.Unmarshal(c.body, &asked); err != nil && len(c.body) > 0 {
+		return badRequest(err)
+	}
+	b, err := s.rewardedBlock(c)
+	if err != nil {
+		return err
+	}
+	rewards := []object{}
+	for v, gwei := range s.syncPay(b.slot) {
+		if len(asked) == 0 || slices.Contains(asked, fmt.Sprint(v)) {
+			rewards = append(rewards, object{"validator_index": fmt.Sprint(v), "reward": fmt.Sprint(gwei)})
+		}
+	}
+	return c.sendBlock(b, rewards)
 }

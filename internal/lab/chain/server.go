@@ -60,6 +60,8 @@ type server struct {
 	gossip     gossip
 	requests   requestLog
 	baits      atomic.Int64
+	landed     *landings
+	pruning    atomic.Bool         // see Client.Prune
 	draft      record.ClusterDraft // until the start
 
 	starting sync.Mutex
@@ -77,7 +79,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s.prepared.latest = map[nodeValidator]preparation{}
 	s.subscribed.aggregators, s.subscribed.syncUntil = map[duty.ValidatorIndex][]duty.Slot{}, map[duty.ValidatorIndex]duty.Epoch{}
 	s.builder.registrations, s.builder.payloads = map[tbls.PublicKey][]registration{}, map[duty.Root]duty.Address{}
-	s.proposals = newProposals()
+	s.proposals, s.landed = newProposals(), newLandings()
 	s.requests.places = map[duty.ValidatorIndex]int{}
 	for _, k := range cfg.XMSSKeys {
 		s.requests.write(pqRegistration{

@@ -36,16 +36,20 @@ func (s *server) status(v duty.ValidatorIndex, now duty.Epoch) string {
 	return "active_ongoing"
 }
 
-func (s *server) describeValidator(v duty.ValidatorIndex, epoch duty.Epoch) object {
-	a := s.registry.account(v)
+func (s *server) describeValidator(c *call, v duty.ValidatorIndex) object {
+	a, epoch := s.registry.account(v), c.stateEpoch()
 	status := s.status(v, epoch)
-	balance := s.balance(v, epoch)
+	balance, slashed := s.balance(v, epoch), s.isSlashed(v)
+	if slot, named := c.stateSlot(); named && slashed {
+		slashed = s.slashedBy(v, epoch)
+		balance -= min(s.finesUntil(v, slot), balance)
+	}
 	activation, exit := s.activeEpochs(v, epoch)
 	validator := object{
 		"pubkey":                       s.keyIn(epoch, v),
 		"withdrawal_credentials":       a.credentials,
 		"effective_balance":            fmt.Sprint(s.effectiveBalance(v, epoch)),
-		"slashed":                      s.isSlashed(v),
+		"slashed":                      slashed,
 		"activation_eligibility_epoch": fmt.Sprint(max(activation, Lookahead) - Lookahead),
 		"activation_epoch":             fmt.Sprint(activation),
 		"exit_epoch":                   fmt.Sprint(exit),
@@ -57,8 +61,11 @@ func (s *server) describeValidator(v duty.ValidatorIndex, epoch duty.Epoch) obje
 	return object{"index": fmt.Sprint(v), "balance": fmt.Sprint(balance), "status": status, "validator": validator}
 }
 
-// stateEpoch returns the epoch of the state that a request names. Every state but the finalised one is the head's.
+// stateEpoch returns the epoch of the state that a request names. A root names the head's.
 func (c *call) stateEpoch() duty.Epoch {
+	if slot, named := c.stateSlot(); named {
+		return c.view.world.epochOf(slot)
+	}
 	if c.request.PathValue("state") == "finalized" {
 		return c.view.finalized()
 	}
@@ -91,7 +98,7 @@ func (s *server) validators(c *call) error {
 	for _, v := range asked {
 		status := s.status(v, c.stateEpoch())
 		if len(filter.Statuses) == 0 || slices.ContainsFunc(filter.Statuses, func(want string) bool { return strings.HasPrefix(status, want) }) {
-			data = append(data, s.describeValidator(v, c.stateEpoch()))
+			data = append(data, s.describeValidator(c, v))
 		}
 	}
 	return c.sendState(data)
@@ -104,7 +111,7 @@ func (s *server) validator(c *call) error {
 	} else if !known {
 		return &apiError{Code: http.StatusNotFound, Message: "no such validator"}
 	}
-	return c.sendState(s.describeValidator(v, c.stateEpoch()))
+	return c.sendState(s.describeValidator(c, v))
 }
 
 func (s *server) liveness(c *call) error {

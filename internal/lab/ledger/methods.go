@@ -39,6 +39,9 @@ var methods = map[string]func(*request) (any, error){
 	"eth_getTransactionCount":   getTransactionCount,
 	"eth_sendRawTransaction":    sendRawTransaction,
 	"eth_getTransactionReceipt": getTransactionReceipt,
+	"eth_getBlockReceipts":      getBlockReceipts,
+
+	"eth_getTransactionByBlockHashAndIndex": getTransactionInBlock,
 }
 
 // blockName is a tag, a number, or a hash: alone, or in the object of EIP-1898.
@@ -106,8 +109,8 @@ func getBlock(r *request) (any, error) {
 	if b == nil {
 		return nil, nil
 	}
-	hashes := []duty.Root{}
-	for _, receipt := range b.receipts {
+	hashes, traffic := []duty.Root{}, r.ledger.trafficOf(b)
+	for _, receipt := range traffic.after(b) {
 		if !r.view.fault.EmptyBlocks {
 			hashes = append(hashes, receipt.hash)
 		}
@@ -115,6 +118,7 @@ func getBlock(r *request) (any, error) {
 	return object{
 		"number": quantity(b.number), "hash": b.hash, "parentHash": b.parent, "timestamp": quantity(b.time),
 		"baseFeePerGas": quantity(b.baseFee), "gasLimit": quantity(blockGas), "transactions": hashes,
+		"miner": traffic.Coinbase, "withdrawals": append([]execution.Withdrawal{}, traffic.Withdrawals...),
 	}, nil
 }
 
@@ -242,11 +246,15 @@ func getTransactionReceipt(r *request) (any, error) {
 	}
 	b := carriers[i]
 	found := b.receipts[slices.IndexFunc(b.receipts, func(each receipt) bool { return each.hash == hash })]
+	return found.in(b), nil
+}
+
+func (r receipt) in(b *block) execution.Receipt {
 	answer := execution.Receipt{
-		Transaction: hash, BlockHash: b.hash, Block: quantity(b.number), GasUsed: quantity(found.gas), GasPrice: quantity(found.price),
+		Transaction: r.hash, BlockHash: b.hash, Block: quantity(b.number), GasUsed: quantity(r.gas), GasPrice: quantity(r.price),
 	}
-	if found.failure == nil {
+	if r.failure == nil {
 		answer.Status = 1
 	}
-	return answer, nil
+	return answer
 }

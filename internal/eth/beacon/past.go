@@ -1,0 +1,232 @@
+package beacon
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file has the questions about past states, for a pool's accounts. No duty depends on their answers.
+
+// ErrNoHistory means that a node answers, but lacks a past state or block.
+var ErrNoHistory = errors.New("it lacks that part of the chain's history")
+
+// prunedTexts are how clients say, with another status than 404 or 204, that they lack a state: Teku, Nimbus, and twice Prysm.
+var prunedTexts = []string{"Invalid epoch range", "pruned historical state", "cannot retrieve data for slot", "unknown block"}
+
+// Past asks one node about the chain behind its head. Answers that must fit each other come from one Past.
+type Past struct {
+	client *Client
+	node   *node
+}
+
+// Pasts returns one for each node, the best node's first. Call Extent before any other question.
+func (c *Client) Pasts() (all []Past) {
+	for _, n := range c.ranked() {
+		all = append(all, Past{c, n})
+	}
+	return all
+}
+
+// Extent returns the slot of the node's head, and the epoch of its finalised checkpoint.
+func (p Past) Extent(ctx context.Context) (head duty.Slot, finalized duty.Epoch, err error) {
+	if err := p.client.admit(ctx, p.node); err != nil {
+		return 0, 0, err
+	}
+	if finalized, err = p.finalized(ctx, headID); err != nil {
+		return 0, 0, err
+	}
+	header, err := p.node.readHeader(ctx, headID)
+	return header.Slot, finalized, err
+}
+
+// Chain returns the chain's clock, with the forks that the nodes name.
+func (p Past) Chain() *duty.Chain { return p.client.chain.Load() }
+
+// FinalizedAt returns the epoch of the checkpoint that was finalised as of a slot.
+func (p Past) FinalizedAt(ctx context.Context, slot duty.Slot) (duty.Epoch, error) {
+	epoch, err := p.finalized(ctx, fmt.Sprint(slot))
+	return epoch, markNoHistory(err)
+}
+
+func (p Past) finalized(ctx context.Context, state string) (duty.Epoch, error) {
+	r := request{path: "/eth/v1/beacon/states/" + state + "/finality_checkpoints"}
+	checkpoints, err := callForData[struct{ Finalized *duty.Checkpoint }](ctx, p.node, r)
+	if err != nil {
+		return 0, err
+	}
+	if checkpoints.Finalized == nil {
+		return 0, p.node.failed(r, errNoData)
+	}
+	return checkpoints.Finalized.Epoch, nil
+}
+
+// Accounts returns some validators' entries in the state of a slot. Both lists are in order of index.
+// The chain gives indices out in that order, so a state can lack only the last ones.
+func (p Past) Accounts(ctx context.Context, slot duty.Slot, indices []duty.ValidatorIndex) ([]Account, error) {
+	all := make([]Account, 0, len(indices))
+	for chunk := range slices.Chunk(indices, accountsAtOnce) {
+		accounts, err := recall[[]Account](ctx, p, accountsRequest(fmt.Sprint(slot), object{"ids": numbers(chunk)}, len(chunk)))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, accounts...)
+	}
+	slices.SortFunc(all, func(a, b Account) int { return cmp.Compare(a.Index, b.Index) })
+	for i := range all {
+		if i >= len(indices) || all[i].Index != indices[i] {
+			return nil, fmt.Errorf("beacon node %s: it lists other validators of slot %d than it was asked for", p.node.name, slot)
+		}
+	}
+	return all, nil
+}
+
+// SlashingTerms are the constants of a slashing's penalties.
+type SlashingTerms struct {
+	// Quotient divides the effective balance, for the penalty that is taken at once.
+	Quotient uint64 `json:"MIN_SLASHING_PENALTY_QUOTIENT_ELECTRA,string"`
+	// Epochs is how long the stake is then held. The correlation penalty comes half of that before its release.
+	Epochs duty.Epoch `json:"EPOCHS_PER_SLASHINGS_VECTOR,string"`
+}
+
+// SlashingTerms reads them from the node's configuration.
+func (p Past) SlashingTerms(ctx context.Context) (SlashingTerms, error) {
+	r := request{path: "/eth/v1/config/spec"}
+	terms, err := callForData[SlashingTerms](ctx, p.node, r)
+	if err == nil && (terms.Quotient == 0 || terms.Epochs == 0) {
+		err = p.node.failed(r, errors.New("the configuration lacks the terms of a slashing"))
+	}
+	return terms, err
+}
+
+// Proposers returns who owed a block in each slot of an epoch.
+// Nimbus gives no duties of a finalised epoch, so they are then read from the epoch's state.
+func (p Past) Proposers(ctx context.Context, epoch duty.Epoch) (map[duty.Slot]duty.ValidatorIndex, error) {
+	chain, proposers := p.Chain(), map[duty.Slot]duty.ValidatorIndex{}
+	path := dutySource{chain: chain}.pathOf(listID{duty.KindProposal, epoch})
+	duties, err := recall[[]assignment](ctx, p, request{path: path})
+	for _, d := range duties {
+		proposers[d.Slot] = d.Validator
+	}
+	if !errors.Is(err, ErrNoHistory) || !chain.RulesIn(epoch).ProposerLookahead {
+		return proposers, err
+	}
+	first := chain.FirstSlot(epoch)
+	r := request{path: fmt.Sprintf("/eth/v1/beacon/states/%d/proposer_lookahead", first)}
+	lookahead, err := recall[[]listedIndex](ctx, p, r)
+	if err != nil {
+		return nil, err
+	}
+	if uint64(len(lookahead)) < chain.SlotsPerEpoch {
+		return nil, p.node.failed(r, errors.New("the list is shorter than an epoch"))
+	}
+	for i, proposer := range lookahead[:chain.SlotsPerEpoch] {
+		proposers[first+duty.Slot(i)] = duty.ValidatorIndex(proposer)
+	}
+	return proposers, nil
+}
+
+// listedIndex is a validator's index as an item of a list.
+type listedIndex duty.ValidatorIndex
+
+func (i *listedIndex) UnmarshalText(text []byte) error {
+	index, err := strconv.ParseUint(string(text), 10, 64)
+	*i = listedIndex(index)
+	return err
+}
+
+// SyncCommittee returns the members of an epoch's sync committee, in order of index and each once.
+func (p Past) SyncCommittee(ctx context.Context, epoch duty.Epoch) ([]duty.ValidatorIndex, error) {
+	r := request{path: fmt.Sprintf("/eth/v1/beacon/states/%d/sync_committees?epoch=%d", p.Chain().FirstSlot(epoch), epoch)}
+	body, _, err := p.node.call(ctx, r)
+	if err != nil {
+		return nil, markNoHistory(err)
+	}
+	committee, err := parseData[struct{ Validators []listedIndex }](body)
+	if err == nil && len(committee.Validators) == 0 {
+		err = errNoData
+	}
+	if err != nil {
+		return nil, p.node.failed(r, err)
+	}
+	var members []duty.ValidatorIndex
+	for _, member := range committee.Validators {
+		members = append(members, duty.ValidatorIndex(member))
+	}
+	slices.Sort(members)
+	return slices.Compact(members), nil
+}
+
+// syncReward is what one block paid a member of the sync committee for all of its seats. A penalty is negative.
+type syncReward struct {
+	Index duty.ValidatorIndex `json:"validator_index,string"`
+	Gwei  *int64              `json:"reward,string"`
+}
+
+// SyncRewards returns a block's reward for each of some members, which are given in order of index.
+func (p Past) SyncRewards(ctx context.Context, block duty.Root, members []duty.ValidatorIndex) ([]int64, error) {
+	r := request{path: "/eth/v1/beacon/rewards/sync_committee/" + block.String(), body: encode(numbers(members))}
+	listed, err := recall[[]syncReward](ctx, p, r)
+	if err != nil {
+		return nil, err
+	}
+	rewards := make([]int64, len(members))
+	for i, member := range members {
+		at := slices.IndexFunc(listed, func(reward syncReward) bool { return reward.Index == member && reward.Gwei != nil })
+		if at < 0 {
+			return nil, p.node.failed(r, fmt.Errorf("the rewards lack validator %d", member))
+		}
+		rewards[i] = *listed[at].Gwei
+	}
+	return rewards, nil
+}
+
+// BlockReward returns what a block added to its proposer's balance, in gwei.
+func (p Past) BlockReward(ctx context.Context, block Header) (int64, error) {
+	r := request{path: "/eth/v1/beacon/rewards/blocks/" + block.Root.String()}
+	reward, err := recall[struct {
+		Proposer duty.ValidatorIndex `json:"proposer_index,string"`
+		Total    *int64              `json:"total,string"`
+	}](ctx, p, r)
+	if err != nil {
+		return 0, err
+	}
+	if reward.Total == nil || *reward.Total < 0 || reward.Proposer != block.Proposer {
+		return 0, p.node.failed(r, errors.New("the answer has no reward of that block's proposer"))
+	}
+	return *reward.Total, nil
+}
+
+// Rewards is Client.Rewards for validators that the state lists. A node may leave out those that were not active.
+func (p Past) Rewards(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) ([]Reward, error) {
+	if len(indices) == 0 {
+		return nil, nil // an empty list would ask for every validator of the chain
+	}
+	answer, err := recall[rewardList](ctx, p, rewardsRequest(epoch, indices))
+	return answer.Total, err
+}
+
+// recall is callForData for something that the chain is known to have.
+func recall[T any](ctx context.Context, p Past, r request) (T, error) {
+	data, err := callForData[T](ctx, p.node, r)
+	return data, markNoHistory(err)
+}
+
+func markNoHistory(err error) error {
+	r, refused := errors.AsType[*refusal](err)
+	if !refused {
+		return err
+	}
+	says := func(text string) bool { return bytes.Contains(r.text, []byte(text)) }
+	if r.status == http.StatusNotFound || r.status == http.StatusNoContent || slices.ContainsFunc(prunedTexts, says) {
+		return fmt.Errorf("%w: %w", err, ErrNoHistory)
+	}
+	return err
+}

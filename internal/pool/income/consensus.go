@@ -1,0 +1,169 @@
+package income
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file reads what the beacon chain added to the validators' balances.
+
+// leakDelay is MIN_EPOCHS_TO_INACTIVITY_PENALTY.
+const leakDelay = 4
+
+// find returns nil if the epoch has no such validator.
+func (e *Epoch) find(index duty.ValidatorIndex) *Validator {
+	at, found := slices.BinarySearchFunc(e.Validators, index, func(v Validator, index duty.ValidatorIndex) int {
+		return cmp.Compare(v.Index, index)
+	})
+	if !found {
+		return nil
+	}
+	return &e.Validators[at]
+}
+
+// readBlocks reads all that is known when an epoch ends. An attestation that is due counts as missed until it is read.
+func (s *source) readBlocks(ctx context.Context, d *draft) error {
+	income, epoch := &d.Income, d.Income.Epoch
+	end := s.chain.FirstSlot(epoch + 1)
+	accounts, err := s.past.Accounts(ctx, end-1, d.Asked)
+	if err != nil {
+		return err
+	}
+	income.Validators = make([]Validator, len(accounts))
+	for i := range accounts {
+		entry := &accounts[i].Validator
+		income.Validators[i] = Validator{Index: accounts[i].Index, EffectiveGwei: entry.EffectiveGwei}
+		if entry.Activation <= epoch && epoch < entry.Exit && !entry.Slashed {
+			income.Validators[i].Attestation = Missed
+		}
+	}
+	first := max(s.chain.FirstSlot(epoch), 1) // nobody proposed the block of genesis
+	span, err := s.past.Blocks(ctx, first, end)
+	if err != nil {
+		return err
+	}
+	if err := s.readProposals(ctx, income, first, span.Blocks); err != nil {
+		return err
+	}
+	if err := s.readSync(ctx, income, span.Blocks); err != nil {
+		return err
+	}
+	return s.readSlashings(ctx, income, accounts)
+}
+
+func (s *source) readProposals(ctx context.Context, income *Epoch, first duty.Slot, blocks []beacon.Header) error {
+	owing, err := s.past.Proposers(ctx, income.Epoch)
+	if err != nil {
+		return err
+	}
+	for slot := first; slot < s.chain.FirstSlot(income.Epoch+1); slot++ {
+		at := slices.IndexFunc(blocks, func(b beacon.Header) bool { return b.Slot == slot && income.find(b.Proposer) != nil })
+		if at < 0 {
+			if index, owed := owing[slot]; owed && income.find(index) != nil {
+				income.find(index).BlocksDue++
+				income.Proposals = append(income.Proposals, Proposal{Slot: slot, Validator: index, Missed: true})
+			}
+			continue
+		}
+		reward, err := s.past.BlockReward(ctx, blocks[at])
+		if err != nil {
+			return err
+		}
+		v := income.find(blocks[at].Proposer)
+		v.BlocksDue++
+		v.BlocksIncluded++
+		v.BlockGwei += reward
+		income.Proposals = append(income.Proposals, Proposal{Slot: slot, Validator: v.Index, Root: blocks[at].Root, RewardGwei: reward})
+	}
+	return nil
+}
+
+// readSync asks only about the committee's members, since a node loads a state for each block.
+func (s *source) readSync(ctx context.Context, income *Epoch, blocks []beacon.Header) error {
+	if s.chain.SyncCommitteeSize == 0 || s.chain.RulesIn(income.Epoch).HashBased {
+		return nil
+	}
+	members, err := s.past.SyncCommittee(ctx, income.Epoch)
+	members = slices.DeleteFunc(members, func(v duty.ValidatorIndex) bool { return income.find(v) == nil })
+	if err != nil || len(members) == 0 {
+		return err
+	}
+	for _, block := range blocks {
+		rewards, err := s.past.SyncRewards(ctx, block.Root, members)
+		if err != nil {
+			return err
+		}
+		for i, gwei := range rewards {
+			v := income.find(members[i])
+			v.SyncDue++
+			if gwei > 0 {
+				v.SyncIncluded++
+				v.SyncRewardGwei += gwei
+			} else {
+				v.SyncPenaltyGwei += gwei
+			}
+		}
+	}
+	return nil
+}
+
+// readAttestations asks about every validator: one that is slashed is fined though it owes nothing.
+func (s *source) readAttestations(ctx context.Context, d *draft) error {
+	income := &d.Income
+	rewards, err := s.past.Rewards(ctx, income.Epoch, d.Asked[:len(income.Validators)])
+	if err != nil {
+		return err
+	}
+	answered := make(map[duty.ValidatorIndex]bool, len(rewards))
+	unpaid := false
+	for _, reward := range rewards {
+		if v := income.find(reward.Index); v != nil {
+			answered[v.Index] = true
+			v.SourceGwei, v.TargetGwei, v.HeadGwei, v.InactivityGwei = reward.Source, reward.Target, reward.Head, reward.Inactivity
+			unpaid = unpaid || v.Attestation != NotDue && v.HeadGwei == 0
+		}
+	}
+	if unpaid {
+		// The epoch's rewards are worked out just after the step that leaves this checkpoint.
+		finalized, err := s.past.FinalizedAt(ctx, s.chain.FirstSlot(income.Epoch+2))
+		if err != nil {
+			return err
+		}
+		income.Leak = income.Epoch > finalized+leakDelay
+	}
+	for i := range income.Validators {
+		v := &income.Validators[i]
+		if v.Attestation == NotDue {
+			continue
+		}
+		// Under Izar only a part of the active validators attests in each epoch.
+		sitsOut := s.chain.RulesIn(income.Epoch).HashBased && (!answered[v.Index] || !income.Leak && v.TargetGwei == 0)
+		switch {
+		case sitsOut:
+			v.Attestation = NotDue
+		case !answered[v.Index]:
+			return fmt.Errorf("a beacon node's rewards lack validator %d, which was active", v.Index)
+		default:
+			v.Attestation = outcomeOf(v)
+		}
+	}
+	return nil
+}
+
+// outcomeOf goes by the penalties where it can, since a leak pays no rewards.
+func outcomeOf(v *Validator) Attestation {
+	switch {
+	case v.HeadGwei > 0:
+		return RightHead
+	case v.TargetGwei >= 0:
+		return WrongHead
+	case v.SourceGwei >= 0:
+		return WrongTarget
+	}
+	return Missed
+}

@@ -1,0 +1,195 @@
+package income
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+)
+
+// This file reads what each proposal brought its fee recipient. That takes blocks and receipts, and no state.
+
+var errNoExecution = errors.New("a block's fees cannot be read without an execution node")
+
+func weiOf(gwei uint64) *big.Int { return product(gwei, 1e9) }
+
+func product(a, b uint64) *big.Int {
+	return new(big.Int).Mul(new(big.Int).SetUint64(a), new(big.Int).SetUint64(b))
+}
+
+// valuer is a beacon node with an execution node.
+type valuer struct {
+	*source
+	node *execution.Client
+}
+
+// value fills in the payloads of an epoch's proposals.
+func (s *source) value(ctx context.Context, proposals []Proposal) error {
+	if len(s.Executions) == 0 {
+		return valuer{source: s}.valueProposals(ctx, proposals)
+	}
+	return tryEach(s.Executions, func(node *execution.Client) error { return valuer{s, node}.valueProposals(ctx, proposals) })
+}
+
+func (v valuer) valueProposals(ctx context.Context, proposals []Proposal) error {
+	var withheld []withheldBid
+	for i := range proposals {
+		p := &proposals[i]
+		if p.Wei = new(big.Int); p.Missed {
+			continue
+		}
+		if v.node == nil {
+			return errNoExecution
+		}
+		body, err := v.past.Body(ctx, beacon.Header{Slot: p.Slot, Root: p.Root})
+		if err != nil {
+			return err
+		}
+		p.Graffiti = body.Graffiti
+		if body.Bid == nil {
+			err = v.valuePayload(ctx, p, body.Payload)
+		} else {
+			err = v.valueBid(ctx, p, body.Bid)
+		}
+		if err != nil {
+			return fmt.Errorf("the block of slot %d: %w", p.Slot, err)
+		}
+		if p.PayloadMissed && body.Bid.Gwei > 0 {
+			withheld = append(withheld, withheldBid{p, withdrawalFor(body.Bid)})
+		}
+	}
+	return v.settleWithheld(ctx, withheld)
+}
+
+// valuePayload values a block from before Gloas. The chain does not say who built that. By custom, a builder takes the
+// priority fees itself, and pays the proposer with the block's last transaction.
+func (v valuer) valuePayload(ctx context.Context, p *Proposal, hash duty.Root) error {
+	b, err := v.readPayload(ctx, p.Slot, hash)
+	if err != nil {
+		return err
+	}
+	p.Source, p.FeeRecipient, p.Wei = Local, *b.Coinbase, b.priorityFees()
+	var wanted duty.Address
+	if v.FeeRecipient != nil {
+		wanted = v.FeeRecipient(p.Validator)
+	}
+	if *b.Coinbase == wanted || len(b.outcomes) == 0 {
+		return nil
+	}
+	position := len(b.outcomes) - 1
+	last := b.outcomes[position]
+	if last.To == *b.Coinbase || last.To == (duty.Address{}) || last.From != *b.Coinbase && last.To != wanted {
+		return nil
+	}
+	sent, err := v.node.Sent(ctx, b.Payload, position)
+	if err != nil || sent.Sign() == 0 {
+		return err
+	}
+	if last.Status != 1 {
+		sent = new(big.Int) // the recipient's contract refused it
+	}
+	p.Source, p.FeeRecipient, p.Wei = Builder, last.To, sent
+	return nil
+}
+
+// valueBid values a block from Gloas on, unless its payload is missing. The next block's bid says whether it is.
+func (v valuer) valueBid(ctx context.Context, p *Proposal, bid *beacon.WinningBid) error {
+	p.Source, p.FeeRecipient = Bid, bid.FeeRecipient
+	if bid.Builder == uint64(duty.SelfBuild) {
+		p.Source = Local
+	}
+	next, err := v.firstBidFrom(ctx, p.Slot+1)
+	if err != nil {
+		return err
+	}
+	if p.PayloadMissed = next.Parent != bid.Payload; p.PayloadMissed {
+		return nil
+	}
+	b, err := v.readPayload(ctx, p.Slot, bid.Payload)
+	if err != nil {
+		return err
+	}
+	if p.Source == Local {
+		p.FeeRecipient = *b.Coinbase
+	}
+	if p.Wei = weiOf(bid.Gwei); *b.Coinbase == p.FeeRecipient {
+		p.Wei.Add(p.Wei, b.priorityFees())
+	}
+	if bid.PaymentGwei == 0 {
+		return nil
+	}
+	// Nothing enforces an execution payment, so it counts as far as transfers to the fee recipient show it.
+	paid := new(big.Int)
+	for position, outcome := range b.outcomes {
+		if outcome.To != p.FeeRecipient || outcome.From == p.FeeRecipient || outcome.Status != 1 {
+			continue
+		}
+		if outcome.From == *b.Coinbase || position == len(b.outcomes)-1 {
+			sent, err := v.node.Sent(ctx, b.Payload, position)
+			if err != nil {
+				return err
+			}
+			paid.Add(paid, sent)
+		}
+	}
+	p.Wei.Add(p.Wei, paid)
+	return nil
+}
+
+// firstBidFrom returns the bid of the first block in a slot or after it. That block must be final.
+func (v valuer) firstBidFrom(ctx context.Context, slot duty.Slot) (*beacon.WinningBid, error) {
+	final := v.chain.FirstSlot(v.finalized)
+	if slot > final {
+		return nil, ErrUnsettled
+	}
+	span, err := v.past.Blocks(ctx, slot, slot)
+	if err != nil {
+		return nil, err
+	}
+	if span.After.Slot > final {
+		return nil, ErrUnsettled
+	}
+	if err := v.chain.CheckFork(v.chain.EpochOf(span.After.Slot)); err != nil {
+		return nil, err
+	}
+	body, err := v.past.Body(ctx, span.After)
+	return body.Bid, err
+}
+
+// payload is an execution block with its receipts.
+type payload struct {
+	*execution.Payload
+	outcomes []execution.Outcome
+}
+
+func (v valuer) readPayload(ctx context.Context, slot duty.Slot, hash duty.Root) (b payload, err error) {
+	if b.Payload, err = v.findPayload(ctx, slot, hash); err == nil {
+		b.outcomes, err = v.node.Outcomes(ctx, b.Payload)
+	}
+	return b, err
+}
+
+// findPayload returns an execution block of a slot or before it. A node that is still syncing has pruned nothing.
+func (v valuer) findPayload(ctx context.Context, slot duty.Slot, hash duty.Root) (*execution.Payload, error) {
+	head, err := v.node.Head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if v.slotOf(head.Time) < slot {
+		return nil, fmt.Errorf("execution node %s has not reached slot %d", v.node.Name(), slot)
+	}
+	return v.node.PayloadWithHash(ctx, hash)
+}
+
+// priorityFees returns what the transactions paid the coinbase for their gas. The base fee is burnt.
+func (b payload) priorityFees() *big.Int {
+	fees := new(big.Int)
+	for _, outcome := range b.outcomes {
+		fees.Add(fees, product(uint64(outcome.GasUsed), uint64(outcome.GasPrice-*b.BaseFee)))
+	}
+	return fees
+}
