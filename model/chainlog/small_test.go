@@ -153,3 +153,24 @@ func TestLineages(t *testing.T) {
 		{mindsFormer: true}:     passesStrangers,
 	})
 }
+
+func TestDelegations(t *testing.T) {
+	expectAll(t, delegateWorks, map[delegations]string{
+		{anyOrder: true}:          withinItsTerms,
+		{anyTerms: true}:          withinItsTerms,
+		{anyValidator: true}:      withinItsTerms,
+		{takesTickets: true}:      withinItsTerms,
+		{noCount: true}:           withinItsTerms,
+		{exitsOnHead: true}:       withinItsTerms,
+		{exitsUnlogged: true}:     exitsShow,
+		{oldHead: true}:           endBinds,
+		{endOnceFinal: true}:      endBinds,
+		{checksOnce: true}:        endBinds,
+		{expiryOnlyInLog: true}:   endBinds,
+		{forgetsRevocation: true}: endBinds,
+		{movesOutliveIt: true}:    endBinds,
+		{outlivesItsKeys: true}:   endBinds,
+		{sharesTheChain: true}:    guardianGoesOn,
+		{hotKeyRevokes: true}:     guardianGoesOn,
+	})
+}

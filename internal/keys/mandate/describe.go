@@ -60,6 +60,10 @@ func (o *Order) Summary() string {
 		return fmt.Sprintf("make %v the hot key", o.HotKey.Key)
 	case len(o.Cancel) > 0:
 		return fmt.Sprintf("cancel %d waiting mandates", len(o.Cancel))
+	case o.Delegate != nil:
+		return o.Delegate.summary()
+	case len(o.Revoke) > 0:
+		return fmt.Sprintf("revoke the delegated keys %v for good", o.Revoke)
 	case o.Ceremony != nil:
 		return fmt.Sprintf("make leanXMSS keys of %d leaves for %d validators", o.Ceremony.Leaves, len(o.named()))
 	}

@@ -30,6 +30,7 @@ func TestAKeyIsWrittenAsANumberAndAByteString(t *testing.T) {
 func TestEveryKindOfOrderIsCountedSplitAndDescribed(t *testing.T) {
 	all := samples.Fill[Order]()
 	all.Ceremony = samples.Fill[*Ceremony]()
+	all.Delegate, all.Revoke = samples.Fill[*Delegation](), samples.Fill[[]SigningKey]()
 	filled := reflect.ValueOf(all)
 	summaries := map[string]bool{}
 	for i := range filled.NumField() {

@@ -41,18 +41,23 @@ type Order struct {
 	HotKey *HotKey           `codec:"21,hot_key"`
 	Cancel []manifest.Digest `codec:"22,cancel"` // mandates that wait for the delay, or would
 
-	// These take no record.
+	// These take no record, but for the exits of a delegated key.
 	Exit     *Exit     `codec:"23,exit"`
 	Ceremony *Ceremony `codec:"100,ceremony,critical"`
+
+	Delegate *Delegation  `codec:"101,delegate,critical"`
+	Revoke   []SigningKey `codec:"102,revoke,critical"` // a notice: delegated keys
 }
 
 // IsNotice reports whether the order names no previous mandate, and may be sealed by a guardian key.
-func (o *Order) IsNotice() bool { return o.HotKey != nil || len(o.Cancel) > 0 || o.OpenLane != nil }
+func (o *Order) IsNotice() bool {
+	return o.HotKey != nil || len(o.Cancel) > 0 || len(o.Revoke) > 0 || o.OpenLane != nil
+}
 
 // IsChained reports whether the order's mandate names the previous one.
 func (o *Order) IsChained() bool { return !o.IsNotice() && o.Exit == nil && o.Ceremony == nil }
 
-// TakesRecord reports whether the order goes into the log. Any other is shown to the members.
+// TakesRecord reports whether the guardian's order goes into the log. Any other is shown to the members.
 func (o *Order) TakesRecord() bool { return o.Exit == nil && o.Ceremony == nil }
 
 // Move gives a validator's next generation to a list of members.

@@ -33,7 +33,7 @@ func (o *Order) CheckShape() error {
 		o.Policy != nil, o.OwnPolicy != nil, o.Vouch != nil, len(o.Retire) > 0,
 		o.Placement != nil, o.Rule != nil, o.OpenLane != nil,
 		len(o.Admit) > 0, o.Guardian != nil, o.Delay != nil, o.WithdrawalAddress != nil, o.Version != nil,
-		o.HotKey != nil, len(o.Cancel) > 0, o.Exit != nil, o.Ceremony != nil,
+		o.HotKey != nil, len(o.Cancel) > 0, o.Exit != nil, o.Ceremony != nil, o.Delegate != nil, len(o.Revoke) > 0,
 	}
 	if set := len(slices.DeleteFunc(kinds, func(isSet bool) bool { return !isSet })); set != 1 {
 		return fmt.Errorf("a mandate has one order, and this has %d", set)
@@ -52,6 +52,10 @@ func (o *Order) checkLengths() error {
 		return fmt.Errorf("a migration can finish at most %d moves, or overrule the histories of %d keys", MaxUnfinished, MaxUnfinished/OverruledWeight)
 	case o.OpenLane != nil && len(o.OpenLane.Halted) > MaxHalted:
 		return fmt.Errorf("a migration can halt at most %d keys: bring their members back", MaxHalted)
+	case o.Delegate != nil && (len(o.Delegate.Payees) > MaxItems || len(o.Delegate.Operators) > maxDelegatedOperators):
+		return fmt.Errorf("a delegation lists at most %d withdrawal addresses, and %d operators", MaxItems, maxDelegatedOperators)
+	case len(o.Revoke) > MaxDelegations:
+		return fmt.Errorf("a revocation names at most %d keys", MaxDelegations)
 	case o.Rule != nil && len(o.Rule.Spares) > MaxItems:
 		return fmt.Errorf("an auto-replace policy names at most %d spares", MaxItems)
 	case o.Placement != nil && max(len(o.Placement.Corrections), len(o.Placement.Bar), len(o.Placement.Lift)) > MaxItems:
@@ -88,6 +92,10 @@ func (o *Order) checkSchemes() (err error) {
 		return o.Create.Scheme.Check(SchemeBLS)
 	case o.Guardian != nil:
 		signers = o.Guardian.Keys
+	case o.Delegate != nil:
+		signers = []SigningKey{o.Delegate.Key}
+	case len(o.Revoke) > 0:
+		signers = o.Revoke
 	case o.HotKey != nil:
 		signers = []SigningKey{o.HotKey.Key}
 	case o.Exit != nil:
@@ -126,7 +134,7 @@ func (o Order) Split() []Order {
 	case o.Placement != nil:
 		return o.Placement.split()
 	case o.Policy != nil, o.Vouch != nil, o.Rule != nil, o.OpenLane != nil, o.Guardian != nil, o.Delay != nil,
-		o.WithdrawalAddress != nil, o.Version != nil, o.HotKey != nil:
+		o.WithdrawalAddress != nil, o.Version != nil, o.HotKey != nil, o.Delegate != nil:
 		return []Order{o}
 	}
 	return slices.Concat(
@@ -136,6 +144,7 @@ func (o Order) Split() []Order {
 		chunks(o.TopUp, MaxItems, func(topUps []TopUp) Order { return Order{TopUp: topUps} }),
 		chunks(o.Retire, MaxItems, func(ids []cluster.OperatorID) Order { return Order{Retire: ids} }),
 		chunks(o.Admit, MaxAdmitted, func(records []manifest.OperatorRecord) Order { return Order{Admit: records} }),
+		chunks(o.Revoke, MaxDelegations, func(keys []SigningKey) Order { return Order{Revoke: keys} }),
 		chunks(o.Cancel, MaxCancelled, func(targets []manifest.Digest) Order { return Order{Cancel: targets} }),
 	)
 }

@@ -78,6 +78,7 @@ func (s *State) applyDelayed(order *mandate.Order) (err error) {
 		s.Guardian, s.GuardianSince = order.Guardian.Plain(), s.Word
 		s.Waiting, s.cancelled = nil, set{}
 		s.endRule()
+		s.revoke(s.DelegatedKeys())
 		return s.Guardian.Check(s.HotKey.Key)
 	case order.WithdrawalAddress != nil:
 		s.Terms, err = s.WithAddress(s.Definition, *order.WithdrawalAddress)

@@ -36,6 +36,16 @@
 //   - A mandate's move takes the place of the rule's, and never the reverse.
 //   - A later rule and a new guardian each end the rule, and close its open moves.
 //
+// # Delegations
+//
+// A delegated key signs creations and exits in the guardian's place, and the hot key seals them. See [Delegated].
+//
+//   - A creation has a listed withdrawal address with its fee recipient, listed operators whose hard labels fit, and new
+//     validator ids. It is chained to the delegation's last creation, and not to the guardian's mandates.
+//   - An exit takes a record, so that it is counted and seen. See [Tips.MayExit].
+//   - A revocation is a notice, and is for good. A new hot key and a new guardian each revoke every delegated key.
+//     The end of a delegation closes its open creations.
+//
 // # Finality
 //
 // The fold does not know what is final. A reader folds the lane up to the final block and up to the head, and [Tips]

@@ -62,7 +62,8 @@ func (s *State) editImported(move mandate.Move, own manifest.OwnPolicy) (*Valida
 	return s.editOrAdd(move, own)
 }
 
-func (s *State) openCreations(order *mandate.Order) error {
+// openCreations takes the digest of the mandate, and the delegated key that has signed it, or zero.
+func (s *State) openCreations(order *mandate.Order, digest manifest.Digest, by manifest.Key) error {
 	terms := order.Create
 	if err := cmp.Or(s.CheckDeposit(s.Definition, terms.Credentials, terms.Gwei), s.checkOwnPolicy(terms.Own)); err != nil {
 		return err
@@ -79,7 +80,11 @@ func (s *State) openCreations(order *mandate.Order) error {
 		v.Credentials = terms.Credentials
 		v.Gwei = terms.Gwei
 		v.OwnPolicies = ownFromTheStart(terms.Own)
-		return s.open(v, Create, move)
+		if err := s.open(v, Create, move); err != nil {
+			return err
+		}
+		v.Open.Mandate, v.CreatedBy = digest, by
+		return nil
 	})
 }
 

@@ -109,10 +109,13 @@ func (s *State) noticeSealers() []manifest.Key {
 	return s.Guardian.Keys
 }
 
-// signersOf returns the guardian that must have signed a mandate.
+// signersOf returns the guardian that must have signed a mandate, or the delegated key in its place.
 func (s *State) signersOf(m *mandate.Mandate) manifest.Guardian {
 	if !s.Opened && m.OpenLane != nil {
 		return s.old.GuardianAt(m.OpenLane.End)
+	}
+	if d := s.DelegationOf(m); d != nil {
+		return d.signer()
 	}
 	return s.Guardian
 }

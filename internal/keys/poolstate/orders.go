@@ -20,7 +20,9 @@ func (s *State) applyMandate(m *mandate.Mandate) error {
 	if err := m.Verify(s.Pool, s.signersOf(m)); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotMandated, err)
 	}
-	switch {
+	switch d := s.DelegationOf(m); {
+	case d != nil:
+		return s.applyDelegated(d.Key.Ed25519, m)
 	case m.Exit != nil:
 		return errors.New("an exit takes no record")
 	case m.IsChained() && m.Previous != s.LastMandate:
@@ -44,8 +46,13 @@ func (s *State) carryOut(m *mandate.Mandate) error {
 	case len(m.Cancel) > 0:
 		s.cancel(m.Cancel)
 		return nil
+	case len(m.Revoke) > 0:
+		s.revoke(m.Revoke)
+		return nil
+	case m.Delegate != nil:
+		return s.delegate(m.Delegate)
 	case m.Create != nil:
-		return s.openCreations(&m.Order)
+		return s.openCreations(&m.Order, s.LastMandate, manifest.Key{})
 	case m.Import != nil:
 		return s.openImports(m.Import)
 	case len(m.Reshare) > 0:
@@ -89,6 +96,7 @@ func (s *State) setHotKey(key HotKey) error {
 		return fmt.Errorf("%w: the hot key's number lies ahead, so check the clock", ErrUntimely)
 	}
 	s.HotKey = key
+	s.revoke(s.DelegatedKeys()) // they lie beside the old hot key, so its thief has them too
 	return s.Guardian.Check(key.Key)
 }
 
@@ -149,26 +157,4 @@ func copied[M ~map[K]V, K comparable, V any](original M) M {
 	fresh := make(M, len(original))
 	maps.Copy(fresh, original)
 	return fresh
-}
-
-// CheckExit fails unless the guardian has signed this mandate, it orders exits, and it counts for the hot key now.
-// An exit takes no record, so the state must be that of a recent head.
-func (s *State) CheckExit(m *mandate.Mandate, now time.Time) error {
-	const remedy = "run `splitkey pool exit` again, for a new one"
-	switch {
-	case m.Exit == nil:
-		return errors.New("the mandate orders no exit")
-	case s.Halted(): // the guardian or the hot key may have changed since
-		return ErrVersion
-	}
-	if err := m.Verify(s.Pool, s.Guardian); err != nil {
-		return err
-	}
-	if m.Exit.HotKey != mandate.Ed25519(s.HotKey.Key) {
-		return errors.New("the exit's mandate is for another hot key: " + remedy)
-	}
-	if until := m.Exit.Until.Time(); now.After(until) {
-		return fmt.Errorf("the exit's mandate expired at %s: %s", until.UTC().Format(time.RFC3339), remedy)
-	}
-	return nil
 }

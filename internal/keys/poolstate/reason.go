@@ -18,7 +18,7 @@ const (
 // These need the body.
 const (
 	ErrUnreadable    Reason = "its body is no entry"
-	ErrNoNotice      Reason = "a guardian key can seal only a new hot key or a cancellation"
+	ErrNoNotice      Reason = "a guardian key can seal only a new hot key, a cancellation or a revocation"
 	ErrExpired       Reason = "it has expired"
 	ErrFarExpiry     Reason = "its expiry lies too far ahead"
 	ErrNotMandated   Reason = "it is no mandate of the pool's guardian"
@@ -37,6 +37,9 @@ const (
 	ErrMandateOpen   Reason = "a mandate of the guardian is open for it"
 	ErrReplacedOften Reason = "the auto-replace policy has filled as many of its seats as it may, until a mandate names its members again"
 	ErrRefused       Reason = "it breaks a rule of the pool"
+
+	ErrNoDelegation Reason = "the key has no delegation, or the guardian has revoked it"
+	ErrNotDelegated Reason = "the delegation does not allow it"
 )
 
 // ReasonOf returns the Reason in the error of a void record, or ErrRefused if that has only its own words.

@@ -217,12 +217,12 @@ func (t *Terms) CheckSpare(present, members []cluster.OperatorID, leaver cluster
 	if !slices.Contains(t.Rule.Spares, newcomers[0]) || !t.MayGainSeat(newcomers[0]) {
 		return fmt.Errorf("%s is no spare of the auto-replace policy", t.Operators[newcomers[0]].Name)
 	}
-	return t.checkSparesLabels(newcomers[0], members)
+	return t.checkLabelsOf(newcomers[0], members)
 }
 
-// checkSparesLabels fails if a spare brings a hard label onto over f members. It goes by the records in the log.
-func (t *Terms) checkSparesLabels(spare cluster.OperatorID, members []cluster.OperatorID) error {
-	labels, _ := t.Placement.Labels(t.Operators[spare])
+// checkLabelsOf fails if a newcomer brings a hard label onto over f members. It goes by the records in the log.
+func (t *Terms) checkLabelsOf(newcomer cluster.OperatorID, members []cluster.OperatorID) error {
+	labels, _ := t.Placement.Labels(t.Operators[newcomer])
 	for _, key := range t.Placement.Hard() {
 		sharing := 0
 		for _, id := range members {
@@ -233,7 +233,7 @@ func (t *Terms) checkSparesLabels(spare cluster.OperatorID, members []cluster.Op
 		if sharing > cluster.Tolerated(len(members)) {
 			return fmt.Errorf("with %s, too many members would have the label %s=%s: "+
 				"if that label is out of date, correct it with `splitkey pool labels`",
-				t.Operators[spare].Name, key, labels[key])
+				t.Operators[newcomer].Name, key, labels[key])
 		}
 	}
 	return nil

@@ -24,6 +24,7 @@ type snapshot struct {
 	Spent     []spending        `codec:"9,spent"`
 	Count     int               `codec:"10,validators"`
 	Index     []byte            `codec:"11,index"` // empty if all pages are in the snapshot
+	Revoked   []manifest.Digest `codec:"100,revoked_keys,critical"`
 }
 
 // savedPage is a whole page, or where a shelf has one and how it differs from that.
@@ -46,7 +47,7 @@ func (s *State) Snapshot() []byte { return s.SnapshotBeside(nil) }
 func (s *State) SnapshotBeside(shelf *Shelf) []byte {
 	saved := snapshot{
 		Pool: s.Pool, Genesis: s.Genesis(), Progress: s.Progress, Terms: s.Terms,
-		Cancelled: keysOf(s.cancelled), Counted: keysOf(s.counted), Charged: keysOf(s.charged),
+		Cancelled: keysOf(s.cancelled), Counted: keysOf(s.counted), Charged: keysOf(s.charged), Revoked: keysOf(s.revoked),
 	}
 	saved.Count, saved.Pages = s.Count(), make([]savedPage, s.validators.pages.size)
 	size := 0
@@ -138,7 +139,7 @@ func RestoreBeside(shelf *Shelf, definition manifest.PoolDefinition, genesis uin
 	case saved.Genesis != s.Genesis() && saved.Progress.Time != 0: // no record before genesis depends on its time
 		return nil, errors.New("the snapshot goes by another genesis time")
 	}
-	s.Progress = saved.Progress
+	s.Progress, s.revoked = saved.Progress, setOf(saved.Revoked)
 	s.cancelled, s.counted, s.charged = setOf(saved.Cancelled), setOf(saved.Counted), setOf(saved.Charged)
 	if err := s.validators.restore(saved, shelf); err != nil {
 		return nil, err

@@ -35,6 +35,7 @@ type State struct {
 
 	validators validators
 	cancelled  set          // mandates
+	revoked    set          // delegated keys
 	counted    set          // bodies, by their hashes
 	charged    set          // see chargeOf
 	spent      table[int64] // of each hot key's allowance
@@ -72,6 +73,8 @@ type Terms struct {
 	Vouched        duty.Epoch           `codec:"16,vouched"`         // the latest epoch that a vouch has named
 	AddedAddresses []duty.Address       `codec:"17,added_addresses"` // see WithdrawalAddresses
 	ValidatorIDs   int                  `codec:"18,tickets"`         // how many the log has had
+
+	Delegations []Delegated `codec:"100,delegations,critical"` // oldest first; a revoked one is gone
 }
 
 // HotKey is the key that seals the pool's records. A higher number replaces a lower.

@@ -68,7 +68,12 @@ func everyKind() *testpool.Pool {
 // No referee says what a lane means, so a build that folds differently deceives its members. The samples are never
 // replaced. If this test fails, undo the change, or put it behind a new Version.
 func TestAStoredLaneFoldsAsItAlwaysHas(t *testing.T) {
-	stored := samples.Stored(t, "first-lane.cbor", codec.Marshal(everyKind().Records))
+	checkStoredLane(t, "first-lane", everyKind())
+	checkStoredLane(t, "delegated-lane", delegatedLane())
+}
+
+func checkStoredLane(t *testing.T, name string, fresh *testpool.Pool) {
+	stored := samples.Stored(t, name+".cbor", codec.Marshal(fresh.Records))
 	samples.Stored(t, "first-definition.json", usualDefinition.Text())
 	state := testpool.Must(New(testpool.Must(manifest.LoadPoolDefinition("testdata/first-definition.json")), 0))
 	var outcomes []byte
@@ -77,8 +82,8 @@ func TestAStoredLaneFoldsAsItAlwaysHas(t *testing.T) {
 		state = testpool.Must(next, err)
 		outcomes = fmt.Appendf(outcomes, "%d counts: %t\n", state.Records, outcome.Void == nil)
 	}
-	samples.Same(t, "first-lane.outcomes", outcomes)
-	if want := testpool.Must(Restore(*state.Definition, 0, samples.Stored(t, "first-lane.state", state.Snapshot()))); !bytes.Equal(want.Snapshot(), state.Snapshot()) {
+	samples.Same(t, name+".outcomes", outcomes)
+	if want := testpool.Must(Restore(*state.Definition, 0, samples.Stored(t, name+".state", state.Snapshot()))); !bytes.Equal(want.Snapshot(), state.Snapshot()) {
 		t.Error("it folds to another state")
 	}
 }

@@ -31,7 +31,13 @@ type Validator struct {
 
 	// Halted says that the pool's migration could not rule out other holders. The key then signs only its exit.
 	Halted bool `codec:"12,halted"`
+
+	CreatedBy manifest.Key `codec:"100,created_by,critical"` // the delegated key that has ordered it, or zero
+	ExitedBy  manifest.Key `codec:"101,exited_by,critical"`  // the last that has ordered its exit, or zero
 }
+
+// ByDelegate reports whether a delegated key has ordered the validator, so that no guardian has read its committee.
+func (v *Validator) ByDelegate() bool { return v.CreatedBy != manifest.Key{} }
 
 // ErrHalted refuses each move of a halted validator: its successors or its owner would sign beside the other holders.
 var ErrHalted = errors.New("other members may hold it than the log names, so the migration has halted it: it can only exit")

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/lane"
@@ -129,4 +130,25 @@ func (p *Pool) Exit(validators ...mandate.Named) *mandate.Mandate {
 	until := mandate.MomentOf(time.Now().AddDate(1, 0, 0))
 	exit := &mandate.Exit{Validators: validators, HotKey: mandate.Ed25519(p.State.HotKey.Key), Until: until}
 	return p.Mandate(mandate.Order{Exit: exit})
+}
+
+// DelegatedKey is the key to which Delegation delegates.
+var DelegatedKey = Key("delegate")
+
+// Delegation lets DelegatedKey create two validators for the pool's first address on some operators, and exit one, for a year.
+func (p *Pool) Delegation(operators ...cluster.OperatorID) *mandate.Delegation {
+	return &mandate.Delegation{
+		Key: mandate.Ed25519(manifest.KeyOf(DelegatedKey)), Until: mandate.MomentOf(p.State.Time.Time().AddDate(1, 0, 0)),
+		Payees: []mandate.Payee{{Withdrawal: p.State.Definition.Withdrawal}}, Validators: 2, Operators: operators, Exits: 1,
+	}
+}
+
+// Delegated is Mandate for DelegatedKey.
+func (p *Pool) Delegated(order mandate.Order) *mandate.Mandate {
+	m := p.Mandate(order, DelegatedKey)
+	if d := p.State.DelegationOf(m); d != nil && order.IsChained() {
+		m.Previous = d.Last
+		m.Sign(DelegatedKey)
+	}
+	return m
 }

@@ -13,19 +13,17 @@ import (
 )
 
 // showExits serves the ShowExits step. We note only keys of which we have a share, which bounds the memory.
-//
-// An exit takes no record, so only our own reading says who the guardian is. An old reading may name one that was stolen
-// and replaced, and a head that is not final may name one that never comes into force. So both states must agree.
 func (pc *poolConnection) showExits(mandates []mandate.Mandate) ([]keyapi.None, []error) {
 	c := pc.ShareDB.Contents()
 	stale := pc.CheckFreshHead(pc.pool)
 	return keyapi.InTurn(func(m mandate.Mandate) (none keyapi.None, _ error) {
-		if err := cmp.Or(stale, pc.log.Head.CheckExit(&m, pc.Host.Now()), m.Verify(pc.pool, pc.log.Final.Guardian)); err != nil {
+		permit, err := pc.log.PermitExit(&m, pc.Host.Now())
+		if err = cmp.Or(stale, err); err != nil {
 			return none, err
 		}
 		for _, named := range m.Exit.Validators {
 			if v, known := c.Of(pc.pool, named.Key.BLS); known && v.Newest().ValidatorID == named.ValidatorID {
-				pc.exits[named.Key.BLS] = true
+				pc.exits[named.Key.BLS] = permit
 			}
 		}
 		return none, nil
@@ -38,7 +36,7 @@ func (pc *poolConnection) showExits(mandates []mandate.Mandate) ([]keyapi.None, 
 // the mandate allows this key's exit, and the signature can end no other validator.
 func (pc *poolConnection) exit(orders []keyapi.ExitOrder) ([]keyapi.ExitPartial, []error) {
 	c := pc.ShareDB.Contents()
-	chain := pc.Host.Chain()
+	chain, outdated := pc.Host.Chain(), pc.CheckFreshHead(pc.pool)
 	pc.Log.Warn("a pool asks for voluntary exits", "pool", pc.log.Head.Definition.Name, "validators", len(orders))
 	return keyenv.InParallel(pc.Env, orders, func(o keyapi.ExitOrder) (keyapi.ExitPartial, error) {
 		if chain == nil {
@@ -48,8 +46,12 @@ func (pc *poolConnection) exit(orders []keyapi.ExitOrder) ([]keyapi.ExitPartial,
 		if !known {
 			return nil, sharedb.ErrUnknown
 		}
-		if !pc.exits[o.PublicKey] {
+		permit, shown := pc.exits[o.PublicKey]
+		if !shown {
 			return nil, errors.New("an exit takes a mandate of the pool's guardian")
+		}
+		if err := cmp.Or(outdated, pc.log.MayExit(permit, validator.Newest().ValidatorID, pc.Host.Now())); err != nil {
+			return nil, err
 		}
 		if validator.Indexed && validator.Index != o.Index {
 			return nil, fmt.Errorf("its index is %d by our beacon node, and %d by the pool's", validator.Index, o.Index)
