@@ -16,7 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
-// The commands of docs/devnet.md, with two hosts that share no folder. Each host has one of the two liars.
+// The commands of docs/testing.md, with two hosts that share no folder. Each host has one of the two liars.
 func TestADKGOnSeveralMachines(t *testing.T) {
 	t.Parallel()
 	const scenario = "testdata/two-hosts.yaml"

@@ -1,4 +1,4 @@
-# rebalance.yaml, for two cores. See docs/devnet.md.
+# rebalance.yaml, for two cores. See docs/testing.md.
 name: rebalance-small
 validators: 60
 operators: 15

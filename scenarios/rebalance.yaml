@@ -1,4 +1,4 @@
-# For bench/rebalance.sh: Tidewell's full size in three regions, where 30 more operators join. See docs/devnet.md.
+# For bench/rebalance.sh: Tidewell's full size in three regions, where 30 more operators join. See docs/testing.md.
 name: rebalance
 operators: 630
 joiners: 30

@@ -1,4 +1,4 @@
-# For a pool to replace operator 1 in, which is dead and comes back with an old disk. Operator 2 lies. See docs/devnet.md.
+# For a pool to replace operator 1 in, which is dead and comes back with an old disk. Operator 2 lies. See docs/testing.md.
 name: replace
 validators: 40
 operators: 10

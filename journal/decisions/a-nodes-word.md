@@ -67,7 +67,7 @@ So the bound is that the limit's epoch is at most ten minutes and four epochs ah
 
 ## The test of wrong fields
 
-[docs/devnet.md](../../docs/devnet.md#wrong-fields) describes it. Its calm runs show 374 fields, which make some 32,000 cases of about 2 CPU-seconds each. It found:
+[docs/devnet.md](../../docs/testing.md) describes it. Its calm runs show 374 fields, which make some 32,000 cases of about 2 CPU-seconds each. It found:
 
 1. A spare that announced a block of the next slot stopped its members for as long as it lied.
 2. A spare that was 20 ms sooner with the block, and named an old source, lost every attestation.

@@ -57,7 +57,7 @@ A member heeds a go-ahead only if its own node's block is over 272 KiB too. So a
 
 What remains is a leader that crashes in the two round trips after its go-ahead. In the table that loses 40 of 162 blocks, where the bulk behind the vote lost 102.
 A far leader gives the go-ahead even at 1 Gbit/s: by calculation, six blobs take seven round trips of a cold link, and its nearest member is 160 ms away.
-A block that is saved by the wait lands after about 2.7 s, since the frozen leader first uses up its share. [safety.md](../../docs/safety.md#a-byzantine-leaders-block) says what a Byzantine leader gains.
+A block that is saved by the wait lands after about 2.7 s, since the frozen leader first uses up its share. [safety.md](../../docs/safety.md#a-byzantine-leader) says what a Byzantine leader gains.
 
 ## Keeping the uplink free
 

@@ -5,7 +5,7 @@
 **Result:** With f liars in every committee, 3,168 of 3,168 blocks landed. None paid anybody else, and the pool earned 99.87% or more of what the median honest member was offered. Before, 95.35% landed, and the pool earned 83.94%.
 Taking the best bid that any member saw would earn 0.9% more. We chose the floor, since one liar could spoil every slot under the other rule.
 
-[docs/gloas.md](../../docs/gloas.md#blocks) has the rules.
+[docs/gloas.md](../../docs/architecture.md#blocks) has the rules.
 
 ## The problem
 

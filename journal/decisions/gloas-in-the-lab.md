@@ -40,7 +40,7 @@ With no liar, and bids up to 5% apart, 255 blocks earned 99.74% of the mark. So 
 
 ## What does a real node do that a friendly lab would not?
 
-[The guide](../../docs/devnet.md#what-the-node-refuses) lists it. These matter most:
+[The guide](../../docs/testing.md) lists it. These matter most:
 
 - Preferences sign the dependent root of the duties' second version. The first version's root looks just as good.
 - A builder that refuses an auth says nothing. The block is merely worth less.

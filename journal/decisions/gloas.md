@@ -4,7 +4,7 @@
 
 **Result:** An operator crosses into Gloas with no restart, and does each of its duties. With payloads that come around their deadline, 2,976 of 2,976 payload attestations landed. Signing one's own view would have landed 74 to 92%.
 
-[docs/gloas.md](../../docs/gloas.md) says what the product does.
+[docs/gloas.md](../../docs/architecture.md) says what the product does.
 
 ## What was read
 

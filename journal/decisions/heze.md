@@ -53,7 +53,7 @@ All as real processes on the simulated chain, once each.
 | Run | Result |
 |---|---|
 | `scenarios/heze.yaml` | every duty of every kind landed, such as 64 attestations, 20 proposals and 7 envelopes |
-| `scenarios/bench/heze-large.yaml` | [the figures](../../docs/gloas.md#crossing-both-forks). The 40 missed attestations lie in slots 8 to 22 and 26 to 30. The last group follows a restart that is at no fork |
+| `scenarios/bench/heze-large.yaml` | [the figures](../../docs/architecture.md). The 40 missed attestations lie in slots 8 to 22 and 26 to 30. The last group follows a restart that is at no fork |
 | Four operators of `943b0e31`, upgraded one by one in slots 2, 10, 20 and 34, with Gloas from slot 8 | 48 of 48 attestations, 39 of 39 proposals and 32 of 32 preferences landed. Every set was for 60 million until the last upgrade. The six proposals that were prepared across it got both, and the later ones only 200 million |
 
 The simulation's first 150 seeds from 11,000,000,000 all passed.

@@ -3,7 +3,7 @@
 **2027-01-05 · commit de5b9ee · holds**
 
 **Result:** Under a standing rule, `pool serve --mend` replaced a dead operator in 357 committees with no guardian, beside two liars that accused everybody. With a third of the pool down it replaced nobody.
-The rule fills at most f seats of a committee, so it never gathers a threshold. The price: a spare that is in league with f liars makes over f. [safety.md](../../docs/safety.md#what-a-standing-rule-gives-up) lists all that a rule gives up.
+The rule fills at most f seats of a committee, so it never gathers a threshold. The price: a spare that is in league with f liars makes over f. [safety.md](../../docs/safety.md#what-auto-replace-gives-up) lists all that a rule gives up.
 
 **Problem.** Every replacement took the guardian, which is meant to stay offline. In a pool of 600 operators somebody is always dead, and each of its committees is then one failure from stopping.
 To automate that puts the hot key online, and lets it choose members. Until now a thief of that key could choose none.

@@ -2,7 +2,7 @@
 
 **Problem.** A stressed attestation waits for three hops, and the COMMIT is about 100 ms of its p99. The default must keep agreement, land 99% of the possible duties in `late-halves.yaml`, and land no fewer than before anywhere else.
 
-**Decision.** Proven marks, always on. [docs/two-steps.md](../../docs/two-steps.md) has the rules. They replace marks with a policy, which were off by default; the second half of this file is about those.
+**Decision.** Proven marks, always on. [docs/two-steps.md](../../docs/architecture.md) has the rules. They replace marks with a policy, which were off by default; the second half of this file is about those.
 
 ## Proven marks
 

@@ -134,7 +134,7 @@ The sweep now has that command finish the entry before it counts.
 
 | Test | The change |
 |---|---|
-| **The simulation's judge excuses a block whose leader fails after its go-ahead** | This narrows the third promise: one crash can lose a block of over 272 KiB. [safety.md](../../docs/safety.md#a-byzantine-leaders-block) says so. Only the new range of seeds has such blocks, and its first 903 seeds never used the excuse. The audit has no such excuse. |
+| **The simulation's judge excuses a block whose leader fails after its go-ahead** | This narrows the third promise: one crash can lose a block of over 272 KiB. [safety.md](../../docs/safety.md#a-byzantine-leader) says so. Only the new range of seeds has such blocks, and its first 903 seeds never used the excuse. The audit has no such excuse. |
 | `TestALargeBlockDoesNotWaitForASlowBulk`: 1,550 became 1,750 ms | The block lands after 1,700 ms, so the old limit fails. The leader needs a round trip to see that its bulk is slow. The test has no fault. |
 | `TestALeaderThatLiedLatelyIsPassedOver`: 100 became 300 ms | The next leader's bulk is now awaited, and the block lands after 220 ms. With the rule taken out it takes 470 ms, and the test fails. |
 | A leader that hears nobody | Its block once landed by 1.2 s. Now it gives no go-ahead, and the next leader's block must land by 3 s. |

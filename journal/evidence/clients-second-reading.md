@@ -73,11 +73,11 @@ Seven real processes crossed Gloas in 32 slots of 6 s. One lied throughout, and 
 All 282 attestations and proposals, 19 preferences and 9 envelopes landed. Nothing was slashable, and no fee went astray.
 
 **The audit failed the run: 46 of 48 payload attestations landed.** Both misses were of one withheld payload. Two old members gave up at 9 s, the liar did not help, and four upgraded members are no quorum.
-[gloas.md](../../docs/gloas.md#members-that-see-different-things) states that limit. The cure would be to vote the blobs absent before 9 s, which the specification forbids.
+[gloas.md](../../docs/architecture.md) states that limit. The cure would be to vote the blobs absent before 9 s, which the specification forbids.
 
 ## Other runs
 
 - The tests that first showed the differences from real nodes pass as they were written.
 - 100 seeds each of the simulation's ranges for Gloas and Heze passed after the fixes.
 - `scenarios/heze.yaml`, once as real processes: every duty of every kind landed.
-- `scenarios/bench/heze-large.yaml`, once, at the same time and on the same three cores: [every eligible duty landed](../../docs/gloas.md#crossing-both-forks), and 1,977 of 2,008 possible ones. An earlier run had 98.70%.
+- `scenarios/bench/heze-large.yaml`, once, at the same time and on the same three cores: [every eligible duty landed](../../docs/architecture.md), and 1,977 of 2,008 possible ones. An earlier run had 98.70%.

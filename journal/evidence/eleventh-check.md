@@ -18,7 +18,7 @@ All ran on two to five busy cores, so **the runs are small**. No run of `devnet`
 **M180.** In a pool of four with two members upgraded, one of the others was dead, and the last restarted on Old. None of the next 28 votes landed, though the dead one came back. With no member upgraded, all 28 did. Upgrading the restarted member cured it.
 
 **A restart of all while a switch is due.** In seed 111202, finality stopped with a resize of 18 keys under way, and all members then came back from old disks. When finality returned, exactly those 18 keys lost one more epoch.
-The logs call them not cleared until the new shares began. [safety.md](../../docs/safety.md#what-the-rules-cost) lists that cost, but neither judge excuses it, so it breaks P4. It has no marked test, and the run was not repeated.
+The logs call them not cleared until the new shares began. [safety.md](../../docs/safety.md) lists that cost, but neither judge excuses it, so it breaks P4. It has no marked test, and the run was not repeated.
 
 **Ten votes in one slot.** Seed 111009 lost them at A beside a stalling liar, while the checker had filled both cores. Its one repeat, at B, landed all. The load is the likely cause, but that was not traced.
 

@@ -95,7 +95,7 @@ In slot 74 the median duty took 857 ms. The busiest operator lost 32 of its 33 d
 On 8 cores, in the first pass, the slow slot was 73, which the format excuses. So we believe that the smaller machine was the cause.
 **That is not proved**, because the code and the seed changed too. We did not run it again.
 
-**Possible, but excused.** Each of the other misses had a member that was recovering, or came after a reshuffle. Both are in [the table of costs](../../docs/safety.md#what-the-rules-cost).
+**Possible, but excused.** Each of the other misses had a member that was recovering, or came after a reshuffle. Both are in [the table of costs](../../docs/safety.md).
 
 | Run | First pass | Second pass | What the records show |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 **2027-01-05 · reviewed at commit 1a490c5 · four faults mended**
 
 **Result:** The review found no way to slash, lose or steal a key within the documents' assumptions. It found that honest members could be taken for cheats, and so lose their seats, and that the mender seated known cheats.
-A mending can leave a validator worse off than doing nothing, and [safety.md](../../docs/safety.md#what-a-standing-rule-gives-up) now says how.
+A mending can leave a validator worse off than doing nothing, and [safety.md](../../docs/safety.md#what-auto-replace-gives-up) now says how.
 
 The reviewer wrote none of this code. Each fault has a test that failed before its fix.
 

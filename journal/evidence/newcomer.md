@@ -34,7 +34,7 @@ Messages are quoted as the programs printed them at the time.
 | The README shows a status page, but neither the demo nor the walk-throughs led to one | the demo prints an address, and operator.md runs `splitkey status` |
 | With port 5052 taken, as by the other walk-through, the first block waited for ever and said nothing | it prints `address already in use`. The pages name their ports and their shell, and say how to start again |
 | Silent waits of up to half a minute | comments say how long, and `devnet validators --wait` says what it waits for |
-| The demo spoke of *eligible*, *stressed*, *baits* and "0 looks after a kill, held against 0 partials"; the log of *heirs* (the new committee of a resharing) | plainer lines, and a table in [devnet.md](../../docs/devnet.md#what-it-prints) |
+| The demo spoke of *eligible*, *stressed*, *baits* and "0 looks after a kill, held against 0 partials"; the log of *heirs* (the new committee of a resharing) | plainer lines, and a table in [devnet.md](../../docs/testing.md) |
 | *Card* (now operator record), *charter* (now pool definition), *seat* and *fenced* came unexplained | the walk-throughs say what they are |
 | After the runbook's installation, its `splitkey doctor` found no folder, and advised "Mend that setting" | the runbook gives an alias, and the doctor says to name the folder |
 | The runbook had no command for a backup, and did not say what a new `config.yaml` needs | it has both. Our first `tar` line left the archive readable by all |

@@ -31,7 +31,7 @@ A committee can carry that member, but it cannot take back a vote that helped to
 The epoch landed 0 of 17 duties. Without finality, nothing landed in the two epochs after it either, which is the lock-out that takes a vouch.
 
 No rule can do better and still notice snapshots. Take a snapshot that is a second old, of a machine that also runs the first node. It shows the same readings: a steady first node, and a spare that has jumped.
-Its twin may have planned and signed in the new epoch. [safety.md](../../docs/safety.md#what-is-assumed-of-a-beacon-node) had named only the veto, and now names the start too. Members should not share a spare, or should turn its clock off.
+Its twin may have planned and signed in the new epoch. [safety.md](../../docs/safety.md#beacon-nodes) had named only the veto, and now names the start too. Members should not share a spare, or should turn its clock off.
 
 ## Three cases that the author had left open
 

@@ -233,7 +233,7 @@ and the other 25 that we watched in 264 to 497. In both runs that missed 400 ms,
 
 No one thing is left in an operator's CPU. These are its parts in a profile of the present code, in calm on an eighth of the network ([journal](../decisions/an-idle-operator.md#the-distance-that-is-left)):
 
-- **Frames**, some 42 a duty, and the wake-ups that they cause: about 30%, mostly in the kernel. Only fewer would help, and just dropping the COMMIT would [cost stressed duties time](../decisions/wasted-pairings.md#argued-not-built). [`two_steps`](../../docs/two-steps.md) saves its hop, and is off in all runs on this page.
+- **Frames**, some 42 a duty, and the wake-ups that they cause: about 30%, mostly in the kernel. Only fewer would help, and just dropping the COMMIT would [cost stressed duties time](../decisions/wasted-pairings.md#argued-not-built). [`two_steps`](../../docs/architecture.md) saves its hop, and is off in all runs on this page.
 - **Curve arithmetic**, about a fifth, with [the signing table](../../SECURITY.md#the-signing-table).
 - **Allocating and collecting**, about a tenth.
 - **The engine, HTTP and the fsync** share the rest, with no function that stands out.
@@ -262,7 +262,7 @@ The present code has not been run this way on 32 cores. [On 8 cores](three-sites
 
 ## Three sites
 
-Real machines of 4 cores, with storm's round trips and 1% loss supplied by the network, for 16 slots. [The journal](three-sites.md) has the set-up and the commits, and [devnet.md](../../docs/devnet.md#several-machines) the commands.
+Real machines of 4 cores, with storm's round trips and 1% loss supplied by the network, for 16 slots. [The journal](three-sites.md) has the set-up and the commits, and [devnet.md](../../docs/testing.md#several-machines) the commands.
 
 | Scenario | Machines | Keys | Exit | Eligible duties landed | p99, ms | Target |
 |---|---|---|---|---|---|---|
@@ -292,7 +292,7 @@ They were about a millisecond apart, with no delay added, and disks that sync in
 - **The chain is not the bottleneck.** Sampled over three slots, its busiest quarter of a second before a deadline used 4.7 of its 8 cores.
 - Of all duties, eligible or not, 99.69% landed. The chain slashed 14, 23 and 20 validators, each with two Byzantine members in a committee of four, which is beyond the promises.
 
-[devnet.md](../../docs/devnet.md#too-large-to-copy) has the commands, and [journal/evidence/million.md](million.md) the rest.
+[devnet.md](../../docs/testing.md) has the commands, and [journal/evidence/million.md](million.md) the rest.
 
 ## At 10,000 operators, on paper
 

@@ -7,7 +7,7 @@
 They were listed by somebody who wrote none of the code. **Each broken promise is a bug, even if a document admits it.**
 Where a document narrows the brief or a standing rule, the brief's wording holds: see [the last section](#where-the-documents-narrow-or-contradict).
 
-"The record" is that of [a devnet run](../../docs/devnet.md): `submissions.jsonl`, `partials/`, `duties.jsonl`, `faults.jsonl` and `stores.jsonl`, with every operator its own process.
+"The record" is that of [a devnet run](../../docs/testing.md): `submissions.jsonl`, `partials/`, `duties.jsonl`, `faults.jsonl` and `stores.jsonl`, with every operator its own process.
 For a command, the record is its arguments, its output, its exit code, and the folders before and after.
 *Brief* is the customer's brief, whose words the promise repeats. *Rule* is one of the customer's standing rules for all of its systems.
 The scenario format is the customer's contract for scenarios and records. Other sources are files in `docs/`, or at the top of the repository.

@@ -72,7 +72,7 @@ The customer's scenarios ran at A with a dealer's keys, scaled down to at most 2
 So 12 operators with 5,000 validators ran at B on one core, on real packets, and all restarted three times. Of 30,806 partials, 1,334 arrived late, by up to 3.1 s, and none was handed to its link late.
 The chain stamped 7 of 5,394 submissions up to 56 ms late. That run landed 80% and exited 1. A lighter one at A was not overloaded, and landed all 420.
 
-**Payload votes.** None of some 3,400 in upgraded fleets was false. In the overload, two reached the chain after their slot. In the mixed `gloas`, 8 of 96 called the blobs absent that came in time, as [gloas.md](../../docs/gloas.md#members-that-see-different-things) allows beside f + 1 earlier members.
+**Payload votes.** None of some 3,400 in upgraded fleets was false. In the overload, two reached the chain after their slot. In the mixed `gloas`, 8 of 96 called the blobs absent that came in time, as [gloas.md](../../docs/architecture.md) allows beside f + 1 earlier members.
 
 ## The real programs
 

@@ -98,7 +98,7 @@ The control had `mutants/no-fsync.mutant`, seven operators and 48 slots. It ran 
 
 The cuts do not fall at the same moments in two runs. In the second pass, one cut took all machines 156 to 355 ms into slot 96, the first slot of the first epoch without finality.
 From slot 98 to the end, **3,225 possible duties were missed**, and the log that we read said that most validators were fenced with no plan. None of those duties was eligible.
-That fits [the table of costs](../../docs/safety.md#what-the-rules-cost), by which only finality or a vouch ends such a stop. We did not vouch. The same kind of cut in mid-epoch cost one slot in the first pass.
+That fits [the table of costs](../../docs/safety.md), by which only finality or a vouch ends such a stop. We did not vouch. The same kind of cut in mid-epoch cost one slot in the first pass.
 
 **Cuts during a pool's commands.** Here the seven machines ran `splitkey` itself. For 150 s a pool created validators, sent their deposits, changed its policy and refreshed, while a cut came every five seconds or so.
 After each of those steps we deleted the pool's store, so that only the operators could remember what had been confirmed.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Each command of docs/registration.md must do what that page says: before Izar, and after it.
+# Each command of docs/post-quantum.md must do what that page says: before Izar, and after it.
 chain_flags='--slot 1s --withdrawal-epochs 1 --izar-after 100'
 source "$(dirname "$0")/lib.sh"
 

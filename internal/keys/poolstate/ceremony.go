@@ -48,4 +48,4 @@ func CheckCeremonyTerms(network duty.Network, terms *mandate.Ceremony) error {
 
 // ErrUnaudited refuses to make or register a leanXMSS key on mainnet until a person has accepted the risk.
 var ErrUnaudited = errors.New("threshold leanXMSS has no proof and has had no audit, and a flaw in it could cost the whole stake: " +
-	"read docs/ceremony.md, and give --accept-unaudited if you accept that on mainnet")
+	"read docs/post-quantum.md, and give --accept-unaudited if you accept that on mainnet")

@@ -22,7 +22,7 @@ import (
 
 // The test of wrong fields. A calm run shows every field and header that the operators and the pool get from their
 // beacon nodes. Each case then plays that run again, with one field wrong in one way, and holds the run to
-// "What is assumed of a beacon node" in docs/safety.md.
+// "Beacon nodes" in docs/safety.md.
 
 var (
 	shard = flag.String("wrong-fields", "",
