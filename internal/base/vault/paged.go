@@ -43,12 +43,13 @@ var ErrNeedsRewrite = errors.New("the vault must be written whole")
 //
 // No write ever touches a page that the last saved state needs. An append has two steps, each with its fsync:
 //  1. The change goes at the end, with new pages for its secrets and for the neighbours of those that it erases.
-//  2. The mark takes the new length, and zeros go over the pages that the secrets have left.
+//  2. The mark names the new change, and zeros go over the pages that the secrets have left.
 //
 // So only a change past the mark can be torn. Any other flaw is damage, and never brings an earlier state back.
 type Paged struct {
 	sealer
 	mark    []byte                  // the mark's page. It is nil unless the file is known to be tidy
+	last    changeID                // of the file's last change
 	pages   uint32                  // in the file
 	base    uint32                  // pages in the file when it was last written whole
 	secrets map[uint32][]SecretName // by page
@@ -95,13 +96,13 @@ func (p *Paged) Copy(whole *Change) ([]byte, error) {
 
 // sealWhole begins a new file, and returns it.
 func (p *Paged) sealWhole(whole *Change) ([]byte, error) {
-	p.mark, p.pages, p.secrets = nil, firstChangePage, map[uint32][]SecretName{}
+	p.mark, p.last, p.pages, p.secrets = nil, changeID{}, firstChangePage, map[uint32][]SecretName{}
 	_, _ = rand.Read(p.fileID[:]) // never fails
 	file, err := p.encode(make([]byte, offsetOf(firstChangePage)), whole, nil, nil)
 	if err != nil {
 		return nil, err
 	}
-	copy(file, slices.Concat(p.sealHeader(), p.sealMark(p.pages)))
+	copy(file, slices.Concat(p.sealHeader(), p.sealMark(p.last)))
 	return file, nil
 }
 
@@ -141,7 +142,7 @@ func (p *Paged) Append(change *Change) error {
 	if err == nil {
 		err = writeSynced(f, map[uint32][]byte{end: pages})
 	}
-	overwrites := map[uint32][]byte{markPage: p.sealMark(p.pages)}
+	overwrites := map[uint32][]byte{markPage: p.sealMark(p.last)}
 	for _, page := range left {
 		overwrites[page] = blankPage[:]
 	}
@@ -166,8 +167,9 @@ func (p *Paged) leave(f disk.Editable, erased []SecretName) (pages []uint32, nei
 		if missing == 0 || !slices.ContainsFunc(p.secrets[page], isWanted) {
 			continue
 		}
-		secrets, intact := p.openSecrets(readPage(f, page), page)
-		if !intact {
+		secrets, _ := p.openSecrets(readPage(f, page), page)
+		if !slices.Equal(namesOf(secrets), p.secrets[page]) {
+			clear(secrets)
 			return nil, neighbours, false
 		}
 		for i := range secrets {
@@ -188,7 +190,9 @@ func (p *Paged) leave(f disk.Editable, erased []SecretName) (pages []uint32, nei
 // encode appends a change's pages to b, and counts them as a part of the file.
 func (p *Paged) encode(b []byte, change *Change, left []uint32, neighbours []Secret) ([]byte, error) {
 	start := len(b)
-	b, err := p.sealData(b, p.pages, change, left, len(neighbours))
+	follows := p.last
+	_, _ = rand.Read(p.last[:]) // never fails
+	b, err := p.sealData(b, p.pages, p.last, follows, change, left, len(neighbours))
 	if err != nil {
 		return nil, err
 	}
@@ -196,19 +200,19 @@ func (p *Paged) encode(b []byte, change *Change, left []uint32, neighbours []Sec
 	secrets := slices.Concat(neighbours, change.Added)
 	defer clear(secrets)
 	for some := range slices.Chunk(secrets, secretsInPage) {
-		b = append(b, p.sealSecrets(some, p.pages)...)
-		p.noteSecrets(p.pages, some)
+		b = append(b, p.sealSecrets(some, p.pages, p.last)...)
+		p.secrets[p.pages] = namesOf(some)
 		p.pages++
 	}
 	return b, nil
 }
 
-func (p *Paged) noteSecrets(page uint32, secrets []Secret) {
+func namesOf(secrets []Secret) []SecretName {
 	names := make([]SecretName, len(secrets))
 	for i := range secrets {
 		names[i] = secrets[i].Name()
 	}
-	p.secrets[page] = names
+	return names
 }
 
 // readPage returns nil if it cannot read all of the page.

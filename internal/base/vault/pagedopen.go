@@ -83,16 +83,18 @@ func (p *Paged) read(file []byte, opened *Opened) error {
 	if len(changes) == 0 {
 		return ErrDamaged
 	}
-	p.base, p.pages = changes[0].end, changes[len(changes)-1].end
+	last := changes[len(changes)-1]
+	p.base, p.pages, p.last = changes[0].end, last.end, last.id
 	endsWell := offsetOf(p.pages) == len(file)
 
 	// The mark is written only when all changes are durable. So if it is torn, nothing else may be.
 	mark := slices.Clone(pageOf(file, markPage))
 	marked, intact := p.open(pageOf(file, markPage), markPart, markPage)
-	if !intact && !endsWell || intact && order.Uint32(marked) > p.pages {
+	isMarked := func(c storedChange) bool { return intact && c.id == changeID(marked) }
+	if !intact && !endsWell || intact && !slices.ContainsFunc(changes, isMarked) {
 		return ErrDamaged
 	}
-	tidy := endsWell && intact && order.Uint32(marked) == p.pages
+	tidy := endsWell && isMarked(last)
 
 	left := map[uint32]bool{}
 	for _, c := range changes {
@@ -108,11 +110,12 @@ func (p *Paged) read(file []byte, opened *Opened) error {
 				tidy = tidy && bytes.Equal(pageOf(file, page), blankPage[:])
 				continue
 			}
-			secrets, intact := p.openSecrets(pageOf(file, page), page)
-			if !intact {
+			secrets, of := p.openSecrets(pageOf(file, page), page)
+			if of != c.id {
+				clear(secrets)
 				return ErrDamaged
 			}
-			p.noteSecrets(page, secrets)
+			p.secrets[page] = namesOf(secrets)
 			opened.Secrets = append(opened.Secrets, secrets...)
 			clear(secrets)
 		}
@@ -123,22 +126,19 @@ func (p *Paged) read(file []byte, opened *Opened) error {
 	return nil
 }
 
-// readChanges stops at the first change that is not whole.
+// readChanges stops at the first change that is not whole, or does not follow the one before.
 func (p *Paged) readChanges(file []byte) (changes []storedChange) {
+	var last storedChange
 	for page := uint32(firstChangePage); offsetOf(page) < len(file); {
 		c, intact := p.openData(file, page)
-		if !intact {
+		if !intact || c.follows != last.id {
 			return changes
 		}
-		changes, page = append(changes, c), c.end
+		changes, last, page = append(changes, c), c, c.end
 	}
-	if len(changes) == 0 {
-		return nil
-	}
-	last := changes[len(changes)-1]
 	for page := last.firstSecrets; page < last.end; page++ {
-		secrets, intact := p.openSecrets(slices.Clone(pageOf(file, page)), page)
-		if clear(secrets); !intact {
+		secrets, of := p.openSecrets(slices.Clone(pageOf(file, page)), page)
+		if clear(secrets); of != last.id {
 			return changes[:len(changes)-1]
 		}
 	}

@@ -12,7 +12,7 @@ import (
 const (
 	pageSize      = 4096 // no sector is larger, so a torn write harms no other page
 	sealSize      = 12 + 16
-	secretsInPage = (pageSize - sealSize - 1) / len(Secret{})
+	secretsInPage = (pageSize - sealSize - len(changeID{}) - 1) / len(Secret{})
 
 	headerPage      = 0
 	markPage        = 1
@@ -33,6 +33,10 @@ var (
 )
 
 func offsetOf(page uint32) int { return int(page) * pageSize }
+
+// changeID is drawn for each change. Two copies of a file have one file id, and may go on differently. So the mark,
+// each page of secrets and the next change all name their change, and no mixture of two copies opens.
+type changeID [16]byte
 
 // sealer binds each part to its place in one file.
 type sealer struct {
@@ -63,47 +67,49 @@ func (s *sealer) sealHeader() []byte {
 	return append(page, sum[:]...)
 }
 
-func (s *sealer) sealMark(pages uint32) []byte {
+func (s *sealer) sealMark(last changeID) []byte {
 	page := make([]byte, pageSize)
-	order.PutUint32(page, pages)
+	copy(page, last[:])
 	return s.seal(page, markPart, markPage)
 }
 
-func (s *sealer) sealSecrets(secrets []Secret, page uint32) []byte {
-	b := append(make([]byte, 0, pageSize), byte(len(secrets)))
+func (s *sealer) sealSecrets(secrets []Secret, page uint32, of changeID) []byte {
+	b := append(append(make([]byte, 0, pageSize), of[:]...), byte(len(secrets)))
 	for i := range secrets {
 		b = append(b, secrets[i][:]...)
 	}
 	return s.seal(b[:pageSize], secretsPart, page)
 }
 
-// openSecrets wipes b.
-func (s *sealer) openSecrets(b []byte, page uint32) (_ []Secret, intact bool) {
+// openSecrets wipes b. A damaged page is of no change: it has the zero id.
+func (s *sealer) openSecrets(b []byte, page uint32) (_ []Secret, of changeID) {
 	defer clear(b)
 	plain, intact := s.open(b, secretsPart, page)
-	if !intact || int(plain[0]) > secretsInPage {
-		return nil, false
+	if !intact || int(plain[len(of)]) > secretsInPage {
+		return nil, changeID{}
 	}
+	plain = plain[copy(of[:], plain):]
 	secrets := make([]Secret, plain[0])
 	for i := range secrets {
 		secrets[i] = Secret(plain[1+i*len(Secret{}):])
 	}
-	return secrets, true
+	return secrets, of
 }
 
 // dataHead begins the sealed part of a change. The numbers of the pages that it leaves follow, and then the data.
 type dataHead struct {
 	SecretPages, LeftPages uint32
 	DataSize               uint64
+	ID, Follows            changeID // a file's first change follows zeros
 }
 
 const (
 	countSize    = 4
-	dataHeadSize = 16
+	dataHeadSize = 48
 )
 
 // sealData appends the pages of a change that come before its secrets.
-func (s *sealer) sealData(b []byte, page uint32, change *Change, left []uint32, neighbours int) ([]byte, error) {
+func (s *sealer) sealData(b []byte, page uint32, id, follows changeID, change *Change, left []uint32, neighbours int) ([]byte, error) {
 	start := len(b)
 	b = append(slices.Grow(b, change.Size+2*pageSize), blankPage[:countSize+dataHeadSize]...)
 	for _, number := range left {
@@ -115,7 +121,7 @@ func (s *sealer) sealData(b []byte, page uint32, change *Change, left []uint32, 
 		return nil, err
 	}
 	secretPages := (neighbours + len(change.Added) + secretsInPage - 1) / secretsInPage
-	head := dataHead{uint32(secretPages), uint32(len(left)), uint64(buffer.Len() - len(b))}
+	head := dataHead{uint32(secretPages), uint32(len(left)), uint64(buffer.Len() - len(b)), id, follows}
 	b = append(buffer.Bytes(), blankPage[:sealSize]...)
 	b = append(b, blankPage[:(pageSize-(len(b)-start)%pageSize)%pageSize]...)
 	order.PutUint32(b[start:], uint32((len(b)-start)/pageSize))
@@ -126,6 +132,7 @@ func (s *sealer) sealData(b []byte, page uint32, change *Change, left []uint32, 
 
 // storedChange is a change as it was read. Its secrets lie in the pages from firstSecrets to just before end.
 type storedChange struct {
+	id, follows       changeID
 	data              []byte
 	left              []uint32
 	firstSecrets, end uint32
@@ -155,6 +162,7 @@ func (s *sealer) openData(file []byte, page uint32) (c storedChange, intact bool
 	for number := range slices.Chunk(plain[:listSize], countSize) {
 		c.left = append(c.left, order.Uint32(number))
 	}
+	c.id, c.follows = head.ID, head.Follows
 	c.data = plain[listSize:][:head.DataSize]
 	c.firstSecrets, c.end = page+count, page+count+head.SecretPages
 	return c, true
