@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
@@ -63,6 +64,31 @@ func TestAKeeperProvesNoStartAfterATwinHasRun(t *testing.T) {
 		n.RunTo(11.5)
 		if s := o.Status(); !s.Placed || s.ProvenBy != "" {
 			n.T.Errorf("placed %v, and proven by %q", s.Placed, s.ProvenBy)
+		}
+	})
+}
+
+// A person runs the operator elsewhere while its worker hangs, and stops it there. No peer ever sees both processes.
+func TestAKeeperProvesNoStartAfterALongHang(t *testing.T) {
+	t.Parallel()
+	const scenario = `
+validators: 4
+slots: 20
+slots_per_epoch: 4
+events:
+  - {at: 2.5, for: 12, who: {ids: [1]}, do: pause, only: worker}
+  - {at: 7, for: 3, who: {ids: [1]}, do: twin}`
+	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+		o := n.Operator(1)
+		n.RunTo(16.5)
+		if s := o.Status(); s.StartSlot < n.Slot(14) || s.ProvenBy != "" {
+			n.T.Errorf("the start of slot %d is proven by %q", s.StartSlot, s.ProvenBy)
+		}
+		o.KillWorker()
+		o.Start()
+		n.RunTo(18.5)
+		if s := o.Status(); s.ProvenBy != recovery.ByKeeper {
+			n.T.Errorf("the next start is proven by %q", s.ProvenBy)
 		}
 	})
 }

@@ -57,6 +57,8 @@ type Folder struct {
 	CheckStart func(recovery.Start)
 	// Stamps may be nil. No start is then proven.
 	Stamps Stamps
+	// RunsTwice reports whether so many peers name a twin that one of them is honest. It may be nil if Stamps is.
+	RunsTwice func() bool
 }
 
 // Driver is one process's driver.

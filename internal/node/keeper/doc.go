@@ -9,7 +9,7 @@
 //   - A start that is not proven stamps its own epoch as the doubt epoch.
 //   - The keeper's stamp is forgotten at any sign of a snapshot: a stall of the keeper, a step or a gain of the clock,
 //     a node's jump or veto, a block from the future, or a twin. There is then none until the worker has gone through a start.
-//     A stall of the worker alone is a start too, but keeps the stamp.
+//     A stall of the worker alone is a start too, but keeps the stamp for a minute.
 //   - A TPM may hold the stamp too. Before each plan is written, the TPM is up to date or blank. To spare its flash, it
 //     holds a stamp only while the source stands still, and after a stop. It takes a new doubt epoch only once a
 //     committee has agreed on a vote since the start.

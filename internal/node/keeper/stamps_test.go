@@ -210,6 +210,8 @@ func TestTheKeeperForgetsAtEachSignOfASnapshot(t *testing.T) {
 	}{
 		"the worker sleeps as it said":   {func(m *machine) { m.Expect(0, 12*time.Second); m.mono += 13 * time.Second }, true},
 		"the worker alone stalls":        {func(m *machine) { m.Expect(0, time.Second); m.ticks(time.Minute) }, true},
+		"the worker hangs":               {func(m *machine) { m.Expect(0, time.Second); m.ticks(62 * time.Second) }, false},
+		"it hangs, and is killed":        {func(m *machine) { m.Expect(0, time.Second); m.ticks(62 * time.Second); m.start(m.disk) }, false},
 		"the clock takes a small step":   {func(m *machine) { m.set += time.Second }, true},
 		"both stall":                     {func(m *machine) { m.Expect(0, 12*time.Second); m.mono += 13001 * time.Millisecond }, false},
 		"both stall, and then it wakes":  {func(m *machine) { m.mono += time.Minute; m.ticks(time.Minute) }, false},

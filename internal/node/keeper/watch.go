@@ -19,6 +19,9 @@ const (
 	largestStep = 2 * recovery.LargestSkew
 	// A healthy wall clock keeps pace with the monotonic clock to one part in driftParts.
 	driftParts = 2000
+	// longestHang is how late a worker may be, and keep the stamp. A person or a failover may take a worker that hangs
+	// for dead, and run the operator elsewhere meanwhile. Our disk then lacks that process's plans.
+	longestHang = time.Minute
 )
 
 // Clocks returns the monotonic clock that the workers use, and how far the wall clock has parted from it since a fixed
@@ -44,6 +47,7 @@ type Watch struct {
 	mu                sync.Mutex
 	mono, set, parted time.Duration // at the last look
 	gained            time.Duration // by the wall clock, beyond any healthy drift
+	hungAt            time.Duration // the worker's due time in its last long hang
 	era               uint64
 }
 
@@ -56,6 +60,7 @@ func NewWatch(page *Page, clocks Clocks) *Watch {
 
 // Look reads the clocks, and returns the era in which a stamp counts. Call it whenever the alarm rings, and for each
 // answer. A new era begins if the wall clock was set, or if neither process has looked for over a second when one was due to.
+// One also begins in each long hang of the worker.
 //
 // Small gains add up. A time service may slew a resumed snapshot's clock until no beacon node has a veto, and a worker that
 // starts only then would see no sign of it.
@@ -63,9 +68,14 @@ func (w *Watch) Look() (era uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	mono, set, parted := w.clocks()
-	unwatched := mono - max(w.mono, time.Duration(w.page.due.Load()))
+	due := time.Duration(w.page.due.Load())
+	unwatched := mono - max(w.mono, due)
+	hangs := due != 0 && due != w.hungAt && mono-due > longestHang
+	if hangs {
+		w.hungAt = due // once, or the stamp of the start that follows would be lost too
+	}
 	w.gained = max(0, w.gained+parted-w.parted-(mono-w.mono)/driftParts)
-	if unwatched > recovery.StallLimit || (set-w.set).Abs() > largestStep || w.gained > largestStep {
+	if hangs || unwatched > recovery.StallLimit || (set-w.set).Abs() > largestStep || w.gained > largestStep {
 		w.era++
 		w.gained = 0
 	}

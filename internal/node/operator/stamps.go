@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"sync"
 
 	"github.com/splitkey/splitkey/internal/base/tpm"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/keeper"
+	"github.com/splitkey/splitkey/internal/node/monitor"
 )
 
 // Parent is the keeper's process, as its worker sees it. A *keeper.Worker is one.
@@ -76,4 +79,15 @@ func (o *operator) checkRestart(ctx context.Context) error {
 		return err
 	}
 	return o.controls.Parent.CheckSuccessor(ctx)
+}
+
+// twinJudge returns a driver.Folder.RunsTwice. It takes the committees from the vault, since the engine may not run yet.
+func (o *operator) twinJudge() func() bool {
+	committees := sync.OnceValue(func() *cluster.Cluster {
+		inService, _, _ := o.shareDB.Contents().InService() // the driver reports the validators that are left out
+		return inService
+	})
+	return func() bool {
+		return monitor.Snapshot{Cluster: committees(), Status: monitor.Status{Links: o.countLinks()}}.RunsTwice()
+	}
 }
