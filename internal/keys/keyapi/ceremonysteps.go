@@ -80,6 +80,8 @@ type CeremonyStanding struct {
 	CoinShare  []byte `codec:"2,coin_share"`
 	Partial    []byte `codec:"3,partial"`
 	Possession []byte `codec:"4,proof_of_possession"`
+	// Incomplete says that it has stored the key, but lacks the newest generation's secrets, or a sound table.
+	Incomplete bool `codec:"5,incomplete"`
 	Unknown    codec.Unknown
 }
 

@@ -157,6 +157,9 @@ func TestIzarKeysCrossOnlyWhileTheirMembersHoldThem(t *testing.T) {
 		runEpochs(n, 4)
 		expect(requests.KeyLost, 0)
 		expectIzarConcern(n, 1, "izar_key_at_risk")
+		expectPoolsCases(n, "izar_key_lost", 1)
+		expectPoolsCases(n, "izar_key_lacking", 3)
+		expectPoolsCases(n, "izar_misregistered", 0)
 	})
 }
 

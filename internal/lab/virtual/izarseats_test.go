@@ -21,6 +21,7 @@ import (
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
 // izarSeats has four validators under Izar at operators 1 to 4, and two spares. A period has 32 slots.
@@ -78,6 +79,7 @@ func TestIzarKeysFollowTwoReplacements(t *testing.T) {
 
 		n.Operator(1).Kill()
 		n.Pool.Do(moveIzarKeysTo(2, 3, 5, 6))
+		expectIzarParts(n, 6, 4)
 		runEpochs(n, 2)
 		n.Operator(3).Kill() // from here on, every signature needs both newcomers
 		if n.Now() > 90 {
@@ -164,5 +166,42 @@ func TestIzarKeysSignBlocksAgainInThePeriodAfterAMove(t *testing.T) {
 		if landed := n.Landed(32, 47); landed.Landed != landed.Owed || landed.Owed <= 15 {
 			n.T.Errorf("of 15 attestations and some blocks, %+v", landed)
 		}
+	})
+}
+
+func expectPoolsCases(n *virtual.Network, cause watch.Cause, want int) watch.Finding {
+	n.T.Helper()
+	finding, _ := poolsFinding(n, cause)
+	if len(finding.Cases) != want {
+		n.T.Errorf("in slot %.0f, %s has the cases %+v, want %d", n.Now(), cause, finding.Cases, want)
+	}
+	return finding
+}
+
+// With the leaver down, the handover does not wait for the newcomer.
+func TestAMoveIsNotDoneWhileItsNewcomerLacksAnIzarKey(t *testing.T) {
+	t.Parallel()
+	options := izarSeats("slots: 64, proposal_share: 0")
+	options.Allow = mayMissDuties
+	virtual.Run(t, options, func(n *virtual.Network) {
+		obstacle := filepath.Join(n.Operator(5).Dir, izarkey.Dir)
+		must(0, os.WriteFile(obstacle, nil, 0o600))
+		n.RunTo(1)
+		n.Operator(4).Kill()
+		if outcome, err := n.Pool.Try(moveIzarKeysTo(1, 2, 3, 5)); outcome.Done > 0 || !strings.Contains(fmt.Sprint(outcome), "cannot sign under Izar yet") {
+			n.T.Errorf("the move gave %v and %v", outcome, err)
+		}
+		expectPoolsCases(n, "izar_key_lacking", 1)
+		expectPoolsCases(n, "izar_key_lost", 0)
+		n.Operator(1).Kill()
+		runEpochs(n, 1)
+		if finding := expectPoolsCases(n, "izar_key_lacking", 1); finding.Stopped != 4 {
+			n.T.Errorf("beside a dead member, that stops %d validators", finding.Stopped)
+		}
+		n.Operator(1).Start()
+		must(0, os.Remove(obstacle))
+		runEpochs(n, 3)
+		expectIzarParts(n, 5, 4)
+		expectPoolsCases(n, "izar_key_lacking", 0)
 	})
 }

@@ -13,7 +13,9 @@ import (
 func init() {
 	serves(keyapi.ShowIzarKey, nothing, func(pc *poolConnection, q []tbls.PublicKey) ([]keyapi.CeremonyStanding, []error) {
 		return keyapi.InTurn(func(validator tbls.PublicKey) (keyapi.CeremonyStanding, error) {
-			return pc.m.ceremonies.Show(pc.pool, pc.caller.key, validator), nil
+			standing := pc.m.ceremonies.Show(pc.pool, pc.caller.key, validator)
+			standing.Incomplete = standing.Certificate != nil && pc.m.seats.IsIncomplete(pc.pool, validator)
+			return standing, nil
 		})(q)
 	})
 	servesOne(keyapi.ListCeremonies, nothing, func(pc *poolConnection, _ keyapi.None) ([]keyapi.CeremonyProgress, error) {

@@ -69,6 +69,23 @@ func (a *Agent) Troubles(pool manifest.Digest) (troubles []Trouble) {
 	return troubles
 }
 
+// IsIncomplete reports whether we hold a validator's key, and could not sign with it in its newest generation.
+func (a *Agent) IsIncomplete(pool manifest.Digest, validator tbls.PublicKey) bool {
+	c, log := a.ShareDB.Contents(), a.Logs.Final(pool)
+	v, known := c.Of(pool, validator)
+	if !known || log == nil {
+		return false
+	}
+	k := a.find(c, log, v.Newest().ValidatorID)
+	if k == nil || k.holding == nil {
+		return false
+	}
+	a.mu.Lock()
+	damage := a.checked[k.holding.Certificate.Key].err
+	a.mu.Unlock()
+	return damage != nil || !a.tables.Has(&k.holding.Certificate) || len(k.secretsIn(k.lineups.Newest().Generation).Coins) == 0
+}
+
 // whoLacks names the members that have been without their secrets for longer than a repair takes. They may not know it:
 // one member's word that there is a key does not count, and the earlier release has no such keys.
 func (a *Agent) whoLacks(validatorID sharedb.ValidatorID) string {

@@ -1,9 +1,20 @@
 package coordinator
 
 import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/izarkeys"
+	"github.com/splitkey/splitkey/internal/pool/keyjob"
 )
 
 // readIzarKeys lets the planner choose only moves that the leanXMSS keys can follow.
@@ -13,4 +24,81 @@ func (c *command) readIzarKeys() {
 	for i := range keys {
 		c.izarCertificates[keys[i].Validator()] = &keys[i].Certificate
 	}
+}
+
+// partEpochs is how long a command waits for the next newcomer to have its part of a leanXMSS key.
+// On Ethereum that is enough for one table at 20 Mbit/s.
+const partEpochs = 3
+
+var (
+	errNoIzarPart = errors.New("it does not show its part of the leanXMSS key, and the table")
+	errIzarBehind = errors.New("it has moved, but its new member cannot sign under Izar yet. The other members send what " +
+		"is missing, with no command: stop none of them while `splitkey pool status` names that member")
+)
+
+// awaitIzarParts waits until each newcomer has its part of the validator's leanXMSS key, and fails the jobs whose newcomer
+// has not. The handover waits for that only while the leaver runs.
+func (c *command) awaitIzarParts(r *keyjob.Runner) error {
+	newcomers := c.izarNewcomers(r.Jobs())
+	total, epoch := len(newcomers), c.State().EpochLength()
+	for progressed := time.Now(); len(newcomers) > 0; {
+		if c.dropReady(newcomers) {
+			progressed = time.Now()
+			continue
+		}
+		c.Progress("waiting for the new members to have their leanXMSS keys", total-len(newcomers), total)
+		if time.Since(progressed) > partEpochs*epoch || !wait.Sleep(c.ctx, epoch/32) {
+			break
+		}
+	}
+	for j, newcomer := range newcomers {
+		j.Err, j.Faults = errIzarBehind, append(j.Faults, dkg.Fault{Operator: newcomer, Err: errNoIzarPart})
+	}
+	if len(newcomers) > 0 {
+		return c.ctx.Err()
+	}
+	return nil
+}
+
+// izarNewcomers returns the new member of each finished move whose validator may have a leanXMSS key.
+// From Heze on, that is any validator, since another copy of the folder may have made its key.
+func (c *command) izarNewcomers(jobs []*keyjob.Job) map[*keyjob.Job]cluster.OperatorID {
+	newcomers := map[*keyjob.Job]cluster.OperatorID{}
+	keysCount := sync.OnceValue(c.izarKeysCount)
+	for _, j := range jobs {
+		v := c.State().Validator(j.ValidatorID)
+		if j.Err != nil || j.Phase != keyjob.Done || j.Kind != poolstate.Reshare || v.NextGeneration() != j.Generation+1 {
+			continue
+		}
+		for _, id := range v.Members() {
+			if !slices.Contains(v.Generation(j.Generation-1).Members, id) && (c.izarCertificates[v.PublicKey] != nil || keysCount()) {
+				newcomers[j] = id
+			}
+		}
+	}
+	return newcomers
+}
+
+// izarKeysCount reports whether our beacon node shows that Heze or Izar has come.
+func (c *command) izarKeysCount() bool {
+	rules := c.presentRules(c.ctx)
+	return rules != nil && (rules.Name == duty.Heze || rules.HashBased)
+}
+
+// dropReady asks the members, and drops the jobs whose newcomer is ready, or whose validator has no leanXMSS key.
+func (c *command) dropReady(newcomers map[*keyjob.Job]cluster.OperatorID) (dropped bool) {
+	var validators []*validator
+	for j := range newcomers {
+		validators = append(validators, c.State().Validator(j.ValidatorID))
+	}
+	custodies := izarkeys.Pool{Caller: c.Caller()}.Custodies(c.ctx, validators)
+	for j, newcomer := range newcomers {
+		key := c.State().Validator(j.ValidatorID).PublicKey
+		mayHaveKey := c.izarCertificates[key] != nil || custodies[key].Holders > 1 || c.ctx.Err() != nil
+		if !mayHaveKey || slices.Contains(custodies[key].Ready, newcomer) {
+			delete(newcomers, j)
+			dropped = true
+		}
+	}
+	return dropped
 }

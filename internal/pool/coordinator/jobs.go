@@ -61,6 +61,9 @@ func (c *command) await(r *keyjob.Runner) error {
 	if err := r.Finish(c.ctx); err != nil {
 		return err
 	}
+	if err := c.awaitIzarParts(r); err != nil {
+		return err
+	}
 	clear(c.silent) // that was long ago
 	return c.settle()
 }

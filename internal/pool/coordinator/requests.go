@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/xmss"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/izarkeys"
@@ -18,14 +19,8 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/requests"
 )
 
-// Staking returns the validators that the pool runs, each with its leanXMSS key if this folder has one, and the stopped
-// ones that have such a key. It needs the log read.
-func (p *Pool) Staking() ([]requests.Validator, error) {
-	all, _, err := p.staking()
-	return all, err
-}
-
-// staking also returns the running validators that have keys.
+// staking returns the validators that the pool runs, each with its leanXMSS key if this folder has one, and the stopped
+// ones that have such a key. It also returns the running validators that have keys. It needs the log read.
 func (p *Pool) staking() (all []requests.Validator, keyed []*validator, _ error) {
 	keys, err := izarkeys.Load(p.folder.Path(""))
 	if err != nil {
@@ -55,9 +50,18 @@ func (p *Pool) staking() (all []requests.Validator, keyed []*validator, _ error)
 	return all, keyed, err
 }
 
-// ConfirmedStaking is Staking, with what the members say of each key. Months may lie between a ceremony and the fork,
-// and until then no duty shows that they still hold it.
+// ConfirmedStaking returns the pool's validators, with what the members say of each leanXMSS key. It needs the log read.
+// Months may lie between a ceremony and the fork, and until then no duty shows that they still hold it.
 func (p *Pool) ConfirmedStaking(ctx context.Context) ([]requests.Validator, error) {
+	return p.confirmStaking(ctx, izarkeys.Pool{Caller: p.Caller()})
+}
+
+// Staking is ConfirmedStaking on the look's connections.
+func (l Look) Staking() ([]requests.Validator, error) {
+	return l.c.confirmStaking(l.c.ctx, izarkeys.Pool{Caller: l.Caller(), Silent: l.c.silent})
+}
+
+func (p *Pool) confirmStaking(ctx context.Context, members izarkeys.Pool) ([]requests.Validator, error) {
 	all, keyed, err := p.staking()
 	if err != nil || len(keyed) == 0 {
 		return all, err
@@ -66,7 +70,7 @@ func (p *Pool) ConfirmedStaking(ctx context.Context) ([]requests.Validator, erro
 	for _, v := range keyed {
 		isMoving[v.PublicKey] = v.NextGeneration() > 1 && v.Newest().FirstEpoch >= p.State().EpochAt(time.Now())
 	}
-	custodies := izarkeys.Pool{Caller: p.Caller()}.Custodies(ctx, keyed)
+	custodies := members.Custodies(ctx, keyed)
 	for i := range all {
 		v := &all[i]
 		custody, asked := custodies[v.Key]
@@ -74,8 +78,9 @@ func (p *Pool) ConfirmedStaking(ctx context.Context) ([]requests.Validator, erro
 			continue
 		}
 		if custody.Key != v.XMSS.Key {
-			custody.Holders = 0
+			custody.Holders, custody.Lacking = 0, cluster.Union(custody.Lacking, custody.Ready)
 		}
+		v.XMSSLacking = custody.Lacking
 		v.XMSSUnseen = custody.Holders < txmss.Threshold
 		v.XMSSLost = custody.Answered-custody.Holders > txmss.Members-txmss.Threshold && !isMoving[v.Key]
 	}
@@ -134,12 +139,20 @@ func (p *Pool) IzarKeys() (map[tbls.PublicKey]xmss.PublicKey, error) {
 
 // checkTakesDeposits fails if our beacon node shows that Izar has come.
 func (p *Pool) checkTakesDeposits(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
-	defer cancel()
-	if chain, err := p.Chain(ctx); err == nil {
-		if slot, _ := chain.SlotAt(time.Now()); chain.RulesAt(slot).HashBased {
-			return errors.New("since Izar, the chain only refunds a deposit for a BLS key, and this release writes no other")
-		}
+	if rules := p.presentRules(ctx); rules != nil && rules.HashBased {
+		return errors.New("since Izar, the chain only refunds a deposit for a BLS key, and this release writes no other")
 	}
 	return nil
+}
+
+// presentRules returns nil if our beacon node does not answer.
+func (p *Pool) presentRules(ctx context.Context) *duty.Rules {
+	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
+	defer cancel()
+	chain, err := p.Chain(ctx)
+	if err != nil {
+		return nil
+	}
+	slot, _ := chain.SlotAt(time.Now())
+	return chain.RulesAt(slot)
 }

@@ -26,6 +26,7 @@ import (
 type Pool struct {
 	Dir    string
 	Caller calls.Caller
+	Silent map[cluster.OperatorID]error // Custodies does not call these
 	// ReadLog returns the pool's log, as recent as can be had.
 	ReadLog  func() *poolstate.State
 	Progress func(step string, done, total int)
@@ -220,11 +221,13 @@ func (p Pool) checkCopy(k *Key) error {
 type Custody struct {
 	Key               xmss.PublicKey // that most of them show; zero if none shows one
 	Holders, Answered int
+	// Ready say that they could sign with it. Lacking are the others that have answered.
+	Ready, Lacking []cluster.OperatorID
 }
 
 // Custodies asks each validator's newest members.
 func (p Pool) Custodies(ctx context.Context, validators []*poolstate.Validator) map[tbls.PublicKey]Custody {
-	conns := p.Caller.Connect(ctx, nil)
+	conns := p.Caller.Connect(ctx, p.Silent)
 	defer conns.Close()
 	committees := make([]*committee, len(validators))
 	for i, v := range validators {
@@ -234,8 +237,16 @@ func (p Pool) Custodies(ctx context.Context, validators []*poolstate.Validator) 
 	custodies := map[tbls.PublicKey]Custody{}
 	for _, c := range committees {
 		custody := Custody{Answered: len(c.standings)}
-		if certificate, holders := c.certified(); certificate != nil {
+		certificate, holders := c.certified()
+		if certificate != nil {
 			custody.Key, custody.Holders = certificate.Key, len(holders)
+		}
+		for _, member := range slices.Sorted(maps.Keys(c.standings)) {
+			if slices.Contains(holders, member) && !c.standings[member].Incomplete {
+				custody.Ready = append(custody.Ready, member)
+			} else {
+				custody.Lacking = append(custody.Lacking, member)
+			}
 		}
 		custodies[c.PublicKey] = custody
 	}

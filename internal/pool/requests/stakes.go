@@ -38,6 +38,8 @@ type Validator struct {
 
 	XMSSUnseen bool // the members were asked, and fewer than three show that key
 	XMSSLost   bool // two of them answer without it
+	// XMSSLacking are the members that answer, and lack their secrets or the table.
+	XMSSLacking []cluster.OperatorID
 }
 
 // Stake is a validator as the chain has it.

@@ -76,6 +76,7 @@ type place struct {
 	needsImport bool   // of the validator
 	isHalted    bool   // the validator, by the migration
 	isHeld      bool   // the validator waits for the chain to pass its history
+	lacksKey    bool   // Izar has come, and the member lacks its part of the leanXMSS key
 	trouble     *kind  // nil if the member can be counted on
 	unlinked    places // the members to which it says that it has no link
 	broken      places // the members with which either end says that there is no link
@@ -194,6 +195,8 @@ func (p *place) findTrouble(said testimony, f int, epoch *duty.Epoch) *kind {
 		return p.halt
 	case p.seat.State != report.SeatSigning && !p.stopsAfter(epoch):
 		return p.seatKind()
+	case p.lacksKey:
+		return izarKeyLacking
 	case p.isHeld:
 		return heldByHistory
 	case p.seat.Unindexed && p.owesIndex:

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/requests"
 )
 
@@ -23,7 +25,18 @@ var (
 	})
 	izarUnread = define(kind{
 		cause: "izar_unread", severity: Warning, title: "The registrations for Izar cannot be checked",
-		fix: "Name a beacon node that serves /eth/v2/debug/beacon/states, and use a folder whose izar/ has the certificates.",
+		fix: "Name a beacon node that serves /eth/v2/debug/beacon/states, use a folder whose izar/ has the certificates, " +
+			"and bring silent members back.",
+	})
+	izarKeyLacking = define(kind{
+		cause: "izar_key_lacking", severity: Warning, effect: blocking, title: "Members lack their parts of leanXMSS keys",
+		text: "lacks its secrets of a leanXMSS key, or the table, and cannot sign under Izar",
+		fix:  "The other members send what is missing, so stop none of them. If it lasts, ask each owner to run `splitkey status`.",
+	})
+	izarKeyLost = define(kind{
+		cause: "izar_key_lost", severity: Critical, title: "Members have lost leanXMSS keys",
+		text: "two members answer without their secrets, which the others cannot make again",
+		fix:  "Ask those operators to restore their newest vaults. Failing that, consolidate each validator into a new one.",
 	})
 )
 
@@ -31,6 +44,7 @@ var (
 type Outlook struct {
 	Count   *requests.Count
 	Problem string
+	HasCome bool
 }
 
 // readOutlook reads nothing until Heze has come, or Izar has a date.
@@ -44,11 +58,12 @@ func readOutlook(ctx context.Context, node *beacon.Client, roster *Roster) Outlo
 	}
 	slot, _ := clock.SlotAt(time.Now())
 	isDated := slices.ContainsFunc(clock.Forks(), func(f duty.Fork) bool { return f.Name == duty.Izar })
-	if rules := clock.RulesAt(slot); rules.HashBased || !isDated && rules.Name != duty.Heze {
+	rules := clock.RulesAt(slot)
+	if !rules.HashBased && !isDated && rules.Name != duty.Heze {
 		return Outlook{}
 	}
-	if roster.StakingProblem != "" {
-		return Outlook{Problem: roster.StakingProblem}
+	if rules.HashBased || roster.StakingProblem != "" {
+		return Outlook{Problem: roster.StakingProblem, HasCome: rules.HashBased}
 	}
 	chain, err := requests.Read(ctx, node, roster.Staking)
 	if err == nil {
@@ -85,7 +100,10 @@ func (j *judge) judgeIzar() {
 			continue
 		case fate.Exits():
 			k = izarExits
-		case fate == requests.UnknownKey, fate == requests.TargetUnsigned && count.Fates[requests.WrongKey] == 0:
+		case fate == requests.KeyLost:
+			continue // noteIzarKey has it
+		case fate == requests.UnknownKey, fate == requests.KeyUnseen,
+			fate == requests.TargetUnsigned && count.Fates[requests.WrongKey] == 0:
 			k = izarUnread
 		}
 		j.findings.add(k, subject{text: "would be " + meaning.Words}).Validators = count.Fates[meaning.Fate]
@@ -93,5 +111,34 @@ func (j *judge) judgeIzar() {
 	}
 	if exits := j.findings[izarExits]; exits != nil && count.Epoch == nil {
 		exits.severity = Note
+	}
+}
+
+func findShortKeys(staking []requests.Validator) map[tbls.PublicKey]requests.Validator {
+	short := map[tbls.PublicKey]requests.Validator{}
+	for _, v := range staking {
+		if len(v.XMSSLacking) > 0 {
+			short[v.Key] = v
+		}
+	}
+	return short
+}
+
+// izarHasCome also goes by the fork's date, since an outlook may be hours old.
+func (j *judge) izarHasCome() bool {
+	count := j.Izar.Count
+	return j.Izar.HasCome || count != nil && count.Epoch != nil && j.epoch != nil && *count.Epoch <= *j.epoch
+}
+
+// noteIzarKey names those who lack a key before the fork too, while no duty shows it. A newcomer owes nothing until it signs.
+func (j *judge) noteIzarKey(v *Validator, members committee, short requests.Validator) {
+	if short.XMSSLost {
+		j.findings.count(v, izarKeyLost, subject{})
+	}
+	for i := range members {
+		m := &members[i]
+		if slices.Contains(short.XMSSLacking, m.id) && m.seat.State == report.SeatSigning && m.trouble != izarKeyLacking {
+			j.findings.count(v, izarKeyLacking, subject{operator: m.id})
+		}
 	}
 }

@@ -39,10 +39,12 @@ func (j *judge) seatOf(logged *report.ValidatorSummary, member int) report.Seat 
 func (j *judge) judgeValidator(v *Validator, logged *report.ValidatorSummary, account *Account, members committee) committee {
 	j.readAccount(v, account)
 	owesIndex := j.owedVotes(v, account)
+	short := j.Roster.shortKeys[v.PublicKey]
 	for i, id := range logged.Members {
 		member := place{id: id, speaker: j.speakers[id], seat: j.seatOf(logged, i), owesIndex: owesIndex}
 		member.needsImport = logged.Needs == report.NeedsImport
 		member.isHalted = logged.Needs == report.NeedsExit
+		member.lacksKey = slices.Contains(short.XMSSLacking, id) && j.izarHasCome()
 		member.isHeld = j.epoch != nil && *j.epoch < logged.HeldUntil
 		// A start passes within two slots, and so costs a validator nothing that has no duties yet.
 		if member.halt == starting && (v.Status == NotDeposited || v.Status == DepositQueued || v.Status == Pending) {
@@ -67,6 +69,7 @@ func (j *judge) judgeValidator(v *Validator, logged *report.ValidatorSummary, ac
 		j.noteMembers(v, members)
 		j.noteLinks(v, members)
 		j.noteWork(v, logged)
+		j.noteIzarKey(v, members, short)
 	}
 	return members
 }

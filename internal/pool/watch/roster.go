@@ -31,7 +31,8 @@ type Roster struct {
 	Staking        []requests.Validator
 	StakingProblem string // why the folder's leanXMSS keys cannot be read
 
-	seats map[cluster.OperatorID][]int32 // each member's, by their places in Validators
+	seats     map[cluster.OperatorID][]int32        // each member's, by their places in Validators
+	shortKeys map[tbls.PublicKey]requests.Validator // those of Staking whose leanXMSS key some member lacks
 }
 
 // ReadRoster brings the pool's log up to date, and surveys the members.
@@ -56,9 +57,10 @@ func ReadRoster(ctx context.Context, p *coordinator.Pool) (*Roster, error) {
 	if spec, err := p.ChainSpec(); err == nil {
 		r.Clock = duty.NewChain(p.Definition().Network, spec)
 	}
-	if r.Staking, err = p.Staking(); err != nil {
+	if r.Staking, err = look.Staking(); err != nil {
 		r.StakingProblem = err.Error()
 	}
+	r.shortKeys = findShortKeys(r.Staking)
 	rule, err := autoreplace.Assess(look)
 	if err != nil {
 		return nil, err
