@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 )
 
@@ -21,6 +22,8 @@ func validatorOptionFlags(cmd *cobra.Command, w *planner.ValidatorOptions) {
 		"the account that gets these validators' fees (default: the pool's)")
 	cmd.Flags().StringVar(&w.Graffiti, "graffiti", "",
 		"the graffiti of these validators' blocks (default: the pool's)")
+	cmd.Flags().StringVar(&w.Customer, "customer", "", "the `NAME` of whom these validators are for; no operator and no chain learns it")
+	cli.Check(cmd, "customer", func() error { return customers.CheckName(w.Customer) })
 }
 
 func planCommand(o *poolOptions) *cobra.Command {

@@ -53,6 +53,13 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options planner.Validator
 	if _, err := p.State().Draft(time.Now(), mandate.Order{Create: &order}); err != nil {
 		return err
 	}
+	var validatorIDs []manifest.Digest
+	for _, key := range order.Keys {
+		validatorIDs = append(validatorIDs, key.ValidatorID)
+	}
+	if err := p.noteCustomer(options.Customer, validatorIDs); err != nil {
+		return err
+	}
 	return p.folder.SavePlan(order)
 }
 

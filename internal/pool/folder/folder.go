@@ -20,7 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
-// The contents of a pool's folder. Only the vaults are secret.
+// The contents of a pool's folder. Only the vaults and the customers are secret.
 const (
 	DefinitionFile = "definition.json"
 	ClusterFile    = "cluster.json"
@@ -28,10 +28,11 @@ const (
 	NextKeyFile    = "pool.next.vault" // a hot key that the guardian has yet to name
 	PayerFile      = "payer.vault"     // the account that pays for gas
 	StoreFile      = "pool.db"
-	StateFile      = "state.cbor" // what the final records fold to
-	DepositsDir    = "deposits"   // holds N/deposit_data.json for each deposit batch
-	TopUpsDir      = "top-ups"    // holds ID/deposit_data.json for further deposits
-	EvidenceDir    = "evidence"   // holds what Byzantine operators have signed
+	StateFile      = "state.cbor"     // what the final records fold to
+	CustomersFile  = "customers.cbor" // for whom each validator runs
+	DepositsDir    = "deposits"       // holds N/deposit_data.json for each deposit batch
+	TopUpsDir      = "top-ups"        // holds ID/deposit_data.json for further deposits
+	EvidenceDir    = "evidence"       // holds what Byzantine operators have signed
 )
 
 // Access says how to open a folder.

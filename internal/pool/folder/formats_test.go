@@ -13,6 +13,7 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.CheckText(t, dealtHereFormat, samples.Fill[dealtHere]())
 	samples.CheckText(t, dealtImportsFormat, samples.Fill[dealtImports]())
 	samples.CheckFilled(t, sealFormat)
+	samples.CheckFilled(t, customersFormat)
 	samples.CheckFilled(t, openClaimsFormat)
 	key := ed25519.NewKeyFromSeed(samples.Check(t, signingKeyFormat, samples.Fill[signingKey]()).Seed[:])
 

@@ -135,11 +135,15 @@ func (f *Folder) FollowHotKey(named manifest.Key) error {
 	if err := f.rename(file, KeyFile); err != nil {
 		return err
 	}
+	signer := named
+	if f.hotKey != nil {
+		signer = manifest.KeyOf(f.hotKey)
+	}
 	f.hotKey = key
 	if file == NextKeyFile {
 		f.nextKey = nil
 	}
-	return notes.save()
+	return errors.Join(notes.save(), f.handOverCustomers(signer))
 }
 
 func (f *Folder) rename(from, to string) error {

@@ -22,6 +22,7 @@ type ValidatorOptions struct {
 	Gwei        uint64       // the deposit; 32 ETH by default
 	Withdrawal  duty.Address // one of the pool's; the definition's by default
 	manifest.OwnPolicy
+	Customer  string
 	Committee []cluster.OperatorID // for an import: the members, if the staker names them
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
@@ -22,10 +23,11 @@ func Snapshot(ctx context.Context, location string, pool manifest.Digest) (*Stor
 	}
 	s := &Store{name: location, db: memory}
 	s.uncopied = map[string]func() error{}
+	s.copyAgain = func(t table) error { return s.copyFrom(context.WithoutCancel(ctx), location, pool, t) }
 	var atOnce []table
 	for _, t := range tables {
 		if t.name == "bodies" || t.name == "deposits" {
-			s.uncopied[t.name] = func() error { return s.copyFrom(context.WithoutCancel(ctx), location, pool, t) }
+			s.uncopied[t.name] = func() error { return s.copyAgain(t) }
 		} else {
 			atOnce = append(atOnce, t)
 		}
@@ -85,6 +87,9 @@ func (s *Store) copyTable(source database, t table) error {
 	}
 	insert := fmt.Sprintf(`INSERT INTO %s VALUES (%s) ON CONFLICT DO NOTHING`, t.name, strings.Join(places, ", "))
 	statements := []statement{t.create()}
+	if t.name == documents.name {
+		statements = append(statements, do(`DELETE FROM documents`))
+	}
 	query := do(`SELECT * FROM ` + t.name)
 	if t.name == "certificates" { // an import's validator id begins with that word
 		query = do(query.text+` WHERE ticket >= $1 AND ticket < $2`, []byte("imported"), []byte("importee"))
@@ -97,4 +102,14 @@ func (s *Store) copyTable(source database, t table) error {
 		return err
 	}
 	return s.db.commit(statements)
+}
+
+// LatestDocument is Document, but a snapshot first copies the documents again. A server keeps its snapshot for months.
+func LatestDocument[T any](s *Store, format codec.Format[T]) (*T, error) {
+	if s.copyAgain != nil {
+		if err := s.copyAgain(documents); err != nil {
+			return nil, err
+		}
+	}
+	return Document(s, format)
 }

@@ -27,13 +27,15 @@ type table struct {
 	key     string
 }
 
+var documents = table{"documents", []string{"name TEXT", "record BYTEA"}, "name"}
+
 var tables = []table{
 	{"owner", []string{"version BIGINT", "pool BYTEA"}, "pool"},
 	{"entries", []string{"height BIGINT", "digest BYTEA", "record BYTEA"}, "height"}, // of a log from before the chain's
 	{"dropped", []string{"digest BYTEA", "height BIGINT", "record BYTEA"}, "digest"}, // likewise
 	{"headers", []string{"number BIGINT", "record BYTEA"}, "number"},
 	{"bodies", []string{"hash BYTEA", "body BYTEA"}, "hash"},
-	{"documents", []string{"name TEXT", "record BYTEA"}, "name"},
+	documents,
 	{"operators", []string{"id BIGINT", "record BYTEA"}, "id"},
 	{"certificates", []string{"ticket BYTEA", "sharing BYTEA", "generation BIGINT", "record BYTEA"}, "ticket, sharing"},
 	{"erasures", []string{"ticket BYTEA", "operator BIGINT", "generation BIGINT"}, "ticket, operator"},
@@ -63,12 +65,13 @@ var ErrDisconnected = errors.New("the connection is lost")
 
 // Store is an open database. Each method that changes it is one transaction, which is durable when the method returns.
 type Store struct {
-	name     string // for messages
-	remote   bool
-	db       database
-	failed   bool
-	uncopied map[string]func() error // see Snapshot
-	unsound  int                     // how many of its records were found to be false
+	name      string // for messages
+	remote    bool
+	db        database
+	failed    bool
+	uncopied  map[string]func() error // see Snapshot
+	copyAgain func(table) error       // nil but for a snapshot
+	unsound   int                     // how many of its records were found to be false
 }
 
 // Open opens a pool's store, and creates an empty one if there is none. The location is a file's path, or a URL.

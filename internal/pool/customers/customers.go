@@ -1,0 +1,120 @@
+// Package customers says for whom the pool runs each validator, in each epoch.
+//
+// No signer needs that, and the log is read by every operator and published in the cluster file. So only the pool's
+// folder and its store have it.
+package customers
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// MaxName is the most bytes in a customer's name.
+const MaxName = 200
+
+// CheckName returns why a text is no customer's name. An empty one stands for no customer.
+func CheckName(name string) error {
+	switch {
+	case len(name) > MaxName || !utf8.ValidString(name):
+		return fmt.Errorf("a customer's name is UTF-8, of at most %d bytes", MaxName)
+	case strings.ContainsFunc(name, unicode.IsControl) || name != strings.TrimSpace(name):
+		return errors.New("a customer's name is one line, with no tab, and no space at either end")
+	}
+	return nil
+}
+
+// Term is the time of one customer: from an epoch, until the next term begins.
+type Term struct {
+	From duty.Epoch `codec:"1,from_epoch"`
+	Name string     `codec:"2,customer"` // empty for none
+}
+
+// History is one validator's terms, oldest first.
+type History struct {
+	Terms []Term `codec:"1,terms"`
+	// Changed is the time of the last change, in Unix nanoseconds. Of two histories, the later one counts.
+	Changed int64 `codec:"2,changed_ns"`
+}
+
+// Book has each validator's history, by the validator's id. A nil Book can be read.
+type Book map[manifest.Digest]History
+
+// Terms returns a validator's terms. The first is from epoch 0, unless there are none.
+func (b Book) Terms(validator manifest.Digest) []Term { return b[validator].Terms }
+
+// At returns a validator's customer in an epoch, or "".
+func (b Book) At(validator manifest.Digest, epoch duty.Epoch) string {
+	for _, term := range slices.Backward(b.Terms(validator)) {
+		if term.From <= epoch {
+			return term.Name
+		}
+	}
+	return ""
+}
+
+// Latest returns the customer of a validator's last term, which may be yet to begin.
+func (b Book) Latest(validator manifest.Digest) string { return b.At(validator, ^duty.Epoch(0)) }
+
+// With returns a validator's terms after it has gone to a customer from an epoch on. That ends each later term.
+func (b Book) With(validator manifest.Digest, term Term) []Term {
+	terms := slices.DeleteFunc(slices.Clone(b.Terms(validator)), func(t Term) bool { return t.From >= term.From })
+	if len(terms) == 0 && term.From > 0 {
+		terms = []Term{{}}
+	}
+	terms = slices.CompactFunc(append(terms, term), func(a, b Term) bool { return a.Name == b.Name })
+	if slices.Equal(terms, []Term{{}}) {
+		return nil
+	}
+	return terms
+}
+
+// Assign gives a validator the terms that With returns.
+func (b Book) Assign(validator manifest.Digest, term Term, now time.Time) {
+	if terms := b.With(validator, term); !slices.Equal(terms, b.Terms(validator)) {
+		b[validator] = History{terms, max(now.UnixNano(), b[validator].Changed+1)} // clocks differ
+	}
+}
+
+// Group is the validators that have one history. A Book is stored as its groups.
+type Group struct {
+	History    `codec:"1,history"`
+	Validators []manifest.Digest `codec:"2,validator_ids"`
+}
+
+// Groups returns the same list for the same book.
+func (b Book) Groups() (groups []Group) {
+	places := map[string]int{}
+	byID := func(a, b manifest.Digest) int { return bytes.Compare(a[:], b[:]) }
+	for _, validator := range slices.SortedFunc(maps.Keys(b), byID) {
+		history := b[validator]
+		encoded := string(codec.Marshal(&history))
+		place, known := places[encoded]
+		if !known {
+			place, places[encoded], groups = len(groups), len(groups), append(groups, Group{History: history})
+		}
+		groups[place].Validators = append(groups[place].Validators, validator)
+	}
+	return groups
+}
+
+// Merge takes from another copy of the book each history that is later than ours.
+func (b Book) Merge(groups []Group) {
+	for _, group := range groups {
+		for _, validator := range group.Validators {
+			if b[validator].Changed < group.Changed {
+				b[validator] = group.History
+			}
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"reflect"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/customers"
+	"github.com/splitkey/splitkey/internal/pool/store"
+)
+
+// Neither the chain nor an operator has the customers, and the store is only a cache. So the folder keeps them in a file.
+// The store has a copy for the folders that share it. Payouts follow the customers, so that copy counts only under the
+// present hot key's signature.
+
+var customersFormat = codec.Define[signedCustomers]("customers", 1)
+
+type signedCustomers struct {
+	Pool      manifest.Digest    `codec:"1,pool_id"`
+	Groups    []customers.Group  `codec:"2,groups"`
+	Signer    manifest.Key       `codec:"3,hot_key"`
+	Signature manifest.Signature `codec:"4,signature,unsigned"`
+	Unknown   codec.Unknown
+	Original  codec.Original
+}
+
+func (s *signedCustomers) isWhole(pool manifest.Digest) bool {
+	return s.Pool == pool && s.Signer.Signed(manifest.SignedDigest(customersFormat, *s), s.Signature)
+}
+
+// Customers returns what the folder and the store know together. hotKey is the one that the log names.
+func (f *Folder) Customers(hotKey manifest.Key) (customers.Book, error) {
+	book, _, err := f.readCustomers(hotKey)
+	return book, err
+}
+
+// ErrForeignCustomers says that only the store has customers, and that the hot key has not signed them.
+var ErrForeignCustomers = errors.New("the store's customers were edited, or are from before the present hot key, and " +
+	"this folder has no " + CustomersFile + ": copy that from a folder that has it, or run `splitkey pool settings apply`")
+
+// readCustomers also returns both copies. One that is missing, or does not count, is nil.
+func (f *Folder) readCustomers(hotKey manifest.Key) (customers.Book, [2]*signedCustomers, error) {
+	filed, fileErr := f.filedCustomers()
+	stored, storeErr := store.LatestDocument(f.Store, customersFormat)
+	err := errors.Join(fileErr, storeErr)
+	if err == nil && stored != nil && (stored.Signer != hotKey || !stored.isWhole(f.Pool)) {
+		if stored = nil; filed == nil {
+			err = ErrForeignCustomers
+		}
+	}
+	book, copies := customers.Book{}, [2]*signedCustomers{filed, stored}
+	for _, one := range copies {
+		if one != nil {
+			book.Merge(one.Groups)
+		}
+	}
+	return book, copies, err
+}
+
+// filedCustomers takes any signer, since the file outlasts a lost hot key. Its signature only shows damage.
+func (f *Folder) filedCustomers() (*signedCustomers, error) {
+	data, err := os.ReadFile(f.Path(CustomersFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	filed, _, err := customersFormat.DecodeFirst(data) // Decode would refuse over 65,536 validators
+	if err != nil || !filed.isWhole(f.Pool) {
+		return nil, fmt.Errorf("%s is damaged, or is another pool's: restore it, or move it away to go by the store's copy",
+			f.Path(CustomersFile))
+	}
+	return filed, nil
+}
+
+// UpdateCustomers changes the customers, and brings both copies up to date. The folder must have the present hot key.
+func (f *Folder) UpdateCustomers(change func(customers.Book)) error {
+	return f.updateCustomers(manifest.KeyOf(f.hotKey), change)
+}
+
+// updateCustomers takes the key by which the store's copy counts.
+func (f *Folder) updateCustomers(signer manifest.Key, change func(customers.Book)) error {
+	book, copies, err := f.readCustomers(signer)
+	if err != nil && !errors.Is(err, ErrForeignCustomers) {
+		return err
+	}
+	if change(book); len(book) == 0 {
+		return nil
+	}
+	next := signedCustomers{Pool: f.Pool, Groups: book.Groups(), Signer: manifest.KeyOf(f.hotKey)}
+	isCurrent := func(one *signedCustomers) bool {
+		return one != nil && one.Signer == next.Signer && reflect.DeepEqual(one.Groups, next.Groups)
+	}
+	if isCurrent(copies[0]) && isCurrent(copies[1]) {
+		return nil
+	}
+	next.Signature = manifest.Sign(f.hotKey, manifest.SignedDigest(customersFormat, next))
+	if err := disk.Save(f.Path(CustomersFile), customersFormat.Encode(&next)); err != nil {
+		return err
+	}
+	return store.SaveDocument(f.Store, customersFormat, &next)
+}
+
+// handOverCustomers has a new hot key sign the store's customers, if the former key has signed them.
+func (f *Folder) handOverCustomers(former manifest.Key) error {
+	_, copies, err := f.readCustomers(former)
+	if isOwed := err == nil && copies[1] != nil; !isOwed { // damaged customers must not keep a stolen key in force
+		return nil
+	}
+	return f.updateCustomers(former, func(customers.Book) {})
+}
