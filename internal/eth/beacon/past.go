@@ -142,7 +142,7 @@ func (i *listedIndex) UnmarshalText(text []byte) error {
 	return err
 }
 
-// SyncCommittee returns the members of an epoch's sync committee, in order of index and each once.
+// SyncCommittee returns who has each seat of an epoch's sync committee. A validator may have several.
 func (p Past) SyncCommittee(ctx context.Context, epoch duty.Epoch) ([]duty.ValidatorIndex, error) {
 	r := request{path: fmt.Sprintf("/eth/v1/beacon/states/%d/sync_committees?epoch=%d", p.Chain().FirstSlot(epoch), epoch)}
 	body, _, err := p.node.call(ctx, r)
@@ -160,8 +160,7 @@ func (p Past) SyncCommittee(ctx context.Context, epoch duty.Epoch) ([]duty.Valid
 	for _, member := range committee.Validators {
 		members = append(members, duty.ValidatorIndex(member))
 	}
-	slices.Sort(members)
-	return slices.Compact(members), nil
+	return members, nil
 }
 
 // syncReward is what one block paid a member of the sync committee for all of its seats. A penalty is negative.

@@ -2,10 +2,12 @@ package beacon
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/heze"
@@ -63,11 +65,12 @@ func (p Past) firstFrom(ctx context.Context, first duty.Slot) (block Header, err
 	return block, err
 }
 
-// Body is what a block says of its payload.
+// Body is what a block says of those whom it pays.
 type Body struct {
 	Graffiti duty.Graffiti
 	Payload  duty.Root   // the execution block's hash
 	Bid      *WinningBid // from Gloas on
+	SyncBits []byte      // one for each seat of the sync committee, the lowest first; until Izar
 }
 
 // WinningBid is the bid in a block.
@@ -110,15 +113,22 @@ func parseBody(answer []byte) (duty.Slot, Body, error) {
 			Slot duty.Slot `json:"slot,string"`
 			Body struct {
 				Graffiti duty.Root
-				Header   struct {
+				Sync     struct {
+					Bits string `json:"sync_committee_bits"`
+				} `json:"sync_aggregate"`
+				Header struct {
 					Hash duty.Root `json:"block_hash"`
 				} `json:"execution_payload_header"`
 				Bid struct{ Message *WinningBid } `json:"signed_execution_payload_bid"`
 			}
 		}
 	}](answer)
+	if err != nil {
+		return 0, Body{}, err
+	}
 	read := signed.Message.Body
-	body := Body{duty.Graffiti(read.Graffiti), read.Header.Hash, read.Bid.Message}
+	bits, err := hex.DecodeString(strings.TrimPrefix(read.Sync.Bits, "0x"))
+	body := Body{duty.Graffiti(read.Graffiti), read.Header.Hash, read.Bid.Message, bits}
 	if body.Bid != nil {
 		body.Payload = body.Bid.Payload
 	}
@@ -136,5 +146,5 @@ func parseIzarBody(answer []byte) (duty.Slot, Body, error) {
 		Payload: duty.Root(read.BlockHash), Parent: duty.Root(read.ParentBlockHash), FeeRecipient: duty.Address(read.FeeRecipient),
 		Builder: uint64(read.BuilderIndex), Gwei: uint64(read.Value), PaymentGwei: uint64(read.ExecutionPayment),
 	}
-	return duty.Slot(block.Slot), Body{duty.Graffiti(block.Body.Graffiti), bid.Payload, bid}, nil
+	return duty.Slot(block.Slot), Body{duty.Graffiti(block.Body.Graffiti), bid.Payload, bid, nil}, nil
 }

@@ -64,7 +64,7 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 		"POST /eth/v2/validator/aggregate_and_proofs":            s.submitExtras(ethspec.Aggregate),
 		"POST /eth/v1/validator/duties/sync/{epoch}":             s.untilIzar(s.syncDuties),
 		"POST /eth/v1/validator/sync_committee_subscriptions":    s.subscribeSyncMembers,
-		"GET /eth/v1/beacon/blocks/{block}/root":                 blockRoot,
+		"GET /eth/v1/beacon/blocks/{block}/root":                 s.blockRoot,
 		"GET /eth/v1/beacon/headers/{block}":                     s.blockHeader,
 		"POST /eth/v1/beacon/pool/sync_committees":               s.submitExtras(ethspec.SyncMessage),
 		"GET /eth/v1/validator/sync_committee_contribution":      s.untilIzar(s.contribution),

@@ -67,17 +67,17 @@ func (c *call) sendBlock(b block, data any) error {
 	return sendJSON(c, object{"execution_optimistic": c.view.optimistic(), "finalized": finalized, "data": data})
 }
 
-func blockRoot(c *call) error {
-	b, err := c.view.findBlock(c.request.PathValue("block"))
+func (s *server) blockRoot(c *call) error {
+	b, err := s.namedBlock(c)
 	if err != nil {
 		return err
 	}
-	return c.sendBlock(b, object{"root": c.view.world.rootOn(c.view.branch(), b)})
+	return c.sendBlock(b, object{"root": s.rootAt(c.view, b)})
 }
 
 // blockHeader gives a block's true slot, root and parent. The rest is made up, so the header does not hash to the root.
 func (s *server) blockHeader(c *call) error {
-	b, err := c.view.findBlock(c.request.PathValue("block"))
+	b, err := s.namedBlock(c)
 	if err != nil {
 		return err
 	}
@@ -89,10 +89,10 @@ func (s *server) blockHeader(c *call) error {
 	}
 	header.Proposer = s.proposerOf(b.slot)
 	if b.slot > 0 {
-		header.ParentRoot = w.rootOn(c.view.branch(), w.canonicalAt(b.slot-1))
+		header.ParentRoot = s.rootAt(c.view, w.canonicalAt(b.slot-1))
 	}
 	return c.sendBlock(b, object{
-		"root":      w.rootOn(c.view.branch(), b),
+		"root":      s.rootAt(c.view, b),
 		"canonical": c.view.ancestor(b.slot).slot == b.slot,
 		"header":    object{"message": header, "signature": tbls.Signature{}},
 	})

@@ -74,6 +74,7 @@ func (s *server) routeLaunchpad(mux *http.ServeMux) {
 		"POST /lab/departures":   s.depart,
 		"POST /lab/books":        s.books,
 		"POST /lab/pruning":      s.setPruning,
+		"POST /lab/branch":       s.setBranch,
 		"GET /lab/validators":    s.overview,
 	} {
 		mux.Handle(route, s.node(serve))

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	apigloas "github.com/attestantio/go-eth2-client/api/v1/gloas"
+	"github.com/attestantio/go-eth2-client/spec/altair"
 	"github.com/attestantio/go-eth2-client/spec/bellatrix"
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
@@ -16,7 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
-// This file serves the chain's blocks. Each has its true slot, proposer, parent, graffiti, fee recipient and bid, and names
+// This file serves the chain's blocks. Each has its true slot, proposer, parent, graffiti, sync bits, fee recipient and bid, and names
 // the ledger's block as its payload. The rest is made up, so it does not hash to its root.
 
 // outlineOf returns what is known of a block. One of a stranger's is self-built.
@@ -39,7 +40,7 @@ func (s *server) payloadHash(b block) phase0.Hash32 {
 }
 
 func (s *server) pastBlindedBlock(c *call) error {
-	b, err := c.view.findBlock(c.request.PathValue("block"))
+	b, err := s.namedBlock(c)
 	if err != nil {
 		return err
 	}
@@ -49,13 +50,14 @@ func (s *server) pastBlindedBlock(c *call) error {
 	q, landed := s.outlineOf(b)
 	whole := buildBlock(q, s.world.Head(max(b.slot, 1)-1), b.root, 0).Block
 	whole.Body.ExecutionPayload.BlockHash = s.payloadHash(b)
+	s.setSyncBits(c.view, b, whole.Body.SyncAggregate)
 	return s.sendSigned(c, b, blind(whole, bellatrix.ExecutionAddress(landed.coinbase())))
 }
 
 // pastBidBlock serves blocks from Gloas on. The chain does not keep the payloads of earlier ones.
 func (s *server) pastBidBlock(c *call) error {
 	w := s.world
-	b, err := c.view.findBlock(c.request.PathValue("block"))
+	b, err := s.namedBlock(c)
 	if err != nil {
 		return err
 	}
@@ -84,7 +86,18 @@ func (s *server) pastBidBlock(c *call) error {
 		return c.sendEncoded(heze.Wrap(unsignedIzarBlock(q, bid)), nil)
 	}
 	draft := &apigloas.BlockContents{Block: blockAround(&gloas.SignedExecutionPayloadBid{Message: bid}, q, noiseFrom(b.root))}
+	s.setSyncBits(c.view, b, draft.Block.Body.SyncAggregate)
 	return s.sendSigned(c, b, builders.FormsOf(s.network, draft).Block)
+}
+
+func (s *server) setSyncBits(view View, b block, aggregate *altair.SyncAggregate) {
+	if b.slot == 0 || s.hasDiverged(view, b.slot) {
+		return
+	}
+	pay := s.syncPay(b.slot)
+	for _, seat := range s.world.syncCommittee(s.world.epochOf(b.slot)) {
+		aggregate.SyncCommitteeBits.SetBitAt(uint64(seat.Position), pay[seat.Validator] > 0)
+	}
 }
 
 func unsignedIzarBlock(q duty.Query, bid *gloas.ExecutionPayloadBid) *izar.Signed[izar.BeaconBlock] {

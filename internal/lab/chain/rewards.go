@@ -37,12 +37,16 @@ func (s *server) attestationRewards(c *call) error {
 	if epoch+2 > c.view.epoch() || s.hasPruned(c.view, s.world.firstSlotOf(epoch+2)-1) || !s.world.measured(s.world.firstSlotOf(epoch)) {
 		return &apiError{Code: http.StatusNotFound, Message: fmt.Sprint("the node has no rewards of epoch ", epoch)}
 	}
+	lastBlock := s.world.canonicalAt(s.world.firstSlotOf(epoch+2) - 1).slot
 	rewards, payOf := make([]object, len(validators)), s.votePayer(epoch)
 	for i, v := range validators {
 		if v >= s.registry.size() {
 			return badRequest(fmt.Errorf("there is no validator %d", v))
 		}
 		pay := payOf(v)
+		if pay.included && s.hasDiverged(c.view, lastBlock) {
+			pay = votePay{source: -pay.source, target: -pay.target}
+		}
 		rewards[i] = object{
 			"validator_index": fmt.Sprint(v), "inactivity": fmt.Sprint(pay.inactivity),
 			"source": fmt.Sprint(pay.source), "target": fmt.Sprint(pay.target), "head": fmt.Sprint(pay.head),
@@ -53,7 +57,7 @@ func (s *server) attestationRewards(c *call) error {
 
 // rewardedBlock returns the block that a request names, if the node has the state before it.
 func (s *server) rewardedBlock(c *call) (block, error) {
-	b, err := c.view.findBlock(c.request.PathValue("block"))
+	b, err := s.namedBlock(c)
 	if err == nil && (b.slot == 0 || s.hasPruned(c.view, b.slot-1)) {
 		err = errNoState
 	}
@@ -66,6 +70,9 @@ func (s *server) blockRewards(c *call) error {
 		return err
 	}
 	total := s.world.blockPay(b.slot)
+	if s.hasDiverged(c.view, b.slot) {
+		total /= 2
+	}
 	forSync := total / 28
 	return c.sendBlock(b, object{
 		"proposer_index": fmt.Sprint(s.proposerOf(b.slot)), "total": fmt.Sprint(total),
@@ -86,6 +93,9 @@ func (s *server) syncRewards(c *call) error {
 	}
 	rewards := []object{}
 	for v, gwei := range s.syncPay(b.slot) {
+		if s.hasDiverged(c.view, b.slot) {
+			gwei = min(gwei, -gwei)
+		}
 		if len(asked) == 0 || slices.Contains(asked, fmt.Sprint(v)) {
 			rewards = append(rewards, object{"validator_index": fmt.Sprint(v), "reward": fmt.Sprint(gwei)})
 		}

@@ -50,19 +50,20 @@ type Config struct {
 
 type server struct {
 	Config
-	world      *World
-	network    ethspec.Network
-	registry   *registry
-	prepared   preparations
-	subscribed subscriptions
-	builder    builder
-	proposals  *proposals
-	gossip     gossip
-	requests   requestLog
-	baits      atomic.Int64
-	landed     *landings
-	pruning    atomic.Bool         // see Client.Prune
-	draft      record.ClusterDraft // until the start
+	world       *World
+	network     ethspec.Network
+	registry    *registry
+	prepared    preparations
+	subscribed  subscriptions
+	builder     builder
+	proposals   *proposals
+	gossip      gossip
+	requests    requestLog
+	baits       atomic.Int64
+	landed      *landings
+	pruning     atomic.Bool         // see Client.Prune
+	branchAfter atomic.Uint64       // see Client.Diverge
+	draft       record.ClusterDraft // until the start
 
 	starting sync.Mutex
 	started  chan struct{} // closed once the fields below are set

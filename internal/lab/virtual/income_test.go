@@ -245,29 +245,10 @@ func TestADraftOfAnotherBranchOrOfFewerValidatorsIsNotTaken(t *testing.T) {
 	scenario := `{validators: 4, slots: 40, slots_per_epoch: 4, own_blocks: true, proposal_share: 0.5}`
 	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
 		r := newIncomeReader(n)
-		// On the node's branch each block has another root, and no head was right.
-		rename := strings.NewReplacer("a", "b", "b", "a", "1", "2", "2", "1").Replace
-		branch := []func(){
-			n.Pool.Node.Use(virtual.Edit("/rewards/attestations", func(answer virtual.Object) {
-				for _, reward := range answer["data"].(virtual.Object)["total_rewards"].([]any) {
-					reward.(virtual.Object)["head"] = "0"
-				}
-			})),
-			n.Pool.Node.Use(virtual.Edit("/headers/", func(answer virtual.Object) {
-				data := answer["data"].(virtual.Object)
-				header := data["header"].(virtual.Object)["message"].(virtual.Object)
-				data["root"], header["parent_root"] = rename(data["root"].(string)), rename(header["parent_root"].(string))
-			})),
-			n.Pool.Node.Use(virtual.On("/0x", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-				route, root, _ := strings.Cut(r.URL.Path, "/0x")
-				r.URL.Path = route + "/0x" + rename(root)
-				next.ServeHTTP(w, r)
-			})),
-		}
+		n.RunTo(5.9)
+		must(0, n.Lab.Diverge(n.T.Context(), true))
 		draftUntil(n, r, 10)
-		for _, leave := range branch {
-			leave()
-		}
+		must(0, n.Lab.Diverge(n.T.Context(), false))
 		must(r.Drafts.ReadFile(fmt.Sprint(epochAt(n, 0), "-whole.draft1")))
 		n.RunTo(20.8)
 		must(0, r.Draft(n.T.Context(), everyIndex[:3]))

@@ -50,7 +50,7 @@ func (s *source) readBlocks(ctx context.Context, d *draft) error {
 	if err := s.readProposals(ctx, income, first, span.Blocks); err != nil {
 		return err
 	}
-	if err := s.readSync(ctx, income, span.Blocks); err != nil {
+	if err := s.readSync(ctx, income, span.Blocks, accounts); err != nil {
 		return err
 	}
 	return s.readSlashings(ctx, income, accounts)
@@ -79,35 +79,6 @@ func (s *source) readProposals(ctx context.Context, income *Epoch, first duty.Sl
 		v.BlocksIncluded++
 		v.BlockGwei += reward
 		income.Proposals = append(income.Proposals, Proposal{Slot: slot, Validator: v.Index, Root: blocks[at].Root, RewardGwei: reward})
-	}
-	return nil
-}
-
-// readSync asks only about the committee's members, since a node loads a state for each block.
-func (s *source) readSync(ctx context.Context, income *Epoch, blocks []beacon.Header) error {
-	if s.chain.SyncCommitteeSize == 0 || s.chain.RulesIn(income.Epoch).HashBased {
-		return nil
-	}
-	members, err := s.past.SyncCommittee(ctx, income.Epoch)
-	members = slices.DeleteFunc(members, func(v duty.ValidatorIndex) bool { return income.find(v) == nil })
-	if err != nil || len(members) == 0 {
-		return err
-	}
-	for _, block := range blocks {
-		rewards, err := s.past.SyncRewards(ctx, block.Root, members)
-		if err != nil {
-			return err
-		}
-		for i, gwei := range rewards {
-			v := income.find(members[i])
-			v.SyncDue++
-			if gwei > 0 {
-				v.SyncIncluded++
-				v.SyncRewardGwei += gwei
-			} else {
-				v.SyncPenaltyGwei += gwei
-			}
-		}
 	}
 	return nil
 }

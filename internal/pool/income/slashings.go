@@ -78,7 +78,7 @@ func (s *source) readCorrelation(
 		return err
 	}
 	others.Income.Epoch = income.Epoch + 1
-	if err := s.readSync(ctx, &others.Income, span.Blocks); err != nil {
+	if err := s.readSync(ctx, &others.Income, span.Blocks, after); err != nil {
 		return err
 	}
 	for i, index := range indices {
