@@ -50,6 +50,15 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "A validator has missed its block. The pool's page names it."}
+      - alert: SplitkeyPoolAccountsBehind
+        expr: splitkey_pool_accounts_failing > 0 or splitkey_pool_accounts_epochs_behind > 8 or sum without (reason) (splitkey_pool_accounts_epochs_missing{reason="unread"}) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The pool's income is not being booked, and is lost once the nodes prune it. The pool's page says why."}
+      - alert: SplitkeyPoolAccountsGap
+        expr: delta(splitkey_pool_accounts_epochs_missing{reason="pruned"}[1d]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The pool's accounts have a new gap. Run pool report once with archive nodes."}
       - alert: SplitkeyPoolChainUnread
         expr: sum without (cause) (splitkey_pool_finding_cases{cause=~"no_chain|no_rewards|izar_unread"}) > 0
         for: 15m

@@ -92,6 +92,20 @@ tests:
     input_series: [{series: 'up{job="other"}', values: 1x10}]
     promql_expr_test: *unwatched
 
+  - name: accounts that fall behind, or get a new gap, make tickets; an old gap does not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="splitkey-pool"}', values: 1x40}
+      - {series: splitkey_pool_accounts_epochs_behind, values: 4x19 9x20}
+      - {series: 'splitkey_pool_accounts_epochs_missing{reason="pruned"}', values: 900x29 903x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 19m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 37m
+        exp_samples:
+          - {labels: '{alertname="SplitkeyPoolAccountsBehind"}', value: 1}
+          - {labels: '{alertname="SplitkeyPoolAccountsGap"}', value: 1}
+
   - name: a lock-out pages well within an epoch
     interval: 1m
     input_series:

@@ -52,17 +52,20 @@ func TestAlertsFireAndDashboardQueriesParse(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("skipped: install promtool to run this test")
 	}
-	var dashboard struct {
-		Panels []struct{ Targets []struct{ Expr string } }
-	}
-	if err := json.Unmarshal([]byte(deployFile("dashboard.json")), &dashboard); err != nil || len(dashboard.Panels) == 0 {
-		t.Fatal("the dashboard has no panels", err)
-	}
 	var rules strings.Builder
-	rules.WriteString("groups:\n- name: dashboard\n  rules:\n")
-	for i, panel := range dashboard.Panels {
-		for j, target := range panel.Targets {
-			fmt.Fprintf(&rules, "  - {record: panel%d:%d, expr: %q}\n", i, j, target.Expr)
+	rules.WriteString("groups:\n")
+	for _, file := range []string{"dashboard.json", "dashboard-pool.json"} {
+		var dashboard struct {
+			Panels []struct{ Targets []struct{ Expr string } }
+		}
+		if err := json.Unmarshal([]byte(deployFile(file)), &dashboard); err != nil || len(dashboard.Panels) == 0 {
+			t.Fatal(file, "has no panels", err)
+		}
+		fmt.Fprintf(&rules, "- name: %s\n  rules:\n", file)
+		for _, panel := range dashboard.Panels {
+			for _, target := range panel.Targets {
+				fmt.Fprintf(&rules, "  - {record: query%d, expr: %q}\n", rules.Len(), target.Expr)
+			}
 		}
 	}
 	queries := filepath.Join(t.TempDir(), "queries.yaml")

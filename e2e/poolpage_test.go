@@ -26,6 +26,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/accounts"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/dashboard"
 	"github.com/splitkey/splitkey/internal/pool/planner"
@@ -40,10 +41,12 @@ type shownPool struct {
 	*httptest.Server
 	report  atomic.Pointer[watch.Report]
 	history atomic.Pointer[[]watch.Epoch]
+	books   atomic.Pointer[accounts.Keeper]
 }
 
 func showPool(t *testing.T) *shownPool {
 	s := new(shownPool)
+	s.books.Store(new(accounts.Keeper))
 	s.Server = httptest.NewServer(dashboard.Handler(dashboard.Config{
 		Report: func() *watch.Report {
 			if s.report.Load() == nil {
@@ -53,6 +56,7 @@ func showPool(t *testing.T) *shownPool {
 			fresh.Time = time.Now()
 			return &fresh
 		},
+		Accounts: func(epochs, bars int) accounts.Overview { return s.books.Load().Overview(epochs, bars) },
 		History: func(most int) []watch.Epoch {
 			all := *s.history.Load()
 			return all[max(0, len(all)-most):]
@@ -291,16 +295,17 @@ func TestPoolsAlertsFireAndAskForWhatIsServed(t *testing.T) {
 	s := showPool(t)
 	facts, history := largePool(func(id cluster.OperatorID) string { return fmt.Sprint("\"\\\n", id) })
 	s.set(watch.Judge(facts), history)
+	s.book(t, 2)
 	served := download(t, s.URL+"/metrics")
-	asked := regexp.MustCompile(`(splitkey_\w+)(?:\{(\w+)=~?"([\w|]+)"\})?`)
-	for _, series := range asked.FindAllStringSubmatch(deployFile("alerts-pool.yaml"), -1) {
+	asked := regexp.MustCompile(`(splitkey_\w+)(?:\{(\w+)=~?"([\w|]+)"[,}])?`)
+	for _, series := range asked.FindAllStringSubmatch(deployFile("alerts-pool.yaml")+strings.ReplaceAll(deployFile("dashboard-pool.json"), `\"`, `"`), -1) {
 		for value := range strings.SplitSeq(series[3], "|") {
 			want := "\n" + series[1]
 			if value != "" {
 				want += fmt.Sprintf("{%s=%q}", series[2], value)
 			}
-			if !strings.Contains(served, want) {
-				t.Errorf("an alert asks for %s, which is not served", want)
+			if !strings.Contains(served, want+" ") && !strings.Contains(served, want+"{") {
+				t.Errorf("an alert or a panel asks for %s, which is not served", want)
 			}
 		}
 	}
@@ -352,8 +357,17 @@ func TestPoolServeAndStatus(t *testing.T) {
 	if output, err := run("pool", "status", "--read-only"); err != nil || !strings.Contains(output, "On the chain: 4 active") {
 		t.Errorf("%v\n%s", err, output)
 	}
+	b.see("#income-sums", "to the validators")
+	reported, err := run("pool", "report", "--by", "operator")
+	rows := strings.Split(reported, "\n")
+	if err != nil || len(rows) != 6 || !strings.HasPrefix(rows[0], "operator_id,operator,from_epoch,to_epoch,") {
+		t.Fatalf("%v\n%s", err, reported)
+	}
 
 	s.kill("chain")
+	if again, err := run("pool", "report", "--by", "operator", "--to", strings.Split(rows[1], ",")[3]); err != nil || again != reported {
+		t.Errorf("with no node, the same report gives %v\n%s", err, again)
+	}
 	b.see("#verdict.bad", "4 of 4 validators cannot sign", "no beacon node")
 	b.see("#filters", "4 status unknown")
 	b.inspect()

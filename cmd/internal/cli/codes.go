@@ -24,6 +24,7 @@ const (
 	Unsigned     Code = "needs_guardian" // a mandate lacks signatures
 	Behind       Code = "behind"         // the folder's copy of the log may lack records
 	Incomplete   Code = "incomplete"     // the work failed for some validators
+	Gaps         Code = "gaps"           // the accounts lack some epochs of a report
 	NotRunning   Code = "not_running"    // the folder's operator does not answer
 	Unhealthy    Code = "unhealthy"      // a check ran, and the answer is no
 	Interrupted  Code = "interrupted"    // by a signal

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/typed"
+	"github.com/splitkey/splitkey/internal/pool/accounts"
 	"github.com/splitkey/splitkey/internal/pool/autoreplace"
 	"github.com/splitkey/splitkey/internal/pool/dashboard"
 	"github.com/splitkey/splitkey/internal/pool/watch"
@@ -27,7 +29,7 @@ const (
 )
 
 type serveOptions struct {
-	listen, tokenFile, history string
+	listen, tokenFile, history, accounts string
 }
 
 func serveCommand(o *poolOptions) *cobra.Command {
@@ -48,12 +50,15 @@ func serveCommand(o *poolOptions) *cobra.Command {
 	cmd.Flags().StringVar(&s.tokenFile, "token-file", "", "a `FILE` with a secret that every request must give")
 	cmd.Flags().StringVar(&s.history, "history", "",
 		"the `FILE` that keeps the last 30 days (default: "+historyFile+" in the pool's folder)")
+	cmd.Flags().StringVar(&s.accounts, "accounts", "",
+		"the `FOLDER` that keeps the pool's accounts for ever (default: "+accountsDir+" beside the history)")
 	mend := mendFlag(cmd)
 	o.gasPriceFlag(cmd)
 	serve := func(m *autoreplace.Replacer) error {
 		o.readOnly = true
 		o.mayBeBehind = true // the page says so
 		s.history = cmp.Or(s.history, o.path(historyFile))
+		s.accounts = cmp.Or(s.accounts, filepath.Join(filepath.Dir(s.history), accountsDir))
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error { return s.serve(ctx, p, m) })
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -82,16 +87,18 @@ func (s serveOptions) serve(ctx context.Context, p openPool, m *autoreplace.Repl
 	}
 	p.Progress = func(string, int, int) {}
 	watcher := &watch.Watcher{
-		ReadRoster: func(ctx context.Context) (*watch.Roster, error) { return watch.ReadRoster(ctx, p.Pool) },
-		Node:       p.node,
-		History:    history,
-		Log:        slog.New(slog.NewTextHandler(p.cmd.ErrOrStderr(), nil)),
+		Node:    p.node,
+		History: history,
+		Log:     slog.New(slog.NewTextHandler(p.cmd.ErrOrStderr(), nil)),
 	}
 	if m != nil {
 		watcher.Replacement = m.Lines
 	}
+	books := accounts.Open(s.accounts, p.Pool, p.node)
+	stopBooking := books.Follow(ctx, p.Pool, watcher)
+	defer stopBooking()
 	server := &http.Server{
-		Handler:      dashboard.Handler(dashboard.Config{Report: watcher.Report, History: history.Last, Token: token}),
+		Handler:      dashboard.Handler(dashboard.Config{Report: watcher.Report, History: history.Last, Accounts: books.Overview, Token: token}),
 		ReadTimeout:  10 * time.Second,
 		WriteTimeout: 30 * time.Second,
 	}

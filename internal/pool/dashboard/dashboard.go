@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/web"
+	"github.com/splitkey/splitkey/internal/pool/accounts"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
@@ -26,8 +27,9 @@ const aDay = 225
 
 // Config is what the service shows, and to whom.
 type Config struct {
-	Report  func() *watch.Report // nil until there is one
-	History func(most int) []watch.Epoch
+	Report   func() *watch.Report // nil until there is one
+	History  func(most int) []watch.Epoch
+	Accounts func(epochs, bars int) accounts.Overview // may be nil
 	// Token, if set, must come with every request. Without one, the service must listen on loopback only.
 	Token string
 }
@@ -41,6 +43,7 @@ func Handler(cfg Config) http.Handler {
 		"/v1/validators": showValidators,
 		"/v1/operators":  showOperators,
 		"/v1/history":    cfg.showHistory,
+		"/v1/accounts":   cfg.showAccounts,
 		"/metrics":       cfg.showMetrics,
 	} {
 		mux.Handle("GET "+path, cfg.serve(show))

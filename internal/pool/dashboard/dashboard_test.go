@@ -9,7 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
-var paths = []string{"/", "/main.js", "/base.css", "/metrics", "/v1/pool", "/v1/validators", "/v1/operators", "/v1/history"}
+var paths = []string{"/", "/main.js", "/base.css", "/metrics", "/v1/pool", "/v1/validators", "/v1/operators", "/v1/history", "/v1/accounts"}
 
 func serving(report *watch.Report, token string) http.Handler {
 	return Handler(Config{Report: func() *watch.Report { return report }, History: new(watch.History).Last, Token: token})

@@ -52,6 +52,7 @@ func (cfg Config) showMetrics(w http.ResponseWriter, _ *http.Request, r *watch.R
 		m.Family("splitkey_pool_votes_reward_gwei", "What they earned, with the penalties taken off.")(v.Gwei)
 	}
 	cfg.writeBlocks(m, r)
+	cfg.writeAccounts(m, r)
 	return nil
 }
 

@@ -41,6 +41,11 @@ func ReadRoster(ctx context.Context, p *coordinator.Pool) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
+	return RosterOf(p, look)
+}
+
+// RosterOf is ReadRoster for a look that is at hand.
+func RosterOf(p *coordinator.Pool, look coordinator.Look) (*Roster, error) {
 	summary, err := look.Summary()
 	if err != nil {
 		return nil, err

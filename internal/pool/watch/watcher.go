@@ -65,6 +65,7 @@ type Watcher struct {
 	History     *History
 	Log         *slog.Logger
 	Replacement func() []string // if set, it says more than the roster of the auto-replace policy
+	Published   func(*Report)   // if set, it is given each report, and must not wait
 
 	roster        atomic.Pointer[Roster]
 	rosterProblem atomic.Pointer[string]
@@ -261,6 +262,9 @@ func (w *Watcher) publish(r *Report) {
 		r.Rule = w.Replacement()
 	}
 	w.History.note(r)
+	if w.Published != nil {
+		w.Published(r)
+	}
 	if before := w.report.Swap(r); before == nil || before.Verdict != r.Verdict {
 		w.Log.Info(r.Headline, "verdict", r.Verdict)
 	}

@@ -1,5 +1,6 @@
 // The chart of past epochs: a bar for what the votes earned, and under it a strip for the worst moment.
 
+import { nameEpochs, showReadout } from "./chart.js";
 import { byId, count, el, fraction, percent, plural, show } from "./dom.js";
 import { duration, eth, votesTone } from "./words.js";
 
@@ -48,11 +49,9 @@ function describeWorst(worst) {
 
 function describe({ clock }, bar) {
   if (bar.from < 0) return ["Before genesis."];
-  const began = new Date(clock.genesis_ms + bar.from * clock.epoch_ms).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
-  const name = bar.from === bar.to ? `Epoch ${count(bar.from)}` : `Epochs ${count(bar.from)} to ${count(bar.to)}`;
   const votes = bar.paid ? `${fraction(bar.included, bar.owed)} of ${plural(bar.owed, "vote")} earned ${eth(bar.gwei)}. ` : "No votes are known. ";
   const blocks = bar.proposed + bar.missed > 0 && `${count(bar.proposed)} of ${plural(bar.proposed + bar.missed, "block")} proposed. `;
-  return [el("b", name), `, from ${began}. `, votes, blocks, describeWorst(bar.worst)];
+  return [nameEpochs(clock, bar.from, bar.to), votes, blocks, describeWorst(bar.worst)];
 }
 
 export function showHistory(pool, bars, chosen) {
@@ -73,8 +72,5 @@ export function showHistory(pool, bars, chosen) {
     el("text", { y: stripAt + stripHeight + 15 }, `${duration(span)} ago`),
     el("text", { x: "50%", y: stripAt + stripHeight + 15, "text-anchor": "middle" }, "strip: worst moment"),
     el("text", { x: "100%", y: stripAt + stripHeight + 15, "text-anchor": "end" }, "now")));
-  show("history-readout", describe(pool, bars[shown]));
-  Object.assign(byId("history"), {
-    ariaValueMin: 0, ariaValueMax: bars.length - 1, ariaValueNow: shown, ariaValueText: byId("history-readout").textContent,
-  });
+  showReadout("history", bars, shown, describe(pool, bars[shown]));
 }

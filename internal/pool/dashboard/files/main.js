@@ -1,14 +1,16 @@
 // Asks the service every two seconds, and keeps the little that the reader chooses. The page judges nothing itself.
 // Paths are relative, for the sake of proxies.
 
+import { followChoice } from "./chart.js";
 import { byId, el, show } from "./dom.js";
 import { barsOf, showHistory, showSpans } from "./history.js";
+import { showIncome, showIncomeSpans } from "./income.js";
 import { pageSize, showOperators, showValidators } from "./lists.js";
 import { showFigures, showFindings, showHeader, showVerdict, showVerdictOf } from "./summary.js";
 
 const everyMS = 2000, timeoutMS = 6000;
 
-let pool, operators, answeredAt, chosenBar;
+let pool, operators, accounts, answeredAt, chosenBar, chosenIncome;
 let history = { epochs: [], bars: [] };
 const unfolded = new Set();
 
@@ -43,6 +45,7 @@ function draw() {
   showFigures(pool, history.day);
   showFindings(pool, unfolded);
   showHistory(pool, history.bars, chosenBar);
+  showIncome(pool, accounts, chosenIncome);
   showOperators(operators, unfolded);
 }
 
@@ -50,7 +53,8 @@ async function refresh() {
   try {
     [pool, operators] = await Promise.all([ask("v1/pool"), ask("v1/operators")]);
     showSpans(pool);
-    await refreshHistory();
+    showIncomeSpans(pool);
+    [accounts] = await Promise.all([ask(`v1/accounts?epochs=${byId("income-span").value}`), refreshHistory()]);
   } catch (error) {
     byId("live").classList.add("stale");
     const since = answeredAt && ` What follows is from ${answeredAt.toLocaleTimeString()}.`;
@@ -62,25 +66,12 @@ async function refresh() {
   await refreshValidators();
 }
 
-function chooseBar(bar) {
-  chosenBar = bar;
-  showHistory(pool, history.bars, bar);
-}
+followChoice("history", () => history.bars.length, bar => showHistory(pool, history.bars, chosenBar = bar));
+followChoice("income", () => accounts.bars.length, bar => showIncome(pool, accounts, chosenIncome = bar));
 
-const chart = byId("history");
-for (const type of ["pointermove", "pointerdown"]) {
-  chart.addEventListener(type, event => {
-    const { left, width } = chart.getBoundingClientRect();
-    chooseBar(Math.floor(history.bars.length * (event.clientX - left) / width));
-  });
-}
-chart.addEventListener("pointerleave", event => event.pointerType === "mouse" && chooseBar());
-chart.addEventListener("blur", () => chooseBar());
-chart.addEventListener("keydown", event => {
-  const step = { ArrowLeft: -1, ArrowDown: -1, ArrowRight: 1, ArrowUp: 1 }[event.key];
-  if (!step) return;
-  event.preventDefault();
-  chooseBar(Math.min(Math.max(Number(chart.ariaValueNow) + step, 0), history.bars.length - 1));
+byId("income-span").addEventListener("change", () => {
+  chosenIncome = undefined;
+  refresh().catch(reportError);
 });
 
 byId("span").addEventListener("change", () => {

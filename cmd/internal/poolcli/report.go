@@ -1,0 +1,163 @@
+package poolcli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/pool/accounts"
+)
+
+const accountsDir = "accounts"
+
+type reportOptions struct {
+	from, to, by, accounts        string
+	payouts, poolFee, operatorFee string
+	fees                          accounts.Fees
+}
+
+// reported is the result of `pool report`.
+type reported struct {
+	*accounts.Report
+	Payouts *accounts.Payouts `json:"payouts,omitempty"`
+}
+
+func reportCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "report",
+		Short: "Print the duties and the income of a span as CSV or JSON, and write payouts, with no key",
+		Long: "Adds up the epochs that `splitkey pool serve` has booked, and first books those that are missing.\n" +
+			"Both ends of the span count. A date stands for the epochs that begin on that day, in UTC.\n" +
+			"If some epochs cannot be booked, it prints the sums of the others, names the gaps, and fails.",
+		Args: cobra.NoArgs,
+	}
+	var r reportOptions
+	flags := cmd.Flags()
+	flags.StringVar(&r.from, "from", "", "the first `DATE` (2027-01-31) or epoch (default: the pool's first)")
+	flags.StringVar(&r.to, "to", "", "the last `DATE` or epoch (default: the last whose income is final)")
+	flags.StringVar(&r.by, "by", string(accounts.ByCustomer), "what has a `ROW`: operator, validator or customer")
+	flags.StringVar(&r.accounts, "accounts", "", "the `FOLDER` of the accounts (default: "+accountsDir+" in the pool's folder)")
+	flags.StringVar(&r.payouts, "payouts", "", "also write what each customer, each operator and the pool are due to this CSV `FILE`")
+	flags.StringVar(&r.poolFee, "pool-fee", "", "for --payouts: the `PERCENT` of each customer's income that the pool keeps")
+	flags.StringVar(&r.operatorFee, "operator-fee", "", "for --payouts: the `PERCENT` that the operators divide")
+	cli.Check(cmd, "by", func() error {
+		if !slices.Contains(accounts.Groupings, accounts.Grouping(r.by)) {
+			return errors.New("it must be operator, validator or customer")
+		}
+		return nil
+	})
+	cli.Check(cmd, "pool-fee", func() (err error) { r.fees.Pool, err = accounts.ParseRate(r.poolFee); return err })
+	cli.Check(cmd, "operator-fee", func() (err error) { r.fees.Operators, err = accounts.ParseRate(r.operatorFee); return err })
+	cli.Returns[reported](cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if wanted := r.payouts != ""; wanted != (r.poolFee != "") || wanted != (r.operatorFee != "") {
+			return cli.Usage.Errorf("--payouts, --pool-fee and --operator-fee go together; a fee may be 0")
+		}
+		if err := r.fees.Check(); err != nil {
+			return cli.Usage.Wrap(err)
+		}
+		o.readOnly = true
+		o.mayBeBehind = true // the epochs that the log does not reach are a gap
+		return o.withPool(cmd, r.run)
+	}
+	return cmd
+}
+
+func (r *reportOptions) run(ctx context.Context, p openPool) error {
+	keeper := accounts.Open(cmp.Or(r.accounts, p.Folder().Path(accountsDir)), p.Pool, p.node)
+	keeper.Progress = p.Progress
+	look, err := p.Look(ctx)
+	if err != nil {
+		return err
+	}
+	if err := keeper.Learn(look); err != nil {
+		return err
+	}
+	query, err := r.query(p.State().Chain())
+	if err != nil {
+		return cli.Usage.Wrap(err)
+	}
+	report, err := keeper.Report(ctx, query)
+	if err != nil {
+		return err
+	}
+	result := &reported{Report: report}
+	cli.Return(p.cmd, result)
+	if !cli.AsJSON(p.cmd) {
+		if err := report.WriteCSV(p.cmd.OutOrStdout()); err != nil {
+			return err
+		}
+	}
+	if err := report.Err(); err != nil {
+		return cli.Gaps.Errorf("%w\n%s", err, r.adviseOn(report.Gaps))
+	}
+	if r.payouts != "" {
+		result.Payouts, err = r.writePayouts(report)
+	}
+	return err
+}
+
+func (r *reportOptions) query(chain *duty.Chain) (accounts.Query, error) {
+	q := accounts.Query{By: accounts.Grouping(r.by)}
+	if r.from != "" {
+		span, err := accounts.ParseSpan(r.from, chain, true)
+		if err != nil {
+			return q, fmt.Errorf("--from %q: %w", r.from, err)
+		}
+		q.From = &span.From
+	}
+	if r.to != "" {
+		span, err := accounts.ParseSpan(r.to, chain, false)
+		if err != nil {
+			return q, fmt.Errorf("--to %q: %w", r.to, err)
+		}
+		q.To = &span.To
+	}
+	return q, q.Check()
+}
+
+func (r *reportOptions) adviseOn(gaps []accounts.Gap) string {
+	advice := "THE SUMS LEAVE THOSE EPOCHS OUT."
+	if r.payouts != "" {
+		advice += " No payouts were written."
+	}
+	if slices.ContainsFunc(gaps, func(g accounts.Gap) bool { return g.Reason == accounts.Pruned }) {
+		advice += " To fill a gap, run this once with --beacon and --execution naming archive nodes."
+	}
+	return advice
+}
+
+// writePayouts replaces no file that differs, since somebody may have paid by it.
+func (r *reportOptions) writePayouts(report *accounts.Report) (*accounts.Payouts, error) {
+	payouts, err := report.Payouts(r.fees)
+	if err != nil {
+		return nil, err
+	}
+	var text bytes.Buffer
+	if err := payouts.WriteCSV(&text); err != nil {
+		return nil, err
+	}
+	if err := disk.CheckReplaceable(r.payouts); err != nil {
+		return nil, err
+	}
+	return payouts, disk.Update(r.payouts, func() ([]byte, error) {
+		switch old, err := os.ReadFile(r.payouts); {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			return nil, err
+		case len(old) > 0 && !bytes.Equal(old, text.Bytes()):
+			return nil, cli.Conflict.Errorf("%s exists, and differs from these payouts: name another file", r.payouts)
+		}
+		return text.Bytes(), nil
+	})
+}

@@ -1,0 +1,88 @@
+package virtual_test
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/pool/accounts"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/watch"
+)
+
+// serveAccounts starts what `splitkey pool serve` does.
+func serveAccounts(n *virtual.Network, dir string) (stop func()) {
+	p, node := n.Pool.Onlooker()
+	ctx, cancel := context.WithCancel(n.T.Context())
+	watcher := &watch.Watcher{Node: node, History: new(watch.History), Log: slog.New(slog.NewTextHandler(n.T.Output(), nil))}
+	stopBooking := accounts.Open(dir, p, node).Follow(ctx, p, watcher)
+	var running sync.WaitGroup
+	running.Go(func() { must(0, watcher.Run(ctx)) })
+	return func() {
+		cancel()
+		running.Wait()
+		stopBooking()
+		must(0, p.Close())
+	}
+}
+
+// reportAccounts does what `splitkey pool report` does.
+func reportAccounts(n *virtual.Network, dir string, q accounts.Query) *accounts.Report {
+	p, node := n.Pool.Onlooker()
+	defer func() { must(0, p.Close()) }()
+	keeper := accounts.Open(dir, p, node)
+	must(0, keeper.Learn(must(p.Look(n.T.Context()))))
+	return must(keeper.Report(n.T.Context(), q))
+}
+
+func TestAccountsExplainMissesAndKeepAnOperatorThatLeft(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{
+		Scenario: "{operators: 5, slots_per_epoch: 4, slots: 96}", Committee: []uint32{1, 2, 3, 4}, Allow: []audit.Rule{audit.Liveness},
+	}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		dir := n.T.TempDir()
+		outage := func(from, to float64) {
+			n.RunTo(from)
+			n.Operator(3).Kill()
+			n.Operator(4).Kill()
+			n.RunTo(to)
+			n.Operator(3).Start()
+			n.Operator(4).Start()
+		}
+		stop := serveAccounts(n, dir)
+		outage(7.9, 13.9)
+		stop() // before the outage is final
+		outage(23.9, 25.9)
+		n.RunTo(32)
+		defer serveAccounts(n, dir)()
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) { return p.Replace(ctx, 4, 5) })
+		n.Operator(4).Stop()
+		n.RunTo(95)
+
+		first, validators := n.Chain.EpochOf(n.Slot(0)), int64(len(n.Pool.Keys()))
+		for cause, span := range map[string]accounts.Span{"down": {From: 2, To: 3}, accounts.UnknownCause: {From: 6, To: 6}} {
+			total := reportAccounts(n, dir, accounts.Query{By: accounts.ByCustomer, From: new(first + span.From), To: new(first + span.To)}).Total
+			if missed := total.Figures.Missed(); missed == 0 || total.Causes[cause] != missed {
+				n.T.Errorf("%v: %d misses have the causes %v, want %s", span, missed, total.Causes, cause)
+			}
+		}
+		handover := n.Pool.Log().InOrder()[0].Newest().FirstEpoch
+		for _, dir := range []string{dir, n.T.TempDir()} { // the second has only the chain and the log
+			r := reportAccounts(n, dir, accounts.Query{By: accounts.ByOperator, From: &first})
+			before := int64(handover - first)
+			if r.Err() != nil || len(r.Rows) != 5 {
+				n.T.Fatalf("%v: %+v", r.Err(), r.Rows)
+			}
+			for i, epochs := range []int64{r.Len(), r.Len(), r.Len(), before, r.Len() - before} {
+				if row := r.Rows[i]; row.Operator == "" || row.Figures[accounts.AttestationsDue] != epochs*validators {
+					n.T.Errorf("want %d epochs of %d validators, and got %+v", epochs, validators, row)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,181 @@
+package accounts
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/income"
+)
+
+// patience is how long one reading may take. A node may have to replay thousands of slots for an old epoch.
+const patience = 10 * time.Minute
+
+// Keeper keeps one pool's accounts in a folder, which other Keepers may use meanwhile.
+// It needs a roll first, from Learn or SetRoll. Only one call of Run, CatchUp or Report may run at a time.
+type Keeper struct {
+	// Progress, if set, is told of each epoch that is about to be read.
+	Progress func(step string, done, total int)
+
+	store    store
+	chain    Chain
+	register *register // nil until it is read
+
+	drafted      time.Time
+	draftProblem error
+
+	roll        atomic.Pointer[Roll]
+	rollProblem atomic.Pointer[error] // why a later roll could not be read
+	notes       notes
+	life        life
+}
+
+// NewKeeper returns a Keeper. It touches no file yet.
+func NewKeeper(dir string, pool manifest.Digest, chain Chain) *Keeper {
+	return &Keeper{store: store{dir, pool}, chain: chain}
+}
+
+// pass is one attempt to book what is missing, by one roll.
+type pass struct {
+	*Keeper
+	roll         *Roll
+	first, until duty.Epoch // the accounts begin with the one, and can be booked up to the epoch before the other
+	unreachable  error      // why the chain cannot be read now
+
+	isDrafting  bool
+	done, total int
+}
+
+var errNoRoll = errors.New("the pool's log has not been read yet")
+
+func (k *Keeper) beginPass(ctx context.Context) (_ *pass, err error) {
+	p := &pass{Keeper: k, roll: k.roll.Load()}
+	if p.roll == nil {
+		return nil, errNoRoll
+	}
+	if k.register == nil {
+		if k.register, err = k.store.readRegister(); err != nil {
+			return nil, err
+		}
+	}
+	limited, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var hasMoved bool
+	if hasMoved, p.unreachable = k.register.advance(limited, k.chain, p.roll); hasMoved {
+		_ = k.store.saveRegister(k.register) // a folder that we may only read still gives reports
+	}
+	p.first, p.until = k.register.first(p.roll), k.register.until
+	return p, ctx.Err()
+}
+
+// fill books as much of some spans as it can, and returns the rest. The newest span goes first: that one is still there
+// for certain, and nodes may be slow to refuse the others.
+func (p *pass) fill(ctx context.Context, missing []Span) (gaps []Gap) {
+	for _, span := range missing {
+		p.total += int(span.Len())
+	}
+	for _, span := range slices.Backward(missing) {
+		for next := span.From; next <= span.To; next++ {
+			if err := p.book(ctx, next); err != nil {
+				gap := gapOf(Span{next, p.lastFailing(ctx, Span{next, span.To})}, err)
+				gaps, next = append(gaps, gap), gap.To
+			}
+		}
+	}
+	slices.SortFunc(gaps, func(a, b Gap) int { return cmp.Compare(a.From, b.From) })
+	return gaps
+}
+
+// lastFailing finds where the failures end that begin a span. A node's history has one lower edge, so it searches in
+// growing steps and then by halves: a pruned year costs some 45 readings.
+func (p *pass) lastFailing(ctx context.Context, span Span) duty.Epoch {
+	failed, booked := span.From, span.To+1
+	for failed+1 < booked {
+		next := failed + (booked-failed)/2
+		if booked > span.To {
+			next = min(failed+1+(failed-span.From)/2, span.To)
+		}
+		if p.book(ctx, next) == nil {
+			booked = next
+		} else {
+			failed = next
+		}
+	}
+	return failed
+}
+
+func gapOf(span Span, err error) Gap {
+	gap := Gap{span, Unread, err.Error()}
+	if errors.Is(err, income.ErrPruned) {
+		gap.Reason = Pruned
+	} else if errors.Is(err, income.ErrUnsettled) { // a bid may be paid an epoch late
+		gap.Reason = NotFinal
+	}
+	return gap
+}
+
+var errLogBehind = errors.New("this folder's copy of the pool's log is behind the accounts: its execution node must catch up")
+
+// book makes sure that an epoch has a sound sheet.
+func (p *pass) book(ctx context.Context, epoch duty.Epoch) error {
+	// Another process removes the causes once it has booked the epoch, so they are read before we look for its sheet.
+	stopped, err := p.store.readCauses(epoch)
+	if err != nil {
+		return err
+	}
+	if _, err := p.store.read(Span{epoch, epoch}); !isLost(err) {
+		return err
+	}
+	if isRestored, err := p.store.restore(ctx, epoch, p.first); isRestored || err != nil {
+		return err
+	}
+	if err := cmp.Or(ctx.Err(), p.unreachable); err != nil {
+		return err
+	}
+	if epoch >= p.roll.Until {
+		return errLogBehind
+	}
+	if p.Progress != nil {
+		p.Progress("booking epochs", p.done, p.total)
+	}
+	if p.isDrafting {
+		p.draft(ctx)
+	}
+	fresh, err := p.readEpoch(ctx, epoch, stopped)
+	if err != nil {
+		if _, lacking := p.store.read(Span{epoch, epoch}); lacking == nil {
+			return nil // another process has booked it meanwhile, and taken its draft away
+		}
+		return err
+	}
+	if err := p.store.write(fresh); err != nil {
+		return err
+	}
+	p.done++
+	p.chain.Forget(epoch)
+	_ = os.Remove(p.store.causesPath(epoch)) // only to free the space
+	return nil
+}
+
+// draft has the chain read the epochs that are over and not yet final, since some nodes drop them once they are.
+// It does so at most every quarter of an epoch.
+func (p *pass) draft(ctx context.Context) {
+	if p.unreachable != nil || time.Since(p.drafted) < epochLength(p.roll.Chain)/4 {
+		return
+	}
+	var indices []duty.ValidatorIndex
+	for _, listings := range []map[int]Listing{p.register.listings, p.register.awaited} {
+		for _, listing := range listings {
+			indices = append(indices, listing.Index)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	p.drafted, p.draftProblem = time.Now(), p.chain.Draft(ctx, indices)
+}

@@ -1,0 +1,97 @@
+package accounts
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/income"
+)
+
+// Chain is what a Keeper reads. All but Listings are as in [income.Reader].
+type Chain interface {
+	Unsettled(context.Context) (duty.Epoch, error)
+	Draft(context.Context, []duty.ValidatorIndex) error
+	Read(context.Context, duty.Epoch, Asked) (*income.Epoch, error)
+	Forget(duty.Epoch)
+	// Listings leaves out the keys that the chain does not know.
+	Listings(ctx context.Context, keys []tbls.PublicKey) (map[tbls.PublicKey]Listing, error)
+}
+
+// Asked are the validators whose income is wanted.
+type Asked struct {
+	Indices      []duty.ValidatorIndex
+	FeeRecipient func(duty.ValidatorIndex) duty.Address
+}
+
+// Listing is a validator's place in the chain's registry.
+type Listing struct {
+	Index      duty.ValidatorIndex `codec:"1,index"`
+	Activation duty.Epoch          `codec:"2,activation_epoch"`
+}
+
+// Open returns a Keeper that reads a pool's own nodes. The beacon client may be nil.
+func Open(dir string, p *coordinator.Pool, node *beacon.Client) *Keeper {
+	executions := slices.DeleteFunc(slices.Clone(p.Executions), func(c *execution.Client) bool { return c == p.Execution })
+	if p.Execution != nil {
+		executions = slices.Insert(executions, 0, p.Execution) // it has answered
+	}
+	reader := income.Reader{Node: node, Executions: executions}
+	return NewKeeper(dir, p.State().Pool, &nodes{reader, filepath.Join(dir, "drafts")})
+}
+
+type nodes struct {
+	income.Reader
+	draftsDir string
+}
+
+// Unsettled is the first call of each pass, and no other follows its failure.
+func (n *nodes) Unsettled(ctx context.Context) (_ duty.Epoch, err error) {
+	if n.Node == nil {
+		return 0, errors.New("no beacon node is named")
+	}
+	if n.Drafts, err = disk.OS(n.draftsDir); err != nil {
+		return 0, err
+	}
+	return n.Reader.Unsettled(ctx)
+}
+
+func (n *nodes) Read(ctx context.Context, epoch duty.Epoch, asked Asked) (*income.Epoch, error) {
+	n.FeeRecipient = asked.FeeRecipient
+	return n.Reader.Read(ctx, epoch, asked.Indices)
+}
+
+func (n *nodes) Listings(ctx context.Context, keys []tbls.PublicKey) (map[tbls.PublicKey]Listing, error) {
+	found, err := n.Node.Validators(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	keyOf := make(map[duty.ValidatorIndex]tbls.PublicKey, len(found))
+	indices := make([]duty.ValidatorIndex, 0, len(found))
+	for key, state := range found {
+		keyOf[state.Index], indices = key, append(indices, state.Index)
+	}
+	accounts, err := n.Node.Accounts(ctx, indices)
+	if err != nil {
+		return nil, err
+	}
+	listings := make(map[tbls.PublicKey]Listing, len(found))
+	for _, account := range accounts {
+		key, isOurs := keyOf[account.Index]
+		if listed := account.Validator.PublicKey; isOurs && (listed.UnderIzar() || tbls.PublicKey(listed) == key) {
+			listings[key] = Listing{account.Index, account.Validator.Activation}
+		}
+	}
+	if len(listings) != len(found) {
+		return nil, fmt.Errorf("the beacon node gave %d of %d validators' accounts", len(listings), len(found))
+	}
+	return listings, nil
+}

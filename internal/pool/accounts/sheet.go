@@ -1,0 +1,213 @@
+package accounts
+
+import (
+	"bytes"
+	"cmp"
+	"compress/flate"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+var sheetFormat = codec.Define[sheet]("accounts sheet", 1)
+
+// sheet is one epoch's lines, or the sums of a span's.
+type sheet struct {
+	Pool  manifest.Digest `codec:"1,pool_id"`
+	Span  Span            `codec:"2,span"`
+	Total []byte          `codec:"3,total"` // a row
+	// Lines is deflated. It holds varints: for each line its position less that of the line before, its generation, and
+	// the number of its row. Most validators earn alike, so a row stands only once: after the number 0, where it is first
+	// used. The rows count from 1.
+	Lines []byte `codec:"4,lines"`
+}
+
+// line is what one generation of one validator's members did and earned.
+type line struct {
+	position   int // in the pool's log
+	generation uint32
+	Row
+}
+
+// appendRow writes a bit for each column that is not zero, those columns, and then the causes with their counts.
+func appendRow(b []byte, r *Row) []byte {
+	var present uint64
+	for i, value := range &r.Figures {
+		if value != 0 {
+			present |= 1 << i
+		}
+	}
+	b = binary.AppendUvarint(b, present)
+	for ; present != 0; present &= present - 1 {
+		b = binary.AppendVarint(b, r.Figures[bits.TrailingZeros64(present)])
+	}
+	b = binary.AppendUvarint(b, uint64(len(r.Causes)))
+	if len(r.Causes) == 0 {
+		return b
+	}
+	for _, cause := range slices.Sorted(maps.Keys(r.Causes)) {
+		b = append(binary.AppendUvarint(b, uint64(len(cause))), cause...)
+		b = binary.AppendVarint(b, r.Causes[cause])
+	}
+	return b
+}
+
+// newSheet takes lines in the order of their positions. It leaves out those that are all zero.
+func newSheet(pool manifest.Digest, span Span, lines iter.Seq[*line]) *sheet {
+	var total Row
+	var plain, row []byte
+	numbers := map[string]uint64{}
+	position := 0
+	for l := range lines {
+		if l.Figures == (Figures{}) {
+			continue
+		}
+		total.add(&l.Row, 1)
+		row = appendRow(row[:0], &l.Row)
+		number := numbers[string(row)]
+		for _, value := range [...]uint64{uint64(l.position - position), uint64(l.generation), number} {
+			plain = binary.AppendUvarint(plain, value)
+		}
+		if number == 0 {
+			numbers[string(row)] = uint64(len(numbers) + 1)
+			plain = append(plain, row...)
+		}
+		position = l.position
+	}
+	return &sheet{Pool: pool, Span: span, Total: appendRow(nil, &total), Lines: deflated(plain)}
+}
+
+func deflated(plain []byte) []byte {
+	var packed bytes.Buffer
+	w, _ := flate.NewWriter(&packed, flate.DefaultCompression) // neither the level nor a buffer can fail
+	_, _ = w.Write(plain)
+	_ = w.Close()
+	return packed.Bytes()
+}
+
+var errBadSheet = errors.New("its checksum is right, but its lines cannot be read")
+
+// mostPositions bounds the memory that a false sheet can take. It is more validators than Ethereum has room for.
+const mostPositions = 1 << 22
+
+// scanner reads varints. After one that is cut off or too large it is bad, and gives zeros.
+type scanner struct {
+	rest []byte
+	bad  bool
+}
+
+func (s *scanner) under(limit uint64) uint64 {
+	value, size := binary.Uvarint(s.rest)
+	if size <= 0 || value >= limit {
+		*s = scanner{bad: true}
+		return 0
+	}
+	s.rest = s.rest[size:]
+	return value
+}
+
+func (s *scanner) signed() int64 {
+	value, size := binary.Varint(s.rest)
+	if size <= 0 {
+		*s = scanner{bad: true}
+		return 0
+	}
+	s.rest = s.rest[size:]
+	return value
+}
+
+func (s *scanner) row(r *Row) {
+	for present := s.under(1 << columns); present != 0; present &= present - 1 {
+		r.Figures[bits.TrailingZeros64(present)] = s.signed()
+	}
+	const mostCauses, longestName = 1024, 128
+	for range s.under(mostCauses) {
+		length := min(int(s.under(longestName)), len(s.rest)) // if it is cut off, so is its count
+		cause := string(s.rest[:length])
+		s.rest = s.rest[length:]
+		r.blame(cause, s.signed())
+	}
+}
+
+func (s *sheet) total() (total Row, _ error) {
+	in := scanner{rest: s.Total}
+	if in.row(&total); in.bad {
+		return total, errBadSheet
+	}
+	return total, nil
+}
+
+// sums adds up sheets. It has a line for each generation of each validator.
+type sums struct {
+	byPosition [][]line
+
+	// These are kept from one sheet to the next, for their memory.
+	plain bytes.Buffer
+	rows  []Row
+}
+
+func (t *sums) at(position int, generation uint32) *Row {
+	if short := position + 1 - len(t.byPosition); short > 0 {
+		t.byPosition = append(t.byPosition, make([][]line, short)...)
+	}
+	lines := t.byPosition[position]
+	for i := range lines {
+		if lines[i].generation == generation {
+			return &lines[i].Row
+		}
+	}
+	t.byPosition[position] = append(lines, line{position: position, generation: generation})
+	return &t.byPosition[position][len(lines)].Row
+}
+
+// addSheet adds a sheet's lines. After an error the sums are of no use.
+func (t *sums) addSheet(s *sheet) error {
+	t.plain.Reset()
+	if _, err := t.plain.ReadFrom(flate.NewReader(bytes.NewReader(s.Lines))); err != nil {
+		return errBadSheet
+	}
+	t.rows = t.rows[:0]
+	in := scanner{rest: t.plain.Bytes()}
+	for position := 0; len(in.rest) > 0; {
+		position += int(in.under(uint64(mostPositions - position)))
+		generation := uint32(in.under(1 << 32))
+		number := int(in.under(uint64(len(t.rows) + 1)))
+		if number == 0 {
+			t.rows = append(t.rows, Row{})
+			number = len(t.rows)
+			in.row(&t.rows[number-1])
+		}
+		t.at(position, generation).add(&t.rows[number-1], 1)
+	}
+	if in.bad {
+		return errBadSheet
+	}
+	return nil
+}
+
+// add adds other sums, or with a sign of -1 takes them off.
+func (t *sums) add(other *sums, sign int64) {
+	for l := range other.lines() {
+		t.at(l.position, l.generation).add(&l.Row, sign)
+	}
+}
+
+// lines yields all lines, by position and then by generation.
+func (t *sums) lines() iter.Seq[*line] {
+	return func(yield func(*line) bool) {
+		for _, lines := range t.byPosition {
+			slices.SortFunc(lines, func(a, b line) int { return cmp.Compare(a.generation, b.generation) })
+			for i := range lines {
+				if !yield(&lines[i]) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,195 @@
+package accounts
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// Once all epochs between two multiples of one of these lengths are booked, they get a sheet of their sums.
+// A year is then some 50 such sheets, and at most 510 epochs at its ends.
+const (
+	shortSpan duty.Epoch = 256
+	longSpan  duty.Epoch = 4096
+)
+
+// store is a folder of sheets. A sheet appears whole or not at all, and never changes. So any number of processes may
+// read and write at once, and a copy of the folder that is made meanwhile is sound.
+type store struct {
+	dir  string
+	pool manifest.Digest
+}
+
+func (s store) path(span Span) string {
+	if span.From == span.To {
+		return filepath.Join(s.dir, "epochs", fmt.Sprint(span.From-span.From%longSpan), fmt.Sprint(span.From))
+	}
+	return filepath.Join(s.dir, "sums", fmt.Sprintf("%d-%d", span.From, span.To))
+}
+
+func (s store) read(span Span) (*sheet, error) {
+	path := s.path(span)
+	found, err := readFile(path, sheetFormat)
+	switch {
+	case err != nil:
+		return nil, err
+	case found.Pool != s.pool:
+		return nil, errOtherPool(path)
+	case found.Span != span:
+		return nil, fmt.Errorf("%s: %w, and holds %v", path, errDamaged, found.Span)
+	}
+	return found, nil
+}
+
+// write saves a sheet, unless its span has a sound one. A damaged one is kept under another name.
+func (s store) write(fresh *sheet) error {
+	path := s.path(fresh.Span)
+	errBooked := errors.New("booked already")
+	err := disk.Update(path, func() ([]byte, error) {
+		switch _, err := s.read(fresh.Span); {
+		case err == nil:
+			return nil, errBooked
+		case !isLost(err):
+			return nil, err
+		case errors.Is(err, errDamaged):
+			if err := os.Rename(path, path+".damaged"); err != nil {
+				return nil, err
+			}
+		}
+		return withChecksum(sheetFormat.Encode(fresh)), nil
+	})
+	if errors.Is(err, errBooked) {
+		return nil
+	}
+	return err
+}
+
+// parts cuts a span of several epochs into the next smaller spans that may have sheets.
+func parts(span Span) []Span {
+	for _, length := range []duty.Epoch{longSpan, shortSpan} {
+		if cut := span.cut(length); len(cut) > 1 {
+			return cut
+		}
+	}
+	return span.cut(1)
+}
+
+// sum adds up a span from the fewest sheets, and returns the epochs that no sound sheet has.
+func (s store) sum(ctx context.Context, span Span) (_ *sums, missing []Span, _ error) {
+	const mostWorkers = 8 // each has sums of its own
+	type worker struct {
+		sums
+		lost []Span
+		err  error
+	}
+	workers := make([]worker, min(mostWorkers, runtime.GOMAXPROCS(0)))
+	for wanted := []Span{span}; len(wanted) > 0; {
+		var taken atomic.Int64
+		fanout.Cores(len(workers), func(i int) {
+			w := &workers[i]
+			for next := taken.Add(1); next <= int64(len(wanted)) && w.err == nil; next = taken.Add(1) {
+				if w.err = cmp.Or(ctx.Err(), s.addTo(&w.sums, wanted[next-1])); isLost(w.err) {
+					w.lost, w.err = append(w.lost, wanted[next-1]), nil
+				}
+			}
+		})
+		wanted = nil
+		for i := range workers {
+			if workers[i].err != nil {
+				return nil, nil, workers[i].err
+			}
+			for _, lost := range workers[i].lost {
+				if lost.Len() == 1 {
+					missing = append(missing, lost)
+				} else {
+					wanted = append(wanted, parts(lost)...)
+				}
+			}
+			workers[i].lost = nil
+		}
+	}
+	total := &sums{byPosition: workers[0].byPosition}
+	for i := 1; i < len(workers); i++ {
+		total.add(&workers[i].sums, 1)
+	}
+	return total, joined(missing), nil
+}
+
+func (s store) addTo(total *sums, span Span) error {
+	found, err := s.read(span)
+	if err != nil {
+		return err
+	}
+	if err := total.addSheet(found); err != nil {
+		return fmt.Errorf("%s: %w", s.path(span), err)
+	}
+	return nil
+}
+
+// sealable returns the spans of a pool's life that are over, and so should have sheets of sums: the short ones first.
+func sealable(life Span) (spans []Span) {
+	for _, length := range []duty.Epoch{shortSpan, longSpan} {
+		for _, span := range life.cut(length) {
+			if (span.To+1)%length == 0 && span.Len() > 1 {
+				spans = append(spans, span)
+			}
+		}
+	}
+	return spans
+}
+
+// seal writes a span's sums, unless it has sound ones or lacks an epoch.
+func (s store) seal(ctx context.Context, span Span) error {
+	if _, err := s.read(span); !isLost(err) {
+		return err
+	}
+	total, missing, err := s.sum(ctx, span)
+	if err != nil || len(missing) > 0 {
+		return err
+	}
+	return s.write(newSheet(s.pool, span, total.lines()))
+}
+
+// restore works out a lost epoch as its span's sums less the other epochs, and reports whether it could.
+// The pool's life began in the epoch first.
+func (s store) restore(ctx context.Context, epoch, first duty.Epoch) (bool, error) {
+	from := epoch - epoch%shortSpan
+	around := Span{max(from, first), from + shortSpan - 1}
+	var rest sums
+	if err := s.addTo(&rest, around); isLost(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	var sides []Span
+	if epoch > around.From {
+		sides = append(sides, Span{around.From, epoch - 1})
+	}
+	if epoch < around.To {
+		sides = append(sides, Span{epoch + 1, around.To})
+	}
+	for _, side := range sides {
+		others, missing, err := s.sum(ctx, side)
+		if err != nil || len(missing) > 0 {
+			return false, err
+		}
+		rest.add(others, -1)
+	}
+	// A neighbour that was booked again from a node has lost its causes, which the sums still hold.
+	for l := range rest.lines() {
+		if l.explained() > l.Figures.Missed() {
+			l.Causes = nil
+		}
+	}
+	return true, s.write(newSheet(s.pool, Span{epoch, epoch}, rest.lines()))
+}

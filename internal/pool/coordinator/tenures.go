@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/calls"
+	"github.com/splitkey/splitkey/internal/pool/survey"
+)
+
+// Final returns the state of the records that are final, and the epoch before which all are.
+func (l Look) Final() (*poolstate.State, duty.Epoch) { return l.c.FinalState(), l.c.log.FinalEpoch() }
+
+// Tenures tells take when each generation of some validators began, and whether the newest has shown its certificate.
+// Certificates are slow to fetch and to verify. So past the first validators, it goes by the members' word.
+func (l Look) Tenures(validators []*poolstate.Validator, take func(position int, _ []survey.Tenure, isCertified bool)) error {
+	const mostCertified = 2000
+	if len(validators) == 0 {
+		return nil
+	}
+	tell := func(k *survey.Key) { take(k.Position, k.Tenures(), k.Certificate(k.Last()) != nil) }
+	first := min(len(validators), mostCertified)
+	keys, err := l.c.surveyed(validators[:first])
+	for _, k := range keys {
+		tell(k)
+	}
+	if rest := validators[first:]; len(rest) > 0 {
+		l.c.ask(func(conns *calls.Conns) { survey.Census(conns, slices.Values(rest), tell) })
+	}
+	return cmp.Or(err, l.c.ctx.Err())
+}
+
+// CheckCurrent fails if the look has gone by a log that may be old.
+func (l Look) CheckCurrent() error { return l.c.CheckCurrent() }
+
+// Customer returns whom a validator earns for: its withdrawal address, which the log has only for a generated key.
+func (l Look) Customer(v *poolstate.Validator) string {
+	if v.Imported() {
+		return ""
+	}
+	return v.Credentials.Address().String()
+}
