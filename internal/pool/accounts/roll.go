@@ -51,7 +51,7 @@ func (v *Validator) heldIn(epoch duty.Epoch) (generation uint32, _ bool) {
 
 // ask names some validators, given their positions by index, with their fee recipients of an epoch.
 func (r *Roll) ask(positions map[duty.ValidatorIndex]int, epoch duty.Epoch) Asked {
-	return Asked{slices.Sorted(maps.Keys(positions)), func(index duty.ValidatorIndex) duty.Address {
+	return Asked{slices.Collect(maps.Keys(positions)), func(index duty.ValidatorIndex) duty.Address {
 		return r.FeeRecipient(&r.Validators[positions[index]], epoch)
 	}}
 }

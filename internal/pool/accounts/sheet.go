@@ -22,9 +22,8 @@ type sheet struct {
 	Pool  manifest.Digest `codec:"1,pool_id"`
 	Span  Span            `codec:"2,span"`
 	Total []byte          `codec:"3,total"` // a row
-	// Lines is deflated. It holds varints: for each line its position less that of the line before, its generation, and
-	// the number of its row. Most validators earn alike, so a row stands only once: after the number 0, where it is first
-	// used. The rows count from 1.
+	// Lines is deflated. A line is varints: its position less that of the line before, its generation, and its row.
+	// Most validators earn alike, so a line stands only where it is first used, after a 0. Later its number stands for it.
 	Lines []byte `codec:"4,lines"`
 }
 
@@ -61,7 +60,7 @@ func appendRow(b []byte, r *Row) []byte {
 // newSheet takes lines in the order of their positions. It leaves out those that are all zero.
 func newSheet(pool manifest.Digest, span Span, lines iter.Seq[*line]) *sheet {
 	var total Row
-	var plain, row []byte
+	var plain, entry []byte
 	numbers := map[string]uint64{}
 	position := 0
 	for l := range lines {
@@ -69,14 +68,12 @@ func newSheet(pool manifest.Digest, span Span, lines iter.Seq[*line]) *sheet {
 			continue
 		}
 		total.add(&l.Row, 1)
-		row = appendRow(row[:0], &l.Row)
-		number := numbers[string(row)]
-		for _, value := range [...]uint64{uint64(l.position - position), uint64(l.generation), number} {
-			plain = binary.AppendUvarint(plain, value)
-		}
-		if number == 0 {
-			numbers[string(row)] = uint64(len(numbers) + 1)
-			plain = append(plain, row...)
+		entry = binary.AppendUvarint(entry[:0], uint64(l.position-position))
+		entry = appendRow(binary.AppendUvarint(entry, uint64(l.generation)), &l.Row)
+		number := numbers[string(entry)]
+		if plain = binary.AppendUvarint(plain, number); number == 0 {
+			numbers[string(entry)] = uint64(len(numbers) + 1)
+			plain = append(plain, entry...)
 		}
 		position = l.position
 	}
@@ -122,9 +119,11 @@ func (s *scanner) signed() int64 {
 	return value
 }
 
-func (s *scanner) row(r *Row) {
-	for present := s.under(1 << columns); present != 0; present &= present - 1 {
-		r.Figures[bits.TrailingZeros64(present)] = s.signed()
+// row reads a row, and returns its bits.
+func (s *scanner) row(r *Row) (present uint64) {
+	present = s.under(1 << columns)
+	for rest := present; rest != 0; rest &= rest - 1 {
+		r.Figures[bits.TrailingZeros64(rest)] = s.signed()
 	}
 	const mostCauses, longestName = 1024, 128
 	for range s.under(mostCauses) {
@@ -133,6 +132,7 @@ func (s *scanner) row(r *Row) {
 		s.rest = s.rest[length:]
 		r.blame(cause, s.signed())
 	}
+	return present
 }
 
 func (s *sheet) total() (total Row, _ error) {
@@ -148,8 +148,28 @@ type sums struct {
 	byPosition [][]line
 
 	// These are kept from one sheet to the next, for their memory.
-	plain bytes.Buffer
-	rows  []Row
+	plain   bytes.Buffer
+	entries []entry
+}
+
+// entry is a line as a sheet has it.
+type entry struct {
+	step       int // from the position of the line before
+	generation uint32
+	present    uint64 // a bit for each column that is not zero
+	Row
+}
+
+// addTo is most of a report's time, so it passes over the zeros: an epoch has two figures for most validators.
+func (e *entry) addTo(r *Row) {
+	if e.Causes != nil {
+		r.add(&e.Row, 1)
+		return
+	}
+	for rest := e.present; rest != 0; rest &= rest - 1 {
+		column := bits.TrailingZeros64(rest)
+		r.Figures[column] += e.Figures[column]
+	}
 }
 
 func (t *sums) at(position int, generation uint32) *Row {
@@ -172,18 +192,21 @@ func (t *sums) addSheet(s *sheet) error {
 	if _, err := t.plain.ReadFrom(flate.NewReader(bytes.NewReader(s.Lines))); err != nil {
 		return errBadSheet
 	}
-	t.rows = t.rows[:0]
+	t.entries = t.entries[:0]
 	in := scanner{rest: t.plain.Bytes()}
 	for position := 0; len(in.rest) > 0; {
-		position += int(in.under(uint64(mostPositions - position)))
-		generation := uint32(in.under(1 << 32))
-		number := int(in.under(uint64(len(t.rows) + 1)))
+		number := int(in.under(uint64(len(t.entries) + 1)))
 		if number == 0 {
-			t.rows = append(t.rows, Row{})
-			number = len(t.rows)
-			in.row(&t.rows[number-1])
+			fresh := entry{step: int(in.under(mostPositions)), generation: uint32(in.under(1 << 32))}
+			fresh.present = in.row(&fresh.Row)
+			t.entries = append(t.entries, fresh)
+			number = len(t.entries)
 		}
-		t.at(position, generation).add(&t.rows[number-1], 1)
+		e := &t.entries[number-1]
+		if position += e.step; position >= mostPositions {
+			return errBadSheet
+		}
+		e.addTo(t.at(position, e.generation))
 	}
 	if in.bad {
 		return errBadSheet
