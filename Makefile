@@ -18,7 +18,7 @@ export CGO_ENABLED := 1
 TOOLS := $(CURDIR)/runs/tools
 export PATH := $(PATH):$(TOOLS)
 
-.PHONY: izar whole-key swtpm restarts old-disks deep-keeper
+.PHONY: izar whole-key swtpm restarts old-disks large-old-disks deep-keeper
 .PHONY: build help demo test packages virtual-tests sweeps scenarios whole-pages virtual-scenarios heads migration day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models deep-marks mutants mutants-compile contracts fuzz release release-twice release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
@@ -51,7 +51,8 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSeco
 	AMigratedPoolImportsNothing AnAcceptedKeysFormerMembers ThreeFloodsFill ARestartAtEachStepCosts ABatchIsKeptOnly \
 	APagedVaultSurvivesAny ALiarInAnySeatStopsNoLeaf AMigrationFromAStaleFolder ALoneBidThatOnlySome FStallingLeadersLeave \
 	SlowChecksCostNoSum SplitHeadsLandWithFDead ThreeHeadsBesideDead ALineThatHasEndedWaits ALateHandoverOfLiars APoolThatHasMovedMany \
-	AnErasureThatIsTooLong FloodsThatBeginApart ALieAtEachStepIsCaught EachLieIsBeatenThoughTheHeads
+	AnErasureThatIsTooLong FloodsThatBeginApart ALieAtEachStepIsCaught \
+	NoRestartRestoreOrVouchRevives OneLiarCannotHaveAKeyHalted MembersThatUpgradeTogether NoLiesAndRestores AViewFitsAnyChains EachLieIsBeatenThoughTheHeads
 tests-named = ^Test($(subst $() ,|,$(strip $(1))))
 SWEEPS := $(call tests-named,$(sweep-names))
 
@@ -165,6 +166,9 @@ restarts: build swtpm ## spell.yaml and edge.yaml with kills of machines, of wor
 
 old-disks: ## each small scenario with a lost disk or bait, with and without keepers and TPMs, in virtual time
 	go test -count=1 -timeout 1h -v ./internal/lab/virtual -run SeedsThatLoseDisks -every-old-disk
+
+large-old-disks: ## the same for those of up to 4,000 validators
+	go test -count=1 -timeout 12h -v ./internal/lab/virtual -run SeedsThatLoseDisks -large-old-disks
 
 lint: ## golangci-lint
 	go run $(LINTER) run --allow-parallel-runners

@@ -9,7 +9,7 @@ The lane then names the former members, so the chain clears them, and they sign 
 Until the migration the old log has forked, which the start check assumes it has not.
 
 **Other options.** To treat the key as ended by a switch would let a vouch or three fellows' plans clear it, and would not stop a member that was cleared so before the opening.
-To halt only after a takeover would spare the keys that one liar accuses, but over f restored witnesses lose a move with no takeover. So a liar can force the exit of its keys, unless it is replaced or off.
+To halt only after a takeover would spare the keys that one liar accuses, but over f restored witnesses lose a move with no takeover. So a liar can force the exit of its keys, unless it is replaced or off ([M421](M421.md)).
 
 **A wrong guess.** The first try changed nothing for running members: the opening lies after their start, so their view stayed the same and was not read again.
 

@@ -52,7 +52,11 @@ func (g *Guard) Close() {
 	g.latestEpoch = 0
 	g.adopted = map[cluster.GenerationID]Plan{}
 	g.lowestSources = map[cluster.GenerationID]LowestSource{}
-	g.views = map[[32]byte]View{}
+	halts := map[[32]byte]View{} // no start ends a halt
+	for pool, view := range g.views {
+		halts[pool] = View{Halted: view.Halted}
+	}
+	g.views = halts
 	g.unlessEnded = map[cluster.GenerationID]bool{}
 	g.beyondDoubt = map[cluster.GenerationID]bool{}
 }

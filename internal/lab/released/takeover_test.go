@@ -2,7 +2,6 @@ package released_test
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
-	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
@@ -31,15 +29,11 @@ func TestAMigratedPoolImportsNothingWhileATakeoversEntriesMayBeUnseen(t *testing
 	revive(t, "943b0e31", func(r *revival) {
 		r.takeOver("alice", "bob", "carol", "erin")
 		r.startAll([]string{"alice", "bob"})
-		ctx, stop := context.WithCancel(r.ctx)
+		stop := r.startForAWhile("carol", "erin")
 		defer stop()
-		leaving := &revival{T: r.T, Fixture: r.Fixture, ctx: ctx, host: r.host}
-		leaving.startOperator("carol")
-		leaving.startOperator("erin")
 		time.Sleep(4 * epoch)
 		r.migrate()
 		stop()
-		leaving.running.Wait()
 		keys := []coordinator.WholeKey{{Secret: testpool.Secret(77)}}
 		_, err := r.pool.Import(r.ctx, keys, 4, 0, planner.ValidatorOptions{})
 		if err == nil || !strings.Contains(err.Error(), "a takeover may have dropped") {
@@ -60,13 +54,7 @@ func TestAnAcceptedKeysFormerMembersSignNothingAfterTheirHandover(t *testing.T) 
 	t.Parallel()
 	revive(t, "943b0e31", func(r *revival) {
 		r.takeOver("alice", "bob", "carol", "erin")
-		key := r.Seen.Validators[0].PublicKey
-		r.must(r.vaultOf("erin").Update(func(c *sharedb.Contents) bool {
-			last := c.Validators[key].Newest()
-			ending := sharedb.GenerationName{Pool: last.Pool, PublicKey: key, Generation: last.Generation}
-			c.End(ending, r.unfinishedAt(), sharedb.OldSuccessors(manifest.Committee{testpool.Record(9).Member()}))
-			return true
-		}))
+		key := r.claimHandover()
 		r.startAll(released.Operators)
 		if err := r.pool.Migrate(r.ctx, migration.Choices{}, vault.Light, func(*migration.OldLog) {}); err == nil {
 			r.Fatal("the handover raises no doubt")

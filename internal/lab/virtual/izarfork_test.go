@@ -137,3 +137,13 @@ func TestOneVouchStartsAChainThatRestartsUnderIzarHaveStopped(t *testing.T) {
 		n.ExpectAllLanded(22, 26)
 	})
 }
+
+func TestBlocksOfIzarsFirstEpochLandOnNodesThatIgnorePreparations(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M424", "only 4 of 8 blocks have landed under Izar")
+	result := virtual.Run(t, virtual.Options{Allow: mayMissDuties, Scenario: `{validators: 8, slots: 20, slots_per_epoch: 4, gloas_epoch: 0,
+  heze_epoch: 0, izar_epoch: 3, proposal_share: 1, preparation: true, dialects: [prysm]}`}, nil)
+	if landed := result.Report.Izar.Proposals.LandedEligible; landed != 8 {
+		t.Errorf("only %d of 8 blocks have landed under Izar", landed)
+	}
+}

@@ -31,7 +31,8 @@ type pool struct {
 	own  *check // nil until a start is placed
 	open map[cluster.OperatorID]question
 	// tried has the peers for which our node was asked since the last reading. So a peer cannot keep the node busy.
-	tried map[cluster.OperatorID]bool
+	tried     map[cluster.OperatorID]bool
+	haltsTold recovery.Start // for which the engine has the halts of our copy of the log
 
 	peers      map[cluster.OperatorID]string // as of these two
 	peersState *poolstate.State
@@ -95,6 +96,9 @@ func (p *pool) run(ctx context.Context) {
 		var w Wait
 		maps.Copy(p.open, in.questions)
 		if state := p.Logs.Head(p.id); state != nil {
+			if start != nil {
+				p.tellHalts(*start, state)
+			}
 			peers := p.peersIn(state)
 			p.answerPeers(ctx, peers, in.read)
 			if start != nil {
@@ -105,6 +109,24 @@ func (p *pool) run(ctx context.Context) {
 		p.wait = w
 		p.mu.Unlock()
 		gathersUntil = time.Now().Add(max(gatherTime, min(time.Duration(len(p.peers))*gatherTimeForPeer, longestGathering)))
+	}
+}
+
+// tellHalts waits for no view and asks no node. A halted key has no signing limit, so a vouch would otherwise have it sign.
+func (p *pool) tellHalts(start recovery.Start, state *poolstate.State) {
+	if !state.Opened || p.haltsTold == start {
+		return
+	}
+	p.haltsTold = start
+	halted := haltedIn(state, p.Vault().Record.Identity)
+	switch own := p.own; {
+	case len(halted) == 0:
+	case own != nil && own.start == start && own.view != nil:
+		own.halted, own.told = halted, nil
+	default:
+		view := recovery.View{Start: start, Pool: p.id}
+		view.Halted = halted
+		p.Viewed(view)
 	}
 }
 

@@ -1,0 +1,14 @@
+# M422: members that upgrade with no execution node stop their committee
+
+**Status.** Open.
+
+**How it shows.** v0.2.0 needs no execution node. An upgraded member with none has no view of its start, so only 2f + 1 peers that still plan can pass its start check. [The twelfth check](../evidence/twelfth-check.md) landed 54 of 234 possible duties that way.
+
+**Why it stays.**
+
+| Option | Verdict |
+|---|---|
+| Go by the witnesses alone | A member with a disk from before the migration cannot tell that there was one, nor can restored witnesses. That is [S26](S26.md) again |
+| Refuse to start with no node | It also stops those who upgrade one by one, whom their peers pass today |
+
+**Test.** `TestMembersThatUpgradeTogetherWithNoExecutionNodeSign`.

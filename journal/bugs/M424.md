@@ -1,0 +1,9 @@
+# M424: under Izar, nodes that ignore prepare_beacon_proposer lose the blocks that have no preferences
+
+**Status.** Open.
+
+**How it shows.** The node builds for its own default fee recipient, and the members refuse the block. With such nodes at all members, each block of the fork's first epoch is lost.
+
+**Why it stays.** The draft's gossip takes no preferences for that epoch, and the request for a block names no recipient. To sign a block that pays another address would let any leader take the fees.
+
+**Test.** `TestBlocksOfIzarsFirstEpochLandOnNodesThatIgnorePreparations`.
