@@ -116,19 +116,26 @@ func (c *committee) checkKey(certificate *izarkey.Certificate) (rows []*xmss.Row
 		maps.Copy(masks, h.Masks)
 	}
 	for leaf, encoded := range slices.Collect(slices.Chunk(c.table(0), txmss.EntrySize)) {
-		for _, key := range masks {
-			key.AddMask((*[txmss.RowSize]byte)(encoded[32:]), [32]byte(encoded), uint32(leaf))
-		}
-		row := &txmss.ParseEntry((*[txmss.EntrySize]byte)(encoded)).Masked
-		var starts []byte
-		for chain := range row {
-			starts = append(starts, row[chain][0][:]...)
-		}
-		if rows = append(rows, row); *row != *xmss.NewRow(certificate.Key.Parameter(), uint32(leaf), (*[1600]byte)(starts)) {
-			c.Fatalf("leaf %d has broken chains", leaf)
-		}
+		rows = append(rows, c.unmask(encoded, masks, certificate.Key.Parameter(), leaf))
 	}
 	return rows
+}
+
+// unmask opens an entry in place. Its chains must be sound.
+func (c *committee) unmask(encoded []byte, masks txmss.Keys, parameter xmss.Value, leaf int) *xmss.Row {
+	c.Helper()
+	for _, key := range masks {
+		key.AddMask((*[txmss.RowSize]byte)(encoded[32:]), [32]byte(encoded), uint32(leaf))
+	}
+	row := &txmss.ParseEntry((*[txmss.EntrySize]byte)(encoded)).Masked
+	var starts []byte
+	for chain := range row {
+		starts = append(starts, row[chain][0][:]...)
+	}
+	if *row != *xmss.NewRow(parameter, uint32(leaf), (*[1600]byte)(starts)) {
+		c.Fatalf("leaf %d has broken chains", leaf)
+	}
+	return row
 }
 
 func (c *committee) table(seat int) []byte { return must(os.ReadFile(c.members[seat].TablePath())) }

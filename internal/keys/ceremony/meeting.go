@@ -109,6 +109,9 @@ func (g *meeting) group(stream int) mpc.Group {
 func (g *meeting) hold() (*izarkey.Certificate, error) {
 	r := g.stored()
 	order, parameter, whole := g.order.Digest(), r.Charter.parameter(), r.Charter.whole()
+	if !r.Pledged && whole != (manifest.Digest{}) && CheckTable(&r.Charter.Draft, g.TablePath()) != nil {
+		whole = manifest.Digest{} // the table is damaged or older than the record, so a run must make what it lacks
+	}
 	same, err := g.compare(order[:], parameter[:], whole[:])
 	if err != nil {
 		return nil, err
