@@ -3,7 +3,7 @@
 #
 #   rebalance.sh run SCENARIO DIR    all of it, on this machine
 #   rebalance.sh steer DIR           the pool's commands, beside a chain that runs or is about to
-#   rebalance.sh judge DIR           after the audit: exits 1 unless the pool was rebalanced and 99.9% of all duties landed
+#   rebalance.sh judge DIR           after the audit: exits 1 unless the pool was rebalanced and all misses are within 0.1% of two epochs' duties
 #
 # BIN is the folder with the programs.
 set -euo pipefail
@@ -45,7 +45,8 @@ judge() {
 			+ " \($seats | min) to \($seats | max) seats. \($r.landed) of \($r.duties) duties landed. Verdict: \($r.verdict)",
 		if ($seats | length) < $operators then "an operator has no seat\n" | halt_error(1)
 		elif ($last + 1) * $c.slots_per_epoch > $c.first_slot + $c.slots then "the new members did not work a whole epoch\n" | halt_error(1)
-		elif $r.landed < 0.999 * $r.duties then "under 99.9% of the duties landed\n" | halt_error(1)
+		elif $r.duties - $r.landed > 0.001 * $r.duties * 2 * $c.slots_per_epoch / $c.slots
+		then "it missed more than 0.1% of the duties of two epochs\n" | halt_error(1)
 		else empty end'
 }
 

@@ -7,11 +7,9 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"testing"
 
 	"github.com/attestantio/go-eth2-client/spec/gloas"
-	"go.yaml.in/yaml/v3"
 
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
@@ -22,22 +20,10 @@ var feesLoad = flag.String("fees-load", "slots: 96",
 
 func TestNoLeaderTakesTheFees(t *testing.T) {
 	t.Parallel()
-	file, err := os.ReadFile(repository + "scenarios/take-fees.yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
-	var keys, replaced map[string]any
-	if err := yaml.Unmarshal(file, &keys); err != nil {
-		t.Fatal(err)
-	}
-	if err := yaml.Unmarshal([]byte("{"+*feesLoad+"}"), &replaced); err != nil {
-		t.Fatal(err)
-	}
-	keys["proposal_share"] = 1 // as in a file, and not as in virtual's defaults
-	maps.Copy(keys, replaced)
-	text, _ := yaml.Marshal(keys)
+	onBothKindsOfNode(t, "take-fees.yaml", *feesLoad, expectProposalsLanded)
+}
 
-	report := virtual.Run(t, virtual.Options{Scenario: string(text)}, nil).Report
+func expectProposalsLanded(t *testing.T, report record.Report) {
 	latency, _ := json.Marshal(report.ProposalLatency)
 	t.Logf("%d of %d proposals landed; %s; latency %s",
 		report.LandedProposals, report.Proposals, report.Gloas.Fees(), latency)

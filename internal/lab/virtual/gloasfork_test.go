@@ -1,7 +1,11 @@
 package virtual_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
+
+	"go.yaml.in/yaml/v3"
 
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
@@ -9,7 +13,24 @@ import (
 
 func TestEveryDutyCrossesTheGloasForkWithALiarAndRestarts(t *testing.T) {
 	t.Parallel()
-	expectEveryKindLanded(t, virtual.Run(t, virtual.Options{File: repository + "scenarios/gloas.yaml"}, nil).Report)
+	onBothKindsOfNode(t, "gloas.yaml", "", expectEveryKindLanded)
+}
+
+// onBothKindsOfNode runs a scenario, with some keys replaced, on the clients' dialects and on the lab's own.
+// Only the lab's keep a slot's first payload vote, and refuse fee recipients under Gloas.
+func onBothKindsOfNode(t *testing.T, file, replaced string, expect func(*testing.T, record.Report)) {
+	for name, dialects := range map[string]string{"clients": "{}", "lab": "dialects: [distance, zero, caching]"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var keys map[string]any
+			for _, text := range []string{string(must(os.ReadFile(repository + "scenarios/" + file))), "{" + replaced + "}", dialects} {
+				must(0, yaml.Unmarshal([]byte(text), &keys))
+			}
+			path := filepath.Join(t.TempDir(), file)
+			must(0, os.WriteFile(path, must(yaml.Marshal(keys)), 0o600))
+			expect(t, virtual.Run(t, virtual.Options{File: path}, nil).Report)
+		})
+	}
 }
 
 // expectEveryKindLanded lets no duty be missed, and no kind be absent. The audit lets a group of under 100 miss one.

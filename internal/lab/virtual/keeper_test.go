@@ -4,8 +4,10 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -23,7 +25,10 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
-var everyOldDisk = flag.Bool("every-old-disk", false, "run every small scenario with a lost disk or bait in each form")
+var (
+	everyOldDisk  = flag.Bool("every-old-disk", false, "run every small scenario with a lost disk or bait in each form")
+	largeOldDisks = flag.Bool("large-old-disks", false, "run the larger ones, up to 4,000 validators")
+)
 
 func TestWhichStartsAreProven(t *testing.T) {
 	t.Parallel()
@@ -108,18 +113,24 @@ func TestProvenStartsLoseOnlyTheTimeAway(t *testing.T) {
 func TestSeedsThatLoseDisksAreSafeWithAndWithoutStamps(t *testing.T) {
 	t.Parallel()
 	paths := must(filepath.Glob(repository + "scenarios/old-disk-and-*.yaml"))
-	if *everyOldDisk {
+	if *everyOldDisk || *largeOldDisks {
 		paths = slices.Concat(must(filepath.Glob(repository+"scenarios/*.yaml")), must(filepath.Glob(repository+"scenarios/*/*.yaml")))
 	}
 	tempts := func(f scenario.Fault) bool { return f.LosesDisk() || f.Do == scenario.Bait }
 	needsProcesses := func(f scenario.Fault) bool { return f.Do == scenario.Pin || f.How == "flood" || f.Move }
 	for _, file := range paths {
 		s := must(scenario.Load(file))
-		if s.Validators > 400 || s.Slots > 200 || s.Joiners > 0 || s.RealPackets() {
+		isLarge := s.Validators > 400 || s.Slots > 200
+		if isLarge != *largeOldDisks || s.Validators > 4000 || s.Joiners > 0 || s.RealPackets() {
 			continue
 		}
 		if faults := must(s.Plan()).Faults; !slices.ContainsFunc(faults, tempts) || slices.ContainsFunc(faults, needsProcesses) {
 			continue
+		}
+		if s.IzarCapEther > 0 && isLarge {
+			continue
+		} else if s.IzarCapEther > 0 {
+			file = withDealtIzarKeys(t, file)
 		}
 		for form, options := range map[string]virtual.Options{
 			"neither": {NoKeepers: true}, "keeper": {SpareKeepers: true},
@@ -132,6 +143,14 @@ func TestSeedsThatLoseDisksAreSafeWithAndWithoutStamps(t *testing.T) {
 			})
 		}
 	}
+}
+
+// withDealtIzarKeys returns a copy of a scenario in which a dealer gives each validator a leanXMSS key.
+// Only `devnet run` takes a pool through its ceremonies and consolidations, and the fork exits a validator with no key.
+func withDealtIzarKeys(t *testing.T, file string) string {
+	dealt := filepath.Join(t.TempDir(), filepath.Base(file))
+	must(0, os.WriteFile(dealt, regexp.MustCompile(`(?m)^izar_cap_eth:.*`).ReplaceAll(must(os.ReadFile(file)), nil), 0o600))
+	return dealt
 }
 
 func TestThePoolNamesALockOutAndItsCommandEndsIt(t *testing.T) {
