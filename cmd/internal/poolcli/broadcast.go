@@ -9,8 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
-	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
@@ -18,13 +16,14 @@ import (
 
 func broadcastCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "broadcast EXITS.json...",
+		Use:   "broadcast EXITS.json|FOLDER...",
 		Short: "Send saved exits; it needs a beacon node, and no key or operator",
 		Args:  cli.WithUsage(cobra.MinimumNArgs(1)),
 	}
 	// Lets a script run this. Off, since an exit cannot be undone. Turn it on once somebody has checked the file. Its
 	// gain was not measured, and it has no journal entry.
 	yes := cmd.Flags().Bool("yes", false, "do not ask before sending")
+	cli.Returns[exitsResult](cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		exits, err := loadExits(args)
 		if err != nil {
@@ -46,33 +45,15 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return broadcast(cmd.Context(), cmd, node, exits)
+		result := new(exitsResult)
+		cli.Return(cmd, result)
+		return broadcast(cmd.Context(), cmd, node, exits, result)
 	}
 	return cmd
 }
 
-// loadExits reads lists of exits, and the files with one exit each that other tools write.
-func loadExits(paths []string) (all []deposits.Exit, _ error) {
-	for _, path := range paths {
-		text, err := typed.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		exits, err := typed.JSONList[deposits.Exit](text)
-		if err != nil {
-			return nil, fmt.Errorf("%s is no list of exits: %w", path, err)
-		}
-		unsigned := func(e deposits.Exit) bool { return e.Signature == tbls.Signature{} }
-		if len(exits) == 0 || slices.ContainsFunc(exits, unsigned) {
-			return nil, fmt.Errorf("%s is no list of exits, each of which has a message and a signature", path)
-		}
-		all = append(all, exits...)
-	}
-	return all, nil
-}
-
 // broadcast sends every exit before it looks into any refusal, since exits may be needed in a hurry.
-func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exits []deposits.Exit) error {
+func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exits []deposits.Exit, result *exitsResult) error {
 	taken, refused := 0, map[duty.ValidatorIndex]error{}
 	err := cli.InParallel(cmd, "sending exits", 1, len(exits), func(i int) error {
 		e := exits[i]
@@ -80,6 +61,7 @@ func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exi
 			refused[e.Message.Index] = err
 		} else {
 			taken++
+			result.add(e, exitEntry{State: exitSent})
 		}
 		return ctx.Err()
 	})
@@ -87,8 +69,16 @@ func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exi
 		return fmt.Errorf("not all exits were sent; run this again: %w", err)
 	}
 	cli.Say(cmd, "The beacon node took %s.", cli.Counted(taken, "exit"))
+	untaken := maps.Clone(refused)
 	if needless := dropNeedless(ctx, node, refused); needless > 0 {
 		cli.Say(cmd, "Passed over %s that an earlier exit has ended, or is about to.", cli.Counted(needless, "validator"))
+	}
+	for _, e := range exits {
+		if err := refused[e.Message.Index]; err != nil {
+			result.add(e, exitEntry{State: exitRefused, Reason: err.Error()})
+		} else if untaken[e.Message.Index] != nil {
+			result.add(e, exitEntry{State: exitLeaving})
+		}
 	}
 	if len(refused) == 0 {
 		return nil
@@ -96,7 +86,7 @@ func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exi
 	for _, index := range slices.Sorted(maps.Keys(refused))[:min(len(refused), mostListed)] {
 		cmd.PrintErrf("validator %d: %v\n", index, refused[index])
 	}
-	return fmt.Errorf("the beacon node refused %s; a validator must have been active for some time "+
+	return cli.Incomplete.Errorf("the beacon node refused %s; a validator must have been active for some time "+
 		"(256 epochs on mainnet), and its exit be signed for this network", cli.Counted(len(refused), "exit"))
 }
 

@@ -3,18 +3,16 @@ package poolcli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
-	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
@@ -29,12 +27,17 @@ func exitCommand(o *poolOptions) *cobra.Command {
 That takes no record and no gas. If our execution node fails, --all exits those that this folder knows, and then fails.
 It fails too if a stop is unfinished.
 The operators must keep running until the validators have exited.
-A saved exit never expires, outlives any resharing, and can be sent by whoever has it.`,
-		Example: "  splitkey pool exit 0x8f3a...\n  splitkey pool exit --all --save exits.json",
+A saved exit never expires, outlives any resharing, and can be sent by whoever has it.
+A repeat signs only the exits that are neither on the chain nor saved.
+An exit by --first-index is void if its validator gets another index, and can end no other validator.`,
+		Example: "  splitkey pool exit 0x8f3a...\n  splitkey pool exit --all --save exits.json\n" +
+			"  splitkey pool exit --all --save-each messages\n" +
+			"  splitkey pool exit 0x8f3a... 0xb1c4... --first-index 2100000 --save-each exits",
 	}
 	keys := validatorArgs(cmd)
 	options := exitFlags(cmd)
 	o.draftFlags(cmd)
+	cli.Returns[exitsResult](cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := options.check(cmd, *keys); err != nil {
 			return err
@@ -44,22 +47,59 @@ A saved exit never expires, outlives any resharing, and can be sent by whoever h
 			if len(*keys) == 0 {
 				return p.exitAll(ctx, options)
 			}
-			return p.exit(ctx, *keys, options, p.SignExits)
+			return p.exit(ctx, *keys, options, nil)
 		})
 	}
 	return cmd
 }
 
-// exitOptions say what becomes of signed exits.
+// exitState says what a command has done about one validator's exit.
+type exitState string
+
+const (
+	exitSent     exitState = "sent"     // the beacon node took it
+	exitRefused  exitState = "refused"  // the beacon node did not
+	exitSaved    exitState = "saved"    // by this command or an earlier one
+	exitLeaving  exitState = "leaving"  // the validator needs no exit any more
+	exitPending  exitState = "pending"  // the chain does not know the validator yet
+	exitUnsigned exitState = "unsigned" // the command's error says why
+)
+
+// exitsResult has no signatures, since a script's output tends to end up in logs.
+type exitsResult struct {
+	Exits cli.List[exitEntry] `json:"exits"`
+}
+
+type exitEntry struct {
+	PublicKey tbls.PublicKey       `json:"pubkey,omitzero"` // a file of exits does not name it
+	Index     *duty.ValidatorIndex `json:"index,omitempty"`
+	State     exitState            `json:"state"`
+	File      string               `json:"file,omitempty"`
+	Reason    string               `json:"reason,omitempty"`
+}
+
+func (r *exitsResult) add(exit deposits.Exit, entry exitEntry) {
+	entry.PublicKey, entry.Index = exit.PublicKey, &exit.Message.Index
+	r.Exits = append(r.Exits, entry)
+}
+
+// exitOptions say which exits are signed, and what becomes of them.
 type exitOptions struct {
-	save string
-	yes  bool
+	files      exitFiles
+	early      bool // the exits name firstIndex and those after it, and not the chain's indices
+	firstIndex uint64
+	yes        bool
 }
 
 func exitFlags(cmd *cobra.Command) *exitOptions {
 	options := new(exitOptions)
-	cmd.Flags().StringVar(&options.save, "save", "",
+	cmd.Flags().StringVar(&options.files.list, "save", "",
 		"send no exit, and write them to this new `FILE` for pool broadcast")
+	cmd.Flags().StringVar(&options.files.folder, "save-each", "",
+		"send no exit, and write a file for each validator that lacks one in this `FOLDER`, as Lido's ejector reads them")
+	cmd.MarkFlagsMutuallyExclusive("save", "save-each")
+	cmd.Flags().Uint64Var(&options.firstIndex, "first-index", 0,
+		"sign before the deposit, as StakeWise needs: the first key is to get this `INDEX`, and each later key the next")
 	// Lets a script run this. Off, since an exit cannot be undone. Turn it on once somebody has checked the list of
 	// validators. Its gain was not measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&options.yes, "yes", false, "do not ask before sending exits")
@@ -68,31 +108,21 @@ func exitFlags(cmd *cobra.Command) *exitOptions {
 
 // check asks before exits are sent. No keys stands for all validators.
 func (options *exitOptions) check(cmd *cobra.Command, keys []tbls.PublicKey) error {
-	if err := checkIsNew(options.save); err != nil {
-		return err
-	}
+	options.early = cmd.Flags().Changed("first-index")
+	saves := options.files.named()
 	switch {
-	case options.save != "" || options.yes:
+	case !saves && (cmd.Flags().Changed("save") || cmd.Flags().Changed("save-each")):
+		return cli.Usage.Errorf("the path to save the exits to is empty, and none was sent")
+	case options.early && (!saves || len(keys) == 0):
+		return cli.Usage.Errorf("--first-index needs the keys in the order of their deposits, and --save or --save-each")
+	case saves:
+		return options.files.check()
+	case options.yes:
 		return nil
 	case len(keys) == 0:
 		return confirmExits(cmd, "ALL of the pool's validators")
 	}
 	return confirmExits(cmd, cli.Counted(len(keys), "validator"))
-}
-
-func checkIsNew(path string) error {
-	if _, err := os.Lstat(path); err == nil {
-		return fmt.Errorf("%s exists already, and was left as it is: name another file", path)
-	}
-	return nil
-}
-
-// saveExits looks once more, since another command may have made the file while the members signed.
-func saveExits(path string, exits []deposits.Exit) error {
-	return disk.Update(path, func() ([]byte, error) {
-		text, err := json.MarshalIndent(exits, "", "\t")
-		return append(text, '\n'), errors.Join(err, checkIsNew(path))
-	})
 }
 
 // sayExitsLimit tells the guardian until when the last of some exits' mandates counts.
@@ -105,30 +135,108 @@ func sayExitsLimit(cmd *cobra.Command, mandates []mandate.Mandate) {
 		last.Exit.Until.Time().UTC().Format(time.RFC3339))
 }
 
-// exitSigner has the members sign the exits of some validators.
-type exitSigner func(context.Context, []tbls.PublicKey) ([]deposits.Exit, *report.Outcome, error)
-
-func (p openPool) exit(ctx context.Context, keys []tbls.PublicKey, options *exitOptions, sign exitSigner) error {
-	staying, err := p.staying(ctx, keys)
-	if err != nil || len(staying) == 0 {
+// exit has the exits of some validators signed, or of all if there are no keys. Nil mandates are drafted here.
+func (p openPool) exit(ctx context.Context, keys []tbls.PublicKey, options *exitOptions, mandates []mandate.Mandate) error {
+	result := new(exitsResult)
+	defer cli.Return(p.cmd, result) // in the place of any that report returns
+	wanted, err := p.wantedExits(ctx, keys, options, result)
+	if err == nil && options.files.named() {
+		wanted, err = p.dropSavedExits(ctx, wanted, options, result)
+	}
+	if err != nil || len(wanted) == 0 {
 		return err
 	}
-	exits, outcome, err := sign(ctx, staying)
-	if len(exits) > 0 && options.save == "" {
-		err = errors.Join(err, broadcast(ctx, p.cmd, p.node, exits))
-	} else if len(exits) > 0 {
-		if err := saveExits(options.save, exits); err != nil {
-			return err
+	exits, outcome, err := p.signExits(ctx, keys, wanted, options, mandates)
+	signed := map[tbls.PublicKey]deposits.Exit{}
+	for _, exit := range exits {
+		signed[exit.PublicKey] = exit
+	}
+	exits = nil
+	for _, want := range wanted {
+		if exit, has := signed[want.PublicKey]; has {
+			exits = append(exits, exit)
+		} else {
+			result.Exits = append(result.Exits, want)
 		}
-		cli.Say(p.cmd, "Saved %s in %s. Keep it private: whoever has it can send them.",
-			cli.Counted(len(exits), "exit"), options.save)
+	}
+	if len(exits) > 0 && options.files.named() {
+		err = errors.Join(err, p.saveExits(exits, options.files, result))
+	} else if len(exits) > 0 {
+		err = errors.Join(err, broadcast(ctx, p.cmd, p.node, exits, result))
 	}
 	return p.report(outcome, err, func(string) {}, "")
 }
 
+// wantedExits lists the validators that need an exit, as unsigned. It adds the others to the result.
+func (p openPool) wantedExits(
+	ctx context.Context, keys []tbls.PublicKey, options *exitOptions, result *exitsResult,
+) (wanted []exitEntry, err error) {
+	all := len(keys) == 0
+	if all {
+		if keys, err = p.ExitableKeys(ctx); err != nil {
+			return nil, err
+		}
+	}
+	onChain, err := p.OnChain(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	seen, count := map[tbls.PublicKey]bool{}, map[exitState]int{}
+	for i, key := range keys {
+		entry := exitEntry{PublicKey: key, State: exitUnsigned}
+		state, known := onChain[key]
+		if known {
+			entry.Index = &state.Index
+		}
+		switch {
+		case seen[key] && options.early:
+			return nil, cli.Usage.Errorf("%v is named twice, and can get only one index", key)
+		case seen[key]:
+			continue
+		case options.early:
+			entry.Index = new(duty.ValidatorIndex(options.firstIndex) + duty.ValidatorIndex(i))
+		case state.Status.Leaving():
+			entry.State = exitLeaving
+		case !known && all && options.files.folder != "": // a growing pool always has some deposits in the queue
+			entry.State = exitPending
+		}
+		seen[key] = true
+		if count[entry.State]++; entry.State == exitUnsigned {
+			wanted = append(wanted, entry)
+		} else {
+			result.Exits = append(result.Exits, entry)
+		}
+	}
+	if count[exitLeaving] > 0 || len(keys) == 0 {
+		cli.Say(p.cmd, "Passed over %s that the chain shows as leaving or gone.", cli.Counted(count[exitLeaving], "validator"))
+	}
+	if count[exitPending] > 0 {
+		cli.Say(p.cmd, "Passed over %s that the chain does not know yet: run this again once it does.",
+			cli.Counted(count[exitPending], "validator"))
+	}
+	return wanted, nil
+}
+
+// signExits signs the wanted exits. Early ones are signed for all keys, since a key's place gives its index.
+func (p openPool) signExits(
+	ctx context.Context, keys []tbls.PublicKey, wanted []exitEntry, options *exitOptions, mandates []mandate.Mandate,
+) ([]deposits.Exit, *report.Outcome, error) {
+	if options.early {
+		return p.SignEarlyExits(ctx, keys, duty.ValidatorIndex(options.firstIndex), mandates)
+	}
+	keys = nil
+	for _, want := range wanted {
+		keys = append(keys, want.PublicKey)
+	}
+	if mandates == nil {
+		return p.SignExits(ctx, keys)
+	}
+	return p.SignMandatedExits(ctx, keys, mandates)
+}
+
 // exitAll exits what it can before it looks for more, since it may be needed in a hurry.
 func (p openPool) exitAll(ctx context.Context, options *exitOptions) error {
-	err := p.exit(ctx, nil, options, p.SignExits)
+	err := p.exit(ctx, nil, options, nil)
 	_, drafted := errors.AsType[*coordinator.UnsignedError](err)
 	if err != nil && !drafted {
 		return err
@@ -146,26 +254,4 @@ func (p openPool) exitAll(ctx context.Context, options *exitOptions) error {
 
 func confirmExits(cmd *cobra.Command, which string) error {
 	return cli.Confirm(cmd, "end "+which+", which cannot be undone", "exit for good")
-}
-
-// staying returns the given validators that have not begun to exit.
-// With no keys, it looks at all of the pool's validators.
-func (p openPool) staying(ctx context.Context, keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
-	if len(keys) == 0 {
-		var err error
-		if keys, err = p.ExitableKeys(ctx); err != nil {
-			return nil, err
-		}
-	}
-	onChain, err := p.OnChain(ctx, keys)
-	if err != nil {
-		return nil, err
-	}
-	staying := slices.DeleteFunc(slices.Clone(keys), func(key tbls.PublicKey) bool {
-		return onChain[key].Status.Leaving()
-	})
-	if leaving := len(keys) - len(staying); leaving > 0 || len(keys) == 0 {
-		cli.Say(p.cmd, "Passed over %s that the chain shows as leaving or gone.", cli.Counted(leaving, "validator"))
-	}
-	return staying, nil
 }

@@ -10,11 +10,11 @@ import (
 
 func TestSavedExitsReplaceNoFileThatHasAppearedMeanwhile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "exits.json")
-	if err := saveExits(path, make([]deposits.Exit, 1)); err != nil {
+	if err := saveNew(path, make([]deposits.Exit, 1)); err != nil {
 		t.Fatal(err)
 	}
 	first, _ := os.ReadFile(path)
-	err := saveExits(path, make([]deposits.Exit, 2))
+	err := saveNew(path, make([]deposits.Exit, 2))
 	if now, _ := os.ReadFile(path); err == nil || string(now) != string(first) {
 		t.Errorf("the first exits are lost, and the error is %v", err)
 	}

@@ -19,9 +19,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandatefile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
-	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/folder"
-	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 func (o *poolOptions) guardianFlags(cmd *cobra.Command) {
@@ -185,6 +183,7 @@ A file is stale once another mandate has entered the log since its draft. Then r
 }
 
 func (o *poolOptions) applyExits(cmd *cobra.Command, mandates []mandate.Mandate, options *exitOptions) error {
+	cli.Returns[exitsResult](cmd)
 	var keys []tbls.PublicKey
 	for _, m := range mandates {
 		for _, named := range m.Exit.Validators {
@@ -196,10 +195,7 @@ func (o *poolOptions) applyExits(cmd *cobra.Command, mandates []mandate.Mandate,
 	}
 	o.mayBeBehind = true
 	return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-		sign := func(ctx context.Context, staying []tbls.PublicKey) ([]deposits.Exit, *report.Outcome, error) {
-			return p.SignMandatedExits(ctx, staying, mandates)
-		}
-		return p.exit(ctx, keys, options, sign)
+		return p.exit(ctx, keys, options, mandates)
 	})
 }
 
