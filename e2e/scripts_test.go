@@ -20,8 +20,18 @@ func TestScriptRestoredFormerMembersSignNothing(t *testing.T) {
 	s.run()
 }
 
+func TestScriptOneBackupRestoresAnOperator(t *testing.T) {
+	s := awaitScript(t, "one-backup-restores.sh")
+	s.run()
+}
+
 func TestScriptABackupDoesNotReplaceALaterOne(t *testing.T) {
 	s := awaitScript(t, "backup-replaces-later-backup.sh")
+	s.run()
+}
+
+func TestScriptExitsForLidoAndStakeWise(t *testing.T) {
+	s := awaitScript(t, "exits-for-other-tools.sh", "python3")
 	s.run()
 }
 

@@ -9,14 +9,22 @@ import (
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
+type backupResult struct {
+	File       string `json:"file"`
+	Validators int    `json:"validators"`     // whose shares the file has
+	Lacking    int    `json:"lacking_shares"` // while this is above zero, keep the older backups
+}
+
 func backupCommand(o *options) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "backup FILE",
-		Short: "Copy the operator's keys to a file, and check that the copy opens",
-		Long: `Copy keys.vault to FILE. The operator may be running, and the copy stays encrypted.
+		Short: "Copy the operator's keys and settings to a file, and check that the copy opens",
+		Long: `Copy keys.vault, config.yaml, the operator record and the definitions of the pools served to FILE.
+The operator may be running. FILE is encrypted with the vault's password, which it does not hold.
+Settings that only flags or variables give are not in it.
 After each change of its shares, the operator's status asks for a backup until this command has run.
 FILE is replaced only if it is an earlier backup of this operator: one with a share that keys.vault lacks is kept.
-To restore, stop the operator, and put FILE in the place of keys.vault.`,
+"splitkey restore" makes an operator's folder from FILE.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			config, err := o.config(cmd)
@@ -31,6 +39,7 @@ To restore, stop the operator, and put FILE in the place of keys.vault.`,
 			if err != nil {
 				return err
 			}
+			cli.Return(cmd, backupResult{args[0], copied.Count().Validators, copied.Lacking})
 			// Lacking goes by this folder's logs, which are as old as its vault.
 			advice := "Move it off this machine. Destroy older backups only once the running operator has caught up, " +
 				"and its status warns of neither uncleared nor lacking_shares: a restored folder cannot tell what it lacks."
@@ -46,4 +55,6 @@ To restore, stop the operator, and put FILE in the place of keys.vault.`,
 			return nil
 		},
 	}
+	cli.Returns[backupResult](cmd)
+	return cmd
 }

@@ -23,7 +23,7 @@ To make a pool and its first validators:  splitkey pool setup --dir mypool
 To join a pool that has sent you a link:  splitkey join LINK --dir operator --beacon URL`
 	root.AddCommand(joinCommand(o), initCommand(o), serveCommand(o), runCommand(o), reloadCommand(o),
 		restartCommand(o), statusCommand(o), doctorCommand(o),
-		recordCommand(o), chainSpecCommand(o), slashingCommand(o), backupCommand(o), vouchCommand(o), poolCommand(),
+		recordCommand(o), chainSpecCommand(o), slashingCommand(o), backupCommand(o), restoreCommand(o), vouchCommand(o), poolCommand(),
 		passwordCommand(o), validatorsCommand(o), verifyCommand(), cli.VersionCommand("keeper "+keeper.Protocol))
 	cli.ReadFlagsAsTyped(root)
 	return root

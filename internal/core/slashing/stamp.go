@@ -40,6 +40,9 @@ func (s *stamping) toggle(e *entry) {
 	subtle.XORBytes(s.digest[:], s.digest[:], hash[:])
 }
 
+// NoPlans returns the digest of a store that has no plan.
+func NoPlans(key [32]byte) PlanDigest { return sha256.Sum256(key[:]) }
+
 // StampWith has each later Commit of a plan tell a stamper first. It returns the digest of the plans that Open found.
 // Call it before any plan is staged.
 func (s *Store) StampWith(stamper Stamper, key [32]byte) PlanDigest {
@@ -47,7 +50,7 @@ func (s *Store) StampWith(stamper Stamper, key [32]byte) PlanDigest {
 	defer s.writer.Unlock()
 	s.memory.Lock()
 	defer s.memory.Unlock()
-	s.stamping = stamping{stamper: stamper, key: key, digest: sha256.Sum256(key[:])}
+	s.stamping = stamping{stamper: stamper, key: key, digest: NoPlans(key)}
 	for i := range s.table.entries {
 		s.stamping.toggle(&s.table.entries[i])
 	}

@@ -66,7 +66,13 @@ func Create(fs disk.FS, password vault.Password, cost vault.Cost, c *Contents) (
 }
 
 // Open unlocks a share database. It writes nothing.
-func Open(fs disk.FS, password vault.Password) (*DB, error) { return openFile(fs, File, password) }
+func Open(fs disk.FS, password vault.Password) (*DB, error) {
+	db, err := openFile(fs, File, password)
+	if err == nil {
+		db.Contents().Enclosed = nil // the vault may be a backup, and the folder's own files count
+	}
+	return db, err
+}
 
 // Read returns what a copy of a share database holds.
 func Read(fs disk.FS, name string, password vault.Password) (*Contents, error) {
@@ -188,12 +194,14 @@ func (db *DB) settle() error {
 	return err
 }
 
-// Copy returns a vault's file with just the present contents. The file in use may be in the middle of a save, and so
-// still have a share that is erased.
-func (db *DB) Copy() ([]byte, error) {
+// Copy returns a vault's file with just the present contents, and some files. The file in use may be in the middle of
+// a save, and so still have a share that is erased.
+func (db *DB) Copy(enclosed []EnclosedFile) ([]byte, error) {
 	db.updating <- struct{}{}
 	defer func() { <-db.updating }()
-	whole := db.Contents().whole()
+	contents := *db.Contents()
+	contents.Enclosed = enclosed
+	whole := contents.whole()
 	defer clear(whole.Added)
 	return db.file.Copy(whole)
 }

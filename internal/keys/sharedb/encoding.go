@@ -36,6 +36,7 @@ type head struct {
 	Limits     int                                            `codec:"6,limit_count"`
 	Pools      []poolEntry                                    `codec:"7,pools"`
 	Histories  []historyEntry                                 `codec:"100,imported_histories"`
+	Enclosed   []EnclosedFile                                 `codec:"101,enclosed_files"`
 	Unknown    codec.Unknown
 }
 
@@ -69,6 +70,9 @@ func (c *Contents) size() int {
 	)
 	size := 4096 + entrySize*(len(c.Peers)+len(c.Validators)+len(c.Pending)) + limitSize*len(c.Limits)
 	size += historySize * len(c.Histories)
+	for _, file := range c.Enclosed {
+		size += entrySize + len(file.Data)
+	}
 	for _, v := range c.Validators {
 		size += entrySize * (len(v.Generations) - 1)
 		for i := range v.Generations {
@@ -83,7 +87,7 @@ func (c *Contents) size() int {
 
 // encodeAs writes the same bytes for the same contents. The two functions may change a copy of each record first.
 func (c *Contents) encodeAs(w io.Writer, editEntry func(*entry), editPending func(*PendingShare)) error {
-	h := head{c.Identity, c.Record, c.Peers, len(c.Validators), len(c.Pending), len(c.Limits), nil, nil, c.Unknown}
+	h := head{c.Identity, c.Record, c.Peers, len(c.Validators), len(c.Pending), len(c.Limits), nil, nil, c.Enclosed, c.Unknown}
 	for _, key := range slices.SortedFunc(maps.Keys(c.Histories), tbls.PublicKey.Compare) {
 		h.Histories = append(h.Histories, historyEntry{key, c.Histories[key]})
 	}
@@ -159,6 +163,7 @@ func decodeRecords(data []byte, repeats repeats) (_ *Contents, rest []byte, _ er
 		map[GenerationName]Limit{},
 		map[manifest.Digest]PoolMark{},
 		map[tbls.PublicKey]duty.Watermark{},
+		h.Enclosed,
 		h.Unknown,
 		map[keyName]uint32{},
 	}

@@ -214,6 +214,7 @@ func TestFieldsOfALaterBuildSurviveASave(t *testing.T) {
 func TestEveryFieldOfTheContentsIsStored(t *testing.T) {
 	want := sampleContents(t)
 	want.Unknown = samples.LaterField
+	want.Enclosed = []EnclosedFile{samples.Fill[EnclosedFile]()}
 	got, err := decode(encoded(t, want))
 	if err != nil {
 		t.Fatal(err)

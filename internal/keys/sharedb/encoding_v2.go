@@ -67,7 +67,7 @@ type seenTakeoverV2 struct {
 }
 
 func headFromV2(old headV2) head {
-	h := head{old.Identity, old.Self, old.Peers, old.Validators, old.Pending, old.Limits, nil, old.Histories, old.Unknown}
+	h := head{old.Identity, old.Self, old.Peers, old.Validators, old.Pending, old.Limits, nil, old.Histories, nil, old.Unknown}
 	for _, pool := range old.Pools {
 		was := pool.Mark
 		mark := PoolMark{Vouched: was.Vouched, Unknown: was.Unknown}

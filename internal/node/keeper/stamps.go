@@ -43,8 +43,21 @@ func NewStamps(store *slashing.Store, identity ed25519.PrivateKey, link *Link, t
 	if tpm != nil {
 		s.chip = newChip(tpm, s.current)
 	}
-	s.stamp.digest = store.StampWith(s, derive(identity, "plan digest"))
+	s.stamp.digest = store.StampWith(s, digestKey(identity))
 	return s
+}
+
+func digestKey(identity ed25519.PrivateKey) [32]byte { return derive(identity, "plan digest") }
+
+// ForgetEmptyStore sees to it that a TPM proves no start from an empty store, which a restored operator has.
+// Any other stamp stays, so that a trial of a backup costs the real folder no proof.
+func ForgetEmptyStore(cell TPM, identity ed25519.PrivateKey) error {
+	contents, err := cell.Read()
+	if kept, found := decodeStamp(contents); err != nil || !found || kept.digest != slashing.NoPlans(digestKey(identity)) {
+		return err
+	}
+	clear(contents[:])
+	return cell.Write(contents)
 }
 
 // derive returns a secret of an operator's, for one purpose.

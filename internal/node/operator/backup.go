@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/keys/addressbook"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
@@ -28,8 +29,8 @@ type Backup struct {
 	Unnoted error
 }
 
-// BackUp copies an operator's vault to a file, opens that copy, and notes what it holds. The operator may be running.
-// BackUp replaces only an earlier backup of the same operator.
+// BackUp copies an operator's vault and settings to a file, opens that copy, and notes what it holds.
+// The operator may be running. BackUp replaces only an earlier backup of the same operator.
 func BackUp(dir, path string, password vault.Password) (Backup, error) {
 	original := filepath.Join(dir, sharedb.File)
 	before, _ := os.ReadFile(original) // OpenShareDB explains a failure
@@ -37,19 +38,19 @@ func BackUp(dir, path string, password vault.Password) (Backup, error) {
 	if err != nil {
 		return Backup{}, err
 	}
-	logs := map[manifest.Digest]sharedb.Log{}
-	genesis := LatestRecord(dir, db.Contents()).ChainSpec().GenesisTime
-	for pool, stored := range logkeeper.StoredLogs(filepath.Join(dir, PoolsDir), db.Contents().Record.Identity, genesis) {
-		logs[pool] = sharedb.Log{Final: stored.Final, Reach: stored.Reach}
-	}
+	logs := storedLogs(dir, db.Contents())
 	if err := checkReplaceable(path, original, password, db.Contents(), logs); err != nil {
 		return Backup{}, fmt.Errorf("%s was left as it is: %w; name another file", path, err)
 	}
-	sealed, err := os.ReadFile(original)
+	enclosed, err := filesToEnclose(dir)
 	if err != nil {
 		return Backup{}, err
 	}
-	if err := saveCopy(path, sealed, db); err != nil {
+	sealed, err := db.Copy(enclosed)
+	if err != nil {
+		return Backup{}, err
+	}
+	if err := disk.Save(path, sealed); err != nil {
 		return Backup{}, err
 	}
 	copied, err := readBackup(path, password)
@@ -67,14 +68,42 @@ func BackUp(dir, path string, password vault.Password) (Backup, error) {
 	return backup, nil
 }
 
-// saveCopy keeps a vault that earlier releases can open as it is. Any other may have been read during a save.
-func saveCopy(path string, sealed []byte, db *sharedb.DB) (err error) {
-	if !vault.IsUnpaged(sealed) {
-		if sealed, err = db.Copy(); err != nil {
-			return err
+func storedLogs(dir string, contents *sharedb.Contents) map[manifest.Digest]sharedb.Log {
+	logs := map[manifest.Digest]sharedb.Log{}
+	genesis := LatestRecord(dir, contents).ChainSpec().GenesisTime
+	for pool, stored := range logkeeper.StoredLogs(filepath.Join(dir, PoolsDir), contents.Record.Identity, genesis) {
+		logs[pool] = sharedb.Log{Final: stored.Final, Reach: stored.Reach}
+	}
+	return logs
+}
+
+// enclosedPatterns names what a backup holds beside the vault. The slashing store is left out, since a copy of it is
+// out of date by the next duty. The pools' logs and Izar's tables are public, and come back from the chain and the peers.
+var enclosedPatterns = []string{ConfigFile, RecordFile, PoolsDir + "/*.json", RelaysDir + "/*.json", addressbook.File}
+
+func filesToEnclose(dir string) (files []sharedb.EnclosedFile, _ error) {
+	for _, pattern := range enclosedPatterns {
+		entries, err := os.ReadDir(filepath.Join(dir, filepath.Dir(pattern))) // a glob would hide this error
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, entry := range entries {
+			file := sharedb.EnclosedFile{Path: filepath.Join(filepath.Dir(pattern), entry.Name())}
+			if !matches(pattern, file.Path) {
+				continue
+			}
+			if file.Data, err = os.ReadFile(filepath.Join(dir, file.Path)); err != nil {
+				return nil, err
+			}
+			files = append(files, file)
 		}
 	}
-	return disk.Save(path, sealed)
+	return files, nil
+}
+
+func matches(pattern, path string) bool {
+	matched, _ := filepath.Match(pattern, path) // fails only for a bad pattern
+	return matched
 }
 
 // hasAnotherPassword reports whether a vault no longer opens with the password. before is what it held before it did.
